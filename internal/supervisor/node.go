@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
-	"sluice.dev/sluice/internal/checked"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 

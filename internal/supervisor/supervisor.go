@@ -29,9 +29,9 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/base/rpc"
-	"sluice.dev/sluice/internal/checked"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 )

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
-	"sluice.dev/sluice/internal/checked"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )

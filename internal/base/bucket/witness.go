@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"time"
 
+	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/checked"
 	"sluice.dev/sluice/internal/store/wire"
 )
 

@@ -47,14 +47,16 @@ func Identify(pid int) (ID, error) {
 // Stat is what the kernel says of a process.
 type Stat struct {
 	// Zombie says that the main thread has ended. Others may still run.
-	Zombie        bool
+	Zombie bool
+	// Stopped says that a signal or a debugger has paused the thread that was asked about.
+	Stopped       bool
 	Parent        int
 	Threads       int
 	Started       uint64
 	ResidentBytes int64
 }
 
-// ReadStat describes the process that has pid now, or returns ErrGone.
+// ReadStat describes the process, or thread, that has pid now, or returns ErrGone.
 func ReadStat(pid int) (Stat, error) {
 	line, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) {
@@ -77,26 +79,30 @@ func parseStat(line []byte) (Stat, error) {
 	if len(fields) <= 24-first {
 		return Stat{}, fmt.Errorf("a process's stat has only %d fields", len(fields))
 	}
-	s := Stat{Zombie: fields[0] == "Z"}
+	s := Stat{Zombie: fields[0] == "Z", Stopped: fields[0] == "T" || fields[0] == "t"}
 	_, err := fmt.Sscan(fields[4-first]+" "+fields[20-first]+" "+fields[22-first]+" "+fields[24-first],
 		&s.Parent, &s.Threads, &s.Started, &s.ResidentBytes)
 	s.ResidentBytes *= int64(os.Getpagesize())
 	return s, err
 }
 
-func allPIDs() (pids []int) {
-	entries, _ := os.ReadDir("/proc") // Without /proc, none can be found.
+// numbers lists the processes, or threads, in a directory of /proc.
+func numbers(dir string) (ids []int) {
+	entries, _ := os.ReadDir(dir) // Without it, there are none to find.
 	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			pids = append(pids, pid)
+		if id, err := strconv.Atoi(entry.Name()); err == nil {
+			ids = append(ids, id)
 		}
 	}
-	return pids
+	return ids
 }
+
+// Threads returns the IDs of a process's threads.
+func Threads(pid int) []int { return numbers("/proc/" + strconv.Itoa(pid) + "/task") }
 
 // Children returns the PIDs of this process's children.
 func Children() []int {
-	return slices.DeleteFunc(allPIDs(), func(pid int) bool {
+	return slices.DeleteFunc(numbers("/proc"), func(pid int) bool {
 		stat, err := ReadStat(pid)
 		return err != nil || stat.Parent != os.Getpid()
 	})
@@ -116,7 +122,7 @@ func Residents(dir string) (found []Resident) {
 	if err != nil {
 		return nil
 	}
-	for _, pid := range allPIDs() {
+	for _, pid := range numbers("/proc") {
 		entry := "/proc/" + strconv.Itoa(pid)
 		within := func() (string, bool) {
 			cwd, _ := os.Readlink(entry + "/cwd") // It may have ended, or be another user's.

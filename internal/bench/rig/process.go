@@ -1,12 +1,10 @@
 package rig
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -68,11 +66,9 @@ func (p Process) Signal(signal syscall.Signal) error {
 
 // stopped reports whether every thread is stopped or has ended.
 func (p Process) stopped() bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.PID)) // The pattern is well formed.
-	return !slices.ContainsFunc(threads, func(path string) bool {
-		stat, _ := os.ReadFile(path) // A thread that has ended has none.
-		state := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-		return len(state) > 0 && !bytes.ContainsAny(state[0], "TtZX")
+	return !slices.ContainsFunc(proc.Threads(p.PID), func(thread int) bool {
+		stat, err := proc.ReadStat(thread)
+		return err == nil && !stat.Stopped && !stat.Zombie
 	})
 }
 

@@ -18,8 +18,8 @@ import (
 	"syscall"
 	"time"
 
+	"sluice.dev/sluice/internal/base/atomicfile"
 	"sluice.dev/sluice/internal/base/proc"
-	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -119,7 +119,7 @@ func (s *Supervisor) claim(n *node) error {
 		return refuse(http.StatusGone, "a node named %s has been started before", n.Node.Name)
 	}
 	if err == nil {
-		err = errors.Join(os.MkdirAll(filepath.Join(n.Dir, "tmp"), 0o700), n.home.save(n.saved), cluster.SyncDir(s.homes()))
+		err = errors.Join(os.MkdirAll(filepath.Join(n.Dir, "tmp"), 0o700), n.home.save(n.saved), atomicfile.SyncDir(s.homes()))
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(string(n.home)))

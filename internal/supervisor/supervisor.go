@@ -32,7 +32,6 @@ import (
 	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/base/rpc"
-	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
@@ -142,7 +141,7 @@ func (s *Supervisor) admit(o host.Order) error {
 	if o.LeaderEpoch > s.leaderEpoch {
 		s.leaderEpoch = o.LeaderEpoch
 		// A host whose disk is full must still take the orders that would empty it.
-		if err := errors.Join(os.MkdirAll(s.OwnDir(), 0o700), checked.WriteFile(s.leaderFile(), o.LeaderEpoch, true), cluster.SyncDir(s.OwnDir())); err != nil {
+		if err := errors.Join(os.MkdirAll(s.OwnDir(), 0o700), checked.WriteFile(s.leaderFile(), o.LeaderEpoch, true)); err != nil {
 			slog.Error("the newest leader will be forgotten at a restart", "err", err)
 		}
 	}

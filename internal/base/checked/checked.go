@@ -8,7 +8,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
+
+	"sluice.dev/sluice/internal/base/atomicfile"
 )
 
 // ErrDamaged means that a file is not as it was written.
@@ -19,25 +20,13 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-// WriteFile replaces a file with value as JSON. A reader sees the old file or the
-// new one. With sync, a loss of power cannot leave a torn one either.
+// WriteFile replaces a file with value as JSON, as atomicfile.Write does.
 func WriteFile[T any](path string, value T, sync bool) error {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if _, err = fmt.Fprintf(file, `{"crc32":%d,"content":%s}`, crc32.ChecksumIEEE(content), content); err == nil && sync {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.Write(path, fmt.Appendf(nil, `{"crc32":%d,"content":%s}`, crc32.ChecksumIEEE(content), content), sync)
 }
 
 // ReadFile returns what WriteFile wrote, or ErrDamaged.

@@ -172,11 +172,16 @@ func (r *runner) condemn(n *node, why string) {
 	n.cancel()
 	what := fmt.Sprintf("gave up on %s: %s", n.Name, why)
 	r.tell(n, "lost", what)
+	source := r.nodes[n.For]
+	rebuffed := source != nil && !n.Holds() && (n.Stalled || source.Failures[plan.Handoff] > 0)
+	if rebuffed {
+		source.Rebuffs++
+	}
 	switch waited := n.Condemned - n.Born; {
 	// A node that went silent along with its host, or lost the store, is not its release's fault.
 	case n.Report != nil && n.Holds() && !n.Lagging() && slices.ContainsFunc(r.o.Hosts, func(h plan.Host) bool { return h.Name == n.Host && h.Reachable }):
 		r.strike(n, crashedYoung/2, false, what)
-	case n.Lagging() || n.Stalled || r.nodes[n.For] != nil && r.nodes[n.For].Failures[plan.Handoff] > 0:
+	case n.Lagging() || n.Stalled || rebuffed:
 		r.doubted[n.Host] = n.Condemned
 	case n.Report == nil && n.ours && waited >= r.record.Value.Spec.Rollout.Thresholds.ReadyTimeout:
 		if r.o.Tallies[n.Release].Ready {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/judge"
@@ -95,17 +97,8 @@ func (r *runner) handoff(a plan.Action, n *node) job {
 	takers := r.takers(a.Moves)
 	order := control.HandoffOrder{Order: r.order(n), Moves: a.Moves}
 	send := func(ctx context.Context) error { return n.client.Handoff(ctx, order) }
-	if r.preview && len(takers) > 0 {
-		// A confined node cannot reach its successor, so it lets go and the successor takes hold.
-		ranges, taker := a.Moves[0].Ranges, takers[0]
-		order.Moves = []control.Move{{Ranges: ranges}}
-		acquire := control.AcquireOrder{Order: r.order(taker), Ranges: ranges}
-		send = func(ctx context.Context) error {
-			if err := n.client.Handoff(ctx, order); err != nil {
-				return err
-			}
-			return taker.client.Acquire(ctx, acquire)
-		}
+	if a.Indirect && len(takers) > 0 {
+		send = r.throughStore(n, a.Moves)
 	}
 	return job{send: send, moves: append(takers, n), done: func(_ time.Duration, err error) {
 		if err != nil {
@@ -118,6 +111,29 @@ func (r *runner) handoff(a plan.Action, n *node) job {
 			r.tally(n.Release, func(t *judge.Tally) { t.Replaced.Add(judge.Between(control.Traffic{}, n.Report.Traffic)) })
 		}
 	}}
+}
+
+// throughStore has n let go of each move's ranges, and then the move's taker take hold of them.
+func (r *runner) throughStore(n *node, moves []control.Move) func(context.Context) error {
+	var sends []func(context.Context) error
+	for _, move := range moves {
+		taker := r.nodes[move.To.Name]
+		release := control.HandoffOrder{Order: r.order(n), Moves: []control.Move{{Ranges: move.Ranges}}}
+		acquire := control.AcquireOrder{Order: r.order(taker), Ranges: move.Ranges, Dir: r.dirFor(taker, n)}
+		sends = append(sends, func(ctx context.Context) error {
+			if err := n.client.Handoff(ctx, release); err != nil {
+				return err
+			}
+			return taker.client.Acquire(ctx, acquire)
+		})
+	}
+	return func(ctx context.Context) error {
+		var group errgroup.Group
+		for _, send := range sends {
+			group.Go(func() error { return send(ctx) })
+		}
+		return group.Wait()
+	}
 }
 
 func (r *runner) acquire(a plan.Action, n *node) job {

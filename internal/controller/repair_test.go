@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,6 +106,22 @@ func TestFleetIsNotFencedForOthersFaults(t *testing.T) {
 				b.Run(90 * time.Second)
 				b.expectEpochs(1)
 				b.expectTidy(4)
+			})
+		})
+	}
+}
+
+func TestAFleetLeavesItsOnlyHostIfThatAloneIsOutOfReach(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			scenario(t, 1, func(b *testbed) {
+				b.serve(nodes, "")
+				b.addHost()
+				b.addHost()
+				b.Run(5 * time.Second)
+				lost := b.holders()
+				b.cutFromControllers("h0", time.Hour)
+				b.awaitRecovery(20*time.Second, lost...)
 			})
 		})
 	}

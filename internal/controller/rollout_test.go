@@ -315,6 +315,7 @@ func TestRolloutGoesRoundAHostThatStaysBroken(t *testing.T) {
 				}
 				b.deploy("good", fleet.Options{ReplaceHosts: true})
 				b.await("release 2 on h0's and h1's cells", 2*time.Minute, func() bool { return b.shareOn(2) > 0.6 })
+				b.t.Logf("ended after another %s", b.awaitDone("notes", 2*time.Minute))
 			})
 		})
 	}

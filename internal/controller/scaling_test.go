@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -36,6 +37,31 @@ func TestDrainAndUndrain(t *testing.T) {
 				b.drain("h0", false)
 				b.await("even spread", time.Minute, func() bool { return b.runningOn("h0") == 2 })
 				b.expectTidy(6)
+			})
+		})
+	}
+}
+
+func TestCellsLeaveAHostThatReachesNoOther(t *testing.T) {
+	for name, order := range map[string]func(*testbed){
+		"to a successor": func(b *testbed) { b.drain("h2", true) },
+		"to its peers": func(b *testbed) {
+			for _, h := range b.hosts {
+				h.edit(func() { h.maxNodes = 1 })
+			}
+			b.drain("h2", true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(b *testbed) {
+				b.serve(3, "")
+				b.Cut("h2", "h0", time.Hour)
+				b.Cut("h2", "h1", time.Hour)
+				order(b)
+				b.t.Logf("drained in %s", b.await("empty host", 10*time.Minute, func() bool { return b.runningOn("h2") == 0 }))
+				if slices.ContainsFunc(b.leases(), func(l lease.Lease) bool { return l.Holder.Name == "" }) {
+					t.Errorf("the leases are %+v", b.leases())
+				}
 			})
 		})
 	}

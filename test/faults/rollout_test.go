@@ -129,7 +129,6 @@ func TestRollbackAtEachStepOnASlowStore(t *testing.T) {
 
 // The random run heals every fault. Here the host of an old node, or of one that waits to succeed it, never recovers.
 func TestARolloutEndsDespiteAHostThatStaysBroken(t *testing.T) {
-	const nodes = 3
 	shareTheMachine(t)
 	harms := []struct {
 		name string
@@ -143,36 +142,41 @@ func TestARolloutEndsDespiteAHostThatStaysBroken(t *testing.T) {
 	}
 	for _, harm := range harms[:sized(1, len(harms))] {
 		for _, state := range []fleet.NodeState{fleet.NodeServing, fleet.NodeSpare} {
-			if state == fleet.NodeServing && harm.name == "cut from other hosts" {
-				continue // Its cells answer, and can be handed to no other host: the rollout rightly waits.
+			// Of two nodes, the old one shares its host with the canary. Of three, it is alone there.
+			for _, nodes := range []int{2, 3} {
+				t.Run(fmt.Sprint(state, " of ", nodes, " ", harm.name), func(t *testing.T) { rollPastABrokenHost(t, nodes, state, harm.do) })
 			}
-			t.Run(fmt.Sprint(state, " ", harm.name), func(t *testing.T) {
-				if lab.NotIsolated != nil {
-					t.Skip(lab.NotIsolated)
-				}
-				l := startLab(t, lab.Options{Hosts: nodes + 1})
-				load := serve(t, l, settings(nodes, endlessWatch), 300)
-				l.Run("deploy", notes, release(t, "v2"), "--replace-hosts")
-				s := awaitStatus(t, l, func(s fleet.Status) bool { return atCanary(s) && victimOf(s, state) != "" })
-				_, host := find(t, l, victimOf(s, state))
-				began := time.Now()
-				harm.do(l, []*lab.Machine{host})
-				time.Sleep(2 * time.Second) // The last step must not slip through on earlier reports.
-				l.Apply(settings(nodes, noWatch))
-				awaitStatus(t, l, func(s fleet.Status) bool { return s.Done && s.Nodes == nodes })
-				logf(t, "the rollout ended after %v", time.Since(began))
-				load.goOn()
-				load.verify()
-			})
 		}
 	}
 }
 
-// victimOf returns an old node that serves, or a spare new one, on whose host no other node serves.
-func victimOf(s fleet.Status, state fleet.NodeState) string {
+func rollPastABrokenHost(t *testing.T, nodes int, state fleet.NodeState, harm func(*lab.Lab, []*lab.Machine)) {
+	if lab.NotIsolated != nil {
+		t.Skip(lab.NotIsolated)
+	}
+	l := startLab(t, lab.Options{Hosts: 4})
+	load := serve(t, l, settings(nodes, endlessWatch), 300)
+	l.Run("deploy", notes, release(t, "v2"), "--replace-hosts")
+	alone := nodes > 2
+	s := awaitStatus(t, l, func(s fleet.Status) bool {
+		return atCanary(s) && len(s.NodeList) == 2*nodes-1 && victimOf(s, state, alone) != ""
+	})
+	_, host := find(t, l, victimOf(s, state, alone))
+	began := time.Now()
+	harm(l, []*lab.Machine{host})
+	time.Sleep(2 * time.Second) // The last step must not slip through on earlier reports.
+	l.Apply(settings(nodes, noWatch))
+	awaitStatus(t, l, func(s fleet.Status) bool { return s.Done && s.Nodes == nodes })
+	logf(t, "the rollout ended after %v", time.Since(began))
+	load.goOn()
+	load.verify()
+}
+
+// victimOf returns an old node that serves, or a spare new one. If it must be alone, no other node serves on its host.
+func victimOf(s fleet.Status, state fleet.NodeState, alone bool) string {
 	for _, n := range s.NodeList {
 		shared := slices.ContainsFunc(s.NodeList, func(m fleet.NodeStatus) bool { return m != n && m.Host == n.Host && m.Cells > 0 })
-		if n.State == state && (n.Release == s.Release) == (state == fleet.NodeSpare) && !shared {
+		if n.State == state && (n.Release == s.Release) == (state == fleet.NodeSpare) && (!alone || !shared) {
 			return n.Name
 		}
 	}

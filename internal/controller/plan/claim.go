@@ -14,7 +14,9 @@ const (
 	// claimLingers is how long a finished claim stays in the record, so that the next can replace it in one swap.
 	claimLingers = time.Second
 	// handoffsTried is how often a handoff may fail before its target is given up, which ends the claim.
-	handoffsTried = 4
+	handoffsTried = 3
+	// successorsTried is how many targets are given up before the fault is taken to be the source's.
+	successorsTried = 2
 )
 
 // carryOutClaim gives the orders of the step that the record names, and reports whether any of it remains.
@@ -59,7 +61,8 @@ func (p *planner) carryOutClaim() bool {
 	// A swap can be long in landing, and a new leader inherits claims, so the gate must still be open.
 	for _, from := range sources {
 		if p.gate.open() && p.answering(from) && p.f.Progress.Epoch == p.Epoch {
-			p.do(from, Action{Kind: Handoff, Moves: moves[from]})
+			indirect := p.isolated(from) || from.Failures[Handoff] >= handoffsTried
+			p.do(from, Action{Kind: Handoff, Moves: moves[from], Indirect: indirect})
 		}
 	}
 	if pending && (p.gate.open() || p.Moving > 0) {
@@ -70,6 +73,9 @@ func (p *planner) carryOutClaim() bool {
 	}
 	return pending
 }
+
+// isolated reports whether n can reach no other node, so that its cells must move through the store.
+func (p *planner) isolated(n *Node) bool { return p.preview() || n.Rebuffs >= successorsTried }
 
 // held returns those of some ranges that n holds, or all that it holds if none are named.
 func held(n *Node, ranges []keyspace.Range) []keyspace.Range {

@@ -56,7 +56,7 @@ const (
 	Start
 	// Prepare has Node copy Ranges from Other.
 	Prepare
-	// Handoff has Node carry out Moves.
+	// Handoff has Node carry out Moves. If it is Indirect, Node lets go and the takers take hold.
 	Handoff
 	// Acquire has Node serve Ranges.
 	Acquire
@@ -98,6 +98,7 @@ type Action struct {
 	Release     int
 	Ranges      []keyspace.Range
 	Moves       []control.Move
+	Indirect    bool
 	// Why is for the fleet's events. Routine actions have none.
 	Why string
 }

@@ -107,7 +107,9 @@ type Node struct {
 	// Prepared says when the node last copied what another one holds.
 	Prepared map[string]time.Duration
 	// Stalled says that it cannot copy what it is to take.
-	Stalled  bool
+	Stalled bool
+	// Rebuffs counts its successors that were given up because it and they could not reach each other.
+	Rebuffs  int
 	Cooldown Cooldown
 	// Failures counts each kind of order that has failed in a row.
 	Failures [kinds]int

@@ -34,10 +34,15 @@ type diagnosis struct {
 
 // census counts the holders in trouble. When most are, the fault is more likely the
 // controller's or the store's than theirs.
-type census struct{ serving, troubled, well, fencing int }
+type census struct {
+	serving, troubled, well, fencing int
+	// oneHost says that all in trouble are on one silent host, while most hosts answer. The fault is then that host's.
+	oneHost bool
+}
 
 func (p *planner) takeCensus() census {
 	var c census
+	hosts := map[string]bool{}
 	for _, n := range p.holders {
 		switch {
 		case n.Gone():
@@ -48,13 +53,16 @@ func (p *planner) takeCensus() census {
 			if n.Exited != 0 {
 				continue
 			}
-			c.troubled++
+			c.troubled, hosts[n.Host] = c.troubled+1, true
 		case n.Report != nil && !p.answering(n) || n.Lagging() || p.since(n.SilentSince) >= suspectAfter:
-			c.troubled++
+			c.troubled, hosts[n.Host] = c.troubled+1, true
 		default:
 			c.well++
 		}
 		c.serving++
+	}
+	for host := range hosts {
+		c.oneHost = len(hosts) == 1 && host != "" && !p.pool.reachable(host) && 2*p.pool.absent < p.pool.inService
 	}
 	return c
 }
@@ -85,7 +93,7 @@ func (p *planner) diagnose(n *Node, c census) diagnosis {
 		return diagnosis{}
 	case !log.Moved || still >= cutOffAfter:
 		return diagnosis{suspect: true, lost: still >= deadAfter, why: "it is silent and its log stands still"}
-	case n.Garbled || straggler || c.serving == 1 && !p.pool.reachable(n.Host):
+	case n.Garbled || straggler || c.serving == 1 && !p.pool.reachable(n.Host) && !c.oneHost:
 		return diagnosis{}
 	}
 	patience := cutOffAfter
@@ -99,7 +107,7 @@ func (p *planner) diagnose(n *Node, c census) diagnosis {
 // repair is never gated: it is how unknown health becomes known again.
 func (p *planner) repair() {
 	c := p.takeCensus()
-	if c.serving > 1 && 2*c.troubled > c.serving {
+	if c.serving > 1 && 2*c.troubled > c.serving && !c.oneHost {
 		p.d.Memo.Widespread = p.Now
 	}
 	var needs []*need

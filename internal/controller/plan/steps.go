@@ -238,7 +238,7 @@ func (p *planner) warm(s step) step {
 		if !p.answering(from) || !p.fresh(to) {
 			s.waitsFor = fmt.Sprintf("%s or %s has not reported", from.Name, to.Name)
 		}
-		if p.preview() { // A confined node cannot reach another.
+		if p.isolated(from) {
 			continue
 		}
 		prepared := to.Prepared[from.Name]

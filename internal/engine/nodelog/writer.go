@@ -24,7 +24,7 @@ type Writer struct {
 	ctx   context.Context
 	quit  context.CancelCauseFunc // ends the writer alone
 	stop  context.CancelCauseFunc // ends the whole node
-	work  chan struct{}
+	work  clock.Bell
 	hedge hedger
 	state record.Record[State]
 
@@ -52,7 +52,7 @@ func Start(ctx context.Context, stop context.CancelCauseFunc, s record.Store, no
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, node: node, stop: stop, state: state, work: make(chan struct{}, 1)}
+	w := &Writer{store: s, node: node, stop: stop, state: state, work: clock.NewBell()}
 	w.ctx, w.quit = context.WithCancelCause(ctx)
 	w.openBatch()
 	go w.run()
@@ -66,10 +66,7 @@ func (w *Writer) openBatch() *batch {
 	}
 	b := &batch{data: newBatch(w.next + uint64(len(w.queue))), since: w.store.Clock.Now(), saved: make(chan struct{})}
 	w.queue = append(w.queue, b)
-	select {
-	case w.work <- struct{}{}:
-	default:
-	}
+	w.work.Ring()
 	return b
 }
 

@@ -84,7 +84,7 @@ type Engine struct {
 	sweeper sweeper
 	indexes indexes
 	// chores wakes the loop that checkpoints, and that closes the log at retirement.
-	chores chan struct{}
+	chores clock.Bell
 
 	storedBytes atomic.Int64 // of all held cells
 	tailBytes   atomic.Int64 // not yet in packs
@@ -110,7 +110,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		Config: c, clock: c.Store.Clock, started: c.Store.Clock.Now(), version: 1,
 		shelf:  shelf.New(c.Disk, c.Store.Clock, c.DiskBytes),
 		cache:  newCache(c.CacheBytes),
-		chores: make(chan struct{}, 1),
+		chores: clock.NewBell(),
 		held:   map[keyspace.Range]*holding{},
 		served: map[keyspace.Range]uint64{},
 		moved:  map[keyspace.Range]engine.Route{},
@@ -190,11 +190,4 @@ func (e *Engine) movedError() error {
 		}
 	}
 	return moved
-}
-
-func nudge(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

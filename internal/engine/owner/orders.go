@@ -42,6 +42,6 @@ func (e *Engine) Retire(_ context.Context, o control.Order) error {
 		return refusal("%s still holds %d leases", e.Node.Name, len(e.held))
 	}
 	e.retiring = true
-	nudge(e.chores)
+	e.chores.Ring()
 	return nil
 }

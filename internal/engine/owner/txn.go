@@ -181,7 +181,7 @@ func (e *Engine) commit(h *holding, c *cell, change *engine.Change) error {
 	h.tail, h.tailBytes = append(h.tail, logged{d, slot}), h.tailBytes+bytes
 	e.tailBytes.Add(bytes)
 	if e.loggedBytes.Add(bytes) >= e.CheckpointBytes {
-		nudge(e.chores)
+		e.chores.Ring()
 	}
 	return nil
 }

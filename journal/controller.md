@@ -70,3 +70,16 @@ latency now takes `minRequests`, or 10 s in which every request was slow (2d857b
 The bucket's delete is unconditional, and an attempt whose reply was lost may land later. Deleting the
 record of `pr-7.notes` could then delete that of the next preview of that name. The record is swapped for an empty one
 instead, of under 200 bytes. The cost is one key for each name that was ever used.
+
+## A host that stays broken
+
+`TestARolloutEndsDespiteAHostThatStaysBroken` failed in two of its ten cases, and was narrowed (73694a1) on the belief that waiting was right
+in both. It was not: either would have kept a drain or a fix from ending, with nothing for an operator to do but kill the node.
+
+| case | what went wrong | now |
+| --- | --- | --- |
+| A serving host reaches no other host. | Each successor failed to copy, was blamed and replaced, without end. | After two, the node lets go of its leases and the third takes them, as a preview's successor does. The rollout ended after 69 s. |
+| All of a fleet's nodes share a host that the controllers cannot reach. | Most nodes were silent, which was read as a cut-off controller. | One silent host among many that answer is the host's fault. The rollout ended after 15 s. |
+
+Going through the store at the first failure would be quicker. It was not chosen, since the successor may be the one at fault, with a hung disk,
+and would then get the cells. Both cases are in the test again (ae06a6d).

@@ -169,6 +169,7 @@ func badRelease(notes rig.Notes) func(*session, context.Context, *Result) error 
 			return err
 		}
 		r.headline("paused_s", "from the deploy until paused", paused.Seconds())
+		r.headline("failing_s", "from the rollback until the last failed request", max(t.fleet.LastFailure-paused, 0).Seconds())
 		r.headline("rollback_s", "rollback", (t.took() - paused).Seconds())
 		r.headline("nodes_reached", "nodes of the bad release that answered", float64(len(t.fleet.Reached)))
 		r.describe(t)

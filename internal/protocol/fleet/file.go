@@ -111,6 +111,10 @@ func (l keyLines) read(node *yaml.Node, key string, into reflect.Value) error {
 	switch kind := into.Kind(); {
 	case isNull(node) && (kind == reflect.Struct || kind == reflect.Map || kind == reflect.Slice):
 		return nil
+	case isNull(node) && node.Value != "":
+		return l.fail(key, "%s means no value: give one, or put it in quotes", node.Value)
+	case !strings.HasPrefix(node.ShortTag(), "!!"):
+		return l.fail(key, "a value that begins with ! must be in quotes")
 	case node.Kind == yaml.MappingNode && (kind == reflect.Struct || kind == reflect.Map):
 		return l.readMapping(node, key, into)
 	case node.Kind == yaml.SequenceNode && kind == reflect.Slice:

@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -43,8 +44,8 @@ func parseShare(text string) (Share, error) {
 	if percent {
 		number /= 100
 	}
-	if err != nil || number > 1 {
-		return 0, errors.New("a share from 0% to 100%")
+	if err != nil || number > 1 || number == 1 && !percent { // A bare 1 could be 1% or all.
+		return 0, errors.New("a share from 0% to 100%, with its percent sign")
 	}
 	return Share(number), nil
 }
@@ -57,7 +58,13 @@ func parseNumber(text string) (float64, error) {
 	return number, nil
 }
 
+// groupedDigits is a hundred thousand to some readers, and a hundred to others.
+var groupedDigits = regexp.MustCompile(`^\d+\.\d{3}$`)
+
 func parseCount(text string) (int, error) {
+	if groupedDigits.MatchString(text) {
+		return 0, errors.New("a whole number with no point in it")
+	}
 	number, err := parseNumber(text)
 	if err != nil || number != math.Trunc(number) || number > math.MaxInt32 {
 		return 0, errors.New("a whole number that is not negative")

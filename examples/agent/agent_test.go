@@ -24,7 +24,7 @@ func TestAgentAnswersEveryMessageDespiteACrash(t *testing.T) {
 		}
 	}))
 	t.Cleanup(model.Close)
-	fleet := sluicetest.New(t, agent{modelURL: model.URL, patience: time.Second}.app())
+	fleet := sluicetest.New(t, (&agent{modelURL: model.URL, checkEvery: 20 * time.Millisecond}).app())
 	read := func(response *http.Response, err error) string {
 		t.Helper()
 		if err != nil {
@@ -51,6 +51,11 @@ func TestAgentAnswersEveryMessageDespiteACrash(t *testing.T) {
 	}
 	if again := <-asked; again != first {
 		t.Errorf("after the crash the model was asked for %s, not again for %s", again, first)
+	}
+	select {
+	case <-asked:
+		t.Error("a call that was under way was made again")
+	case <-time.After(200 * time.Millisecond):
 	}
 	close(proceed)
 

@@ -14,6 +14,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"sluice.dev/sluice"
@@ -26,16 +27,18 @@ func main() {
 	if url == "" {
 		log.Fatal("set MODEL_URL under env in the fleet file")
 	}
-	sluice.Main(agent{modelURL: url, patience: time.Minute}.app())
+	sluice.Main((&agent{modelURL: url, checkEvery: 5 * time.Second}).app())
 }
 
 type agent struct {
 	modelURL string
-	// patience is how long a call to the model may take before it is made again.
-	patience time.Duration
+	// checkEvery is how long a call that has failed, or was cut off, waits to be made again.
+	checkEvery time.Duration
+	// calling has the keys of the calls that this process is making. Losing it costs only a repeat.
+	calling sync.Map
 }
 
-func (a agent) app() sluice.App {
+func (a *agent) app() sluice.App {
 	mux := http.NewServeMux()
 	mux.Handle("POST /inbox", fallible(a.post))
 	mux.Handle("GET /inbox", fallible(list))
@@ -64,7 +67,7 @@ func (f fallible) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (a agent) post(w http.ResponseWriter, r *http.Request) error {
+func (a *agent) post(w http.ResponseWriter, r *http.Request) error {
 	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxTextBytes))
 	var delay time.Duration
 	if given := r.URL.Query().Get("delay"); given != "" && err == nil {

@@ -3,11 +3,8 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -130,47 +127,4 @@ func queryCell(ctx context.Context, s session, cell admin.CellRef, args []string
 			return values
 		})
 	})
-}
-
-// exportCell leaves a whole file or none.
-func exportCell(ctx context.Context, s session, cell admin.CellRef, path string, overwrite bool) error {
-	if path == "-" {
-		return s.Export(ctx, cell, s.cmd.OutOrStdout())
-	}
-	if _, err := os.Lstat(path); err == nil && !overwrite {
-		return badInput("%s exists: --force overwrites it", path)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".sluice-export-*")
-	if err != nil {
-		return badInput("cannot write %s: %w", path, errors.Unwrap(err))
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(s.Export(ctx, cell, file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return say(s, cell, "%s: saved as %s", printable(cell.Cell), path)
-}
-
-func importCell(ctx context.Context, s session, cell admin.CellRef, path string, replace bool) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return badInput("%w", err)
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return badInput("%s is not a regular file", path)
-	}
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if side, err := os.Stat(path + suffix); err == nil && side.Size() > 0 {
-			return badInput("part of the database may be in %s%s: import a copy made with `sqlite3 %[1]s \"VACUUM INTO 'copy.db'\"`", path, suffix)
-		}
-	}
-	if err := s.Import(ctx, cell, io.NewSectionReader(file, 0, info.Size()), replace); err != nil {
-		return err
-	}
-	return say(s, cell, "%s: imported %s", printable(cell.Cell), fleet.Bytes(info.Size()))
 }

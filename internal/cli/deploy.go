@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 
@@ -108,7 +109,9 @@ func deployCommand(g *globals) *cobra.Command {
 	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable or a Go package", func(ctx context.Context, s session, args []string) error {
 		// A wrong name is found out before the build and the upload.
 		_, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
-		if err != nil {
+		if isNotFound(err) {
+			return fmt.Errorf("%w: `sluice apply` creates one from its fleet file", err)
+		} else if err != nil {
 			return err
 		}
 		if wanted.Digest, wanted.Cause, err = ship.ship(ctx, s, args[1]); err != nil {

@@ -1,17 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -62,30 +57,6 @@ func fleetState(f admin.Summary) string {
 	return string(f.Phase)
 }
 
-// confirm has the user type the name of what is about to be destroyed.
-func (s session) confirm(warning, name string) error {
-	fmt.Fprintf(s.cmd.ErrOrStderr(), "%s\nType its name to go on: ", warning)
-	answer := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(s.cmd.InOrStdin()).ReadString('\n')
-		answer <- strings.TrimRight(line, "\r\n")
-	}()
-	select {
-	case typed := <-answer:
-		if typed == name {
-			return nil
-		}
-	case <-s.cmd.Context().Done():
-	}
-	fmt.Fprintln(s.cmd.ErrOrStderr())
-	return errors.New("not confirmed, so nothing was deleted (--yes skips the question)")
-}
-
-func isNotFound(err error) bool {
-	refusal, ok := errors.AsType[*rpc.Error](err)
-	return ok && refusal.Status == http.StatusNotFound
-}
-
 // deleteFleet deletes a fleet or a preview that was just seen to exist, so its absence means success.
 func (w *waiting) deleteFleet(ctx context.Context, s session, d admin.Description) error {
 	receipt := admin.Receipt{Fleet: d.Name}
@@ -98,6 +69,9 @@ func (w *waiting) deleteFleet(ctx context.Context, s session, d admin.Descriptio
 	}
 	if err != nil && !isNotFound(err) {
 		return err
+	}
+	if err == nil && !w.asked() {
+		return say(s, receipt, "%s: being deleted", d.Name)
 	}
 	return say(s, receipt, "%s: deleted", d.Name)
 }

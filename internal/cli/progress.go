@@ -35,7 +35,7 @@ type screen struct {
 
 func newScreen(w io.Writer) *screen {
 	s := &screen{w: w, prefix: func() string { return "" }}
-	if file, ok := w.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
+	if file, ok := terminal(w); ok && os.Getenv("TERM") != "dumb" {
 		s.size = func() (int, int, error) { return term.GetSize(int(file.Fd())) }
 	}
 	return s

@@ -145,8 +145,19 @@ func (e inputError) Unwrap() error { return e.error }
 func badInput(format string, args ...any) error { return inputError{fmt.Errorf(format, args...)} }
 
 func isBadInput(err error) bool {
-	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
-		return refusal.Status == http.StatusBadRequest || refusal.Status == http.StatusNotFound
+	switch refusalStatus(err) {
+	case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge:
+		return true
 	}
 	return errors.As(err, &inputError{})
+}
+
+func isNotFound(err error) bool { return refusalStatus(err) == http.StatusNotFound }
+
+// refusalStatus is the status with which the cluster refused a call, or zero.
+func refusalStatus(err error) int {
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
+		return refusal.Status
+	}
+	return 0
 }

@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -80,10 +78,8 @@ func readSecret(s session, args []string) (fleet.Edit, error) {
 	}
 	var value []byte
 	var err error
-	if file, ok := s.cmd.InOrStdin().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		fmt.Fprintf(s.cmd.ErrOrStderr(), "Value of %s: ", name)
-		value, err = term.ReadPassword(int(file.Fd()))
-		fmt.Fprintln(s.cmd.ErrOrStderr())
+	if file, ok := terminal(s.cmd.InOrStdin()); ok {
+		value, err = s.askUnseen(file, "Value of "+name+": ")
 	} else {
 		value, err = readInput(s.cmd, "-", maxSecretBytes)
 	}

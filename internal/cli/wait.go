@@ -77,7 +77,8 @@ func (w *waiting) follow(ctx context.Context, s session, receipt admin.Receipt) 
 	progress.close()
 	if err != nil {
 		if result.Verdict != "" {
-			s.note("See why with `sluice logs %s --release %d`, and go back with `sluice rollback %[1]s`.", receipt.Fleet, result.Release)
+			back := textIf(result.Release > 1, ", and go back with `sluice rollback "+receipt.Fleet+"`")
+			s.note("See why with `sluice logs %s --release %d`%s.", receipt.Fleet, result.Release, back)
 		}
 		if s.json && result.Name != "" {
 			_ = say(s, result, "") // The error that matters is the rollout's.

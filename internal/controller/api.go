@@ -115,7 +115,7 @@ func (c *Controller) Holders(ctx context.Context, name string) (map[keyspace.Ran
 		}
 		if !r.whole() {
 			r.o.Wanted = true
-			r.wake.raise()
+			r.wake.Ring()
 			return false
 		}
 		for _, n := range r.o.Nodes {
@@ -143,7 +143,7 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.hosts.refresh.raise()
+	t.hosts.refresh.Ring()
 	nodes := map[string]int{}
 	for _, p := range t.nodeProcesses() {
 		nodes[p.Host]++

@@ -134,15 +134,3 @@ func (c *Controller) Mount(peers *http.ServeMux) {
 		}
 	})
 }
-
-// signal wakes one waiter, now or when it next waits.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

@@ -101,7 +101,7 @@ func (r *runner) settle(moved []*node, succeeded, calm bool) {
 	for _, n := range moved {
 		n.Involved--
 		n.Changed, n.explained = r.nonce, succeeded
-		n.poke.raise()
+		n.poke.Ring()
 	}
 	r.raiseBarrier(calm)
 }
@@ -116,7 +116,7 @@ func (r *runner) raiseBarrier(calm bool) {
 		clear(r.polled)
 		for _, seen := range r.o.Nodes {
 			n := r.nodes[seen.Name]
-			if n.poke.raise(); n.Report != nil && !n.Gone() && n.Retiring == 0 {
+			if n.poke.Ring(); n.Report != nil && !n.Gone() && n.Retiring == 0 {
 				r.polled[n] = true
 			}
 		}

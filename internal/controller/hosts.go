@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/plan"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -31,7 +32,7 @@ var errCutOff = errors.New("no host answers this controller, and one may answer 
 // hostTable follows every supervisor that has announced itself.
 type hostTable struct {
 	term    *term
-	refresh signal
+	refresh clock.Bell
 	roster  cluster.Roster
 	// rosterTurn guards roster.
 	rosterTurn chan struct{}
@@ -69,7 +70,7 @@ type machine struct {
 
 func newHostTable(t *term) *hostTable {
 	return &hostTable{
-		term: t, refresh: newSignal(), roster: cluster.Roster{Store: t.store, Prefix: cluster.HostsPrefix},
+		term: t, refresh: clock.NewBell(), roster: cluster.Roster{Store: t.store, Prefix: cluster.HostsPrefix},
 		rosterTurn: make(chan struct{}, 1), byName: map[string]*machine{}, spread: map[string][]*machine{},
 	}
 }
@@ -156,7 +157,7 @@ func (h *hostTable) watch(ctx context.Context, m *machine, name string, client h
 		}
 		order.Known = 0
 		if pause < rosterEvery {
-			h.refresh.raise()
+			h.refresh.Ring()
 		}
 		t.sleep(ctx, pause, nil)
 		pause = min(2*pause, rosterEvery)

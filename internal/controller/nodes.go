@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/plan"
 	"sluice.dev/sluice/internal/engine/keyspace"
@@ -33,7 +34,7 @@ type node struct {
 	// ctx ends when the node is gone, and with it every order that depends on the node.
 	ctx    context.Context
 	cancel context.CancelFunc
-	poke   signal
+	poke   clock.Bell
 
 	// ours says that this leader started the node, and listed that its host shows it.
 	ours, listed      bool
@@ -53,7 +54,7 @@ func byName(n *plan.Node, name string) int { return cmp.Compare(n.Name, name) }
 func (r *runner) addNode(id lease.Node) *node {
 	n := &node{
 		Node:   plan.Node{Node: id, Born: r.term.now(), Prepared: map[string]time.Duration{}},
-		serves: map[keyspace.Range]bool{}, poke: newSignal(),
+		serves: map[keyspace.Range]bool{}, poke: clock.NewBell(),
 	}
 	n.ctx, n.cancel = context.WithCancel(r.ctx)
 	i, _ := slices.BinarySearchFunc(r.o.Nodes, id.Name, byName)

@@ -44,7 +44,7 @@ func (r *runner) act(a plan.Action) {
 		r.dispatch(n, a.Kind, r.retire(n))
 	case plan.Condemn:
 		r.condemn(n, a.Why)
-		r.wake.raise()
+		r.wake.Ring()
 	case plan.Kill, plan.Remove:
 		r.end(a, n)
 	case plan.Provision, plan.Rollback, plan.Expire, plan.Purge:

@@ -51,7 +51,7 @@ func (r *runner) poll(n *node) {
 		r.mu.Unlock()
 
 		ctx, cancel := t.timeout(n.ctx, reportPatience)
-		stop := t.config.Clock.AfterFunc(plan.SlowAnswer, r.wake.raise)
+		stop := t.config.Clock.AfterFunc(plan.SlowAnswer, r.wake.Ring)
 		report, err := n.client.Report(ctx, order)
 		stop()
 		cancel()
@@ -76,7 +76,7 @@ func (r *runner) poll(n *node) {
 func (r *runner) hurry(n *node) {
 	if !n.hurried {
 		n.hurried = true
-		r.term.config.Clock.AfterFunc(hurriedPoll, n.poke.raise)
+		r.term.config.Clock.AfterFunc(hurriedPoll, n.poke.Ring)
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *runner) noteReport(n *node, report *control.Report, asked time.Duration
 	n.Report, n.Asked, n.SilentSince, n.hurried = report, asked, 0, false
 	r.sample(n, order.WithLoads)
 	if awaited {
-		r.wake.raise()
+		r.wake.Ring()
 	}
 }
 

@@ -115,7 +115,7 @@ func (h *hostTable) purgeLogs(ctx context.Context, fleetName string) {
 func (r *runner) end(a plan.Action, n *node) {
 	if a.Kind == plan.Remove && a.Host == "" {
 		r.forget(n)
-		r.wake.raise()
+		r.wake.Ring()
 		return
 	}
 	client, up := r.term.hosts.reach(n.Host)

@@ -79,7 +79,7 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 		}
 		t.spawn(r.run)
 	}
-	r.wake.raise()
+	r.wake.Ring()
 }
 
 // update swaps a record for what change makes of it. The swap is seen through even if ctx ends first.

@@ -117,6 +117,18 @@ func TestBadReleaseStopsAtTheCanary(t *testing.T) {
 	}
 }
 
+func TestAProgramThatCannotStartIsNotALackOfRoom(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		b.apply("")
+		b.deploy("abort", fleet.Options{})
+		for range 100 {
+			if b.Run(100 * time.Millisecond); b.status("notes").Unplaced > 0 {
+				t.Fatalf("the status is %+v", b.status("notes"))
+			}
+		}
+	})
+}
+
 func TestHealthyReleasePasses(t *testing.T) {
 	for name, c := range map[string]struct {
 		program    string

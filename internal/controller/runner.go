@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/plan"
@@ -35,7 +36,7 @@ type runner struct {
 	data   record.Store
 	ctx    context.Context
 	stop   context.CancelFunc
-	wake   signal
+	wake   clock.Bell
 	events *journal
 
 	// mu guards all below, and every node. No I/O is done under it.
@@ -67,7 +68,7 @@ type runner struct {
 func newRunner(t *term, e *entry, first fleetRecord) *runner {
 	f, now := first.Value, t.now()
 	r := &runner{
-		term: t, entry: e, name: e.name, id: f.ID, preview: f.Parent != "", wake: newSignal(),
+		term: t, entry: e, name: e.name, id: f.ID, preview: f.Parent != "", wake: clock.NewBell(),
 		data:   record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock},
 		record: first,
 		o:      plan.Observed{Epoch: t.Epoch, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}},
@@ -104,7 +105,7 @@ func (r *runner) locked(change func(now time.Duration)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(r.term.now())
-	r.wake.raise()
+	r.wake.Ring()
 }
 
 func (r *runner) hostChanged(name string) {

@@ -65,7 +65,7 @@ func newTerm(ctx context.Context, c *Controller, won *leader.Term) *term {
 // now is never zero, which the planner reads as never.
 func (t *term) now() time.Duration { return t.config.Clock.Now() + time.Hour }
 
-func (t *term) sleep(ctx context.Context, d time.Duration, wake signal) bool {
+func (t *term) sleep(ctx context.Context, d time.Duration, wake clock.Bell) bool {
 	return clock.Wait(ctx, t.config.Clock, d, wake) == nil
 }
 

@@ -116,7 +116,7 @@ func (p *planner) claim(steps []step) {
 	}
 	if chosen != nil {
 		waitsFor = ""
-	} else if p.d.Unplaced > 0 {
+	} else if p.unplaced != "" {
 		waitsFor = p.unplaced
 	}
 	p.condition(TargetReady, waitsFor)

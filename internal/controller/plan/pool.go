@@ -233,14 +233,15 @@ func (p *planner) start(need *need) {
 		need.coming = true
 		return
 	}
-	s := p.place(need)
+	s, tally := p.place(need), p.Tallies[need.release]
 	if s == nil {
-		p.d.Unplaced++
+		if tally.StartFailures == 0 { // Otherwise hosts are shunned for the release's fault, and lack no room.
+			p.d.Unplaced++
+		}
 		return
 	}
 	need.coming = true
 	p.pool.surge++
-	tally := p.Tallies[need.release]
 	adds := need.urgent || need.source == nil // A successor soon frees the room that it takes.
 	if p.Now < max(need.notBefore, tally.FailedAt+backoff(tally.StartFailures)) || adds && p.Now < p.crowdingAllowed(s) {
 		return

@@ -1,19 +1,19 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/admin"
@@ -30,7 +30,6 @@ type logView struct {
 	session
 	query   admin.LogQuery
 	release int
-	mu      sync.Mutex
 }
 
 func logsCommand(g *globals) *cobra.Command {
@@ -69,19 +68,28 @@ func (v *logView) sources(ctx context.Context) ([]admin.LogSource, error) {
 	return sources, err
 }
 
-// print keeps each node's lines together.
+// print keeps each node's lines together. It asks a few nodes ahead, whose lines wait in their pipes.
 func (v *logView) print(ctx context.Context, sources []admin.LogSource) error {
-	logs := make([]bytes.Buffer, len(sources))
-	var group errgroup.Group
-	group.SetLimit(parallelLogs)
-	for i, source := range sources {
-		group.Go(func() error { return v.copy(ctx, source, v.query.Lines, &logs[i]) })
+	logs := make(chan io.Reader, parallelLogs)
+	go func() {
+		defer close(logs)
+		for _, source := range sources {
+			log, w := io.Pipe()
+			logs <- log
+			go func() {
+				lines := bufio.NewWriterSize(w, maxLogLineBytes)
+				w.CloseWithError(errors.Join(v.copy(ctx, source, v.query.Lines, lines), lines.Flush()))
+			}()
+		}
+	}()
+	var failures []error
+	for log := range logs {
+		_, err := io.Copy(v.cmd.OutOrStdout(), log)
+		if failures = append(failures, err); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 	}
-	err := group.Wait()
-	for i := range logs {
-		_, _ = logs[i].WriteTo(v.cmd.OutOrStdout())
-	}
-	return err
+	return errors.Join(failures...)
 }
 
 func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err error) {
@@ -118,19 +126,20 @@ func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err er
 	return err
 }
 
+// copy writes each of a node's records in one call, so that several copies can share a file.
 func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w io.Writer) error {
 	query := v.query
 	query.Node, query.Lines = source.Node, lines
 	splitter := lineSplitter{emit: func(line string) {
-		v.mu.Lock()
-		defer v.mu.Unlock()
 		if v.json {
 			_ = json.NewEncoder(w).Encode(logLine{source, line})
-		} else {
-			for _, part := range unfoldStack(line) {
-				fmt.Fprintf(w, "%s | %s\n", source.Node, printableLine(part))
-			}
+			return
 		}
+		var record []byte
+		for _, part := range unfoldStack(line) {
+			record = fmt.Appendf(record, "%s | %s\n", source.Node, printableLine(part))
+		}
+		_, _ = w.Write(record)
 	}}
 	err := v.Logs(ctx, query, &splitter)
 	if splitter.flush(); err != nil && !isNotFound(err) {

@@ -61,7 +61,7 @@ var errInterrupted = errors.New("interrupted, so nothing was changed")
 // readKeys reads a raw terminal until a line has ended and nothing has followed for pastePause.
 func readKeys(ctx context.Context, input io.Reader) (value []byte, _ error) {
 	const ctrlC, ctrlD, ctrlU, del = 3, 4, 21, 127
-	keys := make(chan byte, maxSecretBytes)
+	keys := make(chan byte, 4096)
 	go func() {
 		defer close(keys)
 		reader := bufio.NewReader(input)

@@ -15,8 +15,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-const maxSecretBytes = 64 << 10
-
 type editEndpoint = admin.Endpoint[admin.Change[fleet.Edit], admin.Receipt]
 
 func envCommand(g *globals) *cobra.Command {
@@ -81,7 +79,7 @@ func readSecret(s session, args []string) (fleet.Edit, error) {
 	if file, ok := terminal(s.cmd.InOrStdin()); ok {
 		value, err = s.askUnseen(file, "Value of "+name+": ")
 	} else {
-		value, err = readInput(s.cmd, "-", maxSecretBytes)
+		value, err = readInput(s.cmd, "-", fleet.MaxEnvBytes)
 	}
 	text := string(value)
 	if line, ok := strings.CutSuffix(text, "\n"); ok && !strings.Contains(line, "\n") {

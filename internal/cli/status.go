@@ -102,7 +102,9 @@ func eventsCommand(g *globals) *cobra.Command {
 		query := admin.EventsQuery{Ref: admin.Ref{Fleet: args[0]}}
 		for {
 			events, err := admin.Events.Call(ctx, s.Client, query)
-			if err != nil {
+			if follow && ctx.Err() != nil {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			if s.json && !follow {

@@ -78,8 +78,14 @@ func (s *server) mountCells() {
 	serve(s, deleteCell, operatorOnly, func(ctx context.Context, c CellRef) (None, error) {
 		return atHolder(ctx, s, c, func(n cellops.Node) (None, error) { return None{}, atMostOnce(n.Delete(ctx, c.Cell)) })
 	})
-	serveStream(s, exportPath, operatorOnly, func(ctx context.Context, c CellRef) (io.ReadCloser, error) {
-		return atHolder(ctx, s, c, func(n cellops.Node) (io.ReadCloser, error) { return n.Export(ctx, c.Cell) })
+	serveStream(s, exportPath, operatorOnly, func(ctx context.Context, c CellRef, w io.Writer) error {
+		file, err := atHolder(ctx, s, c, func(n cellops.Node) (io.ReadCloser, error) { return n.Export(ctx, c.Cell) })
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(w, file)
+		return err
 	})
 	s.serveUpload(importPath, operatorOnly, func(r *http.Request) error {
 		query := r.URL.Query()

@@ -39,7 +39,7 @@ func (c *Client) Logs(ctx context.Context, q LogQuery, w io.Writer) error {
 
 func (s *server) mountLogs() {
 	serve(s, LogSources, ownPreview, s.logSources)
-	serveStream(s, logsPath, ownPreview, s.openLog)
+	serveStream(s, logsPath, ownPreview, s.copyLog)
 }
 
 func (s *server) logSources(ctx context.Context, r Ref) ([]LogSource, error) {
@@ -64,21 +64,32 @@ func (s *server) logSources(ctx context.Context, r Ref) ([]LogSource, error) {
 	return append(ended, running...), err
 }
 
-// openLog takes only a node of the named fleet, since the caller's rights were checked against that name.
-func (s *server) openLog(ctx context.Context, q LogQuery) (io.ReadCloser, error) {
+// copyLog takes only a node of the named fleet, since the caller's rights were checked against that name.
+func (s *server) copyLog(ctx context.Context, q LogQuery, w io.Writer) error {
+	f, err := s.Controller.Fleet(q.Fleet)
+	if err != nil {
+		return err
+	}
 	sources, err := s.logSources(ctx, q.Ref)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	i := slices.IndexFunc(sources, func(source LogSource) bool { return source.Node == q.Node })
+	if i < 0 {
+		return &rpc.Error{Status: http.StatusNotFound, Message: fmt.Sprintf("%s has no node %q", q.Fleet, q.Node)}
 	}
 	hosts, err := s.Controller.Hosts()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if i := slices.IndexFunc(sources, func(source LogSource) bool { return source.Node == q.Node }); i >= 0 {
-		if j := slices.IndexFunc(hosts, func(h fleet.HostStatus) bool { return h.Name == sources[i].Host }); j >= 0 && hosts[j].Reachable {
-			return host.Logs(ctx, s.peers, hosts[j].Addr, q.LogQuery)
-		}
-		return nil, fmt.Errorf("its host %s is out of reach", sources[i].Host)
+	j := slices.IndexFunc(hosts, func(h fleet.HostStatus) bool { return h.Name == sources[i].Host && h.Reachable })
+	if j < 0 {
+		return fmt.Errorf("its host %s is out of reach", sources[i].Host)
 	}
-	return nil, &rpc.Error{Status: http.StatusNotFound, Message: fmt.Sprintf("%s has no node %q", q.Fleet, q.Node)}
+	log, err := host.Logs(ctx, s.peers, hosts[j].Addr, q.LogQuery)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return copyMasked(w, log, maskOf(f, s.vault))
 }

@@ -112,20 +112,13 @@ func serve[In, Out any](s *server, e Endpoint[In, Out], allowed access, f func(c
 }
 
 // serveStream is serve for an answer that is not JSON.
-func serveStream[In about](s *server, path string, allowed access, open func(context.Context, In) (io.ReadCloser, error)) {
+func serveStream[In about](s *server, path string, allowed access, f func(context.Context, In, io.Writer) error) {
 	rpc.HandleStream(s.mux, path, func(ctx context.Context, in In, w io.Writer) error {
-		if err := s.admit(ctx, allowed, in.fleetName()); err != nil {
-			return refusal(err, "")
+		err := s.admit(ctx, allowed, in.fleetName())
+		if err == nil {
+			err = f(ctx, in, w)
 		}
-		stream, err := open(ctx, in)
-		if err != nil {
-			return refusal(err, in.fleetName())
-		}
-		defer stream.Close()
-		if _, err = w.Write(nil); err == nil {
-			_, err = io.Copy(w, stream)
-		}
-		return err
+		return refusal(err, in.fleetName())
 	})
 }
 

@@ -17,8 +17,8 @@ var (
 
 const nameRule = "want 1 to 63 lower-case letters, digits and hyphens, with no hyphen at either end"
 
-// maxEnvBytes bounds a release's settings and secrets, which are part of a record that every step rewrites.
-const maxEnvBytes = 64 << 10
+// MaxEnvBytes bounds a release's settings and secrets, which are part of a record that every step rewrites.
+const MaxEnvBytes = 64 << 10
 
 // CheckName reports why name cannot be that of a fleet, a preview within its fleet, or a token.
 func CheckName(name string) error {
@@ -110,8 +110,8 @@ func (c Config) check() error {
 	for name, sealed := range c.Secrets {
 		size += len(name) + len(sealed)
 	}
-	if size > maxEnvBytes {
-		return invalid("settings and secrets come to %s, and the limit is %s", Bytes(size), Bytes(maxEnvBytes))
+	if size > MaxEnvBytes {
+		return invalid("settings and secrets come to %s, and the limit is %s", Bytes(size), Bytes(MaxEnvBytes))
 	}
 	return nil
 }

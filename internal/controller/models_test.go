@@ -1,11 +1,9 @@
 package controller_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -13,12 +11,12 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/engine/owner"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -186,7 +184,7 @@ func (h *modelHost) start(o host.StartOrder) host.Process {
 				if o.Confined {
 					b.t.Errorf("the confined %s dials %s", id.Name, to.Name)
 				}
-				return nodeClient{n.Process, b.node(to.Addr)}
+				return b.node(to.Addr).reach(n.Process)
 			},
 		})
 		if err == nil {
@@ -251,84 +249,33 @@ func (n *modelNode) report(r *control.Report, share float64) (crashed bool, err 
 	return n.program == "crash" && more > 0, err
 }
 
-// nodeClient implements control.Node and owner.Peer.
-type nodeClient struct {
-	from *world.Process
-	to   *modelNode
+// reach returns the node as another process sees it. A call waits until the node is ready.
+func (n *modelNode) reach(from *world.Process) remote.Node {
+	return remote.Node{From: from, To: n.Process, Engine: n.awaitEngine, Reporter: n.reportWithApp}
 }
 
-func ask[In, Out any](ctx context.Context, c nodeClient, verb string, in In, serve func(*owner.Engine, context.Context, In) (Out, error)) (Out, error) {
-	return world.Call(ctx, world.Message{From: c.from, To: c.to.Process, Verb: verb}, func(ctx context.Context) (out Out, _ error) {
-		select {
-		case <-c.to.ready:
-			return serve(c.to.engine, ctx, in)
-		case <-ctx.Done():
-			return out, ctx.Err()
-		}
-	})
+func (n *modelNode) awaitEngine(ctx context.Context) (*owner.Engine, error) {
+	select {
+	case <-n.ready:
+		return n.engine, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
-func order[In any](ctx context.Context, c nodeClient, verb string, in In, serve func(*owner.Engine, context.Context, In) error) error {
-	_, err := ask(ctx, c, verb, in, func(e *owner.Engine, ctx context.Context, in In) (bool, error) { return true, serve(e, ctx, in) })
-	return err
-}
-
-func (c nodeClient) Report(ctx context.Context, o control.ReportOrder) (control.Report, error) {
-	return ask(ctx, c, "report", o, func(e *owner.Engine, ctx context.Context, o control.ReportOrder) (control.Report, error) {
-		o.WithLoads = true
-		r, err := e.Report(ctx, o)
-		if err != nil {
-			return r, err
-		}
-		var share float64
-		for _, load := range r.Storage.Loads {
-			share += load.Range.Share()
-		}
-		crashed, err := c.to.report(&r, share)
-		if crashed {
-			c.to.exit(false)
-		}
+func (n *modelNode) reportWithApp(e *owner.Engine, ctx context.Context, o control.ReportOrder) (control.Report, error) {
+	o.WithLoads = true
+	r, err := e.Report(ctx, o)
+	if err != nil {
 		return r, err
-	})
-}
-
-func (c nodeClient) Prepare(ctx context.Context, o control.PrepareOrder) error {
-	return order(ctx, c, "prepare", o, (*owner.Engine).Prepare)
-}
-
-func (c nodeClient) Handoff(ctx context.Context, o control.HandoffOrder) error {
-	return order(ctx, c, "handoff", o, (*owner.Engine).Handoff)
-}
-
-func (c nodeClient) Acquire(ctx context.Context, o control.AcquireOrder) error {
-	return order(ctx, c, "acquire", o, (*owner.Engine).Acquire)
-}
-
-func (c nodeClient) Recover(ctx context.Context, o control.RecoverOrder) error {
-	return order(ctx, c, "recover", o, (*owner.Engine).Recover)
-}
-
-func (c nodeClient) Split(ctx context.Context, o control.SplitOrder) error {
-	return order(ctx, c, "split", o, (*owner.Engine).Split)
-}
-
-func (c nodeClient) Retire(ctx context.Context, o control.Order) error {
-	return order(ctx, c, "retire", o, (*owner.Engine).Retire)
-}
-
-func (c nodeClient) Offer(ctx context.Context, ranges []keyspace.Range) ([]lease.Pack, error) {
-	return ask(ctx, c, "offer", ranges, (*owner.Engine).Offer)
-}
-
-func (c nodeClient) Expect(ctx context.Context, n owner.Notice) error {
-	return order(ctx, c, "expect", n, (*owner.Engine).Expect)
-}
-
-func (c nodeClient) Adopt(ctx context.Context, g owner.Parcel) error {
-	return order(ctx, c, "adopt", g, (*owner.Engine).Adopt)
-}
-
-// ReadPack is never needed, because the cells are empty.
-func (nodeClient) ReadPack(context.Context, lease.Pack) (io.ReadCloser, error) {
-	return io.NopCloser(bytes.NewReader(nil)), errors.ErrUnsupported
+	}
+	var share float64
+	for _, load := range r.Storage.Loads {
+		share += load.Range.Share()
+	}
+	crashed, err := n.report(&r, share)
+	if crashed {
+		n.exit(false)
+	}
+	return r, err
 }

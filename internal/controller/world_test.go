@@ -103,7 +103,7 @@ func (b *testbed) addController() {
 		Self: cluster.Leader{Member: cluster.Member{Name: name}}, Cluster: cluster.Config{Secret: "secret"},
 		Bucket: b.bucketFor(p), Credentials: b, Clock: p, Now: b.wall, Log: slog.New(log),
 		DialHost: func(addr string) host.Host { return hostClient{p, b.host(addr)} },
-		DialNode: func(_, addr string) control.Node { return nodeClient{p, b.node(addr)} },
+		DialNode: func(_, addr string) control.Node { return b.node(addr).reach(p) },
 	})
 	b.controllers = append(b.controllers, &member{p, c})
 	go func() {

@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/engine/owner"
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -44,7 +45,7 @@ func (s *simulation) send(client *world.Process, to *node, q request) (answer, e
 	ctx, cancel := clock.WithTimeout(client.Context(), client, requestPatience)
 	defer cancel()
 	before := s.oracle.begin(q)
-	a, err := call(ctx, remote{s, client, to}, "request", fmt.Sprint(q.cell, " ", q.id), q, func(e *owner.Engine, ctx context.Context, q request) (answer, error) {
+	a, err := remote.Call(ctx, s.reach(client, to), "request", fmt.Sprint(q.cell, " ", q.id), q, func(e *owner.Engine, ctx context.Context, q request) (answer, error) {
 		a, err := s.handle(ctx, to, e, q)
 		if err == nil {
 			s.oracle.answering(s.truth(), to.name(), q, a)

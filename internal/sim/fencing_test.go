@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -155,11 +156,11 @@ func TestAStoreOutageCostsNoRestore(t *testing.T) {
 func TestStaleOrdersAreRefused(t *testing.T) {
 	play(t, func(s *script) {
 		handoff := func(o control.Order) error {
-			return s.wait(s.order(s.a, func(n remote, _ control.Order) error {
+			return s.wait(s.order(s.a, func(n remote.Node, _ control.Order) error {
 				return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: s.b.Node, Ranges: whole}}})
 			}))
 		}
-		if s.wait(s.order(s.a, func(n remote, _ control.Order) error {
+		if s.wait(s.order(s.a, func(n remote.Node, _ control.Order) error {
 			return n.Retire(s.client.Context(), control.Order{LeaderEpoch: 2, Target: "a"})
 		})) == nil {
 			t.Error("a node with a lease retired")
@@ -179,7 +180,7 @@ func TestAQuietTimeCountsOnlyIfTheLogHasNotGrownSince(t *testing.T) {
 		s.Run(quiet.For)
 		s.writeMany(s.a, 1)
 		s.Cut("store", "h1", 10*time.Second)
-		s.must(s.wait(s.order(s.b, func(n remote, o control.Order) error {
+		s.must(s.wait(s.order(s.b, func(n remote.Node, o control.Order) error {
 			return n.Recover(s.client.Context(), control.RecoverOrder{Order: o, Lost: "a", Quiet: quiet, Moves: []control.Move{{To: s.b.Node, Ranges: whole}}})
 		})))
 		s.writeMany(s.b, 1)

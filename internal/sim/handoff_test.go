@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -17,7 +18,7 @@ func TestHandoffReadsNothingFromTheStore(t *testing.T) {
 				s.writeMany(s.a, 30)
 				next := s.startNode("next", host, 2)
 				s.Run(time.Second)
-				s.must(s.wait(s.order(next, func(n remote, o control.Order) error {
+				s.must(s.wait(s.order(next, func(n remote.Node, o control.Order) error {
 					return n.Prepare(s.client.Context(), control.PrepareOrder{Order: o, From: s.a.Node, Ranges: whole, Dir: "a"})
 				})))
 				s.writeMany(s.a, 30)

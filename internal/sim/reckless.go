@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -119,7 +120,7 @@ func (r *reckless) order(live []*node) {
 		}
 	}
 	moves := []control.Move{{To: to.Node, Ranges: ranges}}
-	send := func(n *node, f func(context.Context, remote, control.Order) error) {
+	send := func(n *node, f func(context.Context, remote.Node, control.Order) error) {
 		go func() {
 			ctx, cancel := clock.WithTimeout(r.process.Context(), r.process, 20*time.Second)
 			defer cancel()
@@ -131,7 +132,7 @@ func (r *reckless) order(live []*node) {
 		if holder != nil {
 			to = holder
 		}
-		send(to, func(ctx context.Context, n remote, o control.Order) error {
+		send(to, func(ctx context.Context, n remote.Node, o control.Order) error {
 			return n.Acquire(ctx, control.AcquireOrder{Order: o, Ranges: ranges})
 		})
 	case holder.Dead() || choice <= 2 || holder.Paused() && choice <= 8:
@@ -141,7 +142,7 @@ func (r *reckless) order(live []*node) {
 			r.After(watch, "deafen "+holder.name(), func() { r.Cut(r.store.Host, holder.Host, nodelog.LeaseTime) })
 		}
 		for _, fencer := range []*node{agent, to}[:1+r.random.IntN(2)] {
-			send(fencer, func(ctx context.Context, n remote, o control.Order) error {
+			send(fencer, func(ctx context.Context, n remote.Node, o control.Order) error {
 				return r.fence(ctx, n, o, holder, watch, moves)
 			})
 		}
@@ -149,25 +150,27 @@ func (r *reckless) order(live []*node) {
 		if r.random.IntN(8) == 0 {
 			moves[0].To = lease.Node{}
 		}
-		send(holder, func(ctx context.Context, n remote, o control.Order) error {
+		send(holder, func(ctx context.Context, n remote.Node, o control.Order) error {
 			if choice <= 4 {
 				_ = r.dial(r.process, to.Addr).Prepare(ctx, control.PrepareOrder{Order: control.Order{Target: to.name()}, From: holder.Node, Ranges: ranges, Dir: holder.name()})
 			}
 			return n.Handoff(ctx, control.HandoffOrder{Order: o, Moves: moves})
 		})
 	case choice <= 9 && l.Range.Depth() < 4:
-		send(holder, func(ctx context.Context, n remote, o control.Order) error {
+		send(holder, func(ctx context.Context, n remote.Node, o control.Order) error {
 			return n.Split(ctx, control.SplitOrder{Order: o, Ranges: []keyspace.Range{l.Range}})
 		})
 	case choice == 10:
-		send(to, func(ctx context.Context, n remote, o control.Order) error { return n.Retire(ctx, o) })
+		send(to, func(ctx context.Context, n remote.Node, o control.Order) error { return n.Retire(ctx, o) })
 	default:
 		lost := pick(r.random, r.allNodes())
-		send(agent, func(ctx context.Context, n remote, o control.Order) error { return r.fence(ctx, n, o, lost, 0, nil) })
+		send(agent, func(ctx context.Context, n remote.Node, o control.Order) error {
+			return r.fence(ctx, n, o, lost, 0, nil)
+		})
 	}
 }
 
-func (r *reckless) fence(ctx context.Context, fencer remote, o control.Order, lost *node, watch time.Duration, moves []control.Move) error {
+func (r *reckless) fence(ctx context.Context, fencer remote.Node, o control.Order, lost *node, watch time.Duration, moves []control.Move) error {
 	order := control.RecoverOrder{Order: o, Lost: lost.name(), Exited: lost.Dead(), Moves: moves, Dir: lost.name()}
 	if watch > 0 {
 		next, err := nodelog.Head(ctx, r.storeFor(r.process), lost.name(), 0)
@@ -180,7 +183,7 @@ func (r *reckless) fence(ctx context.Context, fencer remote, o control.Order, lo
 		order.Quiet = control.Quiet{Next: next, For: watch}
 	}
 	err := fencer.Recover(ctx, order)
-	r.oracle.unexpected(fencer.to.name(), err)
+	r.oracle.unexpected(fencer.To.Name, err)
 	return err
 }
 
@@ -199,11 +202,11 @@ func (r *reckless) recoverAll(cells []string) error {
 			holders = append(holders, l.Holder.Name)
 		}
 		slices.Sort(holders)
-		remote, order, all := r.dial(p, heir.Addr), control.Order{Target: heir.name()}, keyspace.Level(recklessDepth)
-		err := remote.Acquire(p.Context(), control.AcquireOrder{Order: order, Ranges: all})
+		taker, order, all := r.dial(p, heir.Addr), control.Order{Target: heir.name()}, keyspace.Level(recklessDepth)
+		err := taker.Acquire(p.Context(), control.AcquireOrder{Order: order, Ranges: all})
 		for _, lost := range slices.Compact(holders) {
 			if lost != "" && err == nil {
-				err = remote.Recover(p.Context(), control.RecoverOrder{Order: order, Lost: lost, Exited: true, Moves: []control.Move{{To: heir.Node, Ranges: all}}})
+				err = taker.Recover(p.Context(), control.RecoverOrder{Order: order, Lost: lost, Exited: true, Moves: []control.Move{{To: heir.Node, Ranges: all}}})
 			}
 		}
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -46,7 +47,7 @@ func play(t *testing.T, scene func(*script)) {
 		s.must(lease.Provision(context.Background(), s.truth(), 0))
 		s.a, s.b, s.c = s.startNode("a", "h1", 1), s.startNode("b", "h2", 1), s.startNode("c", "h3", 1)
 		s.Run(time.Second)
-		s.must(s.wait(s.order(s.a, func(n remote, o control.Order) error {
+		s.must(s.wait(s.order(s.a, func(n remote.Node, o control.Order) error {
 			return n.Acquire(s.client.Context(), control.AcquireOrder{Order: o, Ranges: whole})
 		})))
 		scene(s)
@@ -104,18 +105,18 @@ func (s *script) wait(p pending) error {
 	return <-p
 }
 
-func (s *script) order(n *node, f func(remote, control.Order) error) pending {
+func (s *script) order(n *node, f func(remote.Node, control.Order) error) pending {
 	return background(func() error { return f(s.dial(s.client, n.Addr), control.Order{Target: n.name()}) })
 }
 
 func (s *script) handoff(from, to *node) pending {
-	return s.order(from, func(n remote, o control.Order) error {
+	return s.order(from, func(n remote.Node, o control.Order) error {
 		return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: to.Node, Ranges: whole}}})
 	})
 }
 
 func (s *script) recover(lost, by *node) pending {
-	return s.order(by, func(n remote, o control.Order) error {
+	return s.order(by, func(n remote.Node, o control.Order) error {
 		return n.Recover(s.client.Context(), control.RecoverOrder{
 			Order: o, Lost: lost.name(), Exited: lost.Dead(), Dir: lost.name(), Moves: []control.Move{{To: by.Node, Ranges: whole}},
 		})
@@ -123,7 +124,7 @@ func (s *script) recover(lost, by *node) pending {
 }
 
 func (s *script) report(n *node) (r control.Report) {
-	s.must(s.wait(s.order(n, func(n remote, o control.Order) (err error) {
+	s.must(s.wait(s.order(n, func(n remote.Node, o control.Order) (err error) {
 		r, err = n.Report(s.client.Context(), control.ReportOrder{Order: o})
 		return err
 	})))

@@ -146,7 +146,7 @@ func narrate(before, after fleet.Fleet) []fleet.Event {
 	tell(rollout.Verdict != "" && was.Rollout.Verdict == "", "verdict", say("release %d is bad: %s", rollout.Release, rollout.Verdict))
 	tell(!rollout.Ended.IsZero() && was.Rollout.Ended.IsZero(), "complete",
 		say("release %d is on every cell, after %d steps in %s", rollout.Release, rollout.Steps, rollout.Ended.Sub(rollout.Began).Round(time.Millisecond)))
-	tell(is.Asleep && !was.Asleep, "sleep", say("asleep: it was idle"))
+	tell(is.Asleep && !was.Asleep, "sleep", say("asleep until its next request"))
 	tell(!is.Asleep && was.Asleep, "wake", say("waking"))
 	tell(after.Deleted && !before.Deleted, "delete", say("deleting the fleet"))
 	return events

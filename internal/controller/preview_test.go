@@ -135,6 +135,29 @@ func TestDeletionOutlivesTheLeader(t *testing.T) {
 	}
 }
 
+func TestAPreviewThatCannotStartSleepsUntilItIsMended(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.apply("")
+		parent, err := b.leader().Fleet("notes")
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.update(pr, func(f fleet.Fleet) (fleet.Fleet, error) {
+			return f.DeployPreview(parent, fleet.PreviewOrder{Name: "pr", Digest: "abort", TTL: time.Hour}, "p1", b.wall())
+		})
+		b.awaitSleep(pr)
+		started := len(b.nodes)
+		b.Run(time.Minute)
+		b.wake(pr)
+		b.Run(time.Minute)
+		if s := b.status(pr); len(b.nodes) != started+1 || !s.Asleep || !strings.HasPrefix(s.Verdict, "never ready") {
+			t.Errorf("one waking started %d nodes, and the status is %+v", len(b.nodes)-started, s)
+		}
+		b.createPreview("pr", "p1", time.Hour)
+		b.awaitServing(pr, time.Second)
+	})
+}
+
 func TestPreviewExpiresAndStartsAfresh(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.apply("previews: {idle: 5s}")

@@ -206,6 +206,10 @@ func (p *planner) provide() {
 	if fallback := max(p.Floor, p.lastCompleted()); p.roll.halted && fallback != 0 {
 		release = fallback
 	}
+	if p.stillborn(release) {
+		p.next.Asleep = true
+		return
+	}
 	needs := make([]*need, max(p.missing(), 0))
 	for i := range needs {
 		needs[i] = &need{release: release, urgent: true, why: "to serve ranges that have no holder"}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -30,6 +31,14 @@ func (p *planner) drowsy() bool {
 	report := p.holders[0].Report
 	timerNear := report.Storage.NextWake != 0 && p.untilTimer(report.Storage.NextWake) < p.idleTime()
 	return min(report.Traffic.Idle, report.Uptime) >= p.idleTime() && report.Traffic.Sockets == 0 && !timerNear
+}
+
+// stillborn reports whether a preview has just failed again to start a release that is judged
+// bad. It then sleeps, so that it keeps no sibling's place, and tries once for each waking.
+func (p *planner) stillborn(release int) bool {
+	tally := p.Tallies[release]
+	return p.preview() && p.f.Progress.Verdict(release) != "" && p.Now < tally.FailedAt+backoff(tally.StartFailures) &&
+		!slices.ContainsFunc(p.Nodes, func(n *Node) bool { return !n.Gone() })
 }
 
 func (p *planner) untilTimer(unixMilli int64) time.Duration {

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -129,8 +131,8 @@ func forgetCommand(g *globals) *cobra.Command {
 
 // s3Flags name a bucket other than Sluice's own store.
 type s3Flags struct {
-	endpoint string
-	bucket   bucket.Config
+	endpoint, caFile string
+	bucket           bucket.Config
 }
 
 func (f *s3Flags) add(cmd *cobra.Command) {
@@ -139,6 +141,7 @@ func (f *s3Flags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.bucket.Bucket, "s3-bucket", "", "the bucket, which must exist")
 	flags.StringVar(&f.bucket.Region, "s3-region", "us-east-1", "the bucket's region")
 	flags.StringVar(&f.bucket.Prefix, "s3-prefix", "", "what begins every key, such as sluice/")
+	flags.StringVar(&f.caFile, "s3-ca", "", "a PEM `file` of the authorities to trust for S3 and STS, in place of the system's")
 	flags.StringVar(&f.bucket.STS.Endpoint, "sts-endpoint", "", "the `URL` of the service that limits credentials to a prefix, which previews need")
 	flags.StringVar(&f.bucket.STS.RoleARN, "sts-role", "", "the `ARN` of the role to assume there")
 	cmd.MarkFlagsRequiredTogether("s3-endpoint", "s3-bucket")
@@ -154,6 +157,13 @@ func (f s3Flags) config() (bucket.Config, error) {
 	c.Endpoints, c.AccessKey, c.SecretKey = []string{f.endpoint}, os.Getenv("SLUICE_S3_ACCESS_KEY"), os.Getenv("SLUICE_S3_SECRET_KEY")
 	if c.AccessKey == "" || c.SecretKey == "" {
 		return c, badInput("--s3-endpoint needs SLUICE_S3_ACCESS_KEY and SLUICE_S3_SECRET_KEY in the environment")
+	}
+	if f.caFile != "" {
+		ca, err := os.ReadFile(f.caFile)
+		if err != nil || len(ca) == 0 {
+			return c, badInput("--s3-ca: %w", cmp.Or(err, errors.New("the file is empty")))
+		}
+		c.CA = string(ca)
 	}
 	return c, nil
 }

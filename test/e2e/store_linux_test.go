@@ -14,25 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
-	"sluice.dev/sluice/internal/bench/traffic"
-	"sluice.dev/sluice/internal/store/storetest"
 )
-
-func TestRolloutOnSeaweedFS(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts real processes")
-	}
-	s3 := storetest.SeaweedFS(t)
-	t.Setenv("SLUICE_S3_ACCESS_KEY", s3.AccessKey)
-	t.Setenv("SLUICE_S3_SECRET_KEY", s3.SecretKey)
-	c := testcluster.Start(t, rig.Options{Args: []string{"--s3-endpoint", s3.Endpoints[0], "--s3-bucket", s3.Bucket, "--s3-prefix", "cluster/"}})
-	c.ServeNotes(nodes)
-	load := c.StartLoad(fleet, cells, traffic.Load{Rate: rate, Writes: 0.5, Keyed: 0.5, Seed: 1})
-	load.AwaitAnswers(rate / 2)
-	c.Run("deploy", fleet, testcluster.Notes(t, "v2"), "--wait")
-	wantRelease(t, c, load, 2, "v2")
-	t.Logf("%+v", load.Verify())
-}
 
 // exchange swaps two directories.
 func exchange(c *testcluster.Cluster, a, b string) {

@@ -78,6 +78,8 @@ type Config struct {
 	SessionToken string   `json:"sessionToken,omitempty"`
 	// Pin, if set, names the only key that https endpoints may have, in place of the system's roots.
 	Pin string `json:"pin,omitempty"`
+	// CA, if set, has in PEM the only authorities that may vouch for https endpoints, that of STS included.
+	CA string `json:"ca,omitempty"`
 	// Dial, if set, makes the connections: a confined node cannot open its own.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error) `json:"-"`
 	// STS says how to limit credentials to a prefix on a store other than Sluice's own.

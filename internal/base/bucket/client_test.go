@@ -38,6 +38,9 @@ func plain(t *testing.T, root bucket.Config) bucket.Config {
 	return serve(t, proxy.ServeHTTP)
 }
 
+const sessionReply = `<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>` +
+	`<SessionToken>token</SessionToken><Expiration>2030-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>`
+
 func reject(w http.ResponseWriter, status int, code string) {
 	w.WriteHeader(status)
 	fmt.Fprintf(w, "<Error><Code>%s</Code><Message>why</Message></Error>", code)
@@ -82,19 +85,40 @@ func TestRejectionsAreClassifiedAndNeverResent(t *testing.T) {
 	}
 }
 
-func TestSignsByTheStoresClock(t *testing.T) {
-	b := storetest.Open(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+func threeHoursAhead(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		now := time.Now().Add(3 * time.Hour).UTC()
 		w.Header().Set("Date", now.Format(http.TimeFormat))
 		if now.Sub(must(time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")))).Abs() > time.Minute {
 			reject(w, http.StatusForbidden, "RequestTimeTooSkewed")
+			return
 		}
-	}))
+		next(w, r)
+	}
+}
+
+func TestSignsByTheStoresClock(t *testing.T) {
+	b := storetest.Open(t, serve(t, threeHoursAhead(func(http.ResponseWriter, *http.Request) {})))
 	if _, err := b.Get(t.Context(), "k"); err == nil || errors.Is(err, bucket.ErrRefused) {
 		t.Errorf("the first attempt: %v", err)
 	}
 	wantError(t, "a Get", errorOf(b.Get(t.Context(), "k")), nil)
 	wantError(t, "a Delete", b.Delete(t.Context(), "k"), nil)
+}
+
+func TestAssumesARoleByTheStoresClock(t *testing.T) {
+	ctx, root := t.Context(), serve(t, threeHoursAhead(func(w http.ResponseWriter, _ *http.Request) { reject(w, http.StatusNotFound, "NoSuchKey") }))
+	root.STS = bucket.STS{RoleARN: "arn:aws-cn:iam::123456789012:role/previews", Endpoint: serve(t, threeHoursAhead(func(w http.ResponseWriter, r *http.Request) {
+		if policy := r.FormValue("Policy"); !strings.Contains(policy, `"arn:aws-cn:s3:::sluice"`) {
+			t.Errorf("the policy is not for the role's partition: %s", policy)
+		}
+		fmt.Fprint(w, sessionReply)
+	})).Endpoints[0]}
+	issuer := must(bucket.NewIssuer(root))
+	if _, err := issuer.Issue(ctx, "data/1/", bucket.Untrusted); err == nil || errors.Is(err, bucket.ErrRefused) {
+		t.Errorf("the first attempt: %v", err)
+	}
+	wantError(t, "the second attempt", errorOf(issuer.Issue(ctx, "data/1/", bucket.Untrusted)), nil)
 }
 
 // bent is a store that carries out conditional writes in its own way.
@@ -131,13 +155,35 @@ func TestProbeNamesTheFlaw(t *testing.T) {
 	}
 }
 
+// forgetful is a store that checks conditions only against objects that exist.
+type forgetful struct{ bucket.Bucket }
+
+func (f forgetful) Put(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
+	etag, err := f.Bucket.Put(ctx, key, data, when)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return f.Bucket.Put(ctx, key, data, always)
+	}
+	return etag, err
+}
+
+func TestProbeRefusesAStoreThatSwapsMissingKeys(t *testing.T) {
+	ctx, b := t.Context(), forgetful{bucket.NewMemory()}
+	must(b.Put(ctx, bucket.ProbeKey, []byte("from before"), always))
+	if err := bucket.Probe(ctx, b); !errors.Is(err, bucket.ErrUnsound) || !strings.Contains(err.Error(), "does not exist") {
+		t.Errorf("got %v", err)
+	}
+	if left := keysOf(b.List(ctx, "", "")); len(left) > 0 {
+		t.Errorf("%q are left", left)
+	}
+}
+
 func TestProbeOfASoundStore(t *testing.T) {
 	ctx, root := t.Context(), storetest.Start(t).Config
 	b, admin := storetest.Open(t, root), must(store.NewClient(root))
 	wantError(t, "the first Probe", bucket.Probe(ctx, b), nil)
 	before := must(admin.Stats(ctx))
 	wantError(t, "the second Probe", bucket.Probe(ctx, b), nil)
-	if cost := must(admin.Stats(ctx)).Since(before); cost.Sum(store.Series{}).Requests != 2 || cost.Commits != 0 {
+	if cost := must(admin.Stats(ctx)).Since(before); cost.Sum(store.Series{}).Requests != 3 || cost.Commits != 0 {
 		t.Errorf("a later probe cost %+v", cost)
 	}
 
@@ -182,14 +228,13 @@ func TestCredentialsOnAnyS3(t *testing.T) {
 		`{"Effect":"Allow","Action":["s3:GetObject","s3:PutObject","s3:DeleteObject"],"Resource":"arn:aws:s3:::sluice/prod/data/1/*"},` +
 		`{"Effect":"Allow","Action":["s3:ListBucket"],"Resource":"arn:aws:s3:::sluice","Condition":{"StringLike":{"s3:prefix":"prod/data/1/*"}}}]}`
 	root.STS = bucket.STS{RoleARN: "arn:aws:iam::123456789012:role/previews", Endpoint: serve(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.FormValue("Action") != "AssumeRole" || r.FormValue("Policy") != policy {
+		if r.FormValue("Action") != "AssumeRole" || r.FormValue("Policy") != policy || r.FormValue("DurationSeconds") != "3600" {
 			t.Errorf("STS was asked %v", r.Form)
 		}
-		fmt.Fprint(w, `<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>`+
-			`<SessionToken>token</SessionToken><Expiration>2030-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>`)
+		fmt.Fprint(w, sessionReply)
 	}).Endpoints[0]}
 	got := issue(t, root, "data/1/")
-	if got.AccessKey != "id" || got.SecretKey != "secret" || got.SessionToken != "token" || got.Expires.Year() != 2030 || got.STS != (bucket.STS{}) {
+	if got.AccessKey != "id" || got.SecretKey != "secret" || got.SessionToken != "token" || got.STS != (bucket.STS{}) {
 		t.Errorf("a preview got %+v", got)
 	}
 	if _, err := must(bucket.NewIssuer(root)).Issue(ctx, "data/*/", bucket.Untrusted); err == nil {
@@ -208,5 +253,7 @@ func TestSessionTellsMissingFromForbidden(t *testing.T) {
 	session.SessionToken = "token"
 	b := storetest.Open(t, session)
 	wantError(t, "an unlisted key", errorOf(b.Get(t.Context(), "k")), bucket.ErrNotFound)
+	wantError(t, "a swap of an unlisted key", errorOf(b.Put(t.Context(), "k", nil, bucket.Condition{IfMatch: `"0"`})), bucket.ErrNotFound)
+	wantError(t, "a create", errorOf(b.Put(t.Context(), "k", nil, bucket.Condition{IfAbsent: true})), bucket.ErrRefused)
 	wantError(t, "a listed key", errorOf(b.Get(t.Context(), "k1")), bucket.ErrRefused)
 }

@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -73,15 +75,26 @@ func newTransport(c Config, connections int) *http.Transport {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
+	trust := rpc.ClientTLS(c.Pin)
+	if trust == nil && c.CA != "" {
+		trust = &tls.Config{RootCAs: c.authorities()}
+	}
 	return &http.Transport{
 		DialContext:         dial,
-		TLSClientConfig:     rpc.ClientTLS(c.Pin),
+		TLSClientConfig:     trust,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxConnsPerHost:     connections,
 		MaxIdleConnsPerHost: connections,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}
+}
+
+// authorities is empty if CA has no certificate.
+func (c Config) authorities() *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM([]byte(c.CA))
+	return pool
 }
 
 func (l *lanes) roundTrip(request *http.Request, via lane) (*http.Response, error) {

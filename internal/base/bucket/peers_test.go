@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,8 +20,8 @@ import (
 )
 
 func TestSeaweedFSKeepsTheContract(t *testing.T) {
-	// This takes minutes, since it spends a second or more on each writer that finds a key locked.
-	testContract(t, persistent{storetest.Open(t, storetest.SeaweedFS(t))}, bucket.ErrPrecondition)
+	t.Parallel() // It waits seconds for each writer that finds a key locked.
+	testContract(t, persistent{storetest.Open(t, storetest.SeaweedFS(t).Config)}, bucket.ErrPrecondition)
 }
 
 // persistent repeats writes as Sluice does, since SeaweedFS answers some with 500 while it starts.
@@ -110,5 +112,69 @@ func TestRcloneDrivesTheStore(t *testing.T) {
 	run("purge", remote)
 	if got := keysOf(b.List(t.Context(), "", "")); len(got) > 0 {
 		t.Errorf("%q are left", got)
+	}
+}
+
+func TestASessionOnMinIOReachesOnlyItsPrefix(t *testing.T) {
+	t.Parallel()
+	root := storetest.MinIO(t).Config
+	root.Prefix = "prod/"
+	ctx, whole, issued := t.Context(), storetest.Open(t, root), issue(t, root, "data/1/")
+	own := storetest.Open(t, issued)
+	wantError(t, "Get of a missing key", errorOf(own.Get(ctx, "k")), bucket.ErrNotFound)
+	etag := must(own.Put(ctx, "k", []byte("one"), bucket.Condition{IfAbsent: true}))
+	must(own.Put(ctx, "k", []byte("two"), bucket.Condition{IfMatch: etag}))
+	if got, keys := must(own.Get(ctx, "k")), keysOf(own.List(ctx, "", "")); string(got.Data) != "two" || !slices.Equal(keys, []string{"k"}) {
+		t.Errorf("the session sees %q in %q", got.Data, keys)
+	}
+	wantError(t, "Delete", own.Delete(ctx, "k"), nil)
+	wantError(t, "Get of a deleted key", errorOf(own.Get(ctx, "k")), bucket.ErrNotFound)
+
+	issued.Prefix = root.Prefix
+	beyond := storetest.Open(t, issued)
+	for _, key := range []string{"data/2/k", "data/10/k", "meta/k"} {
+		must(whole.Put(ctx, key, []byte("the parent's"), always))
+		wantError(t, "Get of "+key, errorOf(beyond.Get(ctx, key)), bucket.ErrRefused)
+		wantError(t, "Put of "+key, errorOf(beyond.Put(ctx, key, []byte("the preview's"), always)), bucket.ErrRefused)
+		wantError(t, "Delete of "+key, beyond.Delete(ctx, key), bucket.ErrRefused)
+		wantError(t, "Delete of "+key+" beside a key of its own", beyond.Delete(ctx, "data/1/k", key), bucket.ErrRefused)
+		if got := must(whole.Get(ctx, key)); string(got.Data) != "the parent's" {
+			t.Errorf("%s has become %q", key, got.Data)
+		}
+	}
+	for _, prefix := range []string{"", "data/", "data/1", "data/2/", "meta/"} {
+		wantError(t, "List of "+prefix, errorOf(beyond.List(ctx, prefix, "")), bucket.ErrRefused)
+	}
+}
+
+func TestMendedMinIOKeepsTheContract(t *testing.T) {
+	t.Parallel()
+	testContract(t, storetest.Open(t, storetest.MendedMinIO(t).Config), bucket.ErrNotFound)
+}
+
+func TestProbeRefusesMinIOIfItSwapsMissingKeys(t *testing.T) {
+	t.Parallel()
+	ctx, b := t.Context(), storetest.Open(t, storetest.MinIO(t).Config)
+	var want error
+	if _, err := b.Put(ctx, "missing", []byte("v"), bucket.Condition{IfMatch: `"0123456789abcdef0123456789abcdef"`}); err == nil {
+		want = bucket.ErrUnsound
+	}
+	for i := range 10 {
+		wantError(t, "a first Probe", bucket.Probe(ctx, bucket.Within(b, fmt.Sprint(i, "/"))), want)
+	}
+	must(b.Put(ctx, bucket.ProbeKey, []byte("from before"), always))
+	wantError(t, "a later Probe", bucket.Probe(ctx, b), want)
+}
+
+func TestAnUnknownAuthorityIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	config := storetest.MinIO(t).Config
+	config.CA = ""
+	if _, err := storetest.Open(t, config).Get(t.Context(), "ready"); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("with the system's roots: %v", err)
+	}
+	config.CA = "not PEM"
+	if _, err := bucket.Open(config); err == nil {
+		t.Error("a CA without a certificate was accepted")
 	}
 }

@@ -20,26 +20,33 @@ const (
 	probeRetries = 3
 )
 
+// write is a conditional PUT that Probe tries.
+type write struct {
+	key  string
+	when Condition
+}
+
 // Probe checks that the store rejects the writes that fencing needs it to. That
 // takes one round trip, or two the first time, when swaps are also made to race.
 // It waits out an unreachable store until ctx ends, but not ErrRefused or ErrBehind.
 func Probe(ctx context.Context, b Bucket) error {
 	var etag string // of the object, if this call created it
+	missingKey := ProbeKey + "-" + rand.Text()
 	for range probeRetries {
-		conditions := []Condition{{IfAbsent: true}, {IfMatch: staleETag}}
+		writes := []write{{ProbeKey, Condition{IfAbsent: true}}, {ProbeKey, Condition{IfMatch: staleETag}}, {missingKey, Condition{IfMatch: staleETag}}}
 		if etag != "" {
-			conditions = append(conditions, slices.Repeat([]Condition{{IfMatch: etag}}, racingSwaps)...)
+			writes = append(writes, slices.Repeat([]write{{ProbeKey, Condition{IfMatch: etag}}}, racingSwaps)...)
 		}
-		results, err := fanOut(conditions, func(when Condition) (attempt, error) { return tryPut(ctx, b, when) })
+		results, err := fanOut(writes, func(w write) (attempt, error) { return tryPut(ctx, b, w) })
 		if err != nil {
 			return fmt.Errorf("probe the store: %w", err)
 		}
 		create, stale := results[0], results[1]
-		fault := judge(etag != "", create, stale, results[2:])
+		fault := judge(etag != "", create, stale, results[2], results[3:])
 		switch {
 		case fault != "":
 			// The next probe must run the whole test again.
-			return errors.Join(fmt.Errorf("%w: %s", ErrUnsound, fault), b.Delete(ctx, ProbeKey))
+			return errors.Join(fmt.Errorf("%w: %s", ErrUnsound, fault), b.Delete(ctx, ProbeKey, missingKey))
 		case create.won():
 			etag = create.etag
 		case !stale.missing:
@@ -50,7 +57,7 @@ func Probe(ctx context.Context, b Bucket) error {
 }
 
 // judge describes what a store did wrong in one round, if anything.
-func judge(existed bool, create, stale attempt, swaps []attempt) string {
+func judge(existed bool, create, stale, ofMissing attempt, swaps []attempt) string {
 	winners, unsure := 0, false
 	for _, swap := range swaps {
 		if swap.won() {
@@ -59,6 +66,8 @@ func judge(existed bool, create, stale attempt, swaps []attempt) string {
 		unsure = unsure || swap.retried
 	}
 	switch {
+	case ofMissing.won():
+		return "it accepted a PUT whose If-Match named a wrong ETag, for a key that does not exist"
 	case stale.won():
 		return "it accepted a PUT whose If-Match named a wrong ETag"
 	case existed && create.won():
@@ -80,11 +89,11 @@ type attempt struct {
 
 func (a attempt) won() bool { return a.etag != "" }
 
-func tryPut(ctx context.Context, b Bucket, when Condition) (attempt, error) {
+func tryPut(ctx context.Context, b Bucket, w write) (attempt, error) {
 	data, tries := []byte(rand.Text()), 0
 	etag, err := insist(ctx, func(ctx context.Context) (string, error) {
 		tries++
-		return b.Put(ctx, ProbeKey, data, when)
+		return b.Put(ctx, w.key, data, w.when)
 	})
 	switch {
 	case err == nil && etag == "":

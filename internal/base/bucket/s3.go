@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -56,6 +57,8 @@ func newClient(c Config) (*client, error) {
 		return nil, errors.New("the store needs a bucket name, without a slash")
 	case c.AccessKey == "" || c.SecretKey == "":
 		return nil, errors.New("the store needs an access key and a secret key")
+	case c.CA != "" && c.authorities().Equal(x509.NewCertPool()):
+		return nil, errors.New("the store's CA has no certificate in PEM")
 	}
 	c.Region = cmp.Or(c.Region, defaultRegion)
 	opened := &client{config: c, alarm: rate.Sometimes{Interval: 10 * time.Second}}
@@ -82,7 +85,8 @@ func (c *client) object(ctx context.Context, key string, request call) (*http.Re
 		return reply, nil
 	}
 	// S3 hides a key's absence behind 403 from those who may not list the bucket, and a session may list only its prefix.
-	if r := rejectionOf(err); r != nil && r.Code == "AccessDenied" && c.config.SessionToken != "" && request.method == http.MethodGet {
+	needsObject := request.method == http.MethodGet || request.header.Get("If-Match") != ""
+	if r := rejectionOf(err); r != nil && r.Code == "AccessDenied" && c.config.SessionToken != "" && needsObject {
 		listed, listErr := c.listAt(ctx, c.home(key), key, "")
 		if listErr == nil && !slices.ContainsFunc(listed, func(i Info) bool { return i.Key == key }) {
 			return nil, ErrNotFound

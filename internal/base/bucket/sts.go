@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
@@ -23,6 +24,14 @@ type STS struct {
 	SessionSeconds int32 `json:"sessionSeconds,omitempty"`
 }
 
+// Session returns how long an untrusted program's credentials last, or zero if they do not lapse.
+func (s STS) Session() time.Duration {
+	if s.RoleARN == "" {
+		return 0
+	}
+	return time.Duration(cmp.Or(s.SessionSeconds, defaultSessionSeconds)) * time.Second
+}
+
 // assumeRole gives issued the credentials of a session that reaches only its prefix.
 func assumeRole(ctx context.Context, root *client, issued Config) (Config, error) {
 	settings := root.config.STS
@@ -33,18 +42,19 @@ func assumeRole(ctx context.Context, root *client, issued Config) (Config, error
 	if err != nil {
 		return Config{}, err
 	}
-	transport := newTransport(Config{}, 1)
+	transport := newTransport(Config{CA: root.config.CA}, 1)
 	defer transport.CloseIdleConnections()
 	reply, err := sts.New(sts.Options{
 		BaseEndpoint: &settings.Endpoint,
 		Region:       issued.Region,
 		Credentials:  root.config.provider(),
 		HTTPClient:   &http.Client{Transport: transport},
+		HTTPSignerV4: root.endpoints[0], // It has learnt how wrong this host's clock is.
 		Retryer:      aws.NopRetryer{},
 	}).AssumeRole(ctx, &sts.AssumeRoleInput{
 		RoleArn:         &settings.RoleARN,
 		RoleSessionName: aws.String("sluice-preview"),
-		DurationSeconds: aws.Int32(cmp.Or(settings.SessionSeconds, defaultSessionSeconds)),
+		DurationSeconds: aws.Int32(int32(settings.Session().Seconds())),
 		Policy:          &policy,
 	})
 	if err != nil {
@@ -75,7 +85,12 @@ func sessionPolicy(roleARN, bucket, prefix string) (string, error) {
 	if strings.ContainsAny(bucket+prefix, "*?$") {
 		return "", fmt.Errorf("%q would be a pattern in a policy, not a prefix", bucket+"/"+prefix)
 	}
-	arn := "arn:" + role[1] + ":s3:::" + bucket
+	// Other servers name their roles as they like, and their buckets as Amazon's main partition does.
+	partition := "aws"
+	if strings.HasPrefix(role[1], "aws-") {
+		partition = role[1]
+	}
+	arn := "arn:" + partition + ":s3:::" + bucket
 	policy, err := json.Marshal(struct {
 		Version   string
 		Statement []statement

@@ -378,3 +378,15 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+func TestArgumentsOfAFailedStatementStayInTheirCell(t *testing.T) {
+	p, seen := newPool(t), sql.NullString{}
+	for _, args := range [][]any{{sql.Named("a", "a secret"), "one", "too many"}, {sql.Named("b", 1)}} {
+		err := (&cell{}).transact(p, func(s *Session) error {
+			return s.RunApp(func(tx *sql.Tx) { _ = tx.QueryRow(`SELECT :a WHERE :b NOTNULL`, args...).Scan(&seen) })
+		})
+		if err != nil || seen.Valid {
+			t.Fatalf("a parameter that was not given is %q; %v", seen.String, err)
+		}
+	}
+}

@@ -19,6 +19,7 @@ type (
 		driver.Stmt
 		driver.StmtQueryContext
 		driver.NamedValueChecker
+		ClearBindings() error
 	}
 	cursor interface {
 		driver.RowsColumnTypeDatabaseTypeName
@@ -126,10 +127,19 @@ func (s *appStmt) Close() error {
 	})
 }
 
+// start binds the arguments. If one fails, the library leaves those before it bound, for the next cell to read.
+func (s *appStmt) start(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
+	rows, err := s.compiled.QueryContext(either{s.session.ctx, ctx}, args)
+	if err != nil {
+		return nil, errors.Join(err, s.compiled.ClearBindings())
+	}
+	return rows, nil
+}
+
 // ExecContext steps through a query, because the library's own would reset last_insert_rowid() first.
 func (s *appStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
 	return s.session.exec(func(*conn) error {
-		rows, err := s.compiled.QueryContext(either{s.session.ctx, ctx}, args)
+		rows, err := s.start(ctx, args)
 		if err != nil {
 			return err
 		}
@@ -148,7 +158,7 @@ func (s *appStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (dr
 func (s *appStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
 	result := &appRows{session: s.session}
 	return result, s.session.asApp(func(*conn) error {
-		rows, err := s.compiled.QueryContext(either{s.session.ctx, ctx}, args)
+		rows, err := s.start(ctx, args)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // Each step of a socket is numbered or safe to repeat, so none has a retry window. None counts lost nodes
-// either, since a socket must outlast them: a message that kills its nodes gets its cell suspended.
+// either, since a socket must outlast them: the third node fails a message that has killed two.
 var (
 	sendPatience    = patience{hold: 2 * time.Minute, total: forever, losses: math.MaxInt, insist: true}
 	receivePatience = patience{hold: forever, total: forever, losses: math.MaxInt, insist: true}

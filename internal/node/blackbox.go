@@ -17,13 +17,15 @@ import (
 )
 
 // The black box is a file of 64-bit words: its version, the release, maxSuspects
-// pairs of a cell's hash and its strikes, and the hashes of the cells whose handlers are running.
+// triples of a cell's hash, an event and strikes, and a cell's hash and an event for each handler that is running.
 const (
 	blackBoxName    = "running"
-	blackBoxVersion = 1
+	blackBoxVersion = 2
 	maxSuspects     = 256
+	suspectWords    = 3
+	slotWords       = 2
 	firstSuspect    = 2
-	firstSlot       = firstSuspect + 2*maxSuspects
+	firstSlot       = firstSuspect + suspectWords*maxSuspects
 	maxBlackBoxSize = 1 << 20
 	noBlackBox      = "a cell that crashes this node will not be known to its successor"
 
@@ -37,6 +39,9 @@ const (
 
 // blackBox tells a node's successor on the same host which cells may have killed
 // it. It is a shared mapping, so it costs no system call and outlives any death of the process.
+//
+// How the process ended is no evidence: the kernel ends one that takes all memory just as an
+// operator would. A strike is taken back instead, once its event has been handled again without harm.
 type blackBox struct {
 	words    []byte
 	release  int
@@ -44,14 +49,25 @@ type blackBox struct {
 }
 
 type suspect struct {
+	sighting
+	until time.Time
+	// acquitted says that the strike for event has been taken back.
+	acquitted bool
+}
+
+// sighting is what a dead node's black box says of a cell.
+type sighting struct {
+	// strikes includes that death, if the cell was running. event earned the last of them.
 	strikes uint64
-	until   time.Time
+	event   eventID
+	running bool
+	// twice says that the same event earned the strike before.
+	twice bool
 }
 
 func openBlackBox(dir string, release, slots int) *blackBox {
-	b := &blackBox{words: make([]byte, 8*(firstSlot+slots)), release: release, suspects: map[keyspace.Hash]suspect{}}
-	b.put(0, blackBoxVersion)
-	b.put(1, uint64(release))
+	b := &blackBox{words: make([]byte, 8*(firstSlot+slotWords*slots)), release: release, suspects: map[keyspace.Hash]suspect{}}
+	b.put(0, blackBoxVersion, uint64(release))
 	if err := b.mapTo(filepath.Join(dir, blackBoxName)); err != nil {
 		slog.Warn(noBlackBox, "error", err)
 	}
@@ -75,7 +91,7 @@ func (b *blackBox) mapTo(path string) error {
 }
 
 // put gives up the file if a damaged disk makes the mapping fault.
-func (b *blackBox) put(word int, value uint64) {
+func (b *blackBox) put(word int, values ...uint64) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if fault := recover(); fault != nil {
@@ -83,11 +99,15 @@ func (b *blackBox) put(word int, value uint64) {
 			b.words = make([]byte, len(b.words))
 		}
 	}()
-	binary.LittleEndian.PutUint64(b.words[8*word:], value)
+	for i, value := range values {
+		binary.LittleEndian.PutUint64(b.words[8*(word+i):], value)
+	}
 }
 
-// set notes the cell that runs in a slot, or zero for none.
-func (b *blackBox) set(slot int, cell keyspace.Hash) { b.put(firstSlot+slot, uint64(cell)) }
+// set notes what runs in a slot, or a zero cell for nothing.
+func (b *blackBox) set(slot int, cell keyspace.Hash, event eventID) {
+	b.put(firstSlot+slotWords*slot, uint64(cell), uint64(event))
+}
 
 // quarantine returns how much longer a cell is suspended.
 func (b *blackBox) quarantine(cell keyspace.Hash) time.Duration {
@@ -103,17 +123,32 @@ func (b *blackBox) quarantine(cell keyspace.Hash) time.Duration {
 	return left
 }
 
+// fatal reports whether an event was being handled at both of its cell's last two deaths.
+func (b *blackBox) fatal(cell keyspace.Hash, event eventID) bool {
+	s := b.suspects[cell]
+	return s.twice && s.event == event
+}
+
+// acquit notes that an event has been handled to the end.
+func (b *blackBox) acquit(cell keyspace.Hash, event eventID) {
+	if s := b.suspects[cell]; event != 0 && s.event == event && !s.acquitted {
+		s.strikes, s.twice, s.acquitted = s.strikes-1, false, true
+		b.suspects[cell] = s
+		b.writeSuspects()
+	}
+}
+
 // inherit is safe to repeat.
 func (b *blackBox) inherit(found map[keyspace.Hash]sighting) {
-	for cell, r := range found {
-		if r.strikes <= b.suspects[cell].strikes {
+	for cell, seen := range found {
+		if known := b.suspects[cell]; seen.strikes <= known.strikes || known.acquitted && seen.event == known.event {
 			continue
 		}
-		s := suspect{r.strikes, time.Now()}
-		if r.running && r.strikes > 1 {
-			s.until = s.until.Add(firstQuarantine << min(r.strikes-2, maxDoublings))
+		s := suspect{sighting: seen, until: time.Now()}
+		if seen.running && seen.strikes > 1 {
+			s.until = s.until.Add(firstQuarantine << min(seen.strikes-2, maxDoublings))
 			slog.Warn("suspending a cell whose handler was running each time that its node died",
-				"hash", uint64(cell), "deaths", r.strikes, "until", s.until)
+				"hash", uint64(cell), "deaths", seen.strikes, "until", s.until)
 		}
 		b.suspects[cell] = s
 	}
@@ -125,15 +160,12 @@ func (b *blackBox) writeSuspects() {
 		return cmp.Compare(b.suspects[y].strikes, b.suspects[x].strikes)
 	})
 	for i, cell := range append(worst, make([]keyspace.Hash, maxSuspects)...)[:maxSuspects] {
-		b.put(firstSuspect+2*i, uint64(cell))
-		b.put(firstSuspect+2*i+1, b.suspects[cell].strikes)
+		s := b.suspects[cell]
+		if s.acquitted {
+			s.event = 0
+		}
+		b.put(firstSuspect+suspectWords*i, uint64(cell), uint64(s.event), s.strikes)
 	}
-}
-
-// sighting is what a dead node's black box says of a cell. strikes includes that death, if the cell was running.
-type sighting struct {
-	strikes uint64
-	running bool
 }
 
 // readBlackBox finds nothing if the file is missing. Another release's suspects get one strike: this one may be their cure.
@@ -153,12 +185,15 @@ func decodeBlackBox(words []byte, release int) map[keyspace.Hash]sighting {
 		return nil
 	}
 	found := map[keyspace.Hash]sighting{}
-	for word := firstSuspect; word < firstSlot; word += 2 {
-		found[keyspace.Hash(get(word))] = sighting{strikes: get(word + 1)}
+	for word := firstSuspect; word < firstSlot; word += suspectWords {
+		if strikes := get(word + 2); strikes > 0 {
+			found[keyspace.Hash(get(word))] = sighting{strikes: strikes, event: eventID(get(word + 1))}
+		}
 	}
-	for word := firstSlot; word < len(words)/8; word++ {
-		cell := keyspace.Hash(get(word))
-		found[cell] = sighting{found[cell].strikes + 1, true}
+	for word := firstSlot; word+slotWords <= len(words)/8; word += slotWords {
+		cell, event := keyspace.Hash(get(word)), eventID(get(word+1))
+		before := found[cell]
+		found[cell] = sighting{strikes: before.strikes + 1, event: event, running: true, twice: event != 0 && event == before.event}
 	}
 	delete(found, 0)
 	if get(1) != uint64(release) {

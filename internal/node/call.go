@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"sync"
 
 	"sluice.dev/sluice/internal/engine"
@@ -47,9 +48,9 @@ func From(ctx context.Context) *Call {
 }
 
 // runApp brings the cell's schema up to date and runs the app's code. After an error, the session must be undone.
-func (c *Call) runApp(f func(context.Context) error) error {
+func (c *Call) runApp(e event, f func(context.Context) error) error {
 	n, v := c.node, c.view
-	if err := n.running.add(v); err != nil {
+	if err := n.running.add(v, e); err != nil {
 		return err
 	}
 	v.ranApp.Store(true)
@@ -81,12 +82,23 @@ func (c *Call) protect(ctx context.Context, f func(context.Context) error) (err 
 	defer func() {
 		if p := recover(); p != nil {
 			if ctx.Err() == nil { // Otherwise its SQL was cut short, as in any handoff.
-				c.node.complain("a handler panicked", c.Cell, fmt.Errorf("%v", p), "stack", string(debug.Stack()))
+				c.node.complain("a handler panicked", c.Cell, fmt.Errorf("%v", p), "stack", appFrames(string(debug.Stack())))
 			}
 			err = errPanicked
 		}
 	}()
 	return f(ctx)
+}
+
+// appFrames cuts a stack that protect took down to what lies between the panic and protect itself.
+func appFrames(stack string) string {
+	if _, after, ok := strings.Cut(stack, "\npanic("); ok {
+		stack = "panic(" + after
+	}
+	if end := strings.Index(stack, ".(*Call).protect("); end >= 0 {
+		stack = stack[:strings.LastIndexByte(stack[:end], '\n')+1]
+	}
+	return stack
 }
 
 // finish ends the session, and returns what the engine is to commit.
@@ -162,7 +174,7 @@ func (c *Call) Transact(ctx context.Context, f func(context.Context) error) erro
 	c.node.stats.touch()
 	// The app's error may tell what it read, so it too waits for the proof.
 	failure, err := transact(ctx, c.node, c.Cell, job[error]{
-		run:    func(c *Call) (error, error) { return nil, c.runApp(f) },
+		run:    func(c *Call) (error, error) { return nil, c.runApp(event{kind: "Transact"}, f) },
 		undone: func(_ *Call, _, failure error) (error, error) { return failure, nil },
 	})
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
@@ -55,5 +57,30 @@ func TestUnrulyCellDoesNotTakeDownOwnerAfterOwner(t *testing.T) {
 				t.Errorf("the neighbour has been on %v", nodes)
 			}
 		})
+	}
+}
+
+func TestMessageThatKillsItsNodeDoesNotTakeDownOwnerAfterOwner(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, rig.Options{Hosts: 2})
+	c.Apply("name: app\nlimits: {cores: 1}\n")
+	c.Run("deploy", "app", testcluster.Program(t, "./internal/node/testdata/unruly", ""), "--wait")
+	dial := func(cell string) *websocket.Conn {
+		conn, _, err := websocket.Dial(c.Context(), "ws://"+c.Rig.Gateway+"/"+cell+"/socket", &websocket.DialOptions{Host: "app.localhost"}) //nolint:bodyclose // The connection owns it.
+		c.Must(err)
+		t.Cleanup(func() { _ = conn.CloseNow() })
+		return conn
+	}
+	unruly, neighbour := dial("unruly"), dial("neighbour").CloseRead(c.Context())
+	c.Must(unruly.Write(c.Context(), websocket.MessageText, []byte("exit")))
+	if _, _, err := unruly.Read(c.Context()); websocket.CloseStatus(err) != websocket.StatusInternalError {
+		t.Errorf("the socket ended with %v", err)
+	}
+	if events := c.Run("events", "app"); strings.Count(events, "no longer runs") != 2 {
+		t.Errorf("want two deaths, got:\n%s", events)
+	}
+	answer := c.Do(testcluster.Request{Fleet: "app", Method: http.MethodPost, Path: "/neighbour/add"})
+	if answer.Body != "1" || neighbour.Err() != nil {
+		t.Errorf("the neighbour got %d %s, and its socket %v", answer.Status, answer.Body, neighbour.Err())
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/node/celldb"
@@ -68,7 +69,7 @@ type Node struct {
 	queues  *queues
 	gate    *gate
 	lanes   lanes
-	workers workers
+	workers workers.Pool
 	running *running
 	hubs    hubs
 	stats   *stats
@@ -97,7 +98,6 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 		memory:     &budget{limit: max(limits.MemoryBytes/4, 3*limits.BodyBytes), largeLimit: max(limits.MemoryBytes/8, 3*limits.BodyBytes*7/8)},
 		lanes:      newLanes(limits),
 		gate:       newGate(handlers),
-		workers:    make(workers),
 		stats:      newStats(),
 		complaints: rate.NewLimiter(5, 50),
 	}
@@ -114,6 +114,7 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 func (n *Node) Close() {
 	n.stop(context.Canceled)
 	n.pool.Close()
+	n.workers.Close()
 }
 
 // Do runs one attempt of a request.

@@ -203,7 +203,7 @@ func TestNodeOutlivesItsBlackBox(t *testing.T) {
 
 func FuzzDecodeBlackBox(f *testing.F) {
 	box := openBlackBox(f.TempDir(), 1, 4)
-	box.set(0, 7)
+	box.set(0, 7, 8)
 	f.Add([]byte(string(box.words)))
 	f.Fuzz(func(t *testing.T, words []byte) {
 		box.suspects = map[keyspace.Hash]suspect{}

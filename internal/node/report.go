@@ -89,6 +89,9 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	if err != nil {
 		return report, err
 	}
+	for _, v := range n.running.newlyStuck() {
+		n.complain("a handler is stuck", v.cell, errStuck, "handler", v.event.String())
+	}
 	report.Traffic, report.Usage = n.traffic(), n.usage()
 	// The live heap is as of the last collection, and the cache may have grown since.
 	report.Usage.MemoryBytes = max(report.Usage.MemoryBytes-report.Storage.CachedBytes, 0)

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -131,7 +133,8 @@ func (q *request) callApp(c *Call) (answer, error) {
 		c.offered = q.Socket.ID
 	}
 	w := &recorder{header: http.Header{}, limit: q.node.limits.BodyBytes, held: q.held}
-	err = c.runApp(func(ctx context.Context) error {
+	e := event{eventID(xxhash.Sum64(q.name)), q.Method, target.Path}
+	err = c.runApp(e, func(ctx context.Context) error {
 		if c.offered != "" && !q.node.app.allows(q.Header.Get("Origin"), q.Host) {
 			http.Error(w, "this origin may not open WebSockets: see sluice.App.AllowOrigin", http.StatusForbidden)
 			return nil
@@ -147,6 +150,7 @@ func (q *request) callApp(c *Call) (answer, error) {
 	case !link.HeaderFits(a.header):
 		return answer{}, errors.New("the answer's header is too large")
 	case a.status >= http.StatusInternalServerError:
+		q.node.complain("a handler answered with an error", c.Cell, errAppFailed, "handler", e.String(), "status", a.status)
 		return a, errAppFailed
 	case c.accepted && (a.status == http.StatusOK || a.status == http.StatusSwitchingProtocols):
 		a.status, a.body = http.StatusSwitchingProtocols, nil

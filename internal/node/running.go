@@ -3,8 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/engine/keyspace"
 )
@@ -17,8 +20,27 @@ const (
 	maxLingering = 2
 )
 
-// errCellUnfit refuses to run the app in a cell that endangers the node.
-var errCellUnfit = errors.New("the cell is suspended")
+var (
+	// errCellUnfit refuses to run the app in a cell that endangers the node.
+	errCellUnfit = errors.New("the cell is suspended")
+	errStuck     = fmt.Errorf("it has been running for over %v; `sluice cluster profile NODE FILE --kind goroutine` shows where", stuckAfter)
+)
+
+// event is what the app is called about.
+type event struct {
+	id eventID
+	// kind and name describe it in the log, such as POST and a path.
+	kind, name string
+}
+
+// eventID is the same in each attempt at an event, on any node. It is zero for an event that nobody repeats.
+type eventID uint64
+
+func newEvent(kind, name string, number uint64) event {
+	return event{eventID(xxhash.Sum64String(kind) ^ xxhash.Sum64String(name) + number), kind, name}
+}
+
+func (e event) String() string { return strings.TrimSpace(fmt.Sprintf("%s %.200s", e.kind, e.name)) }
 
 // running knows in which cells the app's code is running.
 type running struct {
@@ -43,7 +65,7 @@ func newRunning(most int, box *blackBox) *running {
 }
 
 // add notes that the app is about to run, unless it must not.
-func (r *running) add(v *view) error {
+func (r *running) add(v *view, e event) error {
 	hash := keyspace.HashOf(v.cell)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -58,15 +80,23 @@ func (r *running) add(v *view) error {
 	}
 	last := len(r.freeSlots) - 1
 	r.views[v], r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
-	r.box.set(r.views[v], hash)
+	v.event = e
+	r.box.set(r.views[v], hash, e.id)
 	return nil
+}
+
+// fatal reports whether an event has taken down two nodes in a row, as far as can be told.
+func (r *running) fatal(cell string, e event) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.box.fatal(keyspace.HashOf(cell), e.id)
 }
 
 func (r *running) remove(v *view) bool {
 	slot, ok := r.views[v]
 	if ok {
 		delete(r.views, v)
-		r.box.set(slot, 0)
+		r.box.set(slot, 0, 0)
 		r.freeSlots = append(r.freeSlots, slot)
 	}
 	return ok
@@ -76,7 +106,9 @@ func (r *running) remove(v *view) bool {
 func (r *running) returned(v *view) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.remove(v)
+	if r.remove(v) && v.ctx.Err() == nil {
+		r.box.acquit(keyspace.HashOf(v.cell), v.event.id)
+	}
 	if _, ok := r.lingering[v]; ok {
 		delete(r.lingering, v)
 		if r.lingeringIn[v.cell]--; r.lingeringIn[v.cell] == 0 {
@@ -102,11 +134,23 @@ func (r *running) count() (all, stuck int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for v := range r.views {
-		if !v.reading.Load() && v.ownTime() > stuckAfter {
+		if v.stuck() {
 			stuck++
 		}
 	}
 	return len(r.views) + len(r.lingering), stuck + len(r.lingering)
+}
+
+// newlyStuck returns each stuck handler once.
+func (r *running) newlyStuck() (found []*view) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for v := range r.views {
+		if !v.foundStuck && v.stuck() {
+			v.foundStuck, found = true, append(found, v)
+		}
+	}
+	return found
 }
 
 // inherit learns what an earlier node on this host was doing when it died.

@@ -58,9 +58,20 @@ func (c *Call) finishSockets() (err error) {
 	return err
 }
 
+var errFatalEvent = errors.New("the last two nodes died while they handled this")
+
+// runSocketApp is runApp for a socket's event. That comes again until it is settled,
+// so one that kills its nodes has to count as having failed.
+func (c *Call) runSocketApp(e event, f func(context.Context) error) error {
+	if c.node.running.fatal(c.Cell, e) {
+		return errFatalEvent
+	}
+	return c.runApp(e, f)
+}
+
 // socketJob calls the app about a socket, which may be gone. settle records that the
 // event has been dealt with, whether the app failed or not, and reports whether the app is to hear of it.
-func (n *Node) socketJob(id string, settle func(*celldb.Session, celldb.Socket) (bool, error), call func(context.Context) error) job[answer] {
+func (n *Node) socketJob(id string, e event, settle func(*celldb.Session, celldb.Socket) (bool, error), call func(context.Context) error) job[answer] {
 	step := func(c *Call, then func() error) (answer, error) {
 		socket, _, err := c.DB.Socket(id)
 		if errors.Is(err, celldb.ErrNoSocket) {
@@ -77,7 +88,7 @@ func (n *Node) socketJob(id string, settle func(*celldb.Session, celldb.Socket) 
 	}
 	return job[answer]{
 		run: func(c *Call) (answer, error) {
-			return step(c, func() error { return c.runApp(call) })
+			return step(c, func() error { return c.runSocketApp(e, call) })
 		},
 		undone: func(c *Call, _ answer, failure error) (answer, error) {
 			if neverRan(failure) {
@@ -100,7 +111,7 @@ func neverRan(failure error) bool {
 
 // messageJob applies a client's message, once.
 func (n *Node) messageJob(from link.Socket, data []byte) job[answer] {
-	return n.socketJob(from.ID, func(db *celldb.Session, socket celldb.Socket) (bool, error) {
+	return n.socketJob(from.ID, newEvent("OnMessage", from.ID, from.Seq), func(db *celldb.Session, socket celldb.Socket) (bool, error) {
 		if int64(from.Seq) <= socket.Received || socket.Phase != celldb.Open || n.app.OnMessage == nil {
 			return false, nil
 		}
@@ -112,7 +123,7 @@ func (n *Node) messageJob(from link.Socket, data []byte) job[answer] {
 
 // drainJob tells the app that a socket has had all its messages.
 func (n *Node) drainJob(id string) job[answer] {
-	return n.socketJob(id, func(db *celldb.Session, socket celldb.Socket) (bool, error) {
+	return n.socketJob(id, newEvent("OnDrain", id, 0), func(db *celldb.Session, socket celldb.Socket) (bool, error) {
 		return socket.Drain && socket.Phase == celldb.Open, db.SetDrain(id, false)
 	}, func(ctx context.Context) error {
 		if n.app.OnDrain == nil {
@@ -132,7 +143,7 @@ func (n *Node) closeJob(id string) job[answer] {
 				return answer{origin: n.stamp, status: http.StatusGone}, nil
 			}
 			if err == nil && n.app.OnClose != nil {
-				err = c.runApp(func(ctx context.Context) error { return n.app.OnClose(ctx, id) })
+				err = c.runSocketApp(newEvent("OnClose", id, 0), func(ctx context.Context) error { return n.app.OnClose(ctx, id) })
 			}
 			return done, errors.Join(err, c.DB.RemoveSocket(id))
 		},

@@ -71,7 +71,7 @@ func (n *Node) fire(c *Call) (bool, error) {
 	if n.app.OnTimer == nil { // As after a rollback. A later release may want the timer.
 		return n.postpone(c, false, errors.New("the app has no OnTimer"))
 	}
-	return true, c.runApp(func(ctx context.Context) error {
+	return true, c.runApp(newEvent("OnTimer", timer.Name, uint64(timer.Due)), func(ctx context.Context) error {
 		if err := c.DB.CancelTimer(timer.Name); err != nil {
 			return err
 		}

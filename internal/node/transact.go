@@ -115,7 +115,7 @@ func attempt[T any](caller context.Context, n *Node, q *queue, j job[T]) (none T
 		return none, nil, errExpired
 	}
 	done := make(chan outcome[T], 1)
-	n.workers.do(func() {
+	n.workers.Go(func() {
 		// This also runs if the app calls runtime.Goexit.
 		o := outcome[T]{err: errGoexit}
 		defer func() {
@@ -221,6 +221,10 @@ type view struct {
 	waited  atomic.Int64
 	reading atomic.Bool
 
+	// These belong to running. event does not change once the app has begun.
+	event      event
+	foundStuck bool
+
 	// How the app did. appTime is zero until its code has returned.
 	ranApp, failed, failedToMigrate atomic.Bool
 	appTime                         atomic.Int64
@@ -250,6 +254,8 @@ func (v *view) ReadAt(p []byte, offset int64) (int, error) {
 // ownTime is the time since the transaction began, without waits for the cell's bytes.
 func (v *view) ownTime() time.Duration { return time.Since(v.began) - time.Duration(v.waited.Load()) }
 
+func (v *view) stuck() bool { return !v.reading.Load() && v.ownTime() > stuckAfter }
+
 func (v *view) close() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -259,27 +265,3 @@ func (v *view) close() error {
 
 // now is when the transaction takes place, in the cell's life.
 func (v *view) now() celldb.Moment { return celldb.Moment{Age: v.Age(), Commit: v.Info().Commit} }
-
-// workers reuses goroutines, because SQLite's deep calls would grow each new one's stack several times.
-type workers chan func()
-
-func (w workers) do(f func()) {
-	select {
-	case w <- f:
-	default:
-		go w.work(f)
-	}
-}
-
-// work leaves after a while, so that the surplus from a burst goes away.
-func (w workers) work(f func()) {
-	leave := time.After(10 * time.Second)
-	for {
-		f()
-		select {
-		case f = <-w:
-		case <-leave:
-			return
-		}
-	}
-}

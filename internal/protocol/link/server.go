@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/keyspace"
 )
@@ -26,8 +27,6 @@ const (
 	memoryWait = 2 * time.Second
 	// goodbyeWait is how long a gateway gets to read the last answers and hang up.
 	goodbyeWait = 200 * time.Millisecond
-	// idleWorkers keep their grown stacks for the next attempt.
-	idleWorkers = 64
 	// maxRoutes bounds a Moved reply. The controller's table has the rest.
 	maxRoutes = 1024
 )
@@ -46,10 +45,8 @@ type Server struct {
 	backend           Backend
 	limits            Limits
 	requests, answers *semaphore.Weighted
-	work              chan func()
-	idle              atomic.Int32
+	workers           workers.Pool
 	draining          atomic.Bool
-	drained           chan struct{}
 
 	mu    sync.Mutex
 	wires map[*wire]struct{}
@@ -62,7 +59,7 @@ func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
 	s := &Server{
 		backend: backend, limits: limits,
 		requests: semaphore.NewWeighted(limits.MemoryBytes), answers: semaphore.NewWeighted(limits.MemoryBytes),
-		work: make(chan func()), drained: make(chan struct{}), wires: map[*wire]struct{}{},
+		wires: map[*wire]struct{}{},
 	}
 	mux.HandleFunc("POST "+path, s.upgrade)
 	return s
@@ -73,9 +70,8 @@ func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
 func (s *Server) Drain(ctx context.Context) {
 	var group sync.WaitGroup
 	s.mu.Lock()
-	if !s.draining.Swap(true) {
-		close(s.drained)
-	}
+	s.draining.Store(true)
+	s.workers.Close()
 	for w := range s.wires {
 		group.Go(func() { sayGoodbye(ctx, w) })
 	}
@@ -164,30 +160,11 @@ func (s *Server) serve(w *wire) error {
 func (s *Server) start(ctx context.Context, w *wire, f frame) {
 	ctx, cancel := context.WithCancel(ctx)
 	c := w.open(f.call, cancel)
-	job := func() {
+	s.workers.Go(func() {
 		defer w.forget(c)
 		defer cancel()
 		s.answer(ctx, w, c, s.attempt(ctx, w, c, f))
-	}
-	select {
-	case s.work <- job:
-	default:
-		go s.runJobs(job)
-	}
-}
-
-func (s *Server) runJobs(job func()) {
-	for job != nil {
-		job()
-		job = nil
-		if s.idle.Add(1) <= idleWorkers {
-			select {
-			case job = <-s.work:
-			case <-s.drained:
-			}
-		}
-		s.idle.Add(-1)
-	}
+	})
 }
 
 func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame) *Response {

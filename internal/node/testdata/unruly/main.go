@@ -30,9 +30,18 @@ func main() {
 			panic(err)
 		}
 	})
+	mux.HandleFunc("/socket", func(_ http.ResponseWriter, r *http.Request) {
+		if _, err := sluice.Accept(r.Context()); err != nil {
+			panic(err)
+		}
+	})
 	sluice.Main(sluice.App{
 		Handler:    mux,
 		Migrations: []string{`CREATE TABLE counter (n); INSERT INTO counter VALUES (0)`},
+		OnMessage: func(context.Context, string, sluice.Message) error {
+			os.Exit(3)
+			return nil
+		},
 		OnTimer: func(context.Context, string, []byte) error {
 			os.Exit(3)
 			return nil

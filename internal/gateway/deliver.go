@@ -127,6 +127,8 @@ func (t *tenant) deliver(ctx context.Context, request *link.Request, p patience,
 		if stuck = d.rest(ctx, hint, stuck); ctx.Err() != nil || time.Since(d.began) >= p.hold {
 			if err := hint.Trouble(); err != nil {
 				so.reason = fmt.Sprintf("%s: %s", so.reason, explain(err))
+			} else if t.view.Damaged(hint.Node.Name) {
+				so.reason = "the cell's node is lost, and its log in the store is missing or damaged: see sluice status"
 			}
 			return so.verdict()
 		}

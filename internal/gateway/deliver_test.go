@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/keyspace"
@@ -220,4 +223,27 @@ func TestASupervisorVouchesForAPreviewWhileNoControllerLeads(t *testing.T) {
 	put(w, cluster.HostsPrefix+"h", cluster.Member{Name: "h", Addr: w.serve(cluster.Peers, mux).Addr().String()})
 	w.start(Config{})
 	w.expect(w.post("pr.notes", "/a", ""), 200, "preview")
+}
+
+func TestARefusalSaysThatALostNodesLogIsDamaged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.addFleet("notes")
+	w.lead()
+	lost := w.holder(1, says("never"))
+	lost.cut()
+	table := routes.Follow(t.Context(), w.store, w.cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
+	view := must(table.Fleet("notes"))
+	notes := &tenant{view, link.NewClient(w.cluster.Credentials(cluster.Nodes("notes"))), newMetrics(nil, new(Gateway)).of("notes")}
+	w.grant("notes", 1, lost.Node)
+	for damaged, want := range map[bool]string{true: "its log in the store is missing or damaged", false: "cannot be reached"} {
+		w.publisher.SetDamaged("notes", lost.Name, damaged)
+		for view.Damaged(lost.Name) != damaged || view.Find(0).Node != lost.Node {
+			time.Sleep(time.Millisecond)
+		}
+		got := notes.deliver(t.Context(), &link.Request{Cell: "a"}, patience{hold: 50 * time.Millisecond, total: forever, losses: 1}, nil)
+		if got.Outcome != link.Refused || !strings.Contains(got.Reason, want) {
+			t.Errorf("got %+v, want a refusal with %q", got, want)
+		}
+	}
 }

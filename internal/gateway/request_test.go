@@ -242,3 +242,16 @@ func TestTLSServesHTTP2(t *testing.T) {
 		t.Errorf("got %q over %s", body, response.Proto)
 	}
 }
+
+func TestForwardingHeadersPassUnchanged(t *testing.T) {
+	t.Parallel()
+	w := started(t)
+	w.holder(1, func(_ context.Context, r *link.Request) *link.Response {
+		peer, _, _ := net.SplitHostPort(r.RemoteAddr)
+		return answer(fmt.Sprint(peer, r.Header["X-Forwarded-For"], r.Header["X-Forwarded-Proto"], r.Header["Forwarded"]))
+	})
+	w.expect(w.post("notes", "/a", ""), 200, "127.0.0.1[] [] []")
+	r := w.request("notes", "/a", "")
+	r.Header = http.Header{"X-Forwarded-For": {"192.0.2.1, 192.0.2.2", "192.0.2.3"}, "X-Forwarded-Proto": {"https"}, "Forwarded": {"for=192.0.2.1"}}
+	w.expect(w.do(r), 200, "127.0.0.1[192.0.2.1, 192.0.2.2 192.0.2.3] [https] [for=192.0.2.1]")
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,14 @@ import (
 	"sluice.dev/sluice/internal/node/cellops"
 )
 
-// maxResultBytes bounds the answer to an operator's query.
-const maxResultBytes = 16 << 20
+const (
+	// maxResultBytes bounds the answer to an operator's query.
+	maxResultBytes = 16 << 20
+	// maxQueryTime is short enough that the requests which wait behind a query are not refused.
+	maxQueryTime = maxCellWait / 2
+)
+
+var errSlowQuery = fmt.Errorf("the query held its cell for %v and was stopped: export the cell and query the file", maxQueryTime)
 
 func (n *Node) mountOperations(mux *http.ServeMux) {
 	rpc.Handle(mux, cellops.ListPath, n.list)
@@ -101,9 +108,11 @@ func (n *Node) inspect(ctx context.Context, t cellops.Target) (cellops.Details, 
 
 func (n *Node) query(ctx context.Context, t cellops.Target) (cellops.Result, error) {
 	return examine(ctx, n, t.Cell, func(c *Call) (cellops.Result, error) {
-		result, err := c.DB.Query(t.SQL, maxResultBytes)
+		ctx, cancel := context.WithTimeoutCause(ctx, maxQueryTime, errSlowQuery)
+		defer cancel()
+		result, err := c.DB.Query(ctx, t.SQL, maxResultBytes)
 		if err != nil {
-			return result, refuse(http.StatusBadRequest, err)
+			return result, refuse(http.StatusBadRequest, cmp.Or(context.Cause(ctx), err))
 		}
 		return result, nil
 	})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
@@ -119,4 +121,18 @@ func TestFilesAgreeWithTheSqlite3Program(t *testing.T) {
 	os.Remove(path)
 	sqlite3(`PRAGMA encoding = 'UTF-16'; CREATE TABLE t (v)`)
 	expectRefusal(t, load(), 400, "UTF-8")
+}
+
+func TestEndlessQueryGivesItsCellBack(t *testing.T) {
+	w := newWorld(t, counter(nil))
+	w.expect(w.request("a", "/"), "200 n=1.")
+	endless := cellops.Target{Cell: "a", SQL: `SELECT count(*) FROM generate_series(1, 1e18)`}
+	hangUp := errors.New("the operator hung up")
+	impatient, cancel := context.WithTimeoutCause(t.Context(), 50*time.Millisecond, hangUp)
+	defer cancel()
+	if _, err := w.query(impatient, endless); err == nil || err.Error() != hangUp.Error() {
+		t.Errorf("got %v", err)
+	}
+	expectRefusal(t, second(w.query(t.Context(), endless)), 400, "export the cell")
+	w.expect(w.request("a", "/"), "200 n=2.")
 }

@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,9 +14,11 @@ import (
 )
 
 // Query runs an operator's statement, which must not write, and returns up to about maxBytes of its rows.
-func (s *Session) Query(query string, maxBytes int) (cellops.Result, error) {
+// It is interrupted when ctx ends.
+func (s *Session) Query(ctx context.Context, query string, maxBytes int) (cellops.Result, error) {
 	result := cellops.Result{Rows: [][]json.RawMessage{}}
 	err := s.asApp(func(c *conn) error {
+		c.raw.SetInterrupt(either{s.ctx, ctx})
 		statement, tail, err := c.raw.Prepare(query)
 		if err != nil {
 			return err

@@ -34,7 +34,8 @@ type Publisher struct {
 
 type published struct {
 	Fleet
-	routes map[keyspace.Range]engine.Route
+	routes  map[keyspace.Range]engine.Route
+	damaged []string // Replaced, never changed.
 }
 
 // change names a route that changed, or with a zero range the fleet itself.
@@ -55,7 +56,7 @@ func (p *Publisher) SetFleet(f Fleet) {
 	defer p.mu.Unlock()
 	switch old := p.fleets[f.Name]; {
 	case old == nil || old.ID != f.ID:
-		p.fleets[f.Name] = &published{f, map[keyspace.Range]engine.Route{}}
+		p.fleets[f.Name] = &published{Fleet: f, routes: map[keyspace.Range]engine.Route{}}
 	case old.Fleet == f:
 		return
 	default:
@@ -90,6 +91,21 @@ func (p *Publisher) SetRoutes(fleet string, routes []engine.Route) {
 			p.record(change{fleet, route.Range})
 		}
 	}
+}
+
+// SetDamaged says whether damage in the store keeps a lost node's cells from being recovered.
+func (p *Publisher) SetDamaged(fleet, node string, damaged bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f := p.fleets[fleet]
+	if f == nil || slices.Contains(f.damaged, node) == damaged {
+		return
+	}
+	f.damaged = slices.DeleteFunc(slices.Clone(f.damaged), func(name string) bool { return name == node })
+	if damaged {
+		f.damaged = append(f.damaged, node)
+	}
+	p.record(change{fleet: fleet})
 }
 
 func supersedes(route, old engine.Route) bool {
@@ -146,7 +162,7 @@ func (p *Publisher) since(known Version) Delta {
 	delta := Delta{Version: p.version, Whole: known.Publisher != p.version.Publisher || behind > uint64(len(p.history))}
 	if delta.Whole {
 		for _, f := range p.fleets {
-			delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(slices.Collect(maps.Values(f.routes)))})
+			delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(slices.Collect(maps.Values(f.routes))), f.damaged})
 		}
 		return delta
 	}
@@ -166,7 +182,7 @@ func (p *Publisher) since(known Version) Delta {
 				routes = append(routes, route)
 			}
 		}
-		delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(routes)})
+		delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(routes), f.damaged})
 	}
 	return delta
 }

@@ -61,6 +61,8 @@ type Version struct {
 type FleetDelta struct {
 	Fleet    Fleet     `json:"fleet"`
 	Holdings []Holding `json:"holdings,omitempty"`
+	// Damaged names every lost node whose cells cannot be recovered from what the store has.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // Holding lists ranges of one node.

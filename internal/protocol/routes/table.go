@@ -118,6 +118,7 @@ func (t *Table) apply(delta Delta) {
 	}
 	t.mu.Unlock()
 	for i, changed := range delta.Fleets {
+		views[i].damaged.Store(&changed.Damaged)
 		views[i].merge(ungroup(changed.Holdings))
 	}
 }

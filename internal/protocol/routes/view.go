@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ type View struct {
 	// published says that the leader being followed lists the fleet.
 	published      atomic.Bool
 	reread, waking pace
+	damaged        atomic.Pointer[[]string]
 
 	mu      sync.RWMutex
 	hints   map[keyspace.Range]*Hint
@@ -55,6 +57,12 @@ func (v *View) Fleet() *Fleet { return v.fleet.Load() }
 
 // Life ends when the fleet is gone.
 func (v *View) Life() context.Context { return v.life }
+
+// Damaged reports whether the leader has said that damage in the store keeps a lost node's cells from being recovered.
+func (v *View) Damaged(node string) bool {
+	names := v.damaged.Load()
+	return names != nil && slices.Contains(*names, node)
+}
 
 // Find returns the hint for the smallest known range that contains h.
 func (v *View) Find(h keyspace.Hash) *Hint {

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// pipeListener accepts one connection in memory, so that a test's clock can run ahead.
+type pipeListener struct {
+	conn chan net.Conn
+	stop context.CancelFunc
+	open context.Context
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conn:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l pipeListener) Close() error {
+	l.stop()
+	return nil
+}
+
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func TestABodyThatStopsArrivingGets408(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.addFleet("notes")
+		client, server := net.Pipe()
+		listener := pipeListener{conn: make(chan net.Conn, 1)}
+		listener.open, listener.stop = context.WithCancel(t.Context())
+		listener.conn <- server
+		go Run(t.Context(), Config{Cluster: w.cluster, Bucket: w.store.Bucket, Listener: listener, Log: slog.New(slog.DiscardHandler)})
+
+		began := time.Now()
+		must(io.WriteString(client, "POST /a HTTP/1.1\r\nHost: notes.example.test\r\nContent-Length: 1000000\r\n\r\n"))
+		time.Sleep(stallTime - time.Second)
+		must(io.WriteString(client, strings.Repeat("x", pieceBytes))) // This earns more time, and a trickle does not.
+		time.Sleep(stallTime - time.Second)
+		must(io.WriteString(client, "x"))
+		response := must(http.ReadResponse(bufio.NewReader(client), nil))
+		defer response.Body.Close()
+		w.expect(result{response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))}, 408, "stopped arriving")
+		if took := time.Since(began); took != 2*stallTime-time.Second || !response.Close {
+			t.Errorf("it took %v, and closing the connection is %t", took, response.Close)
+		}
+		client.Close()
+		time.Sleep(time.Minute)
+	})
+}

@@ -111,36 +111,41 @@ func testConditions(t *testing.T, b bucket.Bucket, missing error) {
 	}
 }
 
+// testRaces races for the first, second and third write of ten keys each. The races
+// run at once, since SeaweedFS makes each loser of a key's lock sleep for seconds.
 func testRaces(t *testing.T, b bucket.Bucket) {
-	var keys sync.WaitGroup
-	for key := range 10 {
-		keys.Go(func() { raceFor(t, b, fmt.Sprint(key)) })
+	var races sync.WaitGroup
+	for race := range 30 {
+		races.Go(func() { raceFor(t, b, fmt.Sprint(race), race%3) })
 	}
-	keys.Wait()
+	races.Wait()
 }
 
-func raceFor(t *testing.T, b bucket.Bucket, key string) {
-	when := bucket.Condition{IfAbsent: true}
-	for step := range 3 {
-		var winners atomic.Int32
-		var won bucket.Object
-		var writers sync.WaitGroup
-		for writer := range rivals {
-			writers.Go(func() {
-				data := fmt.Appendf(nil, "%d by %d", step, writer)
-				etag, err := b.Put(t.Context(), key, data, when)
-				if err == nil && winners.Add(1) == 1 {
-					won = bucket.Object{Data: data, ETag: etag}
-				}
-			})
-		}
-		writers.Wait()
-		if got := must(b.Get(t.Context(), key)); winners.Load() != 1 || !bytes.Equal(got.Data, won.Data) {
-			t.Errorf("%d writers won with %+v, the first with %q, and the object is %q", winners.Load(), when, won.Data, got.Data)
-			return
-		}
-		when = bucket.Condition{IfMatch: won.ETag}
+func raceFor(t *testing.T, b bucket.Bucket, key string, earlierWrites int) {
+	ctx, when := t.Context(), bucket.Condition{IfAbsent: true}
+	for step := range earlierWrites {
+		when = bucket.Condition{IfMatch: must(b.Put(ctx, key, fmt.Appendf(nil, "step %d", step), when))}
 	}
+	var winners atomic.Int32
+	var won bucket.Object
+	var writers sync.WaitGroup
+	for writer := range rivals {
+		writers.Go(func() {
+			data := fmt.Appendf(nil, "by %d", writer)
+			etag, err := b.Put(ctx, key, data, when)
+			if err == nil && winners.Add(1) == 1 {
+				won = bucket.Object{Data: data, ETag: etag}
+			}
+		})
+	}
+	writers.Wait()
+	if got := must(b.Get(ctx, key)); winners.Load() != 1 || !bytes.Equal(got.Data, won.Data) {
+		t.Errorf("%d writers won with %+v, the first with %q, and the object is %q", winners.Load(), when, won.Data, got.Data)
+		return
+	}
+	swap := bucket.Condition{IfMatch: won.ETag}
+	wantError(t, "the winner's next swap", errorOf(b.Put(ctx, key, []byte("next"), swap)), nil)
+	wantError(t, "that swap again", errorOf(b.Put(ctx, key, []byte("stale"), swap)), bucket.ErrPrecondition)
 }
 
 func testRanges(t *testing.T, b bucket.Bucket) {

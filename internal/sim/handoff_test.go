@@ -26,8 +26,10 @@ func TestHandoffReadsNothingFromTheStore(t *testing.T) {
 				s.a.Kill()
 				s.expect(next, 60)
 				got := s.report(next).Storage
-				if got.Restoring != 0 || s.count(next, "GET", "") != 0 || (got.CopiedBytes == 0) != (host == "h1") {
-					t.Errorf("%d reads of the store, and %+v", s.count(next, "GET", ""), got)
+				// Every node checks that its own log and record are still there.
+				reads := s.count(next, "GET", "") - s.count(next, "GET", "log/next/") - s.count(next, "GET", "nodes/next")
+				if got.Restoring != 0 || reads != 0 || (got.CopiedBytes == 0) != (host == "h1") {
+					t.Errorf("%d reads of the store, and %+v", reads, got)
 				}
 			})
 		})

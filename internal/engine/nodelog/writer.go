@@ -32,7 +32,8 @@ type Writer struct {
 	queue []*batch // not yet saved; queue[i] is for slot next+i
 	next  uint64
 	// sent is when slot next-1 was first sent. A retry does not move it.
-	sent time.Duration
+	sent   time.Duration
+	anchor anchor
 }
 
 type batch struct {
@@ -42,9 +43,10 @@ type batch struct {
 	saved  chan struct{}
 }
 
-// Start creates a node's log, and returns once its first slot is saved. The
-// writer runs until ctx ends or it is fenced, and calls stop with the cause.
+// Start creates a node's log, and returns once its first slot is saved. The writer runs
+// until ctx ends, it is fenced or the store loses the log, and calls stop with the cause.
 func Start(ctx context.Context, stop context.CancelCauseFunc, s record.Store, node string) (*Writer, error) {
+	began := s.Clock.Now()
 	state, err := record.Swap(ctx, s, StateKey(node), record.Record[State]{}, State{Phase: Open})
 	if errors.Is(err, record.ErrConflict) {
 		return nil, fmt.Errorf("the name %s has been used before: %w", node, engine.ErrFenced)
@@ -52,10 +54,11 @@ func Start(ctx context.Context, stop context.CancelCauseFunc, s record.Store, no
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, node: node, stop: stop, state: state, work: clock.NewBell()}
+	w := &Writer{store: s, node: node, stop: stop, state: state, work: clock.NewBell(), anchor: anchor{at: began}}
 	w.ctx, w.quit = context.WithCancelCause(ctx)
 	w.openBatch()
 	go w.run()
+	go w.keepAnchored()
 	return w, w.Saved(ctx, 1)
 }
 
@@ -145,10 +148,12 @@ func (w *Writer) run() {
 		b.closed = true
 		w.mu.Unlock()
 
-		if err := w.hedge.save(w.ctx, w.store, SlotKey(w.node, slot), finishBatch(b.data)); err != nil {
-			if w.ctx.Err() == nil {
-				w.stop(err)
-			}
+		err := w.hedge.save(w.ctx, w.store, SlotKey(w.node, slot), finishBatch(b.data))
+		if err == nil {
+			err = w.anchored()
+		}
+		if err != nil {
+			w.fail(err)
 			return
 		}
 		w.mu.Lock()
@@ -156,6 +161,13 @@ func (w *Writer) run() {
 		w.queue, w.next, w.sent = w.queue[1:], slot+1, now
 		w.mu.Unlock()
 		close(b.saved)
+	}
+}
+
+// fail ends the node, unless err is only due to the writer having ended.
+func (w *Writer) fail(err error) {
+	if w.ctx.Err() == nil {
+		w.stop(err)
 	}
 }
 

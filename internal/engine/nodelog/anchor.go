@@ -1,0 +1,85 @@
+package nodelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
+)
+
+// AnchorTime is the longest that a node goes on saving to a store that has lost its
+// log. An append cannot tell: it creates its slot in an empty store as in any other.
+const AnchorTime = 5 * time.Second
+
+// anchor is a moment at which the store is known to have had the log.
+type anchor struct {
+	at time.Duration
+	// next was the first slot not yet saved.
+	next uint64
+}
+
+// keepAnchored checks the store often enough that, while it is well, no append waits for a check.
+func (w *Writer) keepAnchored() {
+	for clock.Sleep(w.ctx, w.store.Clock, Heartbeat) == nil {
+		if err := w.reanchor(); err != nil {
+			w.fail(err)
+			return
+		}
+	}
+}
+
+// anchored returns once the store is known to have had the log no more than AnchorTime ago.
+func (w *Writer) anchored() error {
+	w.mu.Lock()
+	recent := w.store.Clock.Now()-w.anchor.at < AnchorTime
+	w.mu.Unlock()
+	if recent {
+		return nil
+	}
+	return w.reanchor()
+}
+
+// reanchor looks for what was saved before the last anchor. Later slots prove nothing,
+// as they may have been written after the loss.
+func (w *Writer) reanchor() error {
+	w.mu.Lock()
+	last, now := w.anchor, anchor{w.store.Clock.Now(), w.next}
+	w.mu.Unlock()
+	if err := checkKept(w.ctx, w.store, w.node, last.next); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.at > w.anchor.at {
+		w.anchor = now
+	}
+	return nil
+}
+
+// checkKept fails if the store has lost a node's record, or the slot before next. It passes
+// over corrupt objects: a node that lives on may yet put their commits in packs.
+func checkKept(ctx context.Context, s record.Store, node string, next uint64) error {
+	var slotErr error
+	if next > 0 {
+		_, slotErr = bucket.Retry(ctx, s.Clock, func(ctx context.Context) (struct{}, error) {
+			body, err := s.Bucket.Open(ctx, SlotKey(node, next-1), 0, 0)
+			if err == nil {
+				err = body.Close()
+			}
+			return struct{}{}, err
+		})
+	}
+	// The record is read second, since it changes before any slot is rightly deleted.
+	state, err := record.Read[State](ctx, s, StateKey(node))
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return fmt.Errorf("%w: %w", bucket.ErrBehind, ErrNoLog)
+	case errors.Is(slotErr, bucket.ErrNotFound) && state.Value.Phase == Open && state.Value.Trim < next:
+		return fmt.Errorf("%w: %w: %s is missing", bucket.ErrBehind, record.ErrDamaged, SlotKey(node, next-1))
+	}
+	return context.Cause(ctx)
+}

@@ -28,9 +28,10 @@ const (
 )
 
 var (
-	errGoodbye = errors.New("the node is stopping")
-	errSilent  = errors.New("the node has stopped answering")
-	errIdle    = errors.New("the link was closed while idle")
+	errGoodbye  = errors.New("the node is stopping")
+	errSilent   = errors.New("the node has stopped answering")
+	errProtocol = errors.New("the gateway and the node have no protocol in common")
+	errIdle     = errors.New("the link was closed while idle")
 )
 
 // Reserve returns once the caller has set aside memory for a long answer.
@@ -69,7 +70,9 @@ func (c *Client) Do(ctx context.Context, addr string, request *Request, reserve 
 			return &Response{Outcome: Unreached, Reason: "the node does not take connections"}
 		}
 	}
-	if l.err != nil {
+	if errors.Is(l.err, errProtocol) { // Waiting would not help.
+		return refusal(l.err)
+	} else if l.err != nil {
 		return &Response{Outcome: Unreached, Reason: l.err.Error()}
 	}
 	return l.do(ctx, request, reserve)
@@ -147,7 +150,11 @@ func handshake(ctx context.Context, conn net.Conn, credentials rpc.Credentials) 
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(response.Body)
-		return nil, frame{}, fmt.Errorf("the node refused the link: %s", strings.TrimSpace(string(reason)))
+		cause := errors.New("the node refused the link")
+		if response.StatusCode == http.StatusUpgradeRequired {
+			cause = errProtocol
+		}
+		return nil, frame{}, fmt.Errorf("%w: %s", cause, strings.TrimSpace(string(reason)))
 	}
 	hello, err := (&frameReader{in: in}).read()
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err

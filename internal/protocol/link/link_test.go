@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"sync"
@@ -228,4 +229,15 @@ func FuzzFrame(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestANodeOfAnotherProtocolIsRefusedAtOnce(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this node speaks 99", http.StatusUpgradeRequired)
+	}))
+	defer node.Close()
+	got := NewClient(rpc.Credentials{}).Do(t.Context(), node.Listener.Addr().String(), &Request{}, granted)
+	if got.Outcome != Refused || !strings.HasSuffix(got.Reason, "no protocol in common: this node speaks 99") {
+		t.Errorf("got %+v", got)
+	}
 }

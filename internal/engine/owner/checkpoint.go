@@ -44,7 +44,9 @@ func (e *Engine) checkpointLoop() {
 		if next-last < e.CheckpointSlots && (!grown || next == last) {
 			continue
 		}
-		last = next
+		if last = next; grown {
+			e.floodUntil.Store(int64(e.clock.Now() + floodLasts))
+		}
 		e.loggedBytes.Store(0)
 		e.checkpointAll(e.holdings(), e.UpkeepPace)
 		if err := e.journal.Trim(e.ctx, e.trimMark()); err != nil && e.ctx.Err() == nil {

@@ -18,6 +18,7 @@ const (
 	restAfterFailure    = 10 * time.Second
 	// restAfterMove keeps compaction out of the way of a rollout, and its new owner's first requests.
 	restAfterMove = 5 * time.Second
+	floodLasts    = 5 * time.Second
 )
 
 // upkeepLoop does the work that may fall behind without harm.
@@ -68,8 +69,11 @@ func (e *Engine) compactionDue(h *holding) (int, bool) {
 	if h.cells == nil || h.closed || e.clock.Now() < h.restUntil {
 		return 0, false
 	}
-	return pack.CompactFrom(h.record.Value, h.liveBytes)
+	return pack.CompactFrom(h.record.Value, h.liveBytes, e.flooded())
 }
+
+// flooded reports whether the bytes written, and not the passing of slots, have lately forced a checkpoint.
+func (e *Engine) flooded() bool { return e.clock.Now() < time.Duration(e.floodUntil.Load()) }
 
 // rest keeps compaction away from h for at least d.
 func (e *Engine) rest(h *holding, d time.Duration) {

@@ -89,6 +89,7 @@ type Engine struct {
 	storedBytes atomic.Int64 // of all held cells
 	tailBytes   atomic.Int64 // not yet in packs
 	loggedBytes atomic.Int64 // since the last checkpoint began
+	floodUntil  atomic.Int64 // on the clock
 	leaderEpoch atomic.Uint64
 	damage      atomic.Pointer[damage]
 

@@ -13,13 +13,16 @@ import (
 const (
 	// MaxLayers is the most reads that a block should take to fetch.
 	MaxLayers = 8
+	// floodLayers takes its place during a flood.
+	floodLayers = 4 * MaxLayers
 	// Below this much waste, a rewrite costs more in requests than it frees in bytes.
 	worthRewriting = 64 << 10
 )
 
 // CompactFrom decides whether the packs of l from some position on should be
-// merged. liveBytes is the size of the range's cells.
-func CompactFrom(l lease.Lease, liveBytes int64) (int, bool) {
+// merged. liveBytes is the size of the range's cells. During a flood of writes a merge
+// would slow them and soon be merged again, so it waits for as long as it can.
+func CompactFrom(l lease.Lease, liveBytes int64, flood bool) (int, bool) {
 	packs := l.Packs
 	if len(packs) == 0 {
 		return 0, false
@@ -32,6 +35,9 @@ func CompactFrom(l lease.Lease, liveBytes int64) (int, bool) {
 	inherited := packs[0].Range != l.Range
 	doubled := newer >= max(packs[0].Size, worthRewriting)
 	shrunk := len(packs) > 1 && total >= 2*liveBytes+worthRewriting
+	if flood && !shrunk && len(packs) <= floodLayers {
+		return 0, false
+	}
 	if inherited || doubled || shrunk {
 		return 0, true
 	}

@@ -119,7 +119,7 @@ func TestCompactionBoundsLayersSizeAndRewrites(t *testing.T) {
 	}
 	for range checkpoints {
 		l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint}, 0)
-		if from, due := CompactFrom(l, live); due {
+		if from, due := CompactFrom(l, live, false); due {
 			size := min(total(l.Packs[from:]), live)
 			l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Size: size}), rewritten+size
 		}

@@ -18,14 +18,16 @@ func versionCommand(g *globals) *cobra.Command {
 			v := struct {
 				Version  string `json:"version"`
 				Protocol int    `json:"protocol"`
-				Format   int    `json:"format"`
-				Go       string `json:"go"`
-			}{"(unknown)", rpc.Protocol, record.Format, runtime.Version()}
+				// OldestProtocol is the earliest that it speaks too.
+				OldestProtocol int    `json:"oldestProtocol"`
+				Format         int    `json:"format"`
+				Go             string `json:"go"`
+			}{"(unknown)", rpc.Protocol, rpc.OldestProtocol, record.Format, runtime.Version()}
 			if info, ok := debug.ReadBuildInfo(); ok {
 				v.Version = info.Main.Version
 			}
 			return report(cmd, g, v, func(w io.Writer) {
-				fmt.Fprintf(w, "sluice %s, protocol %d, format %d, %s\n", v.Version, v.Protocol, v.Format, v.Go)
+				fmt.Fprintf(w, "sluice %s, protocol %s, format %d, %s\n", v.Version, rpc.Protocols(), v.Format, v.Go)
 			})
 		},
 	}

@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -104,13 +103,8 @@ func (n *Node) mount(mux *http.ServeMux) *link.Server {
 
 // inherit takes what the supervisor left for the process.
 func inherit() (config launch.Config, _ net.Listener, _ error) {
-	switch protocol := os.Getenv(launch.EnvProtocol); protocol {
-	case strconv.Itoa(launch.Protocol):
-	case "":
-		return config, nil, errors.New("this program is a Sluice app: run it with `sluice deploy FLEET PROGRAM`")
-	default:
-		return config, nil, fmt.Errorf("the supervisor speaks protocol %s and this program %d: build it with the cluster's version of Sluice",
-			protocol, launch.Protocol)
+	if err := launch.CheckEnvironment(); err != nil {
+		return config, nil, err
 	}
 	pipe, socket := os.NewFile(launch.ConfigFD, "config"), os.NewFile(launch.ListenerFD, "listener")
 	defer pipe.Close()

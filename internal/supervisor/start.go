@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -89,6 +90,9 @@ func (s *Supervisor) start(o host.StartOrder) error {
 		return err
 	}
 	if err := s.spawn(n, o, listener); err != nil {
+		if errors.Is(err, syscall.ENOEXEC) {
+			err = fmt.Errorf("%w: this host needs a program built with GOARCH=%s", err, runtime.GOARCH)
+		}
 		s.ended(n, exit{crashed, "could not start: " + err.Error()})
 	}
 	return nil
@@ -201,7 +205,7 @@ func (s *Supervisor) exec(n *node, env map[string]string, config *os.File, liste
 func environment(dir string, fleet map[string]string) []string {
 	values := map[string]string{"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": dir, "TMPDIR": filepath.Join(dir, "tmp")}
 	maps.Copy(values, fleet)
-	values[launch.EnvProtocol] = strconv.Itoa(launch.Protocol)
+	maps.Copy(values, launch.Environment())
 	var env []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		env = append(env, fmt.Sprintf("%s=%s", name, values[name]))

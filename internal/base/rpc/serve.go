@@ -8,24 +8,16 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 )
 
-// The versions of all that Sluice's processes say to each other. A caller states
-// Protocol, and a server accepts what lies between the two.
-const (
-	Protocol       = 1
-	OldestProtocol = 1
-)
-
 const protocolHeader = "Sluice-Protocol"
 
-// Authorize adds the token and the protocol version to a request's header.
+// Authorize adds the token and the protocol versions to a request's header.
 func (c Credentials) Authorize(header http.Header) {
 	header.Set("Authorization", "Bearer "+c.Token)
-	header.Set(protocolHeader, strconv.Itoa(Protocol))
+	header.Set(protocolHeader, Protocols())
 }
 
 // Serve is ServeOpen for callers that have the token.
@@ -42,7 +34,7 @@ func Serve(ctx context.Context, listener net.Listener, c Credentials, handler ht
 
 // ServeOpen serves a handler that checks credentials itself, or needs none, until
 // ctx ends. It then gives calls in progress a moment to finish. It refuses callers
-// that state a protocol version which this program does not speak.
+// that share no protocol version with this program.
 func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handler http.Handler) error {
 	secure, err := c.ServerTLS()
 	if err != nil {
@@ -55,8 +47,10 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if err := checkProtocol(r.Header.Get(protocolHeader)); err != nil {
-				Fail(w, err)
+			// A browser or a scraper states no version.
+			if stated := r.Header.Get(protocolHeader); stated != "" && !SharesProtocol(stated) {
+				http.Error(w, fmt.Sprintf("the caller speaks Sluice protocol %.20s and the server protocol %s: upgrade the older of the two",
+					stated, Protocols()), http.StatusUpgradeRequired)
 				return
 			}
 			handler.ServeHTTP(w, r)
@@ -94,15 +88,4 @@ func closeUnusedAtShutdown(server *http.Server) {
 			_ = conn.(net.Conn).Close()
 		}
 	})
-}
-
-// checkProtocol lets through a caller that states no version, such as a browser or a scraper.
-func checkProtocol(stated string) error {
-	version, err := strconv.Atoi(stated)
-	if stated == "" || err == nil && OldestProtocol <= version && version <= Protocol {
-		return nil
-	}
-	return &Error{http.StatusUpgradeRequired, fmt.Sprintf(
-		"the caller speaks Sluice protocol %.20q and this process speaks %d to %d: upgrade the older of the two",
-		stated, OldestProtocol, Protocol)}
 }

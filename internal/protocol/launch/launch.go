@@ -9,8 +9,6 @@ import (
 
 // A node inherits its settings and its port as files, so that no secret is in its environment or on disk.
 const (
-	// EnvProtocol is set to the supervisor's protocol version.
-	EnvProtocol = "SLUICE_NODE_PROTOCOL"
 	// ConfigFD is a pipe that delivers a Config as JSON.
 	ConfigFD = 3
 	// ListenerFD is a TCP socket that listens on Config.Node.Addr.
@@ -18,9 +16,6 @@ const (
 	// BrokerFD, in a confined node only, is a socket that hands out connections to the store.
 	BrokerFD = 5
 )
-
-// Protocol is the version of all that Sluice's processes say to each other.
-const Protocol = rpc.Protocol
 
 // Config is everything that a node knows at its start.
 type Config struct {

@@ -33,8 +33,15 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 			return err
 		}
 		p.servePeers()
-		p.Go(func() error { return p.join(cluster.GatewaysPrefix) })
-		defer p.leave(cluster.GatewaysPrefix)
+		// Clients are served without waiting for this, which may itself wait for the store.
+		p.Go(func() error {
+			if err := p.join(cluster.GatewaysPrefix); err != nil {
+				return err
+			}
+			<-p.ctx.Done()
+			p.leave(cluster.GatewaysPrefix)
+			return nil
+		})
 		return gateway.Run(p.ctx, gateway.Config{
 			Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure,
 			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics,

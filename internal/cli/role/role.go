@@ -135,10 +135,13 @@ func (p *process) leave(prefix string) {
 	_ = p.store.Bucket.Delete(ctx, prefix+p.self.Name)
 }
 
-// join checks the store, and then announces the process under its role's prefix.
+// join checks the store and the versions, and then announces the process under its role's prefix.
 func (p *process) join(prefix string) error {
 	return p.awaitStore(func() error {
-		if err := bucket.Probe(p.ctx, p.store.Bucket); err != nil {
+		checks, ctx := errgroup.WithContext(p.ctx)
+		checks.Go(func() error { return bucket.Probe(ctx, p.store.Bucket) })
+		checks.Go(func() error { return p.cluster.CheckCompatible(ctx, p.store, p.self) })
+		if err := checks.Wait(); err != nil {
 			return err
 		}
 		if err := cluster.Announce(p.ctx, p.store, prefix, p.self); err != nil {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -49,8 +50,8 @@ func Announce(ctx context.Context, s record.Store, prefix string, m Member) erro
 	return err
 }
 
-// Forget deletes and returns the hosts, gateways and controllers of a name that do not answer.
-// One that was only cut off joins again when it is next started.
+// Forget deletes and returns the hosts, gateways and controllers of a name that do not answer, or
+// whose records are damaged. One that is still there joins again when it is next started.
 func Forget(ctx context.Context, c Config, name string) ([]Member, error) {
 	objects, err := bucket.Open(c.Store)
 	if err != nil {
@@ -59,25 +60,32 @@ func Forget(ctx context.Context, c Config, name string) ([]Member, error) {
 	var forgotten []Member
 	for _, prefix := range []string{HostsPrefix, GatewaysPrefix, ControllersPrefix} {
 		found, err := record.Read[Member](ctx, record.Store{Bucket: objects, Clock: clock.System()}, prefix+name)
-		if errors.Is(err, bucket.ErrNotFound) || err == nil && c.answers(ctx, found.Value) {
+		if errors.Is(err, bucket.ErrNotFound) || err == nil && c.ping(ctx, found.Value, 3*time.Second) == nil {
 			continue
 		}
-		if err == nil {
+		if err == nil || errors.Is(err, record.ErrDamaged) {
 			err = objects.Delete(ctx, prefix+name)
 		}
 		if err != nil {
 			return forgotten, err
 		}
+		found.Value.Name = name // A damaged record has none.
 		forgotten = append(forgotten, found.Value)
 	}
 	return forgotten, nil
 }
 
-func (c Config) answers(ctx context.Context, m Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+// ping fails unless a member answers.
+func (c Config) ping(ctx context.Context, m Member, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	body, err := rpc.NewClient(c.Credentials(Peers)).Stream(ctx, m.Addr, "/healthz", nil)
-	return err == nil && body.Close() == nil
+	client := rpc.NewClient(c.Credentials(Peers))
+	defer client.Close()
+	body, err := client.Stream(ctx, m.Addr, "/healthz", nil)
+	if err != nil {
+		return err
+	}
+	return body.Close()
 }
 
 const parallelReads = 64
@@ -90,7 +98,7 @@ type Roster struct {
 }
 
 // Members returns the members in order of name. It costs one listing, and one
-// read for each that has changed since the last call.
+// read for each that has changed since the last call. A damaged record hides only its own member.
 func (r *Roster) Members(ctx context.Context) ([]Member, error) {
 	listed, err := r.Store.List(ctx, r.Prefix, "")
 	if err != nil {
@@ -104,10 +112,14 @@ func (r *Roster) Members(ctx context.Context) ([]Member, error) {
 			continue
 		}
 		group.Go(func() (err error) {
-			if records[i], err = record.Read[Member](ctx, r.Store, info.Key); errors.Is(err, bucket.ErrNotFound) {
-				return nil
+			switch records[i], err = record.Read[Member](ctx, r.Store, info.Key); {
+			case errors.Is(err, record.ErrDamaged):
+				slog.Error("leaving out a member: run `sluice cluster forget` with its name, and start it again", "err", err)
+				records[i].ETag = info.ETag
+			case !errors.Is(err, bucket.ErrNotFound):
+				return err
 			}
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -40,5 +41,17 @@ func TestARosterReadsOnlyWhatHasChanged(t *testing.T) {
 		if err != nil || !slices.Equal(got, step.want) || int(objects.gets.Load()) != len(step.announce) {
 			t.Errorf("step %d: got %v, %v, in %d reads", i, got, err, objects.gets.Load())
 		}
+	}
+}
+
+func TestADamagedRecordHidesOnlyItsOwnMember(t *testing.T) {
+	roster := Roster{Store: record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}, Prefix: HostsPrefix}
+	sound := Member{Name: "b"}
+	_, err := roster.Store.Bucket.Put(t.Context(), HostsPrefix+"a", []byte("{}"), bucket.Condition{})
+	if err = errors.Join(err, Announce(t.Context(), roster.Store, HostsPrefix, sound)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := roster.Members(t.Context()); err != nil || !slices.Equal(got, []Member{sound}) {
+		t.Errorf("got %v, %v", got, err)
 	}
 }

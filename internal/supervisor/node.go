@@ -26,7 +26,10 @@ const (
 	commandPrefix = "sluice-node-"
 )
 
-var validNodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`)
+var (
+	validNodeName  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`)
+	errOtherFormat = errors.New("the host's directory is that of another version")
+)
 
 // home is the directory of all that belongs to one node. That it exists says that the name has been used.
 type home string
@@ -151,7 +154,9 @@ func (s *Supervisor) findNodes() error {
 		return err
 	}
 	for _, entry := range entries {
-		if err := s.findNode(entry.Name()); err != nil {
+		if err := s.findNode(entry.Name()); errors.Is(err, errOtherFormat) {
+			return err // To go on would end the node as a stray, although the build that started it can find it again.
+		} else if err != nil {
 			slog.Warn("cannot tell what became of a node", "node", entry.Name(), "err", err)
 		}
 	}
@@ -182,7 +187,7 @@ func (s *Supervisor) findNode(name string) error {
 	case err != nil:
 		return err
 	case n.Format != savedFormat:
-		return fmt.Errorf("its record has format %d, and this Sluice reads format %d", n.Format, savedFormat)
+		return fmt.Errorf("%w: %s has format %d, and this Sluice reads format %d", errOtherFormat, n.home.saved(), n.Format, savedFormat)
 	case n.Host != s.config.Name || n.Node.Name != name:
 		return fmt.Errorf("its record is that of node %s on host %s", n.Node.Name, n.Host)
 	case n.Removed:

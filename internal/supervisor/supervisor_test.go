@@ -2,11 +2,14 @@ package supervisor
 
 import (
 	"bufio"
+	"debug/elf"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -242,5 +245,42 @@ func TestAHostThatDoesNotConfineSaysWhy(t *testing.T) {
 	state := must(h.Watch(t.Context(), host.WatchOrder{Order: h.order}))
 	if state.CannotConfine == "" || !strings.Contains(err.Error(), state.CannotConfine) || len(state.Processes) > 0 {
 		t.Errorf("refused with %q, in state %+v", err, state)
+	}
+}
+
+func TestAnotherVersionsDirectoryIsRefusedAndItsNodesRunOn(t *testing.T) {
+	h := newHost(t, Config{})
+	p := h.start(h.startOrder("n1"))
+	must(tell(p, "env"))
+	h.restart(func() {
+		at := home(filepath.Dir(p.Dir))
+		ours := must(checked.ReadFile[saved](at.saved()))
+		theirs := ours
+		theirs.Format++
+		if err := at.save(theirs); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(h.config); !errors.Is(err, errOtherFormat) {
+			t.Fatalf("opening it gave %v", err)
+		}
+		if err := at.save(ours); err != nil {
+			t.Fatal(err)
+		}
+	})
+	must(tell(p, "env"))
+	if found, _ := h.process("n1"); found != p {
+		t.Errorf("the node was %+v, and is now %+v", p, found)
+	}
+}
+
+func TestAProgramForAnotherProcessorIsExplained(t *testing.T) {
+	content := must(os.ReadFile(must(os.Executable())))
+	content[18] = byte(elf.EM_VAX) // The header's e_machine, in little-endian order.
+	foreign := pack(content)
+	h := newHost(t, Config{Bucket: storeWith(foreign)})
+	order := h.startOrder("n1")
+	order.Digest = foreign.digest
+	if p := h.start(order); !p.Exited || p.Killed || !strings.Contains(p.Exit, "GOARCH="+runtime.GOARCH) {
+		t.Errorf("the node is %+v", p)
 	}
 }

@@ -70,7 +70,7 @@ func build(ctx context.Context, name, dir, pkg, ldflags string) (Program, error)
 	out := filepath.Join(scratch, "app")
 	// Without DWARF the program is smaller to ship, and its stack traces are the same.
 	cmd := exec.CommandContext(ctx, "go", "build", "-ldflags", "-w "+ldflags, "-o", out, pkg)
-	cmd.Dir = dir
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOOS=linux") // Hosts run Linux, whatever this machine does.
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return Program{}, fmt.Errorf("go build %s: %w\n%s", name, err, bytes.TrimSpace(output))
 	}
@@ -100,6 +100,9 @@ func identify(name string, file *os.File) (Program, error) {
 	if !links(info, Module) || !links(info, sqliteModule) || info.Path == Module+"/cmd/sluice" {
 		return Program{}, fmt.Errorf("%s is not a Sluice app: %s does not serve cells with the library %s", name, info.Path, Module)
 	}
+	if system := setting(info, "GOOS"); system != "linux" {
+		return Program{}, fmt.Errorf("%s was built for %s, and hosts run Linux: build it with GOOS=linux", name, system)
+	}
 	hash := sha256.New()
 	size, err := io.Copy(hash, file)
 	return Program{hex.EncodeToString(hash.Sum(nil)), label(info), file, size}, err
@@ -112,11 +115,19 @@ func links(info *debug.BuildInfo, module string) bool {
 	return info.Main.Path == module || slices.ContainsFunc(info.Deps, func(m *debug.Module) bool { return m.Path == module })
 }
 
-func label(info *debug.BuildInfo) string {
-	for _, setting := range info.Settings {
-		if setting.Key == "vcs.revision" {
-			return fmt.Sprintf("%s@%.7s", info.Path, setting.Value)
+// setting returns one of a build's settings, or nothing.
+func setting(info *debug.BuildInfo, key string) string {
+	for _, s := range info.Settings {
+		if s.Key == key {
+			return s.Value
 		}
+	}
+	return ""
+}
+
+func label(info *debug.BuildInfo) string {
+	if revision := setting(info, "vcs.revision"); revision != "" {
+		return fmt.Sprintf("%s@%.7s", info.Path, revision)
 	}
 	return info.Path
 }

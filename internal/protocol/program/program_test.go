@@ -3,12 +3,15 @@ package program
 import (
 	"bytes"
 	"crypto/sha256"
+	"debug/elf"
 	"encoding/hex"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -54,4 +57,36 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("digest %s, and %v", digest, err)
 		}
 	})
+}
+
+func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {
+	// These stand in for the two modules that mark an app, which are slow to build for another system.
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"go.mod":           "module " + Module + "\nrequire " + sqliteModule + " v0.0.0\nreplace " + sqliteModule + " => ./sqlite\n",
+		"main.go":          "package main\nimport _ \"" + sqliteModule + "\"\nfunc main() {}\n",
+		"sqlite/go.mod":    "module " + sqliteModule + "\n",
+		"sqlite/sqlite.go": "package sqlite\n",
+	} {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Chdir(dir)
+	t.Setenv("GOOS", "darwin")
+	p, err := Load(t.Context(), dir, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	if _, err := elf.NewFile(p.file); err != nil {
+		t.Errorf("the package was not built for Linux: %v", err)
+	}
+	if output, err := exec.Command("go", "build", "-o", "app").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if _, err := Load(t.Context(), "app", ""); err == nil || !strings.Contains(err.Error(), "GOOS=linux") {
+		t.Errorf("loading an executable for macOS gave %v", err)
+	}
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"os"
 	"regexp"
 	"strconv"
@@ -54,7 +56,10 @@ func roleCommand(use, short, listen, defaultAddr string, run func(context.Contex
 			if c.Cluster, err = file.read(); err != nil {
 				return err
 			}
-			return run(cmd.Context(), c)
+			if err = run(cmd.Context(), c); errors.As(err, new(*net.AddrError)) {
+				return badInput("%w", err)
+			}
+			return err
 		},
 	}
 	file.add(cmd)

@@ -40,10 +40,10 @@ func SetUpLogs() error {
 	return nil
 }
 
-// NewRegistry returns a registry that has the metrics of the process and the Go runtime.
+// NewRegistry returns a registry that has the metrics of the build, the process and the Go runtime.
 func NewRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return registry
 }
 

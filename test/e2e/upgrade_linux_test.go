@@ -1,0 +1,276 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/bench/traffic"
+	"sluice.dev/sluice/internal/mutant"
+)
+
+var upgradeFrom = flag.String("upgrade-from", "", "a git `revision` from which to upgrade to this tree and back")
+
+// build is one version of Sluice, and the example app as built with its library.
+type build struct{ name, sluice, notes string }
+
+func thisBuild(t *testing.T) build {
+	return build{"v1", testcluster.Sluice(t), testcluster.Notes(t, "v1")}
+}
+
+func editedBuild(t *testing.T, name string, edits ...mutant.Edit) build {
+	overlay := mutant.Overlay(t, edits...)
+	return build{
+		name, testcluster.Program(t, "./cmd/sluice", "", overlay),
+		testcluster.Program(t, "./examples/notes", rig.Notes{Version: name}.LinkerFlags(), overlay),
+	}
+}
+
+func buildOfRevision(t *testing.T, revision string) build {
+	source := t.TempDir()
+	b := build{revision, filepath.Join(source, "sluice"), filepath.Join(source, "notes")}
+	if output, err := exec.Command("sh", "-c", `git -C ../.. archive "$1" | tar -x -C "$2"`, "sh", revision, source).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if err := rig.BuildSluice(t.Context(), source, b.sluice); err != nil {
+		t.Fatal(err)
+	}
+	if err := rig.BuildNotes(t.Context(), source, b.notes, rig.Notes{Version: revision}); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// raise adds one to a constant, given its declaration up to the number.
+func raise(file, declaration string, value int) mutant.Edit {
+	return mutant.Edit{File: "../../internal/" + file, Old: fmt.Sprint(declaration, value), New: fmt.Sprint(declaration, value+1)}
+}
+
+var (
+	addProtocol  = raise("base/rpc/protocol.go", "\tProtocol       = ", rpc.Protocol)
+	dropProtocol = raise("base/rpc/protocol.go", "OldestProtocol = ", rpc.OldestProtocol)
+	changeFormat = raise("base/record/record.go", "const Format = ", record.Format)
+)
+
+// addField gives a message or a record a field that other builds do not know.
+func addField(file, name string) mutant.Edit {
+	declaration := "type " + name + " struct {"
+	return mutant.Edit{File: "../../internal/" + file, Old: declaration, New: declaration + "\nAdded int"}
+}
+
+// balancer spreads requests over the gateways that are in. It never sends one twice, which would hide a failure.
+type balancer struct {
+	mu       sync.Mutex
+	in       []*machine
+	turn     int
+	underWay map[*machine]*sync.WaitGroup
+}
+
+func (b *balancer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	b.mu.Lock()
+	b.turn++
+	gateway := b.in[b.turn%len(b.in)]
+	underWay := b.underWay[gateway]
+	underWay.Add(1)
+	b.mu.Unlock()
+	defer underWay.Done()
+	(&httputil.ReverseProxy{
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", gateway.addr(listenPort) },
+		Transport: &http.Transport{DisableKeepAlives: true},
+		// The client is left with no answer, as it would be by the gateway itself.
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+	}).ServeHTTP(w, r)
+}
+
+func (b *balancer) putIn(gateway *machine) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.in, b.underWay[gateway] = append(b.in, gateway), &sync.WaitGroup{}
+}
+
+// takeOut returns once the gateway has no request.
+func (b *balancer) takeOut(gateway *machine) {
+	b.mu.Lock()
+	b.in = slices.DeleteFunc(b.in, func(m *machine) bool { return m == gateway })
+	underWay := b.underWay[gateway]
+	b.mu.Unlock()
+	underWay.Wait()
+}
+
+// servingSite has a store and two machines of each other role, under checked traffic.
+type servingSite struct {
+	*site
+	balancer *balancer
+	load     *testcluster.Load
+}
+
+func serveSite(t *testing.T, b build) servingSite {
+	s := servingSite{site: newSite(t), balancer: &balancer{underWay: map[*machine]*sync.WaitGroup{}}}
+	s.Rig.Sluice = b.sluice
+	s.add("store", "s1", "--latency", "10ms")
+	for _, n := range []string{"1", "2"} {
+		s.add("supervisor", "h"+n)
+		s.add("controller", "c"+n)
+		s.balancer.putIn(s.add("gateway", "g"+n))
+	}
+	front := httptest.NewServer(s.balancer)
+	t.Cleanup(front.Close)
+	s.Rig.Gateway = front.Listener.Addr().String()
+	s.Must(s.init("localhost"))
+	s.start(b.sluice, s.machines...)
+	s.Apply(fmt.Sprintf("name: notes\nnodes: {min: %d, max: %[1]d}\nrollout: {watch: 0s}\n", nodes))
+	s.Run("deploy", fleet, b.notes, "--wait")
+	s.load = s.StartLoad(fleet, cells, traffic.Load{Rate: rate, Writes: 0.5, Keyed: 0.5, Seed: 1})
+	s.load.AwaitAnswers(rate / 2)
+	return s
+}
+
+// controllers returns the one that stands by, and then the leader.
+func (s servingSite) controllers() []*machine {
+	both := s.of("controller")
+	if s.AwaitProcess(leader).Name == both[0].name {
+		slices.Reverse(both)
+	}
+	return both
+}
+
+// subscribed runs f while some cells have WebSockets, which must notice nothing.
+func (s servingSite) subscribed(f func()) {
+	stop, err := s.load.Start(s.t.Context(), traffic.Load{Rate: rate / 10, Writes: 1, SubscribeEvery: 10, Seed: 2})
+	s.Must(err)
+	defer stop()
+	f()
+}
+
+func (s servingSite) restart(sluice string, machines ...*machine) {
+	for _, m := range machines {
+		m.stop()
+		s.start(sluice, m)
+		s.load.AwaitAnswers(rate / 4)
+	}
+}
+
+// upgrade takes the steps of docs/operations.md.
+func (s servingSite) upgrade(to build) {
+	s.t.Helper()
+	before := s.nodes()
+	s.subscribed(func() { s.restart(to.sluice, slices.Concat(s.of("store"), s.of("supervisor"), s.controllers())...) })
+	for _, gateway := range s.of("gateway") {
+		s.balancer.takeOut(gateway)
+		s.restart(to.sluice, gateway)
+		s.balancer.putIn(gateway)
+	}
+	s.Rig.Sluice = to.sluice
+	s.wantStillRunning(before)
+
+	// Until an app is built again, the new roles must be able to start its old program.
+	s.subscribed(func() {
+		s.Run("drain", "h1", "--wait")
+		s.Run("undrain", "h1")
+		s.Run("deploy", fleet, to.notes, "--wait")
+	})
+	wantRelease(s.t, s.Cluster, s.load, before[0].Release+1, to.name)
+}
+
+func (s servingSite) wantStillRunning(nodes []rig.Process) {
+	s.t.Helper()
+	for _, node := range nodes {
+		if found := nodeNamed(s.Cluster, node.Name); found.PID != node.PID || !node.Running() {
+			s.t.Fatalf("the node was %+v, and is now %+v", node, found)
+		}
+	}
+}
+
+func (s servingSite) wantNoFailure() {
+	s.t.Helper()
+	if tally := s.load.Verify(); tally.Failed() > 0 {
+		s.t.Errorf("requests failed: %+v", tally)
+	}
+}
+
+func TestUpgradeAndBack(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	t.Parallel()
+	var earlier, later build
+	if *upgradeFrom != "" {
+		earlier, later = buildOfRevision(t, *upgradeFrom), thisBuild(t)
+	} else {
+		earlier, later = thisBuild(t), editedBuild(t, "next", addProtocol,
+			addField("protocol/host/host.go", "StartOrder"), addField("protocol/host/host.go", "Process"),
+			addField("protocol/launch/launch.go", "Config"), addField("protocol/cluster/members.go", "Member"))
+	}
+	s := serveSite(t, earlier)
+	s.upgrade(later)
+	s.upgrade(earlier)
+	s.wantNoFailure()
+}
+
+func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		edits []mutant.Edit
+		// ours and theirs are what each refusal must name.
+		ours, theirs string
+	}{
+		"protocol": {[]mutant.Edit{addProtocol, dropProtocol}, fmt.Sprint("protocol ", rpc.Protocol), fmt.Sprint("protocol ", rpc.Protocol+1)},
+		"format":   {[]mutant.Edit{changeFormat}, fmt.Sprint("format ", record.Format), fmt.Sprint("format ", record.Format+1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ours, theirs := thisBuild(t), editedBuild(t, "other", c.edits...)
+			s := serveSite(t, ours)
+			wantRefusal := func(who, said string) {
+				t.Helper()
+				if !strings.Contains(said, c.ours) || !strings.Contains(said, c.theirs) {
+					t.Errorf("%s does not name %s and %s:\n%s", who, c.ours, c.theirs, said)
+				}
+			}
+			before := s.nodes()
+
+			if name == "protocol" {
+				_, err := rig.CLI{Sluice: theirs.sluice, Context: s.Rig.Context}.Run(s.Context(), "drain", "h1")
+				wantRefusal("the command line", fmt.Sprint(err))
+			}
+
+			// A role is refused as it is upgraded, and as it joins on a new machine.
+			gateway := s.of("gateway")[0]
+			s.balancer.takeOut(gateway)
+			for _, old := range []*machine{s.of("supervisor")[0], s.controllers()[0], gateway} {
+				old.stop()
+				for _, m := range []*machine{old, s.add(old.role, "new-"+old.role)} {
+					said := len(m.log())
+					m.launch(theirs.sluice)
+					if code := m.awaitExit(); code != 1 {
+						t.Errorf("%s has exit code %d", m.name, code)
+					}
+					wantRefusal(m.name, m.log()[said:])
+				}
+				s.start(ours.sluice, old)
+			}
+			s.balancer.putIn(gateway)
+			s.wantStillRunning(before)
+
+			if _, err := s.Rig.Run(s.Context(), "deploy", fleet, theirs.notes, "--wait"); err == nil {
+				t.Error("the app was deployed")
+			}
+			wantRefusal("the app's log", s.Run("logs", fleet))
+			s.wantStillRunning(before)
+			s.Run("rollback", fleet, "--wait")
+			wantRelease(t, s.Cluster, s.load, 3, ours.name)
+			s.wantNoFailure()
+		})
+	}
+}

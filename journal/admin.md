@@ -37,6 +37,21 @@ command by a factor of fifty. Hashing gives each node about its share of any ran
 for that share and a margin, and the page ends at the first name after which some node has more (e0b7b4d).
 The same list then took 1.4 s.
 
+That version asked the holders that the controller knew of, and warned if a step was under way. The controller hears of
+a handoff after it, so an old holder answered truthfully with nothing. During a rollout over 180 nodes, three of four
+lists of 100,000 cells lacked about 570, and still exited 0: a backup made from one would have left them out. A node
+now says which ranges its answer covers, and the controller asks again until the answers cover every range. In the same
+rollout, 25 of 25 lists were whole, in 0.6 to 2.0 s.
+
+The command prints each page of 100,000 cells as it comes, so its memory does not grow with the fleet.
+
+## Secrets in logs
+
+Logs were at first passed on as the app wrote them. But the usual way for a secret to leak is an app that dies with its
+connection string in the message, which is just when someone pastes its log. The controller has the key, so it masks
+the secrets of every release in the fleet's history as the log passes. Masking on the host was rejected without a trial:
+a node writes straight to its file so that it outlives its supervisor, and there is no process in between.
+
 ## Reading fleet files
 
 The YAML library's decoder reports an unknown key by the name of a Go type, and cannot give a line for a value that

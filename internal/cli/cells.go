@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -63,22 +64,7 @@ func cellListCommand(g *globals) *cobra.Command {
 	var limit uint32
 	cmd := clientCommand(g, "list FLEET", "List the cells that have data, in order of name", func(ctx context.Context, s session, args []string) error {
 		filter.Fleet, filter.Limit = args[0], int(limit)
-		page, err := s.Cells(ctx, filter)
-		if err != nil {
-			return err
-		}
-		cells := page.Cells
-		if page.More {
-			defer s.note("There are more: go on with --after %q, or list all with --limit 0.", cells[len(cells)-1].Name)
-		}
-		if page.Partial {
-			defer s.note("Cells were moving between nodes, so some may be missing from this list.")
-		}
-		return show(s, cells, func(w io.Writer) {
-			printTable(w, "CELL\tSIZE\tCOMMITS\tNEXT TIMER", cells, func(c engine.CellInfo) []any {
-				return []any{c.Name, fleet.Bytes(c.Bytes), c.Commit, nextTimer(c)}
-			})
-		})
+		return listCells(ctx, s, filter)
 	})
 	cmd.Flags().StringVar(&filter.Prefix, "prefix", "", "only names that begin with this `text`")
 	cmd.Flags().StringVar(&filter.After, "after", "", "only names that sort after this `name`")
@@ -86,18 +72,76 @@ func cellListCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-func nextTimer(c engine.CellInfo) string {
-	return textIf(c.Wake != 0, localTime(time.UnixMilli(c.Wake)))
-}
-
-func inspectCell(ctx context.Context, s session, cell admin.CellRef, _ []string) error {
-	d, err := admin.InspectCell.Call(ctx, s.Client, cell)
+// listCells prints each page as it comes, since a fleet may have millions of cells.
+func listCells(ctx context.Context, s session, filter admin.CellFilter) error {
+	out := bufio.NewWriter(s.cmd.OutOrStdout())
+	header, separator, next := "CELL\tSIZE\tCOMMITS\tNEXT TIMER", "[", ""
+	err := s.Cells(ctx, filter, func(page admin.CellPage) error {
+		if next = ""; page.More {
+			next = page.Cells[len(page.Cells)-1].Name
+		}
+		if !s.json {
+			printTable(out, header, page.Cells, func(c engine.CellInfo) []any {
+				return []any{c.Name, fleet.Bytes(c.Bytes), c.Commit, localTime(nextTimer(c))}
+			})
+			header = ""
+			return out.Flush()
+		}
+		for _, c := range page.Cells {
+			line, err := json.Marshal(listedCell{c, nextTimer(c)})
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "%s\n  %s", separator, line)
+			separator = ","
+		}
+		return out.Flush()
+	})
 	if err != nil {
 		return err
 	}
+	if s.json && separator == "[" {
+		fmt.Fprintln(out, "[]")
+	} else if s.json {
+		fmt.Fprintln(out, "\n]")
+	}
+	if next != "" {
+		defer s.note("There are more: go on with --after %q, or list all with --limit 0.", next)
+	}
+	return out.Flush()
+}
+
+// listedCell and inspectedCell give the next timer as a time, like every other that commands print.
+type (
+	listedCell struct {
+		engine.CellInfo
+		Wake time.Time `json:"wake,omitzero"`
+	}
+	inspectedCell struct {
+		cellops.Details
+		Wake time.Time `json:"wake,omitzero"`
+	}
+)
+
+// lastTime is the last that RFC 3339 can write. An app may set a timer beyond it, for "never".
+var lastTime = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
+
+func nextTimer(c engine.CellInfo) time.Time {
+	if c.Wake == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(min(c.Wake, lastTime.UnixMilli())).UTC()
+}
+
+func inspectCell(ctx context.Context, s session, cell admin.CellRef, _ []string) error {
+	details, err := admin.InspectCell.Call(ctx, s.Client, cell)
+	if err != nil {
+		return err
+	}
+	d := inspectedCell{details, nextTimer(details.CellInfo)}
 	return show(s, d, func(w io.Writer) {
-		printTable(w, "CELL\tNODE\tSIZE\tCOMMITS\tMIGRATIONS\tSOCKETS\tTIMERS\tNEXT TIMER", []cellops.Details{d}, func(d cellops.Details) []any {
-			return []any{d.Name, d.Node, fleet.Bytes(d.Bytes), d.Commit, d.Migrations, d.Sockets, d.Timers, nextTimer(d.CellInfo)}
+		printTable(w, "CELL\tNODE\tSIZE\tCOMMITS\tMIGRATIONS\tSOCKETS\tTIMERS\tNEXT TIMER", []inspectedCell{d}, func(d inspectedCell) []any {
+			return []any{d.Name, d.Node, fleet.Bytes(d.Bytes), d.Commit, d.Migrations, d.Sockets, d.Timers, localTime(d.Wake)}
 		})
 		fmt.Fprintln(w)
 		printTable(w, "TABLE\tROWS", d.Tables, func(t cellops.Table) []any { return []any{t.Name, t.Rows} })

@@ -109,10 +109,12 @@ func printableLine(line string) string {
 	return printable(strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "    "))
 }
 
-// printTable prints a row for each item, under a header whose columns are separated by tabs.
+// printTable prints a row for each item, under any header, whose columns are separated by tabs.
 func printTable[T any](w io.Writer, header string, items []T, row func(T) []any) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, header)
+	if header != "" {
+		fmt.Fprintln(table, header)
+	}
 	for _, item := range items {
 		var cells []string
 		for _, value := range row(item) {
@@ -123,7 +125,7 @@ func printTable[T any](w io.Writer, header string, items []T, row func(T) []any)
 	_ = table.Flush()
 }
 
-func localTime(t time.Time) string { return t.Local().Format(time.DateTime) }
+func localTime(t time.Time) string { return textIf(!t.IsZero(), t.Local().Format(time.DateTime)) }
 
 // textIf returns text, or nothing.
 func textIf(condition bool, text string) string {

@@ -47,8 +47,9 @@ type Engine interface {
 	// ctx bounds its reads too. Begin waits while the cell is being handed off.
 	// It fails with *MovedError, record.ErrDamaged or ctx's cause.
 	Begin(ctx context.Context, cell string) (Txn, error)
-	// Cells lists the cells, other than empty ones, that the node holds.
-	Cells(ctx context.Context) ([]CellInfo, error)
+	// Cells lists the cells, other than empty ones, of the ranges that it returns:
+	// those that the node holds and is not handing off.
+	Cells(ctx context.Context) ([]CellInfo, []keyspace.Range, error)
 	// Due lists the held cells whose wake time is set and not after now, in Unix milliseconds.
 	Due(now int64) []string
 	// Context ends when the engine stops, with ErrRetired, ErrFenced or another cause.

@@ -43,14 +43,14 @@ func (n *Node) mountOperations(mux *http.ServeMux) {
 	}
 }
 
-func (n *Node) list(ctx context.Context, f cellops.Filter) ([]engine.CellInfo, error) {
-	cells, err := n.Cells(ctx)
+func (n *Node) list(ctx context.Context, f cellops.Filter) (cellops.Listing, error) {
+	cells, ranges, err := n.Cells(ctx)
 	cells = slices.DeleteFunc(cells, func(c engine.CellInfo) bool { return c.Name <= f.After || !strings.HasPrefix(c.Name, f.Prefix) })
 	slices.SortFunc(cells, func(a, b engine.CellInfo) int { return strings.Compare(a.Name, b.Name) })
 	if f.Limit > 0 && f.Limit < len(cells) {
 		cells = cells[:f.Limit]
 	}
-	return cells, err
+	return cellops.Listing{Cells: cells, Ranges: ranges}, err
 }
 
 func refuse(status int, err error) error { return &rpc.Error{Status: status, Message: err.Error()} }

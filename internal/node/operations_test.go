@@ -45,7 +45,7 @@ func TestOperations(t *testing.T) {
 		w.expect(w.request(cell, "/"), "200 ")
 	}
 	w.open("a", "s")
-	if cells := must(op.List(ctx, cellops.Filter{Prefix: "b", After: "b1", Limit: 1})); len(cells) != 1 || cells[0].Name != "b2" {
+	if cells := must(op.List(ctx, cellops.Filter{Prefix: "b", After: "b1", Limit: 1})).Cells; len(cells) != 1 || cells[0].Name != "b2" {
 		t.Errorf("listed %v", cells)
 	}
 	if d := must(op.Inspect(ctx, "a")); fmt.Sprint(d.Migrations, d.Sockets, d.Tables, d.Node) != "1 1 [{counter 1}]node0" {

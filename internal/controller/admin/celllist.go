@@ -5,19 +5,23 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/node/cellops"
 )
 
-// MaxCellPage is the greatest Limit of a CellFilter.
-const MaxCellPage = 100_000
+// maxCellPage is the greatest Limit of a CellFilter.
+const maxCellPage = 100_000
 
-const parallelLists = 64
+// askPatience ends the wait for a node that may be frozen, and whose cells may by now have another holder.
+const askPatience = 3 * time.Second
 
 // CellFilter asks for a page of a fleet's cells.
 type CellFilter struct {
@@ -25,80 +29,108 @@ type CellFilter struct {
 	cellops.Filter
 }
 
-// CellPage lists cells in order of name.
+// CellPage lists cells in order of name. It misses none that had data throughout the call, even while cells move.
 type CellPage struct {
 	Cells []engine.CellInfo `json:"cells"`
 	// More means that others may follow the last of Cells, even if those are fewer than were asked for.
 	More bool `json:"more,omitempty"`
-	// Partial means that cells were moving, so some may be missing.
-	Partial bool `json:"partial,omitempty"`
 }
 
-// Cells returns the first f.Limit cells, or all if that is zero, over as many calls as it takes.
-func (c *Client) Cells(ctx context.Context, f CellFilter) (CellPage, error) {
-	all, limit := CellPage{Cells: []engine.CellInfo{}}, f.Limit
-	for {
-		if f.Limit = MaxCellPage; limit > 0 {
-			f.Limit = min(f.Limit, limit-len(all.Cells))
-		}
+// Cells calls see with each page of the first f.Limit cells, or of all if that is zero.
+func (c *Client) Cells(ctx context.Context, f CellFilter, see func(CellPage) error) error {
+	for left := cmp.Or(f.Limit, math.MaxInt); ; {
+		f.Limit = min(left, maxCellPage)
 		page, err := ListCells.Call(ctx, c, f)
-		all = CellPage{append(all.Cells, page.Cells...), page.More, all.Partial || page.Partial}
-		if err != nil || !page.More || len(all.Cells) == limit {
-			return all, err
+		if err == nil {
+			err = see(page)
 		}
-		f.After = all.Cells[len(all.Cells)-1].Name
+		if left -= len(page.Cells); err != nil || !page.More || left == 0 {
+			return err
+		}
+		f.After = page.Cells[len(page.Cells)-1].Name
 	}
 }
 
+// listCells asks the holders until every range is in some node's answer: the controller hears of a move after it.
 func (s *server) listCells(ctx context.Context, f CellFilter) (CellPage, error) {
-	if f.Limit < 1 || f.Limit > MaxCellPage {
-		return CellPage{}, invalid("a page has 1 to %d cells", MaxCellPage)
+	if f.Limit < 1 || f.Limit > maxCellPage {
+		return CellPage{}, invalid("a page has 1 to %d cells", maxCellPage)
 	}
+	ctx, cancel := context.WithTimeout(ctx, longPoll)
+	defer cancel()
 	client, err := s.nodeClient(ctx, f.Fleet)
 	if err != nil {
 		return CellPage{}, err
 	}
-	before, err := s.Controller.Holders(ctx, f.Fleet)
-	if err != nil {
-		return CellPage{}, err
+	var (
+		mu      sync.Mutex
+		parts   []CellPage
+		listed  = rangeSet{}
+		missing = "some cells have no node"
+	)
+	for {
+		holders, err := s.Controller.Holders(ctx, f.Fleet)
+		if err != nil && ctx.Err() == nil {
+			return CellPage{}, err
+		}
+		var asks sync.WaitGroup
+		for node, share := range listed.holdersOfTheRest(holders) {
+			asks.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askPatience)
+				defer cancel()
+				// Hashing gives each node about its share of any page.
+				filter := f.Filter
+				filter.Limit = int(1.1*share*float64(f.Limit)) + 32
+				listing, err := cellops.Node{Client: client, Addr: node.Addr}.List(ctx, filter)
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					missing = fmt.Sprintf("node %s: %v", node.Name, err)
+					return
+				}
+				parts = append(parts, CellPage{Cells: listing.Cells, More: len(listing.Cells) >= filter.Limit})
+				for _, r := range listing.Ranges {
+					listed[r] = true
+				}
+			})
+		}
+		if asks.Wait(); listed.whole() {
+			return merge(parts, f.Limit), nil
+		}
+		if clock.Sleep(ctx, clock.System(), retryPause) != nil {
+			return CellPage{}, tryAgain(missing)
+		}
 	}
-	shares, covered := map[lease.Node]float64{}, 0.0
-	for r, node := range before {
-		shares[node] += r.Share()
-		covered += r.Share()
-	}
-	if covered < 1 {
-		return CellPage{}, tryAgain("some cells have no node")
-	}
+}
 
-	nodes := slices.Collect(maps.Keys(shares))
-	parts := make([]CellPage, len(nodes))
-	group, listCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelLists)
-	for i, node := range nodes {
-		group.Go(func() error {
-			// Hashing gives each node about its share of any page.
-			filter := f.Filter
-			filter.Limit = int(1.1*shares[node]*float64(f.Limit)) + 32
-			cells, err := cellops.Node{Client: client, Addr: node.Addr}.List(listCtx, filter)
-			if err != nil {
-				return tryAgain(fmt.Sprintf("node %s: %v", node.Name, err))
-			}
-			parts[i] = CellPage{Cells: cells, More: len(cells) >= filter.Limit}
-			return nil
-		})
+// rangeSet may have both a range and its halves.
+type rangeSet map[keyspace.Range]bool
+
+func (set rangeSet) covers(r keyspace.Range) bool {
+	_, _, ok := keyspace.Lookup(set, r.First(), r.Depth())
+	return ok
+}
+
+// whole reports whether the set covers every cell. Shares are powers of two, so their sum is exact.
+func (set rangeSet) whole() bool {
+	covered := 0.0
+	for r := range set {
+		if r == keyspace.Root || !set.covers(r.Parent()) {
+			covered += r.Share()
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return CellPage{}, err
+	return covered == 1
+}
+
+// holdersOfTheRest returns each node that holds a range outside the set, and its share of all cells.
+func (set rangeSet) holdersOfTheRest(holders map[keyspace.Range]lease.Node) map[lease.Node]float64 {
+	shares, needed := map[lease.Node]float64{}, map[lease.Node]bool{}
+	for r, node := range holders {
+		shares[node] += r.Share()
+		needed[node] = needed[node] || !set.covers(r)
 	}
-	after, err := s.Controller.Holders(ctx, f.Fleet)
-	if err != nil {
-		return CellPage{}, err
-	}
-	status, err := s.Controller.Status(ctx, f.Fleet, 0)
-	page := merge(parts, f.Limit)
-	page.Partial = status.Step != nil || !maps.Equal(before, after)
-	return page, err
+	maps.DeleteFunc(shares, func(node lease.Node, _ float64) bool { return !needed[node] })
+	return shares
 }
 
 // merge ends the page at the first name after which some node has more to tell.

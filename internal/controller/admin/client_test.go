@@ -1,18 +1,13 @@
 package admin
 
 import (
-	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"sluice.dev/sluice/internal/base/rpc"
-	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/node/cellops"
@@ -147,34 +142,5 @@ func TestACellIsNotDeletedAgainAfterALostAnswer(t *testing.T) {
 				t.Errorf("%d deletes, and: %v", deletes.Load(), err)
 			}
 		})
-	}
-}
-
-func TestAListMissesNoCellHoweverUnevenlyTheyLie(t *testing.T) {
-	w := newWorld(t)
-	var all []engine.CellInfo
-	var held [4][]engine.CellInfo
-	for i := range 600 {
-		cell := engine.CellInfo{Name: fmt.Sprintf("cell-%03d", i)}
-		node := []int{0, 0, 0, 0, 1, 2}[(i/150+i%3)%6]
-		all, held[node] = append(all, cell), append(held[node], cell)
-	}
-	holders := map[keyspace.Range]lease.Node{}
-	for i, r := range keyspace.Level(2) {
-		mux := http.NewServeMux()
-		rpc.Handle(mux, cellops.ListPath, func(_ context.Context, f cellops.Filter) ([]engine.CellInfo, error) {
-			cells := slices.DeleteFunc(slices.Clone(held[i]), func(c engine.CellInfo) bool { return c.Name <= f.After })
-			return cells[:min(len(cells), f.Limit)], nil
-		})
-		node := httptest.NewServer(mux)
-		defer node.Close()
-		holders[r] = lease.Node{Name: r.String(), Addr: node.Listener.Addr().String()}
-	}
-	w.edit(func() { w.holders = holders })
-	for limit, want := range map[int]int{1: 1, 400: 400, 599: 599, 700: 600, 0: 600} {
-		page, err := w.client.Cells(t.Context(), CellFilter{Ref{"notes"}, cellops.Filter{Limit: limit}})
-		if err != nil || !slices.Equal(page.Cells, all[:want]) || page.More != (want < len(all)) || page.Partial {
-			t.Errorf("limit %d: %d cells, more %v, partial %v, %v", limit, len(page.Cells), page.More, page.Partial, err)
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
@@ -91,18 +92,18 @@ func (e *Engine) describe(h *holding, s *control.Storage) control.RangeLoad {
 }
 
 // Cells implements engine.Engine. It shows only what is saved.
-func (e *Engine) Cells(ctx context.Context) ([]engine.CellInfo, error) {
-	var cells []engine.CellInfo
+func (e *Engine) Cells(ctx context.Context) (cells []engine.CellInfo, ranges []keyspace.Range, _ error) {
 	shown := proof{journal: e.journal}
 	for _, h := range e.holdings() {
 		if err := e.load(ctx, h); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		h.mu.Lock()
 		if h.closed {
 			h.mu.Unlock()
-			return nil, e.awaitMove(ctx, h)
+			continue
 		}
+		ranges = append(ranges, h.span)
 		for _, c := range h.cells {
 			if shown.savedBy = max(shown.savedBy, c.savedBy); c.size > 0 {
 				cells = append(cells, c.info())
@@ -113,9 +114,9 @@ func (e *Engine) Cells(ctx context.Context) ([]engine.CellInfo, error) {
 	slices.SortFunc(cells, func(a, b engine.CellInfo) int { return strings.Compare(a.Name, b.Name) })
 	shown.committedAt = e.clock.Now()
 	if err := shown.Wait(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return cells, nil
+	return cells, ranges, nil
 }
 
 // Due implements engine.Engine.

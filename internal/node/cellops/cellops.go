@@ -14,6 +14,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/keyspace"
 )
 
 // The paths on a node's port. An import's body is the file, so its arguments are in the query.
@@ -31,6 +32,12 @@ type Filter struct {
 	Prefix string `json:"prefix,omitempty"`
 	After  string `json:"after,omitempty"`
 	Limit  int    `json:"limit"`
+}
+
+// Listing has the cells of Ranges that pass a Filter.
+type Listing struct {
+	Cells  []engine.CellInfo `json:"cells"`
+	Ranges []keyspace.Range  `json:"ranges"`
 }
 
 // Target names a cell and, for a query, the SQL.
@@ -70,8 +77,8 @@ type Node struct {
 }
 
 // List returns cells that the node holds, other than empty ones.
-func (n Node) List(ctx context.Context, f Filter) ([]engine.CellInfo, error) {
-	return rpc.Call[[]engine.CellInfo](ctx, n.Client, n.Addr, ListPath, f)
+func (n Node) List(ctx context.Context, f Filter) (Listing, error) {
+	return rpc.Call[Listing](ctx, n.Client, n.Addr, ListPath, f)
 }
 
 // Inspect describes a cell.

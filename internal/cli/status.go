@@ -96,42 +96,9 @@ func printRollout(w io.Writer, s fleet.Status) {
 	}
 }
 
-func eventsCommand(g *globals) *cobra.Command {
-	var follow bool
-	cmd := clientCommand(g, "events FLEET", "List what the controller did to a fleet, and why", func(ctx context.Context, s session, args []string) error {
-		query := admin.EventsQuery{Ref: admin.Ref{Fleet: args[0]}}
-		for {
-			events, err := admin.Events.Call(ctx, s.Client, query)
-			if follow && ctx.Err() != nil {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if s.json && !follow {
-				return show(s, append([]fleet.Event{}, events...), nil)
-			}
-			for _, e := range events {
-				if query.After = e.Seq; s.json {
-					_ = json.NewEncoder(s.cmd.OutOrStdout()).Encode(e)
-				} else {
-					fmt.Fprintf(s.cmd.OutOrStdout(), "%s  %-12s %s\n", e.Time.Local().Format("2006-01-02 15:04:05.000"), e.Kind, printable(e.Message))
-				}
-			}
-			if s.Patience = waitPatience; !follow || clock.Sleep(ctx, clock.System(), pollPause) != nil {
-				return nil
-			}
-		}
-	})
-	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "go on until interrupted")
-	return cmd
-}
-
-// pollPause paces the waits that are on no rollout's clock.
-const pollPause = 100 * time.Millisecond
-
 func dashboardCommand(g *globals) *cobra.Command {
 	return clientCommand(g, "dashboard", "Print a link that opens the dashboard for 12 hours", func(ctx context.Context, s session, _ []string) error {
-		link, err := admin.DashboardLink.Call(ctx, s.Client, admin.None{})
+		link, err := s.DashboardLink(ctx)
 		if err != nil {
 			return err
 		}

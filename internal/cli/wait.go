@@ -15,6 +15,9 @@ import (
 // waitPatience is how long a wait outlasts a cluster that has no leader.
 const waitPatience = 10 * time.Minute
 
+// pollPause paces the waits that are on no rollout's clock.
+const pollPause = 100 * time.Millisecond
+
 // waiting is the flags of a command that starts something which takes time.
 type waiting struct {
 	wait    bool

@@ -37,6 +37,7 @@ type Client struct {
 	// Patience is how long a call goes on trying while no leader answers.
 	Patience time.Duration
 	rpc      *rpc.Client
+	scheme   string
 
 	mu      sync.Mutex
 	addrs   []string
@@ -52,7 +53,7 @@ type leaderAt struct {
 
 // NewClient returns a client of the cluster that a context file names.
 func NewClient(c cluster.Context) *Client {
-	return &Client{Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials), addrs: slices.Clone(c.Admin)}
+	return &Client{Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials), scheme: c.Credentials.Scheme(), addrs: slices.Clone(c.Admin)}
 }
 
 // Call sends in to the leader, and again to its successor if it fails or hangs.

@@ -27,7 +27,7 @@ func TestDashboardInABrowser(t *testing.T) {
 	b.awaitText("#notice", "Run sluice dashboard")
 	b.await(`!document.body.textContent.includes("notes")`)
 
-	link, err := DashboardLink.Call(t.Context(), w.client, None{})
+	link, err := w.client.DashboardLink(t.Context())
 	w.must(err)
 	b.open(link)
 	b.awaitText("h1", "Rolling out")

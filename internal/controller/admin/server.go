@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -89,7 +90,9 @@ func NewServer(c Config) http.Handler {
 	s.mountPrograms()
 	s.mountCells()
 	s.mountLogs()
-	serve(s, DashboardLink, operatorOnly, func(context.Context, None) (string, error) { return s.dashboardLink(), nil })
+	serve(s, newSession, operatorOnly, func(context.Context, None) (string, error) {
+		return s.session(time.Now().Add(sessionLifetime).Unix()), nil
+	})
 
 	front := http.NewServeMux()
 	front.Handle("GET "+dashboard.Path, dashboard.Handler())

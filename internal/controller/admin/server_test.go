@@ -39,7 +39,7 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 	w.must(err)
 	w.must(w.createPreview(w.clientWith(preview), "notes", "pr"))
 	w.must(w.createPreview(w.client, "other", "pr"))
-	link, err := DashboardLink.Call(t.Context(), w.client, None{})
+	link, err := w.client.DashboardLink(t.Context())
 	w.must(err)
 	_, session, _ := strings.Cut(link, "#token=")
 	expired := (&server{credentials: w.config.Credentials(cluster.Admin)}).session(time.Now().Unix() - 1)
@@ -51,7 +51,7 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 		session   bool
 	}{
 		string(Apply): {}, string(Deploy): {}, string(Env): {}, string(Secrets): {}, string(AddToken): {}, string(RevokeToken): {},
-		string(Drain): {}, string(Processes): {}, string(DashboardLink): {},
+		string(Drain): {}, string(Processes): {}, string(newSession): {},
 		string(ListCells): {}, string(InspectCell): {}, string(QueryCell): {}, string(deleteCell): {}, exportPath: {}, importPath: {},
 		string(Rollback): {"", true}, string(Pause): {"", true}, string(Resume): {"", true}, string(Promote): {"", true},
 		string(Fleets): {"", true}, string(Hosts): {"", true},

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -12,8 +13,19 @@ import (
 	"sluice.dev/sluice/internal/controller/dashboard"
 )
 
-// DashboardLink answers with a URL that opens the dashboard, and has a session token in it.
-const DashboardLink Endpoint[None, string] = "/v1/dashboard"
+// newSession answers with a session token.
+const newSession Endpoint[None, string] = "/v1/session"
+
+// DashboardLink returns a URL that opens the dashboard. It has the address at which this client
+// reached the leader, since a tunnel or a proxy may be the only way there.
+func (c *Client) DashboardLink(ctx context.Context) (string, error) {
+	token, err := newSession.Call(ctx, c, None{})
+	if err != nil {
+		return "", err
+	}
+	leader, err := c.currentLeader(ctx)
+	return c.scheme + "://" + leader.addr + dashboard.Path + "#token=" + token, err
+}
 
 // A session token is its expiry, signed. Any controller can check one, and none keeps it.
 const (
@@ -25,12 +37,6 @@ const (
 var sessionPaths = []string{
 	string(Leader), string(Fleets), string(Hosts), string(Status), string(Describe), string(Previews), string(Events),
 	string(Pause), string(Resume), string(Promote), string(Rollback),
-}
-
-func (s *server) dashboardLink() string {
-	leader, _ := s.Controller.Leader()
-	token := s.session(time.Now().Add(sessionLifetime).Unix())
-	return s.credentials.Scheme() + "://" + leader.AdminAddr + dashboard.Path + "#token=" + token
 }
 
 func (s *server) session(expires int64) string {

@@ -95,13 +95,13 @@ func (v *logView) print(ctx context.Context, sources []admin.LogSource) error {
 func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err error) {
 	v.Patience = waitPatience
 	followed := map[string]bool{}
-	broken := make(chan admin.LogSource)
+	broken := make(chan string)
 	start := func(source admin.LogSource, lines int) {
 		followed[source.Node] = true
 		go func() {
 			if err := v.copy(ctx, source, lines, v.cmd.OutOrStdout()); err != nil && clock.Sleep(ctx, clock.System(), 2*time.Second) == nil {
 				v.note("%v; trying again, so lines may be missing or repeated", err)
-				broken <- source
+				broken <- source.Node
 			}
 		}()
 	}
@@ -113,8 +113,10 @@ func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err er
 			}
 		}
 		select {
-		case source := <-broken:
-			start(source, 1)
+		case node := <-broken:
+			if i := slices.IndexFunc(sources, func(s admin.LogSource) bool { return s.Node == node }); i >= 0 {
+				start(sources[i], 1)
+			}
 		case <-ticks:
 			sources, err = v.sources(ctx)
 		case <-ctx.Done():
@@ -142,7 +144,13 @@ func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w
 		_, _ = w.Write(record)
 	}}
 	err := v.Logs(ctx, query, &splitter)
-	if splitter.flush(); err != nil && !isNotFound(err) {
+	splitter.flush()
+	switch {
+	case err == nil || isNotFound(err):
+	case source.Ended && ctx.Err() == nil:
+		// Its host may be gone for good, which is no failure of this command.
+		v.note("The log of %s, which has ended, is left out: %v", source.Node, err)
+	default:
 		return fmt.Errorf("the log of %s: %w", source.Node, err)
 	}
 	return nil

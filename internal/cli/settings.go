@@ -81,7 +81,7 @@ func readSecret(s session, args []string) (fleet.Edit, error) {
 	} else {
 		value, err = readInput(s.cmd, "-", fleet.MaxEnvBytes)
 	}
-	text := string(value)
+	text := strings.TrimPrefix(string(value), "\ufeff") // Some editors begin a file with a byte-order mark.
 	if line, ok := strings.CutSuffix(text, "\n"); ok && !strings.Contains(line, "\n") {
 		text = strings.TrimSuffix(line, "\r")
 	}

@@ -158,7 +158,7 @@ func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w
 
 // unfoldStack gives the stack that ends a node's record of a panic lines of its own.
 func unfoldStack(line string) []string {
-	if at := strings.LastIndex(line, ` stack="goroutine `); at >= 0 {
+	if at := strings.LastIndex(line, ` stack="`); at >= 0 {
 		if stack, err := strconv.Unquote(line[at+len(" stack="):]); err == nil {
 			return slices.AppendSeq([]string{line[:at]}, strings.Lines(stack))
 		}

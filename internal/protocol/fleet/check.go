@@ -20,6 +20,9 @@ const nameRule = "want 1 to 63 lower-case letters, digits and hyphens, with no h
 // MaxEnvBytes bounds a release's settings and secrets, which are part of a record that every step rewrites.
 const MaxEnvBytes = 64 << 10
 
+// maxCellBytes lets a cell be compacted into one object, which S3 takes in one PUT of up to 5 GiB.
+const maxCellBytes Bytes = 4 << 30
+
 // CheckName reports why name cannot be that of a fleet, a preview within its fleet, or a token.
 func CheckName(name string) error {
 	if !namePattern.MatchString(name) {
@@ -65,6 +68,7 @@ func (f File) problem() (key, problem string) {
 		atLeast("limits.memory", limits.Memory, 64<<20),
 		atLeast("limits.disk", limits.Disk, 1<<20),
 		atLeast("limits.cell", limits.Cell, 64<<10),
+		{"limits.cell", limits.Cell <= maxCellBytes, "want at most " + maxCellBytes.String()},
 		atLeast("limits.body", limits.Body, 1<<10),
 		{"limits.handler", limits.Handler >= time.Millisecond, "want at least 1ms"},
 		{"limits.sockets", limits.Sockets >= 1, "want at least 1"},

@@ -27,10 +27,7 @@ func CompactFrom(l lease.Lease, liveBytes int64, flood bool) (int, bool) {
 	if len(packs) == 0 {
 		return 0, false
 	}
-	var total int64
-	for _, p := range packs {
-		total += p.Size
-	}
+	total := sizeOf(packs)
 	newer := total - packs[0].Size
 	inherited := packs[0].Range != l.Range
 	doubled := newer >= max(packs[0].Size, worthRewriting)
@@ -51,6 +48,13 @@ func CompactFrom(l lease.Lease, liveBytes int64, flood bool) (int, bool) {
 		newer -= packs[from].Size
 	}
 	return from, true
+}
+
+func sizeOf(packs []lease.Pack) (size int64) {
+	for _, p := range packs {
+		size += p.Size
+	}
+	return size
 }
 
 // Compact writes one pack with the effect of layers on the range of after, for

@@ -111,24 +111,41 @@ func TestCompactionBoundsLayersSizeAndRewrites(t *testing.T) {
 	const live, checkpoint, checkpoints = 20 << 20, 100 << 10, 2000
 	l := lease.Lease{Range: keyspace.Root, Packs: []lease.Pack{{Range: keyspace.Root, Size: live}}}
 	var rewritten int64
-	total := func(packs []lease.Pack) (n int64) {
-		for _, p := range packs {
-			n += p.Size
-		}
-		return n
-	}
 	for range checkpoints {
 		l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint}, 0)
 		if from, due := CompactFrom(l, live, false); due {
-			size := min(total(l.Packs[from:]), live)
+			size := min(sizeOf(l.Packs[from:]), live)
 			l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Size: size}), rewritten+size
 		}
-		if len(l.Packs) > MaxLayers || total(l.Packs) > 2*live {
-			t.Fatalf("%d packs of %d bytes for %d live bytes", len(l.Packs), total(l.Packs), live)
+		if len(l.Packs) > MaxLayers || sizeOf(l.Packs) > 2*live {
+			t.Fatalf("%d packs of %d bytes for %d live bytes", len(l.Packs), sizeOf(l.Packs), live)
 		}
 	}
 	if times := rewritten / (checkpoint * checkpoints); times > 6 {
 		t.Errorf("each byte was rewritten %d times", times)
+	}
+}
+
+func TestAFloodPutsOffCompactionWithinBounds(t *testing.T) {
+	const checkpoint, checkpoints = 1 << 20, 200
+	// load returns how many bytes are rewritten while each checkpoint adds growth to the live bytes.
+	load := func(flood bool, growth int64) (rewritten int64) {
+		l, live := lease.Lease{Range: keyspace.Root}, int64(checkpoint)
+		for range checkpoints {
+			l, live = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint}, 0), live+growth
+			if from, due := CompactFrom(l, live, flood); due {
+				size := min(sizeOf(l.Packs[from:]), live)
+				l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Size: size}), rewritten+size
+			}
+			if len(l.Packs) > floodLayers || sizeOf(l.Packs) > 2*live+worthRewriting {
+				t.Fatalf("%d packs of %d bytes for %d live bytes", len(l.Packs), sizeOf(l.Packs), live)
+			}
+		}
+		return rewritten
+	}
+	load(true, 0)
+	if usual, flooded := load(false, checkpoint), load(true, checkpoint); flooded >= usual {
+		t.Errorf("%d bytes were rewritten in a flood, and %d otherwise", flooded, usual)
 	}
 }
 

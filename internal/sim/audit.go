@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -32,12 +33,19 @@ func (b *auditedBucket) Put(ctx context.Context, key string, data []byte, when b
 	if was.Value.Holder != is.Value.Holder {
 		b.oracle.leaseMoved(was.Value.Holder.Name, is.Value.Holder.Name)
 	}
-	if before, after := was.Value, is.Value; errors.Join(wasErr, isErr) != nil || before.Split ||
+	if before, after := was.Value, is.Value; errors.Join(wasErr, isErr) != nil || before.Split && !finishesSplit(before, after) ||
 		after.Epoch < before.Epoch || after.Holder != before.Holder && after.Epoch == before.Epoch ||
 		after.Floor < before.Floor || after.Holder.Name != "" && after.Holder.Release != after.Floor {
 		b.oracle.violate("%s went from %+v to %+v", key, before, after)
 	}
 	return etag, nil
+}
+
+// finishesSplit recognises the one change that a split lease may go through.
+func finishesSplit(before, after lease.Lease) bool {
+	made := before.HalvesMade
+	before.HalvesMade = true
+	return !made && reflect.DeepEqual(before, after)
 }
 
 // savedIDs rebuilds a cell from the store alone, as a node would after losing every other.

@@ -115,6 +115,14 @@ func (s *script) handoff(from, to *node) pending {
 	})
 }
 
+// split halves every range of the given depth.
+func (s *script) split(n *node, depth int) {
+	s.t.Helper()
+	s.must(s.wait(s.order(n, func(n remote.Node, o control.Order) error {
+		return n.Split(s.client.Context(), control.SplitOrder{Order: o, Ranges: keyspace.Level(depth)})
+	})))
+}
+
 func (s *script) recover(lost, by *node) pending {
 	return s.order(by, func(n remote.Node, o control.Order) error {
 		return n.Recover(s.client.Context(), control.RecoverOrder{

@@ -8,6 +8,8 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine/keyspace"
+	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -124,5 +126,23 @@ func TestAReadSurvivesItsPacksBeingCompactedAndDeleted(t *testing.T) {
 		s.must(s.wait(s.recover(s.b, s.c)))
 		s.must(s.wait(s.ask(s.c, request{cell: "cold"})))
 		s.expect(s.c, 230)
+	})
+}
+
+func TestALostHalfOfASplitIsNotMadeAfresh(t *testing.T) {
+	play(t, func(s *script) {
+		s.split(s.a, 0)
+		s.writeMany(s.a, 3)
+		s.Run(20 * time.Second)
+		s.a.Kill()
+		s.Run(time.Second)
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(context.Background(), lease.Key(keyspace.At(keyspace.HashOf("x"), 1))))
+		if err := s.wait(s.recover(s.a, s.b)); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("recovery: %v", err)
+		}
+		if s.wait(s.read(s.b)) == nil {
+			t.Error("the cell was served without its writes")
+		}
 	})
 }

@@ -31,8 +31,10 @@ type Lease struct {
 	// Age adds up the time for which the range has been held, each stretch on
 	// its holder's own clock. It may run slow, never fast.
 	Age time.Duration `json:"age,omitempty"`
-	// Split marks a final revision: the range's halves have taken over.
+	// Split says that the range's halves have taken over. After it, only HalvesMade may change.
 	Split bool `json:"split,omitempty"`
+	// HalvesMade is set before either half changes. From then on a missing half is lost, not yet to be made.
+	HalvesMade bool `json:"halvesMade,omitempty"`
 }
 
 // Pack names an immutable file of patches, and says how to verify it.
@@ -78,6 +80,6 @@ func (l Lease) Checkpoint(added Pack, logFrom uint64) Lease {
 
 // Half returns the first revision of one half of a split lease.
 func (l Lease) Half(half keyspace.Range) Lease {
-	l.Range, l.Split = half, false
+	l.Range, l.Split, l.HalvesMade = half, false, false
 	return l
 }

@@ -68,7 +68,7 @@ func Find(ctx context.Context, s record.Store, r keyspace.Range, h keyspace.Hash
 	for err == nil && found.Value.Split {
 		parent := found
 		found, err = Read(ctx, s, keyspace.At(h, parent.Value.Range.Depth()+1))
-		if errors.Is(err, bucket.ErrNotFound) {
+		if errors.Is(err, bucket.ErrNotFound) && !parent.Value.HalvesMade {
 			return parent, nil
 		}
 	}
@@ -103,16 +103,26 @@ func leavesOf(ctx context.Context, s record.Store, found Record) ([]Record, erro
 	return leaves, nil
 }
 
-// FinishSplit returns the current leases of the halves of a split lease, creating any that is missing.
+// FinishSplit returns the current leases of the halves of a split lease. It makes them, unless that has been done.
 func FinishSplit(ctx context.Context, s record.Store, parent Record) ([2]Record, error) {
 	var halves [2]Record
 	var group errgroup.Group
 	for i, half := range parent.Value.Range.Halves() {
 		group.Go(func() (err error) {
-			halves[i], err = create(ctx, s, parent.Value.Half(half))
+			if parent.Value.HalvesMade {
+				halves[i], err = Read(ctx, s, half)
+			} else {
+				halves[i], err = create(ctx, s, parent.Value.Half(half))
+			}
 			return err
 		})
 	}
-	err := group.Wait()
+	if err := group.Wait(); err != nil || parent.Value.HalvesMade {
+		return halves, err
+	}
+	finished := parent.Value
+	finished.HalvesMade = true
+	// Whoever else swaps a split lease writes the same bytes, so there is no conflict.
+	_, err := Swap(ctx, s, parent, finished)
 	return halves, err
 }

@@ -43,8 +43,6 @@ type node struct {
 	explained bool
 	// servingSince is when it first reported a range.
 	servingSince time.Duration
-	// renewBy is when it should make way for a node with newer store credentials.
-	renewBy time.Time
 	// usage spans about a second, and loads the autoscaler's window.
 	usage, loads pair
 }

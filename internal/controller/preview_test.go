@@ -158,6 +158,23 @@ func TestAPreviewThatCannotStartSleepsUntilItIsMended(t *testing.T) {
 	})
 }
 
+func TestABusyPreviewIsReplacedBeforeItsCredentialsLapse(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.apply("")
+		b.set(func() { b.rate = 1 })
+		b.createPreview("pr", "p1", 3*time.Hour)
+		b.awaitServing(pr, time.Second)
+		first := b.running()[0]
+		b.leader().Kill() // Its successor never saw the credentials.
+		b.Run(sessionSeconds * time.Second / 2)
+		if first.Dead() {
+			t.Fatal("the node was replaced long before its time")
+		}
+		b.await("retirement", sessionSeconds*time.Second/3, first.Dead)
+		b.awaitServing(pr, time.Second)
+	})
+}
+
 func TestPreviewExpiresAndStartsAfresh(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.apply("previews: {idle: 5s}")

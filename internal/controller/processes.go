@@ -77,9 +77,6 @@ func (r *runner) start(a plan.Action) {
 		t.hosts.countLaunch(a.Host, -1)
 
 		r.locked(func(now time.Duration) {
-			if expires, wall := order.Config.Store.Expires, t.config.Now(); !expires.IsZero() {
-				n.renewBy = wall.Add(expires.Sub(wall) * 3 / 4)
-			}
 			switch {
 			case !n.Launching || r.ctx.Err() != nil:
 			case err == nil:

@@ -170,10 +170,11 @@ func (r *runner) observe() {
 	clear(r.changedHosts)
 	r.ledger.describe(o)
 
+	session := t.config.Cluster.Store.STS.Session()
 	for _, seen := range o.Nodes {
 		n := r.nodes[seen.Name]
 		surveyed = surveyed && (n.Gone() || n.Report != nil || o.Now-n.Born >= surveyTime)
-		n.Expiring = !n.renewBy.IsZero() && o.Wall.After(n.renewBy)
+		n.Expiring = r.preview && session > 0 && n.Report != nil && n.Report.Uptime > session*3/4
 		r.watchLog(n)
 	}
 	o.Surveyed = o.Surveyed || surveyed

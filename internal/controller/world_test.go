@@ -49,6 +49,9 @@ type testbed struct {
 	tamper func(*modelNode, *control.Report) error
 }
 
+// sessionSeconds is how long a preview's store credentials last.
+const sessionSeconds = 900
+
 type member struct {
 	*world.Process
 	*controller.Controller
@@ -100,7 +103,7 @@ func (b *testbed) addController() {
 		return a
 	}})
 	c := controller.New(controller.Config{
-		Self: cluster.Leader{Member: cluster.Member{Name: name}}, Cluster: cluster.Config{Secret: "secret"},
+		Self: cluster.Leader{Member: cluster.Member{Name: name}}, Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
 		Bucket: b.bucketFor(p), Credentials: b, Clock: p, Now: b.wall, Log: slog.New(log),
 		DialHost: func(addr string) host.Host { return hostClient{p, b.host(addr)} },
 		DialNode: func(_, addr string) control.Node { return b.node(addr).reach(p) },

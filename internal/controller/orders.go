@@ -168,6 +168,7 @@ func (r *runner) recover(a plan.Action, lost, fencer *node) job {
 		send:  func(ctx context.Context) error { return fencer.client.Recover(ctx, order) },
 		moves: takers,
 		done: func(now time.Duration, err error) {
+			r.term.routes.SetDamaged(r.name, lost.Name, errors.Is(err, record.ErrDamaged))
 			if err == nil {
 				lost.Swept = true
 				r.ledger.doubtUnserved(ranges, now+reportGrace)

@@ -44,7 +44,8 @@ func TestABodyThatStopsArrivingGets408(t *testing.T) {
 		listener := pipeListener{conn: make(chan net.Conn, 1)}
 		listener.open, listener.stop = context.WithCancel(t.Context())
 		listener.conn <- server
-		go Run(t.Context(), Config{Cluster: w.cluster, Bucket: w.store.Bucket, Listener: listener, Log: slog.New(slog.DiscardHandler)})
+		config := Config{Cluster: w.cluster, Bucket: w.store.Bucket, Listener: listener, Log: slog.New(slog.DiscardHandler)}
+		go func() { _ = Run(t.Context(), config) }()
 
 		began := time.Now()
 		must(io.WriteString(client, "POST /a HTTP/1.1\r\nHost: notes.example.test\r\nContent-Length: 1000000\r\n\r\n"))

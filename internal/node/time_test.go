@@ -44,10 +44,11 @@ func TestSuspensionDoublesAndEnds(t *testing.T) {
 		hold := newHoldUp(t)
 		w := newWorld(t, counter(map[string]http.HandlerFunc{"/hold": hold.serve}))
 		w.dieDuring("a", hold)
-		for _, seconds := range []time.Duration{15, 30, 60, 120, 240, 480, 480} {
+		for _, seconds := range []int{15, 30, 60, 120, 240, 480, 480} {
+			length := time.Duration(seconds) * time.Second
 			w.dieDuring("a", hold)
-			w.expect(w.request("a", "/"), fmt.Sprintf("refused: the cell is suspended for %v more", seconds*time.Second))
-			time.Sleep((seconds - 1) * time.Second)
+			w.expect(w.request("a", "/"), fmt.Sprintf("refused: the cell is suspended for %v more", length))
+			time.Sleep(length - time.Second)
 			w.expect(w.request("a", "/"), "refused: the cell is suspended for 1s more")
 			time.Sleep(time.Second)
 			w.expect(w.request("a", "/read"), "200 n=0.")

@@ -2,10 +2,15 @@ package control
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 )
+
+// statusDamaged carries record.ErrDamaged.
+const statusDamaged = http.StatusUnprocessableEntity
 
 // Mount serves n on mux.
 func Mount(mux *http.ServeMux, n Node) {
@@ -13,7 +18,13 @@ func Mount(mux *http.ServeMux, n Node) {
 	rpc.HandleCommand(mux, "/control/prepare", n.Prepare)
 	rpc.HandleCommand(mux, "/control/handoff", n.Handoff)
 	rpc.HandleCommand(mux, "/control/acquire", n.Acquire)
-	rpc.HandleCommand(mux, "/control/recover", n.Recover)
+	rpc.HandleCommand(mux, "/control/recover", func(ctx context.Context, o RecoverOrder) error {
+		err := n.Recover(ctx, o)
+		if errors.Is(err, record.ErrDamaged) {
+			return &rpc.Error{Status: statusDamaged, Message: err.Error()}
+		}
+		return err
+	})
 	rpc.HandleCommand(mux, "/control/split", n.Split)
 	rpc.HandleCommand(mux, "/control/retire", n.Retire)
 }
@@ -43,8 +54,17 @@ func (r remote) Acquire(ctx context.Context, o AcquireOrder) error {
 }
 
 func (r remote) Recover(ctx context.Context, o RecoverOrder) error {
-	return rpc.Command(ctx, r.client, r.addr, "/control/recover", o)
+	err := rpc.Command(ctx, r.client, r.addr, "/control/recover", o)
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == statusDamaged {
+		return damage{err}
+	}
+	return err
 }
+
+// damage is record.ErrDamaged in another process's words.
+type damage struct{ error }
+
+func (d damage) Unwrap() []error { return []error{d.error, record.ErrDamaged} }
 
 func (r remote) Split(ctx context.Context, o SplitOrder) error {
 	return rpc.Command(ctx, r.client, r.addr, "/control/split", o)

@@ -125,7 +125,12 @@ func printTable[T any](w io.Writer, header string, items []T, row func(T) []any)
 	_ = table.Flush()
 }
 
-func localTime(t time.Time) string { return textIf(!t.IsZero(), t.Local().Format(time.DateTime)) }
+func localTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.Local().Format(time.DateTime)
+}
 
 // textIf returns text, or nothing.
 func textIf(condition bool, text string) string {

@@ -43,7 +43,9 @@ lists of 100,000 cells lacked about 570, and still exited 0: a backup made from 
 now says which ranges its answer covers, and the controller asks again until the answers cover every range. In the same
 rollout, 25 of 25 lists were whole, in 0.6 to 2.0 s.
 
-The command prints each page of 100,000 cells as it comes, so its memory does not grow with the fleet.
+The command prints each page of 100,000 cells as it comes, so its memory does not grow with the fleet: about 80 MB for
+a million. Fetching the next page meanwhile, and sorting a node's cells once, after the filter, took a list of a million
+cells on 10 nodes from 5.8 s to 3.5 s, and its first hundred from 190 ms to 117 ms (means of three, at a load average of about 40).
 
 ## Secrets in logs
 

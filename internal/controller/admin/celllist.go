@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/keyspace"
@@ -37,16 +39,19 @@ type CellPage struct {
 }
 
 // Cells calls see with each page of the first f.Limit cells, or of all if that is zero.
+// The calls come one at a time, each while the next page is fetched.
 func (c *Client) Cells(ctx context.Context, f CellFilter, see func(CellPage) error) error {
+	var seeing errgroup.Group
 	for left := cmp.Or(f.Limit, math.MaxInt); ; {
 		f.Limit = min(left, maxCellPage)
 		page, err := ListCells.Call(ctx, c, f)
-		if err == nil {
-			err = see(page)
-		}
-		if left -= len(page.Cells); err != nil || !page.More || left == 0 {
+		if err := cmp.Or(seeing.Wait(), err); err != nil {
 			return err
 		}
+		if left -= len(page.Cells); !page.More || left == 0 {
+			return see(page)
+		}
+		seeing.Go(func() error { return see(page) })
 		f.After = page.Cells[len(page.Cells)-1].Name
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -111,7 +110,6 @@ func (e *Engine) Cells(ctx context.Context) (cells []engine.CellInfo, ranges []k
 		}
 		h.mu.Unlock()
 	}
-	slices.SortFunc(cells, func(a, b engine.CellInfo) int { return strings.Compare(a.Name, b.Name) })
 	shown.committedAt = e.clock.Now()
 	if err := shown.Wait(ctx); err != nil {
 		return nil, nil, err

@@ -1,14 +1,24 @@
 package supervisor
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 var (
 	nodesMetric   = prometheus.NewDesc("sluice_host_nodes", "Nodes running on the host.", nil, nil)
-	exitsMetric   = prometheus.NewDesc("sluice_host_node_exits_total", "Nodes that have exited.", []string{"cause"}, nil)
+	exitsMetric   = prometheus.NewDesc("sluice_host_node_exits_total", "Nodes that have exited.", []string{"cause", "preview"}, nil)
 	memoryMetric  = prometheus.NewDesc("sluice_host_memory_free_bytes", "Memory left for nodes.", nil, nil)
 	diskMetric    = prometheus.NewDesc("sluice_host_disk_free_bytes", "Disk space left for nodes.", nil, nil)
 	confineMetric = prometheus.NewDesc("sluice_host_can_confine", "1 if the host can run previews.", nil, nil)
 )
+
+// exitKind is what exits are counted by.
+type exitKind struct {
+	cause   exitCause
+	preview bool
+}
 
 // Describe implements prometheus.Collector.
 func (s *Supervisor) Describe(to chan<- *prometheus.Desc) {
@@ -29,9 +39,11 @@ func (s *Supervisor) Collect(to chan<- prometheus.Metric) {
 	to <- prometheus.MustNewConstMetric(diskMetric, prometheus.GaugeValue, float64(state.DiskFree))
 	to <- prometheus.MustNewConstMetric(confineMetric, prometheus.GaugeValue, canConfine)
 	for _, cause := range []exitCause{retired, killed, crashed} {
-		s.mu.Lock()
-		count := s.exits[cause]
-		s.mu.Unlock()
-		to <- prometheus.MustNewConstMetric(exitsMetric, prometheus.CounterValue, float64(count), string(cause))
+		for _, preview := range []bool{false, true} {
+			s.mu.Lock()
+			count := s.exits[exitKind{cause, preview}]
+			s.mu.Unlock()
+			to <- prometheus.MustNewConstMetric(exitsMetric, prometheus.CounterValue, float64(count), string(cause), strconv.FormatBool(preview))
+		}
 	}
 }

@@ -72,9 +72,11 @@ type node struct {
 	headless int
 }
 
-func (n *node) kill() {
+func (n *node) kill() { n.signal(syscall.SIGKILL) }
+
+func (n *node) signal(sig syscall.Signal) {
 	if n.handle != nil {
-		n.handle.Kill()
+		n.handle.Signal(sig)
 	}
 }
 
@@ -137,7 +139,7 @@ func (s *Supervisor) ended(n *node, end exit) {
 	s.change(func() {
 		n.Exited, n.Exit, n.Killed = true, end.how, end.cause == killed
 		s.nodes[n.Node.Name] = n
-		s.exits[end.cause]++
+		s.exits[exitKind{end.cause, n.Confine != nil}]++
 	})
 	slog.Info("node exited", "node", n.Node.Name, "how", end.how)
 	if err := n.home.save(n.saved); err != nil {

@@ -71,7 +71,7 @@ type Supervisor struct {
 	nodes   map[string]*node
 	version uint64
 	changed chan struct{} // closed and replaced with each new version
-	exits   map[exitCause]int
+	exits   map[exitKind]int
 }
 
 // Open takes over a host's directory, and the nodes that still run from it.
@@ -84,7 +84,7 @@ func Open(config Config) (*Supervisor, error) {
 		return nil, err
 	}
 	s := &Supervisor{
-		config: config, nodes: map[string]*node{}, exits: map[exitCause]int{},
+		config: config, nodes: map[string]*node{}, exits: map[exitKind]int{},
 		version: rand.Uint64()>>12 + 1, changed: make(chan struct{}),
 	}
 	if s.lock, err = proc.LockDir(config.Dir); err != nil {
@@ -232,6 +232,13 @@ func (s *Supervisor) Kill(ctx context.Context, o host.NodeOrder) error {
 	n, _ := s.find(o.Node)
 	if n == nil {
 		return nil
+	}
+	if o.Stacks {
+		n.signal(syscall.SIGQUIT)
+		select {
+		case <-n.exited:
+		case <-time.After(time.Second):
+		}
 	}
 	n.kill()
 	select {

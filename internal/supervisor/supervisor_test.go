@@ -284,3 +284,23 @@ func TestAProgramForAnotherProcessorIsExplained(t *testing.T) {
 		t.Errorf("the node is %+v", p)
 	}
 }
+
+func TestAKillCanLeaveTheStacksInTheLog(t *testing.T) {
+	h := newHost(t, Config{})
+	for name, paused := range map[string]bool{"running": false, "paused": true} {
+		p := h.start(h.startOrder(name))
+		must(tell(p, "env"))
+		if paused {
+			_ = syscall.Kill(p.PID, syscall.SIGSTOP)
+		}
+		if err := h.Kill(t.Context(), host.NodeOrder{Order: h.order, Node: name, Stacks: true}); err != nil {
+			t.Fatal(err)
+		}
+		if p, _ := h.process(name); !p.Exited {
+			t.Errorf("the %s node is %+v", name, p)
+		}
+	}
+	if log := h.log(host.LogQuery{Node: "running"}); !strings.Contains(log, "supervisor.TestMain") {
+		t.Errorf("the log is\n%s", log)
+	}
+}

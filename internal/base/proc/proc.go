@@ -190,5 +190,8 @@ func Find(id ID) (*Handle, error) {
 	return handle, nil
 }
 
+// Kill sends SIGKILL, unless the process has ended.
+func (h *Handle) Kill() { h.Signal(syscall.SIGKILL) }
+
 // Close releases the handle, and interrupts Wait.
 func (h *Handle) Close() { _ = h.pidfd.Close() }

@@ -39,10 +39,10 @@ func (h *Handle) Wait() error {
 	})
 }
 
-// Kill sends SIGKILL, unless the process has ended.
-func (h *Handle) Kill() {
+// Signal sends sig, unless the process has ended.
+func (h *Handle) Signal(sig syscall.Signal) {
 	if raw, err := h.pidfd.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) })
+		_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), sig, nil, 0) })
 	}
 }
 

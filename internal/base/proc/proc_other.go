@@ -16,8 +16,8 @@ func open(int) (*Handle, error) { return nil, errNotLinux }
 // Wait needs Linux.
 func (*Handle) Wait() error { return errNotLinux }
 
-// Kill needs Linux.
-func (*Handle) Kill() {}
+// Signal needs Linux.
+func (*Handle) Signal(syscall.Signal) {}
 
 // AdoptOrphans needs Linux.
 func AdoptOrphans() error { return errNotLinux }

@@ -61,6 +61,8 @@ type StartOrder struct {
 type NodeOrder struct {
 	Order
 	Node string `json:"node"`
+	// Stacks, in Kill, first gives the node up to a second to write its goroutines' stacks to its log.
+	Stacks bool `json:"stacks,omitempty"`
 	// Purge, in Remove, names a deleted fleet, whose removed nodes' logs go too. Node may then be empty.
 	Purge string `json:"purge,omitempty"`
 }

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"sluice.dev/sluice/internal/base/atomicfile"
@@ -33,18 +36,23 @@ func ReadContext(path string) (Context, error) {
 	return c, err
 }
 
-// ReadFile parses a JSON file, in which an unknown key is an error.
+// ReadFile parses a JSON file, in which an unknown key is an error. A byte order mark, which some editors add, is not.
 func ReadFile[T any](path string) (T, error) {
 	var value T
-	file, err := os.Open(path)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return value, err
 	}
-	defer file.Close()
-	decoder := json.NewDecoder(file)
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&value); err != nil {
+	switch err := decoder.Decode(&value); {
+	case errors.Is(err, io.EOF):
+		return value, fmt.Errorf("%s is empty", path)
+	case err != nil:
 		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return value, fmt.Errorf("%s has more text after its JSON", path)
 	}
 	return value, nil
 }

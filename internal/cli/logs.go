@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ const (
 	parallelLogs    = 32
 	endedLogs       = 10
 	maxLogLineBytes = 64 << 10
+	followPause     = time.Second
 )
 
 // logView is one run of `sluice logs`.
@@ -78,7 +80,8 @@ func (v *logView) print(ctx context.Context, sources []admin.LogSource) error {
 			logs <- log
 			go func() {
 				lines := bufio.NewWriterSize(w, maxLogLineBytes)
-				w.CloseWithError(errors.Join(v.copy(ctx, source, v.query.Lines, lines), lines.Flush()))
+				_, err := v.copy(ctx, source, v.query.Lines, lines)
+				w.CloseWithError(errors.Join(err, lines.Flush()))
 			}()
 		}
 	}()
@@ -92,34 +95,23 @@ func (v *logView) print(ctx context.Context, sources []admin.LogSource) error {
 	return errors.Join(failures...)
 }
 
+// follow gives each node that appears a goroutine, until interrupted.
 func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err error) {
 	v.Patience = waitPatience
-	followed := map[string]bool{}
-	broken := make(chan string)
-	start := func(source admin.LogSource, lines int) {
-		followed[source.Node] = true
-		go func() {
-			if err := v.copy(ctx, source, lines, v.cmd.OutOrStdout()); err != nil && clock.Sleep(ctx, clock.System(), 2*time.Second) == nil {
-				v.note("%v; trying again, so lines may be missing or repeated", err)
-				broken <- source.Node
-			}
-		}()
-	}
-	ticks := time.Tick(time.Second)
-	for lines := v.query.Lines; err == nil && ctx.Err() == nil; lines = 0 {
+	ended := map[string]*atomic.Bool{}
+	for lines := v.query.Lines; err == nil; lines = 0 {
+		for node, flag := range ended {
+			flag.Store(!slices.ContainsFunc(sources, func(s admin.LogSource) bool { return s.Node == node && !s.Ended }))
+		}
 		for _, source := range sources {
-			if !followed[source.Node] {
-				start(source, lines)
+			if ended[source.Node] == nil {
+				ended[source.Node] = new(atomic.Bool)
+				ended[source.Node].Store(source.Ended)
+				go v.followNode(ctx, source, lines, ended[source.Node])
 			}
 		}
-		select {
-		case node := <-broken:
-			if i := slices.IndexFunc(sources, func(s admin.LogSource) bool { return s.Node == node }); i >= 0 {
-				start(sources[i], 1)
-			}
-		case <-ticks:
+		if err = clock.Sleep(ctx, clock.System(), followPause); err == nil {
 			sources, err = v.sources(ctx)
-		case <-ctx.Done():
 		}
 	}
 	if ctx.Err() != nil {
@@ -128,12 +120,30 @@ func (v *logView) follow(ctx context.Context, sources []admin.LogSource) (err er
 	return err
 }
 
+// followNode asks again if the log breaks off, or does not exist yet because its node is still starting.
+func (v *logView) followNode(ctx context.Context, source admin.LogSource, lines int, ended *atomic.Bool) {
+	for quiet := false; ; {
+		source.Ended = ended.Load()
+		copied, err := v.copy(ctx, source, lines, v.cmd.OutOrStdout())
+		if source.Ended || copied && err == nil || clock.Sleep(ctx, clock.System(), followPause) != nil {
+			return
+		}
+		if copied {
+			lines, quiet = 1, false
+		}
+		if err != nil && !quiet {
+			v.note("%v; trying again, so lines may be missing or repeated", err)
+			quiet = true
+		}
+	}
+}
+
 // copy writes each of a node's records in one call, so that several copies can share a file.
-func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w io.Writer) error {
+func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w io.Writer) (copied bool, _ error) {
 	query := v.query
 	query.Node, query.Lines = source.Node, lines
 	splitter := lineSplitter{emit: func(line string) {
-		if v.json {
+		if copied = true; v.json {
 			_ = json.NewEncoder(w).Encode(logLine{source, line})
 			return
 		}
@@ -151,9 +161,9 @@ func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w
 		// Its host may be gone for good, which is no failure of this command.
 		v.note("The log of %s, which has ended, is left out: %v", source.Node, err)
 	default:
-		return fmt.Errorf("the log of %s: %w", source.Node, err)
+		return copied, fmt.Errorf("the log of %s: %w", source.Node, err)
 	}
-	return nil
+	return copied, nil
 }
 
 // unfoldStack gives the stack that ends a node's record of a panic lines of its own.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -18,6 +19,9 @@ const maxGateWait = time.Second
 // before the next request gets there, so each would find the gate empty. One that
 // yields keeps its place for as long as the scheduler's queue is, and a long queue fills the gate.
 const yieldEvery = 8
+
+// A request waits in the lobby, for up to maxLobbyWait, while the gate has a line.
+const maxLobbyWait = 250 * time.Millisecond
 
 var errNoCapacity = fmt.Errorf("%w: requests are waiting for the processor", errOverloaded)
 
@@ -43,6 +47,9 @@ type gate struct {
 	lastAdmitted   time.Time
 	runnable       [1]metrics.Sample
 	congested      bool // as last measured
+	// lobby has the arrival of each request that waits to be called.
+	lobby  []time.Time
+	called chan struct{}
 }
 
 type waiter struct {
@@ -51,18 +58,43 @@ type waiter struct {
 }
 
 func newGate(most int) *gate {
-	return &gate{few: min(2*runtime.GOMAXPROCS(0), most), most: most}
+	return &gate{few: min(2*runtime.GOMAXPROCS(0), most), most: most, called: make(chan struct{}, math.MaxInt32)}
 }
 
 // behind reports whether the node should refuse new jobs. A few that are old
 // because their own cells are busy do not make it so.
 func (g *gate) behind() bool {
-	old := func(place *list.Element) bool {
-		return place != nil && time.Since(place.Value.(*waiter).arrived) > maxGateWait
-	}
+	old := func(place *list.Element) bool { return older(place, maxGateWait) }
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return old(g.fresh.Front()) || g.delayed.Len() > 4*g.few && old(g.delayed.Front()) && old(g.delayed.Back())
+}
+
+// pause holds back a new request that would only join the gate's line. Its goroutine must not have allocated yet.
+// While Go collects garbage, each goroutine pays for its first allocation with 64 KiB of marking, which takes longer
+// than a request does. A growing line would so do all the marking at once, and on one core nothing else meanwhile.
+func (g *gate) pause() {
+	g.mu.Lock()
+	if len(g.lobby) == 0 && g.waiting() < g.few || older(g.fresh.Front(), maxLobbyWait) {
+		g.mu.Unlock()
+		return
+	}
+	g.lobby = append(g.lobby, time.Now())
+	g.mu.Unlock()
+	<-g.called
+}
+
+// call lets n requests leave the lobby, and any others whose time there is up.
+func (g *gate) call(n int) {
+	for ; len(g.lobby) > 0 && (n > 0 || time.Since(g.lobby[0]) > maxLobbyWait); n-- {
+		g.waited.Add(int64(time.Since(g.lobby[0])))
+		g.lobby = g.lobby[1:]
+		g.called <- struct{}{}
+	}
+}
+
+func older(place *list.Element, age time.Duration) bool {
+	return place != nil && time.Since(place.Value.(*waiter).arrived) > age
 }
 
 // enter waits for room. queued is when the job began to wait for its cell, or zero if it did not have to.
@@ -119,6 +151,7 @@ func (g *gate) leave() {
 	if g.inside < g.few || !g.congested {
 		g.admit(1)
 	}
+	g.call(g.few - g.waiting())
 }
 
 // measure reports whether goroutines are waiting for every core.
@@ -158,10 +191,12 @@ func (g *gate) watch() {
 		g.mu.Lock()
 		if !g.measure() {
 			g.admit(4 * g.few)
+			g.call(4*g.few - g.waiting())
 		} else if time.Since(g.lastAdmitted) > stalled {
 			g.admit(1)
 		}
-		watching = g.waiting() > 0
+		g.call(0)
+		watching = g.waiting() > 0 || len(g.lobby) > 0
 		g.watching = watching
 		g.mu.Unlock()
 	}

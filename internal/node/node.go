@@ -128,6 +128,7 @@ func (n *Node) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Socket.Op == link.SocketReceive {
 		return n.receive(ctx, r.Cell, r.Socket)
 	}
+	n.gate.pause()
 	n.stats.touch()
 	response, err := n.serve(ctx, r)
 	if err != nil {

@@ -26,8 +26,9 @@ func (p *Pool) Go(job func()) {
 }
 
 func (p *Pool) work(job func()) {
-	for next := make(chan func(), 1); job != nil; job = <-next {
-		if job(); !p.keep(next) {
+	job()
+	for next := make(chan func(), 1); p.keep(next); job() {
+		if job = <-next; job == nil {
 			return
 		}
 	}

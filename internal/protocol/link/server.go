@@ -157,24 +157,26 @@ func (s *Server) serve(w *wire) error {
 	}
 }
 
+// start does the allocating, so that an attempt whose backend makes it wait has cost no help to the garbage collector.
 func (s *Server) start(ctx context.Context, w *wire, f frame) {
 	ctx, cancel := context.WithCancel(ctx)
 	c := w.open(f.call, cancel)
+	request, err := decodeRequest(f.head)
 	s.workers.Go(func() {
 		defer w.forget(c)
 		defer cancel()
-		s.answer(ctx, w, c, s.attempt(ctx, w, c, f))
+		if err != nil {
+			s.answer(ctx, w, c, refusal(err))
+		} else {
+			s.answer(ctx, w, c, s.attempt(ctx, w, c, f, request))
+		}
 	})
 }
 
-func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame) *Response {
+func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request *Request) *Response {
 	// The call is registered by now, so either Drain waits for it or it sees Drain.
 	if s.draining.Load() {
 		return &Response{Outcome: Moved}
-	}
-	request, err := decodeRequest(f.head)
-	if err != nil {
-		return refusal(err)
 	}
 	request.Body = f.body
 	if f.size > s.limits.BodyBytes {
@@ -188,6 +190,7 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame) *Respon
 			return refusal(errors.New("the node has no memory left for long requests"))
 		}
 		defer s.requests.Release(share)
+		var err error
 		if request.Body, err = w.pull(ctx, c, f.size); err != nil {
 			return refusal(err)
 		}

@@ -17,6 +17,7 @@ const (
 	forever = time.Duration(math.MaxInt64)
 	// longestRest bounds the wait between attempts when no new route ends it sooner.
 	longestRest = 500 * time.Millisecond
+	heldAfter   = time.Second
 	// superviseAfter is when an unanswered attempt begins to be checked on, and how often.
 	superviseAfter = time.Second
 	// A node that has been quiet for longer than liveSilence has missed a ping.
@@ -109,6 +110,7 @@ func (t *tenant) deliver(ctx context.Context, request *link.Request, p patience,
 		}
 		if hint.Node.Addr != "" {
 			request.Node, request.Retried = hint.Node.Name, so.unknown
+			request.Held = !p.insist && time.Since(d.began) >= heldAfter // One that insists may have been refused.
 			reply, rerouted := d.attempt(ctx, hint)
 			if reply.Outcome == link.Answered {
 				return reply

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -246,4 +247,17 @@ func TestARefusalSaysThatALostNodesLogIsDamaged(t *testing.T) {
 			t.Errorf("got %+v, want a refusal with %q", got, want)
 		}
 	}
+}
+
+func TestANodeIsToldThatARequestWasHeld(t *testing.T) {
+	t.Parallel()
+	w := started(t)
+	arrived := make(chan *link.Request, 1)
+	w.holder(1, hangs(arrived))
+	done := w.postLater("notes", "/a", "")
+	receive(t, arrived)
+	time.Sleep(heldAfter)
+	w.holder(2, func(_ context.Context, r *link.Request) *link.Response { return answer(fmt.Sprint("held=", r.Held)) })
+	w.expect(receive(t, done), 200, "held=true")
+	w.expect(w.post("notes", "/a", ""), 200, "held=false")
 }

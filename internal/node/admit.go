@@ -92,19 +92,20 @@ type queue struct {
 }
 
 // refuses reports whether one more job would wait too long, or take too much memory.
-func (q *queue) refuses(bytes, limit int64) bool {
-	slow := time.Duration(q.members)*q.pace > expectedCellWait && (q.pace > slowTurn || time.Since(q.began) > youngQueue)
+// While the node is catching up, a fast cell's pace says as little as in a young queue.
+func (q *queue) refuses(bytes, limit int64, catchingUp bool) bool {
+	slow := time.Duration(q.members)*q.pace > expectedCellWait && (q.pace > slowTurn || !catchingUp && time.Since(q.began) > youngQueue)
 	return q.members > 1 && (q.bytes+bytes > limit || slow)
 }
 
-func (qs *queues) enter(ctx context.Context, cell string, bytes int64) (*queue, error) {
+func (qs *queues) enter(ctx context.Context, cell string, bytes int64, catchingUp bool) (*queue, error) {
 	qs.mu.Lock()
 	q := qs.cells[cell]
 	if q == nil {
 		q = &queue{cell: cell, turn: make(chan struct{}, 1), began: time.Now()}
 		qs.cells[cell] = q
 	}
-	if q.refuses(bytes, qs.cellBytes) {
+	if q.refuses(bytes, qs.cellBytes, catchingUp) {
 		qs.mu.Unlock()
 		return nil, errCellBusy
 	}

@@ -17,7 +17,7 @@ func TestAQueueIsRefusedByItsPaceButNotForAHandoff(t *testing.T) {
 		"a busy cell that keeps up":       {time.Minute, time.Millisecond, 700, false},
 	} {
 		q := queue{began: time.Now().Add(-c.age), pace: c.pace, members: c.members}
-		if got := q.refuses(0, 1<<30); got != c.refuses {
+		if got := q.refuses(0, 1<<30, false); got != c.refuses {
 			t.Errorf("%s: refuses is %t", name, got)
 		}
 	}

@@ -12,8 +12,14 @@ import (
 	"time"
 )
 
-// maxGateWait is how far behind the node may fall before it refuses new requests at once.
-const maxGateWait = time.Second
+const (
+	// maxGateWait is how far behind the node may fall before it refuses new requests at once.
+	maxGateWait = time.Second
+	// The requests that gateways held during a failover come all at once, and that backlog
+	// ends by itself. So for catchUpTime after one, the node may fall behind by catchUpWait.
+	catchUpTime = 15 * time.Second
+	catchUpWait = 5 * time.Second
+)
 
 // yieldEvery makes a backlog show at the gate. Go runs a short transaction to its end
 // before the next request gets there, so each would find the gate empty. One that
@@ -37,6 +43,8 @@ type gate struct {
 	few, most int
 	// waited adds up all waits, in nanoseconds.
 	waited atomic.Int64
+	// held is when the last request came that a gateway had held.
+	held atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	inside int
@@ -61,10 +69,25 @@ func newGate(most int) *gate {
 	return &gate{few: min(2*runtime.GOMAXPROCS(0), most), most: most, called: make(chan struct{}, math.MaxInt32)}
 }
 
+func (g *gate) catchUp() { g.held.Store(new(time.Now())) }
+
+func (g *gate) catchingUp() bool {
+	held := g.held.Load()
+	return held != nil && time.Since(*held) < catchUpTime
+}
+
+func (g *gate) patience() time.Duration {
+	if g.catchingUp() {
+		return catchUpWait
+	}
+	return maxGateWait
+}
+
 // behind reports whether the node should refuse new jobs. A few that are old
 // because their own cells are busy do not make it so.
 func (g *gate) behind() bool {
-	old := func(place *list.Element) bool { return older(place, maxGateWait) }
+	patience := g.patience()
+	old := func(place *list.Element) bool { return older(place, patience) }
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return old(g.fresh.Front()) || g.delayed.Len() > 4*g.few && old(g.delayed.Front()) && old(g.delayed.Back())
@@ -123,7 +146,7 @@ func (g *gate) enter(ctx context.Context, queued time.Time) error {
 	g.mu.Unlock()
 
 	defer func() { g.waited.Add(int64(time.Since(now))) }()
-	patience := time.NewTimer(2 * maxGateWait)
+	patience := time.NewTimer(2 * g.patience())
 	defer patience.Stop()
 	select {
 	case <-w.admitted:

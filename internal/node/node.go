@@ -128,6 +128,9 @@ func (n *Node) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Socket.Op == link.SocketReceive {
 		return n.receive(ctx, r.Cell, r.Socket)
 	}
+	if r.Held {
+		n.gate.catchUp()
+	}
 	n.gate.pause()
 	n.stats.touch()
 	response, err := n.serve(ctx, r)

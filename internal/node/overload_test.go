@@ -136,14 +136,14 @@ func TestStoreOutageFillsOnlyTheBudget(t *testing.T) {
 func TestSlowCellRefusesWhatItCannotServeSoon(t *testing.T) {
 	qs, q := queues{cells: map[string]*queue{}}, &queue{members: 1000}
 	qs.remove(q, 0, 2*time.Second)
-	if q.refuses(0, 1<<30) {
+	if q.refuses(0, 1<<30, false) {
 		t.Error("one long turn, as in a handoff, makes the cell refuse")
 	}
 	for range 30 {
 		qs.remove(q, 0, 100*time.Millisecond)
 	}
 	for members, want := range map[int]bool{10: false, 50: true} {
-		if q.members = members; q.refuses(0, 1<<30) != want {
+		if q.members = members; q.refuses(0, 1<<30, false) != want {
 			t.Errorf("with %d waiting at %v each, refusing is not %t", members, q.pace, want)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 func TestIdempotencyKeyLastsTenMinutesAcrossOwners(t *testing.T) {
@@ -83,4 +85,33 @@ func TestDefaultServeMuxIsRefused(t *testing.T) {
 	if err := (App{Handler: http.NewServeMux()}).Check(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, counter(map[string]http.HandlerFunc{"/slow": func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }}))
+		w.gate.few, w.gate.most = 1, 1
+		refused := func(held bool) (count int) {
+			var backlog []<-chan *link.Response
+			for i := range 8 {
+				r := w.request(fmt.Sprint(i), "/slow")
+				r.Held = held && i == 0
+				backlog = append(backlog, w.begin(r))
+				time.Sleep(400 * time.Millisecond)
+			}
+			for _, done := range backlog {
+				if (<-done).Outcome == link.Refused {
+					count++
+				}
+			}
+			return count
+		}
+		if count := refused(true); count != 0 {
+			t.Errorf("%d requests were refused while the node caught up", count)
+		}
+		time.Sleep(catchUpTime)
+		if refused(false) == 0 {
+			t.Error("the same overload is still borne long after the failover")
+		}
+	})
 }

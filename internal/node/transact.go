@@ -64,7 +64,7 @@ func commit[T any](ctx context.Context, n *Node, cell string, j job[T]) (result 
 	if n.gate.behind() {
 		return result, nil, errNoCapacity
 	}
-	q, err := n.queues.enter(ctx, cell, j.bytes)
+	q, err := n.queues.enter(ctx, cell, j.bytes, n.gate.catchingUp())
 	if err != nil {
 		return result, nil, err
 	}

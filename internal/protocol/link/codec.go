@@ -109,6 +109,7 @@ func (d decoder) header() http.Header {
 func (r *Request) encode(e *encoder) []byte {
 	e.strings(r.Node, r.Cell, r.ID, r.Method, r.URI, r.Host, r.RemoteAddr, r.Socket.ID)
 	e.bool(r.Retried)
+	e.bool(r.Held)
 	e.uint(uint64(r.Socket.Op))
 	e.uint(r.Socket.Seq)
 	e.bool(r.Socket.Binary)
@@ -124,7 +125,7 @@ func decodeRequest(head []byte) (*Request, error) {
 		Method: d.string(), URI: d.string(), Host: d.string(), RemoteAddr: d.string(),
 	}
 	r.Socket.ID = d.kept()
-	r.Retried = d.bool()
+	r.Retried, r.Held = d.bool(), d.bool()
 	r.Socket.Op = SocketOp(d.upTo(int(SocketClose)))
 	r.Socket.Seq, r.Socket.Binary, r.Socket.Code = d.Uint(), d.bool(), d.int()
 	r.Header = d.header()

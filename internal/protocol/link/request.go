@@ -27,6 +27,8 @@ type Request struct {
 	// Retried says that an earlier attempt may have run, or may yet. The answer
 	// is then recorded even if the request wrote nothing.
 	Retried bool
+	// Held says that the request has waited a second or more for its cell to have a node. Many others will have too.
+	Held bool
 	// Expires, unless zero, is when the request's RetryWindow ends, on the clock of
 	// the process that holds the value. An attempt that has not looked up ID by
 	// then must be Refused, because the cell may have forgotten the ID.

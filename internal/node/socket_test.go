@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -210,4 +212,34 @@ func TestSocketsOfADeadGatewayAreCollected(t *testing.T) {
 	w.expectFrom(alive, "200 ")
 	eventually(t, "the other is collected too, and the hub with it", func() bool { return !w.hubs.has("a") })
 	w.expect(w.request("a", "/read"), "200 n=5.")
+}
+
+func TestSocketsAndTimersOutliveASplit(t *testing.T) {
+	app := chat()
+	talk := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		check(From(r.Context()).DB.SetTimer(celldb.Timer{Name: "t", Due: time.Now().Add(time.Minute).UnixMilli()}))
+		talk.ServeHTTP(w, r)
+	})
+	app.OnTimer = func(ctx context.Context, _ string, _ []byte) error {
+		return From(ctx).DB.Send(celldb.Message{Data: []byte("rang")})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, app)
+		parked := map[string]<-chan *link.Response{}
+		for cell := range strings.SplitSeq("abcdefgh", "") {
+			w.open(cell, "s")
+			parked[cell] = w.begin(w.poll(cell, "s", 0))
+		}
+		synctest.Wait()
+		check(w.Split(t.Context(), control.SplitOrder{Order: control.Order{Target: w.name}, Ranges: everyCell}))
+		time.Sleep(time.Minute + time.Second)
+		for cell, done := range parked {
+			if response := <-done; response.Outcome != link.Moved && len(response.Messages) != 1 {
+				t.Errorf("the poll of %s got %s", cell, describe(response))
+			}
+			w.say(cell, "end")
+			w.expectMessages(cell, "s", 0, "rang", "end")
+		}
+	})
 }

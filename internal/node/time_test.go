@@ -2,12 +2,14 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -114,4 +116,28 @@ func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
 			t.Error("the same overload is still borne long after the failover")
 		}
 	})
+}
+
+func TestLogsNameTheHandlerAtFault(t *testing.T) {
+	var logged strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelError})))
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, counter(map[string]http.HandlerFunc{
+			"/5xx": status(502), "/hold": newHoldUp(t).serve, "/panic": func(http.ResponseWriter, *http.Request) { panic("boom") },
+		}))
+		w.expect(w.request("a", "/5xx?secret"), "502 ")
+		w.expect(w.request("a", "/panic"), "500 ")
+		w.begin(w.request("a", "/hold"))
+		for range 2 {
+			time.Sleep(stuckAfter + time.Second)
+			must(w.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: w.name}}))
+		}
+	})
+	all := logged.String()
+	for text, want := range map[string]int{`handler="POST /5xx" status=502`: 1, `handler="POST /hold"`: 1, `stack="panic(`: 1, "secret": 0, "protect": 0} {
+		if strings.Count(all, text) != want {
+			t.Errorf("want %q %d times in\n%s", text, want, all)
+		}
+	}
 }

@@ -17,7 +17,8 @@ const (
 	forever = time.Duration(math.MaxInt64)
 	// longestRest bounds the wait between attempts when no new route ends it sooner.
 	longestRest = 500 * time.Millisecond
-	heldAfter   = time.Second
+	// heldAfter is the wait for a node from which a request is marked as held.
+	heldAfter = time.Second
 	// superviseAfter is when an unanswered attempt begins to be checked on, and how often.
 	superviseAfter = time.Second
 	// A node that has been quiet for longer than liveSilence has missed a ping.

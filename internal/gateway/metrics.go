@@ -69,8 +69,8 @@ func (m *metrics) of(fleet string) *fleetMetrics {
 	for i := range f.answers {
 		f.answers[i] = m.answers.WithLabelValues(fleet, strconv.Itoa(i+1)+"xx")
 	}
-	for outcome, name := range map[link.Outcome]string{link.Moved: "moved", link.Refused: "refused", link.Unknown: "unknown", link.Unreached: "unreached"} {
-		f.retries[outcome] = m.retries.WithLabelValues(fleet, name)
+	for outcome := link.Moved; outcome <= link.Unreached; outcome++ {
+		f.retries[outcome] = m.retries.WithLabelValues(fleet, outcome.String())
 	}
 	// A series that begins at zero lets an alert see its first rise.
 	f.failure(http.StatusServiceUnavailable)

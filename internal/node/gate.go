@@ -19,15 +19,14 @@ const (
 	// ends by itself. So for catchUpTime after one, the node may fall behind by catchUpWait.
 	catchUpTime = 15 * time.Second
 	catchUpWait = 5 * time.Second
+	// maxLobbyWait is how long a new request may be held back before it joins the line.
+	maxLobbyWait = 250 * time.Millisecond
 )
 
 // yieldEvery makes a backlog show at the gate. Go runs a short transaction to its end
 // before the next request gets there, so each would find the gate empty. One that
 // yields keeps its place for as long as the scheduler's queue is, and a long queue fills the gate.
 const yieldEvery = 8
-
-// A request waits in the lobby, for up to maxLobbyWait, while the gate has a line.
-const maxLobbyWait = 250 * time.Millisecond
 
 var errNoCapacity = fmt.Errorf("%w: requests are waiting for the processor", errOverloaded)
 

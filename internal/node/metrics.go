@@ -38,8 +38,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	put(gauge, "request_bytes", "Memory reserved by requests in progress.", float64(n.memory.used.Load()))
 
 	attempts := describe("attempts_total", "Attempts from gateways, by what became of them.", "outcome")
-	for outcome, name := range map[link.Outcome]string{link.Answered: "answered", link.Moved: "moved", link.Refused: "refused", link.Unknown: "unknown"} {
-		out <- prometheus.MustNewConstMetric(attempts, counter, float64(n.stats.outcomes[outcome].Load()), name)
+	for outcome := link.Answered; outcome <= link.Unknown; outcome++ {
+		out <- prometheus.MustNewConstMetric(attempts, counter, float64(n.stats.outcomes[outcome].Load()), outcome.String())
 	}
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, count := range traffic.Latency[:control.LatencyBuckets-1] {

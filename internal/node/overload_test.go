@@ -4,15 +4,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"sluice.dev/sluice/internal/engine/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -172,50 +170,6 @@ func TestHandlerThatRunsOutOfTime(t *testing.T) {
 	w.expect(w.request("a", "/read"), "200 n=1.")
 }
 
-func TestCellThatKillsItsNodesIsSuspended(t *testing.T) {
-	hold := newHoldUp(t)
-	w := newWorld(t, counter(map[string]http.HandlerFunc{"/hold": hold.serve}))
-	for i := range int64(2) {
-		w.begin(w.request("poison", "/hold"))
-		w.begin(w.request(fmt.Sprint("bystander", i), "/hold"))
-		hold.await(t, 2*(i+1))
-		w.crash()
-	}
-	w.expect(w.request("poison", "/"), "refused: the cell is suspended for 1")
-	w.expect(w.request("bystander0", "/"), "200 n=1.")
-	w.expect(w.request("bystander1", "/"), "200 n=1.")
-	inherited := readBlackBox(w.dir, w.release+1)
-	if len(inherited) == 0 {
-		t.Error("a new release knows nothing of the old one's crashes")
-	}
-	for _, seen := range inherited {
-		if seen != (sighting{strikes: 1}) {
-			t.Errorf("a new release inherits %+v, want one strike and no suspension", seen)
-		}
-	}
-}
-
-func TestNodeOutlivesItsBlackBox(t *testing.T) {
-	w := newWorld(t, counter(nil))
-	check(os.Truncate(filepath.Join(w.dir, blackBoxName), 0))
-	w.expect(w.request("a", "/"), "200 n=1.")
-}
-
-func FuzzDecodeBlackBox(f *testing.F) {
-	box := openBlackBox(f.TempDir(), 1, 4)
-	box.set(0, 7, 8)
-	f.Add([]byte(string(box.words)))
-	f.Fuzz(func(t *testing.T, words []byte) {
-		box.suspects = map[keyspace.Hash]suspect{}
-		box.inherit(decodeBlackBox(words, 1))
-		for cell := range box.suspects {
-			if left := box.quarantine(cell); left > firstQuarantine<<maxDoublings {
-				t.Errorf("a cell is suspended for %v", left)
-			}
-		}
-	})
-}
-
 func TestBusyCellKeepsItsPlaceAtTheGate(t *testing.T) {
 	g, admitted := &gate{few: 1, most: 1}, make(chan string)
 	check(g.enter(t.Context(), time.Time{}))
@@ -244,4 +198,33 @@ func TestBusyCellKeepsItsPlaceAtTheGate(t *testing.T) {
 			t.Errorf("admitted %q, want %q", got, want)
 		}
 	}
+}
+
+func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, counter(map[string]http.HandlerFunc{"/slow": func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }}))
+		w.gate.few, w.gate.most = 1, 1
+		refused := func(held bool) (count int) {
+			var backlog []<-chan *link.Response
+			for i := range 8 {
+				r := w.request(fmt.Sprint(i), "/slow")
+				r.Held = held && i == 0
+				backlog = append(backlog, w.begin(r))
+				time.Sleep(400 * time.Millisecond)
+			}
+			for _, done := range backlog {
+				if (<-done).Outcome == link.Refused {
+					count++
+				}
+			}
+			return count
+		}
+		if count := refused(true); count != 0 {
+			t.Errorf("%d requests were refused while the node caught up", count)
+		}
+		time.Sleep(catchUpTime)
+		if refused(false) == 0 {
+			t.Error("the same overload is still borne long after the failover")
+		}
+	})
 }

@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"reflect"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/lease"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -351,4 +355,61 @@ func FuzzDecodeAnswer(f *testing.F) {
 			t.Errorf("%+v became %+v, %v", a, again, err)
 		}
 	})
+}
+
+func TestIdempotencyKeyLastsTenMinutesAcrossOwners(t *testing.T) {
+	for name, change := range map[string]func(*world){"a rollout": (*world).rollOut, "a crash": (*world).crash} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, counter(nil))
+				time.Sleep(time.Minute)
+				w.expect(keyed(w.request("a", "/"), "k"), "200 n=1.")
+				time.Sleep(5 * time.Minute)
+				change(w)
+				time.Sleep(5*time.Minute - time.Millisecond)
+				w.expect(w.request("a", "/"), "200 n=2.") // A write is when expired answers are dropped.
+				if h := w.expect(keyed(w.request("a", "/"), "k"), "200 n=1.").Header; h.Get("Sluice-Replayed") != "true" {
+					t.Errorf("the replay has %v", h)
+				}
+				// A crash may set the cell's age back by the six minutes for which its node had held it.
+				time.Sleep(keyLifetime - 10*time.Minute + 6*time.Minute + 5*time.Second)
+				w.expect(keyed(w.request("a", "/"), "k"), "200 n=3.")
+			})
+		})
+	}
+}
+
+func TestDefaultServeMuxIsRefused(t *testing.T) {
+	for _, handler := range []http.Handler{nil, http.DefaultServeMux} {
+		if err := Run(App{Handler: handler}); err == nil || !strings.Contains(err.Error(), "Handler") {
+			t.Errorf("with %T: %v", handler, err)
+		}
+	}
+	if err := (App{Handler: http.NewServeMux()}).Check(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLogsNameTheHandlerAtFault(t *testing.T) {
+	var logged strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelError})))
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, counter(map[string]http.HandlerFunc{
+			"/5xx": status(502), "/hold": newHoldUp(t).serve, "/panic": func(http.ResponseWriter, *http.Request) { panic("boom") },
+		}))
+		w.expect(w.request("a", "/5xx?secret"), "502 ")
+		w.expect(w.request("a", "/panic"), "500 ")
+		w.begin(w.request("a", "/hold"))
+		for range 2 {
+			time.Sleep(stuckAfter + time.Second)
+			must(w.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: w.name}}))
+		}
+	})
+	all := logged.String()
+	for text, want := range map[string]int{`handler="POST /5xx" status=502`: 1, `handler="POST /hold"`: 1, `stack="panic(`: 1, "secret": 0, "protect": 0} {
+		if strings.Count(all, text) != want {
+			t.Errorf("want %q %d times in\n%s", text, want, all)
+		}
+	}
 }

@@ -62,6 +62,10 @@ const (
 	Unreached
 )
 
+func (o Outcome) String() string {
+	return [...]string{"none", "answered", "moved", "refused", "unknown", "unreached"}[o]
+}
+
 // Response is a node's reply to one attempt.
 type Response struct {
 	Outcome Outcome

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/codec"
 )
 
@@ -41,7 +42,7 @@ type call struct {
 type wire struct {
 	conn   net.Conn
 	in     *bufio.Reader
-	queued chan struct{}
+	queued clock.Bell
 	closed chan struct{}
 	reason error // Set before closed is.
 
@@ -56,7 +57,7 @@ type wire struct {
 func newWire(conn net.Conn, in io.Reader) *wire {
 	w := &wire{
 		conn: conn, in: bufio.NewReaderSize(in, chunkBytes/2),
-		queued: make(chan struct{}, 1), closed: make(chan struct{}), calls: map[uint64]*call{},
+		queued: clock.NewBell(), closed: make(chan struct{}), calls: map[uint64]*call{},
 		messages: lane{limit: backlogBytes, first: make(chan struct{}, 1)},
 		chunks:   lane{limit: 2 * chunkBytes, first: make(chan struct{}, 1)},
 	}
@@ -133,10 +134,7 @@ func (w *wire) end(start int) {
 	binary.BigEndian.PutUint32(w.out[start:], uint32(len(w.out)-start-frameHeaderBytes))
 	w.mu.Unlock()
 	if start == 0 {
-		select {
-		case w.queued <- struct{}{}:
-		default:
-		}
+		w.queued.Ring()
 	}
 }
 

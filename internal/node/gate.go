@@ -82,13 +82,16 @@ func (g *gate) patience() time.Duration {
 	return maxGateWait
 }
 
-// behind reports whether the node should refuse new jobs. A few that are old
-// because their own cells are busy do not make it so.
+// behind reports whether the node should refuse new jobs.
 func (g *gate) behind() bool {
-	patience := g.patience()
-	old := func(place *list.Element) bool { return older(place, patience) }
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.lags(g.patience())
+}
+
+// lags reports whether the line is older than age. A few jobs that are old because their own cells are busy do not make it so.
+func (g *gate) lags(age time.Duration) bool {
+	old := func(place *list.Element) bool { return place != nil && time.Since(place.Value.(*waiter).arrived) > age }
 	return old(g.fresh.Front()) || g.delayed.Len() > 4*g.few && old(g.delayed.Front()) && old(g.delayed.Back())
 }
 
@@ -97,7 +100,7 @@ func (g *gate) behind() bool {
 // than a request does. A growing line would so do all the marking at once, and on one core nothing else meanwhile.
 func (g *gate) pause() {
 	g.mu.Lock()
-	if len(g.lobby) == 0 && g.waiting() < g.few || older(g.fresh.Front(), maxLobbyWait) {
+	if len(g.lobby) == 0 && g.waiting() < g.few || g.lags(maxLobbyWait) { // A refusal must not wait.
 		g.mu.Unlock()
 		return
 	}
@@ -113,10 +116,6 @@ func (g *gate) call(n int) {
 		g.lobby = g.lobby[1:]
 		g.called <- struct{}{}
 	}
-}
-
-func older(place *list.Element, age time.Duration) bool {
-	return place != nil && time.Since(place.Value.(*waiter).arrived) > age
 }
 
 // enter waits for room. queued is when the job began to wait for its cell, or zero if it did not have to.

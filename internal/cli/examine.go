@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,13 +84,27 @@ func findProcess(ctx context.Context, s session, name string) (string, cluster.A
 	if err != nil {
 		return "", "", err
 	}
-	at := slices.IndexFunc(listed, func(p fleet.Process) bool { return p.Name == name && p.Role != "store" })
-	if at < 0 {
-		return "", "", badInput("no controller, gateway, supervisor or node is named %q", name)
+	p, err := pickProcess(listed, name)
+	if err != nil || p.Fleet == "" {
+		return p.Addr, cluster.Peers, err
 	}
-	if p := listed[at]; p.Fleet != "" {
-		described, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: p.Fleet})
-		return p.Addr, cluster.Nodes(described.ID), err
+	described, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: p.Fleet})
+	return p.Addr, cluster.Nodes(described.ID), err
+}
+
+// pickProcess takes NAME or ROLE/NAME, since the roles on one machine have the same name by default.
+func pickProcess(listed []fleet.Process, name string) (picked fleet.Process, _ error) {
+	var matches []string
+	for _, p := range listed {
+		if full := p.Role + "/" + p.Name; p.Role != "store" && (name == p.Name || name == full) {
+			picked, matches = p, append(matches, full)
+		}
 	}
-	return listed[at].Addr, cluster.Peers, nil
+	switch len(matches) {
+	case 0:
+		return picked, badInput("no controller, gateway, supervisor or node is named %q", name)
+	case 1:
+		return picked, nil
+	}
+	return picked, badInput("several processes are named %q: name one of %s", name, strings.Join(matches, ", "))
 }

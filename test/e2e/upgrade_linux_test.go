@@ -18,6 +18,8 @@ import (
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/bench/traffic"
+	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/mutant"
 )
 
@@ -62,6 +64,7 @@ var (
 	addProtocol  = raise("base/rpc/protocol.go", "\tProtocol       = ", rpc.Protocol)
 	dropProtocol = raise("base/rpc/protocol.go", "OldestProtocol = ", rpc.OldestProtocol)
 	changeFormat = raise("base/record/record.go", "const Format = ", record.Format)
+	changeDisk   = raise("store/disk/format.go", "const format = ", 1)
 )
 
 // addField gives a message or a record a field that other builds do not know.
@@ -226,7 +229,7 @@ func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
 		ours, theirs string
 	}{
 		"protocol": {[]mutant.Edit{addProtocol, dropProtocol}, fmt.Sprint("protocol ", rpc.Protocol), fmt.Sprint("protocol ", rpc.Protocol+1)},
-		"format":   {[]mutant.Edit{changeFormat}, fmt.Sprint("format ", record.Format), fmt.Sprint("format ", record.Format+1)},
+		"format":   {[]mutant.Edit{changeFormat, changeDisk}, fmt.Sprint("format ", record.Format), fmt.Sprint("format ", record.Format+1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -243,6 +246,14 @@ func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
 			if name == "protocol" {
 				_, err := rig.CLI{Sluice: theirs.sluice, Context: s.Rig.Context}.Run(s.Context(), "drain", "h1")
 				wantRefusal("the command line", fmt.Sprint(err))
+			} else {
+				store := s.of("store")[0]
+				store.stop()
+				store.launch(theirs.sluice)
+				if code := store.awaitExit(); code != 1 || !strings.Contains(store.log(), "format") {
+					t.Errorf("the store has exit code %d", code)
+				}
+				s.start(ours.sluice, store)
 			}
 
 			// A role is refused as it is upgraded, and as it joins on a new machine.
@@ -272,5 +283,12 @@ func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
 			wantRelease(t, s.Cluster, s.load, 3, ours.name)
 			s.wantNoFailure()
 		})
+	}
+}
+
+// Only the records' format is compared before a process starts work, so it must stand for the others.
+func TestOneNumberStandsForEveryFormatInTheStore(t *testing.T) {
+	if nodelog.Format != record.Format || pack.Format != record.Format {
+		t.Errorf("records have format %d, slots %d and packs %d", record.Format, nodelog.Format, pack.Format)
 	}
 }

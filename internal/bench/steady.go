@@ -53,7 +53,8 @@ func (s *session) hold(ctx context.Context, r *Result, load traffic.Load) error 
 	if work, ok := between(t.began, t.over); ok {
 		requests := float64(work.Sum(anything).Requests)
 		r.add("store_per_s", "store requests each second", requests/seconds)
-		r.add("store_cell_reads", "reads of cell data from the store", float64(work.Sum(cellData[0]).Requests+work.Sum(cellData[1]).Requests))
+		// Each node reads a byte of its own log every second, to see that the store still has it.
+		r.add("store_cell_reads", "reads of packs from the store", float64(work.Sum(cellData[0]).Requests))
 		r.add("stored_mb", "size of the store", float64(work.StoredBytes)/1e6)
 		if writes.Count > 0 {
 			r.headline("writes_per_store_request", "writes for each store request", float64(t.fleet.Saved)/requests)

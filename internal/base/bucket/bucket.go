@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"time"
 )
 
 var (
@@ -84,6 +83,4 @@ type Config struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error) `json:"-"`
 	// STS says how to limit credentials to a prefix on a store other than Sluice's own.
 	STS STS `json:"sts,omitzero"`
-	// Expires, unless zero, is when the credentials stop working.
-	Expires time.Time `json:"expires,omitzero"`
 }

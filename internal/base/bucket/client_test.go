@@ -85,6 +85,19 @@ func TestRejectionsAreClassifiedAndNeverResent(t *testing.T) {
 	}
 }
 
+// Open makes no request.
+func TestAnEndpointMustNotNameTheBucket(t *testing.T) {
+	for endpoint, good := range map[string]bool{
+		"https://s3.eu-west-1.amazonaws.com":       true,
+		"https://cells.s3.example.com":             true,
+		"https://cells.s3.eu-west-1.amazonaws.com": false,
+	} {
+		if _, err := bucket.Open(bucket.Config{Endpoints: []string{endpoint}, Bucket: "cells", AccessKey: "a", SecretKey: "s"}); (err == nil) != good {
+			t.Errorf("%s: %v", endpoint, err)
+		}
+	}
+}
+
 func threeHoursAhead(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		now := time.Now().Add(3 * time.Hour).UTC()

@@ -46,6 +46,10 @@ func newEndpoint(c Config, address string) (*endpoint, error) {
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
 		return nil, fmt.Errorf("the store's endpoint %q is not an http or https URL", address)
 	}
+	// There the bucket's name would be taken as the start of each key, and only listings would fail.
+	if host := parsed.Hostname(); strings.HasPrefix(host, c.Bucket+".s3") && strings.Contains(host, ".amazonaws.com") {
+		return nil, fmt.Errorf("the store's endpoint %q names the bucket: give the region's, such as https://s3.%s.amazonaws.com", address, c.Region)
+	}
 	e := &endpoint{url: *parsed, config: c, lanes: newLanes(c)}
 	// Unlike other services, S3 signs a path as it is sent.
 	e.signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })

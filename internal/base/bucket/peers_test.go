@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/store/storetest"
@@ -150,6 +154,21 @@ func TestASessionOnMinIOReachesOnlyItsPrefix(t *testing.T) {
 func TestMendedMinIOKeepsTheContract(t *testing.T) {
 	t.Parallel()
 	testContract(t, storetest.Open(t, storetest.MendedMinIO(t).Config), bucket.ErrNotFound)
+}
+
+// Here ETags are not hashes of the content, and deleted objects leave markers.
+func TestAnEncryptedAndVersionedBucketKeepsTheContract(t *testing.T) {
+	t.Parallel()
+	key := base64.StdEncoding.EncodeToString([]byte(rand.Text() + rand.Text())[:32])
+	server := storetest.MendedMinIO(t, "MINIO_KMS_SECRET_KEY=test:"+key, "MINIO_KMS_AUTO_ENCRYPTION=on")
+	must(server.SDK().PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &server.Config.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	}))
+	b := storetest.Open(t, server.Config)
+	if etag := must(b.Put(t.Context(), "k", []byte("same"), always)); etag == must(b.Put(t.Context(), "k", []byte("same"), always)) {
+		t.Errorf("the same bytes got the ETag %s twice, so the bucket is not encrypted", etag)
+	}
+	testContract(t, b, bucket.ErrNotFound)
 }
 
 func TestProbeRefusesMinIOIfItSwapsMissingKeys(t *testing.T) {

@@ -40,7 +40,8 @@ type Foreign struct {
 	dir       string
 	program   string
 	transport *http.Transport
-	process   *os.Process
+	// kill returns once the process has ended.
+	kill func()
 }
 
 // newForeign prepares a server's directory. It skips the test if the program is not installed.
@@ -93,22 +94,27 @@ func (f *Foreign) start(port int, env, args []string) {
 	server.Dir, server.Env, server.Stdout, server.Stderr = f.dir, append(env, "HOME="+f.dir, "TMPDIR="+f.dir), log, log
 	server.SysProcAttr = proc.Tied(syscall.SIGKILL)
 	f.must(server.Start())
-	f.process = server.Process
-	f.t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	f.kill = func() { _, _ = server.Process.Kill(), server.Wait() }
+	f.t.Cleanup(f.kill)
 	if err := f.awaitBucket(); err != nil {
 		output, _ := os.ReadFile(log.Name())
 		f.t.Fatalf("%s did not start: %v\n%s", f.program, err, output)
 	}
 }
 
-func (f *Foreign) awaitBucket() error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
-	admin, b := s3.New(s3.Options{
+// SDK returns a client for the calls that Sluice does not make.
+func (f *Foreign) SDK() *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: &f.Config.Endpoints[0], Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(f.Config.AccessKey, f.Config.SecretKey, ""),
 		HTTPClient:  &http.Client{Transport: f.transport},
-	}), Open(f.t, f.Config)
+	})
+}
+
+func (f *Foreign) awaitBucket() error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	admin, b := f.SDK(), Open(f.t, f.Config)
 	// The port opens before there is anywhere to write.
 	_, err := bucket.Retry(ctx, clock.System(), func(ctx context.Context) (string, error) {
 		if _, err := admin.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &f.Config.Bucket}); err != nil {

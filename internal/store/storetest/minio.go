@@ -18,14 +18,14 @@ import (
 )
 
 // MinIO runs that server, with its STS and without its check for updates.
-func MinIO(t testing.TB) *Foreign {
+func MinIO(t testing.TB, env ...string) *Foreign {
 	t.Helper()
 	f := newForeign(t, "minio")
 	port := f.freePorts(1)[0]
-	f.start(port, []string{
-		"MINIO_ROOT_USER=" + f.Config.AccessKey, "MINIO_ROOT_PASSWORD=" + f.Config.SecretKey,
+	f.start(port, append(env,
+		"MINIO_ROOT_USER="+f.Config.AccessKey, "MINIO_ROOT_PASSWORD="+f.Config.SecretKey,
 		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
-	}, []string{"server", "--quiet", "--address", fmt.Sprint("127.0.0.1:", port), "--certs-dir", f.dir, filepath.Join(f.dir, "data")})
+	), []string{"server", "--quiet", "--address", fmt.Sprint("127.0.0.1:", port), "--certs-dir", f.dir, filepath.Join(f.dir, "data")})
 	// It goes by the caller's rights, whatever role is named.
 	f.Config.STS = bucket.STS{Endpoint: f.Config.Endpoints[0], RoleARN: "arn:minio:iam:::role/previews"}
 	return f
@@ -33,9 +33,9 @@ func MinIO(t testing.TB) *Foreign {
 
 // MendedMinIO is MinIO behind a proxy that refuses If-Match on a missing key, and
 // passes all else on. Older releases accept that write, so Sluice refuses to run on them.
-func MendedMinIO(t testing.TB) *Foreign {
+func MendedMinIO(t testing.TB, env ...string) *Foreign {
 	t.Helper()
-	f := MinIO(t)
+	f := MinIO(t, env...)
 	target, err := url.Parse(f.Config.Endpoints[0])
 	f.must(err)
 	direct, proxy := Open(t, f.Config), httputil.NewSingleHostReverseProxy(target)

@@ -1,23 +1,29 @@
 package storetest
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/bucket"
 )
 
 // Seaweed is a SeaweedFS server.
-type Seaweed struct{ *Foreign }
+type Seaweed struct {
+	*Foreign
+	// Spare has a second key with the same rights.
+	Spare  bucket.Config
+	launch func()
+}
 
 // SeaweedFS runs that server, with its telemetry off.
 func SeaweedFS(t testing.TB) Seaweed {
 	t.Helper()
-	s := Seaweed{newForeign(t, "weed")}
-	s.writeKeys(s.Config)
+	s := Seaweed{Foreign: newForeign(t, "weed")}
+	spare := bucket.Config{AccessKey: "second-key", SecretKey: rand.Text()}
+	s.writeKeys(s.Config, spare)
 	args := []string{
 		"-logtostderr=true", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=1024", "-volume.max=64", "-filer.localSocket=filer.sock",
@@ -30,15 +36,21 @@ func SeaweedFS(t testing.TB) Seaweed {
 		// It has no setting for where these go.
 		t.Cleanup(func() { os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, ports[2*i+1])) })
 	}
-	s.start(ports[6], nil, args)
+	// Asked for more than one volume, a new master holds writes up for 15 s.
+	s.launch = func() { s.start(ports[6], []string{"WEED_MASTER_VOLUME_GROWTH_COPY_1=1"}, args) }
+	s.launch()
+	s.Spare = s.Config
+	s.Spare.AccessKey, s.Spare.SecretKey = spare.AccessKey, spare.SecretKey
 	return s
 }
 
-// Accept asks the server to accept these configs' keys and no others. It takes effect soon after.
-func (s Seaweed) Accept(keys ...bucket.Config) {
+// Revoke kills the server and starts it again with only the spare key, which becomes Config.
+func (s Seaweed) Revoke() {
 	s.t.Helper()
-	s.writeKeys(keys...)
-	s.must(s.process.Signal(syscall.SIGHUP))
+	s.kill()
+	s.Config = s.Spare
+	s.writeKeys(s.Config)
+	s.launch()
 }
 
 func (s Seaweed) writeKeys(keys ...bucket.Config) {

@@ -27,6 +27,7 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	leaderGauge    = gauge("controller_leader", "Whether this controller leads.")
+	storeGauge     = gauge("controller_store_answers", "Whether the store answers the leader.")
 	reachableGauge = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
 	previewsGauge  = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
 	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
@@ -58,6 +59,7 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	if flag(leaderGauge, err == nil); err != nil {
 		return
 	}
+	flag(storeGauge, t.Valid())
 	hosts, _ := t.hosts.observe(nil, t.now())
 	for _, h := range hosts {
 		flag(reachableGauge, h.Reachable, h.Name)

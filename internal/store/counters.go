@@ -66,6 +66,7 @@ var (
 	commitsMetric  = prometheus.NewDesc("sluice_store_commits_total", "Groups of writes made durable.", nil, nil)
 	objectsMetric  = prometheus.NewDesc("sluice_store_objects", "Objects in the bucket.", nil, nil)
 	storedMetric   = prometheus.NewDesc("sluice_store_stored_bytes", "Size of the objects in the bucket.", nil, nil)
+	freeMetric     = prometheus.NewDesc("sluice_store_disk_free_bytes", "Space left on the store's disk.", nil, nil)
 	behindMetric   = prometheus.NewDesc("sluice_store_behind", "1 if the store has lost commits and refuses every request.", nil, nil)
 )
 
@@ -91,6 +92,7 @@ func (s *server) Collect(metrics chan<- prometheus.Metric) {
 	emit(commitsMetric, prometheus.CounterValue, stats.Commits)
 	emit(objectsMetric, prometheus.GaugeValue, stats.Objects)
 	emit(storedMetric, prometheus.GaugeValue, stats.StoredBytes)
+	emit(freeMetric, prometheus.GaugeValue, int64(s.disk.FreeBytes()))
 	var behind int64
 	if s.refusal() != nil {
 		behind = 1

@@ -101,7 +101,7 @@ func (b *Body) copyBlocks(to io.Writer, from io.Reader) error {
 	buffer := blocks.Get().(*[blockBytes + sumBytes]byte)
 	defer blocks.Put(buffer)
 	for offset := int64(0); offset < b.size; offset += blockBytes {
-		if b.store.full.Load() {
+		if b.store.FreeBytes() < reserveBytes {
 			return ErrFull
 		}
 		data := buffer[:min(blockBytes, b.size-offset)]

@@ -45,7 +45,8 @@ type Store struct {
 	lastBodyID atomic.Uint64
 	revoked    sync.Map // of prefixes
 	damage     sync.Map // from a bodyID to what is wrong with it
-	full       atomic.Bool
+	// free is the disk's space in bytes, as last measured.
+	free atomic.Uint64
 
 	// receiving has an *atomic.Int64 for each prefix with a quota: the bytes on their way.
 	receiving sync.Map
@@ -77,11 +78,12 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", dir, err), s.db.Close())
 	}
+	s.free.Store(unmeasured)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.commitLoop)
 	s.background.Go(func() { s.tidy(ctx) })
-	s.background.Go(func() { s.watchSpace(ctx) })
+	s.background.Go(func() { every(ctx, spacePeriod, s.measureSpace) })
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"math"
 	"os"
 	"time"
 )
@@ -12,7 +13,9 @@ import (
 const (
 	// reserveBytes of the disk are kept for the index, which cannot survive running out.
 	reserveBytes = 256 << 20
-	spacePeriod  = 100 * time.Millisecond
+	// unmeasured stands for the space on a disk that has not told it.
+	unmeasured  = math.MaxInt64
+	spacePeriod = 100 * time.Millisecond
 	// The index is compacted once it is this much over twice its live size.
 	slackBytes = 32 << 20
 	tidyPeriod = time.Second
@@ -31,15 +34,17 @@ func every(ctx context.Context, period time.Duration, do func()) {
 	}
 }
 
-// watchSpace refuses new bodies while the disk is nearly full. Reads and deletions go on.
-func (s *Store) watchSpace(ctx context.Context) {
-	every(ctx, spacePeriod, func() {
-		usage, err := s.fs.GetDiskUsage(s.bodies)
-		full := err == nil && usage.AvailBytes < reserveBytes
-		if s.full.Swap(full) != full && full {
-			s.log.Error("the store's disk is full: refusing writes", "free", usage.AvailBytes)
-		}
-	})
+// FreeBytes is the space left on the disk. Under the reserve, new bodies are refused, and reads and deletions go on.
+func (s *Store) FreeBytes() uint64 { return s.free.Load() }
+
+func (s *Store) measureSpace() {
+	free := uint64(unmeasured)
+	if usage, err := s.fs.GetDiskUsage(s.bodies); err == nil {
+		free = usage.AvailBytes
+	}
+	if s.free.Swap(free) >= reserveBytes && free < reserveBytes {
+		s.log.Error("the store's disk is full: refusing writes", "free", free)
+	}
 }
 
 // tidy gives back the space that a crash left behind, and that Pebble would keep until more is written.

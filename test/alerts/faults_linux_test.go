@@ -1,0 +1,167 @@
+package alerts
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/bench/traffic"
+	"sluice.dev/sluice/internal/store"
+	"sluice.dev/sluice/internal/store/storetest"
+	"sluice.dev/sluice/internal/supervisor/sandbox"
+)
+
+// diskAlerts depend on the machine's own disk, which the test does not fill.
+var diskAlerts = []string{"SluiceStoreDiskLow", "SluiceHostDiskLow"}
+
+func TestAlertsOnARealCluster(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	program := installed(t, "prometheus")
+	installed(t, "promtool")
+	// Building is over before Prometheus starts: on a small machine it would make scrapes time out.
+	notes := func(fault string) string {
+		return testcluster.Program(t, "./examples/notes", rig.Notes{Version: "v2", Fault: fault}.LinkerFlags())
+	}
+	good, failing, crashing := notes(""), notes("errors"), notes("crash")
+	s := startSite(t)
+	s.ServeNotes(3)
+	firstKey := must(storetest.Open(t, s.config.Store).List(s.Context(), "data/", ""))[0].Key
+	notesLog, faults := "data/"+strings.Split(firstKey, "/")[1]+"/log/", must(store.NewClient(s.config.Store))
+	var targets []string
+	for _, m := range s.members {
+		targets = append(targets, m.metrics())
+	}
+	p := startPrometheus(t, program, targets)
+
+	t.Log("a healthy rollout, beside broken previews")
+	began := time.Now()
+	s.send("notes")
+	s.Run("deploy", "notes", good, "--wait")
+	if sandbox.Check() == nil {
+		for name, program := range map[string]string{"failing": failing, "crashing": crashing} {
+			s.Run("preview", "create", "notes", name, program, "--wait")
+			s.send(name + ".notes")
+		}
+	}
+	time.Sleep(scaled(12 * time.Minute))
+	if fired := p.since(began, `ALERTS{alertstate="firing", alertname!~"`+strings.Join(diskAlerts, "|")+`"}`); len(fired) > 0 {
+		t.Errorf("on a healthy cluster: %v", fired)
+	}
+	for _, target := range targets {
+		response := must(http.Get("http://" + target + "/metrics"))
+		promtool(t, response.Body, "check", "metrics")
+		response.Body.Close()
+	}
+
+	t.Log("faults of fleets, a host and a gateway")
+	s.members["host3"].stop()
+	s.Apply("name: failing\nnodes: 2")
+	s.Run("deploy", "failing", good, "--wait")
+	s.send("failing")
+	s.Run("deploy", "failing", failing)
+	s.Apply("name: crashing")
+	s.Run("deploy", "crashing", crashing, "--wait")
+	s.send("crashing")
+	s.fillWithSockets("small", "notes")
+	s.Must(faults.SetFaults(s.Context(), store.Faults{Prefix: notesLog, LateReplyRate: 1, LateBy: 800 * time.Millisecond}))
+	p.awaitAlert("SluiceBadRelease", "sluice rollback failing", true)
+	p.awaitAlert("SluiceNodesCrashing", "", true)
+	s.Apply("name: huge\nnodes: 13")
+	s.Run("deploy", "huge", good)
+	for _, want := range [][2]string{
+		{"SluiceProcessDown", s.members["host3"].metrics()},
+		{"SluiceRequestsRefused", "crashing"},
+		{"SluiceCellsUnserved", "crashing"},
+		{"SluiceAppErrors", "failing"},
+		{"SluiceHostUnreachable", "host3"},
+		{"SluiceNoRoom", "huge"},
+		{"SluiceGatewayNearlyFull", s.members["small"].metrics()},
+		{"SluiceSlowRequests", "notes"},
+		{"SluiceRolloutBlocked", "failing waits for release_healthy"},
+	} {
+		p.awaitAlert(want[0], want[1], true)
+	}
+	t.Logf("firing now: %q", must(p.firing()))
+
+	t.Log("remedies")
+	s.Run("fleet", "delete", "huge", "--yes")
+	s.start("host3")
+	s.Run("rollback", "failing", "--wait")
+	for _, name := range []string{"SluiceBadRelease", "SluiceRolloutBlocked", "SluiceProcessDown", "SluiceHostUnreachable", "SluiceNoRoom"} {
+		p.awaitAlert(name, "", false)
+	}
+
+	t.Log("faults of the store and the controllers")
+	s.Must(faults.SetFaults(s.Context(), store.Faults{Outage: true}))
+	p.awaitAlert("SluiceStoreUnreachable", "", true)
+	s.members["ctl1"].stop()
+	s.members["ctl2"].stop()
+	p.awaitAlert("SluiceNoLeader", "", true)
+	s.members["store"].stop()
+	s.Must(os.RemoveAll(filepath.Join(s.dir, "store")))
+	s.start("store")
+	p.awaitAlert("SluiceStoreLostWrites", s.members["store"].metrics(), true)
+
+	for _, r := range rules(t) {
+		checkExported(t, r, func(selector string) []labels { return p.since(began, selector) })
+		if !slices.Contains(diskAlerts, r.Alert) && len(p.since(began, `ALERTS{alertstate="firing", alertname="`+r.Alert+`"}`)) == 0 {
+			t.Errorf("no fault has made %s fire", r.Alert)
+		}
+	}
+}
+
+// send keeps sending requests to a fleet, however it answers.
+func (s *site) send(fleet string) {
+	client := traffic.NewClient(traffic.Target{Gateways: []string{s.Rig.Gateway}, Host: fleet + ".localhost", Prefix: "cell-", Cells: 50})
+	s.t.Cleanup(client.Close)
+	s.t.Cleanup(must(client.Start(s.t.Context(), traffic.Load{Rate: 20, Writes: 0.5, Seed: 1})))
+}
+
+// fillWithSockets opens WebSockets until a gateway refuses one.
+func (s *site) fillWithSockets(gateway, fleet string) {
+	for cell := 0; ; cell++ {
+		url := fmt.Sprintf("ws://%s/socket-%d/live", s.members[gateway].addrs["--listen"], cell)
+		socket, response, err := websocket.Dial(s.Context(), url, &websocket.DialOptions{Host: fleet + ".localhost"})
+		if response != nil && response.StatusCode == http.StatusServiceUnavailable {
+			return
+		}
+		s.Must(err)
+		socket.CloseRead(s.t.Context())
+	}
+}
+
+var (
+	selectors = regexp.MustCompile(`\b(?:up|sluice_\w+)(?:\{([^}]*)\})?`)
+	matchers  = regexp.MustCompile(`(\w+)[=!]`)
+	summaries = regexp.MustCompile(`\$labels\.(\w+)`)
+)
+
+// checkExported fails if a rule names a metric or a label that the cluster never had.
+func checkExported(t *testing.T, r rule, ever func(selector string) []labels) {
+	for _, selector := range selectors.FindAllStringSubmatch(r.Expr, -1) {
+		series := ever(selector[0])
+		if len(series) == 0 {
+			t.Errorf("%s: nothing matches %s", r.Alert, selector[0])
+		}
+		for _, label := range matchers.FindAllStringSubmatch(selector[1], -1) {
+			if !slices.ContainsFunc(series, func(l labels) bool { return l[label[1]] != "" }) {
+				t.Errorf("%s: %s has no label %s", r.Alert, selector[0], label[1])
+			}
+		}
+	}
+	for _, label := range summaries.FindAllStringSubmatch(r.Annotations.Summary, -1) {
+		if first := selectors.FindString(r.Expr); !slices.ContainsFunc(ever(first), func(l labels) bool { return l[label[1]] != "" }) {
+			t.Errorf("%s: its summary has the label %s, and %s does not", r.Alert, label[1], first)
+		}
+	}
+}

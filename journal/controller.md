@@ -83,3 +83,10 @@ in both. It was not: either would have kept a drain or a fix from ending, with n
 
 Going through the store at the first failure would be quicker. It was not chosen, since the successor may be the one at fault, with a hung disk,
 and would then get the cells. Both cases are in the test again (ae06a6d).
+
+## A release that no longer starts
+
+A broken release was one with a verdict or a run of crashes. An upgrade test found a third kind: a release that had served well, whose nodes
+had all ended, and that could not start again. Repair kept its cells on that release and the gate waited for repair, so the deploy of a
+fix never began. Three failed starts in a row now make a release broken too. Starts that a host refuses count, since the program may be
+missing, but only towards this: counted towards a verdict, one host's full disk would condemn a healthy release.

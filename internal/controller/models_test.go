@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,9 @@ func (c hostClient) Watch(ctx context.Context, o host.WatchOrder) (host.State, e
 func (hostClient) Fetch(context.Context, host.FetchOrder) error { return errors.ErrUnsupported }
 
 func (c hostClient) Start(ctx context.Context, o host.StartOrder) (host.Process, error) {
+	if c.to.bed.spoilt(o.Digest) == "missing" {
+		return host.Process{}, errors.New("the program cannot be fetched")
+	}
 	return askHost(ctx, c, "start", o.Order, func(context.Context) host.Process { return c.to.start(o) })
 }
 
@@ -163,11 +167,17 @@ type modelNode struct {
 	nextWake int64
 }
 
+// spoilt returns how a program behaves from now on.
+func (b *testbed) spoilt(program string) (behaviour string) {
+	b.set(func() { behaviour = cmp.Or(b.spoil[program], program) })
+	return behaviour
+}
+
 func (h *modelHost) start(o host.StartOrder) host.Process {
 	b, id := h.bed, o.Config.Node
 	id.Addr = id.Name
 	listing := host.Process{Node: id, Fleet: o.Config.Fleet, Dir: id.Name}
-	n := &modelNode{Process: b.Spawn(id.Name, h.Name), on: h, program: o.Digest, listing: listing, ready: make(chan struct{}), active: b.Now()}
+	n := &modelNode{Process: b.Spawn(id.Name, h.Name), on: h, program: b.spoilt(o.Digest), listing: listing, ready: make(chan struct{}), active: b.Now()}
 	h.edit(func() { b.nodes = append(b.nodes, n) })
 	if n.program == "unready" {
 		return listing

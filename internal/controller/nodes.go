@@ -148,6 +148,12 @@ func (r *runner) failedToStart(n *node, what string) {
 	now := r.term.now()
 	r.trouble, r.troubleAt = what, now
 	r.tally(n.Release, func(t *judge.Tally) { t.StartFailures, t.LastStartFailure, t.FailedAt = t.StartFailures+1, what, now })
+	r.misstart(n.Release)
+}
+
+func (r *runner) misstart(release int) {
+	r.crashed[release] = r.term.now()
+	r.tally(release, func(t *judge.Tally) { t.Misstarts++ })
 }
 
 // strike records the loss of a node that was ready.

@@ -133,7 +133,7 @@ func (r *runner) movedUnseen(n *node, report *control.Report) bool {
 func (r *runner) count(n *node, report *control.Report) {
 	r.tally(n.Release, func(t *judge.Tally) {
 		if n.Report == nil {
-			t.Ready, t.StartFailures = true, 0
+			t.Ready, t.StartFailures, t.Misstarts = true, 0, 0
 			// What a release did before it was pardoned must not count against it again.
 			if rollout := r.record.Value.Progress.Rollout; rollout.Release != n.Release || rollout.Pardons == 0 {
 				t.All.Add(judge.Between(control.Traffic{}, report.Traffic))

@@ -84,7 +84,9 @@ func (r *runner) start(a plan.Action) {
 			default:
 				// If the node did start, it turns up in its host's state as a spare.
 				r.trouble, r.troubleAt = fmt.Sprintf("%s did not start %s: %v", a.Host, id.Name, err), now
-				r.shun(a.Host)
+				if r.shun(a.Host); up.Err() == nil && t.Steady() > 0 {
+					r.misstart(a.Release)
+				}
 				t.metrics.failures.WithLabelValues(a.Kind.String()).Inc()
 				r.tell(n, "start-failed", r.trouble)
 				r.forget(n)
@@ -117,6 +119,8 @@ func (r *runner) end(a plan.Action, n *node) {
 	}
 	client, up := r.term.hosts.reach(n.Host)
 	order := host.NodeOrder{Order: host.Order{LeaderEpoch: r.term.Epoch, Target: n.Host}, Node: n.Name}
+	// Its stacks are the only clue to why a node never became ready.
+	order.Stacks = n.Report == nil && r.o.Now-n.Born >= r.record.Value.Spec.Rollout.Thresholds.ReadyTimeout
 	call := client.Remove
 	if a.Kind == plan.Kill {
 		call = client.Kill

@@ -209,6 +209,24 @@ func TestCrashLoopDoesNotBlockItsFix(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatNoLongerStartsDoesNotBlockItsFix(t *testing.T) {
+	for _, behaviour := range []string{"abort", "unready", "missing"} {
+		t.Run(behaviour, func(t *testing.T) {
+			scenario(t, 2, func(b *testbed) {
+				b.serve(3, "")
+				b.set(func() { b.spoil = map[string]string{"good": behaviour} })
+				for _, n := range b.running() {
+					n.kill()
+				}
+				b.Run(5 * time.Minute)
+				b.deploy("mended", fleet.Options{})
+				t.Logf("mended in %s", b.awaitDone("notes", time.Minute))
+				b.expectShare(2, 1)
+			})
+		})
+	}
+}
+
 func TestStagesPauseAndPardon(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.set(func() { b.rate = 50 })

@@ -54,7 +54,7 @@ type runner struct {
 	// polled has the nodes that are yet to report since the barrier. Only the last of them wakes the runner.
 	polled  map[*node]bool
 	shunned map[string]shunning
-	// doubted says when a node on each host was last cut off, and crashed when each release last crashed.
+	// doubted says when a node on each host was last cut off, and crashed when each release last crashed or failed to start.
 	doubted map[string]time.Duration
 	crashed map[int]time.Duration
 	// trouble is the last failure of an action, at troubleAt.
@@ -180,7 +180,7 @@ func (r *runner) observe() {
 	o.Surveyed = o.Surveyed || surveyed
 	for release, at := range r.crashed {
 		if o.Now-at > crashMemory {
-			r.tally(release, func(t *judge.Tally) { t.RecentCrashes = 0 })
+			r.tally(release, func(t *judge.Tally) { t.RecentCrashes, t.Misstarts = 0, 0 })
 			delete(r.crashed, release)
 		}
 	}

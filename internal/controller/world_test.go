@@ -45,6 +45,8 @@ type testbed struct {
 	controllerCalls int
 	// rate is the requests a second that each serving node gets, and cpu the cores that a fleet uses.
 	rate, cpu float64
+	// spoil makes the later nodes of one program behave as those of another.
+	spoil map[string]string
 	// tamper, if set, may change or fail each report.
 	tamper func(*modelNode, *control.Report) error
 }

@@ -25,6 +25,8 @@ type Tally struct {
 	StartFailures    int
 	LastStartFailure string
 	FailedAt         time.Duration
+	// Misstarts also counts the starts that hosts refused, which may not be the release's fault. It is of a run that is still going on.
+	Misstarts int
 }
 
 // WarmUp is how long a node's slowness is put down to cold caches and migrations.

@@ -142,13 +142,14 @@ func (p *planner) waived(n *Node) bool { return p.broken(n.Release) }
 // crashLoop is how many crashes show that a release cannot keep a node up.
 const crashLoop = 2
 
-// broken reports whether a release is known to be bad, and a later one is on its way to replace it.
+// broken reports whether a release is known to be bad or not to run, and a later one is on its way to replace it.
 func (p *planner) broken(number int) bool {
 	if number >= p.newest.Number || p.f.Paused || p.next.Rollout.Verdict != "" {
 		return false
 	}
 	release, _ := p.f.Release(number)
-	return release.Verdict != "" || p.Tallies[number].RecentCrashes >= crashLoop
+	tally := p.Tallies[number]
+	return release.Verdict != "" || tally.RecentCrashes >= crashLoop || tally.Misstarts > crashLoop
 }
 
 // timer keeps in *since the time from which a state has lasted.

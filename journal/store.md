@@ -51,7 +51,19 @@ store's life, and the store keeps the last commit of each life. Only the root ke
 otherwise a preview could stop the cluster with a made-up position. The refusal is retried like an outage, not
 reported as damage, so that mounting the right disk is the whole repair.
 
-S3 has no such header. There a controller's witness notices within about a second, and the gap is documented.
+S3 has no such header. There a controller's witness notices within about a second, but nodes need no controller, and
+went on acknowledging writes until their next checkpoint. Now each looks for itself once a second (4e8ff70).
+
+| a node could look for | misses |
+| --- | --- |
+| its record | a store put back from a backup, which has the record |
+| the slot before the one that it writes | everything: that slot may itself have been written after the loss |
+| the slot that was newest at its last look | a recursive deletion, which works from a listing older than that slot |
+
+So it looks for the first and the last. The look runs beside the appends, and holds one up only if the last good look
+began over 5 s ago. That makes the bound hold even if GETs hang, and makes the first append after an outage wait for a
+look. We only reasoned about these options, and the simulation has a scenario for each miss in the first and last rows.
+On MinIO, emptied under a cluster, the last acknowledged write was sent 0.44 s after the loss (one run).
 
 ## Injected latency
 
@@ -61,4 +73,21 @@ kernel gave 20.9 to 21.0 (c3510ef), the client's own time included.
 ## SeaweedFS
 
 Version 4.18 passed the probe. It answers 412, not 404, to `If-Match` on a missing key, so the contract allows both.
-It makes a writer that finds a key locked wait a second, so 16 rivals for one key seemed to hang the suite; it now gets four.
+A writer that finds a key locked sleeps a fixed second and then backs off, with no setting for either, so one race of 16
+writers takes over a minute. Running the suite's 30 races at once, not three in turn on each key, took it from 227 s to
+118 s (043b7f5). A further 15 s went on a new master that waits before it makes a second volume: it is now asked for one.
+
+Its STS took our session policy, and then refused the session a listing of its own prefix. Allowing `ListBucket` on the
+objects' ARN cured that, and showed that it refused the session's batch deletions too. We left the policy as it was.
+
+## MinIO
+
+We expected the release of January 2025 to be the easy case. It accepts `If-Match` on a missing key, and the probe
+caught that in only some runs: when its stale swap happened to land before its create. On such a store a late swap
+brings a deleted record back, and a witness carries on in an empty bucket. The probe now always tries a missing key
+(1354edb), so Sluice refuses that release, and the tests put a proxy in front of it. We had no later release to try.
+
+Real STS and real TLS showed three more faults that mocks had hidden. The policy took its partition from the role's
+ARN, which MinIO rejects. A private authority could not be named at all, since nodes have no environment. And an
+untrusted certificate was retried in silence, like an outage. Reading how sessions are renewed showed a fourth: only the
+leader that had started a node knew when its session would end (f40856d).

@@ -20,7 +20,7 @@ var (
 	// is retried like an outage, so work resumes if the right disk comes back.
 	ErrBehind = errors.New("the store is empty or older than it was")
 	// ErrRefused means that the store will answer the same until someone changes
-	// its settings or the client's: wrong credentials, no such bucket, an unsupported request.
+	// its settings or the client's: wrong credentials, no such bucket, an untrusted certificate.
 	ErrRefused = errors.New("the store refused the request")
 )
 

@@ -189,9 +189,10 @@ func TestAnUnknownAuthorityIsNotTrusted(t *testing.T) {
 	t.Parallel()
 	config := storetest.MinIO(t).Config
 	config.CA = ""
-	if _, err := storetest.Open(t, config).Get(t.Context(), "ready"); !errors.As(err, new(x509.UnknownAuthorityError)) {
+	if _, err := storetest.Open(t, config).Get(t.Context(), "ready"); !errors.As(err, new(x509.UnknownAuthorityError)) || !errors.Is(err, bucket.ErrRefused) {
 		t.Errorf("with the system's roots: %v", err)
 	}
+	wantError(t, "List", errorOf(storetest.Open(t, config).List(t.Context(), "", "")), bucket.ErrRefused)
 	config.CA = "not PEM"
 	if _, err := bucket.Open(config); err == nil {
 		t.Error("a CA without a certificate was accepted")

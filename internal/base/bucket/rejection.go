@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"crypto/tls"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -50,7 +51,9 @@ func rejectionOf(err error) *rejection {
 // object is missing: a 404 may also come from a proxy, or be about the bucket.
 func (c *client) explain(key string, err error) error {
 	r := rejectionOf(err)
-	if r == nil {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return c.alert(fmt.Errorf("%w: its certificate is not trusted (a private authority goes in --s3-ca): %w", ErrRefused, err))
+	} else if r == nil {
 		return fmt.Errorf("%s: %w", key, err)
 	}
 	status, code, detail := r.status, r.Code, fmt.Errorf("%s: %w", key, r)
@@ -64,13 +67,15 @@ func (c *client) explain(key string, err error) error {
 	case code == wire.CodeDamaged:
 		return fmt.Errorf("%w: %w", ErrDamaged, detail)
 	case code == wire.CodeBehind:
-		err = fmt.Errorf("%w: %w", ErrBehind, detail)
+		return c.alert(fmt.Errorf("%w: %w", ErrBehind, detail))
 	case transient(status, code):
 		return detail
-	default:
-		err = fmt.Errorf("%w: %w", ErrRefused, detail)
 	}
-	// Callers keep retrying, and these two will not pass without an operator.
+	return c.alert(fmt.Errorf("%w: %w", ErrRefused, detail))
+}
+
+// alert logs an error that will not pass without an operator, since callers only keep retrying.
+func (c *client) alert(err error) error {
 	c.alarm.Do(func() { slog.Error("cannot use the store", "error", err) })
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -43,10 +44,14 @@ func Retry[T any](ctx context.Context, c clock.Clock, attempt func(context.Conte
 // reason than wait for an operator.
 func insist[T any](ctx context.Context, attempt func(context.Context) (T, error)) (T, error) {
 	var hopeless error
+	tell := time.Now().Add(firstPatience)
 	result, err := Retry(ctx, clock.System(), func(ctx context.Context) (T, error) {
 		result, err := attempt(ctx)
 		if errors.Is(err, ErrRefused) || errors.Is(err, ErrBehind) {
 			hopeless, err = err, nil
+		} else if err != nil && time.Now().After(tell) {
+			slog.Warn("the store does not answer", "error", err)
+			tell = time.Now().Add(time.Minute)
 		}
 		return result, err
 	})

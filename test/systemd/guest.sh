@@ -36,7 +36,7 @@ show() { systemctl show --value -p "$2" "sluice@$1"; }
 is() { [[ $(show "$1" "$2") == "$3" ]]; }
 listed() { sluice ps --json | jq -e --argjson pid "$(show "$1" MainPID)" 'any(.pid == $pid)'; }
 ready() { sluice status notes --json | jq -e '.phase == "Ready" and .nodes == 2'; }
-nodes() { sluice ps --json | jq -c 'map(select(.role == "node") | .pid) | sort'; }
+nodes() { sluice ps --json | jq -c 'map(select(.fleet == "notes") | .pid) | sort'; }
 has_nodes() { [[ $(nodes) == "$1" ]]; }
 
 # The client notes each outcome on the disk, so that it can be checked after a loss of power.

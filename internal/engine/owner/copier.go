@@ -35,6 +35,7 @@ var errNoRoom = errors.New("the local disk cannot take the pack")
 type copier struct {
 	engine   *Engine
 	budget   *rate.Limiter
+	pace     *rate.Limiter // of copies from peers
 	restored atomic.Int64
 	copied   atomic.Int64
 
@@ -50,7 +51,7 @@ type failure struct {
 
 func newCopier(e *Engine) *copier {
 	return &copier{
-		engine: e, budget: rate.NewLimiter(firstBudget, 4*copyChunk),
+		engine: e, budget: rate.NewLimiter(firstBudget, 4*copyChunk), pace: rate.NewLimiter(rate.Limit(e.PeerRate), copyChunk),
 		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{},
 	}
 }
@@ -179,7 +180,11 @@ func (c *copier) download(p lease.Pack, counter *atomic.Int64, open func(context
 		for left := p.Size; left > 0; left -= int64(len(chunk)) {
 			chunk = chunk[:min(left, copyChunk)]
 			now := c.now()
-			if broken = clock.Sleep(ctx, e.clock, c.budget.ReserveN(now, len(chunk)).DelayFrom(now)); broken != nil {
+			wait := c.budget.ReserveN(now, len(chunk)).DelayFrom(now)
+			if counter == &c.copied {
+				wait = max(wait, c.pace.ReserveN(now, len(chunk)).DelayFrom(now))
+			}
+			if broken = clock.Sleep(ctx, e.clock, wait); broken != nil {
 				return p, broken
 			}
 			patient := e.clock.AfterFunc(stall, cancel)

@@ -51,6 +51,10 @@ type Tuning struct {
 	// UpkeepPace is the pause for each byte that a checkpoint or compaction works through, unless it
 	// is falling behind. On few cores, all ranges at once would keep requests waiting for a second.
 	UpkeepPace time.Duration
+	// PeerCopies and PeerRate, in bytes a second, limit copying ahead of a move, within the fleet's budget.
+	// At full speed it would take both nodes' few cores and their network from requests, and nobody waits for it.
+	PeerCopies int
+	PeerRate   int64
 }
 
 // DefaultTuning suits a node with the given budgets.
@@ -65,6 +69,8 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		SweepGrace:      15 * time.Second,
 		CutoverGap:      2500 * time.Microsecond / time.Duration(cores),
 		UpkeepPace:      200 * time.Nanosecond / time.Duration(cores*cores),
+		PeerCopies:      min(cores, parallelCopies),
+		PeerRate:        int64(cores*cores) * (8 << 20),
 	}
 }
 

@@ -88,7 +88,7 @@ func (e *Engine) Expect(ctx context.Context, n Notice) error {
 		return engine.ErrRetired
 	}
 	var copies errgroup.Group
-	copies.SetLimit(parallelCopies)
+	copies.SetLimit(e.PeerCopies)
 	for _, p := range n.Packs {
 		copies.Go(func() error {
 			// A pack that cannot be copied is read from the store when it is needed.

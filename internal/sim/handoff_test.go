@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/protocol/control"
-	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -18,9 +16,7 @@ func TestHandoffReadsNothingFromTheStore(t *testing.T) {
 				s.writeMany(s.a, 30)
 				next := s.startNode("next", host, 2)
 				s.Run(time.Second)
-				s.must(s.wait(s.order(next, func(n remote.Node, o control.Order) error {
-					return n.Prepare(s.client.Context(), control.PrepareOrder{Order: o, From: s.a.Node, Ranges: whole, Dir: "a"})
-				})))
+				s.must(s.wait(s.prepare(s.a, next)))
 				s.writeMany(s.a, 30)
 				s.must(s.wait(s.handoff(s.a, next)))
 				s.a.Kill()
@@ -34,6 +30,25 @@ func TestHandoffReadsNothingFromTheStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeSendsPacksWithinItsRateToAllPeersTogether(t *testing.T) {
+	play(t, func(s *script) {
+		s.tuning.SendRate = 100
+		slow := s.startNode("slow", "h1", 1)
+		s.Run(time.Second)
+		s.must(s.wait(s.handoff(s.a, slow)))
+		s.writeMany(slow, 30)
+		s.Run(10 * time.Second)
+		began := s.Now()
+		toB, toC := s.prepare(slow, s.b), s.prepare(slow, s.c)
+		s.must(errors.Join(s.wait(toB), s.wait(toC)))
+		took := s.Now() - began
+		sent := s.report(s.b).Storage.CopiedBytes + s.report(s.c).Storage.CopiedBytes
+		if allowed := 100 + 102*took.Seconds(); sent < 400 || float64(sent) > allowed {
+			t.Errorf("%d bytes were sent in %s", sent, took)
+		}
+	})
 }
 
 func TestAHandlerThatSpansAHandoffHasNoEffect(t *testing.T) {

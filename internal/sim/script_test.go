@@ -109,6 +109,12 @@ func (s *script) order(n *node, f func(remote.Node, control.Order) error) pendin
 	return background(func() error { return f(s.dial(s.client, n.Addr), control.Order{Target: n.name()}) })
 }
 
+func (s *script) prepare(from, to *node) pending {
+	return s.order(to, func(n remote.Node, o control.Order) error {
+		return n.Prepare(s.client.Context(), control.PrepareOrder{Order: o, From: from.Node, Ranges: whole, Dir: from.name()})
+	})
+}
+
 func (s *script) handoff(from, to *node) pending {
 	return s.order(from, func(n remote.Node, o control.Order) error {
 		return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: to.Node, Ranges: whole}}})

@@ -49,7 +49,10 @@ func newSimulation(seed uint64) *simulation {
 		World: w, oracle: newOracle(w), store: w.Spawn("store", "store"), disks: map[string]*world.Disk{},
 		log: slog.New(slog.DiscardHandler),
 		// Small limits make checkpoints, trims, compactions, sweeps and evictions happen all the time.
-		tuning: owner.Tuning{CacheBytes: 2000, DiskBytes: 1 << 20, CheckpointSlots: 6, CheckpointBytes: 1 << 20, TailBytes: 4 << 20, SweepGrace: 100 * time.Millisecond, CutoverGap: time.Millisecond, PeerCopies: 32, PeerRate: 1 << 30},
+		tuning: owner.Tuning{
+			CacheBytes: 2000, DiskBytes: 1 << 20, CheckpointSlots: 6, CheckpointBytes: 1 << 20, TailBytes: 4 << 20,
+			SweepGrace: 100 * time.Millisecond, CutoverGap: time.Millisecond, CopiesAhead: 2, SendRate: 5000,
+		},
 	}
 	s.objects = &auditedBucket{bucket.NewMemory(), s.oracle}
 	return s

@@ -26,7 +26,7 @@ var safeguards = []struct {
 		edit("controller/plan/gate.go", "case storage.Restoring > 0:", "case false:"),
 	}},
 	{"the byte budget", "TestRestoreStorm", "the restore went over its budget", []mutant.Edit{
-		edit("engine/owner/copier.go", "c.budget.ReserveN(now, len(chunk)).DelayFrom(now)", "now.Sub(now)"),
+		edit("engine/owner/copier.go", "e.spend(ctx, c.budget, len(chunk))", "ctx.Err()"),
 	}},
 	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Edit{
 		edit("controller/plan/gate.go", "p.answering(n) && n.Report.Nonce > p.Barrier && p.since(n.Asked) < oldestEvidence", "n.Report != nil"),

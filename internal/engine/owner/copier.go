@@ -35,7 +35,6 @@ var errNoRoom = errors.New("the local disk cannot take the pack")
 type copier struct {
 	engine   *Engine
 	budget   *rate.Limiter
-	pace     *rate.Limiter // of copies from peers
 	restored atomic.Int64
 	copied   atomic.Int64
 
@@ -51,23 +50,30 @@ type failure struct {
 
 func newCopier(e *Engine) *copier {
 	return &copier{
-		engine: e, budget: rate.NewLimiter(firstBudget, 4*copyChunk), pace: rate.NewLimiter(rate.Limit(e.PeerRate), copyChunk),
+		engine: e, budget: rate.NewLimiter(firstBudget, 4*copyChunk),
 		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{},
 	}
 }
 
-func (c *copier) now() time.Time { return time.Unix(0, 0).Add(c.engine.clock.Now()) }
+// limiterTime is the engine's clock in the form that a rate.Limiter takes.
+func (e *Engine) limiterTime() time.Time { return time.Unix(0, 0).Add(e.clock.Now()) }
+
+// spend waits until a budget allows for n bytes, which are no more than its burst.
+func (e *Engine) spend(ctx context.Context, budget *rate.Limiter, n int) error {
+	now := e.limiterTime()
+	return clock.Sleep(ctx, e.clock, budget.ReserveN(now, n).DelayFrom(now))
+}
 
 func (c *copier) setBudget(bytesPerSecond int64) {
 	if limit := rate.Limit(bytesPerSecond); limit > 0 && limit != c.budget.Limit() {
-		c.budget.SetLimitAt(c.now(), limit)
+		c.budget.SetLimitAt(c.engine.limiterTime(), limit)
 	}
 }
 
 // charge counts bytes that a request has read from the store. It does not wait: warming does, in its place.
 func (c *copier) charge(n int64) {
 	c.restored.Add(n)
-	c.budget.ReserveN(c.now(), min(int(n), c.budget.Burst()))
+	c.budget.ReserveN(c.engine.limiterTime(), min(int(n), c.budget.Burst()))
 }
 
 // awaited reports whether p is missing and is meant to become resident.
@@ -179,12 +185,7 @@ func (c *copier) download(p lease.Pack, counter *atomic.Int64, open func(context
 		chunk := make([]byte, min(max(p.Size, 0), copyChunk))
 		for left := p.Size; left > 0; left -= int64(len(chunk)) {
 			chunk = chunk[:min(left, copyChunk)]
-			now := c.now()
-			wait := c.budget.ReserveN(now, len(chunk)).DelayFrom(now)
-			if counter == &c.copied {
-				wait = max(wait, c.pace.ReserveN(now, len(chunk)).DelayFrom(now))
-			}
-			if broken = clock.Sleep(ctx, e.clock, wait); broken != nil {
+			if broken = e.spend(ctx, c.budget, len(chunk)); broken != nil {
 				return p, broken
 			}
 			patient := e.clock.AfterFunc(stall, cancel)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
@@ -51,10 +53,10 @@ type Tuning struct {
 	// UpkeepPace is the pause for each byte that a checkpoint or compaction works through, unless it
 	// is falling behind. On few cores, all ranges at once would keep requests waiting for a second.
 	UpkeepPace time.Duration
-	// PeerCopies and PeerRate, in bytes a second, limit copying ahead of a move, within the fleet's budget.
-	// At full speed it would take both nodes' few cores and their network from requests, and nobody waits for it.
-	PeerCopies int
-	PeerRate   int64
+	// CopiesAhead is how many packs are fetched at once ahead of a move, and SendRate how many bytes of packs
+	// go to all peers in a second. On few cores, a copy at full speed keeps requests waiting for half a second.
+	CopiesAhead int
+	SendRate    int
 }
 
 // DefaultTuning suits a node with the given budgets.
@@ -69,8 +71,8 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		SweepGrace:      15 * time.Second,
 		CutoverGap:      2500 * time.Microsecond / time.Duration(cores),
 		UpkeepPace:      200 * time.Nanosecond / time.Duration(cores*cores),
-		PeerCopies:      min(cores, parallelCopies),
-		PeerRate:        int64(cores*cores) * (8 << 20),
+		CopiesAhead:     min(cores, parallelCopies),
+		SendRate:        cores * cores * (8 << 20),
 	}
 }
 
@@ -87,6 +89,7 @@ type Engine struct {
 	shelf   *shelf.Shelf
 	cache   *cache
 	copier  *copier
+	sending *rate.Limiter
 	sweeper sweeper
 	indexes indexes
 	// chores wakes the loop that checkpoints, and that closes the log at retirement.
@@ -115,13 +118,14 @@ var _ engine.Engine = (*Engine)(nil)
 func Start(ctx context.Context, c Config) (*Engine, error) {
 	e := &Engine{
 		Config: c, clock: c.Store.Clock, started: c.Store.Clock.Now(), version: 1,
-		shelf:  shelf.New(c.Disk, c.Store.Clock, c.DiskBytes),
-		cache:  newCache(c.CacheBytes),
-		chores: clock.NewBell(),
-		held:   map[keyspace.Range]*holding{},
-		served: map[keyspace.Range]uint64{},
-		moved:  map[keyspace.Range]engine.Route{},
-		dirs:   map[string]string{},
+		shelf:   shelf.New(c.Disk, c.Store.Clock, c.DiskBytes),
+		cache:   newCache(c.CacheBytes),
+		sending: rate.NewLimiter(rate.Limit(c.SendRate), min(c.SendRate, copyChunk)),
+		chores:  clock.NewBell(),
+		held:    map[keyspace.Range]*holding{},
+		served:  map[keyspace.Range]uint64{},
+		moved:   map[keyspace.Range]engine.Route{},
+		dirs:    map[string]string{},
 	}
 	e.ctx, e.stop = context.WithCancelCause(ctx)
 	e.copier, e.indexes.parsed = newCopier(e), map[lease.Pack]pack.Index{}

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (e *Engine) Expect(ctx context.Context, n Notice) error {
 		return engine.ErrRetired
 	}
 	var copies errgroup.Group
-	copies.SetLimit(e.PeerCopies)
+	copies.SetLimit(e.CopiesAhead)
 	for _, p := range n.Packs {
 		copies.Go(func() error {
 			// A pack that cannot be copied is read from the store when it is needed.
@@ -161,13 +162,24 @@ func (e *Engine) install(l lease.Record, giver lease.Node) (*holding, error) {
 }
 
 // ReadPack implements Peer.
-func (e *Engine) ReadPack(_ context.Context, p lease.Pack) (io.ReadCloser, error) {
+func (e *Engine) ReadPack(ctx context.Context, p lease.Pack) (io.ReadCloser, error) {
 	file, err := e.shelf.Open(p)
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, 0, p.Size), file}, nil
+	return &pacedPack{ctx, e, io.NewSectionReader(file, 0, p.Size), file}, nil
+}
+
+// pacedPack is read within its engine's SendRate.
+type pacedPack struct {
+	ctx    context.Context
+	engine *Engine
+	pack   io.Reader
+	io.Closer
+}
+
+func (r *pacedPack) Read(p []byte) (int, error) {
+	e := r.engine
+	n, err := r.pack.Read(p[:min(len(p), e.sending.Burst())])
+	return n, cmp.Or(e.spend(r.ctx, e.sending, n), err)
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -291,4 +292,34 @@ func TestOneNumberStandsForEveryFormatInTheStore(t *testing.T) {
 	if nodelog.Format != record.Format || pack.Format != record.Format {
 		t.Errorf("records have format %d, slots %d and packs %d", record.Format, nodelog.Format, pack.Format)
 	}
+}
+
+// Builds that share no protocol cannot run side by side, but the data outlasts the change.
+func TestUpgradeWithEveryRoleStopped(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	t.Parallel()
+	ours, theirs := thisBuild(t), editedBuild(t, "other", addProtocol, dropProtocol)
+	s := serveSite(t, ours)
+	for i, to := range []build{theirs, ours} {
+		roles := slices.Concat(s.of("gateway"), s.of("controller"), s.of("supervisor"), s.of("store"))
+		for _, m := range roles {
+			m.stop()
+		}
+		s.Rig.Sluice = to.sluice
+		s.start(to.sluice, roles...)
+		// The nodes have outlived their supervisors, and refuse the new gateways.
+		if a := s.Do(post("/shop/notes", "refused", nil)); a.Status != http.StatusServiceUnavailable || !strings.Contains(a.Header.Get("Sluice-Error"), "protocol") {
+			t.Errorf("a request to a node of the other protocol got %+v", a)
+		}
+		for _, host := range s.of("supervisor") {
+			s.Must(host.process.Process.Signal(syscall.SIGUSR1))
+			host.awaitExit()
+			s.start(to.sluice, host)
+		}
+		s.Run("deploy", fleet, to.notes, "--wait")
+		s.load.AwaitEveryCell()
+		wantRelease(t, s.Cluster, s.load, 2+i, to.name)
+		wantCount(t, s.Cluster, "shop", 0)
+	}
+	s.load.Verify()
 }

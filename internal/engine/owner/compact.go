@@ -18,7 +18,8 @@ const (
 	restAfterFailure    = 10 * time.Second
 	// restAfterMove keeps compaction out of the way of a rollout, and its new owner's first requests.
 	restAfterMove = 5 * time.Second
-	floodLasts    = 5 * time.Second
+	// floodLasts is how long a flood is taken to go on after a checkpoint that it forced.
+	floodLasts = 5 * time.Second
 )
 
 // upkeepLoop does the work that may fall behind without harm.

@@ -17,6 +17,8 @@ type Disk interface {
 	// Link shares a file of the node whose directory is dir.
 	Link(dir, name string) error
 	Remove(name string) error
+	// StartFlush is a hint to write out part of a file. It neither waits for the writes nor minds if they fail.
+	StartFlush(name string, offset, length int64)
 }
 
 // File is an open file.

@@ -2,4 +2,5 @@
 
 package shelf
 
-func (Dir) startFlush(string, int64, int64) {}
+// StartFlush implements Disk. Only Linux takes the hint.
+func (Dir) StartFlush(string, int64, int64) {}

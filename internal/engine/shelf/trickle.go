@@ -34,9 +34,7 @@ func (s *Shelf) trickle() {
 			return
 		}
 		left -= n
-		if disk, ok := s.disk.(Dir); ok {
-			disk.startFlush(fileName(p), flushed[p], n)
-		}
+		s.disk.StartFlush(fileName(p), flushed[p], n)
 		s.mu.Lock()
 		if use := s.copies[p]; use != nil {
 			use.flushed = flushed[p] + n

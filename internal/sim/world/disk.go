@@ -106,6 +106,8 @@ func (d dir) Rename(from, to string) error {
 
 func (d dir) Link(other, name string) error { return d.copy(path.Join(other, name), name) }
 
+func (dir) StartFlush(string, int64, int64) {}
+
 func (d dir) Remove(name string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -35,6 +35,9 @@ pack, which a preview's code could have written.
 - The simulation's first 60 seeds found that a recovery could grant a range to a node that had died before
   opening its log. A lease that names a node without a record looks like lost data, so the range refused for
   good. Recovery now asks each taker first (3aacf63).
+- Any reader finished a split by creating whichever half was missing. So a half whose lease the store had lost came back as it
+  was at the split, and `TestALostHalfOfASplitIsNotMadeAfresh` read an empty cell from it. The parent now records that both
+  halves were made, before either changes (eb8d8a6). That costs a split one more swap, during which the range still serves.
 - Each timed-out attempt doubled the next one's patience, so that large uploads would finish. After packets to
   the store had been dropped for 8 s, a node stayed silent for 14 s, and was fenced although the store was
   back. Appends are now sent afresh every second (b1c73a4).

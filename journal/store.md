@@ -91,3 +91,7 @@ Real STS and real TLS showed three more faults that mocks had hidden. The policy
 ARN, which MinIO rejects. A private authority could not be named at all, since nodes have no environment. And an
 untrusted certificate was retried in silence, like an outage. Reading how sessions are renewed showed a fourth: only the
 leader that had started a node knew when its session would end (f40856d).
+
+With sessions of 15 minutes and 20 requests a second (`go test ./test/e2e -run TestAPreview -lapse -timeout 30m`, one run),
+a preview whose leader was killed at once outlived its session with none of 20,090 requests failed. With both controllers
+paused past the session's end it stopped answering, lost nothing, and every cell answered 3.4 s after they resumed.

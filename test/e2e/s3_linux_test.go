@@ -24,21 +24,19 @@ import (
 
 const s3Prefix = "cluster/"
 
-// s3Flags gives the commands of this test a server's key, and returns the flags that name its bucket.
-func s3Flags(t *testing.T, server *storetest.Foreign) []string {
+// on returns the options of a cluster on a server's bucket.
+func on(server *storetest.Foreign) rig.Options {
 	s3 := server.Config
-	t.Setenv("SLUICE_S3_ACCESS_KEY", s3.AccessKey)
-	t.Setenv("SLUICE_S3_SECRET_KEY", s3.SecretKey)
 	flags := []string{"--s3-endpoint", s3.Endpoints[0], "--s3-ca", server.CAFile, "--s3-bucket", s3.Bucket, "--s3-prefix", s3Prefix}
 	if s3.STS != (bucket.STS{}) {
 		flags = append(flags, "--sts-endpoint", s3.STS.Endpoint, "--sts-role", s3.STS.RoleARN)
 	}
-	return flags
+	return rig.Options{Args: flags, Env: []string{"SLUICE_S3_ACCESS_KEY=" + s3.AccessKey, "SLUICE_S3_SECRET_KEY=" + s3.SecretKey}}
 }
 
 // rollOutOn starts a cluster on a server's bucket, and rolls a release out under traffic that goes on.
 func rollOutOn(t *testing.T, server *storetest.Foreign) (*testcluster.Cluster, *testcluster.Load) {
-	c := testcluster.Start(t, rig.Options{Args: s3Flags(t, server)})
+	c := testcluster.Start(t, on(server))
 	c.ServeNotes(nodes)
 	load := c.StartLoad(fleet, cells, traffic.Load{Rate: rate, Writes: 0.5, Keyed: 0.5, Seed: 1})
 	load.AwaitAnswers(rate / 2)
@@ -63,6 +61,7 @@ func reconfigure(c *testcluster.Cluster, edit func(*bucket.Config)) {
 // The key is replaced by the steps in docs/operations.md.
 func TestRolloutAndANewKeyOnSeaweedFS(t *testing.T) {
 	testcluster.SkipIfShort(t)
+	t.Parallel()
 	server := storetest.SeaweedFS(t)
 	c, load := rollOutOn(t, server.Foreign)
 
@@ -81,8 +80,9 @@ func TestRolloutAndANewKeyOnSeaweedFS(t *testing.T) {
 
 func TestABucketEmptiedUnderARunningCluster(t *testing.T) {
 	testcluster.SkipIfShort(t)
+	t.Parallel()
 	server := storetest.MendedMinIO(t)
-	c := testcluster.Start(t, rig.Options{Args: s3Flags(t, server)})
+	c := testcluster.Start(t, on(server))
 	c.ServeNotes(nodes)
 	running, err := c.Rig.Nodes(c.Context(), fleet)
 	c.Must(err)
@@ -119,6 +119,7 @@ func TestABucketEmptiedUnderARunningCluster(t *testing.T) {
 
 func TestRolloutAndPreviewOnMinIO(t *testing.T) {
 	testcluster.SkipIfShort(t)
+	t.Parallel()
 	server := storetest.MendedMinIO(t)
 	c, load := rollOutOn(t, server)
 	load.Verify()
@@ -164,7 +165,8 @@ func busyPreview(t *testing.T) (*testcluster.Cluster, *testcluster.Load) {
 	if !*lapse {
 		t.Skip("needs -lapse")
 	}
-	c := testcluster.Start(t, rig.Options{Args: s3Flags(t, storetest.MendedMinIO(t))})
+	t.Parallel()
+	c := testcluster.Start(t, on(storetest.MendedMinIO(t)))
 	reconfigure(c, func(s *bucket.Config) { s.STS.SessionSeconds = int32(shortestSession.Seconds()) })
 	c.ServeNotes(1)
 	c.Run("preview", "create", fleet, "pr-1", testcluster.Notes(t, "v1"), "--wait")

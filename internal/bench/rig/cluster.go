@@ -26,8 +26,8 @@ type Options struct {
 	StoreLatency time.Duration
 	// Listen is the gateway's address. The default is a free port on loopback.
 	Listen string
-	// Args are further arguments of `sluice up`.
-	Args []string
+	// Args are further arguments of `sluice up`, and Env adds to its environment.
+	Args, Env []string
 }
 
 // Cluster is a running `sluice up`.
@@ -88,7 +88,7 @@ func (c *Cluster) start(o Options) error {
 	c.up = exec.Command(o.Sluice, append([]string{
 		"up", "--dir", c.Dir, "--hosts", strconv.Itoa(o.Hosts), "--listen", c.Gateway, "--store-latency", o.StoreLatency.String(),
 	}, o.Args...)...)
-	c.up.Stdout, c.up.Stderr = log, log
+	c.up.Env, c.up.Stdout, c.up.Stderr = append(os.Environ(), o.Env...), log, log
 	c.up.SysProcAttr = tiedToParent()
 	if err := c.up.Start(); err != nil {
 		return err

@@ -90,3 +90,16 @@ A broken release was one with a verdict or a run of crashes. An upgrade test fou
 had all ended, and that could not start again. Repair kept its cells on that release and the gate waited for repair, so the deploy of a
 fix never began. Three failed starts in a row now make a release broken too. Starts that a host refuses count, since the program may be
 missing, but only towards this: counted towards a verdict, one host's full disk would condemn a healthy release.
+
+## A recovery that never ended
+
+On an emulated arm64 machine whose store was saturated, twelve replacements in a row were given up and no range was recovered. Each one's own
+burst of lease swaps delayed its log by 2.5 s, which was taken for a node without the store. Its patience now doubles with each failed recovery.
+With two nodes killed, behind a proxy that served one request at a time, the fleet was ready again after these seconds:
+
+| store requests a second | 100 | 67 | 50 | 40 | 33 | 25 |
+| --- | --- | --- | --- | --- | --- | --- |
+| fixed patience | 21 | 35 | over 90 | over 90 | over 90 | over 90 |
+| doubling | 18 | 24 | 29 | 40 | 75 | over 90 |
+
+At 25 a second, 128 swaps at once queue for longer than a record's 5 s timeout. Nothing narrows that burst yet.

@@ -48,9 +48,14 @@ func (p *planner) deadSpare(n *Node) bool {
 	return unheardOf || n.Report != nil && !n.Garbled && min(p.since(n.SilentSince), p.StoreSteady) >= deadAfter
 }
 
-// strandedSpare reports whether an empty node answers but could never be given ranges.
+// strandedSpare reports whether an empty node answers but could never be given ranges. On an
+// overloaded store a taker's own recovery delays its log, so each failed one earns the next more time.
 func (p *planner) strandedSpare(n *Node) bool {
-	return n.Report != nil && min(n.Report.Storage.LogLag, p.StoreSteady) >= deadAfter
+	patience := deadAfter
+	if lost := p.byName[n.For]; lost != nil {
+		patience <<= min(lost.Failures[Recover], 4)
+	}
+	return n.Report != nil && min(n.Report.Storage.LogLag, p.StoreSteady) >= patience
 }
 
 // bury ends the process of a node that is gone and holds nothing, then deletes its log and its files.

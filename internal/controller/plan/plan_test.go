@@ -265,6 +265,13 @@ func TestRepair(t *testing.T) {
 			n.silence(time.Minute, logsMove)
 		}
 	}
+	laggingTaker := func(failures int, lag time.Duration) func(*scene) {
+		return func(s *scene) {
+			lost, taker := s.node("a1"), s.spare("a4", 1, "a1")
+			lost.Exited, lost.Cooldown[Recover], lost.Failures[Recover] = now, UnderWay, failures
+			taker.Involved, taker.Report.Storage.LogLag = 1, lag
+		}
+	}
 	check(t, func() *scene { return steady(4, 4) }, []row{
 		{"nothing to do", func(*scene) {}, "", ""},
 		{"an exit", func(s *scene) { s.node("a1").Exited = now }, "start r1 on h1", "a1 await recovery"},
@@ -272,6 +279,9 @@ func TestRepair(t *testing.T) {
 		{"and is being given the ranges", func(s *scene) {
 			s.node("a1").Exited, s.node("a1").Cooldown[Recover], s.spare("a4", 1, "a1").Involved = now, UnderWay, 1
 		}, "", ""},
+		{"a taker that cannot save is given up", laggingTaker(0, deadAfter), "condemn a4", ""},
+		{"the next has longer, as the store may only be slow", laggingTaker(1, deadAfter), "", ""},
+		{"but not for ever", laggingTaker(1, 2*deadAfter), "condemn a4", ""},
 		{"a crash loop backs off", func(s *scene) { s.node("a1").Exited, s.node("a1").Strikes, s.node("a1").Crashed = now, 4, true }, "", ""},
 		{"and keeps its host, which knows the cell that was running", func(s *scene) {
 			s.node("a1").Exited, s.node("a1").Strikes, s.node("a1").Crashed = now-time.Minute, 3, true

@@ -45,7 +45,9 @@ func (n *Node) mountOperations(mux *http.ServeMux) {
 
 func (n *Node) list(ctx context.Context, f cellops.Filter) (cellops.Listing, error) {
 	cells, ranges, err := n.Cells(ctx)
-	cells = slices.DeleteFunc(cells, func(c engine.CellInfo) bool { return c.Name <= f.After || !strings.HasPrefix(c.Name, f.Prefix) })
+	cells = slices.DeleteFunc(cells, func(c engine.CellInfo) bool {
+		return isEmpty(c) || c.Name <= f.After || !strings.HasPrefix(c.Name, f.Prefix)
+	})
 	slices.SortFunc(cells, func(a, b engine.CellInfo) int { return strings.Compare(a.Name, b.Name) })
 	if f.Limit > 0 && f.Limit < len(cells) {
 		cells = cells[:f.Limit]
@@ -57,45 +59,51 @@ func refuse(status int, err error) error { return &rpc.Error{Status: status, Mes
 
 var errEmptyCell = refuse(http.StatusNotFound, errors.New("the cell is empty"))
 
-// operate runs an operator's job in the cell's turn. Its refusal may tell what
-// the cell holds, so that too waits for the proof.
-func operate[T any](ctx context.Context, n *Node, cell string, blind bool, run func(*Call) (T, error)) (T, error) {
+// operate runs an operator's job in the cell's turn. The job's own refusal may tell
+// what the cell holds, so that too waits for the proof.
+func operate[T any](ctx context.Context, n *Node, cell string, blind bool, run func(*Call) (T, error)) (_ T, refusal, err error) {
 	type verdict struct {
-		result T
-		err    error
+		result  T
+		refusal error
 	}
-	var none T
+	var v verdict
 	if err := keyspace.CheckName(cell); err != nil {
-		return none, refuse(http.StatusBadRequest, err)
+		return v.result, refuse(http.StatusBadRequest, err), nil
 	}
 	n.stats.touch()
-	v, err := transact(ctx, n, cell, job[verdict]{
+	v, err = transact(ctx, n, cell, job[verdict]{
 		blind: blind,
 		run: func(c *Call) (verdict, error) {
 			result, err := run(c)
 			return verdict{result: result}, err
 		},
-		undone: func(_ *Call, _ verdict, failure error) (verdict, error) { return verdict{err: failure}, nil },
+		undone: func(_ *Call, _ verdict, failure error) (verdict, error) { return verdict{refusal: failure}, nil },
 	})
-	switch {
-	case errors.Is(err, errUnproved):
-		return none, refuse(http.StatusGatewayTimeout, err)
-	case isMoved(err):
-		return none, refuse(http.StatusMisdirectedRequest, err)
-	case err != nil:
-		return none, refuse(http.StatusServiceUnavailable, err)
-	}
-	return v.result, v.err
+	return v.result, v.refusal, err
 }
 
-// examine is operate on a cell that must not be empty.
+// forOperator turns the errors of operate into one answer. A job that only reads can go to the cell's next holder.
+func forOperator(refusal, err error, writes bool) error {
+	switch {
+	case errors.Is(err, errUnproved) && writes:
+		return refuse(http.StatusGatewayTimeout, fmt.Errorf("this may or may not have taken effect: %w", err))
+	case errors.Is(err, errUnproved), isMoved(err):
+		return refuse(http.StatusMisdirectedRequest, err)
+	case err != nil:
+		return refuse(http.StatusServiceUnavailable, err)
+	}
+	return refusal
+}
+
+// examine is operate for reading a cell that must not be empty.
 func examine[T any](ctx context.Context, n *Node, cell string, run func(*Call) (T, error)) (T, error) {
-	return operate(ctx, n, cell, false, func(c *Call) (none T, _ error) {
-		if c.view.Info().Bytes == 0 {
+	result, refusal, err := operate(ctx, n, cell, false, func(c *Call) (none T, _ error) {
+		if isEmpty(c.view.Info()) {
 			return none, errEmptyCell
 		}
 		return run(c)
 	})
+	return result, forOperator(refusal, err, false)
 }
 
 func (n *Node) inspect(ctx context.Context, t cellops.Target) (cellops.Details, error) {
@@ -119,7 +127,7 @@ func (n *Node) query(ctx context.Context, t cellops.Target) (cellops.Result, err
 }
 
 func (n *Node) delete(ctx context.Context, t cellops.Target) error {
-	return n.overwrite(ctx, t.Cell, new(engine.Change), func(empty bool) error {
+	return n.overwrite(ctx, t.Cell, nil, 0, func(empty bool) error {
 		if empty {
 			return errEmptyCell
 		}
@@ -127,18 +135,12 @@ func (n *Node) delete(ctx context.Context, t cellops.Target) error {
 	})
 }
 
-// overwrite replaces all of a cell without reading it, unless objection has one.
-func (n *Node) overwrite(ctx context.Context, cell string, change *engine.Change, objection func(empty bool) error) error {
-	_, err := operate(ctx, n, cell, true, func(c *Call) (struct{}, error) {
-		c.replace(change)
-		return struct{}{}, objection(c.view.Info().Bytes == 0)
-	})
-	return err
-}
-
 // export spools the file, so that a slow reader does not hold the cell, and nothing leaves before the proof.
 func (n *Node) export(w http.ResponseWriter, r *http.Request) error {
 	spool, err := examine(r.Context(), n, r.URL.Query().Get("cell"), func(c *Call) (*os.File, error) {
+		if err := os.MkdirAll(n.dir, 0o700); err != nil { // It is only a cache, and may have been removed.
+			return nil, err
+		}
 		spool, err := os.CreateTemp(n.dir, "export")
 		if err != nil {
 			return nil, err
@@ -177,7 +179,7 @@ func (n *Node) importFile(_ http.ResponseWriter, r *http.Request) error {
 		return refuse(http.StatusBadRequest, err)
 	}
 	query := r.URL.Query()
-	return n.overwrite(r.Context(), query.Get("cell"), &engine.Change{Patch: content, Wake: wake}, func(empty bool) error {
+	return n.overwrite(r.Context(), query.Get("cell"), content, wake, func(empty bool) error {
 		if !empty && query.Get("replace") != "true" {
 			return refuse(http.StatusConflict, errors.New("the cell is not empty"))
 		}

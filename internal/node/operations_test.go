@@ -14,12 +14,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/node/cellops"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 func (w *world) operator() cellops.Node {
@@ -135,4 +137,66 @@ func TestEndlessQueryGivesItsCellBack(t *testing.T) {
 	}
 	expectRefusal(t, second(w.query(t.Context(), endless)), 400, "export the cell")
 	w.expect(w.request("a", "/"), "200 n=2.")
+}
+
+func TestRetryDoesNotRunAgainInAnOverwrittenCell(t *testing.T) {
+	for name, c := range map[string]struct {
+		keepFile bool
+		after    string
+	}{"delete": {false, "200 n=0."}, "import": {true, "200 n=3."}} {
+		t.Run(name, func(t *testing.T) {
+			w, ctx := newWorld(t, counter(nil)), t.Context()
+			lost, withKey, overtaken := w.request("a", "/"), keyed(w.request("a", "/"), "k"), w.request("a", "/")
+			for _, r := range []*link.Request{lost, withKey, retried(overtaken)} {
+				w.expect(r, "200 ")
+			}
+			op := w.operator()
+			file := must(io.ReadAll(must(op.Export(ctx, "a"))))
+			check(op.Delete(ctx, "a"))
+			expectRefusal(t, second(op.Inspect(ctx, "a")), 404, "empty")
+			if cells := must(op.List(ctx, cellops.Filter{})).Cells; len(cells) != 0 {
+				t.Errorf("the list has %v", cells)
+			}
+			if c.keepFile {
+				check(op.Import(ctx, "a", bytes.NewReader(file), false))
+				check(op.Import(ctx, "a", bytes.NewReader(file), true))
+			}
+			w.crash()
+			for _, r := range []*link.Request{retried(lost), retried(withKey), withKey, overtaken} {
+				w.expect(r, "504 the cell was deleted or replaced")
+			}
+			w.expect(keyed(w.request("a", "/read"), "k"), c.after)
+		})
+	}
+}
+
+func TestDeletedCellEndsUpWithNothingUnlessItIsUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, lost := newWorld(t, counter(nil)), map[string]*link.Request{}
+		for _, cell := range []string{"gone", "reused"} {
+			lost[cell] = w.request(cell, "/")
+			w.expect(lost[cell], "200 n=1.")
+			check(w.delete(t.Context(), cellops.Target{Cell: cell}))
+		}
+		w.expect(w.request("reused", "/"), "200 n=1.")
+		time.Sleep(link.IDLifetime - time.Second)
+		for _, r := range lost {
+			w.expect(retried(r), "504 ")
+		}
+		w.crash() // This sets the cells' ages back.
+		time.Sleep(3 * link.IDLifetime)
+		if cells, _, err := w.Cells(t.Context()); err != nil || len(cells) != 1 || cells[0].Name != "reused" || len(w.Due(1<<62)) != 0 {
+			t.Errorf("the engine has %+v, %v", cells, err)
+		}
+		w.expect(w.request("reused", "/read"), "200 n=1.")
+	})
+}
+
+func TestExportNeedsNoDataDirectory(t *testing.T) {
+	w := newWorld(t, counter(nil))
+	w.expect(w.request("a", "/"), "200 ")
+	check(os.RemoveAll(w.dir))
+	if file := must(io.ReadAll(must(w.operator().Export(t.Context(), "a")))); len(file) == 0 {
+		t.Error("the export is empty")
+	}
 }

@@ -38,7 +38,7 @@ type request struct {
 }
 
 func (n *Node) requestJob(r *link.Request, held *reservation) job[answer] {
-	q := &request{Request: r, node: n, held: held, name: []byte("g" + r.ID), lifetime: link.IDLifetime}
+	q := &request{Request: r, node: n, held: held, name: attemptName(r.ID), lifetime: link.IDLifetime}
 	if key := r.Header.Get("Idempotency-Key"); key != "" && r.Socket.Op == 0 {
 		// A replay does not pass the app's checks, so only the same credentials may get one.
 		fields := slices.Concat([]string{r.Method, r.URI}, r.Header["Authorization"], r.Header["Cookie"])
@@ -46,6 +46,9 @@ func (n *Node) requestJob(r *link.Request, held *reservation) job[answer] {
 	}
 	return job[answer]{run: q.run, undone: q.undone}
 }
+
+// attemptName is what the answer to a request without a key is recorded under.
+func attemptName(id string) []byte { return []byte("g" + id) }
 
 func digest(body []byte, fields ...string) string {
 	h := sha256.New()
@@ -106,8 +109,14 @@ func (q *request) remember(c *Call, a answer) error {
 // recall finds the answer that this request, or another with its key, has had.
 func (q *request) recall(c *Call) (answer, bool, error) {
 	record, err := c.DB.Recall(q.name, c.view.age)
+	if record == nil && err == nil && q.digest != "" { // Overwriting a cell turns its keys into ids.
+		record, err = c.DB.Recall(attemptName(q.ID), c.view.age)
+	}
 	if record == nil || err != nil {
 		return answer{}, false, err
+	}
+	if bytes.Equal(record, overwritten) {
+		return q.node.ownAnswer(http.StatusGatewayTimeout, overwrittenReason), true, nil
 	}
 	a, err := decodeAnswer(record)
 	if err != nil {

@@ -64,6 +64,10 @@ func dueTimer(c *Call) (celldb.Timer, bool, error) {
 }
 
 func (n *Node) fire(c *Call) (bool, error) {
+	if celldb.IsRemnant(c.view.Info().Bytes) {
+		expireRemnant(c)
+		return false, nil
+	}
 	timer, due, err := dueTimer(c)
 	if !due {
 		return false, err

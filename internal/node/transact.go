@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
 )
 
 var (
@@ -179,14 +180,22 @@ func work[T any](ctx context.Context, n *Node, v *view, j job[T]) outcome[T] {
 	return inSession(ctx, n, v, j.blind, func(c *Call) (T, error) { return j.undone(c, o.result, o.err) })
 }
 
+// openError means that a cell's file could not be opened as a database.
+type openError struct{ error }
+
+func (e openError) Unwrap() error { return e.error }
+
 func inSession[T any](ctx context.Context, n *Node, v *view, blind bool, f func(*Call) (T, error)) (o outcome[T]) {
 	info := v.Info()
 	if blind {
 		info.Bytes = 0
 	}
+	if celldb.IsRemnant(info.Bytes) { // Its wake time is no timer's.
+		info.Wake = 0
+	}
 	session, err := n.pool.Open(ctx, v, info.Bytes)
 	if err != nil {
-		return outcome[T]{err: err}
+		return outcome[T]{err: openError{err}}
 	}
 	defer session.Close()
 	o.call = &Call{Cell: v.cell, DB: session, ctx: ctx, node: n, view: v}

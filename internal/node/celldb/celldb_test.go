@@ -372,7 +372,7 @@ func FuzzImport(f *testing.F) {
 		if err != nil {
 			return
 		}
-		imported := cell{file: content.Apply(nil)}
+		imported := cell{file: content}
 		if seen := imported.run(p, `PRAGMA integrity_check`); seen != "[integrity_check][ok]" {
 			t.Errorf("an accepted file: %s", seen)
 		}

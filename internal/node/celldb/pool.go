@@ -68,6 +68,9 @@ func (p *Pool) Open(ctx context.Context, base io.ReaderAt, size int64) (*Session
 	if size == 0 {
 		return p.start(ctx, preload(p.blank, p.limits.MemoryBytes), header(p.blank))
 	}
+	if IsRemnant(size) {
+		size--
+	}
 	content := &overlay{base: base, keep: size, size: size, maxBytes: p.limits.MemoryBytes}
 	var h header
 	if err := content.readBase(h[:], 0); err != nil {

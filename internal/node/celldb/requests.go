@@ -32,8 +32,8 @@ func (s *Session) Recall(id []byte, age time.Duration) (answer []byte, err error
 	return answer, err
 }
 
-// Remember records an answer under id, for at least lifetime, at most once in a
-// session. It forgets a few expired ones: more than it adds, but never a long backlog at once.
+// Remember records an answer under id, for at least lifetime, at most once for each
+// Moment. It forgets a few expired ones: more than it adds, but never a long backlog at once.
 func (s *Session) Remember(id, answer []byte, now Moment, lifetime time.Duration) error {
 	const batch = 16
 	return s.write(requests, func(c *conn) error {

@@ -8,8 +8,6 @@ import (
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"sluice.dev/sluice/internal/engine/patch"
 )
 
 // dropTransient removes what has no meaning away from the running cell. Timers do have one.
@@ -36,39 +34,42 @@ func (s *Session) Export(w io.Writer) error {
 	})
 }
 
-// Import checks an ordinary SQLite file and migrates it. It returns the patch that
-// makes it a cell's content, and when its first timer is due. It takes over image.
-func (p *Pool) Import(ctx context.Context, image []byte, migrations []string) (patch.Patch, int64, error) {
+// Import checks an ordinary SQLite file and migrates it. It returns it as
+// a cell's content, and when its first timer is due. It takes over image.
+func (p *Pool) Import(ctx context.Context, image []byte, migrations []string) ([]byte, int64, error) {
 	if len(image) < len(header{}) {
-		return patch.Patch{}, 0, errors.New("not a SQLite database")
+		return nil, 0, errors.New("not a SQLite database")
 	}
 	h := (*header)(image)
 	h.clearStamp()
+	if err := h.check(int64(len(image))); err != nil { // Open would take an odd size for a remnant's.
+		return nil, 0, err
+	}
 	h[atWriteVersion], h[atReadVersion] = 1, 1 // 2 would ask for a write-ahead log.
 	s, err := p.Open(ctx, bytes.NewReader(image), int64(len(image)))
 	if err != nil {
-		return patch.Patch{}, 0, err
+		return nil, 0, err
 	}
 	defer s.Close()
 	timer, err := s.adopt(migrations)
 	if err != nil {
-		return patch.Patch{}, 0, err
+		return nil, 0, err
 	}
 	changes, err := s.Finish()
 	if err != nil || changes == nil {
-		return patch.Patch{}, 0, errors.Join(errors.New("the database could not be written to"), err)
+		return nil, 0, errors.Join(errors.New("the database could not be written to"), err)
 	}
 	image = changes.Apply(image)
 	// Some damage to a schema shows only once it has been changed and read again.
 	result, err := p.Open(ctx, bytes.NewReader(image), int64(len(image)))
 	if err != nil {
-		return patch.Patch{}, 0, err
+		return nil, 0, err
 	}
 	defer result.Close()
 	if err := result.checkIntegrity(); err != nil {
-		return patch.Patch{}, 0, err
+		return nil, 0, err
 	}
-	return patch.Patch{Size: int64(len(image)), Extents: []patch.Extent{{Data: image}}}, timer.Due, nil
+	return image, timer.Due, nil
 }
 
 func (s *Session) checkIntegrity() error {

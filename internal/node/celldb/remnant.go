@@ -1,0 +1,48 @@
+package celldb
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// IsRemnant reports whether a file is only what a deleted cell must still remember. That is a new
+// cell's database with one byte added, so its size tells. A session on it sees the database, and
+// the session's first change makes it an ordinary cell.
+func IsRemnant(size int64) bool { return size%2 == 1 }
+
+// EachAnswer calls f for each answer that has not expired at the given age. Its arguments last only for the call.
+func (s *Session) EachAnswer(age time.Duration, f func(id, answer []byte)) error {
+	return s.read(requests, func(c *conn) error {
+		return c.run(`SELECT id, answer FROM _sluice_requests WHERE slot >= ?`, func(row *sqlite3.Stmt) bool {
+			f(row.ColumnRawBlob(0), row.ColumnRawBlob(1))
+			return true
+		}, slotAt(age))
+	})
+}
+
+// Bequeath returns a copy of a file from Import in which answer is recorded under each of the
+// ids, or for no file a remnant. The ids must be those of different commits before now.
+func (p *Pool) Bequeath(ctx context.Context, file []byte, ids [][]byte, answer []byte, now Moment, lifetime time.Duration) ([]byte, error) {
+	s, err := p.Open(ctx, bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	for _, id := range ids {
+		now.Commit-- // Later commits have the higher numbers.
+		if err := s.Remember(id, answer, now, lifetime); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.finish(); err != nil {
+		return nil, err
+	}
+	result := bytes.NewBuffer(make([]byte, 0, s.content.size+1))
+	if err := s.content.writeTo(result); err != nil || len(file) > 0 {
+		return result.Bytes(), err
+	}
+	return append(result.Bytes(), 0), nil
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// overwritten is recorded in place of the answer to a request whose cell has been deleted or replaced since.
+var overwritten = []byte{0}
+
+const overwrittenReason = "the cell was deleted or replaced after this request ran, and its answer went with it"
+
+func isEmpty(cell engine.CellInfo) bool { return cell.Bytes == 0 || celldb.IsRemnant(cell.Bytes) }
+
+// overwrite replaces all of a cell with a file, or with nothing, unless objection has one.
+// The ids of its recent requests stay, or a gateway's retry would run one of them again.
+func (n *Node) overwrite(ctx context.Context, cell string, file []byte, wake int64, objection func(empty bool) error) error {
+	run := func(c *Call) (struct{}, error) {
+		if err := objection(isEmpty(c.view.Info())); err != nil {
+			return struct{}{}, err
+		}
+		content, wake := file, wake
+		if ids := recentIDs(c); len(ids) > 0 {
+			var err error
+			if content, err = n.pool.Bequeath(c.ctx, file, ids, overwritten, c.view.now(), link.IDLifetime); err != nil {
+				return struct{}{}, err
+			}
+			if len(file) == 0 {
+				wake = remnantDue()
+			}
+		}
+		change := &engine.Change{Patch: patch.Patch{Size: int64(len(content))}, Wake: wake}
+		if len(content) > 0 {
+			change.Extents = []patch.Extent{{Data: content}}
+		}
+		c.replace(change)
+		return struct{}{}, nil
+	}
+	_, refusal, err := operate(ctx, n, cell, false, run)
+	if errors.Is(err, record.ErrDamaged) || errors.As(err, new(openError)) {
+		_, refusal, err = operate(ctx, n, cell, true, run)
+	}
+	return forOperator(refusal, err, true)
+}
+
+// recentIDs returns the names under which a retry would look for an answer that the cell has.
+func recentIDs(c *Call) (ids [][]byte) {
+	// A damaged database can answer no retry. Any other failure ends the transaction.
+	_ = c.DB.EachAnswer(c.view.age, func(name, record []byte) {
+		if a, err := decodeAnswer(record); err == nil && a.requestID != "" {
+			name = attemptName(a.requestID)
+		}
+		ids = append(ids, bytes.Clone(name))
+	})
+	return ids
+}
+
+func remnantDue() int64 { return time.Now().Add(link.IDLifetime + 2*time.Second).UnixMilli() }
+
+// expireRemnant removes what a deleted cell has left, or looks again later if that has not expired.
+func expireRemnant(c *Call) {
+	change, info := new(engine.Change), c.view.Info()
+	if len(recentIDs(c)) > 0 {
+		change = &engine.Change{Patch: patch.Patch{Keep: info.Bytes, Size: info.Bytes}, Wake: remnantDue()}
+	}
+	c.replace(change)
+}

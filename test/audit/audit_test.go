@@ -50,6 +50,7 @@ type auditor struct {
 	*client
 	t          *testing.T
 	program    string
+	scratch    string
 	generation int
 	store      struct {
 		Endpoints                    []string
@@ -68,7 +69,7 @@ func start(t *testing.T) *auditor {
 	if runtime.GOOS != "linux" {
 		t.Skip("hosts need Linux")
 	}
-	a := &auditor{t: t, done: map[string]int{}}
+	a := &auditor{t: t, scratch: t.TempDir(), done: map[string]int{}}
 	a.Cluster = testcluster.Start(t, rig.Options{Hosts: hosts, StoreLatency: storeLatency, Args: []string{"--gateways", "2"}})
 	a.program = testcluster.Program(t, "./test/audit/ledger", "")
 	a.client = &client{
@@ -88,6 +89,13 @@ func start(t *testing.T) *auditor {
 	return a
 }
 
+func (a *auditor) add(at *cell) *cell {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.Cells = append(a.Cells, at)
+	return at
+}
+
 // load starts the clients, and returns the function that ends them.
 func (a *auditor) load(withPreview bool) (stop func()) {
 	ctx, cancel := context.WithCancel(a.t.Context())
@@ -98,16 +106,18 @@ func (a *auditor) load(withPreview bool) (stop func()) {
 		r := rand.New(rand.NewPCG(*seed, streams))
 		clients.Go(func() { f(r) })
 	}
-	add := func(fleet, name string) *cell {
-		a.Cells = append(a.Cells, &cell{Fleet: fleet, Name: name})
-		return a.Cells[len(a.Cells)-1]
-	}
+	add := func(fleet, name string) *cell { return a.add(&cell{Fleet: fleet, Name: name}) }
+	file := a.tour()
+	var watched []*cell
 	for i := range *cells {
 		name := fmt.Sprint("cell-", i)
 		if i < len(oddNames) {
 			name = oddNames[i]
 		}
 		busy, quiet := add(fleet, name), add(fleet, fmt.Sprint("quiet-", i))
+		if !strings.Contains(name, "\x00") { // No argument of a command can have one.
+			watched = append(watched, busy)
+		}
 		for range 3 {
 			spawn(func(r *rand.Rand) { a.work(ctx, busy, r, func() time.Duration { return upTo(r, *think) }) })
 		}
@@ -136,6 +146,10 @@ func (a *auditor) load(withPreview bool) (stop func()) {
 			})
 		}
 	}
+	for range (*cells + 3) / 4 {
+		spawn(func(r *rand.Rand) { a.watch(ctx, r, watched) })
+		spawn(func(r *rand.Rand) { a.churn(ctx, r, file) })
+	}
 	stop = func() {
 		cancel()
 		clients.Wait()
@@ -148,6 +162,7 @@ func (a *auditor) load(withPreview bool) (stop func()) {
 func (a *auditor) readBack() {
 	nodes := a.AwaitProcesses(1, func(p rig.Process) bool { return p.Role == "node" && a.owns(p) })
 	a.Must(rig.KillAndWipe(a.Context(), nodes...))
+	a.list()
 	ctx := a.Context()
 	for _, at := range a.Cells {
 		at.FirstDump = a.now()
@@ -167,6 +182,9 @@ func (a *auditor) readBack() {
 
 func (a *auditor) unfinished(at *cell) bool {
 	c := newChecker(a.record, at, findings{})
+	if at.Churned {
+		return len(c.checkLog(&at.Final)) > 0
+	}
 	c.checkTimers()
 	for _, s := range at.Sockets {
 		c.checkClosed(s)
@@ -198,6 +216,11 @@ func (a *auditor) report() {
 			counts["sockets"]++
 			counts["messages sent"] += s.Sent
 			counts["messages received"] += len(s.Got)
+		}
+	}
+	for _, c := range a.Commands {
+		if c.Args[0] == "cell" {
+			counts[fmt.Sprint(c.Args[1], " exit ", c.Exit)]++
 		}
 	}
 	a.t.Logf("seed %d: %v\n%v", *seed, counts, a.done)

@@ -35,6 +35,10 @@ const (
 	timers       rule = "timers"
 	finished     rule = "finished"
 	isolated     rule = "isolated"
+	replaced     rule = "replaced"
+	truthful     rule = "truthful"
+	listed       rule = "listed"
+	discreet     rule = "discreet"
 )
 
 // timerGrace tells a timer that was forgotten from one that is late.
@@ -85,8 +89,21 @@ type checker struct {
 
 func check(r *record) findings {
 	found, generations := findings{}, map[string]int{}
+	checkCommands(r, found)
 	for _, at := range r.Cells {
 		c := newChecker(r, at, found)
+		for _, v := range c.Visits {
+			c.checkExit(v.command)
+			c.require(v.Flaw == "", intact, "%v gave what cannot be read: %s", v, v.Flaw)
+		}
+		if c.Churned {
+			c.checkChurned()
+			continue
+		}
+		for _, v := range c.Visits {
+			c.checkVisit(v)
+		}
+		c.checkListed()
 		for _, k := range c.Calls {
 			c.checkEffect(k)
 			c.checkKey(k)
@@ -117,9 +134,12 @@ func (k *call) String() string {
 	return fmt.Sprintf("call %s (%s %s, keyed %v) %+v", k.ID, k.Kind, k.Ending, k.Keyed, k.Tries)
 }
 
-// newChecker replays the cell's log.
+// newChecker replays the cell's log, unless the cell is churned.
 func newChecker(r *record, at *cell, found findings) *checker {
 	c := &checker{cell: at, record: r, found: found, calls: map[string]*call{}, logged: map[string]Entry{}}
+	if c.Churned {
+		return c
+	}
 	sockets := map[string]bool{}
 	for _, s := range c.Sockets {
 		sockets[s.ID] = true
@@ -227,17 +247,22 @@ func (c *checker) checkView(k *call, t try) {
 		return
 	}
 	c.require(v.Cell == c.Name && (v.Secret == secret) == (c.Fleet == fleet), isolated, "%v was answered by %+v", k, v)
+	c.checkState(k, v, k.Kind == Scan || k.Kind == Dump, t.Status == http.StatusOK)
+}
+
+// checkState compares with the log what k showed. Only if k succeeded must its migrations last.
+func (c *checker) checkState(k fmt.Stringer, v *View, withBlobs, succeeded bool) {
 	if !c.require(v.N < len(c.states) && c.states[v.N].nonce == v.Nonce, saved, "%v showed a state that was not saved: %+v", k, v) {
 		return
 	}
 	s := c.states[v.N]
-	sameBlobs := k.Kind != Scan && k.Kind != Dump || maps.EqualFunc(v.Blobs, s.blobs, bytes.Equal)
+	sameBlobs := !withBlobs || maps.EqualFunc(v.Blobs, s.blobs, bytes.Equal)
 	c.require(v.Register == s.register && v.Balances == s.balances && sameBlobs, intact, "%v showed %+v, not %+v", k, v, s)
 	inOrder := len(v.Applied) >= v.Generation
 	for i, n := range v.Applied {
 		inOrder = inOrder && n == i+1
 	}
-	kept := t.Status != http.StatusOK || v.N == len(c.Final.Log) || c.Final.Log[v.N].Schema >= len(v.Applied)
+	kept := !succeeded || v.N == len(c.Final.Log) || c.Final.Log[v.N].Schema >= len(v.Applied)
 	c.require(inOrder && kept, migrated, "%v on generation %d showed the migrations %v", k, v.Generation, v.Applied)
 }
 
@@ -328,6 +353,12 @@ func (c *checker) checkOrder() {
 		}
 		if o.Output != nil {
 			history, seen[k.ID] = append(history, o), true
+		}
+	}
+	for _, v := range c.Visits {
+		if v.View != nil && v.View.N < len(c.states) {
+			saw := point{v.View.N, c.states[v.View.N].register}
+			history = append(history, porcupine.Operation{Input: Op{Kind: Read}, Output: saw, Call: int64(v.Start), Return: int64(v.End)})
 		}
 	}
 	// No client waits for the other effects. Each ran at the time that it noted, or a little later.

@@ -24,8 +24,10 @@ type record struct {
 	// FaultsBegan is the first moment at which a request might fail.
 	FaultsBegan time.Duration
 	// Kills has, for each gateway, when it was killed.
-	Kills map[int][]span
-	Cells []*cell
+	Kills    map[int][]span
+	Cells    []*cell
+	Commands []command
+	Listings []listing
 }
 
 type span struct{ Start, End time.Duration }
@@ -33,8 +35,11 @@ type span struct{ Start, End time.Duration }
 // cell is the record of one cell of one fleet.
 type cell struct {
 	Fleet, Name string
-	Calls       []*call
-	Sockets     []*socket
+	// Churned says that the cell is replaced and deleted, so that its final log is only that of its last life.
+	Churned bool
+	Calls   []*call
+	Visits  []*visit
+	Sockets []*socket
 	// Final was read from the store alone, after all else. FirstDump is when that was first tried.
 	Final     View
 	FirstDump time.Duration
@@ -93,6 +98,12 @@ func hash(data []byte) []byte {
 	return sum[:]
 }
 
+func (v *View) hashBlobs() {
+	for id, data := range v.Blobs {
+		v.Blobs[id] = hash(data)
+	}
+}
+
 // begin records a new call, and returns it with its body.
 func (c *client) begin(at *cell, op Op, keyed bool) (*call, []byte) {
 	op.ID = c.id()
@@ -135,9 +146,7 @@ func (c *client) send(at *cell, k *call, body []byte, gateway int, misuse bool) 
 	t.Node, t.Error, t.Retry, t.Replay = h.Get("Sluice-Node"), h.Get("Sluice-Error"), h.Get("Retry-After"), h.Get("Sluice-Replayed")
 	t.Release, _ = strconv.Atoi(h.Get("Sluice-Release"))
 	if v := new(View); t.Error == "" && json.Unmarshal(body, v) == nil {
-		for id, data := range v.Blobs {
-			v.Blobs[id] = hash(data)
-		}
+		v.hashBlobs()
 		t.View = v
 	}
 	return t
@@ -155,6 +164,12 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 func upTo(r *rand.Rand, d time.Duration) time.Duration { return time.Duration(r.Int64N(int64(d))) }
 
+func randomBlob(r *rand.Rand) []byte {
+	data := make([]byte, 1+r.IntN(64<<r.IntN(15)))
+	_, _ = rand.NewChaCha8([32]byte(hash(fmt.Append(nil, r.Uint64())))).Read(data)
+	return data
+}
+
 func randomOp(r *rand.Rand, timer string) Op {
 	op := Op{A: r.IntN(Accounts), B: r.IntN(Accounts), Target: timer}
 	op.Kind = pick(r, Read, Read, Read, Read, Read, Read, Set, Swap, Swap, Transfer, Transfer, pick(r, Scan, Put, Put, Delete), pick(r, Arm, Arm, Disarm, Task))
@@ -162,8 +177,7 @@ func randomOp(r *rand.Rand, timer string) Op {
 	case Arm:
 		op.A = r.IntN(2000)
 	case Put:
-		op.Data = make([]byte, 1+r.IntN(64<<r.IntN(15)))
-		_, _ = rand.NewChaCha8([32]byte(hash(fmt.Append(nil, r.Uint64())))).Read(op.Data)
+		op.Data = randomBlob(r)
 	}
 	switch n := r.IntN(2000); {
 	case n < 1:

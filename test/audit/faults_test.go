@@ -50,8 +50,10 @@ func (a *auditor) perform(ctx context.Context, r *rand.Rand, actions []action) {
 func (a *auditor) command(ctx context.Context, args ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	_, err := a.Rig.Run(ctx, args...)
-	return err
+	if c := a.run(ctx, args...); c.Exit != 0 {
+		return errors.New(c.String())
+	}
+	return nil
 }
 
 // nextGeneration is the command that makes a release with one more migration.
@@ -119,6 +121,7 @@ func (a *auditor) faults() []action {
 		{"pause two nodes", on(role("node"), 2, a.pause)},
 		{"pause a host", on(onHost, all, a.pause)},
 		{"pause a host and a gateway", on(func(p rig.Process) bool { return onHost(p) || p.Name == "gateway-1" }, all, a.pause)},
+		{"lose answers behind a paused gateway", on(role("gateway"), 1, a.loseAnswers)},
 		{"kill a host", on(onHost, all, a.kill)},
 		{"kill everything", on(func(rig.Process) bool { return true }, all, a.kill)},
 		{"store loses replies", store(`"lostReplyRate": 0.2, "errorRate": 0.1, "conflictRate": 0.1`)},
@@ -159,6 +162,19 @@ func (a *auditor) pause(ctx context.Context, r *rand.Rand, victims []rig.Process
 	sleep(ctx, faultTime(r))
 	a.signal(victims, syscall.SIGCONT)
 	return nil
+}
+
+// loseAnswers kills the nodes between saving and answering, and keeps a gateway from retrying while their cells move on.
+func (a *auditor) loseAnswers(ctx context.Context, r *rand.Rand, gateway []rig.Process) error {
+	nodes, err := a.Rig.Nodes(ctx, fleet)
+	if err != nil {
+		return err
+	}
+	err = a.setStoreFaults(`"lateReplyRate": 1, "lateBy": 300000000`)
+	sleep(ctx, time.Second)
+	a.signal(gateway, syscall.SIGSTOP)
+	a.signal(nodes, syscall.SIGKILL)
+	return errors.Join(err, a.healStore(), a.pause(ctx, r, gateway))
 }
 
 func (a *auditor) kill(_ context.Context, _ *rand.Rand, victims []rig.Process) error {

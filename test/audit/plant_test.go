@@ -14,6 +14,8 @@ import (
 type specimen struct {
 	*cell
 	record *record
+	// toured names the cell of the auditor's tour.
+	toured string
 }
 
 // lacking is the panic of a specimen that has nothing of the kind to spoil.
@@ -22,7 +24,7 @@ type lacking struct{}
 // acked returns a call that took one request and got 200.
 func (s specimen) acked(kind Kind, keyed bool) (*call, *try) {
 	for _, k := range s.Calls {
-		if k.Kind == kind && k.Keyed == keyed && len(k.Tries) == 1 && k.Tries[0].Status == http.StatusOK {
+		if !s.Churned && k.Kind == kind && k.Keyed == keyed && len(k.Tries) == 1 && k.Tries[0].Status == http.StatusOK {
 			return k, &k.Tries[0]
 		}
 	}
@@ -43,12 +45,14 @@ func (s specimen) repeat() (original, replay *try) {
 	return &k.Tries[0], replay
 }
 
-// late moves a request to after all others.
-func (s specimen) late(t *try) { t.span = span{s.FirstDump + time.Hour, s.FirstDump + 2*time.Hour} }
+// late moves a request or a command to after all others.
+func (s specimen) late(during *span) {
+	*during = span{s.FirstDump + time.Hour, s.FirstDump + 2*time.Hour}
+}
 
 func (s specimen) entry(match func(id string) bool) *Entry {
 	for i, e := range s.Final.Log {
-		if match(e.ID) {
+		if !s.Churned && match(e.ID) {
 			return &s.Final.Log[i]
 		}
 	}
@@ -82,6 +86,46 @@ func (s specimen) socket() *socket {
 	panic(lacking{})
 }
 
+// visited returns a command that found data in a cell that is never replaced, and that the cell has since outgrown.
+func (s specimen) visited(verb string) *visit {
+	for _, v := range s.Visits {
+		if !s.Churned && v.Verb == verb && v.Exit == 0 && v.View.N > 0 && v.View.N < s.Final.N {
+			return v
+		}
+	}
+	panic(lacking{})
+}
+
+// toured is the record of the auditor's tour.
+type toured struct {
+	export, restore, query, remove *visit
+	// afterImport and afterDelete repeat the key of the first write.
+	afterImport, afterDelete *try
+	full, empty              *listing
+}
+
+func (s specimen) tour() toured {
+	if s.Name != s.toured {
+		panic(lacking{})
+	}
+	v, t, l := s.Visits, s.Calls[0].Tries, s.record.Listings
+	return toured{v[0], v[1], v[2], v[3], &t[1], &t[2], &l[0], &l[1]}
+}
+
+func (s specimen) lastListing() *listing {
+	s.write()
+	return &s.record.Listings[len(s.record.Listings)-1]
+}
+
+// unmask shows the secret where a command has hidden it.
+func (s specimen) unmask() {
+	i := slices.IndexFunc(s.record.Commands, func(c command) bool { return strings.Contains(c.Stdout, "[secret]") })
+	if i < 0 {
+		panic(lacking{})
+	}
+	s.record.Commands[i].Stdout = strings.ReplaceAll(s.record.Commands[i].Stdout, "[secret]", secret)
+}
+
 var violations = []struct {
 	name  string
 	rule  rule
@@ -93,10 +137,10 @@ var violations = []struct {
 	{"a timer that fires twice", once, func(s specimen) { s.add(s.prefixed(Fired).ID) }},
 	{"a 503 that took effect", refused, func(s specimen) { s.write().Status = http.StatusServiceUnavailable }},
 	{"a 5xx that took effect", undone, func(s specimen) { s.write().Status = StatusFailed }},
-	{"a timer of an undone handler", undone, func(s specimen) { s.add(Fired + "0") }},
+	{"a timer of an undone handler", undone, func(s specimen) { s.write(); s.add(Fired + "0") }},
 	{"half a transfer", intact, func(s specimen) { s.write().View.Balances[0]-- }},
 	{"a blob that came back", intact, func(s specimen) { _, t := s.acked(Dump, false); t.View.Blobs = map[int][]byte{9: nil} }},
-	{"a stale read", linearizable, func(s specimen) { _, t := s.acked(Read, false); s.late(t) }},
+	{"a stale read", linearizable, func(s specimen) { _, t := s.acked(Read, false); s.late(&t.span) }},
 	{"a replay that differs", replayed, func(s specimen) { _, t := s.repeat(); t.Of = "other" }},
 	{"a replay with no mark", replayed, func(s specimen) { _, t := s.repeat(); t.Replay = "" }},
 	{"a replay with a release", replayed, func(s specimen) { _, t := s.repeat(); t.Release = 1 }},
@@ -117,26 +161,52 @@ var violations = []struct {
 	{"a timer that slept", timers, func(s specimen) { s.prefixed(Fired).At += 1e8; s.FirstDump += time.Hour }},
 	{"a lost timer", finished, func(s specimen) { s.firedUncancelled().ID = "lost" }},
 	{"a close that the app missed", finished, func(s specimen) { s.prefixed(Closed+s.socket().ID).ID, s.record.Kills = "lost", nil }},
-	{"a preview's write in its parent", isolated, func(s specimen) { s.add("0") }},
-	{"a secret in a preview", isolated, func(s specimen) { s.Fleet = preview }},
+	{"a preview's write in its parent", isolated, func(s specimen) { s.write(); s.add("0") }},
+	{"a secret in a preview", isolated, func(s specimen) { s.write(); s.Fleet = preview }},
 	{"another cell's answer", isolated, func(s specimen) { s.write().View.Cell += "x" }},
+	{"an export of what was not saved", saved, func(s specimen) { s.visited("export").View.Nonce++ }},
+	{"an inspection of what was not saved", saved, func(s specimen) { s.visited("inspect").View.N = s.Final.N + 1 }},
+	{"a query that saw half a transfer", intact, func(s specimen) { s.visited("query").View.Balances[0]-- }},
+	{"an export with a torn blob", intact, func(s specimen) { s.visited("export").View.Blobs[0] = nil }},
+	{"an export that SQLite rejects", intact, func(s specimen) { s.visited("export").Flaw = "malformed" }},
+	{"a stale export", linearizable, func(s specimen) { s.late(&s.visited("export").span) }},
+	{"a stale inspection", linearizable, func(s specimen) { s.late(&s.visited("inspect").span) }},
+	{"a query that found a full cell empty", linearizable, func(s specimen) { v := s.visited("query"); v.View = &View{}; s.late(&v.span) }},
+	{"a command that blames its input for a fault", labelled, func(s specimen) { s.visited("query").Exit = 2 }},
+	{"a command that fails in a rollout without faults", unnoticed, func(s specimen) { s.tour().query.Exit = 1 }},
+	{"an import that did not hold", replaced, func(s specimen) { t := s.tour(); t.query.View = t.export.View }},
+	{"an import over data, without --replace", replaced, func(s specimen) { s.tour().restore.Args = nil }},
+	{"a delete that did not hold", replaced, func(s specimen) { s.Final = *s.tour().afterImport.View }},
+	{"a delete that was applied again", replaced, func(s specimen) { s.tour(); s.Final = View{} }},
+	{"a key that outlived an import", replaced, func(s specimen) { s.tour().afterImport.Replay = "true" }},
+	{"a key that outlived a delete", replaced, func(s specimen) { s.tour().afterDelete.Replay = "true"; s.Final = View{} }},
+	{"a timer that outlived a delete", replaced, func(s specimen) { s.tour(); s.add(Fired + "0") }},
+	{"a blob that outlived a delete", replaced, func(s specimen) { s.Final.Blobs = s.tour().restore.View.Blobs }},
+	{"a timer lost in a cell that was replaced", finished, func(s specimen) { s.tour(); s.Final.Log = s.Final.Log[:1] }},
+	{"a failed import that took effect", truthful, func(s specimen) { s.tour().restore.Exit = 1 }},
+	{"a failed delete that took effect", truthful, func(s specimen) { s.tour().remove.Exit = 1 }},
+	{"a listing that misses a cell", listed, func(s specimen) { s.lastListing().Names = nil }},
+	{"a listing that misses an imported cell", listed, func(s specimen) { s.tour().full.Names = nil }},
+	{"a listing of a deleted cell", listed, func(s specimen) { s.tour().empty.Names = []string{s.Name} }},
+	{"a cell listed twice", listed, func(s specimen) { s.lastListing().Names = []string{s.Name, s.Name} }},
+	{"a secret in the logs", discreet, specimen.unmask},
 }
 
 // plantViolations spoils a record that has passed, in one way at a time, and expects the checker to name each.
 func plantViolations(t *testing.T, passed *record) {
+	for _, at := range passed.Cells[:2] {
+		if found := check(newSpecimen(t, passed, at).record); len(found) > 0 {
+			t.Fatalf("a specimen fails before it is spoiled: %v", found)
+		}
+	}
 	for _, v := range violations {
 		t.Run(v.name, func(t *testing.T) {
 			for _, at := range passed.Cells {
-				spoiled, s := *passed, specimen{cell: &cell{}}
-				spoiled.Cells, s.record = []*cell{s.cell}, &spoiled
-				text, _ := json.Marshal(at)
-				if err := json.Unmarshal(text, s.cell); err != nil {
-					t.Fatal(err)
-				}
+				s := newSpecimen(t, passed, at)
 				if !s.spoil(v.plant) {
 					continue
 				}
-				if found := check(&spoiled); len(found[v.rule]) == 0 {
+				if found := check(s.record); len(found[v.rule]) == 0 {
 					t.Errorf("the checker found %v broken, and not %q", slices.Sorted(maps.Keys(found)), v.rule)
 				}
 				return
@@ -144,6 +214,21 @@ func plantViolations(t *testing.T, passed *record) {
 			t.Error("the run did nothing of this kind")
 		})
 	}
+}
+
+// newSpecimen copies a record, as it would be if the fleet had only one cell.
+func newSpecimen(t *testing.T, passed *record, at *cell) specimen {
+	r := *passed
+	s := specimen{&cell{}, &r, passed.Cells[0].Name}
+	text, _ := json.Marshal(at)
+	if err := json.Unmarshal(text, s.cell); err != nil {
+		t.Fatal(err)
+	}
+	r.Cells, r.Commands, r.Listings = []*cell{s.cell}, slices.Clone(r.Commands), slices.Clone(r.Listings)
+	for i, l := range r.Listings {
+		r.Listings[i].Names = slices.DeleteFunc(slices.Clone(l.Names), func(name string) bool { return name != at.Name })
+	}
+	return s
 }
 
 func (s specimen) spoil(plant func(specimen)) (planted bool) {

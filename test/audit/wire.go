@@ -2,6 +2,8 @@
 // all that the check shares with its app, which is in ./ledger.
 package audit
 
+import "database/sql"
+
 // Kind is what an operation does. All but Read, Scan and Dump add an Entry to the cell's log.
 type Kind string
 
@@ -53,6 +55,8 @@ type Op struct {
 	A, B   int
 	Target string
 	Data   []byte
+	// ShowLog asks for the log, as Dump does.
+	ShowLog bool
 }
 
 // Entry is one effect on a cell. Each is broadcast to the cell's sockets.
@@ -84,4 +88,33 @@ type View struct {
 	Applied []int
 	Blobs   map[int][]byte
 	Log     []Entry
+}
+
+// StateQuery returns as JSON the parts of a View that every answer has, and LogQuery its Log.
+const (
+	StateQuery = `SELECT json_object(
+		'N', (SELECT max(n) FROM log), 'Nonce', (SELECT nonce FROM log ORDER BY n DESC LIMIT 1),
+		'Register', (SELECT value FROM register),
+		'Balances', json((SELECT json_group_array(balance ORDER BY id) FROM accounts)),
+		'Applied', json((SELECT json_group_array(n) FROM applied)))`
+	LogQuery = `SELECT json_group_array(json(entry)) FROM log`
+)
+
+// ReadBlobs returns a View's Blobs.
+func ReadBlobs(query func(string, ...any) (*sql.Rows, error)) (map[int][]byte, error) {
+	rows, err := query(`SELECT id, data FROM blobs`)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	all := map[int][]byte{}
+	for rows.Next() {
+		var id int
+		var data []byte
+		if err := rows.Scan(&id, &data); err != nil {
+			return nil, err
+		}
+		all[id] = data
+	}
+	return all, rows.Err()
 }

@@ -21,6 +21,7 @@ import (
 var generation = must(strconv.Atoi(os.Getenv("GENERATION")))
 
 func main() {
+	fmt.Println("a careless app prints", os.Getenv("SECRET"))
 	migrations := []string{`
 		CREATE TABLE log(n INTEGER PRIMARY KEY, nonce, entry);
 		CREATE TABLE register(value);         INSERT INTO register VALUES (0);
@@ -65,11 +66,7 @@ func load(ctx context.Context, into any, query string) {
 
 func look(ctx context.Context) audit.View {
 	v := audit.View{Cell: sluice.Cell(ctx), Generation: generation, Secret: os.Getenv("SECRET")}
-	load(ctx, &v, `SELECT json_object(
-		'N', (SELECT max(n) FROM log), 'Nonce', (SELECT nonce FROM log ORDER BY n DESC LIMIT 1),
-		'Register', (SELECT value FROM register),
-		'Balances', json((SELECT json_group_array(balance ORDER BY id) FROM accounts)),
-		'Applied', json((SELECT json_group_array(n) FROM applied)))`)
+	load(ctx, &v, audit.StateQuery)
 	return v
 }
 
@@ -96,17 +93,17 @@ func serveOp(w http.ResponseWriter, r *http.Request) {
 		v = look(ctx)
 	}
 	if op.Kind == audit.Scan || op.Kind == audit.Dump {
-		v.Blobs = blobs(ctx)
+		v.Blobs = must(audit.ReadBlobs(sluice.Tx(ctx).Query))
 	}
-	if op.Kind == audit.Dump {
-		load(ctx, &v.Log, `SELECT json_group_array(json(entry)) FROM log`)
+	if op.Kind == audit.Dump || op.ShowLog {
+		load(ctx, &v.Log, audit.LogQuery)
 	}
 	check(json.NewEncoder(w).Encode(v))
 	switch op.Ending {
 	case audit.Dawdle:
 		time.Sleep(150 * time.Millisecond)
 	case audit.Panic:
-		panic("as asked")
+		panic("as asked, and with " + v.Secret)
 	case audit.Hang:
 		<-ctx.Done()
 	}
@@ -137,19 +134,6 @@ func apply(ctx context.Context, op audit.Op) {
 			})
 		})
 	}
-}
-
-func blobs(ctx context.Context) map[int][]byte {
-	rows, all := must(sluice.Tx(ctx).Query(`SELECT id, data FROM blobs`)), map[int][]byte{}
-	defer rows.Close()
-	for rows.Next() {
-		var id int
-		var data []byte
-		check(rows.Scan(&id, &data))
-		all[id] = data
-	}
-	check(rows.Err())
-	return all
 }
 
 func onTimer(ctx context.Context, _ string, payload []byte) error {

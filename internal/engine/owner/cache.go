@@ -61,18 +61,11 @@ func (c *cache) get(of *cell, number int64) []byte {
 func (c *cache) put(of *cell, number int64, data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if of.cached == nil {
-		of.cached = of.firstPlace[:]
-	}
 	if missing := int(number) + 1 - len(of.cached); missing > 0 {
 		of.cached = append(of.cached, make([]*block, missing)...)
 	}
 	c.remove(of.cached[number])
-	b := &of.firstBlock
-	if number > 0 {
-		b = new(block)
-	}
-	*b = block{cell: of, number: number, data: data}
+	b := &block{cell: of, number: number, data: data}
 	of.cached[number] = b
 	c.linkAsNewest(b)
 	c.bytes += int64(cap(data)) + blockOverhead
@@ -125,6 +118,5 @@ func (c *cache) remove(b *block) {
 		b.unlink()
 		b.cell.cached[b.number] = nil
 		c.bytes -= int64(cap(b.data)) + blockOverhead
-		*b = block{} // A first block lives on in its cell.
 	}
 }

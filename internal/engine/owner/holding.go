@@ -57,9 +57,6 @@ type cell struct {
 	tail    []patch.Patch
 	// cached has its blocks in memory. The cache's lock guards it.
 	cached []*block
-	// Most cells have one block. With room for it here, the garbage collector has two objects fewer to visit.
-	firstBlock block
-	firstPlace [1]*block
 }
 
 type logged struct {

@@ -73,20 +73,6 @@ func (e Entry) Block(number int64) (Block, bool) {
 	return e.Blocks[i], true
 }
 
-// gather moves all entries' Blocks into one allocation, which spares the garbage collector a visit to each.
-func (x Index) gather() Index {
-	count := 0
-	for _, e := range x {
-		count += len(e.Blocks)
-	}
-	all := make([]Block, 0, count)
-	for i, e := range x {
-		all = append(all, e.Blocks...)
-		x[i].Blocks = slices.Clip(all[len(all)-len(e.Blocks):])
-	}
-	return x
-}
-
 func (x Index) encode() []byte {
 	b := codec.AppendInt([]byte{Format}, len(x))
 	for _, e := range x {
@@ -126,7 +112,7 @@ func DecodeIndex(p lease.Pack, data []byte) (Index, error) {
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", record.ErrDamaged, p.Key(), err)
 	}
-	return index.gather(), nil
+	return index, nil
 }
 
 // Blocks is the number of windows in a file of the given size.

@@ -61,7 +61,7 @@ func (w *writer) finish(after lease.Record) (lease.Pack, Index, error) {
 	return lease.Pack{
 		Range: after.Value.Range, Revision: after.Revision + 1, Sum: xxhash.Sum64(data),
 		Size: w.size + int64(len(data)), IndexSize: int64(len(data)), Cells: len(w.index),
-	}, w.index.gather(), err
+	}, w.index, err
 }
 
 // Built is a whole pack in memory.

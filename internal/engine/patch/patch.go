@@ -5,7 +5,6 @@ package patch
 import (
 	"bytes"
 	"fmt"
-	"slices"
 )
 
 // Extent is a run of bytes at an offset in the file.
@@ -78,8 +77,8 @@ func Clip(extents []Extent, from, to int64) []Extent {
 // grain is the unit of comparison. A shorter unchanged gap costs more to describe than to repeat.
 const grain = 16
 
-// Diff appends the runs in which after differs from before. Both are the same length
-// and start at offset, which is past every extent so far. The runs share memory with after.
+// Diff appends copies of the runs in which after differs from before. Both are
+// the same length and start at offset, which is past every extent so far.
 func Diff(extents []Extent, offset int64, before, after []byte) []Extent {
 	same := func(at, n int) bool {
 		end := min(at+n, len(after))
@@ -97,22 +96,10 @@ func Diff(extents []Extent, offset int64, before, after []byte) []Extent {
 			for at < len(after) && !same(at, grain) {
 				at += grain
 			}
-			extents = append(extents, Extent{offset + int64(start), after[start:min(at, len(after))]})
+			extents = append(extents, Extent{offset + int64(start), bytes.Clone(after[start:min(at, len(after))])})
 		}
 	}
 	return extents
-}
-
-// Detach returns a copy of p in two allocations. A node keeps a hundred thousand
-// patches between checkpoints, and the garbage collector visits each allocation.
-func (p Patch) Detach() Patch {
-	data := make([]byte, 0, p.Bytes())
-	p.Extents = slices.Clone(p.Extents)
-	for i, e := range p.Extents {
-		data = append(data, e.Data...)
-		p.Extents[i].Data = slices.Clip(data[len(data)-len(e.Data):])
-	}
-	return p
 }
 
 // Check reports whether p is well formed. One that is not could be saved but never read back.

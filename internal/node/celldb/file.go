@@ -102,7 +102,7 @@ func (o *overlay) patch() (patch.Patch, error) {
 		}
 		p.Extents = patch.Diff(p.Extents, offset, before, o.pages[offset])
 	}
-	return p.Detach(), nil
+	return p, nil
 }
 
 // writeTo streams the whole file.

@@ -29,7 +29,7 @@ func History(t *rapid.T, maxSize int) ([]patch.Patch, [][]byte) {
 			at := rapid.IntRange(0, size).Draw(t, "at")
 			_, _ = noise.Read(after[at:rapid.IntRange(at, size).Draw(t, "end")])
 		}
-		patches = append(patches, patch.Patch{Keep: int64(keep), Size: int64(size), Extents: patch.Diff(nil, 0, before, after)}.Detach())
+		patches = append(patches, patch.Patch{Keep: int64(keep), Size: int64(size), Extents: patch.Diff(nil, 0, before, after)})
 		files = append(files, after)
 	}
 	return patches, files

@@ -30,3 +30,36 @@ attempt in the store first would cost a round trip. A node instead keeps the has
 running in a shared file mapping, which its replacement on the same host reads. That covers timers too. It does not
 reach a replacement on another host. A cut file made the mapping fault and killed a healthy node, so a fault now only
 gives up the file.
+
+A strike for the cell alone had two faults. A socket's message comes again for two minutes, and one whose handler exited
+killed five nodes in that time. And a busy cell was suspended after any two kills from outside. Passing on how the process
+ended was rejected: the kernel ends a node that takes all memory with the same signal as an operator. The file now names
+the event too (850d770). The same socket event at two deaths fails, so it kills two nodes. An event that runs again without
+harm takes its strike back.
+
+## The backlog after a failover
+
+At full size a failover ended in 108 refusals. A small fleet did the same, with 111:
+`sluice bench failover --nodes 2 --hosts 2 --limits '{cores: 1}' --cells 30000 --rate 6000 --settle 3s --warmup 3s --steps seed,pause-node`.
+Gateways send all that they held at once, and the taker is then over a second behind. Retrying those refusals at the gateway
+was not built, since new requests meet the same backlog. A held request now says so, and its node bears a backlog of 5 s
+for the next 15 s (d1b57cb). The same command then refused none. That is one run each, on a busy machine.
+
+## A line that made collection a pause
+
+`GODEBUG=gctrace=1` on a node of one core showed marks of about 200 ms in which the heap grew by 4 MB, where requests
+allocate 190 MB a second. Over half of each was assists. Go charges a goroutine's first allocation in a mark with at least 64 KiB of
+scanning, so each request that joined the gate's line paid for far more than it used, which lengthened the line.
+
+The rows are `sluice bench one-node --steps seed,steady --rate 7000 --hold 15s --settle 20s`, in pairs at the same time on a busy machine.
+
+| version | p99.9, ms | p99, ms |
+| --- | --- | --- |
+| half as many live objects (eedd60e) | 587, 1,254, 824 | 349, 792, 471 |
+| **and new requests wait in a lobby before they allocate** (f1b4ad2) | 378, 439, 382 | 312, 359, 312 |
+
+The wrong guess was that fewer objects would shorten the mark. It took 125 to 190 ms of processor with them halved, and about 150 ms
+before, so that change was taken out again (15f17a5). The lobby at first held up refusals too, by 270 ms, and is now skipped once the line is old.
+
+It adds no capacity. On an otherwise idle machine with a slower core, 696daa5 and f1b4ad2 alternated three times at 10,000 requests/s.
+Neither kept up: they answered 7,411 to 9,089 and 7,397 to 9,583 a second. The profile is flat.

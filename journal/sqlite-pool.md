@@ -32,3 +32,9 @@ release a transaction's lock on a panic, so every call into SQLite recovers.
 **Undo is a discard.** A failed handler's session is thrown away, and a new one records the failure if that is needed.
 One path then serves 5xx, panics, timeouts and a wrecked connection. The price is that a migration is undone with
 the request that triggered it.
+
+## Arguments that crossed between cells
+
+When an argument cannot be bound, the SQLite library returns with the earlier ones still bound. The statement went back to its
+connection's cache, and another cell that left out a named parameter read the value. The random test of isolation passes no
+arguments, so only reading the library's driver found it (b6702eb).

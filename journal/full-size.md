@@ -30,7 +30,7 @@ The last two rows differ in hosts as well as code, and the hosts probably explai
    Closing them 2.5 ms apart for each core, and parsing indexes ahead (4f4a4a1), took p99 from 146 and 165 ms to 97 ms in
    the one run where it was noted. But p99.9 did not move, and steps got slower. The guess that the old node's work set the tail
    was wrong: a profile found it in the new node, [creating files](speed.md#a-handoff-on-one-core). The stagger was kept, and
-   was not measured again without it.
+   [helps now](speed.md#small-hosts).
 3. **A power cut put the whole fleet on the first host back.** Twelve replacements started on one host, overloaded it, were
    taken for dead, and were replaced there again: 21,285 requests failed, though no promise broke. A host that is over its
    share now waits for the others (b3963f6, f66c69d).

@@ -35,6 +35,43 @@ The copy was the obvious suspect, and it usually takes under a second. It was no
   a stall that came in three of six. Seeding was slower, which may be its cost: those runs did not alternate.
 - **A wrong guess** was that deleting the old node's files, with `discard`, stalled the disk. Deleting 1.6 GB held an fsync for 15 ms at most.
 
+## Loading 12 GB
+
+Seeding `heavy` took over twice as long as on the baseline. The processor's profile was flat. A trace of the nodes' requests showed
+appends slowing from 30 ms to over 100 ms once the disk had taken some tens of gigabytes: compaction was rewriting data that
+was not garbage, to the store and to local files. It now waits while checkpoints are forced by bytes, for up to 32 packs (3c5ddc3).
+
+`sluice bench heavy --steps seed --settle 0s --subscribers=false`, alternating, on an otherwise idle machine:
+
+| | seeding, s | compacted, GB | written to the disk, GB | an append, ms |
+| --- | --- | --- | --- | --- |
+| 696daa5 | 62.5, 61.7, 62.3 | 13.5, 13.4, 13.5 | 54, 54, 54 | 46, 46, 46 |
+| with the wait | 37.4, 37.6, 58.4 | 1.9, 0.9, 4.7 | 31, 30, 37 | 26, 26, 42 |
+
+The disk still fell behind in the third run. In another series it was 79.1, 66.2, 66.6 s against 44.9, 38.2, 61.0 s at c6fb33a, where the
+rollout that followed took 1.8 to 2.6 s and counted each time. The baseline's 28 s is not reached. Each of its writes has an append to itself, while here a write
+also waits for the [one in flight](hedged-appends.md), and the data is written once more, as packs.
+
+## Small hosts
+
+At full size, `--replace-hosts` had a p99.9 of 471 ms. To reproduce it, four supervisors of `sluice up --tls` were pinned to two cores each, in a
+network namespace whose loopback had an MTU and a `gso_max_size` of 1,500, so that traffic costs processor time. The workload was
+`one-machine --existing --nodes 8 --cells 133000 --rate 1800`. Each figure is the p99.9 of one rollout, in ms.
+
+| | in place | to other hosts | that rollout, s |
+| --- | --- | --- | --- |
+| eb8d8a6 | 71, 52, 58 | 520, 510, 688 | 3.2 |
+| the same without the stagger of cutovers | 90, 82, 95 | 345, 389, 731 | 2.9 |
+| paced copies (0aacde6) | 69, 53, 69 | 71, 73, 79 | 4.2 |
+| the same without the stagger | 87, 101, 89 | 101, 84, 97 | 4.0 |
+
+Those are the first of three runs each. In the others the machine's own host was overloaded, and paced rollouts reached 884 ms, unpaced ones 2,906.
+
+- **The copy was the cost.** The fleet's budget is shared among the few nodes that are copying, so each ran flat out, 32 packs at once, on cores that were also serving.
+  A node now sends at most 8 MiB/s times the square of its cores, and fetches as many packs at once as it has cores. The price is that a node of
+  two cores gives up a gigabyte in 30 s, whatever the budget. Other rates were not tried. The limit began at the receiver, and moved to the sender (95c6aaa), which may have many takers.
+- **The stagger stays.** With both variants running at the same time, it had the lower p99.9 in 16 of 18 rollouts in place. It costs a step about 40 ms.
+
 ## Shipping a program
 
 The controller and then each host unpack it. Its frames are now unpacked on several cores (63e402e): medians of seven

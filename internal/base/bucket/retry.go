@@ -16,15 +16,22 @@ const (
 	longestBackoff = 500 * time.Millisecond
 	firstPatience  = 2 * time.Second
 	lastPatience   = 5 * time.Minute
+	// SlowestByte is the time allowed for each byte of a transfer before it counts as late: 20 MB/s.
+	SlowestByte = 50 * time.Nanosecond
 )
 
 // Retry repeats attempt until it succeeds, fails with ErrNotFound,
 // ErrPrecondition or ErrDamaged, or ctx ends. An attempt that hangs is abandoned,
 // and the next one gets twice as long. The attempt must be safe to repeat.
 func Retry[T any](ctx context.Context, c clock.Clock, attempt func(context.Context) (T, error)) (T, error) {
+	return RetryTransfer(ctx, c, 0, attempt)
+}
+
+// RetryTransfer is Retry that also gives each attempt the time to move so many bytes.
+func RetryTransfer[T any](ctx context.Context, c clock.Clock, bytes int64, attempt func(context.Context) (T, error)) (T, error) {
 	backoff, patience := firstBackoff, firstPatience
 	for {
-		attemptCtx, cancel := clock.WithTimeout(ctx, c, patience)
+		attemptCtx, cancel := clock.WithTimeout(ctx, c, patience+time.Duration(bytes)*SlowestByte)
 		result, err := attempt(attemptCtx)
 		if attemptCtx.Err() != nil {
 			patience = min(2*patience, lastPatience)

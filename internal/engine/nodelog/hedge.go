@@ -19,8 +19,6 @@ const (
 	// leastHedgeDelay keeps scheduling noise from doubling the requests to a fast store.
 	leastHedgeDelay = 25 * time.Millisecond
 	firstHedgeDelay = 500 * time.Millisecond
-	// slowestByte is the transfer time allowed before a large batch counts as late: 20 MB/s.
-	slowestByte = 50 * time.Nanosecond
 )
 
 // hedger saves slots, and sends a second copy of one that is late. The same bytes twice are harmless.
@@ -33,7 +31,7 @@ func (h *hedger) delay(size int) time.Duration {
 	if len(h.recent) > 0 {
 		delay = max(2*slices.Sorted(slices.Values(h.recent))[len(h.recent)/2], leastHedgeDelay)
 	}
-	return delay + time.Duration(size)*slowestByte
+	return delay + time.Duration(size)*bucket.SlowestByte
 }
 
 func (h *hedger) save(ctx context.Context, s record.Store, key string, data []byte) error {
@@ -51,7 +49,7 @@ func (h *hedger) save(ctx context.Context, s record.Store, key string, data []by
 // keepSending starts afresh at short intervals, so that the log moves soon after an outage of any length.
 func keepSending(ctx context.Context, s record.Store, key string, data []byte) error {
 	for {
-		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+time.Duration(len(data))*slowestByte)
+		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+time.Duration(len(data))*bucket.SlowestByte)
 		err := saveSlot(attempt, s, key, data)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {

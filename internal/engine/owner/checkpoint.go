@@ -152,7 +152,7 @@ func deltasOf(tail []logged) []patch.Delta {
 }
 
 func (e *Engine) upload(ctx context.Context, p lease.Pack, body io.ReaderAt) error {
-	_, err := bucket.Retry(ctx, e.clock, func(ctx context.Context) (struct{}, error) {
+	_, err := bucket.RetryTransfer(ctx, e.clock, p.Size, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, e.Store.Bucket.Upload(ctx, p.Key(), body, p.Size)
 	})
 	return err

@@ -1,0 +1,26 @@
+package bucket_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+)
+
+func TestALargeTransferIsGivenItsTimeAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for bytes, want := range map[int64]int{0: 4, 1 << 30: 1} {
+			c, attempts := clock.System(), 0
+			_, err := bucket.RetryTransfer(t.Context(), c, bytes, func(ctx context.Context) (struct{}, error) {
+				attempts++
+				return struct{}{}, clock.Sleep(ctx, c, 12*time.Second)
+			})
+			if err != nil || attempts != want {
+				t.Errorf("%d bytes in 12 s took %d attempts, want %d: %v", bytes, attempts, want, err)
+			}
+		}
+	})
+}

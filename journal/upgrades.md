@@ -31,6 +31,12 @@ With no protocol in common, the only way is to stop everything and deploy each a
 Repair kept starting the old release, which could no longer start, and the gate waited for repair: a release counted as
 broken if it crashed, but not if it failed to start. `TestUpgradeWithEveryRoleStopped` covers it.
 
+## Real revisions
+
+With `-upgrade-from`, 696daa5 and bf31019 each went to the tree of that hour and back with no failed request. Within the hour, d1b57cb added
+a field to the link's requests and kept the protocol's number. The same test then had every request refused from the
+gateways' step on. Nothing raises the number by itself, so run that test from the last release before making the next.
+
 ## Under systemd
 
 `test/systemd/trial.sh` was the first run of the units. They took exit status 2 for a wrong flag and stayed down, and

@@ -66,6 +66,7 @@ network namespace whose loopback had an MTU and a `gso_max_size` of 1,500, so th
 | the same without the stagger | 87, 101, 89 | 101, 84, 97 | 4.0 |
 
 Those are the first of three runs each. In the others the machine's own host was overloaded, and paced rollouts reached 884 ms, unpaced ones 2,906.
+A later, alternating series of rollouts to other hosts gave 833, 393, 166, 209, 225 and 648 ms at eb8d8a6, and 55, 57, 107, 65, 70 and 62 ms at 0ab1091.
 
 - **The copy was the cost.** The fleet's budget is shared among the few nodes that are copying, so each ran flat out, 32 packs at once, on cores that were also serving.
   A node now sends at most 8 MiB/s times the square of its cores, and fetches as many packs at once as it has cores. The price is that a node of

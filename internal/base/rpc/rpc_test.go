@@ -74,7 +74,7 @@ func TestAnotherProtocolIsRefusedWithBothVersions(t *testing.T) {
 	}
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusUpgradeRequired || !strings.Contains(string(body), "protocol 99 and the server protocol 1") {
+	if response.StatusCode != http.StatusUpgradeRequired || !strings.Contains(string(body), "protocol 99 and the server protocol "+rpc.Protocols()) {
 		t.Errorf("got %s: %s", response.Status, body)
 	}
 }

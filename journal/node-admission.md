@@ -63,3 +63,13 @@ before, so that change was taken out again (15f17a5). The lobby at first held up
 
 It adds no capacity. On an otherwise idle machine with a slower core, 696daa5 and f1b4ad2 alternated three times at 10,000 requests/s.
 Neither kept up: they answered 7,411 to 9,089 and 7,397 to 9,583 a second. The profile is flat.
+
+## Budgets that added up to more than the limit
+
+With eight bodies of 64 MiB at once, `TestAHotHugeOrStuckCellStarvesNobody -long` saw a node use 2,617 MiB of its 2,048 on a busy machine (a3966fb).
+It had passed eight times before, at up to 1,964 MiB, and that margin was wrongly taken for a bound. Heap profiles at the peak showed a live heap of up to
+1,427 MiB, too close to Go's soft limit of 1,536 for the collector to keep up: 350 to 470 MB of cache, 200 to 320 of tail, and up to 256 of packs being built.
+
+Each had a budget, but none knew of the others. The cache is the one that can be dropped, so it now yields twice the tail that checkpoints have fallen behind.
+Packs are built within `CheckpointBytes` in all, in a buffer that is sized once. In nine runs, three at a time, the live heap was at most 1,162 MiB and
+the process 1,839 to 1,921. Lowering the tail's limit would refuse more writes, and was not tried.

@@ -10,7 +10,7 @@ import (
 // cache keeps recently read blocks of cells, each as of its cell's newest commit.
 // Any can be dropped, since packs and tails can always rebuild it.
 type cache struct {
-	budget int64
+	budget func() int64
 
 	mu sync.Mutex
 	// ring links the blocks. Its older one is the most recently used, and its newer one the least.
@@ -34,7 +34,13 @@ func (c *cache) linkAsNewest(b *block) {
 
 const blockOverhead = 128
 
-func newCache(budget int64) *cache {
+// cacheBudget makes room for a tail that checkpoints have fallen behind. The log's queue or a pack has a second copy of that.
+func (e *Engine) cacheBudget() int64 {
+	behind := max(e.tailBytes.Load()-e.CheckpointBytes, 0)
+	return max(e.CacheBytes-2*behind, e.CacheBytes/8)
+}
+
+func newCache(budget func() int64) *cache {
 	c := &cache{budget: budget}
 	c.ring.newer, c.ring.older = &c.ring, &c.ring
 	return c
@@ -108,7 +114,7 @@ func (c *cache) size() int64 {
 }
 
 func (c *cache) shrink() {
-	for c.bytes > c.budget {
+	for budget := c.budget(); c.bytes > budget; {
 		c.remove(c.ring.newer)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -67,6 +68,7 @@ func (e *Engine) closeLog() {
 func (e *Engine) checkpointAll(holdings []*holding, pace time.Duration) {
 	var group errgroup.Group
 	group.SetLimit(parallelCheckpoints)
+	building := semaphore.NewWeighted(e.CheckpointBytes) // Each pack is whole in memory until it is saved.
 	var owed time.Duration
 	for _, h := range holdings {
 		if owed >= time.Millisecond && max(e.loggedBytes.Load(), e.tailBytes.Load()/2) < e.CheckpointBytes/2 {
@@ -75,8 +77,13 @@ func (e *Engine) checkpointAll(holdings []*holding, pace time.Duration) {
 		}
 		h.mu.Lock()
 		owed += time.Duration(h.tailBytes) * pace
+		size := min(h.tailBytes, e.CheckpointBytes)
 		h.mu.Unlock()
+		if building.Acquire(e.ctx, size) != nil {
+			break
+		}
 		group.Go(func() error {
+			defer building.Release(size)
 			if h.tryTurn() {
 				defer h.endTurn()
 				e.checkpoint(h)

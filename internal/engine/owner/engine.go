@@ -119,7 +119,6 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	e := &Engine{
 		Config: c, clock: c.Store.Clock, started: c.Store.Clock.Now(), version: 1,
 		shelf:   shelf.New(c.Disk, c.Store.Clock, c.DiskBytes),
-		cache:   newCache(c.CacheBytes),
 		sending: rate.NewLimiter(rate.Limit(c.SendRate), min(c.SendRate, copyChunk)),
 		chores:  clock.NewBell(),
 		held:    map[keyspace.Range]*holding{},
@@ -128,6 +127,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		dirs:    map[string]string{},
 	}
 	e.ctx, e.stop = context.WithCancelCause(ctx)
+	e.cache = newCache(e.cacheBudget)
 	e.copier, e.indexes.parsed = newCopier(e), map[lease.Pack]pack.Index{}
 	var err error
 	if e.journal, err = nodelog.Start(e.ctx, e.stop, c.Store, c.Node.Name); err != nil {

@@ -175,11 +175,11 @@ func (e *Engine) commit(h *holding, c *cell, change *engine.Change) error {
 	slot := e.journal.Append(nodelog.Entry{Range: h.span, Epoch: h.epoch, Delta: d})
 	c.savedBy, c.tail = slot+1, append(c.tail, d.Patch)
 	e.storedBytes.Add(h.advance(c, d))
-	e.cache.apply(c, d.Patch)
 
 	bytes := weight(d.Patch)
 	h.tail, h.tailBytes = append(h.tail, logged{d, slot}), h.tailBytes+bytes
 	e.tailBytes.Add(bytes)
+	e.cache.apply(c, d.Patch)
 	if e.loggedBytes.Add(bytes) >= e.CheckpointBytes {
 		e.chores.Ring()
 	}

@@ -78,15 +78,18 @@ func Build(after lease.Record, commits []patch.Delta) (Built, error) {
 		byCell[c.Cell] = append(byCell[c.Cell], c)
 	}
 	entries := make(Index, 0, len(byCell))
+	var raw int64
 	for cell, deltas := range byCell {
 		folded, err := patch.Fold(deltas)
 		if err != nil {
 			return Built{}, fmt.Errorf("%w: %w", record.ErrDamaged, err)
 		}
 		entries = append(entries, Entry{Delta: folded, Hash: keyspace.HashOf(cell)})
+		raw += folded.Bytes()
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return a.compare(b.Hash, b.Cell) })
 	var data bytes.Buffer
+	data.Grow(int(raw + raw/16)) // Left to double, it would take up to three times the pack's size.
 	w := writer{to: &data}
 	for _, e := range entries {
 		w.beginCell(e)

@@ -55,3 +55,10 @@ The controller, the gate's evidence and the routes were never the limit: a step 
 With TLS it did not stay up. On 35 hosts it was seeded, then gave up 44 nodes under traffic without a step. On 13 it lost 49 during seeding.
 Its client opens a connection for each request in flight, so handshakes are the likely cause; that was not profiled. Without TLS and
 with narrower seeding it rolled 13 nodes in 122 s and caused 790,000 store requests, where bf31019 took 3.26 s.
+
+## Twenty nodes on a host
+
+A later cluster had only nine hosts, of four cores, so 180 nodes ran twenty to a host (38c9ff6). In mid-rollout one host lost power. No promise broke, but
+5,042 requests failed in that run, and the longest wait was 28 s. The first guess was that the emptiest host had been given every replacement. The events showed otherwise: a repair
+may take a spare that the rollout has ready, the next twenty successors all happened to be on one host, and it took them all. That host then restored
+330,000 cells beside its own, its nodes fell silent, and they were replaced in turn. A repair now takes at most one such spare from each host, and starts the others where there are fewest.

@@ -343,6 +343,13 @@ func TestRepair(t *testing.T) {
 			s.Hosts[0].Reachable, s.f.Spec.Rollout.Surge = false, 2
 			s.spare("b2", 2, "a1")
 		}, "", FreshEvidence},
+		{"repairs take one successor from a host, and start their others elsewhere", func(s *scene) {
+			s.Hosts[0].Reachable, s.f.Paused = false, true
+			s.node("a3").Node, s.node("a3").Host = lease.Node{Name: "b3", Release: 2}, "h0"
+			s.spare("b2", 2, "a2").Host = "h1"
+			s.node("b0").silence(deadAfter, false)
+			s.node("b3").silence(deadAfter, false)
+		}, "start r2 on h3, recover b0 to b1, retire b2", ""},
 		{"an old node stays on its release", func(s *scene) { s.node("a1").Exited, s.f.Spec.Rollout.Surge = now, 1 }, "start r1 on h1, retire b1", ""},
 		{"growth in mid-rollout is on the new release", func(s *scene) { s.f.Spec.Nodes = fleet.Nodes{Min: 5, Max: 5} }, "start r2 on h0, " + next, ""},
 		{"a shrink waits", func(s *scene) { s.f.Spec.Nodes, s.Moving = fleet.Nodes{Min: 2, Max: 2}, 1 }, "", "the shrink to 2 nodes waits"},

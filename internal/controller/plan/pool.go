@@ -192,6 +192,7 @@ func (p *planner) fill(needs []*need) {
 			p.take(n, need)
 		}
 	}
+	lent := map[string]bool{}
 	for _, need := range needs {
 		if need.node != nil {
 			continue
@@ -199,13 +200,15 @@ func (p *planner) fill(needs []*need) {
 		p.pool.spares = slices.DeleteFunc(p.pool.spares, func(n *Node) bool { return p.pool.taken[n] })
 		insist := p.preferred(need) != nil
 		i := slices.IndexFunc(p.pool.spares, func(n *Node) bool {
-			// Only a repair may take a spare away from the node that it is meant for.
+			// Only a repair may take a spare away from the node that it is meant for, and only one
+			// from each host, or a lost host's nodes could all be restored on a single other.
 			meantFor := p.byName[n.For]
-			free := need.urgent || meantFor == nil || !meantFor.Holds()
+			free := need.urgent && !lent[n.Host] || meantFor == nil || !meantFor.Holds()
 			return p.fits(n, need) && (meantFor != nil && meantFor == need.source || free && (!insist || n.Host == need.prefer))
 		})
 		if i >= 0 {
 			p.take(p.pool.spares[i], need)
+			lent[need.node.Host] = true
 		} else {
 			p.start(need)
 		}

@@ -74,6 +74,13 @@ func (s *site) of(role string) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.role != role })
 }
 
+func (s *site) nodes() []rig.Process {
+	s.t.Helper()
+	listed, err := s.Rig.Nodes(s.Context(), fleet)
+	s.Must(err)
+	return listed
+}
+
 // init makes the cluster's files.
 func (s *site) init(domain string) error {
 	args := []string{"cluster", "init", "--dir", s.dir, "--domain", domain}

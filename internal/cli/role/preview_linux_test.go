@@ -127,10 +127,3 @@ func checkStoreRefuses(t *testing.T, c *testcluster.Cluster, root, preview bucke
 		t.Errorf("the store has only %d objects of others", tried)
 	}
 }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

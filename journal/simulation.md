@@ -59,3 +59,5 @@ the runtime's randomness ties a test to one Go version, so the seeds run on Go a
 For a while the replay test gave each seed eight tries. That would also have passed a real source of chance in Sluice,
 such as a choice by map order. So that one test builds with Go's own choices edited out, and again demands an exact
 replay at once. Of 200 seeds, 3 differed on plain Go and none with the edits, which confirms the cause.
+
+The longest run so far, at 632df55, was 100,320 seeds and 37.6 million answers, and found nothing.

@@ -103,3 +103,9 @@ With two nodes killed, behind a proxy that served one request at a time, the fle
 | doubling | 18 | 24 | 29 | 40 | 75 | over 90 |
 
 At 25 a second, 128 swaps at once queue for longer than a record's 5 s timeout. Nothing narrows that burst yet.
+
+## The surge in mid-step
+
+The surge counted nodes that hold nothing. On two cores a step is slow enough for reports to arrive in the middle of it, when a node and its successor
+both hold ranges, and `TestANodeThatHangsWhileStoppingKeepsUsingTheSurge` saw one node too many. Such a pair now counts as one surplus node, and so
+does a node that was given up while stopping, until it has exited.

@@ -226,5 +226,6 @@ func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
 		if refused(false) == 0 {
 			t.Error("the same overload is still borne long after the failover")
 		}
+		time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter, and must not outlive the bubble.
 	})
 }

@@ -79,6 +79,14 @@ func newPlanner(f fleet.Fleet, o Observed) *planner {
 		}
 	}
 	p.pool = newPool(o)
+	// In mid-step a node and its successor both hold ranges, and one of the two is surplus all the same.
+	if claim := f.Progress.Claim; claim != nil {
+		for _, t := range claim.Transfers {
+			if from, to := p.byName[t.From], p.byName[t.To]; len(t.Ranges) == 0 && from != nil && from.Serving() && to != nil && to.Serving() {
+				p.pool.surge++
+			}
+		}
+	}
 	return p
 }
 

@@ -350,6 +350,17 @@ func TestRepair(t *testing.T) {
 			s.node("b0").silence(deadAfter, false)
 			s.node("b3").silence(deadAfter, false)
 		}, "start r2 on h3, recover b0 to b1, retire b2", ""},
+		{"the surge stays used in mid-step", func(s *scene) {
+			from, to := s.node("a1"), s.node("b1")
+			s.claim("a1", "b1")
+			to.hold(from.Ranges[:2])
+			from.hold(from.Ranges[2:])
+			s.Moving, from.Involved, to.Involved = 1, 1, 1
+		}, "", ""},
+		{"and until a node that hung while stopping has been killed", func(s *scene) {
+			hung := s.node("b1")
+			hung.Release, hung.Retiring, hung.Condemned = 1, now-exitTime, now
+		}, "kill b1", ""},
 		{"an old node stays on its release", func(s *scene) { s.node("a1").Exited, s.f.Spec.Rollout.Surge = now, 1 }, "start r1 on h1, retire b1", ""},
 		{"growth in mid-rollout is on the new release", func(s *scene) { s.f.Spec.Nodes = fleet.Nodes{Min: 5, Max: 5} }, "start r2 on h0, " + next, ""},
 		{"a shrink waits", func(s *scene) { s.f.Spec.Nodes, s.Moving = fleet.Nodes{Min: 2, Max: 2}, 1 }, "", "the shrink to 2 nodes waits"},

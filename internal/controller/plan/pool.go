@@ -96,6 +96,9 @@ func newPool(o Observed) pool {
 	}
 	for _, n := range o.Nodes {
 		if n.Gone() {
+			if n.Retiring != 0 && n.Exited == 0 && p.reachable(n.Host) { // It is about to be killed.
+				p.surge++
+			}
 			continue
 		}
 		if s := p.byName[n.Host]; s != nil {

@@ -62,3 +62,8 @@ A later cluster had only nine hosts, of four cores, so 180 nodes ran twenty to a
 5,042 requests failed in that run, and the longest wait was 28 s. The first guess was that the emptiest host had been given every replacement. The events showed otherwise: a repair
 may take a spare that the rollout has ready, the next twenty successors all happened to be on one host, and it took them all. That host then restored
 330,000 cells beside its own, its nodes fell silent, and they were replaced in turn. A repair now takes at most one such spare from each host, and starts the others where there are fewest.
+
+With that change (2a041b6) the same schedule of faults failed no request, and the longest wait was 8.1 s. It is one run, and where the successors happened to be was not controlled.
+
+The p99.9 of waits there was 250 to 310 ms with or without a rollout, having been 115 to 241 just after the seeding. TCP's retransmission timeout was suspected, but the
+gateways resent only 100 of 4.9 million segments in 50 s. The cause was not found.

@@ -55,7 +55,7 @@ type pool struct {
 	byName map[string]*site
 	spares []*Node
 	taken  map[*Node]bool
-	// surge counts the running nodes that hold nothing, those that are slow to exit included.
+	// surge counts the extra nodes: those that hold nothing, are being emptied or are slow to exit.
 	surge int
 	// inService counts the hosts that are not drained, and absent those of them that do
 	// not answer. lastArrival is when one last began to.
@@ -227,7 +227,7 @@ func (p *planner) take(n *Node, need *need) {
 	need.node, need.coming, p.pool.taken[n] = n, true, true
 }
 
-// surgeLimit is how many nodes may run empty. Starting and preparing a node takes
+// surgeLimit is how many extra nodes may run. Starting and preparing a node takes
 // several steps' time, so the default keeps many steps ahead.
 func (p *planner) surgeLimit() int {
 	policy := p.f.Spec.Rollout

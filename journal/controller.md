@@ -109,3 +109,9 @@ At 25 a second, 128 swaps at once queue for longer than a record's 5 s timeout. 
 The surge counted nodes that hold nothing. On two cores a step is slow enough for reports to arrive in the middle of it, when a node and its successor
 both hold ranges, and `TestANodeThatHangsWhileStoppingKeepsUsingTheSurge` saw one node too many. Such a pair now counts as one surplus node, and so
 does a node that was given up while stopping, until it has exited.
+
+## Two things that a preview's leader got wrong
+
+- **When credentials lapse was known only to the leader that had issued them**, so after a change of leader they were never renewed. Carrying the time
+  through the supervisor was considered. The node's uptime against the session's length needs no state and no wall clock, and was chosen (f40856d).
+- **A preview that could not start was tried every 10 s until it expired**, and kept a place among those that may be awake. It now sleeps, and tries once for each waking (b0763d3).

@@ -3,12 +3,12 @@ package sluice
 import (
 	"context"
 
-	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/node/overwrite"
 )
 
 // ErrMailWaiting is why [Delete] and [Purge] refuse a cell that has yet to deliver some of its [Mail]. To say goodbye by
 // mail, send it, set a timer, and delete the cell in [App.OnTimer]: a timer that fails runs again.
-var ErrMailWaiting = node.ErrMailWaiting
+var ErrMailWaiting = overwrite.ErrMailWaiting
 
 // Delete has the transaction end by deleting its cell, with all that it wrote, and not at all if it is undone. A request
 // still gets its answer. The cell's timers and started tasks are dropped, and its sockets are closed. The next request

@@ -3,11 +3,11 @@ package sluice
 import (
 	"context"
 
-	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/node/sockets"
 )
 
 // MaxSignalBytes is the size of the largest signal that an app can send.
-const MaxSignalBytes = node.MaxSignalBytes
+const MaxSignalBytes = sockets.MaxSignalBytes
 
 // Signal is [Broadcast] for a message that is not saved. It leaves as soon as [App.OnSignal] returns,
 // and may pass messages that wait for the store. Anywhere else it fails, since a transaction can know what is unsaved.

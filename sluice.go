@@ -118,7 +118,7 @@ func Caller(ctx context.Context) string { return call(ctx).Caller }
 // not happen again, such as a call to another service, and still succeed. It is false for a context that is not Sluice's.
 func Rehearsing(ctx context.Context) bool {
 	c := node.From(ctx)
-	return c != nil && c.Rehearsing()
+	return c.Call != nil && c.Rehearsing()
 }
 
 // SetRoute names what a handler is doing, such as "GET /notes/{id}", so that a rollout compares it with its like on the
@@ -130,15 +130,15 @@ func SetRoute(ctx context.Context, name string) { call(ctx).SetRoute(name) }
 // handler returns. Sluice ends it: calling Commit or Rollback fails the request.
 func Tx(ctx context.Context) *sql.Tx { return inTransaction(ctx).Tx }
 
-func call(ctx context.Context) *node.Call {
+func call(ctx context.Context) node.Call {
 	c := node.From(ctx)
-	if c == nil {
+	if c.Call == nil {
 		panic("sluice: this context does not come from Sluice; in tests, run the app with package sluicetest")
 	}
 	return c
 }
 
-func inTransaction(ctx context.Context) *node.Call {
+func inTransaction(ctx context.Context) node.Call {
 	c := call(ctx)
 	if c.Tx == nil {
 		panic("sluice: App.Admit and App.OnSignal have no transaction, and a task has one only in sluice.Transact")

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -26,7 +26,7 @@ const (
 
 var (
 	// ErrNotWebSocket is what [Accept] returns for an ordinary request.
-	ErrNotWebSocket = node.ErrNotWebSocket
+	ErrNotWebSocket = sockets.ErrNotWebSocket
 	// ErrNoSocket means that the cell has no such socket, or no longer has it.
 	ErrNoSocket = celldb.ErrNoSocket
 )
@@ -82,7 +82,8 @@ func AwaitDrain(ctx context.Context, socket string) error {
 }
 
 // CloseSocket closes a socket after the messages that are queued for it, with a code
-// and a reason of up to 123 bytes as in RFC 6455. Closing it again does nothing.
+// and a reason of up to 123 bytes as in RFC 6455. Closing it again does nothing. The client's later messages
+// are dropped, and if the gateway has read any of those, the client gets 1013 in place of 1000.
 func CloseSocket(ctx context.Context, socket string, code int, reason string) error {
 	switch {
 	case socket == "":

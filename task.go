@@ -3,20 +3,21 @@ package sluice
 import (
 	"context"
 
-	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/node/delivery"
 )
 
 // MaxPayloadBytes is the size of the largest mail, and of a task's largest result or part.
-const MaxPayloadBytes = node.MaxPayloadBytes
+const MaxPayloadBytes = delivery.MaxPayloadBytes
 
 // ErrTaskLost is the failure that [App.OnResult] gets for a task whose node died, or whose grace ran out. It may have done any part of its work.
-var ErrTaskLost = node.ErrTaskLost
+var ErrTaskLost = delivery.ErrTaskLost
 
 // Start runs task in a goroutine once the transaction is saved, and not at all if that is undone. The cell serves other
 // requests meanwhile, so this is the place for a slow call to the outside. The name, of up to 1 KiB, is for the app's own use.
 //
 // [App.OnResult] is then called exactly once, on whichever node and release has the cell by then. If the cell moves, as in
 // a rollout, the task goes on where it is for the fleet's limits.grace. After that its context ends, and it counts as lost.
+// Its context also ends if the cell is deleted or replaced, and App.OnResult is then not called.
 func Start(ctx context.Context, name string, task func(ctx context.Context) (result []byte, err error)) error {
 	return inTransaction(ctx).Start(name, task)
 }

@@ -17,7 +17,8 @@ func SetTimer(ctx context.Context, name string, at time.Time, payload []byte) er
 		return err
 	}
 	due := max(at.Add(time.Millisecond-1).UnixMilli(), 1)
-	return inTransaction(ctx).DB.SetTimer(celldb.Timer{Name: name, Due: due, Payload: payload})
+	db := inTransaction(ctx).DB
+	return db.ForApp(func() error { return db.SetTimer(celldb.Timer{Name: name, Due: due, Payload: payload}) })
 }
 
 // CancelTimer removes a timer, if there is one of that name.
@@ -25,7 +26,8 @@ func CancelTimer(ctx context.Context, name string) error {
 	if err := checkTimerName(name); err != nil {
 		return err
 	}
-	return inTransaction(ctx).DB.CancelTimer(name)
+	db := inTransaction(ctx).DB
+	return db.ForApp(func() error { return db.CancelTimer(name) })
 }
 
 func checkTimerName(name string) error {

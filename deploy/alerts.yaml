@@ -77,6 +77,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.fleet }} needs nodes that no host can take. Add a host."}
+      - alert: SluiceTimersAndMailHeld
+        expr: max by (fleet) (sluice_fleet_timers_held) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The timers and mail of {{ $labels.fleet }} wait for a restore."}
       - alert: SluiceHostUnreachable
         expr: max by (host) (sluice_host_reachable) == 0
         for: 5m

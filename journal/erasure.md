@@ -38,8 +38,11 @@ it is how a repeated command knows not to delete again, and what `--wait` looks 
 | events and verdicts | rewritten when a purge ends. The leader remembers the names, since evidence that is older than the purge can still become a verdict. A new leader does not, so each node also drops them from its own evidence when it flushes |
 | nodes' logs | Hashes in place of names would leave whoever is on call with nothing to look up, and a line has the cell's paths and panics too. So the supervisor blanks whole lines in place |
 | a host that was away | Keeping names or digests for it would keep them for as long as it is away. It blanks the lines about all cells instead |
+| a host that was forgotten, expired or drained | No purge knows of it, and a list of all past hosts would only grow. It finds its own record gone, and blanks the lines about all cells before it writes that again |
 
 ## Rounds
+
+[A job](purge-job.md) has since replaced the rounds and clearings below.
 
 One purge costs a merge of its range, a trim of every node's log, and a wait for the lanes. Only the first grows with the number of purges, and only until each range has one.
 So the leader takes all intents at once, and saves no progress within a round.

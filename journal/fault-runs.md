@@ -151,13 +151,11 @@ At 4abd7d3 the simulation found out 125 of its 126 mutants, and the fault suite 
 
 `TestARunningClusterIsUpgraded` stalled once for two minutes, on a heavily loaded machine, while only aa98192's programs ran. That was not seen again in 30 runs of that part, and the cause is unknown.
 
-## A seed that still fails
+## A step on stale reports
 
-At 31d5b92, one of 11,157 further seeds failed: `go test ./internal/sim -run Seeds/Relayed -seed 5013000 -seeds 1 -trace`. **It is not mended.** No write was lost.
-
-The controller's call to a giver was reset, and the giver carried the order out all the same. Its report, taken 1 ms later, probably did not yet show the move. The heir took the ranges and was killed 20 ms after.
-The controller dropped that step, and claimed the next on reports that were 17 ms older than the move which it had not seen. So a step was claimed without fresh evidence.
-To try: a giver whose order has an unknown outcome is not at rest until it has confirmed that the order will never run.
+At 31d5b92, one of 11,157 further seeds failed: `go test ./internal/sim -run Seeds/Relayed -args -seed 5013000 -seeds 1 -trace`. No write was lost.
+The controller's call to a giver was reset, the giver carried the order out all the same, and the next step was claimed on older reports.
+[Orders are now withdrawn](withdrawn-orders.md). Without `-args`, `go test` takes `-trace` for a flag of its own.
 
 ## On two cores
 

@@ -84,7 +84,8 @@ these machines' round trip of 2 to 3 ms is paid several times in each. A saving 
 
 A write's p50 was 37 and 45 ms in the two clusters, and a read's 4.6 and 5.3. Thirty previews under traffic, which may not use lanes, are a quarter of the bill.
 
-With default settings a rollout took 46.8 s: 5 s of rehearsal, 10 s of watch, and then steps that are paced by evidence. That run made 111,000 store requests, not 22,000.
+With default settings a rollout took 46.8 s: 5 s of rehearsal, 10 s of watch, and then steps that are paced by evidence.
+That was a guess, and wrong: [the rehearsal took 21 s](rehearsal-budget.md). That run made 111,000 store requests, not 22,000.
 Each rollout adds a pack to every range, so all 8,192 probably passed the limit of eight together.
 
 The [loss of a zone](losing-a-zone.md#at-full-size-it-got-worse) is the one thing that these runs found broken.

@@ -10,7 +10,7 @@ Commit numbers show a missed patch, and the copy then starts again. The export i
 
 **In.** Several commits were not built: a failure halfway would have destroyed the cell that was being replaced. The file is checked and migrated
 on disk, and the engine saves it as a pack of its own (6d6e25f). The log is applied after all packs, so the range is checkpointed first. The
-lease's swap is the commit point. The upload holds the range's turn, and gives way to a handoff or a split; the client then sends the file again.
+lease's swap is the commit point. The upload held the range's turn, and gave way to a handoff or a split, until [every large commit took this way](large-commits.md).
 The store's client retries an upload for ever, so a source that fails has to end it. Up to 1 MiB still goes through the log, in one round trip.
 
 On `sluice up` with `limits: {handler: 1s, memory: 512MiB}`, a cell of 910 MiB went in and out. The node's peak resident memory was 65 MiB after the

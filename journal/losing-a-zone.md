@@ -192,7 +192,7 @@ lateness. One or two runs a row cannot rank the rows. What the store's counters 
   where reads were ranked. A review found that afterwards (19ffeb6), and nothing has been measured since. So the last four rows are probably too high, and the order's gain is unknown.
 - In three cuts a giver was lost with an heir whose mark the controller had not heard of. Those ranges need a second recovery, which ended 5.5 to 6.1 s after the cut.
 
-What is left to try: the store is idle for the first 1.6 s, in which a replacement could read its indexes if it were started on suspicion. A share for each store process would keep a slow one from holding
+[Warm copies](warm-copies.md) and [the use of the wait](one-swap-after-the-lease.md) came next. What was left to try at this point: the store is idle for the first 1.6 s, in which a replacement could read its indexes if it were started on suspicion. A share for each store process would keep a slow one from holding
 all the places. More store machines should help in proportion, and neither they nor S3 have been tried.
 
 ## The other failures, at full size

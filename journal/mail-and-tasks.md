@@ -18,7 +18,8 @@ recipient that fails would still have to push back. This way a failure holds up 
 Those rows must be dropped. A parcel has one origin, and leaves only once the removal of all earlier letters is saved, so an old origin can come again only as a late attempt.
 The attempt's 30 s window opens before its letters are read, so a paused sender cannot start a fresh one. A replaced row is kept for 45 s.
 
-An overwrite carries the rows into the cell's next content, and keeps of an earlier state's letters only those that still wait.
+A deletion or an import carries the rows into the cell's next content. A restore once did so too, and lost payments by it:
+see [mail after a restore](mail-after-a-restore.md), which also gave each pair origins of its own.
 
 **One carrier for each sender**, not each pair: 10,000 recipients would otherwise queue 20,000 transactions on the sender, in front of its requests.
 One timer, a second ahead, wakes the next holder. A shorter one would fire during ordinary deliveries on a slow store, and cost a commit each time.

@@ -32,7 +32,7 @@ a cell. For a 4xx, the count of changed rows and the schema's cookie decide.
 
 Without `Admit`, other credentials get 422. Giving them a key of their own was rejected: a client that refreshes its token between tries would write twice.
 Binding every header but a known few was rejected too, since tracing and retry headers change in each try. So names are matched by words, and a
-false match costs a 422, never a wrong answer.
+false match costs a 422, never a wrong answer. A missed name does cost one, so that was later reversed: see [what-binds-a-key.md](what-binds-a-key.md).
 
 With `Admit` (1c3237d), the first design named a record by its caller and key. That applies a write twice in three cases: a deploy that adds `Admit`, a rollback that removes it, and
 a token that expires between two attempts, so that `Admit` names nobody. A name is now the key's digest, then the caller's, then the request's id, and one scan of the index

@@ -32,6 +32,23 @@ taker refuses that when it is told to expect ranges, which every handoff and rec
 `App.Admit` answers outside a transaction. A stamp from before its proof of holding can be too low, and one from after it too
 high, so the stamp must be the same on both sides.
 
+## One number for a transaction
+
+The audit (`TestLargeWrites`, seed 9106, one core) found an answer of release 19 whose commit was stamped 21, so `--before-release 21` lacked an
+acknowledged write of release 19. The number was read once for the answer and again for the commit, which may be stalled for seconds in between.
+The simulation could not see it: its model read the number twice too. It now expects of history the number that the answer carried.
+
+| option | verdict |
+| --- | --- |
+| Stamp the answer after the commit. | The recorded answer is inside the commit, and would still differ. |
+| Have a rise wait for transactions, or run them again. | A rollback would wait for the slowest handler, or the app would run twice, for two numbers of one program. |
+| Read it once, in `Begin`. | Chosen. `Txn.Release` stamps the commit, small or large, and `Call.Stamp` every answer of the call. |
+
+Promise 3 holds as before. The number is read under the range's lock, so it has reached the range's floor, and it is durable before it can be read.
+A cell's transactions run in turn, so their numbers never fall. A request that begins after any answer of the new number gets that number.
+Stamps of different cells in one log may now fall, and history compares them only within a cell or takes their maximum.
+Evidence carries no number: it is counted for the node, and a renumbered node's is the baseline.
+
 ## What the controller knows
 
 Hosts and leases keep the old number. A silent holder's record is read before its replacement is chosen, but only if the

@@ -75,3 +75,11 @@ a rollout's waits are counted, which would thin out their p99.9.
 
 Its `sluice up` starts its own store, which has no such mode. The benchmark starts today's `sluice store` and gives it to that `up` as
 `--s3-endpoint`. Nodes still get limited keys, since the issuer knows Sluice's store by its replies. That flag takes one endpoint, so there is one store process.
+
+## Made stricter
+
+The choice of a prefix above was too kind. S3 partitions only under lasting load, and a rollout is a burst, so the limit of 3,500 writes a second is now the
+whole bucket's. The store also offered HTTP/2, which S3 does not: in this mode it no longer does, and a client follows the latest offer.
+
+A rollout over three million cells then took 11.6 s and counted, with a p99.9 of 142 ms (861fe6f, one run). Its connections were not counted. Pacing new
+connections was considered and not built: a failover needs its 45 swaps at once, and by calculation 25,000 handshakes are under 2% of the hosts' time in a rollout.

@@ -1,5 +1,7 @@
 # Where a step's time goes
 
+[Rolling evidence](rolling-evidence.md) goes on from here, and lowers the roofline below.
+
 ## Problem
 
 With [marks](marks.md) a step took 40 ms on one machine, and 60 on real ones whose round trip is 2 to 3 ms. So 180 steps missed 10 s, and p99.9 was up to 1.5 times the steady one.

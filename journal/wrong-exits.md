@@ -27,7 +27,19 @@ trips, and `TestAKilledNodeIsRecoveredWithoutWaitingForItsReadLease` holds the t
 
 A stale read now takes two faults: a wrong report, and a network that refuses connections to a live port. Where a dead
 node's address goes silent instead, as a container's may, failover takes the full 3.1 s. A preview's nodes cannot
-open connections, so they still take their supervisor's word for reads.
+open connections, and at first took their supervisor's word. `TestAPreviewWhoseExitIsWronglyReportedAnswersNoStaleRead` showed the stale read.
+
+For them the controller now checks the port, for at most 250 ms, and says so in the order. Always waiting would have been simpler, but makes a crashed
+preview wait 1.6 s. With the check it serves again within 0.5 s in the simulation. Waking needs neither, since a sleeping preview's range is unheld. The controller
+sets `Exited` too only after the check, so an old node is as safe. A new node under an old controller waits out the lease.
+
+## A copied directory
+
+A supervisor adopted any living process that a record in its directory named. In a copy of a cluster on the same machine those were the original's, and deleting a
+fleet killed them. Comparing the record's path with the directory's misses a copy that is mounted at the same path. The process's working directory can be
+changed by the app, or deleted. So the record has the device and inode of the directory that it was written in, and the path is only for older records. A
+copy leaves such a node out, as unknown, and offers only its own files for linking. Reused PIDs were already told apart by start time and boot. The
+lock is on the directory itself, and sockets are found by path, so copies of those reach nothing.
 
 ## A log that has lost its end
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice"
@@ -14,12 +15,12 @@ import (
 // fault makes a bad release, for trying a rollout's gate. It is set with -ldflags "-X main.fault=errors".
 var fault string
 
-// migration is a further one to try. It is set with -ldflags "-X 'main.migration=SQL'".
+// migration is a further one to try. It is set with -ldflags "-X 'main.migration=SQL'". The comment /* next */ in it begins another.
 var migration string
 
 func withFault(app sluice.App, fault string) sluice.App {
 	if migration != "" {
-		app.Migrations = append(app.Migrations, migration)
+		app.Migrations = append(app.Migrations, strings.Split(migration, "/* next */")...)
 	}
 	healthy := app.Handler
 	replace := func(handler http.HandlerFunc) { app.Handler = handler }

@@ -50,6 +50,12 @@ type Backup struct {
 	Unread map[string]string `json:"unread,omitempty"`
 	// UnreadRanges has those of which not even the cells' names could be read, with the cause.
 	UnreadRanges map[keyspace.Range]string `json:"unreadRanges,omitempty"`
+	// Cut says that no letter has arrived in the backup that was not sent, and that none that was sent is missing.
+	// If it is not set, Uncut says why, unless an earlier version of Sluice made the backup.
+	Cut   bool   `json:"cut,omitempty"`
+	Uncut string `json:"uncut,omitempty"`
+	// HasMail says that some cell has sent or received mail.
+	HasMail bool `json:"hasMail,omitempty"`
 	// Indexes has ranges that, with UnreadRanges, cover every cell once.
 	Indexes map[keyspace.Range]cellops.Sum `json:"indexes,omitempty"`
 }

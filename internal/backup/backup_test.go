@@ -18,6 +18,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/testkit"
@@ -25,6 +26,8 @@ import (
 
 // fakeFleet has ranges of one depth. It cuts each stream once before it sends it whole.
 type fakeFleet struct {
+	// Source is nil: a backup of cells that have no mail must neither survey nor pause it.
+	Source
 	depth      int
 	unreadable string
 	migrations migration.Ledger
@@ -57,12 +60,12 @@ func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 	var stream bytes.Buffer
 	out := cellops.NewParcelWriter(&stream)
 	for name, file := range f.cells {
-		switch p := (cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Bytes: int64(len(file))}); {
+		switch p := (cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Bytes: int64(len(file)), KeepsMail: true}); {
 		case !q.Range.Contains(keyspace.HashOf(name)):
 		case name == f.unreadable:
 			_ = out.Parcel(cellops.Parcel{Cell: name, Failure: "its pack is missing"})
 		case q.Known[name].Print == p.Print:
-			_ = out.Parcel(cellops.Parcel{Cell: name, Same: true})
+			_ = out.Parcel(cellops.Parcel{Cell: name, Same: true, KeepsMail: true})
 		default:
 			_ = out.Parcel(p)
 			for data := range slices.Chunk(file, cellops.ChunkBytes) {
@@ -102,6 +105,10 @@ func (f *fakeFleet) Migrations(context.Context) (migration.Ledger, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.migrations, nil
+}
+
+func (*fakeFleet) RestoreMark(context.Context) (fleet.RestoreMark, error) {
+	return fleet.RestoreMark{}, nil
 }
 
 func unseen(float64) {}

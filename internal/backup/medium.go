@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"sluice.dev/sluice/internal/base/atomicfile"
 	"sluice.dev/sluice/internal/base/bucket"
@@ -74,30 +73,21 @@ func (f Folder) List(_ context.Context, folder string) (keys []string, _ error) 
 // Bucket is a Medium on an object store. It needs no conditional writes.
 type Bucket struct{ bucket.Bucket }
 
-// storePatience is how long a bucket may fail before a command gives up.
-const storePatience = time.Minute
-
-func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	return bucket.Insist(ctx, call)
-}
-
 // Get implements Medium.
 func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
-	object, err := insist(ctx, func(ctx context.Context) (bucket.Object, error) { return b.Bucket.Get(ctx, key) })
+	object, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (bucket.Object, error) { return b.Bucket.Get(ctx, key) })
 	return object.Data, err
 }
 
 // Put implements Medium.
 func (b Bucket) Put(ctx context.Context, key string, data []byte) error {
-	_, err := insist(ctx, func(ctx context.Context) (string, error) { return b.Bucket.Put(ctx, key, data, bucket.Condition{}) })
+	_, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (string, error) { return b.Bucket.Put(ctx, key, data, bucket.Condition{}) })
 	return err
 }
 
 // List implements Medium.
 func (b Bucket) List(ctx context.Context, folder string) (keys []string, _ error) {
-	listed, err := insist(ctx, func(ctx context.Context) ([]bucket.Info, error) { return b.Bucket.List(ctx, folder, "") })
+	listed, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) ([]bucket.Info, error) { return b.Bucket.List(ctx, folder, "") })
 	for _, object := range listed {
 		keys = append(keys, object.Key)
 	}

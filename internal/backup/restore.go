@@ -22,6 +22,11 @@ import (
 // cachedBytes bounds the blobs that the restore of one range keeps.
 const cachedBytes = 4 * blobBytes
 
+// Target is the cluster's end of a restore, as an admin.Transfer is.
+type Target interface {
+	Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error
+}
+
 // eachIndex calls f with the cells of each of a backup's ranges, several at once.
 func (a Archive) eachIndex(ctx context.Context, b Backup, progress Progress, f func(context.Context, keyspace.Range, []entry) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -32,7 +37,9 @@ func (a Archive) eachIndex(ctx context.Context, b Backup, progress Progress, f f
 			if err = cmp.Or(err, context.Cause(ctx)); err == nil {
 				err = f(ctx, span, entries)
 			}
-			progress(span.Share())
+			if err == nil {
+				progress(span.Share())
+			}
 			return err
 		})
 	}
@@ -93,7 +100,7 @@ func (b Backup) Lack() string {
 }
 
 // Restore puts each cell of a verified backup into a fleet, in a commit of its own. It leaves the fleet's other cells alone.
-func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f Fleet, replace bool, progress Progress) error {
+func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f Target, replace bool, progress Progress) error {
 	held := map[keyspace.Range]bool{}
 	for _, ranges := range layout.Holders {
 		for _, span := range ranges {
@@ -111,7 +118,7 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f F
 
 type restorer struct {
 	Archive
-	fleet   Fleet
+	fleet   Target
 	replace bool
 	blobs   map[cellops.Sum][]byte
 }

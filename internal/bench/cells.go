@@ -14,7 +14,7 @@ import (
 
 // target names cells afresh, since the checker needs them to begin empty.
 func (s *session) target(fleet string, cells int) traffic.Target {
-	return traffic.Target{Gateways: s.gateways, Host: s.host(fleet), Prefix: strings.ToLower(rand.Text()[:5]) + "-", Cells: cells}
+	return traffic.Target{Gateways: s.gateways, HTTPS: s.https, Host: s.host(fleet), Prefix: strings.ToLower(rand.Text()[:5]) + "-", Cells: cells}
 }
 
 func (s *session) seed(ctx context.Context, r *Result) error {
@@ -67,6 +67,9 @@ func (s *session) wipe(ctx context.Context, r *Result) error {
 		return fmt.Errorf("%d nodes are running, not %d", len(nodes), s.Nodes)
 	}
 	r.add("wiped", "nodes killed and wiped", float64(len(nodes)))
+	if err := s.cli.WipeWarmCopies(ctx); err != nil {
+		return err
+	}
 	return rig.KillAndWipe(ctx, nodes...)
 }
 

@@ -3,29 +3,41 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// migratedSchema counts the migrations of migratingNotes.
-const migratedSchema = 2
+// These count the migrations of migratingNotes and of backfillingNotes.
+const migratedSchema, backfilledSchema = 2, 3
 
-// migration rolls out a release whose migration is rehearsed on every cell. A cell applies it when it is next used.
+// migration rolls out a release that adds a column.
 func (s *session) migration(ctx context.Context, r *Result) error {
+	return s.rollMigration(ctx, r, migratingNotes, migratedSchema)
+}
+
+// backfill rolls out a release that adds a column and fills it in every row.
+func (s *session) backfill(ctx context.Context, r *Result) error {
+	return s.rollMigration(ctx, r, backfillingNotes, backfilledSchema)
+}
+
+// rollMigration rolls out a release that has so many migrations. A cell applies them when it is next used.
+func (s *session) rollMigration(ctx context.Context, r *Result, notes rig.Notes, schema int) error {
 	status, err := s.cli.Details(ctx, s.Fleet)
 	if err != nil {
 		return err
-	} else if status.CellsAt(migratedSchema) > 0 {
+	} else if status.CellsAt(schema) > 0 {
 		return errors.New("the fleet has had the migration already")
 	}
-	if err := s.roll(ctx, r, migratingNotes); err != nil {
+	if err := s.roll(ctx, r, notes); err != nil {
 		return err
 	}
-	if status, err = s.cli.Details(ctx, s.Fleet); status.CellsAt(migratedSchema) == 0 {
+	if status, err = s.cli.Details(ctx, s.Fleet); status.CellsAt(schema) == 0 {
 		r.missf("no cell was migrated")
 	}
-	r.add("migrated", "cells that the traffic has migrated", float64(status.CellsAt(migratedSchema)))
+	r.add("migrated", "cells that the traffic has migrated", float64(status.CellsAt(schema)))
 	return err
 }
 
@@ -39,4 +51,48 @@ func (s *session) migrated(ctx context.Context, r *Result) error {
 		r.missf("only %d of %d cells have the migration", cells, s.Cells)
 	}
 	return context.Cause(ctx)
+}
+
+// fleetMigrate times `fleet migrate`. It first lets the release's judging end, for which the command would otherwise wait.
+func (s *session) fleetMigrate(ctx context.Context, r *Result) error {
+	status := func() (fleet.Status, error) { return rig.JSON[fleet.Status](ctx, s.cli, "status", s.Fleet) }
+	s.sayf("Waiting until the release is no longer judged")
+	before, err := rig.Poll(ctx, status, func(now fleet.Status) bool { return now.JudgedUntil.IsZero() })
+	if err != nil {
+		return err
+	}
+	t, err := s.underTraffic(ctx, s.load(), before.Release, func() (err error) {
+		if before, err = status(); err != nil {
+			return err
+		}
+		s.sayf("Migrating the idle cells")
+		_, err = s.cli.Run(ctx, "fleet", "migrate", s.Fleet, "--wait")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	after, err := status()
+	if err != nil {
+		return err
+	}
+	if len(after.Schemas) != 1 || after.Schemas[0].Cells < s.Cells {
+		r.missf("afterwards the cells' schemas are %+v", after.Schemas)
+	}
+	var behind int
+	for _, schema := range before.Schemas {
+		if !slices.ContainsFunc(after.Schemas, func(now fleet.SchemaStatus) bool { return now.Migrations == schema.Migrations }) {
+			behind += schema.Cells
+		}
+	}
+	if behind == 0 {
+		r.missf("no cell lacked a migration: this step must follow migration or backfill")
+	}
+	r.headline("migrate_s", "fleet migrate", t.took().Seconds())
+	r.headline("behind", "cells that lacked a migration at its start", float64(behind))
+	r.add("cells_per_node_s", "cells migrated by each node in a second, also by the traffic", float64(behind)/float64(max(after.Nodes, 1))/t.took().Seconds())
+	r.describe(t)
+	s.judge(r, t)
+	r.describeStore(t)
+	return nil
 }

@@ -29,8 +29,7 @@ func (s *session) oneCore(ctx context.Context, r *Result) (err error) {
 			return err
 		}
 		figure := Report{Results: []Result{tried}}.Figure
-		cost := func(role string) float64 { return 1e6 * figure(role+"_cores") / figure("answered_per_s") }
-		s.sayf("A request took %.0f µs in the gateway and %.0f µs in the node, and p99.9 was %s ms", cost("gateway"), cost("node"), rounded(figure("p999_ms")))
+		s.sayf("A request took %.0f µs in the gateway and %.0f µs in the node, and p99.9 was %s ms", figure("gateway_us"), figure("node_us"), rounded(figure("p999_ms")))
 		if len(tried.Misses) == 0 || load.Rate == s.Rate {
 			*r = tried
 		}

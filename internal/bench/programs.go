@@ -18,7 +18,10 @@ var (
 	blankingNotes  = rig.Notes{Version: "bad", Fault: "overwrite"}
 	readOnlyNotes  = rig.Notes{Version: "bad", Fault: "writes"}
 	migratingNotes = rig.Notes{Version: "v3", Migration: "ALTER TABLE notes ADD COLUMN starred INTEGER NOT NULL DEFAULT 0"}
-	crashingNotes  = rig.Notes{Version: "bad", Fault: "crash"}
+	// backfillingNotes has migratingNotes's migration too, so it can follow either that or the first release.
+	backfillingNotes = rig.Notes{Version: "v4", Migration: migratingNotes.Migration +
+		"; /* next */ ALTER TABLE notes ADD COLUMN letters INTEGER; UPDATE notes SET letters = length(text)"}
+	crashingNotes = rig.Notes{Version: "bad", Fault: "crash"}
 )
 
 // Programs is a folder of builds. One that is missing is built when it is first needed.
@@ -31,7 +34,7 @@ type Programs struct {
 
 // BuildAll builds every program that a workload can need, for machines that cannot.
 func (p Programs) BuildAll(ctx context.Context) error {
-	for _, notes := range []rig.Notes{notesV1, notesV2, failingNotes, crashingNotes, blankingNotes, readOnlyNotes, migratingNotes} {
+	for _, notes := range []rig.Notes{notesV1, notesV2, failingNotes, crashingNotes, blankingNotes, readOnlyNotes, migratingNotes, backfillingNotes} {
 		if _, err := p.notes(ctx, notes); err != nil {
 			return err
 		}

@@ -42,8 +42,8 @@ func (s *session) purge(ctx context.Context, r *Result) error {
 		r.add("purges_asked_s", fmt.Sprintf("asking for %d purges", many), time.Since(began).Seconds())
 		w.run(command(single+many, "--wait")...)
 		for w.err == nil {
-			var status struct{ Purges *struct{} }
-			if w.decode(w.run("status", s.Fleet, "--json"), &status); status.Purges == nil {
+			var status struct{ Purges struct{ Cells int } }
+			if w.decode(w.run("status", s.Fleet, "--json"), &status); status.Purges.Cells == 0 {
 				break
 			}
 			w.err = pause(ctx, 100*time.Millisecond)

@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/bench/check"
 	"sluice.dev/sluice/internal/bench/plot"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/store"
 )
 
@@ -28,6 +29,8 @@ type Result struct {
 	Failures []string `json:"failures,omitempty"`
 	// Misses has the reasons why the figures do not count.
 	Misses []string `json:"misses,omitempty"`
+	// Trace is the controller's account of a rollout's time.
+	Trace *fleet.Trace `json:"trace,omitempty"`
 	// Store is all that the store did while the step was measured.
 	Store []store.Row `json:"store,omitempty"`
 	// Bill prices that, if the traffic was steady.
@@ -76,11 +79,17 @@ func (r Report) Figure(name string) float64 {
 func (r Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "\n%s\n", r.Step)
 	for _, f := range r.Figures {
-		unit := map[string]string{"s": " s", "ms": " ms", "mb": " MB"}[f.Name[strings.LastIndexByte(f.Name, '_')+1:]]
+		unit := map[string]string{"s": " s", "ms": " ms", "us": " µs", "mb": " MB"}[f.Name[strings.LastIndexByte(f.Name, '_')+1:]]
 		if strings.Contains(f.Name, "_per_") {
 			unit = ""
 		}
 		fmt.Fprintf(w, "  %-48s %12s%s\n", f.Label, grouped(f.Value), unit)
+	}
+	if r.Trace != nil && r.Trace.Steps > 0 {
+		fmt.Fprintf(w, "    trace: %s\n", r.Trace.MeanStep())
+		for _, step := range r.Trace.Slowest {
+			fmt.Fprintf(w, "    trace: %s\n", step)
+		}
 	}
 	for _, row := range r.Store {
 		fmt.Fprintf(w, "    store: %-8s %-8s %9d requests %10.2f MB\n", row.Op, row.Kind, row.Requests, float64(row.BytesIn+row.BytesOut)/1e6)

@@ -11,12 +11,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/bench/check"
 	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/bench/worker"
 )
 
+// mostBystanders bounds the cells that the step restore keeps busy and does not harm.
+const mostBystanders = 10_000
+
 // restore has a release blank the notes of some new cells and add one, and times what it takes to undo that. Their
 // record knows nothing of the harm, so reading them back checks that each is as it was. The seeded cells get the traffic.
+//
+// Further cells are busy under that release without being harmed, and are written after the rollback. The restore must take none of them.
 func (s *session) restore(ctx context.Context, r *Result) error {
 	return s.restoreAfter(ctx, r, func() error { return nil })
 }
@@ -34,7 +40,16 @@ func (s *session) restoreAfter(ctx context.Context, r *Result, mishap func() err
 	if err := witness.Seed(ctx, worker.Population{Target: victims, Sizes: s.Sizes, Width: s.Width}); err != nil {
 		return err
 	}
+	bystanders := traffic.NewClient(s.target(s.Fleet, min(s.Victims, mostBystanders)))
+	defer bystanders.Close()
+	if err := bystanders.Seed(ctx, nil, s.Width); err != nil {
+		return err
+	}
 	bad, err := s.doHarm(ctx, victims)
+	if err == nil {
+		s.sayf("Sending keyed reads and sockets to other cells")
+		err = bystanders.Linger(ctx, s.Width)
+	}
 	if err != nil {
 		return err
 	}
@@ -43,6 +58,9 @@ func (s *session) restoreAfter(ctx context.Context, r *Result, mishap func() err
 	w := stopwatch{session: s, ctx: ctx, result: r}
 	if w.decode(w.measure("rollback", 1, "rollback", s.Fleet, "--wait", "--json"), &undo); w.err != nil {
 		return w.err // The traffic would be harmed too.
+	}
+	if err := bystanders.Seed(ctx, nil, s.Width); err != nil {
+		return err
 	}
 	command := []string{"fleet", "restore", s.Fleet, "--before-release", strconv.Itoa(bad), "--json"}
 	t, err := s.underTraffic(ctx, s.load(), 0, func() error {
@@ -65,11 +83,11 @@ func (s *session) restoreAfter(ctx context.Context, r *Result, mishap func() err
 		r.missf("the release wrote to %d cells; the rollback counted %d, and %d were restored", s.Victims, undo.Undo.Cells, result.Restored)
 	}
 	s.sayf("Checking each of them")
-	if err := witness.ReadBack(ctx); err != nil {
+	if err := errors.Join(witness.ReadBack(ctx), bystanders.ReadBack(ctx, nil, s.Width)); err != nil {
 		return err
 	}
 	verdict, err := witness.Verify(ctx)
-	return errors.Join(err, verdict.Err())
+	return errors.Join(err, verdict.Err(), check.Verify(bystanders.Record()).Err())
 }
 
 // doHarm returns the number of a release that has written to every victim.
@@ -162,9 +180,9 @@ func (w *stopwatch) pastCommands(c pastCell, name string, point time.Time) {
 	w.measure("cell history"+label, readRepeats, "cell", "history", w.Fleet, name)
 	expect(w.measure("cell query --at"+label, readRepeats, command("query", point, count)...), c.before)
 	w.measure("cell export --at"+label, readRepeats, command("export", point, filepath.Join(w.scratch, "past.db"), "--force")...)
-	var restored struct{ Undo time.Time }
+	var restored struct{ ID int }
 	w.decode(w.measure("cell restore"+label, 1, command("restore", point)...), &restored)
 	expect(w.run("cell", "query", w.Fleet, name, count, "--json"), c.before)
-	w.measure("undoing that"+label, 1, command("restore", restored.Undo)...)
+	w.measure("undoing that"+label, 1, "fleet", "restore", w.Fleet, "--undo", strconv.Itoa(restored.ID), "--yes", "--wait")
 	expect(w.run("cell", "query", w.Fleet, name, count, "--json"), c.before+c.after)
 }

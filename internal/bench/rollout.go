@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/worker"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/store"
 )
 
@@ -72,6 +74,7 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 	s.judge(r, t)
 	r.describeMoves(t)
 	r.describeStore(t)
+	s.describePhases(ctx, r, release, t)
 	if i := slices.IndexFunc(after, func(p rig.Process) bool { return p.Release != release }); i >= 0 {
 		r.missf("node %s of release %d outlived the rollout", after[i].Name, after[i].Release)
 	}
@@ -79,6 +82,57 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 		r.missf("%d cells stayed on their host", stayed)
 	}
 	return nil
+}
+
+// describePhases adds the controller's trace of a rollout, and the waits in each of its phases. An older version of Sluice has none.
+func (s *session) describePhases(ctx context.Context, r *Result, release int, t trial) {
+	type line struct {
+		Release int
+		Trace   *fleet.Trace
+	}
+	history, err := rig.JSON[[]line](ctx, s.cli, "rollout", "history", s.Fleet)
+	if err != nil {
+		s.sayf("The rollout's trace could not be read: %v", err)
+	}
+	i := slices.IndexFunc(history, func(l line) bool { return l.Release == release && l.Trace != nil })
+	if i < 0 {
+		return
+	}
+	r.Trace = history[i].Trace
+	for _, phase := range r.Trace.Phases {
+		r.add("phase_"+phase.Name+"_s", "phase: "+phase.Name, phase.Took.Seconds())
+	}
+	r.add("outside_phases_s", "the command's own start, and its wait for the news", (t.took() - r.Trace.Took()).Seconds())
+	for _, phase := range waitsByPhase(r.Trace.Phases, t.fleet.Timeline, t.started.Sub(t.began.at), t.slice) {
+		if phase.waits.Count > 0 {
+			r.add("p999_"+phase.name+"_ms", "wait, p99.9, by phase: "+phase.name, ms(phase.waits.Quantile(0.999)))
+		}
+	}
+}
+
+type phaseWaits struct {
+	name  string
+	waits worker.Histogram
+}
+
+// waitsByPhase gives each slice of a timeline to the phase in which its middle falls, or to a last one for the time after them.
+// The timeline begins at start, counted from the first phase's beginning.
+func waitsByPhase(phases fleet.Parts, timeline []worker.Slice, start, slice time.Duration) []phaseWaits {
+	var byPhase []phaseWaits
+	var ends []time.Duration
+	var end time.Duration
+	for _, phase := range phases {
+		end += phase.Took
+		byPhase, ends = append(byPhase, phaseWaits{name: phase.Name}), append(ends, end)
+	}
+	byPhase = append(byPhase, phaseWaits{name: "afterwards"})
+	for i, s := range timeline {
+		if middle := start + time.Duration(i)*slice + slice/2; middle >= 0 {
+			phase, _ := slices.BinarySearch(ends, middle)
+			byPhase[phase].waits.Add(s.Waits)
+		}
+	}
+	return byPhase
 }
 
 func (r *Result) describeMoves(t trial) {
@@ -175,6 +229,7 @@ func (s *session) rollback(ctx context.Context, r *Result) error {
 	s.judge(r, t)
 	r.describeMoves(t)
 	r.describeStore(t)
+	s.describePhases(ctx, r, before.Release+1, t)
 	return nil
 }
 

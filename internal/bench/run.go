@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/bench/worker"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
@@ -45,6 +45,8 @@ var Steps = map[string]Step{
 	"failing-writes":   {"deploy a release whose writes get 500, and roll it back from its canary", anywhere, badRelease(readOnlyNotes, atCanary)},
 	"rollback":         {"undo the last rollout, under traffic", anywhere, (*session).rollback},
 	"migration":        {"deploy a release with a migration under traffic", anywhere, (*session).migration},
+	"backfill":         {"deploy a release whose migration rewrites every row, under traffic", anywhere, (*session).backfill},
+	"fleet-migrate":    {"after migration or backfill, time `fleet migrate` under traffic", anywhere, (*session).fleetMigrate},
 	"migrated":         {"after migration and read-back, check that every cell has been migrated", anywhere, (*session).migrated},
 	"steady":           {"send traffic for the --hold time", anywhere, (*session).steady},
 	"bill":             {"send traffic for the --bill-over time, and price what the store does", anywhere, (*session).bill},
@@ -87,6 +89,8 @@ type Options struct {
 	Context string
 	// SetStore gives that cluster's store the workload's timing, for the length of the run.
 	SetStore bool
+	// GatewayRoots has the certificates by which clients trust that cluster's gateways, in PEM. The default is the system's.
+	GatewayRoots string
 	// Dir is kept after the run. The default is a temporary folder, which is not.
 	Dir   string
 	Fleet string
@@ -111,8 +115,8 @@ func (o Options) Check(w Workload) error {
 	switch {
 	case len(w.Steps) == 0 || w.Steps[0] != "seed" && (o.Context == "" || o.Crew == nil):
 		return errors.New("the first step must be seed, unless --workers have seeded the --existing cluster")
-	case min(w.Hosts, w.Nodes, w.Cells, w.Victims, w.Width) < 1 || w.Rate <= 0:
-		return errors.New("hosts, nodes, cells, victims, width and rate must be above zero")
+	case min(w.Hosts, w.Nodes, w.Cells, w.Victims, w.Width, w.CellsPerSubscriber) < 1 || w.Rate <= 0:
+		return errors.New("hosts, nodes, cells, victims, width, cells per subscriber and rate must be above zero")
 	case w.Writes < 0 || w.Writes > 1 || w.Warmup <= 0:
 		return errors.New("the share of writes must be from 0 to 1, and the warm-up above zero")
 	case w.StoreLatency < 0 || w.BillOver <= 0:
@@ -121,6 +125,11 @@ func (o Options) Check(w Workload) error {
 		return errors.New("--store-s3-like goes with neither --store-latency nor --store-tail")
 	case min(w.Previews, w.Awake, w.Gateways) < 0:
 		return errors.New("previews and gateways cannot be fewer than none")
+	case o.GatewayRoots != "" && o.Context == "":
+		return errors.New("--gateway-ca is for an --existing cluster")
+	}
+	if err := (traffic.HTTPS{Roots: o.GatewayRoots}).Validate(); err != nil {
+		return fmt.Errorf("--gateway-ca: %w", err)
 	}
 	return nil
 }
@@ -133,7 +142,9 @@ type session struct {
 	cli      rig.CLI
 	scratch  string
 	gateways []string
-	domain   string
+	// https is nil if they speak plain HTTP.
+	https  *traffic.HTTPS
+	domain string
 	// store is nil if the context has no credentials for it.
 	store          *store.Client
 	storeProcesses int
@@ -215,15 +226,10 @@ func (s *session) readContext() error {
 		return err
 	}
 	s.domain = cmp.Or(found.Domain, "localhost")
-	for _, gateway := range found.Gateways {
-		address, err := url.Parse(gateway)
-		if err != nil || address.Scheme != "http" || address.Port() == "" {
-			return fmt.Errorf("%s: gateways must be of the form http://host:port, not %q", s.cli.Context, gateway)
+	if s.gateways == nil { // Or else it has started one of its own.
+		if err := s.useGateways(found.Gateways); err != nil {
+			return fmt.Errorf("%s: %w", s.cli.Context, err)
 		}
-		s.gateways = append(s.gateways, address.Host)
-	}
-	if len(s.gateways) == 0 {
-		return fmt.Errorf("%s names no gateways", s.cli.Context)
 	}
 	if len(found.Store.Endpoints) > 0 {
 		client, err := store.NewClient(found.Store)
@@ -249,6 +255,9 @@ func (s *session) apply(ctx context.Context, watch time.Duration) error {
 		if optional[1] != "" {
 			lines = append(lines, optional[0]+optional[1])
 		}
+	}
+	if s.NoWarmCopies {
+		lines = append(lines, "noWarmCopies: true")
 	}
 	if s.Previews > 0 || slices.Contains(s.Steps, "preview") {
 		lines = append(lines, fmt.Sprintf("previews: {idle: %v, maxAwake: %d}", previewIdle, max(64, s.Previews)))

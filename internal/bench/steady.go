@@ -3,9 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/bench/plot"
@@ -23,18 +20,9 @@ func (s *session) reads(ctx context.Context, r *Result) error {
 
 // hold measures a fleet to which nothing is done.
 func (s *session) hold(ctx context.Context, r *Result, load traffic.Load) error {
-	var processes []rig.Process
-	var before, after map[string]usage
+	var spent spending
 	t, err := s.underTraffic(ctx, load, 0, func() (err error) {
-		if s.Context == "" {
-			processes, err = s.cli.Processes(ctx)
-			processes = append(processes, s.unlisted...)
-		}
-		before = usageByRole(processes)
-		if err == nil {
-			err = pause(ctx, s.Hold-aftermath)
-		}
-		after = usageByRole(processes)
+		spent, err = s.spendingOver(ctx, s.Hold-aftermath)
 		return err
 	})
 	if err != nil {
@@ -68,42 +56,11 @@ func (s *session) hold(ctx context.Context, r *Result, load traffic.Load) error 
 			r.describeBill(billFor(work, t.over.at.Sub(t.began.at), s.storeProcesses, status.Nodes))
 		}
 	}
-	for _, role := range []string{"node", "gateway", "supervisor", "store", "controller"} {
-		if cores := (after[role].cpu - before[role].cpu).Seconds() / t.took().Seconds(); cores > 0 {
-			r.add(role+"_cores", "cores used as "+role, cores)
-			r.add(role+"_memory_mb", "largest "+role+"'s peak memory", float64(after[role].peak)/1e6)
-			if role == "node" {
-				r.headline("requests_per_core_s", "requests for each second of a node's core", rate/cores)
-			}
-		}
+	if spent.gap != nil {
+		s.sayf("The cost of a request is unknown, since not every process could be read: %v", spent.gap)
 	}
+	r.describeCost(spent, s.Fleet, rate)
 	return nil
-}
-
-// usage is the processor time of some processes, and the most memory that one of them has had.
-type usage struct {
-	cpu  time.Duration
-	peak int64
-}
-
-// usageByRole reads Linux's /proc, and finds nothing elsewhere.
-func usageByRole(processes []rig.Process) map[string]usage {
-	const tick = 10 * time.Millisecond
-	field := func(p rig.Process, file, after string, i int) int64 {
-		data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.PID, file))
-		_, rest, _ := strings.Cut(string(data), after)
-		if fields := strings.Fields(rest); i < len(fields) {
-			n, _ := strconv.ParseInt(fields[i], 10, 64)
-			return n
-		}
-		return 0
-	}
-	roles := map[string]usage{}
-	for _, p := range processes {
-		user, system, sum := field(p, "stat", ") ", 11), field(p, "stat", ") ", 12), roles[p.Role]
-		roles[p.Role] = usage{sum.cpu + time.Duration(user+system)*tick, max(sum.peak, field(p, "status", "VmHWM:", 0)<<10)}
-	}
-	return roles
 }
 
 // day ends with half a day's worth of night, for the fleet to shrink in.

@@ -47,12 +47,22 @@ func (s *session) start(ctx context.Context, dir string, own bool) (stop func() 
 	case s.LongTail:
 		options.Args = []string{"--store-tail"}
 	}
+	if own && s.Zones > 0 {
+		options.Args = append(options.Args, "--zones", fmt.Sprint(s.Zones))
+	}
+	if s.HTTPS {
+		options.Args = append(options.Args, "--tls")
+	}
 	local, err := rig.Up(ctx, options)
 	if err != nil {
 		return nil, errors.Join(err, stopStore())
 	}
 	s.cli = local.CLI
-	return func() error { return errors.Join(local.Stop(), stopStore()) }, nil
+	stopGateway, err := s.startSecureGateway(ctx, local)
+	if err != nil {
+		return nil, errors.Join(err, local.Stop(), stopStore())
+	}
+	return func() error { return errors.Join(stopGateway(), local.Stop(), stopStore()) }, nil
 }
 
 // adoptStore gives an existing cluster's store the workload's timing until restore is called, if

@@ -61,7 +61,7 @@ func (s *session) load() traffic.Load {
 	load := traffic.Standard(s.Rate)
 	load.Writes, load.Gateways = s.Writes, s.Gateways
 	if s.Subscribers {
-		load.SubscribeEvery = traffic.OnePercent
+		load.SubscribeEvery = s.CellsPerSubscriber
 	}
 	return load
 }

@@ -16,12 +16,15 @@ type Workload struct {
 	Steps []string `json:"steps"`
 
 	Hosts int `json:"hosts"`
+	// Zones, unless zero, is how many the hosts are in, if this program runs the cluster.
+	Zones int `json:"zones,omitempty"`
 	Nodes int `json:"nodes"`
 	// MaxNodes, if it is above Nodes, lets the fleet grow.
 	MaxNodes int `json:"maxNodes,omitempty"`
-	// Limits and Autoscale are the values of those keys of the fleet file.
-	Limits    string `json:"limits,omitempty"`
-	Autoscale string `json:"autoscale,omitempty"`
+	// Limits, Autoscale and NoWarmCopies are the values of those keys of the fleet file.
+	Limits       string `json:"limits,omitempty"`
+	Autoscale    string `json:"autoscale,omitempty"`
+	NoWarmCopies bool   `json:"noWarmCopies,omitempty"`
 
 	Cells int           `json:"cells"`
 	Sizes traffic.Sizes `json:"sizes"`
@@ -36,6 +39,10 @@ type Workload struct {
 	Rate        float64 `json:"rate"`
 	Writes      float64 `json:"writes"`
 	Subscribers bool    `json:"subscribers"`
+	// CellsPerSubscriber is how many cells there are for each one that has a subscriber.
+	CellsPerSubscriber int `json:"cellsPerSubscriber"`
+	// HTTPS says that clients use it. A cluster that is started for it has TLS between its processes too.
+	HTTPS bool `json:"https,omitempty"`
 	// Gateways, unless zero, is how many of the cluster's get the traffic.
 	Gateways int `json:"gateways,omitempty"`
 	// Settle is how long traffic runs after the seeding. A fleet in service does not have all its data in its logs, as a new one may.
@@ -66,7 +73,7 @@ func Workloads() []Workload {
 		Steps: []string{"seed", "rollout", "wipe", "read-back"},
 		Hosts: 6, Nodes: 6, Cells: 100_000, Victims: 100_000, Width: 1024,
 		Sizes: traffic.Sizes{{Every: 200, Bytes: 300_000}, {Every: 1, Bytes: 3000}},
-		Rate:  5000, Writes: 0.25, Subscribers: true, Settle: 25 * time.Second, Warmup: 10 * time.Second,
+		Rate:  5000, Writes: 0.25, Subscribers: true, CellsPerSubscriber: traffic.OnePercent, Settle: 25 * time.Second, Warmup: 10 * time.Second,
 		StoreLatency: 20 * time.Millisecond, StepWidth: "1", BillOver: 2 * time.Minute,
 	}
 	like := func(name, about string, change func(*Workload)) Workload {
@@ -96,7 +103,7 @@ func Workloads() []Workload {
 			w.Steps = between("kill-relay", "pause-relay", "lose-relay-host")
 		}),
 		like("zone", "Lose 7 of 20 hosts in mid-rollout, and then every host with its disk", func(w *Workload) {
-			w.Hosts, w.Nodes, w.Limits = 20, 40, "{memory: 256MiB, cores: 1}"
+			w.Hosts, w.Zones, w.Nodes, w.Limits = 20, 3, 40, "{memory: 256MiB, cores: 1}"
 			w.Steps = between("lose-zone", "lose-all-hosts")
 		}),
 		like("bad-release", "Deploy releases that fail, crash and fail on writes, and roll each back", func(w *Workload) {
@@ -107,6 +114,14 @@ func Workloads() []Workload {
 		}),
 		like("latency", "Time reads and writes, and count their store requests", func(w *Workload) {
 			w.Steps, w.Hold = between("steady", "reads"), 10*time.Second
+		}),
+		like("cost", "Count the processor time of a request, with each node as lightly loaded as in quillwell", func(w *Workload) {
+			w.Hosts, w.Nodes, w.Cells, w.Rate, w.HTTPS = 2, 18, 300_000, 4000, true
+			w.Steps, w.Hold = []string{"seed", "steady"}, 65*time.Second
+		}),
+		like("idle-sockets", "Send light traffic through a gateway that has 11,000 quiet WebSockets", func(w *Workload) {
+			w.Hosts, w.Nodes, w.Cells, w.CellsPerSubscriber, w.Rate, w.HTTPS = 2, 4, 11_000, 1, 500, true
+			w.Steps, w.Settle, w.Hold = []string{"seed", "steady"}, 0, 45*time.Second
 		}),
 		like("one-node", "Load one node of one core with 100,000 cells", func(w *Workload) {
 			w.Hosts, w.Nodes, w.Rate, w.Limits = 1, 1, 10_000, "{cores: 1}"

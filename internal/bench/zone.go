@@ -22,6 +22,7 @@ func (s *session) loseZone(ctx context.Context, r *Result) error {
 	if err != nil {
 		return err
 	}
+	s.awaitCopies(ctx, r)
 	t, err := s.underTraffic(ctx, s.load(), release, func() error {
 		s.sayf("Rolling out release %d, and losing a zone meanwhile", release)
 		group, ctx := errgroup.WithContext(ctx)
@@ -52,15 +53,38 @@ func (s *session) loseZone(ctx context.Context, r *Result) error {
 	return nil
 }
 
+// zoneOf returns 7 hosts in 20: the relay's, then the others of its zone, then any.
 func zoneOf(processes []rig.Process) (hosts []string) {
-	for _, p := range processes {
-		if p.Role == "supervisor" && p.Relay {
-			hosts = slices.Insert(hosts, 0, p.Host)
-		} else if p.Role == "supervisor" {
-			hosts = append(hosts, p.Host)
-		}
+	supervisors := slices.DeleteFunc(slices.Clone(processes), func(p rig.Process) bool { return p.Role != "supervisor" })
+	var relay rig.Process
+	if i := slices.IndexFunc(supervisors, func(p rig.Process) bool { return p.Relay }); i >= 0 {
+		relay = supervisors[i]
 	}
-	return hosts[:(7*len(hosts)+10)/20]
+	rank := func(p rig.Process) int {
+		switch {
+		case p.Relay:
+			return 0
+		case p.Zone == relay.Zone:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(supervisors, func(a, b rig.Process) int { return rank(a) - rank(b) })
+	for _, p := range supervisors[:(7*len(supervisors)+10)/20] {
+		hosts = append(hosts, p.Host)
+	}
+	return hosts
+}
+
+// awaitCopies lets hosts catch up with the seeding, or with the steps before. A fleet that has run for some minutes has all its copies.
+func (s *session) awaitCopies(ctx context.Context, r *Result) {
+	const patience, enough = 3 * time.Minute, 0.99
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	status, _ := s.cli.Await(ctx, s.Fleet, func(s rig.Status) bool { return s.WarmCopies == nil || s.WarmCopies.Covered >= enough }) // The step goes on with fewer.
+	if status.WarmCopies != nil {
+		r.add("covered_percent", "per cent of the cells had a warm copy", 100*status.WarmCopies.Covered)
+	}
 }
 
 // freeze stops some hosts' processes, and kills them later. Had they been killed at once, their
@@ -96,7 +120,10 @@ func loseAllHosts(ctx context.Context, i injection) error {
 	return errors.Join(rig.KillAndWipe(ctx, lost...), pause(ctx, silence))
 }
 
-var recovery = regexp.MustCompile(`^recovering \d+ ranges of (\S+) to ([^:]+):`)
+var (
+	recovery   = regexp.MustCompile(`^recovering \d+ ranges of (\S+) to ([^:]+):`)
+	succession = regexp.MustCompile(`all cells from (\S+) to ([^\s,]+)`)
+)
 
 // casualties returns the nodes that have been recovered since some time, and those that took their cells.
 func (s *session) casualties(ctx context.Context, since time.Time) []string {
@@ -105,11 +132,27 @@ func (s *session) casualties(ctx context.Context, since time.Time) []string {
 		Message string    `json:"message"`
 	}
 	events, _ := rig.JSON[[]event](ctx, s.cli, "events", s.Fleet) // Amid faults, the rest is still worth measuring.
-	nodes := map[string]bool{}
+	var messages []string
 	for _, e := range events {
-		if found := recovery.FindStringSubmatch(e.Message); found != nil && e.Time.After(since) {
+		if e.Time.After(since) {
+			messages = append(messages, e.Message)
+		}
+	}
+	return casualtiesIn(messages)
+}
+
+// casualtiesIn follows the lost cells through a rollout, which may hand them on while gateways are still sending the requests that they held.
+func casualtiesIn(events []string) []string {
+	nodes := map[string]bool{}
+	for _, message := range events {
+		if found := recovery.FindStringSubmatch(message); found != nil {
 			for _, name := range append(strings.Split(found[2], ", "), found[1]) {
 				nodes[name] = true
+			}
+		}
+		for _, move := range succession.FindAllStringSubmatch(message, -1) {
+			if from, to := move[1], move[2]; nodes[from] {
+				nodes[to] = true
 			}
 		}
 	}

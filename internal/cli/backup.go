@@ -14,13 +14,12 @@ import (
 	"sluice.dev/sluice/internal/backup"
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/controller/admin"
-	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 func backupCommand(g *globals) *cobra.Command {
 	return commandGroup("backup", "Copy a fleet's cells to a folder or a bucket, and back",
-		backupCreateCommand(g), backupRestoreCommand(g), backupListCommand(g), backupVerifyCommand(g))
+		backupCreateCommand(g), backupRestoreCommand(g), backupCancelCommand(g), backupListCommand(g), backupVerifyCommand(g))
 }
 
 // archiveFlags say how to reach a place that is given as s3://BUCKET/PREFIX.
@@ -61,6 +60,7 @@ func verified(cmd *cobra.Command, archive backup.Archive, id string) (backup.Bac
 	} else if err != nil {
 		return b, err
 	}
+	warnOfMail(cmd, b)
 	return b, showShare(cmd, "verifying", func(progress backup.Progress) error { return archive.Verify(cmd.Context(), b, progress) })
 }
 
@@ -89,6 +89,15 @@ type backupLine struct {
 	Unread map[string]string `json:"unread,omitempty"`
 	// UnreadRanges is by the ranges' names.
 	UnreadRanges map[string]string `json:"unreadRanges,omitempty"`
+	// MailWarning is empty if a restore loses and repeats no mail.
+	MailWarning string `json:"mailWarning,omitempty"`
+}
+
+// warnOfMail says what the backup lacks of it, if anything.
+func warnOfMail(cmd *cobra.Command, b backup.Backup) {
+	if warning := b.MailWarning(); warning != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s.\n", printable(warning))
+	}
 }
 
 func lineOf(b backup.Backup) backupLine {
@@ -96,7 +105,7 @@ func lineOf(b backup.Backup) backupLine {
 	for span, cause := range b.UnreadRanges {
 		ranges[span.String()] = cause
 	}
-	return backupLine{b.ID(), b.Fleet, b.Began, b.Cells, b.Bytes, b.Unread, ranges}
+	return backupLine{b.ID(), b.Fleet, b.Began, b.Cells, b.Bytes, b.Unread, ranges, b.MailWarning()}
 }
 
 func (l backupLine) String() string {
@@ -109,6 +118,13 @@ func lack(b backup.Backup) error {
 		return errors.New(what)
 	}
 	return nil
+}
+
+func (l backupLine) mail() string {
+	if l.MailWarning != "" {
+		return "partial"
+	}
+	return "whole"
 }
 
 func (l backupLine) unread() string {
@@ -129,6 +145,9 @@ func backupCreateCommand(g *globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if layout.Loading != "" {
+			return fmt.Errorf("no backup was made, since backup %s is being restored into %s, and only some of its cells may be in place", printable(layout.Loading), args[0])
+		}
 		var made backup.Created
 		err = showShare(s.cmd, "backing up", func(progress backup.Progress) (err error) {
 			made, err = archive.Create(ctx, args[0], layout, s.Transfer(args[0], layout.ID), progress)
@@ -139,60 +158,26 @@ func backupCreateCommand(g *globals) *cobra.Command {
 		}
 		result := struct {
 			backupLine
-			ChangedCells int   `json:"changedCells"`
-			NewBytes     int64 `json:"newBytes"`
-		}{lineOf(made.Backup), made.ChangedCells, made.NewBytes}
-		return errors.Join(say(s, result, "%s; %d were new or changed, and took %s", result.backupLine, made.ChangedCells, fleet.Bytes(made.NewBytes)), lack(made.Backup))
+			ChangedCells int           `json:"changedCells"`
+			NewBytes     int64         `json:"newBytes"`
+			MailPaused   time.Duration `json:"mailPaused"`
+		}{lineOf(made.Backup), made.ChangedCells, made.NewBytes, made.MailPaused}
+		text := fmt.Sprintf("%s; %d were new or changed, and took %s", result.backupLine, made.ChangedCells, fleet.Bytes(made.NewBytes))
+		if made.MailPaused > 0 {
+			text += fmt.Sprintf("; mail was paused for %v", made.MailPaused.Round(time.Millisecond))
+		}
+		err = errors.Join(say(s, result, "%s", text), lack(made.Backup))
+		if made.MailKeptArriving() {
+			return errors.Join(err, errors.New(made.MailWarning()))
+		}
+		warnOfMail(s.cmd, made.Backup)
+		return err
 	}))
 }
 
 func addBackupID(cmd *cobra.Command, id *string) *cobra.Command {
 	cmd.Flags().StringVar(id, "backup", "", "the `ID` of the backup (default: the newest)")
 	return cmd
-}
-
-func backupRestoreCommand(g *globals) *cobra.Command {
-	var place archiveFlags
-	var id string
-	var replace, force bool
-	cmd := clientCommand(g, "restore FLEET SOURCE", "Verify a backup, and put its cells into a fleet", func(ctx context.Context, s session, args []string) error {
-		archive, err := place.open(args[1])
-		if err != nil {
-			return err
-		}
-		ref := admin.Ref{Fleet: args[0]}
-		layout, err := admin.GetLayout.Call(ctx, s.Client, ref)
-		if err != nil {
-			return err
-		}
-		if len(layout.Damaged) > 0 {
-			return fmt.Errorf("nothing was restored, since %s cannot serve %w", args[0], layout.Damaged)
-		}
-		if !replace {
-			if page, err := admin.ListCells.Call(ctx, s.Client, admin.CellFilter{Ref: ref, Filter: cellops.Filter{Limit: 1}}); err != nil {
-				return err
-			} else if len(page.Cells) > 0 {
-				return fmt.Errorf("%s has cells, so nothing was restored: restore into a new fleet, or add --replace", args[0])
-			}
-		}
-		b, err := verified(s.cmd, archive, id)
-		if err != nil {
-			return fmt.Errorf("nothing was restored: %w", err)
-		}
-		if objection := b.Objection(layout.Migrations); objection != "" && !force {
-			return fmt.Errorf("nothing was restored from backup %s: %s (--force overrules this)", b.ID(), objection)
-		}
-		err = showShare(s.cmd, "restoring", func(progress backup.Progress) error {
-			return archive.Restore(ctx, b, layout, s.Transfer(args[0], layout.ID), replace, progress)
-		})
-		if err != nil {
-			return fmt.Errorf("some cells may not have been restored (run this again with --replace): %w", err)
-		}
-		return say(s, lineOf(b), "%s: restored %d cells from backup %s", args[0], b.Cells, b.ID())
-	})
-	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite the fleet's cells that the backup has too")
-	cmd.Flags().BoolVar(&force, "force", false, "restore although migrations disagree, or the backup lacks cells that could not be read")
-	return place.add(addBackupID(cmd, &id))
 }
 
 func backupListCommand(g *globals) *cobra.Command {
@@ -214,8 +199,8 @@ func backupListCommand(g *globals) *cobra.Command {
 			}
 		}
 		return errors.Join(err, report(cmd, g, lines, func(w io.Writer) {
-			printTable(w, "ID\tFLEET\tCELLS\tSIZE\tUNREAD", lines, func(l backupLine) []any {
-				return []any{l.ID, l.Fleet, l.Cells, fleet.Bytes(l.Bytes), l.unread()}
+			printTable(w, "ID\tFLEET\tCELLS\tSIZE\tUNREAD\tMAIL", lines, func(l backupLine) []any {
+				return []any{l.ID, l.Fleet, l.Cells, fleet.Bytes(l.Bytes), l.unread(), l.mail()}
 			})
 		}))
 	}})

@@ -39,7 +39,7 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	var o bench.Options
 	var existing bool
 	var workers []string
-	var plot string
+	var plot, gatewayCA string
 	cmd := &cobra.Command{Use: w.Name, Short: w.About, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) (err error) {
 		if existing {
 			o.Context = g.contextPath()
@@ -50,6 +50,13 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 		}
 		if o.Crew, err = dialWorkers(workers); err != nil {
 			return err
+		}
+		if gatewayCA != "" {
+			roots, err := os.ReadFile(gatewayCA)
+			if err != nil {
+				return badInput("--gateway-ca: %w", err)
+			}
+			o.GatewayRoots = string(roots)
 		}
 		if err := o.Check(w); err != nil {
 			return badInput("%w", err)
@@ -69,6 +76,7 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringSliceVar(&w.Steps, "steps", w.Steps, "the steps to run, in order")
+	f.BoolVar(&w.NoWarmCopies, "no-warm-copies", false, "run the fleet without warm copies")
 	f.DurationVar(&w.Watch, "watch", w.Watch, "how long a rollout watches its canary")
 	f.BoolVar(&w.ReplaceHosts, "replace-hosts", false, "move every cell to another host in a rollout")
 	f.StringVar(&w.StepWidth, "step-width", w.StepWidth, "how many nodes' cells a step of a rollout moves: a `number`, or auto")
@@ -88,7 +96,9 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 
 	f.Float64Var(&w.Rate, "rate", w.Rate, "requests a second, over all workers")
 	f.Float64Var(&w.Writes, "writes", w.Writes, "the share of requests that write")
-	f.BoolVar(&w.Subscribers, "subscribers", w.Subscribers, "keep a WebSocket open on 1% of cells")
+	f.BoolVar(&w.Subscribers, "subscribers", w.Subscribers, "keep a WebSocket open on some cells")
+	f.IntVar(&w.CellsPerSubscriber, "cells-per-subscriber", w.CellsPerSubscriber, "one in so many cells has that WebSocket")
+	f.BoolVar(&w.HTTPS, "https", w.HTTPS, "have clients use HTTPS, as they do anyway if an --existing cluster's gateways have such URLs")
 	f.IntVar(&w.Gateways, "gateways", 0, "send the traffic through only this many of the gateways")
 	f.DurationVar(&w.Settle, "settle", w.Settle, "how long traffic runs after the seeding, unmeasured")
 	f.DurationVar(&w.Warmup, "warmup", w.Warmup, "how long traffic runs before each step is measured")
@@ -102,6 +112,7 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	f.BoolVar(&w.S3Like, "store-s3-like", false, s3LikeUsage)
 	f.StringVar(&o.Dir, "dir", "", "keep the started cluster's data and logs in this `folder`")
 	f.BoolVar(&existing, "existing", false, "use the cluster that --context names, and start none; only the --store flags that are given change its store")
+	f.StringVar(&gatewayCA, "gateway-ca", "", "trust that cluster's gateways by the certificates in this PEM `file`, and not by the system's")
 	f.StringSliceVar(&workers, "workers", nil, "send the traffic from the workers at these `addresses`")
 	f.StringVar(&o.Programs.Source, "source", "", "measure the Sluice that is built from this `folder`")
 	f.StringVar(&o.Programs.Dir, "programs", "", "measure the programs in this `folder`, building those that it lacks")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +45,7 @@ func exportCell(ctx context.Context, s session, cell admin.CellRef, path string,
 	return say(s, cell, "%s: saved as %s", printable(cell.Cell), path)
 }
 
-func importCell(ctx context.Context, s session, cell admin.CellRef, path string, replace bool) error {
+func importCell(ctx context.Context, s session, cell admin.CellRef, path string, options admin.ImportOptions) error {
 	// SQLite keeps a journal beside the file itself, not beside a link to it.
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -62,8 +63,15 @@ func importCell(ctx context.Context, s session, cell admin.CellRef, path string,
 		return badInput("%w", err)
 	}
 	defer file.Close()
-	switch err := s.Import(ctx, cell, io.NewSectionReader(file, 0, info.Size()), replace); {
-	case refusalStatus(err) == http.StatusConflict && !replace:
+	if options.Key != "" { // Another file under the same key is no repeat.
+		sum := sha256.New()
+		if _, err := io.Copy(sum, file); err != nil {
+			return badInput("%w", err)
+		}
+		options.Key = fmt.Sprintf("import %x %s", sum.Sum(nil), options.Key)
+	}
+	switch err := s.Import(ctx, cell, io.NewSectionReader(file, 0, info.Size()), options); {
+	case refusalStatus(err) == http.StatusConflict && !options.Replace:
 		return fmt.Errorf("%w (--replace overwrites a cell)", err)
 	case err != nil:
 		return err

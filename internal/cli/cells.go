@@ -19,7 +19,8 @@ import (
 )
 
 func cellCommand(g *globals) *cobra.Command {
-	var overwrite, replace bool
+	var overwrite bool
+	var importing admin.ImportOptions
 	var past pointFlags
 	export := oneCellCommand(g, "export FLEET CELL FILE", "Save a cell as an ordinary SQLite file, or to - for standard output", func(ctx context.Context, s session, cell admin.CellRef, args []string) error {
 		cell.Past = past.point()
@@ -27,9 +28,11 @@ func cellCommand(g *globals) *cobra.Command {
 	})
 	export.Flags().BoolVar(&overwrite, "force", false, "overwrite FILE if it exists")
 	load := oneCellCommand(g, "import FLEET CELL FILE", "Make a SQLite file the content of a cell", func(ctx context.Context, s session, cell admin.CellRef, args []string) error {
-		return importCell(ctx, s, cell, args[0], replace)
+		return importCell(ctx, s, cell, args[0], importing)
 	})
-	load.Flags().BoolVar(&replace, "replace", false, "replace a cell that is not empty")
+	load.Flags().BoolVar(&importing.Replace, "replace", false, "replace a cell that is not empty")
+	load.Flags().BoolVar(&importing.Force, "force", false, "import a file that does not fit the app's schema, or needs what Sluice's SQLite lacks")
+	(*keyFlag)(&importing.Key).add(load, "and the same file within ten minutes")
 	query := oneCellCommand(g, "query FLEET CELL SQL", "Run a statement that writes nothing", func(ctx context.Context, s session, cell admin.CellRef, args []string) error {
 		cell.Past = past.point()
 		return queryCell(ctx, s, cell, args)
@@ -50,7 +53,13 @@ func oneCellCommand(g *globals, use, short string, run func(context.Context, ses
 		if err := keyspace.CheckName(args[1]); err != nil {
 			return badInput("%w", err)
 		}
-		return run(ctx, s, admin.CellRef{Ref: admin.Ref{Fleet: args[0]}, Target: cellops.Target{Cell: args[1]}}, args[2:])
+		// The command may wait for an answer or try again, while the fleet is deleted and made again.
+		ref := admin.Ref{Fleet: args[0]}
+		described, err := admin.Describe.Call(ctx, s.Client, ref)
+		if err != nil {
+			return err
+		}
+		return run(ctx, s, admin.CellRef{Ref: ref, Pin: admin.Pin{ID: described.ID}, Target: cellops.Target{Cell: args[1]}}, args[2:])
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 type deleting struct {
 	waiting
 	yes, purge bool
+	key        keyFlag
 }
 
 func cellDeleteCommand(g *globals) *cobra.Command {
@@ -22,6 +23,7 @@ func cellDeleteCommand(g *globals) *cobra.Command {
 	cmd := oneCellCommand(g, "delete FLEET CELL", "Delete a cell's data, timers and sockets", d.run)
 	cmd.Flags().BoolVarP(&d.yes, "yes", "y", false, "do not ask")
 	cmd.Flags().BoolVar(&d.purge, "purge", false, "also erase its history, its bytes and its name from the store and the hosts")
+	d.key.add(cmd, "within ten minutes, or at any time with --purge")
 	return d.addFlags(cmd, "the purge is done")
 }
 
@@ -30,12 +32,6 @@ func (d *deleting) run(ctx context.Context, s session, cell admin.CellRef, _ []s
 		return badInput("only a purge can be waited for: add --purge")
 	}
 	if !d.yes {
-		// The question may stay open while the fleet is made again.
-		described, err := admin.Describe.Call(ctx, s.Client, cell.Ref)
-		if err != nil {
-			return err
-		}
-		cell.ID = described.ID
 		question := "This deletes cell %q of %s. `sluice cell restore` can bring it back for as long as the history has it."
 		if d.purge {
 			question = "This erases cell %q of %s and all its history. Only a backup can bring it back."
@@ -47,7 +43,13 @@ func (d *deleting) run(ctx context.Context, s session, cell admin.CellRef, _ []s
 	if d.purge {
 		return d.erase(ctx, s, cell)
 	}
-	if err := s.DeleteCell(ctx, cell); err != nil {
+	var err error
+	if d.key != "" {
+		err = s.DeleteCellOnce(ctx, cell, "delete "+string(d.key))
+	} else {
+		err = s.DeleteCell(ctx, cell)
+	}
+	if err != nil {
 		return err
 	}
 	return say(s, cell, "%s: deleted", printable(cell.Cell))
@@ -57,10 +59,14 @@ func (d *deleting) run(ctx context.Context, s session, cell admin.CellRef, _ []s
 type purged struct {
 	admin.CellPurge
 	admin.PurgeProgress
+	waited
 }
 
 func (d *deleting) erase(ctx context.Context, s session, cell admin.CellRef) (err error) {
 	p := purged{CellPurge: admin.CellPurge{PurgeRef: admin.PurgeRef{Ref: cell.Ref, Pin: cell.Pin, Purge: purge.NewID()}, Cell: cell.Cell}}
+	if d.key != "" {
+		p.Purge = purge.KeyedID(string(d.key), cell.Cell)
+	}
 	if p.PurgeRef, err = admin.PurgeCell.Call(ctx, s.Client, p.CellPurge); err != nil {
 		return err
 	}
@@ -78,8 +84,10 @@ func (d *deleting) erase(ctx context.Context, s session, cell admin.CellRef) (er
 		})
 		return err
 	})
-	if progress.close(); err != nil {
-		return err
+	progress.close()
+	p.waited = d.ended(err)
+	if err != nil {
+		return failWith(s, p, err)
 	}
 	return say(s, p, "%s: purged, in %.1fs%s", printable(cell.Cell), time.Since(progress.began).Seconds(),
 		textIf(len(p.Away) > 0, "\nThese hosts are away, and erase their copies when they return: "+strings.Join(p.Away, ", ")))

@@ -113,8 +113,10 @@ func deployCommand(g *globals) *cobra.Command {
 		o      ordering
 		wanted admin.Program
 		dry    bool
+		key    keyFlag
 	)
 	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable or a Go package", func(ctx context.Context, s session, args []string) error {
+		began := time.Now()
 		// A wrong name is found out before the build and the upload.
 		order, err := o.forProgram(ctx, s, args[0])
 		if isNotFound(err) {
@@ -129,15 +131,17 @@ func deployCommand(g *globals) *cobra.Command {
 		if dry {
 			return dryRun(ctx, s, change, time.Duration(w.timeout))
 		}
-		receipt, err := admin.Deploy.Call(ctx, s.Client, change)
+		change.Join, change.Upload = true, time.Since(began)
+		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key)))
 		if err != nil {
 			return err
 		}
-		return w.follow(ctx, s, receipt)
+		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().BoolVar(&wanted.ReplaceHosts, "replace-hosts", false, "move every cell to another host")
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad")
+	key.add(cmd, "and the same program")
 	ship.addFlags(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)
 }

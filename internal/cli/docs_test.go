@@ -174,8 +174,10 @@ func TestEveryLinkInTheDocsLeadsSomewhere(t *testing.T) {
 // source tree, on a cluster whose fleet "notes" serves the example app.
 func TestRunTheCommandsInTheDocs(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("needs curl")
+	for _, tool := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skip("needs " + tool)
+		}
 	}
 	c := testcluster.Start(t, rig.Options{})
 	dir := t.TempDir()

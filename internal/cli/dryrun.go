@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -19,28 +21,46 @@ func dryRun(ctx context.Context, s session, change admin.Change[admin.Program], 
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	var result fleet.DryRun
-	progress := newProgress(s.cmd.ErrOrStderr())
-	for !result.Done {
-		latest, err := admin.DryRun.Call(ctx, s.Client, change)
-		if err == nil {
-			if result = latest; !latest.Done {
-				progress.screen.set(func() string { return "dry run: " + printable(latest.Reason) })
-				err = clock.Sleep(ctx, clock.System(), pollPause)
-			}
+	result, err := awaitDryRun(ctx, s, change)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = fmt.Errorf("the dry run was given up: %s", result.Reason)
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = admin.EndingTimeout.Because(err)
 		}
-		if err != nil {
-			if progress.close(); ctx.Err() != nil {
-				return fmt.Errorf("the dry run was given up: %s", result.Reason)
-			}
-			return err
-		}
-	}
-	progress.close()
-	if err := show(s, result, func(w io.Writer) { printDryRun(w, change.Fleet, result) }); err != nil || result.Verdict == "" {
+		return failWith(s, rehearsed{result, waited{admin.EndingOf(err)}}, err)
+	case err != nil:
 		return err
+	case result.Verdict != "":
+		err = admin.EndingVerdict.Because(fmt.Errorf("a release of this program would be judged bad: %s", result.Verdict))
 	}
-	return fmt.Errorf("a release of this program would be judged bad: %s", result.Verdict)
+	return cmp.Or(show(s, rehearsed{result, waited{admin.EndingOf(err)}}, func(w io.Writer) { printDryRun(w, change.Fleet, result) }), err)
+}
+
+// rehearsed is the result of `deploy --dry-run`.
+type rehearsed struct {
+	fleet.DryRun
+	waited
+}
+
+// awaitDryRun returns the last that it heard of the rehearsal, also with an error.
+func awaitDryRun(ctx context.Context, s session, change admin.Change[admin.Program]) (last fleet.DryRun, _ error) {
+	progress := newProgress(s.cmd.ErrOrStderr())
+	defer progress.close()
+	for {
+		latest, err := admin.DryRun.Call(ctx, s.Client, change)
+		if err != nil {
+			return last, err
+		}
+		if latest.Done {
+			return latest, nil
+		}
+		last = latest
+		progress.screen.set(func() string { return "dry run: " + printable(latest.Reason) })
+		if err := clock.Sleep(ctx, clock.System(), pollPause); err != nil {
+			return last, err
+		}
+	}
 }
 
 func printRehearsal(w io.Writer, r fleet.Rehearsal) {
@@ -48,8 +68,11 @@ func printRehearsal(w io.Writer, r fleet.Rehearsal) {
 	printTable(w, "REHEARSED\tTRIED\tFAILED\tEXCUSED\tDIFFERED", rows, func(r fleet.RouteTrials) []any {
 		return []any{r.Route, r.Tried, r.Failed, r.Excused, r.Differed}
 	})
-	if changed := changedAnswers(&r); changed != "" {
-		fmt.Fprintln(w, changed)
+	if r.Cells.Alike > 0 {
+		fmt.Fprintf(w, "The migrations touch no row, so %d of the cells passed by the trial of another with the same schema.\n", r.Cells.Alike)
+	}
+	if warning := changedAnswers(&r); warning != "" {
+		fmt.Fprintln(w, warning)
 	}
 }
 

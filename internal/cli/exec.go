@@ -17,12 +17,12 @@ import (
 )
 
 func cellExecCommand(g *globals) *cobra.Command {
-	var key string
+	var key keyFlag
 	cmd := oneCellCommand(g, "exec FLEET CELL SQL", "Run one statement that writes, to repair a cell", func(ctx context.Context, s session, cell admin.CellRef, args []string) error {
 		if cell.SQL = args[0]; !utf8.ValidString(cell.SQL) { // JSON would quietly change it.
 			return badInput("the statement is not UTF-8")
 		}
-		order := admin.CellStatement{CellRef: cell, Key: cmp.Or(key, rand.Text())}
+		order := admin.CellStatement{CellRef: cell, Key: cmp.Or(string(key), rand.Text())}
 		effect, err := admin.ExecCell.Call(ctx, s.Client, order)
 		if refusal, refused := errors.AsType[*rpc.Error](err); err != nil && (!refused || refusal.Status >= http.StatusInternalServerError) {
 			return fmt.Errorf("%w; it may or may not have taken effect: within ten minutes, it is safe to repeat with --key %q", err, order.Key)
@@ -31,7 +31,7 @@ func cellExecCommand(g *globals) *cobra.Command {
 		}
 		return say(s, effect, "%s: %s", printable(cell.Cell), describeEffect(effect))
 	})
-	cmd.Flags().StringVar(&key, "key", "", "take effect once, however often the command is repeated with this `text` within ten minutes")
+	key.add(cmd, "within ten minutes")
 	return cmd
 }
 

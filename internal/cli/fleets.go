@@ -28,9 +28,11 @@ func fleetCommand(g *globals) *cobra.Command {
 		return w.deleteFleet(ctx, s, d)
 	})
 	remove.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
-	return commandGroup("fleet", "List, restore or delete fleets",
+	return commandGroup("fleet", "List, migrate, restore or delete fleets",
 		clientCommand(g, "list", "List the fleets", listFleets),
+		fleetMigrateCommand(g),
 		fleetRestoreCommand(g),
+		fleetRestoresCommand(g),
 		w.addFlags(o.addID(remove), allGone),
 	)
 }
@@ -63,17 +65,20 @@ func fleetState(f admin.Summary) string {
 func (w *waiting) deleteFleet(ctx context.Context, s session, d admin.Description) error {
 	receipt := admin.Receipt{Fleet: d.Name, ID: d.ID}
 	_, err := admin.Delete.Call(ctx, s.Client, admin.NewChange(d.Name, d.ID))
-	if err == nil && w.asked() {
-		err = w.until(ctx, s, func() string { return d.Name + " is being deleted" }, func(ctx context.Context) error {
-			query := admin.StatusQuery{Ref: admin.Ref{Fleet: d.Name}, Pin: admin.Pin{ID: d.ID}, Brief: true}
-			return s.Watch(ctx, query, func(fleet.Status) (bool, error) { return false, nil })
-		})
-	}
 	if err != nil && !isNotFound(err) {
 		return err
 	}
 	if err == nil && !w.asked() {
 		return say(s, receipt, "%s: being deleted", d.Name)
 	}
-	return say(s, receipt, "%s: deleted", d.Name)
+	if err == nil {
+		err = w.until(ctx, s, func() string { return d.Name + " is being deleted" }, func(ctx context.Context) error {
+			query := admin.StatusQuery{Ref: admin.Ref{Fleet: d.Name}, Pin: admin.Pin{ID: d.ID}, Brief: true}
+			return s.Watch(ctx, query, func(fleet.Status) (bool, error) { return false, nil })
+		})
+	}
+	if err != nil && !isNotFound(err) {
+		return failWith(s, changed{receipt, w.ended(err)}, err)
+	}
+	return say(s, changed{receipt, w.ended(nil)}, "%s: deleted", d.Name)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"strings"
 	"time"
 
@@ -35,22 +34,35 @@ func (p *pointFlags) add(cmd *cobra.Command) *cobra.Command {
 }
 
 func (p *pointFlags) point() cellops.Point {
-	return cellops.Point{At: time.Time(p.at), BeforeRelease: int(p.before)}
+	return cellops.Point{At: p.at.time, BeforeRelease: int(p.before)}
 }
 
 // timeFlag is a whole second.
-type timeFlag time.Time
+type timeFlag struct {
+	time time.Time
+	// ago is set if it was given as a distance from the present.
+	ago time.Duration
+}
 
 const timeForms = `2027-01-31T14:05:00Z, "2027-01-31 14:05:00" in local time, or 10m for ten minutes ago`
 
 func (f *timeFlag) Set(text string) error {
 	t, err := parseTime(text, time.Now())
-	*f = timeFlag(t.Truncate(time.Second))
+	*f = timeFlag{t.Truncate(time.Second), parseAgo(text)}
 	return err
 }
 
+// parseAgo returns zero for text that is no distance from the present.
+func parseAgo(text string) time.Duration {
+	ago, err := fleet.ParseDuration(strings.TrimPrefix(strings.TrimSuffix(text, " ago"), "-"))
+	if err != nil {
+		return 0
+	}
+	return ago
+}
+
 func parseTime(text string, now time.Time) (time.Time, error) {
-	if ago, err := fleet.ParseDuration(strings.TrimPrefix(strings.TrimSuffix(text, " ago"), "-")); err == nil && ago > 0 {
+	if ago := parseAgo(text); ago > 0 {
 		return now.Add(-ago), nil
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04"} {
@@ -64,7 +76,7 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	return time.Time{}, errors.New("want " + timeForms)
 }
 
-func (f *timeFlag) String() string { return localTime(time.Time(*f)) }
+func (f *timeFlag) String() string { return localTime(f.time) }
 
 func (*timeFlag) Type() string { return "time" }
 
@@ -78,60 +90,73 @@ func showCellHistory(ctx context.Context, s session, cell admin.CellRef, _ []str
 			fmt.Fprintf(w, "Nothing has written to %s since %s.\n", printable(cell.Cell), localTime(history.Since))
 			return
 		}
-		printTable(w, "RELEASE\tFIRST\tLAST\tCOMMITS\tSIZE AFTER", history.Writers, func(r cellops.Writer) []any {
-			return []any{r.Release, localTime(r.First), localTime(r.Last), r.Commits, cmp.Or(textIf(r.Bytes == 0, "deleted"), fleet.Bytes(r.Bytes).String())}
+		printTable(w, "RELEASE\tBY\tFIRST\tLAST\tCOMMITS\tSIZE AFTER", history.Writers, func(r cellops.Writer) []any {
+			return []any{r.Release, describeOrigin(r.Origin), localTime(r.First), localTime(r.Last), r.Commits, cmp.Or(textIf(r.Bytes == 0, "deleted"), fleet.Bytes(r.Bytes).String())}
 		})
 		fmt.Fprintf(w, "\nThe history begins at %s.\n", localTime(history.Since))
 	})
 }
 
+// describeOrigin returns nothing for commits that an earlier version stored.
+func describeOrigin(o cellops.Origin) string {
+	switch {
+	case o.Maker == cellops.ByUnknown:
+		return ""
+	case o.Maker == cellops.ByRestore:
+		return fmt.Sprint("restore ", o.Restore)
+	case o.Maker == cellops.ByMigration && o.Impact == cellops.SchemaAdded:
+		return "migration (schema only)"
+	}
+	return o.Maker.String()
+}
+
 func cellRestoreCommand(g *globals) *cobra.Command {
-	var past pointFlags
-	var key string
+	var f scopeFlags
 	cmd := oneCellCommand(g, "restore FLEET CELL", "Make a cell as it was, also one that has been deleted", func(ctx context.Context, s session, cell admin.CellRef, _ []string) error {
-		cell.Past = past.point()
-		return restoreCell(ctx, s, admin.CellRestoration{CellRef: cell, Key: cmp.Or(key, rand.Text())})
+		cell.Past = f.past.point()
+		return orOutdated(restoreCell(ctx, s, admin.CellRestoration{
+			CellRef: cell, Key: cmp.Or(f.key, rand.Text()), Through: int(f.through), Ago: f.past.at.ago,
+			IncludeMigrated: f.includeMigrated, Again: f.again, DryRun: f.dryRun,
+		}))
 	})
-	past.add(cmd).MarkFlagsOneRequired(atFlag, beforeFlag)
-	cmd.Flags().StringVar(&key, "key", "", "take effect once, however often the command is repeated with this `text` within ten minutes")
+	f.add(cmd)
+	cmd.MarkFlagsOneRequired(atFlag, beforeFlag)
 	return cmd
 }
 
+// restoredCell is what `cell restore` prints.
+type restoredCell struct {
+	admin.RestoredCell
+	UndoCommand string `json:"undoCommand,omitempty"`
+}
+
 func restoreCell(ctx context.Context, s session, order admin.CellRestoration) error {
-	s.Patience = waitPatience / 2 // A large cell takes a while, and its key is good for longer than this.
-	result, err := admin.RestoreCell.Call(ctx, s.Client, order)
-	if status := refusalStatus(err); err != nil && (status == 0 || status >= http.StatusInternalServerError) {
-		return fmt.Errorf("%w; it may or may not have taken effect: within ten minutes, it is safe to repeat with --key %q", err, order.Key)
+	s.Patience = waitPatience / 2 // A large cell takes a while.
+	answer, err := admin.RestoreCell.Call(ctx, s.Client, order)
+	if status := refusalStatus(err); err != nil && !order.DryRun && (status == 0 || status >= http.StatusInternalServerError) {
+		return fmt.Errorf("%w; it may have taken effect, or may yet: `sluice fleet restores %s` shows it, and it is safe to repeat with --key %q", err, order.Fleet, order.Key)
 	} else if err != nil {
 		return err
 	}
-	return show(s, result, func(w io.Writer) {
-		name := printable(order.Cell)
-		if result.Unchanged {
-			fmt.Fprintf(w, "%s: nothing has written to it since, so nothing was changed\n", name)
-			return
-		}
-		fmt.Fprintf(w, "%s: restored %s%s\n", name, fleet.Whither(order.Past), textIf(result.Deleted, ", when it did not exist"))
-		if !result.Undo.IsZero() {
-			fmt.Fprintf(w, "To undo this: sluice cell restore %s %s %s\n", order.Fleet, admin.PointFlags(cellops.Point{At: result.Undo}), shellWord(order.Cell))
-		}
-	})
-}
-
-var plainWord = regexp.MustCompile(`^[\w@%+:,./-]+$`)
-
-// shellWord spells a last argument so that it can be pasted into a shell, whatever it has in it.
-func shellWord(text string) string {
-	prefix := textIf(strings.HasPrefix(text, "-"), "-- ")
+	result := restoredCell{RestoredCell: answer}
+	if result.ID != 0 {
+		result.UndoCommand = undoCommand(order.Fleet, result.ID)
+	}
+	name := printable(order.Cell)
+	whither := fleet.RestoreRequest{Scope: result.Scope}.Whither() + textIf(result.Deleted, ", when it did not exist")
 	switch {
-	case plainWord.MatchString(text):
-		return prefix + text
-	case printable(text) == text:
-		return prefix + "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+	case result.Unchanged:
+		return say(s, result, "%s: %s, so nothing was changed", name, result.Reason)
+	case result.DryRun:
+		return show(s, result, func(w io.Writer) {
+			fmt.Fprintf(w, "%s: it would be restored %s%s\n", name, whither, textIf(result.LosesLater, ", and lose later writes"))
+			fmt.Fprint(w, textIf(result.BrokenLetters > 0, "That would break "+lettersCount(result.BrokenLetters)+":\n"))
+			for _, letters := range result.Letters {
+				fmt.Fprintln(w, " ", printable(letters.Text))
+			}
+			fmt.Fprintln(w, "Nothing was changed.")
+		})
 	}
-	var escaped strings.Builder
-	for _, b := range []byte(text) {
-		fmt.Fprintf(&escaped, `\x%02x`, b)
-	}
-	return prefix + "$'" + escaped.String() + "'"
+	broken := describeBroken(admin.RestoreRef{Ref: order.Ref, Restore: result.ID}, result.BrokenLetters)
+	return say(s, result, "%s: restored %s\n%sTo undo this: %s", name, whither, broken, result.UndoCommand)
 }

@@ -22,9 +22,9 @@ func psCommand(g *globals) *cobra.Command {
 			return err
 		}
 		return show(s, processes, func(w io.Writer) {
-			printTable(w, "ROLE\tNAME\tHOST\tPID\tFLEET\tRELEASE\tCELLS", processes, func(p fleet.Process) []any {
+			printTable(w, "ROLE\tNAME\tHOST\tPID\tFLEET\tRELEASE\tCELLS\tBUILD", processes, func(p fleet.Process) []any {
 				node := p.Fleet != ""
-				return []any{p.Role + textIf(p.Leader, " (leader)") + textIf(p.Relay, " (relay)"), p.Name, p.Host, p.PID, p.Fleet, textIf(node, strconv.Itoa(p.Release)), textIf(node, strconv.Itoa(p.Cells))}
+				return []any{p.Role + textIf(p.Leader, " (leader)") + textIf(p.Relay, " (relay)"), p.Name, p.Host, p.PID, p.Fleet, textIf(node, strconv.Itoa(p.Release)), textIf(node, strconv.Itoa(p.Cells)), printable(p.Build)}
 			})
 		})
 	})
@@ -37,12 +37,12 @@ func hostsCommand(g *globals) *cobra.Command {
 			return err
 		}
 		return show(s, hosts, func(w io.Writer) {
-			printTable(w, "HOST\tADDRESS\tSTATE\tNODES\tPREVIEWS", hosts, func(h fleet.HostStatus) []any {
+			printTable(w, "HOST\tADDRESS\tSTATE\tNODES\tBUILD\tPREVIEWS", hosts, func(h fleet.HostStatus) []any {
 				previews := "accepted"
 				if h.CannotConfine != "" {
 					previews = "refused: " + h.CannotConfine
 				}
-				return []any{h.Name, h.Addr, hostState(h), h.Nodes, previews}
+				return []any{h.Name, h.Addr, hostState(h), h.Nodes, h.Build, previews}
 			})
 		})
 	})
@@ -78,10 +78,15 @@ func drainCommand(g *globals) *cobra.Command {
 				view.set(func() string { return now })
 			})
 		})
-		if view.flush(); err != nil {
-			return err
+		view.flush()
+		result := struct {
+			admin.DrainOrder
+			waited
+		}{order, w.ended(err)}
+		if err != nil {
+			return failWith(s, result, err)
 		}
-		return say(s, order, "%s: drained", order.Host)
+		return say(s, result, "%s: drained", order.Host)
 	})
 	return w.addFlags(cmd, "the host runs no node")
 }
@@ -97,7 +102,7 @@ func awaitDrained(ctx context.Context, s session, name string, see func(state st
 		}
 		if i := slices.IndexFunc(hosts, func(h fleet.HostStatus) bool { return h.Name == name }); i >= 0 {
 			if !hosts[i].Drained {
-				return fmt.Errorf("%s was undrained", name)
+				return admin.EndingSuperseded.Because(fmt.Errorf("%s was undrained", name))
 			}
 			if emptyPolls++; hosts[i].Nodes > 0 {
 				emptyPolls = 0

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -82,6 +83,26 @@ func (o *ordering) forDeletion(ctx context.Context, s session, name string) (adm
 	}
 	return d, err
 }
+
+// keyFlag is a text under which a command takes effect once. It refuses an empty one, as idFlag does.
+type keyFlag string
+
+// add takes the words that say which repeats are recognised.
+func (f *keyFlag) add(cmd *cobra.Command, which string) {
+	cmd.Flags().Var(f, "key", "take effect once, however often the command is repeated with this `text` "+which)
+}
+
+func (f *keyFlag) Set(text string) error {
+	if text == "" || !utf8.ValidString(text) {
+		return errors.New("want UTF-8 text that is the same in each attempt, such as a job's id")
+	}
+	*f = keyFlag(text)
+	return nil
+}
+
+func (f *keyFlag) String() string { return string(*f) }
+
+func (*keyFlag) Type() string { return "text" }
 
 // idFlag refuses an empty value, such as a script's unset variable gives, which would guard nothing.
 type idFlag string

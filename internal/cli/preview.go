@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -43,6 +44,8 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		ship  shipping
 		env   []string
 		force bool
+		reset bool
+		key   keyFlag
 		ttl   = durationFlag(24 * time.Hour)
 	)
 	cmd := clientCommand(g, "create FLEET NAME PROGRAM", "Create a preview, or deploy to it", func(ctx context.Context, s session, args []string) (err error) {
@@ -59,17 +62,55 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		if order.Digest, order.Cause, err = ship.ship(ctx, s, args[2]); err != nil {
 			return err
 		}
-		receipt, err := admin.DeployPreview.Call(ctx, s.Client, admin.NewChange(args[0], order).Under(fleet.Order{Force: force}))
+		deploy := func() (admin.Receipt, error) {
+			change := admin.NewChange(args[0], order).Under(fleet.Order{Force: force, Join: true})
+			return admin.DeployPreview.Call(ctx, s.Client, change.Keyed(string(key)))
+		}
+		receipt, err := deploy()
+		if err == nil && reset {
+			w.wait = true
+			receipt, err = w.resetIfRefused(ctx, s, receipt, deploy)
+		}
 		if err != nil {
 			return err
 		}
-		return w.follow(ctx, s, receipt)
+		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().Var(&ttl, "ttl", "delete the preview after this long")
 	cmd.Flags().StringArrayVar(&env, "env", nil, "a setting of the preview's own, as `NAME=VALUE`; may be repeated")
-	cmd.Flags().BoolVar(&force, "force", false, "deploy even if the migrations disagree with those applied")
+	cmd.Flags().BoolVar(&force, "force", false, "start over a rollout of the same program that is under way")
+	cmd.Flags().BoolVar(&reset, "reset", false, "wait, and if the migrations disagree with those applied, delete the preview with its data and create it again")
+	key.add(cmd, "and the same program")
 	ship.addFlags(cmd)
 	return w.addFlags(cmd, "the preview serves the program")
+}
+
+// resetIfRefused waits for a preview's release. If its migrations are refused, it deletes the preview and deploys again.
+// It returns the receipt of the release that is to be followed.
+func (w *waiting) resetIfRefused(ctx context.Context, s session, receipt admin.Receipt, deploy func() (admin.Receipt, error)) (admin.Receipt, error) {
+	awaited := receipt
+	awaited.Release = cmp.Or(receipt.Release, receipt.Newest) // It may have joined a rollout.
+	var status fleet.Status
+	err := w.until(ctx, s, func() string { return headline(status) }, func(ctx context.Context) error {
+		var ending error
+		status, ending = s.Await(ctx, awaited, func(fleet.Status) {})
+		if status.Verdict != "" {
+			return nil // Any other verdict is reported when the release is followed.
+		}
+		return ending
+	})
+	if err != nil {
+		status.Release = cmp.Or(status.Release, awaited.Release) // No status may have come in time.
+		return receipt, failWith(s, released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), waited: w.ended(err), Status: status}, err)
+	}
+	if status.Release != awaited.Release || !status.Rollout.Refused || status.Verdict == "" {
+		return receipt, nil
+	}
+	s.note("The migrations disagree with those applied, so %s is deleted with its data, and created again.", receipt.Fleet)
+	if _, err := admin.Delete.Call(ctx, s.Client, admin.NewChange(receipt.Fleet, receipt.ID)); err != nil && !isNotFound(err) {
+		return receipt, err
+	}
+	return deploy() // The controller waits out the deletion.
 }
 
 // previewLine has the name that the preview commands take, and in Fleet the one that all others take.
@@ -106,7 +147,7 @@ func previewDeleteCommand(g *globals) *cobra.Command {
 		name := fleet.PreviewName(args[0], args[1])
 		d, err := o.forDeletion(ctx, s, name)
 		if ifExists && isNotFound(err) {
-			return say(s, admin.Receipt{Fleet: name}, "%s: no such preview", name)
+			return say(s, changed{admin.Receipt{Fleet: name}, w.ended(nil)}, "%s: no such preview", name)
 		} else if err != nil {
 			return err
 		}

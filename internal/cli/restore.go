@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,49 +18,117 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// countPatience is how long a rollback's result waits for the count of what is to be undone.
-const countPatience = 3 * time.Second
+// scopeFlags say which writes a restore undoes. Those of a cell and of a fleet share them.
+type scopeFlags struct {
+	past                           pointFlags
+	through                        releaseFlag
+	includeMigrated, again, dryRun bool
+	key                            string
+}
+
+func (f *scopeFlags) add(cmd *cobra.Command) {
+	f.past.add(cmd)
+	flags := cmd.Flags()
+	flags.Var(&f.through, "through-release", "also undo the writes of later releases, up to this `release`")
+	flags.BoolVar(&f.includeMigrated, "include-migrated", false, "also take a cell whose schema the release only added to")
+	flags.BoolVar(&f.again, "again", false, "with --at, also undo what was written after an earlier restore to the same time")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "only say what would happen")
+	flags.StringVar(&f.key, "key", "", "take effect once, however often the command is repeated with this `text`")
+}
 
 // restoring is the flags of `fleet restore`.
 type restoring struct {
 	waiting
 	ordering
-	past                pointFlags
-	through             releaseFlag
-	yes, dryRun, cancel bool
+	scopeFlags
+	undo                            restoreFlag
+	cellsFrom                       string
+	skipLaterWrites, includeDeleted bool
+	yes, list, cancel               bool
 }
+
+const cellsFromFlag = "cells-from"
 
 func fleetRestoreCommand(g *globals) *cobra.Command {
 	var r restoring
-	cmd := clientCommand(g, "restore FLEET", "Make every cell that has been written since as it was", func(ctx context.Context, s session, args []string) error {
+	cmd := clientCommand(g, "restore FLEET", "Undo the writes of a release, those since a time, or an earlier restore", func(ctx context.Context, s session, args []string) error {
 		if r.cancel {
-			return r.stop(ctx, s, args[0])
+			return orOutdated(r.stop(ctx, s, args[0]))
 		}
-		return r.run(ctx, s, args[0])
+		return orOutdated(r.run(ctx, s, args[0]))
 	})
-	r.past.add(cmd)
-	cmd.Flags().Var(&r.through, "through-release", "also restore the cells that only later releases, up to this `release`, wrote to")
-	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "do not ask")
-	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "only count the cells")
-	cmd.Flags().BoolVar(&r.cancel, "cancel", false, "end the restore that is under way")
-	cmd.MarkFlagsOneRequired(atFlag, beforeFlag, "cancel")
-	cmd.MarkFlagsMutuallyExclusive(atFlag, beforeFlag, "cancel")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "cancel")
-	return r.waiting.addFlags(r.addID(cmd), "every cell has been restored")
+	r.add(cmd)
+	flags := cmd.Flags()
+	flags.Var(&r.undo, "undo", "make the cells of the restore with this `id` as it found them")
+	flags.StringVar(&r.cellsFrom, cellsFromFlag, "", "take only the cells that this `file` names, one on each line; - is the standard input")
+	flags.BoolVar(&r.skipLaterWrites, "skip-later-writes", false, "leave the cells that would lose other writes too")
+	flags.BoolVar(&r.includeDeleted, "include-deleted", false, "also bring back cells that their users or an operator have deleted since")
+	flags.BoolVarP(&r.yes, "yes", "y", false, "do not ask")
+	flags.BoolVar(&r.list, "list", false, "only name the cells, and the letters that would be broken")
+	flags.BoolVar(&r.cancel, "cancel", false, "end the restore that is under way, and return once no cell can go back any more")
+	flags.BoolVar(&r.force, "force", false, "with --cancel, do not wait for its mail to be settled, which may lose letters")
+	cmd.MarkFlagsMutuallyExclusive("force", atFlag, beforeFlag, "undo")
+	cmd.MarkFlagsOneRequired(atFlag, beforeFlag, "undo", "cancel")
+	cmd.MarkFlagsMutuallyExclusive(atFlag, beforeFlag, "undo", "cancel")
+	for _, flag := range []string{"dry-run", "list", cellsFromFlag, "skip-later-writes", "include-migrated", "include-deleted", "through-release"} {
+		cmd.MarkFlagsMutuallyExclusive(flag, "cancel")
+	}
+	return r.waiting.addFlags(r.addID(cmd), "every cell has been restored, and its mail settled")
+}
+
+// orOutdated explains the answer of a controller that has none of the endpoints about restores.
+func orOutdated(err error) error {
+	if isNotFound(err) && err.Error() == "404 page not found" {
+		return errors.New("the leading controller runs an earlier version of Sluice than this command, and cannot do this: upgrade the controllers first")
+	}
+	return err
+}
+
+func (r *restoring) query(s session, name string) (q admin.RestoreQuery, err error) {
+	q = admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, WithLetters: r.dryRun || !r.yes}
+	q.RestoreRequest = fleet.RestoreRequest{
+		Scope: cellops.Scope{Point: r.past.point(), Through: int(r.through)}, Undo: int(r.undo), Ago: r.past.at.ago, Again: r.again,
+		SkipLaterWrites: r.skipLaterWrites, IncludeMigrated: r.includeMigrated, IncludeDeleted: r.includeDeleted,
+	}
+	if !s.cmd.Flags().Changed(cellsFromFlag) {
+		return q, nil
+	}
+	if r.cellsFrom == "-" && !r.yes && !r.dryRun && !r.list {
+		return q, badInput("--cells-from - needs --yes, since the question cannot be answered on the same input")
+	}
+	q.Names, err = readCellNames(r.cellsFrom, s.cmd.InOrStdin())
+	return q, err
 }
 
 func (r *restoring) run(ctx context.Context, s session, name string) error {
-	query := admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, Scope: cellops.Scope{Point: r.past.point(), Through: int(r.through)}}
+	query, err := r.query(s, name)
+	if err != nil {
+		return err
+	}
 	s.Patience = admin.LongestSurvey
+	if r.list {
+		return printListing(s, func(see func(admin.ListingLine) error) error { return s.ListPlan(ctx, query, see) })
+	}
 	plan, err := admin.PlanRestore.Call(ctx, s.Client, query)
 	if err != nil {
 		return err
 	}
-	switch description := describePlan(plan); {
-	case r.dryRun || plan.Cells == 0 && !plan.Joins && plan.Scope.Through == plan.Serving:
+	ref := admin.RestoreRef{Ref: plan.Ref, Pin: plan.Pin, Restore: plan.Repeats}
+	switch description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && !plan.Waits; {
+	case r.dryRun:
 		return say(s, plan, "%s\nNothing was changed.", description)
+	case len(plan.UnknownCells) > 0:
+		return badInput("%s; nothing was changed", describeUnknown(plan))
 	case plan.Joins:
 		s.note("This restore is already under way.")
+		return r.follow(ctx, s, ref, false)
+	case idle && plan.Repeats != 0:
+		return r.follow(ctx, s, ref, true)
+	case idle:
+		return say(s, struct {
+			admin.RestorePlan
+			waited
+		}{plan, r.ended(nil)}, "%s\nNothing was changed.", description)
 	case r.yes:
 		fmt.Fprintln(s.cmd.ErrOrStderr(), description)
 	default:
@@ -63,74 +136,199 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 			return err
 		}
 	}
-	begun, err := admin.BeginRestore.Call(ctx, s.Client, admin.RestoreOrder{RestoreQuery: plan.RestoreQuery, After: plan.After})
+	query.Pin, query.RestoreRequest = plan.Pin, plan.RestoreRequest
+	begun, err := admin.BeginRestore.Call(ctx, s.Client, admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach})
 	if err != nil {
 		return err
 	}
-	return r.follow(ctx, s, plan, fleet.RestoreStatus{Restore: begun})
+	ref.Restore = begun.ID
+	return r.report(ctx, s, ref, restoreResult{RestoreStatus: begun, Repeated: begun.ID <= plan.After && !begun.Running()})
 }
 
-func (r *restoring) follow(ctx context.Context, s session, plan admin.RestorePlan, last fleet.RestoreStatus) (err error) {
-	undo := "To undo this: " + restoreCommandLine(plan.Fleet, cellops.Point{At: last.Began})
-	if !r.asked() {
-		return say(s, last, "%s: the restore has begun; `sluice status %s` shows how far it is\n%s", plan.Fleet, plan.Fleet, undo)
+// restoreResult is what `fleet restore` prints.
+type restoreResult struct {
+	fleet.RestoreStatus
+	// Repeated says that this restore had ended before the command, which changed nothing.
+	Repeated    bool   `json:"repeated,omitempty"`
+	UndoCommand string `json:"undoCommand"`
+	waited
+}
+
+// follow reports on a restore that an earlier command began.
+func (r *restoring) follow(ctx context.Context, s session, ref admin.RestoreRef, repeated bool) error {
+	status, err := admin.WatchRestore.Call(ctx, s.Client, ref)
+	if err != nil {
+		return err
 	}
+	return r.report(ctx, s, ref, restoreResult{RestoreStatus: status, Repeated: repeated})
+}
+
+// report shows a restore, after its end if that was asked for.
+func (r *restoring) report(ctx context.Context, s session, ref admin.RestoreRef, result restoreResult) (err error) {
+	began := time.Now()
+	result.UndoCommand = undoCommand(ref.Fleet, ref.Restore)
+	undo := "To undo this: " + result.UndoCommand
+	if result.Running() && !r.asked() {
+		return say(s, result, "%s: restore %d has begun; `sluice fleet restores %s` shows how far it is\n%s", ref.Fleet, ref.Restore, ref.Fleet, undo)
+	}
+	if result.Running() {
+		err = r.await(ctx, s, ref, &result.RestoreStatus)
+	}
+	if err == nil {
+		err = restoreError(result.RestoreStatus)
+	}
+	result.waited = r.ended(err)
+	letters := describeBroken(ref, result.BrokenLetters)
+	switch {
+	case err != nil:
+		if result.Running() || result.Planned() {
+			fmt.Fprintln(s.cmd.ErrOrStderr(), letters+undo)
+		}
+		return failWith(s, result, err)
+	case result.Repeated:
+		return say(s, result, "%s: restore %d has already taken %s %s, so nothing was changed%s\n%s%s", ref.Fleet, ref.Restore, cells(result.Restored), result.Whither(),
+			textIf(!result.Scope.At.IsZero() && !r.again, "; --again also undoes what was written after it"), letters, undo)
+	}
+	left := textIf(result.LeftAlone > 0, fmt.Sprintf(", and left %d that had changed meanwhile", result.LeftAlone))
+	return say(s, result, "%s: restored %s %s%s, in %.1fs\n%s%s", ref.Fleet, cells(result.Restored), result.Whither(), left, time.Since(began).Seconds(), letters, undo)
+}
+
+// restoreError is for a restore that has ended, and is nil if that is complete.
+func restoreError(status fleet.RestoreStatus) error {
+	switch {
+	case status.Complete():
+		return nil
+	case status.Cancelled:
+		return admin.EndingSuperseded.Because(errors.New(status.String()))
+	}
+	return admin.EndingVerdict.Because(errors.New(status.String()))
+}
+
+// await keeps last up to date until the restore has ended.
+func (r *restoring) await(ctx context.Context, s session, ref admin.RestoreRef, last *fleet.RestoreStatus) error {
 	progress := newProgress(s.cmd.ErrOrStderr())
-	err = r.until(ctx, s, func() string { return last.String() }, func(ctx context.Context) error {
-		return s.AwaitRestore(ctx, plan.Fleet, plan.ID, last.Number, func(status fleet.RestoreStatus) {
-			last = status
+	defer progress.close()
+	return r.until(ctx, s, func() string { return last.String() }, func(ctx context.Context) error {
+		_, err := s.AwaitRestore(ctx, ref, func(status fleet.RestoreStatus) {
+			*last = status
 			progress.screen.set(func() string { return printable(status.String()) })
 		})
-	})
-	if progress.close(); err != nil {
-		if s.note("%s", undo); s.json {
-			_ = say(s, last, "") // The error that matters is the restore's.
-		}
 		return err
-	}
-	return say(s, last, "%s: restored %s %s, in %.1fs\n%s", plan.Fleet, cells(last.Restored), fleet.Whither(last.Scope.Point), time.Since(progress.began).Seconds(), undo)
+	})
 }
 
+// cancelled is the result of `fleet restore --cancel`.
+type cancelled struct {
+	admin.Receipt
+	Restore restoreResult `json:"restore"`
+	waited
+}
+
+// stop cancels the fleet's restore or, if none is under way, the oldest of a single cell that is.
 func (r *restoring) stop(ctx context.Context, s session, name string) error {
 	order, status, err := r.forRollout(ctx, s, name)
+	if err == nil {
+		err = order.CheckFleet(fleet.Fleet{ID: status.Seen.ID})
+	}
 	if err != nil {
 		return err
-	} else if status.Restore == nil || !status.Restore.Running() {
+	}
+	running, err := admin.Restores.Call(ctx, s.Client, admin.Ref{Fleet: name})
+	if err != nil {
+		return err
+	}
+	running = slices.DeleteFunc(running, func(r fleet.RestoreStatus) bool { return !r.Running() })
+	if len(running) == 0 {
 		return fmt.Errorf("no restore of %s is under way", name)
 	}
-	receipt, err := admin.CancelRestore.Call(ctx, s.Client, admin.NewChange(name, status.Restore.Number).Under(order))
+	last := running[len(running)-1]
+	if i := slices.IndexFunc(running, func(r fleet.RestoreStatus) bool { return r.Cell == nil }); i >= 0 {
+		last = running[i]
+	}
+	ref := admin.RestoreRef{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: order.Seen.ID}, Restore: last.ID}
+	inTime, err := admin.CancelRestore.Call(ctx, s.Client, admin.Cancellation{RestoreRef: ref, Force: r.force})
 	if err != nil {
 		return err
-	} else if receipt.Unchanged {
+	}
+	err = r.await(ctx, s, ref, &last)
+	if err == nil && !inTime {
 		return fmt.Errorf("the restore of %s had just ended", name)
 	}
-	return say(s, receipt, "%s: the restore is cancelled, and the cells that it has reached stay restored\nTo undo those: %s",
-		name, restoreCommandLine(name, cellops.Point{At: status.Restore.Began}))
+	result := cancelled{
+		Receipt: admin.Receipt{Fleet: name, ID: ref.ID, Newest: status.Release},
+		Restore: restoreResult{RestoreStatus: last, UndoCommand: undoCommand(name, last.ID)},
+		waited:  waited{admin.EndingOf(err)},
+	}
+	if err != nil {
+		return failWith(s, result, err)
+	}
+	if last.Restored == 0 && last.Failure == "" {
+		return say(s, result, "%s: restore %d is cancelled, and has restored no cell", name, last.ID)
+	}
+	return say(s, result, "%s: %s\n%sThe cells that it has reached stay restored. To undo those: %s",
+		name, printable(last.String()), describeBroken(ref, last.BrokenLetters), result.Restore.UndoCommand)
 }
 
-func restoreCommandLine(name string, p cellops.Point) string {
-	return "sluice fleet restore " + name + " " + admin.PointFlags(p)
+func restoreCommandLine(name string, q fleet.RestoreRequest) string {
+	return "sluice fleet restore " + name + " " + admin.RequestFlags(q)
+}
+
+func undoCommand(name string, id int) string {
+	return restoreCommandLine(name, fleet.RestoreRequest{Undo: id})
 }
 
 func cells(n int) string { return fmt.Sprintf("%d cell%s", n, textIf(n != 1, "s")) }
 
-// culprits names the releases of a scope.
-func culprits(s cellops.Scope) string {
-	if s.Through > s.BeforeRelease {
-		return fmt.Sprintf("Releases %d to %d", s.BeforeRelease, s.Through)
-	}
-	return fmt.Sprint("Release ", s.BeforeRelease)
+func lettersCount(n int) string { return fmt.Sprintf("%d letter%s", n, textIf(n != 1, "s")) }
+
+// culprits names the releases of a scope, at the start of a sentence.
+func culprits(s cellops.Scope) string { return "R" + s.Releases()[1:] }
+
+// describeBroken returns a whole line, or nothing.
+func describeBroken(ref admin.RestoreRef, broken int) string {
+	return textIf(broken > 0, fmt.Sprintf("It broke %s, of which only the sending or only the arrival was undone. To list them: sluice fleet restores %s %d\n",
+		lettersCount(broken), ref.Fleet, ref.Restore))
+}
+
+func describeUnknown(p admin.RestorePlan) string {
+	const mostShown = 20
+	shown := p.UnknownCells[:min(len(p.UnknownCells), mostShown)]
+	more := textIf(len(shown) < len(p.UnknownCells), fmt.Sprintf(" and %d more", len(p.UnknownCells)-len(shown)))
+	return fmt.Sprintf("%s has no cell named %s%s", p.Fleet, strings.Trim(fmt.Sprintf("%q", shown), "[]"), more)
 }
 
 func describePlan(p admin.RestorePlan) string {
-	if p.Scope.BeforeRelease == 0 && p.Cells == 0 {
-		return fmt.Sprintf("No cell of %s has been written since %s.", p.Fleet, p.Scope.Point)
-	} else if p.Scope.BeforeRelease == 0 {
-		return fmt.Sprintf("%s of %s had writes since %s. A restore makes each as it was then: all %d will lose later writes.", cells(p.Cells), p.Fleet, p.Scope.Point, p.Later)
+	var lines []string
+	add := func(when bool, format string, args ...any) {
+		if when {
+			lines = append(lines, fmt.Sprintf(format, args...))
+		}
 	}
-	return fmt.Sprintf("%s wrote to %s of %s. A restore makes each as it was before: %d of them will also lose later releases' writes.", culprits(p.Scope), cells(p.Cells), p.Fleet, p.Later) +
-		textIf(p.Spared > 0, fmt.Sprintf("\nIt leaves alone %s that only later releases wrote to.", cells(p.Spared))) +
-		textIf(p.Serving != 0, fmt.Sprintf("\nRelease %d still serves, and will go on writing: if it is bad, run `sluice rollback %s` first.", p.Serving, p.Fleet))
+	named := textIf(p.Selection != "", " that the file names")
+	switch {
+	case p.Undo != 0:
+		add(true, "Undoing restore %d takes %s of %s%s, and makes each as that restore found it: %d of them will also lose later writes.", p.Undo, cells(p.Cells), p.Fleet, named, p.Later)
+	case p.Scope.BeforeRelease == 0:
+		add(true, "The restore takes %s of %s%s, and makes each as it was at %s: %d of them will lose later writes.", cells(p.Cells), p.Fleet, named, p.Scope.Point, p.Later)
+	default:
+		add(true, "The restore takes %s of %s%s, and makes each as it was before %s wrote to it: %d of them will also lose later writes.", cells(p.Cells), p.Fleet, named, p.Scope.Releases(), p.Later)
+	}
+	add(p.Deleted > 0, "It deletes %d of them, which did not exist then.", p.Deleted)
+	add(p.KeepLaterWrites > 0, "It leaves alone %s that would lose later writes.", cells(p.KeepLaterWrites))
+	add(p.MigratedOnly > 0, "It leaves alone %s whose schema was only added to; --include-migrated takes those too.", cells(p.MigratedOnly))
+	add(p.StayDeleted > 0, "It leaves alone %s deleted since; --include-deleted brings those back.", cells(p.StayDeleted))
+	add(p.Imported > 0, "It leaves alone %s imported since.", cells(p.Imported))
+	add(p.AlreadyUndone > 0, "It leaves alone %s that an earlier restore has taken back.", cells(p.AlreadyUndone))
+	add(p.Spared > 0 && p.Undo == 0, "It leaves alone %s that had only other writes.", cells(p.Spared))
+	add(p.Unreadable > 0, "It cannot read the past of %s.", cells(p.Unreadable))
+	if p.BrokenLetters != nil {
+		add(*p.BrokenLetters > 0, "It breaks %s, of which only the sending or only the arrival is undone; --list names them.", lettersCount(*p.BrokenLetters))
+	}
+	add(len(p.UnknownCells) > 0, "%s.", describeUnknown(p))
+	add(p.Repeats != 0, "Restore %d was asked to do the same.", p.Repeats)
+	add(p.Waits, "It first waits for the rollout to reach every cell, and counts again then.")
+	add(p.Serving != 0, "Release %d still serves, and will go on writing: if it is bad, run `sluice rollback %s` first.", p.Serving, p.Fleet)
+	return strings.Join(lines, "\n")
 }
 
 // undoing is what a rollback has left to be undone.
@@ -145,16 +343,15 @@ type undoing struct {
 
 // planUndo returns nil if there is no history to go back in. A rollback has been made, so nothing here is a failure.
 func planUndo(ctx context.Context, s session, receipt admin.Receipt, final bool) *undoing {
-	ctx, cancel := context.WithTimeout(ctx, countPatience)
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	plan, err := admin.PlanUndo.Call(ctx, s.Client, admin.UndoQuery{Ref: admin.Ref{Fleet: receipt.Fleet}, Pin: admin.Pin{ID: receipt.ID}, Rollback: receipt.Release})
-	switch {
-	case err == nil:
-		return &undoing{Cells: &plan.Cells, Command: restoreCommandLine(plan.Fleet, plan.Scope.Point), scope: plan.Scope, final: final}
-	case ctx.Err() != nil:
-		return &undoing{Command: restoreCommandLine(receipt.Fleet, cellops.Point{BeforeRelease: receipt.Release - 1}) + " --dry-run"}
+	if err != nil {
+		return nil
 	}
-	return nil
+	command := restoreCommandLine(receipt.Fleet, fleet.RestoreRequest{Scope: plan.Scope}) + textIf(plan.Cells == nil, " --dry-run")
+	return &undoing{Cells: plan.Cells, Command: command, scope: plan.Scope, final: final}
 }
 
 func (u *undoing) print(w io.Writer) {

@@ -22,7 +22,7 @@ import (
 
 const (
 	defaultClusterFile = "/etc/sluice/cluster.json"
-	s3LikeUsage        = "imitate S3 Standard's latencies and its limit on writes to a prefix"
+	s3LikeUsage        = "imitate S3 Standard's latencies, its lack of HTTP/2 and a new bucket's limit on writes"
 	mebibyte           = 1 << 20
 )
 
@@ -83,7 +83,7 @@ func roleCommand(use, short, listen, defaultAddr string, run func(context.Contex
 	flags.StringVar(&c.Name, "name", "", "a name that no other "+use+" has (default the machine's)")
 	flags.StringVar(&c.Listen, listen, defaultAddr, "the `address` that the cluster's other processes call")
 	flags.StringVar(&c.Advertise, "advertise", "", "the `host` name or IP address by which they reach this machine (default --"+listen+"'s, else the machine's name)")
-	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "an `address` that serves /metrics and /healthz without credentials")
+	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "an `address` that serves /metrics, /healthz and /readyz without credentials")
 	return cmd
 }
 
@@ -124,7 +124,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&g.CertFile, "tls-cert", "", "a PEM `file` with the certificate chain to show clients; it is read again every minute")
 	flags.StringVar(&g.KeyFile, "tls-key", "", "a PEM `file` with that certificate's key")
 	flags.Uint32Var(&memory, "memory-mib", 0, "the most memory for requests and answers in flight, if not the default")
-	flags.Var((*durationFlag)(&g.StopDelay), "stop-delay", "how long to serve on after SIGTERM, while /healthz fails")
+	flags.Var((*durationFlag)(&g.StopDelay), "stop-delay", "how long to serve on after SIGTERM, while /healthz and /readyz fail")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
 }

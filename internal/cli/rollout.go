@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +16,7 @@ func rolloutCommand(g *globals) *cobra.Command {
 	return commandGroup("rollout", "Show or steer a rollout",
 		statusCommand(g, "Show a rollout, and what its gate waits for", printRollout),
 		pauseCommand(g), resumeCommand(g), promoteCommand(g),
-		clientCommand(g, "history FLEET", "List a fleet's releases", showHistory),
+		clientCommand(g, "history FLEET", "List a fleet's releases, and where the time of the latest rollouts went", showHistory),
 	)
 }
 
@@ -34,15 +34,24 @@ func pauseCommand(g *globals) *cobra.Command {
 
 func resumeCommand(g *globals) *cobra.Command {
 	var o ordering
+	var verdict int
 	cmd := clientCommand(g, "resume FLEET", "Let a paused rollout go on", func(ctx context.Context, s session, args []string) error {
 		order, status, err := o.forRollout(ctx, s, args[0])
-		if err != nil {
+		switch named := s.cmd.Flags().Changed("verdict"); {
+		case err != nil:
 			return err
+		case named && (!o.force || verdict < 1):
+			return badInput("--verdict takes a number from 1, and goes with --force")
+		case o.force && status.Verdict != "" && status.Seen.Verdicts != verdict:
+			// Or a command that is run again would overrule a verdict that nobody has seen.
+			return fmt.Errorf("release %d stands at verdict %d (%s), so nothing was changed. To overrule that one, run `sluice rollout resume %s --force --if-release %[1]d --verdict %[2]d`",
+				status.Release, status.Seen.Verdicts, status.Verdict, args[0])
 		}
 		done := fmt.Sprint("resumed release ", order.Seen.Release, textIf(status.Verdict != "", ", overruling: "+printable(status.Verdict)))
 		return steer(ctx, s, admin.Resume, args[0], order, done, fmt.Sprintf("no operator has paused release %d", order.Seen.Release))
 	})
 	cmd.Flags().BoolVar(&o.force, "force", false, "go on even though the release was judged bad")
+	cmd.Flags().IntVar(&verdict, "verdict", 1, "the `number` of the release's verdict that --force overrules")
 	return o.addFlags(cmd)
 }
 
@@ -59,11 +68,15 @@ func promoteCommand(g *globals) *cobra.Command {
 		case !status.AwaitsPromotion:
 			// Or the slower of two operators would promote the stage to which the rollout is going.
 			return fmt.Errorf("no stage of %s waits to be promoted, so nothing was changed: %s", args[0], headline(status))
+		case slices.ContainsFunc(status.Stops, func(stop fleet.Stop) bool { return stop.Manual && stop.State == fleet.StopPassed }):
+			// Or a command that is run again would pass a stage that nobody has looked at.
+			return fmt.Errorf("release %d has been promoted before, and now waits at %d%%, so nothing was changed. To pass that stage too, run `sluice rollout promote %s --if-release %[1]d --stage %[2]d`",
+				status.Release, status.Seen.Stage, args[0])
 		}
 		what := fmt.Sprintf("release %d past the stage at %d%%", order.Seen.Release, order.Seen.Stage)
 		return steer(ctx, s, admin.Promote, args[0], order, "promoted "+what, "already promoted "+what)
 	})
-	cmd.Flags().IntVar(&stage, "stage", 0, "the stage's `percent` (default: the one that waits)")
+	cmd.Flags().IntVar(&stage, "stage", 0, "the stage's `percent` (default: the release's first manual one, if that waits)")
 	return o.addFlags(cmd)
 }
 
@@ -82,43 +95,6 @@ func steer(ctx context.Context, s session, e admin.Endpoint[admin.Change[admin.N
 	}{receipt, order.Seen}, "%s: %s", name, done)
 }
 
-func rollbackCommand(g *globals) *cobra.Command {
-	var w waiting
-	var o ordering
-	var to releaseFlag
-	cmd := clientCommand(g, "rollback FLEET", "Go back to an earlier release's program and settings", func(ctx context.Context, s session, args []string) error {
-		order, _, err := o.forRollout(ctx, s, args[0])
-		if err != nil {
-			return err
-		}
-		receipt, err := admin.Rollback.Call(ctx, s.Client, admin.NewChange(args[0], int(to)).Under(order))
-		if err != nil {
-			return err
-		}
-		receipt.Release = cmp.Or(receipt.Release, receipt.Newest)
-		// The rollback is made, and the wait reports any trouble with the cluster.
-		if d, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]}); err == nil && d.ID == receipt.ID {
-			explainRollback(s, d.History, receipt)
-		}
-		return w.followAs(ctx, s, receipt, &receipt)
-	})
-	cmd.Flags().Var(&to, "to", "the `release` (default: the last earlier one that reached every cell)")
-	return w.addFlags(o.addFlags(cmd), rolledOut)
-}
-
-func explainRollback(s session, history []admin.Release, receipt admin.Receipt) {
-	for _, r := range history {
-		switch {
-		case r.Release != receipt.Release:
-		case receipt.Unchanged:
-			s.note("Nothing was changed: the newest release is already %d (%s). To go elsewhere, name a release with --to.", r.Release, r.Cause)
-		default:
-			s.note("Release %d is a %s, in place of release %d.%s", r.Release, r.Cause, r.Release-1,
-				textIf(r.Watched, " What it runs has not passed every stop, so it is watched as a deploy is."))
-		}
-	}
-}
-
 func showHistory(ctx context.Context, s session, args []string) error {
 	d, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
 	if err != nil {
@@ -128,5 +104,6 @@ func showHistory(ctx context.Context, s session, args []string) error {
 		printTable(w, "RELEASE\tCREATED\tPROGRAM\tOUTCOME\tCAUSE\tBY", d.History, func(r admin.Release) []any {
 			return []any{r.Release, localTime(r.Created), r.Digest[:12], r.Outcome, r.Cause + textIf(r.Verdict != "", " ("+r.Verdict+")"), r.By}
 		})
+		printTraces(w, d.History)
 	})
 }

@@ -63,6 +63,9 @@ func watchStatus(ctx context.Context, s session, query admin.StatusQuery, text f
 
 func printStatus(w io.Writer, s fleet.Status) {
 	fmt.Fprintf(w, "%s: %s\n", s.Name, headline(s))
+	if s.Advice != "" {
+		fmt.Fprintln(w, printable(s.Advice))
+	}
 	if !s.JudgedUntil.IsZero() {
 		fmt.Fprintf(w, "It is still being judged, until %s.\n", localTime(s.JudgedUntil))
 	}
@@ -80,10 +83,19 @@ func printStatus(w io.Writer, s fleet.Status) {
 	if risk := s.ZoneRisk; risk.Nodes > 0 {
 		fmt.Fprintf(w, "If zone %s were lost, no host would have room for %d of its nodes.\n", printable(risk.Zone), risk.Nodes)
 	}
+	if copies := s.WarmCopies; copies != nil {
+		fmt.Fprintf(w, "Warm copies: %d%% of the cells have an up-to-date one on another host\n", int(100*copies.Covered))
+	}
+	printBuilds(w, s.Builds)
 	fmt.Fprintf(w, "Cells: %d\n", s.Cells)
 	printSchemas(w, s)
+	printRecentMigration(w, s)
 	if r := s.Restore; r != nil && (r.Running() || time.Since(r.Ended) < 24*time.Hour) {
 		fmt.Fprintf(w, "Since %s, %s\n", localTime(r.Began), printable(r.String()))
+	}
+	if load := s.Loading; load != nil {
+		fmt.Fprintf(w, "Since %s, timers and mail wait for the restore of backup %s. If its command has ended, run it again, or `sluice backup cancel`.\n",
+			localTime(load.Began), printable(load.Backup))
 	}
 	if s.Purges != nil {
 		fmt.Fprintln(w, "Now", printable(s.Purges.String()))

@@ -23,8 +23,8 @@ func upCommand(g *globals) *cobra.Command {
 			"It writes DIR/context.json once they are ready, starts again any that dies, and resumes from the data in DIR.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if min(o.Hosts, o.Gateways, o.Stores) < 1 || o.StoreLatency < 0 || o.Domain == "" {
-				return badInput("--hosts, --gateways and --stores must be at least 1, --store-latency not negative, and --domain not empty")
+			if min(o.Hosts, o.Zones, o.Gateways, o.Stores) < 1 || o.StoreLatency < 0 || o.Domain == "" {
+				return badInput("--hosts, --zones, --gateways and --stores must be at least 1, --store-latency not negative, and --domain not empty")
 			}
 			if o.StoreS3Like && (o.StoreLatency != 0 || o.StoreLongTail || s3.endpoint != "") {
 				return badInput("--store-s3-like goes with none of --store-latency, --store-tail and --s3-endpoint")
@@ -54,6 +54,7 @@ func upCommand(g *globals) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", ".sluice", "the `directory` of the cluster's data, secrets and logs")
 	flags.IntVar(&o.Hosts, "hosts", 3, "how many supervisors to run")
+	flags.IntVar(&o.Zones, "zones", 1, "how many zones to deal the hosts into")
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:8080", "the gateway's `address`; port 0 picks a free one")
 	flags.StringVar(&o.Domain, "domain", "localhost", "what ends the host names of fleets")
 	flags.DurationVar(&o.StoreLatency, "store-latency", 0, "how long each store request takes, at least")

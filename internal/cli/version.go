@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 )
@@ -22,10 +22,7 @@ func versionCommand(g *globals) *cobra.Command {
 				OldestProtocol int    `json:"oldestProtocol"`
 				Format         int    `json:"format"`
 				Go             string `json:"go"`
-			}{"(unknown)", rpc.Protocol, rpc.OldestProtocol, record.Format, runtime.Version()}
-			if info, ok := debug.ReadBuildInfo(); ok {
-				v.Version = info.Main.Version
-			}
+			}{build.Name(), rpc.Protocol, rpc.OldestProtocol, record.Format, runtime.Version()}
 			return report(cmd, g, v, func(w io.Writer) {
 				fmt.Fprintf(w, "sluice %s, protocol %s, format %d, %s\n", v.Version, rpc.Protocols(), v.Format, v.Go)
 			})

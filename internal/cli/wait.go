@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const pollPause = 100 * time.Millisecond
 type waiting struct {
 	wait    bool
 	timeout durationFlag
+	// changes is part of the result, if the command has made a rollback.
+	changes *admin.RollbackPreview
 }
 
 func (w *waiting) addFlags(cmd *cobra.Command, until string) *cobra.Command {
@@ -32,6 +35,27 @@ func (w *waiting) addFlags(cmd *cobra.Command, until string) *cobra.Command {
 }
 
 func (w *waiting) asked() bool { return w.wait || w.timeout > 0 }
+
+// waited is part of the result of each command that can wait.
+type waited struct {
+	Ending admin.Ending `json:"ending,omitempty"`
+}
+
+// ended describes a wait that returned err, or is empty if none was asked for.
+func (w *waiting) ended(err error) waited {
+	if !w.asked() {
+		return waited{}
+	}
+	return waited{admin.EndingOf(err)}
+}
+
+// failWith returns err. If JSON was asked for, it first prints the result, so that a script can tell one failure from another.
+func failWith[T any](s session, result T, err error) error {
+	if s.json {
+		_ = say(s, result, "") // The error that matters is the work's.
+	}
+	return err
+}
 
 // until runs wait under the timeout. If it is cut short, the error says what stands, as told by state.
 func (w *waiting) until(ctx context.Context, s session, state func() string, wait func(context.Context) error) error {
@@ -43,12 +67,18 @@ func (w *waiting) until(ctx context.Context, s session, state func() string, wai
 	}
 	err := wait(ctx)
 	switch {
-	case err == nil || ctx.Err() == nil:
+	case admin.EndingOf(err) != "" || ctx.Err() == nil:
 		return err
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return fmt.Errorf("timed out after %s, and the work goes on: %s", &w.timeout, state())
+		return admin.EndingTimeout.Because(fmt.Errorf("timed out after %s, and the work goes on: %s", &w.timeout, state()))
 	}
 	return fmt.Errorf("interrupted, and the work goes on: %s", state())
+}
+
+// changed is the result of a change that makes no release.
+type changed struct {
+	admin.Receipt
+	waited
 }
 
 // released is the result of a command that makes a release.
@@ -57,8 +87,10 @@ type released struct {
 	URL   string `json:"url,omitempty"`
 	// Unchanged says that an earlier order made the release.
 	Unchanged bool `json:"unchanged,omitempty"`
-	// Undo is set for a rollback.
-	Undo *undoing `json:"undo,omitempty"`
+	// Rollback and Undo are set for a rollback.
+	Rollback *admin.RollbackPreview `json:"rollback,omitempty"`
+	Undo     *undoing               `json:"undo,omitempty"`
+	waited
 	fleet.Status
 }
 
@@ -80,9 +112,18 @@ func (w *waiting) follow(ctx context.Context, s session, receipt admin.Receipt) 
 	return w.followAs(ctx, s, receipt, nil)
 }
 
+// followProgram is follow for a deploy, which may have joined a rollout of the same program.
+func (w *waiting) followProgram(ctx context.Context, s session, receipt admin.Receipt) error {
+	if receipt.Release == 0 {
+		s.note("Release %d is already rolling this program out, so no other was made.", receipt.Newest)
+		receipt.Release, receipt.Unchanged = receipt.Newest, true
+	}
+	return w.follow(ctx, s, receipt)
+}
+
 // followAs is follow for a release that may be a rollback.
 func (w *waiting) followAs(ctx context.Context, s session, receipt admin.Receipt, rollback *admin.Receipt) error {
-	result := released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), Unchanged: receipt.Unchanged}
+	result := released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), Unchanged: receipt.Unchanged, Rollback: w.changes}
 	at := textIf(result.URL != "", " at "+result.URL)
 	var err error
 	if !w.asked() {
@@ -103,18 +144,20 @@ func (w *waiting) followAs(ctx context.Context, s session, receipt admin.Receipt
 		return err
 	})
 	progress.close()
+	result.waited = w.ended(err)
 	if err != nil {
 		if result.Verdict != "" {
-			back := textIf(result.Release > 1, ", and go back with `sluice rollback "+receipt.Fleet+"`")
+			back := textIf(result.Release > 1 && result.Advice == "", ", and go back with `sluice rollback "+receipt.Fleet+"`")
 			s.note("See why with `sluice logs %s --release %d`%s.", receipt.Fleet, result.Release, back)
 		}
-		if s.json && result.Name != "" {
-			_ = say(s, result, "") // The error that matters is the rollout's.
+		if result.Advice != "" {
+			s.note("%s", result.Advice)
 		}
-		return err
+		result.Release = cmp.Or(result.Release, receipt.Release) // No status may have come in time.
+		return failWith(s, result, err)
 	}
-	if changed := changedAnswers(result.Rehearsal); changed != "" {
-		s.note("%s", changed)
+	if warning := changedAnswers(result.Rehearsal); warning != "" {
+		s.note("%s", warning)
 	}
 	unproven := textIf(result.Rollout.Unproven != "", "; it is unproven: "+printable(result.Rollout.Unproven))
 	return result.say(ctx, s, rollback, "%s: release %d is live%s, after %.1fs%s", receipt.Fleet, receipt.Release, at, time.Since(progress.began).Seconds(), unproven)
@@ -122,8 +165,11 @@ func (w *waiting) followAs(ctx context.Context, s session, receipt admin.Receipt
 
 // conclude reports a change that made a release only if it altered what a deployed fleet runs with.
 func (w *waiting) conclude(ctx context.Context, s session, receipt admin.Receipt, done string) error {
+	if receipt.CarriesSettings && w.asked() { // An earlier attempt may have made the release, which is what there is to wait for.
+		receipt.Release = receipt.Newest
+	}
 	if receipt.Release == 0 {
-		return say(s, receipt, "%s: %s", receipt.Fleet, done)
+		return say(s, changed{receipt, w.ended(nil)}, "%s: %s", receipt.Fleet, done)
 	}
 	return w.follow(ctx, s, receipt)
 }

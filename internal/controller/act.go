@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -62,18 +63,23 @@ func (r *runner) dispatch(order observe.Order) {
 	case action.Kill, action.Remove:
 		client, up := t.hosts.reach(order.Subject.Host)
 		send, needs = r.hostCall(order, client), []context.Context{up}
-	case action.Provision, action.Rollback, action.Expire:
+	case action.Rollback:
+		send, patience = with(r.rollBack, order.Action), timing.Order.Most
+	case action.Provision, action.Expire:
 		send, patience = r.fleetCall(order.Action), timing.Order.Most
 	case action.Purge:
 		send, patience = r.removeFleet, timing.Order.Most
 	case action.Prepare:
 		send, patience = r.nodeCall(order), timing.Copy.After(order.Failures+1)
+		r.widen(r.links[order.Peer])
 	default:
 		send = r.nodeCall(order)
 	}
+	answered := r.traceOrder(order)
 	t.spawn(func() {
 		err := r.send(send, patience, needs...)
 		r.learn(func() {
+			answered()
 			if r.known.End(order, err) {
 				t.metrics.failures.WithLabelValues(order.Kind.String()).Inc()
 				t.config.Log.Warn("an order failed", "fleet", r.name, "order", order.Kind, "node", order.Node, "error", fmt.Sprintf("%.300v", err))
@@ -101,27 +107,38 @@ func (r *runner) send(send call, patience time.Duration, needs ...context.Contex
 	return err
 }
 
-// files returns from's directory if to may read it, and whether from was killed.
+// files returns the directory in which to may find the files of from, and whether from was killed there.
+// That is from's own if they share a host, and otherwise that of the warm copies on to's host.
 func (r *runner) files(to, from *observe.Node) (dir string, killed bool) {
-	if r.policy.Confined || from == nil || from.Host != to.Host {
+	switch {
+	case r.policy.Confined:
 		return "", false
+	case from == nil || from.Host != to.Host:
+		return r.known.Copies.Dir(to.Host), false
 	}
 	return from.Dir, from.Killed
 }
 
+// headOf returns the head of what is sent to a node for an order.
+func (r *runner) headOf(o observe.Order, n *observe.Node) control.Order {
+	head := r.order(n)
+	head.Number = o.NumberFor(n)
+	return head
+}
+
 func (r *runner) nodeCall(o observe.Order) call {
-	n, head := o.Subject, r.order(o.Subject)
+	n, head := o.Subject, r.headOf(o, o.Subject)
 	switch o.Kind {
 	case action.Prepare:
 		dir, _ := r.files(n, o.Peer)
 		return with(r.link(n).Prepare, control.PrepareOrder{Order: head, From: o.Peer.Node, Ranges: o.Ranges, Dir: dir})
 	case action.Handoff:
 		if o.Indirect && len(o.Movers) > 1 {
-			return r.throughStore(n, o.Moves)
+			return r.throughStore(o)
 		}
 		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves})
 	case action.Acquire:
-		return r.acquire(n, r.known.Node(n.For), control.Move{Ranges: o.Ranges})
+		return r.acquire(o, n, r.known.Node(n.For), o.Ranges)
 	case action.Split:
 		return with(r.link(n).Split, control.SplitOrder{Order: head, Ranges: o.Ranges})
 	case action.Renumber:
@@ -129,7 +146,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 	case action.Retire:
 		return with(r.link(n).Retire, head)
 	}
-	order := control.RecoverOrder{Order: r.order(o.Peer), Lost: n.Name, Exited: n.Exited != 0, LogNext: n.LogNext(), Moves: o.Moves}
+	order := control.RecoverOrder{Order: r.headOf(o, o.Peer), Lost: n.Name, Exited: n.Exited != 0, LogNext: n.LogNext(), Moves: o.Moves}
 	if !r.policy.Confined {
 		order.Relays, order.SilentRelays = r.relaysFor(o.Peer), r.term.hosts.silentRelays()
 	}
@@ -141,9 +158,9 @@ func (r *runner) nodeCall(o observe.Order) call {
 				order.Others[name] = r.quiet(other)
 			}
 		}
-		return with(r.link(o.Peer).Recover, order)
+		return r.recoverCall(o.Peer, n, order)
 	}
-	sweep := with(r.link(o.Peer).Recover, order)
+	sweep := r.recoverCall(o.Peer, n, order)
 	return func(ctx context.Context) error {
 		// To a fencer a missing log is damage, but a node that was never ready may have opened none.
 		if _, err := r.data.Bucket.Get(ctx, nodelog.StateKey(order.Lost)); errors.Is(err, bucket.ErrNotFound) {
@@ -157,18 +174,19 @@ func (r *runner) quiet(n *observe.Node) control.Quiet {
 	return control.Quiet{Next: n.Log.Next, For: r.known.Since(n.Log.Seen)}
 }
 
-func (r *runner) acquire(n, from *observe.Node, move control.Move) call {
-	order := control.AcquireOrder{Order: r.order(n), Ranges: move.Ranges}
+func (r *runner) acquire(o observe.Order, n, from *observe.Node, ranges []keyspace.Range) call {
+	order := control.AcquireOrder{Order: r.headOf(o, n), Ranges: ranges}
 	order.Dir, order.Killed = r.files(n, from)
 	return with(r.link(n).Acquire, order)
 }
 
-// throughStore has n let go of each move's ranges, and then the move's taker take hold of them.
-func (r *runner) throughStore(n *observe.Node, moves []control.Move) call {
+// throughStore has the order's subject let go of each move's ranges, and then the move's taker take hold of them.
+func (r *runner) throughStore(o observe.Order) call {
+	n := o.Subject
 	var steps [][2]call
-	for _, move := range moves {
-		release := with(r.link(n).Handoff, control.HandoffOrder{Order: r.order(n), Moves: []control.Move{{Ranges: move.Ranges}}})
-		steps = append(steps, [2]call{release, r.acquire(r.known.Node(move.To.Name), n, move)})
+	for _, move := range o.Moves {
+		release := with(r.link(n).Handoff, control.HandoffOrder{Order: r.headOf(o, n), Moves: []control.Move{{Ranges: move.Ranges}}})
+		steps = append(steps, [2]call{release, r.acquire(o, r.known.Node(move.To.Name), n, move.Ranges)})
 	}
 	return func(ctx context.Context) error {
 		return each(steps, allAtOnce, func(step [2]call) error {
@@ -206,15 +224,15 @@ func (r *runner) fleetCall(a action.Action) call {
 	}
 }
 
-// start runs a new node, unless another fleet has just taken its room. Its name has the leader's epoch, so no name is used twice.
+// start runs a new node, unless another fleet has just taken its room or its turn. Its name has the leader's epoch, so no name is used twice.
 func (r *runner) start(a action.Action) {
 	t := r.term
 	label := fmt.Sprint("r", a.Release)
-	if a.Release < 0 {
+	if _, dry := observe.DryRunOf(a.Release); dry {
 		label = "dry"
 	}
 	name := fmt.Sprintf("%s-%s-e%d-%d", r.name, label, t.Epoch, t.nodeSerial.Add(1))
-	unreserve, ok := t.hosts.reserve(a.Host, name, r.policy.Confined)
+	unreserve, ok := t.hosts.reserve(a, r.id, name, r.policy.Confined)
 	if !ok {
 		return
 	}

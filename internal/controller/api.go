@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"sluice.dev/sluice/internal/base/build"
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -110,7 +112,10 @@ func (c *Controller) Events(ctx context.Context, name string, after uint64) ([]f
 	if err != nil {
 		return nil, err
 	}
-	events, _ := j.all(ctx)
+	events, stored := j.all(ctx)
+	if stored == nil {
+		return nil, errEventsUnread
+	}
 	return slices.DeleteFunc(events, func(e fleet.Event) bool { return e.Seq <= after }), nil
 }
 
@@ -120,12 +125,12 @@ func (c *Controller) DryRun(name, request string, release fleet.Release) (result
 	if err != nil {
 		return result, err
 	}
-	release.Number = -int(r.term.version())
+	id := observe.DryRunID(r.term.version())
 	r.note(func() {
 		switch last, o := r.decision.Memo.DryRun, r.known; {
-		case !o.AskDryRun(request, release):
+		case !o.AskDryRun(request, id, release):
 			result.Reason = "waiting for another dry run to end"
-		case last.Release != o.DryRun.Release.Number:
+		case last.ID != o.DryRun.ID:
 			result.Reason = "it is about to begin"
 			r.wake.Ring()
 		default:
@@ -196,7 +201,7 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 	hosts := make([]fleet.HostStatus, len(h.sorted))
 	for i, m := range h.sorted {
 		hosts[i] = fleet.HostStatus{
-			Name: m.Name, Addr: m.Addr, Reachable: m.reachable(t.now()), Drained: h.drained(m),
+			Name: m.Name, Addr: m.Addr, Reachable: m.reachable(t.now()), Drained: h.drained(m), Build: build.Of(m.Build),
 			Nodes: nodes[m.Name] + h.describe(m, t.now()).Nodes - m.nodes, CannotConfine: m.state.CannotConfine,
 		}
 	}

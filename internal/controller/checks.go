@@ -9,7 +9,11 @@ import (
 
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
+
+// checker follows no redirect: the page that one leads to, such as a sign-in form, answers 200 whatever the release does.
+var checker = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 // AskURL is a Config.AskURL that sends a GET.
 func AskURL(ctx context.Context, address string) (status int, _ error) {
@@ -17,7 +21,7 @@ func AskURL(ctx context.Context, address string) (status int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := checker.Do(request)
 	if err != nil {
 		return 0, err
 	}
@@ -28,9 +32,10 @@ func AskURL(ctx context.Context, address string) (status int, _ error) {
 // check asks each of rollout.checks once. The caller has the lock.
 func (r *runner) check() {
 	t, o := r.term, r.known
-	urls, asked, mask := o.Record.Spec.Rollout.Checks, o.Now, o.Mask
-	o.Checking(len(urls))
-	for _, address := range urls {
+	checks, asked, mask := o.Record.Spec.Rollout.Checks, o.Now, o.Mask
+	o.Checking(len(checks))
+	for _, check := range checks {
+		address := fleet.CheckURL(check, o.Record.Newest().Number, o.Predecessor())
 		t.spawn(func() {
 			ctx, cancel := t.timeout(r.ctx, timing.CheckPatience)
 			defer cancel()

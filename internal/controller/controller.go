@@ -8,7 +8,7 @@
 // The first three do no I/O. This package does all of it, and decides nothing.
 // Package timing has their waits and limits.
 //
-// When a node is given up: diagnose/node.go has each symptom and how long it may last, and plan/giveup.go what follows.
+// When a node is given up: diagnose/node.go has each symptom and how long it may last, and plan/repair what follows.
 // Why a step waits: plan/gate.go has every gate, in order.
 //
 // Time comes only from Config.Clock and Config.Now, and the world is reached only
@@ -50,14 +50,18 @@ type Config struct {
 	Now      func() time.Time
 	DialHost func(addr string) host.Host
 	DialNode func(fleetID, addr string, confined bool) control.Node
-	// RestoreRange has a node of a fleet restore one range.
-	RestoreRange func(ctx context.Context, fleetID, addr string, r cellops.RangeRestoration) (cellops.Tally, error)
+	// NodeClient returns a new client for a fleet's nodes. It is called only once the fleet is restored.
+	NodeClient func(fleetID string, confined bool) *rpc.Client
 	// DialEraser returns a node of a fleet, for use until ctx ends.
 	DialEraser func(ctx context.Context, fleetID, addr string, confined bool) cellops.Eraser
 	ScrubLogs  func(ctx context.Context, hostAddr string, o host.ScrubOrder) error
+	// KeepsVersions makes one attempt to learn whether Bucket keeps what is deleted from it.
+	KeepsVersions func(context.Context) (bool, error)
 	// AskURL returns the status with which one of rollout.checks answers.
 	AskURL func(ctx context.Context, url string) (status int, _ error)
 	Log    *slog.Logger
+	// HostExpiry, unless zero, takes the place of timing.HostExpiry.
+	HostExpiry time.Duration
 }
 
 // Controller stands by until it is elected, and then runs every fleet. Its methods
@@ -132,13 +136,19 @@ func (c *Controller) Leader() (cluster.Leader, bool) {
 	return c.leader, err == nil
 }
 
-// leading returns the present term. While the store is away, hosts that still
-// accept the term's epoch show that nobody has taken over.
+// Confirmed reports whether this controller leads, and no other can have taken over. Only then is its memory sure to lack nothing.
+func (c *Controller) Confirmed() bool {
+	t, err := c.leading()
+	return err == nil && t.Valid()
+}
+
+// leading returns the present term. While the store is away, hosts that lately
+// accepted the term's epoch make it likely that nobody has taken over.
 func (c *Controller) leading() (*term, error) {
 	c.mu.Lock()
 	t := c.term
 	c.mu.Unlock()
-	if lasts := t != nil && t.ctx.Err() == nil; lasts && (t.Valid() || t.hosts.anyReachable()) {
+	if lasts := t != nil && t.ctx.Err() == nil; lasts && (t.Valid() || t.hosts.anyAccepts()) {
 		return t, nil
 	}
 	return nil, fleet.ErrNotLeader

@@ -19,11 +19,12 @@ import (
 func (r *runner) removeFleet(ctx context.Context) error {
 	t, prefix := r.term, cluster.DataPrefix(r.id)
 	r.events.close()
+	r.restorer.Close()
 	if err := errors.Join(t.deleteOrphans(), t.config.Credentials.Revoke(ctx, prefix)); err != nil {
 		return err
 	}
 	t.hosts.deleteLogs(ctx, r.id)
-	if err := errors.Join(t.store.DeleteAll(ctx, prefix), t.store.Bucket.Delete(ctx, eventsKey(r.id))); err != nil {
+	if err := errors.Join(t.store.DeleteAll(ctx, prefix), t.store.DeleteAll(ctx, restoresPrefix(r.id)), t.store.Bucket.Delete(ctx, eventsKey(r.id))); err != nil {
 		return err
 	}
 	return r.amend(t.ctx, func(fleet.Fleet) (fleet.Fleet, error) { return fleet.Fleet{}, nil })

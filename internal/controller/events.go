@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/controller/redact"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -19,6 +21,8 @@ import (
 
 // clusterEvents stands for a fleet's ID in the key of the events that are no fleet's.
 const clusterEvents = "cluster"
+
+var errEventsUnread = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "the store does not answer, and has the events so far"}
 
 func eventsKey(fleetID string) string { return "meta/events/" + fleetID }
 
@@ -32,11 +36,14 @@ type journal struct {
 	unsaved, urgent clock.Bell
 
 	mu sync.Mutex
-	// stored is read when it is first needed.
+	// stored is nil until it has been read.
 	stored *record.Record[[]fleet.Event]
 	own    []fleet.Event
 	count  uint64
 	purged redact.Names
+	// orders has the events in the fleet's receipts. ordersDue says that they have yet to be compared with the rest.
+	orders    []fleet.Event
+	ordersDue bool
 	// saved is the Seq of the last event in the store. saves is closed and replaced when that changes.
 	saved uint64
 	saves chan struct{}
@@ -50,18 +57,51 @@ func newJournal(ctx context.Context, t *term, name, id string) *journal {
 }
 
 func (j *journal) add(e fleet.Event) (seq uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	e.Time = j.term.config.Now()
+	return j.append(e)
+}
+
+// append keeps the event's time. The caller has the lock.
+func (j *journal) append(e fleet.Event) (seq uint64) {
 	t := j.term
 	t.config.Log.Info(e.Message, "fleet", j.name, "event", e.Kind)
 	t.metrics.events.WithLabelValues(e.Kind).Inc()
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	j.count++
-	e.Seq, e.Time, e.Message = t.Epoch<<32|j.count, t.config.Now(), j.purged.Text(e.Message)
+	e.Seq, e.Message = t.Epoch<<32|j.count, j.purged.Text(e.Message)
 	if j.own = append(j.own, e); j.count%fleet.KeptEvents == 0 {
 		j.own = fleet.TrimEvents(j.own)
 	}
 	j.unsaved.Ring()
 	return e.Seq
+}
+
+// follow copies the events in a fleet's receipts that no leader has copied yet. So an order has its event, whatever has
+// become of its caller and of the leader that carried it out.
+func (j *journal) follow(f fleet.Fleet) {
+	orders := f.OrderEvents()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if slices.EqualFunc(orders, j.orders, fleet.Event.SameOrder) {
+		return
+	}
+	j.orders, j.ordersDue = orders, true
+	j.copyOrders()
+}
+
+// copyOrders has to wait until the stored events have been read. The caller has the lock.
+func (j *journal) copyOrders() {
+	if !j.ordersDue {
+		return
+	} else if j.stored == nil {
+		j.unsaved.Ring()
+		return
+	}
+	for _, e := range fleet.MissingOrders(j.orders, j.known()) {
+		j.append(e)
+	}
+	j.ordersDue = false
 }
 
 // forget takes the names of purged cells out of the events so far. The next save stores that.
@@ -82,9 +122,14 @@ func (j *journal) redacted(f fleet.Fleet) fleet.Fleet {
 // record is add for an event that must not be lost. It returns once this leader has saved it within its lease.
 func (j *journal) record(ctx context.Context, e fleet.Event) error {
 	var seq uint64
-	e.Time = j.term.config.Now()
-	events, _ := j.all(ctx)
-	if i := slices.IndexFunc(events, e.Repeats); i >= 0 {
+	if e.Time.IsZero() {
+		e.Time = j.term.config.Now()
+	}
+	events, stored := j.all(ctx)
+	if stored == nil { // An earlier leader may have recorded this very call.
+		return errEventsUnread
+	}
+	if i := slices.IndexFunc(events, func(other fleet.Event) bool { return e.Repeats(other) || e.Call != "" && e.SameOrder(other) }); i >= 0 {
 		seq = events[i].Seq
 	} else {
 		seq = j.add(e)
@@ -107,6 +152,7 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 // keep is the only writer of the stored events. A damaged record is replaced, which costs only the events of earlier leaders.
 func (j *journal) keep() {
 	t := j.term
+	j.all(j.ctx) // Operators want the events most when the store is away, so they are read now.
 	for t.await(j.ctx, j.unsaved) && t.sleep(j.ctx, timing.SaveEvents, j.urgent) {
 		events, stored := j.all(j.ctx)
 		if stored == nil || !t.Valid() {
@@ -161,9 +207,19 @@ func (j *journal) all(ctx context.Context) (events []fleet.Event, stored *record
 			j.stored = cmp.Or(j.stored, &found)
 		}
 	}
+	j.copyOrders()
+	return j.known(), j.stored
+}
+
+// known is all for a caller that has the lock, and reads nothing.
+func (j *journal) known() (events []fleet.Event) {
 	if j.stored != nil {
-		events = slices.DeleteFunc(slices.Clone(j.stored.Value), func(e fleet.Event) bool { return e.Seq>>32 >= t.Epoch })
+		events = slices.DeleteFunc(slices.Clone(j.stored.Value), func(e fleet.Event) bool {
+			// The last leader's save of an order's event may have landed after this one had made its own copy.
+			copied := slices.ContainsFunc(j.orders, e.SameOrder) && slices.ContainsFunc(j.own, e.SameOrder)
+			return e.Seq>>32 >= j.term.Epoch || copied
+		})
 		j.purged.Events(events)
 	}
-	return fleet.TrimEvents(append(events, j.own...)), j.stored
+	return fleet.TrimEvents(append(events, j.own...))
 }

@@ -14,6 +14,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -38,6 +39,8 @@ type hostTable struct {
 	drains record.Record[[]string]
 	// heard is when any host last answered.
 	heard time.Duration
+	// acceptedUntil is how long, by the wary clock, some host's acceptance of this leader's epoch counts.
+	acceptedUntil time.Duration
 	// spread has, for each program, the hosts in the order in which they were sent for it.
 	spread map[string][]*machine
 }
@@ -53,8 +56,8 @@ type machine struct {
 	// tried says that the host has had its chance to answer, and runners know what it said. heard is when it last did.
 	tried atomic.Bool
 	heard time.Duration
-	// arrived is when it last began to answer.
-	arrived time.Duration
+	// arrived is when it last began to answer, and announced when this leader first saw its present record.
+	arrived, announced time.Duration
 
 	state host.State
 	// byFleet has state's processes by their fleet's ID. nodes and trusted count them as observe.Host does.
@@ -65,7 +68,12 @@ type machine struct {
 	reaping atomic.Bool
 }
 
-type start struct{ confined, listed bool }
+// start is a node that was sent for.
+type start struct {
+	fleetID          string
+	at               time.Duration
+	confined, listed bool
+}
 
 func newHostTable(t *term) *hostTable {
 	return &hostTable{
@@ -78,10 +86,19 @@ func (m *machine) reachable(now time.Duration) bool {
 	return m.up != nil && m.up.Err() == nil && now-m.heard < timing.HostSilent
 }
 
-func (h *hostTable) anyReachable() bool {
+// anyAccepts reports whether some host has lately accepted this leader's epoch.
+func (h *hostTable) anyAccepts() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.heard != 0 && h.term.now()-h.heard < timing.HostSilent
+	return h.term.config.Clock.Wary() < h.acceptedUntil
+}
+
+// noteAccepted dates an acceptance from when its order was sent, since the answer may have waited out a pause of this process.
+// It lasts through that watch and the next.
+func (h *hostTable) noteAccepted(sent time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.acceptedUntil = max(h.acceptedUntil, sent+timing.HostWait+timing.HostSilent)
 }
 
 func (h *hostTable) followRoster() {
@@ -96,7 +113,39 @@ func (h *hostTable) followRoster() {
 		if cutOff {
 			t.end(errCutOff)
 		}
+		h.forgetExpired()
 	}
+}
+
+// forgetExpired deletes the records of hosts that have long been silent. The next listing then drops them.
+func (h *hostTable) forgetExpired() {
+	t := h.term
+	for _, name := range h.expired() {
+		ctx, cancel := t.timeout(t.ctx, timing.HostSilent)
+		err := t.store.Bucket.Delete(ctx, cluster.HostsPrefix+name)
+		cancel()
+		if err != nil {
+			t.config.Log.Warn("cannot forget a host that has long been silent", "host", name, "error", err)
+			return
+		}
+		t.config.Log.Info("forgot a host that has long been silent", "host", name)
+	}
+}
+
+// expired names no host unless another answers: the fault may be this controller's.
+func (h *hostTable) expired() (names []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, expiry := h.term.now(), cmp.Or(h.term.config.HostExpiry, timing.HostExpiry)
+	if !slices.ContainsFunc(h.sorted, func(m *machine) bool { return m.reachable(now) }) {
+		return nil
+	}
+	for _, m := range h.sorted {
+		if now-max(m.heard, m.announced) > expiry {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // readRoster starts watching the hosts that have joined, or come back at another address,
@@ -120,7 +169,7 @@ func (h *hostTable) readRoster() error {
 		m.stop()
 		ctx, stop := context.WithCancel(h.term.ctx)
 		client := h.term.config.DialHost(member.Addr)
-		m.Member, m.client, m.stop = member, client, stop
+		m.Member, m.client, m.stop, m.announced = member, client, stop, h.term.now()
 		h.term.spawn(func() { h.watch(ctx, m, member.Name, client) })
 	}
 	if err == nil && len(members) < len(h.sorted) {
@@ -140,6 +189,7 @@ func (h *hostTable) watch(ctx context.Context, m *machine, name string, client h
 	order := host.WatchOrder{Order: t.hostOrder(name), Wait: timing.HostWait}
 	for failures := 0; ctx.Err() == nil; {
 		call, cancel := t.timeout(ctx, timing.HostSilent)
+		sent := t.config.Clock.Wary()
 		state, err := client.Watch(call, order)
 		cancel()
 		if err == nil && (state.Name != name || state.Version == 0) {
@@ -153,6 +203,7 @@ func (h *hostTable) watch(ctx context.Context, m *machine, name string, client h
 		m.tried.Store(true)
 		if order.Known = state.Version; err == nil {
 			failures = 0
+			h.noteAccepted(sent)
 			h.reap(m, client, state)
 			continue
 		}
@@ -226,11 +277,20 @@ func (h *hostTable) running(fleetID string) (names []string) {
 
 // observe appends the hosts, and reports whether all have had their chance to answer.
 func (h *hostTable) observe(hosts []observe.Host) (_ []observe.Host, allTried bool) {
+	return h.observeWith(hosts, h.describe)
+}
+
+// observeFor is observe for a fleet's planner.
+func (h *hostTable) observeFor(fleetID string, hosts []observe.Host) (_ []observe.Host, allTried bool) {
+	return h.observeWith(hosts, func(m *machine, now time.Duration) observe.Host { return h.describeFor(fleetID, m, now) })
+}
+
+func (h *hostTable) observeWith(hosts []observe.Host, describe func(*machine, time.Duration) observe.Host) (_ []observe.Host, allTried bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := h.term.now()
 	for _, m := range h.sorted {
-		hosts = append(hosts, h.describe(m, now))
+		hosts = append(hosts, describe(m, now))
 	}
 	return hosts, !slices.ContainsFunc(h.sorted, func(m *machine) bool { return !m.tried.Load() })
 }
@@ -241,7 +301,7 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 	seen := observe.Host{
 		Name: m.Name, Addr: m.Addr, Zone: m.Zone, Late: now-m.heard >= timing.HostWait+timing.SlowAnswer,
 		Arrived: m.arrived, Drained: h.drained(m), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
-		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine,
+		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine, Cores: m.state.Cores,
 	}
 	if !m.reachable(now) {
 		seen.Silent = now - m.heard + 1
@@ -252,15 +312,27 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 	return seen
 }
 
-// reserve debits a host for a node, unless it has no room. Fleets plan side by side, so only this check is certain.
-func (h *hostTable) reserve(hostName, node string, confined bool) (undo func(), ok bool) {
+// describeFor is describe with the starts that a fleet's may have to wait for.
+func (h *hostTable) describeFor(fleetID string, m *machine, now time.Duration) observe.Host {
+	seen := h.describe(m, now)
+	for _, s := range m.starts {
+		if s.fleetID != fleetID && now-s.at < timing.StartTurn {
+			seen.OthersStarting++
+		}
+	}
+	return seen
+}
+
+// reserve debits a host for a node, unless it has no room or the start must wait. Fleets plan side by side, so only this check is certain.
+func (h *hostTable) reserve(a action.Action, fleetID, node string, confined bool) (undo func(), ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	m := h.byName[hostName]
-	if seen := (diagnose.Host{Host: h.describe(m, h.term.now())}); seen.Refusal(confined) != "" {
+	m, now := h.byName[a.Host], h.term.now()
+	seen := diagnose.Host{Host: h.describeFor(fleetID, m, now)}
+	if seen.Objection(confined) != diagnose.NoObjection || a.CanWait && seen.BusyStarting() {
 		return nil, false
 	}
-	m.starts[node] = &start{confined: confined}
+	m.starts[node] = &start{fleetID: fleetID, at: now, confined: confined}
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()

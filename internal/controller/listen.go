@@ -33,6 +33,8 @@ type link struct {
 	unreserve func()
 	// purges is the Purges of the last report that the purger was told of.
 	purges uint64
+	// statements counts those that the node has reported.
+	statements int
 }
 
 func (r *runner) link(n *observe.Node) *link {
@@ -76,19 +78,26 @@ func (r *runner) order(n *observe.Node) control.Order {
 	return head
 }
 
-// question is an order for a report, which was made at asked. The next is due after pause.
+// question is an order for a report, which was made at asked.
 type question struct {
-	order        control.ReportOrder
-	asked, pause time.Duration
+	order control.ReportOrder
+	asked time.Duration
 }
 
 // pose makes a node's next question, unless it has one.
 func (r *runner) pose(n *observe.Node, l *link, relays []string) {
 	if o := r.known; len(l.next) == 0 {
 		order := o.Asking(n, r.order(n))
-		order.Rehearsal, order.Relays, order.RestoresOver = r.decision.Memo.Rehearsals[n.Name], relays, o.Record.Restore.LastOver()
+		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], relays
+		order.Migrate = r.migrating.orderFor(n)
+		if notice := r.restorer.Notice(); notice != nil {
+			order.Restores, order.RestoresOver = notice, notice.Over
+		}
+		if !r.policy.Confined {
+			order.KnownStatements = new(l.statements)
+		}
 		l.resting, l.again = false, false
-		l.next <- question{order, o.Now, min(max(time.Duration(len(o.Nodes))*timing.PollPerNode, timing.PollFast), timing.PollSlow)}
+		l.next <- question{order, o.Now}
 	}
 }
 
@@ -120,13 +129,14 @@ func (r *runner) poll(n *observe.Node, l *link) {
 			r.note(func() { r.pose(n, l, r.relaysFor(n)) })
 		}
 		q := <-l.next
-		order, asked, pause := q.order, q.asked, q.pause
+		order, asked := q.order, q.asked
 		ctx, cancel := t.timeout(l.ctx, timing.Evidence)
 		stop := t.config.Clock.AfterFunc(timing.SlowAnswer, r.wake.Ring)
 		report, err := l.Report(ctx, order)
 		stop()
 		cancel()
 
+		var pause time.Duration
 		r.note(func() {
 			if l.ctx.Err() != nil {
 				return
@@ -136,21 +146,42 @@ func (r *runner) poll(n *observe.Node, l *link) {
 			}
 			good, awaited := o.Answered(n, order, asked, &report, err)
 			if failures++; !good {
-				pause = min(pause, timing.Repoll.After(failures))
+				pause = min(o.PollPause(), timing.Repoll.After(failures))
 				return
 			}
+			if order.KnownStatements != nil {
+				l.statements = *order.KnownStatements + len(report.Statements)
+				r.heardStatements(n.Release, report.Statements)
+			}
+			report.Statements = nil
+			r.traceReport(n, awaited || l.hurried)
 			if order.KnownRanges == 0 {
 				l.unreserve()
 			}
 			if awaited || l.hurried {
 				r.wake.Ring()
 			}
-			failures, pause, l.hurried = 0, pause-o.Since(asked), false
+			failures, pause, l.hurried = 0, o.NextQuestion(n)-o.Now, false
 		})
 		if r.policy.Confined { // Its code could otherwise have itself asked without a pause.
 			t.sleep(l.ctx, timing.PollHurried, nil)
 		}
 		t.sleep(l.ctx, pause, l.poke)
+	}
+}
+
+// widen gets a node's link ready for an order to hand over. That is sent beside a question which the node holds,
+// and a new connection would cost it two more round trips.
+func (r *runner) widen(l *link) {
+	if l == nil {
+		return
+	}
+	if line, ok := l.Node.(control.Widener); ok {
+		r.term.spawn(func() {
+			ctx, cancel := r.term.timeout(l.ctx, timing.Evidence)
+			defer cancel()
+			line.Widen(ctx)
+		})
 	}
 }
 
@@ -189,6 +220,7 @@ func (r *runner) watchLog(n *observe.Node, name string, from uint64) {
 // readNumber looks up a node's number in its record. If that is missing or damaged, a fencer will say so.
 func (r *runner) readNumber(n *observe.Node, name string) {
 	found, _ := record.Read[nodelog.State](r.ctx, r.data, nodelog.StateKey(name))
+	// Safeguard: reading a dead node's number.
 	r.learn(func() { r.known.LookedUp(n, found.Value.Release) })
 }
 

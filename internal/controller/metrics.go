@@ -33,10 +33,12 @@ var (
 	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
 	releaseGauge   = gauge("fleet_release", "The newest release.", "fleet")
 	badGauge       = gauge("fleet_release_bad", "Whether the newest release was judged bad.", "fleet")
+	heldGauge      = gauge("fleet_timers_held", "Whether timers and mail of the fleet wait for a restore, from its history or from a backup.", "fleet")
 	movedGauge     = gauge("fleet_moved_ratio", "The share of the key space that is on the newest release.", "fleet")
 	sizeGauge      = gauge("fleet_size", "The nodes that the fleet is meant to have.", "fleet")
 	unplacedGauge  = gauge("fleet_unplaced_nodes", "Nodes that the fleet needs and no host can take.", "fleet")
 	zoneRiskGauge  = gauge("fleet_zone_risk_nodes", "Nodes that no host could take if the worst zone were lost.", "fleet")
+	coveredGauge   = gauge("fleet_warm_copies_ratio", "The share of the key space that has an up-to-date copy on another host.", "fleet")
 	nodesGauge     = gauge("fleet_nodes", "Nodes that serve cells.", "fleet", "release")
 	unrelayedGauge = gauge("fleet_nodes_without_relay", "Nodes that save alone, at a higher cost, since they can use no relay.", "fleet")
 	cellsGauge     = gauge("fleet_cells", "Cells that nodes hold.", "fleet", "release")
@@ -87,7 +89,11 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 		set(unplacedGauge, float64(s.Unplaced), s.Name)
 		set(unrelayedGauge, float64(r.withoutRelay()), s.Name)
 		set(zoneRiskGauge, float64(s.ZoneRisk.Nodes), s.Name)
+		if s.WarmCopies != nil {
+			set(coveredGauge, s.WarmCopies.Covered, s.Name)
+		}
 		flag(badGauge, s.Verdict != "", s.Name)
+		flag(heldGauge, s.Loading != nil || len(r.restorer.Holding()) > 0, s.Name)
 		for _, phase := range []fleet.Phase{fleet.Provisioning, fleet.Ready, fleet.RollingOut, fleet.Paused} {
 			flag(phaseGauge, s.Phase == phase, s.Name, string(phase))
 		}

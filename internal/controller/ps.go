@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/timing"
 
+	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -63,14 +64,14 @@ func (c *Controller) Processes(ctx context.Context) ([]fleet.Process, error) {
 	for i, role := range t.roles {
 		for _, m := range members[i] {
 			leads := role.roster.Prefix == cluster.ControllersPrefix && m.Name == t.Name
-			processes = append(processes, fleet.Process{Role: role.name, Name: m.Name, Host: m.Host, PID: m.PID, Addr: m.Addr, Dir: m.Dir, Leader: leads})
+			processes = append(processes, fleet.Process{Role: role.name, Name: m.Name, Host: m.Host, PID: m.PID, Addr: m.Addr, Dir: m.Dir, Leader: leads, Build: build.Of(m.Build)})
 		}
 	}
 	relays := t.relaysInUse()
 	t.hosts.mu.Lock()
 	for _, m := range t.hosts.sorted {
 		if m.reachable(t.now()) {
-			processes = append(processes, fleet.Process{Role: "supervisor", Name: m.Name, Host: m.Name, PID: m.state.PID, Addr: m.Addr, Dir: m.state.Dir, Relay: relays[m.Addr]})
+			processes = append(processes, fleet.Process{Role: "supervisor", Name: m.Name, Host: m.Name, Zone: m.Zone, PID: m.state.PID, Addr: m.Addr, Dir: m.state.Dir, Relay: relays[m.Addr], Build: build.Of(m.Build)})
 		}
 	}
 	t.hosts.mu.Unlock()
@@ -79,13 +80,14 @@ func (c *Controller) Processes(ctx context.Context) ([]fleet.Process, error) {
 
 // nodeProcesses lists the nodes that run. Those of a silent host count until they are given up for lost.
 func (t *term) nodeProcesses() []fleet.Process {
-	cells, releases := map[string]int{}, map[string]int{}
+	cells, releases, builds := map[string]int{}, map[string]int{}, map[string]string{}
 	for _, r := range t.runners() {
 		r.mu.Lock()
 		for _, n := range r.known.Nodes {
 			if releases[n.Name] = n.Release; !n.Gone() {
 				cells[n.Name] = 0
 			}
+			builds[n.Name] = n.Said().StatedBuild()
 			if n.Serving() {
 				cells[n.Name] = n.Said().Storage.Cells
 			}
@@ -101,7 +103,7 @@ func (t *term) nodeProcesses() []fleet.Process {
 			if runs := !p.Exited && (live || m.reachable(t.now())); runs && !t.orphan(p) {
 				processes = append(processes, fleet.Process{
 					Role: "node", Name: p.Node.Name, Host: m.Name, PID: p.PID, Addr: p.Node.Addr,
-					Fleet: p.Fleet, Release: max(p.Node.Release, releases[p.Node.Name], 0), Cells: count, Dir: p.Dir,
+					Fleet: p.Fleet, Release: max(p.Node.Release, releases[p.Node.Name], 0), Cells: count, Dir: p.Dir, Build: builds[p.Node.Name],
 				})
 			}
 		}

@@ -1,37 +1,33 @@
 package controller
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/controller/erasure"
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
-	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
-	"sluice.dev/sluice/internal/protocol/purge"
 )
 
-// mostPurges bounds one round, and purgesPerOrder one call in it. A node gets ordersPerNode at once.
-const mostPurges, purgesPerOrder, ordersPerNode = 8192, 256, 8
-
-// purger carries out a fleet's purges in rounds, each for all the intents that are stored: the holders erase the
-// cells from their ranges, and then whatever else may have a copy is emptied, once for them all. Every step is safe to
-// repeat, so it saves no progress, and a new leader begins the round again.
+// purger drives a fleet's erasure.Job under one leader: it tells the job what the runner knows, and carries out its orders.
 type purger struct {
-	*runner
-	// Only run uses these. Of pending, nameOnly has those whose cells' bytes are erased and have had
-	// a clearing begun, and leaving those that wait only for a clearing to end.
-	pending           []purge.Intent
-	nameOnly, leaving map[purge.ID]bool
-	clearings         []*clearing
-	// The runner's lock guards these. stirred says that there may be more to do than pending shows.
+	runner *runner
+	bell   clock.Bell
+	// The runner's lock guards these. stirred says that a node has filed an intent, and departed is as in erasure.World.
 	running, stirred bool
+	departed         time.Duration
 	shown            fleet.PurgeStatus
+
+	jobMu sync.Mutex
+	job   *erasure.Job
+}
+
+func newPurger(r *runner) *purger {
+	return &purger{runner: r, bell: clock.NewBell(), departed: r.term.now(), job: erasure.NewJob()}
 }
 
 // tendPurges starts the purger if there may be work for it. The caller has the lock.
@@ -40,212 +36,112 @@ func (r *runner) tendPurges() {
 	for _, n := range r.known.Nodes {
 		if l := r.links[n]; l != nil && n.Said().Purges != l.purges {
 			l.purges, p.stirred = n.Report.Purges, true
+			p.bell.Ring()
 		}
 	}
-	work := p.stirred || stored.UnderWay || len(r.returned(stored)) > 0
-	if work && !p.running && !r.known.Record.Deleted {
-		p.running = true
+	returned := slices.ContainsFunc(r.known.Hosts, func(h observe.Host) bool { return !silent(h) && slices.Contains(stored.Away, h.Name) })
+	if (p.stirred || stored.UnderWay || returned) && !p.running && !r.known.Record.Deleted {
+		p.running, p.stirred = true, p.stirred || stored.UnderWay
 		r.term.spawn(p.run)
 	}
 }
 
-// purgeStatus is nil if none is under way. The caller has the lock.
+// purgeStatus is nil if there is nothing to say. The caller has the lock.
 func (r *runner) purgeStatus() *fleet.PurgeStatus {
-	if r.purger.shown.Cells == 0 {
+	s := r.purger.shown
+	s.Versioned = r.known.Record.Purges.Versioned
+	if s.Cells == 0 && !s.Versioned {
 		return nil
 	}
-	return new(r.purger.shown)
+	return &s
 }
 
-func (p *purger) show(format string, args ...any) {
-	shown := fleet.PurgeStatus{Cells: len(p.pending), Reason: fmt.Sprintf(format, args...)}
-	p.note(func() { p.shown = shown })
-}
-
+// run returns when the job is idle, or the fleet or the term has ended.
 func (p *purger) run() {
-	p.nameOnly, p.leaving = map[purge.ID]bool{}, map[purge.ID]bool{}
-	for failures, busy := 0, true; busy && p.ctx.Err() == nil; {
-		if p.term.record(p.name).Value.Deleted {
-			for _, c := range p.clearings {
-				c.cancel()
-			}
+	r, t := p.runner, p.runner.term
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	for ctx.Err() == nil && !t.record(r.name).Value.Deleted {
+		world, stirred := p.observe()
+		p.jobMu.Lock()
+		if stirred {
+			p.job.Stir()
+		}
+		d := p.job.Next(world)
+		p.jobMu.Unlock()
+
+		for _, order := range d.Orders {
+			t.spawn(func() { p.carryOut(ctx, order) })
+		}
+		if d.NeedsHolder {
+			r.wantHolders()
+		}
+		var idle bool
+		r.note(func() {
+			idle = d.Idle && !p.stirred
+			p.shown, p.running = d.Status, !idle
+		})
+		if idle {
 			return
 		}
-		p.note(func() { p.stirred = false })
-		more, err := p.round()
-		if failures++; err != nil {
-			p.show("trying again: %.200v", err)
-		} else {
-			failures = 0
+		// The pause bounds the share of a core that planning takes.
+		planned := d.Status.Cells * (1 + len(world.Hosts)/16)
+		for _, n := range world.Nodes {
+			planned += len(n.Ranges)
 		}
-		p.term.sleep(p.ctx, max(timing.PurgeRound+time.Duration(len(p.pending))*timing.PerPurge, timing.Retry.After(failures)), nil)
-		p.note(func() {
-			busy = p.stirred || more || failures+len(p.pending) > 0
-			p.running = busy
-		})
+		t.sleep(ctx, timing.Round+time.Duration(planned)*timing.PlanPerRange, nil)
+		t.sleep(ctx, timing.CalmTick, p.bell)
 	}
 }
 
-// round reports whether it has left intents unread.
-func (p *purger) round() (more bool, _ error) {
-	known := map[purge.ID]bool{}
-	for _, in := range p.pending {
-		known[in.ID] = true
+// observe also reports whether a node has filed an intent since the last call.
+func (p *purger) observe() (w erasure.World, stirred bool) {
+	r := p.runner
+	hosts, _ := r.term.hosts.observe(nil)
+	for _, h := range hosts {
+		w.Hosts = append(w.Hosts, erasure.Host{Name: h.Name, Silent: silent(h), Arrived: h.Arrived})
 	}
-	room := mostPurges - len(p.pending)
-	if !p.policy.Confined { // A preview may store anything.
-		room += len(p.leaving)
-	}
-	found, more, err := purge.Pending(p.ctx, p.data, func(id purge.ID) bool { return known[id] }, max(room, 0))
-	if err != nil {
-		return false, err
-	}
-	p.pending = append(p.pending, found...)
-	// An erasure removes the mark with which a cell's holder would remind the next leader.
-	if err := p.amendPurges(func(stored *fleet.Purges) { stored.UnderWay = len(p.pending) > 0 }); err != nil {
-		return false, err
-	}
-	failure := p.scrubReturned()
-	if len(p.pending) == 0 {
-		p.show("")
-		return more && len(found) > 0, failure
-	}
-	if len(found) > 0 {
-		p.show("their nodes erase them from packs and history")
-	}
-	erased, done, err := p.erase()
-	if failure = cmp.Or(err, failure); len(erased) > 0 {
-		p.clear(erased, done)
-	}
-	if err := p.collect(); err != nil {
-		return false, err
-	}
-	if len(p.clearings) == 0 {
-		p.show("their bytes are erased, and their names stay while a retry, mail or restore may need them")
-	} else {
-		p.note(func() { p.shown.Cells = len(p.pending) })
-	}
-	return more, failure
+	stored := r.term.record(r.name).Value.Purges
+	w.Preview, w.Away, w.Stranded = r.policy.Confined, stored.Away, stored.Stranded
+	r.note(func() {
+		w.Now, w.Surveyed, w.Departed = r.known.Now, r.known.Surveyed, p.departed
+		for _, n := range r.known.Nodes {
+			w.Nodes = append(w.Nodes, erasure.Node{
+				Name: n.Name, Host: n.Host, Born: n.Born, Ranges: n.Ranges, State: stateOf(n), Damage: n.Damage, Exited: n.Exited != 0,
+			})
+		}
+		stirred, p.stirred = p.stirred, false
+	})
+	return w, stirred
 }
 
-func (p *purger) amendPurges(change func(*fleet.Purges)) error {
-	return p.amendRecord(func(f fleet.Fleet) fleet.Fleet {
-		change(&f.Purges)
-		return f
+func stateOf(n *observe.Node) erasure.NodeState {
+	switch {
+	case n.Gone():
+		return erasure.Gone
+	case n.Report == nil || n.Addr == "":
+		return erasure.Starting
+	}
+	return erasure.Running
+}
+
+// wantHolders wakes a sleeping preview.
+func (r *runner) wantHolders() {
+	r.note(func() {
+		if !r.known.Whole() {
+			r.known.Turn.Wanted = true
+			r.wake.Ring()
+		}
 	})
 }
 
-func (p *purger) amendRecord(change func(fleet.Fleet) fleet.Fleet) error {
-	return p.amend(p.ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
-		if f.Deleted {
-			return f, unknownFleet(p.name)
-		}
-		return change(f), nil
-	})
-}
-
-// erasers returns the holders that have answered. It wakes a sleeping preview.
-func (p *purger) erasers() []contact {
-	p.note(func() {
-		if !p.known.Whole() {
-			p.known.Turn.Wanted = true
-			p.wake.Ring()
-		}
-	})
-	return slices.DeleteFunc(p.holders(), func(h contact) bool { return !h.heard })
-}
-
-var errNoHolder = errors.New("some cells have no node")
-
-// erase has the holders erase what they can. It returns the cells of which other places may have copies, and those that need nothing else.
-func (p *purger) erase() (erased, done []purge.Intent, failure error) {
-	holders, byRange := p.erasers(), map[keyspace.Range][]purge.Intent{}
-	for _, h := range holders {
-		for _, span := range h.ranges {
-			byRange[span] = nil
-		}
-	}
-	for _, in := range p.pending {
-		switch span, others, held := keyspace.Lookup(byRange, keyspace.HashOf(in.Cell), keyspace.MaxDepth); {
-		case p.leaving[in.ID]:
-		case held:
-			byRange[span] = append(others, in)
-		default:
-			failure = errNoHolder
-		}
-	}
-	var mu sync.Mutex
-	err := each(holders, allAtOnce, func(h contact) error {
-		var orders [][]purge.Intent
-		for _, span := range h.ranges {
-			orders = slices.AppendSeq(orders, slices.Chunk(byRange[span], purgesPerOrder))
-		}
-		return each(orders, ordersPerNode, func(intents []purge.Intent) error {
-			results, err := p.eraseAt(h, intents)
-			mu.Lock()
-			defer mu.Unlock()
-			for i, result := range results {
-				if !result.Lingers || !p.nameOnly[intents[i].ID] {
-					erased = append(erased, intents[i])
-				}
-				if !result.Lingers {
-					done = append(done, intents[i])
-				}
-			}
-			return err
-		})
-	})
-	return erased, done, cmp.Or(failure, err)
-}
-
-func (p *purger) eraseAt(h contact, intents []purge.Intent) (results []cellops.Erasure, _ error) {
-	err := p.callEraser(h, func(ctx context.Context, e cellops.Eraser) (err error) {
-		if results, err = e.Erase(ctx, intents); err == nil && len(results) != len(intents) {
-			err = errors.New("its answer is malformed")
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("node %s: %w", h.Name, err)
-	}
-	return results, nil
-}
-
-func (r *runner) callEraser(n contact, f func(context.Context, cellops.Eraser) error) error {
-	return r.send(func(ctx context.Context) error {
-		return f(ctx, r.term.config.DialEraser(ctx, r.id, n.Addr, r.policy.Confined))
-	}, timing.Copy.First, n.link.ctx)
-}
-
-// finish takes cells' names out of the controller's own records, their intents last.
-func (p *purger) finish(done []purge.Intent) error {
-	if len(done) == 0 {
-		return nil
-	}
-	p.events.forget(cellsOf(done))
-	if err := p.amendRecord(p.events.redacted); err != nil {
-		return err
-	}
-	// Saving an event saves all that are before it, as they are now.
-	if err := p.events.record(p.ctx, fleet.Event{Kind: "purge", Message: fmt.Sprint("purges finished: ", len(done))}); err != nil {
-		return err
-	}
-	if err := purge.Finish(p.ctx, p.data, done, p.term.config.Now()); err != nil {
-		return err
-	}
-	finished := map[purge.ID]bool{}
-	for _, in := range done {
-		finished[in.ID] = true
-		delete(p.nameOnly, in.ID)
-	}
-	p.pending = slices.DeleteFunc(p.pending, func(in purge.Intent) bool { return finished[in.ID] })
-	return nil
-}
-
-func cellsOf(intents []purge.Intent) []string {
-	cells := make([]string, len(intents))
-	for i, in := range intents {
-		cells[i] = in.Cell
-	}
-	return cells
+func (p *purger) carryOut(ctx context.Context, order erasure.Order) {
+	var outcome erasure.Outcome
+	outcome.Err = p.runner.send(func(ctx context.Context) error {
+		return purgeOrder{order, p.runner, &outcome}.carryOut(ctx)
+	}, order.Patience, ctx)
+	p.jobMu.Lock()
+	defer p.jobMu.Unlock()
+	p.job.End(order, outcome, p.runner.term.now())
+	p.bell.Ring()
 }

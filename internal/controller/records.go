@@ -79,7 +79,9 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 	if r == nil {
 		return
 	}
-	if r.wake.Ring(); r != old {
+	r.events.follow(next.Value)
+	r.wake.Ring()
+	if r != old {
 		t.spawn(r.run)
 	}
 }

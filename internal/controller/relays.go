@@ -70,5 +70,6 @@ func (r *runner) logHead(ctx context.Context, node string, from uint64) (uint64,
 	if r.policy.Confined {
 		return nodelog.Head(ctx, r.data, node, from)
 	}
+	// Safeguard: watching logs in lanes.
 	return r.logs.Head(ctx, node, from)
 }

@@ -2,114 +2,156 @@ package controller
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
-	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/plan"
 	"sluice.dev/sluice/internal/controller/restore"
-	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// restorer does the I/O of one restore under one leader. It plans apart from its runner, whose lock it never holds for long.
-type restorer struct {
-	*runner
-	number int
-	bell   clock.Bell
-	// The runner's lock guards shown.
-	shown fleet.RestoreStatus
+// This file connects a fleet's restorer to its runner.
 
-	jobMu sync.Mutex
-	job   *restore.Job
-}
+func restoresPrefix(fleetID string) string { return "meta/restores/" + fleetID + "/" }
 
-// serves reports whether this is the restorer of a restore that is running.
-func (r *restorer) serves(wanted fleet.Restore) bool {
-	return r != nil && r.number == wanted.Number && wanted.Running()
-}
-
-// tendRestore starts a restorer if the record asks for one. The caller has the lock.
-func (r *runner) tendRestore() {
-	if wanted := r.known.Record.Restore; wanted.Running() && !r.restorer.serves(wanted) {
-		r.restorer = &restorer{runner: r, number: wanted.Number, job: restore.NewJob(), bell: clock.NewBell(), shown: restore.Status(wanted)}
-		r.term.spawn(r.restorer.run)
+// Restorer returns what runs a fleet's restores.
+func (c *Controller) Restorer(name string) (*restorer.Restorer, error) {
+	r, err := c.runner(name)
+	if err != nil {
+		return nil, err
 	}
+	return r.restorer, nil
 }
 
-// restoreStatus is nil if the fleet has had no restore. The caller has the lock.
+func newRestorer(r *runner) *restorer.Restorer {
+	t := r.term
+	client := sync.OnceValue(func() *rpc.Client {
+		client := t.config.NodeClient(r.id, r.policy.Confined)
+		context.AfterFunc(r.ctx, client.Close)
+		return client
+	})
+	return restorer.New(r.ctx, restorer.Config{
+		Fleet: restoredFleet{r, client}, Epoch: t.Epoch, Now: t.config.Now, Log: t.config.Log.With("fleet", r.name),
+		Store: record.Store{Bucket: bucket.Within(t.store.Bucket, restoresPrefix(r.id)), Clock: t.store.Clock},
+	})
+}
+
+// restoredFleet implements restorer.Fleet.
+type restoredFleet struct {
+	r      *runner
+	client func() *rpc.Client
+}
+
+func (f restoredFleet) Record() (fleet.Fleet, uint64) {
+	current := f.r.term.record(f.r.name)
+	return current.Value, current.Revision
+}
+
+func (f restoredFleet) Amend(ctx context.Context, change func(fleet.Fleet) fleet.Fleet) error {
+	return f.r.amend(ctx, func(current fleet.Fleet) (fleet.Fleet, error) { return change(current), nil })
+}
+
+func (f restoredFleet) Nodes() (nodes restorer.Nodes) {
+	r := f.r
+	r.note(func() {
+		o := r.known
+		if !o.Awake() {
+			o.Turn.Wanted = true
+			r.wake.Ring()
+		}
+		if !o.Surveyed {
+			return
+		}
+		nodes.Stranded = o.StrandedRanges()
+		for _, n := range o.Nodes {
+			if n.Addr != "" && !n.Gone() {
+				nodes.Live = append(nodes.Live, restorer.Node{Holder: restore.Holder{Node: n.Node, Ranges: n.Ranges}, Life: r.link(n).ctx})
+			}
+		}
+	})
+	return nodes
+}
+
+func (f restoredFleet) Call(ctx context.Context, n restorer.Node, patience time.Duration, do func(context.Context, cellops.Node) error) error {
+	return f.r.send(func(ctx context.Context) error {
+		return do(ctx, cellops.Node{Client: f.client(), Addr: n.Addr})
+	}, patience, ctx, n.Life)
+}
+
+func (f restoredFleet) OutdatedControllers(ctx context.Context) (names []string) {
+	t := f.r.term
+	for _, m := range t.controllers.members(ctx, t) {
+		if m.Build == "" {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func (f restoredFleet) Budget() int64 {
+	current, _ := f.Record()
+	return plan.RestoreBudget(current)
+}
+
+func (f restoredFleet) Changed() { f.r.wake.Ring() }
+
+func (f restoredFleet) Event(message string) {
+	f.r.events.add(fleet.Event{Kind: "restore", Message: message})
+}
+
+func (f restoredFleet) Spawn(work func()) { f.r.term.spawn(work) }
+
+// tendRestores tells the planner of the fleet's restore. The caller has the lock.
+//
+// A restore that a controller of protocol 3 has begun has no plan, and cannot be carried on. It is ended, so that it can be run again.
+func (r *runner) tendRestores() {
+	r.known.Restoring = r.restorer.OfFleet().Running()
+	if !r.known.Record.Restore.Running() || r.endingRestore {
+		return
+	}
+	r.endingRestore = true
+	r.term.spawn(func() {
+		var ended fleet.Restore
+		err := r.amend(r.ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
+			f = f.EndUnplannedRestore(r.term.config.Now())
+			ended = f.Restore
+			return f, nil
+		})
+		if r.saved(err, "cannot end the restore that an earlier version began") {
+			r.events.add(fleet.Event{Kind: "restore", Message: ended.Status().String()})
+		}
+		r.note(func() { r.endingRestore = false })
+	})
+}
+
+// restoreStatus is nil if the fleet remembers no restore. The caller has the lock.
 func (r *runner) restoreStatus() *fleet.RestoreStatus {
-	last := r.known.Record.Restore
-	if r.restorer.serves(last) {
-		return new(r.restorer.shown)
-	} else if last.Number == 0 {
+	latest := r.restorer.OfFleet()
+	if unplanned := r.known.Record.Restore; unplanned.Number > latest.Number {
+		latest = unplanned.Status()
+	}
+	if latest.Number == 0 {
 		return nil
 	}
-	return new(restore.Status(last))
+	return &latest
 }
 
-func (r *restorer) run() {
-	for r.runWithin(plan.RestoreBudget(r.term.record(r.name).Value)) {
+// withStuckRestore adds a problem to a status if timers and mail wait for a restore that cannot go on.
+func withStuckRestore(s fleet.Status, holding []fleet.RestoreStatus) fleet.Status {
+	i := slices.IndexFunc(holding, func(r fleet.RestoreStatus) bool { return r.Reason != "" })
+	if i < 0 {
+		return s
 	}
-}
-
-// runWithin reports whether it ended because the byte budget has changed. That ends the orders, which have their shares of the old one.
-func (r *restorer) runWithin(budget int64) bool {
-	t := r.term
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	for ctx.Err() == nil {
-		f := t.record(r.name).Value
-		if f.ID != r.id || f.Deleted || !r.serves(f.Restore) {
-			return false
-		} else if plan.RestoreBudget(f) != budget {
-			return true
-		}
-		world, lives, ranges := restore.World{Now: t.now(), Wall: t.config.Now(), BytesPerSecond: budget}, map[string]context.Context{}, 0
-		for _, h := range r.holders() {
-			world.Holders = append(world.Holders, restore.Holder{Node: h.Node, Ranges: h.ranges})
-			lives[h.Name], ranges = h.link.ctx, ranges+len(h.ranges)
-		}
-		r.jobMu.Lock()
-		d := r.job.Plan(f.Restore, world)
-		r.job.Begin(d, world.Now)
-		r.jobMu.Unlock()
-
-		r.note(func() { r.shown = d.Status })
-		for _, order := range d.Orders {
-			t.spawn(func() { r.carryOut(order, ctx, lives[order.Node.Name]) })
-		}
-		if d.Save != nil {
-			r.saveRestore(*d.Save)
-		}
-		t.sleep(ctx, time.Duration(ranges)*timing.PlanPerRange, nil)
-		t.sleep(ctx, timing.BusyTick, r.bell)
+	s.Problems = append(slices.Clip(s.Problems), fmt.Sprintf("timers and mail wait for restore %d: %s", holding[i].ID, holding[i].Reason))
+	if s.Health == fleet.Healthy {
+		s.Health = fleet.Degraded
 	}
-	return false
-}
-
-func (r *restorer) carryOut(order restore.Order, needs ...context.Context) {
-	var tally cellops.Tally
-	err := r.send(func(ctx context.Context) (err error) {
-		tally, err = r.term.config.RestoreRange(ctx, r.id, order.Node.Addr, order.RangeRestoration)
-		return err
-	}, order.Patience, needs...)
-	r.jobMu.Lock()
-	defer r.jobMu.Unlock()
-	r.job.End(order, tally, err, r.term.now())
-	r.bell.Ring()
-}
-
-func (r *restorer) saveRestore(next fleet.Restore) {
-	err := r.amend(r.ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
-		if !r.serves(f.Restore) {
-			return f, errOvertaken
-		}
-		f.Restore = next
-		return f, nil
-	})
-	if r.saved(err, "cannot save a restore's progress") && !next.Running() {
-		r.events.add(fleet.Event{Kind: "restore", Message: restore.Status(next).String()})
-	}
+	return s
 }

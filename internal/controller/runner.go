@@ -17,7 +17,9 @@ import (
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/plan"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/controller/trace"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -36,43 +38,55 @@ type runner struct {
 	wake   clock.Bell
 	events *journal
 	turns  turns
+	// restorer has a lock of its own, which is taken after the runner's.
+	restorer *restorer.Restorer
+	// trying has a value while a rollback is being tried.
+	trying chan struct{}
 
 	// mu guards all below. No I/O is done under it.
 	mu    sync.Mutex
 	known *observe.Fleet
 	// These are from the last pass.
-	diagnosis *diagnose.Fleet
-	advisor   autoscale.Advisor
-	decision  plan.Decision
-	board     board
-	restorer  *restorer
-	purger    *purger
+	diagnosis  *diagnose.Fleet
+	advisor    autoscale.Advisor
+	decision   plan.Decision
+	board      board
+	purger     *purger
+	copies     *warmCopies
+	statements statementBook
+	migrating  migrating
+	// tracer follows the rollout that is under way, or is nil.
+	tracer *trace.Tracer
+	// savedRevision is the last that a save of progress has made.
+	savedRevision uint64
 	// masked is the newest release whose secrets known.Mask hides.
 	masked int
 	// links has every node that is not gone, and watching those whose logs are being watched.
 	links         map[*observe.Node]*link
 	watching      map[*observe.Node]bool
 	readingLeases bool
+	endingRestore bool
 }
 
 func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r := &runner{
 		term: t, name: name, id: f.ID, wake: clock.NewBell(), board: board{changed: make(chan struct{})},
 		data:  record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock},
-		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{},
+		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{}, trying: make(chan struct{}, 1),
 	}
 	if f.Parent != "" {
-		r.policy = observe.Policy{Confined: true, Sleeps: true, Lifetime: t.config.Cluster.Store.STS.Session() * 3 / 4}
+		r.policy = observe.Policy{Confined: true, Sleeps: true, Lifetime: t.config.Cluster.Store.Session() * 3 / 4}
 	}
-	r.logs.Store, r.purger = r.data, &purger{runner: r}
+	r.logs.Store, r.purger, r.copies = r.data, newPurger(r), newWarmCopies(r)
 	r.ctx, r.stop = context.WithCancel(t.ctx)
 	r.events, r.known = newJournal(r.ctx, t, r.name, r.id), observe.New(f, r.policy, t.now())
-	r.diagnosis = diagnose.Of(r.known, 0)
+	r.diagnosis, r.restorer = diagnose.Of(r.known, 0), newRestorer(r)
 	return r
 }
 
 func (r *runner) run() {
 	defer r.term.quota.Leave(r.id)
+	r.term.spawn(r.restorer.Run)
 	for _, name := range r.term.hosts.running(r.id) {
 		r.hostChanged(name)
 	}
@@ -103,6 +117,7 @@ func (r *runner) apply(change func()) {
 		r.events.add(event)
 	}
 	for _, n := range news.Ended {
+		r.purger.departed = r.known.Now
 		if l := r.links[n]; l != nil {
 			l.cancel()
 			delete(r.links, n)
@@ -132,18 +147,22 @@ func (r *runner) pass() time.Duration {
 	if wait := o.Gathering(); wait > 0 {
 		return wait
 	}
+	if wait := r.awaitStep(current.Revision); wait > 0 {
+		return wait
+	}
 	if newest := current.Value.Newest().Number; newest != r.masked {
 		o.Mask, r.masked = fleet.NewVault(t.config.Cluster.Secret).Mask(current.Value).Replace, newest
 	}
 	o.Recorded(current.Value)
-	o.Survey(t.hosts.observe(o.Hosts[:0]))
+	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)
 	}
 	r.listen()
-	r.tendRestore()
+	r.tendRestores()
 	r.tendPurges()
+	r.migrating.tend(r)
 
 	r.diagnosis, r.advisor = diagnose.Of(o, r.diagnosis.Widespread), r.advisor.Next(o)
 	r.decision = plan.Plan(r.diagnosis, r.advisor.Advice, r.decision.Memo)
@@ -151,6 +170,8 @@ func (r *runner) pass() time.Duration {
 		return timing.CalmTick
 	}
 
+	r.tracePlan()
+	r.copies.tend()
 	for _, a := range r.decision.Actions {
 		r.act(a)
 	}
@@ -159,9 +180,26 @@ func (r *runner) pass() time.Duration {
 	}
 	if progress := r.decision.Progress; progress != nil && o.Saving == nil {
 		o.Saving = progress
-		t.spawn(func() { r.save(current.Revision, *progress) })
+		traced := r.withTrace(*progress)
+		t.spawn(func() { r.save(current.Revision, traced) })
 	}
 	return r.decision.Again
+}
+
+// awaitStep returns how long a pass may be put off for a step that is under way, given the record's revision. A plan could begin
+// no other step, and the order's answer would have to wait for it. But a revision that is not the runner's own is planned on at once.
+func (r *runner) awaitStep(revision uint64) time.Duration {
+	wait := r.known.StepEnding()
+	switch {
+	case wait <= 0:
+		return 0
+	case r.known.Saving != nil: // The end of the save shows whose any new revision is, and wakes the runner.
+	case revision == r.savedRevision:
+		r.post(revision)
+	case revision != r.board.gist.revision:
+		return 0
+	}
+	return wait
 }
 
 var errOvertaken = errors.New("the record has changed since it was planned on")
@@ -175,8 +213,13 @@ func (r *runner) save(revision uint64, progress fleet.Progress) {
 		current.Value.Progress = progress
 		return r.events.redacted(current.Value), nil // Evidence may be older than a purge.
 	})
-	r.saved(err, "cannot save a fleet's progress")
-	r.learn(func() { r.known.Saving = nil })
+	landed := r.saved(err, "cannot save a fleet's progress")
+	r.learn(func() {
+		r.known.Saving = nil
+		if landed {
+			r.savedRevision = revision + 1
+		}
+	})
 }
 
 // saved reports whether a swap has landed. If the store has refused it, it says so and rests.
@@ -188,7 +231,7 @@ func (r *runner) saved(err error, complaint string) bool {
 	return err == nil
 }
 
-// contact is what a restore or a purge needs to reach a node without the lock.
+// contact is what a purge needs to reach a node without the lock.
 type contact struct {
 	lease.Node
 	ranges []keyspace.Range

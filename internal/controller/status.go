@@ -57,7 +57,12 @@ func (r *runner) status() fleet.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := plan.Status(r.diagnosis, r.advisor.Advice, r.decision)
-	s.Restore, s.Purges = r.restoreStatus(), r.purgeStatus()
+	s.Restore, s.Purges, s.WarmCopies = r.restoreStatus(), r.purgeStatus(), r.copies.shown
+	s = withStuckRestore(s, r.restorer.Holding())
+	r.migrating.describe(r.known, &s)
+	if load := r.known.Record.Loading; load != nil {
+		s.Loading = &fleet.Load{Backup: load.Backup, Began: load.Began}
+	}
 	if s.Version = r.board.version; !r.term.Valid() {
 		s.Reason = "the store does not answer the controller, which gives no orders meanwhile"
 		s.Health, s.Problems = fleet.HealthUnknown, append([]string{s.Reason}, s.Problems...)

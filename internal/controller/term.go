@@ -17,6 +17,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -39,7 +40,9 @@ type term struct {
 	// events are those of no fleet.
 	events *journal
 	roles  []*role
-	quota  observe.WakeQuota
+	// controllers is one of the roles.
+	controllers *role
+	quota       observe.WakeQuota
 	// These number nodes and status versions, which the epoch makes unique.
 	nodeSerial, versionSerial atomic.Uint64
 
@@ -55,11 +58,12 @@ func newTerm(ctx context.Context, c *Controller, won *leader.Term) *term {
 		Term: won, config: c.config, store: c.store, metrics: c.metrics,
 		routes: routes.NewPublisher(), mux: http.NewServeMux(), entries: map[string]*entry{},
 	}
-	t.ctx, t.end = context.WithCancelCause(ctx)
+	t.ctx, t.end = context.WithCancelCause(rpc.WithLeaderEpoch(ctx, won.Epoch))
 	t.hosts, t.events = newHostTable(t), newJournal(t.ctx, t, "", clusterEvents)
+	t.controllers = newRole("controller", t.store, cluster.ControllersPrefix)
 	t.roles = []*role{
 		newRole("store", t.store, cluster.StoresPrefix),
-		newRole("controller", t.store, cluster.ControllersPrefix),
+		t.controllers,
 		newRole("gateway", t.store, cluster.GatewaysPrefix),
 	}
 	t.routes.Mount(t.mux, c.Wake)

@@ -26,6 +26,11 @@ var (
 	ErrRetired = errors.New("this node has retired")
 )
 
+// MaxLead is how far a commit's stamp may be ahead of its node's clock. Within that, a commit is stamped no earlier than its cell's last, nor
+// than its NotBefore. So in the cells as they were at one time, no effect precedes its cause, even if clocks differ. A time further
+// ahead is taken for that of a wrong clock, and is ignored, or else it would spread from cell to cell and keep their history from expiring.
+const MaxLead = time.Minute
+
 // MovedError means that the node does not serve the cell, and that nothing was committed.
 type MovedError struct {
 	// Routes says where the node's ranges went, as far as it knows: all of them, not only this cell's.
@@ -36,7 +41,7 @@ func (*MovedError) Error() string { return "this node does not hold the cell" }
 
 // Engine keeps the cells of one node. Its reports have Node, Release, Nonce, Uptime and Storage.
 type Engine interface {
-	control.Node
+	control.Server
 	Rehearser
 	Historian
 	// Begin starts a transaction. The caller runs one at a time on each cell, and
@@ -49,9 +54,11 @@ type Engine interface {
 	// Cells lists the cells, other than empty ones, of the ranges that it returns:
 	// those that the node holds and is not handing off. With a cellops.Damaged, it still lists the rest.
 	Cells(ctx context.Context) ([]cellops.Info, []keyspace.Range, error)
-	// Release is the node's number, which may rise. An answer must carry one that was read after
-	// its transaction began and before its Commit, or that was the same before and after Holds.
+	// Release is the node's number, which may rise. An answer must carry that of its
+	// transaction. If it has none, it must carry one that was the same before and after Holds.
 	Release() int
+	// Keeps is how long the fleet keeps history. It is a hundred years until a controller has said.
+	Keeps() time.Duration
 	// Due lists the held cells whose wake time is set and not after now, in Unix milliseconds.
 	Due(now int64) []string
 	// Context ends when the engine stops, with ErrRetired, ErrFenced or another cause.
@@ -72,6 +79,8 @@ type Reading interface {
 	// Age is a clock that moves with the cell from node to node. It never gains on
 	// real time, but stands still while no node holds the cell, and may step back by ten seconds in a crash.
 	Age() time.Duration
+	// Stamped is the Unix second in the stamp of the cell's last commit. It is zero for a new cell, and for a copy.
+	Stamped() int64
 }
 
 // Txn is a view of one cell, with every earlier commit, saved or not. Nothing
@@ -79,11 +88,14 @@ type Reading interface {
 // a transaction and still answer, commit no change. A Txn needs no closing.
 type Txn interface {
 	Reading
+	// Release is the node's number as the transaction began. Its commit is stamped with that, even if the node's has risen since.
+	Release() int
 	// Image returns the cell as the transaction found it, unless the transaction can no longer commit. It never waits.
 	Image() (Image, bool)
 	// Commit is the commit point, and ends the transaction. A nil change commits
 	// nothing. The next transaction may begin as soon as it returns. After
 	// *MovedError, ErrOverloaded or ErrFull, the transaction has had no effect.
+	// For a change of megabytes it takes as long as saving that does, even if Begin's ctx ends.
 	Commit(change *Change) (Proof, error)
 }
 
@@ -91,14 +103,22 @@ type Txn interface {
 type Change struct {
 	patch.Patch
 	// File, if set, takes the place of Patch as all that the cell has afterwards. It may
-	// be larger than memory. Commit reads it, and may take as long as saving it does.
+	// be larger than memory. Commit reads it until it is uploaded, and has no effect if a read fails.
+	// It must not read the cell's own past, since that waits for the commit.
 	File *io.SectionReader
 	// Wake is when the cell's earliest timer is due, in Unix milliseconds, or zero for none.
 	Wake int64
 	// Schema is kept for Info and for reports.
 	Schema cellops.Schema
+	// Origin is kept in the cell's history. A restore takes one more commit number than other changes, or two.
+	Origin cellops.Origin
 	// Afresh has the cell emptied first, by a commit that is saved with this one or not at all. Erase stops there. It needs a Patch.
 	Afresh bool
+	// NotBefore is the earliest Unix second that the commit may be stamped with. See MaxLead.
+	NotBefore int64
+	// Repeatable says that if the change were lost, the cell's next holder would make it again, with the same result, before
+	// it ran the app's code. It is saved like any other, but Proof.WaitForApp does not wait for it. It needs a Patch.
+	Repeatable bool
 }
 
 // Proof stands for a transaction being safe to answer.
@@ -107,4 +127,7 @@ type Proof interface {
 	// store, and no other node can have served the cell before its commit point.
 	// After an error, what it wrote may or may not take effect.
 	Wait(ctx context.Context) error
+	// WaitForApp is Wait, except that Repeatable changes need not be in the store yet. That is enough for an answer
+	// to the app's users. It is not enough for an operator, who sees a cell as it is stored.
+	WaitForApp(ctx context.Context) error
 }

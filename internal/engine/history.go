@@ -20,13 +20,18 @@ type Historian interface {
 	Past(ctx context.Context, cell string, at cellops.Point) (Past, error)
 	// History says which releases wrote to a cell, and when.
 	History(ctx context.Context, cell string) (cellops.History, error)
-	// WrittenSince lists the cells of a range that have commits after a point, deleted ones included, in the
-	// order in which Past reads them fastest. It fails with *MovedError unless the node holds all of the range under one lease.
-	WrittenSince(ctx context.Context, of keyspace.Range, at cellops.Point) ([]cellops.Written, error)
+	// Steps returns a cell's steps from the first that is after a point. If the point is exact, some earlier ones may come too.
+	Steps(ctx context.Context, cell string, since cellops.Point) (cellops.Steps, error)
+	// VisitSteps calls visit with the Steps of each cell of a range that has any, deleted ones included, in the order in
+	// which Past reads them fastest. It fails with *MovedError unless the node holds all of the range under one lease.
+	VisitSteps(ctx context.Context, of keyspace.Range, since cellops.Point, visit func(cellops.CellSteps)) error
+	// StepsIn returns all that VisitSteps visits. It is for a narrow range or a short time.
+	StepsIn(ctx context.Context, of keyspace.Range, since cellops.Point) ([]cellops.CellSteps, error)
 	// Erase removes all that each cell had until it was last emptied from its range's packs and history. If the cell
 	// is still empty, its name goes too. Logs and disks keep it until a Flush. It is safe to repeat, and goes on if ctx ends.
 	Erase(ctx context.Context, cells ...string) error
-	// SweepPacks deletes at once the packs that no lease names, in the ranges of the hashes. It fails with *MovedError unless it holds them all.
+	// SweepPacks deletes at once the packs that no lease names, in the ranges of the hashes, and takes the hashes' cells
+	// out of the history that their leases do not name. It fails with *MovedError unless it holds them all.
 	SweepPacks(ctx context.Context, erased ...keyspace.Hash) error
 	// Flush returns once the node's log has nothing from before the call but what its leases
 	// still need, and its disk has no other pack that could hold a cell with one of the hashes.

@@ -19,6 +19,8 @@ type Rehearser interface {
 	// Images returns those cells of a held range that are wanted, once all that they show is saved.
 	// It calls wanted with a lock held. It fails with *MovedError unless the node holds exactly that range.
 	Images(ctx context.Context, of keyspace.Range, wanted func(cellops.Info) bool) ([]Image, error)
+	// UnsavedImages is Images without the wait. Nothing that they show may leave the node until the Proof is in.
+	UnsavedImages(ctx context.Context, of keyspace.Range, wanted func(cellops.Info) bool) ([]Image, Proof, error)
 	// Lend has another node copy a range's packs, with long tails folded in. It only makes images cheaper.
 	Lend(ctx context.Context, of keyspace.Range, to lease.Node) error
 	// Open makes a copy of an image from any node of the fleet. ctx bounds its reads.

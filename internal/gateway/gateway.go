@@ -52,6 +52,8 @@ type Config struct {
 	PingTime time.Duration
 	// Stopping, once it is closed, makes the health check fail.
 	Stopping <-chan struct{}
+	// Ready, unless nil, answers /readyz for a host that names no fleet.
+	Ready func() error
 	// Log and Metrics may be nil.
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -65,6 +67,7 @@ type Gateway struct {
 	tenants  sync.Map // From a *routes.View to its *tenant.
 	ids      *courier.IDs
 	metrics  *metrics
+	log      *slog.Logger
 	pingTime time.Duration
 
 	slots, requestBytes, answerBytes *quota.Pool
@@ -93,7 +96,7 @@ func Run(ctx context.Context, c Config) error {
 	g := &Gateway{
 		cluster: c.Cluster, domain: strings.ToLower(strings.Trim(cmp.Or(c.Cluster.Domain, "localhost"), ".")),
 		table: routes.Follow(life, store, c.Cluster.Credentials(cluster.Peers), log),
-		ids:   courier.NewIDs(),
+		ids:   courier.NewIDs(), log: log,
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
 		requestBytes: quota.New(memory / 4), answerBytes: quota.New(memory / 4),
@@ -101,19 +104,18 @@ func Run(ctx context.Context, c Config) error {
 	}
 	g.metrics = newMetrics(c.Metrics, g)
 	server := &http.Server{
-		Handler: g.serveUntil(c.Stopping), TLSConfig: c.TLS,
+		Handler:           g.serveUntil(c.Stopping, c.Ready),
 		ReadHeaderTimeout: stallTime, IdleTimeout: idleTime, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
-	listener := limitConnections(c.Listener, connections, server)
-	failed, awaitFront := make(chan error, 1), func(context.Context) {}
+	var accepted net.Listener = limitConnections(c.Listener, connections, server)
 	if c.TLS != nil {
-		go func() { failed <- server.ServeTLS(listener, "", "") }()
-	} else {
-		plain := front.Listen(listener, server)
-		awaitFront = plain.Wait
-		go func() { failed <- server.Serve(plain) }()
+		secure := c.TLS.Clone()
+		secure.NextProtos = []string{"h2", "http/1.1"}
+		accepted = tls.NewListener(accepted, secure)
 	}
+	listener, failed := front.Listen(accepted, server), make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
 	select {
 	case err := <-failed:
 		return err
@@ -124,7 +126,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := <-failed; !errors.Is(err, http.ErrServerClosed) { // Serve closes its listener even if it began late.
 		return errors.Join(err, server.Close())
 	}
-	if awaitFront(life); life.Err() != nil {
+	if listener.Wait(life); life.Err() != nil {
 		return server.Close()
 	}
 	g.sockets.Wait()

@@ -16,12 +16,12 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-// startedOver is started for "http", or for "https" with HTTP/2.
+// startedOver is started for "http", for "https" with HTTP/2, or for "https1" with HTTP/1.1.
 func startedOver(t *testing.T, scheme string, config Config) *world {
 	w := newWorld(t)
-	if scheme == "https" {
+	if scheme != "http" {
 		issuer := httptest.NewUnstartedServer(nil)
-		issuer.EnableHTTP2 = true
+		issuer.EnableHTTP2 = scheme == "https"
 		issuer.StartTLS()
 		t.Cleanup(issuer.Close)
 		w.client, config.TLS = issuer.Client(), &tls.Config{Certificates: issuer.TLS.Certificates}
@@ -32,15 +32,15 @@ func startedOver(t *testing.T, scheme string, config Config) *world {
 	return w
 }
 
-// overBothProtocols runs a test with a client of plain HTTP/1.1, and with one of HTTP/2 over TLS.
-func overBothProtocols(t *testing.T, s couriertest.Script, test func(t *testing.T, send func(*http.Request) (*http.Response, string), w *world)) {
+// overEachProtocol runs a test with a client of plain HTTP/1.1, and with one of each version over TLS.
+func overEachProtocol(t *testing.T, s couriertest.Script, test func(t *testing.T, send func(*http.Request) (*http.Response, string), w *world)) {
 	t.Parallel()
-	for _, scheme := range []string{"http", "https"} {
+	for _, scheme := range []string{"http", "https", "https1"} {
 		t.Run(scheme, func(t *testing.T) {
 			w := startedOver(t, scheme, Config{})
 			w.Holder(1, s)
 			test(t, func(r *http.Request) (*http.Response, string) {
-				r.URL.Scheme = scheme
+				r.URL.Scheme = strings.TrimSuffix(scheme, "1")
 				response := testkit.Must(w.client.Do(r))
 				defer response.Body.Close()
 				return response, string(testkit.Must(io.ReadAll(response.Body)))
@@ -72,7 +72,7 @@ func TestFieldsNamedInConnectionStopAtTheGateway(t *testing.T) {
 }
 
 func TestTrailersPassBothWays(t *testing.T) {
-	overBothProtocols(t, func(ctx context.Context, r *link.Request) *link.Response {
+	overEachProtocol(t, func(ctx context.Context, r *link.Request) *link.Response {
 		header := http.Header{"Sum": {"early"}, "Trailer:Sum": r.Header["Trailer:Sum"], "Trailer:Sluice-Error": {"forged"}}
 		return answerWith(200, header, fmt.Sprint(r.Header["Sum"], r.Header["Trailer:Sluice-Node"]))(ctx, r)
 	}, func(t *testing.T, send func(*http.Request) (*http.Response, string), w *world) {
@@ -86,7 +86,7 @@ func TestTrailersPassBothWays(t *testing.T) {
 }
 
 func TestTheGatewayAddsNoLengthOrTypeThatTheAppDidNotMean(t *testing.T) {
-	overBothProtocols(t, func(ctx context.Context, r *link.Request) *link.Response {
+	overEachProtocol(t, func(ctx context.Context, r *link.Request) *link.Response {
 		return map[string]couriertest.Script{
 			"304": answerWith(304, nil, ""), "204": answerWith(204, http.Header{"Content-Length": {"0"}}, ""),
 			"head": answerWith(200, http.Header{"Content-Length": {"1000"}}, "a start"), "untyped": answerWith(200, nil, "<html>"),
@@ -105,7 +105,7 @@ func TestTheGatewayAddsNoLengthOrTypeThatTheAppDidNotMean(t *testing.T) {
 }
 
 func TestANodeIsToldOfHTTPS(t *testing.T) {
-	overBothProtocols(t, func(_ context.Context, r *link.Request) *link.Response { return couriertest.Answer(fmt.Sprint(r.TLS)) },
+	overEachProtocol(t, func(_ context.Context, r *link.Request) *link.Response { return couriertest.Answer(fmt.Sprint(r.TLS)) },
 		func(t *testing.T, send func(*http.Request) (*http.Response, string), w *world) {
 			if got, body := send(w.request("notes", "/a", "")); body != fmt.Sprint(got.TLS != nil) {
 				t.Errorf("the node was told %s", body)

@@ -42,7 +42,7 @@ func (s *socket) toCell(ctx context.Context) {
 		}
 		if err != nil {
 			m.memory.Release()
-			s.end(err)
+			s.end(ctx, err)
 			return
 		}
 	}
@@ -51,11 +51,10 @@ func (s *socket) toCell(ctx context.Context) {
 var errNotText = errors.New("a text message must be UTF-8")
 
 // end acts on why reading has ended.
-func (s *socket) end(err error) {
-	closed, byClient := errors.AsType[websocket.CloseError](err)
+func (s *socket) end(ctx context.Context, err error) {
 	switch {
-	case byClient:
-		s.note(closed.Code, closed.Reason)
+	case errors.Is(err, errClientCloses):
+		s.answerClose(ctx)
 	case errors.Is(err, errTooLarge):
 		s.inbox.workers.Wait()
 		s.close(websocket.StatusMessageTooBig, "a message may be at most 1 MiB long")

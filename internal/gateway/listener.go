@@ -67,8 +67,11 @@ func limitConnections(listener net.Listener, limit int64, server *http.Server) *
 // origin makes readings of the monotonic clock fit in a word.
 var origin = time.Now()
 
+// wrapper is a connection of TLS, or of package front.
+type wrapper interface{ NetConn() net.Conn }
+
 func noteState(conn net.Conn, state http.ConnState) {
-	if wrapped, ok := conn.(interface{ NetConn() net.Conn }); ok {
+	for wrapped, ok := conn.(wrapper); ok; wrapped, ok = conn.(wrapper) {
 		conn = wrapped.NetConn()
 	}
 	var since time.Duration
@@ -92,7 +95,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		select {
 		case l.tokens <- struct{}{}:
-			counted := &countedConn{Conn: direct.Both(conn)}
+			counted := &countedConn{Conn: direct.Conn(conn)}
 			counted.release = sync.OnceFunc(func() {
 				l.conns.Delete(counted)
 				<-l.tokens

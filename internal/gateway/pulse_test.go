@@ -30,14 +30,14 @@ func (p *pipeHandshake) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 func (p *pipeHandshake) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	var client net.Conn
 	client, p.end = net.Pipe()
-	p.socket.conn, err = websocket.Accept(p, r, &websocket.AcceptOptions{OnPongReceived: p.socket.ponged})
+	err = p.socket.accept(p, r)
 	return &http.Response{StatusCode: p.Code, Header: p.Header(), Body: client}, err
 }
 
 func TestAClientIsDroppedAfterExactlyItsUnansweredPings(t *testing.T) {
 	const answered = 2 * deadPings
 	synctest.Test(t, func(t *testing.T) {
-		s := &socket{line: line{gateway: &Gateway{pingTime: defaultPingTime, life: t.Context()}}, pen: make(chan struct{}, 1)}
+		s := &socket{line: line{gateway: &Gateway{pingTime: defaultPingTime, life: t.Context()}}, pen: make(chan struct{}, 1), noted: make(chan struct{})}
 		var pings atomic.Int32
 		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
 			HTTPClient:     &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},

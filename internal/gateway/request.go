@@ -62,7 +62,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case !slot.Grow(1):
 		t.metrics.reject(w, r, http.StatusServiceUnavailable, "the gateway has too many requests in progress for this cell or fleet")
 	case who.Socket:
-		g.serveSocket(w, r, t, request, who)
+		g.serveSocket(w, r, t, request, who, &slot)
 	default:
 		stream := g.serveRequest(w, r, t, request, who, node)
 		t.metrics.seconds.Observe(time.Since(began).Seconds())

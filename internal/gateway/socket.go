@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"encoding/base64"
+	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +30,9 @@ var (
 	closePatience   = courier.Patience{Hold: courier.HoldTime, Total: link.RetryWindow, Losses: math.MaxInt, Insist: true}
 )
 
+// socketBufferBytes is the size of the two buffers that a socket always has. Longer messages pass them by.
+const socketBufferBytes = 1 << 10
+
 // line joins a WebSocket or a stream to its cell, on whichever node that is.
 type line struct {
 	gateway *Gateway
@@ -45,12 +51,15 @@ type socket struct {
 	// pen is full while a piece of a message is being written.
 	pen chan struct{}
 
+	// noted is closed once code and reason say why the connection ends.
 	ending sync.Once
+	noted  chan struct{}
 	code   websocket.StatusCode
 	reason string
 }
 
-func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant, request *link.Request, who quota.Claimant) {
+// serveSocket returns once the handshake is over. An open socket takes the slot with it.
+func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant, request *link.Request, who quota.Claimant, slot *quota.Share) {
 	if !isHandshake(r) {
 		w.Header().Set("Sec-WebSocket-Version", "13")
 		t.metrics.reject(w, r, http.StatusBadRequest, "this is not a WebSocket handshake of version 13 over HTTP/1.1")
@@ -76,23 +85,49 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	w.Header().Del("Sec-WebSocket-Extensions")
 	s := &socket{
 		line: line{g, t, who, request.ID}, caller: strings.Clone(response.Header.Get(link.CallerHeader)),
-		code: websocket.StatusAbnormalClosure, pen: make(chan struct{}, 1),
+		code: websocket.StatusAbnormalClosure, pen: make(chan struct{}, 1), noted: make(chan struct{}),
 	}
-	// The app has seen the Origin, and has chosen any subprotocol.
-	options := &websocket.AcceptOptions{InsecureSkipVerify: true, OnPingReceived: s.pinged, OnPongReceived: s.ponged}
-	if conn, err := websocket.Accept(upgrader{w}, r, options); err == nil {
-		s.conn = conn
+	if err := s.accept(w, r); err != nil {
+		s.hangUp(s.code, s.reason)
+		return
+	}
+	held := slot.Move()
+	// This goroutine's stack has grown deep, and holds the request, its answer and net/http's buffers. Each collection would scan them.
+	g.sockets.Go(func() {
+		defer held.Release()
+		defer logPanic(g.log, s.who)
 		s.run(g.open)
-	}
-	s.hangUp(s.code, s.reason)
+		s.hangUp(s.code, s.reason)
+	})
 }
 
-// upgrader gives the WebSocket library a connection on which half a message cannot pass for a whole one.
+// accept answers the handshake. The app has seen the Origin, and has chosen any subprotocol.
+func (s *socket) accept(w http.ResponseWriter, r *http.Request) (err error) {
+	options := &websocket.AcceptOptions{InsecureSkipVerify: true, OnPingReceived: s.pinged, OnPongReceived: s.ponged}
+	s.conn, err = websocket.Accept(upgrader{w}, r, options)
+	return err
+}
+
+// logPanic is deferred. It keeps a fault in reading one client from ending the gateway, as net/http does for a request.
+func logPanic(log *slog.Logger, who quota.Claimant) {
+	if p := recover(); p != nil {
+		log.Error("panic serving a socket", "fleet", who.Group, "panic", p, "stack", string(debug.Stack()))
+	}
+}
+
+// upgrader gives the WebSocket library a connection on which half a message cannot pass for a whole one,
+// and on which the gateway learns of a close frame before the library does.
 type upgrader struct{ http.ResponseWriter }
 
 func (u upgrader) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffers, err := http.NewResponseController(u.ResponseWriter).Hijack()
-	return link.NoEOF(conn), buffers, err
+	if err != nil {
+		return nil, nil, err
+	}
+	early := make([]byte, buffers.Reader.Buffered()) // A client may send frames without waiting for the handshake's answer.
+	_, err = io.ReadFull(buffers.Reader, early)
+	spotter := &closeSpotter{Conn: link.NoEOF(conn), unread: early}
+	return spotter, bufio.NewReadWriter(bufio.NewReaderSize(spotter, socketBufferBytes), bufio.NewWriterSize(spotter, socketBufferBytes)), err
 }
 
 // isHandshake spares the app an open that the WebSocket library would then refuse.
@@ -128,14 +163,18 @@ func (s *socket) run(open context.Context) {
 
 // note keeps the first cause of the connection's end, which the app is told.
 func (s *socket) note(code websocket.StatusCode, reason string) {
-	s.ending.Do(func() { s.code, s.reason = code, reason })
+	s.ending.Do(func() {
+		s.code, s.reason = code, reason
+		close(s.noted)
+	})
 }
 
+// close sends the first cause too, so that it does not matter which of two calls reaches the connection first.
 func (s *socket) close(code websocket.StatusCode, reason string) {
 	const longestReason = 123 // What fits in a close frame.
 	reason = strings.ToValidUTF8(reason[:min(len(reason), longestReason)], "")
 	s.note(code, reason)
-	_ = s.conn.Close(code, reason) // The connection is closed even if the handshake fails.
+	_ = s.conn.Close(s.code, s.reason) // The connection is closed even if the handshake fails.
 }
 
 // step takes a request about the socket to its cell.

@@ -205,7 +205,8 @@ func TestAnAppMayDeclineASocket(t *testing.T) {
 	w.expect(w.do(r), 400, "handshake")
 }
 
-// How many pings cross a real connection depends on the machine's speed, so TestAClientIsDroppedAfterExactlyItsUnansweredPings counts them.
+// Whether a pong comes in time depends on the machine's speed, so this client sends none.
+// TestAClientIsDroppedAfterExactlyItsUnansweredPings has one that does, on a clock of its own.
 func TestTheGatewayPingsAndDropsADeadClient(t *testing.T) {
 	t.Parallel()
 	w, cell := newWorld(t), newEchoCell()
@@ -213,19 +214,17 @@ func TestTheGatewayPingsAndDropsADeadClient(t *testing.T) {
 	w.Lead()
 	w.start(Config{PingTime: 200 * time.Millisecond})
 	w.Holder(1, cell.do)
-	var pings atomic.Int32
-	const answered = 2 * deadPings
 	conn, _, err := websocket.Dial(t.Context(), "ws://"+w.addr+"/a/live", &websocket.DialOptions{
 		Host: "notes.example.test", Subprotocols: []string{"echo"},
-		OnPingReceived: func(context.Context, []byte) bool { return pings.Add(1) <= answered },
+		OnPingReceived: func(context.Context, []byte) bool { return false },
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	couriertest.Receive(t, conn.CloseRead(t.Context()).Done())
 	end := couriertest.Receive(t, cell.closed)
-	if end.Socket.Code != int(websocket.StatusAbnormalClosure) || string(end.Body) != "the client stopped answering pings" || pings.Load() <= answered {
-		t.Errorf("after %d pings the cell was told %d %q", pings.Load(), end.Socket.Code, end.Body)
+	if end.Socket.Code != int(websocket.StatusAbnormalClosure) || string(end.Body) != "the client stopped answering pings" {
+		t.Errorf("the cell was told %d %q", end.Socket.Code, end.Body)
 	}
 	w.stop()
 }

@@ -20,6 +20,8 @@ type inbox struct {
 	mu                  sync.Mutex
 	window              window
 	sending, confirming bool
+	// changed, unless nil, is closed at the window's next change.
+	changed chan struct{}
 }
 
 // window is the messages that may have to be sent again. It does no I/O.
@@ -32,6 +34,8 @@ type window struct {
 	round int
 	// closed says that a message could not be delivered, so that no later one may be.
 	closed bool
+	// passedOver says that the cell has taken a message without applying it, because it had closed or dropped the socket.
+	passedOver bool
 	// finished has those that have left the queue, and whose memory is to be given back.
 	finished []*incoming
 }
@@ -99,12 +103,40 @@ func (in *inbox) empty() bool {
 	return len(in.window.queue) == 0
 }
 
+// awaitSaved reports whether the cell has applied and saved all the messages that have been read so far, once that is known.
+func (in *inbox) awaitSaved(ctx context.Context) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	w := &in.window
+	last := w.saved.Through + uint64(len(w.queue))
+	for !w.closed && !w.passedOver && ctx.Err() == nil {
+		if w.saved.Through >= last {
+			return true
+		}
+		if in.changed == nil {
+			in.changed = make(chan struct{})
+		}
+		changed := in.changed
+		in.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		in.mu.Lock()
+	}
+	return false
+}
+
 // advance changes the window, and starts the workers that it then needs.
 func (s *socket) advance(ctx context.Context, change func(*window)) {
 	in, w := &s.inbox, &s.inbox.window
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	change(w)
+	if in.changed != nil {
+		close(in.changed)
+		in.changed = nil
+	}
 	for _, m := range w.finished {
 		m.memory.Release()
 		in.room.Release(m.weight())
@@ -142,6 +174,7 @@ func (s *socket) forward(ctx context.Context, r *link.Request, round int, busy *
 		// A cell that has closed the socket may still have messages and a close code for the client.
 		case status == http.StatusOK, status == http.StatusGone:
 			if code = 0; current {
+				w.passedOver = w.passedOver || status == http.StatusGone
 				done(response.Taken)
 			}
 		// If it lacks what it has confirmed, sending again cannot help.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -42,4 +43,16 @@ func Overlay(t testing.TB, edits ...Edit) string {
 	path := filepath.Join(dir, "overlay.json")
 	must(os.WriteFile(path, overlay, 0o600))
 	return "-overlay=" + path
+}
+
+// Compile fails the test unless each edited package still compiles.
+func Compile(t testing.TB, edits ...Edit) {
+	t.Helper()
+	args := []string{"build", Overlay(t, edits...)}
+	for _, edit := range edits {
+		args = append(args, filepath.Dir(edit.File))
+	}
+	if output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 const (
@@ -16,26 +17,31 @@ const (
 	historyPatience = 5 * time.Second
 )
 
-// bequeath introduces each taker to the gateways, and tells it how its cells have done. Nothing waits for that, and a taker
+// sendHistory introduces each taker to the gateways, and tells it how its cells have done. Nothing waits for that, and a taker
 // that does not hear only has less to tell an old fault from a new one by.
-func (n *Node) bequeath(order control.HandoffOrder) {
+func (n *Node) sendHistory(order control.HandoffOrder) {
 	for _, move := range order.Moves {
-		if !n.confined && move.To.Addr != "" && order.Target == n.name {
-			if n.links != nil {
-				n.links.Announce(move.To.Addr)
-			}
+		if !n.Kernel.Confined && move.To.Addr != "" && order.Target == n.Kernel.Name {
+			n.introduce(&move.To)
 			go func() {
-				ctx, cancel := context.WithTimeout(n.ctx, historyPatience)
+				ctx, cancel := context.WithTimeout(n.Kernel.Context(), historyPatience)
 				defer cancel()
-				_ = rpc.Command(ctx, n.director.client, move.To.Addr, historyPath, n.evidence.History(move.Ranges))
+				_ = rpc.Command(ctx, n.client, move.To.Addr, historyPath, n.Kernel.Evidence.History(move.Ranges))
 			}()
 		}
 	}
 }
 
+// introduce has the gateways connect to a successor, if there is one, so that the requests which are sent on to it find a link.
+func (n *Node) introduce(successor *lease.Node) {
+	if successor != nil && !n.Kernel.Confined && n.links != nil {
+		n.links.Announce(successor.Addr)
+	}
+}
+
 func (n *Node) mountHistory(mux *http.ServeMux) {
 	rpc.HandleCommand(mux, historyPath, func(_ context.Context, h evidence.History) error {
-		n.evidence.Inherit(h)
+		n.Kernel.Evidence.Inherit(h)
 		return nil
 	})
 }

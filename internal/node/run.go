@@ -9,17 +9,18 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/owner"
+	"sluice.dev/sluice/internal/node/blackbox"
+	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/protocol/broker"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -42,12 +43,10 @@ func Run(app App) error {
 		return err
 	}
 	workers.Yielding.Store(true)
-	if config.Limits.Cores > 0 {
-		runtime.GOMAXPROCS(min(config.Limits.Cores, runtime.NumCPU()))
-	}
-	debug.SetMemoryLimit(config.Limits.MemoryBytes / 4 * 3) // SQLite's memory is outside Go's heap, and has three copies of each lane's value.
+	threads.Follow(context.Background(), config.Limits.Cores)
+	go budgetMemory(config.Limits.MemoryBytes) // A collection of a large heap must not delay the start.
 
-	traceCrashes(config.Dir)
+	blackbox.TraceCrashes(config.Dir)
 
 	if config.Confined {
 		config.Store.Dial = Dial
@@ -68,7 +67,7 @@ func Run(app App) error {
 func Serve(ctx context.Context, app App, config launch.Config, store bucket.Bucket, listener net.Listener) error {
 	err := serve(ctx, app, config, store, listener)
 	if ctx.Err() == nil {
-		app.shutDown(ctx)
+		app.ShutDown(ctx)
 	}
 	return err
 }
@@ -88,43 +87,56 @@ func serve(ctx context.Context, app App, config launch.Config, store bucket.Buck
 		return err
 	}
 	defer n.Close()
-	data := record.Store{Bucket: store, Clock: n.clock}
-	if n.purges.store = data; !config.Confined {
-		n.relay = newRelay(n.life, config, data)
+	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
+	n.Purger.Store = data
+	if !config.Confined {
+		n.Sender.Relay = delivery.NewRelay(n.life, config, data)
 	}
-	n.mount(mux)
+	n.Mount(mux)
 	served := make(chan error, 1)
 	go func() { served <- rpc.Serve(ctx, listener, config.Credentials, mux) }()
 
 	select {
 	case err := <-served:
 		return err
-	case <-n.ctx.Done():
+	case <-n.Kernel.Context().Done():
 	}
 	drain, stop := context.WithTimeout(ctx, drainTime)
 	defer stop()
 	n.links.Drain(drain)
 	if n.retired() {
-		n.awaitTasks(ctx)
+		n.Tasks.Await(ctx)
 	}
 	cancel()
 	err = <-served // It has let the answer to a retire order leave.
-	if cause := context.Cause(n.ctx); !errors.Is(cause, engine.ErrRetired) {
+	if cause := context.Cause(n.Kernel.Context()); !errors.Is(cause, engine.ErrRetired) {
 		return cause
 	}
 	return err
 }
 
-// mount serves all that gateways, controllers and operators ask of the node. mux must check credentials.
-func (n *Node) mount(mux *http.ServeMux) {
+// Mount serves all that gateways, controllers and operators ask of the node. mux must check credentials.
+func (n *Node) Mount(mux *http.ServeMux) {
 	control.Mount(mux, n)
-	n.mountOperations(mux)
-	n.mountSuccessor(mux)
+	operations := http.NewServeMux()
+	n.Operator.Mount(operations)
+	n.Purger.Mount(operations)
+	n.Restorer.Mount(operations)
+	n.Settler.Mount(operations)
+	n.Backups.Mount(operations)
+	// Safeguard: checking the epoch of any call.
+	mux.Handle("/", rpc.CheckLeader(n.checkEpoch, operations))
+	n.Rehearsal.Mount(mux)
 	n.mountHistory(mux)
 	registry := telemetry.NewRegistry()
 	registry.MustRegister(collector{n})
-	telemetry.Mount(mux, withApp{registry, n.app.Metrics})
-	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.limits.BodyBytes, maxParcelBytes), MemoryBytes: n.memory.limit})
+	telemetry.Mount(mux, withApp{registry, n.Kernel.App.Metrics})
+	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Scheduler.Memory.Limit()})
+}
+
+// checkEpoch refuses a deposed leader.
+func (n *Node) checkEpoch(epoch uint64) error {
+	return n.CheckOrder(control.Order{LeaderEpoch: epoch, Target: n.Kernel.Name})
 }
 
 // inherit takes what the supervisor left for the process.

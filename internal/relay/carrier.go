@@ -57,6 +57,7 @@ func (c *carrier) live() {
 	c.mu.Lock()
 	waiting := c.hold.waiting
 	c.fleet.metrics.held.DeleteLabelValues(c.id)
+	c.fleet.heldBytes.Add(-int64(c.hold.held))
 	c.hold = hold{}
 	c.mu.Unlock()
 	for _, t := range waiting {
@@ -79,7 +80,9 @@ func (c *carrier) with(change func(h *hold, now time.Duration)) error {
 	if c.ctx.Err() != nil {
 		return errOver
 	}
+	before := c.hold.held
 	change(&c.hold, c.clock.Now())
+	c.fleet.heldBytes.Add(int64(c.hold.held - before))
 	return nil
 }
 
@@ -90,6 +93,7 @@ func (c *carrier) accept(p lane.Parcel, done func(error)) {
 		if len(h.slots) == 0 && len(h.waiting) == 0 {
 			c.needed.Ring()
 		}
+		h.elsewhere = c.fleet.heldBytes.Load() - int64(h.held)
 		refusal = h.accept(p, done, now)
 		c.replan(now)
 	})
@@ -120,6 +124,7 @@ func (c *carrier) keepDeparting() {
 }
 
 func (c *carrier) save(s *slot, batches []lane.Batch) {
+	// Safeguard: a relay that waits for the store.
 	err := c.log.Save(c.ctx, s.number, batches)
 	if err == nil {
 		err = c.awaitAnchor(c.ctx)
@@ -185,6 +190,7 @@ func (c *carrier) admit(ctx context.Context) error {
 // awaitAnchor returns once the store is known to have had the lane lately. A PUT cannot tell: it succeeds in an empty store too.
 func (c *carrier) awaitAnchor(ctx context.Context) error {
 	return c.await(ctx, func(*hold, time.Duration) bool {
+		// Safeguard: a relay's anchor.
 		recent := c.clock.Wary() < c.anchoredUntil
 		if !recent {
 			c.needed.Ring()

@@ -10,9 +10,12 @@
 // makes no more requests than those nodes would.
 //
 // A node names a lane in its record before it sends there, and until its trim mark has passed all that
-// it sent. The relay keeps each batch in memory, up to 256 MiB for a lane. It deletes a slot only when
+// it sent. The relay keeps each batch in memory, up to 256 MiB for a lane and 512 MiB for all. It deletes a slot only when
 // its nodes' records have passed it or its batches are in a later slot, and moves the lane's trim mark
 // first. After 45 s it moves a stuck node's batches to a new slot.
+//
+// Each second in which it has saved a commit, it says in the lane's record how far the slots go, so that a
+// loss of the last ones shows. A node that sends two contents for one batch runs twice, and is closed.
 //
 // A fencer closes a lost node in each lane that the node's record names. The relay confirms, with the
 // node's batches, once all that it took is saved, and refuses the node from then on. If it does not

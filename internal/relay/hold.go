@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -29,10 +31,14 @@ type hold struct {
 	// slots has those from trim on. The first that is not saved is next.
 	slots      []*slot
 	trim, next uint64
+	// awaitedNext is after the last saved slot that had a batch which somebody waited for.
+	awaitedNext uint64
 	// left is when the last slot did, and landed when one last did that. busy is how many nodes lately were.
 	left, landed  time.Duration
 	busy          int
 	held, unsaved int // bytes
+	// elsewhere is how many bytes the relay's other lanes held when a batch last came.
+	elsewhere int64
 	// urgent says that a batch which cannot wait has come since the last slot left.
 	urgent bool
 }
@@ -43,6 +49,8 @@ type rider struct {
 	tickets []*ticket
 	// needed is the first batch that its record has not passed.
 	needed uint64
+	// fresh is the number after that of the highest batch that was accepted.
+	fresh uint64
 	// heard is when that was last learnt, and hurried when it last sent a batch that somebody waits for.
 	heard, hurried time.Duration
 	closed         bool
@@ -60,6 +68,8 @@ type ticket struct {
 	aboard *slot
 	// queued says that it is among those waiting, and passed that no node needs it.
 	queued, passed bool
+	// awaited says that it is no heartbeat.
+	awaited bool
 }
 
 type slot struct {
@@ -79,14 +89,18 @@ func (h *hold) rider(node string) *rider {
 // accept takes a batch, or says why not.
 func (h *hold) accept(p lane.Parcel, done func(error), now time.Duration) error {
 	r := h.rider(p.Node)
+	// Safeguard: refusing a closed node.
 	if r.closed {
 		return lane.ErrClosed
 	}
 	h.pass(r, p.Trim, now)
-	if size := p.Size(); len(p.Data) > lane.MaxBatchBytes || h.held+size > h.HeldBytes || h.unsaved+size > waitingBytes {
+	if len(p.Data) > lane.MaxBatchBytes || !h.hasRoom(p.Size()) {
 		return lane.ErrFull
 	}
-	t := &ticket{Batch: p.Batch, done: done, due: now + lane.Leisure, queued: true}
+	if err := r.checkRepeat(p.Batch); err != nil {
+		return err
+	}
+	t := &ticket{Batch: p.Batch, done: done, due: now + lane.Leisure, queued: true, awaited: p.Haste != lane.Unhurried}
 	if h.urgent = h.urgent || p.Haste == lane.Urgent; p.Haste != lane.Unhurried {
 		if r.hurried < now-busyFor {
 			h.busy++
@@ -95,6 +109,28 @@ func (h *hold) accept(p lane.Parcel, done func(error), now time.Duration) error 
 	}
 	h.held, h.unsaved = h.held+t.Size(), h.unsaved+t.Size()
 	h.waiting, r.tickets = append(h.waiting, t), append(r.tickets, t)
+	r.fresh = max(r.fresh, p.Number+1)
+	return nil
+}
+
+func (h *hold) hasRoom(size int) bool {
+	return h.held+size <= h.HeldBytes && h.elsewhere+int64(h.held+size) <= h.HostBytes && h.unsaved+size <= waitingBytes
+}
+
+var errPassed = errors.New("the node's record has passed this batch")
+
+// checkRepeat lets a batch's number come again only with the same content. Another content means that the process runs twice, as after
+// its machine was cloned. The node is then closed, since later batches of the two could not be told apart.
+func (r *rider) checkRepeat(b lane.Batch) error {
+	if b.Number < r.needed {
+		return errPassed // There is nothing left to compare it with.
+	}
+	differs := func(t *ticket) bool { return t.Number == b.Number && !bytes.Equal(t.Data, b.Data) }
+	// Safeguard: one content for each batch.
+	if b.Number < r.fresh && slices.ContainsFunc(r.tickets, differs) {
+		r.closed = true
+		return lane.ErrClosed
+	}
 	return nil
 }
 
@@ -136,6 +172,7 @@ func (h *hold) pace(usual, now time.Duration) time.Duration {
 
 // departure returns when the next slot is to leave, given how long one takes to save.
 func (h *hold) departure(now, pace time.Duration) time.Duration {
+	// Safeguard: a relay that keeps to its window.
 	if h.trim+uint64(len(h.slots)) >= h.next+h.Window {
 		return never
 	}
@@ -208,6 +245,9 @@ func (h *hold) land(s *slot, now time.Duration) (done []func(error)) {
 		}
 		if t.done != nil {
 			done, h.unsaved = append(done, t.done), h.unsaved-t.Size()
+			if t.awaited {
+				h.awaitedNext = max(h.awaitedNext, s.number+1)
+			}
 		}
 		t.done, t.home, t.queued = nil, s, false
 		return false
@@ -222,6 +262,7 @@ func (h *hold) close(node string, now time.Duration) (batches []lane.Batch, drai
 	r.closed = true
 	for _, t := range r.tickets {
 		if t.done != nil {
+			// Safeguard: a close that waits for accepted batches.
 			t.due, drained = min(t.due, now), false
 		} else {
 			batches = append(batches, t.Batch)
@@ -243,6 +284,7 @@ func (h *hold) tidy(now time.Duration) (silent []string) {
 		case now-r.heard < h.Silent:
 		case len(r.tickets) > 0:
 			silent = append(silent, node)
+		// Safeguard: remembering a closed node.
 		case !r.closed:
 			delete(h.riders, node)
 		}
@@ -256,6 +298,7 @@ func (h *hold) tidy(now time.Duration) (silent []string) {
 			h.slots, h.trim = h.slots[1:], h.trim+1
 		}
 		for _, t := range s.tickets {
+			// Safeguard: moving a stuck node's batches.
 			if now-s.left >= h.Stuck && !t.queued {
 				t.queued, t.copies, t.due = true, 0, now+lane.Leisure
 				h.waiting = append(h.waiting, t)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -24,11 +25,13 @@ type Tuning struct {
 	Copies, CopyBytes int
 	// HeldBytes bounds the batches that a lane has and their nodes' records have not passed.
 	HeldBytes int
+	// HostBytes bounds those of all fleets' lanes together.
+	HostBytes int64
 	// Upkeep is the pause between two looks at a lane. The waits below are no finer.
 	Upkeep time.Duration
 	// A node that has sent nothing for Silent has its record read. A batch that is still needed after Stuck moves to a new slot.
 	Silent, Stuck time.Duration
-	// A lane's record is amended when its trim mark has moved, after so many slots, or at this age if the lane has any.
+	// A lane's record is amended when its trim mark has moved, after any commit, after so many slots, or at this age if the lane has any.
 	AmendSlots uint64
 	AmendAge   time.Duration
 }
@@ -36,7 +39,7 @@ type Tuning struct {
 // DefaultTuning is for 100 PUTs a second at most.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Gap: 10 * time.Millisecond, Window: 64, Copies: 3, CopyBytes: 256 << 10, HeldBytes: 256 << 20,
+		Gap: 10 * time.Millisecond, Window: 64, Copies: 3, CopyBytes: 256 << 10, HeldBytes: 256 << 20, HostBytes: 512 << 20,
 		Upkeep: time.Second, Silent: 3 * time.Second, Stuck: 45 * time.Second, AmendSlots: 128, AmendAge: 10 * time.Second,
 	}
 }
@@ -56,6 +59,8 @@ type Relay struct {
 	config  Config
 	ctx     context.Context
 	metrics *metrics
+	// heldBytes adds up what the lanes hold. Lanes that accept at the same moment may each pass HostBytes by a batch.
+	heldBytes atomic.Int64
 
 	mu     sync.Mutex
 	fleets map[string]*fleet

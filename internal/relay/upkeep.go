@@ -35,8 +35,9 @@ func (c *carrier) keepUp() error {
 			}
 			c.work.Ring()
 			c.fleet.metrics.held.WithLabelValues(c.id).Set(float64(h.held))
-			// A purge waits for the mark to move.
-			if h.next-next >= h.AmendSlots || h.trim > trim || h.next > trim && now-amended >= h.AmendAge {
+			// A purge waits for the mark to move. And only the record shows that the store has lost a lane's last slots.
+			// Safeguard: recording how far a lane is saved.
+			if h.next-next >= h.AmendSlots || h.trim > trim || next < h.awaitedNext || h.next > trim && now-amended >= h.AmendAge {
 				trim, next, heads, amended = h.trim, h.next, h.heads(), now
 			}
 			idle = len(h.waiting) == 0 && h.trim+uint64(len(h.slots)) == trim && c.log.Deleted() == trim

@@ -43,6 +43,7 @@ func playLosses(t *testing.T, scene func(s *script, lose func())) {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *script) {
 				s.rules = append(s.rules, func(m world.Message, f *world.Fate) { f.Lost = f.Lost || matches(m, s.a, "PUT", "packs/") })
+				s.lose(s.a, "PUT", "nodes/")
 				s.writeMany(s.a, 3)
 				lose := prepare(s)
 				s.writeMany(s.a, 3)

@@ -64,10 +64,30 @@ func (s *simulation) behaviour(program string) (behaviour string) {
 	return behaviour
 }
 
-// stranded reports whether a node is dead, and no other node of its program could serve its cells.
-func (s *simulation) stranded(name string) bool {
+// plight says how badly a node's cells need another release.
+type plight int
+
+const (
+	served   plight = iota
+	crashed         // The node has crashed, but another of its program could serve them.
+	stranded        // It is dead, and no other could.
+)
+
+func (s *simulation) plightOf(name string) plight {
 	n := s.node(name)
-	return n != nil && n.Dead() && s.cannotServe(n.digest)
+	if n == nil || !n.Dead() {
+		return served
+	}
+	if s.cannotServe(n.digest) {
+		return stranded
+	}
+	found := served
+	s.set(func() {
+		if n.program == crashing {
+			found = crashed
+		}
+	})
+	return found
 }
 
 // cannotServe reports whether no node of a program stays up.

@@ -59,7 +59,7 @@ func (b *auditedBucket) putLease(ctx context.Context, key string, data []byte, w
 }
 
 func (s *simulation) auditExposure(l lease.Lease) {
-	if err := s.exposure.leased(s.floored(l), s.stranded); err != nil {
+	if err := s.exposure.leased(s.floored(l), s.plightOf); err != nil {
 		s.oracle.violate("%v", err)
 	}
 }

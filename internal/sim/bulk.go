@@ -29,14 +29,35 @@ func inBulk(s *simulation) error {
 	return runReckless(s)
 }
 
+// withLargeCommits is inBulk in which a third of the writes are too large for the log, and many merges too large for one pack.
+func withLargeCommits(s *simulation) error {
+	s.tuning.LoggedBytes, s.tuning.MergedBytes = 500, 150
+	return inBulk(s)
+}
+
+// scattered returns p with an extent for each byte, which makes it weigh several times as much.
+func scattered(p patch.Patch) patch.Patch {
+	whole := p.Extents
+	p.Extents = nil
+	for _, e := range whole {
+		for i := range e.Data {
+			p.Extents = append(p.Extents, patch.Extent{Offset: e.Offset + int64(i), Data: e.Data[i : i+1]})
+		}
+	}
+	return p
+}
+
 // changeOf returns the change that a write makes to a file: its patch, or at times the whole result.
-func (s *simulation) changeOf(e *owner.Engine, q request, file []byte, p patch.Patch) *engine.Change {
+func (s *simulation) changeOf(txn engine.Txn, q request, file []byte, p patch.Patch) *engine.Change {
+	if s.bulk && s.tuning.LoggedBytes > 0 && q.id%3 == 0 {
+		p = scattered(p)
+	}
 	if !s.bulk || q.id%importEvery != 0 {
-		return &engine.Change{Patch: p}
+		return &engine.Change{Patch: p, Origin: originOf(q.id)}
 	}
 	whole := p.Apply(file)
-	source := watchedReader{bytes.NewReader(whole), sync.OnceFunc(func() { s.noteStamp(q.id, e.Release()) })}
-	return &engine.Change{File: io.NewSectionReader(source, 0, int64(len(whole)))}
+	source := watchedReader{bytes.NewReader(whole), sync.OnceFunc(func() { s.noteStamp(q.id, txn.Release()) })}
+	return &engine.Change{File: io.NewSectionReader(source, 0, int64(len(whole))), Origin: originOf(q.id)}
 }
 
 // watchedReader shows when an import has stopped waiting for its range, which is the moment of its stamp.

@@ -98,13 +98,12 @@ func (s *simulation) transact(ctx context.Context, n *node, e *owner.Engine, q r
 	if err := clock.Sleep(ctx, n, q.think+time.Microsecond); err != nil {
 		return nil, err
 	}
-	if a.release = e.Release(); q.id == 0 {
+	if a.release = txn.Release(); q.id == 0 {
 		return txn.Commit(nil)
 	}
 	a.ids = append(a.ids, q.id)
-	s.noteStamp(q.id, a.release)
 	end := max(size, word)
-	return txn.Commit(s.changeOf(e, q, file, patch.Patch{Keep: size, Size: end + word, Extents: []patch.Extent{
+	return s.commitNoted(txn, q.id, s.changeOf(txn, q, file, patch.Patch{Keep: size, Size: end + word, Extents: []patch.Extent{
 		{Offset: 0, Data: binary.BigEndian.AppendUint64(nil, uint64(len(a.ids)))},
 		{Offset: end, Data: binary.BigEndian.AppendUint64(nil, q.id)},
 	}}))

@@ -37,11 +37,14 @@ type controlled struct {
 	refusedStarts map[int]int
 	// ahead has the nodes that were told to hand over before that was claimed, with the steps that the record then had.
 	ahead map[string]int
+	// overhear, if set, is shown each report that reaches a controller.
+	overhear func(control.ReportOrder, control.Report)
 }
 
 type controllerProcess struct {
 	*world.Process
 	*controller.Controller
+	heard *hearsay
 }
 
 func newControlled(s *simulation, depth int) *controlled {
@@ -62,6 +65,7 @@ func (c *controlled) record() fleet.Fleet {
 func (c *controlled) addHost() *supervisor {
 	name := fmt.Sprint("h", len(c.hosts))
 	h := &supervisor{Process: c.Spawn(name, name), cluster: c, version: 1, changed: make(chan struct{})}
+	h.keepCopies()
 	c.set(func() { c.hosts = append(c.hosts, h) })
 	if err := cluster.Announce(context.Background(), c.root(), cluster.HostsPrefix, cluster.Member{Name: name, Addr: name, Host: name}); err != nil {
 		c.oracle.violate("%s cannot announce itself: %v", name, err)
@@ -83,23 +87,24 @@ func (c *controlled) host(name string) (h *supervisor) {
 func (c *controlled) startController(machine string, wrongBy time.Duration) *controllerProcess {
 	name := fmt.Sprint("c", len(c.controllers))
 	p := c.Spawn(name, machine)
+	heard := newHearsay(p)
 	running := &controllerProcess{p, controller.New(controller.Config{
 		Self:    cluster.Leader{Member: cluster.Member{Name: name, Addr: name}},
 		Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
-		Bucket:  gateAudit{c.bucketFor(p), c}, Credentials: c, Log: c.controllerLog.With("controller", name),
+		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
 		Clock: p, Now: func() time.Time { return c.wall().Add(wrongBy) },
-		AskURL:   askURL,
-		DialHost: func(addr string) host.Host { return remoteHost{p, c.host(addr)} },
+		AskURL: askURL, HostExpiry: hostExpiry,
+		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, heard} },
 		DialNode: func(id, addr string, _ bool) control.Node {
 			if c.node(addr) == nil {
 				c.oracle.violate("%s dials %s, which no host has reported", name, addr)
 			}
 			if id == fleetID {
-				return orderAudit{c.dial(p, addr), c}
+				return orderAudit{c.dial(p, addr), c, heard}
 			}
 			return c.dial(p, addr)
 		},
-	})}
+	}), heard}
 	c.set(func() { c.controllers = append(c.controllers, running) })
 	go func() {
 		if err := running.Run(p.Context()); err != nil {
@@ -120,3 +125,6 @@ func (c *controlled) Revoke(_ context.Context, prefix string) error {
 	c.set(func() { c.revoked = append(c.revoked, prefix) })
 	return nil
 }
+
+// hostExpiry is shorter than a real controller's, which would take a minute to simulate.
+const hostExpiry = time.Hour

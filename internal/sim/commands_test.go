@@ -147,6 +147,8 @@ func (p *transcript) hurt(verb string, words []string) (known bool) {
 			n := p.node(process.Name)
 			p.set(func() { n.program = words[1] })
 		}
+	case "drop-baseline":
+		p.update(fleetName, func(f fleet.Fleet) (fleet.Fleet, error) { f.Progress.Baseline = nil; return f, nil })
 	case "reports":
 		p.set(func() { p.sick[words[0]] = words[1] })
 	case "delay":

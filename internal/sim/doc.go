@@ -7,12 +7,15 @@
 // against the store at the instant that it leaves. When the faults stop, the fleet must converge, and
 // the store must hold no garbage.
 //
+// Each step is judged by what its controller has sent and heard: see freshness.go.
+//
 // One scenario has two controllers and an operator. The other gives the nodes any order at any time.
-// Each also runs with real relays. None includes SQLite, the gateway or previews.
+// Each also runs with real relays, and the second with commits that are too large for the log.
+// None includes SQLite, the gateway or previews.
 //
 //	go test ./internal/sim -timeout 1h                                      # the quick set
 //	go test ./internal/sim -run Seeds -seed 1000 -seeds 5000 -timeout 0     # more
-//	go test ./internal/sim -run Seeds/Controlled -seed 289 -seeds 1 -trace  # replay one
+//	go test ./internal/sim -run Seeds/Controlled -args -seed 289 -seeds 1 -trace  # replay one
 //	go test ./internal/sim -run Safeguard -mutants -parallel 8 -timeout 0   # remove each safeguard in turn
 //
 // A seed fixes every fault and delay. A few runs in a hundred still differ, where Go wakes goroutines

@@ -31,20 +31,24 @@ type exposure struct {
 	byFloor map[int]float64
 	// byLast differs from byHolder while a node hands its ranges over through the store.
 	byHolder, byLast map[string]float64
-	// widest has, for each stop, the largest share of any node since no cell was last exposed. Later steps move whole nodes.
-	widest map[int]float64
+	// widest is the largest share of any node since no cell was last exposed. With no watch, the canary is a whole node.
+	widest float64
+	// rescued is the part of byFloor that is in rescued leases.
+	rescued map[int]float64
 }
 
 // counted is a lease, with the last node that held it.
 type counted struct {
 	lease.Lease
 	last string
+	// rescued says that it came to a release short of a stop because no other could serve it. Then it counts against no stop.
+	rescued bool
 }
 
 func newExposure() *exposure {
 	return &exposure{
 		passed: map[int]int{}, unsampled: map[int]bool{}, proven: map[int]bool{}, leases: map[keyspace.Range]counted{},
-		byFloor: map[int]float64{}, byHolder: map[string]float64{}, byLast: map[string]float64{}, widest: map[int]float64{},
+		byFloor: map[int]float64{}, byHolder: map[string]float64{}, byLast: map[string]float64{}, rescued: map[int]float64{},
 	}
 }
 
@@ -80,32 +84,32 @@ func (e *exposure) recorded(f fleet.Fleet) {
 }
 
 // leased takes a lease that has just been written, and reports if that overdraws a stop.
-// A stranded node's cells are recovered together, so they may make the canary as large as one node.
-func (e *exposure) leased(l lease.Lease, stranded func(holder string) bool) error {
+// A stage may be exceeded by less than one range. But a crashed node's cells are recovered together, so they may exceed any stop by one node.
+func (e *exposure) leased(l lease.Lease, plightOf func(holder string) plight) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	policy := e.record.Spec.Rollout
 	stops := len(policy.Stages) + 1
-	for stop := range stops {
-		if e.exposed(stop) == 0 {
-			e.widest[stop] = 0
-		}
-		for holder, share := range e.byLast {
-			if holder != "" {
-				e.widest[stop] = max(e.widest[stop], share)
-			}
+	if e.exposed(0) == 0 {
+		e.widest = 0
+	}
+	for holder, share := range e.byLast {
+		if holder != "" {
+			e.widest = max(e.widest, share)
 		}
 	}
 	was := e.leases[l.Range]
-	if !e.put(l) || len(e.finished) == 0 {
+	rescued := was.rescued && !e.proven[was.Floor] || l.Floor > was.Floor && plightOf(was.last) == stranded
+	if !e.put(l, rescued) || rescued || len(e.finished) == 0 {
 		return nil
 	}
 	for stop := range stops {
-		budget := min(e.canary, e.widest[stop])
+		budget := min(e.canary, e.widest)
 		if stop > 0 {
-			budget = float64(policy.Stages[stop-1].Percent)/100 + float64(policy.Width)*e.widest[stop]
-		} else if stranded(was.Holder.Name) {
-			budget = e.widest[stop]
+			budget = float64(policy.Stages[stop-1].Percent)/100 + keyspace.At(0, e.record.Depth).Share()
+		}
+		if plightOf(was.last) == crashed {
+			budget += e.widest
 		}
 		if e.short(l.Floor, stop) && !e.short(was.Floor, stop) && e.exposed(stop) > budget {
 			return fmt.Errorf("release %d took range %s, so that %v of the cells are on releases that have not passed stop %d, which has %v",
@@ -130,13 +134,13 @@ func (e *exposure) samples(release int) bool {
 }
 
 // put counts a lease in place of its last revision, and reports whether there was one.
-func (e *exposure) put(l lease.Lease) (known bool) {
+func (e *exposure) put(l lease.Lease, rescued bool) (known bool) {
 	old, known := e.leases[l.Range]
 	if known {
 		e.count(old, -1)
 	}
 	if delete(e.leases, l.Range); !l.Split {
-		e.keep(counted{l, cmp.Or(l.Holder.Name, old.last)})
+		e.keep(counted{l, cmp.Or(l.Holder.Name, old.last), rescued})
 	} else if known { // The halves count from the moment of the split.
 		for _, half := range l.Range.Halves() {
 			old.Range = half
@@ -158,6 +162,9 @@ func (e *exposure) count(l counted, sign float64) {
 	e.byLast[l.last] += sign * l.Range.Share()
 	e.byFloor[l.Floor] += sign * l.Range.Share()
 	e.byHolder[l.Holder.Name] += sign * l.Range.Share()
+	if l.rescued {
+		e.rescued[l.Floor] += sign * l.Range.Share()
+	}
 }
 
 // short reports whether a release has yet to pass a stop.
@@ -168,7 +175,7 @@ func (e *exposure) short(release, stop int) bool {
 func (e *exposure) exposed(stop int) (share float64) {
 	for release, s := range e.byFloor {
 		if e.short(release, stop) {
-			share += s
+			share += s - e.rescued[release]
 		}
 	}
 	return share

@@ -94,6 +94,30 @@ func TestAPausedFencerCannotShortenTheLog(t *testing.T) {
 	})
 }
 
+// The log is deleted between the stalled fencer's reading of the record and its listing, so it finds no batch.
+func TestAStalledFencerTakesNoDeletedLogForAShortOne(t *testing.T) {
+	play(t, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.a.Kill()
+		held := s.leases(0)[0]
+		resume := s.while(s.client, "LIST", "log/a/", func(f *world.Fate) { f.Lost, f.Reset = true, 100*time.Millisecond })
+		stalled := background(func() error {
+			remains, err := nodelog.Fence(s.client.Context(), s.storeFor(s.client), "a", nodelog.Evidence{})
+			if err == nil {
+				_, err = remains.Tail(held)
+			}
+			return err
+		})
+		s.Run(time.Second)
+		s.must(s.wait(s.recover(s.a, s.b)))
+		if !s.RunUntil(5*time.Minute, func() bool { return s.onlySealLeft("a") }) {
+			t.Fatal("the log was not deleted")
+		}
+		resume()
+		s.must(s.wait(stalled))
+	})
+}
+
 func TestARetriedAppendDoesNotRenewTheReadLease(t *testing.T) {
 	play(t, func(s *script) {
 		s.writeMany(s.a, 1)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -11,23 +13,21 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// gateAudit is a controller's bucket. It checks that each step is claimed only on
-// a good report from every holder, made after leases last moved in a step.
+// gateAudit is a controller's bucket. It checks that each step is claimed only on fresh evidence: a good
+// report from every holder, made after leases last moved in a step, or else rolling evidence.
 type gateAudit struct {
 	bucket.Bucket
 	cluster *controlled
+	heard   *hearsay
 }
 
 func (g gateAudit) Put(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
 	var objection error
 	if key == fleet.Key(fleetName) {
-		next, err := record.Decode[fleet.Fleet](key, bucket.Object{Data: data})
-		before := g.cluster.record()
-		if claim := next.Value.Progress.Claim; err == nil && claim != nil && !reflect.DeepEqual(claim, before.Progress.Claim) && !g.cluster.wentAhead(claim, before.Progress) {
-			objection = g.cluster.objection(before, g.firstSent(data))
-		}
+		objection = g.judgeClaim(key, data)
 	}
 	etag, err := g.Bucket.Put(ctx, key, data, when)
 	if err == nil && objection != nil {
@@ -36,25 +36,161 @@ func (g gateAudit) Put(ctx context.Context, key string, data []byte, when bucket
 	return etag, err
 }
 
-// orderAudit is a node as a controller sees it. It holds a step that does not wait for its claim to the same rule, as it begins.
+// judgeClaim returns the objection to the step that a new revision of the fleet's record claims, if it claims one.
+func (g gateAudit) judgeClaim(key string, data []byte) error {
+	g.heard.judging.Lock()
+	defer g.heard.judging.Unlock()
+	c := g.cluster
+	next, _ := record.Decode[fleet.Fleet](key, bucket.Object{Data: data}) // One that is damaged has no claim.
+	before, claim := c.record(), next.Value.Progress.Claim
+	if claim == nil || reflect.DeepEqual(claim, before.Progress.Claim) || c.wentAhead(claim, before.Progress) {
+		return nil
+	}
+	return c.unlessRolling(c.objection(before, g.firstSent(data)), g.heard, next.Value, claim.Purpose)
+}
+
+// orderAudit is a node as a controller sees it. It holds a rollout's step to the same rule as it begins, whether or not it has waited for its claim.
 type orderAudit struct {
 	control.Node
 	cluster *controlled
+	heard   *hearsay
+}
+
+func (a orderAudit) Report(ctx context.Context, o control.ReportOrder) (control.Report, error) {
+	c, h := a.cluster, a.heard
+	heard := heardReport{asked: h.process.Now()}
+	h.set(func() { heard.ended = h.ended })
+	report, err := a.Node.Report(ctx, o)
+	if err != nil {
+		return report, err
+	}
+	heard.Report = report
+	h.set(func() {
+		h.reports[o.Target] = heard
+		if report.Storage.RangesVersion != o.KnownRanges {
+			h.holds[o.Target] = report.Storage.Ranges
+		}
+		if len(h.holds[o.Target]) > 0 && report.Storage.LogLag >= time.Second {
+			h.lagged[report.Release] = h.process.Now()
+		}
+		if own := h.parties[o.Target]; own != nil && o.After != nil && isDone(*o.After, h.holds[o.Target]) {
+			own.reported = append(own.reported, o.Target)
+		}
+	})
+	c.set(func() {
+		if c.overhear != nil {
+			c.overhear(o, report)
+		}
+	})
+	return report, nil
 }
 
 func (a orderAudit) Handoff(ctx context.Context, o control.HandoffOrder) error {
-	c := a.cluster
+	end := a.judgeHandoff(o)
+	return end(a.Node.Handoff(ctx, o))
+}
+
+func (a orderAudit) judgeHandoff(o control.HandoffOrder) (end func(error) error) {
+	c, h := a.cluster, a.heard
+	h.judging.Lock()
+	defer h.judging.Unlock()
 	f := c.record()
 	claimed := slices.ContainsFunc(f.Progress.Transfers(), func(t fleet.Transfer) bool { return t.From == o.Target })
-	if !claimed && o.LeaderEpoch == f.Progress.Epoch {
-		if !f.Progress.MayBeGiving(o.Target) {
-			c.oracle.violate("promise 4: %s was told to hand over, and the record does not name it", o.Target)
-		} else if err := c.objection(f, true); err != nil {
-			c.oracle.violate("promise 4: a step began while %v", err)
-		}
+	var objection error
+	switch {
+	case o.LeaderEpoch != f.Progress.Epoch:
+	case !claimed && !f.Progress.MayBeGiving(o.Target):
+		c.oracle.violate("promise 4: %s was told to hand over, and the record does not name it", o.Target)
+	case !claimed:
+		objection = a.beginStep(f, c.objection(f, true))
 		c.set(func() { c.ahead[o.Target] = f.Progress.Rollout.Steps })
+	case f.Progress.Claim.Purpose == fleet.ForRollout:
+		objection = a.beginStep(f, nil)
 	}
-	return a.Node.Handoff(ctx, o)
+	if objection != nil {
+		c.oracle.violate("promise 4: a step began while %v", objection)
+	}
+	return h.begin(append(takersOf(o.Moves), o.Target)...)
+}
+
+// beginStep judges the first order of a rollout's step. ByLeases is the objection that the leases' own history raises, if any.
+func (a orderAudit) beginStep(f fleet.Fleet, byLeases error) error {
+	c, h := a.cluster, a.heard
+	var first bool
+	h.set(func() { first = h.underWay == 0 })
+	if !first { // The orders of a wide step are given together, on the same evidence.
+		return nil
+	}
+	holders, unwaived := c.holderNames(nil), c.holderNames(c.waived(f))
+	h.set(func() { byLeases = cmp.Or(byLeases, h.usual(unwaived, h.excusesLag(f, holders))) })
+	objection := c.unlessRolling(byLeases, h, f, fleet.ForRollout)
+	h.set(func() { h.lastStep = f.Progress.Rollout })
+	return objection
+}
+
+func (a orderAudit) Acquire(ctx context.Context, o control.AcquireOrder) error {
+	end := a.heard.begin(o.Target)
+	return end(a.Node.Acquire(ctx, o))
+}
+
+func (a orderAudit) Split(ctx context.Context, o control.SplitOrder) error {
+	end := a.heard.begin(o.Target)
+	return end(a.Node.Split(ctx, o))
+}
+
+func (a orderAudit) Recover(ctx context.Context, o control.RecoverOrder) error {
+	a.heard.giveUp(append(slices.Collect(maps.Keys(o.Others)), o.Lost)...)
+	if len(o.Moves) == 0 { // It only deletes a log.
+		return a.Node.Recover(ctx, o)
+	}
+	end := a.heard.begin(takersOf(o.Moves)...)
+	return end(a.Node.Recover(ctx, o))
+}
+
+func (a orderAudit) Retire(ctx context.Context, o control.Order) error {
+	a.heard.set(func() { a.heard.retired[o.Target] = true })
+	return a.Node.Retire(ctx, o)
+}
+
+func takersOf(moves []control.Move) (names []string) {
+	for _, move := range moves {
+		names = append(names, move.To.Name)
+	}
+	return names
+}
+
+// unlessRolling returns an objection to a step by the usual rule, unless the step has rolling evidence.
+func (c *controlled) unlessRolling(objection error, h *hearsay, f fleet.Fleet, purpose fleet.Purpose) error {
+	if objection == nil {
+		return nil
+	}
+	holders := c.holderNames(nil)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.rolling(f, purpose, holders); err != nil {
+		return fmt.Errorf("%w, and it had no rolling evidence: %w", objection, err)
+	}
+	h.rolled++
+	return nil
+}
+
+// holderNames lists the nodes that leases name, but for those of some releases.
+func (c *controlled) holderNames(except map[int]bool) (names []string) {
+	for _, l := range c.leases(c.depth) {
+		if !except[c.releaseOf(l)] {
+			names = append(names, l.Holder.Name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// waived has the superseded releases that were judged bad, or have shown that they cannot keep a node up. The usual rule asks nothing of their nodes.
+func (c *controlled) waived(f fleet.Fleet) map[int]bool {
+	waived := map[int]bool{}
+	for _, r := range f.Releases {
+		waived[r.Number] = r.Number < f.Newest().Number && (r.Verdict != "" || c.keepsFailing(r))
+	}
+	return waived
 }
 
 // wentAhead reports whether a claim's step has been checked already, when it began.
@@ -62,7 +198,7 @@ func (c *controlled) wentAhead(claim *fleet.Claim, before fleet.Progress) (began
 	c.set(func() {
 		began = slices.ContainsFunc(claim.Transfers, func(t fleet.Transfer) bool {
 			steps, ok := c.ahead[t.From]
-			return ok && steps == before.Rollout.Steps && slices.Contains(before.Next, t.From)
+			return ok && steps <= before.Rollout.Steps && slices.Contains(before.Next, t.From)
 		})
 	})
 	return began
@@ -82,12 +218,7 @@ func (c *controlled) objection(f fleet.Fleet, fresh bool) error {
 	if !fresh {
 		return nil
 	}
-	leases := c.leases(c.depth)
-	// The gate waives the nodes of a superseded release that was judged bad, or has shown that it cannot keep a node up.
-	waived := map[int]bool{}
-	for _, r := range f.Releases {
-		waived[r.Number] = r.Number < f.Newest().Number && (r.Verdict != "" || c.keepsFailing(r))
-	}
+	leases, waived := c.leases(c.depth), c.waived(f)
 	o := c.oracle
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -106,4 +237,11 @@ func (c *controlled) objection(f fleet.Fleet, fresh bool) error {
 		}
 	}
 	return nil
+}
+
+// isDone reports whether a node that holds some ranges has done its part in a move.
+func isDone(part control.MovePart, held []control.Held) bool {
+	return !slices.ContainsFunc(part.Ranges, func(r keyspace.Range) bool {
+		return part.Takes != slices.ContainsFunc(held, func(h control.Held) bool { return h.Range == r })
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -38,7 +39,13 @@ func TestANodeSendsPacksWithinItsRateToAllPeersTogether(t *testing.T) {
 		slow := s.startNode("slow", "h1", 1)
 		s.Run(time.Second)
 		s.must(s.wait(s.handoff(s.a, slow)))
-		s.writeMany(slow, 30)
+		// Writes of one origin fold into few steps. A larger pack would take so long that the peers turned to the store.
+		for range 30 {
+			for originOf(s.lastID+1).Maker != cellops.ByApp {
+				s.lastID++
+			}
+			s.writeMany(slow, 1)
+		}
 		s.Run(10 * time.Second)
 		began := s.Now()
 		toB, toC := s.prepare(slow, s.b), s.prepare(slow, s.c)

@@ -32,19 +32,32 @@ type chronicle struct {
 	keep  time.Duration
 	// erased has the cells whose erasure has been confirmed. The simulation's mu guards it.
 	erased []string
+	// landmarks has the positions of each cell that are yet to be read. The simulation's mu guards it.
+	landmarks map[string][]landmark
 }
 
 // newChronicle must come before the first node starts.
 func newChronicle(s *simulation, cells []string, depth int) *chronicle {
 	random := s.Rand("chronicle")
 	s.tuning.ExpiryLag = pick(random, []time.Duration{2 * time.Second, 10 * time.Second, time.Hour})
-	return &chronicle{simulation: s, cells: cells, depth: depth, keep: pick(random, []time.Duration{0, 8 * time.Second, past.Forever, past.Forever})}
+	keep := pick(random, []time.Duration{0, 8 * time.Second, past.Forever, past.Forever})
+	return &chronicle{simulation: s, cells: cells, depth: depth, keep: keep, landmarks: map[string][]landmark{}}
 }
 
 // noteStamp records what history must say of a write that is about to be committed.
 func (s *simulation) noteStamp(id uint64, release int) {
 	stamp := cellops.Stamp{At: s.wall().Unix(), Release: release}
 	s.set(func() { s.stamps[id] = stamp })
+}
+
+// commitNoted commits a change, and notes its stamp. One that is logged is stamped then, which is later if it is stalled.
+func (s *simulation) commitNoted(txn engine.Txn, id uint64, change *engine.Change) (engine.Proof, error) {
+	s.noteStamp(id, txn.Release())
+	proof, err := txn.Commit(change)
+	if err == nil && !s.tuning.IsLarge(change) {
+		s.noteStamp(id, txn.Release())
+	}
+	return proof, err
 }
 
 func (c *chronicle) start(client *world.Process) {
@@ -102,11 +115,14 @@ func (c *chronicle) check(client *world.Process, cell string, at cellops.Point) 
 		if torn != nil || lost != nil || !isPrefix(got, want) || len(got) < len(c.before(at, seen)) || found.Changed && (len(got) < len(want) || len(want) == len(saved)) {
 			c.oracle.violate("history: at %s, %s had %v, and not %v (changed: %t; %v)", at, cell, want, got, found.Changed, errors.Join(torn, lost))
 		}
-		written, err := e.WrittenSince(ctx, keyspace.At(keyspace.HashOf(cell), keyspace.MaxDepth), at)
+		written, err := e.StepsIn(ctx, keyspace.At(keyspace.HashOf(cell), keyspace.MaxDepth), at)
 		if err == nil && found.Changed && len(written) != 1 {
 			c.oracle.violate("history: %s has changed since %s, and is not among %v", cell, at, written)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.checkSteps(ctx, e, cell, at)
 	})
 }
 
@@ -166,8 +182,8 @@ func (s *simulation) commitTo(ctx context.Context, e *owner.Engine, cell string,
 	}
 	var noted uint64
 	s.set(func() { noted = uint64(len(s.stamps)) })
-	s.noteStamp(math.MaxUint64-noted, e.Release()) // Its expiry too puts its release outside the range's history.
-	proof, err := txn.Commit(&engine.Change{Patch: p})
+	// Its expiry too puts its release outside the range's history.
+	proof, err := s.commitNoted(txn, math.MaxUint64-noted, &engine.Change{Patch: p})
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,8 @@ func (s *script) archiver(lag time.Duration) *node {
 // version is a cell's file after a commit.
 type version struct {
 	cellops.Stamp
-	file []byte
+	origin cellops.Origin
+	file   []byte
 }
 
 func TestPastStatesEqualThoseRecordedThroughEveryKindOfMove(t *testing.T) {
@@ -91,6 +92,7 @@ func TestPastStatesEqualThoseRecordedThroughEveryKindOfMove(t *testing.T) {
 			s.tuning.PackBytes, s.tuning.KeptBytes, s.tuning.PackAge = 200<<10, 1<<20, time.Minute
 			random, cells, holder := rand.New(rand.NewPCG(seed, 0)), []string{"x", "y", "z"}, s.a
 			versions := map[string][]version{"x": {{}}, "y": {{}}, "z": {{}}}
+			ofOrigins, named := rand.New(rand.NewPCG(seed, 1)), map[string]positions{"x": {}, "y": {}, "z": {}}
 			began := s.wall()
 			for round := range 9 {
 				holder = s.pass(holder, s.startNode(fmt.Sprint("n", round), fmt.Sprint("h", random.IntN(2)), round+1), round%3 == 2)
@@ -100,13 +102,15 @@ func TestPastStatesEqualThoseRecordedThroughEveryKindOfMove(t *testing.T) {
 				s.disk(holder.Host).SetFull(round%4 == 1)
 				for range 40 {
 					cell := pick(random, cells)
-					versions[cell] = append(versions[cell], s.changeAtRandom(holder, random, cell, versions[cell][len(versions[cell])-1].file))
+					origin := originOf(ofOrigins.Uint64N(cellops.MaxRestoreID))
+					versions[cell] = append(versions[cell], s.changeAtRandom(holder, random, cell, origin, versions[cell][len(versions[cell])-1].file))
 					s.Run(spread(random, 2*time.Second))
 					at := cellops.Point{At: began.Add(time.Duration(random.Int64N(int64(s.wall().Sub(began)))))}
 					if random.IntN(3) == 0 {
 						at = cellops.Point{BeforeRelease: 1 + random.IntN(round+2)}
 					}
 					s.expectVersion(holder, cell, at, versions[cell])
+					s.expectSteps(holder, ofOrigins, cell, versions[cell], named[cell])
 				}
 			}
 			if len(s.keys("history/")) == 0 {
@@ -135,7 +139,7 @@ func (s *script) pass(from, to *node, crash bool) *node {
 }
 
 // changeAtRandom patches a cell, or now and then empties it or replaces it whole.
-func (s *script) changeAtRandom(n *node, random *rand.Rand, cell string, file []byte) (next version) {
+func (s *script) changeAtRandom(n *node, random *rand.Rand, cell string, origin cellops.Origin, file []byte) (next version) {
 	change := &engine.Change{Patch: randomChange(random, int64(len(file)))}
 	switch next.file = change.Apply(slices.Clone(file)); random.IntN(12) {
 	case 0:
@@ -144,6 +148,7 @@ func (s *script) changeAtRandom(n *node, random *rand.Rand, cell string, file []
 		change = &engine.Change{File: io.NewSectionReader(bytes.NewReader(next.file), 0, int64(len(next.file)))}
 		s.Run(time.Second - time.Duration(s.wall().Nanosecond())) // It may wait for its turn before it is stamped.
 	}
+	change.Origin, next.origin = origin, origin
 	s.must(s.wait(background(func() error {
 		txn, err := n.engine.Begin(n.Context(), cell)
 		if err != nil {
@@ -183,17 +188,17 @@ func TestHistoryNamesTheReleasesAndTheCellsThatTheyWrote(t *testing.T) {
 		s.say(bad, "deleted", "")
 		s.say(bad, "new", "since")
 		var history cellops.History
-		var written []cellops.Written
+		var written []cellops.CellSteps
 		s.must(s.wait(background(func() (err error) {
 			if history, err = bad.engine.History(bad.Context(), "x"); err == nil {
-				written, err = bad.engine.WrittenSince(bad.Context(), keyspace.Root, cellops.Point{BeforeRelease: 2})
+				written, err = bad.engine.StepsIn(bad.Context(), keyspace.Root, cellops.Point{BeforeRelease: 2})
 			}
 			return err
 		})))
 		if w := history.Writers; len(w) != 2 || w[0].Release != 1 || w[0].Commits != 2 || !w[0].Last.After(w[0].First) || w[1].Release != 2 || w[1].First.Sub(w[0].Last) < 2*time.Hour {
 			t.Errorf("the writers are %+v", w)
 		}
-		if len(written) != 3 || slices.ContainsFunc(written, func(w cellops.Written) bool { return w.Cell == "untouched" || w.First.Release != 2 }) {
+		if len(written) != 3 || slices.ContainsFunc(written, func(w cellops.CellSteps) bool { return w.Cell == "untouched" || w.Steps[0].Release != 2 }) {
 			t.Errorf("the written cells are %+v", written)
 		}
 		for cell, want := range map[string]string{"x": "second", "untouched": "same", "deleted": "soon gone", "new": ""} {
@@ -388,10 +393,10 @@ func TestARangeIsReadBackInFewRequests(t *testing.T) {
 			}
 			s.Run(time.Hour + time.Minute)
 		}
-		var written []cellops.Written
+		var written []cellops.CellSteps
 		asked := s.count(k, "GET", "history/")
 		s.must(s.wait(background(func() (err error) {
-			written, err = k.engine.WrittenSince(k.Context(), keyspace.Root, before)
+			written, err = k.engine.StepsIn(k.Context(), keyspace.Root, before)
 			return err
 		})))
 		for _, w := range written {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/sim/world"
+	"sluice.dev/sluice/internal/supervisor/warm"
 )
 
 // supervisor is a simulated host. The simulation's mu guards its fields.
@@ -19,9 +22,13 @@ type supervisor struct {
 	epoch, version uint64
 	changed        chan struct{}
 	programs       []string
-	maxNodes       int
+	// copies is nil on a host that keeps no warm copies.
+	copies   *warm.Keeper
+	maxNodes int
 	// memory is the host's, of which each running node uses nodeMemory. Zero is for a host that does not tell.
 	memory, nodeMemory int64
+	// cannotFetch has it refuse every start, as if it had lost the store and its programs.
+	cannotFetch bool
 }
 
 // obey refuses an order that is stale, or meant for another host.
@@ -60,7 +67,9 @@ func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 				s.MemoryFree -= h.nodeMemory
 			}
 		}
-		changed = h.changed
+		if changed = h.changed; h.copies != nil {
+			s.Copies = new(h.copies.Space())
+		}
 	})
 	return s, changed
 }
@@ -75,7 +84,9 @@ func (h *supervisor) watch(ctx context.Context, o host.WatchOrder) (host.State, 
 }
 
 func (h *supervisor) fetch(ctx context.Context, o host.FetchOrder) error {
-	if h.cluster.behaviour(o.Digest) == missing {
+	var unable bool
+	h.cluster.set(func() { unable = h.cannotFetch })
+	if unable || h.cluster.behaviour(o.Digest) == missing {
 		return errors.New("the program cannot be fetched")
 	}
 	if state, _ := h.look(); !slices.Contains(state.Programs, o.Digest) {
@@ -131,12 +142,23 @@ func (h *supervisor) kill(_ context.Context, o host.NodeOrder) error {
 	return err
 }
 
-func (h *supervisor) remove(_ context.Context, o host.NodeOrder) error {
+func (h *supervisor) remove(ctx context.Context, o host.NodeOrder) error {
 	err := h.obey(o.Order)
 	if n := h.cluster.node(o.Node); err == nil && n != nil && n.on == h {
 		h.edit(func() { n.removed = n.removed || n.listing.Exited })
 	}
+	if err == nil && o.Purge != "" && h.copies != nil {
+		err = h.copies.Forget(ctx, o.Purge)
+	}
 	return err
+}
+
+// keepCopies starts a keeper of warm copies.
+func (h *supervisor) keepCopies() {
+	c := h.cluster
+	keeper := warm.NewKeeper(warm.Config{Disk: c.disk(h.Name).Copies(), Bucket: c.bucketFor(h.Process), Clock: h.Process, Log: c.log.With("host", h.Name)})
+	c.set(func() { h.copies = keeper })
+	go keeper.Run(h.Context())
 }
 
 // destroy ends the host and its nodes without a word.
@@ -171,7 +193,13 @@ func (r remoteHost) Fetch(ctx context.Context, o host.FetchOrder) error {
 }
 
 func (r remoteHost) Start(ctx context.Context, o host.StartOrder) (host.Process, error) {
-	return world.Call(ctx, r.message("start", o.Config.Node.Name), func(ctx context.Context) (host.Process, error) { return r.to.start(ctx, o) })
+	return world.Call(ctx, r.message("start", o.Config.Node.Name), func(ctx context.Context) (host.Process, error) {
+		listing, err := r.to.start(ctx, o)
+		if err != nil { // Over HTTP too, a caller can tell the host's own error from the network's.
+			err = &rpc.Error{Status: http.StatusInternalServerError, Message: err.Error()}
+		}
+		return listing, err
+	})
 }
 
 func (r remoteHost) Kill(ctx context.Context, o host.NodeOrder) error {
@@ -180,4 +208,13 @@ func (r remoteHost) Kill(ctx context.Context, o host.NodeOrder) error {
 
 func (r remoteHost) Remove(ctx context.Context, o host.NodeOrder) error {
 	return world.Command(ctx, r.message("remove", o.Node), func(ctx context.Context) error { return r.to.remove(ctx, o) })
+}
+
+func (r remoteHost) KeepCopies(ctx context.Context, o host.CopyOrder) (host.Copies, error) {
+	return world.Call(ctx, r.message("keep copies", o.FleetID), func(context.Context) (host.Copies, error) {
+		if err := r.to.obey(o.Order); err != nil {
+			return host.Copies{}, err
+		}
+		return r.to.copies.Keep(o)
+	})
 }

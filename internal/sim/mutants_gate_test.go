@@ -3,12 +3,24 @@ package sim
 // The gate's safeguards need a controller, and programs that only a rehearsal or a small canary stops.
 func init() {
 	for _, m := range []removal{
-		{"rehearsing cells before they move", "controller/plan/rehearsal.go", "if left == 0 {", "if true {"},
-		{"rehearsing requests before the first step", "controller/plan/rehearsal.go", "r.sampling = cmp.Or(stuck.String(), busy.String())", "_ = busy"},
-		{"migrating an empty database", "controller/plan/rehearsal.go", "return judge.Rehearsed(n.Report.Schema, control.Rehearsal{})", "return judge.Finding{}"},
-		{"a canary that begins small", "controller/plan/stride.go", "s.share = float64(policy.Canary)", "s.share, s.canary = 1, false"},
-		{"a canary that stops growing", "controller/plan/stride.go", "s.share = min(has, float64(policy.Canary)-has)", "s.share, s.canary = has, false"},
+		{"rehearsing cells before they move", "if left == 0 {", "if true {"},
+		{"rehearsing requests before the first step", "o.Sampling = cmp.Or(stuck.Reason(), busy.Reason())", "_ = busy"},
+		{"migrating an empty database", "return judge.Rehearsed(n.Report.Schema, control.Rehearsal{})", "return judge.Finding{}"},
+		{"a canary that begins small", "next.share = canaryLimit", "next.share, next.canary = 1, false"},
+		{"a canary that stops growing", "next.share = min(s.share, canaryLimit-s.share)", "next.share, next.canary = s.share, false"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m), "TestSeeds/Rehearsed"
+	}
+	for _, m := range []struct {
+		removal
+		foundBy string
+	}{
+		{removal{"a step that stops at its stage", "firstRanges(s.rangesOf(source, left.stride.share), left.stop.toStage)", "s.rangesOf(source, left.stride.share)"}, "TestSeeds/Careless"},
+		{removal{"rescuing only stranded cells", "p.KeepsDying(n)", "p.CannotRun(n.Release)"}, "TestTranscripts/46"},
+		{removal{"running nodes before a rescue", " && len(p.peersFor(n, n.Release)) == 0", ""}, "TestTranscripts/89"},
+		{removal{"fleets that take turns to start nodes", "h.OthersStarting >=", "0 >="}, "TestManyFleetsThatDeployAtOnceTakeTurnsToStartNodes"},
+		{removal{"stalling the writes that a handoff would chase", "ended != nil", "ended != nil && false"}, "TestAWriteThatAHandoffWouldChaseGoesToTheHeir"},
+	} {
+		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
 	}
 }

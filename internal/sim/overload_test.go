@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -98,7 +99,7 @@ func (c *crowd) attempt(q crowdRequest, to *node) {
 }
 
 // withManyPacks is a fleet of 40 nodes on 20 hosts, each of whose ranges is one pack short of a compaction.
-func withManyPacks(t *testing.T, test func(*crowd)) {
+func withManyPacks(t *testing.T, warmCopies bool, test func(*crowd)) {
 	scenario(t, 20, func(b *testbed) {
 		var names []string
 		for _, h := range b.hosts {
@@ -107,7 +108,7 @@ func withManyPacks(t *testing.T, test func(*crowd)) {
 		b.withRelays(relay.DefaultTuning(), names...)
 		usual := b.tuning
 		b.depth, b.tuning.PackAge, b.tuning.LaneTrim = 9, 0, 0
-		b.apply("nodes: 40\nrollout: {watch: 0s, rehearse: 0s}")
+		b.apply(fmt.Sprintf("nodes: 40\nrollout: {watch: 0s, rehearse: 0s}\nnoWarmCopies: %t", !warmCopies))
 		b.deploy("good", fleet.Options{})
 		b.awaitDone("notes", time.Minute)
 		c := &crowd{testbed: b, cells: cellNames(12 << b.depth), routes: map[keyspace.Range]*node{}, adrift: map[keyspace.Range]bool{}}
@@ -137,14 +138,14 @@ func (b *testbed) expectLanesOpen(hosts []*supervisor) {
 	}
 }
 
-// The limits are on simulated time.
+// The fleet has no warm copies. The limits are on simulated time.
 func TestLosingAZoneDoesNotSwampAStoreWithAQueue(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it makes 50,000 requests")
 	}
 	for name, relayLost := range map[string]bool{"with the relay": true, "without it": false} {
 		t.Run(name, func(t *testing.T) {
-			withManyPacks(t, func(c *crowd) {
+			withManyPacks(t, false, func(c *crowd) {
 				// A request costs the store as much as 50 kB do.
 				perRequest := time.Second / time.Duration(*storeRate)
 				c.queue.Limit(perRequest, perRequest/50_000)

@@ -11,11 +11,11 @@ import (
 )
 
 func init() {
-	const file, test = "engine/nodelog/readlease.go", "TestAFencerWaitsForTheLongestLeaseThatItsNodeMayUse"
+	const test = "TestAFencerWaitsForTheLongestLeaseThatItsNodeMayUse"
 	for _, m := range []removal{
-		{"waiting for the lease in the record", "engine/nodelog/fence.go", "state.Value.ReadLease()", "ShortestLease"},
-		{"recording a longer read lease before using it", file, "w.lease = min(w.lease, wanted)", "w.lease = wanted"},
-		{"using a shorter read lease before recording it", file, "w.lease = min(w.lease, wanted)", ""},
+		{"waiting for the lease in the record", "state.Value.ReadLease()", "ShortestLease"},
+		{"recording a longer read lease before using it", "w.lease = min(w.lease, wanted)", "w.lease = wanted"},
+		{"using a shorter read lease before recording it", "w.lease = min(w.lease, wanted)", ""},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m), test
 	}

@@ -19,6 +19,8 @@ import (
 // relays are real ones, each at the address of its host's name. The simulation's mu guards them.
 type relays struct {
 	tuning relay.Tuning
+	// marked says that the relays which start from now on keep markers. Without it they are those of an earlier build.
+	marked bool
 	// lives has every one that was started, dead ones too.
 	lives []*relayProcess
 }
@@ -39,6 +41,9 @@ func (s *simulation) withRelays(tuning relay.Tuning, hosts ...string) {
 func (s *simulation) startRelay(host string) *relayProcess {
 	var life string
 	s.set(func() { life = fmt.Sprint("relay", len(s.relays.lives)) })
+	if s.relays.marked {
+		life = nodelog.MarkedLife(life)
+	}
 	p := s.Spawn(life, host)
 	r := &relayProcess{p, relay.New(p.Context(), relay.Config{
 		Life: life, StoreOf: func(string) record.Store { return s.storeFor(p) }, Log: s.log.With("relay", life), Tuning: s.relays.tuning,
@@ -142,7 +147,8 @@ func onLanes(run func(*simulation) error, hosts []string, beside ...func(*simula
 		random := s.Rand("lanes")
 		// Small limits make full windows, refusals, trims and moves of stuck batches happen all the time.
 		s.withRelays(relay.Tuning{
-			Gap: pick(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond}), Window: pick(random, []uint64{1, 2, 4}),
+			HostBytes: relay.DefaultTuning().HostBytes,
+			Gap:       pick(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond}), Window: pick(random, []uint64{1, 2, 4}),
 			Copies: 1 + random.IntN(3), CopyBytes: 1 << 10, HeldBytes: pick(random, []int{3000, 1 << 20, 1 << 20}),
 			Upkeep: pick(random, []time.Duration{300 * time.Millisecond, time.Second}), AmendSlots: 3, AmendAge: 2 * time.Second,
 			Silent: between(random, time.Second, 3*time.Second), Stuck: between(random, time.Second, 8*time.Second),

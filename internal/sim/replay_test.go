@@ -21,6 +21,9 @@ var orderedGo = []mutant.Edit{
 	{File: "runtime/time.go", Old: "t.rand = cheaprand()", New: "t.rand = 0"},
 	{File: "runtime/proc.go", Old: "pp.schedtick%61 == 0 &&", New: "false &&"},
 	{File: "runtime/proc.go", Old: "forcePreemptNS = 10 * 1000 * 1000", New: "forcePreemptNS = 1 << 50"},
+	// A full local queue spills into the global one, where the runtime's own goroutines arrive at any time.
+	{File: "runtime/runtime2.go", Old: "[256]guintptr", New: "[8192]guintptr"},
+	{File: "runtime/proc.go", Old: "[256]guintptr", New: "[8192]guintptr"},
 	{File: "context/context.go", Old: "import (\n", New: "import (\n\"maps\"\n\"slices\"\n"},
 	{File: "context/context.go", Old: "children map[canceler]struct{}", New: "born int\nchildren map[canceler]int"},
 	{File: "context/context.go", Old: "make(map[canceler]struct{})", New: "make(map[canceler]int)"},

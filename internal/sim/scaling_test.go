@@ -150,3 +150,26 @@ func TestAutoscalingFollowsTheLoad(t *testing.T) {
 		b.expectTidy(1)
 	})
 }
+
+// The steps are slow enough to be seen under way, and the fleet then seems to have its size.
+func TestGrowthInMidRolloutKeepsItsNode(t *testing.T) {
+	quietScenario(t, 4, func(b *testbed) {
+		b.depth = 8
+		b.serveMany(60, "watch: 0s")
+		b.pace.start = 200 * time.Millisecond
+		b.delay(40*time.Millisecond, isHandoff)
+		b.beginRollout()
+		b.apply("nodes: {min: 61, max: 61}\nrollout: {watch: 0s}")
+		b.await("a step of growth", time.Minute, func() bool {
+			claim := b.record().Progress.Claim
+			return claim != nil && claim.Purpose == fleet.ForGrowth
+		})
+		if moved := b.shareOn(2); moved > 0.5 {
+			t.Errorf("the fleet grew only once %.2f of its cells had moved", moved)
+		}
+		b.awaitEnd(time.Minute)
+		if started := len(b.nodes); started != 60+61 {
+			t.Errorf("%d nodes were started", started)
+		}
+	})
+}

@@ -44,8 +44,10 @@ var scenarios = []seeded{
 	{"Controlled", 50, runControlled},
 	{"Careless", 20, runCareless},
 	{"Rehearsed", 20, runRehearsed},
+	{"Rolling", 6, runRolling},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Bulky", 20, onLanes(inBulk, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
+	{"Large", 15, withLargeCommits},
 	{"Relayed", 10, onLanes(runControlled, []string{"h0", "h1", "h2"}, tidyRecklessly)},
 }
 
@@ -59,7 +61,7 @@ func TestSeeds(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+count && !t.Failed(); seed++ {
 				simulate(t, seed, func(t *testing.T, s *simulation) {
 					if err := sc.run(s); err != nil {
-						t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run 'Seeds/%s' -seed %d -seeds 1 -trace", seed, err, sc.name, seed)
+						t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run 'Seeds/%s' -args -seed %d -seeds 1 -trace", seed, err, sc.name, seed)
 					}
 					_, n := s.Digest()
 					answers, events = answers+s.oracle.answers, events+n

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/owner"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -79,8 +80,11 @@ func (s *simulation) bucketFor(p *world.Process) bucket.Bucket {
 	return world.RemoteBucket{From: p, To: s.store, Bucket: s.queue}
 }
 
+// storeFor is the fleet's part of the store as a role sees it, with the cap on listings that only nodes are spared.
 func (s *simulation) storeFor(p *world.Process) record.Store {
-	return record.Store{Bucket: bucket.Within(s.bucketFor(p), s.prefix), Clock: p}
+	limit := cluster.DataCap()
+	limit.Prefix = ""
+	return record.Store{Bucket: bucket.CapListings(bucket.Within(s.bucketFor(p), s.prefix), limit), Clock: p}
 }
 
 // truth reads the fleet's objects as they are now, without the network.

@@ -27,6 +27,8 @@ type Config struct {
 	TLS       *tls.Config
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
+	// OnServing, unless nil, is called once the disk is open, with a check that fails while the store refuses requests.
+	OnServing func(ready func() error)
 }
 
 var bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)

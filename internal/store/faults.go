@@ -16,8 +16,8 @@ type Faults struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	// LongTail makes Latency about the median, with p99 at 2.7 times that and p99.9 at 8.5 times.
 	LongTail bool `json:"longTail,omitempty"`
-	// S3Like takes the place of Latency. Requests take as long as S3 Standard's do, and each
-	// prefix answers 503 SlowDown to writes beyond 3,500 a second, deleted keys included.
+	// S3Like takes the place of Latency. Requests take as long as S3 Standard's do, HTTP/2 is not offered, and the
+	// bucket answers 503 SlowDown to writes beyond 3,500 a second, deleted keys included.
 	S3Like bool `json:"s3Like,omitempty"`
 	// Outage leaves requests unanswered. When it ends, they are cut off, and they have had no effect.
 	Outage bool `json:"outage,omitempty"`

@@ -63,10 +63,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer s.open.RUnlock()
 	arrived := time.Now()
-	if r.ProtoMajor == 1 {
+	if r.ProtoMajor == 1 && !s.injector.current.Load().S3Like { // S3 has no HTTP/2.
 		w.Header()["Upgrade"] = []string{wire.Multiplexing}
 	}
-	if r.URL.Path == "/healthz" && r.Header.Get("Authorization") == "" {
+	if (r.URL.Path == "/healthz" || r.URL.Path == "/readyz") && r.Header.Get("Authorization") == "" {
 		s.send(w, reply{}, s.refusal())
 		return
 	}

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"maps"
 	"math"
-	"strings"
 	"sync"
 	"time"
 )
@@ -19,8 +17,8 @@ var (
 
 const (
 	// streamBytesPerSecond is what one connection carries, beyond the largest size that was measured.
-	streamBytesPerSecond  = 85e6
-	prefixWritesPerSecond = 3500
+	streamBytesPerSecond = 85e6
+	writesPerSecond      = 3500
 )
 
 func (op Op) writes() bool { return op == Put || op == Delete }
@@ -49,41 +47,31 @@ func (t timing) at(quantile float64) float64 {
 	return half + half*math.Exp(sigma*normal(quantile)-sigma*sigma/2)
 }
 
-// prefixOf is the part of a key up to its last slash.
-func prefixOf(key string) string { return key[:strings.LastIndexByte(key, '/')+1] }
-
-// prefixLimit holds the writes to each prefix to a rate. One that has been idle may take a second's worth at once.
-type prefixLimit struct {
+// writeLimit holds the writes to the bucket to a rate. One that has been idle may take a second's worth at once.
+//
+// S3 has the limit for each partition, and makes partitions only under lasting load. So a burst meets it for the whole bucket.
+type writeLimit struct {
 	// cost is the time that one write uses up.
 	cost time.Duration
 
 	mu sync.Mutex
-	// busyUntil is when each prefix will have paid for the writes that it has taken.
-	busyUntil map[string]time.Time
-	swept     time.Time
+	// busyUntil is when the writes that were taken will have been paid for.
+	busyUntil time.Time
 }
 
-// newPrefixLimit returns one process's share of the limit. Keys are spread evenly over the processes, by their hashes.
-func newPrefixLimit(processes int) *prefixLimit {
-	return &prefixLimit{cost: time.Duration(max(processes, 1)) * time.Second / prefixWritesPerSecond, busyUntil: map[string]time.Time{}}
+// newWriteLimit returns one process's share of the limit. Keys are spread evenly over the processes, by their hashes.
+func newWriteLimit(processes int) *writeLimit {
+	return &writeLimit{cost: time.Duration(max(processes, 1)) * time.Second / writesPerSecond}
 }
 
-// admit takes a write to each key, or none. A batch may overdraw a prefix, so that none is too large ever to pass.
-func (l *prefixLimit) admit(now time.Time, keys []string) bool {
+// admit takes some writes, or none. A batch may overdraw the limit, so that none is too large ever to pass.
+func (l *writeLimit) admit(now time.Time, writes int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now.Sub(l.swept) > time.Second {
-		maps.DeleteFunc(l.busyUntil, func(_ string, until time.Time) bool { return until.Before(now) })
-		l.swept = now
+	owed := max(l.busyUntil.Sub(now), 0)
+	if writes > 0 && owed > time.Second-l.cost {
+		return false
 	}
-	for _, key := range keys {
-		if l.busyUntil[prefixOf(key)].Sub(now) > time.Second-l.cost {
-			return false
-		}
-	}
-	for _, key := range keys {
-		prefix := prefixOf(key)
-		l.busyUntil[prefix] = now.Add(max(l.busyUntil[prefix].Sub(now), 0) + l.cost)
-	}
+	l.busyUntil = now.Add(owed + time.Duration(writes)*l.cost)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,20 @@ func TestAnS3LikeStoreIsSlowerForMoreBytes(t *testing.T) {
 	}
 }
 
-func TestDeletedKeysUseUpAPrefixsWrites(t *testing.T) {
+func TestAnS3LikeStoreOffersNoHTTP2(t *testing.T) {
+	root := storetest.Start(t).Config
+	admin := testkit.Must(store.NewClient(root))
+	for _, s3Like := range []bool{false, true} {
+		wantError(t, "SetFaults", admin.SetFaults(t.Context(), store.Faults{S3Like: s3Like}), nil)
+		response := testkit.Must(http.Get(root.Endpoints[0] + "/healthz"))
+		response.Body.Close()
+		if offer := response.Header.Get("Upgrade"); (offer == "") != s3Like {
+			t.Errorf("with S3Like %v, the offer is %q", s3Like, offer)
+		}
+	}
+}
+
+func TestDeletedKeysUseUpTheBucketsWrites(t *testing.T) {
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	config, root := storetest.Config(t.TempDir(), listener.Addr().String())
 	// As one of so many, it takes a write a second, so the outcome does not depend on the machine's speed.
@@ -53,14 +67,14 @@ func TestDeletedKeysUseUpAPrefixsWrites(t *testing.T) {
 	wantError(t, "the deletion", b.Delete(ctx, keys...), nil)
 	for _, c := range []struct{ line, want string }{
 		{"PUT /sluice/data/f/log/a/x", "503 SlowDown"}, {"DELETE /sluice/data/f/log/a/x", "503 SlowDown"},
-		{"GET /sluice/data/f/log/a/x", "404 NoSuchKey"}, {"PUT /sluice/data/f/log/b/x", "200"},
+		{"GET /sluice/data/f/log/a/x", "404 NoSuchKey"}, {"PUT /sluice/data/f/log/b/x", "503 SlowDown"},
 	} {
 		if got := (call{line: c.line, body: strings.Repeat("x", strings.Count(c.line, "PUT"))}).send(t, root); got != c.want {
 			t.Errorf("%s: got %s, want %s", c.line, got, c.want)
 		}
 	}
 	wantError(t, "a second deletion", b.Delete(ctx, keys...), bucket.ErrThrottled)
-	if got := testkit.Must(testkit.Must(store.NewClient(root)).Stats(ctx)).Sum(store.Series{Kind: store.Log}); got.Throttled != 3 {
-		t.Errorf("counted %+v, want 3 throttled", got)
+	if got := testkit.Must(testkit.Must(store.NewClient(root)).Stats(ctx)).Sum(store.Series{Kind: store.Log}); got.Throttled != 4 {
+		t.Errorf("counted %+v, want 4 throttled", got)
 	}
 }

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 )
@@ -32,28 +30,22 @@ func TestS3LatenciesFitThePublishedOnes(t *testing.T) {
 	}
 }
 
-func TestAPrefixTakes3500WritesASecond(t *testing.T) {
+func TestTheBucketTakes3500WritesASecond(t *testing.T) {
 	for _, c := range []struct{ processes, batch int }{{0, 1}, {1, 1}, {4, 1}, {1, 1000}, {4, 1000}} {
-		limit, now, taken := newPrefixLimit(c.processes), time.Unix(1, 0), 0
-		keys := slices.Repeat([]string{"data/f/leases/1"}, c.batch)
+		limit, now, taken := newWriteLimit(c.processes), time.Unix(1, 0), 0
 		const seconds = 10
-		for i := range seconds * 1000 {
+		for range seconds * 1000 {
 			now = now.Add(time.Millisecond)
-			for limit.admit(now, keys) {
+			for limit.admit(now, c.batch) {
 				taken += c.batch
 			}
-			for _, other := range []string{fmt.Sprint("data/f/leases/", i, "/1"), fmt.Sprint("data/f", i, "/leases/1")} {
-				if limit.admit(now, []string{other, "data/f/leases/2"}) || !limit.admit(now, []string{other}) {
-					t.Fatalf("%+v: %s must be refused beside a key of the busy prefix, and only then", c, other)
-				}
+			if !limit.admit(now, 0) {
+				t.Fatalf("%+v: a read was refused", c)
 			}
 		}
-		// The further second is the one that a rested prefix may take at once.
+		// The further second is the one that a rested bucket may take at once.
 		if want := (seconds + 1) * 3500 / max(c.processes, 1); taken < want-5 || taken > want+c.batch {
 			t.Errorf("%+v: took %d writes, want %d", c, taken, want)
-		}
-		if limit.admit(now.Add(time.Minute), nil); len(limit.busyUntil) > 0 {
-			t.Errorf("%+v: %d idle prefixes are remembered", c, len(limit.busyUntil))
 		}
 	}
 }

@@ -47,12 +47,22 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 		err = c.Metrics.Register(s)
 	}
 	if err == nil {
+		if c.OnServing != nil {
+			c.OnServing(s.readiness)
+		}
 		err = s.serve(ctx, listener)
 	}
 	stop()
 	s.open.Lock()
 	s.injector.lateWrites.Wait()
 	return errors.Join(err, objects.Close())
+}
+
+func (s *server) readiness() error {
+	if s.refusal() != nil {
+		return errors.New("the store has lost commits, and refuses every request")
+	}
+	return nil
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {

@@ -299,9 +299,11 @@ func TestEmptyOrOlderStoreIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, first, wrongDir := t.Context(), storetest.Start(t), t.TempDir()
 			root, file := first.Config, filepath.Join(t.TempDir(), "witness.json")
+			var clients wires
+			root.Dial = clients.dial
 			node, controller := storetest.Open(t, limited(t, root, "data/1/")), storetest.Open(t, root)
 			testkit.Must(node.Put(ctx, "log/0", nil, create))
-			first.Stop()
+			clients.stop(first)
 			if name == "older" {
 				wantError(t, "copy", os.CopyFS(wrongDir, os.DirFS(first.Dir)), nil)
 			}
@@ -309,7 +311,7 @@ func TestEmptyOrOlderStoreIsRefused(t *testing.T) {
 			testkit.Must(node.Put(ctx, "log/1", nil, create))
 			testkit.Must(controller.Put(ctx, "meta/leader", nil, always))
 			testkit.Must(bucket.OpenWitness(ctx, root, file))
-			right.Stop()
+			clients.stop(right)
 
 			wrong := storetest.StartAt(t, wrongDir, first.Addr)
 			for i := range 10 { // more commits than were lost
@@ -320,13 +322,13 @@ func TestEmptyOrOlderStoreIsRefused(t *testing.T) {
 			}
 			wantError(t, "a running controller's read", errorOf(controller.Get(ctx, "meta/leader")), bucket.ErrBehind)
 			wantError(t, "a new process", bucket.Probe(ctx, storetest.Open(t, root)), bucket.ErrBehind)
-			wrong.Stop()
+			clients.stop(wrong)
 
 			wrong = storetest.StartAt(t, wrongDir, first.Addr)
 			wantError(t, "the refused append", errorOf(storetest.Open(t, root).Get(ctx, "data/1/log/2")), bucket.ErrNotFound)
 			wantError(t, "a restart of everything", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
 			wantError(t, "a new process after that", bucket.Probe(ctx, storetest.Open(t, root)), bucket.ErrBehind)
-			wrong.Stop()
+			clients.stop(wrong)
 
 			storetest.StartAt(t, first.Dir, first.Addr)
 			testkit.Must(bucket.OpenWitness(ctx, root, file))

@@ -49,8 +49,10 @@ type saved struct {
 	Host   string `json:"host"`
 	host.Process
 	// ID is saved before the process gets its configuration, without which it does nothing.
-	ID      proc.ID      `json:"id"`
-	Digest  string       `json:"digest"`
+	ID     proc.ID `json:"id"`
+	Digest string  `json:"digest"`
+	// Home is the directory that the record was written in. A build of protocol 3 leaves it out.
+	Home    *fileID      `json:"home,omitempty"`
 	Confine *confinement `json:"confine,omitempty"`
 	Removed bool         `json:"removed,omitempty"`
 }
@@ -203,25 +205,43 @@ func (s *Supervisor) findNode(name string) error {
 	case n.Host != s.config.Name || n.Node.Name != name:
 		return fmt.Errorf("its record is that of node %s on host %s", n.Node.Name, n.Host)
 	case n.Removed:
+		return nil
+	}
+	// Safeguard: leaving the process of a copied record alone.
+	original := n.home.isOriginal(n.saved)
+	n.Dir = n.home.data() // A copied record names the original's files.
+	switch {
 	case n.Exited:
 		close(n.exited)
 		s.change(func() { s.nodes[name] = n })
 	case n.ID == proc.ID{}:
 		s.ended(n, exit{killed, "its supervisor stopped while starting it"})
 	default:
-		if n.handle, err = proc.Find(n.ID); err == nil {
-			s.supervise(n, nil)
-		} else if !errors.Is(err, proc.ErrGone) {
-			return err
-		} else {
-			s.ended(n, unseenExit)
-		}
+		return s.adopt(n, original)
+	}
+	return nil
+}
+
+// adopt supervises the process that a record names, or lists it as exited. That of a copied record is never signalled.
+func (s *Supervisor) adopt(n *node, original bool) error {
+	handle, err := proc.Find(n.ID)
+	switch {
+	case errors.Is(err, proc.ErrGone):
+		s.ended(n, unseenExit)
+	case err != nil:
+		return err
+	case !original:
+		handle.Close()
+		return errCopied
+	default:
+		n.handle = handle
+		s.supervise(n, nil)
 	}
 	return nil
 }
 
 // Remove implements host.Host.
-func (s *Supervisor) Remove(_ context.Context, o host.NodeOrder) error {
+func (s *Supervisor) Remove(ctx context.Context, o host.NodeOrder) error {
 	if err := s.admit(o.Order); err != nil {
 		return err
 	}
@@ -246,7 +266,7 @@ func (s *Supervisor) Remove(_ context.Context, o host.NodeOrder) error {
 	if s.config.OnPurge != nil {
 		s.config.OnPurge(o.Purge)
 	}
-	var failed error
+	failed := s.copies.Forget(ctx, o.Purge)
 	for _, left := range s.leftovers() {
 		if s.belongs(left.name, o.Purge) {
 			h := s.home(left.name)

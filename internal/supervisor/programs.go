@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/frames"
+	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
@@ -50,6 +51,9 @@ type programs struct {
 	bucket  bucket.Bucket
 	peers   *rpc.Client
 	changed func()
+	// hostLoad says whether a fetch is to rest, and rest does so.
+	hostLoad func() hostcpu.Load
+	rest     func(time.Duration)
 
 	mu       sync.Mutex
 	arriving map[string]*arrival
@@ -61,7 +65,10 @@ type arrival struct {
 }
 
 func newPrograms(ctx context.Context, dir string, b bucket.Bucket, peers *rpc.Client, changed func()) *programs {
-	return &programs{ctx: ctx, dir: dir, bucket: b, peers: peers, changed: changed, arriving: map[string]*arrival{}}
+	return &programs{
+		ctx: ctx, dir: dir, bucket: b, peers: peers, changed: changed,
+		hostLoad: new(hostcpu.Meter).Load, rest: time.Sleep, arriving: map[string]*arrival{},
+	}
 }
 
 func (p *programs) path(digest string) string       { return filepath.Join(p.dir, digest) }
@@ -158,18 +165,22 @@ func (p *programs) download(digest string, patience time.Duration, open func(con
 		return err
 	}
 	defer compressed.Close()
-	stream := io.TeeReader(source, io.MultiWriter(compressed, progress(func() { stall.Reset(patience) })))
+	var pace fetchPace
+	stream := io.TeeReader(source, io.MultiWriter(compressed, progress(func(bytes int) {
+		stall.Reset(patience)
+		p.rest(pace.restAfter(bytes, p.hostLoad()))
+	})))
 	if err := unpack(p.partial(digest), stream, digest); err != nil {
 		return err
 	}
 	return os.Rename(p.partial(digest), p.path(digest))
 }
 
-// progress is a writer that only takes note.
-type progress func()
+// progress is a writer that only tells how many bytes it was given.
+type progress func(bytes int)
 
 func (f progress) Write(p []byte) (int, error) {
-	f()
+	f(len(p))
 	return len(p), nil
 }
 

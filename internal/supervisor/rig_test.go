@@ -135,6 +135,8 @@ type testHost struct {
 	order  host.Order
 	addr   string
 	stop   func()
+	// running is the supervisor itself.
+	running *Supervisor
 }
 
 func newHost(t *testing.T, config Config) *testHost {
@@ -143,6 +145,7 @@ func newHost(t *testing.T, config Config) *testHost {
 	if config.Bucket == nil {
 		config.Bucket = storeWith(nodeProgram())
 	}
+	config.Uncapped = config.Bucket
 	h := &testHost{t: t, config: config, order: host.Order{LeaderEpoch: 5, Target: "host"}}
 	h.open()
 	t.Cleanup(func() { h.stop() })
@@ -154,7 +157,7 @@ func (h *testHost) open() {
 	s.Mount(mux)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { _ = rpc.Serve(ctx, listener, credentials, mux) }()
-	h.addr = listener.Addr().String()
+	h.addr, h.running = listener.Addr().String(), s
 	h.Host, h.stop = host.Dial(client, h.addr), func() { cancel(); s.Close() }
 }
 

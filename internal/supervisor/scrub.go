@@ -7,11 +7,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"sluice.dev/sluice/internal/protocol/host"
 )
@@ -21,10 +23,40 @@ var cellField = regexp.MustCompile(`(?: (cell|to|handler)=|"(cell|to|handler)":)
 
 const erasedLine = "(purged)"
 
-func (s *Supervisor) scrubLogs(_ context.Context, o host.ScrubOrder) (err error) {
+func (s *Supervisor) scrub(ctx context.Context, o host.ScrubOrder) error {
 	if err := s.admit(o.Order); err != nil {
 		return err
 	}
+	// Safeguard: a purge that reaches warm copies.
+	return errors.Join(s.copies.Erase(ctx, o.FleetID, o.Cells), s.scrubLogs(o), s.scrubFiles(o))
+}
+
+// scrubFiles deletes those of the nodes that an order names. An order for all cells takes those of all the fleet's nodes that have exited.
+func (s *Supervisor) scrubFiles(o host.ScrubOrder) (err error) {
+	for _, n := range s.running() {
+		if slices.Contains(o.Nodes, n.Node.Name) {
+			return refuse(http.StatusPreconditionFailed, "node %s is still running", n.Node.Name)
+		}
+	}
+	for _, entry := range listDir(s.homes()) {
+		if slices.Contains(o.Nodes, entry.name) || len(o.Cells) == 0 && s.belongs(entry.name, o.FleetID) {
+			err = errors.Join(err, s.deleteFilesIfExited(entry.name))
+		}
+	}
+	return err
+}
+
+// deleteFilesIfExited leaves the node listed, since it may not have been recovered yet.
+func (s *Supervisor) deleteFilesIfExited(name string) error {
+	n, process := s.find(name)
+	if n == nil || !process.Exited {
+		return nil
+	}
+	<-n.exited
+	return removeTree(n.home.data())
+}
+
+func (s *Supervisor) scrubLogs(o host.ScrubOrder) (err error) {
 	doomed := map[string]bool{}
 	for _, cell := range o.Cells {
 		doomed[cell] = true
@@ -37,10 +69,20 @@ func (s *Supervisor) scrubLogs(_ context.Context, o host.ScrubOrder) (err error)
 	return err
 }
 
+// ScrubAll deletes all warm copies and the files of nodes that have exited, and erases the lines about all cells from the logs of all nodes, removed ones included.
+func (s *Supervisor) ScrubAll(ctx context.Context) error {
+	// Safeguard: no warm copies on a host that was forgotten.
+	err := s.copies.EraseAll(ctx)
+	for _, entry := range listDir(s.homes()) {
+		err = errors.Join(err, scrubLog(s.home(entry.name).log(), func(string) bool { return true }), s.deleteFilesIfExited(entry.name))
+	}
+	return err
+}
+
 // scrubLog overwrites lines where they stand, so that the writer loses nothing and readers keep their place.
 func scrubLog(path string, doomed func(cell string) bool) (err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	} else if err != nil {
 		return err

@@ -2,12 +2,14 @@ package supervisor
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -28,5 +30,31 @@ func TestScrubbingErasesOnlyTheLinesAboutACell(t *testing.T) {
 		if len(got) != log.Len() || strings.Contains(got, "private") || strings.Count(got, "stays") != 4 || strings.Count(got, erasedLine) != 6 {
 			t.Errorf("for %q the log is\n%s", name, got)
 		}
+	}
+}
+
+func TestAScrubDeletesTheFilesOfANodeThatHasExited(t *testing.T) {
+	for name, scrub := range map[string]func(*testHost) error{
+		"that cannot be recovered": func(h *testHost) error {
+			return host.ScrubLogs(t.Context(), client, h.addr, host.ScrubOrder{Order: h.order, FleetID: notesID, Cells: []string{"x"}, Nodes: []string{"n1"}})
+		},
+		"on a host that was away": func(h *testHost) error {
+			return host.ScrubLogs(t.Context(), client, h.addr, host.ScrubOrder{Order: h.order, FleetID: notesID})
+		},
+		"on a host that was forgotten": func(h *testHost) error { return h.running.ScrubAll(t.Context()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, Config{})
+			testkit.Must(tell(h.start(h.startOrder("n1")), "print ready"))
+			file := filepath.Join(h.running.home("n1").data(), "pack")
+			testkit.Must(0, errors.Join(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, []byte("private"), 0o600)))
+			if err := scrub(h); (err != nil) != (name == "that cannot be recovered") || failure(os.Stat(file)) != nil {
+				t.Fatalf("while the node runs, the scrub ends with %v, or takes its file", err)
+			}
+			testkit.Must(0, h.Kill(t.Context(), host.NodeOrder{Order: h.order, Node: "n1"}))
+			if err := scrub(h); err != nil || failure(os.Stat(file)) == nil {
+				t.Errorf("the scrub ends with %v, or leaves the file", err)
+			}
+		})
 	}
 }

@@ -132,6 +132,9 @@ func (s *Supervisor) claim(n *node) error {
 		return refuse(http.StatusGone, "a node named %s has been started before", n.Node.Name)
 	}
 	if err == nil {
+		n.Home, err = identify(string(n.home))
+	}
+	if err == nil {
 		err = errors.Join(os.MkdirAll(filepath.Join(n.Dir, "tmp"), 0o700), n.home.save(n.saved), atomicfile.SyncDir(s.homes()))
 	}
 	if err != nil {

@@ -5,6 +5,7 @@
 //	supervisor/leader.json     the newest leader's epoch
 //	supervisor/keys            where nodes ask for the store's keys
 //	supervisor/programs/       programs, by digest
+//	supervisor/copies/ID/      the warm copies of a fleet's packs
 //	nodes/NAME/process.json    what was started under that name
 //	nodes/NAME/output.log
 //	nodes/NAME/broker          where a confined node asks for connections
@@ -31,11 +32,13 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/checked"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/outbound"
+	"sluice.dev/sluice/internal/supervisor/warm"
 )
 
 // Config describes a host.
@@ -45,6 +48,8 @@ type Config struct {
 	// Bucket has the programs, and so do the supervisors that Peers reaches.
 	Bucket bucket.Bucket
 	Peers  *rpc.Client
+	// Uncapped is the same store without a cap on reads, since a pack may have any size. Only warm copies use it, and previews have none.
+	Uncapped bucket.Bucket
 	// Keys, if set, are the host's own credentials for the store, which nodes that are not confined may ask for.
 	Keys *bucket.Keys
 	// Proxies lead from this host to the store.
@@ -69,6 +74,7 @@ type Supervisor struct {
 	config   Config
 	lock     io.Closer
 	programs *programs
+	copies   *warm.Keeper
 	// ctx ends, and then work is waited for, in Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -110,6 +116,7 @@ func Open(config Config) (*Supervisor, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.programs = newPrograms(s.ctx, filepath.Join(s.OwnDir(), "programs"), config.Bucket, config.Peers, s.announce)
+	s.copies = warm.NewKeeper(warm.Config{Disk: warm.Dir(filepath.Join(s.OwnDir(), "copies")), Bucket: config.Uncapped, Clock: clock.System(), Log: slog.Default()})
 	if s.leaderEpoch, err = checked.ReadFile[uint64](s.leaderFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the newest leader is forgotten until it next calls", "err", err)
 	}
@@ -119,6 +126,7 @@ func Open(config Config) (*Supervisor, error) {
 	}
 	s.work.Go(s.keepTidy)
 	s.work.Go(s.findOwners)
+	s.work.Go(func() { s.copies.Run(s.ctx) })
 	if config.Keys != nil {
 		s.work.Go(s.serveKeys)
 	}
@@ -137,7 +145,8 @@ func (s *Supervisor) Close() {
 // Mount serves the supervisor to controllers and to other supervisors.
 func (s *Supervisor) Mount(mux *http.ServeMux) {
 	host.Mount(mux, s)
-	rpc.HandleCommand(mux, host.ScrubPath, s.scrubLogs)
+	rpc.HandleCommand(mux, host.ScrubPath, s.scrub)
+	rpc.HandleCommand(mux, host.ScrubNodesPath, s.scrub)
 	rpc.HandleStream(mux, host.LogsPath, s.logs)
 	rpc.HandleStream(mux, programPath, s.programs.serve)
 }
@@ -158,6 +167,7 @@ func (s *Supervisor) admit(o host.Order) error {
 	}
 	s.leaderMu.Lock()
 	defer s.leaderMu.Unlock()
+	// Safeguard: the epoch at hosts.
 	if o.LeaderEpoch < s.leaderEpoch {
 		return refuse(http.StatusConflict, "host %s has heard from leader %d, so it refuses leader %d", s.config.Name, s.leaderEpoch, o.LeaderEpoch)
 	}
@@ -206,7 +216,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 func (s *Supervisor) state() host.State {
 	state := host.State{
 		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(),
-		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(),
+		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()),
 	}
 	s.mu.Lock()
 	state.Version, state.Leaving = s.version, s.leaving
@@ -247,6 +257,14 @@ func (s *Supervisor) Fetch(ctx context.Context, o host.FetchOrder) error {
 		return err
 	}
 	return s.programs.fetch(ctx, o.Digest, o.Sources)
+}
+
+// KeepCopies implements host.Host.
+func (s *Supervisor) KeepCopies(_ context.Context, o host.CopyOrder) (host.Copies, error) {
+	if err := s.admit(o.Order); err != nil {
+		return host.Copies{}, err
+	}
+	return s.copies.Keep(o)
 }
 
 // Kill implements host.Host.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/bench/traffic"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
@@ -89,6 +92,7 @@ func TestAlertsOnARealCluster(t *testing.T) {
 	}
 
 	t.Log("faults of fleets, a host and a gateway")
+	s.interruptRestore("notes", "drill", good)
 	s.members["host3"].End(testcluster.StopHost)
 	// By default the release would fail no request, and SluiceAppErrors would have no cause.
 	s.Apply("name: failing\nnodes: 2\nrollout: {rehearse: 0s, canary: 50%}")
@@ -114,6 +118,7 @@ func TestAlertsOnARealCluster(t *testing.T) {
 		{"SluiceGatewayNearlyFull", s.members["small"].MetricsAddr()},
 		{"SluiceSlowRequests", "notes"},
 		{"SluiceRolloutBlocked", "failing waits for release_healthy"},
+		{"SluiceTimersAndMailHeld", "drill"},
 	} {
 		p.awaitAlert(want[0], want[1], true)
 	}
@@ -122,8 +127,9 @@ func TestAlertsOnARealCluster(t *testing.T) {
 	t.Log("remedies")
 	s.Run("fleet", "delete", "huge", "--yes")
 	s.members["host3"].Start()
+	s.Run("backup", "cancel", "drill")
 	s.Run("rollback", "failing", "--wait")
-	for _, name := range []string{"SluiceBadRelease", "SluiceRolloutBlocked", "SluiceProcessDown", "SluiceHostUnreachable", "SluiceNoRoom"} {
+	for _, name := range []string{"SluiceBadRelease", "SluiceRolloutBlocked", "SluiceProcessDown", "SluiceHostUnreachable", "SluiceNoRoom", "SluiceTimersAndMailHeld"} {
 		p.awaitAlert(name, "", false)
 	}
 
@@ -151,6 +157,27 @@ func (s *site) send(fleet string) {
 	client := traffic.NewClient(traffic.Target{Gateways: []string{s.Rig.Gateway}, Host: fleet + ".localhost", Prefix: "cell-", Cells: 50})
 	s.t.Cleanup(client.Close)
 	s.t.Cleanup(testkit.Must(client.Start(s.t.Context(), traffic.Load{Rate: 20, Writes: 0.5, Seed: 1})))
+}
+
+// interruptRestore restores a backup of one fleet into a new fleet, and kills the command before it has ended.
+func (s *site) interruptRestore(from, to, program string) {
+	folder := filepath.Join(s.t.TempDir(), "backups")
+	s.Run("backup", "create", from, folder)
+	s.Apply("name: " + to + "\nnodes: 1")
+	s.Run("deploy", to, program, "--wait")
+	client := admin.NewClient(testkit.Must(cluster.ReadContext(s.Rig.Context)))
+	layout := func() (admin.Layout, error) { return admin.GetLayout.Call(s.Context(), client, admin.Ref{Fleet: to}) }
+
+	// The restore cannot end while the new fleet cannot write to its log.
+	s.Must(s.Meter.SetFaults(s.Context(), store.Faults{Prefix: "data/" + testkit.Must(layout()).ID + "/log/", Outage: true}))
+	restore := s.Rig.Command(s.t.Context(), "backup", "restore", to, folder)
+	s.Must(restore.Start())
+	testcluster.Await(s.Cluster, layout, func(l admin.Layout) bool { return l.Loading != "" })
+	s.Must(restore.Process.Kill())
+	if restore.Wait() == nil {
+		s.t.Fatal("the restore ended before it was interrupted")
+	}
+	s.Must(s.Meter.SetFaults(s.Context(), store.Faults{}))
 }
 
 // fillWithSockets opens WebSockets until a gateway refuses one.

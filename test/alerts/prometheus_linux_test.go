@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -53,9 +52,8 @@ func startPrometheus(t *testing.T, program string, targets []string) prometheus 
 			t.Fatal(err)
 		}
 	}
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	listener.Close()
-	command := exec.Command(program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+listener.Addr().String())
+	addr := testkit.Must(rig.ReserveAddress())
+	command := exec.Command(program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+addr)
 	command.Dir, command.Env = dir, []string{}
 	var output strings.Builder
 	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, proc.Tied(syscall.SIGKILL)
@@ -67,7 +65,7 @@ func startPrometheus(t *testing.T, program string, targets []string) prometheus 
 			testcluster.ShowEnd(t, "Prometheus", output.String())
 		}
 	})
-	p := prometheus{t, "http://" + listener.Addr().String()}
+	p := prometheus{t, "http://" + addr}
 	await(p, "every target", func() ([]labels, error) { return p.query("up == 1") }, func(up []labels) bool { return len(up) == len(targets) })
 	// It takes five seconds to find its targets, which is long at this speed.
 	p.awaitAlert("SluiceNoLeader", "", false)

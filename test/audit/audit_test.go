@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -56,6 +57,8 @@ type auditor struct {
 	program    string
 	scratch    string
 	generation int
+	// largePages makes some of the diaries' writes several MiB.
+	largePages bool
 	store      struct {
 		Endpoints                            []string
 		Region, Bucket, AccessKey, SecretKey string
@@ -76,13 +79,18 @@ func (a *auditor) createPreview() []string {
 }
 
 func start(t *testing.T, fleetFile string) *auditor {
+	a := startCluster(t)
+	a.serve(fleetFile)
+	return a
+}
+
+func startCluster(t *testing.T) *auditor {
 	if runtime.GOOS != "linux" {
 		t.Skip("hosts need Linux")
 	}
 	t.Parallel()
 	a := newAuditor(t, t.TempDir(), testcluster.Start(t, rig.Options{Hosts: hosts, StoreLatency: storeLatency, Args: []string{"--gateways", "2"}}))
 	a.readJSON(a.Rig.Context, &struct{ Gateways, Store any }{&a.gateways, &a.store})
-	a.serve(fleetFile)
 	return a
 }
 
@@ -231,6 +239,7 @@ func (a *auditor) load(withPreview bool) (stop func()) {
 			a.exec(pick(r, watched...), r.IntN(2) == 0)
 		}
 	})
+	spawn(func(r *rand.Rand) { a.comeAndGo(ctx, r, all) })
 	return stop
 }
 
@@ -239,7 +248,7 @@ func (a *auditor) readBack() {
 	// A round fails if a node ends by itself once it is listed, as a preview's does to sleep.
 	testcluster.Await(a.Cluster, func() (bool, error) {
 		nodes := a.AwaitProcesses(1, func(p rig.Process) bool { return p.Role == "node" && a.owns(p) })
-		return true, rig.KillAndWipe(a.Context(), nodes...)
+		return true, errors.Join(a.Rig.WipeWarmCopies(a.Context()), rig.KillAndWipe(a.Context(), nodes...))
 	}, func(bool) bool { return true })
 	for ctx := a.Context(); !a.list(); {
 		if !sleep(ctx, 500*time.Millisecond) {
@@ -311,6 +320,9 @@ func (a *auditor) report() {
 				}
 				counts["releases"] = max(counts["releases"], t.Release)
 			}
+		}
+		for _, f := range at.Farewells {
+			counts[fmt.Sprint("close code ", f.Code)]++
 		}
 		for _, s := range at.Sockets {
 			counts["sockets"]++
@@ -408,8 +420,8 @@ func TestPromises(t *testing.T) {
 	a.recallRelease(3)
 	a.drill()
 	if a.judge() {
-		plantViolations(t, a.record)
-		plantAcross(t, a.record)
+		plantViolations(t, a.record, violations)
+		plantAcross(t, a.record, violationsAcross)
 	}
 	a.wantRehearsed(http.MethodPost)
 }

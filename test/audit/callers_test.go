@@ -81,7 +81,7 @@ func (c *client) share(ctx context.Context, at *cell, r *rand.Rand) {
 		},
 		func() {
 			e := write("")
-			e.Credential = pick(r, "X-Api-Key", "Cookie", "X-Auth-Token", "X-Session-Id", "X-Tenant", "X-Forwarded-User")
+			e.Credential = pick(r, "X-Api-Key", "Cookie", "X-Auth-Token", "X-Session-Id", "X-Tenant", "X-Forwarded-User", "X-Uid", "X-Shop-Domain", "X-Retry-Token")
 			if e.insist(ctx, r) {
 				e.once(r, guise{Misuse: true, Impostor: true})
 				e.insist(ctx, r)

@@ -65,6 +65,16 @@ const (
 	revoked      rule = "revoked"
 	limited      rule = "limited"
 	paired       rule = "paired"
+	closedClean  rule = "closed-clean"
+	spared       rule = "spared"
+	taken        rule = "taken"
+	exact        rule = "exact"
+	foretold     rule = "foretold"
+	balanced     rule = "balanced"
+	unmoved      rule = "unmoved"
+	ruled        rule = "ruled"
+	undivided    rule = "undivided"
+	withheld     rule = "withheld"
 )
 
 // timerGrace tells a timer that was forgotten from one that is late.
@@ -152,6 +162,7 @@ func check(r *record) findings {
 		c.checkReleases(environments)
 		c.checkOrder()
 		c.checkTimers()
+		c.checkFarewells()
 		for _, s := range c.Sockets {
 			c.checkSocket(s)
 			c.checkClosed(s)
@@ -180,6 +191,9 @@ func newChecker(r *record, at *cell, found findings) *checker {
 	senders := map[string]bool{}
 	for _, s := range c.Sockets {
 		senders[s.ID] = true
+	}
+	for _, f := range c.Farewells {
+		senders[f.ID] = true
 	}
 	for _, k := range c.Calls {
 		c.calls[k.ID] = k

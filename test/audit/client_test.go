@@ -41,6 +41,9 @@ type record struct {
 	Diaries map[string][]page
 	Purges  []purge
 	Uses    []use
+	Heirs   []heir
+	// Takeovers are those that the audit brought about.
+	Takeovers []takeover
 }
 
 type span struct{ Start, End time.Duration }
@@ -55,8 +58,10 @@ type cell struct {
 	Calls   []*call
 	Visits  []*visit
 	Sockets []*socket
-	Pasts   []*past
-	Copies  []copied
+	// Farewells are the sockets whose clients closed them without waiting for an echo.
+	Farewells []farewell
+	Pasts     []*past
+	Copies    []copied
 	// Final was read from the store alone, after all else. FirstDump is when that was first tried.
 	Final     View
 	FirstDump time.Duration
@@ -64,7 +69,7 @@ type cell struct {
 	mu sync.Mutex
 }
 
-// call is an operation, and each request that carried it. Its Data is kept only as a hash.
+// call is an operation, and each request that carried it. Its Data is the hash of its blob, and its Size that blob's.
 type call struct {
 	Op
 	Keyed bool
@@ -149,7 +154,8 @@ func (v *View) hashBlobs() {
 func (c *client) begin(at *cell, op Op, keyed bool) (*call, []byte) {
 	op.ID = c.id()
 	body, _ := json.Marshal(op)
-	op.Data = hash(op.Data)
+	blob := op.Blob()
+	op.Data, op.Size = hash(blob), len(blob)
 	k := &call{Op: op, Keyed: keyed}
 	at.mu.Lock()
 	defer at.mu.Unlock()

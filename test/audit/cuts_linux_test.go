@@ -138,7 +138,7 @@ func (s *saboteur) regress() {
 	s.lab.AwaitHosts()
 }
 
-func TestCutsAndOldDisks(t *testing.T) {
+func startLab(t *testing.T) *saboteur {
 	if testcluster.NotIsolated != nil {
 		t.Skip(testcluster.NotIsolated)
 	}
@@ -150,6 +150,11 @@ func TestCutsAndOldDisks(t *testing.T) {
 	for _, addr := range lab.GatewayAddrs() {
 		s.gateways = append(s.gateways, "http://"+addr)
 	}
+	return s
+}
+
+func TestCutsAndOldDisks(t *testing.T) {
+	s := startLab(t)
 	s.serve(fleetFile(4))
 	stopLoad := s.load(false)
 	ctx, spawn, stop := s.clients()
@@ -179,15 +184,41 @@ func TestCutsAndOldDisks(t *testing.T) {
 	s.wantRecovered()
 	s.regress()
 	if *length > shortLength {
-		operations := slices.DeleteFunc(s.operations(), func(a action) bool { return a.name == "deploy to the preview" })
-		s.underFaults(operations, s.cuts(), s.restarts())
+		s.underFaults(except(s.operations(), "deploy to the preview"), s.cuts(), s.restarts())
 	}
 	s.wantRecovered()
 	stop()
 	stopLoad()
-	s.Must(os.Mkdir(filepath.Join(lab.Dir, "logs"), 0o700))
-	for _, m := range lab.Machines {
-		s.Must(os.WriteFile(filepath.Join(lab.Dir, "logs", m.Name+".log"), []byte(m.Log()), 0o600))
-	}
+	s.gatherLogs()
 	s.judge()
+}
+
+// gatherLogs puts the machines' logs where -keep finds them.
+func (s *saboteur) gatherLogs() {
+	s.Must(os.Mkdir(filepath.Join(s.lab.Dir, "logs"), 0o700))
+	for _, m := range s.lab.Machines {
+		s.Must(os.WriteFile(filepath.Join(s.lab.Dir, "logs", m.Name+".log"), []byte(m.Log()), 0o600))
+	}
+}
+
+// startLongLab is startLab for a test that the short form leaves out.
+func startLongLab(t *testing.T) *saboteur {
+	if *length <= shortLength {
+		t.Skip("this needs a longer -length")
+	}
+	return startLab(t)
+}
+
+func TestRestoresAcrossCuts(t *testing.T) {
+	s := startLongLab(t)
+	s.copyDisks()
+	s.Must(os.Mkdir(filepath.Join(s.lab.Dir, "logs"), 0o700))
+	t.Cleanup(func() {
+		for _, m := range s.lab.Machines {
+			if *keep != "" {
+				s.keepFile(m.Name+".log", []byte(m.Log()))
+			}
+		}
+	})
+	s.playRounds(s.cuts(), s.restarts())
 }

@@ -24,6 +24,10 @@ type action struct {
 	do   func(ctx context.Context, r *rand.Rand) error
 }
 
+func except(actions []action, names ...string) []action {
+	return slices.DeleteFunc(actions, func(a action) bool { return slices.Contains(names, a.name) })
+}
+
 // perform deals out actions in shuffled rounds, so that a long run has each, until ctx ends.
 func (a *auditor) perform(ctx context.Context, r *rand.Rand, actions []action) {
 	for {

@@ -140,20 +140,63 @@ func (a *auditor) drill() {
 		var backup struct{ ID string }
 		a.Must(json.Unmarshal([]byte(made.Stdout), &backup))
 		a.Run("backup", "restore", drill, a.backupPlace(), "--backup", backup.ID, "--replace")
-		for _, at := range a.Cells {
-			if at.Fleet != fleet || len(at.Sockets) == 0 {
-				continue
+		copies := a.readCopies(drill, r)
+		for ctx := a.Context(); len(checkMail(copiesOf(copies), findings{})) > 0 && sleep(ctx, 200*time.Millisecond); {
+			copies = a.readCopies(drill, r)
+		}
+		for at, view := range copies {
+			at.Copies = append(at.Copies, copied{made.span, view})
+		}
+	}
+}
+
+// readCopies returns what another fleet has under the name of each busy cell.
+func (a *auditor) readCopies(from string, r *rand.Rand) map[*cell]View {
+	copies := map[*cell]View{}
+	for _, at := range a.Cells {
+		if at.Fleet != fleet || len(at.Sockets) == 0 {
+			continue
+		}
+		e := a.errand(&cell{Fleet: from, Name: at.Name}, call{Op: Op{Kind: Dump}})
+		if !e.insist(a.Context(), r) || e.Tries[len(e.Tries)-1].View == nil {
+			a.t.Fatalf("cannot read the copy of %q: %v", at.Name, e.call)
+		}
+		copies[at] = *e.Tries[len(e.Tries)-1].View
+	}
+	return copies
+}
+
+// copiesOf returns a record in which each cell has ended as its copy is.
+func copiesOf(copies map[*cell]View) *record {
+	r := &record{}
+	for at, view := range copies {
+		r.Cells = append(r.Cells, &cell{Fleet: at.Fleet, Name: at.Name, Calls: at.Calls, Final: view})
+	}
+	return r
+}
+
+// checkCopiedMail demands of each restored backup that its cells have had the letters that they have sent, once and in order.
+func checkCopiedMail(r *record, found findings) {
+	backups := map[span]map[*cell]View{}
+	for _, at := range r.Cells {
+		for _, o := range at.Copies {
+			if backups[o.span] == nil {
+				backups[o.span] = map[*cell]View{}
 			}
-			e := a.errand(&cell{Fleet: drill, Name: at.Name}, call{Op: Op{Kind: Dump}})
-			if !e.insist(a.Context(), r) || e.Tries[len(e.Tries)-1].View == nil {
-				a.t.Fatalf("cannot read the copy of %q: %v", at.Name, e.call)
-			}
-			at.Copies = append(at.Copies, copied{made.span, *e.Tries[len(e.Tries)-1].View})
+			backups[o.span][at] = o.View
+		}
+	}
+	for made, copies := range backups {
+		broken := findings{}
+		checkMail(copiesOf(copies), broken)
+		for _, text := range slices.Concat(broken[mailed], broken[finished]) {
+			found[backedUp] = append(found[backedUp], fmt.Sprintf("in the backup of %+v, %s", made, text))
 		}
 	}
 }
 
 // checkCopies demands a beginning of the cell's log, after which only its timers have fired and its tasks have ended, once each.
+// Mail may have arrived too, which checkCopiedMail judges.
 func (c *checker) checkCopies() {
 	for _, o := range c.Copies {
 		v, n := o.View, 0
@@ -167,6 +210,9 @@ func (c *checker) checkCopies() {
 		stray := slices.IndexFunc(v.Log[n:], func(e Entry) bool {
 			kind, cause, _ := strings.Cut(e.ID, ":")
 			kind += ":"
+			if kind == Mailed {
+				return false
+			}
 			due := has[cause] && !has[Fired+cause] && !has[Result+cause] && !has[Lost+cause] && !has[Failed+cause]
 			has[e.ID] = true
 			return !due || kind != Fired && kind != Lost && kind != Failed && (kind != Result || !has[Parts[len(Parts)-1]+cause])

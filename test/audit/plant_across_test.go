@@ -13,9 +13,11 @@ import (
 // checkAcross adds what the record of no one cell can show.
 func checkAcross(r *record, found findings) findings {
 	checkMail(r, found)
+	checkCopiedMail(r, found)
 	checkRewinds(r, found)
 	checkPurges(r, found)
 	checkUses(r, found)
+	checkHeirs(r, found)
 	return found
 }
 
@@ -65,6 +67,12 @@ func letters(r *record) (got []*Entry) {
 	return got
 }
 
+// copiedLetters is letters for the newest backup.
+func copiedLetters(r *record) []*Entry {
+	at := *first(r.Cells, func(at *cell) bool { return at.Name == oddNames[0] && len(at.Copies) > 0 })
+	return letters(copiesOf(map[*cell]View{at: at.Copies[len(at.Copies)-1].View}))
+}
+
 // rewoundPage returns the page of a diary that shows the first restore, and those after it.
 func rewoundPage(r *record) (earlier page, rest []page) {
 	pages := r.Diaries["diary-0"]
@@ -76,15 +84,14 @@ func rewoundPage(r *record) (earlier page, rest []page) {
 	panic(lacking{})
 }
 
-var violationsAcross = []struct {
-	name  string
-	rule  rule
-	plant func(*record)
-}{
+var violationsAcross = []violation[*record]{
 	{"mail out of order", mailed, func(r *record) { l := letters(r); l[0].ID, l[1].ID = l[1].ID, l[0].ID }},
 	{"mail that came twice", mailed, func(r *record) { l := letters(r); l[1].ID = l[0].ID }},
 	{"mail that nobody sent", mailed, func(r *record) { letters(r)[0].ID = Mailed + "0 nobody" }},
 	{"mail that never came", finished, func(r *record) { l := letters(r); l[len(l)-1].ID = "lost" }},
+	{"mail that a backup lost", backedUp, func(r *record) { l := copiedLetters(r); l[len(l)-1].ID = "lost" }},
+	{"mail that a backup repeats", backedUp, func(r *record) { l := copiedLetters(r); l[1].ID = l[0].ID }},
+	{"mail that a backup had and never sent", backedUp, func(r *record) { copiedLetters(r)[0].ID = Mailed + "0 nobody" }},
 	{"a cell that a restore left out", rewound, func(r *record) { earlier, rest := rewoundPage(r); rest[0].Before = earlier.After }},
 	{"a cell that was restored twice", rewound, func(r *record) {
 		_, rest := rewoundPage(r)
@@ -103,14 +110,14 @@ var violationsAcross = []struct {
 }
 
 // plantAcross is plantViolations for checkAcross.
-func plantAcross(t *testing.T, passed *record) {
-	slim := record{FaultsBegan: passed.FaultsBegan, Rewinds: passed.Rewinds, Diaries: passed.Diaries, Purges: passed.Purges, Uses: passed.Uses}
+func plantAcross(t *testing.T, passed *record, violations []violation[*record]) {
+	slim := record{FaultsBegan: passed.FaultsBegan, Rewinds: passed.Rewinds, Diaries: passed.Diaries, Purges: passed.Purges, Uses: passed.Uses, Heirs: passed.Heirs}
 	for _, at := range passed.Cells {
 		mail := slices.DeleteFunc(slices.Clone(at.Calls), func(k *call) bool { return k.Kind != Mail })
-		slim.Cells = append(slim.Cells, &cell{Fleet: at.Fleet, Name: at.Name, Calls: mail, Final: View{Log: at.Final.Log}})
+		slim.Cells = append(slim.Cells, &cell{Fleet: at.Fleet, Name: at.Name, Calls: mail, Copies: at.Copies, Final: View{Log: at.Final.Log}})
 	}
 	text, _ := json.Marshal(slim)
-	for _, v := range violationsAcross {
+	for _, v := range violations {
 		t.Run(v.name, func(t *testing.T) {
 			var r record
 			if err := json.Unmarshal(text, &r); err != nil || len(checkAcross(&r, findings{})) > 0 {

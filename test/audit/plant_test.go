@@ -163,11 +163,14 @@ func (s specimen) executed(exit int) *visit {
 	panic(lacking{})
 }
 
-var violations = []struct {
+// violation spoils a record of some kind, so that it breaks a rule.
+type violation[T any] struct {
 	name  string
 	rule  rule
-	plant func(specimen)
-}{
+	plant func(T)
+}
+
+var violations = []violation[specimen]{
 	{"a lost write", durable, func(s specimen) { s.Final.Log = s.Final.Log[:s.write().View.N-1] }},
 	{"a read of a run that was not saved", saved, func(s specimen) { _, t := s.acked(Read, false); t.View.Nonce++ }},
 	{"a write applied twice", once, func(s specimen) { k, _ := s.acked(Set, true); s.add(k.ID) }},
@@ -279,13 +282,16 @@ var violations = []struct {
 	{"a stream that skipped an event", messages, func(s specimen) { o := s.stream(); o.Got = o.Got[1:] }},
 	{"a stream that was cut short, and looked whole", messages, func(s specimen) { o := s.stream(); o.Got = o.Got[:len(o.Got)-1] }},
 	{"a dropped stream", keptOpen, func(s specimen) { s.stream().Broke, s.record.Kills = "unexpected EOF", nil }},
+	{"a clean close before the last message was saved", closedClean, func(s specimen) {
+		first(s.Farewells, func(f farewell) bool { return f.Code == normalClosure }).Sent++
+	}},
 	{"another cell's signal", signalled, func(s specimen) { s.socket().Signals = []string{Cursor} }},
 	{"a signal that was saved", signalled, func(s specimen) { s.write(); s.add(Cursor) }},
 	{"a secret in the logs", discreet, specimen.unmask},
 }
 
 // plantViolations spoils a record that has passed, in one way at a time, and expects the checker to name each.
-func plantViolations(t *testing.T, passed *record) {
+func plantViolations(t *testing.T, passed *record, violations []violation[specimen]) {
 	for _, at := range passed.Cells[:2] {
 		if found := check(newSpecimen(t, passed, at).record); len(found) > 0 {
 			t.Fatalf("a specimen fails before it is spoiled: %v", found)

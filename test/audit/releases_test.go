@@ -279,7 +279,7 @@ func (o *operator) rotate(e *episode, _ *rand.Rand) error {
 		{kept, []string{"secret", "set", fleet, "SECRET"}},
 		{"", []string{"rollback", fleet, "--to", fmt.Sprint(first)}},
 		{secret + " " + o.id(), []string{"secret", "set", fleet, "SECRET"}},
-		{"", []string{"rollback", fleet}},
+		{"", []string{"rollback", fleet, "--secrets"}},
 	}
 	for _, step := range steps {
 		s, err := o.release(step.input, never, step.args...)

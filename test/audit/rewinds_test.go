@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,8 @@ type page struct {
 	Before, After string
 	// ID is that of its entry. Last is that of the last entry that it found, and Earlier is the hash of those before.
 	ID, Last, Earlier string
+	// Digest is that of the blob that it showed, if the diaries have large pages. Due is that of the last one put, by its log.
+	Digest, Due []byte
 }
 
 // rewind is a restore of Cell, or else of the fleet. Every cell has been written between its Point and its start, and again before its end.
@@ -38,16 +41,30 @@ type rewind struct {
 	Times int
 }
 
+// serveAnother starts a further fleet of the app.
+func (a *auditor) serveAnother(name string, nodes int) {
+	a.Apply(strings.Replace(fleetFile(nodes), fleet, name, 1))
+	a.Run("env", "set", name, "GENERATION=1")
+	a.Run("deploy", name, a.program, "--wait")
+}
+
 func (a *auditor) serveDiaries() {
-	a.Apply(strings.Replace(fleetFile(4), fleet, diaries, 1))
-	a.Run("env", "set", diaries, "GENERATION=1")
-	a.Run("deploy", diaries, a.program, "--wait")
+	a.serveAnother(diaries, 4)
 	a.Diaries = map[string][]page{}
 }
 
 func (a *auditor) keepDiary(ctx context.Context, name string, r *rand.Rand) {
+	blobs := map[string][]byte{}
 	for sleep(ctx, upTo(r, 4**think)) {
-		e := a.errand(&cell{Fleet: diaries, Name: name}, call{Op: Op{Kind: Set, ShowLog: true}, Keyed: true})
+		op := Op{Kind: Set}
+		if a.largePages && r.IntN(25) == 0 {
+			op = largePut(r, 0)
+		}
+		op.ShowLog, op.ShowDigest = true, a.largePages
+		e := a.errand(&cell{Fleet: diaries, Name: name}, call{Op: op, Keyed: true})
+		if e.Kind == Put {
+			blobs[e.ID] = e.Data
+		}
 		if !e.insist(ctx, r) {
 			return
 		}
@@ -58,11 +75,24 @@ func (a *auditor) keepDiary(ctx context.Context, name string, r *rand.Rand) {
 			if n := len(log) - 2; n >= 0 {
 				p.Last, p.Earlier = log[n].ID, sum(log[:n])
 			}
+			if a.largePages {
+				p.Digest, p.Due = t.View.Digest, lastPut(log, blobs)
+			}
 			a.mu.Lock()
 			a.Diaries[name] = append(a.Diaries[name], p)
 			a.mu.Unlock()
 		}
 	}
+}
+
+// lastPut returns the hash of the blob that a log leaves, given that of each Put.
+func lastPut(log []Entry, blobs map[string][]byte) []byte {
+	for _, e := range slices.Backward(log) {
+		if blob := blobs[e.ID]; blob != nil {
+			return blob
+		}
+	}
+	return hash(nil)
 }
 
 // awaitPages returns once each diary has a write that began after the call, and the newest release that they show.
@@ -178,6 +208,9 @@ func checkRewinds(r *record, found findings) {
 	for name, pages := range r.Diaries {
 		c := &checker{cell: &cell{Fleet: diaries, Name: name}, found: found}
 		times := make([]int, len(r.Rewinds))
+		for _, p := range pages {
+			c.require(bytes.Equal(p.Digest, p.Due), intact, "%+v shows another blob than its log has put", p)
+		}
 		for i, p := range pages[1:] {
 			if p.Before == pages[i].After {
 				continue

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -113,9 +114,13 @@ func (a *auditor) searchObjects(texts ...string) (found []string) {
 
 // searchFiles reads all that the cluster has on disk, but for its programs and the store's index, which a purge does not reach.
 func (a *auditor) searchFiles(texts ...string) (found []string) {
-	index := filepath.Join(a.Rig.Dir, "store-1", "index")
+	// In a lab the store has another name, and the audit keeps earlier copies of the hosts' disks.
+	skipped := []string{"store-1/index", "store/index"}
+	for host := range hosts {
+		skipped = append(skipped, fmt.Sprintf("host-%d.old", host+1))
+	}
 	_ = filepath.WalkDir(a.Rig.Dir, func(path string, _ fs.DirEntry, _ error) error {
-		if path == index {
+		if slices.Contains(skipped, strings.TrimPrefix(path, a.Rig.Dir+"/")) {
 			return fs.SkipDir
 		}
 		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o100 == 0 {

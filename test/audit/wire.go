@@ -1,10 +1,12 @@
-// Package audit checks Sluice's promises from outside: see README.md. This file is
-// all that the check shares with its app, which is in ./ledger.
+// Package audit checks Sluice's promises from outside: see README.md. This file and purse.go are
+// all that the check shares with its apps, which are in ./ledger and ./purse.
 package audit
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"database/sql"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 )
@@ -112,8 +114,20 @@ type Op struct {
 	A, B   int
 	Target string
 	Data   []byte
-	// ShowLog asks for the log, as Dump does.
-	ShowLog bool
+	// Size, if set, makes a Put store that many bytes, which follow from Data. A small request then makes a large commit.
+	Size int
+	// ShowLog asks for the log, as Dump does. ShowDigest asks for the View's Digest.
+	ShowLog, ShowDigest bool
+}
+
+// Blob is what a Put stores.
+func (op Op) Blob() []byte {
+	if op.Size == 0 {
+		return op.Data
+	}
+	blob := make([]byte, op.Size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(op.Data)).Read(blob) // It never fails.
+	return blob
 }
 
 // Entry is one effect on a cell. Each is broadcast to the cell's sockets.
@@ -149,6 +163,8 @@ type View struct {
 	Applied []int
 	Blobs   map[int][]byte
 	Log     []Entry
+	// Digest is the SHA-256 of blob 0, which is empty until it is put.
+	Digest []byte
 }
 
 // Defect is the flaw of the release that showed the view.

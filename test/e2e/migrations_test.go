@@ -91,7 +91,11 @@ func TestAPreviewsMigrationsMustAgree(t *testing.T) {
 	if a := c.Do(note); a.Status != http.StatusCreated || a.Header.Get("Sluice-Release") != "1" {
 		t.Errorf("after the refusal, the preview answers %+v", a)
 	}
-	c.Run(append(pins, "--force")...)
+	wantRefusal(t, c, "migration 2 is not the one", append(pins, "--force")...)
+	wantAnswer(t, c, note, http.StatusCreated, `"seq":2`)
+	c.Run(append(pins, "--reset")...)
+	wantAnswer(t, c, note, http.StatusCreated, `"seq":1`)
+	c.Run("cell", "query", note.Fleet, "a", "SELECT * FROM pins")
 }
 
 func TestAColdCellHoldsAMigrationUntilItIsRepaired(t *testing.T) {

@@ -37,7 +37,14 @@ func TestRacingOperators(t *testing.T) {
 	c.Run("deploy", fleet, testcluster.Notes(t, "v2"))
 	for _, percent := range []string{"20", "50"} {
 		awaitStage(percent)
-		printed, _ := together(func() {}, "rollout", "promote", fleet)
+		promote := []string{"rollout", "promote", fleet}
+		if percent == "50" { // The same command again must not pass a second stage.
+			if printed, succeeded := together(func() {}, promote...); succeeded > 0 {
+				t.Fatalf("a repeated promotion went on:\n%s", printed)
+			}
+			promote = append(promote, "--stage", percent)
+		}
+		printed, _ := together(func() {}, promote...)
 		if strings.Count(printed, ": promoted") != 1 || !strings.Contains(printed, ": promoted release 2 past the stage at "+percent+"%") {
 			t.Fatalf("at %s%%, the operators were told:\n%s", percent, printed)
 		}

@@ -81,13 +81,16 @@ func TestARestoreOutlastsItsCommandAndItsCluster(t *testing.T) {
 	socket, _, err := websocket.Dial(c.Context(), "ws://"+c.Rig.Gateway+"/cell-0/live?after=9", &websocket.DialOptions{Host: fleet + ".localhost"}) //nolint:bodyclose // The socket owns it.
 	c.Must(err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
-	c.Run("cell", "restore", fleet, "cell-0", "--before-release", "2")
+	since := nextSecond()
+	wantAnswer(t, c, post("/cell-0/notes", "undone", nil), http.StatusCreated, "")
+	c.Run("cell", "restore", fleet, "cell-0", "--at", since)
 	if _, _, err := socket.Read(c.Context()); websocket.CloseStatus(err) != websocket.StatusTryAgainLater {
 		t.Errorf("a socket to a restored cell got %v", err)
 	}
 
+	each(func(path string) { wantAnswer(t, c, post(path, "undone", nil), http.StatusCreated, "") })
 	c.Apply(fmt.Sprintf(file, "64KiB"))
-	wantRefusal(t, c, "timed out after 1s, and the work goes on", append(restore, "--timeout", "1s")...)
+	wantRefusal(t, c, "timed out after 1s, and the work goes on", "fleet", "restore", fleet, "--at", since, "--yes", "--timeout", "1s")
 	wantRefusal(t, c, "is under way", "fleet", "restore", fleet, "--before-release", "3", "--yes")
 	c.Run("fleet", "restore", fleet, "--cancel")
 	c.Run("fleet", "restore", fleet, "--before-release", "3", "--yes")

@@ -58,7 +58,7 @@ func raise(file, declaration string, value int) mutant.Edit {
 
 var (
 	addProtocol  = raise("base/rpc/protocol.go", "\tProtocol       = ", rpc.Protocol)
-	dropProtocol = raise("base/rpc/protocol.go", "OldestProtocol = ", rpc.OldestProtocol)
+	dropProtocol = mutant.Edit{File: addProtocol.File, Old: fmt.Sprint("OldestProtocol = ", rpc.OldestProtocol), New: "OldestProtocol = Protocol"}
 	changeFormat = raise("base/record/record.go", "const Format = ", record.Format)
 	dropFormat   = mutant.Edit{File: changeFormat.File, Old: fmt.Sprint("const OldestFormat = ", record.OldestFormat), New: "const OldestFormat = Format"}
 	changeDisk   = raise("store/disk/format.go", "const format = ", 1)
@@ -182,6 +182,14 @@ func (s servingSite) restart(sluice string, machines ...*testcluster.Machine) {
 // upgrade takes the steps of docs/operations.md.
 func (s servingSite) upgrade(to build) {
 	s.t.Helper()
+	release := s.nodes()[0].Release
+	s.upgradeRoles(to)
+	s.rebuildApp(to)
+	wantRelease(s.t, s.Cluster, s.load, release+1, to.name)
+}
+
+func (s servingSite) upgradeRoles(to build) {
+	s.t.Helper()
 	before := s.nodes()
 	s.subscribed(func() { s.restart(to.sluice, slices.Concat(s.Of("store"), s.Of("supervisor"), s.controllers())...) })
 	for _, gateway := range s.Of("gateway") {
@@ -191,14 +199,26 @@ func (s servingSite) upgrade(to build) {
 	}
 	s.Rig.Sluice = to.sluice
 	s.wantStillRunning(before)
+}
 
+func (s servingSite) rebuildApp(to build) {
+	s.t.Helper()
 	// Until an app is built again, the new roles must be able to start its old program.
 	s.subscribed(func() {
 		s.Run("drain", "h1", "--wait")
 		s.Run("undrain", "h1")
 		s.Run("deploy", fleet, to.notes, "--wait")
 	})
-	wantRelease(s.t, s.Cluster, s.load, before[0].Release+1, to.name)
+	s.wantVersion(to.name)
+}
+
+func (s servingSite) wantVersion(version string) {
+	s.t.Helper()
+	for cell, a := range readAll(s.Context(), s.t, s.load) {
+		if a.From.Version != version {
+			s.t.Fatalf("cell %d is served by %+v, want version %s", cell, a.From, version)
+		}
+	}
 }
 
 func (s servingSite) wantStillRunning(nodes []rig.Process) {
@@ -242,7 +262,7 @@ func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
 		// ours and theirs are what each refusal must name.
 		ours, theirs string
 	}{
-		"protocol": {[]mutant.Edit{addProtocol, dropProtocol}, fmt.Sprint("protocol ", rpc.Protocol), fmt.Sprint("protocol ", rpc.Protocol+1)},
+		"protocol": {[]mutant.Edit{addProtocol, dropProtocol}, "protocol " + rpc.Protocols(), fmt.Sprint("protocol ", rpc.Protocol+1)},
 		"format":   {[]mutant.Edit{changeFormat, dropFormat, changeDisk}, fmt.Sprint("format ", record.Format), fmt.Sprint("format ", record.Format+1)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,9 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +15,8 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -40,8 +44,8 @@ func firstRange(cell string) keyspace.Range {
 	return keyspace.At(keyspace.HashOf(cell), keyspace.InitialDepth(2))
 }
 
-// A node whose log is damaged is never forgotten, and may have had any cell.
-func TestAStuckNodeKeepsPurgesFromEndingButNotFromErasing(t *testing.T) {
+// A node whose log is damaged is never forgotten. What is stored of that log has one of four cells that another node holds.
+func TestAStuckNodeHoldsUpOnlyThePurgeOfACellThatItsLogHas(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{Hosts: 2})
 	load := serve(t, l, settings(2, noWatch), 100)
 	l.Run("deploy", notes, release(t, "v2"), "--wait")
@@ -53,45 +57,59 @@ func TestAStuckNodeKeepsPurgesFromEndingButNotFromErasing(t *testing.T) {
 		healthy++
 	}
 	secrets := map[string]string{}
-	for len(secrets) < 3 {
+	for len(secrets) < 4 {
 		if name := markers.New(); firstRange(name) == firstRange(load.Name(healthy)) {
 			secrets[name] = markers.New()
 			file := filepath.Join(t.TempDir(), "cell.db")
 			db := testkit.Must(sqlite3.Open(file))
 			l.Must(errors.Join(db.Exec(fmt.Sprintf(`CREATE TABLE diary (text); INSERT INTO diary VALUES ('%s')`, markers.Row(secrets[name]))), db.Close()))
-			l.Run("cell", "import", notes, name, file)
+			l.Run("cell", "import", notes, name, file, "--force")
 		}
 	}
 	slots := testkit.Must(fleetData(l).List(ctx, "log/"+stuck+"/", ""))
 	l.Must(load.Write(ctx, 0, 100).Err()) // A lost slot can be noticed only if a later one is there.
 	putBack := lose(l, slots[len(slots)-1].Key)
 	awaitStatus(t, l, func(s fleet.Status) bool { return strings.Contains(s.Reason, "log/"+stuck) })
+	// As if the node had once held that cell. Its record does not name this object, so it is no part of the damage.
+	const unnamed = 1 << 20
+	logged := slices.Min(slices.Collect(maps.Keys(secrets)))
+	commit := nodelog.Entry{Range: firstRange(logged), Epoch: 1, Delta: patch.Delta{Cell: logged, To: 1}}
+	tail := nodelog.EncodeTail(unnamed, []nodelog.Logged{{Entry: commit}})
+	testkit.Must(fleetData(l).Bucket.Put(l.Context(), nodelog.TailKey(stuck, unnamed), tail, bucket.Condition{}))
 
 	ended := make(chan error, len(secrets))
 	var text []string
 	for name, secret := range secrets {
-		text = append(text, name, secret)
-		places := func() (int, error) { return len(search(l, l.Hosts, []string{secret})), nil }
-		if testkit.Must(places()) == 0 {
+		if name != logged {
+			text = append(text, name, secret)
+		}
+		if len(search(l, l.Hosts, []string{secret})) == 0 {
 			t.Fatal("the search finds nothing before the purge")
 		}
 		go func() {
-			_, err := l.Rig.Run(ctx, "cell", "delete", notes, name, "--purge", "--yes", "--wait")
+			_, err := l.Rig.Run(l.Context(), "cell", "delete", notes, name, "--purge", "--yes", "--wait")
 			ended <- err
 		}()
-		testcluster.Await(l.Cluster, places, func(n int) bool { return n == 0 })
-		awaitStatus(t, l, func(s fleet.Status) bool { return s.Purges != nil && strings.Contains(s.Purges.Reason, stuck) })
-		logf(t, "a cell's bytes are gone")
 	}
-	if len(ended) > 0 {
-		t.Fatalf("a purge ended, with %v, before node %s was removed", <-ended, stuck)
-	}
-	putBack()
-	for range secrets {
+	for range len(secrets) - 1 {
 		l.Must(<-ended)
 	}
 	if found := search(l, l.Hosts, text); len(found) > 0 {
 		t.Errorf("markers are in %v", found)
+	}
+	awaitStatus(t, l, func(s fleet.Status) bool {
+		return strings.Contains(s.Reason, "log/"+stuck) && s.Purges != nil && s.Purges.Cells == 1 && strings.Contains(s.Purges.Reason, "log/"+stuck)
+	})
+	// The purge that waits still erases the cell from everywhere else.
+	places := func() (int, error) { return len(search(l, l.Hosts, []string{secrets[logged]})), nil }
+	testcluster.Await(l.Cluster, places, func(n int) bool { return n == 0 })
+	if len(ended) > 0 {
+		t.Fatalf("a purge ended, with %v, while the log of node %s had its cell", <-ended, stuck)
+	}
+	putBack()
+	l.Must(<-ended)
+	if found := search(l, l.Hosts, append(text, logged, secrets[logged])); len(found) > 0 {
+		t.Errorf("after the node's recovery, markers are in %v", found)
 	}
 	load.verify()
 }

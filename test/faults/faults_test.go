@@ -39,7 +39,7 @@ const (
 func build(t *testing.T, pkg, ldflags string) string {
 	t.Helper()
 	testcluster.SkipIfShort(t)
-	if edits := slices.Concat(clockEdits(t), safeguardEdits()); len(edits) > 0 {
+	if edits := slices.Concat(clockEdits(t), safeguardEdits(t)); len(edits) > 0 {
 		return testcluster.Program(t, pkg, ldflags, mutant.Overlay(t, edits...))
 	}
 	return testcluster.Program(t, pkg, ldflags)
@@ -127,7 +127,7 @@ func (l *load) verify() check.Tally {
 func (l *load) verifyUnnoticed() {
 	l.t.Helper()
 	if tally := l.verify(); tally.Failed() > 0 {
-		l.t.Errorf("requests failed: %+v", tally)
+		l.t.Errorf("requests failed: %+v: %v", tally, l.Record().Failures())
 	}
 }
 

@@ -30,7 +30,7 @@ func TestWritesThatLandLateDoNotUndoAPurge(t *testing.T) {
 	names := make([]string, 16)
 	for i := range names {
 		names[i] = markers.New()
-		l.Run("cell", "import", notes, names[i], file)
+		l.Run("cell", "import", notes, names[i], file, "--force")
 	}
 
 	heal := l.TroubleStore(store.Faults{LateWriteRate: 0.2, LateBy: lateBy})

@@ -5,78 +5,73 @@ package faults
 import (
 	"flag"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"testing"
 
 	"sluice.dev/sluice/internal/mutant"
 )
 
-var (
-	mutate  = flag.Bool("mutants", false, "run each failure of scale without each of its safeguards, and expect it to fail")
-	without = flag.String("without", "", "build the system without this safeguard")
-)
+var without = flag.String("without", "", "build the system without this safeguard")
 
-// safeguards says how to take each one out, and what a scenario must then complain of.
-var safeguards = []struct {
+// safeguard says how to take one out, and what a scenario must then complain of.
+type safeguard struct {
 	name, scenario, complaint string
-	edits                     []mutant.Edit
-}{
-	{"the restore gate", "TestRestoreStorm", "a step began while cells were restoring", []mutant.Edit{
-		edit("controller/plan/gate.go", "case n.Report.Storage.Restoring > 0:", "case false:"),
-	}},
-	{"the byte budget", "TestRestoreStorm", "the restore went over its budget", []mutant.Edit{
-		edit("engine/owner/copier.go", "c.budget.spend(ctx, len(chunk)/int(factor))", "ctx.Err()"),
-		edit("engine/owner/copier.go", "c.budget.spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor))", "ctx.Err()"),
-	}},
-	{"a cell's memory of its restore", "TestRestoresOnMixedWork", "nothing explains", []mutant.Edit{
-		edit("node/overwrite.go", "o.restore != 0 && lastRestore(c) >= o.restore", "false"),
-	}},
-	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Edit{
-		edit("controller/plan/gate.go", "n.Answers && n.Report.Nonce > v.Barrier && v.Since(n.Asked) < timing.Evidence", "n.Report != nil && timing.Evidence > 0"),
-	}},
-	{"the waiting shrink", "TestFightingControllers", "the fleet shrank in mid-rollout", []mutant.Edit{
-		edit("controller/plan/steps.go", "s.nodes < saved.nodes && r.Ended.IsZero()", "false"),
-		edit("controller/plan/steps.go", "case len(steps) > 0, roll.open:", "case len(v.Holders) <= s.nodes && (len(steps) > 0 || roll.open):"),
-	}},
-	{"the epoch at hosts", "TestFightingControllers", "a deposed leader were obeyed.*/host/start", []mutant.Edit{
-		edit("supervisor/supervisor.go", "o.LeaderEpoch < s.leaderEpoch", "false"),
-	}},
-	{"the epoch at nodes", "TestFightingControllers", "a deposed leader were obeyed.*/control/", []mutant.Edit{
-		edit("engine/owner/orders.go", "o.LeaderEpoch < newest", "false"),
-	}},
-	{"the read lease", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Edit{
-		edit("engine/nodelog/readlease.go", "if at < w.sent+w.lease {", "if true {"),
-	}},
-	{"the seal", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Edit{
-		edit("engine/nodelog/hedge.go", "case bytes.Equal(found.Data, data):", "case bytes.Equal(found.Data, data) || true:"),
-		// A node also stops once it reads that its record is not open, which would hide the loss of the first safeguard.
-		edit("engine/nodelog/anchor.go", "state.Value.Phase != Open:", "false:"),
-		// On a lane it is the relay that refuses the node.
-		edit("protocol/lane/choose.go", "LeastNodes = 4", "LeastNodes = 40"),
-	}},
+	removals                  []mutant.Removal
 }
 
-func edit(file, with, without string) mutant.Edit {
-	return mutant.Edit{File: filepath.Join("..", "..", "internal", file), Old: with, New: without}
+var safeguards = []safeguard{
+	{"the restore gate", "TestRestoreStorm", "a step began while cells were restoring", []mutant.Removal{
+		{Safeguard: "the restore gate", Old: "case n.Report.Storage.Restoring > 0:", New: "case false:"},
+	}},
+	{"the byte budget", "TestRestoreStorm", "the restore went over its budget", []mutant.Removal{
+		{Safeguard: "the byte budget, for each chunk", Old: "c.budget.Spend(ctx, len(chunk)/int(factor))", New: "ctx.Err()"},
+		{Safeguard: "the byte budget, for a first chunk", Old: "c.budget.Spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor))", New: "ctx.Err()"},
+	}},
+	{"a cell's memory of its restore", "TestRestoresOnMixedWork", "nothing explains", []mutant.Removal{
+		{Safeguard: "a cell's own record of its restore", Old: "overwrite.LastRestore(c) == int64(order.ID)", New: "false"},
+		{Safeguard: "a cell's history shows that it has had a restore", Old: "return HadIt, cellops.Origin{}", New: "return Restored, cellops.Origin{Maker: cellops.ByRestore, Impact: cellops.Replaced, Restore: o.ID, Undoes: 1}"},
+	}},
+	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Removal{
+		{Safeguard: "evidence that is newer than the last move", Old: "n.Answers && n.Report.Nonce > v.Barrier && v.Since(n.Asked) < timing.Evidence", New: "n.Report != nil && timing.Evidence > 0"},
+	}},
+	{"the waiting shrink", "TestFightingControllers", "the fleet shrank in mid-rollout", []mutant.Removal{
+		{Safeguard: "a shrink that waits for the rollout", Old: "s.nodes < saved.nodes && r.Ended.IsZero()", New: "false"},
+		{Safeguard: "no shrinking step in a rollout", Old: "case len(steps) > 0, roll.Open():", New: "case len(f.Holders) <= size.Nodes && (len(steps) > 0 || roll.Open()):"},
+	}},
+	{"the epoch at hosts", "TestFightingControllers", "a deposed leader were obeyed.*/host/start", []mutant.Removal{
+		{Safeguard: "the epoch at hosts", Old: "o.LeaderEpoch < s.leaderEpoch", New: "false"},
+	}},
+	{"the epoch at nodes", "TestFightingControllers", "a deposed leader were obeyed.*/control/", []mutant.Removal{
+		{Safeguard: "the epoch at nodes", Old: "o.LeaderEpoch < b.epoch", New: "false"},
+	}},
+	{"the read lease", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
+		{Safeguard: "the read lease", Old: "if at < w.sent+w.lease {", New: "if true {"},
+	}},
+	{"the seal", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
+		{Safeguard: "reading back after a 412", Old: "case bytes.Equal(found.Data, data):", New: "case bytes.Equal(found.Data, data) || true:"},
+		// A node also stops once it reads that its record is not open, which would hide the loss of the first safeguard.
+		{Safeguard: "stopping on a record that is not open", Old: "state.Value.Phase != Open:", New: "false:"},
+		// On a lane it is the relay that refuses the node.
+		{Safeguard: "lanes for all but small fleets", Old: "LeastNodes = 4", New: "LeastNodes = 40"},
+	}},
 }
 
 // safeguardEdits returns the edits that -without calls for.
-func safeguardEdits() []mutant.Edit {
+func safeguardEdits(t *testing.T) []mutant.Edit {
 	for _, s := range safeguards {
 		if s.name == *without {
-			return s.edits
+			return mutant.Edits(t, s.removals...)
 		}
 	}
 	return nil
 }
 
-// Without -mutants, this checks only that each edit still applies.
+// Without -mutants, this checks only that each edit still applies and compiles.
 func TestEachScenarioFailsWithoutItsSafeguard(t *testing.T) {
-	for _, s := range safeguards {
+	for _, s := range mutant.Share(safeguards, func(s safeguard) string { return s.name }) {
 		t.Run(s.name, func(t *testing.T) {
-			mutant.Overlay(t, s.edits...)
-			if !*mutate {
+			mutant.Compile(t, mutant.Edits(t, s.removals...)...)
+			if !mutant.Wanted() {
 				return
 			}
 			t.Parallel()

@@ -149,7 +149,7 @@ func (r *run) tend(ctx context.Context) (fleet.Status, error) {
 		// A fault that strikes only the canary cannot always be told from a flaw of its release.
 		r.count(outcomes, "healthy release judged bad")
 		logf(r.t, "  healthy release %d was judged bad: %s", s.Release, s.Verdict)
-		r.try("rollout", "resume", notes, "--force")
+		r.try("rollout", "resume", notes, "--force", "--verdict", fmt.Sprint(s.Seen.Verdicts))
 	case s.Done:
 		// Faults can keep all traffic from a release until it is on every cell.
 		r.count(outcomes, "bad release reached every cell")

@@ -186,7 +186,7 @@ func TestPurgesWithoutLanesAndInASleepingPreview(t *testing.T) {
 	db := testkit.Must(sqlite3.Open(file))
 	l.Must(errors.Join(db.Exec(fmt.Sprintf(`CREATE TABLE diary (text); INSERT INTO diary VALUES ('%s')`, markers.Row(secret))), db.Close()))
 	for _, in := range fleets {
-		l.Run("cell", "import", in, name, file)
+		l.Run("cell", "import", in, name, file, "--force")
 	}
 	for _, preview := range fleets[1:] {
 		testcluster.Await(l.Cluster, func() (fleet.Status, error) { return status(l.Context(), l, preview) }, func(s fleet.Status) bool { return s.Asleep })

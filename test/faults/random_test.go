@@ -94,12 +94,17 @@ func (r *run) strikeFrom(operations []operation, cards []card) {
 	}
 }
 
-// startRun deploys an app, whose bad releases have some flaws.
-func startRun(t *testing.T, app string, flaws ...string) *run {
-	r := &run{
+// newRun returns one that has no cluster yet.
+func newRun(t *testing.T) *run {
+	return &run{
 		t: t, clients: map[string]*traffic.Client{}, oldDisks: map[*testcluster.Machine]func(){}, lastEvent: map[string]uint64{},
 		counts: map[table]map[string]int{faultsTried: {}, victimsStruck: {}, operationsTried: {}, outcomes: {}},
 	}
+}
+
+// startRun deploys an app, whose bad releases have some flaws.
+func startRun(t *testing.T, app string, flaws ...string) *run {
+	r := newRun(t)
 	r.buildReleases(app, flaws)
 	r.Lab = startLab(t, testcluster.LabOptions{Gateways: 2})
 	t.Cleanup(r.report)

@@ -92,8 +92,9 @@ func (r *restoreRun) insist(call func(context.Context) error) {
 	}
 }
 
-// mark holds every cell while it fixes a point. Then all but the first few get writes, and some are deleted first.
-func (r *restoreRun) mark(point func()) (resting, written []*mixed.RewoundCell) {
+// mark holds every cell while it fixes a point. Then all but the first few get writes, and an operator deletes some first.
+// Unless the restore is to undo those deletions, a cell must go back to just after its own, and the one that is not written again rests.
+func (r *restoreRun) mark(undoesDeletions bool, point func()) (resting, written []*mixed.RewoundCell) {
 	all := slices.Clone(r.load.Cells)
 	r.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	resting, written = all[:len(all)/6], all[len(all)/6:]
@@ -104,8 +105,13 @@ func (r *restoreRun) mark(point func()) (resting, written []*mixed.RewoundCell) 
 		r.Run("cell", "delete", notes, c.Name, "--yes")
 		c.Deleted()
 	}
+	rewritten := written[1:]
+	if !undoesDeletions {
+		mixed.Each(written[:3], (*mixed.RewoundCell).Mark)
+		resting, written = all[:len(resting)+1], rewritten
+	}
 	mixed.Each(written, (*mixed.RewoundCell).Release)
-	mixed.Each(written[1:], (*mixed.RewoundCell).Write)
+	mixed.Each(rewritten, (*mixed.RewoundCell).Write)
 	return resting, written
 }
 
@@ -121,48 +127,41 @@ func nextSecond() time.Time {
 
 // restoreFleet begins a restore, calls during, and waits for the restore's end.
 func (r *restoreRun) restoreFleet(to cellops.Point, written []*mixed.RewoundCell, faults []card, during func()) {
-	plan, err := admin.PlanRestore.Call(r.Context(), r.Admin, admin.RestoreQuery{Ref: admin.Ref{Fleet: notes}, Scope: cellops.Scope{Point: to}})
+	// Some of the cells have been deleted since the point.
+	query := admin.RestoreQuery{Ref: admin.Ref{Fleet: notes}, RestoreRequest: fleet.RestoreRequest{Scope: cellops.Scope{Point: to}, IncludeDeleted: true}}
+	plan, err := admin.PlanRestore.Call(r.Context(), r.Admin, query)
 	r.Must(err)
 	mixed.Each(written, (*mixed.RewoundCell).Expect)
-	begun, err := admin.BeginRestore.Call(r.Context(), r.Admin, admin.RestoreOrder{RestoreQuery: plan.RestoreQuery, After: plan.After})
+	begun, err := admin.BeginRestore.Call(r.Context(), r.Admin, admin.RestoreOrder{RestoreQuery: query, Key: rand.Text(), After: plan.After})
 	r.Must(err)
-	time.Sleep(time.Until(begun.Began))
 	var last fleet.RestoreStatus
 	r.amid("fleet restore "+strings.Fields(admin.PointFlags(to))[0], faults, func() {
 		during()
-		r.insist(func(ctx context.Context) error {
-			return r.Admin.AwaitRestore(ctx, notes, plan.ID, begun.Number, func(s fleet.RestoreStatus) { last = s })
+		r.insist(func(ctx context.Context) (err error) {
+			last, err = r.Admin.AwaitRestore(ctx, admin.RestoreRef{Ref: plan.Ref, Pin: plan.Pin, Restore: begun.ID}, func(fleet.RestoreStatus) {})
+			return err
 		})
 		mixed.Each(written, (*mixed.RewoundCell).Restored)
 	})
-	// A resting cell may have been written by Sluice itself, which forgets its old answers.
-	if begun.Reach.Cells < len(written) || last.Restored < begun.Reach.Cells || last.Restored > len(r.load.Cells) {
-		r.t.Errorf("%d cells were written, and the restore ended as %+v", len(written), last)
+	if !last.Complete() || plan.Cells != len(written) || last.Reach.Cells != len(written) || last.Restored != len(written) {
+		r.t.Errorf("%d cells were written, %d were counted, and the restore ended as %+v", len(written), plan.Cells, last)
 	}
 }
 
 // restoreToATime goes on through a rollout. The cells that rested until it began are written meanwhile, and must keep that.
 func (r *restoreRun) restoreToATime(faults []card) {
 	var at time.Time
-	resting, written := r.mark(func() { at = nextSecond() })
+	resting, written := r.mark(true, func() { at = nextSecond() })
 	r.restoreFleet(cellops.Point{At: at}, written, faults, func() {
-		resting = slices.DeleteFunc(resting, func(c *mixed.RewoundCell) bool {
-			history, err := admin.CellHistory.Call(r.Context(), r.Admin, refTo(c, time.Time{}))
-			untouched := err == nil && history.Writers[len(history.Writers)-1].Last.Before(at)
-			if untouched {
-				c.Release()
-			}
-			return untouched
-		})
+		mixed.Each(resting, (*mixed.RewoundCell).Release)
 		r.try("deploy", notes, pick(r.random, r.good))
 	})
-	mixed.Each(resting, (*mixed.RewoundCell).Release)
 }
 
 // restoreBeforeARelease does not wait for the rollback, so the release that is undone still writes to some cells.
 func (r *restoreRun) restoreBeforeARelease(faults []card) {
 	var release int
-	resting, written := r.mark(func() {
+	resting, written := r.mark(false, func() {
 		r.Run("env", "set", notes, "ROUND="+strconv.FormatUint(r.random.Uint64(), 10), "--wait")
 		release = r.converge().Release
 	})
@@ -173,7 +172,7 @@ func (r *restoreRun) restoreBeforeARelease(faults []card) {
 
 func (r *restoreRun) restoreCells(faults []card) {
 	var at time.Time
-	resting, written := r.mark(func() { at = nextSecond() })
+	resting, written := r.mark(true, func() { at = nextSecond() })
 	mixed.Each(resting, (*mixed.RewoundCell).Release)
 	r.amid("cell restore", faults, func() {
 		mixed.Each(written, func(c *mixed.RewoundCell) {

@@ -199,7 +199,7 @@ func victimOf(s fleet.Status, state fleet.NodeState, alone bool) string {
 func TestARolloutEndsWhileTrafficWakesColdCells(t *testing.T) {
 	const cells = 300
 	l := startLab(t, testcluster.LabOptions{})
-	load := serve(t, l, settings(2, noWatch)+"limits: {memory: 64MiB, disk: 16MiB}\n", cells)
+	load := serve(t, l, settings(2, noWatch)+"limits: {memory: 64MiB, disk: 16MiB}\nnoWarmCopies: true\n", cells)
 	l.Must(load.Seed(l.Context(), traffic.Sizes{{Every: 1, Bytes: 200_000}}, cellsAtOnce))
 	l.Run("deploy", notes, release(t, "v1"), "--wait") // The cells leave the logs, for packs.
 	before := packBytesRead(l)

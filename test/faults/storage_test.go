@@ -28,7 +28,8 @@ import (
 
 func TestCellsResumeAfterAnOutageWithNoRestore(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{})
-	load := serve(t, l, settings(3, noWatch), 300)
+	// Hosts would read packs for their warm copies, and the store does not tell who reads.
+	load := serve(t, l, settings(3, noWatch)+"noWarmCopies: true\n", 300)
 	l.Run("deploy", notes, release(t, "v2"), "--wait") // There are packs that could be restored.
 	before := running(l)
 	heal := l.TroubleStore(store.Faults{Outage: true})
@@ -95,7 +96,8 @@ func TestHostsWithOldCopiesBecomeOwners(t *testing.T) {
 func TestRestoreWriteWipeAndRestoreAgain(t *testing.T) {
 	const cells = 64
 	l := startLab(t, testcluster.LabOptions{})
-	load := serve(t, l, settings(1, "bytesPerSecond: 500kB")+"limits: {memory: 64MiB}\n", cells)
+	// A replacement would link the packs that its host has warm copies of, and not restore them.
+	load := serve(t, l, settings(1, "bytesPerSecond: 500kB")+"limits: {memory: 64MiB}\nnoWarmCopies: true\n", cells)
 	packs := func() []bucket.Info {
 		found, err := fleetData(l).List(l.Context(), "packs/", "")
 		l.Must(err)

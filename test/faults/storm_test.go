@@ -30,8 +30,10 @@ func TestRestoreStorm(t *testing.T) {
 	budget := perNode * *stormBytes * 3 / 4 / meant
 	// Writing large notes to one node would make its release look slow, which is not what is tried here.
 	rollout := fmt.Sprintf("bytesPerSecond: %d, thresholds: {latencySlack: 1m}, ", budget)
+	// With warm copies there would be no storm, and their reads would count as its own.
+	const cold = "noWarmCopies: true\n"
 	l := startLab(t, testcluster.LabOptions{StoreOnDisk: true})
-	load := serve(t, l, settings(nodes, rollout+noWatch), nodes*perNode)
+	load := serve(t, l, settings(nodes, rollout+noWatch)+cold, nodes*perNode)
 	// While a rollout is paused, no rebalancing takes the heavy cells apart. In its steps they leave the logs, for packs.
 	l.Run("rollout", "pause", notes)
 	l.Run("deploy", notes, release(t, "v1"))
@@ -39,7 +41,7 @@ func TestRestoreStorm(t *testing.T) {
 	l.Run("rollout", "resume", notes)
 	awaitStatus(t, l, atRest)
 
-	l.Apply(settings(nodes, rollout+endlessWatch))
+	l.Apply(settings(nodes, rollout+endlessWatch) + cold)
 	l.Run("deploy", notes, release(t, "v2"))
 	before := awaitStatus(t, l, atCanary)
 	_, host := find(t, l, load.Read(l.Context(), heavy[0]).From.Node)
@@ -57,7 +59,7 @@ func TestRestoreStorm(t *testing.T) {
 	host.WipeDisk()
 	host.Start()
 	awaitStatus(t, l, func(s fleet.Status) bool { return !atCanary(s) })
-	l.Apply(settings(nodes, rollout+noWatch))
+	l.Apply(settings(nodes, rollout+noWatch) + cold)
 
 	// What the store has sent tells how far the restore is, whatever the nodes report.
 	var began time.Time

@@ -50,10 +50,16 @@ func (b cappedBody) Read(p []byte) (int, error) {
 }
 
 // mostKeys is the length of the longest listing of prefix.
-func (c *client) mostKeys(prefix string) int {
-	limit, capped := c.config.Cap, c.config.Prefix+c.config.Cap.Prefix
-	if limit == (Cap{}) || !strings.HasPrefix(prefix, capped) && !strings.HasPrefix(capped, prefix) {
+func (c Cap) mostKeys(prefix string) int {
+	if c.Keys == 0 || !strings.HasPrefix(prefix, c.Prefix) && !strings.HasPrefix(c.Prefix, prefix) {
 		return math.MaxInt
 	}
-	return limit.Keys
+	return c.Keys
+}
+
+// wholeCap is the client's cap, for keys that have its own prefix.
+func (c *client) wholeCap() Cap {
+	limit := c.config.Cap
+	limit.Prefix = c.config.Prefix + limit.Prefix
+	return limit
 }

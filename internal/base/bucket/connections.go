@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
@@ -31,6 +32,14 @@ func (c class) upTo(size int64) class {
 		return c + bulkReads
 	}
 	return c
+}
+
+type warmingKey struct{}
+
+// WarmingWrites returns a context under which small reads use the connections of small writes. It is for
+// a caller that seldom writes and is about to, and whose write should not have to wait for a handshake.
+func WarmingWrites(ctx context.Context) context.Context {
+	return context.WithValue(ctx, warmingKey{}, true)
 }
 
 const (
@@ -99,6 +108,9 @@ func (c Config) authorities() *x509.CertPool {
 }
 
 func (pools *connections) roundTrip(request *http.Request, via class) (*http.Response, error) {
+	if via == reads && request.Context().Value(warmingKey{}) != nil {
+		via = writes
+	}
 	var transport http.RoundTripper = pools.pooled[via]
 	if via < bulkReads && pools.offered.Load() {
 		defer pools.inFlight[via].Add(-1)
@@ -112,8 +124,8 @@ func (pools *connections) roundTrip(request *http.Request, via class) (*http.Res
 	case err != nil && via < bulkReads && request.Context().Err() != nil:
 		pools.abandoned.Store(new(time.Now()))
 	// Upgrade is meant for one hop only, so a proxy in between drops the offer.
-	case err == nil && response.Header.Get("Upgrade") == wire.Multiplexing:
-		pools.offered.Store(true)
+	case err == nil && response.ProtoMajor == 1:
+		pools.offered.Store(response.Header.Get("Upgrade") == wire.Multiplexing)
 	}
 	return response, err
 }

@@ -110,9 +110,19 @@ func (e *endpoint) send(ctx context.Context, c call) (*http.Response, error) {
 	if err := e.SignHTTP(ctx, keys, request, hash, "s3", e.config.Region, time.Time{}); err != nil {
 		return nil, err
 	}
+	progress := meterOf(ctx)
+	if progress != nil && c.class == bulkWrites { // A small body leaves at once, and is cheaper to send as it is.
+		progress.countUpload(request)
+	}
 	response, err := e.do(request, c.class)
-	if err != nil || response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
+		if progress != nil {
+			response.Body = progress.count(response.Body)
+		}
+		return response, nil
 	}
 	defer response.Body.Close()
 	return nil, readRejection(response)

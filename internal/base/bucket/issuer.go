@@ -24,7 +24,7 @@ const (
 // Issuer makes the credentials of nodes. Each call makes one attempt, and is safe to repeat.
 type Issuer interface {
 	// Issue returns a Config for what lies under prefix, which must end with a slash.
-	// Ask again for each node: an untrusted one must be replaced within STS.Session.
+	// Ask again for each node: an untrusted one must be replaced within Config.Session.
 	Issue(ctx context.Context, prefix string, trust Trust) (Config, error)
 	// Revoke ends the prefix's credentials for good. On Sluice's store no write of
 	// theirs lands after it returns. Elsewhere they last until they expire.

@@ -26,13 +26,16 @@ const (
 func unsound(flaw string) error { return fmt.Errorf("%w: %s", ErrUnsound, flaw) }
 
 // Probe checks all that fencing needs of a store: it rejects writes whose conditions are
-// false, a race on either condition has one winner, and a batch delete deletes. That takes four
+// false, a race on either condition has one winner, a read has an ETag, and a batch delete deletes. That takes four
 // round trips. It waits out an unreachable store until ctx ends, but not ErrRefused or ErrBehind.
 func Probe(ctx context.Context, b Bucket) error {
 	prefix := ProbeKey + "-" + rand.Text() + "/"
 	p := &prober{bucket: Within(b, prefix)}
-	keys := []string{"missing", "existing"}
-	checks := []func() error{func() error { return p.checkRejections(ctx, "existing", "missing") }}
+	keys := []string{"missing", "existing", "read"}
+	checks := []func() error{
+		func() error { return p.checkRejections(ctx, "existing", "missing") },
+		func() error { return p.checkRead(ctx, "read") },
+	}
 	for i := range racedKeys {
 		keys = append(keys, strconv.Itoa(i))
 		checks = append(checks, func() error { return p.checkRaces(ctx, strconv.Itoa(i)) })
@@ -105,6 +108,19 @@ func (p *prober) checkRejections(ctx context.Context, existing, missing string) 
 			return nil
 		}
 	}
+}
+
+// checkRead makes sure that an object comes with the ETag that a swap of it must name.
+func (p *prober) checkRead(ctx context.Context, key string) error {
+	if _, err := p.together(ctx, write{key, Condition{IfAbsent: true}}); err != nil {
+		return err
+	}
+	object, err := Insist(ctx, func(ctx context.Context) (Object, error) { return p.bucket.Get(ctx, key) })
+	// Safeguard: probing for the ETag of a read.
+	if err == nil && object.ETag == "" {
+		return unsound("it gave no ETag for a GET")
+	}
+	return err
 }
 
 // checkRaces has two writers race to create a key, and then to swap it.

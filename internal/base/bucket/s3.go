@@ -128,6 +128,8 @@ func (c *client) Open(ctx context.Context, key string, offset, length int64) (io
 	case err != nil:
 		return nil, err
 	case length == 0:
+		// The connection is used again only if the byte that was asked for is read, and the end of the body after it.
+		_, _ = io.CopyN(io.Discard, reply.Body, 2)
 		return http.NoBody, reply.Body.Close()
 	case offset > 0 && reply.StatusCode != http.StatusPartialContent:
 		reply.Body.Close()
@@ -212,10 +214,7 @@ func (c *client) List(ctx context.Context, prefix, after string) ([]Info, error)
 	}
 	listed := slices.Concat(parts...)
 	slices.SortFunc(listed, func(a, b Info) int { return strings.Compare(a.Key, b.Key) })
-	if most := c.mostKeys(prefix); len(listed) > most {
-		return listed[:most], fmt.Errorf("%w: %s has over %d keys", ErrTooLarge, prefix, most)
-	}
-	return listed, nil
+	return c.wholeCap().cut(listed, prefix)
 }
 
 // listAt stops at the first page that is over the cap.
@@ -239,7 +238,7 @@ func (c *client) listAt(ctx context.Context, e *endpoint, prefix, after string) 
 			}
 			listed = append(listed, Info{key, aws.ToInt64(object.Size), aws.ToString(object.ETag)})
 		}
-		if !aws.ToBool(page.IsTruncated) || len(listed) > c.mostKeys(prefix) {
+		if !aws.ToBool(page.IsTruncated) || len(listed) > c.wholeCap().mostKeys(prefix) {
 			return listed, nil
 		}
 		if input.ContinuationToken = page.NextContinuationToken; aws.ToString(input.ContinuationToken) == "" {

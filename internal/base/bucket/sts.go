@@ -13,7 +13,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 )
 
-const defaultSessionSeconds = 3600
+const (
+	defaultSessionSeconds = 3600
+	// AWS refuses a longer session to a caller that is itself a role.
+	chainedSessionSeconds = 3600
+)
 
 // STS names a role that may use the bucket, and that the cluster's credentials may assume.
 type STS struct {
@@ -25,11 +29,17 @@ type STS struct {
 }
 
 // Session returns how long an untrusted program's credentials last, or zero if they do not lapse.
-func (s STS) Session() time.Duration {
+func (c Config) Session() time.Duration {
+	s := c.STS
 	if s.RoleARN == "" {
 		return 0
 	}
-	return time.Duration(cmp.Or(s.SessionSeconds, defaultSessionSeconds)) * time.Second
+	seconds := cmp.Or(s.SessionSeconds, defaultSessionSeconds)
+	// A provider's credentials may be those of a role at any renewal.
+	if c.Credentials == FromAWS || c.SessionToken != "" {
+		seconds = min(seconds, chainedSessionSeconds)
+	}
+	return time.Duration(seconds) * time.Second
 }
 
 // assumeRole gives issued the credentials of a session that reaches only its prefix.
@@ -44,17 +54,19 @@ func assumeRole(ctx context.Context, root *client, issued Config) (Config, error
 	}
 	transport := newTransport(Config{CA: root.config.CA, Proxies: root.config.Proxies, Dial: root.config.Dial}, 1)
 	defer transport.CloseIdleConnections()
+	// A redirect would carry the signed request and its session token elsewhere, and the credentials would come from there.
+	direct := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	reply, err := sts.New(sts.Options{
 		BaseEndpoint: &settings.Endpoint,
 		Region:       issued.Region,
 		Credentials:  root.config.provider(),
-		HTTPClient:   &http.Client{Transport: transport},
+		HTTPClient:   direct,
 		HTTPSignerV4: root.endpoints[0], // It has learnt how wrong this host's clock is.
 		Retryer:      aws.NopRetryer{},
 	}).AssumeRole(ctx, &sts.AssumeRoleInput{
 		RoleArn:         &settings.RoleARN,
 		RoleSessionName: aws.String("sluice-preview"),
-		DurationSeconds: aws.Int32(int32(settings.Session().Seconds())),
+		DurationSeconds: aws.Int32(int32(root.config.Session().Seconds())),
 		Policy:          &policy,
 	})
 	if err != nil {

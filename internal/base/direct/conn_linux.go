@@ -10,25 +10,16 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"sluice.dev/sluice/internal/base/threads"
 )
 
 // mostBytes keeps a call short, since nothing can interrupt it.
 const mostBytes = 64 << 10
 
-// Both returns a connection whose reads and writes are direct, or conn itself if that is not TCP.
-// What is read must not start long computations: while the monitor thread sleeps, none is preempted.
-func Both(conn net.Conn) net.Conn {
-	w, ok := Writes(conn).(*writer)
-	if !ok {
-		return conn
-	}
-	c := &readWriter{writer: w}
-	c.in.prepare(syscall.SYS_READ, "read", w.raw.Read)
-	return c
-}
-
-// Writes is Both for a connection whose reads are to stay ordinary.
-func Writes(conn net.Conn) net.Conn {
+// Conn returns a connection whose calls are direct, or conn itself if that is not TCP. What is read may start a long
+// computation, which only the monitor thread can preempt. So reads are direct only while a timer keeps waking that thread.
+func Conn(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn
@@ -37,23 +28,18 @@ func Writes(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	w := &writer{TCPConn: tcp, raw: raw}
-	w.out.prepare(syscall.SYS_WRITE, "write", raw.Write)
-	return w
+	c := &directConn{TCPConn: tcp}
+	c.in.prepare(syscall.SYS_READ, "read", raw.Read, threads.Watched)
+	c.out.prepare(syscall.SYS_WRITE, "write", raw.Write, func() bool { return true })
+	return c
 }
 
-type writer struct {
+type directConn struct {
 	*net.TCPConn
-	raw syscall.RawConn
-	out half
+	in, out half
 }
 
-type readWriter struct {
-	*writer
-	in half
-}
-
-func (c *writer) Write(p []byte) (written int, _ error) {
+func (c *directConn) Write(p []byte) (written int, _ error) {
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
 	if len(p) == 0 || len(p) > mostBytes {
@@ -68,7 +54,7 @@ func (c *writer) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
-func (c *readWriter) Read(p []byte) (int, error) {
+func (c *directConn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return c.TCPConn.Read(p)
 	}
@@ -90,10 +76,14 @@ type half struct {
 	errno  syscall.Errno
 }
 
-func (h *half) prepare(call uintptr, op string, wait func(func(uintptr) bool) error) {
+func (h *half) prepare(call uintptr, op string, wait func(func(uintptr) bool) error, direct func() bool) {
 	h.op, h.wait, h.try = op, wait, func(fd uintptr) bool {
 		for h.errno = syscall.EINTR; h.errno == syscall.EINTR; {
-			h.moved, _, h.errno = syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&h.buffer[0])), uintptr(len(h.buffer)))
+			if direct() {
+				h.moved, _, h.errno = syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&h.buffer[0])), uintptr(len(h.buffer)))
+			} else {
+				h.moved, _, h.errno = syscall.Syscall(call, fd, uintptr(unsafe.Pointer(&h.buffer[0])), uintptr(len(h.buffer)))
+			}
 		}
 		return h.errno != syscall.EAGAIN
 	}

@@ -5,20 +5,29 @@
 // so for short calls all of that is waste. Waiting, deadlines, closing and errors stay those of package net.
 package direct
 
-import "net"
+import (
+	"context"
+	"net"
+)
 
-// Listener returns a listener whose connections have been through wrap.
-func Listener(l net.Listener, wrap func(net.Conn) net.Conn) net.Listener { return listener{l, wrap} }
-
-type listener struct {
-	net.Listener
-	wrap func(net.Conn) net.Conn
+// Dial is a net.Dialer's DialContext, for a direct connection.
+func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := (&net.Dialer{}).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return Conn(conn), nil
 }
+
+// Listener returns a listener whose connections are direct.
+func Listener(l net.Listener) net.Listener { return listener{l} }
+
+type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return l.wrap(conn), nil
+	return Conn(conn), nil
 }

@@ -27,16 +27,16 @@ func pair(t *testing.T, wrap func(net.Conn) net.Conn) (net.Conn, *net.TCPConn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { peer.Close() })
-	conn, err := direct.Listener(listener, wrap).Accept()
+	conn, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	return conn, peer.(*net.TCPConn)
+	return wrap(conn), peer.(*net.TCPConn)
 }
 
 func TestBytesArriveWholeThroughFullBuffers(t *testing.T) {
-	conn, peer := pair(t, direct.Both)
+	conn, peer := pair(t, direct.Conn)
 	sent := make([]byte, 16<<20)
 	rand.Read(sent)
 	go func() {
@@ -96,7 +96,7 @@ func TestErrorsAreThoseOfAnOrdinaryConnection(t *testing.T) {
 			}
 			return []any{err}
 		}
-		if got, want := describe(direct.Both), describe(func(c net.Conn) net.Conn { return c }); !reflect.DeepEqual(got, want) {
+		if got, want := describe(direct.Conn), describe(func(c net.Conn) net.Conn { return c }); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}

@@ -9,11 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
+
+	"sluice.dev/sluice/internal/base/threads"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 
 var errOverlong = errors.New("a zstd frame is far longer than its content")
 
-func workers() int { return min(runtime.GOMAXPROCS(0), mostWorkers) }
+func workers() int { return min(threads.Cores(), mostWorkers) }
 
 // Compress packs size bytes of r. It writes as it goes, so that the receiver can verify meanwhile.
 func Compress(w io.Writer, r io.Reader, size int64) error {

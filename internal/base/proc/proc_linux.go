@@ -49,9 +49,10 @@ func (h *Handle) Signal(sig syscall.Signal) {
 // AdoptOrphans makes this process the parent of each descendant whose own parent dies.
 func AdoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
-// Tied has a child get sig when this process dies, and no signal from the terminal.
+// Tied has a child get sig when this process dies, and no signal from the terminal. It has a session of its own, because Linux may
+// share processor time equally among sessions: children in one would together get no more than a single node.
 func Tied(sig syscall.Signal) *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: sig}
+	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: sig}
 }
 
 // Discard frees the disk space of a file's first bytes, and leaves later offsets as they are.

@@ -90,6 +90,13 @@ type Share struct {
 // Held is how much the share counts as.
 func (s *Share) Held() int64 { return s.held }
 
+// Move returns a share that holds what s did, and leaves s with nothing.
+func (s *Share) Move() Share {
+	moved := *s
+	s.held = 0
+	return moved
+}
+
 // Grow raises the share to n, if that is fair. Whatever n is, a share counts as at
 // most half the pool, so that any body within its fleet's limit can get through.
 func (s *Share) Grow(n int64) bool {

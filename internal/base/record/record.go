@@ -33,6 +33,8 @@ var (
 	// ErrConflict means that the record's counter has moved on. The swap will
 	// never land from now on, but it may have landed and been overwritten.
 	ErrConflict = errors.New("the record was changed by someone else")
+	// ErrLost comes with ErrDamaged from a swap whose record has vanished, or gone back to an earlier revision.
+	ErrLost = errors.New("the store has lost a revision")
 	// ErrDamaged is bucket.ErrDamaged, which also covers records that do not verify.
 	ErrDamaged = bucket.ErrDamaged
 )
@@ -121,11 +123,16 @@ func Read[T any](ctx context.Context, s Store, key string) (Record[T], error) {
 // Swap replaces old with next. With ErrConflict it returns the current revision.
 // After any other error but ErrDamaged the swap may still land.
 func Swap[T any](ctx context.Context, s Store, key string, old Record[T], next T) (Record[T], error) {
+	// Safeguard: no swap without an ETag.
+	if old.Revision > 0 && old.ETag == "" {
+		return old, fmt.Errorf("swap %s: %w: it gave the record no ETag", key, bucket.ErrUnsound)
+	}
 	data, err := encode(old.Revision+1, next)
 	if err != nil {
 		return old, err
 	}
 	etag, err := retrySmall(ctx, s, func(ctx context.Context) (string, error) {
+		// Safeguard: compare-and-swap.
 		return s.Bucket.Put(ctx, key, data, bucket.Condition{IfAbsent: old.Revision == 0, IfMatch: old.ETag})
 	})
 	if err == nil {
@@ -137,7 +144,7 @@ func Swap[T any](ctx context.Context, s Store, key string, old Record[T], next T
 		object, err = s.getRecord(ctx, key)
 	}
 	if errors.Is(err, bucket.ErrNotFound) {
-		return old, fmt.Errorf("%w: %s has vanished: %w", ErrDamaged, key, err)
+		return old, fmt.Errorf("%w: %w: %s has vanished: %w", ErrDamaged, ErrLost, key, err)
 	}
 	if err != nil {
 		return old, fmt.Errorf("swap %s: %w", key, err)
@@ -149,7 +156,7 @@ func Swap[T any](ctx context.Context, s Store, key string, old Record[T], next T
 	case bytes.Equal(object.Data, data):
 		return current, nil
 	case current.Revision <= old.Revision:
-		return old, fmt.Errorf("%w: %s went back from revision %d to %d", ErrDamaged, key, old.Revision, current.Revision)
+		return old, fmt.Errorf("%w: %w: %s went back from revision %d to %d", ErrDamaged, ErrLost, key, old.Revision, current.Revision)
 	}
 	return current, ErrConflict
 }

@@ -91,11 +91,11 @@ func ClientTLS(pin string) *tls.Config {
 
 // Dial connects to a server that has c, over TLS if c asks for it. It does not send the token.
 func (c Credentials) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", addr)
+	conn, err := direct.Dial(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	if conn = direct.Both(conn); c.Pin == "" {
+	if c.Pin == "" {
 		return conn, nil
 	}
 	secured := tls.Client(conn, ClientTLS(c.Pin))

@@ -10,7 +10,7 @@ import (
 // The versions of all that Sluice's processes say to each other. A build must work beside
 // any other that speaks a version from OldestProtocol to Protocol, whichever of them calls.
 const (
-	Protocol       = 3
+	Protocol       = 4
 	OldestProtocol = 3
 )
 

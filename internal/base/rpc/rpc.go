@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"sluice.dev/sluice/internal/base/direct"
 )
 
 const (
@@ -40,6 +42,7 @@ type Client struct {
 func NewClient(c Credentials) *Client {
 	return &Client{credentials: c, answerBytes: maxMessageBytes, http: &http.Client{
 		Transport: &http.Transport{
+			DialContext:            direct.Dial,
 			TLSClientConfig:        ClientTLS(c.Pin),
 			TLSHandshakeTimeout:    10 * time.Second,
 			MaxIdleConnsPerHost:    256,
@@ -67,6 +70,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme = c.credentials.Scheme()
 	c.credentials.Authorize(request.Header)
+	stateLeaderEpoch(request)
 	response, err := c.http.Do(request)
 	if err != nil || response.StatusCode != StatusUnproved {
 		return response, err

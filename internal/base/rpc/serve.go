@@ -55,7 +55,7 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 	if err != nil {
 		return err
 	}
-	listener = direct.Listener(listener, direct.Writes) // What a node reads starts the app's code.
+	listener = direct.Listener(listener)
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}

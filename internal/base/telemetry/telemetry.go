@@ -62,6 +62,20 @@ func Health(stopping <-chan struct{}) http.HandlerFunc {
 	}
 }
 
+// ReadyPath is where a role says whether it can do its job.
+const ReadyPath = "/readyz"
+
+// Readiness answers a readiness probe. Anyone may ask, so check's error must reveal nothing about the cluster.
+func Readiness(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(w, "ok\n")
+	}
+}
+
 // MountMetrics serves /metrics and the health check, which reveal no secret. stopping may be nil.
 func MountMetrics(mux *http.ServeMux, metrics prometheus.Gatherer, stopping <-chan struct{}) {
 	mux.Handle("/metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))

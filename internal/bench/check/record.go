@@ -153,6 +153,17 @@ func (r *Record) Tally() Tally {
 	return t
 }
 
+// Failures counts the attempts that failed, by their status and what was said of the cause.
+func (r *Record) Failures() map[string]int {
+	causes := map[string]int{}
+	for i := range r.Ops {
+		if op := &r.Ops[i]; op.Outcome != OK {
+			causes[fmt.Sprintf("%d %s", op.Status, r.Servers[op.Server].Error)]++
+		}
+	}
+	return causes
+}
+
 // eachCell calls f with every cell's attempts, in the order in which they
 // ended, and its streams. f must not keep the slices.
 func (r *Record) eachCell(f func(cell uint32, ops []*Op, streams []*Stream)) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -61,8 +62,13 @@ func (t *trial) deploy(ctx context.Context, name string) error {
 	return t.cli.Deploy(ctx, fleetName, t.Programs[name], "--wait", "--timeout", t.Patience.String())
 }
 
+// rollback overrules a refusal, since what a release leaves behind is measured under the program before it.
 func (t *trial) rollback(ctx context.Context) error {
-	_, err := t.cli.Run(ctx, "rollback", fleetName, "--wait", "--timeout", t.Patience.String())
+	args := []string{"rollback", fleetName, "--wait", "--timeout", t.Patience.String()}
+	_, err := t.cli.Run(ctx, args...)
+	if err != nil && strings.Contains(err.Error(), "so nothing was changed") {
+		_, err = t.cli.Run(ctx, append(args, "--force")...)
+	}
 	return err
 }
 

@@ -94,6 +94,10 @@ type Status struct {
 	Phase   string `json:"phase"`
 	Reason  string `json:"reason"`
 	Nodes   int    `json:"nodes"`
+	// WarmCopies is nil in an earlier version, as in a fleet that has none.
+	WarmCopies *struct {
+		Covered float64 `json:"covered"`
+	} `json:"warmCopies"`
 }
 
 // Ready reports whether the fleet is at rest on its newest release.

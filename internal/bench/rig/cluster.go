@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,7 +49,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	c := &Cluster{CLI: CLI{o.Sluice, filepath.Join(dir, "context.json")}, Dir: dir, Gateway: o.Listen, exited: make(chan struct{})}
 	if c.Gateway == "" {
-		if c.Gateway, err = freeAddress(); err != nil {
+		if c.Gateway, err = ReserveAddress(); err != nil {
 			return nil, err
 		}
 	}
@@ -98,14 +97,6 @@ func (c *Cluster) start(o Options) error {
 		close(c.exited)
 	}()
 	return nil
-}
-
-func freeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
 }
 
 // LogFile has all that `sluice up` has printed.

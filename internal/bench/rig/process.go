@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +18,7 @@ type Process struct {
 	Role    string `json:"role"`
 	Name    string `json:"name"`
 	Host    string `json:"host"`
+	Zone    string `json:"zone"`
 	PID     int    `json:"pid"`
 	Fleet   string `json:"fleet"`
 	Release int    `json:"release"`
@@ -95,6 +97,17 @@ func (p Process) Kill(ctx context.Context) error {
 		return err
 	}
 	return p.AwaitExit(ctx)
+}
+
+// WipeWarmCopies deletes those of all hosts, so that whatever a new node finds has come from the store since.
+func (c CLI) WipeWarmCopies(ctx context.Context) error {
+	all, err := c.Processes(ctx)
+	for _, p := range all {
+		if p.Role == "supervisor" && p.Dir != "" {
+			_ = os.RemoveAll(filepath.Join(p.Dir, "copies")) // It fails only if the supervisor has just added a file.
+		}
+	}
+	return err
 }
 
 // KillAndWipe crashes nodes and destroys their local data. They are frozen

@@ -3,7 +3,6 @@ package rig
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,9 +15,8 @@ import (
 
 // Store is a `sluice store` of the running program, which a cluster of any commit can use as its S3.
 type Store struct {
-	root    bucket.Config
-	process *exec.Cmd
-	exited  context.Context
+	*role
+	root bucket.Config
 }
 
 // StartStore returns once the store answers. The caller must Stop it.
@@ -27,7 +25,7 @@ func StartStore(ctx context.Context, dir string, flags ...string) (*Store, error
 	if err != nil {
 		return nil, err
 	}
-	addr, err := freeAddress()
+	addr, err := ReserveAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -38,47 +36,21 @@ func StartStore(ctx context.Context, dir string, flags ...string) (*Store, error
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700), cluster.WriteFile(configFile, config)); err != nil {
 		return nil, err
 	}
-	log, err := os.Create(filepath.Join(dir, "store.log"))
+	command := exec.Command(program, append([]string{
+		"store", "--name", "store", "--cluster", configFile, "--dir", filepath.Join(dir, "data"), "--listen", addr,
+	}, flags...)...)
+	started, err := startRole(ctx, command, filepath.Join(dir, "store.log"), syscall.SIGTERM, func(ctx context.Context) error {
+		_, err := client.Stats(ctx)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
-	process := exec.Command(program, append([]string{
-		"store", "--name", "store", "--cluster", configFile, "--dir", filepath.Join(dir, "data"), "--listen", addr,
-	}, flags...)...)
-	process.Stdout, process.Stderr, process.SysProcAttr = log, log, tiedToParent()
-	if err := process.Start(); err != nil {
-		return nil, err
-	}
-	exited, exit := context.WithCancelCause(context.WithoutCancel(ctx))
-	go func() { exit(process.Wait()) }()
-	s := &Store{config.Store, process, exited}
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(exited, cancel)()
-	if _, err := Poll(ctx, func() (store.Stats, error) { return client.Stats(ctx) }, func(store.Stats) bool { return true }); err != nil {
-		output, _ := os.ReadFile(log.Name())
-		return nil, errors.Join(fmt.Errorf("sluice store did not get ready: %w\n%s", err, output), s.Stop())
-	}
-	return s, nil
+	return &Store{started, config.Store}, nil
 }
 
 // UpFlags returns the arguments and the environment that make `sluice up` use the store.
 func (s *Store) UpFlags() (args, env []string) {
 	return []string{"--s3-endpoint", s.root.Endpoints[0], "--s3-bucket", s.root.Bucket},
 		[]string{"SLUICE_S3_ACCESS_KEY=" + s.root.AccessKey, "SLUICE_S3_SECRET_KEY=" + s.root.SecretKey}
-}
-
-// PID is that of the store's process, which the cluster does not list.
-func (s *Store) PID() int { return s.process.Process.Pid }
-
-// Stop returns once the process has ended.
-func (s *Store) Stop() error {
-	_ = s.process.Process.Signal(syscall.SIGTERM) // It fails only if the process has exited.
-	<-s.exited.Done()
-	if err := context.Cause(s.exited); !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("sluice store: %w", err)
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"sluice.dev/sluice/internal/bench/check"
@@ -62,7 +63,7 @@ func (l *Load) Verify(excused ...check.Rule) check.Tally {
 	c.Await(l.fleet, rig.Status.Ready)
 	c.Must(l.readBackCold(c.Context()))
 	verdict := check.Verify(l.Record())
-	c.t.Logf("checked %d requests to %d cells; the traffic had %+v", verdict.Requests, verdict.Cells, tally)
+	c.t.Logf("checked %d requests to %d cells; the traffic had %+v; failures: %v", verdict.Requests, verdict.Cells, tally, l.Record().Failures())
 	c.Must(verdict.Err(excused...))
 	return tally
 }
@@ -70,7 +71,7 @@ func (l *Load) Verify(excused ...check.Rule) check.Tally {
 func (l *Load) readBackCold(ctx context.Context) error {
 	nodes, err := l.cluster.Rig.Nodes(ctx, l.fleet)
 	if err == nil {
-		err = rig.KillAndWipe(ctx, nodes...)
+		err = errors.Join(l.cluster.Rig.WipeWarmCopies(ctx), rig.KillAndWipe(ctx, nodes...))
 	}
 	if err == nil {
 		err = l.ReadBack(ctx, nil, cellsAtOnce)

@@ -21,6 +21,8 @@ import (
 type Target struct {
 	// Gateways are addresses, as host:port. Requests take turns among them.
 	Gateways []string `json:"gateways"`
+	// HTTPS is nil if they speak plain HTTP.
+	HTTPS *HTTPS `json:"https,omitempty"`
 	// Host is the fleet's host name, such as notes.localhost.
 	Host string `json:"host"`
 	// The cells are named by Prefix and a number below Cells.
@@ -54,7 +56,7 @@ func NewClient(t Target) *Client {
 	t.Timeout = cmp.Or(t.Timeout, time.Minute)
 	c := &Client{target: t, counts: make([]atomic.Uint32, t.Cells)}
 	for _, addr := range t.Gateways {
-		c.pools = append(c.pools, &pool{addr: addr})
+		c.pools = append(c.pools, &pool{addr: addr, secure: t.HTTPS.config(t.Host)})
 	}
 	return c
 }

@@ -3,6 +3,7 @@ package traffic
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -20,6 +21,8 @@ var errUnsent = errors.New("not sent")
 // sends a request again unasked, which would hide a failure from the record.
 type pool struct {
 	addr string
+	// secure is nil for plain HTTP.
+	secure *tls.Config
 
 	mu   sync.Mutex
 	idle []*conn
@@ -32,7 +35,11 @@ type conn struct {
 }
 
 func (p *pool) dial(ctx context.Context) (net.Conn, error) {
-	return (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, "tcp", p.addr)
+	dialer := &net.Dialer{Timeout: 10 * time.Second}
+	if p.secure != nil {
+		return (&tls.Dialer{NetDialer: dialer, Config: p.secure}).DialContext(ctx, "tcp", p.addr)
+	}
+	return dialer.DialContext(ctx, "tcp", p.addr)
 }
 
 func (p *pool) get(ctx context.Context) (*conn, error) {

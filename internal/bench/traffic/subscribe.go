@@ -71,12 +71,8 @@ func (c *Client) subscribe(ctx context.Context, every int) (unsubscribe func(), 
 func (c *Client) open(ctx context.Context, cell uint32) (*subscriber, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.target.Timeout)
 	defer cancel()
-	after, gateway := c.counts[cell].Load(), c.gateway()
-	client := &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.dial(ctx) },
-	}}
-	url := fmt.Sprintf("ws://%s/%s/live?after=%d", c.target.Host, c.Name(cell), after)
-	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client})
+	after := c.counts[cell].Load()
+	socket, err := c.dialLive(ctx, cell, after)
 	if err != nil {
 		return nil, err
 	}
@@ -116,4 +112,16 @@ func (s *subscriber) await(ctx context.Context, seq uint32) {
 		default:
 		}
 	}
+}
+
+// dialLive opens a socket that gets a cell's notes after the given one.
+func (c *Client) dialLive(ctx context.Context, cell, after uint32) (*websocket.Conn, error) {
+	gateway := c.gateway()
+	client := &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.dial(ctx) },
+	}}
+	// The pool has made the connection secure already, if it is to be.
+	url := fmt.Sprintf("ws://%s/%s/live?after=%d", c.target.Host, c.Name(cell), after)
+	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client})
+	return socket, err
 }

@@ -62,6 +62,10 @@ func (r Controller) serve(p *process, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	versions, err := bucket.NewVersionProbe(p.cluster.Store)
+	if err != nil {
+		return err
+	}
 	peers := rpc.NewClient(p.cluster.Credentials(cluster.Peers))
 	nodeClient := func(fleetID string, confined bool) *rpc.Client {
 		client := rpc.NewClient(p.cluster.Credentials(cluster.Nodes(fleetID)))
@@ -73,13 +77,9 @@ func (r Controller) serve(p *process, listener net.Listener) error {
 	c := controller.New(controller.Config{
 		Self:    cluster.Leader{Member: p.self, AdminAddr: p.addr(listener)},
 		Cluster: p.cluster, Bucket: p.store.Bucket, Credentials: issuer, Clock: p.store.Clock, Now: time.Now, Log: redact.Log(slog.Default()),
-		DialHost: func(addr string) host.Host { return host.Dial(peers, addr) },
-		AskURL:   controller.AskURL,
-		RestoreRange: func(ctx context.Context, fleetID, addr string, r cellops.RangeRestoration) (cellops.Tally, error) {
-			client := rpc.NewClient(p.cluster.Credentials(cluster.Nodes(fleetID)))
-			defer client.Close()
-			return cellops.Node{Client: client, Addr: addr}.RestoreRange(ctx, r)
-		},
+		DialHost:   func(addr string) host.Host { return host.Dial(peers, addr) },
+		AskURL:     controller.AskURL,
+		NodeClient: nodeClient,
 		DialNode: func(fleetID, addr string, confined bool) control.Node {
 			return control.Dial(nodeClient(fleetID, confined), addr)
 		},
@@ -88,6 +88,7 @@ func (r Controller) serve(p *process, listener net.Listener) error {
 			context.AfterFunc(ctx, client.Close)
 			return cellops.Node{Client: client, Addr: addr}
 		},
+		KeepsVersions: versions.KeepsVersions,
 		ScrubLogs: func(ctx context.Context, addr string, o host.ScrubOrder) error {
 			return host.ScrubLogs(ctx, peers, addr, o)
 		},
@@ -95,7 +96,7 @@ func (r Controller) serve(p *process, listener net.Listener) error {
 	p.metrics.MustRegister(c)
 	c.Mount(p.mux)
 	p.servePeers()
-	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket})
+	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer})
 	p.Go(func() error { return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api) })
 	return c.Run(p.ctx)
 }

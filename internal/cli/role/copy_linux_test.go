@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -121,4 +122,32 @@ func TestAStoreCanMoveToAnotherAddress(t *testing.T) {
 		m.Start()
 	}
 	appendNote(t, s, s.Of("gateway")[0], 2)
+}
+
+func TestDeletingAFleetInACopyWithItsHostsDirectoriesSparesTheOriginal(t *testing.T) {
+	s := servingSite(t)
+	store, gateway, host := s.Of("store")[0], s.Of("gateway")[0], s.Of("supervisor")[0]
+	before := host.Nodes()
+
+	copiedStore := s.Add("store", "copy-store")
+	store.Stop()
+	s.Must(os.CopyFS(copiedStore.Dir, os.DirFS(store.Dir)))
+	store.Start()
+	copiedStore.Start()
+	file := fileWith(s, "copy", copiedStore.Addr())
+	copiedHost := s.Add("supervisor", "copy-supervisor", "--cluster", file, "--name", host.Name)
+	s.Must(exec.CommandContext(s.Context(), "cp", "-a", host.Dir+"/.", copiedHost.Dir).Run())
+	copiedHost.Start()
+	s.Add("gateway", "copy-gateway", "--cluster", file).Start()
+	controller := s.Add("controller", "copy-controller", "--cluster", file)
+	controller.Start()
+	appendNote(t, s, s.Of("gateway")[1], 2)
+	operator := filepath.Join(s.Dir, "copy-context.json")
+	s.Must(cluster.WriteFile(operator, testkit.Must(cluster.ReadConfig(file)).Context([]string{controller.AdminAddr()}, nil)))
+	s.Run("fleet", "delete", "notes", "--yes", "--wait", "--context", operator)
+
+	appendNote(t, s, gateway, 2)
+	if after := host.Nodes(); len(after) != 1 || after[0].PID != before[0].PID {
+		t.Errorf("the original's nodes were %+v, and are %+v", before, after)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/gateway"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
@@ -29,6 +30,7 @@ type Gateway struct {
 func (g Gateway) Run(ctx context.Context, c Common) error {
 	life, end := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer end()
+	threads.Follow(life, 0)
 	c.stopping = ctx.Done()
 	defer context.AfterFunc(ctx, func() {
 		slog.Info("failing the health check before stopping", "delay", g.StopDelay)
@@ -56,7 +58,7 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		})
 		return gateway.Run(p.ctx, gateway.Config{
 			Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure,
-			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping,
+			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping, Ready: p.ready.check,
 		})
 	})
 }

@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"syscall"
 	"time"
@@ -36,10 +37,27 @@ func (s Supervisor) drain(ctx context.Context, host *supervisor.Supervisor, stop
 	return host.AwaitRemoved(farewell) == nil
 }
 
-// stayListed announces the host again if its record has gone, until ctx ends. The deletion by which an earlier life left can land late.
-func (p *process) stayListed(ctx context.Context) {
+// scrubIfUnlisted reports whether the host has no record, and then erases its warm copies and its logs' lines about cells. Purges neither wait for such a
+// host nor note that it was away, so nobody else will ask for that. It must precede the announcement, which ends this evidence.
+func (p *process) scrubIfUnlisted(ctx context.Context, host *supervisor.Supervisor) (unlisted bool, _ error) {
+	_, err := p.store.Get(ctx, cluster.HostsPrefix+p.self.Name)
+	if !errors.Is(err, bucket.ErrNotFound) {
+		return false, err
+	}
+	if err := host.ScrubAll(ctx); err != nil {
+		return true, fmt.Errorf("erase what is left of cells that may have been purged while this host was not listed: %w", err)
+	}
+	return true, nil
+}
+
+// stayListed announces the host again if its record has gone, until ctx ends. It may have been
+// forgotten while it was cut off, and the deletion by which an earlier life left can land late.
+func (p *process) stayListed(ctx context.Context, host *supervisor.Supervisor) {
 	for clock.Sleep(ctx, p.store.Clock, stayListedEvery) == nil {
-		if _, err := p.store.Get(ctx, cluster.HostsPrefix+p.self.Name); errors.Is(err, bucket.ErrNotFound) {
+		switch unlisted, err := p.scrubIfUnlisted(ctx, host); {
+		case unlisted && err != nil:
+			slog.Error("cannot join the cluster again", "err", err)
+		case unlisted:
 			_ = cluster.Announce(ctx, p.store, cluster.HostsPrefix, p.self) // It is tried again.
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
@@ -36,11 +37,13 @@ type Common struct {
 	// Advertise is the name or IP address by which they reach this machine. If empty, it
 	// is Listen's address, or the machine's name when that is every address.
 	Advertise string
-	// MetricsListen, if set, serves /metrics and /healthz without credentials.
+	// MetricsListen, if set, serves /metrics, /healthz and /readyz without credentials.
 	MetricsListen string
 
-	// stopping, once it is closed, fails that health check.
+	// stopping, once it is closed, fails both probes.
 	stopping <-chan struct{}
+	// leaving, once it is closed, fails only /readyz. A host that drains must not be restarted for a failed /healthz.
+	leaving <-chan struct{}
 }
 
 // process is the part that all roles share. Its tasks run until one fails or ctx ends.
@@ -55,6 +58,9 @@ type process struct {
 	store     record.Store
 	metrics   *prometheus.Registry
 	mux       *http.ServeMux
+	ready     readiness
+	// beforeListing, unless nil, runs once the store has passed its checks, and before the process is announced there.
+	beforeListing func() error
 }
 
 // run calls start, which adds the role's tasks, and waits for them.
@@ -76,13 +82,15 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 		c.Advertise = cmp.Or(c.Advertise, ip.String())
 	}
 	p.advertise = cmp.Or(c.Advertise, hostname)
-	p.self = cluster.Member{Name: c.Name, Addr: p.addr(p.listener), Host: hostname, PID: os.Getpid(), Listens: p.self.Listens}
+	p.self = cluster.Member{Name: c.Name, Addr: p.addr(p.listener), Host: hostname, PID: os.Getpid(), Build: build.Name(), Listens: p.self.Listens}
+	p.ready.stopping = cmp.Or(c.stopping, c.leaving)
 	telemetry.Mount(p.mux, p.metrics)
 
 	p.Group, p.ctx = errgroup.WithContext(ctx)
 	if c.MetricsListen != "" {
 		mux := http.NewServeMux()
 		telemetry.MountMetrics(mux, p.metrics, c.stopping)
+		mux.Handle(telemetry.ReadyPath, telemetry.Readiness(p.ready.check))
 		listener, err := p.listen(c.MetricsListen)
 		if err != nil {
 			return err
@@ -163,14 +171,30 @@ func (p *process) leave(prefix string) {
 	_ = p.store.Bucket.Delete(ctx, prefix+p.self.Name)
 }
 
-// join checks the store and the versions, and then announces the process under its role's prefix.
+// join announces a role that serves its peers. From then on, it is ready while the store answers.
 func (p *process) join(prefix string) error {
+	cluster.MountIdentity(p.mux, prefix, p.self.Name)
+	if err := p.announce(prefix); err != nil {
+		return err
+	}
+	store := &storeCheck{store: p.store.Bucket, key: prefix + p.self.Name}
+	p.ready.set(store.check)
+	return nil
+}
+
+// announce checks the store and the versions, and then lists the process under its role's prefix.
+func (p *process) announce(prefix string) error {
 	return p.awaitStore(func() error {
 		checks, ctx := errgroup.WithContext(p.ctx)
 		checks.Go(func() error { return bucket.Probe(ctx, p.store.Bucket) })
 		checks.Go(func() error { return p.cluster.CheckCompatible(ctx, p.store, p.self) })
 		if err := checks.Wait(); err != nil {
 			return err
+		}
+		if p.beforeListing != nil {
+			if err := p.beforeListing(); err != nil {
+				return err
+			}
 		}
 		if err := cluster.Announce(p.ctx, p.store, prefix, p.self); err != nil {
 			return err

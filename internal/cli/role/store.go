@@ -29,11 +29,11 @@ func (s Store) Run(ctx context.Context, c Common) error {
 		p.Go(func() error {
 			return store.Serve(p.ctx, p.listener, store.Config{
 				Dir: p.self.Dir, Bucket: root.Bucket, AccessKey: root.AccessKey, SecretKey: root.SecretKey,
-				Faults: s.Faults, Processes: len(root.Endpoints), TLS: secure, Log: slog.Default(), Metrics: p.metrics,
+				Faults: s.Faults, Processes: len(root.Endpoints), TLS: secure, Log: slog.Default(), Metrics: p.metrics, OnServing: p.ready.set,
 			})
 		})
 		// Joining only lists the process, so a store goes on without it.
-		if err := p.join(cluster.StoresPrefix); err != nil && p.ctx.Err() == nil {
+		if err := p.announce(cluster.StoresPrefix); err != nil && p.ctx.Err() == nil {
 			slog.Error("cannot join the cluster", "err", err)
 		}
 		return nil

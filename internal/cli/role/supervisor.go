@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/relay"
 	"sluice.dev/sluice/internal/supervisor"
@@ -43,9 +44,17 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	leaving := make(chan struct{})
+	c.leaving = leaving
 	return run(ctx, c, func(p *process) error {
+		store := p.cluster.Store
+		store.Cap = bucket.Cap{}
+		uncapped, err := bucket.Open(store)
+		if err != nil {
+			return err
+		}
 		lanes := relay.New(p.ctx, relay.Config{
-			Life: rand.Text(), Log: slog.Default(), Tuning: relay.DefaultTuning(),
+			Life: nodelog.MarkedLife(rand.Text()), Log: slog.Default(), Tuning: relay.DefaultTuning(),
 			StoreOf: func(id string) record.Store {
 				return record.Store{Bucket: bucket.Within(p.store.Bucket, cluster.DataPrefix(id)), Clock: p.store.Clock}
 			},
@@ -53,7 +62,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		host, err := supervisor.Open(supervisor.Config{
 			Name: c.Name, Dir: s.Dir, MemoryBytes: s.MemoryBytes, MaxNodes: s.MaxNodes, NoPreviews: s.NoPreviews,
 			Ports:  supervisor.Ports{Bind: tcpAddr(p.listener).IP.String(), Advertise: p.advertise, First: s.FirstPort, Last: s.LastPort},
-			Bucket: p.store.Bucket, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
+			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
 			Inside: p.cluster.Perimeter(p.store, p.self, cluster.SystemResolve).Inside, Resolve: cluster.SystemResolve,
 			RelayCredentials: func(id string) rpc.Credentials { return p.cluster.Credentials(cluster.Relays(id)).ForCallers() }, OnPurge: lanes.Forget,
 		})
@@ -69,16 +78,21 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		p.Go(func() error {
 			return rpc.ServeOpen(p.ctx, p.listener, peers, lanes.Handler(p.cluster, peers.Guard(p.mux)))
 		})
+		p.beforeListing = func() error {
+			_, err := p.scrubIfUnlisted(p.ctx, host)
+			return err
+		}
 		p.Go(func() error {
 			err := p.join(cluster.HostsPrefix)
 			if err == nil {
-				p.stayListed(p.ctx)
+				p.stayListed(p.ctx, host)
 			}
 			return err
 		})
 		select {
 		case <-p.ctx.Done():
 		case <-drain:
+			close(leaving)
 			known := s.drain(p.ctx, host, stopped)
 			if cancel(); known {
 				p.leave(cluster.HostsPrefix)

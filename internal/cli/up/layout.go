@@ -131,7 +131,11 @@ func (l *layout) place(o Options) error {
 		admin = append(admin, listen(m, "--admin-listen", loopback))
 	}
 	for i := 1; i <= o.Hosts; i++ {
-		listen(l.add(hosts, i, "--node-ports", "0"), "--listen", loopback)
+		args := []string{"--node-ports", "0"}
+		if o.Zones > 1 {
+			args = append(args, "--zone", fmt.Sprint("zone-", (i-1)%o.Zones+1))
+		}
+		listen(l.add(hosts, i, args...), "--listen", loopback)
 	}
 	l.context = l.config.Context(admin, urls)
 	l.context.Store = l.config.Store

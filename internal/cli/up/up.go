@@ -23,6 +23,8 @@ import (
 type Options struct {
 	Dir                     string
 	Hosts, Gateways, Stores int
+	// Zones, if above one, is how many the hosts are dealt into.
+	Zones int
 	// Listen is the first gateway's address. Others get free ports beside it.
 	Listen, Domain string
 	StoreLatency   time.Duration

@@ -68,9 +68,9 @@ func (s *server) identify(r *http.Request) (who caller, valid context.Context, e
 	case strings.HasPrefix(text, previewTokenPrefix):
 		who.Token, err = s.findPreviewToken(text)
 	default:
-		err = errUnauthorized
+		return who, nil, errUnauthorized
 	}
-	return who, valid, err
+	return who, valid, s.unlessOutdated(err)
 }
 
 func (s *server) findPreviewToken(text string) (Token, error) {

@@ -3,6 +3,9 @@ package admin
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -29,6 +32,9 @@ const (
 	PreviewSecrets Endpoint[Change[fleet.Edit], Receipt] = "/v1/previews/secrets"
 	// Delete takes the ID of the fleet or preview, so that it cannot hit a later one of the same name.
 	Delete Endpoint[Change[string], Receipt] = "/v1/delete"
+
+	// Withdraw takes the Request of a change that has had no answer. Its receipt is Unchanged if that has changed nothing, and then it never will.
+	Withdraw Endpoint[Change[None], Receipt] = "/v1/withdraw"
 
 	// DryRun rehearses a deploy, and changes nothing. It must be repeated every few seconds until it is done.
 	DryRun Endpoint[Change[Program], fleet.DryRun] = "/v1/dry-run"
@@ -62,6 +68,8 @@ type Leadership struct {
 	Leader cluster.Leader `json:"leader"`
 	// Leading says that the controller that answers is that leader.
 	Leading bool `json:"leading"`
+	// Unconfirmed says that it has lost touch with the store, so another may have taken over.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Ref names a fleet, or a preview as NAME.FLEET.
@@ -82,11 +90,23 @@ type Change[T any] struct {
 	// Order must say what was seen for a pause, a resume, a promotion or a rollback. For the rest it may.
 	fleet.Order
 	With T `json:"with"`
+	// Upload is how long the client of a deploy took to build and send its program.
+	Upload time.Duration `json:"upload,omitempty"`
 }
 
 // NewChange returns a change that no other is taken for.
 func NewChange[T any](name string, with T) Change[T] {
 	return Change[T]{Ref: Ref{name}, Request: rand.Text(), With: with}
+}
+
+// Keyed returns the change as one that every change with the same key and content is taken for. An empty key leaves
+// it as it is. The events show the request id, so the content must hold no secret.
+func (c Change[T]) Keyed(key string) Change[T] {
+	if key != "" {
+		content, _ := json.Marshal([]any{key, c.With}) // It would fail again when the change is sent.
+		c.Request = fmt.Sprintf("%.16x", sha256.Sum256(content))
+	}
+	return c
 }
 
 // Under returns the change as part of an order.
@@ -99,11 +119,15 @@ func (c Change[T]) Under(o fleet.Order) Change[T] {
 type Receipt struct {
 	Fleet string `json:"fleet"`
 	ID    string `json:"id,omitempty"`
-	// Release is the release that the change made, or zero. Newest is the fleet's newest either way.
+	// Release is the release that the change made, or zero. Newest was the fleet's newest afterwards, either way.
 	Release int `json:"release,omitempty"`
 	Newest  int `json:"newest,omitempty"`
 	// Unchanged says that the fleet was already as the change asked.
 	Unchanged bool `json:"unchanged,omitempty"`
+	// CarriesSettings, with Unchanged, says that Newest is the release that takes the present settings to some cells.
+	CarriesSettings bool `json:"carriesSettings,omitempty"`
+	// Trial is set for a rollback that was tried first.
+	Trial *fleet.RollbackTrial `json:"trial,omitempty"`
 }
 
 // Program names an uploaded program.
@@ -167,8 +191,22 @@ type Description struct {
 	PreviewSecrets []string          `json:"previewSecrets"`
 	Tokens         []string          `json:"tokens"`
 	History        []Release         `json:"history"`
-	// RollbackTarget is where a rollback that names no release would go, or zero if nowhere.
-	RollbackTarget int `json:"rollbackTarget,omitempty"`
+	// RollbackTarget is the release to offer a rollback to, or zero for none. RollbackChanges says in sentences what that would do.
+	RollbackTarget  int      `json:"rollbackTarget,omitempty"`
+	RollbackChanges []string `json:"rollbackChanges,omitempty"`
+	// RollbackTried says that it would be tried first, and so may need force.
+	RollbackTried bool `json:"rollbackTried,omitempty"`
+	// Replaced is set once there has been a rollback that took the place of other releases. It is about the latest.
+	Replaced *Replaced `json:"replaced,omitempty"`
+}
+
+// Replaced names the releases that a rollback took the place of. What they wrote stays in the cells.
+type Replaced struct {
+	Rollback int `json:"rollback"`
+	First    int `json:"first"`
+	Last     int `json:"last"`
+	// RestoreFlags make `fleet restore` undo their writes. They are empty if the fleet keeps no history.
+	RestoreFlags string `json:"restoreFlags,omitempty"`
 }
 
 // Release is one line of a fleet's history.
@@ -184,6 +222,8 @@ type Release struct {
 	fleet.Options
 	Outcome Outcome `json:"outcome"`
 	Verdict string  `json:"verdict,omitempty"`
+	// Trace is kept for the latest rollouts only.
+	Trace *fleet.Trace `json:"trace,omitempty"`
 }
 
 // Outcome says what became of a release.

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/migration"
 )
@@ -19,6 +19,8 @@ import (
 // The endpoints that move a fleet's cells out or in, a range at a time.
 const (
 	GetLayout Endpoint[Ref, Layout] = "/v1/backup/layout"
+
+	restoreMark Endpoint[Ref, fleet.RestoreMark] = "/v1/backup/restore-mark"
 
 	readRangePath  = "/v1/backup/read"
 	writeRangePath = "/v1/backup/write"
@@ -37,6 +39,8 @@ type Layout struct {
 	// Holders has each node's ranges. With Damaged, they cover every cell.
 	Holders map[string][]keyspace.Range `json:"holders"`
 	Damaged cellops.Damaged             `json:"damaged,omitempty"`
+	// Loading is the ID of the backup whose restore has begun and not ended, if there is one.
+	Loading string `json:"loading,omitempty"`
 }
 
 type rangeRead struct {
@@ -58,26 +62,31 @@ type Transfer struct {
 	ref    Ref
 	pin    Pin
 	call   string
+	// key has each cell take its file once.
+	key string
 }
 
 // Transfer returns one for the fleet that has this name and ID.
 func (c *Client) Transfer(name, id string) Transfer {
-	return Transfer{c, Ref{name}, Pin{id}, rand.Text()[:12]}
+	call := rand.Text()[:12]
+	return Transfer{c, Ref{name}, Pin{id}, call, call}
 }
 
 // Read calls see with a range's cells as a stream of parcels, and again from the start if the stream is cut.
 func (t Transfer) Read(ctx context.Context, q cellops.RangeQuery, see func(io.Reader) error) error {
+	var progress headway
 	return asSplit(t.client.do(ctx, func(ctx context.Context, addr string) error {
 		answer, err := rpc.Open(ctx, t.client.rpc, addr, readRangePath+"?"+callParameter+"="+t.call, rangeRead{t.ref, t.pin, q})
 		if err != nil {
 			return err
 		}
 		defer answer.Close()
-		stream := &watchedReader{Reader: answer}
+		received := &countedReader{Reader: answer}
+		stream := &watchedReader{Reader: received}
 		if err = see(stream); err != nil && !stream.failed {
 			return final{err}
 		}
-		return err
+		return progress.mark(received.bytes.Load(), err)
 	}))
 }
 
@@ -90,6 +99,15 @@ func (t Transfer) Migrations(ctx context.Context) (migration.Ledger, error) {
 	return layout.Migrations, err
 }
 
+// RestoreMark returns the fleet's. It is zero under a controller of an earlier version, whose backups are no cut anyway.
+func (t Transfer) RestoreMark(ctx context.Context) (fleet.RestoreMark, error) {
+	mark, err := restoreMark.Call(ctx, t.client, t.ref)
+	if isUnknownPath(err) {
+		return fleet.RestoreMark{}, nil
+	}
+	return mark, err
+}
+
 // watchedReader tells a stream's failure from its reader's.
 type watchedReader struct {
 	io.Reader
@@ -98,17 +116,21 @@ type watchedReader struct {
 
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
-	r.failed = r.failed || n == 0 && err != nil
+	// A failure may come together with the last bytes. The end of the stream counts only once more is wanted.
+	if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
+		r.failed = true
+	}
 	return n, err
 }
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.call, Replace: replace}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace}.Query()
 	query.Set("fleet", t.ref.Fleet)
 	query.Set("id", t.pin.ID)
 	query.Set("range", strconv.FormatUint(uint64(span), 10))
 	query.Set(callParameter, t.call)
+	var progress headway
 	return asSplit(t.client.do(ctx, func(ctx context.Context, addr string) error {
 		body, w := io.Pipe()
 		filled := make(chan error, 1)
@@ -117,17 +139,18 @@ func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, 
 			w.CloseWithError(err)
 			filled <- err
 		}()
-		err := t.client.post(ctx, addr, writeRangePath+"?"+query.Encode(), body)
+		sent := &countedReader{Reader: body}
+		err := t.client.post(ctx, addr, writeRangePath+"?"+query.Encode(), sent)
 		body.Close()
 		if own := <-filled; own != nil && !errors.Is(own, io.ErrClosedPipe) {
 			return final{own}
 		}
-		return err
+		return progress.mark(sent.bytes.Load(), err)
 	}))
 }
 
 func asSplit(err error) error {
-	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusGone {
+	if refusalStatus(err) == http.StatusGone {
 		return ErrSplit
 	}
 	return err
@@ -140,9 +163,12 @@ func parseRangeWrite(r *http.Request) rangeWrite {
 }
 
 func (s *server) mountBackup() {
+	s.mountBackupMail()
+	s.mountBackupLoad()
 	serve(s, GetLayout, looks(Admin), s.layout)
+	serve(s, restoreMark, looks(Admin), s.restoreMark)
 	serveStream(s, readRangePath, touches(Admin, "backup create"), func(ctx context.Context, r rangeRead, w io.Writer) error {
-		return s.atRange(ctx, r.Fleet, r.Range, func(ctx context.Context, n cellops.Node) error {
+		return s.atRange(ctx, r.Fleet, r.Pin, r.Range, func(ctx context.Context, n cellops.Node) error {
 			parcels, err := n.ReadRange(ctx, r.RangeQuery)
 			if err != nil {
 				return err
@@ -153,20 +179,24 @@ func (s *server) mountBackup() {
 		})
 	})
 	serveUpload(s, writeRangePath, touches(Admin, "backup restore"), parseRangeWrite, func(ctx context.Context, r rangeWrite, parcels io.Reader) error {
-		return s.atRange(ctx, r.Fleet, r.span, func(ctx context.Context, n cellops.Node) error { return n.WriteCells(ctx, r.terms, parcels) })
+		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error { return n.WriteCells(ctx, r.terms, parcels) })
 	})
 }
 
 // transferClient refuses a preview, whose node may send anything at any length.
-func (s *server) transferClient(ctx context.Context, name string) (*rpc.Client, error) {
+func (s *server) transferClient(ctx context.Context, name string, pin Pin) (*rpc.Client, error) {
 	if f, err := s.Controller.Fleet(name); err == nil && f.Parent != "" {
 		return nil, invalid("a preview has no backups: export or import its cells")
 	}
-	return s.nodeClient(ctx, name)
+	client, err := s.nodeClient(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return client, s.checkPin(pin, name) // The client can reach only the fleet that had the name just now.
 }
 
 func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
-	if _, err := s.transferClient(ctx, r.Fleet); err != nil {
+	if _, err := s.transferClient(ctx, r.Fleet, Pin{}); err != nil {
 		return Layout{}, err
 	}
 	holders, err := s.Controller.Holders(ctx, r.Fleet)
@@ -190,14 +220,30 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
-	return Layout{f.ID, f.Progress.Migrations, byNode, damaged}, err
+	layout := Layout{ID: f.ID, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged}
+	if f.Loading != nil {
+		layout.Loading = f.Loading.Backup
+	}
+	return layout, err
+}
+
+func (s *server) restoreMark(ctx context.Context, r Ref) (fleet.RestoreMark, error) {
+	restores, err := s.Controller.Restorer(r.Fleet)
+	if err != nil {
+		return fleet.RestoreMark{}, err
+	}
+	mark, err := restores.Mark(ctx)
+	if err != nil {
+		return mark, tryAgain(err.Error())
+	}
+	return mark, nil
 }
 
 // atRange calls a range's holder, for as long as that is what the node is.
-func (s *server) atRange(ctx context.Context, name string, span keyspace.Range, call func(context.Context, cellops.Node) error) error {
+func (s *server) atRange(ctx context.Context, name string, pin Pin, span keyspace.Range, call func(context.Context, cellops.Node) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, err := s.transferClient(ctx, name)
+	client, err := s.transferClient(ctx, name, pin)
 	if err != nil {
 		return err
 	}
@@ -209,14 +255,7 @@ func (s *server) atRange(ctx context.Context, name string, span keyspace.Range, 
 	if !held {
 		return &rpc.Error{Status: http.StatusGone, Message: ErrSplit.Error()}
 	}
-	go func() {
-		defer cancel()
-		for clock.Sleep(ctx, clock.System(), holderCheck) == nil {
-			now, err := s.Controller.Holders(ctx, name, span)
-			if next, held := now[span]; err != nil || held && next.Name != holder.Name {
-				return
-			}
-		}
-	}()
+	ctx, stop := s.whileHolds(ctx, name, holder, span)
+	defer stop()
 	return fromNode(holder.Name, call(ctx, cellops.Node{Client: client, Addr: holder.Addr}))
 }

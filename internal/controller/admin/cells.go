@@ -8,8 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
-	"strconv"
+	"strings"
 
 	"sluice.dev/sluice/internal/base/frames"
 	"sluice.dev/sluice/internal/base/rpc"
@@ -29,6 +28,10 @@ const (
 	exportPath                         = "/v1/cells/export"
 	importPath                         = "/v1/cells/import"
 	deleteCell Endpoint[CellRef, None] = "/v1/cells/delete"
+
+	// These take a key. They are apart because a controller of protocol 3 would ignore it.
+	importOncePath                              = "/v1/cells/import-once"
+	deleteCellOnce Endpoint[cellDeletion, None] = "/v1/cells/delete-once"
 )
 
 // CellRef names a cell and, for a query, the SQL.
@@ -45,16 +48,36 @@ type CellStatement struct {
 	Key string `json:"key"`
 }
 
+// cellDeletion has a key, under which it takes effect once.
+type cellDeletion struct {
+	CellRef
+	Key string `json:"key"`
+}
+
 // Export copies a cell to w, as a SQLite file.
 func (c *Client) Export(ctx context.Context, cell CellRef, w io.Writer) error {
 	return download(ctx, c, exportPath, cell, w)
 }
 
-// Import makes a SQLite file the content of a cell, which must be empty unless replace is set.
-func (c *Client) Import(ctx context.Context, cell CellRef, file *io.SectionReader, replace bool) error {
-	query := url.Values{"fleet": {cell.Fleet}, "cell": {cell.Cell}, "replace": {strconv.FormatBool(replace)}, callParameter: {rand.Text()}}
+// ImportOptions allow for a cell that is not empty, and for a file that does not fit the app.
+type ImportOptions struct {
+	Replace, Force bool
+	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect.
+	Key string
+}
+
+// Import makes a SQLite file the content of a cell.
+func (c *Client) Import(ctx context.Context, cell CellRef, file *io.SectionReader, options ImportOptions) error {
+	query := cellops.ImportTerms{Cell: cell.Cell, Replace: options.Replace, Force: options.Force, Key: options.Key}.Query()
+	query.Set("fleet", cell.Fleet)
+	query.Set("id", cell.ID)
+	query.Set(callParameter, rand.Text())
 	return c.do(ctx, func(ctx context.Context, addr string) error {
-		return atMostOnce(c.post(ctx, addr, importPath+"?"+query.Encode(), io.NewSectionReader(file, 0, file.Size())))
+		body := io.NewSectionReader(file, 0, file.Size())
+		if options.Key != "" {
+			return keyNeeds(newController, c.post(ctx, addr, importOncePath+"?"+query.Encode(), body))
+		}
+		return atMostOnce(c.post(ctx, addr, importPath+"?"+query.Encode(), body))
 	})
 }
 
@@ -64,6 +87,25 @@ func (c *Client) DeleteCell(ctx context.Context, cell CellRef) error {
 	return c.do(ctx, func(ctx context.Context, addr string) error {
 		return atMostOnce(rpc.Command(ctx, c.rpc, addr, path, cell))
 	})
+}
+
+// DeleteCellOnce is DeleteCell under a key, which keeps a repeat within ten minutes from having any effect.
+func (c *Client) DeleteCellOnce(ctx context.Context, cell CellRef, key string) error {
+	_, err := deleteCellOnce.Call(ctx, c, cellDeletion{cell, key})
+	return keyNeeds(newController, err)
+}
+
+const (
+	newController = "the leading controller to be upgraded"
+	newNode       = "the app to be rebuilt with this version of Sluice"
+)
+
+// keyNeeds explains the answer of a process that does not know the paths that take a key.
+func keyNeeds(what string, err error) error {
+	if refusal, refused := errors.AsType[*rpc.Error](err); refused && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "page not found") {
+		return &rpc.Error{Status: http.StatusPreconditionFailed, Message: "--key needs " + what + "; nothing was changed"}
+	}
+	return err
 }
 
 // atMostOnce stops the repeat of a call that may have taken effect: that would destroy what was written in between.
@@ -94,6 +136,14 @@ func (s *server) mountCells() {
 	serve(s, deleteCell, touches(Admin, "cell delete"), func(ctx context.Context, c CellRef) (None, error) {
 		return atHolder(ctx, s, c, func(n cellops.Node) (None, error) { return None{}, atMostOnce(n.Delete(ctx, c.Cell)) })
 	})
+	serve(s, deleteCellOnce, touches(Admin, "cell delete"), func(ctx context.Context, d cellDeletion) (None, error) {
+		if d.Key == "" {
+			return None{}, errNoKey
+		}
+		return atHolder(ctx, s, d.CellRef, func(n cellops.Node) (None, error) {
+			return None{}, keyNeeds(newNode, n.DeleteOnce(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key}))
+		})
+	})
 	serveStream(s, exportPath, touches(Admin, "cell export"), func(ctx context.Context, c CellRef, w io.Writer) error {
 		file, err := atHolder(ctx, s, c, func(n cellops.Node) (io.ReadCloser, error) { return n.ExportAt(ctx, c.Target) })
 		if err != nil {
@@ -110,15 +160,27 @@ func (s *server) mountCells() {
 		_, err = io.Copy(w, file)
 		return err
 	})
-	serveUpload(s, importPath, touches(Admin, "cell import").orPreviewToken(ownPreview), parseImport, func(ctx context.Context, c cellImport, file io.Reader) error {
-		f, err := s.Controller.Fleet(c.Fleet)
-		if err != nil {
-			return err
-		}
-		c.terms.Migrations = len(f.Progress.Migrations)
-		_, err = atHolder(ctx, s, c.CellRef, func(n cellops.Node) (None, error) { return None{}, atMostOnce(n.Import(ctx, c.terms, file)) })
+	for _, path := range []string{importPath, importOncePath} {
+		serveUpload(s, path, touches(Admin, "cell import").orPreviewToken(ownPreview), parseImport, s.importCell)
+	}
+}
+
+var errNoKey = invalid("this call needs a key that is the same in each attempt")
+
+func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) error {
+	f, err := s.Controller.Fleet(c.Fleet)
+	if err != nil {
 		return err
+	}
+	c.terms.Migrations = len(f.Progress.Migrations)
+	_, err = atHolder(ctx, s, c.CellRef, func(n cellops.Node) (None, error) {
+		err := n.Import(ctx, c.terms, file)
+		if c.terms.Key != "" {
+			return None{}, keyNeeds(newNode, err)
+		}
+		return None{}, atMostOnce(err)
 	})
+	return err
 }
 
 type cellImport struct {
@@ -127,8 +189,9 @@ type cellImport struct {
 }
 
 func parseImport(r *http.Request) cellImport {
-	terms := cellops.ParseImport(r.URL.Query())
-	return cellImport{CellRef{Ref: Ref{r.URL.Query().Get("fleet")}, Target: cellops.Target{Cell: terms.Cell}}, terms}
+	query := r.URL.Query()
+	terms := cellops.ParseImport(query)
+	return cellImport{CellRef{Ref{query.Get("fleet")}, Pin{query.Get("id")}, cellops.Target{Cell: terms.Cell}}, terms}
 }
 
 // A preview's node may answer with anything, at any length.
@@ -163,6 +226,9 @@ func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(cellop
 		return result, invalid("%v", err)
 	}
 	client, err := s.nodeClient(ctx, c.Fleet)
+	if err == nil { // The client can reach only the fleet that had the name just now.
+		err = s.checkPin(c, c.Fleet)
+	}
 	if err == nil {
 		err = s.checkPoint(c)
 	}

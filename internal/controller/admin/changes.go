@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +25,8 @@ func (s *server) mountChanges() {
 	serve(s, Deploy, changes(Deployer, "deploy"), s.deploy)
 	serve(s, DryRun, looks(Deployer), s.dryRun)
 	serve(s, DeployPreview, changes(Deployer, "preview create").orPreviewToken(ownParent), s.deployPreview)
-	serveChange(s, Rollback, steers("rollback"), func(f fleet.Fleet, c Change[int]) (fleet.Fleet, error) { return c.Rollback(f, c.With, now()) })
+	serve(s, Rollback, steers("rollback"), s.rollback)
+	serve(s, PlanRollback, looks(Deployer), s.planRollback)
 	serveChange(s, Pause, steers("rollout pause"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Pause(f) })
 	serveChange(s, Resume, steers("rollout resume"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Resume(f) })
 	serveChange(s, Promote, steers("rollout promote"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Promote(f) })
@@ -47,9 +50,36 @@ func (s *server) mountChanges() {
 		return f.RevokeToken(c.With)
 	})
 	serve(s, Delete, looks(Admin).orPreviewToken(ownPreview), s.delete)
-	serve(s, Drain, changes(Admin, "host"), func(ctx context.Context, o DrainOrder) (None, error) {
-		return None{}, s.Controller.Drain(ctx, o.Host, o.Drained)
-	})
+	serve(s, Drain, changes(Admin, "host"), s.drain)
+	serve(s, Withdraw, looks(Deployer).onDashboard(), s.withdraw)
+}
+
+func (s *server) drain(ctx context.Context, o DrainOrder) (None, error) {
+	hosts, err := s.Controller.Hosts()
+	if err != nil {
+		return None{}, err
+	}
+	if !slices.ContainsFunc(hosts, func(h fleet.HostStatus) bool { return h.Name == o.Host }) {
+		return None{}, fmt.Errorf("host %s: %w", o.Host, fleet.ErrUnknown)
+	}
+	if err := s.record(ctx, deedOf(ctx)); err != nil {
+		return None{}, err
+	}
+	return None{}, s.Controller.Drain(ctx, o.Host, o.Drained)
+}
+
+// withdraw gives a request that has no receipt one that changes nothing, so that it can never be applied.
+func (s *server) withdraw(ctx context.Context, c Change[None]) (Receipt, error) {
+	receipt, err := amend(ctx, s, c, func(f fleet.Fleet, _ Change[None]) (fleet.Fleet, error) { return f, nil })
+	if err != nil || !receipt.Unchanged {
+		return receipt, err
+	}
+	// The events go further back than the receipts.
+	events, err := s.Controller.Events(ctx, c.Fleet, 0)
+	if i := slices.IndexFunc(events, func(e fleet.Event) bool { return e.Call == c.Request }); i >= 0 {
+		receipt.Unchanged, receipt.Release = false, events[i].Release
+	}
+	return receipt, err
 }
 
 // serveChange mounts an operator's change to a fleet that exists.
@@ -77,16 +107,25 @@ func (s *server) update(ctx context.Context, name, request string, change func(f
 	if request == "" || len(request) > maxRequestBytes {
 		return Receipt{}, errNoRequest
 	}
-	who := callerOf(ctx)
+	who, deed := callerOf(ctx), deedOf(ctx)
 	f, err := s.Controller.Update(ctx, name, func(f fleet.Fleet) (fleet.Fleet, error) {
 		next, err := f.Once(request, change)
 		if err == nil && !who.owns(next) {
 			return f, fleet.ErrUnknown // Its fleet was deleted meanwhile.
 		}
+		if _, repeated := f.Receipt(request); err == nil && !repeated && !deed.settled {
+			next = next.WithEvent(deed.eventIn)
+		}
 		return next.Credit(f, who.String()), err
 	})
-	receipt, _ := f.Receipt(request)
-	return Receipt{Fleet: name, ID: f.ID, Release: receipt.Release, Newest: f.Newest().Number, Unchanged: receipt.Unchanged}, err
+	if err != nil {
+		return Receipt{}, err
+	}
+	kept, _ := f.Receipt(request)
+	return Receipt{
+		Fleet: name, ID: f.ID, Release: kept.Release, Newest: cmp.Or(kept.Newest, f.Newest().Number),
+		Unchanged: kept.Unchanged, CarriesSettings: kept.Unchanged && f.CarriesSettings(),
+	}, s.recordChange(ctx, deed, name, kept)
 }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
@@ -124,7 +163,7 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
 		}
 		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
-			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, now()), nil
+			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, now()).UploadedIn(c.Upload), nil
 		})
 	})
 }
@@ -174,11 +213,15 @@ func (s *server) delete(ctx context.Context, c Change[string]) (Receipt, error) 
 		return Receipt{}, fleet.ErrUnknown
 	}
 	// A fleet's events go with it. Previews come and go too often for the cluster's, so only the log keeps their deletions.
-	journal, deed := "", "fleet delete "+f.Name
+	journal, command := "", "fleet delete "+f.Name
 	if f.Parent != "" {
-		journal, deed = f.Name, "preview delete"
+		journal, command = f.Name, "preview delete"
 	}
-	if err := s.record(ctx, journal, deed, c.Ref, nil); err != nil {
+	deed, err := newDeed(ctx, journal, command, c.Ref)
+	if err == nil {
+		err = s.record(ctx, deed)
+	}
+	if err != nil {
 		return Receipt{}, err
 	}
 	_, err = s.Controller.Update(ctx, c.Fleet, func(f fleet.Fleet) (fleet.Fleet, error) {

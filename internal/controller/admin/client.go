@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -51,6 +53,8 @@ type Client struct {
 type leaderAt struct {
 	addr  string
 	epoch uint64
+	// unconfirmed is as in Leadership.
+	unconfirmed bool
 }
 
 // NewClient returns a client of the cluster that a context file names.
@@ -61,7 +65,9 @@ func NewClient(c cluster.Context) *Client {
 // Call sends in to the leader, and again to its successor if it fails or hangs.
 func (e Endpoint[In, Out]) Call(ctx context.Context, c *Client, in In) (out Out, err error) {
 	path := newCall(string(e))
+	var sent bool
 	err = c.do(ctx, func(ctx context.Context, addr string) (err error) {
+		sent = true
 		ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+longPoll, errNoAnswer)
 		defer cancel()
 		if out, err = rpc.Call[Out](ctx, c.rpc, addr, path, in); err != nil && errors.Is(context.Cause(ctx), errNoAnswer) {
@@ -69,7 +75,23 @@ func (e Endpoint[In, Out]) Call(ctx context.Context, c *Client, in In) (out Out,
 		}
 		return err
 	})
+	if _, changes := any(in).(change); changes && sent && err != nil && !isRefusal(err) && !errors.Is(err, errNoAnswer) {
+		err = fmt.Errorf("%w; the outcome is unknown, and `sluice events` shows a change that has taken effect", err)
+	}
 	return out, err
+}
+
+// change is an input that asks for one.
+type change interface{ isChange() }
+
+func (Change[T]) isChange()  {}
+func (DrainOrder) isChange() {}
+func (Token) isChange()      {}
+
+// isRefusal reports whether a call has certainly changed nothing.
+func isRefusal(err error) bool {
+	refusal, refused := errors.AsType[*rpc.Error](err)
+	return refused && refusal.Status < http.StatusInternalServerError
 }
 
 // Upload puts a program in the store, unless it is there.
@@ -77,11 +99,14 @@ func (c *Client) Upload(ctx context.Context, p program.Program) error {
 	if has, err := HasProgram.Call(ctx, c, p.Digest); has || err != nil {
 		return err
 	}
+	var progress headway
 	return c.do(ctx, func(ctx context.Context, addr string) error {
 		body, compressed := io.Pipe()
 		defer body.Close()
 		go func() { compressed.CloseWithError(p.Compress(compressed)) }()
-		return c.post(ctx, addr, uploadPath+p.Digest, body)
+		sent := &countedReader{Reader: body}
+		err := c.post(ctx, addr, uploadPath+p.Digest, sent)
+		return progress.mark(sent.bytes.Load(), err)
 	})
 }
 
@@ -114,6 +139,35 @@ type final struct{ error }
 
 func (f final) Unwrap() error { return f.error }
 
+// advanced marks the failure of an attempt that got further than any before it. The client's patience begins again.
+type advanced struct{ error }
+
+func (a advanced) Unwrap() error { return a.error }
+
+// headway remembers how far the attempts at one transfer have got.
+type headway struct{ furthest int64 }
+
+// mark returns an attempt's error, as advanced if the attempt moved more bytes than any before it.
+func (h *headway) mark(moved int64, err error) error {
+	if err == nil || moved <= h.furthest {
+		return err
+	}
+	h.furthest = moved
+	return advanced{err}
+}
+
+// countedReader counts the bytes that pass. The transport may still read while the count is asked for.
+type countedReader struct {
+	io.Reader
+	bytes atomic.Int64
+}
+
+func (r *countedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.bytes.Add(int64(n))
+	return n, err
+}
+
 func isFinal(err error) bool {
 	refusal, refused := errors.AsType[*rpc.Error](err)
 	return refused && refusal.Status != http.StatusServiceUnavailable || errors.As(err, &final{})
@@ -130,7 +184,7 @@ func (c *Client) do(ctx context.Context, attempt func(ctx context.Context, addr 
 		if err == nil || isFinal(err) {
 			return err
 		}
-		if failingSince.IsZero() {
+		if failingSince.IsZero() || errors.As(err, &advanced{}) {
 			failingSince = time.Now()
 		}
 		c.mu.Lock()
@@ -185,7 +239,8 @@ func (c *Client) currentLeader(ctx context.Context) (leaderAt, error) {
 	return leader, err
 }
 
-// probe asks every controller but one at once, and returns the first that says that it leads.
+// probe asks every controller but one at once, and returns the first that is confirmed as the leader.
+// If none is, it returns the newest that believes that it leads.
 func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 	c.mu.Lock()
 	addrs := slices.DeleteFunc(slices.Clone(c.addrs), func(addr string) bool { return addr == except.addr })
@@ -199,34 +254,39 @@ func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {
-			epoch, err := c.ask(ctx, addr)
-			answers <- answer{leaderAt{addr, epoch}, err}
+			leader, err := c.ask(ctx, addr)
+			answers <- answer{leader, err}
 		}()
 	}
 	err := errNoLeader
+	var believers []leaderAt
 	for range addrs {
-		a := <-answers
-		if a.err == nil {
+		switch a := <-answers; {
+		case a.err == nil && !a.leader.unconfirmed:
 			return a.leader, nil
-		}
-		if !isFinal(err) {
+		case a.err == nil:
+			believers = append(believers, a.leader)
+		case !isFinal(err):
 			err = a.err
 		}
+	}
+	if len(believers) > 0 {
+		return slices.MaxFunc(believers, func(a, b leaderAt) int { return cmp.Compare(a.epoch, b.epoch) }), nil
 	}
 	return leaderAt{}, err
 }
 
-// ask returns the epoch of a controller that leads. From one that does not, it learns of any other.
-func (c *Client) ask(ctx context.Context, addr string) (uint64, error) {
+// ask fails unless a controller leads. From one that does not, it learns of any other.
+func (c *Client) ask(ctx context.Context, addr string) (leaderAt, error) {
 	belief, err := rpc.Call[Leadership](ctx, c.rpc, addr, string(Leader), None{})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reached = c.reached || err == nil || errors.As(err, new(*rpc.Error))
 	if err != nil || belief.Leading {
-		return belief.Leader.Epoch, err
+		return leaderAt{addr, belief.Leader.Epoch, belief.Unconfirmed}, err
 	}
 	if named := belief.Leader.AdminAddr; named != "" && !slices.Contains(c.addrs, named) {
 		c.addrs = append(c.addrs, named)
 	}
-	return 0, errNoLeader
+	return leaderAt{}, errNoLeader
 }

@@ -120,7 +120,7 @@ func TestAnImportFollowsItsCell(t *testing.T) {
 		})
 		rw.WriteHeader(http.StatusMisdirectedRequest)
 	})
-	w.must(w.client.Import(t.Context(), alice, io.NewSectionReader(strings.NewReader("database"), 0, 8), false))
+	w.must(w.client.Import(t.Context(), alice, io.NewSectionReader(strings.NewReader("database"), 0, 8), ImportOptions{}))
 	if got := <-imported; got != "database" {
 		t.Errorf("the new holder got %q", got)
 	}

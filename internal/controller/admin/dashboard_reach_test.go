@@ -195,7 +195,7 @@ func TestTheDashboardOnEachScreen(t *testing.T) {
 	b.Click("#rollback")
 	w.deploy(fleet.Options{})
 	b.Click("#yes")
-	b.AwaitText("#notice", "Could not rollback")
+	b.AwaitText("#notice", "Could not roll notes back")
 	b.Evaluate("scrollTo(0, document.body.scrollHeight)")
 	b.Await(`scrollY > innerHeight && (({top, bottom}) => top >= 0 && bottom <= innerHeight)(document.getElementById("notice").getBoundingClientRect())`)
 }

@@ -113,13 +113,14 @@ func TestADialogLeftOpenSparesALaterRelease(t *testing.T) {
 	w.condemn("it crashed")
 	b := w.openDashboard()
 	for _, order := range []string{"resume", "rollback"} {
+		verb := map[string]string{"resume": "resume notes", "rollback": "roll notes back to release 1"}[order]
 		b.AwaitText("#verdict", "it crashed")
 		b.Click("#" + order)
 		later := w.deploy(fleet.Options{})
 		w.condemn("it crashed")
 		b.AwaitText(".figures b", fmt.Sprint(later))
 		b.Click("#yes")
-		b.AwaitText("#notice", fmt.Sprintf("Could not %s: the order was for release %d", order, later-1))
+		b.AwaitText("#notice", fmt.Sprintf("Could not %s: the order was for release %d", verb, later-1))
 		if f := w.fleet("notes"); f.Newest().Number != later || f.Progress.Verdict(later) == "" {
 			t.Errorf("%s acted on release %d", order, later)
 		}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -19,7 +18,10 @@ const callParameter = "call"
 
 type callKey struct{}
 
-const recordPatience = 10 * time.Second
+const (
+	recordPatience = 10 * time.Second
+	copyPatience   = 2 * time.Second
+)
 
 var errUnrecorded = tryAgain("the store has not saved who made this call")
 
@@ -48,6 +50,9 @@ func (c Change[T]) detail() string {
 	case string:
 		words = []string{with}
 	}
+	if c.Secrets {
+		words = append(words, "--secrets")
+	}
 	if c.Force {
 		words = append(words, "--force")
 	}
@@ -61,30 +66,89 @@ func (o DrainOrder) detail() string {
 	return "undrain " + o.Host
 }
 
-// record saves who made a call in the events of the named fleet, or of the cluster. out is its answer, if it has had one.
-func (s *server) record(ctx context.Context, name, deed string, in, out any) error {
+// deed is a call as the events tell of it. Whatever the call changes, its event is in the store no later than the change:
+// it goes into the same swap as a fleet's record, and is saved before a change to anything else.
+type deed struct {
+	// fleet is empty for the cluster's events.
+	fleet string
+	event fleet.Event
+	// settled says that nothing is left to be saved.
+	settled bool
+}
+
+type deedKey struct{}
+
+// deedOf returns the deed of the call under way. For a call that has none, it is settled.
+func deedOf(ctx context.Context) *deed {
+	if d, ok := ctx.Value(deedKey{}).(*deed); ok {
+		return d
+	}
+	return &deed{settled: true}
+}
+
+// newDeed takes the name of the command that makes a call, and the call's input.
+func newDeed(ctx context.Context, fleetName, command string, in any) (*deed, error) {
 	call, _ := ctx.Value(callKey{}).(string)
 	e := fleet.Event{Kind: "order", By: callerOf(ctx).String(), Call: fmt.Sprintf("%.*s", maxRequestBytes, call)}
 	if more, ok := in.(detailer); ok {
-		deed = strings.TrimSpace(deed + " " + clip(more.detail()))
+		command = strings.TrimSpace(command + " " + clip(more.detail()))
 	}
 	if cell, ok := in.(cellNamer); ok {
 		// A call may cover a whole fleet, and then names no cell.
-		if e.Kind, e.Cell = "cell", cell.cellName(); e.Cell != "" && keyspace.CheckName(e.Cell) != nil {
-			return invalid("%v", keyspace.CheckName(e.Cell))
+		e.Kind, e.Cell = "cell", cell.cellName()
+		if err := keyspace.CheckName(e.Cell); e.Cell != "" && err != nil {
+			return nil, invalid("%v", err)
 		}
 	}
-	if receipt, ok := out.(Receipt); ok {
-		if receipt.Unchanged {
-			return nil
-		}
-		if name, e.Release = cmp.Or(receipt.Fleet, name), receipt.Release; e.Release != 0 {
-			deed += fmt.Sprintf(", which made release %d", e.Release)
-		}
+	e.Message = e.By + ": " + command
+	return &deed{fleet: fleetName, event: e}, nil
+}
+
+// eventFor returns the deed's event, with the release that it made.
+func (d *deed) eventFor(receipt fleet.Receipt) fleet.Event {
+	e := d.event
+	if receipt.Release != 0 {
+		e.Release, e.Message = receipt.Release, fmt.Sprintf("%s, which made release %d", e.Message, receipt.Release)
 	}
-	e.Message = e.By + ": " + deed
-	// What has been done is recorded even if its caller has left, or has just revoked itself.
-	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), recordPatience, errUnrecorded)
+	return e
+}
+
+// eventIn is eventFor the receipt that is to hold it.
+func (d *deed) eventIn(receipt fleet.Receipt) fleet.Event {
+	e := d.eventFor(receipt)
+	e.Call, e.Time = receipt.Request, now()
+	return e
+}
+
+// record saves a deed, unless it is settled.
+func (s *server) record(ctx context.Context, d *deed) error {
+	if d.settled {
+		return nil
+	}
+	err := s.saveEvent(ctx, d.fleet, d.event, recordPatience)
+	d.settled = err == nil
+	return err
+}
+
+// recordChange is record for a deed that has left a receipt in the named fleet's record.
+func (s *server) recordChange(ctx context.Context, d *deed, name string, receipt fleet.Receipt) error {
+	switch {
+	case d.settled, receipt.Unchanged:
+	case receipt.Event == nil: // A controller of protocol 3 has carried it out, or has led since.
+		d.fleet, d.event = name, d.eventFor(receipt)
+		return s.record(ctx, d)
+	default:
+		// The change has happened and its event is stored, so the answer is a success. It waits a moment for the
+		// copy among the events, which is the only one that a controller of protocol 3 keeps.
+		_ = s.saveEvent(ctx, name, *receipt.Event, copyPatience)
+	}
+	d.settled = true
+	return nil
+}
+
+// saveEvent goes on even if the caller has left, or has just revoked itself.
+func (s *server) saveEvent(ctx context.Context, name string, e fleet.Event, patience time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), patience, errUnrecorded)
 	defer cancel()
 	return s.Controller.Record(ctx, name, e)
 }

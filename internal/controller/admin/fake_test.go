@@ -16,6 +16,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -32,6 +33,8 @@ type world struct {
 	program string
 	// epoch picks the leader: the server with index epoch%2.
 	epoch atomic.Uint64
+	// unconfirmed says that the leader has lost the store.
+	unconfirmed atomic.Bool
 	// intercept, if set, stands between the network and the first server.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
 
@@ -65,7 +68,7 @@ func newWorld(t *testing.T) *world {
 		hosts: []fleet.HostStatus{{Name: "h1", Reachable: true}},
 	}
 	for i := range uint64(2) {
-		api := NewServer(Config{fakeController{w, i}, w.config, w.bucket})
+		api := NewServer(Config{Controller: fakeController{w, i}, Cluster: w.config, Bucket: w.bucket})
 		server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			if intercept := w.intercept.Load(); intercept != nil && i == 0 {
 				(*intercept)(rw, r, api)
@@ -175,6 +178,8 @@ func (c fakeController) Leader() (cluster.Leader, bool) {
 	return cluster.Leader{AdminAddr: c.addrs[epoch%2], Epoch: epoch + 1}, epoch%2 == c.index
 }
 
+func (c fakeController) Confirmed() bool { return c.epoch.Load()%2 == c.index && !c.unconfirmed.Load() }
+
 func (c fakeController) Update(_ context.Context, name string, change func(fleet.Fleet) (fleet.Fleet, error)) (next fleet.Fleet, err error) {
 	c.edit(func() {
 		if next, err = change(c.fleets[name]); err == nil {
@@ -261,6 +266,10 @@ func (fakeController) Drain(context.Context, string, bool) error { return nil }
 // DryRun names in its reason what it was asked to rehearse.
 func (fakeController) DryRun(_, _ string, release fleet.Release) (fleet.DryRun, error) {
 	return fleet.DryRun{Reason: release.Digest}, nil
+}
+
+func (fakeController) Restorer(string) (*restorer.Restorer, error) {
+	return nil, fleet.ConflictError("this controller restores nothing")
 }
 
 func (c fakeController) Holders(context.Context, string, ...keyspace.Range) (map[keyspace.Range]lease.Node, error) {

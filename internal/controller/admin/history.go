@@ -7,21 +7,57 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // The endpoints about one cell's past. A query and an export take a point too.
 const (
-	CellHistory Endpoint[CellRef, cellops.History]          = "/v1/cells/history"
-	RestoreCell Endpoint[CellRestoration, cellops.Restored] = "/v1/cells/restore"
+	CellHistory Endpoint[CellRef, cellops.History]      = "/v1/cells/history"
+	RestoreCell Endpoint[CellRestoration, RestoredCell] = "/v1/restores/cell"
 )
 
-// CellRestoration asks for a cell to be made as it was.
+// CellRestoration asks for a cell to be made as it was at its target's point.
 type CellRestoration struct {
 	CellRef
-	// Key is random, and the same in each attempt: the restore takes effect once.
+	// Key is the same in each attempt: the restore takes effect once.
 	Key string `json:"key"`
+	// These are as in a RestoreQuery.
+	Through         int           `json:"through,omitempty"`
+	Ago             time.Duration `json:"ago,omitempty"`
+	IncludeMigrated bool          `json:"includeMigrated,omitempty"`
+	Again           bool          `json:"again,omitempty"`
+	DryRun          bool          `json:"dryRun,omitempty"`
+}
+
+func (c CellRestoration) detail() string {
+	if c.DryRun {
+		return c.CellRef.detail() + " --dry-run"
+	}
+	return c.CellRef.detail()
+}
+
+// RestoredCell is what a CellRestoration did, or in a dry run would do.
+type RestoredCell struct {
+	// ID is the restore's. It is zero if none has begun.
+	ID    int           `json:"id,omitempty"`
+	Scope cellops.Scope `json:"scope"`
+	// Unchanged says that the cell is left as it is, and Reason why. With Repeated, the restore of that ID has already done the same.
+	Unchanged bool   `json:"unchanged,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+	Repeated  bool   `json:"repeated,omitempty"`
+	// Deleted says that the cell did not exist then, and LosesLater that it loses other writes too.
+	Deleted    bool `json:"deleted,omitempty"`
+	LosesLater bool `json:"losesLaterWrites,omitempty"`
+	// Undo is a time at which the cell was as the restore's plan found it.
+	Undo          time.Time `json:"undo,omitzero"`
+	BrokenLetters int       `json:"brokenLetters,omitempty"`
+	DryRun        bool      `json:"dryRun,omitempty"`
+	// Letters lists the broken ones, in a dry run.
+	Letters []restore.Letters `json:"letters,omitempty"`
 }
 
 func (c CellRef) detail() string { return PointFlags(c.Past) }
@@ -50,11 +86,82 @@ func (s *server) mountHistory() {
 		history.Writers = append([]cellops.Writer{}, history.Writers...)
 		return history, err
 	})
-	serve(s, RestoreCell, touches(Admin, "cell restore"), func(ctx context.Context, c CellRestoration) (cellops.Restored, error) {
-		order := cellops.Restoration{Target: c.Target, Key: c.Key}
-		return atHolder(ctx, s, c.CellRef, func(n cellops.Node) (cellops.Restored, error) { return n.Restore(ctx, order) })
-	})
+	serve(s, RestoreCell, touches(Admin, "cell restore"), s.restoreCell)
 	s.mountRestore()
+}
+
+// restoreCell returns once the restore has ended. Nothing begins for a cell that it would leave as it is.
+func (s *server) restoreCell(ctx context.Context, c CellRestoration) (none RestoredCell, _ error) {
+	if err := keyspace.CheckName(c.Cell); err != nil {
+		return none, invalid("%v", err)
+	}
+	if c.Key == "" {
+		return none, errNoRestoreKey
+	}
+	_, restores, err := s.restorerOf(c.Fleet)
+	if err != nil {
+		return none, err
+	}
+	defer restores.Lend(c.Cell)()
+	order := restorer.Order{Key: c.Key, Query: restorer.Query{
+		Names: []string{c.Cell}, Single: true,
+		// To name a cell is to ask for it, even if it has been deleted.
+		Request: fleet.RestoreRequest{
+			Scope: cellops.Scope{Point: c.Past, Through: c.Through}, Ago: c.Ago, Again: c.Again, IncludeMigrated: c.IncludeMigrated, IncludeDeleted: true,
+		},
+	}}
+	earlier, begun, err := restores.WithKey(ctx, order)
+	if err != nil {
+		return none, err
+	}
+	id := earlier.Number
+	if !begun || c.DryRun {
+		preview, err := restores.Preview(ctx, order.Query, c.DryRun)
+		if err != nil {
+			return none, err
+		}
+		order.Shown = preview.Plan.Reach()
+		if c.DryRun || order.Shown.Cells == 0 && !preview.Same.Running() {
+			return previewedCell(preview, c.DryRun)
+		}
+		if id, err = restores.Begin(ctx, order); err != nil {
+			return none, err
+		}
+	}
+	status, err := restores.Await(ctx, id, hasEnded)
+	if err != nil {
+		return none, err
+	}
+	return restoredCell(status)
+}
+
+func previewedCell(p restorer.Preview, dryRun bool) (RestoredCell, error) {
+	reach := p.Plan.Reach()
+	result := RestoredCell{Scope: p.Request.Scope, Deleted: reach.Deleted > 0, LosesLater: reach.Later > 0, DryRun: dryRun}
+	result.BrokenLetters, result.Letters = restore.CountLetters(p.Letters), restore.ListLetters(p.Letters)
+	if reach.Unreadable > 0 {
+		return result, fleet.ConflictError(fmt.Sprintf("the cell cannot be restored: %.300s", p.Plan.Failure))
+	}
+	if reach.Cells == 0 {
+		result.Unchanged, result.Reason = true, p.Plan.WhyLeft(p.Request.Scope)
+		result.ID, result.Repeated = p.Same.Number, p.Same.Number != 0
+	}
+	return result, nil
+}
+
+func restoredCell(r fleet.RestoreStatus) (RestoredCell, error) {
+	result := RestoredCell{ID: r.ID, Scope: r.Scope, BrokenLetters: r.BrokenLetters}
+	switch {
+	case r.Running():
+		return result, tryAgain(r.String())
+	case !r.Complete():
+		return result, fleet.ConflictError(r.String())
+	case r.Restored == 0:
+		result.Unchanged, result.Reason = true, "it was deleted, imported or restored just before"
+	default:
+		result.Deleted, result.LosesLater, result.Undo = r.Reach.Deleted > 0, r.Reach.Later > 0, r.Began
+	}
+	return result, nil
 }
 
 // checkPoint refuses what a node cannot: it knows neither the fleet's newest release nor its age.

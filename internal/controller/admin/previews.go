@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -23,6 +26,9 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 	if err := s.needConfinement(); err != nil {
 		return Receipt{}, err
 	}
+	if err := s.needLimitedCredentials(ctx); err != nil {
+		return Receipt{}, err
+	}
 	if err := s.needProgram(ctx, order.Digest); err != nil {
 		return Receipt{}, err
 	}
@@ -33,7 +39,10 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 	defer s.unreserve(name)
 	return s.update(ctx, name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
 		next, err := f.DeployPreview(parent, order, newID(), now())
-		return c.Mark(f, next), err
+		// Force only starts a rollout over. Cells that skipped an edited migration would fail, and a preview can be reset instead.
+		marking := c.Order
+		marking.Join, marking.Force = c.Join && !c.Force, false
+		return marking.Mark(f, next), err
 	})
 }
 
@@ -45,6 +54,18 @@ func (s *server) needConfinement() error {
 			return nil
 		}
 		err = fleet.ConflictError(fmt.Sprintf("no host can confine a preview; %s says: %s", host.Name, host.CannotConfine))
+	}
+	return err
+}
+
+// needLimitedCredentials refuses a preview that could never get credentials of its own for the store.
+func (s *server) needLimitedCredentials(ctx context.Context) error {
+	if s.Issuer == nil || s.Cluster.Store.STS.RoleARN != "" {
+		return nil
+	}
+	_, err := s.Issuer.Issue(ctx, cluster.DataPrefix(newID()), bucket.Untrusted)
+	if errors.Is(err, bucket.ErrCannotLimit) {
+		return fleet.ConflictError("a preview needs credentials of its own, and " + err.Error())
 	}
 	return err
 }

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -39,7 +41,7 @@ func (p PurgeRef) detail() string { return string(p.Purge) }
 // PurgeProgress says how far a purge is.
 type PurgeProgress struct {
 	Done bool `json:"done"`
-	// Status, if set, describes all of the fleet's that are under way.
+	// Status, if set, says what this purge waits for.
 	Status *fleet.PurgeStatus `json:"status,omitempty"`
 	// Away names hosts that will erase their files when they return.
 	Away []string `json:"hostsAway,omitempty"`
@@ -90,9 +92,18 @@ func (s *server) purgeProgress(ctx context.Context, p PurgeRef) (progress PurgeP
 	case !filed:
 		return progress, invalid("%s has had no purge %s", p.Fleet, p.Purge)
 	case done:
-		f, err = s.Controller.Fleet(p.Fleet) // The hosts that are away were noted before the receipt was stored.
+		f, err = s.Controller.Fleet(p.Fleet) // What the record says of the purge was noted before the receipt was stored.
+		if err == nil && f.Purges.Versioned {
+			return progress, &rpc.Error{Status: http.StatusConflict, Message: "the cell is deleted, but not erased: " + fleet.VersionsKept}
+		}
 		return PurgeProgress{Done: true, Away: f.Purges.Away}, err
 	}
 	status, err := s.Controller.Status(ctx, p.Fleet, 0)
-	return PurgeProgress{Status: status.Purges}, err
+	if err != nil || status.Purges == nil {
+		return progress, err
+	}
+	if reason, begun := status.Purges.Reasons[p.Purge]; begun {
+		progress.Status = &fleet.PurgeStatus{Cells: 1, Reason: reason, Versioned: status.Purges.Versioned}
+	}
+	return progress, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -90,9 +91,10 @@ func describe(f fleet.Fleet) Description {
 	for _, token := range f.Tokens {
 		d.Tokens = append(d.Tokens, token.Name)
 	}
-	if back, err := f.Rollback(0, time.Time{}); err == nil && back.Newest().Number > f.Newest().Number {
-		d.RollbackTarget = back.Newest().RollbackTo
+	if plan, ok := offeredRollback(f); ok {
+		d.RollbackTarget, d.RollbackChanges, d.RollbackTried = plan.Target, plan.Sentences(), plan.MissingMigrations > 0
 	}
+	d.Replaced = replaced(f)
 	for _, r := range f.Releases {
 		line := Release{
 			Release: r.Number, Digest: r.Digest, Created: r.Created, Cause: r.Cause, RollbackTo: r.RollbackTo, Options: r.Options,
@@ -108,7 +110,25 @@ func describe(f fleet.Fleet) Description {
 		default:
 			line.Outcome = InProgress
 		}
+		if trace, ok := f.Progress.Trace(r.Number); ok {
+			line.Trace = &trace
+		}
 		d.History = append(d.History, line)
 	}
 	return d
+}
+
+func replaced(f fleet.Fleet) *Replaced {
+	for _, r := range slices.Backward(f.Releases) {
+		first, last := f.Undone(r)
+		if r.RollbackTo == 0 || first > last {
+			continue
+		}
+		found := &Replaced{Rollback: r.Number, First: first, Last: last}
+		if f.Spec.History > 0 {
+			found.RestoreFlags = RequestFlags(fleet.RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{BeforeRelease: first}, Through: last}})
+		}
+		return found
+	}
+	return nil
 }

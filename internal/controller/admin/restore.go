@@ -2,36 +2,54 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"io"
 	"net/http"
-	"sync"
+	"slices"
+	"strings"
 	"time"
 
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
-	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// The endpoints that restore all of a fleet's cells. The status shows how that goes on.
+// The endpoints about restores. A controller of protocol 3 has none of them. It would ignore the fields that narrow a restore.
 const (
 	// PlanRestore and PlanUndo only count. The second takes a rollback's number, and plans for the releases that it replaced.
-	PlanRestore Endpoint[RestoreQuery, RestorePlan] = "/v1/restore/plan"
-	PlanUndo    Endpoint[UndoQuery, RestorePlan]    = "/v1/restore/plan-undo"
+	PlanRestore Endpoint[RestoreQuery, RestorePlan] = "/v1/restores/plan"
+	PlanUndo    Endpoint[UndoQuery, UndoPlan]       = "/v1/restores/plan-undo"
 
-	BeginRestore  Endpoint[RestoreOrder, fleet.Restore] = "/v1/restore/begin"
-	CancelRestore Endpoint[Change[int], Receipt]        = "/v1/restore/cancel"
+	// BeginRestore answers once the restore's plan is saved, or after a while, or at once if it must wait for a rollout.
+	BeginRestore Endpoint[RestoreOrder, fleet.RestoreStatus] = "/v1/restores/begin"
+	// CancelRestore reports whether the restore could still be cancelled. It has ended only once WatchRestore says so.
+	CancelRestore Endpoint[Cancellation, bool] = "/v1/restores/cancel"
+	// WatchRestore answers once the restore has ended, or after a moment.
+	WatchRestore Endpoint[RestoreRef, fleet.RestoreStatus] = "/v1/restores/watch"
+	Restores     Endpoint[Ref, []fleet.RestoreStatus]      = "/v1/restores"
+
+	listPlanPath    = "/v1/restores/list-plan"
+	listOutcomePath = "/v1/restores/list-outcome"
 )
 
+// retiredRestorePaths are those that a command of protocol 3 calls. It would print the wrong way to undo a restore.
+var retiredRestorePaths = []string{"/v1/restore/plan", "/v1/restore/begin", "/v1/restore/cancel", "/v1/cells/restore"}
+
 const (
-	// surveyPatience ends the wait for one node. It doubles, since a long history may only be slow to read.
-	surveyPatience = 3 * time.Second
 	// LongestSurvey is how long the cells may take to count.
-	LongestSurvey = 100 * time.Second
+	LongestSurvey = 10 * time.Minute
+	// undoPatience is how long a rollback's result waits for the count of what is to be undone.
+	undoPatience = 3 * time.Second
+	// beginPatience is how long BeginRestore waits for the plan, and watchPause how long WatchRestore waits for the end.
+	beginPatience, watchPause = 5 * time.Second, 200 * time.Millisecond
+
+	// MaxSelectionBytes bounds the names that limit a restore, as JSON, so that they fit in one call.
+	MaxSelectionBytes = 32 << 20
 )
 
 var errUncounted = fleet.ConflictError("some cells' nodes did not count them in time, so nothing was changed: see `sluice status`")
@@ -40,7 +58,55 @@ var errUncounted = fleet.ConflictError("some cells' nodes did not count them in 
 type RestoreQuery struct {
 	Ref
 	Pin
-	Scope cellops.Scope `json:"scope"`
+	// The request's Cell and Selection are ignored.
+	fleet.RestoreRequest
+	// Names, unless empty, limits the restore to those cells.
+	Names []string `json:"names,omitempty"`
+	// WithLetters also counts the letters that it would break, which means opening every cell.
+	WithLetters bool `json:"withLetters,omitempty"`
+}
+
+func (q RestoreQuery) query() (restorer.Query, error) {
+	for _, name := range q.Names {
+		if err := keyspace.CheckName(name); err != nil {
+			return restorer.Query{}, invalid("%v", err)
+		}
+	}
+	return restorer.Query{Request: q.RestoreRequest, Names: q.Names}, nil
+}
+
+func (q RestoreQuery) detail() string { return RequestFlags(q.RestoreRequest) }
+
+// RequestFlags spells which writes a restore undoes, as a command takes it.
+func RequestFlags(q fleet.RestoreRequest) string {
+	flags := []string{PointFlags(q.Scope.Point)}
+	if q.Undo != 0 {
+		flags = []string{fmt.Sprint("--undo ", q.Undo)}
+	}
+	if q.Scope.Through > q.Scope.BeforeRelease {
+		flags = append(flags, fmt.Sprint("--through-release ", q.Scope.Through))
+	}
+	return strings.Join(flags, " ")
+}
+
+// RestorePlan says what a restore would do.
+type RestorePlan struct {
+	Ref
+	Pin
+	fleet.RestoreRequest
+	cellops.Reach
+	// BrokenLetters is nil unless they were asked for.
+	BrokenLetters *int `json:"brokenLetters,omitempty"`
+	// UnknownCells has the names that were given, and are those of no cell.
+	UnknownCells []string `json:"unknownCells,omitempty"`
+	// After is the ID of the fleet's latest restore.
+	After int `json:"after,omitempty"`
+	// Repeats is the ID of an earlier restore that was asked to do the same. Joins says that it is still under way.
+	Repeats int  `json:"repeats,omitempty"`
+	Joins   bool `json:"joins,omitempty"`
+	// Serving is the release that did the harm, if none has been asked to replace it. Waits says that one has, and is yet to reach every cell.
+	Serving int  `json:"serving,omitempty"`
+	Waits   bool `json:"waits,omitempty"`
 }
 
 // UndoQuery names a rollback.
@@ -50,174 +116,273 @@ type UndoQuery struct {
 	Rollback int `json:"rollback"`
 }
 
-// RestorePlan says what a restore would do.
-type RestorePlan struct {
-	RestoreQuery
-	cellops.Reach
-	// After is the number of the fleet's latest restore. Joins says that this is the same, and still under way.
-	After int  `json:"after,omitempty"`
-	Joins bool `json:"joins,omitempty"`
-	// Serving is the release that did the harm, if none has been asked to replace it.
-	Serving int `json:"serving,omitempty"`
+// UndoPlan is the restore that undoes the writes of the releases that a rollback replaced.
+type UndoPlan struct {
+	Scope cellops.Scope `json:"scope"`
+	// Cells is nil if they could not be counted at once.
+	Cells *int `json:"cells,omitempty"`
 }
 
-// RestoreOrder begins the restore of a plan. Once that has begun, a repeat begins no other.
+// RestoreOrder begins the restore of a plan.
 type RestoreOrder struct {
 	RestoreQuery
-	After int `json:"after,omitempty"`
+	// Key is the same in each attempt: the restore begins once.
+	Key string `json:"key"`
+	// After and Shown are the plan's.
+	After int           `json:"after,omitempty"`
+	Shown cellops.Reach `json:"shown"`
 }
 
-func (o RestoreOrder) detail() string { return PointFlags(o.Scope.Point) }
+// RestoreRef names a restore.
+type RestoreRef struct {
+	Ref
+	Pin
+	Restore int `json:"restore"`
+}
 
-// AwaitRestore returns once a restore has ended. It fails unless all its cells were restored.
-func (c *Client) AwaitRestore(ctx context.Context, name, id string, number int, see func(fleet.RestoreStatus)) error {
-	return c.Watch(ctx, StatusQuery{Ref: Ref{name}, Pin: Pin{id}, Brief: true}, func(status fleet.Status) (bool, error) {
-		r := status.Restore
-		if r == nil || r.Number != number {
-			return true, fmt.Errorf("the restore has ended, and another has begun: `sluice events %s` says how it went", name)
+func (r RestoreRef) detail() string { return fmt.Sprint("of restore ", r.Restore) }
+
+// Cancellation ends a restore.
+type Cancellation struct {
+	RestoreRef
+	// Force leaves its mail unsettled.
+	Force bool `json:"force,omitempty"`
+}
+
+func (c Cancellation) detail() string {
+	if c.Force {
+		return "--force " + c.RestoreRef.detail()
+	}
+	return c.RestoreRef.detail()
+}
+
+// AwaitRestore returns a restore once it has ended, and calls see until then.
+func (c *Client) AwaitRestore(ctx context.Context, ref RestoreRef, see func(fleet.RestoreStatus)) (fleet.RestoreStatus, error) {
+	for {
+		status, err := WatchRestore.Call(ctx, c, ref)
+		if err != nil {
+			return status, err
 		}
-		if see(*r); !r.Running() && (r.Cancelled || r.Failure != "") {
-			return true, errors.New(r.String())
+		see(status)
+		if !status.Running() {
+			return status, nil
 		}
-		return !r.Running(), nil
-	})
+	}
+}
+
+// ListingLine is one line of a listing, and has one of its fields. The plan or the status comes first, then the cells, then the letters.
+type ListingLine struct {
+	Plan    *RestorePlan         `json:"plan,omitempty"`
+	Status  *fleet.RestoreStatus `json:"status,omitempty"`
+	Cell    *restore.Row         `json:"cell,omitempty"`
+	Letters *restore.Letters     `json:"letters,omitempty"`
+}
+
+// ListPlan calls see with each line of what a restore would do.
+func (c *Client) ListPlan(ctx context.Context, q RestoreQuery, see func(ListingLine) error) error {
+	return readListing(ctx, c, listPlanPath, q, see)
+}
+
+// ListOutcome calls see with each line of what a restore has done.
+func (c *Client) ListOutcome(ctx context.Context, ref RestoreRef, see func(ListingLine) error) error {
+	return readListing(ctx, c, listOutcomePath, ref, see)
+}
+
+func readListing[In any](ctx context.Context, c *Client, path string, in In, see func(ListingLine) error) error {
+	text, arriving := io.Pipe()
+	defer text.Close()
+	go func() { arriving.CloseWithError(download(ctx, c, path, in, arriving)) }()
+	for lines := json.NewDecoder(text); ; {
+		var line ListingLine
+		err := lines.Decode(&line)
+		if err == nil {
+			err = see(line)
+		}
+		if err == io.EOF { //nolint:errorlint // An error that wraps it is that of a broken connection.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func writeListing(w io.Writer, head ListingLine, rows []restore.Row, letters []restore.Letters) error {
+	const linesPerWrite = 1000
+	lines := []ListingLine{head}
+	for i := range rows {
+		lines = append(lines, ListingLine{Cell: &rows[i]})
+	}
+	for i := range letters {
+		lines = append(lines, ListingLine{Letters: &letters[i]})
+	}
+	for some := range slices.Chunk(lines, linesPerWrite) {
+		var text strings.Builder
+		encoder := json.NewEncoder(&text)
+		for _, line := range some {
+			if err := encoder.Encode(line); err != nil {
+				return err
+			}
+		}
+		if _, err := io.WriteString(w, text.String()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *server) mountRestore() {
-	serve(s, PlanRestore, looks(Deployer), s.planRestore)
-	serve(s, PlanUndo, looks(Deployer), s.planUndo)
-	serve(s, BeginRestore, touches(Admin, "fleet restore"), s.beginRestore)
-	serveChange(s, CancelRestore, changes(Admin, "fleet restore --cancel"), func(f fleet.Fleet, c Change[int]) (fleet.Fleet, error) {
-		return f.CancelRestore(c.With, now()), nil
+	serve(s, PlanRestore, looks(Admin), func(ctx context.Context, q RestoreQuery) (RestorePlan, error) {
+		listing, err := s.planRestore(ctx, q)
+		return listing.plan, err
 	})
+	serve(s, PlanUndo, looks(Deployer).onDashboard(), s.planUndo)
+	serveStream(s, listPlanPath, touches(Admin, "fleet restore --list"), s.listPlan)
+	serveStream(s, listOutcomePath, touches(Admin, "fleet restores, the cells"), s.listOutcome)
+	serve(s, BeginRestore, touches(Admin, "fleet restore"), s.beginRestore)
+	serve(s, CancelRestore, touches(Admin, "fleet restore --cancel"), func(ctx context.Context, c Cancellation) (bool, error) {
+		restores, err := s.Controller.Restorer(c.Fleet)
+		if err != nil {
+			return false, err
+		}
+		return restores.Cancel(ctx, c.Restore, c.Force)
+	})
+	serve(s, WatchRestore, looks(Admin), func(ctx context.Context, ref RestoreRef) (fleet.RestoreStatus, error) {
+		restores, err := s.Controller.Restorer(ref.Fleet)
+		if err != nil {
+			return fleet.RestoreStatus{}, err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, watchPause, tryAgain("the record of restores is being read"))
+		defer cancel()
+		return restores.Await(ctx, ref.Restore, hasEnded)
+	})
+	serve(s, Restores, looks(Admin), func(ctx context.Context, ref Ref) ([]fleet.RestoreStatus, error) {
+		restores, err := s.Controller.Restorer(ref.Fleet)
+		if err != nil {
+			return nil, err
+		}
+		return restores.List(ctx)
+	})
+	for _, path := range retiredRestorePaths {
+		serve(s, Endpoint[Ref, None](path), looks(Admin), func(context.Context, Ref) (None, error) {
+			return None{}, &rpc.Error{Status: http.StatusGone, Message: "this sluice command is of an earlier version than the controllers, and cannot restore cells: use the new one"}
+		})
+	}
 }
 
-func (s *server) planRestore(ctx context.Context, q RestoreQuery) (plan RestorePlan, _ error) {
-	f, err := s.Controller.Fleet(q.Fleet)
-	if err == nil {
-		q.Scope, err = f.RestoreScope(q.Scope, now())
-	}
+func hasEnded(r fleet.Restore) bool { return !r.Running() }
+
+// restorerOf refuses a fleet that has no cells to restore.
+func (s *server) restorerOf(name string) (fleet.Fleet, *restorer.Restorer, error) {
+	f, err := s.Controller.Fleet(name)
 	if err != nil {
-		return plan, err
+		return f, nil, err
 	}
-	q.ID = f.ID
-	plan = RestorePlan{RestoreQuery: q, After: f.Restore.Number, Joins: f.Restore.Running() && f.Restore.IsOf(q.Scope)}
-	if q.Scope.Through == f.Newest().Number {
-		plan.Serving = q.Scope.Through
+	if len(f.Releases) == 0 || f.Deleted {
+		return f, nil, fleet.ConflictError(name + " has no cells: it has no release yet, or is being deleted")
 	}
-	plan.Reach, err = s.survey(ctx, q.Fleet, q.Scope)
-	return plan, err
+	restores, err := s.Controller.Restorer(name)
+	return f, restores, err
 }
 
-func (s *server) planUndo(ctx context.Context, q UndoQuery) (RestorePlan, error) {
+// plannedRestore is a plan with all that can be listed of it.
+type plannedRestore struct {
+	plan    RestorePlan
+	preview restorer.Preview
+}
+
+func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedRestore, _ error) {
+	query, err := q.query()
+	if err != nil {
+		return none, err
+	}
+	f, restores, err := s.restorerOf(q.Fleet)
+	if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, errUncounted)
+	defer cancel()
+	p, err := restores.Preview(ctx, query, q.WithLetters)
+	plan := RestorePlan{
+		Ref: q.Ref, Pin: Pin{f.ID}, RestoreRequest: p.Request, Reach: p.Plan.Reach(), UnknownCells: p.Plan.Unknown,
+		After: p.After, Repeats: p.Same.Number, Joins: p.Same.Running(), Waits: p.Waits,
+	}
+	if q.WithLetters {
+		plan.BrokenLetters = new(restore.CountLetters(p.Letters))
+	}
+	if through := p.Request.Scope.Through; through == f.Newest().Number {
+		plan.Serving = through
+	}
+	return plannedRestore{plan, p}, err
+}
+
+func (s *server) listPlan(ctx context.Context, q RestoreQuery, w io.Writer) error {
+	q.WithLetters = true
+	planned, err := s.planRestore(ctx, q)
+	if err != nil {
+		return err
+	}
+	p := planned.preview
+	return writeListing(w, ListingLine{Plan: &planned.plan}, p.Plan.Rows(p.Letters), restore.ListLetters(p.Letters))
+}
+
+func (s *server) listOutcome(ctx context.Context, ref RestoreRef, w io.Writer) error {
+	_, restores, err := s.restorerOf(ref.Fleet)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, errUncounted)
+	defer cancel()
+	report, err := restores.Report(ctx, ref.Restore)
+	if err != nil {
+		return err
+	}
+	return writeListing(w, ListingLine{Status: &report.Status}, report.Rows, restore.ListLetters(report.Letters))
+}
+
+// planUndo counts with the very plan that the restore of its scope would have.
+func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ error) {
 	f, err := s.Controller.Fleet(q.Fleet)
 	if err != nil {
-		return RestorePlan{}, err
+		return undo, err
 	}
 	rollback, _ := f.Release(q.Rollback)
 	first, last := f.Undone(rollback)
 	if rollback.RollbackTo == 0 || first > last {
-		return RestorePlan{}, invalid("release %d is no rollback that replaced another program", q.Rollback)
+		return undo, invalid("release %d is no rollback that replaced another program", q.Rollback)
 	}
-	return s.planRestore(ctx, RestoreQuery{q.Ref, q.Pin, cellops.Scope{Point: cellops.Point{BeforeRelease: first}, Through: last}})
+	undo.Scope = cellops.Scope{Point: cellops.Point{BeforeRelease: first}, Through: last}
+	ctx, cancel := context.WithTimeout(ctx, undoPatience)
+	defer cancel()
+	planned, err := s.planRestore(ctx, RestoreQuery{Ref: q.Ref, RestoreRequest: fleet.RestoreRequest{Scope: undo.Scope}})
+	if err == nil {
+		undo.Cells = &planned.plan.Cells
+	} else if errors.As(err, new(fleet.InvalidError)) { // There is no history to go back in.
+		return undo, err
+	}
+	return undo, nil
 }
 
-// beginRestore counts again, so that nothing begins unless every range's history reaches back far enough.
-func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.Restore, _ error) {
-	f, err := s.Controller.Fleet(o.Fleet)
+func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.RestoreStatus, _ error) {
+	query, err := o.query()
 	if err != nil {
 		return none, err
 	}
-	scope, err := f.RestoreScope(o.Scope, now())
-	if joined, conflict := f.MayRestore(scope, o.After); joined {
-		return f.Restore, nil
-	} else if err = errors.Join(err, conflict); err != nil {
-		return none, err
+	if o.Key == "" {
+		return none, errNoRestoreKey
 	}
-	reach, err := s.survey(ctx, o.Fleet, scope)
+	_, restores, err := s.restorerOf(o.Fleet)
 	if err != nil {
 		return none, err
 	}
-	next, err := s.Controller.Update(ctx, o.Fleet, func(current fleet.Fleet) (fleet.Fleet, error) {
-		if current.ID != f.ID || current.Deleted {
-			return current, fleet.ErrUnknown
-		}
-		return current.BeginRestore(scope, o.After, reach, now())
+	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown})
+	if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, beginPatience)
+	defer cancel()
+	return restores.Await(ctx, id, func(r fleet.Restore) bool {
+		return r.Phase == fleet.RestoreWaiting && r.Floor != 0 || r.Planned() || !r.Running()
 	})
-	return next.Restore, err
 }
 
-// survey asks the holders until every range has been counted: the controller hears of a move after it.
-func (s *server) survey(ctx context.Context, name string, scope cellops.Scope) (total cellops.Reach, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, errUncounted)
-	defer cancel()
-	client, err := s.nodeClient(ctx, name)
-	if err != nil {
-		return total, err
-	}
-	found, counted := map[keyspace.Range]cellops.Reach{}, rangeSet{}
-	for patience := surveyPatience; !counted.whole(); {
-		holders, err := s.Controller.Holders(ctx, name)
-		if err != nil {
-			return total, err
-		}
-		answers, slow, err := askAll(ctx, client, counted.theRest(holders), scope, patience)
-		if err != nil {
-			return total, err
-		}
-		for span, reach := range answers {
-			found[span], counted[span] = reach, true
-		}
-		if slow {
-			patience *= 2
-		}
-		if !counted.whole() && clock.Sleep(ctx, clock.System(), retryPause) != nil {
-			return total, context.Cause(ctx)
-		}
-	}
-	for span, reach := range found {
-		if span == keyspace.Root || !counted.covers(span.Parent()) {
-			total = total.Plus(reach)
-		}
-	}
-	return total, nil
-}
-
-// theRest returns each node's ranges that are outside the set.
-func (set rangeSet) theRest(holders map[keyspace.Range]lease.Node) map[lease.Node][]keyspace.Range {
-	rest := map[lease.Node][]keyspace.Range{}
-	for span, node := range holders {
-		if !set.covers(span) {
-			rest[node] = append(rest[node], span)
-		}
-	}
-	return rest
-}
-
-// askAll fails only if a node refuses for good. slow says that one ran out of patience.
-func askAll(ctx context.Context, client *rpc.Client, nodes map[lease.Node][]keyspace.Range, scope cellops.Scope, patience time.Duration) (found map[keyspace.Range]cellops.Reach, slow bool, refused error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var mu sync.Mutex
-	var asks sync.WaitGroup
-	found = map[keyspace.Range]cellops.Reach{}
-	for node, ranges := range nodes {
-		asks.Go(func() {
-			answer, err := cellops.Node{Client: client, Addr: node.Addr}.Survey(ctx, cellops.Survey{Scope: scope, Ranges: ranges})
-			mu.Lock()
-			defer mu.Unlock()
-			refusal, _ := errors.AsType[*rpc.Error](err)
-			switch maps.Copy(found, answer); {
-			case refusal == nil:
-			case refusal.Status == http.StatusBadRequest:
-				refused = refusal
-			case refusal.Status == http.StatusUnprocessableEntity: // Its words may name a cell.
-				refused = fleet.ConflictError(fmt.Sprintf("the history that node %s holds is damaged: restore cells one at a time, or from a backup", node.Name))
-			case refusal.Status == http.StatusNotFound:
-				refused = fleet.ConflictError(fmt.Sprintf("node %s runs a program whose Sluice library keeps no history", node.Name))
-			}
-		})
-	}
-	asks.Wait()
-	return found, ctx.Err() != nil, refused
-}
+var errNoRestoreKey = fleet.InvalidError("a restore needs a key that is the same in each attempt")

@@ -52,7 +52,8 @@ type access struct {
 // looks is for a call that changes nothing and reads no cell.
 func looks(role Role) access { return access{role: role} }
 
-// changes is for a call that takes effect once, however often it is sent. It is answered once the events say who made it.
+// changes is for a call that takes effect once, however often it is sent. Its handler changes a fleet
+// with update, or else records its deed between checking the change and making it.
 func changes(role Role, deed string) access { return access{role: role, deed: deed} }
 
 // touches is for a call that reads or writes cells, or destroys something. It begins once the events say who made it.

@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -18,19 +21,22 @@ var leastRole = map[string]Role{
 	string(Status): Viewer, string(Describe): Viewer, string(Events): Viewer, string(Previews): Viewer,
 
 	string(Apply): Deployer, string(Deploy): Deployer, string(DryRun): Deployer, string(DeployPreview): Deployer,
-	string(Rollback): Deployer, string(Pause): Deployer, string(Resume): Deployer, string(Promote): Deployer,
-	string(PreviewEnv): Deployer, string(PreviewSecrets): Deployer,
+	string(Rollback): Deployer, string(PlanRollback): Deployer, string(Pause): Deployer, string(Resume): Deployer, string(Promote): Deployer,
+	string(Withdraw): Deployer, string(PreviewEnv): Deployer, string(PreviewSecrets): Deployer,
 	string(Env): Deployer, string(Secrets): Deployer, string(LogSources): Deployer, logsPath: Deployer,
+	string(BeginMigration): Deployer, string(CancelMigration): Deployer,
 	string(HasProgram): Deployer, uploadPath + "{digest}": Deployer,
 
 	string(Delete): Admin, string(Drain): Admin, string(AddToken): Admin, string(RevokeToken): Admin,
 	string(CreateToken): Admin, string(ListTokens): Admin, string(DeleteToken): Admin,
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,
-	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
+	string(deleteCell): Admin, string(deleteCellOnce): Admin, importOncePath: Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
-	string(PlanRestore): Deployer, string(PlanUndo): Deployer,
-	string(GetLayout): Admin, readRangePath: Admin, writeRangePath: Admin,
+	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,
+	"/v1/restore/plan": Admin, "/v1/restore/begin": Admin, "/v1/restore/cancel": Admin, "/v1/cells/restore": Admin,
+	string(GetLayout): Admin, string(restoreMark): Admin, readRangePath: Admin, writeRangePath: Admin,
+	string(surveyMail): Admin, string(pauseMail): Admin, string(beginLoad): Admin, string(endLoad): Admin, string(CancelLoad): Admin,
 }
 
 func (w *world) token(name string, role Role, only string) string {
@@ -176,7 +182,7 @@ func TestARevokedTokenEndsAtEveryLeader(t *testing.T) {
 func TestRevokingATokenEndsItsCalls(t *testing.T) {
 	w := newWorld(t)
 	token := w.token("ada", Viewer, "")
-	s := newServer(Config{fakeController{w, 0}, w.config, w.bucket})
+	s := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: w.bucket})
 	_, valid, err := s.findToken(t.Context(), fleet.HashToken(token))
 	w.must(err)
 	w.must(s.changeTokens(t.Context(), func([]Token) ([]Token, error) { return nil, nil }))
@@ -228,4 +234,39 @@ func TestACellIsNotTouchedUntilThatIsRecorded(t *testing.T) {
 			t.Errorf("%s: status %d", path, status)
 		}
 	}
+}
+
+// A leader that wakes from a pause believes for a moment that it still leads. So does one that has only lost the store.
+func TestALeaderInDoubtAsksTheStoreAboutAToken(t *testing.T) {
+	w := newWorld(t)
+	revoked, kept := fleet.HashToken(w.token("ada", Viewer, "")), fleet.HashToken(w.token("bob", Viewer, ""))
+	store := &absentStore{Bucket: w.bucket}
+	s := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: store})
+	_, _, err := s.findToken(t.Context(), revoked)
+	w.must(err)
+
+	successor := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: w.bucket})
+	w.must(successor.changeTokens(t.Context(), func(all []Token) ([]Token, error) {
+		return slices.DeleteFunc(slices.Clone(all), func(t Token) bool { return t.Hash == revoked }), nil
+	}))
+	w.unconfirmed.Store(true)
+	if _, _, err := s.findToken(t.Context(), revoked); !errors.Is(err, errUnauthorized) {
+		t.Errorf("a token that its successor has revoked gets %v", err)
+	}
+	store.away.Store(true)
+	if _, _, err := s.findToken(t.Context(), kept); err != nil {
+		t.Errorf("while the store is away, a good token gets %v", err)
+	}
+}
+
+type absentStore struct {
+	bucket.Bucket
+	away atomic.Bool
+}
+
+func (s *absentStore) Get(ctx context.Context, key string) (bucket.Object, error) {
+	if s.away.Load() {
+		return bucket.Object{}, errors.New("the store is away")
+	}
+	return s.Bucket.Get(ctx, key)
 }

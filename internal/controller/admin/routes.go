@@ -37,7 +37,7 @@ func (r routes) handler() http.Handler {
 }
 
 // guarded runs f if the rule lets the caller make the call, and records it as the rule says.
-func guarded[Out any](ctx context.Context, s *server, rule access, in any, f func() (Out, error)) (out Out, err error) {
+func guarded[Out any](ctx context.Context, s *server, rule access, in any, f func(context.Context) (Out, error)) (out Out, err error) {
 	var name string
 	if ref, ok := in.(about); ok {
 		name = ref.fleetName()
@@ -45,27 +45,35 @@ func guarded[Out any](ctx context.Context, s *server, rule access, in any, f fun
 	if err = s.admit(ctx, rule, name); err == nil {
 		err = s.checkPin(in, name)
 	}
+	if err == nil && rule.deed != "" {
+		var d *deed
+		d, err = newDeed(ctx, name, rule.deed, in)
+		ctx = context.WithValue(ctx, deedKey{}, d)
+	}
 	if err == nil && rule.early {
-		err = s.record(ctx, name, rule.deed, in, nil)
+		err = s.record(ctx, deedOf(ctx))
 	}
 	if err == nil {
-		out, err = f()
+		out, err = f(ctx)
 	}
 	// An ID is never reused, so one that has the name before and after had it throughout.
 	if err == nil {
 		err = s.checkPin(in, name)
 	}
-	if err == nil && rule.deed != "" && !rule.early {
-		err = s.record(ctx, name, rule.deed, in, out)
+	if err == nil {
+		err = s.record(ctx, deedOf(ctx))
 	}
-	return out, refusal(err, name)
+	if err == nil && rule.deed != "" && !rule.early {
+		err = s.confirmChange(ctx)
+	}
+	return out, s.unlessOutdated(refusal(err, name))
 }
 
 // serve mounts f for the callers that the rule lets through.
 func serve[In, Out any](s *server, e Endpoint[In, Out], rule access, f func(context.Context, In) (Out, error)) {
 	s.routes.add(string(e), rule, *new(In), func(mux *http.ServeMux) {
 		rpc.Handle(mux, string(e), func(ctx context.Context, in In) (Out, error) {
-			return guarded(ctx, s, rule, in, func() (Out, error) { return f(ctx, in) })
+			return guarded(ctx, s, rule, in, func(ctx context.Context) (Out, error) { return f(ctx, in) })
 		})
 	})
 }
@@ -74,7 +82,7 @@ func serve[In, Out any](s *server, e Endpoint[In, Out], rule access, f func(cont
 func serveStream[In about](s *server, path string, rule access, f func(context.Context, In, io.Writer) error) {
 	s.routes.add(path, rule, *new(In), func(mux *http.ServeMux) {
 		rpc.HandleStream(mux, path, func(ctx context.Context, in In, w io.Writer) error {
-			_, err := guarded(ctx, s, rule, in, func() (None, error) { return None{}, f(ctx, in, w) })
+			_, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, w) })
 			return err
 		})
 	})
@@ -85,7 +93,7 @@ func serveUpload[In any](s *server, path string, rule access, parse func(*http.R
 	s.routes.add(path, rule, *new(In), func(mux *http.ServeMux) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			ctx, in := r.Context(), parse(r)
-			if _, err := guarded(ctx, s, rule, in, func() (None, error) { return None{}, f(ctx, in, r.Body) }); err != nil {
+			if _, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, r.Body) }); err != nil {
 				rpc.Fail(w, err)
 			}
 		})
@@ -97,7 +105,7 @@ func (s *server) mountLeader() {
 	s.routes.add(string(Leader), looks(Viewer).ofAnyFleet().orPreviewToken(always).onDashboard(), None{}, func(mux *http.ServeMux) {
 		rpc.Handle(mux, string(Leader), func(context.Context, None) (Leadership, error) {
 			leader, leading := s.Controller.Leader()
-			return Leadership{leader, leading}, nil
+			return Leadership{Leader: leader, Leading: leading, Unconfirmed: leading && !s.Controller.Confirmed()}, nil
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/dashboard"
+	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -22,6 +23,8 @@ import (
 // fleet.ErrNotLeader on a standby, and with fleet.ErrUnknown for a wrong name.
 type Controller interface {
 	Leader() (leader cluster.Leader, leading bool)
+	// Confirmed reports whether this controller leads, and the store shows that no other can have taken over.
+	Confirmed() bool
 	// Update swaps a fleet's record for what change makes of it. Change may run
 	// more than once, and gets a fleet that does not exist if there is none. A
 	// deletion under way is waited out first.
@@ -33,6 +36,8 @@ type Controller interface {
 	Status(ctx context.Context, name string, known uint64) (fleet.Status, error)
 	// DryRun says how far a release has been rehearsed. That goes on only while the request is repeated.
 	DryRun(name, request string, release fleet.Release) (fleet.DryRun, error)
+	// TryRollback tries the target of a plan on the schema and data that cells have now. It takes a few seconds at most.
+	TryRollback(ctx context.Context, name string, plan fleet.RollbackPlan) (fleet.RollbackTrial, error)
 	// Events and Record take an empty name for the cluster's own events.
 	Events(ctx context.Context, name string, after uint64) ([]fleet.Event, error)
 	// Record returns once the event is in the store. One that repeats an earlier event's Call is not added again.
@@ -43,6 +48,8 @@ type Controller interface {
 	// Holders wakes the fleet if it sleeps. If some ranges are named, it may leave out the rest.
 	// With a cellops.Damaged it still returns the other ranges.
 	Holders(ctx context.Context, name string, only ...keyspace.Range) (map[keyspace.Range]lease.Node, error)
+	// Restorer returns what runs a fleet's restores.
+	Restorer(name string) (*restorer.Restorer, error)
 }
 
 // Config is what a server is made of.
@@ -51,6 +58,8 @@ type Config struct {
 	Cluster    cluster.Config
 	// Bucket is the whole of the cluster's store.
 	Bucket bucket.Bucket
+	// Issuer, unless nil, is asked whether a preview could get credentials before one is created.
+	Issuer bucket.Issuer
 }
 
 type server struct {
@@ -100,6 +109,7 @@ func newServer(c Config) *server {
 	s.mountCells()
 	s.mountHistory()
 	s.mountPurge()
+	s.mountMigration()
 	s.mountBackup()
 	s.mountLogs()
 	s.mountTokens()

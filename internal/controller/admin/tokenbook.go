@@ -22,6 +22,8 @@ const (
 	// The leader's copy can differ from the store only by a write whose answer was lost, or a deposed leader's last.
 	rereadTokensEvery  = 10 * time.Second
 	readTokensPatience = 10 * time.Second
+	// A leader whose term has lapsed waits so long for the store, before it goes by its copy.
+	doubtPatience = 3 * time.Second
 )
 
 // tokenBook is the leader's copy of the tokens, so that they work while the store is away.
@@ -36,6 +38,8 @@ type tokenBook struct {
 	epoch  uint64
 	known  record.Record[[]Token]
 	byHash map[string]liveToken
+	// unanswered is when the store last failed to answer a leader in doubt.
+	unanswered time.Time
 }
 
 type liveToken struct {
@@ -96,10 +100,32 @@ func (s *server) findToken(ctx context.Context, hash string) (Token, context.Con
 		}
 		found, _ = s.tokens.find(leader.Epoch, hash)
 	}
+	if found.Name != "" && !s.Controller.Confirmed() {
+		s.rereadTokensInDoubt(ctx)
+		found, _ = s.tokens.find(leader.Epoch, hash)
+	}
 	if found.Name == "" {
 		return Token{}, nil, errUnauthorized
 	}
 	return found.Token, found.valid, nil
+}
+
+// rereadTokensInDoubt looks for what a successor may have revoked. Tokens must work in an
+// outage of the store too, so after a failure the copy stands for a while, and no call waits.
+func (s *server) rereadTokensInDoubt(ctx context.Context) {
+	s.tokens.mu.Lock()
+	unanswered := s.tokens.unanswered
+	s.tokens.mu.Unlock()
+	if time.Since(unanswered) < rereadTokensEvery {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), doubtPatience)
+	defer cancel()
+	if _, err := s.readTokens(ctx); err != nil {
+		s.tokens.mu.Lock()
+		defer s.tokens.mu.Unlock()
+		s.tokens.unanswered = time.Now()
+	}
 }
 
 func (s *server) readTokens(ctx context.Context) (record.Record[[]Token], error) {
@@ -130,6 +156,9 @@ func (s *server) changeTokens(ctx context.Context, change func([]Token) ([]Token
 		next, err := change(current.Value)
 		switch {
 		case err == nil && !slices.Equal(next, current.Value):
+			if err := s.record(ctx, deedOf(ctx)); err != nil {
+				return err
+			}
 			current, err = record.Swap(ctx, s.store, tokensKey, current, next)
 			if s.tokens.adopt(0, current); !errors.Is(err, record.ErrConflict) {
 				return err

@@ -30,7 +30,7 @@ func (c *Client) Watch(ctx context.Context, q StatusQuery, see func(fleet.Status
 // are gone. It fails if the release is judged bad or superseded. If the deploy asked
 // for a rollback on failure, it first waits for that.
 func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (last fleet.Status, err error) {
-	deleted := fmt.Errorf("%s was deleted", r.Fleet)
+	deleted := EndingSuperseded.Because(fmt.Errorf("%s was deleted", r.Fleet))
 	err = c.Watch(ctx, StatusQuery{Ref: Ref{r.Fleet}, Pin: Pin{r.ID}, Brief: true}, func(status fleet.Status) (bool, error) {
 		last = status
 		see(status)
@@ -58,13 +58,13 @@ func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (
 func conclude(history []Release, number int, status fleet.Status) (done bool, err error) {
 	i := slices.IndexFunc(history, func(r Release) bool { return r.Release == number })
 	if i < 0 || history[i].Outcome == Superseded {
-		return true, fmt.Errorf("release %d was superseded by release %d", number, history[len(history)-1].Release)
+		return true, EndingSuperseded.Because(fmt.Errorf("release %d was superseded by release %d", number, history[len(history)-1].Release))
 	}
 	release, earlier, later := history[i], history[:i], history[i+1:]
 	if release.Outcome != Bad {
 		return release.Outcome == Completed, nil
 	}
-	err = fmt.Errorf("release %d was judged bad: %s", number, release.Verdict)
+	err = EndingVerdict.Because(fmt.Errorf("release %d was judged bad: %s", number, release.Verdict))
 	canGoBack := slices.ContainsFunc(earlier, func(r Release) bool { return r.Outcome == Completed })
 	switch {
 	case !release.RollbackOnFailure || !canGoBack:

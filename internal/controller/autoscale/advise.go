@@ -36,7 +36,7 @@ func (a Advisor) Next(o *observe.Fleet) Advisor {
 		// The size in the record stands until the load says otherwise, however many nodes happen to be up.
 		found, serving = nil, f.Progress.Size
 	}
-	a.scaler.Zone = largestZone(o.Hosts)
+	a.scaler.Zone, a.scaler.Grace = largestZone(o.Hosts), f.Newest().Config.Limits.Grace
 	a.scaler, a.Recommendation = a.scaler.Next(o.Now, f.Spec, serving, found)
 
 	// A move stands until it is made, so that its target's copying is not wasted.

@@ -41,11 +41,13 @@ func (s Sample) cpu() float64 {
 	return float64(s.After.Usage.CPU-s.Before.Usage.CPU) / float64(s.interval()) / s.After.Usage.Cores
 }
 
+// memory is the share that the node's load takes of what its program leaves. More nodes would not lessen the program's own.
 func (s Sample) memory() float64 {
-	if s.After.Usage.MemoryLimit <= 0 {
+	usage := s.After.Usage
+	if usage.MemoryLimit <= 0 {
 		return 0
 	}
-	return float64(s.After.Usage.MemoryBytes) / float64(s.After.Usage.MemoryLimit)
+	return float64(max(usage.MemoryBytes-usage.ProgramBytes, 0)) / float64(usage.MemoryForLoad())
 }
 
 func (s Sample) requests() float64 {
@@ -58,4 +60,12 @@ func (s Sample) pressure(aim time.Duration) float64 {
 	shed := float64(s.After.Usage.Shed - s.Before.Usage.Shed)
 	waited := float64(s.After.Usage.QueueTime-s.Before.Usage.QueueTime) / max(s.requests(), 1)
 	return max(waited/float64(aim), shed/max(shed+s.requests(), 1)/tolerableShed)
+}
+
+// oldestTask is how long the fleet's oldest task has been running, or zero if none is.
+func oldestTask(samples []Sample) (age time.Duration) {
+	for _, s := range samples {
+		age = max(age, s.After.Traffic.OldestTask)
+	}
+	return age
 }

@@ -34,7 +34,9 @@ type Recommendation struct {
 // so will not shrink the fleet for a whole ShrinkAfter.
 type Scaler struct {
 	// Zone is the share of the fleet that one zone's loss would take, or zero.
-	Zone    float64
+	Zone float64
+	// Grace is how long a task may go on after its cell has moved.
+	Grace   time.Duration
 	current Recommendation
 	// nodes and load are as of the last complete samples.
 	nodes     int
@@ -44,6 +46,8 @@ type Scaler struct {
 	short, queued, ample streak
 	// peak is the largest size that the ample streak has needed.
 	peak Recommendation
+	// longTasks says that a task has outlasted Grace during the ample streak, and heldByTasks that a shrink is due and waits.
+	longTasks, heldByTasks bool
 	// A node last queued at queueRate requests a second. That matters until queueUntil.
 	queueRate  float64
 	queueUntil time.Duration
@@ -123,7 +127,7 @@ func (s Scaler) Next(now time.Duration, spec fleet.Spec, nodes int, samples []Sa
 	s.growForLoad(now, spec.Autoscale, latest)
 	queueing := s.growForQueues(now, spec.Autoscale, samples)
 	s.current = bounded(s.current, spec.Nodes)
-	s.shrink(now, spec.Autoscale, queueing)
+	s.shrink(now, spec.Autoscale, queueing, oldestTask(samples))
 	s.current = bounded(s.current, spec.Nodes)
 	return s, s.explained(spec.Nodes, true)
 }
@@ -152,7 +156,7 @@ func (s *Scaler) growForQueues(now time.Duration, aim fleet.Autoscale, samples [
 	return pressure > 1
 }
 
-func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool) {
+func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool, oldestTask time.Duration) {
 	need := s.load.need(aim, shrinkMargin, s.Zone)
 	if now < s.queueUntil && s.queueRate > 0 {
 		if size := wholeNodes(shrinkMargin * s.load.rate / s.queueRate); size > need.Size {
@@ -166,7 +170,13 @@ func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool) {
 	if need.Size == s.current.Size {
 		s.current = need
 	}
-	if s.ample.extend(ample, now) < aim.ShrinkAfter || !ample {
+	s.longTasks = s.ample.on && s.longTasks || oldestTask > s.Grace
+	overdue := s.ample.extend(ample, now) - aim.ShrinkAfter
+	due := ample && overdue >= 0
+	// Tasks that began after the shrink fell due do not hold it, or a stream of short ones would for ever.
+	// They have the grace, unless the fleet has shown that its tasks need longer.
+	s.heldByTasks = due && oldestTask > 0 && (oldestTask >= overdue || s.longTasks)
+	if !due || s.heldByTasks {
 		return
 	}
 	if half := (s.current.Size + 1) / 2; s.peak.Size < half {
@@ -195,6 +205,8 @@ func (s Scaler) explained(limits fleet.Nodes, sampled bool) Recommendation {
 		r.Reason = "nodes.min equals nodes.max"
 	case !sampled:
 		r.Reason += "; waiting for a fresh sample from every node"
+	case s.heldByTasks && r.Size > limits.Min:
+		r.Reason = "shrinks once running tasks have ended: " + s.peak.Reason
 	case s.ample.on && r.Size > limits.Min:
 		r.Reason = fmt.Sprintf("shrinks once fewer nodes have been enough for autoscale.shrinkAfter: %s", s.peak.Reason)
 	case s.ample.on:

@@ -14,7 +14,7 @@ type Cause int
 // The causes.
 const (
 	Blameless   Cause = iota // It was not needed, or fell silent along with its host.
-	Interrupted              // Its start was cut short from outside.
+	Interrupted              // Its start was cut short from outside, or had no answer.
 	Refused                  // Its host would not start it. The program may be missing, or the disk full.
 	Stillborn                // It exited before its first report.
 	Unready                  // It ran, and never reported.
@@ -118,6 +118,9 @@ type Line struct {
 	Move bool
 }
 
+// InLoop reports whether more of the line have died young in a row than one bad cell, or chance, explains.
+func (l Line) InLoop() bool { return l.Strikes > strikesAllowed }
+
 // Charges is what a record comes to.
 type Charges struct {
 	Releases map[int]Release
@@ -127,10 +130,27 @@ type Charges struct {
 	Rebuffs map[string]int
 }
 
+// refusals has the time of each host's last refusal that counted against each release.
+type refusals map[placement]time.Duration
+
+type placement struct {
+	host    string
+	release int
+}
+
+// repeats reports whether a start was under way when its host refused another of the release. A fault of the
+// host's own fails all such starts together, so they say no more about the release than one does.
+func (r refusals) repeats(l Loss) bool {
+	last, known := r[placement{l.Host, l.Release}]
+	// Safeguard: a host's refusals of concurrent starts count once.
+	return l.Cause == Refused && known && l.At-l.Age <= last
+}
+
 // Charges sums up the record. A failed start stops counting against its release once another
 // node of it is ready, and against its host once a new release is deployed.
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
 	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}}
+	refused := refusals{}
 	for _, l := range r {
 		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
 		if l.Age < rule.young {
@@ -139,11 +159,15 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 		if rule.young > 0 {
 			c.Lines[l.Line] = Line{line.Strikes, line.Strikes%rule.tries == 0}
 		}
-		if rule.crash || line.Strikes > strikesAllowed {
+		if rule.crash || line.InLoop() {
 			release.Crashes, release.Crashing = release.Crashes+1, release.Crashing.with(l, true)
 		}
 		if l.At > ready[l.Release] {
-			release.Misstarts, release.StartFailures = release.Misstarts.with(l, rule.misstart), release.StartFailures.with(l, rule.fatal)
+			counts := rule.misstart && !refused.repeats(l)
+			if counts && l.Cause == Refused {
+				refused[placement{l.Host, l.Release}] = l.At
+			}
+			release.Misstarts, release.StartFailures = release.Misstarts.with(l, counts), release.StartFailures.with(l, rule.fatal)
 		}
 		if l.At > deployed || !rule.misstart {
 			host = Host{host.Shunned.with(l, rule.shun), host.Doubted.with(l, rule.doubt)}

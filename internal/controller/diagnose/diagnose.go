@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // Fleet is what was observed, with its diagnosis.
@@ -16,12 +17,19 @@ type Fleet struct {
 	*observe.Fleet
 	// Hosts, Nodes and Holders are in order of name.
 	Hosts          []Host
-	Nodes, Holders []*Node
-	Charges        blame.Charges
+	Nodes, Holders Nodes
+	// Newest is the release that the fleet is to run.
+	Newest  fleet.Release
+	Charges blame.Charges
 	// Serving counts the holders that are not gone.
 	Serving int
+	// Arriving counts the empty nodes that are being given ranges, or may have been since their last report.
+	Arriving int
 	// InService counts the hosts that are not drained, and Absent those of them that are silent.
 	InService, Absent int
+	// LeavesFlood says that a rollback is taking cells from a release which cannot keep up with saving. That
+	// may well be the release's own doing, and then it slows every node's saves until its last cell has left.
+	LeavesFlood bool
 	// Widespread is when most holders were last in trouble at once.
 	Widespread time.Duration
 
@@ -32,34 +40,43 @@ type Fleet struct {
 // Of diagnoses a fleet. Widespread is that of the last diagnosis.
 func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	d := &Fleet{
-		Fleet: o, Hosts: make([]Host, len(o.Hosts)), Nodes: make([]*Node, len(o.Nodes)), Widespread: widespread,
+		Fleet: o, Hosts: make([]Host, len(o.Hosts)), Nodes: make([]*Node, len(o.Nodes)), Widespread: widespread, Newest: o.Record.Newest(),
 		Charges: o.Losses.Charges(o.Now, o.Deployed, o.Ready),
 		hosts:   make(map[string]*Host, len(o.Hosts)), nodes: make(map[string]*Node, len(o.Nodes)),
 	}
 	for i, h := range o.Hosts {
 		d.Hosts[i], d.hosts[h.Name] = d.host(h), &d.Hosts[i]
-		if !h.Drained {
-			if d.InService++; h.Silent > 0 {
-				d.Absent++
-			}
+		if h.Drained {
+			continue
+		}
+		d.InService++
+		if h.Silent > 0 {
+			d.Absent++
 		}
 	}
 	nodes := make([]Node, len(o.Nodes))
 	for i, seen := range o.Nodes {
 		n := &nodes[i]
 		*n = Node{Node: seen, On: d.Host(seen.Host), Answers: seen.Report != nil && !seen.Garbled && o.Since(seen.SilentSince) < timing.NoAnswer}
-		if d.Nodes[i], d.nodes[n.Name] = n, n; n.Holds() {
+		d.Nodes[i], d.nodes[n.Name] = n, n
+		if n.Holds() {
 			d.Holders = append(d.Holders, n)
 		}
-		if !n.Gone() {
-			if n.On.Own++; n.Holds() {
-				n.On.Holders, d.Serving = n.On.Holders+1, d.Serving+1
-			}
+		if n.Gone() {
+			continue
+		}
+		n.On.Own++
+		if n.Holds() {
+			n.On.Holders++
+			d.Serving++
+		} else if !n.Current() {
+			d.Arriving++
 		}
 	}
 	if o.Surveyed {
 		d.Widespread = d.widespread()
 	}
+	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
 	for _, n := range d.Nodes {
 		n.State, n.Symptom = d.state(n)
 	}
@@ -100,26 +117,44 @@ func (d *Fleet) widespread() time.Duration {
 	return d.Now
 }
 
+// floods reports whether a holder's cells must move to reach the newest release, and its own has lately been behind with saving.
+// In a flood each node's lag comes and goes, as it refuses writes and takes them again.
+func (d *Fleet) floods(n *Node) bool {
+	lagged := d.Lagged[n.Release]
+	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing()
+}
+
+// replacing reports whether the newest release is on its way to replace the others.
+func (d *Fleet) replacing() bool {
+	return !d.Record.Paused && d.Record.Progress.Verdict(d.Newest.Number) == ""
+}
+
 // Broken reports whether a release is known to be bad or not to run, and a later one is on its way to replace it.
 func (d *Fleet) Broken(number int) bool {
-	f := &d.Record
-	if newest := f.Newest().Number; number >= newest || f.Paused || f.Progress.Verdict(newest) != "" {
+	if number >= d.Newest.Number || !d.replacing() {
 		return false
 	}
-	release, _ := f.Release(number)
+	release, _ := d.Record.Release(number)
 	return release.Verdict != "" || d.CannotRun(number)
 }
 
 // CannotRun reports whether a release's nodes keep crashing, or failing to start.
 func (d *Fleet) CannotRun(number int) bool {
-	charges := d.Charges.Releases[number]
-	return charges.Crashing.Count >= timing.Crashes || charges.Misstarts.Count >= timing.Misstarts
+	return d.Charges.Releases[number].Crashing.Count >= timing.Crashes || d.CannotStart(number)
 }
+
+// CannotStart reports whether a release's nodes keep failing to start.
+func (d *Fleet) CannotStart(number int) bool {
+	return d.Charges.Releases[number].Misstarts.Count >= timing.Misstarts
+}
+
+// KeepsDying reports whether a holder has exited, as the last of several in a row that died young with the same ranges.
+func (d *Fleet) KeepsDying(n *Node) bool { return n.Exited != 0 && d.Charges.Lines[n.Line].InLoop() }
 
 // CannotKeep reports whether a holder's release cannot keep a node up for its cells. One that is only silent or cannot save may
 // be up, and shows nothing of the kind, unless its release no longer starts, its line keeps hanging, or its replacement has died.
 func (d *Fleet) CannotKeep(n *Node) bool {
-	if cannotRun := d.CannotRun(n.Release); !cannotRun || n.Exited != 0 || d.Charges.Releases[n.Release].Misstarts.Count >= timing.Misstarts {
+	if cannotRun := d.CannotRun(n.Release); !cannotRun || n.Exited != 0 || d.CannotStart(n.Release) {
 		return cannotRun
 	}
 	return slices.ContainsFunc(d.Losses, func(l blame.Loss) bool {

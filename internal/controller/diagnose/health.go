@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -56,7 +57,10 @@ func (d *Fleet) Health() (fleet.Health, []string) {
 			working, succeeding = true, succeeding || lately
 		}
 	}
-	problems := slices.Concat(damage, outages, lesser)
+	if load := d.Record.Loading; load != nil {
+		lesser = slices.Insert(lesser, 0, "timers and mail wait for the restore of backup "+load.Backup)
+	}
+	problems := slices.Concat(damage, outages, d.appProblems(), lesser)
 	if more := len(problems) - mostProblems; more > 0 {
 		problems = append(problems[:mostProblems], fmt.Sprintf("and %d more", more))
 	}
@@ -71,6 +75,28 @@ func (d *Fleet) Health() (fleet.Health, []string) {
 		return fleet.Down, problems
 	}
 	return fleet.Degraded, problems
+}
+
+// appProblems says how the app fails users on nodes that are up.
+func (d *Fleet) appProblems() (problems []string) {
+	var recent, refusals evidence.Share
+	var exposed bool
+	newest := d.Record.Newest().Number
+	for _, n := range d.Holders {
+		recent, exposed = recent.Plus(n.Recent()), exposed || n.Release == newest
+		refusals = refusals.Plus(n.Refusals.Recent())
+	}
+	tooMany := func(s evidence.Share) bool { return s.Hits >= timing.Failing && s.Rate() > timing.FailingShare }
+	if tooMany(refusals) {
+		problems = append(problems, fmt.Sprintf("%d of %d recent requests were refused for lack of capacity", refusals.Hits, refusals.Of))
+	}
+	if tooMany(recent) {
+		problems = append(problems, fmt.Sprintf("%d of %d recent requests failed", recent.Hits, recent.Of))
+	}
+	if exposed && d.Record.Progress.Verdict(newest) != "" {
+		problems = append(problems, fmt.Sprintf("release %d was judged bad, and still serves cells", newest))
+	}
+	return problems
 }
 
 // Shown is the node's state as people are told it.

@@ -50,25 +50,58 @@ const (
 	confinedReserve = 10
 )
 
-// Refusal says why the host cannot run one more node, or is empty. A drained host can, if it must.
-func (h *Host) Refusal(confined bool) string {
+// Objection is why a host cannot take a node.
+type Objection int
+
+// The objections. Host.Objection never gives the last three, which hold only for some nodes.
+const (
+	NoObjection Objection = iota
+	DoesNotAnswer
+	CannotConfine
+	FailedToStart
+	Full
+	ShortOfMemory
+	ShortOfDisk
+	IsDrained
+	NoMemoryForCells
+	NoDiskForCells
+)
+
+// String returns what follows the host's name in a sentence.
+func (o Objection) String() string {
+	return [...]string{
+		NoObjection:      "has room",
+		DoesNotAnswer:    "does not answer",
+		CannotConfine:    "cannot confine a preview",
+		FailedToStart:    "has just failed to start a node",
+		Full:             "runs as many nodes as it may",
+		ShortOfMemory:    "is short of memory",
+		ShortOfDisk:      "is short of disk",
+		IsDrained:        "is drained",
+		NoMemoryForCells: "has too little memory for the cells",
+		NoDiskForCells:   "has too little disk for the cells",
+	}[o]
+}
+
+// Objection says why the host cannot run one more node. A drained host can, if it must.
+func (h *Host) Objection(confined bool) Objection {
 	memory, full := int64(observe.NodeMemory), h.MaxNodes > 0 && h.Trusted >= h.MaxNodes
 	if confined {
 		memory, full = max(memory, h.MemoryBytes/confinedReserve), false
 	}
 	switch {
 	case h.State == Silent:
-		return "does not answer"
+		return DoesNotAnswer
 	case confined && h.CannotConfine != "":
-		return "cannot confine a preview: " + h.CannotConfine
+		return CannotConfine
 	case h.State == Shunned:
-		return "has just failed to start a node"
+		return FailedToStart
 	case full:
-		return "runs as many nodes as it may"
+		return Full
 	case h.MemoryBytes > 0 && h.MemoryFree < memory:
-		return "is short of memory"
+		return ShortOfMemory
 	case h.DiskFree > 0 && h.DiskFree < leastDisk:
-		return "is short of disk"
+		return ShortOfDisk
 	}
-	return ""
+	return NoObjection
 }

@@ -17,7 +17,7 @@ import (
 //
 // A node begins Unwell, since it has yet to report. It turns Suspect and then Lost as a symptom
 // lasts, and goes back if the symptom ends before the planner has given it up. Lost is only a
-// diagnosis: plan/giveup.go gives up a holder once it has a taker, and any other node at once. One that never started is only removed.
+// diagnosis: plan/repair gives up a holder once it has a taker, and any other node at once. One that never started is only removed.
 type State int
 
 // The states of a node.
@@ -166,6 +166,6 @@ func (n *Node) cannotHand() bool {
 
 // AtRest reports whether no move of the node's ranges may be going on. One that is finishing its tasks reports nothing else.
 func (n *Node) AtRest() bool {
-	still := n.Report != nil && n.Report.Storage.Moving == 0
+	still := n.Report != nil && n.Report.Storage.Moving == 0 && n.Report.Storage.Abandoned == 0
 	return n.Current() && still || n.Finishing != 0
 }

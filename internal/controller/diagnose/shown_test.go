@@ -23,3 +23,12 @@ func TestAHolderIsNotCalledWellUntilItHasBeenHeard(t *testing.T) {
 		t.Errorf("heard, it is %s, and the fleet %s", d.Shown(holder), health)
 	}
 }
+
+func TestAFleetWhoseTimersWaitForABackupIsNotHealthy(t *testing.T) {
+	holder := &observe.Node{Ranges: []keyspace.Range{keyspace.Root}, Report: &control.Report{}}
+	d := &Fleet{Fleet: &observe.Fleet{Surveyed: true}, Holders: []*Node{{Node: holder}}}
+	d.Record.Releases, d.Record.Loading = []fleet.Release{{Number: 1}}, &fleet.Load{Backup: "b1"}
+	if health, problems := d.Health(); health != fleet.Degraded || len(problems) != 1 {
+		t.Errorf("it is %s, with the problems %q", health, problems)
+	}
+}

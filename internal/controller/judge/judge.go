@@ -2,6 +2,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -52,6 +53,8 @@ type Case struct {
 	Trial               *Trial
 	New                 Tally
 	Charges, OldCharges blame.Release
+	// EarlierCrashes counts those that earlier leaders have put up with.
+	EarlierCrashes int
 	// Ready says that some node of the new release has reported.
 	Ready bool
 	// Unready names a node that has had its time to become ready, if there is one.
@@ -118,7 +121,7 @@ func Judge(c Case, limits fleet.Thresholds) Finding {
 		worst = worst.or(Finding{Outcome: Bad, Reason: "checks: " + c.FailedCheck})
 	}
 	if c.Trial != nil {
-		worst = worst.or(c.migrations()).or(c.invariants()).or(c.series(limits)).or(c.memory())
+		worst = worst.or(c.migrations()).or(c.invariants()).or(c.series(limits)).or(c.memory()).or(c.overload())
 	}
 	return worst
 }
@@ -134,10 +137,16 @@ func (c Case) readiness(limits fleet.Thresholds) Finding {
 	return Finding{}
 }
 
-func (c Case) crashes(limits fleet.Thresholds) Finding {
+// StandingCrashes counts the crashes that are held against the new release.
+func (c Case) StandingCrashes() int {
 	// A cell that crashes the old release as well goes on crashing once it has moved.
-	if c.Charges.Crashes > limits.Crashes+2*c.OldCharges.Crashing.Count {
-		return Finding{Outcome: Bad, Reason: fmt.Sprintf("crashes: %d so far; %s", c.Charges.Crashes, c.Charges.Crashing.What)}
+	return c.EarlierCrashes + max(c.Charges.Crashes-2*c.OldCharges.Crashing.Count, 0)
+}
+
+func (c Case) crashes(limits fleet.Thresholds) Finding {
+	if c.StandingCrashes() > limits.Crashes {
+		what := cmp.Or(c.Charges.Crashing.What, "an earlier leader saw them")
+		return Finding{Outcome: Bad, Reason: fmt.Sprintf("crashes: %d so far; %s", c.EarlierCrashes+c.Charges.Crashes, what)}
 	}
 	return Finding{}
 }

@@ -45,7 +45,8 @@ func (r reading) paceTo(later reading) float64 {
 
 func (g growth) with(r *control.Report) growth {
 	now := reading{r.Uptime, min(max(r.Usage.MemoryBytes, 0), 1<<50)}
-	if g.now, g.limit = now, r.Usage.MemoryLimit; g.limit <= 0 || now.bytes <= g.limit {
+	g.now, g.limit = now, r.Usage.MemoryLimit
+	if g.limit <= 0 || now.bytes <= g.limit {
 		g.overSince = 0
 	} else if g.overSince == 0 {
 		g.overSince = now.at

@@ -54,25 +54,25 @@ func word(f control.Failure) string {
 	return "errors"
 }
 
-// tossAlarms bounds the chance that Tossed finds against a release that is no likelier to fail than the old one.
-const tossAlarms = FalseAlarms / 100
+// intermittentAlarms bounds the chance that Intermittent finds against a release that is no likelier to fail than the old one.
+const intermittentAlarms = FalseAlarms / 100
 
-// Tossed judges a release by the runs for which a coin picked the release, on all holders together. If neither
+// Intermittent judges a release by the runs for which a coin picked the release, on all holders together. If neither
 // release is the worse, each failure falls to the new one with a chance of a half, whatever the world does meanwhile.
-func Tossed(reports []*control.Rehearsal, limits fleet.Thresholds) Finding {
+func Intermittent(reports []*control.Rehearsal, limits fleet.Thresholds) Finding {
 	var onNew, onOld evidence.Share
 	var last control.Failure
 	for _, r := range reports {
-		onNew = evidence.Share{Hits: onNew.Hits + r.Tosses.New.Hits, Of: onNew.Of + r.Tosses.New.Of}
-		onOld = evidence.Share{Hits: onOld.Hits + r.Tosses.Old.Hits, Of: onOld.Of + r.Tosses.Old.Of}
-		last = cmp.Or(last, r.Tosses.Last)
+		onNew = evidence.Share{Hits: onNew.Hits + r.RandomRuns.New.Hits, Of: onNew.Of + r.RandomRuns.New.Of}
+		onOld = evidence.Share{Hits: onOld.Hits + r.RandomRuns.Old.Hits, Of: onOld.Of + r.RandomRuns.Old.Of}
+		last = cmp.Or(last, r.RandomRuns.Last)
 	}
 	var e float64
 	bets := [...]float64{0.7, 0.85, 0.97} // Each is a part of the failures that falls to the new release.
 	for _, part := range bets {
 		e += math.Exp(float64(onNew.Hits)*math.Log(2*part)+float64(onOld.Hits)*math.Log(2*(1-part))) / float64(len(bets))
 	}
-	if e < 1/tossAlarms || onNew.Rate() <= onOld.Rate()+slack(limits, last.Fault == control.FaultRejection) {
+	if e < 1/intermittentAlarms || onNew.Rate() <= onOld.Rate()+slack(limits, last.Fault == control.FaultRejection) {
 		return Finding{}
 	}
 	return Finding{Outcome: Bad, Reason: fmt.Sprintf("%s: rehearsal failed now and then, for %d of %d calls such as %s, against %d of %d on the old release%s",

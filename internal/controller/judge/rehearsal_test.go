@@ -8,16 +8,16 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// tossesUntilVerdict looks after every run of one holder's worth, and returns zero if there was no verdict.
-func tossesUntilVerdict(random *rand.Rand, fails func(run int, onNew bool) bool) int {
-	r := &control.Rehearsal{Tosses: control.Tosses{Last: control.Failure{Fault: control.FaultError, Route: "GET /"}}}
+// runsUntilVerdict looks after every run of one holder's worth, and returns zero if there was no verdict.
+func runsUntilVerdict(random *rand.Rand, fails func(run int, onNew bool) bool) int {
+	r := &control.Rehearsal{RandomRuns: control.RandomRuns{Last: control.Failure{Fault: control.FaultError, Route: "GET /"}}}
 	for run := 1; run <= 1200; run++ {
-		onNew, side := random.IntN(2) == 0, &r.Tosses.Old
+		onNew, side := random.IntN(2) == 0, &r.RandomRuns.Old
 		if onNew {
-			side = &r.Tosses.New
+			side = &r.RandomRuns.New
 		}
 		if side.Of++; fails(run, onNew) {
-			if side.Hits++; Tossed([]*control.Rehearsal{r}, fleet.DefaultSpec().Rollout.Thresholds).Outcome == Bad {
+			if side.Hits++; Intermittent([]*control.Rehearsal{r}, fleet.DefaultSpec().Rollout.Thresholds).Outcome == Bad {
 				return run
 			}
 		}
@@ -25,7 +25,7 @@ func tossesUntilVerdict(random *rand.Rand, fails func(run int, onNew bool) bool)
 	return 0
 }
 
-func TestTossesTellAReleaseThatFailsNowAndThenFromNoise(t *testing.T) {
+func TestRandomRunsTellAReleaseThatFailsNowAndThenFromNoise(t *testing.T) {
 	const rehearsals = 500
 	random := rand.New(rand.NewPCG(1, 13))
 	rates := func(old, next float64) func(int, bool) bool {
@@ -49,7 +49,7 @@ func TestTossesTellAReleaseThatFailsNowAndThenFromNoise(t *testing.T) {
 	} {
 		stopped := 0
 		for range rehearsals {
-			stopped += min(tossesUntilVerdict(random, c.fails), 1)
+			stopped += min(runsUntilVerdict(random, c.fails), 1)
 		}
 		if t.Logf("%s: %d of %d stopped", c.name, stopped, rehearsals); stopped < c.least || stopped > c.most {
 			t.Fail()

@@ -18,8 +18,6 @@ const slice = 250 * time.Millisecond
 type Trial struct {
 	New, Old int
 	Pardons  int
-	// OldSeen says that a node of the old release has given evidence.
-	OldSeen bool
 
 	// lines has the kinds of work, and then the routes in the order in which they were heard of.
 	lines []*line
@@ -30,16 +28,22 @@ type Trial struct {
 	swollen       bool
 	// oldScripts and newScripts tell a migration that has been repaired in place.
 	oldScripts, newScripts []migration.Digest
+	// oldSeen says that a node of the old release has given evidence.
+	oldSeen bool
+	// noneInherited says that an earlier leader began the trial, and saved no baseline.
+	noneInherited bool
+	overload      overload
 	// The open slice began at opened. now is the time of the last report, and the old release was heard from oldFrom to oldUntil.
 	opened, now, oldFrom, oldUntil time.Duration
 }
 
 // source is what is kept of one node.
 type source struct {
-	release int
-	version uint64
-	counts  map[evidence.Key]evidence.Counts
-	memory  growth
+	release  int
+	version  uint64
+	counts   map[evidence.Key]evidence.Counts
+	memory   growth
+	workload workload
 }
 
 // NewTrial begins a trial. Old is zero if there is no release to compare with.
@@ -54,6 +58,7 @@ func NewTrial(release, old int) *Trial {
 // Pardon forgets all that the new release has done so far.
 func (t *Trial) Pardon(pardons int) {
 	t.Pardons = pardons
+	t.overload.lasted, t.overload.present = 0, effort{}
 	for _, l := range t.lines {
 		*l = line{key: l.key, kind: l.kind, old: l.old, stuck: l.stuck}
 	}
@@ -106,7 +111,8 @@ func (s *source) leave(t *Trial) {
 
 // Add takes in a report that has evidence.
 func (t *Trial) Add(node string, release int, r *control.Report, now time.Duration, limits fleet.Thresholds) {
-	if t.now = now; now-t.opened >= slice {
+	t.now = now
+	if now-t.opened >= slice {
 		t.closeSlice(limits)
 	}
 	s, heard := t.nodes[node]
@@ -117,11 +123,13 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 		s.leave(t)
 	}
 	s.release, s.version, s.memory = release, r.Evidence.Version, s.memory.with(r)
+	t.addEffort(s, r)
 	if release == t.Old {
-		if t.oldUntil = now; !t.OldSeen {
+		t.oldUntil = now
+		if !t.oldSeen {
 			t.oldFrom = now
 		}
-		t.OldSeen, t.oldMigrations, t.oldScripts = true, r.Evidence.Migrations, r.Migrations.Scripts
+		t.oldSeen, t.oldMigrations, t.oldScripts = true, r.Evidence.Migrations, r.Migrations.Scripts
 		t.swollen = t.swollen || s.memory.finding(node).Outcome == Bad
 	} else {
 		t.newScripts = r.Migrations.Scripts
@@ -134,7 +142,8 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 		}
 		before := s.counts[l.key]
 		more := series.Since(before)
-		switch s.counts[l.key], more.Stuck = series.Counts, 0; {
+		s.counts[l.key], more.Stuck = series.Counts, 0
+		switch {
 		case release == t.Old:
 			l.old.add(more, heard)
 		case heard || t.Pardons == 0: // What a release did before it was pardoned must not count against it again.
@@ -155,6 +164,7 @@ func (t *Trial) closeSlice(limits fleet.Thresholds) {
 		l.held, l.open = l.open, evidence.Counts{}
 		l.old.moveOn()
 	}
+	t.weighOverload(t.now-t.opened, limits)
 	t.opened = t.now
 }
 

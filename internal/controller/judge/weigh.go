@@ -170,9 +170,11 @@ func wellAfter(well uint64, fair evidence.Share, old *baseline) uint64 {
 	return min(well+fair.Of, allClear)
 }
 
+// fewCalls is how many calls are the last few.
+const fewCalls = 8
+
 // endedBadly reports whether the old release was in trouble in its last few calls. There is no telling how much worse that has got.
 func (b *baseline) endedBadly(f evidence.Fault, slack float64) bool {
-	const fewCalls = 8
 	last := b.lastFault[f]
 	return !b.alongside() && b.since-last.at < fewCalls && last.rate > b.all.Fair(f).Rate()+slack
 }
@@ -223,10 +225,13 @@ func quantile(h evidence.Histogram, q float64) time.Duration {
 	return 0
 }
 
+// middle is the time halfway through a bucket.
+func middle(bucket int) time.Duration { return evidence.Bound(bucket) * 3 / 4 }
+
 // slowerThan places each call in the middle of its bucket.
 func slowerThan(h evidence.Histogram, limit time.Duration) (calls uint64) {
 	for i, n := range h {
-		if evidence.Bound(i)*3/4 > limit {
+		if middle(i) > limit {
 			calls += n
 		}
 	}

@@ -2,7 +2,7 @@ package observe
 
 import "sluice.dev/sluice/internal/protocol/fleet"
 
-// ahead is a rollout's step that began before its claim was saved.
+// ahead is the last of a rollout's steps that began before its claim was saved.
 type ahead struct {
 	claim          *fleet.Claim
 	release, steps int
@@ -16,10 +16,10 @@ func (o *Fleet) anticipate(claim *fleet.Claim) {
 	}
 }
 
-// over returns progress with the step, unless it has that already. If its swap is lost to an operator's, the next saves it.
+// over returns progress with the step, unless it has that already. If its own swap was lost or never begun, the next saves it.
 func (a ahead) over(p fleet.Progress) fleet.Progress {
 	if a.claim != nil && p.Rollout.Release == a.release && p.Rollout.Steps < a.steps {
-		p.Claim, p.Next, p.Rollout.Steps = a.claim, nil, a.steps
+		p.Claim, p.Rollout.Steps = a.claim, a.steps
 	}
 	return p
 }

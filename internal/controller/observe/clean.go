@@ -29,11 +29,18 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 		s.Damage = fmt.Sprintf("%.300s", s.Damage)
 	}
 	o.mask(&report.Schema.Failure)
+	if p := report.Migrate; p != nil {
+		p.Finished = slices.DeleteFunc(p.Finished, func(r keyspace.Range) bool { return !r.Valid() })
+		p.Failures = atMost(p.Failures, control.MaxFailures)
+		for i := range p.Failures {
+			o.mask(&p.Failures[i].Cell, &p.Failures[i].Cause)
+		}
+	}
 	r := report.Rehearsal
 	if r == nil {
 		return
 	}
-	o.mask(&r.Obstacle, &r.Tosses.Last.Cell, &r.Tosses.Last.Route, &r.Tosses.Last.Cause)
+	o.mask(&r.Obstacle, &r.RandomRuns.Last.Cell, &r.RandomRuns.Last.Route, &r.RandomRuns.Last.Cause)
 	r.Routes = atMost(r.Routes, control.MaxRehearsedRoutes)
 	for i := range r.Routes {
 		o.mask(&r.Routes[i].Route)

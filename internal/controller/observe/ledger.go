@@ -145,6 +145,7 @@ func (l *ledger) leased(found lease.Lease, due time.Duration, holder func(lease.
 	switch _, wanted := l.unknown[found.Range]; {
 	case !wanted:
 	// A lease may lag a mark whose heir is lost. Its holder answers for it until it moves: if that is lost too, its fencer moves it.
+	// Safeguard: a giver that answers for a lagging lease.
 	case found.Holder.Name != "" && found.Epoch+1 >= at.epoch:
 		l.assign(found.Range, holder(found.Holder), max(found.Epoch, at.epoch), false)
 	case found.Epoch >= at.epoch:
@@ -165,8 +166,8 @@ func (l *ledger) due(now, again time.Duration) []keyspace.Range {
 	return ranges
 }
 
-// strandedRanges returns the ranges that can have no holder until a damaged object is put back.
-func (o *Fleet) strandedRanges() cellops.Damaged {
+// StrandedRanges returns the ranges that can have no holder until a damaged object is put back.
+func (o *Fleet) StrandedRanges() cellops.Damaged {
 	stranded := cellops.Damaged{}
 	maps.Copy(stranded, o.ledger.damaged)
 	for _, n := range o.Nodes {
@@ -185,7 +186,7 @@ func (o *Fleet) stranded(n *Node) bool {
 }
 
 // Whole reports whether every range is served.
-func (o *Fleet) Whole() bool { return o.allButStranded() && len(o.strandedRanges()) == 0 }
+func (o *Fleet) Whole() bool { return o.allButStranded() && len(o.StrandedRanges()) == 0 }
 
 // allButStranded reports whether every other range is served.
 func (o *Fleet) allButStranded() bool {
@@ -199,7 +200,7 @@ func (n *Node) servesAll() bool { return n.Serving() && len(n.Owed) == 0 }
 // of the ranges that are stranded. It reports whether that accounts for them all.
 func (o *Fleet) HoldersOf(only []keyspace.Range) (holders map[keyspace.Range]lease.Node, stranded cellops.Damaged, complete bool) {
 	wanted := func(r keyspace.Range) bool { return len(only) == 0 || slices.ContainsFunc(only, r.Covers) }
-	holders, stranded = map[keyspace.Range]lease.Node{}, o.strandedRanges()
+	holders, stranded = map[keyspace.Range]lease.Node{}, o.StrandedRanges()
 	maps.DeleteFunc(stranded, func(r keyspace.Range, _ string) bool { return !wanted(r) })
 	if complete = o.Record.Newest().Number == 0 || o.allButStranded(); !complete && (len(only) == 0 || !o.Awake()) {
 		return holders, stranded, false

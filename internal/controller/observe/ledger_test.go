@@ -46,3 +46,15 @@ func TestLedgerAccountsForEachHashOnce(t *testing.T) {
 		})
 	})
 }
+
+// The heir reported the range and was then lost, while the lease still names the giver.
+func TestAGiverAnswersForALeaseThatLagsItsMark(t *testing.T) {
+	l := newLedger(0)
+	giver, heir := &Node{serves: map[keyspace.Range]bool{}}, &Node{serves: map[keyspace.Range]bool{}}
+	l.reported(heir, []control.Held{{Range: keyspace.Root, Epoch: 5}}, 0)
+	l.doubt(keyspace.Root, 0)
+	l.leased(lease.Lease{Range: keyspace.Root, Epoch: 4, Holder: lease.Node{Name: "giver"}}, 0, func(lease.Node) *Node { return giver })
+	if unknown := l.describe().Unknown; unknown > 0 || giver.Share != 1 {
+		t.Errorf("%d ranges are unknown, and the giver answers for %v of the key space", unknown, giver.Share)
+	}
+}

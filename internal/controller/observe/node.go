@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,9 +36,9 @@ type Node struct {
 	SilentSince time.Duration
 	Garbled     bool
 	Log         LogWatch
-	// Failed counts the requests that have failed since one Succeeded.
-	Failed    int
-	Succeeded time.Duration
+	Outcomes
+	// Refusals takes the requests that the node had no capacity for as its failures.
+	Refusals Outcomes
 	// Usage spans about timing.Sample, and Loads timing.Load.
 	Usage, Loads Pair
 	// Census is the last report that counted the cells of each range. It was asked for at censusAsked.
@@ -77,6 +78,16 @@ type Node struct {
 	// renumbered says that Release is later than the one that it started with.
 	renumbered bool
 	lookup     lookup
+	// movesBefore is the fleet's count of moves when Report was asked for, and movesAtQuestion that when the node was last asked.
+	movesBefore, movesAtQuestion int
+	// question is the nonce of the question that Report answers. The report's own is later if it came with an order's answer.
+	question uint64
+	// successor is the last node that was told to copy all of its ranges, and foretold the last that it has been told to expect.
+	successor, foretold *Node
+	// hint goes with its next question.
+	hint *lease.Node
+	// party is its part in its last order, if it reports that without being asked again.
+	party *party
 	// explained says that the last order to change the node's ranges is known to have ended.
 	explained bool
 }
@@ -89,6 +100,11 @@ func (n *Node) Fenced() bool { return n.Orders[action.Recover].Again != 0 }
 
 // Holds reports whether a lease names the node.
 func (n *Node) Holds() bool { return len(n.Ranges) > 0 }
+
+// reportsRanges reports whether the node has said that it serves a range. A lease may still name one that has handed over all it had.
+func (n *Node) reportsRanges() bool {
+	return slices.Contains(slices.Collect(maps.Values(n.serves)), true)
+}
 
 // Serving reports whether the node holds ranges and is not gone.
 func (n *Node) Serving() bool { return n.Holds() && !n.Gone() }
@@ -162,6 +178,9 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	if n.Addr, n.Host, n.Dir = p.Node.Addr, hostName, p.Dir; !p.Exited || n.Exited != 0 {
 		return
 	}
+	if n.Retiring == 0 {
+		o.raiseAlarm()
+	}
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
 	if o.news.Ended = append(o.news.Ended, n); expected || !n.ours && n.Report == nil {
@@ -176,7 +195,7 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 		cause = blame.Stillborn
 	case outside:
 		cause = blame.Killed
-	case !n.ours:
+	case !n.ours && o.Since(n.Born) < timing.Straggling: // By then, a node that the last leader fenced has ended or been given up.
 		cause = blame.Quit
 	}
 	o.lose(n, cause, "exit", fmt.Sprintf("%s no longer runs (%.300s)%s", n.Name, p.Exit, o.lastWords(n, p.LastWords)))
@@ -209,7 +228,8 @@ type LogWatch struct {
 // for its read lease begin before it is fenced.
 func (o *Fleet) Watched(n *Node) bool {
 	silent := o.Since(n.SilentSince)
-	troubled := n.Holds() && (silent >= timing.SlowAnswer || n.Lagging())
+	mayServe := n.Holds() || n.Involved > 0
+	troubled := mayServe && (silent >= timing.SlowAnswer || n.Lagging())
 	mayBeNamed := n.Moved() && timing.NoAnswer <= silent && silent < timing.Exit // A lease may lag its last move.
 	return n.Exited == 0 && (troubled || mayBeNamed && !n.Fenced())
 }

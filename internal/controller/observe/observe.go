@@ -13,6 +13,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
+	"sluice.dev/sluice/internal/controller/copies"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -58,10 +59,14 @@ type Fleet struct {
 	Deployed, Woke time.Duration
 	// Surveyed says that every host and node has had its chance to answer this leader.
 	Surveyed bool
+	// Restoring says that a restore of the fleet, not of a single cell, is under way.
+	Restoring bool
 	// Hosts and Nodes are in order of name.
 	Hosts []Host
 	Nodes []*Node
 	Coverage
+	// Copies says which hosts have warm copies of ranges. A node's own files are on its Host.
+	Copies copies.Index
 	Turn   Turn
 	DryRun DryRun
 
@@ -80,19 +85,36 @@ type Fleet struct {
 	// Tallies has each release's requests, and Ready when one of its nodes last gave a first report.
 	Tallies map[int]judge.Tally
 	Ready   map[int]time.Duration
-	Losses  blame.Record
+	// Lagged has when a node that serves each release's cells last said that it was far behind with saving.
+	Lagged map[int]time.Duration
+	Losses blame.Record
 	// These concern the newest release. Rehearsed keeps each holder's last findings, since its reports stop giving them.
 	Trial     *judge.Trial
 	Checks    Checks
 	Rehearsed map[string]*control.Rehearsal
+	// EarlierCrashes counts those that earlier leaders held against it.
+	EarlierCrashes int
 	// Mask hides the fleet's secrets in what nodes say. The runner keeps it up to date.
 	Mask func(string) string
+
+	// surveyedAt is when this leader could begin to judge.
+	surveyedAt time.Time
 
 	ledger *ledger
 	ahead  ahead
 	nonce  uint64
-	// unheard has the nodes that are yet to report since the barrier.
-	unheard map[*Node]bool
+	// moves counts the orders that have moved or split a node's ranges, or may have. lastStep is the last that this leader gave for a rollout.
+	moves    int
+	lastStep rolloutStep
+	// barriers counts the times that Barrier has been raised.
+	barriers uint64
+	// alarm is like Barrier, for the last time that a node was lost or ranges moved unseen.
+	alarm uint64
+	// holders counts the nodes that held ranges at the last Survey.
+	holders int
+	// unheard has the nodes whose reports the next step waits for. gatheringRolls says that it is expected to take rolling evidence.
+	unheard        map[*Node]bool
+	gatheringRolls bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
 	news      News
@@ -109,7 +131,7 @@ type News struct {
 // New returns what is known of a fleet from its record alone.
 func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 	return &Fleet{
-		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{},
+		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{}, Lagged: map[int]time.Duration{},
 		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, Mask: strings.Clone,
 	}
 }
@@ -126,7 +148,11 @@ func (o *Fleet) News() (news News) {
 }
 
 func (o *Fleet) tell(n *Node, kind, message string) {
-	o.news.Events = append(o.news.Events, fleet.Event{Kind: kind, Release: max(n.Release, 0), Node: n.Name, Host: n.Host, Message: message})
+	event := fleet.Event{Kind: kind, Node: n.Name, Host: n.Host, Message: message}
+	if !n.OnDryRun() {
+		event.Release = n.Release
+	}
+	o.news.Events = append(o.news.Events, event)
 }
 
 func (o *Fleet) find(name string) (int, bool) {
@@ -154,6 +180,7 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 		o.Deployed = o.Now
 		maps.DeleteFunc(o.Tallies, func(release int, _ judge.Tally) bool { return release < after.Releases[0].Number })
 		maps.DeleteFunc(o.Ready, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
+		maps.DeleteFunc(o.Lagged, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
 		for release, t := range o.Tallies {
 			o.Tallies[release] = judge.Tally{All: t.All}
 		}
@@ -180,6 +207,15 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 // Survey takes in the hosts, and whether all have had their chance to answer. It ends a round of observing.
 func (o *Fleet) Survey(hosts []Host, allTried bool) {
 	o.Hosts, o.Coverage, o.gathering = hosts, o.ledger.describe(), 0
+	o.holders = 0
+	for _, n := range o.Nodes {
+		if n.Holds() {
+			o.holders++
+		}
+	}
+	if !o.Surveyed {
+		o.surveyedAt = o.Wall
+	}
 	o.Surveyed = o.Surveyed || allTried && !slices.ContainsFunc(o.Nodes, func(n *Node) bool {
 		return !n.Gone() && n.Report == nil && o.Since(n.Born) < timing.Survey
 	})
@@ -197,17 +233,30 @@ type Host struct {
 	Nodes, Trusted, MaxNodes          int
 	MemoryBytes, MemoryFree, DiskFree int64
 	CannotConfine                     string
+	Cores                             int
+	// OthersStarting counts the nodes of other fleets that are starting there.
+	OthersStarting int
 }
 
 // NodeMemory is what an empty node is taken to need.
 const NodeMemory = 64 << 20
 
+// BusyStarting reports whether a start that can wait must do so. Starting a node takes a core for a moment, so it waits
+// while other fleets' starts have half of the cores. A fleet never waits for its own, which its surge bounds.
+func (h *Host) BusyStarting() bool {
+	const fewest = 2
+	// Safeguard: fleets that take turns to start nodes.
+	return h.OthersStarting >= max(h.Cores/2, fewest)
+}
+
 // Debit counts a node that is starting. Its process is counted already if the host lists it.
 func (h *Host) Debit(confined, listed bool) {
-	if h.MemoryFree -= NodeMemory; listed {
+	h.MemoryFree -= NodeMemory
+	if listed {
 		return
 	}
-	if h.Nodes++; !confined {
+	h.Nodes++
+	if !confined {
 		h.Trusted++
 	}
 }

@@ -3,15 +3,20 @@ package observe
 import (
 	"context"
 	"errors"
+	"io"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -118,5 +123,57 @@ func TestANewLeaderHearsNodesBeforeItReadsLeases(t *testing.T) {
 	o.Now += timing.Survey
 	if o.Survey(nil, true); len(o.Unaccounted()) == 0 {
 		t.Error("a silent node keeps it from reading them")
+	}
+}
+
+func TestWhoseFaultAFailedStartIs(t *testing.T) {
+	_, sealed := fleet.NewVault("one").Environ("id", fleet.Config{Secrets: map[string]fleet.Sealed{"KEY": fleet.NewVault("another").Seal("id", "KEY", "value")}})
+	for name, c := range map[string]struct {
+		err  error
+		want blame.Cause
+	}{
+		"the host's refusal":         {&rpc.Error{Message: "no such program"}, blame.Refused},
+		"a secret that stays sealed": {sealed, blame.Refused},
+		"a broken connection":        {syscall.ECONNRESET, blame.Interrupted},
+		"no answer in time":          {context.DeadlineExceeded, blame.Interrupted},
+	} {
+		o := newFleet()
+		n := o.Starting(action.Action{Release: 1, Host: "a"}, "a")
+		if o.Started(n, host.Process{}, c.err, true); n.Cause != c.want {
+			t.Errorf("%s: the cause is %d, want %d", name, n.Cause, c.want)
+		}
+	}
+}
+
+// A release that lags excuses every node's lag in a rollback, so a node that has no cells left must not make it seem to.
+func TestOnlyANodeThatServesShowsThatItsReleaseLags(t *testing.T) {
+	for name, serves := range map[string]bool{"it serves a range": true, "its lease only names it still": false} {
+		o := newFleet()
+		n, storage := o.list("a", 1, host.Process{}), control.Storage{LogLag: timing.Lag}
+		o.ledger.leased(lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: n.Node}, 0, func(lease.Node) *Node { return n })
+		if o.ledger.describe(); serves {
+			storage.Ranges = []control.Held{{Range: keyspace.Root, Epoch: 1}}
+		}
+		if o.answer(n, 0, control.Report{Storage: storage}); !n.Holds() || (o.Lagged[1] != 0) != serves {
+			t.Errorf("%s: it holds %v, and its release last lagged at %s", name, n.Ranges, o.Lagged[1])
+		}
+	}
+}
+
+func TestAFailedCopyCountsAgainOnceBothNodesHaveReported(t *testing.T) {
+	for reporting, want := range map[string]int{"": 1, "a": 1, "b": 1, "a b": 2} {
+		o := newFleet()
+		o.answer(o.list("a", 1, host.Process{}), 0, control.Report{})
+		o.answer(o.list("b", 2, host.Process{}), 0, control.Report{})
+		prepare := action.Action{Kind: action.Prepare, Node: "b", Other: "a"}
+		o.End(o.Begin(prepare), io.ErrUnexpectedEOF)
+		o.Now += timing.Retry.First
+		for name := range strings.FieldsSeq(reporting) {
+			o.answer(o.Node(name), 0, control.Report{})
+		}
+		o.End(o.Begin(prepare), io.ErrUnexpectedEOF)
+		if got := o.Node("b").Copies["a"].Failures; got != want {
+			t.Errorf("with reports from %q between them, two failures count as %d, want %d", reporting, got, want)
+		}
 	}
 }

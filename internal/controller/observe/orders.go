@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -35,6 +37,8 @@ type Attempts [action.Kinds]Attempt
 type Copy struct {
 	At       time.Duration
 	Failures int
+	// failedAt is when Failures last grew by one.
+	failedAt time.Duration
 }
 
 // Order is an action under way, with the nodes that it names.
@@ -44,15 +48,27 @@ type Order struct {
 	// Movers has the nodes whose ranges it may change, takers first.
 	Movers []*Node
 	*Attempt
+	// number is the control.Order.Number of what is sent to its movers.
+	number uint64
 	// calm says that it only rebalances, and copied is what Subject had copied before.
 	calm   bool
 	copied int64
+}
+
+// NumberFor returns the control.Order.Number of what is sent to a node for this order. It is zero unless the
+// node is a mover, since only then do the requests for its reports say that the order is still awaited.
+func (order Order) NumberFor(n *Node) uint64 {
+	if !slices.Contains(order.Movers, n) {
+		return 0
+	}
+	return order.number
 }
 
 // Condemn gives up on a node for good: a fence may have been begun, and cannot be taken back.
 func (o *Fleet) Condemn(a action.Action) {
 	if n := o.Node(a.Node); !n.Gone() {
 		n.Condemned, o.news.Ended = o.Now, append(o.news.Ended, n)
+		o.raiseAlarm()
 		o.lose(n, a.Cause, "lost", fmt.Sprintf("gave up on %s: %s", n.Name, a.Why))
 	}
 }
@@ -75,7 +91,8 @@ func (o *Fleet) Started(n *Node, p host.Process, err error, hostAnswers bool) {
 		return
 	}
 	cause := blame.Interrupted
-	if hostAnswers && o.StoreSteady > 0 {
+	// Safeguard: a misstart needs a refusal.
+	if isRefusal(err) && hostAnswers && o.StoreSteady > 0 {
 		cause = blame.Refused
 	}
 	o.lose(n, cause, "start-failed", fmt.Sprintf("%s did not start %s: %v", n.Host, n.Name, err))
@@ -84,11 +101,18 @@ func (o *Fleet) Started(n *Node, p host.Process, err error, hostAnswers bool) {
 	}
 }
 
+// isRefusal reports whether a failed start may say something of its release: the host answered with
+// an error, or the release's secrets do not open. A call that breaks or runs out of time says nothing.
+func isRefusal(err error) bool {
+	_, answered := errors.AsType[*rpc.Error](err)
+	return answered || errors.Is(err, fleet.ErrSealed)
+}
+
 // Begin notes that an action is being taken, and tells of it unless it is routine. End must follow.
 func (o *Fleet) Begin(a action.Action) Order {
 	o.anticipate(a.Ahead)
 	n := o.Node(a.Node)
-	order := Order{Action: a, Subject: n, Peer: o.Node(a.Other), Attempt: &o.Orders[a.Kind]}
+	order := Order{Action: a, Subject: n, Peer: o.Node(a.Other), Attempt: &o.Orders[a.Kind], number: o.nonce + 1}
 	if n != nil {
 		order.Attempt = &n.Orders[a.Kind]
 	}
@@ -102,7 +126,7 @@ func (o *Fleet) Begin(a action.Action) Order {
 	switch a.Kind {
 	case action.Prepare:
 		if order.copied = n.Report.Storage.CopiedBytes; !n.Holds() && len(a.Ranges) == len(order.Peer.Ranges) {
-			n.For = a.Other
+			n.For, order.Peer.successor = a.Other, n
 		}
 	case action.Handoff:
 		order.Movers, order.calm = append(order.Movers, n), o.Record.Progress.Claim.Purpose == fleet.ForBalance
@@ -113,7 +137,10 @@ func (o *Fleet) Begin(a action.Action) Order {
 		order.Movers, order.calm, doing = []*Node{n}, true, fmt.Sprintf("splitting %d ranges of %s", len(a.Ranges), n.Name)
 	case action.Recover:
 		o.Condemn(a)
-		order.Ranges, doing = n.Ranges, fmt.Sprintf("recovering %d ranges of %s to %s", len(n.Ranges), n.Name, strings.Join(takers, ", "))
+		for _, move := range a.Moves {
+			order.Ranges = append(order.Ranges, move.Ranges...)
+		}
+		doing = fmt.Sprintf("recovering %d ranges of %s to %s", len(order.Ranges), n.Name, strings.Join(takers, ", "))
 		if heir := order.Peer; !heir.Holds() {
 			if heir.For = n.Name; heir.Release == n.Release {
 				heir.Line = n.Line
@@ -135,11 +162,13 @@ func (o *Fleet) Begin(a action.Action) Order {
 	for _, mover := range order.Movers {
 		mover.Involved++
 	}
+	o.enlist(order)
+	o.beginStep(order)
 	return order
 }
 
 // End takes in an order's outcome, and reports whether that is an unexpected failure.
-// An order that failed may still be going on.
+// An order that failed may still be going on, until its node has reported that it is not: see control.ReportOrder.NoneAwaited.
 func (o *Fleet) End(order Order, err error) (failed bool) {
 	n, attempt := order.Subject, Attempt{Again: o.Now}
 	if err != nil {
@@ -150,8 +179,14 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 		mover.Involved, mover.Changed, mover.explained = mover.Involved-1, o.nonce, err == nil
 	}
 	if len(order.Movers) > 0 {
-		o.Moving, o.news.Ask = o.Moving-1, append(o.news.Ask, order.Movers...)
+		o.Moving, o.moves = o.Moving-1, o.moves+1
+		// A party that is gone can never say what became of the order, so every other node must.
+		if slices.ContainsFunc(order.Movers, (*Node).Gone) {
+			o.raiseAlarm()
+		}
 		o.raiseBarrier(order.calm)
+		o.discharge(order, err)
+		o.gather()
 	}
 	if o.conclude(order, err); err == nil && (len(order.Movers) > 0 || order.Kind == action.Prepare) {
 		o.Trouble = ""
@@ -190,6 +225,7 @@ func (o *Fleet) conclude(order Order, err error) {
 			n.Damage = fmt.Sprintf("%.300v", err)
 		} else {
 			// The takers may have been below the floor. A record that a fencer has read is final.
+			// Safeguard: reading the number again after a refusal.
 			n.lookup = unread
 		}
 	case action.Renumber:
@@ -219,7 +255,11 @@ func (o *Fleet) copied(order Order, err error) {
 		c.Failures = 0
 	case order.Peer.Gone():
 	case !errors.Is(err, context.DeadlineExceeded):
-		c.Failures++
+		// Either node may have died unnoticed. Only if both have reported since the last failure does another show that they cannot reach each other.
+		// Safeguard: a failed copy counts again only between nodes that live.
+		if c.Failures == 0 || min(n.Asked, order.Peer.Asked) > c.failedAt {
+			c.Failures, c.failedAt = c.Failures+1, o.Now
+		}
 	case n.Report.Storage.CopiedBytes == order.copied && o.StoreSteady >= timing.Copy.First:
 		c.Failures = timing.CopyTries
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
+	"sluice.dev/sluice/internal/controller/rolling"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -64,11 +65,14 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	censusDue := o.Record.Spec.Rollout.Watch > 0 && !o.Counted(n) // Only a small canary needs one.
 	steady := n.Holds() && o.Moving == 0
 	order := control.ReportOrder{
-		Order: head, Nonce: o.nonce, WithLoads: steady && (loadsDue || censusDue),
-		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion,
+		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue),
+		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion, After: n.awaitedMove(),
+	}
+	if n.hint != nil {
+		order.Successor, n.hint = n.hint, nil
 	}
 	o.askEvidence(n, &order)
-	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
+	n.SilentSince, n.movesAtQuestion = cmp.Or(n.SilentSince, o.Now), o.moves
 	return order
 }
 
@@ -84,12 +88,9 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	if n.Garbled = err == nil && !good; !good {
 		return false, false
 	}
+	n.party.answered(order, report)
 	last, slow := n.Report, o.Since(n.SilentSince) >= timing.SlowAnswer
 	awaited = last == nil || last.Nonce <= n.Changed || slow
-	if o.unheard[n] && report.Nonce > o.Barrier {
-		delete(o.unheard, n)
-		awaited = awaited || len(o.unheard) == 0
-	}
 	if last != nil && slow {
 		// When a whole process has stalled, every handler in it is overdue for a moment.
 		report.Traffic.Stuck = min(report.Traffic.Stuck, last.Traffic.Stuck)
@@ -100,22 +101,35 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	}
 	o.clean(order, report)
 	o.count(n, report)
+	n.Outcomes = n.withTraffic(n.Said().Traffic.OfUsers(), report.Traffic.OfUsers(), last == nil, o.Now)
+	n.Refusals = n.Refusals.withTraffic(n.Said().Refusals(), report.Refusals(), last == nil, o.Now)
 	o.takeEvidence(n, order, report)
 	if report.Storage.RangesVersion != order.KnownRanges {
 		awaited = true
 		o.holds(n, report.Storage.Ranges)
 	}
-	if o.movedUnseen(n, report) {
-		o.raiseBarrier(false)
-	}
+	unseen := o.movedUnseen(n, report)
 	report.Storage.Ranges, report.Evidence = nil, nil // Both have been taken in.
 	o.suspensions(n, report)
 	n.Report, n.Asked, n.SilentSince = report, asked, 0
+	n.question, n.movesBefore = order.Nonce, n.movesAtQuestion
+	if unseen {
+		o.raiseBarrier(false)
+		o.raiseAlarm() // Any node may have been party to that order.
+		o.gather()
+	} else if o.unheard[n] {
+		awaited = o.heard(n) || awaited
+	}
+	// Safeguard: no flood from a node that serves nothing.
+	if n.Lagging() && n.reportsRanges() {
+		o.Lagged[n.Release] = o.Now
+	}
 	if n.Usage.advance(n, timing.Sample/2); order.WithLoads {
 		n.Loads.advance(n, timing.Load)
 		n.Census, n.censusAsked = report, asked
 	}
-	return true, awaited
+	// The order's answer is about to come, and a plan would only hold it up.
+	return true, awaited && (!report.AfterMove || n.Involved == 0)
 }
 
 // finishing takes in that a node has retired, perhaps for an earlier leader, and waits for its tasks. A preview's get no grace.
@@ -161,29 +175,52 @@ func (o *Fleet) movedUnseen(n *Node, report *control.Report) bool {
 	if last == nil {
 		return o.Record.Progress.MayBeGiving(n.Name)
 	}
-	changed := report.Storage.RangesVersion != last.Storage.RangesVersion || report.Storage.Moving != last.Storage.Moving
+	was, is := &last.Storage, &report.Storage
+	changed := is.RangesVersion != was.RangesVersion || is.Moving != was.Moving || is.Abandoned < was.Abandoned
 	explained := n.Involved > 0 || n.explained && last.Nonce <= n.Changed
 	return changed && !explained
 }
 
-// raiseBarrier notes that ranges have just moved, and has every node that may hold one asked for new evidence.
+// raiseBarrier notes that ranges have just moved.
 func (o *Fleet) raiseBarrier(calm bool) {
-	if o.Settled, o.Barrier = o.Now, o.nonce; !calm {
+	o.Settled, o.Barrier = o.Now, o.nonce
+	o.barriers++
+	if !calm {
 		o.Disturbed = o.Now
 	}
+}
+
+// gather has every node that may hold a range asked for the evidence that the next step needs, once none is moving.
+func (o *Fleet) gather() {
 	if o.Moving > 0 {
 		return
 	}
 	clear(o.unheard)
-	o.gathering = cmp.Or(o.gathering, o.Now)
+	o.gathering, o.gatheringRolls = cmp.Or(o.gathering, o.Now), o.rolls()
 	for _, n := range o.Nodes {
-		if n.Idle() && len(n.serves) == 0 {
+		if n.Idle() && len(n.serves) == 0 || !o.wanted(n) {
 			continue
 		}
-		if o.news.Ask = append(o.news.Ask, n); n.Report != nil && !n.Gone() && n.Retiring == 0 {
+		if n.Report != nil && !n.Gone() && n.Retiring == 0 {
 			o.unheard[n] = true
 		}
+		// The answer to a question that is on its way may be enough for rolling evidence. If it is not, heard asks again.
+		if !o.unheard[n] || !o.gatheringRolls || n.SilentSince == 0 {
+			o.news.Ask = append(o.news.Ask, n)
+		}
 	}
+}
+
+// heard takes in that a node has reported for which the next step waits. It reports whether that was the last.
+func (o *Fleet) heard(n *Node) bool {
+	if !o.wanted(n) {
+		delete(o.unheard, n)
+		return len(o.unheard) == 0
+	}
+	if o.gatheringRolls && o.Moving == 0 && o.Since(n.Asked) <= rolling.MaxAge {
+		o.news.Ask = append(o.news.Ask, n)
+	}
+	return false
 }
 
 // Gathering returns how much longer a plan should wait for the reports that follow a step. It
@@ -207,7 +244,4 @@ func (o *Fleet) count(n *Node, report *control.Report) {
 		tally.Recent.Add(more)
 	}
 	o.Tallies[n.Release] = tally
-	if n.Failed += int(more.Errors); more.Requests > more.Errors {
-		n.Failed, n.Succeeded = 0, o.Now
-	}
 }

@@ -57,15 +57,25 @@ func (o *Fleet) Pardons(release int) int {
 	return 0
 }
 
-// followTrial starts afresh for each release, and at each pardon.
+// followTrial starts afresh for each release, and at each pardon. A new leader takes up what the last one saved.
 func (o *Fleet) followTrial() {
-	newest := o.Record.Newest().Number
+	newest, saved := o.Record.Newest().Number, &o.Record.Progress
 	if o.Trial == nil || o.Trial.New != newest {
 		o.Trial, o.Checks, o.Rehearsed = judge.NewTrial(newest, o.Predecessor()), Checks{}, map[string]*control.Rehearsal{}
+		o.EarlierCrashes = 0
+		if saved.Rollout.Release == newest {
+			o.Trial.Pardons, o.EarlierCrashes = saved.Rollout.Pardons, saved.Rollout.Crashes
+			// Safeguard: a baseline that outlasts its leader.
+			o.Trial.Inherit(saved.Baseline)
+		}
 	}
 	if pardons := o.Pardons(newest); pardons != o.Trial.Pardons {
 		o.Trial.Pardon(pardons)
-		o.Checks, o.Rehearsed = Checks{}, map[string]*control.Rehearsal{}
+		o.Checks, o.Rehearsed, o.EarlierCrashes = Checks{}, map[string]*control.Rehearsal{}, 0
+	}
+	// A rollback may fail on the cells that a restore has yet to reach, and a verdict would keep the rest from it.
+	if o.Restoring && o.Record.Newest().SkipsStops() {
+		o.Trial.Pardon(o.Trial.Pardons)
 	}
 }
 
@@ -75,18 +85,30 @@ func (o *Fleet) Done() bool {
 	return rollout.Release == o.Record.Newest().Number && !rollout.Ended.IsZero()
 }
 
-// Compared reports whether the newest release is held against its predecessor. A rollback's program has served before.
-func (o *Fleet) Compared() bool {
-	return o.Predecessor() != 0 && !o.Record.Newest().SkipsStops() && !o.Confined
-}
+// JudgedAfterwards reports whether the newest release is still judged once it has reached every cell.
+// That takes a release to compare it with, and to go back to.
+func (o *Fleet) JudgedAfterwards() bool { return o.Predecessor() != 0 && !o.Confined }
 
-// JudgedUntil returns when a release that has reached every cell stops being judged. It is zero
-// before then, and if there is nothing to compare the release with or to go back to.
+// Compared reports whether the newest release must prove itself against its predecessor. A rollback's program has served before.
+func (o *Fleet) Compared() bool { return o.JudgedAfterwards() && !o.Record.Newest().SkipsStops() }
+
+// JudgedUntil returns when a release that has reached every cell stops being judged. It is zero before then, and unless
+// it is JudgedAfterwards. A leader that takes over before that time starts it again, since a verdict needs a fault that it has seen last.
 func (o *Fleet) JudgedUntil() time.Time {
-	if !o.Done() || !o.Compared() {
+	if !o.Done() || !o.JudgedAfterwards() {
 		return time.Time{}
 	}
-	return o.Record.Progress.Rollout.Ended.Add(timing.Aftercare)
+	// A controller of protocol 3 saves no baseline. Without one, the release would be blamed for all that its predecessor failed too.
+	// Safeguard: no judging afterwards without a baseline.
+	if o.Trial.BaselineLost() {
+		return time.Time{}
+	}
+	ended, unfinished := o.Record.Progress.Rollout.Ended, o.Record.Progress.Baseline != nil
+	// Safeguard: a whole minute of judging under the next leader.
+	if unfinished && o.surveyedAt.After(ended) {
+		return o.surveyedAt.Add(timing.Aftercare)
+	}
+	return ended.Add(timing.Aftercare)
 }
 
 // OnTrial reports whether the newest release is being judged.
@@ -114,6 +136,7 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 	t, given := o.Trial, order.WithEvidence && report.Evidence != nil
 	if given && t.Concerns(n.Release) && order.KnownEvidence == t.Known(n.Name) {
 		report.Evidence.Clean(o.Mask)
+		// Safeguard: not judging a rollback by the nodes that stay.
 		t.Add(n.Name, o.side(n), report, o.Now, o.Record.Spec.Rollout.Thresholds)
 		n.testified = o.Now
 	}

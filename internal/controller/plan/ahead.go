@@ -1,23 +1,22 @@
 package plan
 
 import (
-	"math"
 	"slices"
 
 	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/plan/rollout"
+	"sluice.dev/sluice/internal/controller/plan/steps"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // A rollout that has no stop ahead does not wait for its claims. Each claim names the nodes that may go next. A step
-// that takes only those is chosen like any other, on evidence that is newer than the last move, but it begins
-// while its own claim is being saved. The step after it waits for that, so the record is never two steps behind.
-
-// unbounded reports whether the rollout may take every cell without stopping or standing.
-func (r rollout) unbounded() bool { return !r.budget.limited && math.IsInf(r.stride.share, 1) }
+// that takes only those is chosen like any other, on fresh evidence, but it begins while its own claim is being saved.
+// If an earlier claim is still being saved, that must name its nodes too, and its own is never saved. So
+// whichever revision a new leader finds, it names every node that may be giving ranges away.
 
 // announced keeps those of a rollout's ready steps that the record names, if there are any.
-func (v *view) announced(ready []step) []step {
-	named := filter(ready, func(s step) bool { return slices.Contains(v.f.Progress.Next, s.source.Name) })
+func announced(saved fleet.Progress, ready []*steps.Step) []*steps.Step {
+	named := slices.DeleteFunc(slices.Clone(ready), func(s *steps.Step) bool { return !slices.Contains(saved.Next, s.Source.Name) })
 	if len(named) == 0 {
 		return ready
 	}
@@ -25,18 +24,18 @@ func (v *view) announced(ready []step) []step {
 }
 
 // following names the nodes that may go after a claim: enough for a step twice as wide, and those that are ready first.
-func following(claim *fleet.Claim, steps []step, roll rollout) (names []string) {
-	if !roll.unbounded() {
+func following(claim *fleet.Claim, wanted []steps.Step, allowance rollout.Allowance) (names []string) {
+	if !allowance.Unbounded() {
 		return nil
 	}
 	for _, ready := range []bool{true, false} {
-		for _, s := range steps {
-			if len(names) == 2*roll.stride.nodes+2 {
+		for _, s := range wanted {
+			if len(names) == 2*allowance.Nodes()+2 {
 				return names
 			}
-			taken := func(t fleet.Transfer) bool { return t.From == s.source.Name }
-			if s.rolls() && (s.waitsFor+s.unrehearsed == "") == ready && !slices.ContainsFunc(claim.Transfers, taken) {
-				names = append(names, s.source.Name)
+			taken := func(t fleet.Transfer) bool { return t.From == s.Source.Name }
+			if s.Rolls() && (s.Unready == nil && s.Unrehearsed == nil) == ready && !slices.ContainsFunc(claim.Transfers, taken) {
+				names = append(names, s.Source.Name)
 			}
 		}
 	}
@@ -44,18 +43,26 @@ func following(claim *fleet.Claim, steps []step, roll rollout) (names []string) 
 }
 
 // ahead gives the orders of a step that has just been chosen, if they need not wait for its claim.
-func (v *view) ahead(claim *fleet.Claim, h health, roll rollout) []action.Action {
-	saved := v.f.Progress
-	if claim == nil || claim.Purpose != fleet.ForRollout || !roll.unbounded() {
+func (v *view) ahead(claim *fleet.Claim, roll *rollout.State, permitted bool) []action.Action {
+	saved := v.Record.Progress
+	if claim == nil || claim.Purpose != fleet.ForRollout || !roll.Allowance.Unbounded() {
 		return nil
 	}
-	behind := v.Saving != nil || saved.Rollout.Release != roll.Release
-	if behind || slices.ContainsFunc(claim.Transfers, func(t fleet.Transfer) bool { return !slices.Contains(saved.Next, t.From) }) {
+	if saved.Rollout.Release != roll.Release || v.Saving != nil && !names(*v.Saving, claim) {
 		return nil
 	}
-	orders := v.carryOut(claim, h).actions
+	// Safeguard: a step ahead of its claim only if the record names it.
+	if !names(saved, claim) {
+		return nil
+	}
+	orders := v.carryOut(claim, permitted).actions
 	for i := range orders {
 		orders[i].Ahead = claim
 	}
 	return orders
+}
+
+// names reports whether progress announces every node that a claim takes ranges from.
+func names(progress fleet.Progress, claim *fleet.Claim) bool {
+	return !slices.ContainsFunc(claim.Transfers, func(t fleet.Transfer) bool { return !slices.Contains(progress.Next, t.From) })
 }

@@ -1,9 +1,21 @@
-// Package plan decides what a controller does next. One pure function serves repair,
-// provisioning, rollouts, drains, scaling, rebalancing and previews, so that they
-// share one list of gates and one claim and cannot work against each other.
+// Package plan decides what a controller does next. One pure function serves repair, provisioning, rollouts, drains,
+// scaling, rebalancing and previews, so that they share one table of gates and one claim and cannot work against each other.
 //
-// serve has the phases in order. Each reads a view and the values of earlier phases, and returns its own.
-// gate.go says why a step waits, and giveup.go when a node is given up.
+// A step is one move of cells between nodes that are well. It is first saved in the fleet's record, as its claim, and
+// then carried out. A fleet takes one at a time. A repair is no step, and does not wait.
+//
+// serve has the parts of a plan in order. Each is a package of its own, which reads the diagnosis and the results of earlier parts:
+//
+//	health    Is the fleet known to be well?
+//	rollout   Where does the newest release stand, and how many cells may move to it?
+//	place     Which spare node, or which host, meets a need?
+//	repair    Which nodes are replaced, given up or cleared away?
+//	steps     Which steps does the fleet need, and what does each wait for?
+//	rehearse  Which holders try the release on which node, and what have they found?
+//	dryrun    The same, for a program that is not deployed.
+//
+// This package puts them together. gate.go has every condition for which a step waits, choose.go picks
+// the step, and claim.go carries it out.
 package plan
 
 import (
@@ -13,12 +25,19 @@ import (
 	"slices"
 	"time"
 
-	"sluice.dev/sluice/internal/protocol/control"
-
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/dryrun"
+	"sluice.dev/sluice/internal/controller/plan/health"
+	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/plan/rehearse"
+	"sluice.dev/sluice/internal/controller/plan/repair"
+	"sluice.dev/sluice/internal/controller/plan/rollout"
+	"sluice.dev/sluice/internal/controller/plan/steps"
+	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -46,169 +65,220 @@ type Decision struct {
 	Unproven, AwaitsPromotion bool
 }
 
-// Memo has the planner's timers. Losing it only makes a wait start over.
+// Memo is what each part keeps from one plan to the next. Losing it only makes a wait start over.
 type Memo struct {
-	Watch Watch
-	Ramp  Ramp
-	// Rehearsals are the standing orders. Straggling is since when some holder has finished sampling its requests.
-	Rehearsals Rehearsals
-	Straggling time.Duration
-	DryRun     DryRun
-	// Unheld is since when a taker has been ready for unheld ranges, and Unknown since when health has been unknown.
-	Unheld, Unknown time.Duration
+	Health    health.Memo
+	Rollout   rollout.Memo
+	Repair    repair.Memo
+	Rehearsal rehearse.Memo
+	DryRun    dryrun.State
 }
 
-type (
-	node = diagnose.Node
-	host = diagnose.Host
-)
+type node = diagnose.Node
 
-// view is what every phase reads, and none changes.
+// view is what every part of one plan reads, and none changes.
 type view struct {
 	*diagnose.Fleet
-	f      *fleet.Fleet
-	newest fleet.Release
-	advice autoscale.Advice
-	memo   Memo
-	// arriving counts the empty nodes that are being given ranges, or may have been since their last report.
-	arriving int
+	advice    autoscale.Advice
+	memo      Memo
+	gates     gates
+	rehearser *rehearse.Planner
 }
 
 // Plan returns the next actions for a fleet. Memo is that of the last Decision. It changes
 // no argument, and its cost follows the number of nodes and hosts, not that of ranges or cells.
 func Plan(diagnosis *diagnose.Fleet, advice autoscale.Advice, memo Memo) Decision {
-	f := &diagnosis.Record
-	v := &view{Fleet: diagnosis, f: f, newest: f.Newest(), advice: advice, memo: memo}
-	v.arriving = count(v.Nodes, func(n *node) bool { return !n.Holds() && !n.Gone() && !n.Current() })
+	return planWith(table, diagnosis, advice, memo)
+}
+
+func planWith(gates gates, f *diagnose.Fleet, advice autoscale.Advice, memo Memo) Decision {
+	v := &view{Fleet: f, advice: advice, memo: memo, gates: gates, rehearser: rehearse.New(f, memo.Rehearsal)}
+	record := &f.Record
 	d := Decision{Phase: fleet.Provisioning, Again: timing.CalmTick}
 	switch {
-	case f.Deleted:
-		if d.Reason, d.Actions = "being deleted", v.endAll(); v.Surveyed && len(v.Nodes) == 0 {
-			d.Actions = []action.Action{{Kind: action.Purge}}
-		}
-	case !f.Expires.IsZero() && !v.Wall.Before(f.Expires):
+	case record.Deleted && f.Surveyed && len(f.Nodes) == 0:
+		d.Reason, d.Actions = "being deleted", []action.Action{{Kind: action.Purge}}
+	case record.Deleted:
+		d.Reason, d.Actions = "being deleted", repair.EndAll(f)
+	case !record.Expires.IsZero() && !f.Wall.Before(record.Expires):
 		d.Actions = []action.Action{{Kind: action.Expire, Why: "its time to live is over"}}
-	case v.newest.Number == 0:
+	case f.Newest.Number == 0:
 		d.Reason, d.Again = "no release has been deployed", 0
-	case f.Progress.Asleep:
+	case record.Progress.Asleep:
 		d = v.sleepOn()
-	case !f.Progress.Provisioned:
+	case !record.Progress.Provisioned:
 		d.Reason, d.Actions = "creating leases", []action.Action{{Kind: action.Provision}}
+	case !f.Surveyed:
+		d = Decision{Progress: new(rollout.Begin(f)), Reason: "a new leader is asking hosts and nodes", Moved: f.Moved()}
+		d.Phase, _ = v.phase(&rollout.State{})
 	default:
 		d = v.serve()
 	}
 	if d.Progress != nil {
-		if d.Progress.Epoch = v.Epoch; reflect.DeepEqual(*d.Progress, f.Progress) {
+		d.Progress.Epoch = f.Epoch
+		if reflect.DeepEqual(*d.Progress, record.Progress) {
 			d.Progress = nil
 		}
 	}
-	if d.Actions = v.withOthers(v.due(d.Actions)); len(d.Actions) > 0 || !v.Surveyed {
+	d.Actions = repair.WithOthers(f, v.due(d.Actions))
+	if len(d.Actions) > 0 || !f.Surveyed {
 		d.Again = timing.BusyTick
 	}
-	d.Head = control.Order{LeaderEpoch: v.Epoch, StoreRequests: v.storeShare(), History: new(f.Spec.History)}
-	d.Head.BytesPerSecond, d.Head.PeerFactor = v.byteShare(d.Actions)
+	d.Head = control.Order{LeaderEpoch: f.Epoch, StoreRequests: storeShare(f), History: new(record.Spec.History)}
+	d.Head.BytesPerSecond, d.Head.PeerFactor = byteShare(f, d.Actions)
 	return d
 }
 
 // serve plans for a fleet that should be serving.
 func (v *view) serve() Decision {
-	next := v.begin()
-	if !v.Surveyed {
-		phase, _ := v.phase(rollout{})
-		return Decision{Progress: &next, Phase: phase, Reason: "a new leader is asking hosts and nodes", Moved: v.moved()}
-	}
-	next, admission := v.admit(next)
-	size := v.size(next.Rollout)
-	health := v.health()
-	roll := v.rollout(next, health)
-	claimed := v.claimed(health)
+	f := v.Fleet
+	next, admission := rollout.Admit(f, rollout.Begin(f))
+	size := steps.SizeOf(f, v.advice, next.Rollout)
 
-	// Earlier needs are first in line for spare nodes and hosts.
-	pool := v.pool(size, claimed)
-	replacements := pool.fill(v.replacements(roll))
-	release, wanted := v.providers(roll, size, claimed)
-	providers := pool.fill(wanted)
-	steps := v.steps(pool, roll, size, claimed)
-	dryRun, drySteps, rehearsals := v.dryRun(pool, roll, claimed)
-	if rehearsals == nil {
-		rehearsals = v.rehearsals(roll, steps)
+	// Where do the fleet, the release and the last step stand?
+	roll := rollout.Assess(f, next.Rollout, v.rehearser, v.memo.Rollout)
+	known := facts{fleet: f, health: health.Check(f, v.memo.Health), admission: admission, roll: roll}
+	v.gateRelease(&known, next.Superseded)
+	mayOrder := v.gates.permit(giveOrders, &known)
+	last := v.claimed(v.gates.permit(giveOrders, new(v.forClaim(known))))
+
+	// What does the fleet need? Earlier needs are first in line for spare nodes and hosts.
+	pool := place.NewPool(f, place.Bounds{Size: size.Nodes, Surge: rollout.Surge(f, size.Nodes), Claimed: last.targets, Doubled: last.doubled})
+	repairs := repair.Plan(f, pool, repair.Input{
+		Rollout: roll, Size: size.Nodes, StepPending: last.pending, Rehearsed: v.rehearser.Rehearses(f.Newest.Number),
+	}, v.memo.Repair)
+	maker := steps.Maker{Fleet: f, Pool: pool, Rehearser: v.rehearser}
+	wanted := maker.List(steps.Goal{Rollout: roll, Size: size, Claimed: last.arriving, Balance: v.advice.Move})
+	if len(wanted) == 0 && v.drowsy(roll) {
+		wanted = append(wanted, v.stepToSleep())
 	}
+	dry := dryrun.Plan(dryrun.Input{
+		Maker: maker, RolloutBusy: roll.UnderWay() || roll.Open() && last.pending, Orders: v.rehearsals(roll, wanted),
+	}, v.memo.DryRun)
 
 	// Repairs go ahead, and steps pass the gates.
-	repairs := append(v.reacquisitions(), v.recoveries(replacements, roll, claimed)...)
-	acquisitions, unheld := v.provide(release, providers)
-	candidates := v.candidates(steps, pool.refusal, roll, admission)
-	gates := v.gates(health, roll, claimed, candidates, len(repairs)+len(acquisitions) > 0)
-	choice := v.choose(gates, candidates, roll)
-	leftOver, finished := v.finished(roll, claimed, pool.taken)
-
-	next.Size, next.SizeReason, next.Rollout = size.nodes, size.why, roll.Rollout
-	next = v.drowse(v.record(next, roll, steps, choice, claimed, finished), choice.claim, claimed, release)
-	phase, halt := v.phase(roll)
-	if phase == fleet.RollingOut && (v.Since(health.unknown) >= timing.Suspect || roll.checks.unknown) {
-		phase = fleet.Paused
+	known.last, known.repairing = last, len(repairs.Moves) > 0
+	stepping := v.forNextStep(known)
+	choice := v.choose(stepping, known, wanted, pool.Refusal())
+	if !choice.awaitsRound {
+		known = stepping
 	}
-	conditions, closed := gates.shown()
+	finished, leftOver := roll.Finished(v.settled(last), pool.Taken)
+
+	next.Size, next.SizeReason, next.Rollout = size.Nodes, size.Why, roll.Rollout
+	next.Baseline = rollout.Baseline(f, next.Baseline, choice.claim, finished)
+	next = v.drowse(v.record(next, roll, wanted, choice, last, finished), choice.claim, last, repairs.Stillborn)
+	var renumberings []action.Action
+	if mayOrder && !last.pending { // The targets of a pending step would fall below the floor of what they are to take.
+		renumberings = roll.Renumberings()
+	}
+	next, actions := admission.Enter(next, slices.Concat(
+		rollout.Undo(f), roll.Checks.Actions, renumberings, repairs.Renumberings, pool.Starts(), repairs.Moves, last.actions,
+		v.ahead(choice.claim, roll, v.gates.permit(giveOrders, &known)), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool),
+	))
+
 	d := Decision{
 		Progress: &next,
-		Actions: slices.Concat(
-			v.undo(), roll.checks.actions, v.renumberings(health, roll, claimed, replacements), pool.starts, repairs, acquisitions, claimed.actions,
-			v.ahead(choice.claim, health, roll), v.copies(append(steps, drySteps...)), choice.splits, v.cleanUp(pool, health, roll, claimed),
-		),
-		Ask:   slices.Concat(health.ask, roll.ask, candidates.ask, rehearsals.changed(v.memo.Rehearsals), admission.ask),
-		Again: timing.BusyTick,
+		Actions:  actions,
+		Ask:      slices.Concat(known.health.Ask, roll.Ask(), choice.ask, dry.Orders.Changed(v.memo.Rehearsal.Orders), admission.Ask),
+		Again:    timing.BusyTick,
 		Memo: Memo{
-			Watch: roll.watch, Ramp: roll.ramp, Rehearsals: rehearsals, Straggling: roll.straggling,
-			DryRun: dryRun, Unheld: unheld, Unknown: health.unknown,
+			Health: known.health.Memo, Rollout: roll.Memo, Repair: repairs.Memo, Rehearsal: roll.Rehearsal.Memo(dry.Orders), DryRun: dry.State,
 		},
-		Phase: phase, Reason: size.explain(cmp.Or(halt, closed, leftOver)), Conditions: conditions, Stops: v.stops(roll),
-		Moved: v.moved(), Unplaced: pool.unplaced, Unproven: roll.lacks != "", AwaitsPromotion: roll.promotion != "",
+		Stops: roll.Stops(v.rehearser.Samples()),
+		Moved: f.Moved(), Unplaced: pool.Unplaced(), Unproven: roll.Lacks != nil, AwaitsPromotion: roll.Promotion != nil,
 	}
-	if !roll.open && health.good && !v.DryRunning() {
+	if !roll.Open() && known.health.Good() && !f.DryRunning() {
 		d.Again = timing.CalmTick
 	}
-	return v.enter(admission, d)
+	var halt, closed string
+	d.Phase, halt = v.phase(roll)
+	if d.Phase == fleet.RollingOut && (f.Since(known.health.Memo.UnknownSince) >= timing.Suspect || roll.Checks.Silent()) {
+		d.Phase = fleet.Paused
+	}
+	d.Conditions, closed = v.gates.shown(&known, choice.held)
+	d.Reason = size.Explain(cmp.Or(halt, closed, wait.Text(leftOver)))
+	return d
+}
+
+// gateRelease lets the release past each stop at which no gate holds it, and gives it the allowance that the gates permit.
+func (v *view) gateRelease(f *facts, superseded map[int]int) {
+	leave := func() scope {
+		if f.roll.BeforeOrAtCanary() {
+			return leaveCanary
+		}
+		return leaveStage
+	}
+	for f.roll.StandsAtStop() && v.gates.permit(leave(), f) {
+		f.roll.PassStop()
+	}
+	f.roll.Allow(rollout.Permits{
+		Steps: v.gates.permit(allowSteps, f), CanaryGrowth: v.gates.permit(allowCanaryGrowth, f),
+		Repairs: v.gates.permit(allowRepairs, f), Rescues: v.gates.permit(allowRescues, f),
+	}, superseded)
+}
+
+// rehearsals returns the orders for the rollout's rehearsal.
+func (v *view) rehearsals(roll *rollout.State, wanted []steps.Step) rehearse.Orders {
+	if !roll.Open() {
+		return nil
+	}
+	return v.rehearser.Orders(rehearse.Rollout{Rollout: roll.Rollout, Outcome: roll.Rehearsal, Halted: roll.Halted()}, steps.Pairs(wanted))
+}
+
+// cleanUp clears away the empty nodes for which the plan has found no use.
+func (v *view) cleanUp(f *facts, pool *place.Pool) []action.Action {
+	return repair.CleanUp(v.Fleet, repair.Uses{
+		Wanted:        func(n *node) bool { return pool.Taken(n) || f.last.targets[n] },
+		Unsettled:     f.last.slept || v.Unknown+v.Moving+v.Arriving+f.last.arriving > 0,
+		Restored:      f.health.Restored(),
+		ShortOfRoom:   pool.Unplaced() > 0,
+		RolloutEnding: f.roll.Open() && !f.roll.HasOld,
+		StoreBusy:     storeShare(v.Fleet) > 0,
+	})
 }
 
 // settled reports whether no step is pending, and every range is known to be where it will stay.
-func (v *view) settled(c claimed) bool { return !c.pending && v.Unknown+v.Moving+len(v.Unheld) == 0 }
+func (v *view) settled(last claimed) bool {
+	return !last.pending && v.Unknown+v.Moving+len(v.Unheld) == 0
+}
 
 // record returns progress with the step that was chosen, or with the rollout's end.
-func (v *view) record(next fleet.Progress, roll rollout, steps []step, c choice, claimed claimed, finished bool) fleet.Progress {
-	if v.settled(claimed) && roll.parted.extra() == 0 {
+func (v *view) record(next fleet.Progress, roll *rollout.State, wanted []steps.Step, c choice, last claimed, finished bool) fleet.Progress {
+	if v.settled(last) && roll.Parted.Extra() == 0 {
 		next.Parted = nil
 	}
 	switch {
 	case finished:
-		next.Claim, next.Superseded, next.Parted, next.Rollout.Ended, next.Rollout.Unproven = nil, nil, nil, v.Wall, roll.lacks
-		next.Next, next.Completed = nil, append(slices.Clone(next.Completed), v.newest.Number)
+		next = roll.End(next)
 	case c.claim != nil:
-		if next.Claim, next.Next = c.claim, nil; c.claim.Purpose == fleet.ForRollout {
-			next.Rollout.Steps, next.Next = next.Rollout.Steps+1, following(c.claim, steps, roll)
+		next.Claim, next.Next = c.claim, nil
+		if c.claim.Purpose == fleet.ForRollout {
+			next.Rollout.Steps, next.Next = next.Rollout.Steps+1, following(c.claim, wanted, roll.Allowance)
 		}
 		if c.parted != nil {
 			next.Parted = c.parted
 		}
-	case !claimed.pending && v.Moving+v.Unknown == 0 && v.Since(v.Settled) >= timing.Linger:
+	case !last.pending && v.Moving+v.Unknown == 0 && v.Since(v.Settled) >= timing.Linger:
 		next.Claim, next.Next = nil, nil
 	}
 	return next
 }
 
 // phase sums up the saved record, and says why the rollout is halted if it is.
-func (v *view) phase(roll rollout) (fleet.Phase, string) {
-	saved, done := v.f.Progress, v.Done()
-	enough := saved.Asleep || v.Serving >= v.f.Spec.Nodes.Min
-	switch verdict := saved.Verdict(v.newest.Number); {
+func (v *view) phase(roll *rollout.State) (fleet.Phase, string) {
+	saved, done := v.Record.Progress, v.Done()
+	enough := saved.Asleep || v.Serving >= v.Record.Spec.Nodes.Min
+	switch verdict := saved.Verdict(v.Newest.Number); {
 	case verdict != "":
-		return fleet.Paused, fmt.Sprintf("%s: release %d is bad: %s", ReleaseHealthy, v.newest.Number, verdict)
-	case !done && v.f.Paused:
-		return fleet.Paused, NotPaused + ": " + pausedByOperator
+		return fleet.Paused, fmt.Sprintf("%s: release %d is bad: %s", ReleaseHealthy, v.Newest.Number, verdict)
+	case !done && v.Record.Paused:
+		return fleet.Paused, NotPaused + ": " + rollout.PausedByOperator{}.String()
 	case done && enough:
 		return fleet.Ready, ""
-	case done, len(saved.Completed) == 0 && !roll.hasOld:
+	case done, len(saved.Completed) == 0 && !roll.HasOld:
 		return fleet.Provisioning, ""
-	case roll.promotion != "":
+	case roll.Promotion != nil:
 		return fleet.Paused, ""
 	}
 	return fleet.RollingOut, ""
@@ -230,46 +300,13 @@ func (v *view) due(actions []action.Action) []action.Action {
 	})
 }
 
-// Apply returns what a Provision, Rollback or Expire makes of a record, which may have changed since it was planned.
+// Apply returns what a Provision or Expire makes of a record, which may have changed since it was planned.
 func Apply(a action.Action, f fleet.Fleet, now time.Time) (fleet.Fleet, error) {
 	switch {
 	case a.Kind == action.Provision:
 		f.Progress.Provisioned = true
 	case a.Kind == action.Expire && !now.Before(f.Expires):
 		f.Deleted = true
-	case a.Kind == action.Rollback && f.Newest().Number == a.Release && f.Progress.Verdict(a.Release) != "":
-		return f.Rollback(0, now)
 	}
 	return f, nil
 }
-
-// timer returns the time from which a state has lasted, given what it returned last.
-func (v *view) timer(since time.Duration, lasts bool) time.Duration {
-	if !lasts {
-		return 0
-	}
-	return cmp.Or(since, v.Now)
-}
-
-func count[T any](all []T, keep func(T) bool) (total int) {
-	for _, one := range all {
-		if keep(one) {
-			total++
-		}
-	}
-	return total
-}
-
-func filter[T any](all []T, keep func(T) bool) []T {
-	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !keep(one) })
-}
-
-// find returns the first of some nodes that fits, or nil.
-func find(nodes []*node, fits func(*node) bool) *node {
-	if i := slices.IndexFunc(nodes, fits); i >= 0 {
-		return nodes[i]
-	}
-	return nil
-}
-
-func well(n *node) bool { return n.State == diagnose.Well }

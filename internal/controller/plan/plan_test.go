@@ -227,7 +227,7 @@ func TestOnlyTimeInWhichTheReleaseIsSeenServingCountsAsWatching(t *testing.T) {
 		memo := s.plan().Memo
 		s.Now += c.gap
 		s.node("b0").SilentSince = s.Now - c.silent
-		if got := Plan(diagnose.Of(&s.Fleet, 0), autoscale.Advice{}, memo).Memo.Watch.Stood; got != c.want {
+		if got := Plan(diagnose.Of(&s.Fleet, 0), autoscale.Advice{}, memo).Memo.Rollout.Watch.Stood; got != c.want {
 			t.Errorf("%s counts as %s, want %s", name, got, c.want)
 		}
 	}

@@ -12,39 +12,45 @@ import (
 func restoring(n *node) bool { return !n.Gone() && n.Said().Storage.Restoring > 0 }
 
 // storeShare is control.Order's StoreRequests. A holder that is about to be replaced counts for its replacement.
-func (v *view) storeShare() int {
-	takers := count(v.Nodes, func(n *node) bool {
+func storeShare(f *diagnose.Fleet) int {
+	takers := f.Nodes.Count(func(n *node) bool {
 		return n.Holds() && n.State >= diagnose.Suspect || restoring(n)
 	})
 	if takers < 2 {
 		return 0
 	}
-	return max(timing.RequestsPerNode*max(v.f.Progress.Size, takers), timing.LeastRequests) / takers
+	return max(timing.RequestsPerNode*max(f.Record.Progress.Size, takers), timing.LeastRequests) / takers
 }
 
 // byteShare divides the byte budget among the nodes that are warming or copying over the network, or are about to.
-func (v *view) byteShare(actions []action.Action) (bytesPerSecond int64, peerFactor int) {
+func byteShare(f *diagnose.Fleet, actions []action.Action) (bytesPerSecond int64, peerFactor int) {
 	active := map[string]bool{}
-	remote := func(n *node, from string) bool { return v.Node(from) == nil || v.Node(from).Host != n.Host }
-	for _, n := range v.Nodes {
-		lost := v.Node(n.For)
+	remote := func(n *node, from string) bool { return f.Node(from) == nil || f.Node(from).Host != n.Host }
+	for _, n := range f.Nodes {
+		lost := f.Node(n.For)
 		takingOver := lost != nil && lost.Gone() && !n.Current() // It has yet to say that it restores.
 		copying := n.Orders[action.Prepare].UnderWay && remote(n, n.For)
 		if working := !n.Gone() && (takingOver || copying); working || restoring(n) {
 			active[n.Name] = true
 		}
 	}
+	recoveries := f.Nodes.Count((*node).BeingFenced)
 	for _, a := range actions {
-		if a.Kind == action.Prepare && remote(v.Node(a.Node), a.Other) {
+		if a.Kind == action.Recover {
+			recoveries++
+		}
+		if a.Kind == action.Prepare && remote(f.Node(a.Node), a.Other) {
 			active[a.Node] = true
 		}
 		for _, move := range a.Moves {
 			active[move.To.Name] = true
 		}
 	}
-	budget, peerFactor := v.f.Spec.Rollout.ByteBudget(min(v.InService, v.f.Progress.Size))
-	budget -= RestoreBudget(*v.f)
-	if count(v.Nodes, beingFenced)+count(actions, recovers) > 1 {
+	budget, peerFactor := f.Record.Spec.Rollout.ByteBudget(min(f.InService, f.Record.Progress.Size))
+	if f.Restoring {
+		budget -= RestoreBudget(f.Record)
+	}
+	if recoveries > 1 {
 		budget /= timing.WarmingParts
 	}
 	return max(budget/int64(max(len(active), 1)), 1), peerFactor
@@ -52,9 +58,6 @@ func (v *view) byteShare(actions []action.Action) (bytesPerSecond int64, peerFac
 
 // RestoreBudget is the part of the byte budget that goes to a restore. The rest is kept for repairs and rollouts.
 func RestoreBudget(f fleet.Fleet) int64 {
-	if !f.Restore.Running() {
-		return 0
-	}
 	budget, _ := f.Spec.Rollout.ByteBudget(0)
 	return budget / 2
 }

@@ -6,9 +6,10 @@ import (
 
 	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/plan/rehearse"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cellops"
-	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -17,18 +18,19 @@ func Status(v *diagnose.Fleet, advice autoscale.Advice, d Decision) fleet.Status
 	f, newest := v.Record, v.Record.Newest().Number
 	s := fleet.Status{
 		Name: f.Name, Seen: f.Seen(), Release: newest, Phase: d.Phase, Reason: d.Reason,
-		Verdict: f.Progress.Verdict(newest), Unproven: d.Unproven, AwaitsPromotion: d.AwaitsPromotion, Moved: d.Moved,
+		Verdict: f.Progress.Verdict(newest), Advice: f.Advice(), Unproven: d.Unproven, AwaitsPromotion: d.AwaitsPromotion, Moved: d.Moved,
 		Size: f.Progress.Size, SizeReason: f.Progress.SizeReason, Unplaced: d.Unplaced,
 		Asleep: f.Progress.Asleep, Deleting: f.Deleted, Step: f.Progress.Claim, Paused: f.Paused, Stops: d.Stops, Done: v.Done(),
 		Conditions: append([]fleet.Condition{}, d.Conditions...), Releases: []fleet.ReleaseStatus{}, NodeList: []fleet.NodeStatus{},
 	}
-	if s.Health, s.Problems = v.Health(); f.Progress.Rollout.Release == newest {
+	s.Health, s.Problems = v.Health()
+	if f.Progress.Rollout.Release == newest {
 		s.Rollout, s.Unproven = f.Progress.Rollout, s.Unproven || f.Progress.Rollout.Unproven != ""
 	}
 	if len(v.Rehearsed) > 0 {
-		s.Rehearsal = new(total(slices.Collect(maps.Values(v.Rehearsed))))
+		s.Rehearsal = new(rehearse.Total(slices.Collect(maps.Values(v.Rehearsed))))
 	}
-	if judged := v.Trial != nil && v.Trial.OldSeen && v.OnTrial(); judged && s.Verdict == "" {
+	if v.OnTrial() && s.Verdict == "" {
 		s.JudgedUntil = v.JudgedUntil()
 	}
 	if advice.Size == s.Size && s.Size != 0 {
@@ -40,20 +42,27 @@ func Status(v *diagnose.Fleet, advice autoscale.Advice, d Decision) fleet.Status
 	if troubled := v.Trouble != "" && v.Since(v.TroubleAt) < timing.Lately; troubled && s.Reason != "" && s.Verdict == "" {
 		s.Reason += "; " + v.Trouble
 	}
-	s.ZoneRisk = (&view{Fleet: v}).zoneAtRisk()
+	s.ZoneRisk = place.ZoneAtRisk(v)
 	s.Schemas, s.UnknownSchemas = schemas(v)
 
 	releases := map[int]fleet.ReleaseStatus{}
 	for _, n := range v.Fleet.Nodes {
-		if n.Gone() && !n.Holds() || n.Release < 0 {
+		if n.Gone() && !n.Holds() || n.OnDryRun() {
 			continue
 		}
 		node := fleet.NodeStatus{
 			Name: n.Name, Host: n.Host, Addr: n.Addr, Release: n.Release, State: v.Shown(n),
-			Ranges: len(n.Ranges), Cells: n.Said().Storage.Cells, Restoring: n.Said().Storage.Restoring,
+			Ranges: len(n.Ranges), Cells: n.Said().Storage.Cells, Restoring: n.Said().Storage.Restoring, Build: n.Said().StatedBuild(),
+		}
+		if node.Build != "" {
+			if s.Builds == nil {
+				s.Builds = map[string]int{}
+			}
+			s.Builds[node.Build]++
 		}
 		release := releases[n.Release]
-		if release.Cells += node.Cells; n.Serving() {
+		release.Cells += node.Cells
+		if n.Serving() {
 			s.Nodes, release.Nodes = s.Nodes+1, release.Nodes+1
 		}
 		s.NodeList, s.Cells, releases[n.Release] = append(s.NodeList, node), s.Cells+node.Cells, release
@@ -92,23 +101,4 @@ func schemas(v *diagnose.Fleet) (known []fleet.SchemaStatus, unknown int) {
 		known = append(known, fleet.SchemaStatus{Migrations: migrations, Cells: cells[migrations]})
 	}
 	return known, unknown
-}
-
-// total adds up several holders' findings.
-func total(all []*control.Rehearsal) fleet.Rehearsal {
-	r, routes := fleet.Rehearsal{Routes: []fleet.RouteTrials{}}, map[string]fleet.Trials{}
-	for _, found := range all {
-		r.Cells = sum(r.Cells, found.Cells)
-		for _, route := range found.Routes {
-			routes[route.Route] = sum(routes[route.Route], route.Tally)
-		}
-	}
-	for _, route := range slices.Sorted(maps.Keys(routes)) {
-		r.Routes = append(r.Routes, fleet.RouteTrials{Route: route, Trials: routes[route]})
-	}
-	return r
-}
-
-func sum(a fleet.Trials, b control.Tally) fleet.Trials {
-	return fleet.Trials{Tried: a.Tried + b.Tried, Failed: a.Failed + b.Failed, Excused: a.Excused + b.Excused, Differed: a.Differed + b.Differed}
 }

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/plan/place"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -48,7 +49,7 @@ func TestAZoneThatTheOthersCouldNotReplaceIsNamed(t *testing.T) {
 	} {
 		s := zoned("a", "a", "b")()
 		c.change(&s.Hosts[2])
-		if got := (&view{Fleet: diagnose.Of(&s.Fleet, 0)}).zoneAtRisk(); got != c.want {
+		if got := place.ZoneAtRisk(diagnose.Of(&s.Fleet, 0)); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}

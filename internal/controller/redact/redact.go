@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -81,12 +82,22 @@ func (n *Names) Events(events []fleet.Event) {
 	}
 }
 
-// Fleet returns f without the names in its verdicts.
+// Fleet returns f without the names in its verdicts, and in the failures of its migration job.
 func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet {
 	f.Releases = slices.Clone(f.Releases)
 	for i := range f.Releases {
 		f.Releases[i].Verdict = n.Text(f.Releases[i].Verdict)
 	}
 	f.Progress.Rollout.Verdict = n.Text(f.Progress.Rollout.Verdict)
+	if f.Migration != nil {
+		job := *f.Migration
+		job.Failures = slices.Clone(job.Failures)
+		for i, failure := range job.Failures {
+			if n.stems[stem(failure.Cell)] {
+				job.Failures[i] = control.CellFailure{Cell: purged, Cause: "it has been erased since"}
+			}
+		}
+		f.Migration = &job
+	}
 	return f
 }

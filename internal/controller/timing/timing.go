@@ -63,6 +63,10 @@ const (
 	Lately = 10 * time.Second
 	// Failing is how many requests in a row must fail or hang before a node's health is in question.
 	Failing = 5
+	// FailingShare is the part of a fleet's recent requests that may fail while it counts as healthy. Writes are often only a few in a hundred.
+	FailingShare = 0.01
+	// Recovery is the least time for which requests must succeed before earlier failures are forgotten.
+	Recovery = 500 * ms
 )
 
 // Blame.
@@ -89,8 +93,16 @@ const (
 	Growth = time.Second
 	// LongestRest is how many watches a release stands on one share of the cells, for evidence that is likely to come.
 	LongestRest = 3
+	// Once some holders sample their requests, the others wait SuccessorWait for successors that are still starting, and then share those that are up.
+	SuccessorWait = 500 * ms
+	// For SamplingEnd after a rehearsal's time is up, the holders that have yet to finish are asked without waiting for their next poll.
+	SamplingEnd = 1500 * ms
 	// Abandoned is how long a dry run outlasts its client's last question.
 	Abandoned = 10 * time.Second
+	// A rollback that needs a trial waits RollbackTrial for it at most, in which one node's requests are sampled for RollbackSample.
+	RollbackTrial, RollbackSample = 2 * time.Second, 500 * ms
+	// SaveStatements is the least time between two saves of the SQL that a fleet's releases have run.
+	SaveStatements = time.Second
 	// A copy is worth making again after CopyOld, and is no head start any more after CopyStale.
 	CopyOld, CopyStale = 15 * time.Second, time.Minute
 	// Linger keeps a finished claim in the record, so that the next replaces it in one swap.
@@ -131,8 +143,12 @@ const (
 const (
 	// Nodes are asked between PollFast and PollSlow apart, by PollPerNode, which bounds a large fleet's cost.
 	PollFast, PollSlow, PollPerNode = 250 * ms, time.Second, 1500 * time.Microsecond
+	// PollRolling replaces those while steps go by rolling evidence. It is half of rolling.MaxAge, which leaves the other half for the answer.
+	PollRolling = 125 * ms
 	// Round is how long plans give way to the reports that follow a step.
 	Round = 20 * ms
+	// Step is how long they give way to a step on rolling evidence. Most end sooner, and so cost one plan each.
+	Step = 50 * ms
 	// PollHurried is the pause between reports that a step waits for.
 	PollHurried = 15 * ms
 	// A suspect's log is looked at likewise, by the number of suspects.
@@ -156,22 +172,30 @@ const (
 	SaveEvents, LoadEvents = 2 * time.Second, 2 * time.Second
 )
 
+// Warm copies.
+const (
+	// CopiesRound is the pace at which hosts are told what to keep. Holders tell of changes only every Load.
+	CopiesRound = 5 * time.Second
+	// Hosts together fetch copies at one of CopiesParts of the fleet's byte budget, and not until CopiesRest after several nodes have taken in cells from the store.
+	CopiesParts, CopiesRest = 8, 10 * time.Second
+	// CopiesAway is how long a host may be silent before its copies are made elsewhere. A restart takes less.
+	CopiesAway = time.Minute
+)
+
 // Restores and purges.
 const (
 	// PlanPerRange bounds the share of a core that planning a restore takes, since each plan looks at all ranges.
 	PlanPerRange = 2 * time.Microsecond
-	// SaveCursor is the pace at which a restore's progress is saved. A rollout's steps swap the same record.
+	// SaveCursor is the pace at which a restore's progress is saved.
 	SaveCursor = time.Second
-	// Rounds of purges are PurgeRound apart, and PerPurge more for each cell that has to be asked after again.
+	// A new leader reads the record of restores again after LateSwap. It looks for those to forget every ExpireRestores.
+	LateSwap, ExpireRestores = Resync, time.Minute
+	// A purge's looks at the store are PurgeRound apart. So are its questions after a name that lingers, with PerPurge more for each purge.
 	PurgeRound, PerPurge = 500 * ms, ms
-	// Clearing is how long a round waits for its clearing, which then goes on beside later rounds.
-	Clearing = 10 * time.Second
 	// A lane whose record stands still for DeadLane has lost its relay, which would have amended it.
 	DeadLane = 15 * time.Second
 	// LateWrite is how long a purge gives a write that was cut off to land after all, before it deletes what has.
 	LateWrite = 10 * time.Second
-	// A relay moves a batch to a new slot if its node has not passed it for long. None does while flushes take less than QuickFlush.
-	QuickFlush = 10 * time.Second
 )
 
 // The waits that double.

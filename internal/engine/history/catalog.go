@@ -63,6 +63,7 @@ func (c Catalog) Revise(after lease.Record, horizon, mostBytes int64) Revision {
 	}
 	for ; len(c) > 0 && (c[0].Newest.At < horizon || mostBytes > 0 && bytes > mostBytes); c = c[1:] {
 		bytes -= c[0].Bytes
+		// Safeguard: noting what history has lost.
 		r.Lost, r.Dropped = r.Lost.Max(c[0].Newest), append(r.Dropped, c[0].Parts...)
 	}
 	if r.Catalog, r.FirstEnds = (lease.Archive{}), 0; len(c) > 0 {

@@ -68,7 +68,7 @@ func (s *shop) compact(from int) {
 		return
 	}
 	var data bytes.Buffer
-	merged := testkit.Must(pack.Compact(&data, s.lease, s.Layers[from:], s.fetch))
+	merged := testkit.Must(pack.Compact(&data, s.lease, s.Layers[from:], pack.Cells(s.Layers[from:], s.lease.Value.Range), s.fetch))
 	a := Archiver{After: s.lease, Layers: s.Layers, Fetch: s.fetch, PartBytes: s.partBytes, Save: func(name lease.Archive, data []byte) error {
 		s.parts[name] = data
 		return nil
@@ -102,7 +102,10 @@ func (s *shop) past(cell string, at cellops.Point) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	past := story.At(at)
+	past, err := story.At(at)
+	if err != nil {
+		return nil, err
+	}
 	file := make([]byte, past.Info.Bytes)
 	for number := range pack.Blocks(past.Info.Bytes) {
 		window := file[number*pack.BlockSize : min((number+1)*pack.BlockSize, past.Info.Bytes)]
@@ -175,20 +178,23 @@ func TestEveryPastStateReadsAsItWas(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, lives, points := live(t)
 		for _, at := range points {
-			written := testkit.Must(testkit.Must(s.open(at)).WrittenSince(keyspace.Root, at))
+			var written []cellops.CellSteps
+			for c, err := range testkit.Must(s.open(at)).StepsIn(keyspace.Root, at) {
+				written = append(written, testkit.Must(c, err))
+			}
 			for cell, l := range lives {
 				want, changed := l.at(at)
 				if got, err := s.past(cell, at); err != nil || !bytes.Equal(got, want) {
 					t.Fatalf("%s is wrong at %s (%v)", cell, at, err)
 				}
-				if listed := slices.ContainsFunc(written, func(w cellops.Written) bool { return w.Cell == cell }); listed != changed {
+				if listed := slices.ContainsFunc(written, func(w cellops.CellSteps) bool { return w.Cell == cell }); listed != changed {
 					t.Fatalf("since %s the written cells are %v", at, written)
 				}
 			}
 		}
 		for cell, l := range lives {
 			var commits uint64
-			for _, w := range testkit.Must(testkit.Must(s.open(points[0])).Story(cell)).Writers(1) {
+			for _, w := range testkit.Must(testkit.Must(s.open(points[0])).Story(cell)).Steps(points[0]).Writers(1) {
 				if first := l.stamps[commits]; w.Release != first.Release || w.First != first.Time() {
 					t.Fatalf("commit %d of %s is %+v, and not %+v", commits, cell, first, w)
 				}

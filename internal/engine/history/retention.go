@@ -31,14 +31,14 @@ func (r Retention) Horizon() int64 {
 // Since is the first second at which a range can be read.
 func (r Retention) Since(h lease.History) int64 { return max(r.Horizon(), h.Lost.At+1) }
 
-// Covers fails unless all commits after a point can be undone.
+// Covers fails unless all commits after a point can be undone. An exact point without a time is covered if its step is found.
 func (r Retention) Covers(h lease.History, at cellops.Point) error {
 	switch err := at.Check(math.MaxInt, r.Now); {
 	case err != nil:
 		return err
 	case r.Keep == 0:
 		return fmt.Errorf("%w: the fleet keeps none", cellops.ErrOutsideHistory)
-	case at.At.IsZero() && at.BeforeRelease <= h.Lost.Release, !at.At.IsZero() && at.At.Unix() < r.Since(h):
+	case at.BeforeRelease != 0 && at.BeforeRelease <= h.Lost.Release, !at.At.IsZero() && at.At.Unix() < r.Since(h):
 		return r.tooOld(h, at)
 	}
 	return nil
@@ -60,6 +60,7 @@ func (r Retention) tooOld(h lease.History, at cellops.Point) error {
 // Only a merge of them all drops the bytes that later commits have replaced.
 func (r Retention) CompactFrom(l lease.Lease) (int, bool) {
 	for i := range l.Packs {
+		// Safeguard: merging old packs without writes.
 		if at, ever := r.staleAt(l, i); ever && r.Now.Unix() >= at {
 			return 0, true
 		}
@@ -74,7 +75,8 @@ func (r Retention) staleAt(l lease.Lease, i int) (second int64, ever bool) {
 	if second = r.outlived(p.Since); p.Since == 0 {
 		second = l.History.Lost.At + seconds(r.Keep)
 	}
-	return second, i > 0 || p.Fresh
+	// Safeguard: the packs of one merge replace nothing of each other.
+	return second, !p.MergedWith(l.Packs[0])
 }
 
 func (r Retention) outlived(commit int64) int64 { return commit + seconds(max(r.Keep, r.Lag)) }

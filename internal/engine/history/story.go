@@ -1,8 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/pack"
@@ -20,43 +24,42 @@ type Record struct {
 	Tail    []patch.Delta
 }
 
-// WrittenSince lists the cells of a range that have commits after a point, in the order of an index.
-func (r Record) WrittenSince(of keyspace.Range, at cellops.Point) ([]cellops.Written, error) {
-	var cells []Chapter
-	written := map[string]cellops.Written{}
-	note := func(cell string, s pack.Step) {
-		if w, seen := written[cell]; seen {
-			written[cell] = cellops.Written{Cell: cell, First: w.First, Last: s.Stamp}
-		} else if at.Precedes(s.Stamp) {
-			written[cell] = cellops.Written{Cell: cell, First: s.Stamp, Last: s.Stamp}
-			cells = append(cells, Chapter{Before: cellops.Info{Name: cell}, Hash: keyspace.HashOf(cell)})
+// StepsIn yields the cells of a range that have commits after a point, in the order of an index, each with its steps from
+// there on. It decodes one cell's at a time: a busy range has half a million steps in a week. It ends after an error.
+func (r Record) StepsIn(of keyspace.Range, since cellops.Point) iter.Seq2[cellops.CellSteps, error] {
+	return func(yield func(cellops.CellSteps, error) bool) {
+		tails := map[string][]patch.Delta{}
+		for _, d := range r.Tail {
+			if of.Contains(keyspace.HashOf(d.Cell)) {
+				tails[d.Cell] = append(tails[d.Cell], d)
+			}
+		}
+		for _, cell := range r.cellsIn(of, tails) {
+			story, err := Record{r.Volumes, r.Layers, tails[cell]}.read(cell)
+			if err != nil {
+				yield(cellops.CellSteps{}, err)
+				return
+			}
+			if steps := story.Steps(since); len(steps) > 0 && !yield(cellops.CellSteps{Cell: cell, Steps: steps}, nil) {
+				return
+			}
 		}
 	}
+}
+
+// cellsIn lists the cells of a range that have any step, in the order of an index.
+func (r Record) cellsIn(of keyspace.Range, tails map[string][]patch.Delta) []string {
+	hashes := map[string]keyspace.Hash{}
 	for _, part := range slices.Concat(r.Volumes...) {
 		for _, c := range keyspace.Within(part.Chapters, of, func(c Chapter) keyspace.Hash { return c.Hash }) {
-			steps, err := pack.DecodeSteps(c.Steps)
-			if err != nil {
-				return nil, err
-			}
-			for _, s := range steps {
-				note(c.Before.Name, s)
-			}
+			hashes[c.Before.Name] = c.Hash
 		}
 	}
-	if err := eachFresh(r.Layers, of, note); err != nil {
-		return nil, err
+	fresh := slices.DeleteFunc(slices.Clone(r.Layers), func(l pack.Layer) bool { return !l.Pack.Fresh })
+	for _, cell := range slices.AppendSeq(pack.Cells(fresh, of), maps.Keys(tails)) {
+		hashes[cell] = keyspace.HashOf(cell)
 	}
-	for _, d := range r.Tail {
-		if of.Contains(keyspace.HashOf(d.Cell)) {
-			note(d.Cell, pack.Step{Delta: d})
-		}
-	}
-	slices.SortFunc(cells, func(a, b Chapter) int { return a.compare(b.Hash, b.Before.Name) })
-	list := make([]cellops.Written, len(cells))
-	for i, c := range cells {
-		list[i] = written[c.Before.Name]
-	}
-	return list, nil
+	return slices.SortedFunc(maps.Keys(hashes), func(a, b string) int { return cmp.Or(cmp.Compare(hashes[a], hashes[b]), strings.Compare(a, b)) })
 }
 
 // Story is what a Record has of one cell.
@@ -79,7 +82,23 @@ type source struct {
 }
 
 // Story fails if a commit is missing between the volumes and the packs.
-func (r Record) Story(cell string) (s Story, err error) {
+func (r Record) Story(cell string) (Story, error) {
+	s, err := r.read(cell)
+	if err != nil {
+		return s, err
+	}
+	next := s.before
+	for _, e := range slices.Backward(s.episodes) {
+		if last := e.steps[len(e.steps)-1]; last.Size != next.Bytes || last.Size > 0 && last.To != next.Commit {
+			return s, fmt.Errorf("%w: the history of the cell with hash %d stops at commit %d, and goes on from %d", record.ErrDamaged, keyspace.HashOf(cell), last.To, next.Commit)
+		}
+		next = e.before
+	}
+	return s, nil
+}
+
+// read is Story without its check, which one cell that is being erased would fail for a whole range.
+func (r Record) read(cell string) (s Story, err error) {
 	if s.packed, err = tell(cell, pack.Pieces(r.Layers, cell)); err != nil {
 		return s, err
 	}
@@ -88,21 +107,15 @@ func (r Record) Story(cell string) (s Story, err error) {
 			s.tail = append(s.tail, d)
 		}
 	}
-	next := s.before
-	for _, parts := range slices.Backward(r.Volumes) {
+	for _, parts := range r.Volumes {
 		e, err := episodeOf(cell, parts)
 		if err != nil {
 			return s, err
 		}
-		if len(e.steps) == 0 {
-			continue
+		if len(e.steps) > 0 {
+			s.episodes = append(s.episodes, e)
 		}
-		if last := e.steps[len(e.steps)-1]; last.Size != next.Bytes || last.Size > 0 && last.To != next.Commit {
-			return s, fmt.Errorf("%w: the history of the cell with hash %d stops at commit %d, and goes on from %d", record.ErrDamaged, keyspace.HashOf(cell), last.To, next.Commit)
-		}
-		s.episodes, next = append(s.episodes, e), e.before
 	}
-	slices.Reverse(s.episodes)
 	return s, nil
 }
 
@@ -123,46 +136,48 @@ func episodeOf(cell string, parts []Part) (e episode, err error) {
 	return e, err
 }
 
-// Writers sums up the steps from a second on.
-func (s Story) Writers(since int64) (writers []cellops.Writer) {
-	var steps []pack.Step
+// Steps returns the cell's steps from the first that is after a point. The zero point stands for all that the story has.
+func (s Story) Steps(since cellops.Point) cellops.Steps {
+	list := stepList{since: since}
 	for _, e := range s.episodes {
-		steps = append(steps, e.steps...)
+		list.begin(e.before)
+		list.add(e.steps...)
 	}
-	steps = append(steps, slices.Concat(s.steps...)...)
-	for _, d := range s.tail {
-		steps = append(steps, pack.Step{Delta: d, Commits: 1})
+	list.begin(s.before)
+	for _, steps := range s.steps {
+		list.add(steps...)
 	}
-	for _, step := range steps {
-		if step.At < since {
-			continue
-		}
-		if n := len(writers); n == 0 || writers[n-1].Release != step.Release || writers[n-1].Bytes == 0 {
-			writers = append(writers, cellops.Writer{Release: step.Release, First: step.Time()})
-		}
-		w := &writers[len(writers)-1]
-		w.Last, w.Commits, w.Bytes = step.Time(), w.Commits+step.Commits, step.Size
-	}
-	return writers
+	list.add(pack.HeadsOf(s.tail)...)
+	return list.steps
 }
 
-// At returns the cell as it was at a point.
-func (s Story) At(at cellops.Point) Past {
-	later := func(step pack.Step) bool { return at.Precedes(step.Stamp) }
+// At returns the cell as it was at a point. It fails with cellops.ErrNoSuchPosition.
+func (s Story) At(at cellops.Point) (Past, error) {
+	steps := s.Steps(cellops.Point{})
+	count, err := at.Find(steps)
+	if err != nil {
+		return Past{}, err
+	}
+	past := s.after(steps[:count].Commits())
+	if count < len(steps) {
+		past.Next = &steps[count].Stamp
+	}
+	return past, nil
+}
+
+// after returns the cell as it was after so many of the story's commits, which must be where a step ends.
+func (s Story) after(commits uint64) Past {
 	past := Past{Pieces: slices.Clip(s.merged)}
-	reach := func(before cellops.Info, steps []pack.Step) int {
-		i := slices.IndexFunc(steps, later)
-		if past.Info = before; i < 0 {
-			past.Info = after(before.Name, steps[len(steps)-1].Delta)
-			return i
+	// pass goes through as many of the steps as the commits that are left make up, and returns how many that is.
+	pass := func(before cellops.Info, steps []pack.Step) (count int) {
+		past.Info = before
+		for ; count < len(steps) && commits > 0; count++ {
+			past.Info, commits = after(before.Name, steps[count].Delta), commits-steps[count].Commits
 		}
-		if past.Next = &steps[i].Stamp; i > 0 {
-			past.Info = after(before.Name, steps[i-1].Delta)
-		}
-		return i
+		return count
 	}
 	for n, e := range s.episodes {
-		if i := reach(e.before, e.steps); i >= 0 {
+		if i := pass(e.before, e.steps); i < len(e.steps) {
 			e.before, e.steps = past.Info, e.steps[i:]
 			past.undone = append([]episode{e}, s.episodes[n+1:]...)
 			return past
@@ -170,17 +185,14 @@ func (s Story) At(at cellops.Point) Past {
 	}
 	past.Info = s.before
 	for n, p := range s.fresh {
-		if i := reach(past.Info, s.steps[n]); i >= 0 {
+		if i := pass(past.Info, s.steps[n]); i < len(s.steps[n]) {
 			past.partly = replay{p, s.steps[n], i}
 			return past
 		}
 		past.Pieces = append(past.Pieces, p)
 	}
-	for _, d := range s.tail {
-		if reach(past.Info, []pack.Step{{Delta: d}}) >= 0 {
-			break
-		}
-		past.tail = append(past.tail, d.Patch)
+	for _, d := range s.tail[:commits] {
+		past.Info, past.tail = after(past.Info.Name, d), append(past.tail, d.Patch)
 	}
 	return past
 }

@@ -3,7 +3,9 @@ package nodelog
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 )
@@ -58,9 +60,13 @@ func (w *Writer) endTurn() { <-w.turn }
 
 // swap replaces the node's record. The caller has the turn.
 func (w *Writer) swap(ctx context.Context, next State) error {
-	next.LeaseMillis = w.proposeLease().Milliseconds()
+	next.LeaseMillis, next.Saved = w.proposeLease().Milliseconds(), w.takeSaved()
 	state, err := record.Swap(ctx, w.store, StateKey(w.node), w.state, next)
+	if errors.Is(err, record.ErrLost) {
+		return fmt.Errorf("%w: %w", bucket.ErrBehind, err)
+	}
 	if errors.Is(err, record.ErrConflict) {
+		// Safeguard: fencing stops trimming.
 		return engine.ErrFenced
 	}
 	w.state = state

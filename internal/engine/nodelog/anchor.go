@@ -83,6 +83,7 @@ func checkKept(ctx context.Context, s record.Store, node string, next uint64) er
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		return fmt.Errorf("%w: %w", bucket.ErrBehind, ErrNoLog)
+	// Safeguard: stopping on a record that is not open.
 	case err == nil && state.Value.Phase != Open:
 		return engine.ErrFenced
 	case errors.Is(slotErr, bucket.ErrNotFound) && state.Value.Phase == Open && state.Value.Trim < next:

@@ -2,39 +2,34 @@ package nodelog
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/record"
 )
 
-// LaneEnds has, for each lane, the number after that of its last slot with batches, at some moment.
-type LaneEnds map[string]uint64
+// Span bounds the slots with batches that a lane has in the store: the first is First, and the last is below End.
+type Span struct{ First, End uint64 }
 
-// EndsOfLanes returns where the lanes end now.
-func EndsOfLanes(ctx context.Context, s record.Store) (LaneEnds, error) {
-	lanes, err := listLanes(ctx, s)
-	ends := LaneEnds{}
-	for id, slots := range lanes {
-		if end := head(slots, 0); end > 0 {
-			ends[id] = end
-		}
-	}
-	return ends, err
+// BusyLanes returns the span of each lane that has batches. Its cost does not grow with the lanes that have come and gone.
+func BusyLanes(ctx context.Context, s record.Store) (map[string]Span, error) {
+	lanes, err := listBusyLanes(ctx, s)
+	return lanes.spans(), err
 }
 
-// Stored returns, in order, the lanes that still have a slot with batches from before their ends.
-func (ends LaneEnds) Stored(ctx context.Context, s record.Store) (ids []string, _ error) {
-	if len(ends) == 0 {
-		return nil, nil
-	}
-	lanes, err := listLanes(ctx, s)
-	for _, id := range slices.Sorted(maps.Keys(ends)) {
-		if slices.ContainsFunc(lanes[id], func(slot listedSlot) bool { return !slot.isSeal && slot.number < ends[id] }) {
-			ids = append(ids, id)
+// SpansOf is BusyLanes for some lanes only.
+func SpansOf(ctx context.Context, s record.Store, ids []string) (map[string]Span, error) {
+	lanes, err := listNamedLanes(ctx, s, ids)
+	return lanes.spans(), err
+}
+
+func (l laneListing) spans() map[string]Span {
+	spans := map[string]Span{}
+	for id, slots := range l {
+		if first := slices.IndexFunc(slots, func(slot listedSlot) bool { return !slot.isSeal }); first >= 0 {
+			spans[id] = Span{First: slots[first].number, End: head(slots, 0)}
 		}
 	}
-	return ids, err
+	return spans
 }
 
 // Ended reports whether a node's record is known to need none of its log.

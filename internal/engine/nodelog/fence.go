@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,26 @@ func (e Evidence) exit(ctx context.Context, addr string) <-chan struct{} {
 func Fence(ctx context.Context, s record.Store, node string, known Evidence) (*Remains, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	ended, err := EndLog(ctx, s, node, known)
+	if err != nil {
+		return nil, err
+	}
+	return ended.Finish(ctx)
+}
+
+// EndedLog is the first half of a fence. The node can save nothing more, but it may still answer reads.
+type EndedLog struct {
+	// Remains is final. Only those that Finish returns may be discarded.
+	*Remains
+	store record.Store
+	known Evidence
+	// The node answers no reads from lapse on, or once exited is closed.
+	lapse  time.Duration
+	exited <-chan struct{}
+}
+
+// EndLog ends a node's log for good, and reads it. Ctx must last as long as the result is used, and be cancelled afterwards.
+func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*EndedLog, error) {
 	if known.Relays == nil {
 		known.Relays = NewRelays(ctx, s, nil)
 	}
@@ -65,54 +86,113 @@ func Fence(ctx context.Context, s record.Store, node string, known Evidence) (*R
 		if err != nil {
 			return nil, err
 		}
-		end, seen, seenNext := state.Value.End, quietSince, known.LogNext
+		l, end, seenNext := &EndedLog{store: s, known: known}, state.Value.End, known.LogNext
+		// Safeguard: telling a gap in a lane from a lost slot.
 		if state.Value.inOrder() {
 			seenNext = max(seenNext, known.Quiet.Next)
 		}
-		var exited <-chan struct{}
 		if state.Value.Phase == Fencing {
-			exited = known.exit(ctx, state.Value.Addr)
+			l.exited = known.exit(ctx, state.Value.Addr)
 		}
 		// The lanes come first. Only then is it known which of its own slots the node could still need.
 		carried, err := known.Relays.closeAll(ctx, node, state.Value.lanesNeeded(), known.SilentRelays)
 		if err != nil {
 			return nil, err
 		}
-		if carried.reads = known.Reads; state.Value.Phase == Fencing {
-			// If the last slots are lost, the seal goes after them, so that every later fencer sees the gap too.
+		carried.reads = known.Reads
+		if !state.Value.hasEnd() {
+			// If the last slots are lost, the seal goes after those that are known of.
 			if end, err = placeSeal(ctx, s, node, state.Value, carried, max(state.Value.leastEnd(), seenNext)); err != nil {
 				return nil, err
 			}
+		}
+		if state.Value.Phase == Fencing {
+			seen := quietSince
+			// Safeguard: a quiet time only for a quiet log.
 			if known.Quiet.For <= 0 || end > known.Quiet.Next {
 				seen = s.Clock.Now()
 			}
+			// Safeguard: waiting out the read lease.
+			// Safeguard: waiting for the lease in the record.
+			l.lapse = seen + state.Value.ReadLease() + Margin
 		}
-		remains, err := carried.read(ctx, s, node, state.Value, end)
-		if err != nil {
+		if l.Remains, err = carried.read(ctx, s, node, state.Value, end); err != nil {
 			return nil, err
 		}
 		// What was read counts only if the record shows that nothing was deleted meanwhile.
-		sealed := state.Value
-		sealed.Phase, sealed.End, sealed.Addr = Sealed, end, ""
-		if state.Value.Phase == Fencing {
-			if err := clock.Wait(ctx, s.Clock, seen+state.Value.ReadLease()+Margin-s.Clock.Now(), exited); err != nil {
-				return nil, err
-			}
-			state, err = record.Swap(ctx, s, StateKey(node), state, sealed)
-		} else {
+		next := l.recordAfter(state.Value)
+		if reflect.DeepEqual(next, state.Value) {
 			state, err = record.Read[State](ctx, s, StateKey(node))
+		} else {
+			state, err = record.Swap(ctx, s, StateKey(node), state, next)
 		}
 		if err != nil && !errors.Is(err, record.ErrConflict) {
 			return nil, err
 		}
-		if reflect.DeepEqual(state.Value, sealed) {
+		// Safeguard: a stalled fencer's recheck.
+		if reflect.DeepEqual(state.Value, next) {
 			// A node that retires deletes its log with no seal, so an append may still land past the end.
-			if remains.state = state; sealed.Trim < sealed.End {
-				remains.seenNext = seenNext
+			if l.state = state; next.Phase == Fencing || next.Trim < next.End {
+				l.seenNext = seenNext
 			}
-			return remains, nil
+			return l, nil
 		}
 	}
+}
+
+// recordAfter returns what the node's record is to say, now that its log has been read.
+func (l *EndedLog) recordAfter(s State) State {
+	switch {
+	case s.Phase == Sealed:
+	// Lost slots may hide later ones. If they are put back, the next fencer must find the true end, so the record
+	// says only how far the log had reached. No range can be recovered until then.
+	// Safeguard: leaving a log open whose end is lost.
+	case !s.hasEnd() && l.endIsLost():
+		s.Saved = l.end
+	// A fencer that finds a log Sealed does not wait.
+	// Safeguard: sealing a record only after the read lease.
+	case !l.lapsed():
+		s.End = l.end
+	default:
+		// Safeguard: a number that outlasts a seal.
+		s.Phase, s.End, s.Addr = Sealed, l.end, ""
+	}
+	return s
+}
+
+func (l *EndedLog) lapsed() bool {
+	select {
+	case <-l.exited:
+		return true
+	default:
+		return l.store.Clock.Now() >= l.lapse
+	}
+}
+
+// AwaitReadLease returns nil once the node can answer no read. Only then may another serve the ranges that it has not handed over.
+func (l *EndedLog) AwaitReadLease(ctx context.Context) error {
+	return clock.Wait(ctx, l.store.Clock, l.lapse-l.store.Clock.Now(), l.exited)
+}
+
+// Finish waits out the read lease, and says so in the node's record.
+func (l *EndedLog) Finish(ctx context.Context) (*Remains, error) {
+	if err := l.AwaitReadLease(ctx); err != nil {
+		return nil, err
+	}
+	next := l.recordAfter(l.state.Value)
+	if reflect.DeepEqual(next, l.state.Value) {
+		return l.Remains, nil
+	}
+	state, err := record.Swap(ctx, l.store, StateKey(l.node), l.state, next)
+	if err != nil && !errors.Is(err, record.ErrConflict) {
+		return nil, err
+	}
+	if !reflect.DeepEqual(state.Value, next) { // Another fencer has gone further.
+		return Fence(ctx, l.store, l.node, Evidence{Relays: l.known.Relays, SilentRelays: l.known.SilentRelays, LogNext: l.known.LogNext, Reads: l.known.Reads})
+	}
+	remains := *l.Remains
+	remains.state = state
+	return &remains, nil
 }
 
 // stopTrimming returns the node's record once it is no longer Open.
@@ -121,6 +201,7 @@ func stopTrimming(ctx context.Context, s record.Store, node string) (record.Reco
 	if errors.Is(err, bucket.ErrNotFound) {
 		return state, fmt.Errorf("%s: %w", node, ErrNoLog)
 	}
+	// Safeguard: closing the lanes of the frozen record.
 	for err == nil && state.Value.Phase == Open {
 		frozen := state.Value
 		frozen.Phase = Fencing
@@ -158,6 +239,7 @@ func placeSeal(ctx context.Context, s record.Store, node string, state State, la
 		for slot := from + 1; slot < from+width; slot++ {
 			ahead.Go(func() error { return createSlot(ctx, s, SlotKey(node, slot), []byte(seal)) })
 		}
+		// Safeguard: the seal.
 		err = createSlot(ctx, s, SlotKey(node, from), []byte(seal))
 		_ = ahead.Wait() // The next listing shows which were created.
 		if !errors.Is(err, bucket.ErrPrecondition) {
@@ -177,5 +259,6 @@ func (r *Remains) Discard(ctx context.Context, s record.Store) error {
 			return err
 		}
 	}
+	// Safeguard: the kept seal.
 	return deleteLog(ctx, s, r.node, func(slot listedSlot) bool { return slot == listedSlot{end, true} })
 }

@@ -138,6 +138,7 @@ func saveSlot(ctx context.Context, s record.Store, key string, data []byte) erro
 			// A fencer has deleted the log since. Its seal stops the next slot, if not this one.
 		case err != nil:
 			return err
+		// Safeguard: reading back after a 412.
 		case bytes.Equal(found.Data, data):
 			return nil
 		case string(found.Data) == seal:

@@ -44,18 +44,23 @@ func laneSlots(id string) slotSet { return slotSet(lanesPrefix + id + "/") }
 // LaneLog is a lane in the store, as its relay writes it. Only one of Amend and Check may run at a time,
 // and one DeleteSome. Save, Amend and Check may fail with ErrLaneSealed.
 type LaneLog struct {
-	store record.Store
-	id    string
-	hedge *hedger
-	state record.Record[LaneState]
+	store  record.Store
+	id     string
+	hedge  *hedger
+	state  record.Record[LaneState]
+	marker marker
 	// trim is that of state, for DeleteSome.
 	trim, deleted atomic.Uint64
 }
 
 // StartLane creates a lane.
 func StartLane(ctx context.Context, s record.Store, id string, window uint64) (*LaneLog, error) {
-	state, err := record.Swap(ctx, s, LaneKey(id), record.Record[LaneState]{}, LaneState{Phase: Open, Window: window})
-	return &LaneLog{store: s, id: id, state: state, hedge: newHedger(laneHedgeDelay)}, err
+	l := &LaneLog{store: s, id: id, hedge: newHedger(laneHedgeDelay)}
+	return l, l.whileMarking(ctx, func() (err error) {
+		// Safeguard: sealing a lane's whole window.
+		l.state, err = record.Swap(ctx, s, LaneKey(id), record.Record[LaneState]{}, LaneState{Phase: Open, Window: window})
+		return err
+	})
 }
 
 // Save returns once a slot is saved. The caller must keep to the window.
@@ -71,7 +76,12 @@ func (l *LaneLog) Save(ctx context.Context, slot uint64, batches []lane.Batch) e
 func (l *LaneLog) Pace() time.Duration { return l.hedge.pace.lately() }
 
 // Amend swaps the lane's record. See LaneState.
+// Safeguard: moving a lane's trim mark first.
 func (l *LaneLog) Amend(ctx context.Context, trim, next uint64, heads map[string]uint64) error {
+	return l.whileMarking(ctx, func() error { return l.amend(ctx, trim, next, heads) })
+}
+
+func (l *LaneLog) amend(ctx context.Context, trim, next uint64, heads map[string]uint64) error {
 	state, err := record.Swap(ctx, l.store, LaneKey(l.id), l.state, LaneState{Open, l.state.Value.Window, trim, next, heads})
 	if errors.Is(err, record.ErrConflict) {
 		return ErrLaneSealed
@@ -83,6 +93,10 @@ func (l *LaneLog) Amend(ctx context.Context, trim, next uint64, heads map[string
 
 // Check fails unless the store has the record as it was last swapped.
 func (l *LaneLog) Check(ctx context.Context) error {
+	return l.whileMarking(ctx, func() error { return l.check(ctx) })
+}
+
+func (l *LaneLog) check(ctx context.Context) error {
 	state, err := record.Read[LaneState](ctx, l.store, LaneKey(l.id))
 	switch {
 	case err != nil:
@@ -95,11 +109,11 @@ func (l *LaneLog) Check(ctx context.Context) error {
 	return nil
 }
 
-// DeleteSome deletes slots that the record's trim mark has passed.
+// DeleteSome deletes slots that the record's trim mark has passed, and markers that have been replaced.
 func (l *LaneLog) DeleteSome(ctx context.Context) error {
 	from := l.Deleted()
 	end := min(l.trim.Load(), from+laneDeletions)
-	var keys []string
+	keys := l.marker.takeReplaced()
 	for slot := from; slot < end; slot++ {
 		keys = append(keys, laneSlots(l.id).key(slot))
 	}
@@ -119,8 +133,10 @@ func (l *LaneLog) Purge(ctx context.Context) error {
 	if _, err := l.store.Get(ctx, LaneKey(l.id)); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if nodes, err := l.store.List(ctx, StateKey(""), ""); err != nil || len(nodes) > 0 {
+	if nodes, err := l.store.List(ctx, StateKey(""), ""); len(nodes) > 0 {
+		return nil // There may be more than one listing holds.
+	} else if err != nil {
 		return err
 	}
-	return l.store.DeleteAll(ctx, string(laneSlots(l.id)))
+	return errors.Join(l.store.DeleteAll(ctx, string(laneSlots(l.id))), l.store.DeleteAll(ctx, markersOf(l.id)))
 }

@@ -84,6 +84,7 @@ func sealLane(ctx context.Context, s record.Store, id string) (v laneView, err e
 	}
 	state := v.state.Value
 	for err == nil && state.Phase != Sealed {
+		// Safeguard: a lane's seal.
 		if v.listed, err = laneSlots(id).list(ctx, s, state.Next); err != nil || len(v.vacant(v.gap()+state.Window)) == 0 {
 			break
 		}

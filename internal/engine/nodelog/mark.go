@@ -1,8 +1,11 @@
 package nodelog
 
 import (
+	"context"
 	"slices"
+	"sync"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/codec"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lane"
@@ -23,6 +26,7 @@ const markTag keyspace.Range = 1 << 63
 
 func (m Mark) append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(b, uint64(markTag)), m.Heir.Name), m.Heir.Addr)
+	// Safeguard: the floor in a mark.
 	b = codec.AppendInt(codec.AppendInt(b, m.Heir.Release), len(m.Ranges))
 	for _, a := range m.Ranges {
 		b = a.append(b)
@@ -43,12 +47,36 @@ func readMark(r *codec.Reader) Mark {
 // Mark queues m after all that has been appended, and returns the number of the slot that it will be in.
 func (w *Writer) Mark(m Mark) uint64 { return w.add(m.append, lane.Urgent) }
 
+// warmedSlots is enough for each of a few endpoints to get connections for a mark and the batches before it.
+const warmedSlots = 12
+
+// ExpectMark opens the connections that a mark will need. A writer that saves in lanes has none for its own
+// slots, and with a handshake that short cut is no shorter than the lane. It asks for slots that are yet to be written.
+func (w *Writer) ExpectMark(ctx context.Context) {
+	w.mu.Lock()
+	inLanes, next := w.bestRide(w.store.Clock.Now(), nil) != nil, w.next+uint64(len(w.queue))
+	w.mu.Unlock()
+	if !inLanes {
+		return
+	}
+	var reads sync.WaitGroup
+	for slot := next; slot < next+warmedSlots; slot++ {
+		reads.Go(func() {
+			if body, err := w.store.Bucket.Open(bucket.WarmingWrites(ctx), SlotKey(w.node, slot), 0, 0); err == nil {
+				_ = body.Close() // Only the connection is wanted.
+			}
+		})
+	}
+	reads.Wait()
+}
+
 // Marks lists the marks that are still in the log. Their leases may have moved.
 func (r *Remains) Marks() []Mark { return r.marks }
 
 // Heir returns the node to which a mark has given the range of l, which names the fenced node.
 func (r *Remains) Heir(l lease.Lease) (lease.Node, bool) {
 	for _, m := range r.marks {
+		// Safeguard: the epoch in a mark.
 		if slices.ContainsFunc(m.Ranges, func(a Age) bool { return a.Range == l.Range && a.Epoch == l.Epoch }) {
 			return m.Heir, true
 		}

@@ -13,6 +13,7 @@ func (w *Writer) Pipeline(bulk int) error {
 		return nil
 	}
 	// A fencer must know first, or it would take a slot that is still on its way for a lost one.
+	// Safeguard: saying that slots are pipelined.
 	if err := w.advance(w.ctx, func(s *State) { s.Pipelined = true }); err != nil {
 		w.fail(err)
 		return err

@@ -120,7 +120,7 @@ func Inspect(ctx context.Context, s record.Store, node string) (*Remains, error)
 		lanes = append(lanes, cargo.of(node))
 	}
 	carried, end := gather(lanes), state.Value.End
-	if state.Value.Phase != Sealed {
+	if !state.Value.hasEnd() {
 		slots, err := ownSlots(node).list(ctx, s, state.Value.leastEnd())
 		if err == nil {
 			end, err = carried.end(ctx, s, node, state.Value, slots, state.Value.leastEnd())

@@ -43,6 +43,8 @@ func (w *Writer) proposeLease() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	wanted := w.wantedLease()
+	// Safeguard: recording a longer read lease before using it.
+	// Safeguard: using a shorter read lease before recording it.
 	w.lease = min(w.lease, wanted)
 	return wanted
 }
@@ -65,6 +67,7 @@ func (w *Writer) followStore() {
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 	w.mu.Lock()
+	// Safeguard: the read lease.
 	if at < w.sent+w.lease {
 		w.mu.Unlock()
 		return nil

@@ -1,8 +1,10 @@
 package nodelog
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -62,6 +64,7 @@ func (r *Relays) current() []string {
 func (r *Relays) closeAll(ctx context.Context, node string, lanes []lane.Name, silent []string) (carried, error) {
 	closed := make([]lane.Closed, len(lanes))
 	group, ctx := errgroup.WithContext(ctx)
+	// Safeguard: closing every named lane.
 	for i, name := range lanes {
 		group.Go(func() (err error) {
 			closed[i], err = r.close(ctx, name, node, silent)
@@ -134,6 +137,10 @@ func gather(lanes []lane.Closed) (c carried) {
 	c.batches = map[uint64][]byte{}
 	for _, closed := range lanes {
 		for _, b := range closed.Batches {
+			if other, again := c.batches[b.Number]; again && !bytes.Equal(other, b.Data) {
+				c.damage = fmt.Errorf("two copies of %s have saved different batches as number %d", b.Node, b.Number)
+			}
+			// Safeguard: telling a lost slot of a lane from a gap.
 			c.batches[b.Number], c.below = b.Data, max(c.below, b.Below)
 		}
 		if closed.Damage != "" {

@@ -66,6 +66,9 @@ func readRemains(node string, state State, trimmed foundTails, batches []found) 
 	return r
 }
 
+// endIsLost reports whether the log may go on past what was found. Every Tail then fails, and so does Epochs.
+func (r *Remains) endIsLost() bool { return r.damagedSlot == math.MaxUint64 }
+
 // Tail returns the commits that follow the packs of l, which names the fenced
 // node. It fails if a lost or unreadable slot could hold one.
 func (r *Remains) Tail(l lease.Lease) ([]patch.Delta, error) {
@@ -79,6 +82,7 @@ func (r *Remains) Tail(l lease.Lease) ([]patch.Delta, error) {
 	commits := keyspace.Within(r.commits, l.Range, func(c commit) keyspace.Hash { return c.hash })
 	tail := make([]patch.Delta, 0, len(commits))
 	for _, c := range commits {
+		// Safeguard: the epoch in log entries.
 		if c.Epoch == l.Epoch && c.Slot >= l.LogFrom {
 			tail = append(tail, c.Delta)
 		}
@@ -98,6 +102,7 @@ func (r *Remains) Age(l lease.Lease) time.Duration {
 }
 
 // Floor returns the oldest release that may hold the range of l, which names the fenced node.
+// Safeguard: the number as a fencer's floor.
 func (r *Remains) Floor(l lease.Lease) int { return max(l.Floor, r.state.Value.Release) }
 
 // Epochs has the ranges whose leases may need the log, each with its last epoch there. It fails if that cannot be known.

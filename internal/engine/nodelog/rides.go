@@ -25,7 +25,7 @@ type ride struct {
 	// ctx ends when no more is to be sent or heard.
 	ctx context.Context
 	end context.CancelFunc
-	// sent is the number after that of the last batch that went there.
+	// sent is the number after that of the last batch that went there, or was about to.
 	sent uint64
 	// overdue counts the batches that the relay is late with, which it has been from lateAt on. A full relay is left alone until restUntil.
 	overdue           int
@@ -95,6 +95,7 @@ func (w *Writer) name(r *ride) bool {
 		return false
 	}
 	defer w.endTurn()
+	// Safeguard: naming a lane before using it.
 	if state := w.state.Value; !slices.Contains(state.Lanes, r.name) {
 		if state.Lanes = append(w.lanesInUse(state), r.name); len(state.Lanes) > mostLanes {
 			return false
@@ -115,6 +116,7 @@ func (w *Writer) name(r *ride) bool {
 func (w *Writer) lanesInUse(s State) (names []lane.Name) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// Safeguard: naming a lane until the trim mark has passed it.
 	w.rides = slices.DeleteFunc(w.rides, func(r *ride) bool { return r.ctx.Err() != nil && r.sent <= s.Trim })
 	for _, r := range w.rides {
 		if !slices.Contains(names, r.name) {

@@ -28,6 +28,8 @@ const (
 type journey struct {
 	// wary is when it was first sent, by clock.Wary. A retry does not move it.
 	wary time.Duration
+	// below is the first batch that was not saved then.
+	below uint64
 	// rides has those that it was sent on. It boarded the last at boarded, and has no answer from it while awaited.
 	rides   []*ride
 	boarded time.Duration
@@ -52,7 +54,7 @@ func (w *Writer) run() {
 			_ = clock.Wait(w.ctx, w.store.Clock, min(rest, wait), w.work) // The loop's condition sees the error.
 			continue
 		}
-		b.closed, b.wary = true, w.store.Clock.Wary()
+		b.closed, b.wary, b.below = true, w.store.Clock.Wary(), w.next
 		withAges := b.withAges || b.wary >= agesDue
 		w.mu.Unlock()
 
@@ -95,15 +97,19 @@ func (w *Writer) nextToSend(now time.Duration) (*batch, time.Duration) {
 		return nil, Heartbeat
 	}
 	b := w.queue[len(away)]
-	switch {
+	switch r := w.rideFor(b, now); {
 	case len(away) == 0:
 		return b, 0
 	case !w.anchored(): // The log must stand still, or the controller would never give up a node that has lost the store.
 		return nil, Heartbeat
-	case w.rideFor(b, now) != nil:
+	case r != nil:
 		if rest := w.lastSend + sendGap - now; rest > 0 {
 			return nil, rest
 		}
+		// The batch passes unsaved ones, even if the ride ends before it is sent. A fencer allows for that only while
+		// the record names a lane, so the name must stay until the trim mark has passed the batch.
+		// Safeguard: naming the lane of a batch that passes another.
+		r.sent = max(r.sent, b.number+1)
 	case w.isBulk(b) && w.roomForBulk(away):
 	case slices.ContainsFunc(away, func(b *batch) bool { return b.leaveOwn != nil && !b.landed }):
 		return nil, Heartbeat
@@ -127,6 +133,7 @@ func (w *Writer) send(b *batch, now time.Duration) {
 	}
 	b.rides, b.boarded, b.awaited = append(b.rides, r), now, true
 	r.sent, w.allowance.carried = max(r.sent, b.number+1), w.allowance.carried+len(b.data)
+	// Safeguard: trimming a lane by its nodes' records.
 	r.Save(lane.Parcel{Batch: w.labelled(b), Trim: w.recorded, Haste: b.haste}, func(err error) { w.answered(b, r, err) })
 }
 
@@ -254,11 +261,15 @@ func (w *Writer) release() {
 		}
 		return
 	}
+	// Safeguard: answering in order.
 	for len(w.queue) > 0 && w.queue[0].landed && w.ctx.Err() == nil {
 		b := w.queue[0]
 		w.queue[0] = nil
+		// Safeguard: no renewal by a retried append.
 		w.queue, w.next, w.sent = w.queue[1:], b.number+1, b.wary
 		close(b.saved)
+		// Safeguard: recording how far a log is saved.
+		w.unrecorded.saved(b, w.store.Clock.Now())
 	}
 	if w.wantedLease() > w.lease {
 		w.slowed.Ring()

@@ -74,6 +74,7 @@ func Head(ctx context.Context, s record.Store, node string, from uint64) (uint64
 
 func head(slots []listedSlot, from uint64) uint64 {
 	for _, slot := range slots {
+		// Safeguard: the first-seal rule.
 		if !slot.isSeal {
 			from = slot.number + 1
 		}

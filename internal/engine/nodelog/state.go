@@ -24,7 +24,9 @@ type State struct {
 	// Trim is the first slot that a lease may need. What it may need of earlier ones is in Tails.
 	Trim  uint64 `json:"trim"`
 	Tails Tails  `json:"tails,omitzero"`
-	// End is the first slot that does not count, once the log is Sealed.
+	// Saved says that every slot below it was saved, so a log that ends sooner has lost some. A build of protocol 3 leaves it out.
+	Saved uint64 `json:"saved,omitempty"`
+	// End is the first slot that does not count, once the log is Sealed. A fencer of protocol 4 sets it before that, while it waits out the read lease.
 	End uint64 `json:"end,omitempty"`
 	// Addr is where the node listens, until the log is Sealed.
 	Addr string `json:"addr,omitempty"`
@@ -42,6 +44,9 @@ type State struct {
 // inOrder reports whether no batch can land before those below it. A gap is then always damage.
 func (s State) inOrder() bool { return len(s.Lanes) == 0 && !s.Pipelined }
 
+// hasEnd reports whether End is final.
+func (s State) hasEnd() bool { return s.Phase == Sealed || s.End > 0 }
+
 // emptied reports whether the log has ended, and nothing of it is needed.
 func (s State) emptied() bool { return s.Phase == Sealed && s.Trim >= s.End }
 
@@ -55,17 +60,19 @@ func (s State) lanesNeeded() []lane.Name {
 // FirstNeeded returns the first of a node's batches that its record has not passed.
 func FirstNeeded(ctx context.Context, s record.Store, node string) (uint64, error) {
 	state, err := record.Read[State](ctx, s, StateKey(node))
+	// Safeguard: keeping a fenced node's batches until its log is deleted.
 	if state.Value.emptied() {
 		return math.MaxUint64, nil
 	}
 	return state.Value.Trim, err
 }
 
-// leastEnd is where the log ends at the earliest: a node never trims its newest slot.
+// leastEnd is where the log ends at the earliest. A node never trims its newest slot.
 func (s State) leastEnd() uint64 {
-	if s.Trim == 0 {
-		return 0
+	if s.Trim == 0 || s.Saved > s.Trim {
+		return s.Saved
 	}
+	// Safeguard: the trim mark as the log's least end.
 	return s.Trim + 1
 }
 

@@ -63,8 +63,10 @@ type chain struct {
 // extend returns the chain that has all of kept, and the commits of its new object, if it needs one. The present chain has those
 // below the slot trimmed. It is begun afresh once it is long or half waste, so a fencer reads at most twice what it needs.
 func (c chain) extend(kept []Logged, trimmed uint64, afresh bool) (chain, []Logged) {
+	// Safeguard: a commit in one tail object only.
 	added := kept[sort.Search(len(kept), func(i int) bool { return kept[i].Slot >= trimmed }):]
 	if afresh || len(added) == len(kept) || c.To-c.From >= maxTails || c.bytes+sizeOf(added) > 2*sizeOf(kept)+tailSlack {
+		// Safeguard: a fresh tail object has all that is kept.
 		c.From, c.bytes, added = c.To, 0, kept
 	}
 	if len(added) > 0 {
@@ -81,11 +83,13 @@ func sizeOf(commits []Logged) (n int64) {
 	return n
 }
 
-func encodeTail(number uint64, commits []Logged) []byte {
+// EncodeTail returns the bytes of a tail object.
+func EncodeTail(number uint64, commits []Logged) []byte {
 	b := append(make([]byte, 0, sizeOf(commits)+headBytes+checksumBytes), newBatch(number|tailBit)...)
 	b = codec.AppendInt(b, len(commits))
 	for _, c := range commits {
 		workers.Yield()
+		// Safeguard: slot numbers in tail objects.
 		b = c.append(codec.AppendInt(b, c.Slot))
 	}
 	return finishBatch(b)
@@ -105,7 +109,7 @@ func decodeTail(number uint64, data []byte) ([]Logged, error) {
 }
 
 func saveTail(ctx context.Context, s record.Store, node string, number uint64, commits []Logged) error {
-	data := encodeTail(number, commits)
+	data := EncodeTail(number, commits)
 	_, err := bucket.RetryTransfer(ctx, s.Clock, int64(len(data)), func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, s.Bucket.Upload(ctx, TailKey(node, number), bytes.NewReader(data), int64(len(data)))
 	})

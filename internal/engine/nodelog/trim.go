@@ -42,12 +42,17 @@ func (w *Writer) Trim(ctx context.Context, needed Needed) error {
 	}
 	old := w.chain
 	next, added := old.extend(bySlot(needed.Commits), w.trimmed, needed.Exactly)
+	// Safeguard: deleting tail objects after the record drops them.
 	err := w.saveAges(ctx)
 	if err == nil && len(added) > 0 {
+		// Safeguard: saving a tail object before the record names it.
 		err = saveTail(ctx, w.store, w.node, old.To, added)
 	}
 	if err == nil {
 		// The mark moves first, so that a fencer never takes a deleted slot for the log's end.
+		// Safeguard: a number that outlasts a trim.
+		// Safeguard: naming tail objects in the record.
+		// Safeguard: the trim mark.
 		err = w.advance(ctx, func(s *State) { s.Trim, s.Tails = mark, next.Tails })
 	}
 	if err != nil {
@@ -83,6 +88,7 @@ func (w *Writer) Sweep(ctx context.Context) error {
 // deleteLog deletes all of a log whose record says that it is empty, but for some slots.
 func deleteLog(ctx context.Context, s record.Store, node string, keep func(listedSlot) bool) error {
 	var group errgroup.Group
+	// Safeguard: deleting a dead node's tail objects.
 	group.Go(func() error { return deleteTails(ctx, s, node, math.MaxUint64) })
 	return errors.Join(ownSlots(node).delete(ctx, s, keep), group.Wait())
 }

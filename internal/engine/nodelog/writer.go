@@ -66,6 +66,7 @@ type Writer struct {
 	recorded   uint64
 	recordedAt time.Duration
 	allowance  allowance
+	unrecorded unrecorded
 }
 
 type batch struct {
@@ -74,6 +75,8 @@ type batch struct {
 	data   []byte
 	since  time.Duration
 	closed bool
+	// filled says that it has a commit or a mark, which a heartbeat does not.
+	filled bool
 	// withAges asks for the ages, however lately they were sent.
 	withAges bool
 	haste    lane.Haste
@@ -94,12 +97,13 @@ func Start(ctx context.Context, stop context.CancelCauseFunc, s record.Store, no
 	}
 	w := &Writer{store: s, node: node.Name, ages: ages, stop: stop, turn: make(chan struct{}, 1), state: state, work: clock.NewBell(), anchor: anchor{at: began}}
 	w.hedge, w.unanchored, w.recordedAt = newHedger(leastHedgeDelay), clock.NewBell(), s.Clock.Now()
-	w.lease, w.slowed = ShortestLease, clock.NewBell()
+	w.lease, w.slowed, w.unrecorded.began = ShortestLease, clock.NewBell(), clock.NewBell()
 	w.ctx, w.quit = context.WithCancelCause(ctx)
 	w.openBatch()
 	go w.run()
 	go w.keepAnchored()
 	go w.followStore()
+	go w.keepSavedRecorded()
 	return w, w.Saved(ctx, 1)
 }
 
@@ -129,7 +133,8 @@ func (w *Writer) add(encode func([]byte) []byte, haste lane.Haste) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b := w.openBatch()
-	if b.data, b.haste = encode(b.data), max(b.haste, haste); w.isBulk(b) {
+	b.data, b.haste, b.filled = encode(b.data), max(b.haste, haste), true
+	if w.isBulk(b) {
 		w.work.Ring()
 	}
 	return w.next + uint64(len(w.queue)) - 1
@@ -173,6 +178,17 @@ func (w *Writer) Progress() (next uint64, lag time.Duration) {
 	return w.next, lag
 }
 
+// Backlogged reports whether more than half of a full batch is waiting to be saved.
+func (w *Writer) Backlogged() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	bytes := 0
+	for _, b := range w.queue {
+		bytes += len(b.data)
+	}
+	return bytes > maxBatchBytes/2
+}
+
 // fail ends the node, unless err is only due to the writer having ended.
 func (w *Writer) fail(err error) {
 	if w.ctx.Err() == nil {
@@ -184,6 +200,7 @@ func (w *Writer) fail(err error) {
 func (w *Writer) saveAges(ctx context.Context) error {
 	w.mu.Lock()
 	b := w.openBatch()
+	// Safeguard: ages that outlast a trim.
 	b.withAges = true
 	w.mu.Unlock()
 	return w.await(ctx, b)

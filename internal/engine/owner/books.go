@@ -31,18 +31,28 @@ type books struct {
 	storedBytes atomic.Int64 // of all held cells
 	tailBytes   atomic.Int64 // not yet in packs
 	loggedBytes atomic.Int64 // since the last checkpoint began
+	// tailFreed is closed and replaced whenever tailBytes falls.
+	tailFreed atomic.Pointer[chan struct{}]
+	// stalledBytes is the weight of the commits that wait to be logged.
+	stalledBytes atomic.Int64
+	// resumedAt was the log's first unsaved slot when a stalled commit last joined a backlog.
+	resumedAt atomic.Uint64
+	large     largeCommits
 }
 
 func newBooks(l *life, t *table, journal *nodelog.Writer, library *library) *books {
 	b := &books{life: l, table: t, journal: journal, library: library, filled: clock.NewBell()}
 	b.cache = &cache{budget: b.cacheBudget}
+	freed := make(chan struct{})
+	b.tailFreed.Store(&freed)
 	return b
 }
 
 // cacheBudget makes room for a tail that checkpoints have fallen behind. The log's queue or a pack has a second copy of that.
+// It also makes room for the commits that are in no tail.
 func (b *books) cacheBudget() int64 {
 	behind := max(b.tailBytes.Load()-b.CheckpointBytes, 0)
-	return max(b.CacheBytes-2*behind, b.CacheBytes/8)
+	return max(b.CacheBytes-2*behind-b.stalledBytes.Load()-b.large.bytes.Load(), b.CacheBytes/8)
 }
 
 // load waits until h knows its cells. The work goes on if ctx ends, and starts afresh after a failure.
@@ -133,40 +143,72 @@ func (b *books) unload(h *holding) {
 	defer h.mu.Unlock()
 	b.cache.dropAll(h.cells)
 	b.storedBytes.Add(-h.liveBytes)
-	b.tailBytes.Add(-h.tailBytes)
+	b.freeTail(h.tailBytes)
 	h.layers, h.cells, h.timers, h.tail, h.schemas = nil, map[string]*cell{}, nil, nil, nil
 	h.living, h.liveBytes, h.tailBytes, h.nextWake = 0, 0, 0, 0
 }
 
-// commit logs a change. The caller has h.mu, and h is not closed.
-func (b *books) commit(h *holding, c *cell, change *engine.Change) error {
+// commit logs a change, which the log saves whole or not at all. The caller has h.mu, and h is not closed.
+func (b *books) commit(h *holding, c *cell, change *engine.Change, release int) error {
 	if b.tailBytes.Load() > b.TailBytes {
 		return engine.ErrOverloaded
 	}
-	if err := b.checkQuota(change.Size - c.size); err != nil {
+	commits, err := b.appendCommits(make([]patch.Delta, 0, 1), h, c, change, release)
+	if err != nil {
 		return err
 	}
-	d := patch.Delta{Cell: c.name, From: c.commit, To: h.nextCommit(c), Wake: change.Wake, Schema: change.Schema, Stamp: b.stamp(), Patch: change.Patch}
-	d.Keep = min(d.Keep, d.Size, c.size)
-	if err := d.Check(); err != nil {
-		return err
+	entries := make([]nodelog.Entry, 0, 1)
+	for _, d := range commits {
+		entries = append(entries, nodelog.Entry{Range: h.span, Epoch: h.epoch, Delta: d})
 	}
-	entry := func(d patch.Delta) nodelog.Entry { return nodelog.Entry{Range: h.span, Epoch: h.epoch, Delta: d} }
-	if !change.Afresh || c.size == 0 {
-		b.book(h, c, d, b.journal.Append(entry(d)))
-		return nil
+	// Safeguard: a repeatable commit hides no earlier one.
+	needed := c.neededBy
+	slot := b.journal.Append(entries...)
+	for _, d := range commits {
+		b.book(h, c, d, slot)
 	}
-	emptying := patch.Delta{Cell: c.name, From: d.From, To: d.To, Schema: cellops.NoSchema, Stamp: d.Stamp}
-	d.From, d.To, d.Keep = d.To, d.To+1, 0
-	slot := b.journal.Append(entry(emptying), entry(d))
-	b.book(h, c, emptying, slot)
-	b.book(h, c, d, slot)
+	if change.Repeatable {
+		c.neededBy = needed
+	}
 	return nil
+}
+
+// appendCommits appends to an empty slice the commits that make a change, numbered and stamped,
+// unless it is refused. Only the last has extents. The caller has h.mu.
+func (b *books) appendCommits(commits []patch.Delta, h *holding, c *cell, change *engine.Change, release int) ([]patch.Delta, error) {
+	// Safeguard: no commit beside a large one of its cell.
+	if h.uploads.has(c.name) {
+		return nil, errOvertaken
+	}
+	if err := b.checkQuota(change.Size - c.size); err != nil {
+		return nil, err
+	}
+	preface, tag, err := patch.TagsOf(change.Origin)
+	if err != nil {
+		return nil, err
+	}
+	// Safeguard: a commit has its transaction's release.
+	d := patch.Delta{Cell: c.name, Wake: change.Wake, Schema: change.Schema, Tag: tag, Stamp: b.stamp(release, c.stamped, change.NotBefore), Patch: change.Patch}
+	d.Keep = min(d.Keep, d.Size, c.size)
+	for _, tag := range preface {
+		commits = append(commits, patch.Delta{Cell: c.name, Wake: c.wake, Schema: c.schema, Tag: tag, Stamp: d.Stamp, Patch: patch.Patch{Keep: c.size, Size: c.size}})
+	}
+	if change.Afresh && c.size > 0 {
+		commits = append(commits, patch.Delta{Cell: c.name, Schema: cellops.NoSchema, Tag: tag, Stamp: d.Stamp})
+		d.Keep = 0
+	}
+	commits = append(commits, d)
+	from, to := c.commit, h.nextCommit(c)
+	for i := range commits {
+		commits[i].From, commits[i].To = from, to
+		from, to = to, to+1
+	}
+	return commits, nil
 }
 
 // book applies a commit that has been appended to the log.
 func (b *books) book(h *holding, c *cell, d patch.Delta, slot uint64) {
-	c.savedBy, c.tail = slot+1, append(c.tail, d.Patch)
+	c.savedBy, c.neededBy, c.tail = slot+1, slot+1, append(c.tail, d.Patch)
 	b.storedBytes.Add(h.advance(c, d))
 
 	bytes := weight(d.Patch)
@@ -185,18 +227,17 @@ func (b *books) checkQuota(grown int64) error {
 	return nil
 }
 
-// packed takes the start of h's tail out of memory, now that a lease names a pack of it. The caller has the turn.
-func (b *books) packed(h *holding, saved []logged, l lease.Record, added pack.Layer) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.record, h.layers = l, append(slices.Clip(h.layers), added)
+// packed takes the start of h's tail out of memory, now that a lease names a pack of it. The caller has the turn and h.mu.
+func (b *books) packed(h *holding, saved []logged, l lease.Record, added ...pack.Layer) {
+	h.record, h.layers = l, append(slices.Clip(h.layers), added...)
 	var freed int64
 	for _, commit := range saved {
 		freed += weight(commit.Patch)
 	}
 	h.shed(deltasOf(saved))
+	h.checkpointDue = h.checkpointDue && len(saved) == 0
 	h.tail, h.tailBytes = append([]logged(nil), h.tail[len(saved):]...), h.tailBytes-freed
-	b.tailBytes.Add(-freed)
+	b.freeTail(freed)
 }
 
 func (b *books) list(ctx context.Context) (cells []cellops.Info, ranges []keyspace.Range, _ error) {

@@ -81,11 +81,18 @@ func (c *cache) apply(of *cell, p patch.Patch) {
 	c.shrink()
 }
 
-func (c *cache) drop(of *cell) {
+// dropChanged takes the place of apply for a large commit, whose copying would keep every other cell from the cache.
+func (c *cache) dropChanged(of *cell, p patch.Patch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, b := range of.cached {
-		c.remove(b)
+		if b == nil {
+			continue
+		}
+		from, to := b.number*pack.BlockSize, (b.number+1)*pack.BlockSize
+		if to > p.Keep || p.Writes(from, to) {
+			c.remove(b)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 const (
@@ -62,6 +63,9 @@ func (c *checkpointer) run() {
 			last, err = next, c.shorten(grown)
 		case c.clock.Now() >= sweepAt:
 			sweepAt, err = c.clock.Now()+laterSweeps*c.SweepGrace, c.sweep()
+		// Safeguard: a checkpoint for stalled commits.
+		case c.books.tailsHalfFull() && c.books.stalledBytes.Load() > 0: // They add nothing to the log, which may so never grow enough.
+			c.checkpointAll(c.worthPacking(sizesOf(c.table.all()), c.Wall()), 0)
 		}
 		if err != nil && c.ctx.Err() == nil {
 			c.Log.Warn("could not trim the log", "error", err)
@@ -87,6 +91,7 @@ func (c *checkpointer) shorten(flood bool) error {
 	if flood {
 		// What came during the packing stays in its slots: a tail object would write it once more.
 		for _, commit := range needed.Commits {
+			// Safeguard: keeping the slots of a flood.
 			needed.From = min(needed.From, commit.Slot)
 		}
 		needed.Commits = nil
@@ -139,8 +144,12 @@ func (c *checkpointer) checkpointAll(holdings []*holding, pace time.Duration) {
 		}
 		h.mu.Lock()
 		owed += time.Duration(h.tailBytes) * pace
-		size := min(h.tailBytes, c.CheckpointBytes)
+		h.checkpointDue = len(h.tail) > 0
+		size, leaving := min(h.tailBytes, c.CheckpointBytes), h.rest.stalled != nil
 		h.mu.Unlock()
+		if leaving { // Its handoff is waiting for the store, and would have to wait for this pack too.
+			continue
+		}
 		if building.Acquire(c.ctx, size) != nil {
 			break
 		}
@@ -161,23 +170,35 @@ func (b *books) checkpoint(h *holding) {
 	next, _ := b.journal.Progress()
 	h.mu.Lock()
 	current := h.record
+	// Safeguard: checkpoints of saved commits only.
 	saved := below(h.tail, next)
 	h.mu.Unlock()
 	if len(saved) == 0 {
 		return
 	}
-	built, err := pack.Build(current, deltasOf(saved))
+	added, err := b.savePack(current, deltasOf(saved))
+	if err == nil {
+		current, err = h.amend(b.life, current, current.Value.Checkpoint(added.Pack, next))
+	}
+	if err == nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		b.packed(h, saved, current, added)
+	}
+}
+
+// savePack saves commits as a pack for the revision that follows current. A failure stops the engine.
+func (b *books) savePack(current lease.Record, commits []patch.Delta) (pack.Layer, error) {
+	built, err := pack.Build(current, commits)
 	if err == nil {
 		err = b.library.upload(b.ctx, built.Pack, bytes.NewReader(built.Data))
 	}
 	if err != nil {
 		b.stop(err)
-		return
+		return pack.Layer{}, err
 	}
 	b.library.shelf.Put(built.Pack, built.Data)
-	if current, err = h.amend(b.life, current, current.Value.Checkpoint(built.Pack, next)); err == nil {
-		b.packed(h, saved, current, pack.Layer{Pack: built.Pack, Index: built.Index})
-	}
+	return pack.Layer{Pack: built.Pack, Index: built.Index}, nil
 }
 
 func deltasOf(tail []logged) []patch.Delta {

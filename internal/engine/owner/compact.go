@@ -2,12 +2,14 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -65,14 +67,20 @@ func (c *compactor) due(h *holding) (int, bool) {
 		return 0, false
 	}
 	l, retention := h.record.Value, c.archivist.retention()
+	// The next large commit would interrupt the merge.
+	if (len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil) && !pack.Overdue(l, h.liveBytes) {
+		return 0, false
+	}
 	from, due := pack.CompactFrom(l, h.liveBytes, c.checkpointer.flooded())
 	if first, old := retention.CompactFrom(l); old && (!due || first < from) {
 		from, due = first, true
 	}
 	if !due {
+		// Safeguard: expiry without writes.
 		return len(l.Packs), retention.Expired(l.History)
 	}
 	// History is archived in order, so no fresh pack may stay behind.
+	// Safeguard: merging every fresh pack.
 	return min(from, l.FirstFresh()), true
 }
 
@@ -85,14 +93,16 @@ func (c *compactor) try(h *holding) {
 	defer abandon()
 	changeRest([]*holding{h}, func(r *rest) { r.abandon = abandon })
 	if from, due := c.due(h); due {
+		began := c.clock.Now()
 		if err := c.compact(ctx, h, from); err != nil && ctx.Err() == nil {
 			c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(err))
-			changeRest([]*holding{h}, func(r *rest) { r.extend(c.clock.Now() + restAfterFailure) })
+			now := c.clock.Now()
+			changeRest([]*holding{h}, func(r *rest) { r.extend(now + max(restAfterFailure, restPerFailedWork*(now-began))) })
 		}
 	}
 }
 
-// compact replaces h's packs from a position on with one, and revises its history. The caller has the turn.
+// compact replaces h's packs from a position on with their merge, and revises its history. The caller has the turn.
 func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
 	h.mu.Lock()
 	current, layers := h.record, h.layers
@@ -101,20 +111,22 @@ func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
 	if from == len(layers) {
 		layers = nil
 	} else {
-		merged, err := c.mergeOnDisk(ctx, current, layers[from:], h.giver, fetch)
-		if err != nil && ctx.Err() == nil {
-			merged, err = c.mergeWithoutDisk(ctx, current, layers[from:], fetch)
+		next.Packs, kept = slices.Clone(next.Packs[:from]), slices.Clone(layers[:from])
+		// Safeguard: dividing a merge that is too large for one object.
+		for _, cells := range pack.Divide(layers[from:], h.span, c.MergedBytes) {
+			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch}, h.giver)
+			if err != nil {
+				return err
+			}
+			next.Packs, kept = append(next.Packs, merged.Pack), append(kept, merged)
 		}
-		if err != nil {
-			return err
-		}
-		next.Packs, kept = append(slices.Clone(next.Packs[:from]), merged.Pack), append(slices.Clone(layers[:from]), merged)
 	}
 	revision, err := c.archivist.revise(ctx, current, layers, fetch)
 	if err != nil {
 		return err
 	}
 	replaced := current.Value.Packs[from:]
+	// Safeguard: naming a volume in the swap that merges its packs.
 	next.History = revision.History
 	if current, err = h.amend(c.life, current, next); err != nil {
 		return err
@@ -123,25 +135,46 @@ func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
 	h.record, h.layers = current, kept
 	h.forgetGone()
 	h.mu.Unlock()
-	c.sweeper.replaced(current, replaced, revision.Dropped)
+	c.sweeper.replaced(h.sweepable(), replaced, revision.Dropped)
 	return nil
 }
 
-// mergeOnDisk uploads the merge of layers from a local copy, which it leaves on the shelf.
-func (c *compactor) mergeOnDisk(ctx context.Context, current lease.Record, layers []pack.Layer, giver lease.Node, fetch pack.Fetch) (merged pack.Layer, err error) {
+// merge is what one pack of a compaction is made from.
+type merge struct {
+	after  lease.Record
+	layers []pack.Layer
+	cells  []string
+	fetch  pack.Fetch
+}
+
+func (m merge) write(to io.Writer) (pack.Layer, error) {
+	return pack.Compact(to, m.after, m.layers, m.cells, m.fetch)
+}
+
+// merge saves one pack.
+func (c *compactor) merge(ctx context.Context, m merge, giver lease.Node) (pack.Layer, error) {
+	merged, err := c.mergeOnDisk(ctx, m, giver)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrRefused) {
+		return c.mergeWithoutDisk(ctx, m)
+	}
+	return merged, err
+}
+
+// mergeOnDisk uploads the pack from a local copy, which it leaves on the shelf.
+func (c *compactor) mergeOnDisk(ctx context.Context, m merge, giver lease.Node) (merged pack.Layer, err error) {
 	var size int64
-	for _, l := range layers {
+	for _, l := range m.layers {
 		size += l.Pack.Size
 	}
 	local := c.library.shelf
 	if !local.CouldHold(2 * size) {
 		return merged, errNoRoom
 	}
-	for _, l := range layers {
+	for _, l := range m.layers {
 		_ = c.copier.copy(ctx, l.Pack, giver) // Without a copy, the blocks are read from the store.
 	}
 	err = local.Write(func(w io.Writer) (_ lease.Pack, err error) {
-		merged, err = pack.Compact(w, current, layers, fetch)
+		merged, err = m.write(w)
 		return merged.Pack, err
 	})
 	if err != nil {
@@ -163,17 +196,17 @@ func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer) error {
 	if err := l.Verify(file); err != nil {
 		return err
 	}
-	if err := c.library.upload(ctx, l.Pack, file); err != nil {
+	if err := c.library.uploadUnlessRefused(ctx, l.Pack, file); err != nil {
 		return err
 	}
 	return l.Verify(file)
 }
 
 // mergeWithoutDisk merges once to learn the pack's name and size, and again as the upload reads it.
-func (c *compactor) mergeWithoutDisk(ctx context.Context, current lease.Record, layers []pack.Layer, fetch pack.Fetch) (pack.Layer, error) {
-	merged, err := pack.Compact(io.Discard, current, layers, fetch)
+func (c *compactor) mergeWithoutDisk(ctx context.Context, m merge) (pack.Layer, error) {
+	merged, err := m.write(io.Discard)
 	if err != nil {
 		return merged, err
 	}
-	return merged, c.library.upload(ctx, merged.Pack, pack.Remake(merged, layers, fetch))
+	return merged, c.library.uploadUnlessRefused(ctx, merged.Pack, pack.Remake(merged, m.layers, m.fetch))
 }

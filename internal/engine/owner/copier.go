@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/bytebudget"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -36,7 +37,7 @@ type copier struct {
 	*life
 	table    *table
 	shelf    *shelf.Shelf
-	budget   budget
+	budget   *bytebudget.Budget
 	restored atomic.Int64
 	copied   atomic.Int64
 	// peerFactor is as in control.Order.
@@ -54,14 +55,15 @@ type failure struct {
 
 func newCopier(l *life, t *table, s *shelf.Shelf) *copier {
 	return &copier{
-		life: l, table: t, shelf: s, budget: newBudget(l.clock, firstBudget, 4*copyChunk),
+		life: l, table: t, shelf: s, budget: bytebudget.New(l.clock, firstBudget, 4*copyChunk),
 		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{},
 	}
 }
 
 // allow takes the node's share of the budget from an order, if that has one.
 func (c *copier) allow(bytesPerSecond int64, peerFactor int) {
-	if c.budget.set(bytesPerSecond); bytesPerSecond > 0 {
+	c.budget.Set(bytesPerSecond)
+	if bytesPerSecond > 0 {
 		c.peerFactor.Store(int64(peerFactor))
 	}
 }
@@ -69,7 +71,7 @@ func (c *copier) allow(bytesPerSecond int64, peerFactor int) {
 // charge counts bytes that a request has read from the store. It does not wait: warming does, in its place.
 func (c *copier) charge(n int64) {
 	c.restored.Add(n)
-	c.budget.owe(int(n))
+	c.budget.Owe(int(n))
 }
 
 // awaited reports whether p is missing and is meant to become resident.
@@ -168,7 +170,8 @@ func (c *copier) download(p lease.Pack, counter *atomic.Int64, factor int64, ope
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	// A source sends as soon as it is asked, so the first chunk is paid for before that.
-	if err := c.budget.spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor)); err != nil {
+	// Safeguard: the byte budget, for a first chunk.
+	if err := c.budget.Spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor)); err != nil {
 		return err
 	}
 	patient := c.clock.AfterFunc(stall, cancel)
@@ -184,7 +187,8 @@ func (c *copier) download(p lease.Pack, counter *atomic.Int64, factor int64, ope
 		for left := p.Size; left > 0; left -= int64(len(chunk)) {
 			chunk = chunk[:min(left, copyChunk)]
 			if left < p.Size {
-				if broken = c.budget.spend(ctx, len(chunk)/int(factor)); broken != nil {
+				// Safeguard: the byte budget, for each chunk.
+				if broken = c.budget.Spend(ctx, len(chunk)/int(factor)); broken != nil {
 					return p, broken
 				}
 			}

@@ -18,11 +18,12 @@
 // It is the lease's packs, then the holder's log entries of the lease's epoch from the lease's position
 // on. If a mark ends them, the heir's follow. A slot is deleted only after the trim mark has passed it.
 // By then each of its commits is in a pack that a lease names, or in a tail object that the node's
-// record names. A log that ends before its trim mark, a checkpoint or its node's last report is damaged.
+// record names. A log is damaged if it ends before its trim mark, a checkpoint, its node's last report, or
+// the slot that its record or a lane's says is saved.
 //
 // A commit and a pack's index carry each cell's size, wake time and number of migrations, so a node
-// knows them without reading the cell. An import of over 1 MiB skips the log: it is saved as a pack,
-// and the lease's swap commits it.
+// knows them without reading the cell. A large commit, or an imported file, skips the log: it is saved
+// as a pack, and the lease's swap commits it. See [largeCommit].
 //
 // The sweeper deletes packs and history that no lease names, and appends that landed late. The janitor
 // deletes the logs of dead nodes and the lanes of dead relays once nothing needs them, but never their seals.
@@ -37,9 +38,14 @@
 //
 // # Failover
 //
-// The fencer freezes the lost node's record, closes the node in its lanes, and seals its next slot. It
-// waits out the longest read lease that the record allows, and 0.1 s, from when the last batch was first
-// seen. It skips that only if the supervisor reports an exit and the node's port is closed too.
+// The fencer freezes the lost node's record, closes the node in its lanes, and seals its next slot. It reads
+// the log, and swaps the log's end into the record, which also proves that nothing was deleted meanwhile.
+//
+// No lease is swapped until the longest read lease that the record allows, and 0.1 s, have passed since the last
+// batch was first seen. The fencer skips that wait only if the supervisor reports an exit and the node's port is
+// closed too. Meanwhile it reads the leases and the packs' indexes, saves each tail as a pack, and settles any
+// marks. So one swap of each lease is all that follows. Beside those it marks the record Sealed, which tells later
+// fencers that they need not wait.
 //
 // # Splits and renumbering
 //

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -53,7 +52,8 @@ type life struct {
 // Engine implements engine.Engine and Peer, by passing each call to the job that it is for.
 type Engine struct {
 	*life
-	leaderEpoch atomic.Uint64
+	orders   orderBook
+	lastMove lastMove
 
 	table        *table
 	copier       *copier
@@ -117,6 +117,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	}
 
 	go checkpointer.run()
+	// Safeguard: the janitor.
 	go janitor.run()
 	go l.everyTick(tidyShelf, copier.warm, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	return &Engine{
@@ -130,10 +131,20 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	}, nil
 }
 
-// stamp is that of a commit that is made now.
-func (l *life) stamp() cellops.Stamp {
-	return cellops.Stamp{At: max(l.Wall().Unix(), 1), Release: l.number.get()}
+// stamp is for a commit that is made now and follows others, which were stamped with the given seconds. engine.MaxLead has the rule.
+func (l *life) stamp(release int, causes ...int64) cellops.Stamp {
+	now := l.Wall()
+	s := cellops.Stamp{At: max(now.Unix(), 1), Release: release}
+	for _, second := range causes {
+		if second <= now.Add(engine.MaxLead).Unix() {
+			s.At = max(s.At, second)
+		}
+	}
+	return s
 }
+
+// Keeps implements engine.Engine.
+func (e *Engine) Keeps() time.Duration { return e.historian.archivist.retention().Keep }
 
 const tick = 250 * time.Millisecond
 

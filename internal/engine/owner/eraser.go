@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ import (
 
 // Each part that is being rewritten is in memory twice.
 const parallelErasures = 4
+
+var errGaveWay = errors.New("the cell's range was about to move or split")
 
 // eraser takes what a cell had out of the store and off the disk, without waiting for it to expire.
 type eraser struct {
@@ -46,11 +49,15 @@ func (e *Engine) SweepPacks(ctx context.Context, erased ...keyspace.Hash) error 
 		if h == nil {
 			return e.eraser.table.movedError()
 		}
-		l := h.lease()
+		l := h.sweepable()
 		leases[l.Value.Range] = l
 	}
 	return startTask(func() error {
 		_, err := e.eraser.sweeper.sweep(leases, false)
+		for _, span := range slices.Sorted(maps.Keys(leases)) {
+			// Safeguard: erasing parts of history that land late.
+			err = errors.Join(err, e.eraser.eraseLateParts(leases[span], erased))
+		}
 		return err
 	}).wait(ctx)
 }
@@ -87,7 +94,7 @@ func (e *eraser) erase(cells []string) error {
 			err = e.eraseHistory(settled, here, living)
 		}
 		if err == nil {
-			err = e.sweeper.sweepNow(settled)
+			err = e.sweeper.sweepNow(h.sweepable())
 		}
 		if err != nil {
 			return e.unlessReplaced(e.ctx, settled, err)
@@ -107,10 +114,10 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 	if err := e.books.load(e.ctx, h); err != nil {
 		return h.lease(), nil, err
 	}
-	if !h.takeTurn(h.tenure) {
+	if !h.takeLongTurn(h.takeTurn) {
 		return h.lease(), nil, e.table.movedError()
 	}
-	defer h.endTurn()
+	defer h.endLongTurn()
 	ctx, giveWay := context.WithCancel(h.tenure)
 	defer giveWay()
 	h.mu.Lock()
@@ -136,10 +143,31 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 	if err == nil && slices.ContainsFunc(cells, func(cell string) bool { return !tidy(pieces(cell), h.lease().Value) }) {
 		err = e.compactor.compact(ctx, h, 0)
 	}
+	if err == nil {
+		// Safeguard: erasing the pack of an abandoned commit.
+		err = e.passAbandoned(h)
+	}
 	if ctx.Err() != nil {
 		return h.lease(), nil, fmt.Errorf("%w: %w", engine.ErrAgain, errGaveWay)
 	}
 	return h.lease(), slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return len(pieces(cell)) == 0 }), err
+}
+
+// passAbandoned takes the lease to the revision of the last large commit that was given up. Until then a sweep spares its pack. The caller has the turn.
+func (e *eraser) passAbandoned(h *holding) error {
+	h.mu.Lock()
+	current, abandoned := h.record, h.uploads.abandoned
+	h.mu.Unlock()
+	if current.Revision >= abandoned {
+		return nil
+	}
+	current, err := h.amend(e.life, current, current.Value)
+	if err == nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.record = current
+	}
+	return err
 }
 
 // tidy reports whether a cell's pieces have only its present bytes, and no other lease names them.
@@ -188,6 +216,54 @@ func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) erro
 	return err
 }
 
+// eraseLateParts takes the erased cells out of the parts that l does not name, such as those of an abandoned compaction.
+// It rewrites them instead of deleting them, because a sibling's lease may name those from before a split. A part that
+// l names cannot have landed late, and may have a cell's next life.
+func (e *eraser) eraseLateParts(l lease.Record, erased []keyspace.Hash) error {
+	e.volumes.forget()
+	defer e.volumes.forget()
+	catalog, err := e.volumes.catalog(e.ctx, l.Value.History)
+	if err != nil {
+		return e.unlessReplaced(e.ctx, l, err)
+	}
+	stored, err := e.partsUpTo(l)
+	if err != nil {
+		return err
+	}
+	named := map[lease.Archive]bool{}
+	for _, part := range catalog.Parts() {
+		named[part] = true
+	}
+	var rewrites errgroup.Group
+	rewrites.SetLimit(parallelParts)
+	for _, name := range stored {
+		if !named[name] {
+			rewrites.Go(func() error { return e.eraseHashes(name, l.Value.Range, erased) })
+		}
+	}
+	return rewrites.Wait()
+}
+
+// eraseHashes takes out of a part all that it has of those cells of span whose hashes are among erased.
+func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []keyspace.Hash) error {
+	part, err := e.volumes.part(e.ctx, name)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil // It has been swept since it was listed.
+	} else if err != nil {
+		return err
+	}
+	var cells []string
+	for _, chapter := range part.Chapters {
+		if span.Contains(chapter.Hash) && slices.Contains(erased, chapter.Hash) {
+			cells = append(cells, chapter.Before.Name)
+		}
+	}
+	if len(cells) == 0 {
+		return nil
+	}
+	return e.rewritePart(name, cells, false)
+}
+
 // lastLives returns for each cell the position of the last volume in which it was emptied, or of the first.
 func (e *eraser) lastLives(catalog history.Catalog, cells []string) (map[string]int, error) {
 	if len(cells) == 0 {
@@ -217,6 +293,7 @@ func (e *eraser) lastLives(catalog history.Catalog, cells []string) (map[string]
 func (e *eraser) partsUpTo(l lease.Record) ([]lease.Archive, error) {
 	var lists errgroup.Group
 	stored := make([][]lease.Archive, l.Value.Range.Depth()+1)
+	// Safeguard: erasing history from before a split.
 	for r := l.Value.Range; r.Valid(); r = r.Parent() {
 		lists.Go(func() error {
 			listed, err := e.volumes.list(e.ctx, r)

@@ -32,8 +32,10 @@ func (c *checkpointer) trimExactly(end uint64) (bool, error) {
 	}
 	defer c.trimming.Release(1)
 	needed := c.needed()
+	// Safeguard: a flush that rewrites tail objects.
 	if needed.Exactly = true; needed.From < end {
 		return false, nil
 	}
+	// Safeguard: sweeping a live log.
 	return true, errors.Join(c.journal.Trim(c.ctx, needed), c.journal.Sweep(c.ctx))
 }

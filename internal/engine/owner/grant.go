@@ -20,26 +20,29 @@ type granter struct {
 // grant swaps current for next, with the holder's tail folded in and under the courier's
 // node, once saved returns nil. With record.ErrConflict it returns the lease that it found.
 func (g *granter) grant(ctx context.Context, current lease.Record, next lease.Lease, tail []patch.Delta, taker *courier, saved func() error) (lease.Record, error) {
-	next, err := next.BeginHistory(g.Wall()).Grant(taker.to)
+	next, err := g.prepare(ctx, current, next, tail, taker)
+	if err == nil {
+		err = saved()
+	}
 	if err != nil {
 		return current, err
 	}
-	if len(tail) > 0 {
-		built, err := pack.Build(current, tail)
-		if err != nil {
-			return current, err
-		}
-		// A copy of a pack means nothing until a lease names it, so it can travel while the store works.
-		taker.sendAhead(built)
-		if err := g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data)); err != nil {
-			return current, err
-		}
-		next = next.Checkpoint(built.Pack, 0)
-	}
-	if err := saved(); err != nil {
-		return current, err
-	}
 	return lease.Swap(ctx, g.Store, current, next)
+}
+
+// prepare is all of grant but the swap. It saves the tail as a pack, and returns the lease that is to follow current.
+func (g *granter) prepare(ctx context.Context, current lease.Record, next lease.Lease, tail []patch.Delta, taker *courier) (lease.Lease, error) {
+	next, err := next.BeginHistory(g.Wall()).Grant(taker.to)
+	if err != nil || len(tail) == 0 {
+		return next, err
+	}
+	built, err := pack.Build(current, tail)
+	if err != nil {
+		return next, err
+	}
+	// A copy of a pack means nothing until a lease names it, so it can travel while the store works.
+	taker.sendAhead(built)
+	return next.Checkpoint(built.Pack, 0), g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data))
 }
 
 // notify tells a taker of packs that it will need, and fails if it will take no range.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -26,11 +27,17 @@ type giver struct {
 	granter      *granter
 	feeder       *feeder
 	settler      *settler
+	readiness    readiness
+	// times is that of the last handoff to an heir.
+	times atomic.Pointer[control.HandoffTimes]
 }
 
 // offer lists the packs of ranges that are about to move, and streams their tails to the heir, if there is one.
 func (g *giver) offer(ctx context.Context, o Offer) []lease.Pack {
 	holdings := g.table.of(o.Ranges)
+	if g.books.fallenBehind() { // No head start would last. The handoff stalls the writes, and then sends the tails.
+		return g.spare(holdings)
+	}
 	g.checkpointer.checkpointAll(g.tooLong(holdings, o.Heir), 0)
 	if o.Heir.Name != "" && len(holdings) > 0 {
 		g.feeder.begin(o.Heir, holdings)
@@ -62,6 +69,7 @@ func (g *giver) tooLong(holdings []*holding, heir lease.Node) []*holding {
 
 // handOff makes one move, unless stillWanted fails just before the ranges would close.
 func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func() error) error {
+	began := g.clock.Now()
 	holdings := g.table.of(move.Ranges)
 	if len(holdings) == 0 || move.To.Name == g.Node.Name {
 		return nil
@@ -70,10 +78,16 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 		return err
 	}
 	changeRest(holdings, func(r *rest) { r.handoffs++; r.interrupt() })
-	defer changeRest(slices.Clone(holdings), func(r *rest) { r.handoffs-- })
+	defer changeRest(slices.Clone(holdings), (*rest).endHandoff)
+	behind := g.books.fallenBehind()
+	if behind {
+		changeRest(holdings, (*rest).stall)
+	}
 	offered := g.spare(holdings)
-	if err := g.granter.notify(ctx, move.To, offered); err != nil {
-		return err
+	if !g.readiness.use(move.To, offered, began) {
+		if err := g.granter.notify(ctx, move.To, offered); err != nil {
+			return err
+		}
 	}
 	holdings = slices.DeleteFunc(holdings, func(h *holding) bool { return !h.takeTurn(ctx) })
 	defer func() {
@@ -81,22 +95,28 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 			h.endTurn()
 		}
 	}()
-	if err := g.catchUp(ctx, move.To, holdings, offered); err != nil {
+	toPack := g.tooLong(holdings, move.To)
+	if move.To.Name != "" && (behind || g.books.fallenBehind()) { // The heir can be reached sooner than the store.
+		toPack = nil
+	}
+	if err := g.catchUp(ctx, move.To, holdings, toPack, offered); err != nil {
 		return err
 	}
 	done, err := g.number.keep(ctx)
 	if err != nil {
 		return err
 	}
+	// Safeguard: a number that waits for handoffs.
 	defer done()
 	// This is the last moment to call it off: during the copy a newer leader may have spoken, or the number risen.
+	// Safeguard: a handoff's last look at the number.
 	switch err := errors.Join(context.Cause(ctx), stillWanted(), g.checkGrants(holdings, move.To)); {
 	case err != nil, len(holdings) == 0:
 		return err
 	case move.To.Name == "":
 		return g.apart(holdings, g.SwapGap, g.abandon)
 	}
-	return g.bequeath(move.To, holdings)
+	return g.bequeath(move.To, holdings, began)
 }
 
 // checkGrants fails if a node may not have one of the ranges.
@@ -110,8 +130,8 @@ func (g *giver) checkGrants(holdings []*holding, to lease.Node) error {
 }
 
 // catchUp leaves as little as it can for when the ranges are closed. The caller has the turns.
-func (g *giver) catchUp(ctx context.Context, to lease.Node, holdings []*holding, offered []lease.Pack) error {
-	err := g.packAndStream(ctx, to, holdings, g.tooLong(holdings, to), offered)
+func (g *giver) catchUp(ctx context.Context, to lease.Node, holdings, toPack []*holding, offered []lease.Pack) error {
+	err := g.packAndStream(ctx, to, holdings, toPack, offered)
 	if err != nil && ctx.Err() == nil {
 		// A commit may be too large for a message, or the tails for the heir's memory. Packs have no such limit.
 		err = g.packAndStream(ctx, to, holdings, holdings, offered)
@@ -145,14 +165,17 @@ func (g *giver) close(h *holding) lease.Record {
 	next, _ := g.journal.Progress()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// Safeguard: the closed range.
 	h.closed = true
 	last := h.record
 	h.markFrom, last.Value.Age = next, g.clock.Now()-h.origin
 	return last
 }
 
-// bequeath gives ranges away with one mark, and returns once the heir serves them. The caller has the turns.
-func (g *giver) bequeath(heir lease.Node, holdings []*holding) error {
+// bequeath gives ranges away with one mark, and returns once the heir serves them. The caller has the turns,
+// and began the handoff at began.
+func (g *giver) bequeath(heir lease.Node, holdings []*holding, began time.Duration) error {
+	closing := g.clock.Now()
 	mark, closed := nodelog.Mark{Heir: heir}, map[*holding]*lease.Record{}
 	var tails []Tail
 	for _, h := range holdings {
@@ -165,15 +188,18 @@ func (g *giver) bequeath(heir lease.Node, holdings []*holding) error {
 	ctx, cancel := clock.WithTimeout(g.ctx, g.clock, deliveryPatience)
 	defer cancel()
 	sent := startTask(func() error { return g.feeder.catchUp(ctx, heir, holdings, closed) })
+	// Safeguard: an heir that waits for the mark.
 	if err := g.journal.Saved(g.ctx, slot+1); err != nil {
 		return err
 	}
+	saved := g.clock.Now()
 	err := sent.wait(g.ctx)
 	if err == nil {
 		ctx, cancel := clock.WithTimeout(g.ctx, g.clock, deliveryPatience)
 		defer cancel()
 		err = g.Dial(heir).Inherit(ctx, tails)
 	}
+	g.times.Store(&control.HandoffTimes{CatchUp: closing - began, Append: saved - closing, Inherit: g.clock.Now() - saved})
 	g.table.bequeath(holdings, heir)
 	settled := startTask(func() error { return g.settler.asGiver(heir, holdings, closed, err == nil, g.forget) })
 	if err != nil {
@@ -199,6 +225,7 @@ func (g *giver) abandon(h *holding) error {
 	tail := h.tail
 	h.mu.Unlock()
 	// The pack is uploaded while its last commits are being saved, but no lease names it until they are.
+	// Safeguard: the number as a handoff's floor.
 	granted, err := g.granter.grant(g.ctx, last, g.number.under(last.Value), deltasOf(tail), g.granter.newCourier(lease.Node{}, ""), func() error {
 		if len(tail) == 0 {
 			return nil

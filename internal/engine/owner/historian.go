@@ -29,8 +29,8 @@ type historian struct {
 	archivist *archivist
 }
 
-// dossier is what a holding had at one moment.
-type dossier struct {
+// snapshot is what a holding had at one moment.
+type snapshot struct {
 	history.Record
 	holding   *holding
 	lease     lease.Record
@@ -47,22 +47,28 @@ func ofCell(name string) subject {
 	return subject{name, keyspace.At(keyspace.HashOf(name), keyspace.MaxDepth)}
 }
 
-// gather returns a dossier without its volumes, once all that it has of the subject is saved.
-func (r *historian) gather(ctx context.Context, s subject) (dossier, error) {
+// gather returns a snapshot without its volumes, once all that it has of the subject is saved.
+func (r *historian) gather(ctx context.Context, s subject) (snapshot, error) {
 	h := r.table.find(s.span.First())
 	if h == nil || !h.span.Covers(s.span) {
-		return dossier{}, r.table.movedError()
+		return snapshot{}, r.table.movedError()
 	}
 	err := r.books.load(ctx, h)
+	if err == nil {
+		// Such a commit has its stamp already, like one in the log that is not saved yet.
+		// Safeguard: a past with the large commits that are under way.
+		err = h.awaitUploads(ctx, s.span)
+	}
 	h.mu.Lock()
 	if h.closed || h.tenure.Err() != nil {
 		h.mu.Unlock()
-		return dossier{}, r.table.awaitMove(ctx, h)
+		return snapshot{}, r.table.awaitMove(ctx, h)
 	}
-	d := dossier{Record: history.Record{Layers: h.layers}, holding: h, lease: h.record}
+	d := snapshot{Record: history.Record{Layers: h.layers}, holding: h, lease: h.record}
 	tail, shown := h.tail, proof{journal: r.books.journal, committedAt: r.clock.Wary()}
 	var inherited []patch.Delta
 	if h.legacy != nil {
+		// Safeguard: a past with the inherited tail.
 		inherited = h.legacy.commits
 	}
 	h.mu.Unlock()
@@ -80,11 +86,12 @@ func (r *historian) gather(ctx context.Context, s subject) (dossier, error) {
 		}
 	}
 	d.retention = r.archivist.retention()
+	// Safeguard: a past that is saved.
 	return d, shown.Wait(ctx)
 }
 
 // consult calls read with the volumes that reach back to a point, or with all if that is nil.
-func (r *historian) consult(ctx context.Context, s subject, at *cellops.Point, read func(dossier) error) error {
+func (r *historian) consult(ctx context.Context, s subject, at *cellops.Point, read func(snapshot) error) error {
 	for try := 1; ; try++ {
 		d, err := r.gather(ctx, s)
 		if err == nil && at != nil {
@@ -132,13 +139,16 @@ func (r *historian) volumesOf(ctx context.Context, h lease.History, at *cellops.
 }
 
 // pastOf calls use with the way to a cell's past.
-func (r *historian) pastOf(ctx context.Context, cell string, at cellops.Point, use func(dossier, history.Past) error) error {
-	return r.consult(ctx, ofCell(cell), &at, func(d dossier) error {
+func (r *historian) pastOf(ctx context.Context, cell string, at cellops.Point, use func(snapshot, history.Past) error) error {
+	return r.consult(ctx, ofCell(cell), &at, func(d snapshot) error {
 		story, err := d.Story(cell)
 		if err != nil {
 			return err
 		}
-		past := story.At(at)
+		past, err := story.At(at)
+		if err != nil {
+			return err
+		}
 		if past.Next != nil {
 			if err := d.retention.CoversCommit(d.lease.Value.History, at, *past.Next); err != nil {
 				return err
@@ -168,7 +178,7 @@ func (p *pastReader) window(ctx context.Context, number int64) ([]byte, error) {
 func (p *pastReader) read(ctx context.Context, _ []pack.Piece, tail []patch.Patch, size, number int64) ([]byte, error) {
 	window, err := p.window(ctx, number)
 	if was := p.past.Info; errors.Is(err, record.ErrDamaged) {
-		err = p.pastOf(ctx, was.Name, p.at, func(_ dossier, past history.Past) (err error) {
+		err = p.pastOf(ctx, was.Name, p.at, func(_ snapshot, past history.Past) (err error) {
 			if past.Info != was {
 				return fmt.Errorf("%w: the cell has changed during the read", engine.ErrAgain)
 			}
@@ -189,7 +199,7 @@ func (p *pastReader) read(ctx context.Context, _ []pack.Piece, tail []patch.Patc
 
 // Past implements engine.Engine.
 func (e *Engine) Past(ctx context.Context, cell string, at cellops.Point) (found engine.Past, _ error) {
-	err := e.historian.pastOf(ctx, cell, at, func(d dossier, past history.Past) error {
+	err := e.historian.pastOf(ctx, cell, at, func(d snapshot, past history.Past) error {
 		image := engine.Image{Info: past.Info, Age: e.clock.Now() - d.holding.origin}
 		reader := &pastReader{e.historian, at, past}
 		found = engine.Past{Copy: &copyOfCell{ctx: ctx, image: image, read: reader.read, blocks: map[int64][]byte{}}, Changed: past.Next != nil}
@@ -200,13 +210,13 @@ func (e *Engine) Past(ctx context.Context, cell string, at cellops.Point) (found
 
 // History implements engine.Engine.
 func (e *Engine) History(ctx context.Context, cell string) (found cellops.History, _ error) {
-	err := e.historian.consult(ctx, ofCell(cell), nil, func(d dossier) error {
+	err := e.historian.consult(ctx, ofCell(cell), nil, func(d snapshot) error {
 		story, err := d.Story(cell)
 		if err != nil {
 			return err
 		}
 		h := d.lease.Value.History
-		found = cellops.History{Writers: slices.Clip(story.Writers(max(d.retention.Horizon(), 1)))}
+		found = cellops.History{Writers: slices.Clip(story.Steps(cellops.Point{}).Writers(max(d.retention.Horizon(), 1)))}
 		if since := min(d.retention.Since(h), d.retention.Now.Unix()); since > 1 {
 			found.Since = time.Unix(since, 0).UTC()
 		}
@@ -215,20 +225,61 @@ func (e *Engine) History(ctx context.Context, cell string) (found cellops.Histor
 	return found, err
 }
 
-// WrittenSince implements engine.Engine.
-func (e *Engine) WrittenSince(ctx context.Context, of keyspace.Range, at cellops.Point) (written []cellops.Written, _ error) {
-	if !of.Valid() {
-		return nil, fmt.Errorf("%s is not a range", of)
-	}
-	err := e.historian.consult(ctx, subject{span: of}, &at, func(d dossier) (err error) {
-		written, err = d.WrittenSince(of, at)
-		for i := 0; i < len(written) && err == nil; i++ {
-			err = d.retention.CoversCommit(d.lease.Value.History, at, written[i].First)
+// Steps implements engine.Engine.
+func (e *Engine) Steps(ctx context.Context, cell string, since cellops.Point) (steps cellops.Steps, _ error) {
+	err := e.historian.consult(ctx, ofCell(cell), &since, func(d snapshot) error {
+		story, err := d.Story(cell)
+		if err != nil {
+			return err
 		}
-		return err
+		steps = story.Steps(since)
+		return d.covers(since, steps)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return written, nil
+	return steps, nil
+}
+
+// VisitSteps implements engine.Engine.
+func (e *Engine) VisitSteps(ctx context.Context, of keyspace.Range, since cellops.Point, visit func(cellops.CellSteps)) error {
+	if !of.Valid() {
+		return fmt.Errorf("%s is not a range", of)
+	}
+	// All that is needed is in memory by then, so no cell is visited again after a retry.
+	var found snapshot
+	err := e.historian.consult(ctx, subject{span: of}, &since, func(d snapshot) error {
+		found = d
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for c, err := range found.StepsIn(of, since) {
+		if err := cmp.Or(err, found.covers(since, c.Steps)); err != nil {
+			return err
+		}
+		visit(c)
+	}
+	return nil
+}
+
+// StepsIn implements engine.Engine.
+func (e *Engine) StepsIn(ctx context.Context, of keyspace.Range, since cellops.Point) (cells []cellops.CellSteps, _ error) {
+	if err := e.VisitSteps(ctx, of, since, func(c cellops.CellSteps) { cells = append(cells, c) }); err != nil {
+		return nil, err
+	}
+	return cells, nil
+}
+
+// covers fails if the first of a cell's steps since a point is too old, or may have been deleted for that.
+func (d snapshot) covers(since cellops.Point, steps cellops.Steps) error {
+	h := d.lease.Value.History
+	switch _, found := steps.Find(since.Position); {
+	case since.Position != cellops.Position{} && !found:
+		return d.retention.Covers(h, cellops.Point{At: time.Unix(min(since.Position.At, d.retention.Now.Unix()), 0)})
+	case len(steps) == 0 || since.IsExact(): // Steps from before an exact point may be among them.
+		return nil
+	}
+	return d.retention.CoversCommit(h, since, steps[0].Stamp)
 }

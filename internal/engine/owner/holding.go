@@ -27,7 +27,9 @@ type holding struct {
 	tenure context.Context
 	end    context.CancelFunc
 	// turn has a value while someone is changing the lease.
-	turn     chan struct{}
+	turn chan struct{}
+	// longTurn has a value while a large commit or an erasure has the turn or is next for it.
+	longTurn chan struct{}
 	requests atomic.Uint64
 
 	mu     sync.Mutex
@@ -47,10 +49,13 @@ type holding struct {
 	// tail has the commits that are not in layers, in the log's order.
 	tail      []logged
 	tailBytes int64
+	// checkpointDue says that the checkpointer has wanted the tail packed since it last was. It does not wait for the turn.
+	checkpointDue bool
 	// forgotten is the highest commit number of any cell that has been dropped from cells.
 	forgotten uint64
 	rest      rest
 	feed      feed
+	uploads   uploads
 	// legacy is set while the lease lags the mark that gave the range to this node. Then record has the lease as it will be, but for its last pack.
 	legacy *legacy
 	// markFrom is no later than the slot of the mark that gives the range away, once it is closed.
@@ -64,9 +69,13 @@ type cell struct {
 	size   int64
 	wake   int64
 	schema cellops.Schema
+	// stamped is the second of its last commit.
+	stamped int64
 	// savedBy is the number after that of the slot with its last commit.
 	savedBy uint64
-	tail    []patch.Patch
+	// neededBy is the same for its last commit that is not engine.Change.Repeatable.
+	neededBy uint64
+	tail     []patch.Patch
 	// cached has its blocks in memory. The cache's lock guards it.
 	cached []*block
 }
@@ -78,7 +87,7 @@ func (c *cell) info() cellops.Info {
 // follow moves a cell that no holding counts yet to the state after d, if d comes next.
 func (c *cell) follow(d patch.Delta) bool {
 	follows := d.Follows(patch.Delta{To: c.commit, Patch: patch.Patch{Size: c.size}})
-	c.commit, c.size, c.wake, c.schema = d.To, d.Size, d.Wake, d.Schema
+	c.commit, c.size, c.wake, c.schema, c.stamped = d.To, d.Size, d.Wake, d.Schema, d.At
 	return follows
 }
 
@@ -94,7 +103,7 @@ func newHolding(l *life, r lease.Record, giver lease.Node) *holding {
 	now := l.clock.Now()
 	h := &holding{
 		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age,
-		giver: giver, turn: make(chan struct{}, 1), record: r, rest: rest{until: now + restAfterMove},
+		giver: giver, turn: make(chan struct{}, 1), longTurn: make(chan struct{}, 1), record: r, rest: rest{until: now + restAfterMove},
 	}
 	h.tenure, h.end = context.WithCancel(l.ctx)
 	return h
@@ -126,6 +135,11 @@ func (h *holding) takeTurn(ctx context.Context) bool {
 	h.mu.Lock()
 	h.rest.interrupt()
 	h.mu.Unlock()
+	return h.awaitTurn(ctx)
+}
+
+// awaitTurn is takeTurn that lets a compaction finish.
+func (h *holding) awaitTurn(ctx context.Context) bool {
 	select {
 	case h.turn <- struct{}{}:
 		return h.keepTurn(cmp.Or(ctx.Err(), h.tenure.Err()) == nil)
@@ -133,6 +147,26 @@ func (h *holding) takeTurn(ctx context.Context) bool {
 	case <-h.tenure.Done():
 	}
 	return false
+}
+
+// takeLongTurn takes the turn by takeTurn or awaitTurn, but interrupts no erasure. One gives way to a move or a split, and is
+// then tried again. Other erasures and large commits could interrupt it without end, so they queue first.
+func (h *holding) takeLongTurn(take func(context.Context) bool) bool {
+	select {
+	case h.longTurn <- struct{}{}:
+	case <-h.tenure.Done():
+		return false
+	}
+	if !take(h.tenure) {
+		<-h.longTurn
+		return false
+	}
+	return true
+}
+
+func (h *holding) endLongTurn() {
+	h.endTurn()
+	<-h.longTurn
 }
 
 func (h *holding) tryTurn() bool {
@@ -165,7 +199,7 @@ func (h *holding) nextCommit(c *cell) uint64 {
 func (h *holding) advance(c *cell, d patch.Delta) int64 {
 	h.uncount(c)
 	grown := d.Size - c.size
-	c.commit, c.size, c.wake, c.schema = d.To, d.Size, d.Wake, d.Schema
+	c.commit, c.size, c.wake, c.schema, c.stamped = d.To, d.Size, d.Wake, d.Schema, d.At
 	h.count(c)
 	return grown
 }

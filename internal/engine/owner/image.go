@@ -33,35 +33,45 @@ func (t *txn) Image() (engine.Image, bool) {
 }
 
 // Images implements engine.Engine. They are in the order of their names.
-func (e *Engine) Images(ctx context.Context, of keyspace.Range, wanted func(cellops.Info) bool) (images []engine.Image, _ error) {
+func (e *Engine) Images(ctx context.Context, of keyspace.Range, wanted func(cellops.Info) bool) ([]engine.Image, error) {
+	images, shown, err := e.UnsavedImages(ctx, of, wanted)
+	if err != nil {
+		return nil, err
+	}
+	if err := shown.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return images, nil
+}
+
+// UnsavedImages implements engine.Engine.
+func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted func(cellops.Info) bool) (images []engine.Image, _ engine.Proof, _ error) {
 	held := e.table.of([]keyspace.Range{of})
 	if len(held) == 0 {
-		return nil, e.table.movedError()
+		return nil, nil, e.table.movedError()
 	}
 	h, shown := held[0], proof{journal: e.books.journal}
 	if err := e.books.load(ctx, h); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	h.mu.Lock()
 	layers, closed := h.layers, h.closed
 	for _, c := range h.cells {
 		if c.size > 0 && wanted(c.info()) {
+			// Safeguard: an image that is saved.
 			images, shown.savedBy = append(images, h.image(e.life, c)), max(shown.savedBy, c.savedBy)
 		}
 	}
 	h.mu.Unlock()
 	if closed {
-		return nil, e.table.movedError()
+		return nil, nil, e.table.movedError()
 	}
 	slices.SortFunc(images, func(a, b engine.Image) int { return strings.Compare(a.Info.Name, b.Info.Name) })
 	for i := range images {
 		images[i].Pieces = pack.Pieces(layers, images[i].Info.Name)
 	}
 	shown.committedAt = e.clock.Wary()
-	if err := shown.Wait(ctx); err != nil {
-		return nil, err
-	}
-	return images, nil
+	return images, shown, nil
 }
 
 // Lend implements engine.Engine.
@@ -102,6 +112,7 @@ type copyOfCell struct {
 
 func (c *copyOfCell) Info() cellops.Info      { return c.image.Info }
 func (c *copyOfCell) Age() time.Duration      { return c.image.Age }
+func (c *copyOfCell) Stamped() int64          { return 0 }
 func (c *copyOfCell) Tenure() context.Context { return c.ctx }
 
 func (c *copyOfCell) ReadAt(p []byte, offset int64) (read int, _ error) {

@@ -47,6 +47,7 @@ func (j *janitor) round() error {
 		return err
 	}
 	for _, l := range leases {
+		// Safeguard: sparing a silent holder.
 		delete(still, l.Value.Holder.Name)
 	}
 	var group errgroup.Group
@@ -85,11 +86,13 @@ func discardLog(l *life, lost string, remains *nodelog.Remains) error {
 	var needed atomic.Bool
 	err = eachLease(l, slices.Sorted(maps.Keys(epochs)), func(current lease.Record) error {
 		// A lease that is behind the log lags a mark, and will name the node.
+		// Safeguard: keeping a log that is ahead of its lease.
 		if current.Value.Holder.Name == lost || current.Value.Epoch < epochs[current.Value.Range] {
 			needed.Store(true)
 		}
 		return nil
 	})
+	// Safeguard: keeping a log that a lease needs.
 	if err != nil || needed.Load() {
 		return err
 	}

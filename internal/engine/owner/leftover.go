@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bytebudget"
 	"sluice.dev/sluice/internal/base/clock"
 )
 
@@ -16,17 +17,18 @@ const nap, onTime = time.Millisecond, 2500 * time.Microsecond
 // Each further chunk follows a nap that ended on time. That finds a queue for the processor wherever it is: in this process,
 // among the host's others, or behind a quota. The nap also lets in new requests, so none waits for more than a chunk.
 type leftover struct {
-	assured budget
+	clock   clock.Clock
+	assured *bytebudget.Budget
 	// nappers has a place for each core that may be used.
 	nappers chan struct{}
 }
 
 func newLeftover(c clock.Clock, assuredRate, cores int) leftover {
-	return leftover{newBudget(c, assuredRate, min(assuredRate, copyChunk)), make(chan struct{}, cores)}
+	return leftover{c, bytebudget.New(c, assuredRate, min(assuredRate, copyChunk)), make(chan struct{}, cores)}
 }
 
 // chunk is the most bytes that are worked on at once.
-func (l leftover) chunk() int { return l.assured.limiter.Burst() }
+func (l leftover) chunk() int { return l.assured.Burst() }
 
 // take waits until n bytes may be worked on.
 func (l leftover) take(ctx context.Context, n int) (err error) {
@@ -38,7 +40,7 @@ func (l leftover) take(ctx context.Context, n int) (err error) {
 
 func (l leftover) takeChunk(ctx context.Context, n int) error {
 	if cap(l.nappers) == 0 {
-		return l.assured.spend(ctx, n)
+		return l.assured.Spend(ctx, n)
 	}
 	select {
 	case l.nappers <- struct{}{}:
@@ -46,7 +48,7 @@ func (l leftover) takeChunk(ctx context.Context, n int) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	for c := l.assured.clock; !l.assured.trySpend(n); {
+	for c := l.clock; !l.assured.TrySpend(n); {
 		began := c.Now()
 		err := clock.Sleep(ctx, c, nap)
 		runtime.Gosched() // Go runs a goroutine that was just woken first.

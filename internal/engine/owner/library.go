@@ -1,10 +1,12 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"sync"
 	"time"
@@ -51,15 +53,8 @@ func newLibrary(l *life, s *shelf.Shelf, c *copier) *library {
 
 // read returns verified bytes of a pack, from the local copy if that is sound, else from the store.
 func (l *library) read(ctx context.Context, p lease.Pack, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	if file, err := l.shelf.Open(p); err == nil {
-		data := make([]byte, length)
-		_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
-		_ = file.Close() // Nothing was written.
-		if err == nil && verify(data) == nil {
-			return data, nil
-		}
-		l.Log.Warn("dropping a damaged local copy", "pack", p.Key())
-		l.shelf.Drop(p)
+	if data, err := l.readCopy(p, offset, length, verify); err == nil {
+		return data, nil
 	}
 	var data []byte
 	err := l.turnstile.pass(ctx, func() (err error) {
@@ -74,6 +69,24 @@ func (l *library) read(ctx context.Context, p lease.Pack, offset, length int64, 
 	}
 	l.copier.charge(length)
 	return data, verify(data)
+}
+
+// readCopy is read from the local copy alone. It fails with fs.ErrNotExist if that is missing or unsound.
+func (l *library) readCopy(p lease.Pack, offset, length int64, verify func([]byte) error) ([]byte, error) {
+	file, err := l.shelf.Open(p)
+	if err != nil {
+		return nil, fs.ErrNotExist
+	}
+	data := make([]byte, length)
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
+	_ = file.Close() // Nothing was written.
+	// Safeguard: verifying local files.
+	if err == nil && verify(data) == nil {
+		return data, nil
+	}
+	l.Log.Warn("dropping a damaged local copy", "pack", p.Key())
+	l.shelf.Drop(p)
+	return nil, fs.ErrNotExist
 }
 
 func (l *library) fetchBlocks(ctx context.Context) pack.Fetch {
@@ -129,6 +142,21 @@ func (l *library) upload(ctx context.Context, p lease.Pack, body io.ReaderAt) er
 		return struct{}{}, l.Store.Bucket.Upload(ctx, p.Key(), body, p.Size)
 	})
 	return err
+}
+
+// uploadUnlessRefused gives up at a refusal, as of a pack that passes a quota. A merge that went on trying would keep
+// its range's turn and hold up every other compaction, and a large commit would keep its cell and its memory.
+func (l *library) uploadUnlessRefused(ctx context.Context, p lease.Pack, body io.ReaderAt) error {
+	var refusal error
+	_, err := bucket.RetryTransfer(ctx, l.clock, p.Size, func(ctx context.Context) (struct{}, error) {
+		err := l.Store.Bucket.Upload(ctx, p.Key(), body, p.Size)
+		// Safeguard: giving up a merge that the store refuses.
+		if errors.Is(err, bucket.ErrRefused) {
+			refusal, err = err, nil
+		}
+		return struct{}{}, err
+	})
+	return cmp.Or(refusal, err)
 }
 
 func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
@@ -189,7 +217,7 @@ func (l *library) fetchInOrder(ctx context.Context, packs int) pack.Fetch {
 			}
 		}
 		// A small pack is read whole, for a second pass.
-		from, share, end := b.Offset, readAheadBytes/int64(packs), p.Size-p.IndexSize
+		from, share, end := b.Offset, cmp.Or(l.ReadAheadBytes, readAheadBytes)/int64(packs), p.Size-p.IndexSize
 		if end <= share {
 			from = 0
 		}

@@ -42,9 +42,11 @@ func (n *number) raise(ctx context.Context, release int) error {
 		return err
 	}
 	defer n.turns.Release(allTurns)
+	// Safeguard: a number that only rises.
 	if release <= n.get() {
 		return nil
 	}
+	// Safeguard: a number that is durable before it is used.
 	if err := n.journal.Renumber(release); err != nil {
 		return err
 	}

@@ -12,19 +12,18 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
-// obey refuses an order that is for another node or from a deposed leader.
-func (e *Engine) obey(o control.Order) error {
+// CheckOrder implements control.Server.
+func (e *Engine) CheckOrder(o control.Order) error {
 	if o.Target != e.Node.Name {
 		return refusal("this is %s, not %s", e.Node.Name, o.Target)
 	}
-	for {
-		newest := e.leaderEpoch.Load()
-		if o.LeaderEpoch < newest {
-			return refusal("the order is from leader epoch %d, and %s has heard from epoch %d", o.LeaderEpoch, e.Node.Name, newest)
-		}
-		if e.leaderEpoch.CompareAndSwap(newest, o.LeaderEpoch) {
-			break
-		}
+	return e.orders.check(o)
+}
+
+// obey checks an order, and takes the settings that it carries.
+func (e *Engine) obey(o control.Order) error {
+	if err := e.CheckOrder(o); err != nil {
+		return err
 	}
 	if e.copier.allow(o.BytesPerSecond, o.PeerFactor); o.BytesPerSecond > 0 {
 		e.turnstile.allow(o.StoreRequests)
@@ -35,19 +34,40 @@ func (e *Engine) obey(o control.Order) error {
 	return context.Cause(e.ctx)
 }
 
+// beginMove is obey for an order that may move or split ranges. The caller calls end once it can no longer do so.
+func (e *Engine) beginMove(o control.Order) (end func(), err error) {
+	if err := e.obey(o); err != nil {
+		return nil, err
+	}
+	return e.orders.begin(o)
+}
+
 func refusal(format string, args ...any) error {
 	return &rpc.Error{Status: http.StatusConflict, Message: fmt.Sprintf(format, args...)}
 }
 
 // Report implements control.Node.
-func (e *Engine) Report(_ context.Context, o control.ReportOrder) (control.Report, error) {
+func (e *Engine) Report(ctx context.Context, o control.ReportOrder) (control.Report, error) {
 	if err := e.obey(o.Order); err != nil {
 		return control.Report{}, err
 	}
 	if o.Relays != nil {
 		e.relays.Choose(o.Relays)
 	}
-	return e.reporter.report(o), nil
+	if o.Successor != nil {
+		e.giver.expect(*o.Successor)
+	}
+	afterMove := o.After != nil && e.awaitMove(ctx, *o.After)
+	// The count comes first, so that the ranges show all that an order which it misses has done.
+	abandoned := e.orders.settle(o)
+	report := e.reporter.report(o)
+	// Safeguard: reporting an abandoned order.
+	report.Storage.Abandoned = abandoned
+	report.AfterMove = afterMove
+	if report.Storage.RangesVersion != o.KnownRanges {
+		report.Storage.Handoff = e.giver.times.Load()
+	}
+	return report, nil
 }
 
 // Prepare implements control.Node.
@@ -65,41 +85,57 @@ func (e *Engine) Prepare(ctx context.Context, o control.PrepareOrder) error {
 
 // Handoff implements control.Node.
 func (e *Engine) Handoff(ctx context.Context, o control.HandoffOrder) error {
-	if err := e.obey(o.Order); err != nil {
+	end, err := e.beginMove(o.Order)
+	if err != nil {
 		return err
 	}
-	stillWanted := func() error { return e.obey(control.Order{LeaderEpoch: o.LeaderEpoch, Target: o.Target}) }
+	defer end()
+	stillWanted := func() error { return errors.Join(e.CheckOrder(o.Order), context.Cause(e.ctx)) }
 	var moves errgroup.Group
+	var given control.MovePart
 	for _, move := range o.Moves {
 		moves.Go(func() error { return e.giver.handOff(ctx, move, stillWanted) })
+		given.Ranges = append(given.Ranges, move.Ranges...)
 	}
-	return moves.Wait()
+	if err := moves.Wait(); err != nil {
+		return err
+	}
+	e.lastMove.done(given)
+	return nil
 }
 
 // Acquire implements control.Node.
 func (e *Engine) Acquire(ctx context.Context, o control.AcquireOrder) error {
-	if err := e.obey(o.Order); err != nil {
+	end, err := e.beginMove(o.Order)
+	if err != nil {
 		return err
 	}
-	return startTask(func() error { return e.taker.acquire(o) }).wait(ctx)
+	return startTask(func() error {
+		defer end()
+		return e.taker.acquire(o)
+	}).wait(ctx)
 }
 
 // Recover implements control.Node.
 func (e *Engine) Recover(ctx context.Context, o control.RecoverOrder) error {
-	if err := e.obey(o.Order); err != nil {
+	end, err := e.beginMove(o.Order)
+	if err != nil {
 		return err
 	}
 	if o.Lost == e.Node.Name {
+		end()
 		return errors.New("a node cannot fence itself")
 	}
-	return e.taker.startRecovery(o).wait(ctx)
+	return e.taker.startRecovery(o, end).wait(ctx)
 }
 
 // Split implements control.Node.
 func (e *Engine) Split(ctx context.Context, o control.SplitOrder) error {
-	if err := e.obey(o.Order); err != nil {
+	end, err := e.beginMove(o.Order)
+	if err != nil {
 		return err
 	}
+	defer end()
 	return e.splitter.splitAll(ctx, o.Ranges)
 }
 

@@ -42,6 +42,7 @@ func (r *receiver) willTake(name string, release int) error {
 	switch {
 	case name != r.Node.Name:
 		return fmt.Errorf("this is %s, not %s", r.Node.Name, name)
+	// Safeguard: granting only under a number that the taker has.
 	case release != 0 && release > r.number.get():
 		return fmt.Errorf("%s has yet to take the number %d", r.Node.Name, release)
 	case r.table.retired():

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -39,13 +40,15 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 			s.Loads = append(s.Loads, load)
 		}
 	}
-	return control.Report{Node: r.Node.Name, Release: r.number.get(), Nonce: o.Nonce, Uptime: r.clock.Now() - r.started, Storage: s}
+	return control.Report{
+		Node: r.Node.Name, Release: r.number.get(), Protocol: rpc.Protocol, Nonce: o.Nonce, Uptime: r.clock.Now() - r.started, Storage: s,
+	}
 }
 
 // describe adds h to the totals in s.
 func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	h.mu.Lock()
-	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load()}
+	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load(), Revision: h.record.Revision}
 	packs, loaded, indexing := h.record.Value.Packs, h.cells != nil, h.loading != nil
 	for _, count := range h.schemas {
 		s.Schemas.Add(count.Schema, count.Cells)

@@ -9,6 +9,8 @@ const (
 	// restAfterMove keeps compaction out of the way of a rollout, and its new owner's first requests.
 	restAfterMove    = 5 * time.Second
 	restAfterFailure = 10 * time.Second
+	// restPerFailedWork lengthens that for a large range, so that merges which keep failing take a tenth of the time at most.
+	restPerFailedWork = 9
 	// offerStands is how long offered packs are spared from compaction, and expected ones from deletion.
 	offerStands = 3 * time.Minute
 )
@@ -18,10 +20,14 @@ type rest struct {
 	until time.Duration
 	// An offer stands until offeredUntil. One before renewalsUntil only renews an earlier one.
 	offeredUntil, renewalsUntil time.Duration
+	// floodUntil is soon after the last large commit. Until then more are expected.
+	floodUntil time.Duration
 	// bloated says that the packs are not worth sparing. Otherwise rollouts in quick succession would copy ever more garbage.
 	bloated  bool
 	handoffs int
-	// abandon, if set, makes a compaction, or the commit of a whole file, give up its turn.
+	// stalled, unless it is nil, is closed when the handoffs have ended. Writes wait for that.
+	stalled chan struct{}
+	// abandon, if set, makes a compaction or an erasure give up its turn.
 	abandon context.CancelFunc
 }
 

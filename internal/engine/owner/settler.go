@@ -128,8 +128,10 @@ func (s *settler) asFencer(lost string, remains *nodelog.Remains, dir string) er
 
 // follow waits for the lease of an inherited holding to name this node, and then ends the turn.
 func (s *settler) follow(h *holding) {
+	// Safeguard: an heir that waits for its lease to pack, split or hand on.
 	defer h.endTurn()
 	l := h.legacy
+	// Safeguard: an heir that settles a mark itself.
 	defer s.clock.AfterFunc(settlePatience, func() { s.asHeir(h, l) })()
 	select {
 	case granted := <-l.moved:

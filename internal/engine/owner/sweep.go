@@ -29,6 +29,7 @@ const (
 
 // sweeper deletes packs and history that no lease names or ever will. That stays true once it
 // is, so a sweep is safe however late it runs, and whoever holds the range by then.
+// The leases that it is given must come from holding.sweepable.
 type sweeper struct {
 	*life
 	table   *table
@@ -62,6 +63,7 @@ func (s *sweeper) schedule(l lease.Record) {
 func (s *sweeper) replaced(l lease.Record, packs []lease.Pack, archives []lease.Archive) {
 	var keys []string
 	note := func(key string, of keyspace.Range) {
+		// Safeguard: sparing a replaced pack that a sibling names.
 		if of == l.Value.Range {
 			keys = append(keys, key)
 		}
@@ -92,7 +94,8 @@ func (s *sweeper) scheduleRounds() {
 			s.nextRound[h] = now + firstSweep*s.SweepGrace
 		} else if next <= now {
 			s.nextRound[h] = now + laterSweeps*s.SweepGrace
-			s.schedule(h.lease())
+			// Safeguard: recurring sweeps.
+			s.schedule(h.sweepable())
 		}
 	}
 }
@@ -115,6 +118,7 @@ func (s *sweeper) takeDue() (due map[keyspace.Range]lease.Record, keys []string)
 func (s *sweeper) sweepDue() {
 	s.scheduleRounds()
 	due, keys := s.takeDue()
+	// Safeguard: sweeping history.
 	_, err := s.sweep(due, true)
 	if err = errors.Join(err, s.Store.Delete(s.ctx, keys)); err != nil && s.ctx.Err() == nil {
 		s.Log.Warn("could not delete old packs", "error", err)
@@ -135,6 +139,7 @@ func (s *sweeper) deleteReplaced(ctx context.Context) error {
 // sweepNow deletes, with no grace, the packs that l has stopped naming. It fails if a sibling still names some.
 func (s *sweeper) sweepNow(l lease.Record) error {
 	shared, err := s.sweep(map[keyspace.Range]lease.Record{l.Value.Range: l}, false)
+	// Safeguard: waiting for a sibling's packs.
 	if err == nil && shared {
 		err = fmt.Errorf("%w: range %s has lately split, and its other half has yet to rewrite its packs", engine.ErrAgain, l.Value.Range.Parent())
 	}
@@ -154,6 +159,7 @@ func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, withHistory bool) (
 			return err
 		})
 		// A range that has split writes nothing more, but any range below it may still name what it wrote.
+		// Safeguard: sweeping split ranges.
 		for r := leaf.Parent(); r.Valid() && int64(r.Depth()) >= s.firstDepth.Load() && !seen[r]; r = r.Parent() {
 			seen[r] = true
 			switch parent, failure := lease.Read(s.ctx, s.Store, r); {
@@ -192,6 +198,7 @@ func (s *sweeper) sweepRange(l lease.Record, withHistory bool, readUsers func() 
 	for i, info := range listed {
 		keys[i] = info.Key
 	}
+	// Safeguard: sparing a split range's packs.
 	garbage := lease.Garbage(keys, l.Value.Range, l.Revision, users)
 	return len(garbage) < len(keys), s.Store.Delete(s.ctx, garbage)
 }
@@ -206,6 +213,7 @@ func (s *sweeper) sweepHistory(l lease.Record, readUsers func() ([]lease.Record,
 		return err
 	}
 	named := map[lease.Archive]bool{}
+	// Safeguard: sparing a split range's history.
 	for _, user := range users {
 		catalog, err := s.volumes.catalog(s.ctx, user.Value.History)
 		if errors.Is(err, bucket.ErrNotFound) {

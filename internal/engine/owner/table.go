@@ -94,7 +94,10 @@ func (t *table) unpacked(mark uint64) nodelog.Needed {
 	tails := make(map[*holding][]logged, len(t.held))
 	for _, h := range t.named() {
 		h.mu.Lock()
+		// Safeguard: a bequeathed tail that outlasts a trim.
+		// Safeguard: trimming only what no lease needs.
 		if tails[h] = h.tail; h.closed {
+			// Safeguard: a mark that outlasts a trim.
 			mark = min(mark, h.markFrom)
 		}
 		h.mu.Unlock()
@@ -127,6 +130,7 @@ func (t *table) hasServed(span keyspace.Range, epoch uint64) bool {
 // reached is hasServed, and needs mu.
 func (t *table) reached(span keyspace.Range, epoch uint64) bool {
 	for r := span; r.Valid(); r = r.Parent() {
+		// Safeguard: one tenure for each grant.
 		if t.served[r] >= epoch {
 			return true
 		}
@@ -259,5 +263,6 @@ func (t *table) retired() bool {
 func (t *table) spent() bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	// Safeguard: a mark that outlasts a retirement.
 	return t.retiring && len(t.leaving) == 0
 }

@@ -56,6 +56,7 @@ func neededOf(tails map[*holding][]logged, mark uint64) nodelog.Needed {
 	}
 	needed := nodelog.Needed{From: mark, Commits: make([]nodelog.Logged, 0, count)}
 	for _, h := range slices.SortedFunc(maps.Keys(tails), func(a, b *holding) int { return cmp.Compare(a.span, b.span) }) {
+		// Safeguard: a tail object ends at the trim mark.
 		for _, c := range below(tails[h], mark) {
 			needed.Commits = append(needed.Commits, nodelog.Logged{Entry: nodelog.Entry{Range: h.span, Epoch: h.epoch, Delta: c.Delta}, Slot: c.slot})
 		}

@@ -59,7 +59,8 @@ func (t *taker) acquire(o control.AcquireOrder) error {
 }
 
 // startRecovery lets an earlier recovery of the same node end first. An order is repeated when the store is slow, which is no time to do it all twice.
-func (t *taker) startRecovery(o control.RecoverOrder) *task {
+// It calls ended when this one has.
+func (t *taker) startRecovery(o control.RecoverOrder, ended func()) *task {
 	if len(o.Relays) > 0 {
 		t.relays.Choose(o.Relays)
 	}
@@ -68,6 +69,7 @@ func (t *taker) startRecovery(o control.RecoverOrder) *task {
 	earlier := t.recovering[o.Lost]
 	var this *task
 	this = startTask(func() error {
+		defer ended()
 		if earlier != nil {
 			_ = earlier.wait(t.ctx) // Whatever it has left undone is done now.
 		}
@@ -84,11 +86,23 @@ func (t *taker) startRecovery(o control.RecoverOrder) *task {
 }
 
 func (t *taker) recoverFrom(o control.RecoverOrder) error {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	var log *nodelog.EndedLog
 	var remains *nodelog.Remains
-	var fencing time.Duration
+	var reading, fencing time.Duration
 	began := t.clock.Now()
-	fenced := startTask(func() (err error) {
-		remains, err = nodelog.Fence(t.ctx, t.Store, o.Lost, t.evidence(o))
+	ended := startTask(func() (err error) {
+		log, err = nodelog.EndLog(ctx, t.Store, o.Lost, t.evidence(o))
+		reading = t.clock.Now() - began
+		return err
+	})
+	// The node's record is sealed beside the leases' swaps.
+	fenced := startTask(func() error {
+		err := ended.wait(ctx)
+		if err == nil {
+			remains, err = log.Finish(ctx)
+		}
 		fencing = t.clock.Now() - began
 		return err
 	})
@@ -99,10 +113,12 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	// Leases are read during the fence. If one changes meanwhile, its swap finds out.
 	var moves errgroup.Group
 	moves.Go(func() error {
-		if fenced.wait(t.ctx) != nil {
+		if ended.wait(t.ctx) != nil {
 			return nil
 		}
-		return t.settler.asFencer(o.Lost, remains, o.Dir)
+		// The node closed these ranges before it saved their mark, so its read lease does not matter to them.
+		// Safeguard: a fencer that completes a mark.
+		return t.settler.asFencer(o.Lost, log.Remains, o.Dir)
 	})
 	for _, move := range o.Moves {
 		courier := t.granter.newCourier(move.To, o.Dir)
@@ -115,20 +131,21 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 					return t.unlessLagging(current, givers[current.Value.Holder.Name])
 				}
 				indexed := t.readAhead(current, move.To, o.Dir)
-				if err := fenced.wait(t.ctx); err != nil {
+				if err := ended.wait(t.ctx); err != nil {
 					return err
 				}
-				if _, marked := remains.Heir(current.Value); marked {
+				// Safeguard: granting a marked range to nobody else.
+				if _, marked := log.Heir(current.Value); marked {
 					return nil
 				}
-				return unlessStale(t.life, current, t.takeOver(current, remains, courier, indexed))
+				return unlessStale(t.life, current, t.takeOver(current, log, courier, indexed))
 			})
 		})
 	}
-	if err := moves.Wait(); err != nil {
-		return err
-	}
+	failure := moves.Wait()
 	switch err := fenced.wait(t.ctx); {
+	case failure != nil:
+		return failure
 	case errors.Is(err, nodelog.ErrNoLog):
 		return nil // The node never started, and none of these leases names it.
 	case err != nil:
@@ -137,7 +154,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	if len(o.Moves) == 0 {
 		return discardLog(t.life, o.Lost, remains)
 	}
-	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "fencing", fencing)
+	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "reading", reading, "fencing", fencing)
 	go func() {
 		if !t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil {
 			_ = discardLog(t.life, o.Lost, remains) // The controller orders a sweep too.
@@ -164,11 +181,15 @@ func (t *taker) readAhead(current lease.Record, to lease.Node, dir string) *task
 }
 
 func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
+	// Safeguard: the last report as the log's least end.
 	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext}
 	if t.Confined { // A lost host may have had dozens of previews, whose logs are all in their own slots.
 		known.Reads = previewReads
 	}
-	if o.Exited {
+	switch {
+	case o.Exited && o.PortClosed:
+		known.AwaitExit = func(context.Context, string) error { return nil }
+	case o.Exited && !t.Confined:
 		known.AwaitExit = func(ctx context.Context, addr string) error {
 			return t.confirmExit(ctx, lease.Node{Name: o.Lost, Addr: addr})
 		}
@@ -177,15 +198,13 @@ func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
 }
 
 // confirmExit returns nil once a node that is reported to have exited is not at its address. A supervisor
-// can be wrong, as on a cloned machine. A confined node has no way to check, and takes its word.
+// can be wrong, as on a cloned machine.
 func (t *taker) confirmExit(ctx context.Context, lost lease.Node) error {
-	if t.Confined {
-		return nil
-	}
 	if lost.Addr == "" {
 		return errors.New("the node's record has no address")
 	}
 	for failures := 1; ; failures++ {
+		// Safeguard: a second witness to an exit.
 		if serving, err := t.Dial(lost).Serving(ctx, lost.Name); err == nil && !serving {
 			return nil
 		}
@@ -202,13 +221,16 @@ func (t *taker) checkTaker(to lease.Node) error {
 	return t.granter.notify(ctx, to, nil)
 }
 
-// relieve fences a node that was lost together with its heir, and moves the leases that lag its marks.
+// relieve ends the log of a node that was lost together with its heir, and moves the leases that lag its marks.
+// It takes no range from the node, so it leaves the rest of the fence to whoever does that, or deletes the log.
 func (t *taker) relieve(giver string, quiet control.Quiet, silentRelays []string) error {
-	remains, err := nodelog.Fence(t.ctx, t.Store, giver, nodelog.Evidence{Relays: t.relays, SilentRelays: silentRelays, Quiet: quiet})
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	log, err := nodelog.EndLog(ctx, t.Store, giver, nodelog.Evidence{Relays: t.relays, SilentRelays: silentRelays, Quiet: quiet})
 	if err != nil {
 		return err
 	}
-	return t.settler.asFencer(giver, remains, "")
+	return t.settler.asFencer(giver, log.Remains, "")
 }
 
 // unlessLagging returns a conflict if a lease that names another node was about to move: the lost node may be its heir.
@@ -234,6 +256,7 @@ func (t *taker) unlessLagging(read lease.Record, relieve func() error) error {
 // unlessStale turns damage into a conflict if the lease has changed since it was read: the log need only fit the newest.
 func unlessStale(l *life, read lease.Record, err error) error {
 	if errors.Is(err, record.ErrDamaged) {
+		// Safeguard: rereading a lease before calling its log damaged.
 		if now, failure := lease.Read(l.ctx, l.Store, read.Value.Range); failure == nil && now.Revision > read.Revision {
 			return record.ErrConflict
 		}
@@ -241,18 +264,30 @@ func unlessStale(l *life, read lease.Record, err error) error {
 	return err
 }
 
-func (t *taker) takeOver(current lease.Record, remains *nodelog.Remains, courier *courier, indexed *task) error {
-	tail, err := remains.Tail(current.Value)
+// takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
+func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) error {
+	tail, err := log.Tail(current.Value)
 	if err != nil {
 		return err
 	}
 	next := current.Value
-	next.Age, next.Floor = remains.Age(next), remains.Floor(next)
-	var grant lease.Record
+	next.Age, next.Floor = log.Age(next), log.Floor(next)
 	err = t.turnstile.pass(t.ctx, func() (err error) {
-		grant, err = t.granter.grant(t.ctx, current, next, tail, courier, nothingUnsaved)
+		next, err = t.granter.prepare(t.ctx, current, next, tail, courier)
 		return err
 	})
+	if err == nil {
+		// Safeguard: a takeover that follows the read lease.
+		err = log.AwaitReadLease(t.ctx)
+	}
+	var grant lease.Record
+	if err == nil {
+		// Requests wait for this alone, so it goes before any read that is still queued.
+		err = t.turnstile.pass(context.WithValue(t.ctx, goingOn{}, true), func() (err error) {
+			grant, err = lease.Swap(t.ctx, t.Store, current, next)
+			return err
+		})
+	}
 	if err = errors.Join(err, indexed.wait(t.ctx)); err != nil {
 		return err
 	}

@@ -1,8 +1,9 @@
 package owner
 
 import (
-	"runtime"
 	"time"
+
+	"sluice.dev/sluice/internal/base/threads"
 )
 
 // Tuning trades memory, disk, store requests and recovery time. None of it affects safety.
@@ -22,8 +23,14 @@ type Tuning struct {
 	PackAge              time.Duration
 	// LaneTrim is how often a log in lanes is trimmed. A lane that has lost its relay is read whole, so this bounds a recovery.
 	LaneTrim time.Duration
-	// TailBytes is how much may wait for a checkpoint before writes are refused.
+	// TailBytes is how much may wait for a checkpoint before writes are refused. Heavy ones wait from half of it on.
 	TailBytes int64
+	// LoggedBytes, unless zero, is the weight of the largest commit that goes through the log. A larger one is saved as a pack.
+	LoggedBytes int64
+	// MergedBytes, unless zero, is about the most that a compaction puts in one pack. It leaves room for the index in an object of 5 GiB.
+	MergedBytes int64
+	// ReadAheadBytes, unless zero, lowers how much a compaction keeps of the packs that it reads from the store.
+	ReadAheadBytes int64
 	// ExpiryLag is history.Retention's Lag, and PartBytes the size of a volume's parts.
 	ExpiryLag time.Duration
 	PartBytes int
@@ -48,7 +55,7 @@ type Tuning struct {
 
 // DefaultTuning suits a node with the given budgets.
 func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
-	cores := runtime.GOMAXPROCS(0)
+	cores := threads.Cores()
 	return Tuning{
 		CacheBytes:      memoryBytes / 3,
 		DiskBytes:       diskBytes,
@@ -59,6 +66,9 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		PackAge:         time.Hour,
 		LaneTrim:        15 * time.Second,
 		TailBytes:       min(memoryBytes/4, 512<<20),
+		LoggedBytes:     2 << 20,
+		MergedBytes:     4 << 30,
+		ReadAheadBytes:  min(memoryBytes/64, readAheadBytes),
 		ExpiryLag:       12 * time.Hour,
 		PartBytes:       int(min(memoryBytes/128, 16<<20)),
 		SweepGrace:      15 * time.Second,

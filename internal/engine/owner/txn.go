@@ -21,6 +21,8 @@ type txn struct {
 	holding *holding
 	cell    *cell
 	info    cellops.Info
+	stamped int64
+	release int
 	// window is the block that was read last.
 	window       []byte
 	windowNumber int64
@@ -46,7 +48,7 @@ func (b *books) begin(ctx context.Context, name string) (engine.Txn, error) {
 	if !ok {
 		c = &cell{name: name}
 	}
-	return &txn{books: b, ctx: ctx, holding: h, cell: c, info: c.info()}, nil
+	return &txn{books: b, ctx: ctx, holding: h, cell: c, info: c.info(), stamped: c.stamped, release: b.number.get()}, nil
 }
 
 func (b *books) holds(ctx context.Context, name string) error {
@@ -64,6 +66,8 @@ func (b *books) holds(ctx context.Context, name string) error {
 }
 
 func (t *txn) Info() cellops.Info      { return t.info }
+func (t *txn) Stamped() int64          { return t.stamped }
+func (t *txn) Release() int            { return t.release }
 func (t *txn) Tenure() context.Context { return t.holding.tenure }
 func (t *txn) Age() time.Duration      { return t.books.clock.Now() - t.holding.origin }
 
@@ -147,20 +151,35 @@ func (t *txn) lockWindow(number int64) error {
 }
 
 func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {
-	if change != nil && change.File != nil {
-		return t.replace(change)
+	lock := t.lock
+	if change != nil {
+		if err := wellFormed(change); err != nil {
+			return nil, err
+		}
+		if t.books.IsLarge(change) {
+			return t.commitLarge(change)
+		}
+		lock = func() error { return t.lockToWrite(weight(change.Patch)) }
 	}
-	if err := t.lock(); err != nil {
+	if err := lock(); err != nil {
 		return nil, err
 	}
 	defer t.holding.mu.Unlock()
 	b := t.books
 	if change != nil {
-		if err := b.commit(t.holding, t.cell, change); err != nil {
+		if err := b.commit(t.holding, t.cell, change, t.release); err != nil {
 			return nil, err
 		}
 	}
-	return proof{b.journal, t.cell.savedBy, b.clock.Wary()}, nil
+	// Safeguard: answers wait for unsaved commits.
+	return commitProof{proof{b.journal, t.cell.savedBy, b.clock.Wary()}, t.cell.neededBy}, nil
+}
+
+// wellFormed checks a change's patch. That takes long for a large one, so it needs no lock.
+func wellFormed(change *engine.Change) error {
+	p := change.Patch
+	p.Keep = min(p.Keep, p.Size)
+	return p.Check()
 }
 
 type proof struct {
@@ -174,4 +193,16 @@ func (p proof) Wait(ctx context.Context) error {
 		return err
 	}
 	return p.journal.Unfenced(ctx, p.committedAt)
+}
+
+func (p proof) WaitForApp(ctx context.Context) error { return p.Wait(ctx) }
+
+// commitProof is a proof that knows which of its cell's commits are repeatable.
+type commitProof struct {
+	proof
+	neededBy uint64
+}
+
+func (p commitProof) WaitForApp(ctx context.Context) error {
+	return proof{p.journal, p.neededBy, p.committedAt}.Wait(ctx)
 }

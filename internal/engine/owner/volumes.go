@@ -160,6 +160,7 @@ func (v *volumes) list(ctx context.Context, r keyspace.Range) (stored []lease.Ar
 
 // create never overwrites, so an attempt that lands late cannot undo an erasure.
 func (v *volumes) create(ctx context.Context, name lease.Archive, data []byte) error {
+	// Safeguard: parts that are only created.
 	if err := v.put(ctx, name, data, bucket.Condition{IfAbsent: true}); !errors.Is(err, bucket.ErrPrecondition) {
 		return err
 	}

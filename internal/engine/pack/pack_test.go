@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -69,22 +70,51 @@ func TestCellsReadBackThroughCheckpointsAndCompactions(t *testing.T) {
 			}
 			keep(built.Pack, built.Data)
 			if from := rapid.IntRange(0, 2*len(layers)).Draw(t, "compact"); from < len(layers) {
-				var data bytes.Buffer
-				merged, err := Compact(&data, root, layers[from:], stored.fetch)
-				if err != nil {
-					t.Fatal(err)
-				}
-				again, err := io.ReadAll(io.NewSectionReader(Remake(merged, layers[from:], stored.fetch), 0, merged.Pack.Size+1))
-				if err != nil || !bytes.Equal(again, data.Bytes()) {
-					t.Fatalf("the pack was remade differently (%v)", err)
-				}
+				merging := slices.Clone(layers[from:])
 				layers = layers[:from]
-				keep(merged.Pack, data.Bytes())
+				for _, cells := range Divide(merging, keyspace.Root, rapid.Int64Range(0, 200).Draw(t, "most bytes")) {
+					var data bytes.Buffer
+					merged, err := Compact(&data, root, merging, cells, stored.fetch)
+					if err != nil {
+						t.Fatal(err)
+					}
+					again, err := io.ReadAll(io.NewSectionReader(Remake(merged, merging, stored.fetch), 0, merged.Pack.Size+1))
+					if err != nil || !bytes.Equal(again, data.Bytes()) {
+						t.Fatalf("the pack was remade differently (%v)", err)
+					}
+					keep(merged.Pack, data.Bytes())
+				}
 			}
 		}
 		for cell, file := range want {
 			if !bytes.Equal(stored.read(t, layers, cell), file) {
 				t.Fatalf("%s read back wrong", cell)
+			}
+		}
+	})
+}
+
+func TestASingleCommitReadsBackAndIsRemadeFromAnyPartOfItsCopy(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		patches, states := patchtest.History(t, 3*BlockSize)
+		stored, layers := files{}, []Layer(nil)
+		for i, p := range patches {
+			single := Single{Delta: patch.Delta{Cell: "a", From: uint64(i), To: uint64(i + 1), Patch: p}}
+			var data bytes.Buffer
+			written, err := single.Write(&data, root)
+			if err != nil {
+				t.Fatal(err)
+			}
+			stored[written.Pack], layers = data.Bytes(), append(layers, written)
+			evenBlocks := func(p lease.Pack, b Block) ([]byte, error) {
+				if b.Number%2 == 1 {
+					return nil, io.ErrUnexpectedEOF
+				}
+				return stored.fetch(p, b)
+			}
+			again, err := io.ReadAll(io.NewSectionReader(single.Remake(written, evenBlocks), 0, written.Pack.Size+1))
+			if err != nil || !bytes.Equal(again, data.Bytes()) || !bytes.Equal(stored.read(t, layers, "a"), states[i+1]) {
+				t.Fatalf("commit %d was remade or read back differently (%v)", i, err)
 			}
 		}
 	})
@@ -116,11 +146,11 @@ func TestCompactionBoundsLayersSizeAndRewrites(t *testing.T) {
 	const live, checkpoint, checkpoints = 20 << 20, 100 << 10, 2000
 	l := lease.Lease{Range: keyspace.Root, Packs: []lease.Pack{{Range: keyspace.Root, Size: live}}}
 	var rewritten int64
-	for range checkpoints {
-		l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint}, 0)
+	for i := range uint64(checkpoints) {
+		l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint, Fresh: true}, 0)
 		if from, due := CompactFrom(l, live, false); due {
 			size := min(sizeOf(l.Packs[from:]), live)
-			l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Size: size}), rewritten+size
+			l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Revision: i + 1, Size: size}), rewritten+size
 		}
 		if len(l.Packs) > MaxLayers || sizeOf(l.Packs) > 2*live {
 			t.Fatalf("%d packs of %d bytes for %d live bytes", len(l.Packs), sizeOf(l.Packs), live)
@@ -136,11 +166,11 @@ func TestAFloodPutsOffCompactionWithinBounds(t *testing.T) {
 	// load returns how many bytes are rewritten while each checkpoint adds growth to the live bytes.
 	load := func(flood bool, growth int64) (rewritten int64) {
 		l, live := lease.Lease{Range: keyspace.Root}, int64(checkpoint)
-		for range checkpoints {
-			l, live = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint}, 0), live+growth
+		for i := range uint64(checkpoints) {
+			l, live = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: checkpoint, Fresh: true}, 0), live+growth
 			if from, due := CompactFrom(l, live, flood); due {
 				size := min(sizeOf(l.Packs[from:]), live)
-				l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Size: size}), rewritten+size
+				l.Packs, rewritten = append(l.Packs[:from], lease.Pack{Range: keyspace.Root, Revision: i + 1, Size: size}), rewritten+size
 			}
 			if len(l.Packs) > floodLayers || sizeOf(l.Packs) > 2*live+worthRewriting {
 				t.Fatalf("%d packs of %d bytes for %d live bytes", len(l.Packs), sizeOf(l.Packs), live)
@@ -188,4 +218,16 @@ func FuzzBlock(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAMergeIsOverdueBeforeOverwritesFillAQuota(t *testing.T) {
+	for cellBytes, want := range map[int64]int{4 << 20: floodLayers + 1, 64 << 20: 6, 400 << 20: 3} {
+		l := lease.Lease{Range: keyspace.Root}
+		for !Overdue(l, cellBytes) {
+			l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: cellBytes, Fresh: true}, 0)
+		}
+		if len(l.Packs) != want {
+			t.Errorf("a cell of %d bytes is stored %d times before it must be merged, want %d", cellBytes, len(l.Packs), want)
+		}
+	}
 }

@@ -10,12 +10,12 @@ import (
 // Remake returns the bytes that Compact wrote for merged, without their having been kept: it merges
 // each block again as it is read. It holds one block in memory, so it is meant to be read in order.
 func Remake(merged Layer, layers []Layer, fetch Fetch) io.ReaderAt {
-	return remake(merged, func(cell string, number int64) ([]byte, error) {
-		return compactBlock(Pieces(layers, cell), number, fetch)
+	return remake(merged, func(cell string, b Block) ([]byte, error) {
+		return compactBlock(Pieces(layers, cell), b.Number, fetch)
 	})
 }
 
-func remake(merged Layer, block func(cell string, number int64) ([]byte, error)) io.ReaderAt {
+func remake(merged Layer, block func(cell string, b Block) ([]byte, error)) io.ReaderAt {
 	r := &remade{merged: merged, block: block}
 	for _, e := range merged.Index {
 		for _, b := range e.Blocks {
@@ -35,7 +35,7 @@ type remade struct {
 	blocks []cellBlock // by offset
 
 	mu    sync.Mutex
-	block func(cell string, number int64) ([]byte, error)
+	block func(cell string, b Block) ([]byte, error)
 	// part is the block or the index that was read last.
 	part       []byte
 	partOffset int64
@@ -67,7 +67,7 @@ func (r *remade) makePart(at int64) error {
 		return nil
 	}
 	b := r.blocks[i]
-	data, err := r.block(b.cell, b.Number)
+	data, err := r.block(b.cell, b.Block)
 	if err == nil {
 		err = b.Verify(data)
 	}

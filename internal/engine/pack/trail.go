@@ -12,7 +12,8 @@ import (
 	"sluice.dev/sluice/internal/engine/patch"
 )
 
-// Step is a cell's commits of one second and one release. A commit that empties the cell ends a step.
+// Step is a run of a cell's commits of one second and one release, whose tags join, and which
+// all leave the cell existing or all do not. A commit that empties the cell ends a step.
 type Step struct {
 	patch.Delta
 	Commits uint64
@@ -46,17 +47,42 @@ const (
 func StepsOf(commits []patch.Delta) ([]Step, error) {
 	steps := make([]Step, 0, len(commits))
 	for len(commits) > 0 {
-		n := 1
-		for n < len(commits) && commits[n].Stamp == commits[0].Stamp && commits[n-1].Size > 0 {
-			n++
-		}
+		n, tag := firstStep(commits)
 		folded, err := patch.Fold(commits[:n])
 		if err != nil {
 			return nil, err
 		}
+		folded.Tag = tag
 		steps, commits = append(steps, Step{folded, uint64(n)}), commits[n:]
 	}
 	return steps, nil
+}
+
+// HeadsOf returns the steps that StepsOf would, without their extents.
+func HeadsOf(commits []patch.Delta) (steps []Step) {
+	for len(commits) > 0 {
+		n, tag := firstStep(commits)
+		head := commits[n-1]
+		head.From, head.Tag, head.Patch = commits[0].From, tag, patch.Patch{Size: head.Size}
+		steps, commits = append(steps, Step{head, uint64(n)}), commits[n:]
+	}
+	return steps
+}
+
+// firstStep returns how many of the commits make the first step, and its tag. Wherever a checkpoint cuts a
+// cell's commits, every boundary that this finds among all of them is still found. So a position stays right.
+func firstStep(commits []patch.Delta) (count int, tag patch.Tag) {
+	first := commits[0]
+	for count, tag = 1, first.Tag; count < len(commits); count++ {
+		next := commits[count]
+		joined, joins := tag.Join(next.Tag)
+		// Safeguard: a step for each release.
+		if !joins || next.Stamp != first.Stamp || commits[count-1].Size == 0 || next.Exists() != first.Exists() {
+			break
+		}
+		tag = joined
+	}
+	return count, tag
 }
 
 // EncodeSteps leaves out the extents and the cell's name.

@@ -17,6 +17,8 @@ type Delta struct {
 	Wake int64
 	// Schema is the cell's after commit To. Format 1 does not have it.
 	Schema cellops.Schema
+	// Tag is zero in format 1, and in all that a program which knows no tags has written or rewritten.
+	Tag Tag
 	cellops.Stamp
 	Patch
 }
@@ -41,7 +43,10 @@ func (d Delta) Follows(prev Delta) bool {
 // Gone reports whether d leaves a cell like one that was never written.
 func (d Delta) Gone() bool { return d.Size == 0 && d.Wake == 0 }
 
-// Fold merges one or more deltas of a cell, and fails if a commit is missing between them.
+// Exists reports whether the app would find the cell after d.
+func (d Delta) Exists() bool { return d.Size > 0 && d.Schema != cellops.NoSchema }
+
+// Fold merges one or more deltas of a cell, and fails if a commit is missing between them. A merge of several has no Tag.
 func Fold(deltas []Delta) (Delta, error) {
 	if len(deltas) == 1 {
 		return deltas[0], nil
@@ -54,15 +59,16 @@ func Fold(deltas []Delta) (Delta, error) {
 		patches[i] = d.Patch
 	}
 	folded := deltas[len(deltas)-1]
-	folded.From, folded.Patch = deltas[0].From, Merge(patches)
+	folded.From, folded.Tag, folded.Patch = deltas[0].From, 0, Merge(patches)
 	return folded, nil
 }
 
-// AppendHead encodes all of d but its extents.
+// AppendHead encodes all of d but its extents. The Tag is the high half of the number whose low half
+// is the Schema. Programs that know no tags keep only the low half, so the format is still the one that they read.
 func (d Delta) AppendHead(b []byte) []byte {
 	b = codec.AppendBytes(b, d.Cell)
 	b = codec.AppendInt(codec.AppendInt(b, d.From), d.To)
-	b = AppendStamp(codec.AppendInt(codec.AppendInt(b, uint64(d.Wake)), uint64(d.Schema)), d.Stamp)
+	b = AppendStamp(codec.AppendInt(codec.AppendInt(b, uint64(d.Wake)), uint64(d.Tag)<<32|uint64(d.Schema)), d.Stamp)
 	return codec.AppendInt(codec.AppendInt(b, d.Keep), d.Size)
 }
 
@@ -70,7 +76,8 @@ func (d Delta) AppendHead(b []byte) []byte {
 func ReadHead(r *codec.Reader, format int) Delta {
 	d := Delta{Cell: string(r.Bytes()), From: r.Uint(), To: r.Uint(), Wake: int64(r.Uint())}
 	if format > 1 {
-		d.Schema, d.Stamp = cellops.Schema(r.Uint()), ReadStamp(r)
+		both := r.Uint()
+		d.Tag, d.Schema, d.Stamp = Tag(both>>32), cellops.Schema(both), ReadStamp(r)
 	}
 	d.Keep, d.Size = r.Int(), r.Int()
 	r.Require(d.From < d.To && d.Keep <= d.Size)

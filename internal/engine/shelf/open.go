@@ -37,7 +37,7 @@ func (s *Shelf) Open(p lease.Pack) (File, error) {
 	if file, err := s.reuse(p); file != nil || err != nil {
 		return file, err
 	}
-	file, err := s.disk.Open(fileName(p))
+	file, err := s.disk.Open(p.FileName())
 	if err != nil {
 		s.Drop(p)
 		return nil, err

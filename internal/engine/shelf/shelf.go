@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,10 +66,6 @@ func New(disk Disk, c clock.Clock, budget int64) *Shelf {
 	return s
 }
 
-func fileName(p lease.Pack) string {
-	return strings.ReplaceAll(strings.TrimPrefix(p.Key(), "packs/"), "/", "-") + ".pack"
-}
-
 // Has reports whether there is a copy of p.
 func (s *Shelf) Has(p lease.Pack) bool {
 	s.mu.Lock()
@@ -96,7 +91,7 @@ func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
 		return err
 	})
 	if err == nil {
-		err = s.disk.Rename(draft, fileName(p))
+		err = s.disk.Rename(draft, p.FileName())
 	}
 	if err != nil {
 		_ = s.disk.Remove(draft) // It may not exist.
@@ -160,7 +155,7 @@ func (s *Shelf) writeDue() {
 // Link adds p by sharing the copy in another node's directory, and reports whether there is a copy now.
 func (s *Shelf) Link(dir string, p lease.Pack) bool {
 	if dir != "" && !s.Has(p) {
-		if err := s.disk.Link(dir, fileName(p)); err == nil || errors.Is(err, fs.ErrExist) {
+		if err := s.disk.Link(dir, p.FileName()); err == nil || errors.Is(err, fs.ErrExist) {
 			s.add(p)
 		}
 	}
@@ -201,7 +196,7 @@ func (s *Shelf) Drop(p lease.Pack) {
 	}
 	s.mu.Unlock()
 	if ok {
-		_ = s.disk.Remove(fileName(p)) // The directory goes with its node.
+		_ = s.disk.Remove(p.FileName()) // The directory goes with its node.
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *Shelf) Trickle() {
 			return
 		}
 		left -= n
-		s.disk.StartFlush(fileName(p), flushed[p], n)
+		s.disk.StartFlush(p.FileName(), flushed[p], n)
 		s.mu.Lock()
 		if use := s.copies[p]; use != nil {
 			use.flushed = flushed[p] + n

@@ -3,7 +3,9 @@ package front
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -11,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"sluice.dev/sluice/internal/base/clock"
 )
 
 const (
@@ -47,7 +47,8 @@ type conn struct {
 	request request
 	answer  answer
 
-	slow     clock.Alarm
+	// slow begins the watch.
+	slow     *time.Timer
 	watching sync.WaitGroup
 	// mu orders the beginning of the watch and its end. While there is one, in is the watcher's.
 	mu        sync.Mutex
@@ -59,7 +60,9 @@ func newConn(l *Listener, raw net.Conn) *conn {
 	ctx, gone := context.WithCancel(context.Background())
 	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, RemoteAddr: raw.RemoteAddr().String()}
 	c.blank, c.gone = blank.WithContext(ctx), gone
-	c.reads.set, c.writes.set, c.slow.Ring = raw.SetReadDeadline, raw.SetWriteDeadline, c.watch
+	c.reads.set, c.writes.set = raw.SetReadDeadline, raw.SetWriteDeadline
+	c.slow = time.AfterFunc(math.MaxInt64, c.watch) // Each request sets it.
+	c.slow.Stop()
 	c.answer = answer{conn: c, header: http.Header{}, out: bufio.NewWriter(c)}
 	return c
 }
@@ -73,13 +76,16 @@ func (c *conn) serve() net.Conn {
 			server.ErrorLog.Printf("panic serving %s: %v\n%s", c.blank.RemoteAddr, p, debug.Stack())
 		}
 	}()
+	if secure, ok := c.raw.(*tls.Conn); ok && !c.shakeHands(secure) {
+		return secure // net/http meets the same error, or speaks HTTP/2.
+	}
 	for patience := server.ReadHeaderTimeout; ; patience = server.IdleTimeout {
 		length, err := c.read(patience)
 		if errors.Is(err, errUncommon) {
 			if c.raw.SetDeadline(time.Time{}) != nil {
 				return nil
 			}
-			return &passedConn{c.raw, c.in}
+			return passOn(c.raw, c.in)
 		}
 		if err != nil || !c.state.CompareAndSwap(waiting, handling) || !c.handle(length) {
 			return nil
@@ -89,6 +95,26 @@ func (c *conn) serve() net.Conn {
 		}
 		server.ConnState(c.raw, http.StateIdle)
 	}
+}
+
+// shakeHands reports whether the client goes on in HTTP/1.1.
+func (c *conn) shakeHands(secure *tls.Conn) bool {
+	// A deadline that cannot be set means a closed connection, which the next read reports.
+	_ = secure.SetDeadline(time.Now().Add(c.listener.server.ReadHeaderTimeout))
+	err := secure.Handshake()
+	_ = secure.SetDeadline(time.Time{})
+	state := secure.ConnectionState()
+	c.blank.TLS = &state
+	return err == nil && (state.NegotiatedProtocol == "" || state.NegotiatedProtocol == "http/1.1")
+}
+
+// cut closes the connection without the last words of TLS, which could wait for the client.
+func (c *conn) cut() {
+	transport := c.raw
+	if secure, ok := transport.(*tls.Conn); ok {
+		transport = secure.NetConn()
+	}
+	_ = transport.Close() // It may be closed already.
 }
 
 // read waits for the next request, and returns its length.
@@ -140,15 +166,19 @@ func (c *conn) handle(length int) bool {
 	c.drop(length)
 	c.answer.reset(c.request.Method)
 	c.watching.Add(1)
-	c.listener.slow.Set(&c.slow)
+	c.slow.Reset(watchAfter)
 	defer c.endWatch()
 	c.listener.server.Handler.ServeHTTP(&c.answer, &c.request.Request)
-	return c.answer.finish()
+	reusable := c.answer.finish()
+	if c.blank.TLS != nil {
+		c.writes.move(time.Time{}) // TLS also writes between answers, as when a client asks for new keys.
+	}
+	return reusable
 }
 
 // watchNow is for an answer that is to go on for long.
 func (c *conn) watchNow() {
-	if c.listener.slow.Stop(&c.slow) {
+	if c.slow.Stop() {
 		go c.watch()
 	}
 }
@@ -173,7 +203,7 @@ func (c *conn) watch() {
 }
 
 func (c *conn) endWatch() {
-	if c.listener.slow.Stop(&c.slow) {
+	if c.slow.Stop() {
 		c.watching.Done()
 		return
 	}

@@ -1,4 +1,4 @@
-// Package front serves the commonest requests ahead of net/http, for a fraction of the work: those of HTTP/1.1 without TLS
+// Package front serves the commonest requests ahead of net/http, for a fraction of the work: those of HTTP/1.1, with or without TLS,
 // that are short, arrive whole and ask nothing of their connection. At the first request of any other kind, valid or not,
 // net/http gets the connection and every byte of that request. So this package refuses nothing.
 //
@@ -11,11 +11,10 @@ package front
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
-
-	"sluice.dev/sluice/internal/base/clock"
 )
 
 // Listener yields only the connections that need net/http.
@@ -25,8 +24,6 @@ type Listener struct {
 	passed  chan accepted
 	closed  chan struct{}
 	closing sync.Once
-	// slow has the requests whose clients are not watched yet.
-	slow *clock.Alarms
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
@@ -39,11 +36,11 @@ type accepted struct {
 }
 
 // Listen begins to serve inner as server would, which must then Serve the result. It goes by the server's
-// Handler, ReadHeaderTimeout, IdleTimeout, ConnState and ErrorLog, all of which must be set.
+// Handler, ReadHeaderTimeout, IdleTimeout, ConnState and ErrorLog, all of which must be set. inner may be one of package tls.
 func Listen(inner net.Listener, server *http.Server) *Listener {
 	l := &Listener{
 		Listener: inner, server: server, passed: make(chan accepted), closed: make(chan struct{}),
-		slow: clock.NewAlarms(watchAfter), conns: map[*conn]struct{}{},
+		conns: map[*conn]struct{}{},
 	}
 	go func() {
 		for open := true; open; {
@@ -87,7 +84,7 @@ func (l *Listener) pass(a accepted) bool {
 	}
 }
 
-// Accept returns a connection whose NetConn method gives the inner listener's.
+// Accept returns a connection of the inner listener, or one whose NetConn method gives that.
 func (l *Listener) Accept() (net.Conn, error) {
 	select {
 	case a := <-l.passed:
@@ -111,7 +108,7 @@ func (l *Listener) Close() error {
 	l.closing.Do(func() { close(l.closed) })
 	l.each(func(c *conn) {
 		if c.state.CompareAndSwap(waiting, ended) {
-			_ = c.raw.Close() // It may be closed already.
+			c.cut()
 		}
 	})
 	return l.Listener.Close()
@@ -127,7 +124,7 @@ func (l *Listener) Wait(ctx context.Context) {
 	select {
 	case <-done:
 	case <-ctx.Done():
-		l.each(func(c *conn) { _ = c.raw.Close() }) // It may be closed already.
+		l.each((*conn).cut)
 	}
 }
 
@@ -138,6 +135,23 @@ func (l *Listener) each(f func(*conn)) {
 		f(c)
 	}
 }
+
+// passOn returns raw as net/http is to have it.
+func passOn(raw net.Conn, unserved []byte) net.Conn {
+	passed := &passedConn{raw, unserved}
+	if secure, ok := raw.(*tls.Conn); ok {
+		return securePassedConn{passed, secure}
+	}
+	return passed
+}
+
+// securePassedConn has the method by which net/http fills in a request's TLS.
+type securePassedConn struct {
+	*passedConn
+	secure *tls.Conn
+}
+
+func (c securePassedConn) ConnectionState() tls.ConnectionState { return c.secure.ConnectionState() }
 
 // passedConn gives again what has been read from a connection and not served.
 type passedConn struct {

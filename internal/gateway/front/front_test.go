@@ -54,12 +54,16 @@ func (p *pipes) dial() net.Conn {
 	return client
 }
 
-// serve returns a nil Listener unless net/http is to have one ahead of it.
-func serve(t *testing.T, fronted bool, handler http.HandlerFunc) (*pipes, *Listener) {
-	server := &http.Server{
+func newServer(handler http.HandlerFunc) *http.Server {
+	return &http.Server{
 		Handler: handler, ReadHeaderTimeout: headerTime, IdleTimeout: idleTime,
 		ConnState: func(net.Conn, http.ConnState) {}, ErrorLog: log.New(io.Discard, "", 0),
 	}
+}
+
+// serve returns a nil Listener unless net/http is to have one ahead of it.
+func serve(t *testing.T, fronted bool, handler http.HandlerFunc) (*pipes, *Listener) {
+	server := newServer(handler)
 	p := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
 	var front *Listener
 	listener := net.Listener(p)

@@ -12,15 +12,19 @@ func (s *Session) RowsChanged() (rows int64) {
 // ChangedSchema reports whether a statement has changed the schema since Migrate.
 func (s *Session) ChangedSchema() bool {
 	changed := true
-	_ = s.use(func(c *conn) error { // A failure shows in Finish.
-		var committed header // SQLite writes the first page only when it commits.
-		_, err := s.content.ReadAt(committed[:], 0)
-		if err != nil {
-			return err
-		}
-		cookie, err := c.number(`PRAGMA schema_version`)
-		changed = err != nil || uint32(cookie) != committed.uint32(atSchemaCookie)
+	_ = s.use(func(c *conn) (err error) { // A failure shows in Finish.
+		changed, err = s.changedSchema(c)
 		return err
 	})
 	return changed
+}
+
+// changedSchema reports true if it fails.
+func (s *Session) changedSchema(c *conn) (bool, error) {
+	var committed header // SQLite writes the first page only when it commits.
+	if _, err := s.content.ReadAt(committed[:], 0); err != nil {
+		return true, err
+	}
+	cookie, err := c.number(`PRAGMA schema_version`)
+	return err != nil || uint32(cookie) != committed.uint32(atSchemaCookie), err
 }

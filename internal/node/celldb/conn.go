@@ -23,14 +23,17 @@ type conn struct {
 	db     *sql.DB           // the app's way in: see appConn
 	file   *file
 	spare  sparePages
+	// grown estimates how much more memory SQLite has than a connection that has only done light work.
+	grown int64
 	// schema is that of the last cell, whose parsed schema raw may still hold.
 	schema schemaKey
 	// The two caches are apart because a statement is authorized only when it is compiled.
 	system map[string]*sqlite3.Stmt
 	app    map[string]prepared
 
-	session *Session
-	policy  policy
+	session   *Session
+	policy    policy
+	deletions deletionWatch
 }
 
 func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {

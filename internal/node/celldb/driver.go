@@ -73,7 +73,11 @@ func (c appConn) ExecContext(ctx context.Context, query string, args []driver.Na
 	}
 	return c.session.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
-		return conn.script(query)
+		if err := conn.script(query); err != nil {
+			return err
+		}
+		conn.session.pool.statements.note(query)
+		return nil
 	})
 }
 
@@ -88,6 +92,7 @@ func (c appConn) Prepare(query string) (driver.Stmt, error) {
 			if err != nil {
 				return err
 			}
+			c.session.pool.statements.note(query)
 			p := &statement.compiled
 			if p.compiled, ok = fresh.(compiled); !ok {
 				return errUnsupported

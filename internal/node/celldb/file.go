@@ -24,6 +24,8 @@ type overlay struct {
 	written  bool
 	moved    int64 // bytes read and written
 	err      error // the first failure to read base
+	// While watched is set, altered notes whether any write changes a byte.
+	watched, altered bool
 }
 
 // ReadAt may span pages: a connection first reads a file in the page size of the one before.
@@ -69,6 +71,13 @@ func (o *overlay) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	if !ok {
 		page = o.spare.take()
+	}
+	if o.watched && !o.altered {
+		if !ok {
+			page = slices.Grow(page, len(p))[:len(p)]
+			_ = o.readBase(page, offset) // A failure stays in err, and ends the session.
+		}
+		o.altered = !bytes.Equal(page, p)
 	}
 	if o.pages == nil {
 		o.pages = map[int64][]byte{}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 )
 
 // header is the start of a SQLite file: https://sqlite.org/fileformat2.html#the_database_header
@@ -27,6 +28,7 @@ const (
 	atUserVersion   = 60
 	atStamp         = 72
 	atScrubbed      = atStamp + 2 // is 1 if every free page is known to be zero
+	atTraces        = atStamp + 3 // is a traces
 	atValidFor      = 92
 
 	// format is the version of the stamp and of the _sluice tables.
@@ -45,12 +47,21 @@ type stamp struct {
 func (s stamp) renewed() stamp {
 	if s.features&virtualTables != 0 && s.schema != (fingerprint{}) {
 		rand.Read(s.schema[:])
+		s.schema = s.schema.signed()
 	}
 	return s
 }
 
 // fingerprint is equal for cells that can share a parsed schema. Zero shares with none.
 type fingerprint [16]byte
+
+// signed ends a random fingerprint with a checksum of the rest. Versions that do not note traces
+// renew a fingerprint without one, so it shows which kind has made a state of a cell with virtual tables.
+func (f fingerprint) signed() fingerprint {
+	const random = len(f) - crc32.Size
+	binary.BigEndian.PutUint32(f[random:], crc32.ChecksumIEEE(f[:random]))
+	return f
+}
 
 // schemaKey is all that a connection reads from a file when it parses the schema, and never again.
 type schemaKey struct {

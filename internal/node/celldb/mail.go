@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/letters"
 )
 
 // A recipient has a row for as long as it has mail. Unless a delivery has failed, its due is the place of its
@@ -17,8 +19,8 @@ const createMail = `
 // LetterWeight is what a letter counts for beside its payload.
 const LetterWeight = 256
 
-// Postmark names a letter. Origin is the process that it was sent in, and Seq rises within that. Neither is
-// taken from the cell, so none is used again when a cell is deleted or goes back to an earlier state.
+// Postmark names one of the letters between two cells. Origin is that of its run, and Seq is its number, as package letters
+// explains. None is used again when a cell is deleted or goes back to an earlier state.
 type Postmark struct{ Origin, Seq int64 }
 
 // Letter is one piece of mail.
@@ -34,10 +36,13 @@ type Recipient struct {
 	Failures int64
 }
 
-// Post puts a letter behind all that wait for a cell. It calls postmark in the letter's turn.
-func (s *Session) Post(to string, payload []byte, postmark func() Postmark) error {
+// Post puts a letter behind all that wait for a cell. process is a random number, not zero, that names the caller's process.
+func (s *Session) Post(to string, payload []byte, process int64, now Era) error {
 	return s.write(mail, func(c *conn) error {
-		p := postmark()
+		p, err := c.recordSent(to, process, now)
+		if err != nil {
+			return err
+		}
 		if err := c.run(`INSERT INTO _sluice_mail VALUES (NULL, ?, ?, ?, ?)`, nil, to, p.Origin, p.Seq, payload); err != nil {
 			return err
 		}
@@ -69,29 +74,36 @@ func (s *Session) NextMail() (due int64, err error) {
 }
 
 // Letters returns the first that wait for a cell, and their weight. They have one origin, and weigh at most most, unless there is only one.
-func (s *Session) Letters(to string, most int) (letters []Letter, weight int, err error) {
+func (s *Session) Letters(to string, most int) (first []Letter, weight int, err error) {
 	err = s.read(mail, func(c *conn) error {
 		return c.run(`SELECT origin, seq, payload FROM _sluice_mail WHERE recipient = ? ORDER BY place`, func(row *sqlite3.Stmt) bool {
 			p, more := Postmark{row.ColumnInt64(0), row.ColumnInt64(1)}, LetterWeight+len(row.ColumnRawBlob(2))
-			if len(letters) > 0 && (p.Origin != letters[0].Origin || weight+more > most) {
+			if len(first) > 0 && (p.Origin != first[0].Origin || weight+more > most) {
 				return false
 			}
-			letters, weight = append(letters, Letter{p, row.ColumnBlob(2, nil)}), weight+more
+			first, weight = append(first, Letter{p, row.ColumnBlob(2, nil)}), weight+more
 			return true
 		}, to)
 	})
-	return letters, weight, err
+	return first, weight, err
 }
 
-// Delivered removes a cell's letters up to and including last. It does nothing if that one is gone.
-func (s *Session) Delivered(to string, last Postmark) error {
-	return s.read(mail, func(c *conn) error {
+// Delivered takes a cell's letters off its queue, up to and including last. It does nothing if that one is not there.
+// If keep is set, tracked ones stay in the file until Archive removes them, and kept is their weight.
+func (s *Session) Delivered(to string, last Postmark, keep bool) (kept int64, err error) {
+	err = s.read(mail, func(c *conn) error {
 		place, err := c.placeOf(to, last)
 		if place == 0 {
 			return err
 		}
+		if keep && letters.IsTracked(last.Origin) { // A parcel's letters have one origin.
+			if kept, err = c.keepLetters(to, last.Origin, 0, last.Seq); err != nil {
+				return err
+			}
+		}
 		return c.dropLettersBefore(to, place+1)
 	})
+	return kept, err
 }
 
 func (c *conn) placeOf(to string, p Postmark) (int64, error) {
@@ -103,11 +115,16 @@ func (c *conn) dropLettersBefore(to string, place int64) error {
 	if err := c.run(`DELETE FROM _sluice_mail WHERE recipient = ? AND place < ?`, nil, to, place); err != nil {
 		return err
 	}
+	return c.makeFirstDue(to)
+}
+
+// makeFirstDue has a recipient's first letter leave at once, or removes the recipient if no letter waits for it.
+func (c *conn) makeFirstDue(to string) error {
 	next, err := c.number(`SELECT min(place) FROM _sluice_mail WHERE recipient = ?`, to)
 	if next == 0 {
 		return errors.Join(err, c.run(`DELETE FROM _sluice_recipients WHERE name = ?`, nil, to))
 	}
-	return c.run(`UPDATE _sluice_recipients SET due = ?, failures = 0, reason = '' WHERE name = ?`, nil, next, to)
+	return c.run(`INSERT OR REPLACE INTO _sluice_recipients VALUES (?, ?, 0, '')`, nil, to, next)
 }
 
 // Undelivered has a recipient's mail wait until due, in Unix milliseconds. The reason is for operators.

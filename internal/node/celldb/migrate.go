@@ -56,11 +56,19 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 	if first > last {
 		return nil
 	}
+	s.migratedRows = true
 	// While foreign keys are enforced, rebuilding a table would cascade into its children.
 	err := s.enforceForeignKeys(false)
+	var watch *migrationWatch
+	if err == nil {
+		err = s.use(func(c *conn) (err error) {
+			watch, err = newMigrationWatch(c, migrations[first-1:])
+			return err
+		})
+	}
 	for number := first; err == nil && number <= last; number++ {
 		s.migrating.Store(int64(number))
-		if err = s.asApp(func(c *conn) error { return c.migrate(migrations[number-1]) }); err == nil {
+		if err = s.asApp(func(c *conn) error { return watch.script(c, migrations[number-1]) }); err == nil {
 			err = s.use(func(c *conn) error { return after(c, number) })
 		}
 	}
@@ -68,8 +76,20 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 		s.fail(err)
 		return s.Interrupted(err)
 	}
-	err = s.use(func(c *conn) error {
-		return errors.Join(c.checkForeignKeys(), c.raw.Exec(fmt.Sprintf(`PRAGMA user_version = %d`, last)))
+	var schemaOnly bool
+	err = s.use(func(c *conn) (err error) {
+		if s.impact.Migrations, err = watch.finish(c); err != nil {
+			return err
+		}
+		if schemaOnly, err = watch.schemaOnly.Conclude(c.raw); err != nil {
+			return err
+		}
+		if schemaOnly {
+			err = c.checkKeysOfNewTables(watch.schemaOnly.NewTables())
+		} else {
+			err = c.checkForeignKeys()
+		}
+		return errors.Join(err, c.raw.Exec(fmt.Sprintf(`PRAGMA user_version = %d`, last)))
 	})
 	if err == nil {
 		err = cmp.Or(s.commit(), s.enforceForeignKeys(true), s.begin())
@@ -78,8 +98,13 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 		s.fail(err)
 		return &MigrationError{first, last, err}
 	}
+	s.migratedRows = !schemaOnly
 	return nil
 }
+
+// SchemaOnly reports whether Migrate succeeded without reading or writing a row, as package schemaonly decides that, or had nothing to do.
+// It would then have done the same in any cell that has the same schema and room for it.
+func (s *Session) SchemaOnly() bool { return !s.migratedRows }
 
 // Interrupted blames the migration that was begun last. It does not wait for one that is running.
 func (s *Session) Interrupted(cause error) *MigrationError {
@@ -152,6 +177,16 @@ func (s *Session) enforceForeignKeys(on bool) error {
 		s.fail(err)
 	}
 	return err
+}
+
+// checkKeysOfNewTables reads no row, since those have none. It fails for a key that refers to columns which are not unique.
+func (c *conn) checkKeysOfNewTables(tables []string) error {
+	for _, table := range tables {
+		if err := c.raw.Exec(`PRAGMA main.foreign_key_check(` + sqlite3.QuoteIdentifier(table) + `)`); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conn) checkForeignKeys() error {

@@ -16,6 +16,8 @@ const (
 	// Lost is the Close of a row that stands for messages which were trimmed before they were known
 	// to be delivered. It has the last one's number, so a socket that still Gets it has missed a message.
 	Lost = -1
+	// LeastOutboxBytes is how far behind a socket may be, however full its cell is.
+	LeastOutboxBytes = 64 << 10
 )
 
 // Message is a row of the outbox.
@@ -149,7 +151,6 @@ func (s *Session) TrimOutboxNow(position func(id string) int64, maxBytes int64) 
 
 // outboxRoom lowers most to half of what the app's own data leaves of the cell's limit, so that a stalled client cannot fill the cell.
 func (s *Session) outboxRoom(c *conn, most int64) (int64, error) {
-	const least = 64 << 10
 	limit := s.pool.limits.CellBytes
 	if s.content.size+s.sent+2*most <= limit {
 		return most, nil
@@ -158,5 +159,5 @@ func (s *Session) outboxRoom(c *conn, most int64) (int64, error) {
 	free, err2 := c.number(`PRAGMA freelist_count`)
 	kept, err3 := c.outboxBytes()
 	left := limit - (pages-free)*s.content.pageSize + kept
-	return min(most, max(left/2, least)), errors.Join(err1, err2, err3)
+	return min(most, max(left/2, LeastOutboxBytes)), errors.Join(err1, err2, err3)
 }

@@ -24,6 +24,10 @@ type policy struct {
 	denied string
 	// sawDDL says that compiled statements may no longer fit the schema.
 	sawDDL bool
+	// appDDL says that the app's code has compiled such a statement, and madeVirtualTable that the session may have made one.
+	appDDL, madeVirtualTable bool
+	// migration, if set, is told what a migration's statements do.
+	migration *migrationWatch
 	// tainted says that the connection may hold state of this cell, and must not serve another.
 	tainted bool
 }
@@ -46,6 +50,11 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 	}
 	if !p.restricted {
 		return sqlite3.AUTH_OK
+	}
+	p.appDDL = p.appDDL || ddl
+	p.madeVirtualTable = p.madeVirtualTable || action == sqlite3.AUTH_CREATE_VTABLE
+	if p.migration != nil {
+		p.migration.see(action, first, second)
 	}
 	if p.migrating && doneForMigrations(action, first) {
 		return sqlite3.AUTH_IGNORE

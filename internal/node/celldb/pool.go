@@ -27,6 +27,8 @@ type Limits struct {
 	CellBytes int64
 	// MemoryBytes bounds SQLite's memory, and separately the pages that a transaction changes.
 	MemoryBytes int64
+	// IdleBytes bounds the memory that idle connections have grown by. One that would pass it is closed.
+	IdleBytes int64
 }
 
 // Pool opens sessions. It never makes one wait for another: the caller bounds their number.
@@ -36,6 +38,8 @@ type Pool struct {
 	blank []byte
 	spare int
 
+	statements *statementLog
+
 	mu     sync.Mutex
 	idle   []*conn // the most recently used last
 	closed bool
@@ -43,7 +47,7 @@ type Pool struct {
 
 // NewPool returns a pool, which must be closed.
 func NewPool(limits Limits) (*Pool, error) {
-	p := &Pool{limits: limits, spare: spareSchemas}
+	p := &Pool{limits: limits, spare: spareSchemas, statements: newStatementLog()}
 	s, err := p.start(context.Background(), preload(nil, limits.MemoryBytes), header{})
 	if err != nil {
 		return nil, err
@@ -100,8 +104,21 @@ func (p *Pool) take(schema schemaKey) *conn {
 	return c
 }
 
+// grown is what the idle connections have grown by. The caller has mu.
+func (p *Pool) grown() (bytes int64) {
+	for _, c := range p.idle {
+		bytes += c.grown
+	}
+	return bytes
+}
+
 func (p *Pool) put(c *conn) {
 	p.mu.Lock()
+	if c.grown > 0 && p.grown()+c.grown > p.limits.IdleBytes {
+		p.mu.Unlock()
+		c.close()
+		return
+	}
 	p.idle = append(p.idle, c)
 	var surplus *conn
 	if len(p.idle) > maxIdle || p.closed {

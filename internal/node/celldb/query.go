@@ -77,7 +77,8 @@ func (s *Session) Describe() (cellops.Details, error) {
 			case name == featureTables[timers].table:
 				err = errors.Join(err, c.describeTimers(&details))
 			case name == featureTables[mail].table:
-				details.Mail = int(rows)
+				rows, counting = c.number(`SELECT count(*) FROM _sluice_mail WHERE ` + isWaiting)
+				details.Mail, err = int(rows), errors.Join(err, counting)
 			case name == featureTables[sockets].table:
 				details.Sockets = int(rows)
 			case !isReserved(name):

@@ -37,8 +37,8 @@ func (s *Session) EachAnswer(age time.Duration, f func(id, answer []byte)) error
 	})
 }
 
-// Bequest is what a cell's next content must know of its last.
-type Bequest struct {
+// Inheritance is what a cell's next content must know of its last.
+type Inheritance struct {
 	Mail Correspondence
 	// Answers are recorded for Lifetime.
 	Answers  []Answer
@@ -52,17 +52,17 @@ type Bequest struct {
 // Answer is a record, and the id that it is found under.
 type Answer struct {
 	ID, Record []byte
-	// Lifetime, unless zero, takes the place of the bequest's.
+	// Lifetime, unless zero, takes the place of the inheritance's.
 	Lifetime time.Duration
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
-func (b Bequest) IsEmpty() bool {
+func (b Inheritance) IsEmpty() bool {
 	return len(b.Answers)+len(b.Purges) == 0 && !b.Mail.HasSenders() && b.Restore == 0
 }
 
-// Bequeath returns a copy of a cell's file, or for no file a remnant, that has the bequest.
-func (p *Pool) Bequeath(ctx context.Context, file *io.SectionReader, b Bequest, now Moment) (*io.SectionReader, error) {
+// WithInheritance returns a copy of a cell's file, or for no file a remnant, that has the inheritance.
+func (p *Pool) WithInheritance(ctx context.Context, file *io.SectionReader, b Inheritance, now Moment) (*io.SectionReader, error) {
 	s, err := p.Open(ctx, file, file.Size())
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (p *Pool) Bequeath(ctx context.Context, file *io.SectionReader, b Bequest, 
 }
 
 // accept gives the answers free slots of commits before now, which no later commit can want. Rising slots are the fastest to fill.
-func (c *conn) accept(b Bequest, now Moment) error {
+func (c *conn) accept(b Inheritance, now Moment) error {
 	first := now.Commit - uint64(len(b.Answers))
 	spare := first
 	for i, a := range b.Answers {

@@ -52,7 +52,7 @@ func (s *Session) read(tables feature, f func(*conn) error) error {
 		if found, err := s.has(c, tables); !found {
 			return err
 		}
-		return f(c)
+		return s.own(c, tables, f)
 	})
 }
 
@@ -69,7 +69,7 @@ func (s *Session) write(tables feature, f func(*conn) error) error {
 		if err != nil {
 			return err
 		}
-		return f(c)
+		return s.own(c, tables, f)
 	})
 }
 

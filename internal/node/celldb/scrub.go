@@ -116,7 +116,7 @@ func (o *overlay) formerLeaves(first uint32) (map[int64]bool, error) {
 // https://sqlite.org/fileformat2.html#b_tree_pages
 func (o *overlay) scrubTrees(h *header) {
 	// Overflow and trunk pages begin with a page number, whose first byte could be a type's from here on.
-	const interiorIndex, interiorTable, leafIndex, leafTable, fewestAmbiguous = 2, 5, 10, 13, 2 << 24
+	const fewestAmbiguous = 2 << 24
 	if o.size/o.pageSize >= fewestAmbiguous {
 		return
 	}

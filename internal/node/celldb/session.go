@@ -29,6 +29,13 @@ const (
 	heavyTime  = 100 * time.Millisecond
 )
 
+// growthAfter estimates what SQLite keeps of a session that read and wrote so many bytes, beyond what any connection has.
+// It holds a value three times: as it was bound or returned, in its record, and in the cache of pages.
+func growthAfter(moved int64) int64 {
+	const lightBytes, copies = 128 << 10, 3
+	return copies * max(moved-lightBytes, 0)
+}
+
 // Session is one transaction on one cell. Its methods are safe for concurrent use.
 // What it writes goes nowhere until the caller commits the patch from Finish.
 type Session struct {
@@ -40,6 +47,8 @@ type Session struct {
 	// migrating is the number of the migration that was begun last, and overfilledBy as in Overfilled.
 	migrating    atomic.Int64
 	overfilledBy int
+	// migratedRows is the opposite of SchemaOnly.
+	migratedRows bool
 
 	mu            sync.Mutex
 	conn          *conn
@@ -52,6 +61,10 @@ type Session struct {
 	// added has the features that the session may have created, and touched those that it has written to.
 	added, touched feature
 	sent           int64 // the weight added to the outbox
+	run            appRun
+	impact         Impact
+	// cleaned is what Clean leaves in the header, if it has run.
+	cleaned *traces
 }
 
 func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Session, error) {
@@ -65,7 +78,8 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 	s := &Session{pool: p, ctx: ctx, began: time.Now(), found: found, content: content, conn: c}
 	c.session, c.file.overlay, content.spare = s, content, &c.spare
 	err := s.use(func(c *conn) error {
-		s.changesBefore = c.raw.TotalChanges()
+		s.changesBefore, c.policy.madeVirtualTable = c.raw.TotalChanges(), false
+		c.watchDeletions(found.stamp().features&virtualTables != 0)
 		return c.switchTo(found.schemaKey())
 	})
 	if err == nil {
@@ -148,6 +162,9 @@ func (s *Session) commit() error {
 // RunApp calls f with the transaction, which f may use until it returns. The
 // error says why the transaction cannot be kept, whatever f made of it.
 func (s *Session) RunApp(f func(*sql.Tx)) error {
+	if err := s.use(s.beginRun); err != nil {
+		return err
+	}
 	// The session's context would let database/sql end the transaction at any moment.
 	tx, err := s.conn.db.BeginTx(context.WithoutCancel(s.ctx), nil)
 	if err != nil {
@@ -157,7 +174,12 @@ func (s *Session) RunApp(f func(*sql.Tx)) error {
 	s.tx = tx
 	f(tx)
 	s.endApp()
-	return s.use(func(c *conn) error { return s.checkSize(c, before) })
+	return s.use(func(c *conn) error {
+		if err := s.checkSize(c, before); err != nil {
+			return err
+		}
+		return s.endRun(c)
+	})
 }
 
 // endApp closes whatever rows and statements the app left open.
@@ -212,6 +234,9 @@ func (s *Session) finish() error {
 		}
 		h := (*header)(s.content.pages[0])
 		h.keepCounters(&s.found)
+		if err := s.noteTraces(c, h); err != nil {
+			return err
+		}
 		if h.uint32(atSchemaCookie) == s.found.uint32(atSchemaCookie) {
 			if found := s.found.stamp(); found.features&virtualTables != 0 {
 				h.setStamp(found.renewed())
@@ -254,7 +279,7 @@ func (s *Session) Close() {
 		c.close()
 		return
 	}
-	c.session, c.file.overlay = nil, nil
+	c.session, c.file.overlay, c.grown = nil, nil, max(c.grown, growthAfter(s.content.moved))
 	c.raw.SetInterrupt(context.Background())
 	s.pool.put(c)
 }

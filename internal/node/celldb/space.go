@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
@@ -65,7 +64,7 @@ func (s *Session) checkSize(c *conn, before space) error {
 	if (pages-free)*page <= before.used {
 		return err
 	}
-	return fmt.Errorf("%w of %d bytes", ErrFull, limit)
+	return &FullError{Limit: limit, Excess: pages*page - max(limit, before.size)}
 }
 
 // Shrink returns the patch that rids a cell's file of its free pages or of what they hold, or nil if it is not hollow.
@@ -94,7 +93,7 @@ func (p *Pool) Shrink(ctx context.Context, file *io.SectionReader) (*patch.Patch
 	err = result.use(func(c *conn) error {
 		stamp, err := c.stamp(result.found.uint32(atSchemaCookie))
 		(*header)(rebuilt).setStamp(stamp)
-		rebuilt[atScrubbed] = 1
+		rebuilt[atScrubbed], rebuilt[atTraces] = 1, byte(s.found.traces())
 		return err
 	})
 	if err != nil {

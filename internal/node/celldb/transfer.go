@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -26,12 +27,16 @@ func (c *conn) objects() (all []object, err error) {
 	return all, err
 }
 
-// dropTransient removes what has no meaning away from the running cell. Timers do have one.
-func (c *conn) dropTransient() error {
+// dropTransient removes what has no meaning away from the running cell: all of Sluice's own tables but the timers and those named.
+func (s *Session) dropTransient(kept ...string) error {
+	return s.use(func(c *conn) error { return c.dropTransient(kept) })
+}
+
+func (c *conn) dropTransient(kept []string) error {
 	all, err := c.objects()
 	for _, o := range all {
 		switch {
-		case o.kind == "table" && isReserved(o.name) && o.name != featureTables[timers].table:
+		case o.kind == "table" && isReserved(o.name) && o.name != featureTables[timers].table && !slices.Contains(kept, o.name):
 			err = errors.Join(err, c.raw.Exec(`DROP TABLE `+sqlite3.QuoteIdentifier(o.name)))
 		case o.name == "sqlite_stat4": // Its samples may be of rows that have been deleted.
 			err = errors.Join(err, c.raw.Exec(`DELETE FROM sqlite_stat4`))
@@ -47,29 +52,56 @@ func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool, mig
 		return 0, err
 	}
 	defer s.Close()
-	if err := s.use((*conn).dropTransient); err != nil {
+	if err := s.dropTransient(); err != nil {
 		return 0, err
 	}
 	size, err := s.rebuild(to)
-	if err == nil && s.Migrations() > migrations {
-		_, err = to.WriteAt(s.found[atUserVersion:][:4], atAhead)
+	if err != nil {
+		return 0, err
 	}
-	return size, err
+	exported := fileCopy{p, to, size}
+	if err := exported.clean(ctx); err != nil {
+		return 0, err
+	}
+	if err := exported.zeroUnused(ctx); err != nil {
+		return 0, err
+	}
+	var h header // Nothing of Sluice's stays in the header, but for atAhead.
+	if s.Migrations() > migrations {
+		copy(h[atAhead:], s.found[atUserVersion:][:4])
+	}
+	_, err = to.WriteAt(h[atStamp:atValidFor], atStamp)
+	return exported.size, err
+}
+
+// ImportRules says which files Import takes.
+type ImportRules struct {
+	// Migrations are the app's.
+	Migrations []string
+	// Had is the most migrations that any release of the fleet has had. The file may be that far ahead of the app.
+	Had int
+	// Force takes a file that would be refused with ErrUnfit.
+	Force bool
 }
 
 // Import checks an ordinary SQLite file, and migrates it and makes it a cell's
 // content where it is. It returns its new size, and when its first timer is due.
-// The file may be ahead of the app, as far as had: the most migrations that any release of the fleet has had.
-func (p *Pool) Import(ctx context.Context, file Spool, size int64, migrations []string, had int) (_, wake int64, _ error) {
-	if err := adoptHeader(file, size, max(had, len(migrations))); err != nil {
+func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportRules) (_, wake int64, err error) {
+	if err := adoptHeader(file, size, max(rules.Had, len(rules.Migrations))); err != nil {
 		return 0, 0, err
+	}
+	var shapes appShapes
+	if !rules.Force {
+		if shapes, err = p.shapesOf(ctx, rules.Migrations); err != nil {
+			return 0, 0, err
+		}
 	}
 	s, err := p.Open(ctx, file, size)
 	if err != nil {
 		return 0, 0, err
 	}
 	defer s.Close()
-	timer, err := s.adopt(migrations)
+	timer, err := s.adopt(rules.Migrations, shapes)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -89,7 +121,28 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, migrations []
 	if err := result.checkIntegrity(); err != nil {
 		return 0, 0, err
 	}
-	return changes.Size, timer.Due, result.checkUsable()
+	if !rules.Force {
+		if err := result.checkUsable(); err != nil {
+			return 0, 0, err
+		}
+	}
+	// A file that is ahead of the app may rightly lack what a later migration has dropped.
+	if result.Migrations() == len(rules.Migrations) {
+		if err := result.checkShape(shapes.checkMigrated); err != nil {
+			return 0, 0, fmt.Errorf("%w ("+userVersionRule+")", err, s.Migrations())
+		}
+	}
+	return changes.Size, timer.Due, result.use((*conn).checkForeignKeys)
+}
+
+func (s *Session) checkShape(check func(shape) error) error {
+	return s.use(func(c *conn) error {
+		found, err := c.shape()
+		if err != nil {
+			return err
+		}
+		return check(found)
+	})
 }
 
 const userVersionRule = "the file's PRAGMA user_version, now %d, must count the app's migrations that it already has"
@@ -112,7 +165,7 @@ func adoptHeader(file Spool, size int64, migrations int) error {
 	return err
 }
 
-func (s *Session) adopt(migrations []string) (Timer, error) {
+func (s *Session) adopt(migrations []string, shapes appShapes) (Timer, error) {
 	s.added = timers | requests
 	if err := s.checkIntegrity(); err != nil {
 		return Timer{}, err
@@ -120,10 +173,13 @@ func (s *Session) adopt(migrations []string) (Timer, error) {
 	if err := s.use((*conn).checkReserved); err != nil {
 		return Timer{}, err
 	}
+	if err := s.checkShape(shapes.checkOwner); err != nil {
+		return Timer{}, err
+	}
 	if err := s.Migrate(migrations); err != nil {
 		return Timer{}, fmt.Errorf("%w ("+userVersionRule+")", err, s.Migrations())
 	}
-	if err := errors.Join(s.use((*conn).dropTransient), s.require(requests)); err != nil {
+	if err := errors.Join(s.dropTransient(), s.require(requests)); err != nil {
 		return Timer{}, err
 	}
 	return s.NextTimer()
@@ -162,8 +218,7 @@ func (c *conn) checkReserved() error {
 	return err
 }
 
-// checkUsable finds what would fail only later: a row that no migration would
-// get past, or a table, view or trigger that needs what this SQLite lacks.
+// checkUsable finds what would fail only later: a table, view or trigger that needs what this SQLite lacks.
 func (s *Session) checkUsable() error {
 	var all []object
 	err := s.use(func(c *conn) error {
@@ -175,26 +230,32 @@ func (s *Session) checkUsable() error {
 	for _, o := range all {
 		if !isReserved(o.name) && !strings.HasPrefix(o.name, "sqlite_") {
 			if err := s.asApp(o.compileUses); err != nil {
-				return fmt.Errorf("%s, or a trigger on it, cannot be used: %w", o.name, err)
+				return fmt.Errorf("%w: %s, or a trigger on it, cannot be used: %w", ErrUnfit, o.name, err)
 			}
 		}
 	}
-	return errors.Join(err, s.use((*conn).checkForeignKeys))
+	return err
 }
 
 // compileUses compiles each kind of statement on a table or view, and so all its triggers.
+// It also compares each column, since only then does SQLite look for the column's collation.
 func (o object) compileUses(c *conn) error {
-	var assignments []string
-	err := c.run(`SELECT name FROM pragma_table_info(?)`, func(row *sqlite3.Stmt) bool {
-		assignments = append(assignments, sqlite3.QuoteIdentifier(row.ColumnText(0))+" = NULL")
+	var columns, assignments []string
+	// The value of hidden is 1 for a virtual table's own columns, and above that for generated ones.
+	err := c.run(`SELECT name, hidden FROM pragma_table_xinfo(?) WHERE hidden != 1`, func(row *sqlite3.Stmt) bool {
+		column := sqlite3.QuoteIdentifier(row.ColumnText(0))
+		columns = append(columns, column)
+		if row.ColumnInt(1) == 0 {
+			assignments = append(assignments, column+" = NULL")
+		}
 		return true
 	}, o.name)
 	if err != nil {
 		return err
 	}
-	name := sqlite3.QuoteIdentifier(o.name)
+	name, list := sqlite3.QuoteIdentifier(o.name), strings.Join(columns, ", ")
 	uses := []string{
-		`SELECT * FROM ` + name, `INSERT INTO ` + name + ` DEFAULT VALUES`,
+		`SELECT * FROM ` + name + ` WHERE (` + list + `) < (` + list + `)`, `INSERT INTO ` + name + ` DEFAULT VALUES`,
 		`UPDATE ` + name + ` SET ` + strings.Join(assignments, ", "), `DELETE FROM ` + name,
 	}
 	if o.kind == "virtual" { // It has no triggers, and may be read-only.

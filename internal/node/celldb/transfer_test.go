@@ -60,7 +60,7 @@ func TestExportHasOnlyLiveRows(t *testing.T) {
 
 func importBytes(t testing.TB, p *Pool, file []byte, migrations []string) ([]byte, error) {
 	spool := memory(bytes.Clone(file))
-	_, _, err := p.Import(t.Context(), &spool, int64(len(file)), migrations, 0)
+	_, _, err := p.Import(t.Context(), &spool, int64(len(file)), ImportRules{Migrations: migrations})
 	return spool, err
 }
 

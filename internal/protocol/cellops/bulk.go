@@ -49,6 +49,8 @@ type RangeQuery struct {
 	Range keyspace.Range `json:"range"`
 	// Known has what the caller kept of each cell, and need not be sent again.
 	Known map[string]Known `json:"known,omitempty"`
+	// Only, unless empty, leaves out all other cells. A node or a controller that was built before protocol 4 ignores it.
+	Only []string `json:"only,omitempty"`
 }
 
 // Known is what an earlier stream said of a cell.
@@ -63,8 +65,12 @@ type Parcel struct {
 	// Print is of the file as the node had it. If it was known, Same is set and nothing follows.
 	Print Sum
 	Same  bool
-	// Bytes is the size of the file as it is sent: without sockets, recorded answers, waiting mail or deleted rows.
+	// Bytes is the size of the file as it is sent: without sockets, recorded answers or deleted rows.
 	Bytes int64
+	// KeepsMail says that the file has its waiting mail, and its record of what it has sent and received. Mail sums those up.
+	// A node that was built before protocol 4 leaves them out.
+	KeepsMail bool
+	Mail      MailPrint
 	// Failure says why the cell could not be read.
 	Failure string
 }

@@ -26,6 +26,9 @@ const (
 	ExportPath  = "/cells/export"
 	ImportPath  = "/cells/import"
 	DeletePath  = "/cells/delete"
+	// These take a key. They are apart because a node of protocol 3 would ignore it.
+	ImportOncePath = "/cells/import-once"
+	DeleteOncePath = "/cells/delete-once"
 )
 
 // Info describes a cell.
@@ -156,20 +159,37 @@ type ImportTerms struct {
 	// Cell must be empty, unless Replace is set.
 	Cell    string
 	Replace bool
+	// Force takes a sound file although it does not fit the app.
+	Force bool
 	// Migrations is the most that any release of the fleet has had. In a rollout or after a rollback, the node's own may be fewer.
 	Migrations int
+	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect.
+	Key string
 }
 
 // ParseImport reads the terms from an import's query.
 func ParseImport(query url.Values) ImportTerms {
 	migrations, _ := strconv.Atoi(query.Get("migrations")) // Without a number, the node goes by its own.
-	return ImportTerms{Cell: query.Get("cell"), Replace: query.Get("replace") == "true", Migrations: migrations}
+	return ImportTerms{
+		Cell: query.Get("cell"), Replace: query.Get("replace") == "true", Force: query.Get("force") == "true", Migrations: migrations, Key: query.Get("key"),
+	}
+}
+
+// Query undoes ParseImport.
+func (t ImportTerms) Query() url.Values {
+	return url.Values{
+		"cell": {t.Cell}, "replace": {strconv.FormatBool(t.Replace)}, "force": {strconv.FormatBool(t.Force)}, "migrations": {strconv.Itoa(t.Migrations)},
+		"key": {t.Key},
+	}
 }
 
 // Import makes a SQLite file the content of a cell.
 func (n Node) Import(ctx context.Context, terms ImportTerms, file io.Reader) error {
-	query := url.Values{"cell": {terms.Cell}, "replace": {strconv.FormatBool(terms.Replace)}, "migrations": {strconv.Itoa(terms.Migrations)}}
-	answer, err := n.Client.Stream(ctx, n.Addr, ImportPath+"?"+query.Encode(), file)
+	path := ImportPath
+	if terms.Key != "" {
+		path = ImportOncePath
+	}
+	answer, err := n.Client.Stream(ctx, n.Addr, path+"?"+terms.Query().Encode(), file)
 	if err != nil {
 		return err
 	}
@@ -179,4 +199,15 @@ func (n Node) Import(ctx context.Context, terms ImportTerms, file io.Reader) err
 // Delete empties a cell, and ends its timers and sockets.
 func (n Node) Delete(ctx context.Context, cell string) error {
 	return rpc.Command(ctx, n.Client, n.Addr, DeletePath, Target{Cell: cell})
+}
+
+// Deletion names a cell to empty. A repeat with the same Key within ten minutes has no effect.
+type Deletion struct {
+	Cell string `json:"cell"`
+	Key  string `json:"key"`
+}
+
+// DeleteOnce is Delete under a key.
+func (n Node) DeleteOnce(ctx context.Context, d Deletion) error {
+	return rpc.Command(ctx, n.Client, n.Addr, DeleteOncePath, d)
 }

@@ -3,6 +3,7 @@ package cellops
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -11,7 +12,12 @@ var (
 	ErrOutsideHistory = errors.New("that is outside the history")
 	// ErrUnknownRelease means that a Point names a release which the fleet has never had.
 	ErrUnknownRelease = errors.New("no such release")
+	// ErrNoSuchPosition means that a cell's history does not have the exact state that a Point names.
+	ErrNoSuchPosition = fmt.Errorf("%w: the cell's history does not have that state", ErrOutsideHistory)
 )
+
+// clockSlack is how far a node's clock may lag the one that said when a restore began.
+const clockSlack = time.Hour
 
 // Stamp says when a commit was made, and by which release. It is zero for a commit of format 1.
 type Stamp struct {
@@ -28,23 +34,57 @@ func (s Stamp) Max(other Stamp) Stamp {
 // Time is the start of the stamp's second.
 func (s Stamp) Time() time.Time { return time.Unix(s.At, 0).UTC() }
 
-// Point is a moment of a cell's past: just before its first commit that the point Precedes. Exactly one field is set.
+// Point is a moment of a cell's past. Exactly one field is set, except that BeforeRestore may have At beside it.
+// Only a node of protocol 4 knows Position and BeforeRestore. An older one would ignore them.
 type Point struct {
 	// At stands for the start of its second.
 	At time.Time `json:"at,omitzero"`
 	// BeforeRelease comes before the commits of that release and of all later ones.
 	BeforeRelease int `json:"beforeRelease,omitempty"`
+	// Position is an exact state.
+	Position Position `json:"position,omitzero"`
+	// BeforeRestore is the state that the restore of that ID found. At, if set, is a time at
+	// which that restore had not begun, and spares reading the history from long before.
+	BeforeRestore int `json:"beforeRestore,omitempty"`
 }
 
 // IsZero reports whether p is no point, and stands for the present.
-func (p Point) IsZero() bool { return p.At.IsZero() && p.BeforeRelease == 0 }
+func (p Point) IsZero() bool { return p.At.IsZero() && p.BeforeRelease == 0 && !p.IsExact() }
 
-// Precedes reports whether a commit with the stamp is after p.
+// IsExact reports whether p names a state of one cell, which stamps are not enough to find.
+func (p Point) IsExact() bool { return p.Position != Position{} || p.BeforeRestore != 0 }
+
+// Precedes reports whether a commit with the stamp is after p. If p is exact, it reports whether the commit may be.
 func (p Point) Precedes(s Stamp) bool {
-	if p.At.IsZero() {
+	switch {
+	case p.Position != Position{}:
+		return s.At >= p.Position.At
+	case p.BeforeRestore != 0:
+		return s.At >= p.At.Add(-clockSlack).Unix()
+	case p.At.IsZero():
 		return s.Release >= p.BeforeRelease
 	}
 	return s.At >= p.At.Unix()
+}
+
+// Find returns how many of a cell's steps came before p. It fails with ErrNoSuchPosition.
+func (p Point) Find(steps Steps) (count int, _ error) {
+	found := true
+	switch {
+	case p.Position != Position{}:
+		count, found = steps.Find(p.Position)
+	case p.BeforeRestore != 0:
+		count = slices.IndexFunc(steps, func(s Step) bool { return s.Restore == p.BeforeRestore })
+		found = count >= 0
+	default:
+		for count < len(steps) && !p.Precedes(steps[count].Stamp) {
+			count++
+		}
+	}
+	if !found {
+		return 0, ErrNoSuchPosition
+	}
+	return count, nil
 }
 
 // Check fails for a point that cannot be in the past of a fleet whose newest release is given.
@@ -52,16 +92,23 @@ func (p Point) Check(newest int, now time.Time) error {
 	switch {
 	case !p.At.IsZero() && p.BeforeRelease != 0:
 		return errors.New("give a time or a release, not both")
-	case p.At.IsZero() && (p.BeforeRelease < 1 || p.BeforeRelease > newest):
+	case p.IsExact() && p.BeforeRelease != 0, p.Position != Position{} && (!p.At.IsZero() || p.BeforeRestore != 0):
+		return errors.New("give only one point")
+	case !p.IsExact() && p.At.IsZero() && (p.BeforeRelease < 1 || p.BeforeRelease > newest):
 		return fmt.Errorf("%w: %d", ErrUnknownRelease, p.BeforeRelease)
-	case p.At.Unix() > now.Unix():
+	case !p.IsExact() && p.At.Unix() > now.Unix():
 		return fmt.Errorf("%w: %s is in the future", ErrOutsideHistory, p)
 	}
 	return nil
 }
 
 func (p Point) String() string {
-	if p.At.IsZero() {
+	switch {
+	case p.Position != Position{}:
+		return fmt.Sprintf("commit %d of %s", p.Position.Commit, Stamp{At: p.Position.At}.Time().Format(time.RFC3339))
+	case p.BeforeRestore != 0:
+		return fmt.Sprint("before restore ", p.BeforeRestore)
+	case p.At.IsZero():
 		return fmt.Sprint("before release ", p.BeforeRelease)
 	}
 	return p.At.UTC().Format(time.RFC3339)
@@ -75,20 +122,47 @@ type History struct {
 	Writers []Writer `json:"writers"`
 }
 
-// Writer is a run of one release's commits. A run also ends where the cell is emptied.
+// Writer is a run of one release's commits that have one origin. Upkeep counts with the app's writes or the migration before it.
+// A deletion, a restore and an operator's commit are each a run of their own.
 type Writer struct {
-	Release int       `json:"release"`
+	Release int `json:"release"`
+	Origin
 	First   time.Time `json:"first"`
 	Last    time.Time `json:"last"`
 	Commits uint64    `json:"commits"`
-	// Bytes is the cell's size after the run.
+	// Bytes is the cell's size after the run, or zero if it did not exist then.
 	Bytes int64 `json:"bytes"`
 }
 
-// Written is a cell that has commits after some Point.
-type Written struct {
-	Cell string `json:"cell"`
-	// First and Last are the stamps of the first and the last of those commits.
-	First Stamp `json:"first"`
-	Last  Stamp `json:"last"`
+// takes reports whether a step belongs to the run.
+func (w Writer) takes(s Step) bool {
+	if s.Release != w.Release || s.Exists != (w.Bytes > 0) {
+		return false
+	}
+	switch w.Maker {
+	case ByUnknown, ByUpkeep:
+		return s.Maker == w.Maker
+	case ByApp, ByMigration:
+		return s.Maker == ByUpkeep || s.Maker == w.Maker && s.Impact == w.Impact
+	default:
+		return false
+	}
+}
+
+// Writers sums up the steps from a second on.
+func (steps Steps) Writers(since int64) (writers []Writer) {
+	for _, s := range steps {
+		if s.At < since {
+			continue
+		}
+		if n := len(writers); n == 0 || !writers[n-1].takes(s) {
+			writers = append(writers, Writer{Release: s.Release, Origin: s.Origin, First: s.Time()})
+		}
+		w := &writers[len(writers)-1]
+		w.Last, w.Commits = s.Time(), w.Commits+s.Commits
+		if s.Exists {
+			w.Bytes = s.Bytes
+		}
+	}
+	return writers
 }

@@ -11,9 +11,9 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 )
 
-// dataCap bounds all that a role reads where nodes write, since a preview's node is hostile.
-// Roles need only leases, nodes' records and the ends of logs from there.
-var dataCap = bucket.Cap{Prefix: dataPrefix, Bytes: 1 << 20, Keys: 5000}
+// DataCap bounds each read and listing that a role makes where nodes write, since a preview's node is hostile.
+// A listing that grows with a fleet's size or age must be made with record.Store.Walk.
+func DataCap() bucket.Cap { return bucket.Cap{Prefix: dataPrefix, Bytes: 1 << 20, Keys: 5000} }
 
 const resolvePatience = 2 * time.Second
 
@@ -27,7 +27,7 @@ func (c Config) Connect(ctx context.Context) (Config, bucket.Bucket, error) {
 	if c.Store, err = c.Store.WithProxies(); err != nil {
 		return c, nil, err
 	}
-	c.Store.Cap = dataCap
+	c.Store.Cap = DataCap()
 	if c.objects, err = bucket.Open(c.Store); err != nil {
 		return c, nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type Member struct {
 	Addr string `json:"addr"`
 	Host string `json:"host"`
 	PID  int    `json:"pid"`
+	// Build is its version of Sluice. A process of protocol 3 leaves it out.
+	Build string `json:"build,omitempty"`
 	// Listens has the addresses at which any of its ports, or its nodes', can be reached: prefixes, with spaces between.
 	Listens string `json:"listens,omitempty"`
 	// Dir is the process's local data, if it has any.
@@ -64,7 +67,7 @@ func Forget(ctx context.Context, c Config, name string) ([]Member, error) {
 	var forgotten []Member
 	for _, prefix := range []string{HostsPrefix, GatewaysPrefix, ControllersPrefix} {
 		found, err := record.Read[Member](ctx, record.Store{Bucket: objects, Clock: clock.System()}, prefix+name)
-		if errors.Is(err, bucket.ErrNotFound) || err == nil && c.ping(ctx, found.Value, 3*time.Second) == nil {
+		if errors.Is(err, bucket.ErrNotFound) || err == nil && c.isRunning(ctx, prefix, found.Value) {
 			continue
 		}
 		if err == nil || errors.Is(err, record.ErrDamaged) {
@@ -77,6 +80,28 @@ func Forget(ctx context.Context, c Config, name string) ([]Member, error) {
 		forgotten = append(forgotten, found.Value)
 	}
 	return forgotten, nil
+}
+
+const identityPath = "/identity"
+
+// MountIdentity lets peers ask which member listens at an address.
+func MountIdentity(mux *http.ServeMux, prefix, name string) {
+	rpc.Handle(mux, identityPath, func(context.Context, struct{}) (string, error) { return prefix + name, nil })
+}
+
+// isRunning reports whether m itself answers, and not another process that has since got its address.
+func (c Config) isRunning(ctx context.Context, prefix string, m Member) bool {
+	const patience = 3 * time.Second
+	if c.ping(ctx, m, patience) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	client := rpc.NewClient(c.Credentials(Peers))
+	defer client.Close()
+	identity, err := rpc.Call[string](ctx, client, m.Addr, identityPath, struct{}{})
+	// A process of protocol 3 cannot say who it is, so it may be m.
+	return err != nil || identity == prefix+m.Name
 }
 
 // ping fails unless a member answers.

@@ -7,27 +7,44 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/base/threads"
 )
 
 // statusDamaged carries record.ErrDamaged.
 const statusDamaged = http.StatusUnprocessableEntity
 
-// Mount serves n on mux.
-func Mount(mux *http.ServeMux, n Node) {
-	rpc.Handle(mux, "/control/report", n.Report)
-	rpc.HandleCommand(mux, "/control/prepare", n.Prepare)
-	rpc.HandleCommand(mux, "/control/handoff", n.Handoff)
-	rpc.HandleCommand(mux, "/control/acquire", n.Acquire)
-	rpc.HandleCommand(mux, "/control/recover", func(ctx context.Context, o RecoverOrder) error {
+// Mount serves n on mux. Each order is checked before its method is called, so a refused one has no effect.
+func Mount(mux *http.ServeMux, n Server) {
+	rpc.Handle(mux, "/control/report", func(ctx context.Context, o ReportOrder) (Report, error) {
+		if err := n.CheckOrder(o.Order); err != nil {
+			return Report{}, err
+		}
+		return n.Report(ctx, o)
+	})
+	handleOrder(mux, n, "/control/prepare", n.Prepare)
+	handleOrder(mux, n, "/control/handoff", n.Handoff)
+	handleOrder(mux, n, "/control/acquire", n.Acquire)
+	handleOrder(mux, n, "/control/recover", func(ctx context.Context, o RecoverOrder) error {
 		err := n.Recover(ctx, o)
 		if errors.Is(err, record.ErrDamaged) {
 			return &rpc.Error{Status: statusDamaged, Message: err.Error()}
 		}
 		return err
 	})
-	rpc.HandleCommand(mux, "/control/split", n.Split)
-	rpc.HandleCommand(mux, "/control/renumber", n.Renumber)
-	rpc.HandleCommand(mux, "/control/retire", n.Retire)
+	handleOrder(mux, n, "/control/split", n.Split)
+	handleOrder(mux, n, "/control/renumber", n.Renumber)
+	handleOrder(mux, n, "/control/retire", n.Retire)
+}
+
+func handleOrder[O interface{ head() Order }](mux *http.ServeMux, n Server, path string, carryOut func(context.Context, O) error) {
+	rpc.HandleCommand(mux, path, func(ctx context.Context, o O) error {
+		// Safeguard: checking an order before its method.
+		if err := n.CheckOrder(o.head()); err != nil {
+			return err
+		}
+		threads.Hurry() // A rollout or a failover waits for each order.
+		return carryOut(ctx, o)
+	})
 }
 
 // remote uses a line, since every step of a rollout waits for a report from every node.
@@ -35,6 +52,14 @@ type remote struct{ line *rpc.Line }
 
 // Dial returns the node that listens on addr.
 func Dial(client *rpc.Client, addr string) Node { return remote{client.Line(addr)} }
+
+// Widener is a Node that is reached over connections which take time to open.
+type Widener interface {
+	// Widen gets ready for an order that is sent while a report is awaited.
+	Widen(context.Context)
+}
+
+func (r remote) Widen(ctx context.Context) { r.line.Widen(ctx) }
 
 func (r remote) Report(ctx context.Context, o ReportOrder) (Report, error) {
 	return rpc.CallOn[Report](ctx, r.line, "/control/report", o)

@@ -5,13 +5,14 @@ import (
 	"context"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // Node is a node as its controller sees it. Every order is safe to repeat, and
-// goes on if its caller gives up. An error says nothing about how far it got:
-// the next report does.
+// may go on if its caller gives up. An error says nothing about how far it got:
+// the next report does, and whether it is still running.
 type Node interface {
 	// Report describes the node as it is after the call began.
 	Report(context.Context, ReportOrder) (Report, error)
@@ -35,11 +36,21 @@ type Node interface {
 	Retire(context.Context, Order) error
 }
 
+// Server is the node's own side of Node.
+type Server interface {
+	Node
+	// CheckOrder returns the refusal of an order that the node must not carry out. It changes nothing but the newest epoch that the node has heard.
+	CheckOrder(Order) error
+}
+
 // Order heads every command. A node refuses one that is meant for another node,
-// or that comes from an older leader than it has heard from.
+// that comes from an older leader than it has heard from, or that has been withdrawn.
 type Order struct {
 	LeaderEpoch uint64 `json:"leaderEpoch"`
 	Target      string `json:"target"`
+	// Number is set in an order that may change the node's ranges, so that ReportOrder.NoneAwaited can withdraw it.
+	// It is above the Nonce of every earlier ReportOrder, and not above that of any later one.
+	Number uint64 `json:"number,omitempty"`
 	// BytesPerSecond, unless zero, is the node's share of the fleet's budget for
 	// copying and warming from now on.
 	BytesPerSecond int64 `json:"bytesPerSecond,omitempty"`
@@ -52,15 +63,28 @@ type Order struct {
 	History *time.Duration `json:"history,omitempty"`
 }
 
+// head is promoted to every type of order.
+func (o Order) head() Order { return o }
+
 // ReportOrder asks for a report.
 type ReportOrder struct {
 	Order
 	// Nonce is echoed, which tells a fresh report from a replayed one.
 	Nonce uint64 `json:"nonce"`
+	// NoneAwaited says that the leader waits for none of the numbered orders that it has given the node. That withdraws them:
+	// one that arrives later is refused, a handoff that has not closed its ranges is called off, and the rest are counted in Storage.Abandoned.
+	NoneAwaited bool `json:"noneAwaited,omitempty"`
+	// After, if set, has the node hold the order until it has done its part in a move, for LongestMoveWait at most.
+	After *MovePart `json:"after,omitempty"`
+	// Successor, if set, is likely to be given all of the node's ranges in one of the next few steps. The node
+	// gets ready for that meanwhile, in ways that disturb no cell. It is only a hint, and the report does not wait.
+	Successor *lease.Node `json:"successor,omitempty"`
 	// KnownRanges is the RangesVersion whose Ranges the caller has, or zero.
 	KnownRanges uint64 `json:"knownRanges,omitempty"`
 	// KnowsMigrations spares the node from listing them again.
 	KnowsMigrations bool `json:"knowsMigrations,omitempty"`
+	// KnownStatements, if set, asks for Report.Statements after the first so many.
+	KnownStatements *int `json:"knownStatements,omitempty"`
 	// WithLoads asks for Report.Loads.
 	WithLoads bool `json:"withLoads,omitempty"`
 	// WithEvidence asks for Report.Evidence. KnownEvidence is the Version of the last that the caller has, or zero.
@@ -70,11 +94,29 @@ type ReportOrder struct {
 	Inspect bool `json:"inspect,omitempty"`
 	// Rehearsal, if set, asks for Report.Rehearsal.
 	Rehearsal *RehearsalOrder `json:"rehearsal,omitempty"`
-	// RestoresOver is the number of the fleet's last restore that has ended.
+	// Migrate, if set, asks for Report.Migrate.
+	Migrate *MigrateOrder `json:"migrate,omitempty"`
+	// RestoresOver is an ID up to which every restore of the fleet has ended. It is all that a node of protocol 3 knows of them.
 	RestoresOver int `json:"restoresOver,omitempty"`
+	// Restores, unless nil, says which are under way.
+	Restores *cellops.Notice `json:"restores,omitempty"`
 	// Relays has the addresses of those that the node is to use, the best first. Nil changes nothing.
 	Relays []string `json:"relays,omitzero"`
 }
+
+// MovePart is the part of one node in a handoff. The giver's is done when its order has
+// succeeded, and the taker's when it serves the ranges on the strength of their mark.
+type MovePart struct {
+	Ranges []keyspace.Range `json:"ranges"`
+	Takes  bool             `json:"takes,omitempty"`
+}
+
+const (
+	// AfterProtocol is the first in which a node heeds ReportOrder.After.
+	AfterProtocol = 4
+	// LongestMoveWait is well short of the time after which a controller takes a node's silence for trouble.
+	LongestMoveWait = 125 * time.Millisecond
+)
 
 // Move sends ranges to a node. In a handoff, a zero To leaves them unheld.
 type Move struct {
@@ -87,8 +129,8 @@ type PrepareOrder struct {
 	Order
 	From   lease.Node       `json:"from"`
 	Ranges []keyspace.Range `json:"ranges"`
-	// Dir is From's directory if both nodes share a host. Its files are then
-	// linked, not copied.
+	// Dir is From's directory if both nodes share a host. Otherwise it is that of the
+	// host's warm copies, if it has any. The files there are linked, not copied.
 	Dir string `json:"dir,omitempty"`
 }
 
@@ -102,7 +144,7 @@ type HandoffOrder struct {
 type AcquireOrder struct {
 	Order
 	Ranges []keyspace.Range `json:"ranges"`
-	// Dir, if set, is the directory of an earlier node on this host, whose files are linked where they fit.
+	// Dir, if set, is the directory of an earlier node on this host or of its warm copies, whose files are linked where they fit.
 	Dir string `json:"dir,omitempty"`
 	// Killed is that node's host.Process.Killed.
 	Killed bool `json:"killed,omitempty"`
@@ -116,6 +158,8 @@ type RecoverOrder struct {
 	// Exited says that the lost node's supervisor saw its process end. If the node's port
 	// is closed too, the fencer does not wait for its read lease.
 	Exited bool `json:"exited,omitempty"`
+	// PortClosed says that the controller has found it closed. That is for a confined fencer, which cannot look.
+	PortClosed bool `json:"portClosed,omitempty"`
 	// LogNext is Storage.LogNext of the lost node's last report, or zero. A log that ends sooner has lost slots.
 	LogNext uint64 `json:"logNext,omitempty"`
 	// Quiet shortens the wait for the lost node's read lease.
@@ -127,7 +171,7 @@ type RecoverOrder struct {
 	// Others has the nodes that were lost too. One that has handed ranges to Lost is fenced, if their leases still name it.
 	Others map[string]Quiet `json:"others,omitempty"`
 	Moves  []Move           `json:"moves"`
-	// Dir is the lost node's directory, if it is on the receiver's host.
+	// Dir is the lost node's directory, if it is on the receiver's host. Otherwise it is that of the host's warm copies, if it has any.
 	Dir string `json:"dir,omitempty"`
 	// Killed is the lost node's host.Process.Killed.
 	Killed bool `json:"killed,omitempty"`

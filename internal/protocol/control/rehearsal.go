@@ -47,6 +47,9 @@ type RehearsalOrder struct {
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 	// Requests is for how long in all requests are sampled, from any of the holder's cells. If To fails or changes meanwhile, the time starts again.
 	Requests time.Duration `json:"requests,omitempty"`
+	// Budget is the holder's part of the fleet's trials of requests, which it spreads over that time. The first sample of
+	// each route and status is tried besides. Without a Budget, and on a holder of protocol 3, only the holder's own pace limits them.
+	Budget int `json:"budget,omitempty"`
 	// Writes adds other methods than GET and HEAD, socket messages and timers.
 	Writes bool `json:"writes,omitempty"`
 }
@@ -64,8 +67,8 @@ type Rehearsal struct {
 	Routes []RouteTally `json:"routes,omitempty"`
 	// Failures has the first MaxFailures. The tallies count them all.
 	Failures []Failure `json:"failures,omitempty"`
-	// Tosses counts the further runs of requests whose failures did not repeat.
-	Tosses Tosses `json:"tosses,omitzero"`
+	// RandomRuns counts the further runs of requests whose failures did not repeat.
+	RandomRuns RandomRuns `json:"tosses,omitzero"` // Protocol 3 has this name.
 	// Suspects were being tried when a node of the release died, which may have been chance. Each
 	// is tried again, alone, on the next To. It becomes a failure if that dies too.
 	Suspects []Failure `json:"suspects,omitempty"`
@@ -75,8 +78,8 @@ type Rehearsal struct {
 	Obstacle string `json:"obstacle,omitempty"`
 }
 
-// Tosses counts runs for which a coin picked the release. Its hits are failures.
-type Tosses struct {
+// RandomRuns counts runs for which a coin picked the release. Its hits are failures.
+type RandomRuns struct {
 	New evidence.Share `json:"new"`
 	Old evidence.Share `json:"old"`
 	// Last is the new release's last failure.
@@ -93,6 +96,8 @@ const (
 // Tally counts trials that have come to a result.
 type Tally struct {
 	Tried int `json:"tried"`
+	// Alike counts the cells among them that had no trial of their own: their migrations touch no row, and have passed in a cell of the same schema.
+	Alike int `json:"alike,omitempty"`
 	// Failed counts those that fail on the new release every time, and never on the old.
 	Failed int `json:"failed,omitempty"`
 	// Excused counts those that failed on the old release too, or only now and then.

@@ -3,9 +3,11 @@ package control
 import (
 	"time"
 
+	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // Report is a node's account of itself. Counters run from the node's start. A
@@ -13,24 +15,42 @@ import (
 type Report struct {
 	Node string `json:"node"`
 	// Release is the number that it answers with. Its host and its leases may name an earlier one.
-	Release int           `json:"release"`
-	Nonce   uint64        `json:"nonce"`
-	Uptime  time.Duration `json:"uptime"`
-	Storage Storage       `json:"storage"`
-	Traffic Traffic       `json:"traffic"`
-	Usage   Usage         `json:"usage"`
+	Release int `json:"release"`
+	// Protocol is the newest that the node speaks. A node of protocol 3 leaves it out.
+	Protocol int           `json:"protocol,omitempty"`
+	Nonce    uint64        `json:"nonce"`
+	Uptime   time.Duration `json:"uptime"`
+	Storage  Storage       `json:"storage"`
+	Traffic  Traffic       `json:"traffic"`
+	Usage    Usage         `json:"usage"`
+	// Build is the version of Sluice that the program was built with. A node of protocol 3 leaves it out.
+	Build string `json:"build,omitempty"`
+	// AfterMove says that the report was made after the node had done the part that ReportOrder.After names.
+	AfterMove bool `json:"afterMove,omitempty"`
 	// Evidence is there if the order asked for it.
 	Evidence *evidence.Report `json:"evidence,omitempty"`
 	// Suspended names, in order, the cells that have been refused work for killing their nodes, and still would be.
 	Suspended  []Suspension `json:"suspended,omitempty"`
 	Schema     Schema       `json:"schema,omitzero"`
 	Migrations Migrations   `json:"migrations,omitzero"`
+	// Statements has those that the app has run, as far as the order asked for them.
+	Statements migration.Statements `json:"statements,omitempty"`
 	// Purges rises whenever the node has filed the intent of one, or finds it still waiting.
 	Purges uint64 `json:"purges,omitempty"`
 	// Finishing counts the tasks that a retired node waits for. Such a node reports only its name and the nonce besides.
 	Finishing int `json:"finishing,omitempty"`
+	// Migrate is set if the order had one.
+	Migrate *MigrateProgress `json:"migrate,omitempty"`
 	// Rehearsal is set if the order had one.
 	Rehearsal *Rehearsal `json:"rehearsal,omitempty"`
+}
+
+// StatedBuild names the node's version of Sluice, or is empty if there has been no report.
+func (r Report) StatedBuild() string {
+	if r.Node == "" {
+		return ""
+	}
+	return build.Of(r.Build)
 }
 
 // Suspension keeps the app from running in a cell for a while longer.
@@ -49,6 +69,10 @@ type Storage struct {
 	Loads         []RangeLoad `json:"loads,omitempty"`
 	// Moving counts ranges that are closed for a handoff or split whose outcome is not yet known.
 	Moving int `json:"moving,omitempty"`
+	// Abandoned counts the running orders that may still move or split ranges, although they have been withdrawn or their leader deposed.
+	Abandoned int `json:"abandoned,omitempty"`
+	// Handoff is the node's last. It comes with Ranges.
+	Handoff *HandoffTimes `json:"handoff,omitempty"`
 	// LeaseLag is the longest that a range which a mark gave to the node has waited for its lease to say so.
 	LeaseLag time.Duration `json:"leaseLag,omitempty"`
 	Cells    int           `json:"cells"`
@@ -87,6 +111,14 @@ func (s Storage) NextDuty() int64 {
 	return min(s.NextWake, s.NextExpiry)
 }
 
+// HandoffTimes says how long the parts of a handoff took.
+type HandoffTimes struct {
+	// CatchUp lasted until the ranges closed, Append until their mark was saved, and Inherit until the heir served them.
+	CatchUp time.Duration `json:"catchUp"`
+	Append  time.Duration `json:"append"`
+	Inherit time.Duration `json:"inherit"`
+}
+
 // Held is a range that a node serves.
 type Held struct {
 	Range keyspace.Range `json:"r"`
@@ -99,6 +131,8 @@ type RangeLoad struct {
 	Cells    int            `json:"c"`
 	Bytes    int64          `json:"b"`
 	Requests uint64         `json:"q"`
+	// Revision is that of its lease. A program built from fa2ef7c leaves it out.
+	Revision uint64 `json:"v,omitempty"`
 }
 
 // LatencyBuckets is the length of Traffic.Latency.
@@ -114,15 +148,39 @@ type Traffic struct {
 	Requests          uint64 `json:"requests"`
 	Errors            uint64 `json:"errors,omitempty"`
 	MigrationFailures uint64 `json:"migrationFailures,omitempty"`
+	// Users counts those that a user waited for: requests and sockets' messages, but no timer, mail or task. Its hits
+	// are the errors. A node of protocol 3 leaves it out.
+	Users *evidence.Share `json:"users,omitempty"`
+	// Refused counts the requests of users for which the node or the store had no capacity. It is left out with Users.
+	Refused uint64 `json:"refused,omitempty"`
 	// Latency counts requests by their time in the app, without waits for the store.
 	Latency evidence.Histogram `json:"latency"`
 	// Stuck counts handlers that have been running for over two seconds.
 	Stuck   int `json:"stuck,omitempty"`
 	Sockets int `json:"sockets,omitempty"`
+	// OldestTask is how long the oldest task from sluice.Start has been running, or zero if none is.
+	OldestTask time.Duration `json:"oldestTask,omitempty"`
 	// Idle is the time since the last request or timer.
 	Idle time.Duration `json:"idle"`
 	// Unvisited is the time since the last request or socket message, whatever timers and tasks have done.
 	Unvisited time.Duration `json:"unvisited,omitempty"`
+}
+
+// OfUsers returns Users, or all the handlers of a node that does not tell them apart.
+func (t Traffic) OfUsers() evidence.Share {
+	if t.Users == nil {
+		return evidence.Share{Hits: t.Errors, Of: t.Requests}
+	}
+	return *t.Users
+}
+
+// Refusals counts the requests that users have made of a node. Its hits are those that it had no capacity for.
+func (r *Report) Refusals() evidence.Share {
+	refused := r.Traffic.Refused
+	if r.Traffic.Users == nil {
+		refused = r.Usage.Shed
+	}
+	return evidence.Share{Hits: refused, Of: refused + r.Traffic.OfUsers().Of}
 }
 
 // Usage describes what a node consumes.
@@ -132,8 +190,13 @@ type Usage struct {
 	// MemoryBytes is memory that the node cannot shed by dropping cached data.
 	MemoryBytes int64 `json:"memoryBytes"`
 	MemoryLimit int64 `json:"memoryLimit"`
+	// ProgramBytes is the part of MemoryBytes that the program held when it started. Every node holds it, whatever its load.
+	ProgramBytes int64 `json:"programBytes,omitempty"`
 	// QueueTime adds up requests' waits for the node's capacity, and Shed counts
 	// those refused for lack of it. Waits behind the same cell are in neither.
 	QueueTime time.Duration `json:"queueTime,omitempty"`
 	Shed      uint64        `json:"shed,omitempty"`
 }
+
+// MemoryForLoad is what the program leaves of the limit. It is at least an eighth, since a node needs some memory even when idle.
+func (u Usage) MemoryForLoad() int64 { return max(u.MemoryLimit-u.ProgramBytes, u.MemoryLimit/8) }

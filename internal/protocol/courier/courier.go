@@ -45,11 +45,10 @@ var (
 
 // Courier delivers to one fleet.
 type Courier struct {
-	view    *routes.View
-	nodes   *link.Client
-	retried func(link.Outcome)
-	// young has the attempts that are younger than superviseAfter.
-	young    *clock.Alarms
+	view     *routes.View
+	nodes    *link.Client
+	retried  func(link.Outcome)
+	polls    *polls
 	backlogs *backlogs
 }
 
@@ -58,7 +57,8 @@ type Courier struct {
 func New(view *routes.View, nodes rpc.Credentials, retried func(link.Outcome)) *Courier {
 	client := link.NewClient(nodes)
 	client.Trusting = !view.Fleet().Preview
-	return &Courier{view, client, retried, clock.NewAlarms(superviseAfter), &backlogs{}}
+	waiting := &polls{silence: client.Silence, byAddr: map[string]map[*poll]struct{}{}}
+	return &Courier{view, client, retried, waiting, &backlogs{}}
 }
 
 // Patience says when a delivery gives up.
@@ -121,7 +121,6 @@ type delivery struct {
 	began   time.Time
 	// windowEnds is a reading of Clock.
 	windowEnds time.Duration
-	alarm      clock.Alarm
 }
 
 var systemClock = clock.System()
@@ -216,8 +215,20 @@ func (d *delivery) rest(ctx context.Context, hint *routes.Hint, stuck time.Durat
 
 func (d *delivery) attempt(ctx context.Context, hint *routes.Hint) (reply *link.Response, rerouted bool) {
 	ctx, abandon := context.WithCancelCause(ctx)
+	var stop func()
+	if d.Hold == Forever && d.Total == Forever {
+		stop = (&poll{courier: d.Courier, hash: d.hash, sent: hint, began: time.Now(), attempt: ctx, abandon: abandon}).watch()
+	} else {
+		stop = d.watch(ctx, hint, abandon)
+	}
+	defer stop()
 	defer abandon(nil)
-	// Most attempts end before either trigger, and cost no goroutine.
+	reply = d.nodes.Do(ctx, hint.Node.Addr, d.request, d.reserve)
+	return reply, errors.Is(context.Cause(ctx), errRerouted)
+}
+
+// watch supervises an attempt once it is slow or its route changes. Most attempts end before either, and cost no goroutine.
+func (d *delivery) watch(ctx context.Context, hint *routes.Hint, abandon context.CancelCauseFunc) (stop func()) {
 	var supervised atomic.Bool
 	began := d.began // The supervisor may outlive this attempt, and the next may begin anew.
 	supervise := func() {
@@ -225,12 +236,25 @@ func (d *delivery) attempt(ctx context.Context, hint *routes.Hint) (reply *link.
 			abandon(d.supervise(ctx, hint, began))
 		}
 	}
-	defer context.AfterFunc(hint.Current, supervise)()
-	d.alarm.Ring = supervise
-	d.young.Set(&d.alarm)
-	defer d.young.Stop(&d.alarm)
-	reply = d.nodes.Do(ctx, hint.Node.Addr, d.request, d.reserve)
-	return reply, errors.Is(context.Cause(ctx), errRerouted)
+	unfollow := context.AfterFunc(hint.Current, supervise)
+	slow := time.AfterFunc(superviseAfter, supervise)
+	return func() {
+		slow.Stop()
+		unfollow()
+	}
+}
+
+// rerouted reports whether an attempt that went by one hint must be made again by another.
+func (c *Courier) rerouted(sent, hint *routes.Hint) bool {
+	return !hint.Node.Is(sent.Node) || c.view.Life().Err() != nil
+}
+
+// awaitLastReply gives a node that has lost a range the time to reply to an attempt, unless it is silent.
+func (c *Courier) awaitLastReply(attempt context.Context, sent *routes.Hint) {
+	select {
+	case <-attempt.Done():
+	case <-time.After(min(movedGrace, liveSilence-c.nodes.Silence(sent.Node.Addr))):
+	}
 }
 
 // supervise returns once an attempt should be abandoned, with the reason.
@@ -241,11 +265,8 @@ func (d *delivery) supervise(ctx context.Context, sent *routes.Hint, began time.
 			d.noteHeld(sent.Node.Name, began)
 		}
 		switch {
-		case !hint.Node.Is(sent.Node) || d.view.Life().Err() != nil:
-			select {
-			case <-ctx.Done():
-			case <-time.After(min(movedGrace, liveSilence-silence)):
-			}
+		case d.rerouted(sent, hint):
+			d.awaitLastReply(ctx, sent)
 			return errRerouted
 		case time.Since(began) >= d.Total:
 			return errOverdue

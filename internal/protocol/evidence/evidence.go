@@ -124,6 +124,9 @@ type Share struct {
 	Of   uint64 `json:"n,omitempty"`
 }
 
+// Plus returns the sum of two shares.
+func (s Share) Plus(more Share) Share { return Share{s.Hits + more.Hits, s.Of + more.Of} }
+
 // Rate is zero for a share of nothing.
 func (s Share) Rate() float64 { return float64(min(s.Hits, s.Of)) / float64(max(s.Of, 1)) }
 

@@ -3,7 +3,6 @@ package fleet
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 
@@ -16,39 +15,6 @@ type ConflictError string
 func (e ConflictError) Error() string { return string(e) }
 
 func conflict(format string, args ...any) error { return ConflictError(fmt.Sprintf(format, args...)) }
-
-const keptReceipts = 32
-
-// Once applies change unless the fleet has a receipt for the request. That makes
-// a request safe to repeat when its answer, or that of its compare-and-swap, was lost.
-func (f Fleet) Once(request string, change func(Fleet) (Fleet, error)) (Fleet, error) {
-	if _, done := f.Receipt(request); done {
-		return f, nil
-	}
-	if f.Exists() && f.Deleted {
-		return f, conflict("%s is being deleted", f.Name)
-	}
-	next, err := change(f)
-	if err != nil {
-		return f, err
-	}
-	receipt := Receipt{Request: request, Unchanged: reflect.DeepEqual(next, f)}
-	if next.Newest().Number != f.Newest().Number {
-		receipt.Release = next.Newest().Number
-	}
-	next.Receipts = append(slices.Clone(next.Receipts[max(len(next.Receipts)-keptReceipts+1, 0):]), receipt)
-	return next, nil
-}
-
-// Receipt looks up what a request did.
-func (f Fleet) Receipt(request string) (Receipt, bool) {
-	for _, receipt := range f.Receipts {
-		if receipt.Request == request {
-			return receipt, true
-		}
-	}
-	return Receipt{}, false
-}
 
 // Apply makes the fleet what the file says. If there is none, it creates one with the given id.
 func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
@@ -95,6 +61,18 @@ type Edit struct {
 	Unset []string          `json:"unset,omitempty"`
 }
 
+// withoutRepeats leaves out the names that an earlier edit has removed. One that no release has had stays, to be refused as a mistake.
+func withoutRepeats[V any](e Edit, f Fleet, values func(Config) map[string]V) Edit {
+	e.Unset = slices.DeleteFunc(slices.Clone(e.Unset), func(name string) bool {
+		_, set := values(f.Config)[name]
+		return !set && slices.ContainsFunc(f.Releases, func(r Release) bool {
+			_, had := values(r.Config)[name]
+			return had
+		})
+	})
+	return e
+}
+
 func edited[V any](old map[string]V, e Edit, encode func(name, value string) V) (map[string]V, error) {
 	next := make(map[string]V, len(old)+len(e.Set))
 	maps.Copy(next, old)
@@ -116,6 +94,7 @@ func edited[V any](old map[string]V, e Edit, encode func(name, value string) V) 
 // EditEnv changes settings, which makes a release if the fleet has a program.
 func (f Fleet) EditEnv(e Edit, now time.Time) (_ Fleet, err error) {
 	config := f.Config
+	e = withoutRepeats(e, f, func(c Config) map[string]string { return c.Env })
 	if config.Env, err = edited(config.Env, e, verbatim); err != nil {
 		return f, err
 	}
@@ -125,16 +104,40 @@ func (f Fleet) EditEnv(e Edit, now time.Time) (_ Fleet, err error) {
 // EditSecrets is EditEnv for secrets.
 func (f Fleet) EditSecrets(e Edit, v Vault, now time.Time) (_ Fleet, err error) {
 	config := f.Config
-	if config.Secrets, err = edited(config.Secrets, e, func(name, value string) Sealed { return v.Seal(f.ID, name, value) }); err != nil {
+	e = withoutRepeats(e, f, func(c Config) map[string]Sealed { return c.Secrets })
+	if config.Secrets, err = edited(config.Secrets, e, func(name, value string) Sealed { return f.seal(v, name, value) }); err != nil {
 		return f, err
 	}
 	return f.reconfigure(config, "secrets changed", now)
 }
 
+// seal reuses the sealed form of a value that the secret has or had. Configs are compared by those, so a value that is set
+// again must not pass for a new one: it would make a release, and escape a verdict on itself.
+func (f Fleet) seal(v Vault, name, value string) Sealed {
+	earlier := []Sealed{f.Config.Secrets[name]}
+	for _, r := range slices.Backward(f.Releases) {
+		earlier = append(earlier, r.Config.Secrets[name])
+	}
+	for _, sealed := range earlier {
+		if opened, err := v.open(f.ID, name, sealed); err == nil && opened == value {
+			return sealed
+		}
+	}
+	return v.Seal(f.ID, name, value)
+}
+
+// CarriesSettings reports whether the newest release brings settings, secrets or limits that some cells did not have before it.
+func (f Fleet) CarriesSettings() bool {
+	completed, _ := f.lastCompleted()
+	return slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Number >= completed.Number && !r.Config.same(f.Config) })
+}
+
 // Resume ends a pause. It overrules a verdict only if forced, since that lets a bad release spread.
 func (f Fleet) Resume(force bool) (Fleet, error) {
 	if verdict := f.Progress.Verdict(f.Newest().Number); verdict != "" {
-		if !force {
+		if advice := f.Advice(); advice != "" && !force {
+			return f, conflict("release %d was judged bad (%s). %s To go on all the same, resume with --force", f.Newest().Number, verdict, advice)
+		} else if !force {
 			return f, conflict("release %d was judged bad (%s): roll back, deploy a fix, or resume with --force", f.Newest().Number, verdict)
 		}
 		f.Progress = f.Progress.Pardon()

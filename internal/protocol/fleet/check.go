@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"sluice.dev/sluice/internal/protocol/outbound"
 )
@@ -106,21 +104,6 @@ func (f File) problem() (key, problem string) {
 		}
 	}
 	return "", ""
-}
-
-// maxChecks and maxCheckBytes bound the checks, which are part of a record that every step rewrites.
-const maxChecks, maxCheckBytes = 16, 2048
-
-func checkProblem(check string) string {
-	switch u, err := url.Parse(check); {
-	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || strings.ContainsFunc(check, unicode.IsSpace):
-		return "want a URL that begins with http:// or https://, with no spaces"
-	case u.User != nil:
-		return "want a URL with no user or password, since the fleet's status shows it"
-	case len(check) > maxCheckBytes:
-		return "want at most " + Bytes(maxCheckBytes).String()
-	}
-	return ""
 }
 
 // envProblem never quotes the value, which may be a secret.

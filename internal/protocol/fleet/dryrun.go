@@ -32,6 +32,8 @@ func (r Rehearsal) Changed() (routes []string) {
 // Trials counts runs on copies of cells.
 type Trials struct {
 	Tried int `json:"tried"`
+	// Alike counts the cells among them that needed no trial of their own, since one with the same schema had passed.
+	Alike int `json:"alike,omitempty"`
 	// Failed counts those that fail on the new program only, and Excused those that fail on the old too, or by chance.
 	Failed  int `json:"failed"`
 	Excused int `json:"excused"`

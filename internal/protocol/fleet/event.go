@@ -36,6 +36,20 @@ func (e Event) Repeats(other Event) bool {
 	return e.Call != "" && e.Call == other.Call && e.Message == other.Message && e.Cell == other.Cell && e.Time.Sub(other.Time) < time.Minute
 }
 
+// SameOrder reports whether two events are copies of one receipt's.
+func (e Event) SameOrder(other Event) bool {
+	return e.Call == other.Call && e.By == other.By && e.Time.Equal(other.Time)
+}
+
+// MissingOrders returns those of some receipts' events that a fleet's events have never had. One that they have trimmed is not missing.
+func MissingOrders(orders, events []Event) []Event {
+	callers := slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.By == "" })
+	return slices.DeleteFunc(slices.Clone(orders), func(order Event) bool {
+		trimmed := len(callers) >= KeptEvents && !order.Time.After(callers[0].Time)
+		return trimmed || slices.ContainsFunc(callers, order.SameOrder)
+	})
+}
+
 // KeptEvents is how many of the controller's own events are kept, and how many of its callers'.
 const KeptEvents = 1000
 

@@ -65,7 +65,37 @@ func readTree(data []byte) (*yaml.Node, error) {
 	if utf8.Valid(text) && json.Valid(text) {
 		return readJSON(text)
 	}
-	return onlyDocument(text)
+	root, err := onlyDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	if roomAfter(root, false, maxAliasBytes) < 0 {
+		return nil, invalid("the file's aliases stand for more than %s", Bytes(maxAliasBytes))
+	}
+	return root, nil
+}
+
+const (
+	// maxAliasBytes bounds all that a file's aliases stand for. Each value counts as its text and valueBytes more.
+	maxAliasBytes = 1 << 20
+	valueBytes    = 64
+)
+
+// roomAfter takes from room what the aliases in node stand for. It stops below zero, so an alias may be inside its own anchor.
+func roomAfter(node *yaml.Node, inAlias bool, room int) int {
+	if node.Kind == yaml.AliasNode {
+		node, inAlias = node.Alias, true
+	}
+	if inAlias {
+		room -= valueBytes + len(node.Value)
+	}
+	for _, child := range node.Content {
+		if room < 0 {
+			break
+		}
+		room = roomAfter(child, inAlias, room)
+	}
+	return room
 }
 
 func onlyDocument(data []byte) (*yaml.Node, error) {

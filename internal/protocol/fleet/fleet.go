@@ -46,9 +46,16 @@ type Fleet struct {
 	// ForPreviews is given to each preview when it is deployed to.
 	ForPreviews Shared `json:"forPreviews,omitzero"`
 	// Tokens may manage this fleet's previews.
-	Tokens  []Token `json:"tokens,omitempty"`
+	Tokens []Token `json:"tokens,omitempty"`
+	// Restore is the last that a controller of protocol 3 began. Later ones are in the record of Restores.
 	Restore Restore `json:"restore,omitzero"`
 	Purges  Purges  `json:"purges,omitzero"`
+	// Loading is set while a backup is being restored into the fleet.
+	Loading *Load `json:"loading,omitempty"`
+	// Loads counts those that have begun.
+	Loads int `json:"loads,omitempty"`
+	// Migration is the latest job that has migrated idle cells. A controller of protocol 3 drops it, which ends the job.
+	Migration *MigrationJob `json:"migration,omitempty"`
 	// Receipts remembers the latest requests, so that a repeated one changes nothing.
 	Receipts []Receipt `json:"receipts,omitempty"`
 	Progress Progress  `json:"progress,omitzero"`
@@ -84,6 +91,8 @@ type Release struct {
 	Cause string `json:"cause"`
 	// By names who asked for it, unless the controller did.
 	By string `json:"by,omitempty"`
+	// Upload is how long its program took to build and send, as its client said. Only its Trace uses it.
+	Upload time.Duration `json:"upload,omitempty"`
 	// RollbackTo is the release whose program and settings this one brings back, or zero.
 	RollbackTo int `json:"rollbackTo,omitempty"`
 	// Watched marks a rollback to something that has not passed every stop. It spreads as a deploy does.
@@ -110,14 +119,6 @@ type Token struct {
 	Name    string    `json:"name"`
 	Hash    string    `json:"hash"`
 	Created time.Time `json:"created"`
-}
-
-// Receipt says that a request was applied, and which release it made, if any.
-type Receipt struct {
-	Request string `json:"request"`
-	Release int    `json:"release,omitempty"`
-	// Unchanged says that the fleet was already as the request asked.
-	Unchanged bool `json:"unchanged,omitempty"`
 }
 
 // Exists reports whether there is such a fleet, even one that is being deleted.

@@ -3,7 +3,6 @@ package fleet
 import (
 	"slices"
 	"strings"
-	"time"
 )
 
 // Seen is where a fleet stood when somebody looked at it.
@@ -36,8 +35,12 @@ func (f Fleet) Seen() Seen {
 // change only if that still holds, so that nobody acts on what they have not seen.
 type Order struct {
 	Seen Seen `json:"seen"`
-	// Force overrules a verdict, and lets a new release's migrations disagree with those applied.
+	// Force overrules a verdict, lets a new release's migrations disagree with those applied, and spares a rollback its trial.
 	Force bool `json:"force,omitempty"`
+	// Secrets has a rollback take the secrets back too.
+	Secrets bool `json:"secrets,omitempty"`
+	// Join makes no release if one just like it is being rolled out.
+	Join bool `json:"join,omitempty"`
 }
 
 // CheckFleet refuses an order that was meant for an earlier fleet of the same name.
@@ -100,17 +103,17 @@ func (o Order) Promote(f Fleet) (Fleet, error) {
 	return f, conflict("%s has no manual stage at %d%%", f.Name, o.Seen.Stage)
 }
 
-// Rollback is Fleet.Rollback. If somebody else has just done the same, that is no conflict.
-func (o Order) Rollback(f Fleet, to int, now time.Time) (Fleet, error) {
-	next, err := f.Rollback(to, now)
+// PlanRollback is Fleet.PlanRollback. If somebody else has just done the same, that is no conflict.
+func (o Order) PlanRollback(f Fleet, to int) (RollbackPlan, error) {
+	plan, err := f.PlanRollback(RollbackWish{To: to, Secrets: o.Secrets})
 	check := o.checkRelease
-	if err == nil && next.Newest().Number == f.Newest().Number && f.Newest().RollbackTo != 0 {
+	if plan.Unchanged && f.Newest().RollbackTo != 0 {
 		check = o.CheckFleet
 	}
 	if stale := check(f); stale != nil {
-		return f, stale
+		return RollbackPlan{}, stale
 	}
-	return next, err
+	return plan, err
 }
 
 // Release makes a change that may add a release: a deploy, or one of settings, secrets or the fleet file. The
@@ -138,11 +141,24 @@ func (o Order) Release(f Fleet, change func(Fleet) (Fleet, error)) (next Fleet, 
 		bad.Number, f.Verdict(bad.Release))
 }
 
-// Mark returns next, in which the release that the order has added to f, if any, has the order's force.
+// Mark returns next, in which the release that the order has added to f, if any, has the order's force. If the order
+// joins the rollout that is under way, it takes that release back out, so that the rollout keeps its progress and any pause.
 func (o Order) Mark(f, next Fleet) Fleet {
-	if o.Force && next.Newest().Number != f.Newest().Number {
+	switch {
+	case next.Newest().Number == f.Newest().Number:
+	case o.joins(f, next.Newest()):
+		next.Releases, next.Promoted, next.Paused, next.Progress = f.Releases, f.Promoted, f.Paused, f.Progress
+	case o.Force:
 		next.Releases = slices.Clone(next.Releases)
 		next.Releases[len(next.Releases)-1].Forced = true
 	}
 	return next
+}
+
+// joins reports whether the rollout that is under way will do all that the order's release would.
+func (o Order) joins(f Fleet, made Release) bool {
+	newest := f.Newest()
+	underWay := !f.Progress.Reached(newest.Number) && f.Verdict(newest) == "" && newest.RollbackTo == 0
+	alike := newest.runs(made.Digest, made.Config) && newest.Options == made.Options && (newest.Forced || !o.Force)
+	return o.Join && underWay && alike
 }

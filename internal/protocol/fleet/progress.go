@@ -23,16 +23,22 @@ type Progress struct {
 	Completed []int `json:"completed,omitempty"`
 	// Rollout may describe an earlier release than the newest, until the controller catches up.
 	Rollout Rollout `json:"rollout,omitzero"`
+	// Baseline is kept from Rollout's last step until a leader has finished judging its release.
+	Baseline *Baseline `json:"baseline,omitempty"`
 	// Superseded has the Passed of each release that a later one replaced in mid-rollout, unless that is zero.
 	Superseded map[int]int `json:"superseded,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
 	Migrations migration.Ledger `json:"migrations,omitempty"`
+	// MigrationCounts says how many each of the Completed releases has. A controller of protocol 3 saves none.
+	MigrationCounts map[int]int `json:"migrationCounts,omitempty"`
 	// Parted has a range from each piece of the node from which a canary was taken. Their holders count as one node.
 	Parted []keyspace.Range `json:"parted,omitempty"`
 	// Claim is the one disruptive step that may be under way.
 	Claim *Claim `json:"claim,omitempty"`
-	// Next names nodes that the following step of the rollout may begin to empty before its own claim is saved.
+	// Next names nodes that the following steps of the rollout may empty before their own claims are saved.
 	Next []string `json:"next,omitempty"`
+	// Traces has those of the latest rollouts, each as of its last save. A controller of protocol 3 drops them.
+	Traces []Trace `json:"traces,omitempty"`
 	// Asleep marks a preview whose leases are unheld and that needs no process.
 	Asleep bool `json:"asleep,omitempty"`
 	// WakeAt is a sleeping preview's earliest timer, or expiry of history, in Unix milliseconds, or zero.
@@ -57,6 +63,8 @@ type Rollout struct {
 	Verdict string `json:"verdict,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.
 	Refused bool `json:"refused,omitempty"`
+	// Crashes counts those of the release that have been put up with.
+	Crashes int `json:"crashes,omitempty"`
 	// Pardons counts the verdicts that an operator has overruled.
 	Pardons int `json:"pardons,omitempty"`
 }
@@ -128,7 +136,7 @@ func (p Progress) Verdict(release int) string {
 // judged only by what it does from now on.
 func (p Progress) Pardon() Progress {
 	if p.Rollout.Verdict != "" {
-		p.Rollout.Verdict = ""
+		p.Rollout.Verdict, p.Rollout.Crashes = "", 0
 		p.Rollout.Pardons++
 	}
 	return p

@@ -3,10 +3,13 @@ package fleet
 // Renumbers reports whether a node of one release may take the number of a later one where it stands. The later
 // must run the very same, and must skip the stops: otherwise the node's cells would count as exposed to it.
 func (f Fleet) Renumbers(from int, to Release) bool {
+	// Safeguard: renumbering only to a release that has passed.
 	if from >= to.Number || !to.SkipsStops() {
 		return false
 	}
 	was, known := f.Release(from)
+	// Safeguard: renumbering only for the same program.
+	// Safeguard: renumbering only for the same settings.
 	return known && was.Digest == to.Digest && was.Config.same(to.Config)
 }
 

@@ -2,34 +2,157 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// Restore is the latest restore of a fleet's cells to a point in their past. One runs at a time.
+// RestoreRequest is what an operator asks a restore to do.
+type RestoreRequest struct {
+	// Scope is zero with Undo, which is the ID of an earlier restore.
+	Scope cellops.Scope `json:"scope"`
+	Undo  int           `json:"undo,omitempty"`
+	// Ago is set if the time was given as a distance from the present.
+	Ago time.Duration `json:"ago,omitempty"`
+	// Cell is set for `cell restore`, and Selection is the digest of the names that a fleet's restore is limited to.
+	Cell      *cellops.CellID `json:"cell,omitempty"`
+	Selection string          `json:"selection,omitempty"`
+
+	SkipLaterWrites bool `json:"skipLaterWrites,omitempty"`
+	IncludeMigrated bool `json:"includeMigrated,omitempty"`
+	IncludeDeleted  bool `json:"includeDeleted,omitempty"`
+	// Again takes the request for a new one, even if it repeats an earlier one.
+	Again bool `json:"again,omitempty"`
+}
+
+// sameCells reports whether two requests are limited to the same cells.
+func (q RestoreRequest) sameCells(other RestoreRequest) bool {
+	if q.Cell != nil && other.Cell != nil {
+		return *q.Cell == *other.Cell
+	}
+	return q.Cell == other.Cell && q.Selection == other.Selection
+}
+
+// sameWrites reports whether two requests undo the same writes.
+func (q RestoreRequest) sameWrites(other RestoreRequest) bool {
+	a, b := q.Scope, other.Scope
+	return q.Undo == other.Undo && a.At.Equal(b.At) && a.BeforeRelease == b.BeforeRelease && a.Through == b.Through
+}
+
+// same reports whether two requests would make the same plan.
+func (q RestoreRequest) same(other RestoreRequest) bool {
+	return q.sameWrites(other) && q.sameCells(other) &&
+		q.SkipLaterWrites == other.SkipLaterWrites && q.IncludeMigrated == other.IncludeMigrated && q.IncludeDeleted == other.IncludeDeleted
+}
+
+// Whither says where a restore takes cells, as in "restored to ...".
+func (q RestoreRequest) Whither() string {
+	if q.Undo != 0 {
+		return fmt.Sprint("to before restore ", q.Undo)
+	}
+	return "to " + q.Scope.String()
+}
+
+// RestorePhase says how far a restore has come. The phases follow each other in the order of these constants, and some may be left out.
+type RestorePhase string
+
+const (
+	// RestoreWaiting lasts until no cell is on a release before the restore's floor, and no other restore is ahead of it.
+	RestoreWaiting RestorePhase = "waiting"
+	// RestoreHolding stops all timers and mail. Only a fleet's restore to a time has it, since mail would add cells to its plan.
+	RestoreHolding RestorePhase = "holding"
+	// RestorePlanning finds the cells, and saves the plan.
+	RestorePlanning RestorePhase = "planning"
+	// RestoreRestoring takes the plan's cells back, while their timers and mail wait.
+	RestoreRestoring RestorePhase = "restoring"
+	// RestoreSettling has every node refuse further orders, and then delivers again what the restored cells have not had.
+	RestoreSettling RestorePhase = "settling"
+	// RestoreReleasing lets timers and mail go on.
+	RestoreReleasing RestorePhase = "releasing"
+	// RestoreDone is the end, also of a restore that was cancelled or has failed.
+	RestoreDone RestorePhase = "done"
+)
+
+// SavedList names a list that is too long for the record of restores, and is stored beside it in parts.
+type SavedList struct {
+	Tag   string `json:"tag"`
+	Parts int    `json:"parts"`
+}
+
+// Restore is one restore of some of a fleet's cells to their past.
 type Restore struct {
-	// Number is zero if there has been none.
-	Number int           `json:"number"`
-	Scope  cellops.Scope `json:"scope"`
-	// Floor keeps a range waiting while it is on an earlier release, which would write to it again.
+	// Number is its ID. It is zero if there has been none.
+	Number int `json:"number"`
+	RestoreRequest
+	// Key is the digest of the text under which it takes effect once.
+	Key   string       `json:"key,omitempty"`
+	Phase RestorePhase `json:"phase,omitempty"`
+	// Floor is the release that every cell must be on first. An earlier one would write again.
 	Floor int `json:"floor,omitempty"`
-	// Reach was counted when it was asked for.
+	// Reach counts its plan. Until that is saved, it is what the operator was shown.
 	Reach cellops.Reach `json:"reach"`
-	// No cell is restored before Began, which is a whole second. A restore to that time undoes this one.
+	// No cell is restored before Began, which is a whole second.
 	Began time.Time `json:"began"`
 	Ended time.Time `json:"ended,omitzero"`
 	// Cancelled says that an operator ended it.
 	Cancelled bool `json:"cancelled,omitempty"`
-	// Tally covers the cells whose hashes are below Next, or all once it has run to its end.
+	// While it is restoring, Tally covers the cells whose hashes are below Next.
 	Next keyspace.Hash `json:"next,omitempty"`
 	cellops.Tally
+	// BrokenLetters counts those of which only the sending or only the arrival was undone.
+	BrokenLetters int `json:"brokenLetters,omitempty"`
+
+	// These lists have digests of cells' names, and no names.
+	Selected SavedList `json:"selected,omitzero"`
+	Plan     SavedList `json:"plan,omitzero"`
+	Letters  SavedList `json:"letterList,omitzero"`
+}
+
+// Running reports whether the restore has yet to end.
+func (r Restore) Running() bool { return r.Number != 0 && r.Ended.IsZero() }
+
+// Planned reports whether its plan is saved. Without one, it has changed nothing.
+func (r Restore) Planned() bool { return r.Plan != SavedList{} }
+
+// Complete reports whether it has ended, and did all that it was asked to.
+func (r Restore) Complete() bool { return !r.Running() && !r.Cancelled && r.Failure == "" }
+
+// StopsTime reports whether it takes every cell that was written since a time.
+func (r Restore) StopsTime() bool { return r.Cell == nil && !r.Scope.At.IsZero() }
+
+// Holds reports whether timers and mail wait for it.
+func (r Restore) Holds() bool {
+	switch r.Phase {
+	case RestoreHolding, RestoreRestoring, RestoreSettling:
+		return true
+	case RestorePlanning:
+		return r.StopsTime()
+	}
+	return false
+}
+
+// hasTurn reports whether it may change cells, now or once its plan is made.
+func (r Restore) hasTurn() bool { return r.Holds() || r.Phase == RestorePlanning }
+
+// Cancel stops the restore from taking more cells. It still settles the mail of those that it has reached, unless force is set.
+func (r Restore) Cancel(force bool) Restore {
+	switch r.Phase {
+	case RestoreWaiting, RestoreHolding, RestorePlanning:
+		r.Phase, r.Cancelled = RestoreReleasing, true
+	case RestoreRestoring, RestoreSettling:
+		r.Phase, r.Cancelled = RestoreSettling, true
+		if force {
+			r.Phase, r.Failure = RestoreReleasing, "its mail is not settled, and it may have restored more cells than it has counted"
+		}
+	}
+	return r
 }
 
 // RestoreStatus is a restore as its controller sees it. Its Tally may be ahead of the record's.
 type RestoreStatus struct {
+	// ID is the same as Number.
+	ID int `json:"id"`
 	Restore
 	// Share is how much of the key space it has been through, from 0 to 1.
 	Share float64 `json:"share"`
@@ -37,40 +160,39 @@ type RestoreStatus struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-// Running reports whether cells may still be restored.
-func (r Restore) Running() bool { return r.Number != 0 && r.Ended.IsZero() }
-
-// LastOver returns the number of the last restore that has ended.
-func (r Restore) LastOver() int {
-	if r.Running() {
-		return r.Number - 1
+// Status describes a restore from the record alone.
+func (r Restore) Status() RestoreStatus {
+	s := RestoreStatus{ID: r.Number, Restore: r, Share: float64(r.Next) / (1 << 64)}
+	passed := r.Phase == RestoreSettling || r.Phase == RestoreReleasing || !r.Running()
+	if passed && !r.Cancelled {
+		s.Share = 1
 	}
-	return r.Number
+	return s
 }
-
-// IsOf reports whether the restore was asked for with that scope.
-func (r Restore) IsOf(s cellops.Scope) bool {
-	return r.Scope.At.Equal(s.At) && r.Scope.BeforeRelease == s.BeforeRelease && r.Scope.Through == s.Through
-}
-
-// Whither says where a restore takes cells, as in "restored to ...".
-func Whither(p cellops.Point) string { return "to " + p.String() }
 
 func (r RestoreStatus) String() string {
-	line := fmt.Sprintf("restore %s: ", Whither(r.Scope.Point))
+	line := fmt.Sprintf("restore %d %s: ", r.Number, r.Whither())
 	switch {
+	case r.Cancelled && r.Running():
+		line += "being cancelled"
 	case r.Cancelled:
-		line += fmt.Sprintf("cancelled after at least %d of %d cells", r.Restored, r.Reach.Cells)
+		line += fmt.Sprintf("cancelled after %d of %d cells", r.Restored, r.Reach.Cells)
 	case r.Running():
-		line += fmt.Sprintf("%d of %d cells, %d%%", r.Restored, max(r.Reach.Cells, r.Restored), int(100*r.Share))
+		line += fmt.Sprintf("%s, %d of %d cells, %d%%", r.Phase, r.Restored, r.Reach.Cells, int(100*r.Share))
 	default:
 		line += fmt.Sprintf("%d cells restored", r.Restored)
+	}
+	if r.LeftAlone > 0 {
+		line += fmt.Sprintf(", %d left alone", r.LeftAlone)
 	}
 	if r.Failed > 0 {
 		line += fmt.Sprintf(", %d failed", r.Failed)
 	}
 	if r.Skipped > 0 {
 		line += fmt.Sprintf(", %d ranges skipped", r.Skipped)
+	}
+	if r.BrokenLetters > 0 {
+		line += fmt.Sprintf(", %d letters broken", r.BrokenLetters)
 	}
 	if r.Failure != "" {
 		line += " (" + r.Failure + ")"
@@ -110,13 +232,10 @@ func (f Fleet) Undone(rollback Release) (first, last int) {
 	return first, rollback.Number - 1
 }
 
-// RestoreScope checks what an operator has asked for. Unless Through is set, a restore to before a release takes
-// in the cells that it wrote to, and those of later releases that were rolled back with it. Other cells did not come to harm.
+// RestoreScope checks what an operator has asked for. Unless Through is set, a restore to before a release undoes
+// its writes, and those of the later releases that the first rollback past it took the place of.
 func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, error) {
 	s := cellops.Scope{Point: cellops.Point{At: asked.At.Truncate(time.Second).UTC(), BeforeRelease: asked.BeforeRelease}, Through: asked.Through}
-	if f.Parent != "" {
-		return s, invalid("a preview's cells are restored one at a time")
-	}
 	if err := f.CheckPoint(s.Point, now); err != nil {
 		return s, err
 	}
@@ -127,15 +246,16 @@ func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, 
 		return s, nil
 	}
 	s.Through = s.BeforeRelease
-	if i := slices.IndexFunc(f.Releases, func(r Release) bool { return r.Number > s.Through && r.RollbackTo != 0 }); i >= 0 {
-		if first, last := f.Undone(f.Releases[i]); first <= s.BeforeRelease {
+	for _, r := range f.Releases {
+		if first, last := f.Undone(r); r.RollbackTo != 0 && first <= s.BeforeRelease && s.BeforeRelease <= last {
 			s.Through = last
+			break
 		}
 	}
 	return s, nil
 }
 
-// RestoreFloor returns the release that a range must be on before it is restored, or zero if none has been asked to replace what did the harm.
+// RestoreFloor returns the release that every cell must be on before a fleet is restored, or zero if none has been asked to replace what did the harm.
 func (f Fleet) RestoreFloor(s cellops.Scope) int {
 	switch newest := f.Newest(); {
 	case s.Through != 0 && newest.Number > s.Through:
@@ -146,39 +266,11 @@ func (f Fleet) RestoreFloor(s cellops.Scope) int {
 	return 0
 }
 
-// MayRestore says why a restore cannot begin for somebody who last saw the one numbered after. It is joined
-// if another has just asked for the same, or is still at it.
-func (f Fleet) MayRestore(s cellops.Scope, after int) (joined bool, _ error) {
-	switch last, verdict := f.Restore, f.Progress.Verdict(f.Newest().Number); {
-	case last.IsOf(s) && !last.Cancelled && (last.Running() || last.Number != after):
-		return true, nil
-	case last.Running():
-		return false, conflict("a restore of %s %s is under way: wait for it, or end it with --cancel", f.Name, Whither(last.Scope.Point))
-	case last.Number != after:
-		return false, conflict("%s has just had a restore %s; nothing was changed", f.Name, Whither(last.Scope.Point))
-	case verdict != "":
-		return false, conflict("release %d was judged bad and would write again: roll back or deploy a fix first", f.Newest().Number)
-	}
-	return false, nil
-}
-
-// BeginRestore takes a scope from RestoreScope.
-func (f Fleet) BeginRestore(s cellops.Scope, after int, reach cellops.Reach, now time.Time) (Fleet, error) {
-	if joined, err := f.MayRestore(s, after); joined || err != nil {
-		return f, err
-	}
-	f.Restore = Restore{Number: after + 1, Scope: s, Floor: f.RestoreFloor(s), Reach: reach, Began: now.Truncate(time.Second).Add(time.Second)}
-	// A cell that is first written later was still as it should be, unless the release that is being replaced wrote to it.
-	if f.Restore.Floor == 0 {
-		f.Restore.Scope.Until = f.Restore.Began
-	}
-	return f, nil
-}
-
-// CancelRestore ends the restore of that number, unless it has ended. Cells that have been restored stay so.
-func (f Fleet) CancelRestore(number int, now time.Time) Fleet {
-	if f.Restore.Running() && f.Restore.Number == number {
+// EndUnplannedRestore ends the restore that a controller of protocol 3 has left under way. Cells that it has reached stay restored.
+func (f Fleet) EndUnplannedRestore(now time.Time) Fleet {
+	if f.Restore.Running() {
 		f.Restore.Ended, f.Restore.Cancelled = now, true
+		f.Restore.Failure = "the controllers were upgraded meanwhile: rebuild the app, deploy it, and run the restore again"
 	}
 	return f
 }

@@ -36,6 +36,7 @@ func TestWhichReleasesARestoreTakesIn(t *testing.T) {
 		"a failed fix went with it":   {[]int{0, 0, 0, 1}, 2, 3, 4},
 		"a later one was rolled back": {[]int{0, 0, 0, 0, 3}, 2, 2, 3},
 		"the second of two":           {[]int{0, 0, 1, 0, 1}, 4, 4, 5},
+		"rolled back in two steps":    {[]int{0, 0, 0, 2, 1}, 2, 4, 5},
 		"the first of two":            {[]int{0, 0, 1, 0, 1}, 2, 2, 3},
 	} {
 		f := withReleases(c.rollbacks...)
@@ -68,29 +69,4 @@ func TestPointsThatAreRefused(t *testing.T) {
 			t.Errorf("%+v: got %v, want %q", c.scope, err, c.want)
 		}
 	}
-}
-
-func TestOneRestoreAtATime(t *testing.T) {
-	f := withReleases(0, 0, 0)
-	begin := func(release, after int, want string) {
-		t.Helper()
-		s, _ := f.RestoreScope(before(release), restoreTime)
-		next, err := f.BeginRestore(s, after, cellops.Reach{}, restoreTime)
-		if f = next; !strings.Contains(fmt.Sprint(f.Restore.Number, " ", err), want) {
-			t.Fatalf("got restore %d and %v, want %q", f.Restore.Number, err, want)
-		}
-	}
-	begin(2, 0, "1 <nil>")
-	begin(2, 1, "1 <nil>") // Its command was lost, and is run again.
-	begin(3, 1, "1 a restore of notes to before release 2 is under way")
-	f.Restore.Ended = restoreTime
-	begin(2, 0, "1 <nil>") // The slower of two operators.
-	begin(3, 0, "1 notes has just had a restore")
-	begin(3, 1, "2 <nil>")
-	if f = f.CancelRestore(1, restoreTime); !f.Restore.Running() || f.Restore.LastOver() != 1 || !f.Restore.Scope.Until.Equal(restoreTime.Add(5e8)) {
-		t.Fatalf("restore 2 is %+v", f.Restore)
-	}
-	f = f.CancelRestore(2, restoreTime)
-	f.Progress.Rollout = Rollout{Release: 3, Verdict: "it fails"}
-	begin(3, 2, "2 release 3 was judged bad")
 }

@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -30,6 +31,11 @@ func tell(t *testing.T, story string) (f Fleet, err error) {
 
 func play(f Fleet, step string) (Fleet, error) {
 	step, force := strings.CutSuffix(step, "!")
+	if last := f.Progress.Rollout; last.Release != f.Newest().Number && last.Passed > 0 { // The controller turns to the newest release.
+		superseded := map[int]int{last.Release: last.Passed}
+		maps.Copy(superseded, f.Progress.Superseded)
+		f.Progress.Superseded = superseded
+	}
 	order := Order{Seen: f.Seen(), Force: force}
 	verb, argument, _ := strings.Cut(step, " ")
 	edit := Edit{Unset: []string{argument}}
@@ -39,13 +45,27 @@ func play(f Fleet, step string) (Fleet, error) {
 	switch verb {
 	case "done":
 		return complete(f), nil
+	case "canary": // The newest release passes it, and waits at a stage.
+		if n := f.Newest().Number; f.Verdict(f.Newest()) == "" && !f.Progress.Reached(n) {
+			f.Progress.Rollout = Rollout{Release: n, Passed: 1}
+		}
+		return f, nil
 	case "bad":
 		return condemn(f), nil
 	case "resume":
 		return order.Resume(f)
 	case "rollback":
-		to, _ := strconv.Atoi(argument)
-		return order.Rollback(f, to, noon)
+		argument, order.Secrets = strings.CutSuffix(argument, "--secrets")
+		to, _ := strconv.Atoi(strings.TrimSpace(argument))
+		plan, err := order.PlanRollback(f, to)
+		if err != nil {
+			return f, err
+		}
+		return f.ApplyRollback(plan, noon), nil
+	case "migrate":
+		scripts := make([]migration.Digest, len(f.Progress.Migrations)+1)
+		f.Progress.Migrations = f.Progress.Migrations.With(f.Newest().Number, migration.List{Scripts: scripts})
+		return f, nil
 	}
 	return order.Release(f, func(f Fleet) (Fleet, error) {
 		switch verb {
@@ -79,6 +99,8 @@ func expectStories(t *testing.T, stories map[string]string) {
 		got := runs(f)
 		if errors.As(err, new(ConflictError)) {
 			got = "refused"
+		} else if unclear, ok := errors.AsType[UnclearRollbackError](err); ok {
+			got = fmt.Sprintf("unclear: --to %d, or --to %d --secrets", unclear.Earlier, unclear.Target)
 		} else if err != nil {
 			got = err.Error()
 		}
@@ -93,18 +115,90 @@ func TestARollbackKeepsThePresentSecrets(t *testing.T) {
 	expectStories(t, map[string]string{
 		rotated + ", done, rollback 2":             "5: v1 K=new MODE=a unwatched",
 		rotated + ", done, rollback 2, rollback 2": "5: v1 K=new MODE=a unwatched",
-		rotated + ", rollback 2":                   "5: v1 K=new MODE=a",
-		rotated + ", done, rollback":               "5: v2 K=old MODE=a unwatched",
+		rotated + ", canary, rollback 2":           "5: v1 K=new MODE=a unwatched",
 		rotated + ", secret L=1, bad, rollback":    "6: v2 K=old MODE=a unwatched",
 
-		"secret K=old, done, secret K=new, done, env MODE=b, done, rollback 2":   "5: v1 K=new MODE=a unwatched",
-		"secret K=old, done, secret K=wrong, bad, deploy v2, bad, rollback":      "5: v1 K=old MODE=a unwatched",
-		"secret K=old, done, deploy v2, secret K=wrong, bad, rollback":           "5: v1 K=wrong MODE=a",
-		"secret K=old, done, deploy v2, secret K=wrong, rollback, bad, rollback": "6: v1 K=old MODE=a unwatched",
-		"secret K=old, done, deploy v2, secret K, done, rollback":                "5: v1 MODE=a",
-		"secret K=old, done, deploy v2, secret K, done, rollback, rollback":      "5: v1 MODE=a",
-		"env MODE, secret MODE=hidden, deploy v2, done, rollback":                "5: v1 MODE=hidden unwatched",
+		"secret K=old, done, secret K=new, done, env MODE=b, done, rollback 2":           "5: v1 K=new MODE=a unwatched",
+		"secret K=old, done, secret K=wrong, bad, deploy v2, bad, rollback":              "5: v1 K=old MODE=a unwatched",
+		"secret K=old, done, deploy v2, secret K=wrong, canary, rollback, bad, rollback": "6: v1 K=old MODE=a unwatched",
+		"secret K=old, done, deploy v2, secret K, done, rollback":                        "5: v1 MODE=a unwatched",
+		"secret K=old, done, deploy v2, secret K, done, rollback, rollback":              "5: v1 MODE=a unwatched",
+		"env MODE, secret MODE=hidden, deploy v2, done, rollback":                        "5: v1 MODE=hidden unwatched",
 	})
+}
+
+func TestARollbackSpreadsNoSecretThatHasNotPassedACanary(t *testing.T) {
+	const deployed = "secret K=old, done, deploy v2, done, "
+	expectStories(t, map[string]string{
+		deployed + "secret K=wrong, bad, rollback 2":                        "5: v1 K=old MODE=a unwatched",
+		deployed + "secret K=wrong, rollback 2":                             "5: v1 K=old MODE=a unwatched",
+		deployed + "secret K=wrong, canary, bad, rollback 2":                "5: v1 K=old MODE=a unwatched",
+		deployed + "secret K, bad, rollback 2":                              "5: v1 K=old MODE=a unwatched",
+		deployed + "secret K=new, canary, secret L=wrong, bad, rollback 2":  "6: v1 K=new MODE=a unwatched",
+		deployed + "secret K=new, canary, rollback 2, deploy v3, rollback":  "7: v1 K=new MODE=a unwatched",
+		deployed + "secret K=wrong, deploy v3, rollback 4 --secrets":        "6: v2 K=wrong MODE=a",
+		"secret K=old, done, deploy v2, secret K=wrong, bad, rollback":      "5: v1 K=old MODE=a unwatched",
+		"secret K=old, done, secret K=wrong, deploy v2, rollback, rollback": "5: v1 K=old MODE=a unwatched",
+	})
+}
+
+func TestAFinishedChangeOfSecretsIsUndoneOnlyOnRequest(t *testing.T) {
+	const rotated = "secret K=old, done, deploy v2, done, secret K=new"
+	expectStories(t, map[string]string{
+		rotated + ", rollback":                                           "5: v2 K=old MODE=a unwatched",
+		rotated + ", done, rollback":                                     "unclear: --to 2, or --to 3 --secrets",
+		rotated + ", done, rollback 3":                                   "unclear: --to 2, or --to 3 --secrets",
+		rotated + ", done, bad, rollback":                                "unclear: --to 2, or --to 3 --secrets",
+		rotated + ", done, secret L=1, rollback":                         "6: v2 K=new MODE=a unwatched",
+		rotated + ", done, secret L=1, rollback 3":                       "unclear: --to 2, or --to 3 --secrets",
+		rotated + ", done, deploy v2, rollback":                          "6: v2 K=new MODE=a unwatched",
+		rotated + ", done, rollback --secrets":                           "5: v2 K=old MODE=a unwatched",
+		rotated + ", done, rollback --secrets, rollback --secrets":       "5: v2 K=old MODE=a unwatched",
+		rotated + ", done, rollback --secrets, rollback":                 "5: v2 K=old MODE=a unwatched",
+		rotated + ", done, rollback 2 --secrets":                         "5: v1 K=old MODE=a unwatched",
+		rotated + ", done, rollback 2, rollback --secrets":               "6: v1 K=old MODE=a unwatched",
+		rotated + ", done, rollback 2, done, bad, rollback 2":            "unclear: --to 0, or --to 2 --secrets",
+		rotated + ", done, secret K=newer, done, rollback":               "unclear: --to 2, or --to 4 --secrets",
+		rotated + ", done, secret K=wrong, bad, env MODE=b!, rollback 3": "7: v2 K=new MODE=a unwatched",
+
+		"secret K=old, done, rollback": "unclear: --to 0, or --to 1 --secrets",
+	})
+}
+
+func TestARollbackIsTriedFirstOnlyIfItsTargetLacksMigrations(t *testing.T) {
+	for story, want := range map[string]int{
+		"migrate, deploy v2, done":                                                    0,
+		"migrate, deploy v2, migrate":                                                 1,
+		"migrate, deploy v2, migrate, migrate, done":                                  2,
+		"migrate, deploy v2, migrate, done, deploy v3, done":                          0,
+		"migrate, deploy v2, migrate, done, rollback, done, deploy v2, done":          1,
+		"migrate, deploy v2, migrate, done, rollback, done, deploy v2, done, env A=1": 0,
+	} {
+		f, err := tell(t, story)
+		if plan := testkit.Must(f.PlanRollback(RollbackWish{})); err != nil || plan.MissingMigrations != want {
+			t.Errorf("%s: it lacks %d, want %d (%v)", story, plan.MissingMigrations, want, err)
+		}
+	}
+	// Only the saved count tells that a later program has fewer.
+	f, _ := tell(t, "migrate, deploy v2, migrate, deploy v3, done, deploy v2, done")
+	f.Progress.MigrationCounts = map[int]int{1: 1, 3: 1, 4: 2}
+	if plan := testkit.Must(f.PlanRollback(RollbackWish{})); plan.Target != 3 || plan.MissingMigrations != 1 {
+		t.Errorf("got %+v", plan)
+	}
+}
+
+func TestOnlyARollbackToWhatHasServedIsCuredByARestore(t *testing.T) {
+	for story, cured := range map[string]bool{
+		"deploy v2, done, rollback, bad":            true,
+		"deploy v2, bad":                            false,
+		"deploy v2, bad, rollback, rollback 2, bad": false,
+	} {
+		f, _ := tell(t, story)
+		lifted := f.ForRestore().Progress.Rollout.Verdict == ""
+		if allowed := f.BarsRestore() == nil; allowed != cured || lifted != cured || (f.Advice() != "") != cured {
+			t.Errorf("%s: a restore is allowed: %t, lifts the verdict: %t; the advice is %q", story, allowed, lifted, f.Advice())
+		}
+	}
 }
 
 func TestASecondRollbackChangesNothing(t *testing.T) {
@@ -170,24 +264,47 @@ func TestForceOverrulesOnlyTheVerdictThatWasSeen(t *testing.T) {
 	}
 }
 
-// Whatever operators do, and however much of the history is dropped.
-func TestWhatSkipsTheStopsHasBeenOnEveryCell(t *testing.T) {
+// Whatever operators do, and however much of the history is dropped: what skips the stops has been on every cell, and its secrets
+// have passed a canary. A rollback to what has finished and was never judged bad skips them, and none brings back secrets
+// from before the last change that finished.
+func TestTheRulesOfARollbackHoldInEveryHistory(t *testing.T) {
 	start := serving(t)
-	steps := []string{"done", "bad", "resume!", "rollback", "deploy v1", "deploy v2", "deploy v3!", "env MODE=a", "env MODE=b!", "secret K=1", "secret K=2!"}
+	steps := []string{"done", "canary", "bad", "resume!", "rollback", "deploy v1", "deploy v2", "deploy v3!", "env MODE=a", "env MODE=b!", "secret K=1", "secret K=2!"}
+	code := func(r Release) string { return fmt.Sprint(r.Digest, r.Config.Env) }
 	rapid.Check(t, func(t *rapid.T) {
 		f := start
-		programs, secrets := map[string]bool{}, map[string]bool{}
+		passed, condemned, secrets := map[string]bool{}, map[string]bool{}, map[string]bool{}
+		var sinceFinished []Config
 		for range 120 {
 			r := f.Newest()
-			program, secret := fmt.Sprint(r.Digest, r.Config.Env), fmt.Sprint(r.Config.Secrets)
-			if r.SkipsStops() && (!programs[program] || !secrets[secret]) {
+			if r.SkipsStops() && !passed[code(r)] {
 				t.Fatalf("%s has never been on every cell", runs(f))
 			}
-			if f.Progress.Reached(r.Number) {
-				programs[program], secrets[secret] = true, true
+			secret := fmt.Sprint(r.Config.Secrets)
+			if r.SkipsStops() && !secrets[secret] {
+				t.Fatalf("the secrets of %s have never passed a canary", runs(f))
 			}
+			if f.Progress.Reached(r.Number) {
+				passed[code(r)], sinceFinished = true, nil
+			}
+			if f.Progress.Reached(r.Number) || f.Progress.Rollout.Release == r.Number && f.Progress.Rollout.Passed > 0 {
+				secrets[secret] = true
+			}
+			sinceFinished = append(sinceFinished, r.Config)
+			condemned[r.Digest] = condemned[r.Digest] || f.Verdict(r) != ""
 			named := fmt.Sprint("rollback ", rapid.IntRange(f.Releases[0].Number, r.Number).Draw(t, "to"))
+			before := f
 			f, _ = play(f, rapid.SampledFrom(append(steps, named)).Draw(t, "step"))
+			made := f.Newest()
+			if made.Number == r.Number || made.RollbackTo == 0 {
+				continue
+			}
+			if !slices.ContainsFunc(sinceFinished, made.Config.sameSecrets) {
+				t.Fatalf("%s has secrets that were replaced on every cell", runs(f))
+			}
+			if before.Progress.Reached(made.RollbackTo) && !condemned[made.Digest] && !made.SkipsStops() {
+				t.Fatalf("%s has finished before, and makes stops", runs(f))
+			}
 		}
 	})
 }

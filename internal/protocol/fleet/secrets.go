@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 )
@@ -13,6 +14,9 @@ import (
 type Sealed []byte
 
 const sealVersion = 1
+
+// ErrSealed means that a vault cannot open a secret.
+var ErrSealed = errors.New("cannot open a secret")
 
 // Vault seals secrets under a key that is derived from the cluster's secret, which is not in the store.
 type Vault struct{ aead cipher.AEAD }
@@ -42,14 +46,22 @@ func (v Vault) Environ(fleetID string, c Config) (map[string]string, error) {
 	}
 	maps.Copy(environ, c.Env)
 	for name, sealed := range c.Secrets {
-		if len(sealed) == 0 || sealed[0] != sealVersion {
-			return nil, fmt.Errorf("secret %s has a format that this Sluice does not read", name)
-		}
-		value, err := v.aead.Open(nil, nil, sealed[1:], []byte(fleetID+"/"+name))
+		value, err := v.open(fleetID, name, sealed)
 		if err != nil {
-			return nil, fmt.Errorf("secret %s was not sealed with this cluster's secret: %w", name, err)
+			return nil, fmt.Errorf("%w: %w", ErrSealed, err)
 		}
-		environ[name] = string(value)
+		environ[name] = value
 	}
 	return environ, nil
+}
+
+func (v Vault) open(fleetID, name string, sealed Sealed) (string, error) {
+	if len(sealed) == 0 || sealed[0] != sealVersion {
+		return "", fmt.Errorf("secret %s has a format that this Sluice does not read", name)
+	}
+	value, err := v.aead.Open(nil, nil, sealed[1:], []byte(fleetID+"/"+name))
+	if err != nil {
+		return "", fmt.Errorf("secret %s was not sealed with this cluster's secret: %w", name, err)
+	}
+	return string(value), nil
 }

@@ -22,6 +22,8 @@ type Spec struct {
 	Previews  Previews  `json:"previews" yaml:"previews"`
 	// History is how far back a cell can be restored.
 	History time.Duration `json:"history" yaml:"history"`
+	// NoWarmCopies saves the disk that those take. A node that is replaced on another host then reads its cells from the store.
+	NoWarmCopies bool `json:"noWarmCopies,omitempty" yaml:"noWarmCopies"`
 }
 
 const (

@@ -31,7 +31,7 @@ const (
 	Healthy Health = "Healthy"
 	// HealthUnknown means that the controller has yet to hear from the nodes, or cannot reach the store.
 	HealthUnknown Health = "Unknown"
-	// Degraded means that some cells are not served, or are damaged.
+	// Degraded means that some cells are not served, or are damaged, that requests fail, or that a bad release serves.
 	Degraded Health = "Degraded"
 	// Down means that no cell is served, or that every recent request failed.
 	Down Health = "Down"
@@ -57,6 +57,8 @@ type Status struct {
 	Done bool `json:"done"`
 	// Verdict says why Release was judged bad, if it was.
 	Verdict string `json:"verdict,omitempty"`
+	// Advice names the likely cause of a verdict on a rollback, and the ways out.
+	Advice string `json:"advice,omitempty"`
 	// JudgedUntil is set while a Release that is Done is still being judged.
 	JudgedUntil time.Time `json:"judgedUntil,omitzero"`
 	// Unproven means that Release has had too few requests to be judged, or none of some route or kind of work that the fleet has.
@@ -73,8 +75,10 @@ type Status struct {
 	// Unplaced counts the nodes that the fleet needs and that no host can take.
 	Unplaced int      `json:"unplaced,omitempty"`
 	ZoneRisk ZoneRisk `json:"zoneRisk,omitzero"`
-	Asleep   bool     `json:"asleep,omitempty"`
-	Deleting bool     `json:"deleting,omitempty"`
+	// WarmCopies is nil for a fleet that keeps none: a preview, one that has turned them off, or one with no other host for them.
+	WarmCopies *WarmCopies `json:"warmCopies,omitempty"`
+	Asleep     bool        `json:"asleep,omitempty"`
+	Deleting   bool        `json:"deleting,omitempty"`
 
 	Rollout Rollout `json:"rollout,omitzero"`
 	Step    *Claim  `json:"step,omitempty"`
@@ -84,12 +88,20 @@ type Status struct {
 	Rehearsal *Rehearsal `json:"rehearsal,omitempty"`
 	// Restore is the latest of the fleet's cells, if there has been one.
 	Restore *RestoreStatus `json:"restore,omitempty"`
+	// Loading is set, without its key, while a backup is being restored into the fleet.
+	Loading *Load `json:"loading,omitempty"`
+	// Migration is the latest job that has migrated idle cells, if there has been one.
+	Migration *MigrationJob `json:"migration,omitempty"`
+	// OutdatedNodes counts the serving nodes that cannot take part in one, because an earlier version of Sluice built their app.
+	OutdatedNodes int `json:"outdatedNodes,omitempty"`
 	// Purges is set while any is under way.
 	Purges *PurgeStatus `json:"purges,omitempty"`
 	// Conditions is the whole gate, met or not.
 	Conditions []Condition     `json:"conditions"`
 	Releases   []ReleaseStatus `json:"releases"`
 	NodeList   []NodeStatus    `json:"nodeList"`
+	// Builds counts the nodes that have reported, by their version of Sluice.
+	Builds map[string]int `json:"builds,omitempty"`
 	// Schemas counts the cells at each, the newest first, and UnknownSchemas those that have yet to be looked at.
 	Schemas        []SchemaStatus `json:"schemas"`
 	UnknownSchemas int            `json:"unknownSchemas,omitempty"`
@@ -168,6 +180,8 @@ type NodeStatus struct {
 	Ranges    int       `json:"ranges"`
 	Cells     int       `json:"cells"`
 	Restoring int       `json:"restoring"`
+	// Build is its version of Sluice, once it has reported.
+	Build string `json:"build,omitempty"`
 }
 
 // HostStatus describes a host.
@@ -180,6 +194,8 @@ type HostStatus struct {
 	Nodes int `json:"nodes"`
 	// CannotConfine says why the host refuses previews, if it does.
 	CannotConfine string `json:"cannotConfine,omitempty"`
+	// Build is its supervisor's version of Sluice.
+	Build string `json:"build,omitempty"`
 }
 
 // Process is one line of the cluster's process list.
@@ -196,6 +212,18 @@ type Process struct {
 	Leader  bool   `json:"leader,omitempty"`
 	// Relay marks a supervisor that some nodes send their writes to.
 	Relay bool `json:"relay,omitempty"`
+	// Build is its version of Sluice. A node has none until it has reported.
+	Build string `json:"build,omitempty"`
+	// Zone is that of a supervisor.
+	Zone string `json:"zone,omitempty"`
+}
+
+// WarmCopies says how much of a fleet another host could take over without reading it from the store.
+type WarmCopies struct {
+	// Covered is the share of the key space whose copy is whole and up to date, from 0 to 1.
+	Covered float64 `json:"covered"`
+	// Bytes is the size of all copies.
+	Bytes int64 `json:"bytes"`
 }
 
 // ZoneRisk says that if a zone were lost, the other hosts would have no room for so many of its nodes.

@@ -24,6 +24,8 @@ type Host interface {
 	Kill(context.Context, NodeOrder) error
 	// Remove deletes an exited node's files and forgets it. Its log is kept for a while.
 	Remove(context.Context, NodeOrder) error
+	// KeepCopies says what the host has of a fleet's warm copies. It fetches the rest afterwards.
+	KeepCopies(context.Context, CopyOrder) (Copies, error)
 }
 
 // Order heads every command. A host refuses one that is meant for another host,
@@ -66,7 +68,7 @@ type NodeOrder struct {
 	Node string `json:"node"`
 	// Stacks, in Kill, first gives the node up to a second to write its goroutines' stacks to its log.
 	Stacks bool `json:"stacks,omitempty"`
-	// Purge, in Remove, is the ID of a deleted fleet, whose removed nodes' logs go too. Node may then be empty.
+	// Purge, in Remove, is the ID of a deleted fleet, whose warm copies and removed nodes' logs go too. Node may then be empty.
 	Purge string `json:"purge,omitempty"`
 }
 
@@ -86,6 +88,8 @@ type State struct {
 	MaxNodes int `json:"maxNodes,omitempty"`
 	// Leaving asks for the host to be drained, for as long as it is set.
 	Leaving bool `json:"leaving,omitempty"`
+	// Copies is nil if the host keeps no warm copies, and does not know KeepCopies.
+	Copies *CopySpace `json:"copies,omitempty"`
 	// CannotConfine says why the host refuses confined programs, if it does.
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`

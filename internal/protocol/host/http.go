@@ -15,6 +15,7 @@ func Mount(mux *http.ServeMux, h Host) {
 	rpc.Handle(mux, "/host/start", h.Start)
 	rpc.HandleCommand(mux, "/host/kill", h.Kill)
 	rpc.HandleCommand(mux, "/host/remove", h.Remove)
+	rpc.Handle(mux, "/host/copies", h.KeepCopies)
 }
 
 type remote struct {
@@ -43,6 +44,10 @@ func (r remote) Kill(ctx context.Context, o NodeOrder) error {
 
 func (r remote) Remove(ctx context.Context, o NodeOrder) error {
 	return rpc.Command(ctx, r.client, r.addr, "/host/remove", o)
+}
+
+func (r remote) KeepCopies(ctx context.Context, o CopyOrder) (Copies, error) {
+	return rpc.Call[Copies](ctx, r.client, r.addr, "/host/copies", o)
 }
 
 // LogQuery asks for what a node has written to its standard output and error.

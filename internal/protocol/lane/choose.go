@@ -10,6 +10,7 @@ import (
 
 const (
 	// LeastNodes is the smallest fleet that uses lanes. Fewer nodes would share too little to pay for the hop.
+	// Safeguard: lanes for all but small fleets.
 	LeastNodes = 4
 	// mostNodes is the most that share a relay.
 	mostNodes = 256

@@ -18,10 +18,12 @@ func Garbage(keys []string, r keyspace.Range, revision uint64, users []Record) [
 	}
 	// Keys sort by revision. From here on, a swap that is still on its way may name them.
 	awaited := Pack{Range: r, Revision: revision + 1}.Key()
+	// Safeguard: sparing packs that a swap may yet name.
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return named[key] || key >= awaited })
 }
 
 // OldArchives is Garbage for the objects of history that were written for one range. named has those of all its users.
 func OldArchives(stored []Archive, revision uint64, named map[Archive]bool) []Archive {
+	// Safeguard: sparing history that a swap may yet name.
 	return slices.DeleteFunc(slices.Clone(stored), func(a Archive) bool { return named[a] || a.Revision > revision })
 }

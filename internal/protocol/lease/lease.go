@@ -4,6 +4,8 @@ package lease
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -43,7 +45,8 @@ type Lease struct {
 
 // Pack names an immutable file of patches, and says how to verify it.
 type Pack struct {
-	// Range and Revision are those of the only lease revision that can first name the pack.
+	// Range and Revision are those of the only lease revision that can first name the pack. The pack of a
+	// large commit may wait for a later one, but only while the node that is uploading it holds the lease.
 	Range    keyspace.Range `json:"range"`
 	Revision uint64         `json:"revision"`
 	// Sum is a hash of the pack's index, which has a checksum for all the rest.
@@ -66,12 +69,30 @@ func (p Pack) Key() string {
 	return fmt.Sprintf("%s%016x-%016x", PackPrefix(p.Range), p.Revision, p.Sum)
 }
 
+// FileName is the name of a copy of the pack on a disk.
+func (p Pack) FileName() string {
+	return fmt.Sprintf("%s-%016x-%016x.pack", p.Range, p.Revision, p.Sum)
+}
+
+// RangeOfFile returns the Range of the pack whose FileName begins a name. It reports false if there is none.
+func RangeOfFile(name string) (keyspace.Range, bool) {
+	digits, _, _ := strings.Cut(name, "-")
+	number, err := strconv.ParseUint(digits, 16, 64)
+	return keyspace.Range(number), err == nil && keyspace.Range(number).Valid()
+}
+
+// MergedWith reports whether one merge wrote both packs. Such packs have no cell in common, so together they are one layer.
+func (p Pack) MergedWith(other Pack) bool {
+	return !p.Fresh && !other.Fresh && p.Range == other.Range && p.Revision == other.Revision
+}
+
 // Grant returns the lease under a new holder, or under none. The packs must
 // already have all that the old holder saved.
 func (l Lease) Grant(to Node) (Lease, error) {
 	if l.Split {
 		return l, fmt.Errorf("range %s has been split", l.Range)
 	}
+	// Safeguard: the floor.
 	if to.Name != "" && to.Release < l.Floor {
 		return l, fmt.Errorf("range %s has reached release %d, and %s runs release %d", l.Range, l.Floor, to.Name, to.Release)
 	}

@@ -50,9 +50,15 @@ func create(ctx context.Context, s record.Store, l Lease) (Record, error) {
 	return created, err
 }
 
-// Swap is record.Swap for a lease.
+// Swap is record.Swap for a lease. Any reader may finish a split, even before the holder has learnt that the swap
+// which began it has landed. That is no conflict, since only the holder splits a lease: Swap then returns the finished one.
 func Swap(ctx context.Context, s record.Store, old Record, next Lease) (Record, error) {
-	return record.Swap(ctx, s, Key(next.Range), old, next)
+	current, err := record.Swap(ctx, s, Key(next.Range), old, next)
+	// Safeguard: a split that another has finished is no conflict.
+	if next.Split && current.Value.Split && current.Value.Epoch == next.Epoch && errors.Is(err, record.ErrConflict) {
+		return current, nil
+	}
+	return current, err
 }
 
 // Read returns the lease of r, which must exist: a missing one is record.ErrDamaged.

@@ -39,8 +39,8 @@ type Request struct {
 	// Socket is zero for a plain request.
 	Socket  Socket
 	Inbound Inbound
-	// Errand is zero unless the request is from another node.
-	Errand Errand
+	// Delivery is zero unless the request is from another node.
+	Delivery Delivery
 
 	Method string
 	// URI is the path and query as the client sent them, the cell's segment included.

@@ -22,8 +22,6 @@ const (
 	protocol = "sluice-link/1"
 	// gatewaySilence is how long a node keeps the link of a gateway that says nothing.
 	gatewaySilence = idleTicks*tick + 10*time.Second
-	// memoryWait is how long a request's body waits for memory before it is refused.
-	memoryWait = 2 * time.Second
 	// goodbyeWait is how long a gateway gets to read the last answers and hang up.
 	goodbyeWait = 200 * time.Millisecond
 	// maxRoutes bounds a Moved reply. The controller's table has the rest.
@@ -34,19 +32,20 @@ const (
 type Limits struct {
 	// BodyBytes is the size of the largest request.
 	BodyBytes int64
-	// MemoryBytes bounds the long bodies of requests in progress, and again those
-	// of answers that gateways have yet to fetch. Sockets' messages get a quarter more.
+	// MemoryBytes bounds the long answers that gateways have yet to fetch. The long bodies
+	// of requests in progress get half as much again, and sockets' messages a quarter.
 	// Cells share each fairly, and a single body may exceed it.
 	MemoryBytes int64
 }
 
 // Server is a node's end of its links.
 type Server struct {
-	backend                     Backend
-	limits                      Limits
-	requests, answers, messages *quota.Pool
-	workers                     workers.Pool
-	draining                    atomic.Bool
+	backend           Backend
+	limits            Limits
+	requests          intake
+	answers, messages *quota.Pool
+	workers           workers.Pool
+	draining          atomic.Bool
 
 	mu    sync.Mutex
 	wires map[*wire]struct{}
@@ -58,7 +57,7 @@ func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
 	limits.MemoryBytes = max(limits.MemoryBytes, MaxMessageBytes)
 	s := &Server{
 		backend: backend, limits: limits,
-		requests: quota.New(limits.MemoryBytes), answers: quota.New(limits.MemoryBytes), messages: quota.New(limits.MemoryBytes / 4),
+		requests: newIntake(limits.MemoryBytes), answers: quota.New(limits.MemoryBytes), messages: quota.New(limits.MemoryBytes / 4),
 		wires: map[*wire]struct{}{},
 	}
 	mux.HandleFunc("POST "+path, s.upgrade)
@@ -195,14 +194,11 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request
 		return refusal(fmt.Errorf("the request's body is over the node's limit of %d bytes", s.limits.BodyBytes))
 	}
 	if f.size > chunkBytes {
-		share := s.requests.Share(quota.Claimant{Cell: request.Cell})
-		waiting, cancel := context.WithTimeout(ctx, memoryWait)
-		defer cancel()
-		if share.Await(waiting, f.size) != nil {
-			return refusal(errors.New("the node has no memory left for this cell's long requests"))
+		release, err := s.requests.await(ctx, request.Cell, f.size)
+		if err != nil {
+			return refusal(err)
 		}
-		defer share.Release()
-		var err error
+		defer release()
 		if request.Body, err = w.pull(ctx, c, f.size); err != nil {
 			return refusal(err)
 		}

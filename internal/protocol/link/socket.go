@@ -20,7 +20,8 @@ const (
 	// run from 1, and the cell skips one that it has applied. The answer says in Taken how far the cell got.
 	// It does not wait for the store, so the gateway keeps the messages and shows the client nothing.
 	SocketSend
-	// SocketConfirm is answered once the messages up to Inbound.After are saved, or known to be lost.
+	// SocketConfirm is answered once the messages up to Inbound.After are saved, or known to be lost. It gets 410 if the cell
+	// has closed the socket without applying them all, although a node before protocol 4 answers that with 200.
 	SocketConfirm
 	// SocketReceive waits, for as long as it takes, until the cell has saved
 	// messages numbered above Seq, and answers with the first few, or none. It also tells

@@ -48,6 +48,14 @@ const keptScripts = 8
 
 func (e Entry) latest() Digest { return e.Scripts[len(e.Scripts)-1] }
 
+// CountAt counts the migrations that the ledger has had since a release or before, up to the first that it has not.
+func (l Ledger) CountAt(release int) int {
+	if i := slices.IndexFunc(l, func(e Entry) bool { return e.Release > release }); i >= 0 {
+		return i
+	}
+	return len(l)
+}
+
 // Covers reports whether a release can bring a cell no migration that the ledger lacks.
 func (l Ledger) Covers(list List) bool {
 	return len(list.Scripts) <= len(l) && slices.EqualFunc(l[:len(list.Scripts)], list.Scripts, func(e Entry, script Digest) bool {

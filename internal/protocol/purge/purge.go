@@ -5,7 +5,10 @@ package purge
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,18 +26,30 @@ const (
 	receiptsPrefix = "purged/"
 	// maxIntentBytes has room for any name, however it is escaped. A preview may store anything.
 	maxIntentBytes = 4 << 10
-	parallel       = 64
+	// mostForeign is how many keys that are no intents a listing passes over. Only a hostile preview has any.
+	mostForeign = 5000
+	// mostWith bounds the other purges that a receipt names, and so what a preview can make a look at one cost.
+	mostWith = 256
+	parallel = 64
 )
 
-// ID names a purge. It is random, and says nothing of the cell.
+var errEnough = errors.New("no more intents are wanted")
+
+// ID names a purge. It says nothing of the cell.
 type ID string
 
 // NewID returns one that no other purge has.
 func NewID() ID { return ID(rand.Text()) }
 
+// KeyedID returns the same ID for each purge of a cell under one key. It says nothing of the cell to whoever lacks the key.
+func KeyedID(key, cell string) ID {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", key, cell))
+	return ID(base32.StdEncoding.EncodeToString(sum[:20]))
+}
+
 var validID = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 
-// Valid reports whether NewID could have returned id.
+// Valid reports whether NewID or KeyedID could have returned id.
 func (id ID) Valid() bool { return validID.MatchString(string(id)) }
 
 // Intent asks for all that a cell had until its deletion to be erased.
@@ -56,6 +71,23 @@ func create[T any](ctx context.Context, s record.Store, key string, value T) err
 	return err
 }
 
+// replace stores a record in the place of any that the key has, even a damaged one. No earlier write can land after it.
+func replace[T any](ctx context.Context, s record.Store, key string, value T) error {
+	for {
+		stored, err := record.Read[T](ctx, s, key)
+		if errors.Is(err, record.ErrDamaged) {
+			stored, err = record.Record[T]{}, s.Delete(ctx, []string{key})
+		}
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		_, err = record.Swap(ctx, s, key, stored, value)
+		if !errors.Is(err, record.ErrConflict) {
+			return err
+		}
+	}
+}
+
 func exists(ctx context.Context, s record.Store, key string) (bool, error) {
 	_, err := s.Get(ctx, key)
 	if errors.Is(err, bucket.ErrNotFound) {
@@ -64,27 +96,62 @@ func exists(ctx context.Context, s record.Store, key string) (bool, error) {
 	return err == nil, err
 }
 
+// receipt says that a purge has done its work.
+type receipt struct {
+	At time.Time `json:"at"`
+	// With has the other purges of the same cell that end with it. Their intents have the name too.
+	With []ID `json:"with,omitempty"`
+}
+
+// HasReceipt reports whether a purge has done its work. Its intent may still be stored.
+func HasReceipt(ctx context.Context, s record.Store, id ID) (bool, error) {
+	return exists(ctx, s, receiptsPrefix+string(id))
+}
+
 // Progress reports whether a purge has ever been filed, and whether it is done.
 func Progress(ctx context.Context, s record.Store, id ID) (filed, done bool, err error) {
 	// A receipt is stored before its intent is deleted, so in this order one of them is found.
 	if filed, err = exists(ctx, s, intentsPrefix+string(id)); filed || err != nil {
 		return filed, false, err
 	}
-	done, err = exists(ctx, s, receiptsPrefix+string(id))
-	return done, done, err
+	object, err := s.Get(ctx, receiptsPrefix+string(id))
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, false, nil
+	} else if err != nil {
+		return false, false, err
+	}
+	stored, _ := record.Decode[receipt](string(id), object) // That of an earlier version is only a time, and names no others.
+	// The store cannot end several purges at once, and a leader may die between two.
+	for _, other := range stored.Value.With[:min(len(stored.Value.With), mostWith)] {
+		if named, err := exists(ctx, s, intentsPrefix+string(other)); named || err != nil {
+			return true, false, err
+		}
+	}
+	return true, true, nil
 }
 
 // Pending returns the intents that known does not have, up to most of them, and reports whether it has left any out.
 // It deletes those that are filed again after their receipt. One that cannot be read is left out for good.
 func Pending(ctx context.Context, s record.Store, known func(ID) bool, most int) (_ []Intent, more bool, _ error) {
-	listed, err := s.List(ctx, intentsPrefix, "")
-	if more = errors.Is(err, bucket.ErrTooLarge); err != nil && !more {
+	idOf := func(info bucket.Info) ID { return ID(strings.TrimPrefix(info.Key, intentsPrefix)) }
+	var listed []bucket.Info
+	var foreign int
+	err := s.Walk(ctx, intentsPrefix, "", func(info bucket.Info) error {
+		switch {
+		case known(idOf(info)):
+		case idOf(info).Valid() && info.Size <= maxIntentBytes:
+			listed = append(listed, info)
+		default:
+			foreign++
+		}
+		if len(listed) > most || foreign > mostForeign {
+			return errEnough
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
 		return nil, false, err
 	}
-	idOf := func(info bucket.Info) ID { return ID(strings.TrimPrefix(info.Key, intentsPrefix)) }
-	listed = slices.DeleteFunc(listed, func(info bucket.Info) bool {
-		return !idOf(info).Valid() || info.Size > maxIntentBytes || known(idOf(info))
-	})
 	found := make([]Intent, min(len(listed), most))
 	var reads errgroup.Group
 	reads.SetLimit(parallel)
@@ -95,12 +162,12 @@ func Pending(ctx context.Context, s record.Store, known func(ID) bool, most int)
 		})
 	}
 	err = reads.Wait()
-	return slices.DeleteFunc(found, func(in Intent) bool { return keyspace.CheckName(in.Cell) != nil }), more || len(listed) > most, err
+	return slices.DeleteFunc(found, func(in Intent) bool { return keyspace.CheckName(in.Cell) != nil }), len(listed) > most, err
 }
 
 func read(ctx context.Context, s record.Store, id ID) (Intent, error) {
 	key := intentsPrefix + string(id)
-	if done, err := exists(ctx, s, receiptsPrefix+string(id)); err != nil {
+	if done, err := HasReceipt(ctx, s, id); err != nil {
 		return Intent{}, err
 	} else if done {
 		return Intent{}, s.Delete(ctx, []string{key})
@@ -116,10 +183,16 @@ func read(ctx context.Context, s record.Store, id ID) (Intent, error) {
 func Finish(ctx context.Context, s record.Store, done []Intent, now time.Time) error {
 	var writes errgroup.Group
 	writes.SetLimit(parallel)
-	keys := make([]string, len(done))
+	keys, ofCell := make([]string, len(done)), map[string][]ID{}
+	for _, in := range done {
+		ofCell[in.Cell] = append(ofCell[in.Cell], in.ID)
+	}
 	for i, in := range done {
 		keys[i] = intentsPrefix + string(in.ID)
-		writes.Go(func() error { return create(ctx, s, receiptsPrefix+string(in.ID), now) })
+		writes.Go(func() error {
+			others := slices.DeleteFunc(slices.Clone(ofCell[in.Cell]), func(id ID) bool { return id == in.ID })
+			return create(ctx, s, receiptsPrefix+string(in.ID), receipt{now, others[:min(len(others), mostWith)]})
+		})
 	}
 	if err := writes.Wait(); err != nil {
 		return err

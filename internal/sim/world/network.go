@@ -3,12 +3,13 @@ package world
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 )
 
 // The network's errors.
 var (
-	ErrRefused = errors.New("connection refused")
+	ErrRefused = error(syscall.ECONNREFUSED)
 	ErrReset   = errors.New("connection reset")
 )
 

@@ -64,6 +64,7 @@ func (p *Process) Wary() time.Duration {
 	w := p.world
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// Safeguard: a read lease that counts suspension.
 	return 24*time.Hour - p.offset + p.wallSteps + time.Duration(float64(w.now)*p.rate)
 }
 

@@ -19,7 +19,7 @@ type Queue struct {
 
 	mu                  sync.Mutex
 	perRequest, perByte time.Duration
-	served              int
+	served, bytes       int
 	// free is when all that has arrived will have been served.
 	free time.Duration
 }
@@ -38,6 +38,13 @@ func (q *Queue) Served() int {
 	return q.served
 }
 
+// Bytes adds up the objects that those have read and written.
+func (q *Queue) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
 // Backlog is how long a request that arrives now waits for those before it.
 func (q *Queue) Backlog() time.Duration {
 	q.mu.Lock()
@@ -47,7 +54,8 @@ func (q *Queue) Backlog() time.Duration {
 
 func (q *Queue) wait(ctx context.Context, size int) error {
 	q.mu.Lock()
-	if q.served++; q.perRequest == 0 {
+	q.served, q.bytes = q.served+1, q.bytes+size
+	if q.perRequest == 0 {
 		q.mu.Unlock()
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -127,12 +128,15 @@ func (f *Foreign) awaitBucket() error {
 	return err
 }
 
+// freePorts chooses among those that the kernel never hands out by itself. Any other could be
+// taken by another test's connection in the seconds before the server listens on it.
 func (f *Foreign) freePorts(count int) (ports []int) {
-	for range count {
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		f.must(err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+	const first, span = 20000, 12000
+	for port := first + mathrand.IntN(span); len(ports) < count; port = first + (port+1-first)%span {
+		if listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil {
+			f.must(listener.Close())
+			ports = append(ports, port)
+		}
 	}
 	return ports
 }

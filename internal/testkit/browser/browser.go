@@ -18,7 +18,8 @@ type Tab struct {
 	send    io.Writer
 	receive *json.Decoder
 	session string
-	calls   int
+	// calls is shared by the tabs of one browser, as the pipe is.
+	calls *int
 }
 
 // nulAsSpace turns the NUL bytes that end DevTools messages into white space.
@@ -59,10 +60,20 @@ func Start(t *testing.T) *Tab {
 		_ = cmd.Wait()
 		os.RemoveAll(profile)
 	})
-	b := &Tab{t: t, send: ourOut, receive: json.NewDecoder(nulAsSpace{ourIn})}
-	target := b.call("Target.createTarget", params{"url": "about:blank"}).TargetID
-	b.session = b.call("Target.attachToTarget", params{"targetId": target, "flatten": true}).SessionID
-	return b
+	return (&Tab{t: t, send: ourOut, receive: json.NewDecoder(nulAsSpace{ourIn}), calls: new(int)}).NewTab()
+}
+
+// NewTab opens an empty tab in the same browser. Only one goroutine may drive a browser's tabs.
+func (b *Tab) NewTab() *Tab {
+	tab := &Tab{t: b.t, send: b.send, receive: b.receive, calls: b.calls}
+	target := tab.call("Target.createTarget", params{"url": "about:blank"}).TargetID
+	tab.session = tab.call("Target.attachToTarget", params{"targetId": target, "flatten": true}).SessionID
+	return tab
+}
+
+// AcceptCertificates stands for a user who has accepted the certificate of each server.
+func (b *Tab) AcceptCertificates() {
+	b.call("Security.setIgnoreCertificateErrors", params{"ignore": true})
 }
 
 type params map[string]any
@@ -76,8 +87,8 @@ type reply struct {
 // call returns a zero reply for an error, such as a script meets while its page is being replaced.
 func (b *Tab) call(method string, p params) reply {
 	b.t.Helper()
-	b.calls++
-	request := params{"id": b.calls, "method": method, "params": p}
+	*b.calls++
+	request := params{"id": *b.calls, "method": method, "params": p}
 	if b.session != "" {
 		request["sessionId"] = b.session
 	}
@@ -88,7 +99,7 @@ func (b *Tab) call(method string, p params) reply {
 			ID     int
 			Result reply
 		}
-		if err = b.receive.Decode(&message); message.ID == b.calls {
+		if err = b.receive.Decode(&message); message.ID == *b.calls {
 			return message.Result
 		}
 	}
@@ -147,6 +158,12 @@ func (b *Tab) ClickAt(at Point, count int) {
 	for _, event := range []string{"mousePressed", "mouseReleased"} {
 		b.call("Input.dispatchMouseEvent", params{"type": event, "x": at.X, "y": at.Y, "button": "left", "clickCount": count})
 	}
+}
+
+// TapAt touches the screen and lets go.
+func (b *Tab) TapAt(at Point) {
+	b.call("Input.dispatchTouchEvent", params{"type": "touchStart", "touchPoints": []params{{"x": at.X, "y": at.Y}}})
+	b.call("Input.dispatchTouchEvent", params{"type": "touchEnd", "touchPoints": []params{}})
 }
 
 // Press presses a key, named as KeyboardEvent.key names it.

@@ -174,6 +174,17 @@ tests:
             exp_annotations: {summary: "a needs nodes that no host can take. Add a host."}
   - interval: 1m
     input_series:
+      - {series: 'sluice_fleet_timers_held{fleet="a"}', values: 0x9 1x20}
+      - {series: 'sluice_fleet_timers_held{fleet="drill"}', values: 0x9 1x3 0x20}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: SluiceTimersAndMailHeld}
+      - eval_time: 20m
+        alertname: SluiceTimersAndMailHeld
+        exp_alerts:
+          - exp_labels: {severity: warning, fleet: a}
+            exp_annotations: {summary: "The timers and mail of a wait for a restore."}
+  - interval: 1m
+    input_series:
       - {series: 'sluice_host_reachable{host="a"}', values: 1x9 0x20}
       - {series: 'sluice_host_reachable{host="rebooted"}', values: 1x9 0x2 1x20}
     alert_rule_test:

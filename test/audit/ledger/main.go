@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,6 +137,10 @@ func serveOp(w http.ResponseWriter, r *http.Request) {
 	if op.Kind == audit.Dump || op.ShowLog {
 		load(ctx, &v.Log, audit.LogQuery)
 	}
+	if op.ShowDigest {
+		digest := sha256.Sum256(must(audit.ReadBlobs(sluice.Tx(ctx).Query))[0])
+		v.Digest = digest[:]
+	}
 	check(json.NewEncoder(w).Encode(v))
 	switch op.Ending {
 	case audit.Dawdle:
@@ -157,7 +162,7 @@ func apply(ctx context.Context, op audit.Op) {
 		exec(ctx, `UPDATE accounts SET balance = balance - 1 WHERE id = ?`, op.A)
 		exec(ctx, `UPDATE accounts SET balance = balance + 1 WHERE id = ?`, op.B)
 	case audit.Put:
-		exec(ctx, `REPLACE INTO blobs VALUES (?, ?)`, op.A, op.Data)
+		exec(ctx, `REPLACE INTO blobs VALUES (?, ?)`, op.A, op.Blob())
 	case audit.Delete:
 		exec(ctx, `DELETE FROM blobs WHERE id = ?`, op.A)
 	case audit.Arm:

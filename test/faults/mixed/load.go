@@ -214,7 +214,7 @@ func (c *client) importFile(ctx context.Context, replace bool, random *rand.Rand
 		c.locked(func() { c.errs = append(c.errs, err) })
 		return err
 	}
-	if err := c.Admin.Import(ctx, c.ref(), io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), replace); err != nil {
+	if err := c.Admin.Import(ctx, c.ref(), io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), admin.ImportOptions{Replace: replace}); err != nil {
 		return err
 	}
 	c.count(fmt.Sprintf("imports with pages of %d", c.life.File.PageSize))

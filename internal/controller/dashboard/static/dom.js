@@ -24,6 +24,8 @@ export const millis = (nanos) => (nanos >= 1e7 ? count(Math.round(nanos / 1e6)) 
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 export const date = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 export const words = (name) => name.replace(/(?<=[a-z])[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
+export const capital = (text) => text.replace(/^[a-z](?=[a-z]*(\s|$))/, (letter) => letter.toUpperCase());
+export const command = (text) => h("code.command", null, text);
 export const empty = (text) => h("p.muted", null, text);
 export const badge = (state) => h(`span.badge.${state}`, null, words(state));
 

@@ -1,48 +1,57 @@
-// Keeps the page in step with the admin API, and sends the operator's orders.
-import { call, fleetURL, followLeader, moveTo, onlyLooks, place, takeLink } from "./api.js";
-import { fill } from "./dom.js";
+// Keeps the page in step with the admin API, and turns presses into orders.
+import { call, followLeader, moveTo, patience, reasonOf } from "./api.js";
+import { hold, mean, turnOff } from "./buttons.js";
+import { fill, h } from "./dom.js";
+import { fleetURL, onlyLooks, place, shareLink, signOut, signedIn, takeLink } from "./link.js";
+import * as notices from "./notices.js";
+import * as orders from "./orders.js";
+import * as restores from "./restores.js";
 import * as rollout from "./rollout.js";
 import * as view from "./view.js";
 
 const refreshMillis = 700;
-const staleMillis = 1500;
+const doneShownMillis = 15000;
 const keptEvents = 100;
+const signIn = "Run sluice dashboard, and open the link that it prints.";
 
 const $ = (id) => document.getElementById(id);
+const orderButtons = ["pause", "resume", "promote", "rollback"].map($);
 
-// What the page shows, and so what its buttons act on.
-let shown = { name: "", id: "", events: [] };
+// shown is the fleet on the page, and so the one that its buttons act on. It is null unless that is the one in the address.
+let shown = null;
+let cluster = null;
+// trouble says why the page is empty or out of date, if it is.
+let trouble = null;
 let refreshes = 0;
-let orderError = "";
 let chosenNode = "";
+// leftWrites counts the cells that have writes of the releases that were rolled back.
+let leftWrites = {};
 
-function notify(text, controllers = []) {
-  $("notice").hidden = !text;
-  fill($("notice"), view.notice(text, controllers));
+const chosenFleet = () => place().get("fleet") ?? "";
+const latestOrder = () => orders.all().find((order) => order.body.fleet === shown?.name);
+
+// mayForce reports whether a rollback was refused although the fleet has not moved on, which means that its trial failed.
+function mayForce(order) {
+  const { path, state, body } = order;
+  return order === latestOrder() && path === "rollback" && state === "refused" && !body.force && !trouble &&
+    !!shown.rollbackTried && body.with === shown.rollbackTarget && body.seen.id === shown.id && body.seen.release === shown.status.release;
 }
 
-// A button that is off keeps the focus, which a disabled one would drop.
-const turnOff = (id, off) => $(id).setAttribute("aria-disabled", off);
-const isOff = (button) => button.ariaDisabled === "true" || !!button.closest(".stale .actions");
-
-async function load(name) {
-  const ref = { fleet: name };
-  const [status, { history, paused, rollbackTarget }, previews] = await Promise.all([call("status", ref), call("describe", ref), call("previews", ref)]);
-  const { id } = status.seen;
-  const earlier = shown.id === id ? shown.events : [];
-  const events = await call("events", { ...ref, id, after: earlier.at(-1)?.seq ?? 0 });
-  for (const list of ["nodeList", "conditions", "releases", "problems"]) status[list] ??= [];
-  return { name, id, status, history, paused, rollbackTarget, previews, events: earlier.concat(events ?? []).slice(-keptEvents) };
+function drawNotices() {
+  const lines = orders.all().map((order) => notices.order(order, { open: orders.isOpen(order), mayForce: mayForce(order) }));
+  if (trouble) lines.unshift(notices.trouble(trouble));
+  $("notice").hidden = lines.length === 0;
+  fill($("notice"), h("div", null, lines));
 }
 
-function draw() {
+function drawFleet() {
   const { name, status, history, paused, previews, events } = shown;
-  document.title = `${name} · Sluice`;
   const parts = {
     title: view.title(status, paused, fleetURL(name)),
     health: view.health(status),
-    verdict: rollout.verdict(history),
-    restore: view.restore(status),
+    verdict: rollout.verdict(name, history, status.advice),
+    "left-writes": restores.leftWrites(shown, leftWrites.about === countOccasion() ? leftWrites.cells : undefined),
+    restore: restores.restore(status),
     summary: view.summary(status, history),
     stops: rollout.stops(status),
     nodes: view.nodes(status, history, chosenNode),
@@ -55,105 +64,195 @@ function draw() {
   };
   for (const [id, content] of Object.entries(parts)) fill($(id), content);
   $("previews-section").hidden = name.includes(".");
-  $("orders").hidden = onlyLooks();
   $("rehearsal-section").hidden = !status.rehearsal;
+}
+
+function drawButtons() {
+  const { id, status, history, paused, rollbackTarget } = shown;
   const held = paused || !!status.verdict;
+  const busy = !!latestOrder() && orders.isOpen(latestOrder());
+  $("orders").hidden = onlyLooks();
   // Neither takes the other's place under the pointer.
-  turnOff("pause", held);
-  turnOff("resume", !held);
-  turnOff("rollback", !shown.rollbackTarget);
+  turnOff($("pause"), busy || held);
+  turnOff($("resume"), busy || !held);
+  // The target and the status come in two answers, which a new release may fall between.
+  turnOff($("rollback"), busy || !rollbackTarget || history.at(-1).release !== status.release);
+  turnOff($("promote"), busy);
+  mean($("promote"), `${id} ${status.release} ${status.seen.stage} ${status.awaitsPromotion}`);
   $("resume").className = held && !status.verdict ? "primary" : "";
   $("promote").textContent = `Promote past ${status.seen.stage}%`;
   if (!status.awaitsPromotion && document.activeElement === $("promote")) $("title").focus();
   $("promote").hidden = !status.awaitsPromotion;
 }
 
+function draw() {
+  document.title = shown ? `${shown.name} · Sluice` : "Sluice";
+  fill($("fleets"), cluster ? view.fleetList(cluster.fleets, chosenFleet().split(".").at(-1)) : h("div"));
+  fill($("hosts"), cluster ? view.hostList(cluster.hosts) : h("div"));
+  $("fleet").hidden = !shown;
+  for (const id of ["fleet", "fleets", "hosts"]) $(id).classList.toggle("stale", !!trouble?.stale);
+  if (shown) {
+    drawFleet();
+    drawButtons();
+  } else {
+    $("confirm").close();
+  }
+  drawNotices();
+}
+
+// load asks for all that the page shows of a fleet, in one round trip unless the fleet has been made again.
+async function load(name, ask) {
+  const ref = { fleet: name };
+  const earlier = shown?.events ?? [];
+  const [status, description, previews, news] = await Promise.all([
+    ask("status", ref), ask("describe", ref), ask("previews", ref), ask("events", { ...ref, after: earlier.at(-1)?.seq ?? 0 })]);
+  const { id } = status.seen;
+  const remade = shown && shown.id !== id;
+  const events = remade ? await ask("events", { ...ref, id }) ?? [] : earlier.concat(news ?? []);
+  for (const list of ["nodeList", "conditions", "releases", "problems"]) status[list] ??= [];
+  return { rollbackChanges: [], ...description, name, id, status, previews, events: events.slice(-keptEvents).filter(isFirstTelling) };
+}
+
+// A new leader tells again of an order whose event the last one had shown and not saved.
+const isFirstTelling = (e, i, events) => !e.call || !events.slice(0, i).some((other) => other.call === e.call && other.time === e.time);
+
+// Counting reads the history of every cell, so it is done again only when a rollback or a restore has begun or ended.
+const countOccasion = ({ id, replaced, status } = shown) => JSON.stringify([id, replaced, status.done, status.restore?.number, status.restore?.ended]);
+
+async function countLeftWrites() {
+  const { name, id, status } = shown;
+  const replaced = restores.recentlyReplaced(shown);
+  const restoring = status.restore && !status.restore.ended;
+  if (!replaced?.restoreFlags || restoring || onlyLooks() || leftWrites.about === countOccasion()) return;
+  const counting = { about: countOccasion() };
+  leftWrites = counting;
+  // Without a count, the page gives the command that makes one.
+  const plan = await call("restores/plan-undo", { fleet: name, id, rollback: replaced.rollback }).catch(() => null);
+  counting.cells = plan?.cells;
+}
+
 // goStale says that the page is out of date, until it no longer is, and looks for a controller that answers.
 async function goStale(why) {
-  const text = `What you see is out of date: ${why}`;
-  if (!$("fleet").classList.contains("stale")) notify(text);
-  $("fleet").classList.add("stale");
-  const unreached = await followLeader();
-  if ($("fleet").classList.contains("stale")) notify(text, unreached);
+  trouble = { text: `What you see is out of date: ${why}`, stale: true, controllers: trouble?.controllers };
+  draw();
+  const controllers = await followLeader();
+  if (trouble?.stale) trouble.controllers = controllers;
+  drawNotices();
+}
+
+// empty takes the fleet off the page, and says why.
+function empty(text) {
+  shown = null;
+  trouble = { text };
+  draw();
 }
 
 async function refresh() {
   const turn = ++refreshes;
-  // A frozen controller keeps its connections open, so silence counts as failure long before the call gives up.
-  const silence = setInterval(() => turn === refreshes && goStale("the controller does not answer"), staleMillis);
-  try {
-    const [fleets, hosts] = await Promise.all([call("fleets"), call("hosts")]);
-    if (!place().get("fleet") && fleets.length > 0) history.replaceState(null, "", `#${new URLSearchParams({ fleet: fleets[0].name })}`);
-    const name = place().get("fleet") ?? "";
-    fill($("fleets"), view.fleetList(fleets, name.split(".").at(-1)));
-    fill($("hosts"), view.hostList(hosts ?? []));
-    const loaded = name && await load(name);
-    if (turn !== refreshes) return;
-    if (loaded) {
-      shown = loaded;
-      draw();
-    }
-    $("fleet").hidden = !loaded;
-    $("fleet").classList.remove("stale");
-    notify(loaded ? orderError : "There is no fleet yet. Create one with sluice apply.");
-  } catch (error) {
+  const current = () => turn === refreshes;
+  if (!signedIn()) return empty(signIn);
+
+  // A frozen controller keeps its connections open, so silence counts as failure long before a call gives up.
+  let silence;
+  let over = false;
+  const listen = () => {
     clearInterval(silence);
-    if (turn !== refreshes) return;
-    if ([401, 403, 404].includes(error.status)) {
-      $("fleet").hidden = true;
-      $("fleet").classList.remove("stale");
-      if (error.status === 401) return notify("Run sluice dashboard, and open the link that it prints.");
-      notify(error.message);
-    } else {
-      await goStale(error.status ? error.message : "the controller does not answer");
-    }
-  } finally {
-    clearInterval(silence);
+    if (!over) silence = setInterval(() => current() && goStale("the controller does not answer"), patience());
+  };
+  const ask = (path, body) => call(path, body).finally(listen);
+  listen();
+  const name = chosenFleet();
+  const [lists, loaded] = await Promise.allSettled([Promise.all([ask("fleets"), ask("hosts")]), name ? load(name, ask) : null]);
+  over = true;
+  listen();
+  if (!current()) return;
+
+  if (lists.value) cluster = { fleets: lists.value[0], hosts: lists.value[1] ?? [] };
+  const error = lists.reason ?? loaded.reason;
+  if (error?.status === 401) {
+    signOut();
+    cluster = null;
+    return empty(`This link has expired, or its token was revoked. ${signIn}`);
+  } else if ([403, 404].includes(error?.status)) {
+    empty(error.message);
+  } else if (error) {
+    await goStale(reasonOf(error));
+  } else if (name) {
+    shown = loaded.value;
+    trouble = null;
+    draw();
+    countLeftWrites();
+  } else if (cluster.fleets.length > 0) {
+    history.replaceState(null, "", `#${new URLSearchParams({ fleet: cluster.fleets[0].name })}`);
+    return refresh();
+  } else {
+    empty("There is no fleet yet. Create one with sluice apply.");
   }
-  setTimeout(() => turn === refreshes && refresh(), refreshMillis);
+  setTimeout(() => current() && refresh(), refreshMillis);
 }
 
 // The button itself acts: a dialog's close event comes late, perhaps after the next question has been asked.
-function ask(question, action, act) {
+function confirm(question, action, act) {
   $("question").textContent = question;
   $("yes").textContent = action;
   $("yes").onclick = () => {
     $("confirm").close();
     act();
   };
+  hold($("yes"));
   $("confirm").showModal();
 }
 
 // An order names the page as it was when its button was pressed. The API refuses it if the fleet has moved on.
-async function order({ name, status: { seen } }, path, rest = {}) {
-  const request = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  orderError = await call(path, { fleet: name, request, seen, ...rest }).then(() => "", (error) => `Could not ${path}: ${error.message}`);
-  refresh();
+function order({ name, status: { seen } }, path, words, rest = {}) {
+  orderButtons.forEach(hold);
+  orders.give(path, { fleet: name, seen, ...rest }, words);
 }
 
-// By the second click of a double click the page may have changed, unseen.
-addEventListener("click", (event) => {
-  const button = event.target.closest("button");
-  if (button && (event.detail > 1 || isOff(button))) event.stopPropagation();
-}, true);
+function orderChanged(order) {
+  draw();
+  if (orders.isOpen(order)) return;
+  if (order.state === "done") setTimeout(dismiss, doneShownMillis, order.body.request);
+  if (signedIn()) refresh();
+}
+
+function dismiss(request) {
+  orders.dismiss(request);
+  drawNotices();
+}
+
+function rollBack(page, force) {
+  const { release, cause, verdict } = page.history.find((r) => r.release === page.rollbackTarget);
+  const question = [
+    `Roll ${page.name} from release ${page.status.release} back to release ${release} (${cause})?`,
+    ...force ? ["It failed its trial, so requests may fail until the cells are restored."] : [],
+    ...page.rollbackChanges,
+    ...verdict ? [`That release was judged bad: ${verdict}`] : [],
+  ];
+  const words = { verb: `roll ${page.name} back to release ${release}`, done: `Began to roll ${page.name} back to release ${release}` };
+  confirm(question.join("\n"), force ? "Roll back anyway" : "Roll back", () => order(page, "rollback", words, { with: release, force }));
+}
 
 $("no").onclick = () => $("confirm").close();
-$("pause").onclick = () => order(shown, "pause");
-$("promote").onclick = () => order(shown, "promote");
+$("pause").onclick = () => order(shown, "pause", { verb: `pause ${shown.name}`, done: `Paused ${shown.name}` });
+$("promote").onclick = () => {
+  const what = `release ${shown.status.release} of ${shown.name} past ${shown.status.seen.stage}%`;
+  order(shown, "promote", { verb: `promote ${what}`, done: `Promoted ${what}` });
+};
 $("resume").onclick = () => {
   const page = shown;
   const { release, verdict } = page.status;
-  if (verdict) ask(`Release ${release} was judged bad: ${verdict}. Let it spread anyway?`, "Resume", () => order(page, "resume", { force: true }));
-  else order(page, "resume");
+  const words = { verb: `resume ${page.name}`, done: `Resumed ${page.name}` };
+  if (verdict) confirm(`Release ${release} was judged bad: ${verdict}. Let it spread anyway?`, "Resume", () => order(page, "resume", words, { force: true }));
+  else order(page, "resume", words);
 };
-$("rollback").onclick = () => {
-  const page = shown;
-  const { release, cause, verdict } = page.history.find((r) => r.release === page.rollbackTarget);
-  const warning = verdict ? ` That release was judged bad: ${verdict}` : "";
-  ask(`Roll ${page.name} from release ${page.status.release} back to release ${release} (${cause})?${warning}`, "Roll back", () => order(page, "rollback", { with: release }));
-};
+$("rollback").onclick = () => rollBack(shown, false);
 $("preview-filter").oninput = draw;
-$("notice").onclick = ({ target }) => target.dataset.key && moveTo(target.dataset.key);
+$("notice").onclick = ({ target: { dataset } }) => {
+  if (dataset.controller) moveTo(dataset.controller);
+  if (dataset.dismiss) dismiss(dataset.dismiss);
+  if ("force" in dataset) rollBack(shown, true);
+};
 
 function choose(tile) {
   if (!tile?.matches("button.node")) return;
@@ -171,10 +270,17 @@ $("nodes").onkeydown = (event) => {
   choose(tiles[tiles.indexOf(event.target) + step]);
 };
 
+// arrive takes the former fleet off the page at once, so that no order meant for the chosen one can go to it.
 function arrive() {
-  orderError = "";
-  takeLink();
+  if (shown?.name !== chosenFleet()) empty(chosenFleet() ? `Loading ${chosenFleet()}…` : "Loading…");
   refresh();
 }
-addEventListener("hashchange", arrive);
+
+addEventListener("hashchange", () => {
+  if (takeLink()) orders.takeUp(orderChanged);
+  arrive();
+});
+takeLink();
+orders.takeUp(orderChanged);
+shareLink(arrive);
 arrive();

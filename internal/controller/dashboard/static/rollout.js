@@ -1,8 +1,8 @@
 // Pure functions from the API's answers to the elements that describe releases and their rollout.
-import { badge, colourOf, count, date, empty, h, millis, percent, span } from "./dom.js";
+import { badge, capital, colourOf, command, count, date, empty, h, millis, percent, span } from "./dom.js";
 
 // verdict shows the last release that was judged bad, until one has been completed that is no rollback.
-export function verdict(history) {
+export function verdict(name, history, advice) {
   const last = history.findLast((r) => r.verdict || r.outcome === "Completed" && !r.rollbackTo);
   if (!last?.verdict) return h("div");
   const after = history.at(-1);
@@ -11,7 +11,16 @@ export function verdict(history) {
   return h("section.banner.Bad", null,
     h("b", null, `Release ${last.release} was judged bad`),
     after !== last && h("span.muted", null, ` · followed by release ${after.release} (${after.cause})`),
-    h("p", null, finding), logged.length > 0 && h("pre", null, logged.join("; logged: ")));
+    h("p", null, finding),
+    logged.length > 0 && [h("small", null, "One failure said:"), h("pre", null, logged.join("; logged: "))],
+    h("p", null, "See why in its logs: ", command(`sluice logs ${name} --release ${last.release}`)),
+    !!advice && h("p", null, advice));
+}
+
+// reason is the status's, without the gate's name in front. A gate is named for when it is open, so that would say the opposite.
+export function reason({ reason, conditions }) {
+  const gate = conditions.find((c) => !c.met && reason.startsWith(`${c.name}: `));
+  return capital(gate ? reason.slice(gate.name.length + 2) : reason);
 }
 
 export function stops(status) {
@@ -39,9 +48,11 @@ export function gate(status) {
   if (status.conditions.length === 0) return empty("No step is waiting.");
   return h("ul.gate", null, status.conditions.toSorted((a, b) => a.met - b.met).map((c) =>
     h(`li.${c.met ? "met" : "unmet"}`, null,
-      h("i", { role: "img", "aria-label": c.met ? "met" : "waiting" }, c.met ? "✓" : "!"), h("code", null, c.name),
-      !c.met && h("small", null, c.detail))));
+      h("i", { role: "img", "aria-label": c.met ? "met" : "waiting" }, c.met ? "✓" : "!"),
+      c.met ? h("code", null, c.name) : h("span", null, capital(c.detail ?? ""), h("small", null, "waits at the gate ", h("code", null, c.name))))));
 }
+
+const figureNames = ["Nodes", "Requests", "Errors", "Crashes", "p50 / p99"];
 
 export function releases(status, history) {
   if (history.length === 0) return empty("None yet.");
@@ -54,12 +65,12 @@ export function releases(status, history) {
       h("td", null, h(`i.node.Serving.${colourOf(release.release, history)}`), release.release),
       h("td", null, badge(release.outcome)),
       h("td.long", null, release.cause, h("small", null, [release.by, date(release.created), release.digest.slice(0, 12)].filter(Boolean).join(" · "))),
-      figures.map((figure) => h("td.number", null, figure)));
+      figures.map((figure, i) => h("td.number", { "data-label": figureNames[i] }, figure)));
     return release.verdict ? [line, h("tr", null, h("td.verdict.alarm", { colspan: 8 }, release.verdict))] : [line];
   };
   return h("table.wide", null,
     h("tr", null, ["Release", "Outcome", "Cause"].map((name) => h("th", null, name)),
-      ["Nodes", "Requests", "Errors", "Crashes"].map((name) => h("th.number", null, name)),
-      h("th.number", { title: "Upper bounds on a request's time in the app" }, "p50 / p99")),
+      figureNames.slice(0, -1).map((name) => h("th.number", null, name)),
+      h("th.number", { title: "Upper bounds on a request's time in the app" }, figureNames.at(-1))),
     history.toReversed().flatMap(row));
 }

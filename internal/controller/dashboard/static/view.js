@@ -1,5 +1,6 @@
 // Pure functions from the API's answers to the elements that describe fleets, hosts, nodes and previews.
 import { badge, clock, colourOf, count, date, empty, h, percent, plural, words } from "./dom.js";
+import { reason as reasonOf } from "./rollout.js";
 
 const link = (name) => ({ href: `#fleet=${encodeURIComponent(name)}`, "data-key": name });
 
@@ -33,7 +34,7 @@ export function hostList(hosts) {
 export function title(status, paused, url) {
   const judged = status.judgedUntil ? ` It is still being judged, until ${clock(status.judgedUntil)}.` : "";
   const held = paused && status.done ? " Rollouts are paused: the next release will wait for Resume." : "";
-  const reason = status.verdict ? `No more cells will move to release ${status.release}.` : status.reason || (status.done ? `Every cell is on release ${status.release}.${judged}` : "");
+  const reason = status.verdict ? `No more cells will move to release ${status.release}.` : reasonOf(status) || (status.done ? `Every cell is on release ${status.release}.${judged}` : "");
   return h("div", null,
     h("h1", null, status.name, h(`span.badge.${unwell(status) && status.phase === "Ready" ? "" : stateOf(status)}`, null, words(stateOf(status))),
       !!status.unproven && badge("Unproven"), !!held && h("span.badge.Paused", null, "Rollouts paused"), !!url && address(url)),
@@ -45,23 +46,6 @@ const address = (url) => h("a.address", { href: url, rel: "noreferrer", target: 
 export function health(status) {
   return h(`section.banner.${status.health}`, null,
     h("b", null, healthWords(status)), status.problems.length > 0 && h("ul", null, status.problems.map((problem) => h("li", null, problem))));
-}
-
-const day = 24 * 60 * 60 * 1000;
-
-// restore shows the latest restore of the fleet's cells, until a day after its end.
-export function restore({ restore: r }) {
-  if (!r || Date.now() - new Date(r.ended) > day) return h("div");
-  const point = r.scope.beforeRelease ? `before release ${r.scope.beforeRelease}` : date(r.scope.at);
-  const [look, state] = !r.ended ? ["RollingOut", "Restoring cells"] : r.cancelled ? ["Paused", "Cancelled: a restore of cells"]
-    : r.failure ? ["Bad", "Not all cells were restored"] : ["Ready", "Restored cells"];
-  const facts = [r.ended && !r.cancelled ? plural(r.restored, "cell") : `${count(r.restored)} of ${plural(Math.max(r.reach.cells, r.restored), "cell")}`,
-    r.failed && `${count(r.failed)} failed`, r.skippedRanges && `${plural(r.skippedRanges, "range")} skipped`, r.failure, r.reason];
-  const done = h("div");
-  done.style.width = `${100 * r.share}%`;
-  return h(`section.banner.${look}`, null,
-    h("b", null, `${state} to ${point}`), h("span.muted", null, ` · began ${date(r.began)}`), h("p", null, facts.filter(Boolean).join(" · ")),
-    !r.ended && h("div.bar", { role: "progressbar", "aria-label": "Restored", "aria-valuenow": Math.floor(100 * r.share) }, done));
 }
 
 export function summary(status, history) {
@@ -123,8 +107,4 @@ export function events(list) {
   return h("ol.events", null, list.toReversed().map((e) =>
     h("li", null, h("time", { title: date(e.time) }, clock(e.time)),
       h(`span.${e.kind === "verdict" ? "alarm" : ""}`, { title: e.kind }, e.message, !!e.cell && h("small", null, `cell ${e.cell}`)))));
-}
-
-export function notice(text, controllers) {
-  return h("div", null, text, controllers.map((address) => h("button", { "data-key": address }, `Try ${address}`)));
 }

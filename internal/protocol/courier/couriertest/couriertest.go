@@ -44,14 +44,26 @@ func New(t testing.TB) *Fleets {
 
 // Serve serves mux to an audience until the test ends.
 func (w *Fleets) Serve(audience cluster.Audience, mux *http.ServeMux) *Listener {
+	listener := &Listener{Listener: listenAtNewAddress()}
+	go func() { _ = rpc.Serve(w.t.Context(), listener, w.Cluster.Credentials(audience), mux) }()
+	w.t.Cleanup(listener.Cut)
+	return listener
+}
+
+// usedAddresses has every address at which a test of this process has served.
+var usedAddresses sync.Map
+
+// listenAtNewAddress never reuses an address. A test may go on calling one that it has cut, and must not reach another test's node.
+func listenAtNewAddress() net.Listener {
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		panic(err) // Unlike t.Fatal, this works on any goroutine.
 	}
-	listener := &Listener{Listener: tcp}
-	go func() { _ = rpc.Serve(w.t.Context(), listener, w.Cluster.Credentials(audience), mux) }()
-	w.t.Cleanup(listener.Cut)
-	return listener
+	if _, used := usedAddresses.LoadOrStore(tcp.Addr().String(), true); !used {
+		return tcp
+	}
+	_ = tcp.Close()
+	return listenAtNewAddress()
 }
 
 // Lead starts a leader that publishes the present Publisher.

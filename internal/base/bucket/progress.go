@@ -1,0 +1,85 @@
+package bucket
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+)
+
+// meter counts the bytes that the requests of one attempt have sent and received. It travels in the attempt's context.
+type meter struct {
+	bytes atomic.Int64
+	// outer is that of an attempt which this one is part of, or nil.
+	outer *meter
+}
+
+type meterKey struct{}
+
+func meterOf(ctx context.Context) *meter {
+	m, _ := ctx.Value(meterKey{}).(*meter)
+	return m
+}
+
+// count returns a body whose bytes are added to the meter as they are read.
+func (m *meter) count(body io.ReadCloser) io.ReadCloser { return countedBody{body, m} }
+
+// countUpload counts a request's body, also when the transport has to send it again.
+func (m *meter) countUpload(request *http.Request) {
+	request.Body = m.count(request.Body)
+	if again := request.GetBody; again != nil {
+		request.GetBody = func() (io.ReadCloser, error) {
+			body, err := again()
+			return m.count(body), err
+		}
+	}
+}
+
+type countedBody struct {
+	io.ReadCloser
+	meter *meter
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	for m := b.meter; m != nil; m = m.outer {
+		m.bytes.Add(int64(n))
+	}
+	return n, err
+}
+
+// whileBytesMove returns a context that ends, with the cause context.DeadlineExceeded, after the first period of the given
+// length in which its requests have moved no bytes.
+func whileBytesMove(ctx context.Context, c clock.Clock, period time.Duration) (context.Context, context.CancelFunc) {
+	m := &meter{outer: meterOf(ctx)}
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
+	var (
+		mu    sync.Mutex
+		seen  int64
+		stop  func() bool
+		check func()
+	)
+	check = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		moved := m.bytes.Load()
+		if moved == seen || ctx.Err() != nil {
+			cancel(context.DeadlineExceeded)
+			return
+		}
+		seen, stop = moved, c.AfterFunc(period, check)
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	stop = c.AfterFunc(period, check)
+	return ctx, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		stop()
+		cancel(context.Canceled)
+	}
+}

@@ -1,0 +1,69 @@
+// Package hostcpu tells whether a host has processor time to spare, so that work which can wait may give way.
+package hostcpu
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A host is busy once less than leastIdle of its time is idle. Waits for a core rise steeply from about there.
+	leastIdle = 0.15
+	// It is idle while mostlyIdle of its time is. Two of its cores are often threads of one, so work beyond that slows other work.
+	mostlyIdle = 0.5
+	// The kernel counts in hundredths of a second, so a span must have many of those. A much longer one says little about the present.
+	shortestSpan, longestSpan = 200 * time.Millisecond, 5 * time.Second
+)
+
+// Load says how much of a host's processor time is taken. The greater of two is the heavier.
+type Load int
+
+// The loads. Moderate is the zero value, and also stands for one that is not known.
+const (
+	Idle Load = iota - 1
+	Moderate
+	Busy
+)
+
+// times are seconds since the host started, added up over the cores on which this process may run.
+type times struct{ idle, all float64 }
+
+// Meter compares each reading with the one before. Its zero value is ready, and it does nothing between calls.
+type Meter struct {
+	mu   sync.Mutex
+	at   time.Time
+	last times
+	load Load
+}
+
+// Load returns the host's load between the last two readings. It takes a new one if that is due.
+// It returns Moderate at the first call after a pause, and on a system that does not say.
+func (m *Meter) Load() Load { return m.loadAt(time.Now(), read) }
+
+// Busy reports whether the Load is Busy.
+func (m *Meter) Busy() bool { return m.Load() == Busy }
+
+func (m *Meter) loadAt(now time.Time, read func() (times, error)) Load {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	span := now.Sub(m.at)
+	if span < shortestSpan {
+		return m.load
+	}
+	next, err := read()
+	if err != nil {
+		return Moderate
+	}
+	switch idle, all := next.idle-m.last.idle, next.all-m.last.all; {
+	case span > longestSpan:
+		m.load = Moderate
+	case idle < leastIdle*all:
+		m.load = Busy
+	case idle > mostlyIdle*all:
+		m.load = Idle
+	default:
+		m.load = Moderate
+	}
+	m.at, m.last = now, next
+	return m.load
+}

@@ -1,0 +1,42 @@
+package threads
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestCoresStayWhileThreadsChange(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	runtime.SetDefaultGOMAXPROCS()
+	for _, limit := range []int{0, 3} {
+		if limit > 0 {
+			runtime.GOMAXPROCS(limit)
+		}
+		p, cores := process{limit: limit}, runtime.GOMAXPROCS(0)
+		if p.set(1); runtime.GOMAXPROCS(0) != 1 || Cores() != cores {
+			t.Errorf("limit %d: %d threads and %d cores, want 1 and %d", limit, runtime.GOMAXPROCS(0), Cores(), cores)
+		}
+		if p.set(all); runtime.GOMAXPROCS(0) != cores || Cores() != cores {
+			t.Errorf("limit %d: %d threads and %d cores, want %d", limit, runtime.GOMAXPROCS(0), Cores(), cores)
+		}
+	}
+}
+
+func TestAProgramsOwnChoiceStands(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	odd := runtime.NumCPU() + 3
+	if runtime.GOMAXPROCS(odd); !isChosen() || runtime.GOMAXPROCS(0) != odd {
+		t.Errorf("the program chose %d threads, and has %d", odd, runtime.GOMAXPROCS(0))
+	}
+	runtime.SetDefaultGOMAXPROCS()
+	if t.Setenv("GOMAXPROCS", "2"); !isChosen() {
+		t.Error("the environment's choice was not seen")
+	}
+}
+
+func TestALookReadsTheRuntime(t *testing.T) {
+	runtime.GC()
+	if s := new(process).look(0); s.cpu <= 0 || s.scanBytes <= 0 || s.cores < 1 {
+		t.Fatalf("%+v", s)
+	}
+}

@@ -1,0 +1,23 @@
+package rig
+
+import (
+	"net"
+	"testing"
+
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// Among 500 ports that are picked from some thousands, several would come twice.
+func TestAReservedAddressIsGivenToNobodyElse(t *testing.T) {
+	reserved := map[string]bool{}
+	for range 500 {
+		addr := testkit.Must(ReserveAddress())
+		if reserved[addr] {
+			t.Fatalf("%s was given out twice", addr)
+		}
+		reserved[addr] = true
+	}
+	for addr := range reserved {
+		testkit.Must(net.Listen("tcp", addr)).Close()
+	}
+}

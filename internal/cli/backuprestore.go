@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sluice.dev/sluice/internal/backup"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// backupRestore has the flags of `backup restore`.
+type backupRestore struct {
+	place          archiveFlags
+	id             string
+	replace, force bool
+}
+
+func backupRestoreCommand(g *globals) *cobra.Command {
+	var r backupRestore
+	cmd := clientCommand(g, "restore FLEET SOURCE", "Verify a backup, and put its cells into a fleet", func(ctx context.Context, s session, args []string) error {
+		return r.run(ctx, s, args[0], args[1])
+	})
+	cmd.Flags().BoolVar(&r.replace, "replace", false, "overwrite the fleet's cells that the backup has too")
+	cmd.Flags().BoolVar(&r.force, "force", false, "restore although migrations disagree, the backup lacks cells that could not be read, or the fleet's program would drop its mail")
+	return r.place.add(addBackupID(cmd, &r.id))
+}
+
+func (r *backupRestore) run(ctx context.Context, s session, name, source string) error {
+	archive, err := r.place.open(source)
+	if err != nil {
+		return err
+	}
+	layout, err := admin.GetLayout.Call(ctx, s.Client, admin.Ref{Fleet: name})
+	if err != nil {
+		return err
+	}
+	if err := r.checkFleet(ctx, s, name, layout); err != nil {
+		return err
+	}
+	id := r.id
+	if !r.replace { // An interrupted restore goes on with its own backup, even if a newer one has been made since.
+		id = cmp.Or(id, layout.Loading)
+	}
+	b, err := verified(s.cmd, archive, id)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	transfer := s.Transfer(name, layout.ID)
+	keepsMail, err := transfer.KeepsMail(ctx, layout)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	objection := b.Objection(layout.Migrations)
+	if b.HasMail && !keepsMail {
+		lost := "its mail would be lost, since " + admin.ErrCannotSurvey.Error() + ": upgrade the cluster, and rebuild and deploy the app"
+		objection = strings.TrimSuffix(lost+"; "+objection, "; ")
+	}
+	if objection != "" && !r.force {
+		return fmt.Errorf("nothing was restored from backup %s: %s (--force overrules this)", b.ID(), objection)
+	}
+	if r.replace {
+		s.note("Any cells that the backup lacks stay as they are. A restored timer may mail them again, and what they have sent to restored cells since the backup is undone there.")
+	}
+	write := func(to admin.Transfer) error {
+		return showShare(s.cmd, "restoring", func(progress backup.Progress) error { return archive.Restore(ctx, b, layout, to, r.replace, progress) })
+	}
+	if keepsMail || layout.Loading != "" {
+		err = r.whileHeld(ctx, name, transfer, b, write)
+	} else {
+		s.note("Warning: timers and mail cannot wait for this restore, since %v. Letters that are sent during it may be lost.", admin.ErrCannotSurvey)
+		if err = write(transfer); err != nil {
+			err = fmt.Errorf("some cells may not have been restored (run this again with --replace): %w", err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return say(s, lineOf(b), "%s: restored %d cells from backup %s", name, b.Cells, b.ID())
+}
+
+// checkFleet fails unless the fleet can take cells, and has none that would be in the way.
+func (r *backupRestore) checkFleet(ctx context.Context, s session, name string, layout admin.Layout) error {
+	if len(layout.Damaged) > 0 {
+		return fmt.Errorf("nothing was restored, since %s cannot serve %w", name, layout.Damaged)
+	}
+	if r.replace || layout.Loading != "" {
+		return nil
+	}
+	page, err := admin.ListCells.Call(ctx, s.Client, admin.CellFilter{Ref: admin.Ref{Fleet: name}, Filter: cellops.Filter{Limit: 1}})
+	if err == nil && len(page.Cells) > 0 {
+		return fmt.Errorf("%s has cells, so nothing was restored: restore into a new fleet, or add --replace", name)
+	}
+	return err
+}
+
+// whileHeld writes the cells while the fleet's timers and mail wait. After a failure they go on waiting, for the next run.
+func (r *backupRestore) whileHeld(ctx context.Context, name string, transfer admin.Transfer, b backup.Backup, write func(admin.Transfer) error) error {
+	held, err := transfer.BeginLoad(ctx, b.ID(), r.replace)
+	if refusalStatus(err) == http.StatusConflict {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	if err == nil {
+		err = write(held)
+	}
+	if err != nil {
+		again := "run this again"
+		if refusalStatus(err) == http.StatusConflict && !r.replace {
+			again += " with --replace"
+		}
+		return fmt.Errorf("some cells may not have been restored, and the fleet's timers and mail wait until you %s, or give up with `sluice backup cancel %s`: %w", again, name, err)
+	}
+	if err := held.EndLoad(ctx); err != nil {
+		return fmt.Errorf("every cell was restored, but `sluice status %s` may show that timers and mail still wait: %w", name, err)
+	}
+	return nil
+}
+
+func backupCancelCommand(g *globals) *cobra.Command {
+	return clientCommand(g, "cancel FLEET", "Give up an interrupted restore of a backup, and let the fleet's timers and mail go on", func(ctx context.Context, s session, args []string) error {
+		if _, err := admin.CancelLoad.Call(ctx, s.Client, admin.NewChange(args[0], admin.None{})); err != nil {
+			return orOutdated(err)
+		}
+		return say(s, admin.Ref{Fleet: args[0]}, "%s: timers and mail go on, and the cells that were restored stay", args[0])
+	})
+}

@@ -1,0 +1,80 @@
+package role
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+)
+
+const (
+	// A probe asks the store at most once in storeCheckEvery, and waits storeCheckPatience: probes commonly time out after a second.
+	storeCheckEvery    = time.Second
+	storeCheckPatience = 750 * time.Millisecond
+	// storeTolerance is how long the store may have been silent. It spans a restart, so that no load balancer drops every gateway for one.
+	storeTolerance = 5 * time.Second
+)
+
+var (
+	errStarting = errors.New("starting: it has not joined the cluster")
+	errStopping = errors.New("stopping")
+	errNoStore  = errors.New("the store does not answer, or refuses this process")
+)
+
+// readiness knows whether a role can do its job.
+type readiness struct {
+	// duty is nil until the role has started. It then says what keeps the role from its job, if anything.
+	duty atomic.Pointer[func() error]
+	// stopping may be nil.
+	stopping <-chan struct{}
+}
+
+func (r *readiness) set(duty func() error) { r.duty.Store(&duty) }
+
+func (r *readiness) check() error {
+	select {
+	case <-r.stopping:
+		return errStopping
+	default:
+	}
+	duty := r.duty.Load()
+	if duty == nil {
+		return errStarting
+	}
+	return (*duty)()
+}
+
+// storeCheck reads a key when it is probed, so a role that nobody probes makes no requests for it.
+type storeCheck struct {
+	store bucket.Bucket
+	key   string
+
+	mu sync.Mutex
+	// asked is when the last read ended, and answered when the last that succeeded did.
+	asked, answered time.Time
+}
+
+func (s *storeCheck) check() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.asked) >= storeCheckEvery {
+		s.ask()
+	}
+	if time.Since(s.answered) >= storeTolerance {
+		return errNoStore
+	}
+	return nil
+}
+
+func (s *storeCheck) ask() {
+	ctx, cancel := context.WithTimeout(context.Background(), storeCheckPatience)
+	defer cancel()
+	_, err := s.store.Get(ctx, s.key)
+	s.asked = time.Now()
+	if err == nil || errors.Is(err, bucket.ErrNotFound) {
+		s.answered = s.asked
+	}
+}

@@ -1,0 +1,40 @@
+// Keeps a press from doing something other than what the operator saw.
+
+// settleMillis is longer than a double tap, and than it takes to notice that a button has changed.
+const settleMillis = 1000;
+
+const reasons = new Map();
+
+// A button that is off keeps the focus, which a disabled one would drop.
+function paint(button) {
+  const { off, timer } = reasons.get(button);
+  button.setAttribute("aria-disabled", !!off || !!timer);
+}
+
+function set(button, change) {
+  reasons.set(button, { ...reasons.get(button), ...change });
+  paint(button);
+}
+
+export const turnOff = (button, off) => set(button, { off });
+
+// hold turns a button off for a moment.
+export function hold(button) {
+  clearTimeout(reasons.get(button)?.timer);
+  set(button, { timer: setTimeout(() => set(button, { timer: 0 }), settleMillis) });
+}
+
+// mean holds a button whenever what it would do has changed.
+export function mean(button, meaning) {
+  if (reasons.get(button)?.meaning === meaning) return;
+  set(button, { meaning });
+  hold(button);
+}
+
+const isOff = (button) => button.ariaDisabled === "true" || !!button.closest(".stale .actions");
+
+// By the second click of a double click the page may have changed, unseen.
+addEventListener("click", (event) => {
+  const button = event.target.closest("button");
+  if (button && (event.detail > 1 || isOff(button))) event.stopPropagation();
+}, true);

@@ -1,0 +1,46 @@
+// Keeps the link that the page was opened with.
+
+export const place = () => new URLSearchParams(location.hash.slice(1));
+
+// The link's fragment, which a browser sends to no server, has the token and its role, the controllers' addresses and the
+// pattern of fleets' URLs. They are kept only together, so no other link can say where this token may go.
+const linkKeys = ["token", "role", "controllers", "fleets"];
+export const link = () => new URLSearchParams(sessionStorage.getItem("link") ?? "");
+
+// takeLink moves a link out of the address bar, and reports whether there was one. A page that leaves for another
+// controller adds its orders. They too are taken only with a token, so no link can give orders under another's.
+export function takeLink() {
+  const rest = place();
+  if (!rest.has("token")) return false;
+  sessionStorage.setItem("link", new URLSearchParams(linkKeys.map((key) => [key, rest.get(key) ?? ""])));
+  sessionStorage.setItem("orders", rest.get("orders") ?? "[]");
+  for (const key of [...linkKeys, "orders"]) rest.delete(key);
+  history.replaceState(null, "", `#${rest}`);
+  return true;
+}
+
+// onwardFragment takes the link, the orders and the chosen fleet to another controller's page.
+export const onwardFragment = () => `${link()}&${new URLSearchParams({ orders: sessionStorage.getItem("orders") ?? "[]" })}&${place()}`;
+
+export const signedIn = () => link().has("token");
+export const signOut = () => sessionStorage.removeItem("link");
+export const onlyLooks = () => link().get("role") === "viewer";
+
+export function fleetURL(name) {
+  const pattern = link().get("fleets") ?? "";
+  return /^https?:/.test(pattern) ? pattern.replace("*", name) : "";
+}
+
+// shareLink lets a new tab borrow the link of one that is open at the same controller, and calls borrowed when it has.
+// Nothing is stored for that, so closing the last tab still signs out.
+export function shareLink(borrowed) {
+  const tabs = new BroadcastChannel("link");
+  tabs.onmessage = ({ data }) => {
+    if (data.wanted && signedIn()) tabs.postMessage({ link: link().toString() });
+    if (data.link && !signedIn()) {
+      sessionStorage.setItem("link", data.link);
+      borrowed();
+    }
+  };
+  if (!signedIn()) tabs.postMessage({ wanted: true });
+}

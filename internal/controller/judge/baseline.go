@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// Baseline returns what another leader needs to know of the old release, to go on with the trial. It is nil if that is lost.
+func (t *Trial) Baseline() *fleet.Baseline {
+	if t.BaselineLost() {
+		return nil
+	}
+	saved := &fleet.Baseline{Migrations: t.oldMigrations, Scripts: t.oldScripts, ShortOfMemory: t.swollen}
+	if cost, known := t.oldCost(); known {
+		saved.CallCost = rounded(cost)
+	}
+	for _, l := range t.lines {
+		if l.old.all.Calls == 0 {
+			continue
+		}
+		series := fleet.BaselineSeries{Key: l.key, All: l.old.all, Recent: l.old.recent[0].Plus(l.old.recent[1])}
+		series.All.Slowed, series.Recent.Slowed = evidence.Histogram{}, evidence.Histogram{} // Only the new release's are read.
+		for f, last := range l.old.lastFault {
+			if l.old.since-last.at < fewCalls {
+				series.FinalRates[f] = last.rate
+			}
+		}
+		saved.Series = append(saved.Series, series)
+	}
+	return saved
+}
+
+// BaselineLost reports whether the trial was taken over without a baseline, and has not heard from the old release since.
+func (t *Trial) BaselineLost() bool { return t != nil && t.noneInherited && !t.oldSeen }
+
+// Inherit gives a new trial the baseline that an earlier leader saved, which is nil if it saved none.
+func (t *Trial) Inherit(saved *fleet.Baseline) {
+	if saved == nil {
+		t.noneInherited = true
+		return
+	}
+	t.oldMigrations, t.oldScripts, t.swollen = saved.Migrations, saved.Scripts, saved.ShortOfMemory
+	t.overload.inherited = saved.CallCost.Seconds()
+	for _, series := range saved.Series {
+		l := t.line(series.Key)
+		if l == nil {
+			continue
+		}
+		l.old = baseline{all: series.All, recent: [2]evidence.Counts{1: series.Recent}}
+		for f, rate := range series.FinalRates {
+			l.old.lastFault[f].rate = rate
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package health says whether a fleet is known to be well enough for a step.
+//
+// Check weighs a report from every node that holds a range, and sorts what is wrong under the four gates on
+// health. Missing or old evidence never counts as good. Which reports count as fresh is decided here and nowhere else.
+package health
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/controller/timing"
+)
+
+// Memo is what Check keeps from one plan to the next. Losing it only makes a wait start over.
+type Memo struct {
+	// UnknownSince is when the fleet's health became unknown, or zero if it is known.
+	UnknownSince time.Duration
+}
+
+// Report is what the nodes' reports show.
+type Report struct {
+	// These close all_ranges_held, fresh_evidence, logs_keeping_up and no_cells_restoring.
+	Unheld, Stale, Lagging, Restoring wait.Reason
+	// Ask names the nodes whose next report may open a gate.
+	Ask  []string
+	Memo Memo
+}
+
+// Restored reports whether fresh reports show that no cell is restoring.
+func (r Report) Restored() bool { return r.Stale == nil && r.Restoring == nil }
+
+// Good reports whether nothing is wrong or unknown.
+func (r Report) Good() bool { return r.Restored() && r.Unheld == nil && r.Lagging == nil }
+
+// Check weighs the holders' reports. Last is the Memo of the Report before.
+func Check(f *diagnose.Fleet, last Memo) Report {
+	return check(f, last, sinceLastStep)
+}
+
+// check is Check by a rule, which says why a holder's report is not fresh.
+func check(f *diagnose.Fleet, last Memo, rule func(*diagnose.Fleet, *diagnose.Node) wait.Reason) (r Report) {
+	var unheld, stale, lagging, restoring wait.Several
+	switch {
+	case f.Damage != "":
+		unheld.Add(damaged{what: f.Damage})
+	case len(f.Unheld) > 0:
+		unheld.Add(noHolder{len(f.Unheld)})
+	case f.Unknown > 0 && f.Moving == 0:
+		unheld.Add(unreported{f.Unknown})
+	}
+	for _, n := range f.Holders {
+		switch outdated := rule(f, n); {
+		// A broken release's troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
+		case f.Broken(n.Release) && !n.Fenced():
+		case n.Gone():
+			unheld.Add(unrecovered{n.Name, len(n.Ranges)})
+		case outdated != nil:
+			if f.Moving == 0 || !n.Answers {
+				stale.Add(outdated)
+			}
+			r.askIfResting(f, n)
+		case n.Report.Storage.Damage != "":
+			unheld.Add(damaged{n.Name, n.Report.Storage.Damage})
+		case len(n.Owed)+n.Report.Storage.Moving > 0:
+			unheld.Add(unserved{n.Name, len(n.Owed) + n.Report.Storage.Moving})
+		case n.Report.Storage.Abandoned > 0:
+			stale.Add(abandonedOrder{n.Name})
+			r.Ask = append(r.Ask, n.Name)
+		// Lag is what such a rollback is there to end. Each step still needs a target that saves.
+		case n.Lagging() && !f.LeavesFlood:
+			lagging.Add(logBehind{n.Name, n.Report.Storage.LogLag})
+		case n.Report.Storage.LeaseLag >= timing.LeaseLag && !f.LeavesFlood:
+			lagging.Add(leasesBehind{n.Name, n.Report.Storage.LeaseLag})
+		// Safeguard: the restore gate.
+		case n.Report.Storage.Restoring > 0:
+			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})
+			r.Ask = append(r.Ask, n.Name)
+		}
+	}
+	// A step that is merely under way does not make health unknown.
+	r.Memo.UnknownSince = wait.Since(last.UnknownSince, f.Now, unheld.Count+stale.Count+lagging.Count > 0)
+	if f.Moving > 0 && stale.Count == 0 {
+		stale.Add(rangesMoving{})
+	}
+	r.Unheld, r.Stale, r.Lagging, r.Restoring = unheld.Reason(), stale.Reason(), lagging.Reason(), restoring.Reason()
+	return r
+}

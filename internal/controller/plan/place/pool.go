@@ -1,0 +1,196 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/controller/timing"
+)
+
+// Bounds is what a Pool must keep to.
+type Bounds struct {
+	// Size is the number of nodes that the fleet is meant to have, and Surge how many more may run as their successors.
+	Size, Surge int
+	// Claimed has the targets of the step under way. Only a repair may take one.
+	Claimed map[*node]bool
+	// Doubled counts those targets that hold ranges beside the node that they replace.
+	Doubled int
+}
+
+// Pool hands out spare nodes and room on hosts. It is the one thing that a plan uses up.
+type Pool struct {
+	f      *diagnose.Fleet
+	bounds Bounds
+	// hosts are the fleet's until the first start, and from then on a copy that has the starts counted in.
+	hosts []host
+	// spares are idle. Those in taken are spoken for.
+	spares diagnose.Nodes
+	taken  map[*node]bool
+	// A repair may take a spare that is meant for another node, but not from a host that has lent
+	// one or is taking in cells, or a lost host's nodes could all be restored on a single other.
+	// That does not hold for the host where the repair would start its node anyway.
+	lent map[string]bool
+	// surge counts the extra nodes: those that hold nothing, are being emptied or are slow to exit.
+	// One that waits for its tasks does not count, or they would hold up the steps.
+	surge int
+
+	starts   []action.Action
+	unplaced int
+	refusal  wait.Reason
+}
+
+// NewPool returns a fleet's spare nodes and hosts, none of which is spoken for.
+func NewPool(f *diagnose.Fleet, bounds Bounds) *Pool {
+	p := &Pool{f: f, bounds: bounds, hosts: f.Hosts, taken: map[*node]bool{}, lent: map[string]bool{}, surge: bounds.Doubled}
+	for _, n := range f.Nodes {
+		if !n.Gone() && !n.Current() {
+			p.lent[n.Host] = true
+		}
+		if n.Holds() || !n.HasProcess() {
+			continue
+		}
+		if !n.Fenced() && n.Finishing == 0 {
+			p.surge++
+		}
+		// The claim that emptied a node would hand on whatever it was given next.
+		if spent := n.Retiring != 0 || f.Expiring(n) || f.Leaving(n); n.Idle() && !spent {
+			p.spares = append(p.spares, n)
+		}
+	}
+	return p
+}
+
+// Starts returns the orders to start the nodes that the needs so far have lacked.
+func (p *Pool) Starts() []action.Action { return p.starts }
+
+// Taken reports whether a spare has been offered to a need.
+func (p *Pool) Taken(n *node) bool { return p.taken[n] }
+
+// Unplaced counts the nodes for which no host has room.
+func (p *Pool) Unplaced() int { return p.unplaced }
+
+// Refusal is that of the first need that was refused.
+func (p *Pool) Refusal() wait.Reason { return p.refusal }
+
+// CountExtra counts against the surge limit a holder that is not among the fleet's size.
+func (p *Pool) CountExtra() { p.surge++ }
+
+// KeepForGrowth sets aside the spares that were started for no holder, one for each node that the fleet lacks. It starts none.
+// Of the holders, extra are not among the fleet's size.
+func (p *Pool) KeepForGrowth(extra int) {
+	lacking := p.bounds.Size - (len(p.f.Holders) - extra - p.bounds.Doubled)
+	for _, n := range p.spares {
+		if lacking > 0 && n.For == "" && !p.taken[n] {
+			p.taken[n] = true
+			lacking--
+		}
+	}
+}
+
+// FillOne is Fill for a single need.
+func (p *Pool) FillOne(need Need) Offer { return p.Fill([]Need{need})[0] }
+
+// Fill finds each need a spare, or starts one. A spare goes first to the need that it was meant for.
+func (p *Pool) Fill(needs []Need) []Offer {
+	if len(needs) == 0 {
+		return nil
+	}
+	offers, meant := make([]Offer, len(needs)), map[*node]diagnose.Nodes{}
+	for _, n := range p.spares {
+		if source := p.f.Node(n.For); source != nil {
+			meant[source] = append(meant[source], n)
+		}
+	}
+	for i, need := range needs {
+		offers[i] = Offer{Need: need, Node: p.take(need, meant[need.Source], func(*node) bool { return true })}
+	}
+	for i, need := range needs {
+		if offers[i].Node != nil {
+			continue
+		}
+		offers[i].Node = p.borrow(need)
+		if offers[i].Node == nil {
+			offers[i] = p.start(need)
+		}
+	}
+	return offers
+}
+
+// borrow takes a spare that was not meant for the need, or returns nil.
+func (p *Pool) borrow(need Need) *node {
+	p.spares = slices.DeleteFunc(p.spares, p.Taken)
+	preferred := p.preferred(need)
+	n := p.take(need, p.spares, func(n *node) bool {
+		source, borrows := p.f.Node(n.For), need.Urgent && (!p.lent[n.Host] || preferred != nil)
+		free := source == nil || !source.Holds() || borrows
+		return free && (preferred == nil || n.Host == preferred.Name)
+	})
+	if n != nil {
+		p.lent[n.Host] = true
+	}
+	return n
+}
+
+// take takes the first of some spares that suits a need and is free, or returns nil.
+func (p *Pool) take(need Need, spares diagnose.Nodes, free func(*node) bool) *node {
+	n := spares.Find(func(n *node) bool { return p.suits(n, need) && free(n) })
+	if n != nil {
+		p.taken[n] = true
+	}
+	return n
+}
+
+func (p *Pool) suits(n *node, need Need) bool {
+	switch {
+	case p.taken[n], n.Release != need.Release:
+		return false
+	case !need.Urgent:
+		return n.Host != need.Avoid && !n.On.Drained && !p.bounds.Claimed[n]
+	}
+	// A spare may have been lost together with the node that it would replace, and is not given up for seconds yet.
+	hostAway := n.On.State == diagnose.Silent || n.On.Late && n.Report != nil
+	return n.Answers || !hostAway
+}
+
+// start starts a node for a need, unless it is too early for that. Its offer has no node yet.
+func (p *Pool) start(need Need) Offer {
+	f := p.f
+	if need.succeeds() && (p.surge >= p.bounds.Surge || f.Host(need.Prefer).SoonBack()) {
+		return Offer{Need: need}
+	}
+	failures := f.Charges.Releases[need.Release].StartFailures
+	h, refusal := p.pickHost(need)
+	if refusal != nil {
+		p.refusal = cmp.Or(p.refusal, refusal)
+		if failures.Count == 0 { // Otherwise hosts are shunned for the release's fault, and lack no room.
+			p.unplaced++
+		}
+		return Offer{Need: need, Refusal: refusal}
+	}
+	from := max(need.NotBefore, failures.Last+timing.Restart.After(failures.Count-1))
+	if !need.succeeds() { // A successor soon frees the room that it takes.
+		from = max(from, p.crowdingAllowed(h))
+	}
+	p.surge++
+	if f.Now < from {
+		return Offer{Need: need}
+	}
+	if !need.Awaited && h.BusyStarting() {
+		return Offer{Need: need, delay: busyStarting{h.Name}}
+	}
+	start := action.Action{Kind: action.Start, Release: need.Release, Host: h.Name, CanWait: !need.Awaited, Why: need.Why}
+	if need.Source != nil {
+		start.Other = need.Source.Name
+	}
+	if len(p.starts) == 0 {
+		p.hosts = slices.Clone(p.hosts)
+		h = p.host(h.Name)
+	}
+	h.Debit(f.Confined, false)
+	h.Own++
+	p.starts = append(p.starts, start)
+	return Offer{Need: need}
+}

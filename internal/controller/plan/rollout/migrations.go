@@ -1,0 +1,137 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
+)
+
+// Admission keeps cells from the newest release until the saved record has its migrations. They enter
+// that with the first step's claim, so they cost no round trip, and not before, so a release that is
+// stopped earlier commits the fleet to nothing. Any older release that is given cells has been through this.
+type Admission struct {
+	// Ask names the node whose next report may admit them.
+	Ask []string
+
+	f    *diagnose.Fleet
+	list migration.List
+	// unsaved says that the record lacks some. withheld then says why they may not be added yet, if they may not.
+	unsaved  bool
+	withheld wait.Reason
+}
+
+// Admit returns progress with what the holders have said of their migrations, and with a verdict if the newest release's disagree.
+func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
+	a := Admission{f: f}
+	next.Migrations = applied(f, next.Migrations)
+	n := Spokesman(f, f.Newest.Number)
+	if n == nil { // Then nothing can be given to it.
+		return next, a
+	}
+	a.list = n.Report.Migrations.List
+	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)
+	r := &next.Rollout
+	overruled := f.Newest.Forced || r.Refused && r.Verdict == ""
+	switch objection, settled := next.Migrations.Objection(a.list); {
+	case !a.unsaved, overruled, f.Newest.SkipsStops():
+	case objection != "":
+		a.withheld = migrationsRefused{objection}
+		if r.Verdict == "" {
+			r.Verdict, r.Refused = "migrations: "+objection+wayPast(f), true
+		}
+	case !settled:
+		a.withheld, a.Ask = migrationsUntried{n.Name}, []string{n.Name}
+	}
+	return next, a
+}
+
+// wayPast says how to deploy migrations that disagree with those applied.
+func wayPast(f *diagnose.Fleet) string {
+	if f.Record.Parent != "" {
+		return ", or delete the preview's data with `sluice preview create --reset`"
+	}
+	return ", or add --force"
+}
+
+// Withholds says why some transfers must wait for the migrations of their target.
+func (a Admission) Withholds(transfers []fleet.Transfer) wait.Reason {
+	if a.withheld == nil || !a.givesToNewest(transfers) {
+		return nil
+	}
+	return a.withheld
+}
+
+// Enter adds the migrations to a plan's progress if the plan gives the release cells, and drops the orders that would until that is saved.
+func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Progress, []action.Action) {
+	if !a.unsaved {
+		return next, actions
+	}
+	all := len(actions)
+	actions = slices.DeleteFunc(actions, func(order action.Action) bool {
+		acquires := order.Kind == action.Acquire && a.namesNewest(order.Node)
+		return acquires || slices.ContainsFunc(order.Moves, func(m control.Move) bool { return a.namesNewest(m.To.Name) })
+	})
+	if a.withheld == nil && (len(actions) < all || a.givesToNewest(next.Transfers())) {
+		next.Migrations = next.Migrations.With(a.f.Newest.Number, a.list)
+	}
+	return next, actions
+}
+
+func (a Admission) namesNewest(name string) bool {
+	n := a.f.Node(name)
+	return n != nil && a.f.IsNew(n)
+}
+
+func (a Admission) givesToNewest(transfers []fleet.Transfer) bool {
+	return slices.ContainsFunc(transfers, func(t fleet.Transfer) bool { return a.namesNewest(t.To) })
+}
+
+// Spokesman returns a node that has said what a release's migrations are, or nil.
+func Spokesman(f *diagnose.Fleet, release int) *node {
+	return f.Nodes.Find(func(n *node) bool { return n.Release == release && n.Report != nil && !n.Gone() })
+}
+
+// applied adds to the ledger the schemas that the holders have learnt, and the migrations that have failed in their cells or in copies of them.
+func applied(f *diagnose.Fleet, ledger migration.Ledger) migration.Ledger {
+	lists := map[int]migration.List{}
+	for _, n := range f.Nodes {
+		if n.Report != nil && !lists[n.Release].Tried {
+			lists[n.Release] = n.Report.Migrations.List
+		}
+	}
+	added := map[int]bool{}
+	for _, n := range f.Holders {
+		if n.Report == nil {
+			continue
+		}
+		if !added[n.Release] {
+			ledger, added[n.Release] = ledger.With(n.Release, lists[n.Release]), true
+		}
+		for _, number := range n.Report.Migrations.Failed {
+			ledger = ledger.WithFailure(lists[n.Release], number)
+		}
+		if rehearsal := n.Report.Rehearsal; rehearsal != nil {
+			for _, failure := range rehearsal.Failures {
+				ledger = ledger.WithFailure(lists[rehearsal.Release], failure.Migration)
+			}
+		}
+	}
+	return ledger
+}
+
+// migrationCounts returns those of the completed releases, with that of a holder's.
+func migrationCounts(p fleet.Progress, holder *node) map[int]int {
+	counts := map[int]int{}
+	maps.Copy(counts, p.MigrationCounts)
+	if holder.Report != nil {
+		counts[holder.Release] = len(holder.Report.Migrations.Scripts)
+	}
+	maps.DeleteFunc(counts, func(release, _ int) bool { return !p.Reached(release) })
+	return counts
+}

@@ -1,0 +1,190 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+
+	"sluice.dev/sluice/internal/controller/blame"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/judge"
+	"sluice.dev/sluice/internal/controller/plan/rehearse"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// Phase sums up a State. Where several are true, it is the first in this list.
+type Phase int
+
+// The phases.
+const (
+	Ended             Phase = iota // The release is on every cell, and the old nodes are gone.
+	Rejected                       // It has a verdict.
+	Paused                         // An operator has paused the rollout.
+	AwaitingPromotion              // It has been watched at a manual stage.
+	AtStop                         // It has the share of its canary or of a stage, and has not been let past.
+	Moving                         // It is on its way to the next stop, or to every cell.
+)
+
+// Memo has the rollout's timers. Losing it only makes a wait start over.
+type Memo struct {
+	// Watch times the stay at a stop, and Rest the time since the last step.
+	Watch, Rest Watch
+	// Upto is the share that a release which lacks evidence may reach before it rests again.
+	Upto float64
+}
+
+// State is where the newest release stands in one plan.
+type State struct {
+	// Rollout is what the record is to say.
+	fleet.Rollout
+	Phase Phase
+	// HasOld says that an older release holds ranges.
+	HasOld bool
+
+	// These close release_healthy, watch_over, promoted, not_paused and evidence_in. All are nil once the rollout has ended.
+	Unhealthy, Watching, Promotion, Pause, Resting wait.Reason
+	Checks                                         Checks
+	Rehearsal                                      rehearse.Outcome
+	// Lacks is evidence that the release has yet to give, if it serves cells.
+	Lacks wait.Reason
+
+	// Allowance and Parted are zero until Allow is called.
+	Allowance Allowance
+	Parted    Parted
+	Memo      Memo
+
+	f *diagnose.Fleet
+	// share is the part of the key space whose leases name the release's nodes.
+	share   float64
+	finding judge.Finding
+	// doubt is a finding at the canary that is no verdict yet, and is worth waiting out.
+	doubt wait.Reason
+	// costly says that the fleet may not have enough processor for the release.
+	costly wait.Reason
+	// pace is the share that the next step may move while evidence is lacking. Otherwise it is infinite.
+	pace float64
+}
+
+// Open reports whether the rollout has yet to end.
+func (s *State) Open() bool { return s.Phase != Ended }
+
+// Halted reports whether only an operator can let more cells move. No successors are kept running meanwhile.
+func (s *State) Halted() bool {
+	return s.Phase == Rejected || s.Phase == Paused || s.Phase == AwaitingPromotion
+}
+
+// UnderWay reports whether the rollout will go on by itself.
+func (s *State) UnderWay() bool { return s.Open() && !s.Halted() }
+
+// Rolls reports whether a node's cells are to go to the newest release, now or once that has left its stop.
+func (s *State) Rolls(n *node) bool {
+	return n.Release < s.f.Newest.Number && !s.Halted() && s.Allowance.inTurn(n.Release)
+}
+
+// Ask names the nodes whose next reports may settle a doubt.
+func (s *State) Ask() (names []string) {
+	for _, n := range s.f.Holders {
+		if (s.doubt != nil || s.finding.Urgent) && s.f.IsNew(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return append(names, s.Rehearsal.Ask...)
+}
+
+// Begin returns a fleet's progress, turned to its newest release.
+func Begin(f *diagnose.Fleet) fleet.Progress {
+	next, last := f.Record.Progress, f.Record.Progress.Rollout
+	if last.Release == f.Newest.Number {
+		return next
+	}
+	if last.Passed > 0 && last.Ended.IsZero() {
+		next.Superseded = map[int]int{last.Release: last.Passed}
+		maps.Copy(next.Superseded, f.Record.Progress.Superseded)
+	}
+	next.Rollout, next.Next, next.Baseline = fleet.Rollout{Release: f.Newest.Number, Began: f.Wall}, nil, nil
+	return next
+}
+
+// Assess judges the newest release, whose rollout is from Begin. Last is the Memo of the State before.
+func Assess(f *diagnose.Fleet, r fleet.Rollout, rehearser *rehearse.Planner, last Memo) *State {
+	s := &State{Rollout: r, f: f, share: f.Holders.Share(f.IsNew), Memo: Memo{Watch: last.Watch}}
+	s.HasOld = f.Holders.Any(func(n *node) bool { return n.Release < f.Newest.Number })
+	c, limits := caseOf(f), f.Record.Spec.Rollout.Thresholds
+	if f.OnTrial() {
+		// Any more are a verdict, which is saved itself.
+		s.Crashes = min(c.StandingCrashes(), limits.Crashes)
+	}
+	if !r.Ended.IsZero() {
+		s.aftercare(c)
+		return s
+	}
+	s.Rollout, s.Rehearsal = rehearser.Judge(s.Rollout)
+	s.finding = rehearser.ExplainCrash(judge.Judge(c, limits), s.Release)
+	s.Verdict = cmp.Or(s.Verdict, s.finding.Verdict())
+	gaps := s.gaps(c)
+	if len(gaps) > 0 && f.Moved() > 0 {
+		s.Lacks = gaps[0].what
+	}
+	s.Pause = wait.If(f.Record.Paused, PausedByOperator{})
+	if cost, is := c.Costly(); is {
+		s.costly = costly{cost}
+	}
+	s.rest(last, gaps)
+	s.standAtStop()
+	s.sumUp()
+	return s
+}
+
+// sumUp sets Unhealthy and Phase from the rest, in a rollout that has not ended.
+func (s *State) sumUp() {
+	s.Unhealthy = s.doubt
+	if s.finding.Urgent { // A verdict may be seconds away.
+		s.Unhealthy = judged{s.finding.Reason}
+	}
+	switch {
+	case s.Verdict != "":
+		s.Phase, s.Unhealthy = Rejected, judged{s.Verdict}
+	case s.Pause != nil:
+		s.Phase = Paused
+	case s.Promotion != nil:
+		s.Phase = AwaitingPromotion
+	case s.StandsAtStop():
+		s.Phase = AtStop
+	default:
+		s.Phase = Moving
+	}
+}
+
+// aftercare goes on judging a release that has reached every cell. It is unproven until the evidence that it lacked has come.
+func (s *State) aftercare(c judge.Case) {
+	if !s.f.OnTrial() {
+		c.Trial = nil // Only requests are still counted.
+	}
+	if c.Trial != nil {
+		s.Verdict = cmp.Or(s.Verdict, judge.Judge(c, s.f.Record.Spec.Rollout.Thresholds).Verdict())
+	}
+	if s.Unproven != "" && len(s.gaps(c)) == 0 {
+		s.Unproven = ""
+	}
+}
+
+// caseOf gathers the evidence on the newest release.
+func caseOf(f *diagnose.Fleet) judge.Case {
+	c := StartsOf(f, f.Newest.Number)
+	c.Trial, c.New, c.OldCharges, c.EarlierCrashes = f.Trial, f.Tallies[f.Newest.Number], f.Charges.Releases[f.Predecessor()], f.EarlierCrashes
+	c.Rollback, c.FailedCheck, c.StoreAway = f.Newest.SkipsStops(), f.Checks.Failure, f.StoreSteady <= evidence.HungAfter
+	return c
+}
+
+// StartsOf gathers the evidence on whether a release's nodes start and stay up.
+func StartsOf(f *diagnose.Fleet, release int) judge.Case {
+	c := judge.Case{Charges: f.Charges.Releases[release], Ready: f.Ready[release] != 0}
+	late := f.Nodes.Find(func(n *node) bool {
+		return n.Release == release && n.State == diagnose.Lost && n.Symptom.Cause == blame.Unready
+	})
+	if late != nil {
+		c.Unready = late.Name
+	}
+	return c
+}

@@ -1,0 +1,177 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/judge"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// This file has the places at which a release stands, and what it waits for there. The gates decide when it leaves one.
+
+// nextStop returns the first stop that the release has not passed, if there is one: the canary, then each stage.
+func (s *State) nextStop() (fleet.Stage, bool) { return s.stopAfter(s.Passed) }
+
+func (s *State) stopAfter(passed int) (fleet.Stage, bool) {
+	policy := s.f.Record.Spec.Rollout
+	first := s.f.Record.Progress.LastCompleted() == 0 && s.Steps == 0
+	// With no older cells left there is nothing to shield, but a canary that has taken them all is still watched.
+	pointless := !s.HasOld && (first || passed > 0)
+	switch {
+	case s.f.Newest.SkipsStops(), passed > len(policy.Stages), pointless:
+		return fleet.Stage{}, false
+	case passed == 0:
+		return fleet.Stage{Watch: policy.Watch}, true
+	}
+	return policy.Stages[passed-1], true
+}
+
+// StandsAtStop reports whether the release has the share of its next stop, and its rollout has not ended.
+func (s *State) StandsAtStop() bool {
+	stop, ok := s.nextStop()
+	return ok && s.Ended.IsZero() && s.share > 0 && 100*s.share >= float64(stop.Percent)
+}
+
+// BeforeOrAtCanary reports whether the release has passed no stop.
+func (s *State) BeforeOrAtCanary() bool { return s.Passed == 0 }
+
+// PassStop lets the release past the stop at which it stands. It may have the share of the next already.
+func (s *State) PassStop() {
+	s.Passed++
+	s.doubt, s.Watching, s.Promotion = nil, nil, nil
+	s.standAtStop()
+	s.sumUp()
+}
+
+// standAtStop counts the time that the release has stood at its stop, if it is at one, and notes what it waits for there.
+func (s *State) standAtStop() {
+	if s.Verdict != "" || !s.StandsAtStop() {
+		return
+	}
+	stop, _ := s.nextStop()
+	s.Memo.Watch = s.Memo.Watch.after(s.f, Place{s.Release, s.Pardons, s.Passed}, s.BeforeOrAtCanary())
+	s.Checks = checksOf(s.f)
+	stood := s.Memo.Watch.Stood
+	if s.BeforeOrAtCanary() {
+		s.tryCanary(stood)
+	}
+	if stood < stop.Watch {
+		s.Watching = watching{stop, stop.Watch - stood}
+	} else if stop.Manual && s.f.Record.Promoted <= s.Passed {
+		s.Promotion = unpromoted{stop}
+	}
+}
+
+// tryCanary doubts the canary for as long as more evidence is both needed and likely to come.
+func (s *State) tryCanary(stood time.Duration) {
+	f, finding := s.f, s.finding
+	switch {
+	case finding.Outcome == judge.Failing && stood >= timing.Doubt:
+		s.Verdict = finding.Reason
+	case finding.Outcome >= judge.Doubtful:
+		s.doubt = wait.If(stood < max(timing.Doubt, finding.Patience), judged{finding.Reason})
+	case finding.Outcome == judge.Unproven:
+		traffic := f.Nodes.Any(func(n *node) bool { return f.Tallies[n.Release].Recent.Requests > 0 })
+		s.doubt = wait.If(stood < timing.Trial && traffic, judged{finding.Reason})
+	}
+}
+
+// Place tells one wait of a rollout from the others. After counts the stops or the steps that came before it.
+type Place struct{ Release, Pardons, After int }
+
+// Watch times one wait. By the instant Counted, the release had been seen serving At that place for Stood.
+type Watch struct {
+	At             Place
+	Stood, Counted time.Duration
+}
+
+// after returns the watch as it is now. It counts only the time in which the release's nodes have had their chance to go wrong.
+func (last Watch) after(f *diagnose.Fleet, at Place, canary bool) Watch {
+	w := Watch{At: at, Stood: last.Stood, Counted: f.Now}
+	unwell := f.Holders.Filter(func(n *node) bool { return f.IsNew(n) && !n.IsWell() })
+	switch {
+	// What a lost canary had yet to report, such as handlers that hung, is lost with it.
+	case at != last.At, canary && unwell.Any((*node).Gone):
+		w.Stood = 0
+	// A long gap between passes is the controller's own stall, in which it watched nothing.
+	case len(unwell) == 0:
+		w.Stood += min(f.Since(last.Counted), timing.PollSlow)
+	}
+	return w
+}
+
+// Checks is the state of rollout.checks at a stop.
+type Checks struct {
+	// Waiting closes checks_pass.
+	Waiting wait.Reason
+	// Actions has the URLs asked, if that is due.
+	Actions []action.Action
+}
+
+// Silent reports whether a check gives no answer.
+func (c Checks) Silent() bool {
+	_, silent := c.Waiting.(checkSilent)
+	return silent
+}
+
+// checksOf has the URLs asked, again and again. Only answers from after the last step count, and only while they are fresh.
+func checksOf(f *diagnose.Fleet) (c Checks) {
+	if len(f.Record.Spec.Rollout.Checks) == 0 || f.Confined {
+		return c
+	}
+	last := f.Checks
+	outdated := last.Asked < f.Settled || last.Asked == 0
+	if due := outdated || f.Since(last.Answered) >= timing.Recheck; due && last.Awaited == 0 && f.Moving == 0 {
+		c.Actions = []action.Action{{Kind: action.Check}}
+	}
+	switch {
+	case last.Silence != "":
+		c.Waiting = checkSilent{last.Silence}
+	case outdated, f.Since(last.Answered) >= timing.Evidence:
+		c.Waiting = checksAwaited{}
+	}
+	return c
+}
+
+// Stops lists the stops of the rollout for its operators. Nothing is decided by it. Samples says that requests are rehearsed first.
+func (s *State) Stops(samples bool) (stops []fleet.Stop) {
+	if _, some := s.stopAfter(0); !some || !s.Open() {
+		return nil
+	}
+	state := func(passed, here bool) fleet.StopState {
+		switch {
+		case passed:
+			return fleet.StopPassed
+		case here:
+			return fleet.StopHere
+		}
+		return fleet.StopAhead
+	}
+	policy := s.f.Record.Spec.Rollout
+	if samples {
+		passed := s.Steps > 0 || s.Sampled && s.Verdict == ""
+		stops = append(stops, fleet.Stop{Name: "the rehearsal", Watch: policy.Rehearse, State: state(passed, true)})
+	}
+	for i, stage := range slices.Concat([]fleet.Stage{{Watch: policy.Watch}}, policy.Stages) {
+		stop := fleet.Stop{Name: stopName(stage), Share: float64(stage.Percent) / 100, Watch: stage.Watch, Manual: stage.Manual}
+		stop.State = state(i < s.Passed, i == s.Passed && s.StandsAtStop())
+		if i == 0 {
+			stop.Share = float64(policy.Canary)
+		}
+		stops = append(stops, stop)
+	}
+	return stops
+}
+
+func stopName(stage fleet.Stage) string {
+	if stage.Percent == 0 {
+		return "the canary"
+	}
+	return fmt.Sprintf("the stage at %d%%", stage.Percent)
+}

@@ -1,0 +1,99 @@
+package steps
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/autoscale"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/plan/rollout"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// Goal is what a fleet's steps are to bring about.
+type Goal struct {
+	Rollout *rollout.State
+	Size    Size
+	// Claimed counts the targets of the step under way that are still empty.
+	Claimed int
+	// Balance is the autoscaler's advice on load, which may be empty.
+	Balance autoscale.Move
+}
+
+// List returns the steps that the fleet needs, the most pressing first. It has none until every range is held.
+func (m Maker) List(goal Goal) (steps []Step) {
+	f, roll, size := m.Fleet, goal.Rollout, goal.Size
+	if len(f.Holders) == 0 || len(f.Unheld) > 0 {
+		return nil
+	}
+	steps = slices.Concat(m.growth(goal), m.joinings(roll), m.successions(roll))
+	switch {
+	// Safeguard: no shrinking step in a rollout.
+	case len(steps) > 0, roll.Open():
+	case len(f.Holders) > size.Nodes:
+		victim := slices.MinFunc(f.Holders, func(a, b *node) int { return cmp.Or(cmp.Compare(b.On.Holders, a.On.Holders), place.ByShare(a, b)) })
+		steps = append(steps, m.dispersal(fleet.ForShrink, victim, fmt.Sprintf("to shrink to %d nodes: %s", size.Nodes, size.Why)))
+	case f.Since(f.Disturbed) >= timing.Calm && f.Arriving+goal.Claimed+f.Moving == 0:
+		steps = m.rebalancing(goal.Balance)
+	}
+	return steps
+}
+
+// growth adds nodes, one a step.
+func (m Maker) growth(goal Goal) []Step {
+	f, roll, size := m.Fleet, goal.Rollout, goal.Size
+	missing := size.Nodes - len(f.Holders) + roll.Parted.Extra() - f.Arriving - goal.Claimed
+	if missing <= 0 || f.Unknown > 0 && f.Moving == 0 {
+		// A step under way hides that nodes are missing. A succession would take theirs meanwhile, at each step of a rollout.
+		m.Pool.KeepForGrowth(roll.Parted.Extra())
+		return nil
+	}
+	release := commonestRelease(f)
+	gives := func(n *node) bool { return n.Release == release }
+	// A rollout that is under way takes the new nodes as its own, so that no cell moves twice. But a new node has
+	// cells from many others, so not if those must be rehearsed, or would be more than a step may move.
+	if sample := f.Holders.Find(f.IsNew); sample != nil && roll.Rehearsal.Sampling == nil && roll.Allowance.Fits(1/float64(size.Nodes)) {
+		rolls := func(n *node) bool { return roll.Rolls(n) && !m.Rehearser.NeedsCells(n, sample) }
+		if f.Holders.Any(rolls) {
+			release, gives = f.Newest.Number, rolls
+		}
+	}
+	offers := m.Pool.Fill(slices.Repeat([]place.Need{{Release: release, Why: fmt.Sprintf("to grow to %d nodes: %s", size.Nodes, size.Why)}}, missing))
+	ready := slices.IndexFunc(offers, func(o place.Offer) bool { return o.Unready() == nil })
+	if ready < 0 {
+		return []Step{{Unready: offers[0].Unready()}}
+	}
+	donors := f.Holders.Filter(func(n *node) bool { return n.IsWell() && !f.Leaving(n) && n != roll.Parted.Heir && gives(n) })
+	transfers := place.Skim(donors, 1/float64(size.Nodes), offers[ready].Node)
+	if len(transfers) == 0 {
+		return []Step{{Unready: noSpareRange{}}}
+	}
+	return []Step{m.step(fleet.ForGrowth, offers[ready].Why, transfers...)}
+}
+
+func commonestRelease(f *diagnose.Fleet) int {
+	shares, commonest := map[int]float64{}, f.Holders[0].Release
+	for _, n := range f.Holders {
+		shares[n.Release] += n.Share
+		if shares[n.Release] > shares[commonest] {
+			commonest = n.Release
+		}
+	}
+	return commonest
+}
+
+// rebalancing spreads nodes over hosts and zones, and then load over nodes.
+func (m Maker) rebalancing(move autoscale.Move) []Step {
+	f := m.Fleet
+	if need, uneven := place.Spread(f); uneven {
+		return []Step{m.Succession(fleet.ForBalance, m.Pool.FillOne(need))}
+	}
+	from, to := f.Node(move.From), f.Running(move.To)
+	if from == nil || to == nil || len(from.Held(move.Ranges)) == 0 || !to.Holds() || to.Release != from.Release {
+		return nil
+	}
+	return []Step{m.step(fleet.ForBalance, move.Reason, move.Transfer)}
+}

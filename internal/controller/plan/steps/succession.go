@@ -1,0 +1,153 @@
+package steps
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/plan/rollout"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// This file has the steps that empty a node, because of its release, its host or its credentials.
+
+// successions gives each node that must go one node to take all its cells.
+func (m Maker) successions(roll *rollout.State) (steps []Step) {
+	going := m.going(roll)
+	needs := make([]place.Need, len(going))
+	var otherHosts map[*node]string
+	if m.Fleet.Newest.ReplaceHosts {
+		otherHosts = place.OtherHosts(m.Fleet, going)
+	}
+	for i, n := range going {
+		needs[i] = m.successor(n, roll, otherHosts[n])
+		needs[i].Awaited = m.Fleet.Broken(n.Release) || m.Fleet.Newest.RollbackTo != 0 && roll.Open()
+	}
+	offers := m.Pool.Fill(needs)
+	for _, o := range offers {
+		purpose, from := fleet.ForDrain, o.Source
+		if o.Release > from.Release {
+			purpose = fleet.ForRollout
+		}
+		switch {
+		case o.Node == nil && len(steps) > 0:
+		case o.Refusal != nil && from.On.Drained && len(place.Peers(m.Fleet, from.Release, from)) > 0:
+			steps = append(steps, m.dispersal(fleet.ForDrain, from, "to drain "+from.Host+", with no room for a new node"))
+		default:
+			steps = append(steps, m.Succession(purpose, o))
+		}
+	}
+	if f := m.Fleet; f.LeavesFlood && f.Since(f.Deployed) < timing.Replacement {
+		keepTogether(steps, offers)
+	}
+	return steps
+}
+
+// keepTogether has each step wait for any that is not ready. A step out of a flood is slow while other nodes go on with that,
+// so it is worth waiting as long as a node needs to start.
+func keepTogether(steps []Step, offers []place.Offer) {
+	var unready wait.Reason
+	for _, o := range offers {
+		unready = cmp.Or(unready, o.Unready())
+	}
+	for _, s := range steps {
+		unready = cmp.Or(unready, s.Unready)
+	}
+	for i := range steps {
+		steps[i].Unready = cmp.Or(steps[i].Unready, unready)
+	}
+}
+
+// going returns the holders that need a successor, in the order in which they are to go.
+func (m Maker) going(roll *rollout.State) []*node {
+	f := m.Fleet
+	var leading, broken, drained, superseded, rest []*node
+	for _, n := range f.Holders {
+		must := rollsAlone(n, roll) || n.On.Drained || f.Expiring(n)
+		switch {
+		case !must || m.seenTo(n, roll):
+		case roll.Parted.Leads(n) && roll.Allowance.StopAhead():
+			leading = append(leading, n)
+		case f.Broken(n.Release):
+			broken = append(broken, n)
+		case n.On.Drained:
+			drained = append(drained, n)
+		case n.Release != f.Record.Progress.LastCompleted():
+			superseded = append(superseded, n)
+		default:
+			rest = append(rest, n)
+		}
+	}
+	if manyAtOnce := rollout.Surge(f, len(f.Holders)) > timing.SurgeSteps; manyAtOnce {
+		acrossHosts(broken)
+		acrossHosts(rest)
+	}
+	if roll.Allowance.StopAhead() && roll.Steps == 0 { // The first cells stand until they have had enough requests, so the busiest go first.
+		slices.SortStableFunc(rest, func(a, b *node) int { return cmp.Compare(math.Round(b.Loads.Rate()), math.Round(a.Loads.Rate())) })
+	}
+	return slices.Concat(leading, broken, drained, superseded, rest)
+}
+
+// acrossHosts orders nodes so that the hosts take turns, and those with the most nodes begin. Starting a successor,
+// packing and exiting all take a host's processors, so a wide step should not do that several times over on one.
+// A node's place depends only on the nodes after it, so the order stays the same as the first ones go.
+func acrossHosts(nodes []*node) {
+	onHost, remaining := map[string]int{}, make(map[*node]int, len(nodes))
+	for _, n := range slices.Backward(nodes) {
+		onHost[n.Host]++
+		remaining[n] = onHost[n.Host]
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(remaining[b], remaining[a]), cmp.Compare(a.Host, b.Host))
+	})
+}
+
+// rollsAlone reports whether a node's cells are to go to a node of the newest release that has no others.
+func rollsAlone(n *node, roll *rollout.State) bool { return roll.Rolls(n) && !roll.Parted.Follows(n) }
+
+// seenTo reports whether a repair, the claimed step or a renumbering takes care of a node's cells.
+func (m Maker) seenTo(n *node, roll *rollout.State) bool {
+	return n.Gone() || m.Fleet.Leaving(n) || roll.Stays(n)
+}
+
+// successor uses otherHost if the rollout is to replace hosts.
+func (m Maker) successor(n *node, roll *rollout.State, otherHost string) place.Need {
+	switch newest, rolls := &m.Fleet.Newest, rollsAlone(n, roll); {
+	case rolls && newest.ReplaceHosts:
+		return place.Need{Release: newest.Number, Source: n, Prefer: otherHost, Avoid: n.Host, Why: "to succeed " + n.Name}
+	case rolls:
+		return place.Need{Release: newest.Number, Source: n, Prefer: n.Host, Why: "to succeed " + n.Name}
+	case n.On.Drained:
+		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to drain " + n.Host}
+	}
+	return place.Need{Release: n.Release, Source: n, Prefer: n.Host, Why: "the credentials of " + n.Name + " are about to lapse"}
+}
+
+// joinings has the holders of a parted node's cells hand them to its heir.
+func (m Maker) joinings(roll *rollout.State) (steps []Step) {
+	heir := roll.Parted.Heir
+	for _, n := range roll.Parted.Members {
+		if heir == nil || !roll.Rolls(n) || m.seenTo(n, roll) {
+			continue
+		}
+		need := place.Need{Release: heir.Release, Source: n, Prefer: n.Host, Why: "to rehearse the cells of " + n.Name}
+		s := m.Succession(fleet.ForRollout, place.Offer{Need: need, Node: heir})
+		if heir.On.Drained || m.Fleet.Leaving(heir) {
+			s.Unready = heirLeaving{heir.Name}
+		}
+		// The app's code is rehearsed only where a crash harms nobody: on a node that holds nothing.
+		if sampling := roll.Rehearsal.Sampling; sampling != nil || !m.Rehearser.MayCheck(n, heir) {
+			empty := m.Succession(fleet.ForRollout, m.Pool.FillOne(need))
+			s.Successor, s.Unready, s.Transfers = empty.Successor, empty.Unready, empty.Transfers
+			s.Unrehearsed = cmp.Or(s.Unrehearsed, sampling)
+		}
+		steps = append(steps, s)
+	}
+	if len(steps) > 0 || roll.Parted.Missing {
+		m.Pool.CountExtra()
+	}
+	return steps
+}

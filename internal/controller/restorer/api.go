@@ -1,0 +1,270 @@
+package restorer
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/letters"
+)
+
+// This file has what operators ask of a Restorer.
+
+// Query asks for a restore.
+type Query struct {
+	// Request has neither Cell nor Selection. Those follow from Names, which limit the restore, and from Single, which makes it that of one cell.
+	Request fleet.RestoreRequest
+	Names   []string
+	Single  bool
+}
+
+func digest(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:16])
+}
+
+// request returns the query's, with the cells that it is limited to.
+func (q Query) request() (fleet.RestoreRequest, selection) {
+	request, cells := q.Request, selectNames(q.Names)
+	request.Cell, request.Selection = nil, ""
+	switch {
+	case q.Single:
+		request.Cell = &cells[0].id
+	case len(cells) > 0:
+		var all []byte
+		for _, c := range cells {
+			all = append(all, c.id.Check[:]...)
+		}
+		request.Selection = digest(all)
+	}
+	return request, cells
+}
+
+// Preview is what a restore would do if it began now.
+type Preview struct {
+	// Request has been resolved.
+	Request fleet.RestoreRequest
+	Plan    restore.Plan
+	Letters []letters.Break
+	// After is the ID of the fleet's latest restore. Same is an earlier restore that was asked to do the same, if one stands.
+	After int
+	Same  fleet.Restore
+	// Waits says that the restore would first wait for a rollout, in which its plan may grow.
+	Waits bool
+}
+
+// Preview changes nothing. To find the letters, nodes must open each cell of the plan.
+func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Preview, _ error) {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	all, err := s.all(ctx)
+	if err != nil {
+		return p, err
+	}
+	f, _ := s.Fleet.Record()
+	request, cells := q.request()
+	if p.Request, err = all.Resolve(f, request, s.Now()); err != nil {
+		return p, err
+	}
+	if one := p.Request.Cell; one != nil && len(cells) == 0 {
+		cells = selection{{id: *one}}
+	}
+	p.After = all.OfFleet().Number
+	p.Same, _ = all.Same(p.Request)
+	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
+	p.Plan, err = survey(ctx, s.each(func(string) {}), all.Question(p.Request), cells, p.Request.SkipLaterWrites)
+	if err == nil && withLetters {
+		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
+	}
+	return p, err
+}
+
+// belowFloor reports whether some cells may be on a release before the floor.
+func (s *Restorer) belowFloor(floor int) bool {
+	nodes := s.Fleet.Nodes()
+	return floor != 0 && restore.Unserved(nodes.holders(), nodes.Stranded, restore.Everywhere, floor) != ""
+}
+
+// Order begins a restore.
+type Order struct {
+	Query
+	// Key makes it take effect once. After and Shown are from its Preview.
+	Key   string
+	After int
+	Shown cellops.Reach
+}
+
+// key binds the order's to what was asked, since one key may serve all the commands of a job.
+// A time that was given as a distance counts as that distance, which is the same in each attempt.
+func (o Order) key() string {
+	q, _ := o.request()
+	at := q.Scope.At.Unix()
+	if q.Ago != 0 {
+		at = 0
+	}
+	// It cannot fail for these types.
+	asked, _ := json.Marshal([]any{o.Key, q.Undo, q.Scope.BeforeRelease, q.Scope.Through, at, q.Ago, q.Cell, q.Selection, q.SkipLaterWrites, q.IncludeMigrated, q.IncludeDeleted, q.Again})
+	return digest(asked)
+}
+
+// WithKey returns the restore that an earlier attempt at an order has begun, if one has.
+func (s *Restorer) WithKey(ctx context.Context, o Order) (fleet.Restore, bool, error) {
+	all, err := s.all(ctx)
+	r, found := all.WithKey(o.key(), s.Now())
+	return r, found, err
+}
+
+// CheckControllers refuses new work that holds timers and mail while a controller could lead that would neither finish it nor end the hold.
+func (s *Restorer) CheckControllers(ctx context.Context) error {
+	outdated := s.Fleet.OutdatedControllers(ctx)
+	if len(outdated) == 0 {
+		return nil
+	}
+	return fleet.ConflictError(fmt.Sprintf("controller %s runs an earlier version of Sluice, and could not carry a restore on if it became the leader: "+
+		"upgrade it or stop it first. If it is gone for good, run `sluice cluster forget %[1]s`", outdated[0]))
+}
+
+// Begin returns the ID of a restore that is in the store. If the same one has just been begun, or is under way, it returns that.
+func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	request, cells := o.request()
+	wholeFleet, outdated := false, s.CheckControllers(ctx)
+	_, err := s.update(ctx, func(all fleet.Restores) (fleet.Restores, error) {
+		f, _ := s.Fleet.Record()
+		resolved, err := all.Resolve(f, request, s.Now())
+		if err != nil {
+			return all, err
+		}
+		r := restore.New(f, resolved, o.key(), o.Shown, s.Now())
+		wholeFleet = r.Cell == nil
+		joined, joins, err := all.Admit(f, r, o.After, s.Now())
+		if joins || err != nil {
+			id = joined.Number
+			return all, err
+		}
+		if outdated != nil {
+			return all, outdated
+		}
+		r.Number = all.NextID(f)
+		if _, behind := all.Ahead(r.Number); !behind && !s.belowFloor(r.Floor) {
+			r = restore.AfterWaiting(r, s.Now())
+		}
+		if r.Selection != "" {
+			r.Selected, err = saveList(ctx, s.Store, r.Number, cells.ids())
+		}
+		id = r.Number
+		return all.Add(r), err
+	})
+	if err == nil && wholeFleet {
+		err = s.Fleet.Amend(ctx, fleet.Fleet.ForRestore)
+	}
+	return id, err
+}
+
+// Lend lets the restore of a single cell use its name, until the function that it returns is called. That spares reading the history of its whole range.
+func (s *Restorer) Lend(name string) (takeBack func()) {
+	id := cellops.IDOf(name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.names[id] = name
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.names, id)
+	}
+}
+
+// nameOf returns nothing unless the name has been lent.
+func (s *Restorer) nameOf(id cellops.CellID) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.names[id]
+}
+
+// Await describes a restore once ready holds for it, or else as it is when ctx ends.
+func (s *Restorer) Await(ctx context.Context, id int, ready func(fleet.Restore) bool) (fleet.RestoreStatus, error) {
+	all, err := s.await(ctx, func(all fleet.Restores) bool {
+		r, found := all.Get(id)
+		return !found || ready(r)
+	})
+	if _, found := all.Get(id); err != nil && (!found || s.ctx.Err() != nil) {
+		return fleet.RestoreStatus{}, err
+	}
+	f, _ := s.Fleet.Record()
+	r, err := all.Known(f, id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.status(r), err
+}
+
+// Cancel has a restore take no more cells. It reports whether the restore could still be cancelled, or had been.
+func (s *Restorer) Cancel(ctx context.Context, id int, force bool) (cancelled bool, _ error) {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	_, err := s.update(ctx, func(all fleet.Restores) (fleet.Restores, error) {
+		f, _ := s.Fleet.Record()
+		r, err := all.Known(f, id)
+		r = r.Cancel(force)
+		cancelled = r.Cancelled
+		return all.With(r), err
+	})
+	return cancelled, err
+}
+
+// List describes the restores that are remembered, the newest first.
+func (s *Restorer) List(ctx context.Context) ([]fleet.RestoreStatus, error) {
+	all, err := s.all(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := make([]fleet.RestoreStatus, 0, len(all.List))
+	for _, r := range slices.Backward(all.List) {
+		list = append(list, s.status(r))
+	}
+	return list, err
+}
+
+// Report is what a restore has done.
+type Report struct {
+	Status  fleet.RestoreStatus
+	Rows    []restore.Row
+	Letters []letters.Break
+}
+
+// Report reads a restore's saved lists, and asks nodes for the names. Cells that have been purged are left out.
+func (s *Restorer) Report(ctx context.Context, id int) (report Report, err error) {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	if report.Status, err = s.Await(ctx, id, func(fleet.Restore) bool { return true }); err != nil {
+		return report, err
+	}
+	r := report.Status.Restore
+	entries, err := loadList[restore.Entry](ctx, s.Store, id, r.Plan)
+	if err != nil {
+		return report, err
+	}
+	if report.Letters, err = loadList[letters.Break](ctx, s.Store, id, r.Letters); err != nil {
+		return report, err
+	}
+	var ids []cellops.CellID
+	for _, e := range entries {
+		ids = append(ids, e.Cell)
+	}
+	for _, b := range report.Letters {
+		ids = append(ids, b.From, b.To)
+	}
+	all, _, _, _ := s.look()
+	named, err := nameCells(ctx, s.each(func(string) {}), r, all.Question(r.RestoreRequest).Start(), ids)
+	if err != nil {
+		return report, err
+	}
+	report.Rows = restore.Outcomes(entries, report.Letters, named)
+	return report, nil
+}

@@ -1,0 +1,170 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// This file tries a rollback whose target lacks migrations, in two ways. The SQL that the target has run is compiled for the
+// newer schema, which covers its writes without running its code. Then it answers a sample of requests on copies of cells.
+
+// TryRollback takes timing.RollbackTrial at most, once the leader has heard from the nodes and any other trial has ended.
+func (c *Controller) TryRollback(ctx context.Context, name string, plan fleet.RollbackPlan) (fleet.RollbackTrial, error) {
+	r, err := c.runner(name)
+	if err != nil {
+		return fleet.RollbackTrial{}, err
+	}
+	return r.tryRollback(ctx, plan)
+}
+
+func (r *runner) tryRollback(ctx context.Context, plan fleet.RollbackPlan) (trial fleet.RollbackTrial, _ error) {
+	if r.policy.Confined {
+		trial.Skipped = []string{"a preview is not tried"}
+		return trial, nil
+	}
+	if err := r.await(ctx, func() bool { return r.known.Surveyed }); err != nil {
+		return trial, err
+	}
+	select {
+	case r.trying <- struct{}{}:
+		defer func() { <-r.trying }()
+	case <-ctx.Done():
+		return trial, context.Cause(ctx)
+	}
+	limited, cancel := r.term.timeout(ctx, timing.RollbackTrial)
+	defer cancel()
+	r.tryStatements(limited, plan.Release(), &trial)
+	if trial.Failure == "" {
+		r.tryRequests(limited, plan.Release(), &trial)
+	}
+	if r.ctx.Err() != nil {
+		return trial, fleet.ErrNotLeader
+	}
+	return trial, context.Cause(ctx)
+}
+
+// newestSchema returns the node with the most migrations among those that answer, are wanted and have more than
+// the release, or nil. Of several it takes the busiest. The caller has the lock.
+func (r *runner) newestSchema(release fleet.Release, wanted func(*diagnose.Node) bool) *diagnose.Node {
+	migrations, had := func(n *diagnose.Node) int { return len(n.Report.Migrations.Scripts) }, r.known.Record.MigrationsOf(release)
+	able := slices.DeleteFunc(slices.Clone(r.diagnosis.Nodes), func(n *diagnose.Node) bool {
+		return !n.Answers || n.Gone() || n.Retiring != 0 || n.OnDryRun() || migrations(n) <= had || !wanted(n)
+	})
+	if len(able) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(able, func(a, b *diagnose.Node) int {
+		return cmp.Or(cmp.Compare(migrations(a), migrations(b)), cmp.Compare(a.Usage.Rate(), b.Usage.Rate()), cmp.Compare(a.Share, b.Share))
+	})
+}
+
+// tryStatements adds to a trial whether the release's SQL fits the newer schema.
+func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial *fleet.RollbackTrial) {
+	// Without the saved statements the node assumes that the release uses more, so an error can only make the trial stricter.
+	reading, cancel := r.term.timeout(ctx, timing.RollbackTrial/2)
+	_, statements, _ := r.allStatements(reading)
+	cancel()
+	order := control.FitOrder{Statements: statements[release.CodeID()]}
+	var fitter control.Fitter
+	r.note(func() {
+		order.Migrations = r.known.Record.MigrationsOf(release)
+		if n := r.newestSchema(release, func(n *diagnose.Node) bool { return n.Report.Protocol >= control.FitProtocol }); n != nil {
+			fitter, _ = r.link(n.Node).Node.(control.Fitter)
+		}
+	})
+	if fitter == nil {
+		trial.Skipped = append(trial.Skipped, "its SQL was not checked: no node that runs has those migrations and is built with this version of Sluice")
+		return
+	}
+	fit, err := fitter.Fit(ctx, order)
+	if err != nil {
+		trial.Skipped = append(trial.Skipped, fmt.Sprintf("its SQL was not checked: %.300v", err))
+		return
+	}
+	trial.Statements = fit.Tried
+	switch {
+	case len(fit.Misfits) > 0:
+		r.note(func() { trial.Failure = describeMisfits(fit.Misfits, r.known.Mask) })
+	case len(fit.Gone) > 0:
+		gone := evidence.Printable(strings.Join(fit.Gone, ", "), control.MaxCauseBytes)
+		trial.Skipped = append(trial.Skipped, "SQL that it never ran was not checked, and would fail if it uses what is gone: "+gone)
+	}
+}
+
+func describeMisfits(misfits []control.Misfit, mask func(string) string) string {
+	first, how := misfits[0], "it runs"
+	if first.Assumed {
+		how = "too little is known of its use of that table, and it may run"
+	}
+	shown := func(text string) string { return evidence.Printable(mask(text), control.MaxCauseBytes) }
+	text := fmt.Sprintf("%s; %s `%s`", shown(first.Cause), how, shown(first.Statement))
+	if len(misfits) > 1 {
+		text += fmt.Sprintf(", and %d more that fail", len(misfits)-1)
+	}
+	return text
+}
+
+// tryRequests adds to a trial how the release answers the requests of one node. It is a dry run, which the planner carries out.
+func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *fleet.RollbackTrial) {
+	id := observe.DryRunID(r.term.version())
+	release.Forced = true
+	var holder *diagnose.Node
+	r.learn(func() {
+		holder = r.newestSchema(release, (*diagnose.Node).Serving)
+		if holder != nil {
+			r.known.TryRollback(id, release, observe.RollbackTrial{Holder: holder.Name})
+		}
+	})
+	if holder == nil {
+		trial.Skipped = append(trial.Skipped, "no request was tried: no node serves cells with those migrations")
+		return
+	}
+	var result fleet.DryRun
+	for !result.Done && r.ctx.Err() == nil && r.term.sleep(ctx, timing.PollHurried, nil) {
+		r.note(func() {
+			if last := r.decision.Memo.DryRun; last.ID == id {
+				result = last.Result
+			}
+		})
+	}
+	r.learn(func() { r.known.DryRun.Told = r.known.DryRun.Told || r.known.DryRun.ID == id })
+	trial.Failure = result.Verdict
+	for _, route := range result.Routes {
+		trial.Requests += route.Tried
+	}
+	if !result.Done && trial.Requests == 0 {
+		trial.Skipped = append(trial.Skipped, "no request was tried in time: "+result.Reason)
+	}
+}
+
+// rollBack undoes a bad release whose deploy asked for that, by the same rules as for an operator. If they refuse, the verdict says so.
+func (r *runner) rollBack(ctx context.Context, a action.Action) error {
+	tried, refusal := r.term.record(r.name).Value.PlanRollback(fleet.RollbackWish{})
+	if refusal == nil && tried.MissingMigrations > 0 {
+		trial, err := r.tryRollback(ctx, tried)
+		if err != nil {
+			return err
+		}
+		refusal = trial.Refusal(r.name, tried)
+	}
+	return r.amend(ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
+		switch {
+		case f.Newest().Number != a.Release || f.Progress.Verdict(a.Release) == "" || !f.Newest().RollbackOnFailure:
+			return f, nil
+		case refusal != nil:
+			return r.events.redacted(f.WithholdRollback(refusal)), nil
+		}
+		return f.Rollback(0, r.term.config.Now())
+	})
+}

@@ -1,0 +1,275 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// overduePause is long enough for the compactor to find a range's turn free.
+const overduePause = 2 * tick
+
+// largeCommit is a commit that skips the log, where all later ones and the heartbeat would wait behind it.
+// It is uploaded as a pack of its own, and its commit point is the swap that adds that pack to the lease.
+//
+// Only the swap needs the range's turn. So the range is checkpointed, and takes other large commits, during the
+// upload. It may also move or split, which ends the upload with no effect. journal/large-commits.md has the reasons.
+type largeCommit struct {
+	*txn
+	single pack.Single
+	// leading has the small commits that are saved with it or not at all: a restore's preface, and the emptying of a cell.
+	leading []patch.Delta
+}
+
+// IsLarge reports whether a change is too large for the log.
+func (t Tuning) IsLarge(change *engine.Change) bool {
+	return change.File != nil || t.LoggedBytes > 0 && weight(change.Patch) > t.LoggedBytes
+}
+
+// commitLarge returns once the commit is saved or has failed. The transaction's context does
+// not end it: a handler that has kept to its time must not fail because its commit is slow to upload.
+func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
+	b, h := t.books, t.holding
+	bytes := weight(change.Patch)
+	if !b.large.add(bytes, b.TailBytes/2) {
+		return nil, engine.ErrOverloaded
+	}
+	defer b.large.remove(bytes)
+	c, err := t.beginLarge(change)
+	if err != nil {
+		return nil, err
+	}
+	added, err := c.upload()
+	if err == nil {
+		err = c.takeTurn()
+	}
+	if err != nil {
+		return nil, c.abandon(err)
+	}
+	defer h.endLongTurn()
+	if err := b.checkQuota(c.single.Size - t.info.Bytes); err != nil { // Other cells have grown meanwhile.
+		return nil, c.abandon(err)
+	}
+	if err := c.swap(added); err != nil {
+		return unknown{err}, nil
+	}
+	return proof{journal: b.journal, committedAt: b.clock.Wary()}, nil
+}
+
+// beginLarge numbers and stamps the commit, and keeps others from its cell until swap or abandon.
+func (t *txn) beginLarge(change *engine.Change) (*largeCommit, error) {
+	c := &largeCommit{txn: t}
+	if change.File != nil {
+		whole := *change
+		whole.Patch, whole.Afresh = patch.Patch{Size: change.File.Size()}, false
+		c.single.File, change = change.File, &whole
+	}
+	if err := t.lock(); err != nil {
+		return nil, err
+	}
+	h := t.holding
+	defer h.mu.Unlock()
+	commits, err := t.books.appendCommits(nil, h, t.cell, change, t.release)
+	if err != nil {
+		return nil, err
+	}
+	last := len(commits) - 1
+	c.leading, c.single.Delta = commits[:last], commits[last]
+	h.uploads.begin(t.info.Name)
+	return c, nil
+}
+
+// upload saves the pack, and leaves a copy on the shelf if it can.
+func (c *largeCommit) upload() (pack.Layer, error) {
+	library := c.books.library
+	ctx, giveUp := context.WithCancelCause(c.holding.tenure)
+	defer giveUp(nil)
+	added, err := c.write(ctx)
+	if err != nil {
+		return added, err
+	}
+	if added.Pack.Size > bucket.MaxObjectBytes {
+		return added, fmt.Errorf("%w: the commit is larger than an object may be", engine.ErrFull)
+	}
+	library.shelf.Keep([]lease.Pack{added.Pack}, offerStands)
+	copied := func(p lease.Pack, b pack.Block) ([]byte, error) {
+		return library.readCopy(p, b.Offset, int64(b.Length), b.Verify)
+	}
+	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, copied), giveUp})
+	if errors.Is(err, bucket.ErrRefused) {
+		c.books.Log.Warn("the store refuses a large commit", "range", c.holding.span, "error", err)
+		err = engine.ErrOverloaded // The client may try again, as it would if its write had waited in the log.
+	}
+	return added, err
+}
+
+// write learns the pack's size and sum, and names it.
+func (c *largeCommit) write(ctx context.Context) (added pack.Layer, err error) {
+	h, local := c.holding, c.books.library.shelf
+	fill := func(w io.Writer) (_ lease.Pack, err error) {
+		if added, err = c.single.Write(untilDone{w, ctx}, h.lease()); err == nil {
+			added.Pack = h.nameUpload(c.info.Name, added.Pack)
+		}
+		return added.Pack, err
+	}
+	size := c.single.Size
+	if c.single.File == nil {
+		size = c.single.Bytes()
+	}
+	if local.CouldHold(size) && local.Write(fill) == nil {
+		return added, nil
+	}
+	_, err = fill(io.Discard)
+	return added, err
+}
+
+// takeTurn gets the range's long turn, once the cell's earlier commits are saved. A compaction gives way to it, unless
+// that is overdue: each large commit adds a pack, so a stream of them must slow down for as long as their merges take.
+func (c *largeCommit) takeTurn() error {
+	b, h := c.books, c.holding
+	h.mu.Lock()
+	savedBy, overdue := c.cell.savedBy, pack.Overdue(h.record.Value, h.liveBytes)
+	h.mu.Unlock()
+	// Safeguard: a large commit waits for its cell's earlier ones.
+	if err := b.journal.Saved(h.tenure, savedBy); err != nil {
+		return err
+	}
+	take := h.takeTurn
+	// Safeguard: large commits wait for an overdue compaction.
+	if overdue {
+		_ = clock.Sleep(h.tenure, b.clock, overduePause) // The wait for the turn sees the end too.
+		take = h.awaitTurn
+	}
+	if !h.takeLongTurn(take) {
+		return context.Cause(h.tenure)
+	}
+	return nil
+}
+
+// swap adds the pack to the lease. The log is applied after all packs, so if the cell has commits there, the same swap
+// checkpoints the range. So it does if a checkpoint is due, since a stream of large commits leaves the turn to no other.
+// It also does if the range has shrunk, or else each large commit would call for a merge that frees nothing.
+// The caller has the turn. After an error the engine has stopped, and the swap may yet land.
+func (c *largeCommit) swap(added pack.Layer) error {
+	b, h := c.books, c.holding
+	firstUnsaved, _ := b.journal.Progress()
+	h.mu.Lock()
+	current, logged, saved := h.record, len(c.cell.tail) > 0, below(h.tail, firstUnsaved)
+	// Safeguard: a large commit makes the checkpoint that it has kept out.
+	// Safeguard: packing a deletion before the merge that it calls for.
+	due := len(saved) > 0 && (h.checkpointDue || pack.Shrunk(current.Value, h.liveBytes))
+	h.mu.Unlock()
+	next, layers := current.Value, []pack.Layer{added}
+	// Safeguard: packing a cell's commits before a large one.
+	if logged || due || len(c.leading) > 0 {
+		// Safeguard: a restore's preface.
+		earlier, err := b.savePack(current, append(deltasOf(saved), c.leading...))
+		if err != nil {
+			return err
+		}
+		next, layers = next.Checkpoint(earlier.Pack, firstUnsaved), []pack.Layer{earlier, added}
+	} else {
+		saved = nil
+	}
+	// Safeguard: a large commit that leaves other cells' commits in the log.
+	current, err := h.amend(b.life, current, next.Checkpoint(added.Pack, next.LogFrom))
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	b.packed(h, saved, current, layers...)
+	h.uploads.end(c.info.Name)
+	h.rest.floodUntil = b.clock.Now() + floodLasts
+	b.storedBytes.Add(h.advance(c.cell, c.single.Delta))
+	// Safeguard: dropping the cached blocks that a large commit changes.
+	b.cache.dropChanged(c.cell, c.single.Patch)
+	return nil
+}
+
+// abandon ends a commit whose swap has not been sent, and returns the error for its transaction.
+func (c *largeCommit) abandon(cause error) error {
+	h := c.holding
+	h.mu.Lock()
+	unwanted := h.uploads.abandon(c.info.Name)
+	h.mu.Unlock()
+	c.books.library.shelf.Drop(unwanted)
+	if h.tenure.Err() != nil {
+		return c.books.table.movedError()
+	}
+	return cause
+}
+
+// largeCommits bounds the memory of those that are under way.
+type largeCommits struct {
+	// bytes is the sum of weights.
+	bytes atomic.Int64
+
+	mu      sync.Mutex
+	weights []int64
+}
+
+// add reports whether there is room for one more. The largest takes none, so
+// a commit of any size can be made, and leaves as much room for others as they had.
+func (l *largeCommits) add(weight, room int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	with := append(l.weights, weight)
+	if l.bytes.Load()+weight-slices.Max(with) > room {
+		return false
+	}
+	l.weights = with
+	l.bytes.Add(weight)
+	return true
+}
+
+func (l *largeCommits) remove(weight int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(l.weights, weight)
+	l.weights = slices.Delete(l.weights, i, i+1)
+	l.bytes.Add(-weight)
+}
+
+type untilDone struct {
+	io.Writer
+	ctx context.Context
+}
+
+func (u untilDone) Write(p []byte) (int, error) {
+	if err := context.Cause(u.ctx); err != nil {
+		return 0, err
+	}
+	return u.Writer.Write(p)
+}
+
+// orGiveUp ends an upload whose source has failed, which would otherwise be retried for ever.
+type orGiveUp struct {
+	io.ReaderAt
+	giveUp context.CancelCauseFunc
+}
+
+func (o orGiveUp) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := o.ReaderAt.ReadAt(p, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		o.giveUp(err)
+	}
+	return n, err
+}
+
+// unknown is the proof of a commit that may or may not have taken effect.
+type unknown struct{ err error }
+
+func (u unknown) Wait(context.Context) error       { return u.err }
+func (u unknown) WaitForApp(context.Context) error { return u.err }

@@ -1,0 +1,65 @@
+package pack
+
+import (
+	"fmt"
+	"io"
+
+	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// Single is a commit that has a pack to itself. The pack is made a block at a time, so it is never whole in memory.
+type Single struct {
+	patch.Delta
+	// File, if set, is all that the cell has afterwards, and may be larger than memory.
+	// Delta then keeps nothing, has the size of File, and has no extents.
+	File io.ReaderAt
+}
+
+// Write writes the pack, for the revision that follows after. The bytes do not depend on that revision.
+func (s Single) Write(to io.Writer, after lease.Record) (Layer, error) {
+	w := writer{to: to, fresh: true, since: s.At}
+	w.beginCell(Entry{Delta: s.Delta, Hash: keyspace.HashOf(s.Cell), Commits: 1})
+	for number := range Blocks(s.Size) {
+		data, err := s.block(number)
+		if err == nil && data != nil {
+			err = w.addBlock(number, data)
+		}
+		if err != nil {
+			return Layer{}, err
+		}
+	}
+	p, index, err := w.finish(after)
+	return Layer{p, index}, err
+}
+
+// Remake is the package's Remake for a layer that Write returned. It encodes only the blocks that copied fails to fetch.
+// But it reads all of a File again, so that whoever owns that can end an upload by closing it.
+func (s Single) Remake(written Layer, copied Fetch) io.ReaderAt {
+	return remake(written, func(_ string, b Block) ([]byte, error) {
+		if s.File == nil {
+			if data, err := copied(written.Pack, b); err == nil {
+				return data, nil
+			}
+		}
+		return s.block(b.Number)
+	})
+}
+
+// block returns one window encoded, or nil if the commit writes nothing there.
+func (s Single) block(number int64) ([]byte, error) {
+	from, to := number*BlockSize, min((number+1)*BlockSize, s.Size)
+	extents := patch.Clip(s.Extents, from, to)
+	if s.File != nil {
+		data := make([]byte, to-from)
+		if n, err := s.File.ReadAt(data, from); n < len(data) {
+			return nil, fmt.Errorf("the cell's file could not be read: %v", err) //nolint:errorlint // io.EOF would pass for the end of the pack.
+		}
+		extents = []patch.Extent{{Offset: from, Data: data}}
+	}
+	if len(extents) == 0 {
+		return nil, nil
+	}
+	return encodeBlock(extents), nil
+}

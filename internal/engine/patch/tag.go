@@ -1,0 +1,91 @@
+package patch
+
+import (
+	"fmt"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// Tag is a commit's origin as it is stored. From the lowest bit on, it has the maker, the impact, whether
+// mail moved, and the ID of a restore. The zero Tag is the unknown origin.
+//
+// How many commits a restore undoes does not fit beside those. So the restore's commit follows a preface: a commit
+// that changes nothing, and whose tag has that count in place of all but the maker. A count
+// that is too large for it has its high bits in one more such commit, which comes first.
+type Tag uint32
+
+const (
+	makerBits   = 3
+	impactShift = makerBits
+	mailBit     = Tag(1) << 5
+	idShift     = 6
+	countBits   = 32 - makerBits
+
+	// These take the place of the maker in a preface.
+	lowCount  Tag = 6
+	highCount Tag = 7
+)
+
+// TagsOf returns the tags of a commit's preface, which only a restore has, and of the commit itself.
+func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
+	if o.Maker > cellops.ByRestore || o.Impact > cellops.Replaced || o.Restore < 0 || o.Restore > cellops.MaxRestoreID || o.Undoes >= 1<<(2*countBits) {
+		return nil, 0, fmt.Errorf("the origin %+v cannot be stored", o)
+	}
+	own = Tag(o.Maker) | Tag(o.Impact)<<impactShift | Tag(o.Restore)<<idShift
+	if o.MovedMail {
+		own |= mailBit
+	}
+	if o.Maker != cellops.ByRestore {
+		return nil, own, nil
+	}
+	if high := o.Undoes >> countBits; high > 0 {
+		preface = append(preface, highCount|Tag(high)<<makerBits)
+	}
+	return append(preface, lowCount|Tag(o.Undoes)<<makerBits), own, nil
+}
+
+// OriginOf undoes TagsOf. A preface that no restore follows, because that failed, is upkeep.
+func OriginOf(preface []Tag, own Tag) cellops.Origin {
+	if own.IsPreface() {
+		return cellops.Origin{Maker: cellops.ByUpkeep}
+	}
+	o := cellops.Origin{Maker: own.maker(), Impact: own.impact(), MovedMail: own&mailBit != 0, Restore: int(own >> idShift)}
+	for _, t := range preface {
+		o.Undoes = o.Undoes<<countBits | uint64(t>>makerBits)
+	}
+	return o
+}
+
+// PrefaceOf returns the end of before, the tags of the commits that precede own, that is its preface.
+func PrefaceOf(before []Tag, own Tag) []Tag {
+	n := len(before)
+	switch {
+	case own.maker() != cellops.ByRestore || n == 0 || before[n-1].kind() != lowCount:
+		return nil
+	case n > 1 && before[n-2].kind() == highCount:
+		return before[n-2:]
+	}
+	return before[n-1:]
+}
+
+// IsPreface reports whether the tag is part of a restore's preface.
+func (t Tag) IsPreface() bool { return t.kind() >= lowCount }
+
+func (t Tag) kind() Tag              { return t & (1<<makerBits - 1) }
+func (t Tag) maker() cellops.Maker   { return cellops.Maker(t.kind()) }
+func (t Tag) impact() cellops.Impact { return cellops.Impact(t >> impactShift & 3) }
+
+// Join returns the tag of a step with one more commit, unless a restore may need the state between the two.
+//
+// Upkeep joins the app's write or the migration before it. Otherwise a cell whose writes alternate
+// with upkeep, as they do in one that sends mail, would have a step for each commit and not for each second.
+func (t Tag) Join(next Tag) (joined Tag, ok bool) {
+	switch t.maker() {
+	case cellops.ByUnknown, cellops.ByUpkeep:
+		ok = next.maker() == t.maker()
+	case cellops.ByApp, cellops.ByMigration:
+		// Safeguard: a step ends where the origin changes.
+		ok = t.impact() != cellops.Replaced && (next.maker() == cellops.ByUpkeep || next&^mailBit == t&^mailBit)
+	}
+	return t | next&mailBit, ok
+}

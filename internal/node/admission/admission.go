@@ -1,0 +1,130 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/sockets"
+	"sluice.dev/sluice/internal/node/tasks"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// Server is a node's link.Backend.
+type Server struct {
+	Kernel  *kernel.Live
+	Hubs    *sockets.Hubs
+	Sockets *sockets.Server
+	Mail    *mail.Service
+	Tasks   *tasks.Runner
+	Sampler kernel.Sampler
+
+	Counts Counts
+}
+
+// Counts says what has become of the attempts that have come.
+type Counts struct {
+	Outcomes [link.Unknown + 1]atomic.Uint64
+	// Rejected counts the requests that App.Admit rejected or failed on, and Shed the attempts for which the node had no capacity.
+	Rejected, Shed atomic.Uint64
+	// UsersRefused counts the requests of users for which the node or the store had no capacity.
+	UsersRefused atomic.Uint64
+}
+
+// Do runs one attempt of a request.
+func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
+	k := s.Kernel
+	if r.Node != k.Name {
+		return &link.Response{Outcome: link.Moved}
+	}
+	if err := keyspace.CheckName(r.Cell); err != nil {
+		return reply.Own(k.Stamp(), http.StatusBadRequest, err.Error()).Response(r)
+	}
+	if r.Socket.Op == link.SocketReceive {
+		return s.Sockets.Receive(ctx, r.Cell, r.Socket)
+	}
+	if r.Delivery == link.TaskNews {
+		answered := s.Tasks.Hear(r)
+		defer answered()
+	}
+	if r.Held {
+		k.Scheduler.Gate.CatchUp()
+	}
+	if r.Delivery == 0 {
+		k.Stats.Visit()
+	}
+	response, err := s.Serve(ctx, r)
+	if err != nil {
+		response = kernel.OutcomeOf(err)
+	}
+	if errors.Is(err, sched.ErrOverloaded) {
+		s.Counts.Shed.Add(1)
+	}
+	if r.Delivery == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
+		s.Counts.UsersRefused.Add(1)
+	}
+	s.Counts.Outcomes[response.Outcome].Add(1)
+	return response
+}
+
+// Serve is Do without its checks and counts, for what comes from the node itself. Its errors are those of kernel.Transact.
+func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
+	k := s.Kernel
+	if int64(len(r.Body)) > k.Limits.BodyBytes && r.Delivery == 0 {
+		return reply.Own(k.Stamp(), http.StatusRequestEntityTooLarge, reply.OverLimit("request", k.Limits.BodyBytes).Error()).ResponseUnseen(r), nil
+	}
+	class, arrived := sched.Request, time.Now()
+	if r.Delivery == link.Mail {
+		class = sched.Due
+	}
+	held, err := k.Scheduler.Arrive(class, arrived, int64(len(r.Body))) // Nothing before this may allocate.
+	if err != nil {
+		return nil, err
+	}
+	defer held.Release()
+	var work kernel.Job[reply.Answer]
+	switch {
+	case r.Delivery == link.TaskNews:
+		return s.Tasks.Receive(ctx, r)
+	case r.Delivery != 0:
+		return s.Mail.Receive(ctx, r)
+	case r.Socket.Op == link.SocketSend:
+		return s.Sockets.TakeMessages(ctx, r, arrived)
+	case r.Socket.Op == link.SocketConfirm:
+		work = s.Hubs.ConfirmJob(r)
+	case r.Socket.Op == link.SocketClose:
+		work = sockets.CloseJob(r.Socket.ID)
+	default:
+		q := request.NewAttempt(k.Program, r, held)
+		rejection, err := q.Admit(ctx, k, arrived)
+		if err != nil {
+			return nil, err
+		}
+		if rejection != nil {
+			s.Counts.Rejected.Add(1)
+			return rejection, nil
+		}
+		work = q.Job()
+	}
+	work.Arrived, work.Expires, work.Bytes = arrived, r.Expires, int64(len(r.Body))
+	work.Observer = s.Sampler.ObserverOf(r)
+	a, proof, err := kernel.Commit(ctx, k, sched.Request, r.Cell, work)
+	if err != nil {
+		return nil, err
+	}
+	// The wait for the store is outside the cell's queue, so only the link's fair pools may pay for it.
+	held.Shrink(r.Charged(len(a.Body)))
+	if err := kernel.ProveForApp(ctx, proof); err != nil {
+		return nil, err
+	}
+	return a.Response(r), nil
+}

@@ -1,0 +1,245 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"sluice.dev/sluice/internal/base/backoff"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/hold"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/redact"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/snapshot"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+const (
+	// maxImageRead is the largest cell that is read from its image. Compaction may take the packs of a larger one meanwhile.
+	maxImageRead = 8 << 20
+	// parallelWrites is how many cells of a backup a node takes in at once, from all streams. A request waits behind no more than these.
+	parallelWrites = 32
+	// busyPatience is how long one of them waits for a node that is overloaded.
+	busyPatience = time.Minute
+	// printPrefix sets apart the prints of files that keep their mail, so that no backup takes over a copy which lacks it.
+	printPrefix = "with mail"
+)
+
+var afterBusy = backoff.Policy{First: 20 * time.Millisecond, Most: time.Second}
+
+// Server carries out a node's part in its fleet's backups, and in putting them back.
+type Server struct {
+	kernel     *kernel.Live
+	copier     *snapshot.Copier
+	overwriter *overwrite.Writer
+	holds      *hold.Holds
+	surveyor   mailSurveyor
+	writes     *semaphore.Weighted
+}
+
+// NewServer returns one that has no order.
+func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, holds *hold.Holds) *Server {
+	return &Server{kernel: k, copier: copier, overwriter: overwriter, holds: holds, writes: semaphore.NewWeighted(parallelWrites)}
+}
+
+// Mount serves the orders of backups.
+func (b *Server) Mount(mux *http.ServeMux) {
+	rpc.HandleStream(mux, cellops.ReadRangePath, b.readRange)
+	rpc.Handle(mux, cellops.SurveyMailPath, b.surveyMail)
+	rpc.HandleCommand(mux, cellops.PauseMailPath, b.holds.PauseMail)
+	command.MountStream(mux, cellops.WriteCellsPath, b.writeCells)
+}
+
+// rangeReader sends the cells of one range, one at a time, so it takes one core at most.
+type rangeReader struct {
+	*Server
+	out    cellops.ParcelWriter
+	spool  celldb.Spool
+	buffer []byte
+}
+
+func (b *Server) readRange(ctx context.Context, q cellops.RangeQuery, w io.Writer) error {
+	only := map[string]bool{}
+	for _, name := range q.Only {
+		only[name] = true
+	}
+	images, err := b.kernel.Engine.Images(ctx, q.Range, func(cell cellops.Info) bool { return !kernel.IsEmpty(cell) && (len(only) == 0 || only[cell.Name]) })
+	if errors.Is(err, record.ErrDamaged) {
+		return cellops.NewParcelWriter(w).Damaged(redact.OneLine(err.Error()))
+	} else if err != nil {
+		return command.ForOperator(nil, err, false)
+	}
+	spool, err := b.copier.NewSpool(ctx)
+	if err != nil {
+		return command.ForOperator(nil, err, false)
+	}
+	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
+	r := rangeReader{b, cellops.NewParcelWriter(buffered), spool, make([]byte, cellops.ChunkBytes)}
+	for _, image := range images {
+		if err := r.send(ctx, image, q.Known[image.Info.Name]); err != nil {
+			return err
+		}
+		runtime.Gosched()
+	}
+	return cmp.Or(r.out.End(), buffered.Flush())
+}
+
+// send tells of a cell that cannot be read in the stream, so that one such cell does not hold up the rest.
+func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops.Known) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	file, parcel, err := r.prepare(ctx, image, known)
+	switch {
+	case errors.Is(err, command.ErrEmptyCell):
+		return nil
+	case command.IsGone(err), ctx.Err() != nil:
+		return err
+	case err != nil:
+		parcel = cellops.Parcel{Cell: image.Info.Name, Failure: redact.OneLine(err.Error())}
+	}
+	if err := r.out.Parcel(parcel); err != nil {
+		return err
+	}
+	for i := range parcel.Chunks() {
+		at := int64(i) * cellops.ChunkBytes
+		data := r.buffer[:min(cellops.ChunkBytes, parcel.Bytes-at)]
+		if _, err := file.ReadAt(data, at); err != nil {
+			return err
+		}
+		chunk := cellops.Chunk{Sum: sha256.Sum256(data)}
+		if i >= len(known.Chunks) || known.Chunks[i] != chunk.Sum {
+			chunk.Packed = cellops.Pack(data)
+		}
+		if err := r.out.Chunk(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare returns the file to send, unless the cell is as it was known.
+func (r rangeReader) prepare(ctx context.Context, image engine.Image, known cellops.Known) (file celldb.Spool, p cellops.Parcel, err error) {
+	p.Cell, p.KeepsMail = image.Info.Name, true
+	file, size := r.spool, image.Info.Bytes
+	if size <= maxImageRead {
+		_, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(r.kernel.Engine.Open(ctx, image), 0, size), r.buffer)
+	}
+	if size > maxImageRead || err != nil {
+		file, size, err = r.copier.Copy(ctx, sched.Background, p.Cell)
+		if err != nil {
+			return nil, p, err
+		}
+	}
+	mail, err := r.kernel.Pool.MailState(ctx, file, size)
+	if err != nil {
+		return nil, p, err
+	}
+	hash := sha256.New()
+	hash.Write([]byte(printPrefix))
+	if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, size), r.buffer); err != nil {
+		return nil, p, err
+	}
+	p.Print, p.Mail = cellops.Sum(hash.Sum(nil)), mail.Print
+	if p.Print == known.Print {
+		p.Same = true
+		return nil, p, nil
+	}
+	p.Bytes, err = r.kernel.Pool.Shed(ctx, file, size)
+	return file, p, err
+}
+
+func (b *Server) writeCells(_ http.ResponseWriter, r *http.Request) error {
+	terms := cellops.ParseWrite(r.URL.Query())
+	if terms.Key == "" {
+		return command.Refuse(http.StatusBadRequest, errors.New("the cells need a key, which is the same in each attempt"))
+	}
+	writes, ctx := errgroup.WithContext(r.Context())
+	err := cellops.ReadParcels(r.Body, func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
+		ctx, release := context.WithCancel(ctx)
+		file, err := b.spoolParcel(ctx, p, next)
+		if err == nil { // Only now, or a stream that stalls would keep others out.
+			err = b.writes.Acquire(ctx, 1)
+		}
+		if err != nil {
+			release()
+			return err
+		}
+		write := func() error {
+			defer b.writes.Release(1)
+			defer release()
+			return aboutCell(p.Cell, b.PutBack(ctx, p.Cell, file, p.Bytes, terms))
+		}
+		if p.Bytes > overwrite.MaxLoggedFile { // Large files take the disk one at a time.
+			return write()
+		}
+		writes.Go(write)
+		return nil
+	})
+	// Its key lets the stream go again to the cells' next holder, as a read may.
+	err = cmp.Or(writes.Wait(), err)
+	if err == nil || errors.As(err, new(*rpc.Error)) {
+		return err
+	}
+	return command.ForOperator(nil, err, false)
+}
+
+func aboutCell(cell string, err error) error {
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok {
+		return command.Refuse(refusal.Status, fmt.Errorf("cell %q: %w", cell, err))
+	}
+	return err
+}
+
+func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error)) (celldb.Spool, error) {
+	file, err := b.copier.NewSpool(ctx)
+	for i := 0; err == nil && i < p.Chunks(); i++ {
+		var chunk cellops.Chunk
+		var data []byte
+		chunk, err = next()
+		if err == nil {
+			data, err = chunk.Unpack()
+		}
+		if err == nil {
+			_, err = file.Write(data)
+		}
+	}
+	return file, err
+}
+
+// PutBack makes a cell what it once was, mail included. It is migrated at its next request, as it would have been then.
+// It waits while the node is overloaded, since a refusal would have the whole stream sent again.
+func (b *Server) PutBack(ctx context.Context, cell string, file celldb.Spool, size int64, terms cellops.WriteTerms) error {
+	wake, err := b.kernel.Pool.FirstTimer(ctx, file, size)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
+	}
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten, OwnMail: true}
+	for tries, began := 1, time.Now(); ; tries++ {
+		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, cell, o, overwrite.UnlessEmpty(terms.Replace))
+		refusal, refused := errors.AsType[*rpc.Error](err)
+		if !refused || refusal.Status != http.StatusServiceUnavailable || time.Since(began) > busyPatience {
+			return err
+		}
+		if clock.Sleep(ctx, clock.System(), afterBusy.After(tries)) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package celldb
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/node/schemaonly"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// migrationWatch tells migrations that only add to a cell from those that change or drop what it had. A migration may fill the tables
+// and columns that it adds. The watch sees statements as they are compiled, triggers included, so it costs nothing for each row.
+type migrationWatch struct {
+	// had has the columns of each table that the cell had before. All names are in
+	// lower case. If a table has no columns here, any column that is updated is taken for one that it had.
+	had map[string][]string
+	// counted has the cell's counters before, if a script names their table.
+	counted counters
+	// altering says that the ALTER TABLE being compiled is of such a table.
+	altering bool
+	// aimed says that a statement of the present script can write to what the cell had.
+	aimed   bool
+	changed bool
+	// schemaOnly asks the narrower question, whether they touch any row at all.
+	schemaOnly *schemaonly.Watch
+}
+
+// destructiveAlters are the functions by which SQLite carries out an ALTER TABLE that renames or drops. The authorizer is told no more than that.
+var destructiveAlters = []string{"sqlite_rename_table", "sqlite_rename_column", "sqlite_drop_column"}
+
+// replacingUpdate can delete rows, whichever column it writes. The authorizer is not told that.
+var replacingUpdate = regexp.MustCompile(`(?i)\bupdate\s+or\s+replace\b`)
+
+func mentions(script, word string) bool { return strings.Contains(strings.ToLower(script), word) }
+
+func newMigrationWatch(c *conn, scripts []string) (*migrationWatch, error) {
+	w := &migrationWatch{had: map[string][]string{}}
+	w.schemaOnly = schemaonly.NewWatch(w.hadTable)
+	if c.session.content.base == nil { // The cell is new.
+		return w, nil
+	}
+	if slices.ContainsFunc(scripts, func(script string) bool { return mentions(script, "sqlite_sequence") }) {
+		var err error
+		if w.counted, err = c.counters(); err != nil {
+			return nil, err
+		}
+	}
+	// Reading the columns costs almost half as much as a small migration, and only one that fills a new column needs them.
+	updates := slices.ContainsFunc(scripts, func(script string) bool { return mentions(script, "update") })
+	if !updates || slices.ContainsFunc(scripts, replacingUpdate.MatchString) {
+		return w, c.run(`SELECT name FROM sqlite_schema t WHERE `+isAppTable, func(row *sqlite3.Stmt) bool {
+			w.had[strings.ToLower(row.ColumnText(0))] = nil
+			return true
+		})
+	}
+	tables, err := c.appTables()
+	for name, t := range tables {
+		w.had[name] = nil
+		for _, column := range t.columns {
+			w.had[name] = append(w.had[name], strings.ToLower(column.name))
+		}
+	}
+	return w, err
+}
+
+// see takes the authorizer's arguments.
+func (w *migrationWatch) see(action sqlite3.AuthorizerActionCode, first, second string) {
+	if !doneForMigrations(action, first) {
+		w.schemaOnly.See(action, first, second)
+	}
+	switch action {
+	case sqlite3.AUTH_INSERT, sqlite3.AUTH_DELETE:
+		w.aimed = w.aimed || w.hadTable(first)
+	case sqlite3.AUTH_UPDATE:
+		w.aimed = w.aimed || w.hadColumn(first, second)
+	case sqlite3.AUTH_DROP_TABLE, sqlite3.AUTH_DROP_VTABLE:
+		w.changed = w.changed || w.hadTable(first)
+	case sqlite3.AUTH_ALTER_TABLE:
+		w.altering = w.hadTable(second)
+	case sqlite3.AUTH_FUNCTION:
+		w.changed = w.changed || w.altering && slices.Contains(destructiveAlters, second)
+	default:
+	}
+}
+
+func (w *migrationWatch) hadTable(table string) bool {
+	_, had := w.had[strings.ToLower(table)]
+	return had
+}
+
+func (w *migrationWatch) hadColumn(table, column string) bool {
+	columns, had := w.had[strings.ToLower(table)]
+	return had && (columns == nil || column == "ROWID" || slices.Contains(columns, strings.ToLower(column)))
+}
+
+// script runs one migration. A statement that could write, but finds no row in this cell, changes nothing.
+func (w *migrationWatch) script(c *conn, script string) error {
+	before := c.raw.TotalChanges()
+	w.aimed, c.policy.migration = false, w
+	defer func() { c.policy.migration = nil }()
+	err := c.migrate(script)
+	w.changed = w.changed || w.aimed && c.raw.TotalChanges() != before
+	return err
+}
+
+// finish is called after the last script.
+func (w *migrationWatch) finish(c *conn) (cellops.Impact, error) {
+	if !w.changed && len(w.counted) > 0 {
+		now, err := c.counters()
+		if err != nil {
+			return cellops.NoImpact, err
+		}
+		w.changed = now.fellSince(w.counted)
+	}
+	if w.changed {
+		return cellops.DataChanged, nil
+	}
+	return cellops.SchemaAdded, nil
+}

@@ -1,0 +1,144 @@
+package celldb
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// RecordKind says what left a row among a cell's recorded answers.
+type RecordKind uint8
+
+const (
+	// OtherRecord shows nothing.
+	OtherRecord RecordKind = iota
+	// ReadRecord is that of a request which wrote nothing.
+	ReadRecord
+	// AnswerRecord is that of a request which may have written. Every one that writes leaves such a record.
+	AnswerRecord
+	// StatementRecord is the receipt of an operator's statement.
+	StatementRecord
+)
+
+// Circumstances is what Attribute must know of a step besides its states.
+type Circumstances struct {
+	// Until and Migrations are as for Compare.
+	Until      time.Time
+	Migrations []string
+	// MayHaveTask says that a task which the app began earlier may still run.
+	MayHaveTask bool
+	KindOf      func(id, record []byte) RecordKind
+}
+
+// Attribute returns the origin of a step that has none, from the states before and after it.
+//
+// But for a task, the app's code cannot write without leaving a sign in Sluice's own tables. Where there is one, where a task
+// may have made the change, or where a restore has been, it returns the zero Origin. Any other change is a migration's or an operator's.
+func (p *Pool) Attribute(ctx context.Context, before, after *io.SectionReader, known Circumstances) (none cellops.Origin, _ error) {
+	pair, err := p.openPair(ctx, before, after)
+	if err != nil {
+		return none, err
+	}
+	defer pair.close()
+	seen, err := pair.signs(known.Until, known.KindOf)
+	migrated := pair.older.Migrations() < pair.newer.Migrations()
+	switch {
+	case err != nil, seen.app, seen.restore:
+		return none, err
+	case !pair.exists && (!pair.existed || known.MayHaveTask):
+		return none, nil
+	case !pair.exists:
+		return cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced}, nil
+	case seen.statement && migrated:
+		return none, nil
+	case !seen.statement && !migrated && !seen.otherFile && (seen.upkeep || known.MayHaveTask):
+		return none, nil
+	}
+	pair.mayFill = migrated
+	did, err := pair.compare(known.Until, known.Migrations)
+	switch {
+	case err != nil || did.Impact == cellops.NoImpact:
+		return none, err
+	case seen.statement:
+		did.Maker = cellops.ByOperator
+	case migrated && (pair.existed || did.Impact == cellops.SchemaAdded):
+		did.Maker = cellops.ByMigration
+	default: // Nothing is left but an import.
+		did.Maker, did.Impact = cellops.ByOperator, cellops.Replaced
+	}
+	return did, nil
+}
+
+// signs says who has been at work between two states of a cell. Once app is set, the others may be incomplete.
+type signs struct {
+	app, statement, restore, upkeep bool
+	// otherFile says that the schema was made anew and that no recorded answer is left, as after an import.
+	otherFile bool
+}
+
+func (p statePair) signs(until time.Time, kindOf func(id, record []byte) RecordKind) (seen signs, _ error) {
+	kept, err := p.eachNewRecord(func(id, record []byte) bool {
+		kind := kindOf(id, record)
+		seen.app = kind == AnswerRecord
+		seen.statement = seen.statement || kind == StatementRecord
+		seen.upkeep = seen.upkeep || kind == ReadRecord
+		return !seen.app
+	})
+	if err != nil || seen.app {
+		return seen, err
+	}
+	had, olderErr := p.older.schedule()
+	has, newerErr := p.newer.schedule()
+	sockets, socketsErr := p.older.hasAnySocket() // One that opens leaves a record.
+	first, firstErr := p.older.LastRestore()
+	second, secondErr := p.newer.LastRestore()
+	seen.app = sockets || has.showsCallbackSince(had, until)
+	seen.otherFile = kept == 0 && p.older.found.uint32(atSchemaCookie) != p.newer.found.uint32(atSchemaCookie)
+	seen.restore = second != 0 && second != first
+	seen.upkeep = seen.upkeep || !maps.Equal(had.letters, has.letters)
+	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr)
+}
+
+// eachNewRecord visits the recorded answers that only the newer state has, the last to expire first, until visit returns false.
+// It counts those on its way that both states have.
+func (p statePair) eachNewRecord(visit func(id, record []byte) bool) (kept int, _ error) {
+	var lookup error
+	err := p.newer.read(requests, func(c *conn) error {
+		return c.run(`SELECT id, answer, slot FROM _sluice_requests WHERE slot < ? ORDER BY slot DESC`, func(row *sqlite3.Stmt) bool {
+			id, record := row.ColumnRawBlob(0), row.ColumnRawBlob(1)
+			var had bool
+			had, lookup = p.older.hasRecord(row.ColumnInt64(2), id, record)
+			if had {
+				kept++
+			}
+			return lookup == nil && (had || visit(id, record))
+		}, restoreSlot)
+	})
+	return kept, cmp.Or(err, lookup)
+}
+
+func (s *Session) hasRecord(slot int64, id, record []byte) (has bool, err error) {
+	err = s.read(requests, func(c *conn) error {
+		return c.run(`SELECT id, answer FROM _sluice_requests WHERE slot = ?`, func(row *sqlite3.Stmt) bool {
+			has = bytes.Equal(row.ColumnRawBlob(0), id) && bytes.Equal(row.ColumnRawBlob(1), record)
+			return false
+		}, slot)
+	})
+	return has, err
+}
+
+func (s *Session) hasAnySocket() (has bool, err error) {
+	err = s.read(sockets, func(c *conn) error {
+		found, err := c.number(`SELECT EXISTS (SELECT 1 FROM _sluice_sockets)`)
+		has = found != 0
+		return err
+	})
+	return has, err
+}

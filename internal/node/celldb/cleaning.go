@@ -1,0 +1,110 @@
+package celldb
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// Cleaning is the progress of removing what a cell's virtual tables keep of deleted rows. It goes in short
+// transactions, between which the app may use the tables. The zero value has not begun.
+type Cleaning struct {
+	phase cleaningPhase
+	// indexes and rtrees have the tables that are left. The first of them may be under way.
+	indexes, rtrees []string
+	rewriting       bool
+	lastNode        int64
+}
+
+type cleaningPhase uint8
+
+const (
+	notBegun cleaningPhase = iota
+	underWay
+	done
+)
+
+// Done reports whether it has no step left.
+func (p Cleaning) Done() bool { return p.phase == done }
+
+// After returns the progress once the transaction of a step from p has ended with next and err. It passes over a corrupt table.
+// An app can corrupt an index, by telling FTS5 of a deletion with the wrong text, and that must not hold up the rest.
+func (p Cleaning) After(next Cleaning, err error) (Cleaning, error) {
+	if IsCorrupt(err) && len(p.indexes)+len(p.rtrees) > 0 {
+		return p.nextTable(), nil
+	}
+	return next, err
+}
+
+func (p Cleaning) nextTable() Cleaning {
+	if len(p.indexes) > 0 {
+		return Cleaning{phase: underWay, indexes: p.indexes[1:], rtrees: p.rtrees}
+	}
+	return Cleaning{phase: underWay, rtrees: p.rtrees[1:]}
+}
+
+// isStale reports whether the table whose turn it is has been dropped or renamed.
+func (p Cleaning) isStale(indexes, rtrees []string) bool {
+	if len(p.indexes) > 0 {
+		return !slices.Contains(indexes, p.indexes[0])
+	}
+	return len(p.rtrees) > 0 && !slices.Contains(rtrees, p.rtrees[0])
+}
+
+// Clean takes the next step, which must be all of the session's work. The result holds once the session is committed.
+func (s *Session) Clean(p Cleaning) (next Cleaning, err error) {
+	mark := s.found.traces()
+	err = s.use(func(c *conn) (err error) {
+		if err := c.allowShadowWrites(); err != nil {
+			return err
+		}
+		if next, err = p.step(c); err != nil {
+			return err
+		}
+		// This changes nothing, and has the header written.
+		return c.raw.Exec(fmt.Sprintf(`PRAGMA user_version = %d`, int32(s.Migrations())))
+	})
+	if p.phase == notBegun {
+		mark = tracesBeingRemoved
+	} else if next.Done() && mark == tracesBeingRemoved {
+		mark = tracesNone
+	}
+	s.cleaned = &mark
+	return next, err
+}
+
+func (p Cleaning) step(c *conn) (Cleaning, error) {
+	indexes, err := c.virtualTablesWith("_idx", "_config")
+	rtrees, listing := c.virtualTablesWith("_node", "_parent")
+	if err := errors.Join(err, listing); err != nil {
+		return p, err
+	}
+	var more bool
+	switch {
+	case p.phase == notBegun, p.isStale(indexes, rtrees):
+		return Cleaning{phase: underWay, indexes: indexes, rtrees: rtrees}, nil
+	case len(p.indexes) > 0 && p.rewriting:
+		more, err = ftsIndex{c, p.indexes[0]}.continueRewrite()
+	case len(p.indexes) > 0:
+		more, err = ftsIndex{c, p.indexes[0]}.beginRewrite()
+		p.rewriting = true
+	case len(p.rtrees) > 0:
+		p.lastNode, more, err = c.clearRtreeNodes(p.rtrees[0], p.lastNode)
+	default:
+		return Cleaning{phase: done}, nil
+	}
+	if !more {
+		p = p.nextTable()
+	}
+	return p, err
+}
+
+// allowShadowWrites lets a session that has not yet written change virtual tables' own tables.
+// The connection forgets what the virtual tables have cached, and serves no other cell.
+func (c *conn) allowShadowWrites() error {
+	c.policy.tainted = true
+	_, err := c.raw.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
+	return errors.Join(err, c.switchTo(schemaKey{}))
+}

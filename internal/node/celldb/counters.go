@@ -1,0 +1,38 @@
+package celldb
+
+import (
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// counters has the highest id that each table with AUTOINCREMENT has used, by the table's name in lower case.
+type counters map[string]int64
+
+func (c *conn) counters() (counters, error) {
+	found := counters{}
+	return found, c.ifTable("sqlite_sequence", func() error {
+		return c.run(`SELECT name, seq FROM sqlite_sequence`, func(row *sqlite3.Stmt) bool {
+			found[strings.ToLower(row.ColumnText(0))] = row.ColumnInt64(1)
+			return true
+		})
+	})
+}
+
+func (s *Session) counters() (found counters, err error) {
+	err = s.use(func(c *conn) error {
+		found, err = c.counters()
+		return err
+	})
+	return found, err
+}
+
+// fellSince reports whether ids that had been used can be used again. A rise shows nothing, since an insert that is ignored causes one too.
+func (now counters) fellSince(earlier counters) bool {
+	for table, highest := range earlier {
+		if now[table] < highest {
+			return true
+		}
+	}
+	return false
+}

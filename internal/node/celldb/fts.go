@@ -1,0 +1,54 @@
+package celldb
+
+import "github.com/ncruces/go-sqlite3"
+
+// mergePages is how many of an index's pages, of about 4 kB each, one transaction rewrites.
+const mergePages int64 = 64
+
+const ftsStructureRow int64 = 10
+
+// ftsIndex is one FTS5 table. A deleted row's words stay in its index until that is rewritten.
+type ftsIndex struct {
+	*conn
+	name string
+}
+
+func (x ftsIndex) table(suffix string) string {
+	return "main." + sqlite3.QuoteIdentifier(x.name+suffix)
+}
+
+func (x ftsIndex) structure() (ftsStructure, error) {
+	var record []byte
+	err := x.run(`SELECT block FROM `+x.table("_data")+` WHERE id = ?`, func(row *sqlite3.Stmt) bool {
+		record = row.ColumnBlob(0, nil)
+		return false
+	}, ftsStructureRow)
+	if err != nil {
+		return ftsStructure{}, err
+	}
+	return parseFTSStructure(record)
+}
+
+// beginRewrite starts to merge the whole index into one segment of live rows, and reports whether continueRewrite has more to do.
+// It needs allowShadowWrites, and must be the session's first use of the table.
+func (x ftsIndex) beginRewrite() (more bool, _ error) {
+	structure, err := x.structure()
+	if err != nil || len(structure.segments) == 0 {
+		return false, err
+	}
+	if err := x.run(`UPDATE `+x.table("_data")+` SET block = ? WHERE id = ?`, nil, structure.flattened(), ftsStructureRow); err != nil {
+		return false, err
+	}
+	return x.merge(-mergePages) // With a negative number, it starts however few segments there are.
+}
+
+// continueRewrite may come in a later transaction, after the app has written to the table.
+func (x ftsIndex) continueRewrite() (more bool, _ error) { return x.merge(mergePages) }
+
+func (x ftsIndex) merge(pages int64) (more bool, _ error) {
+	if err := x.run(`INSERT INTO `+x.table("")+` (`+sqlite3.QuoteIdentifier(x.name)+`, rank) VALUES ('merge', ?)`, nil, pages); err != nil {
+		return false, err
+	}
+	structure, err := x.structure()
+	return structure.merging, err
+}

@@ -1,0 +1,154 @@
+package celldb
+
+import (
+	"encoding/base64"
+	"errors"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/letters"
+)
+
+// A row is a span of the letters that the cell has had from a sender, whose name it does not hold. begun is the Unix second of
+// the first. An inferred row stands for letters that a node of an earlier version took, which writes only _sluice_senders.
+// Its begun is the latest that the last of them can have come.
+const (
+	hadTable  = "_sluice_had"
+	createHad = `CREATE TABLE _sluice_had(
+		sender BLOB, origin INTEGER, first INTEGER, last INTEGER, begun INTEGER, inferred INTEGER,
+		PRIMARY KEY (sender, origin, first)) WITHOUT ROWID`
+	putHad = `INSERT OR REPLACE INTO _sluice_had VALUES (?, ?, ?, ?, ?, ?)`
+)
+
+// hadRow is a row of that table, without its sender.
+type hadRow struct {
+	letters.Span
+	begun    int64
+	inferred bool
+}
+
+func (r hadRow) put(c *conn, sender []byte) error {
+	return c.run(putHad, nil, sender, r.Origin, r.First, r.Last, r.begun, r.inferred)
+}
+
+func columnHad(row *sqlite3.Stmt, column int) hadRow {
+	return hadRow{columnSpan(row, column), row.ColumnInt64(column + 3), row.ColumnBool(column + 4)}
+}
+
+// birth returns the latest Unix second at which a cell's age can have been zero. An age never gains on real time.
+func birth(age time.Duration, now time.Time) int64 { return now.Add(-age).Unix() + 1 }
+
+// hasHad reports whether the table has the letter, or a later one of its origin.
+func (c *conn) hasHad(from string, p Postmark) (had bool, err error) {
+	err = c.ifTable(hadTable, func() error {
+		last, err := c.number(`SELECT max(last) FROM _sluice_had WHERE sender = ? AND origin = ?`, idBytes(cellops.IDOf(from)), p.Origin)
+		had = last >= p.Seq
+		return err
+	})
+	return had, err
+}
+
+// recordHad adds a letter. It must come before the letter is noted in _sluice_senders.
+func (c *conn) recordHad(from string, p Postmark, age time.Duration, now Era) error {
+	if err := c.requireTable(hadTable, createHad); err != nil {
+		return err
+	}
+	id := cellops.IDOf(from)
+	sender := idBytes(id)
+	// Any untracked letter continues its origin's span, since their numbers have gaps.
+	err := c.run(`UPDATE _sluice_had SET last = ?3 WHERE sender = ?1 AND origin = ?2 AND NOT inferred AND (last = ?3 - 1 OR ?4)`,
+		nil, sender, p.Origin, p.Seq, !letters.IsTracked(p.Origin))
+	if err != nil || c.raw.Changes() > 0 {
+		return err
+	}
+	rows, err := c.hadRows(id, birth(age, now.Now))
+	for _, row := range rows {
+		if row.inferred {
+			err = errors.Join(err, row.put(c, sender))
+		}
+	}
+	// No restore can need a span if a later one had begun before the horizon.
+	return errors.Join(err,
+		c.run(`DELETE FROM _sluice_had WHERE sender = ?1 AND begun < (SELECT max(begun) FROM _sluice_had WHERE sender = ?1 AND begun < ?2)`, nil, sender, now.horizon()),
+		hadRow{Span: letters.Span{Origin: p.Origin, First: p.Seq, Last: p.Seq}, begun: now.Now.Unix()}.put(c, sender))
+}
+
+// hadRows returns a sender's rows, and the inferred ones that the table still lacks.
+func (c *conn) hadRows(id cellops.CellID, birth int64) (rows []hadRow, _ error) {
+	err := c.ifTable(hadTable, func() error {
+		return c.run(`SELECT origin, first, last, begun, inferred FROM _sluice_had WHERE sender = ?`, func(row *sqlite3.Stmt) bool {
+			rows = append(rows, columnHad(row, 0))
+			return true
+		}, idBytes(id))
+	})
+	err = errors.Join(err, c.run(`SELECT origin, seq, changed FROM _sluice_senders WHERE name = ?`, func(row *sqlite3.Stmt) bool {
+		rows = infer(rows, Postmark{row.ColumnInt64(0), row.ColumnInt64(1)}, birth+row.ColumnInt64(2))
+		return true
+	}, keyOf(id)))
+	return rows, err
+}
+
+// infer adds a row for the letters up to last, unless rows has that one. They came no later than a Unix second.
+func infer(rows []hadRow, last Postmark, second int64) []hadRow {
+	var recorded int64
+	for _, row := range rows {
+		if row.Origin == last.Origin {
+			recorded = max(recorded, row.Last)
+		}
+	}
+	if recorded >= last.Seq {
+		return rows
+	}
+	return append(rows, hadRow{letters.Span{Origin: last.Origin, First: recorded + 1, Last: last.Seq}, second, true})
+}
+
+func hadOf(rows []hadRow) (had letters.Had) {
+	for _, row := range rows {
+		had.Letters = had.Letters.Union(letters.Spans{row.Span})
+		if row.inferred {
+			had.UnrecordedUntil = max(had.UnrecordedUntil, row.begun)
+		}
+	}
+	return had
+}
+
+// HadFrom returns what the cell has had from one sender. age is the cell's at now.
+func (s *Session) HadFrom(id cellops.CellID, age time.Duration, now time.Time) (had letters.Had, err error) {
+	err = s.read(senders, func(c *conn) error {
+		rows, err := c.hadRows(id, birth(age, now))
+		had = hadOf(rows)
+		return err
+	})
+	return had, err
+}
+
+// eachHad visits every row of the table.
+func (c *conn) eachHad(visit func(cellops.CellID, hadRow)) error {
+	return c.ifTable(hadTable, func() error {
+		return c.run(`SELECT sender, origin, first, last, begun, inferred FROM _sluice_had`, func(row *sqlite3.Stmt) bool {
+			visit(columnID(row, 0), columnHad(row, 1))
+			return true
+		})
+	})
+}
+
+// readHad adds all that the cell has had to a ledger.
+func (c *conn) readHad(l *letters.Ledger, birth int64) error {
+	rows := map[letters.Check][]hadRow{}
+	err := c.eachHad(func(id cellops.CellID, row hadRow) {
+		rows[id.Check], l.Senders[id.Check] = append(rows[id.Check], row), id
+	})
+	err = errors.Join(err, c.run(`SELECT name, origin, seq, changed FROM _sluice_senders`, func(row *sqlite3.Stmt) bool {
+		var check letters.Check
+		if raw, err := base64.RawStdEncoding.DecodeString(row.ColumnText(0)); err == nil && copy(check[:], raw) == len(check) {
+			rows[check] = infer(rows[check], Postmark{row.ColumnInt64(1), row.ColumnInt64(2)}, birth+row.ColumnInt64(3))
+		}
+		return true
+	}))
+	for check, its := range rows {
+		l.Had[check] = hadOf(its)
+	}
+	return err
+}

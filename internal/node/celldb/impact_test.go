@@ -1,0 +1,200 @@
+package celldb
+
+import (
+	"bytes"
+	"database/sql"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+const (
+	library = `
+		CREATE TABLE books (id INTEGER PRIMARY KEY, title TEXT UNIQUE, price REAL);
+		CREATE INDEX by_price ON books (price);
+		CREATE TABLE tags (name PRIMARY KEY, uses) WITHOUT ROWID;
+		CREATE TABLE empty (x);
+		INSERT INTO books VALUES (1, 'a', 0.1), (2, 'b', 2);
+		INSERT INTO tags VALUES ('x', 1)`
+	withCounter = library + `; CREATE TABLE orders (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO orders VALUES (7); DELETE FROM orders`
+	withTrigger = library + `; CREATE VIEW shelf AS SELECT title FROM books;
+		CREATE TRIGGER shelve INSTEAD OF INSERT ON shelf BEGIN INSERT INTO empty VALUES (1); SELECT raise(FAIL, 'no') WHERE new.title = 'fail'; END`
+	withSearch = library + `; CREATE VIRTUAL TABLE words USING fts5(text, content='', columnsize=0); INSERT INTO words (rowid, text) VALUES (1, 'old')`
+)
+
+// impactOf runs f in a transaction, and returns what the session and a comparison each say of it.
+func impactOf(t *testing.T, p *Pool, c *cell, f func(*Session) error) (Impact, cellops.Origin) {
+	t.Helper()
+	before := slices.Clone(c.file)
+	var session *Session
+	if err := c.transact(p, func(s *Session) error {
+		session = s
+		if err := f(s); err != nil {
+			return err
+		}
+		return s.Remember([]byte(t.Name()), []byte("an answer"), Moment{Commit: 1}, time.Minute)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	whole := func(file []byte) *io.SectionReader {
+		return io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file)))
+	}
+	return session.Impact(), testkit.Must(p.Compare(t.Context(), whole(before), whole(c.file), time.UnixMilli(1000), c.migrations))
+}
+
+func seeded(t *testing.T, p *Pool, schema string) *cell {
+	c := &cell{migrations: []string{schema}}
+	if err := c.transact(p, func(s *Session) error { return s.SetTimer(Timer{Name: "later", Due: 5000}) }); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestOnlyARealChangeIsTheAppsWrite(t *testing.T) {
+	p := newPool(t)
+	for _, c := range []struct {
+		name, schema, script string
+		changed              bool
+	}{
+		{"a read", library, `SELECT * FROM books`, false},
+		{"an insert", library, `INSERT INTO books VALUES (3, 'c', 3)`, true},
+		{"an insert without rowids", library, `INSERT INTO tags VALUES ('y', 1)`, true},
+		{"an update", library, `UPDATE books SET price = 0.1000000000000001 WHERE id = 1`, true},
+		{"a change of type alone", library, `UPDATE tags SET uses = '1'`, true},
+		{"a deletion of all rows", library, `DELETE FROM books`, true},
+		{"more than SQLite's cache", library, `INSERT INTO empty SELECT zeroblob(4000) FROM generate_series(1, 200)`, true},
+		{"an update of no row", library, `UPDATE books SET title = 'z' WHERE id = 9`, false},
+		{"an update to the same values", library, `UPDATE tags SET uses = 1`, false},
+		{"an insert that is ignored", library, `INSERT OR IGNORE INTO books VALUES (1, 'a', 5)`, false},
+		{"a write that a savepoint undoes", library, `SAVEPOINT s; DELETE FROM books; INSERT INTO empty VALUES (1); ROLLBACK TO s`, false},
+		{"a temporary table", library, `CREATE TEMP TABLE scratch (x); INSERT INTO scratch VALUES (1)`, false},
+		{"a table that exists already", library, `CREATE TABLE IF NOT EXISTS books (x)`, false},
+		{"a dropped table", library, `DROP TABLE tags`, true},
+		{"a renamed column", library, `ALTER TABLE tags RENAME uses TO n`, true},
+		{"a write that a virtual table holds back", withSearch, `INSERT INTO words (rowid, text) VALUES (2, 'new')`, true},
+		{"a write that only a trigger makes", withTrigger, `INSERT INTO shelf VALUES ('c')`, true},
+		{"a write before a savepoint that is undone", library, `DELETE FROM tags; SAVEPOINT s; DELETE FROM books; ROLLBACK TO s`, true},
+		{"a counter that is reset", withCounter, `DELETE FROM sqlite_sequence`, true},
+		{"a search", withSearch, `SELECT rowid FROM words('old')`, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			did, compared := impactOf(t, p, seeded(t, p, c.schema), func(s *Session) error {
+				return s.RunApp(func(tx *sql.Tx) { testkit.Must(tx.Exec(c.script + ";")) })
+			})
+			if want := (Impact{Changed: c.changed}); did != want || (compared.Impact == cellops.DataChanged) != c.changed {
+				t.Errorf("the session says %+v and a comparison %q, want %+v", did, compared.Impact, want)
+			}
+		})
+	}
+}
+
+func TestTimersAndMailCountOnlyIfTheAppSetThem(t *testing.T) {
+	p := newPool(t)
+	forApp := func(f func(*Session) error) func(*Session) error {
+		return func(s *Session) error { return s.ForApp(func() error { return f(s) }) }
+	}
+	for _, c := range []struct {
+		name string
+		do   func(*Session) error
+		want Impact
+	}{
+		{"the app sets a timer", forApp(func(s *Session) error { return s.SetTimer(Timer{Name: "new", Due: 9}) }), Impact{Changed: true}},
+		{"the app moves a timer", forApp(func(s *Session) error { return s.SetTimer(Timer{Name: "later", Due: 9}) }), Impact{Changed: true}},
+		{"the app cancels a timer", forApp(func(s *Session) error { return s.CancelTimer("later") }), Impact{Changed: true}},
+		{"the app cancels no timer", forApp(func(s *Session) error { return s.CancelTimer("none") }), Impact{}},
+		{"the app sends a message", func(s *Session) error { return s.Send(Message{Data: []byte("hello")}) }, Impact{}},
+		{"Sluice sets a timer", func(s *Session) error { return s.HastenTimer(OwnTimers+"own", 1) }, Impact{}},
+		{"a timer fails", func(s *Session) error { return s.SetTimer(Timer{Name: "later", Due: 9000, Failures: 1}) }, Impact{}},
+		{"the app sends a letter", func(s *Session) error {
+			return s.Post("b", nil, 1, Era{})
+		}, Impact{Changed: true, MovedMail: true}},
+		{"a letter arrives", func(s *Session) error { return s.Receive("b", Postmark{1, 1}, 0, time.Minute, Era{}) }, Impact{MovedMail: true}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			did, compared := impactOf(t, p, seeded(t, p, library), func(s *Session) (err error) {
+				if broken := s.RunApp(func(*sql.Tx) { err = c.do(s) }); broken != nil {
+					return broken
+				}
+				return err
+			})
+			if did != c.want || (compared.Impact == cellops.DataChanged) != c.want.Changed || compared.MovedMail != c.want.MovedMail {
+				t.Errorf("the session says %+v and a comparison %+v, want %+v", did, compared, c.want)
+			}
+		})
+	}
+}
+
+func TestAMigrationOnlyAddsUnlessItChangesWhatTheCellHad(t *testing.T) {
+	const added, changed = cellops.SchemaAdded, cellops.DataChanged
+	p := newPool(t)
+	for _, c := range []struct {
+		name, schema, script string
+		// A comparison cannot tell who filled a new table or column, and does not care how rows were kept.
+		want, compared cellops.Impact
+	}{
+		{"a table", library, `CREATE TABLE more (x)`, added, added},
+		{"a column", library, `ALTER TABLE books ADD COLUMN stock INTEGER NOT NULL DEFAULT 7`, added, added},
+		{"an index, a view and a trigger", library, `CREATE INDEX i ON tags (uses); CREATE VIEW v AS SELECT 1;
+			CREATE TRIGGER t AFTER INSERT ON books BEGIN DELETE FROM tags; END`, added, added},
+		{"a virtual table", library, `CREATE VIRTUAL TABLE find USING fts5(text)`, added, added},
+		{"a dropped index", library, `DROP INDEX by_price`, added, added},
+		{"a repair that finds no row", library, `UPDATE books SET title = '?' WHERE title = ''`, added, added},
+		{"a new table that is renamed", library, `CREATE TABLE a (x, y); ALTER TABLE a DROP y; ALTER TABLE a RENAME TO b; CREATE TABLE c (x); DROP TABLE c`, added, added},
+		{"a table with rows", library, `CREATE TABLE copy (x); INSERT INTO copy SELECT title FROM books`, added, changed},
+		{"a column that is filled", library, `ALTER TABLE books ADD slug; UPDATE books SET slug = upper(title)`, added, changed},
+		{"an update", library, `UPDATE Books SET TITLE = id`, changed, changed},
+		{"an update of rowids", library, `UPDATE books SET rowid = rowid + 5`, changed, changed},
+		{"an insert", library, `INSERT INTO empty VALUES (1)`, changed, changed},
+		{"a deletion", library, `DELETE FROM tags`, changed, changed},
+		{"a deletion by a trigger", library, `CREATE TABLE a (x); CREATE TRIGGER t AFTER INSERT ON a BEGIN DELETE FROM tags; END; INSERT INTO a VALUES (1)`, changed, changed},
+		{"a table that exists already", library, `CREATE TABLE IF NOT EXISTS tags (name, uses); DELETE FROM tags`, changed, changed},
+		{"a dropped table", library, `DROP TABLE tags`, changed, changed},
+		{"a table that is dropped and made again", library, `DROP TABLE tags; CREATE TABLE tags (name PRIMARY KEY, uses) WITHOUT ROWID`, changed, changed},
+		{"a column that is dropped and added again", library, `ALTER TABLE tags DROP uses; ALTER TABLE tags ADD uses`, changed, changed},
+		{"a renamed table", library, `ALTER TABLE tags RENAME TO labels`, changed, changed},
+		{"a renamed column", library, `ALTER TABLE tags RENAME uses TO n`, changed, changed},
+		{"a write to a virtual table", withSearch, `INSERT INTO words (rowid, text) VALUES (2, 'new')`, changed, changed},
+		{"a dropped virtual table", withSearch, `DROP TABLE words`, changed, changed},
+		{"a new table with a counter", withCounter, `CREATE TABLE a (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO a VALUES (5)`, added, changed},
+		{"a counter that is reset", withCounter, `UPDATE sqlite_sequence SET seq = 0`, changed, changed},
+		{"a counter that is removed", withCounter, `DELETE FROM sqlite_sequence`, changed, changed},
+		{"a dropped view and trigger", withTrigger, `DROP VIEW shelf`, added, added},
+		{"rows that a new column's values replace", library, `ALTER TABLE books ADD slug; CREATE UNIQUE INDEX one ON books (slug);
+			UPDATE OR REPLACE books SET slug = 'same'`, changed, changed},
+		{"a rebuilt table", library, `CREATE TABLE n (name PRIMARY KEY, uses NOT NULL); INSERT INTO n SELECT * FROM tags;
+			DROP TABLE tags; ALTER TABLE n RENAME TO tags`, changed, added},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			cell := seeded(t, p, c.schema)
+			cell.migrations = append(cell.migrations, c.script)
+			did, compared := impactOf(t, p, cell, func(s *Session) error { return s.RunApp(func(*sql.Tx) {}) })
+			if did != (Impact{Migrations: c.want}) || compared.Impact != c.compared {
+				t.Errorf("the session says %+v and a comparison %q, want %q and %q", did, compared.Impact, c.want, c.compared)
+			}
+		})
+	}
+}
+
+func TestMigrationsChangeNothingInANewCell(t *testing.T) {
+	cell := &cell{migrations: []string{library, `DELETE FROM books WHERE id = 1; DROP TABLE tags`}}
+	did, compared := impactOf(t, newPool(t), cell, func(*Session) error { return nil })
+	if did != (Impact{Migrations: cellops.SchemaAdded}) || compared.Impact != cellops.SchemaAdded {
+		t.Errorf("the session says %+v and a comparison %q", did, compared.Impact)
+	}
+}
+
+func TestAWriteIsToldFromTheMigrationBeforeIt(t *testing.T) {
+	p := newPool(t)
+	for script, changed := range map[string]bool{`UPDATE books SET stock = 1`: true, `UPDATE tags SET uses = 1`: false, `SELECT 1`: false} {
+		cell := seeded(t, p, library)
+		cell.migrations = append(cell.migrations, `ALTER TABLE books ADD stock`)
+		did, _ := impactOf(t, p, cell, func(s *Session) error { return s.RunApp(func(tx *sql.Tx) { testkit.Must(tx.Exec(script)) }) })
+		if want := (Impact{Migrations: cellops.SchemaAdded, Changed: changed}); did != want {
+			t.Errorf("%s: got %+v, want %+v", script, did, want)
+		}
+	}
+}

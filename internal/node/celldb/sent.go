@@ -1,0 +1,170 @@
+package celldb
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/letters"
+)
+
+// A row is one run of the letters that the cell has sent to a recipient, whose name it does not hold. Only the process
+// that began a run adds to it. begun is the Unix second of its first letter, and archived is as in Found.
+const (
+	sentTable  = "_sluice_sent"
+	createSent = `CREATE TABLE _sluice_sent(
+		recipient BLOB, first INTEGER, last INTEGER, origin INTEGER, process INTEGER, begun INTEGER, archived INTEGER,
+		PRIMARY KEY (recipient, first)) WITHOUT ROWID`
+)
+
+// Era is the time by the wall clock, and how far back the fleet's history reaches from there.
+type Era struct {
+	Now     time.Time
+	History time.Duration
+}
+
+// horizon is the first Unix second that a restore can go back to.
+func (e Era) horizon() int64 { return e.Now.Add(-e.History).Unix() }
+
+// idBytes begins with the ID's Check, so that rows can also be found by a senderKey.
+func idBytes(id cellops.CellID) []byte {
+	return binary.BigEndian.AppendUint64(id.Check[:], uint64(id.Hash))
+}
+
+func columnID(row *sqlite3.Stmt, column int) (id cellops.CellID) {
+	raw := row.ColumnRawBlob(column)
+	if n := copy(id.Check[:], raw); len(raw) == n+8 {
+		id.Hash = keyspace.Hash(binary.BigEndian.Uint64(raw[n:]))
+	}
+	return id
+}
+
+// hasTable looks in the schema. The tables that record mail have no feature of their own, because an earlier
+// version that changes the schema would leave that out of the file's header.
+func (c *conn) hasTable(name string) (bool, error) {
+	found, err := c.number(`SELECT 1 FROM sqlite_schema WHERE name = ?`, name)
+	return found == 1, err
+}
+
+func (c *conn) ifTable(name string, f func() error) error {
+	if found, err := c.hasTable(name); !found {
+		return err
+	}
+	return f()
+}
+
+func (c *conn) requireTable(name, create string) error {
+	if found, err := c.hasTable(name); found || err != nil {
+		return err
+	}
+	return c.raw.Exec(create)
+}
+
+// recordSent adds a letter to a recipient's path, and returns its postmark.
+func (c *conn) recordSent(to string, process int64, now Era) (p Postmark, _ error) {
+	if err := c.requireTable(sentTable, createSent); err != nil {
+		return p, err
+	}
+	id := idBytes(cellops.IDOf(to))
+	var first, begunBy int64
+	err := c.run(`SELECT first, last, origin, process FROM _sluice_sent WHERE recipient = ? ORDER BY first DESC LIMIT 1`, func(row *sqlite3.Stmt) bool {
+		first, p.Seq, p.Origin, begunBy = row.ColumnInt64(0), row.ColumnInt64(1), row.ColumnInt64(2), row.ColumnInt64(3)
+		return false
+	}, id)
+	if err != nil {
+		return p, err
+	}
+	p.Seq++
+	if begunBy == process {
+		return p, c.run(`UPDATE _sluice_sent SET last = ? WHERE recipient = ? AND first = ?`, nil, p.Seq, id, first)
+	}
+	p.Origin = letters.NewOrigin()
+	return p, errors.Join(
+		c.forgetOldRuns(to, id, now.horizon()),
+		c.run(`INSERT INTO _sluice_sent VALUES (?1, ?2, ?2, ?3, ?4, ?5, 0)`, nil, id, p.Seq, p.Origin, process, now.Now.Unix()))
+}
+
+// forgetOldRuns removes the runs that no restore can need: a later one had begun, and their letters had left the file, before the horizon.
+func (c *conn) forgetOldRuns(to string, id []byte, horizon int64) error {
+	return c.run(`DELETE FROM _sluice_sent WHERE recipient = ?1
+		AND first < (SELECT max(first) FROM _sluice_sent WHERE recipient = ?1 AND begun < ?2)
+		AND NOT EXISTS (SELECT 1 FROM _sluice_sent AS earlier WHERE recipient = ?1 AND first <= _sluice_sent.first AND archived >= ?2)
+		AND NOT EXISTS (SELECT 1 FROM _sluice_mail WHERE recipient IN (?3, CAST(?3 AS BLOB)))`, nil, id, horizon, to)
+}
+
+// endRuns has the cell's next letters begin new runs. A file that goes back needs that, or it would use a postmark again.
+func (s *Session) endRuns() error {
+	return s.read(mail, func(c *conn) error {
+		return c.ifTable(sentTable, func() error { return c.run(`UPDATE _sluice_sent SET process = 0 WHERE process != 0`, nil) })
+	})
+}
+
+// SentTo returns what the cell has sent to one recipient. The name is needed to find waiting letters, and may be empty.
+func (s *Session) SentTo(id cellops.CellID, name string) (sent letters.Sent, err error) {
+	err = s.read(mail, func(c *conn) (err error) {
+		sent.Waiting, err = c.waiting(name)
+		return errors.Join(err, c.ifTable(sentTable, func() error {
+			return c.run(`SELECT origin, first, last FROM _sluice_sent WHERE recipient = ? ORDER BY first`, func(row *sqlite3.Stmt) bool {
+				sent.Path = append(sent.Path, columnSpan(row, 0))
+				return true
+			}, idBytes(id))
+		}))
+	})
+	return sent, err
+}
+
+// RecipientName returns the name of a cell, if the file has a letter to it.
+func (s *Session) RecipientName(id cellops.CellID) (name string, err error) {
+	err = s.read(mail, func(c *conn) error {
+		return c.run(`SELECT DISTINCT recipient FROM _sluice_mail`, func(row *sqlite3.Stmt) bool {
+			if to := row.ColumnText(0); cellops.IDOf(to) == id {
+				name = to
+			}
+			return name == ""
+		})
+	})
+	return name, err
+}
+
+func columnSpan(row *sqlite3.Stmt, column int) letters.Span {
+	return letters.Span{Origin: row.ColumnInt64(column), First: row.ColumnInt64(column + 1), Last: row.ColumnInt64(column + 2)}
+}
+
+// readSent adds all that the cell has sent to a ledger.
+func (c *conn) readSent(l *letters.Ledger) error {
+	err := c.ifTable(sentTable, func() error {
+		return c.run(`SELECT recipient, origin, first, last FROM _sluice_sent ORDER BY recipient, first`, func(row *sqlite3.Stmt) bool {
+			id := columnID(row, 0)
+			l.Sent[id] = letters.Sent{Path: append(l.Sent[id].Path, columnSpan(row, 1))}
+			return true
+		})
+	})
+	err = errors.Join(err, c.run(`SELECT name FROM _sluice_recipients`, func(row *sqlite3.Stmt) bool {
+		name := row.ColumnText(0)
+		l.Names[cellops.IDOf(name)] = name
+		return true
+	}))
+	for id, name := range l.Names {
+		waiting, failure := c.waiting(name)
+		l.Sent[id], err = letters.Sent{Path: l.Sent[id].Path, Waiting: waiting}, errors.Join(err, failure)
+	}
+	return err
+}
+
+// Ledger returns all that the cell has sent and had. age is the cell's at now.
+func (s *Session) Ledger(age time.Duration, now time.Time) (letters.Ledger, error) {
+	l := letters.NewLedger()
+	err := errors.Join(
+		s.read(mail, func(c *conn) error { return c.readSent(&l) }),
+		s.read(senders, func(c *conn) error { return c.readHad(&l, birth(age, now)) }))
+	return l, err
+}
+
+// IsCorrupt reports whether one of Sluice's own statements has failed because of what the file holds, and so would fail again.
+func IsCorrupt(err error) bool {
+	return errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB) || errors.Is(err, sqlite3.ERROR)
+}

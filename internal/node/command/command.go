@@ -1,0 +1,107 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// Refuse returns the error with which a call gets that status.
+func Refuse(status int, err error) error { return &rpc.Error{Status: status, Message: err.Error()} }
+
+// ErrEmptyCell refuses a command about a cell that does not exist.
+var ErrEmptyCell = Refuse(http.StatusNotFound, errors.New("the cell is empty"))
+
+// Operate runs an operator's job in the cell's turn. The job's own refusal may tell
+// what the cell holds, so that too waits for the proof.
+func Operate[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, blind bool, run func(*kernel.Call) (T, error)) (_ T, refusal, err error) {
+	type verdict struct {
+		result  T
+		refusal error
+	}
+	var v verdict
+	if refusal := CheckName(cell); refusal != nil {
+		return v.result, refusal, nil
+	}
+	k.Stats.Visit()
+	v, err = kernel.Transact(ctx, k, class, cell, kernel.Job[verdict]{
+		Blind: blind,
+		Run: func(c *kernel.Call) (verdict, error) {
+			result, err := run(c)
+			return verdict{result: result}, err
+		},
+		Undone: func(_ *kernel.Call, _ verdict, failure error) (verdict, error) { return verdict{refusal: failure}, nil },
+	})
+	return v.result, v.refusal, err
+}
+
+// ForOperator turns the errors of Operate into one answer. A job that only reads can go to the cell's next holder.
+func ForOperator(refusal, err error, writes bool) error {
+	switch {
+	case errors.Is(err, kernel.ErrUnproved) && writes:
+		return Refuse(http.StatusGatewayTimeout, fmt.Errorf("this may or may not have taken effect: %w", err))
+	case errors.Is(err, kernel.ErrUnproved), kernel.IsMoved(err):
+		return Refuse(http.StatusMisdirectedRequest, err)
+	case err != nil:
+		return Refuse(http.StatusServiceUnavailable, err)
+	}
+	return refusal
+}
+
+// Examine is Operate for reading a cell that must not be empty.
+func Examine[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, run func(*kernel.Call) (T, error)) (T, error) {
+	result, refusal, err := Operate(ctx, k, class, cell, false, func(c *kernel.Call) (none T, _ error) {
+		if kernel.IsEmpty(c.View.Info()) {
+			return none, ErrEmptyCell
+		}
+		return run(c)
+	})
+	return result, ForOperator(refusal, err, false)
+}
+
+// IsGone reports whether Examine failed because the node no longer has anything of the cell.
+func IsGone(err error) bool {
+	refusal, ok := errors.AsType[*rpc.Error](err)
+	return ok && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMisdirectedRequest)
+}
+
+// AboutPast is ForOperator for the errors of a Historian. What it changed, if anything, must be safe to repeat.
+func AboutPast(err error) error {
+	switch {
+	case errors.As(err, new(*rpc.Error)):
+		return err
+	case errors.Is(err, cellops.ErrOutsideHistory), errors.Is(err, cellops.ErrUnknownRelease):
+		return Refuse(http.StatusBadRequest, err)
+	case errors.Is(err, engine.ErrFull):
+		return Refuse(http.StatusConflict, err)
+	case errors.Is(err, record.ErrDamaged):
+		return Refuse(http.StatusUnprocessableEntity, err)
+	}
+	return ForOperator(nil, err, false)
+}
+
+// CheckName refuses a name that no cell can have.
+func CheckName(cell string) error {
+	if err := keyspace.CheckName(cell); err != nil {
+		return Refuse(http.StatusBadRequest, err)
+	}
+	return nil
+}
+
+// MountStream serves a call whose request or answer is a stream of bytes.
+func MountStream(mux *http.ServeMux, path string, handle func(http.ResponseWriter, *http.Request) error) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		if err := handle(w, r); err != nil {
+			rpc.Fail(w, err)
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package delivery
+
+import (
+	"fmt"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/codec"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// MaxPayloadBytes is sluice.MaxPayloadBytes.
+	MaxPayloadBytes = 1 << 20
+	// A parcel's items weigh at most ParcelWeight. Each parcel waits for the store, so that bounds a pair's bytes a second.
+	ParcelWeight   = 4 << 20
+	MaxParcelBytes = ParcelWeight + MaxPayloadBytes + 4<<10
+)
+
+// CheckPayload refuses one that no parcel could carry. what names it in the error.
+func CheckPayload(what string, payload []byte) error {
+	if len(payload) > MaxPayloadBytes {
+		return fmt.Errorf("%s of %d bytes is over the limit of %d", what, len(payload), MaxPayloadBytes)
+	}
+	return nil
+}
+
+// Parcel is what one cell or task sends to a cell in one request.
+type Parcel struct {
+	// From is a cell's name or a task's timer.
+	From string
+	// Items are letters, or the parts of a task's progress, which have no origin.
+	Items []celldb.Letter
+	// Result is a task's, once it has one.
+	Result TaskResult
+	// Stamped is the Unix second of the sender's last commit, or zero if it is not known. It travels in StampedHeader.
+	Stamped int64
+}
+
+// StampedHeader is no part of the body, so that nodes of earlier versions ignore it.
+const StampedHeader = "Sluice-Stamped"
+
+func (p Parcel) encode() []byte {
+	b := codec.AppendInt(codec.AppendBytes(nil, p.From), len(p.Items))
+	for _, item := range p.Items {
+		b = codec.AppendBytes(codec.AppendInt(codec.AppendInt(b, item.Origin), item.Seq), item.Payload)
+	}
+	return p.Result.AppendTo(b)
+}
+
+// SenderOf returns the From of an encoded parcel.
+func SenderOf(body []byte) string { return string(codec.NewReader(body).Bytes()) }
+
+// DecodeParcel reads the body of a request that has a Delivery.
+func DecodeParcel(body []byte) (Parcel, error) {
+	r := codec.NewReader(body)
+	p := Parcel{From: string(r.Bytes())}
+	for range r.Count() {
+		p.Items = append(p.Items, celldb.Letter{Postmark: celldb.Postmark{Origin: r.Int(), Seq: r.Int()}, Payload: r.Bytes()})
+	}
+	p.Result = ReadResult(r)
+	return p, r.Finish()
+}
+
+// Receipt says what has become of a parcel.
+type Receipt struct {
+	// Taken counts the items that are saved in the cell, now or by an earlier attempt.
+	Taken int
+	// Status is 200, 410 if the cell knows no such task, 500 if the app failed on the next item, or zero if no holder answered.
+	Status int
+	// Reason says why the holder stopped short, unless it was for lack of time.
+	Reason string
+}
+
+// Window is the time in which a parcel may begin to run.
+type Window struct {
+	clock clock.Clock
+	ends  time.Duration
+}
+
+// OpenWindow returns one that begins now.
+func (s *Sender) OpenWindow() Window {
+	return Window{s.kernel.Clock, s.kernel.Clock.Wary() + link.RetryWindow}
+}
+
+// Left is negative once the window has passed.
+func (w Window) Left() time.Duration { return w.ends - w.clock.Wary() }

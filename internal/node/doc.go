@@ -1,0 +1,33 @@
+// Package node runs an app on the cells that an engine keeps. It turns each request, socket message, timer and letter
+// into one transaction, and lets nothing leave before the engine has proved that transaction saved.
+//
+// This package only assembles the parts, answers the controller's orders and reports, and runs the process. Each part is a package,
+// which imports only from the rows below its own. Only those of a row that is marked * may also import each other. The linter holds that.
+//
+//	entry points   admission  rehearsal  operator  settle  backup  migrator
+//	composition    request  features  restore
+//	features       sockets  mail  tasks  purging
+//	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command
+//	transactions   kernel
+//	foundations *  sched  blackbox  reply  redact  celldb  schemaonly  heartbeat
+//
+// Start with kernel, and then follow a request from admission through request.
+//
+// # Two halves
+//
+// Most features have a half that runs inside a transaction, and a half that acts on what was committed. The first needs only a
+// kernel.Call, so a rehearsal can run it on a copy. features.Set gathers those halves. The second needs the live kernel, which a
+// rehearsal's app cannot reach.
+//
+//	inside a transaction   after its commit
+//	sockets.Hubs           sockets.Server
+//	mail.Post              mail.Service
+//	tasks.Roster           tasks.Runner
+//	timers.Table           timers.Loop
+//
+// The kernel knows none of them by name. It calls features.Set at the end of each transaction, and liveHooks around each commit.
+//
+// # Tests
+//
+// Package nodetest starts whole nodes on real engines. Each part's tests use it from an external test package.
+package node

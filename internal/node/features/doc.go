@@ -1,0 +1,7 @@
+// Package features gathers what an app can use inside a transaction: sockets, mail, tasks, timers and deletion.
+//
+// A [Set] has their state, and gives them their turns at the end of each transaction. The live kernel has one set, and each
+// trial of a rehearsal has a fresh one. A set cannot commit, send or start anything.
+//
+// [Call] is how the library's functions reach the set of the kernel that they run on.
+package features

@@ -1,0 +1,73 @@
+package features
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/purging"
+	"sluice.dev/sluice/internal/node/sockets"
+	"sluice.dev/sluice/internal/node/tasks"
+	"sluice.dev/sluice/internal/node/timers"
+	"sluice.dev/sluice/internal/node/upkeep"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// Set is the parts of a node that run inside transactions. It is a kernel.Hooks.
+type Set struct {
+	Hubs       *sockets.Hubs
+	Post       *mail.Post
+	Roster     *tasks.Roster
+	Overwriter *overwrite.Writer
+	Timers     *timers.Table
+}
+
+// New returns a set that knows no socket or task. history says how long the fleet keeps that, and restoreIsOver whether a restore has ended.
+func New(history func() time.Duration, restoreIsOver func(id int64) bool) *Set {
+	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
+	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Own: []timers.Own{
+		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.PurgeTimers) }, Fire: purging.Remind, Reminder: true},
+		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire},
+		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.TaskTimers) }, Fire: s.Roster.Fire},
+	}}
+	return s
+}
+
+// Prepare implements kernel.Hooks. A deletion comes first, since it takes the place of all other writes.
+func (s *Set) Prepare(c *kernel.Call, wake int64) (_ int64, err error) {
+	if err := s.Overwriter.Prepare(c); err != nil {
+		return 0, err
+	}
+	if _, replaced := c.Replacement(); replaced {
+		return wake, cmp.Or(tasks.Prepare(c), s.Hubs.Prepare(c))
+	}
+	if err := cmp.Or(mail.Prepare(c), tasks.Prepare(c)); err != nil {
+		return 0, err
+	}
+	// A remnant's wake time does not show a purge's timer.
+	if c.RenewsWake || c.DB.TouchedTimers() || celldb.IsRemnant(c.View.Info().Bytes) && len(overwrite.PurgesOf(c)) > 0 {
+		wake, err = upkeep.Sweep(c)
+		if err != nil {
+			return 0, err
+		}
+	}
+	return wake, s.Hubs.Prepare(c)
+}
+
+// FinalWake implements kernel.Hooks.
+func (s *Set) FinalWake(c *kernel.Call, wake int64, wrote bool) int64 {
+	return upkeep.FinalWake(c, wake, wrote)
+}
+
+// ItemJob is the work for one item of a parcel.
+func (s *Set) ItemJob(kind link.Delivery, from string, item celldb.Letter) delivery.Job {
+	if kind == link.TaskNews {
+		return tasks.ProgressJob(from, item)
+	}
+	return s.Post.LetterJob(from, item)
+}

@@ -1,0 +1,215 @@
+package kernel
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// Call is one run of a job or of the app's code in one cell. The library's functions find it in their context.
+type Call struct {
+	*Program
+	Cell string
+	// Caller is whom App.Admit named, in a request's handler or for its socket's messages.
+	Caller string
+	// Request is set in a request's handler.
+	Request *link.Request
+	// DB and Tx are nil in a task, App.Admit and App.OnSignal, which have no transaction.
+	DB   *celldb.Session
+	Tx   *sql.Tx
+	View *View
+
+	// A job or a hook sets these to say what is to be committed.
+
+	// StaysEmpty says that the cell does not exist, and that what the session records must not make it.
+	StaysEmpty bool
+	// RenewsWake says that the cell's wake time is worked out afresh, and committed even if nothing else has changed.
+	RenewsWake bool
+	// Overwrites says that the transaction deletes, replaces or restores the cell.
+	Overwrites bool
+	// ChangesData has the commit count as a change to the app's data, whatever the session wrote.
+	ChangesData bool
+	// ByOperator says that such a change is an operator's, and not the app's.
+	ByOperator bool
+	// Origin, if set, is the commit's, whatever the fields above say.
+	Origin *cellops.Origin
+
+	kernel Kernel
+	hooks  Hooks
+	// rowsBefore is how many rows the session had changed when the app began.
+	rowsBefore int64
+	// migratedRepeatably says that the cell existed, and that the session began with migrations that write no rows and have constant defaults.
+	migratedRepeatably bool
+	// replaced says that replacement is committed, not what the session wrote.
+	replaced    bool
+	replacement *engine.Change
+
+	// mu guards what the app's goroutines may set.
+	mu sync.Mutex
+	// states is for State. Most fit in fewStates.
+	states    []any
+	fewStates [3]any
+	// refused is why the node cannot grant what the app asked for, whatever the app then answers.
+	refused error
+	// effect says that the app has asked for something that must not happen twice, besides its writes.
+	effect bool
+}
+
+func newCall(p *Program, k Kernel, hooks Hooks, v *View) *Call {
+	c := &Call{Program: p, Cell: v.Cell, View: v, kernel: k, hooks: hooks}
+	c.states = c.fewStates[:0]
+	return c
+}
+
+// Context ends when the call's transaction is over or abandoned. A task's call has none.
+func (c *Call) Context() context.Context { return c.View.ctx }
+
+// Hooks returns those that the call's kernel was given.
+func (c *Call) Hooks() Hooks { return c.hooks }
+
+// Complain notes what went wrong in the call's cell.
+func (c *Call) Complain(message string, err error, more ...any) {
+	c.kernel.Complain(message, c.Cell, err, more...)
+}
+
+// Rehearsing implements sluice.Rehearsing.
+func (c *Call) Rehearsing() bool { return c.kernel.Rehearsing() }
+
+// ErrFatalEvent is the failure of an event that the app is not given again.
+var ErrFatalEvent = errors.New("the last two nodes died while they handled this")
+
+// CheckSurvivable fails with [ErrFatalEvent] if an event has taken down two nodes in a row, as far as can be told.
+func (c *Call) CheckSurvivable(e Event) error {
+	if c.kernel.isFatal(c.Cell, e) {
+		return ErrFatalEvent
+	}
+	return nil
+}
+
+type callKey struct{}
+
+// From returns the call that ctx belongs to, or nil.
+func From(ctx context.Context) *Call {
+	c, _ := ctx.Value(callKey{}).(*Call)
+	return c
+}
+
+// RunApp brings the cell's schema up to date and runs the app's code. After an error, the session must be undone.
+func (c *Call) RunApp(e Event, f func(context.Context) error) error {
+	v := c.View
+	if err := c.kernel.enter(v, e); err != nil {
+		return err
+	}
+	v.ranApp.Store(true)
+	if err := c.migrate(); err != nil {
+		return err
+	}
+	c.rowsBefore = c.DB.RowsChanged()
+	var failure error
+	broken := c.DB.RunApp(func(tx *sql.Tx) {
+		c.Tx = tx
+		start := v.ownTime()
+		v.Conduct.begin(e, start)
+		failure = c.protect(context.WithValue(v.ctx, callKey{}, c), f)
+		v.appTime.Store(int64(max(v.ownTime()-start, 1)))
+	})
+	if broken != nil && v.ctx.Err() == nil {
+		c.Complain("a transaction failed", broken)
+		return broken
+	}
+	return cmp.Or(c.refused, broken, failure)
+}
+
+// ErrPanicked is the failure of app code that panicked.
+var ErrPanicked = errors.New("the handler panicked")
+
+// protect turns a panic into an error. What the panic said is for the log, not for clients.
+func (c *Call) protect(ctx context.Context, f func(context.Context) error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			if ctx.Err() == nil { // Otherwise its SQL was cut short, as in any handoff.
+				stack := appFrames(string(debug.Stack()))
+				c.Complain("a handler panicked", fmt.Errorf("%v", p), "stack", stack)
+				c.View.Conduct.panicked(p, stack)
+			}
+			err = ErrPanicked
+		}
+	}()
+	return f(ctx)
+}
+
+// appFrames cuts a stack that protect took down to what lies between the panic and protect itself.
+func appFrames(stack string) string {
+	if _, after, ok := strings.Cut(stack, "\npanic("); ok {
+		stack = "panic(" + after
+	}
+	if end := strings.Index(stack, ".(*Call).protect("); end >= 0 {
+		stack = stack[:strings.LastIndexByte(stack[:end], '\n')+1]
+	}
+	return stack
+}
+
+// finish ends the session, and returns what the engine is to commit, given the cell's last wake time.
+func (c *Call) finish(was int64) (*engine.Change, error) {
+	wake, err := c.hooks.Prepare(c, was)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.replaced:
+		return c.replacement, nil
+	}
+	// Safeguard: a write that migrates waits.
+	onlyMigrated := c.migratedRepeatably && !c.DB.Wrote()
+	changed, err := c.DB.Finish()
+	if err != nil {
+		return nil, err
+	}
+	wake = c.hooks.FinalWake(c, wake, changed != nil)
+	switch {
+	case changed == nil && c.RenewsWake && wake != was:
+		return c.WakeAt(wake), nil
+	case changed == nil:
+		return nil, nil
+	case c.StaysEmpty:
+		return &engine.Change{Patch: celldb.AsRemnant(*changed), Wake: wake}, nil
+	}
+	return &engine.Change{Patch: *changed, Wake: wake, Repeatable: onlyMigrated && wake == was}, nil
+}
+
+// Replace has the transaction commit change, or nothing, in place of what the session wrote.
+func (c *Call) Replace(change *engine.Change) { c.replaced, c.replacement = true, change }
+
+// Replacement returns what Replace was given, if it was called.
+func (c *Call) Replacement() (_ *engine.Change, replaced bool) { return c.replacement, c.replaced }
+
+// Refuse has the app's run fail with err, whatever the app makes of that.
+func (c *Call) Refuse(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refused = err
+}
+
+// NoteEffect says that the app has asked for something that must not happen twice, and that is no write of the session's.
+func (c *Call) NoteEffect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.effect = true
+}
+
+// HasEffect reports whether running the call again would do something twice.
+// Unless it is to be exact, a statement that tried to write and changed nothing counts too.
+func (c *Call) HasEffect(exact bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.effect || c.DB.Wrote() && (!exact || c.DB.RowsChanged() != c.rowsBefore || c.DB.ChangedSchema())
+}

@@ -1,0 +1,106 @@
+package kernel
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/workers"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/blackbox"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// Live is the kernel that serves a node's cells: it commits what its transactions write.
+type Live struct {
+	*Program
+	// Engine is for all that needs no transaction. Only the kernel calls its Begin.
+	Engine    engine.Engine
+	Scheduler *sched.Scheduler
+	Clock     clock.Clock
+
+	Running    *Running
+	Stats      *Stats
+	Evidence   *evidence.Tally
+	Migrations Migrations
+
+	hooks     Hooks
+	liveHooks LiveHooks
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	workers   workers.Pool
+	// complaints keeps a failing app from flooding the log.
+	complaints *rate.Limiter
+	lastStamp  atomic.Pointer[spelledStamp]
+}
+
+// NewLive returns a kernel that runs until the engine stops or Close is called. It reads only Node, Dir, Limits and Confined of config.
+// SetHooks must be called before any transaction.
+func NewLive(app App, e engine.Engine, config launch.Config) (*Live, error) {
+	limits := config.Limits
+	pool, err := celldb.NewPool(celldb.Limits{
+		CellBytes: limits.CellBytes,
+		// SQLite may hold a body four times: bound, in a record, in the journal and read back.
+		MemoryBytes: min(max(64<<20+4*limits.BodyBytes, limits.MemoryBytes/4), 2<<30),
+		IdleBytes:   limits.MemoryBytes / 32,
+	})
+	if err != nil {
+		return nil, err
+	}
+	k := &Live{
+		Program: &Program{App: app, Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool},
+		Engine:  e, Scheduler: sched.New(limits), Clock: clock.System(),
+		Stats: newStats(), Evidence: evidence.NewTally(), complaints: rate.NewLimiter(5, 50),
+	}
+	handlers := k.Scheduler.Gate.Most()
+	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, handlers))
+	k.Stamp = k.stampNow
+	k.ctx, k.stop = context.WithCancelCause(e.Context())
+	k.describeMigrations()
+	return k, nil
+}
+
+// SetHooks gives the kernel the packages above it, which are made after it.
+func (k *Live) SetHooks(hooks Hooks, live LiveHooks) { k.hooks, k.liveHooks = hooks, live }
+
+// Context ends when the kernel stops.
+func (k *Live) Context() context.Context { return k.ctx }
+
+// Close stops the kernel. It leaves the engine running.
+func (k *Live) Close() {
+	k.stop(context.Canceled)
+	k.Pool.Close()
+	k.workers.Close()
+}
+
+// Complain logs what went wrong in a cell, unless too much has lately.
+func (k *Live) Complain(message, cell string, err error, more ...any) {
+	if k.complaints.Allow() {
+		slog.Error(message, append([]any{"cell", cell, "error", err}, more...)...)
+	}
+}
+
+// Tell adds to the evidence that the node reports.
+func (k *Live) Tell(cell string, call evidence.Call) {
+	call.Cell, call.At = cell, time.Duration(k.Stats.lastActive.Load())
+	k.Evidence.Add(&call)
+}
+
+// Rehearsing is false.
+func (k *Live) Rehearsing() bool { return false }
+
+func (k *Live) enter(v *View, e Event) error { return k.Running.add(v, e) }
+
+func (k *Live) isFatal(cell string, e Event) bool { return k.Running.fatal(cell, e) }
+
+// WatchMemory notes in the black box whether the process is over its limit. It is to be called many times a second.
+func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
+
+func (k *Live) newCall(v *View) *Call { return newCall(k.Program, k, k.hooks, v) }

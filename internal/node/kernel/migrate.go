@@ -1,0 +1,119 @@
+package kernel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/migration"
+)
+
+// unmigrated is what a client may know of a failed migration. SQLite's words may quote the app's schema.
+type unmigrated struct{ cause *celldb.MigrationError }
+
+func (e unmigrated) Unwrap() error { return e.cause }
+
+func (e unmigrated) Error() string {
+	return fmt.Sprintf("migration %d: it failed in this cell, and the fleet's log says why", e.cause.Number)
+}
+
+// MigrateOnly brings the cell's schema up to date, and runs none of the app's other code. It counts as no request.
+func (c *Call) MigrateOnly() error {
+	if err := c.kernel.enter(c.View, Event{Kind: "Migrate"}); err != nil {
+		return err
+	}
+	return c.migrate()
+}
+
+// migrate brings the cell's schema up to date.
+func (c *Call) migrate() error {
+	v, migrations := c.View, c.App.Migrations
+	if c.DB.Migrations() >= len(migrations) {
+		return nil
+	}
+	// Safeguard: a read waits for the cell that it makes.
+	untouched := !IsEmpty(v.Info()) && !c.DB.Wrote()
+	v.migrating.Store(c.DB)
+	err := c.DB.Migrate(migrations)
+	if v.ctx.Err() != nil {
+		return err
+	}
+	v.migrating.Store(nil)
+	if failure, ok := errors.AsType[*celldb.MigrationError](err); ok {
+		v.failedToMigrate.Store(failure)
+		if c.Rehearsing() { // Only operators hear of it.
+			return failure
+		}
+		return unmigrated{failure}
+	}
+	v.failedToMigrate.Store(c.DB.Overfilled())
+	// Safeguard: a read waits for a migration of rows.
+	c.migratedRepeatably = untouched && c.DB.SchemaOnly()
+	return err
+}
+
+// MigrationFault says how a migration has ended badly in a transaction that is over, if one has:
+// it failed, ran out of time, or took the cell past its limit.
+func (v *View) MigrationFault() *celldb.MigrationError {
+	if s := v.migrating.Load(); s != nil && errors.Is(context.Cause(v.ctx), ErrTimeout) {
+		return s.Interrupted(ErrTimeout)
+	}
+	return v.failedToMigrate.Load()
+}
+
+// Migrations is what the node has to tell of its app's.
+type Migrations struct {
+	mu    sync.Mutex
+	known control.Migrations
+}
+
+// describeMigrations has their digests at once, and learns the schemas that they leave in the background.
+func (k *Live) describeMigrations() {
+	m, scripts := &k.Migrations, k.App.Migrations[:min(len(k.App.Migrations), migration.MaxCompared)]
+	for _, script := range scripts {
+		m.known.Scripts = append(m.known.Scripts, migration.OfScript(script))
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(k.Context(), k.HandlerTime())
+		defer cancel()
+		schemas := k.Pool.Schemas(ctx, scripts)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.known.Schemas, m.known.Tried = schemas, true
+	}()
+}
+
+// NoteMigration reports whether a migration has ended badly. That is evidence on the release, and lets the fleet take a repair of it.
+func (k *Live) NoteMigration(v *View) bool {
+	fault := v.MigrationFault()
+	if fault == nil {
+		return false
+	}
+	k.Complain("a migration failed", v.Cell, fault)
+	k.Tell(v.Cell, evidence.Call{Work: evidence.Migrations, Route: strconv.Itoa(fault.Number), Ending: evidence.Failure, Line: fault.Error()})
+	m := &k.Migrations
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for number := fault.Number; number >= fault.Earliest && len(m.known.Failed) < control.MaxFailures; number-- {
+		if at, found := slices.BinarySearch(m.known.Failed, number); !found {
+			m.known.Failed = slices.Insert(slices.Clone(m.known.Failed), at, number)
+		}
+	}
+	return true
+}
+
+// Report leaves out what the order says is known.
+func (m *Migrations) Report(order control.ReportOrder) control.Migrations {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if order.KnowsMigrations {
+		return control.Migrations{Failed: m.known.Failed}
+	}
+	return m.known
+}

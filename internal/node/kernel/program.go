@@ -1,0 +1,27 @@
+package kernel
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// Program is the app as one node runs it. It does not change once a kernel has it.
+type Program struct {
+	App App
+	// Name is the node's.
+	Name   string
+	Limits launch.Limits
+	// Confined says that the node can reach no other.
+	Confined bool
+	Pool     *celldb.Pool
+	// Stamp says who the node is now. A call's answers carry [Call.Stamp] instead.
+	Stamp func() reply.Stamp
+}
+
+// HandlerTime is how long the app may take over one event.
+func (p *Program) HandlerTime() time.Duration {
+	return time.Duration(p.Limits.HandlerMillis) * time.Millisecond
+}

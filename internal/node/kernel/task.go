@@ -1,0 +1,57 @@
+package kernel
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"runtime"
+	"runtime/pprof"
+	"strconv"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/blackbox"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// Task is app code that runs for a cell outside any transaction, for as long as it likes.
+type Task struct {
+	Cell string
+	// Route names its kind in the evidence.
+	Route string
+	// Function is the app's. Its name identifies the task in the black box.
+	Function any
+	// State is a pointer, which [StateIfAny] finds in the task's call.
+	State any
+	Run   func(context.Context) error
+}
+
+// RunTask runs a task once proof is in. If life ends first, the task has been cut short.
+func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err error) {
+	k.Stats.tasks.Add(1)
+	defer k.Stats.tasks.Add(-1)
+	if err := Prove(life, proof); err != nil {
+		return err
+	}
+	hash := keyspace.HashOf(t.Cell)
+	e := NewEvent("task", runtime.FuncForPC(reflect.ValueOf(t.Function).Pointer()).Name(), 0)
+	noted := k.Running.addTask(hash, e.ID)
+	if noted {
+		defer func() { k.Running.taskReturned(hash, e.ID, life.Err() == nil) }()
+	}
+	c := k.newCall(&View{Cell: t.Cell, stamp: k.Stamp(), Conduct: Conduct{call: evidence.Call{Work: evidence.Tasks, Route: t.Route}}})
+	c.states = append(c.states, t.State)
+	label := pprof.Labels(blackbox.TaskLabel, strconv.FormatUint(uint64(hash), 10))
+	pprof.Do(context.WithValue(life, callKey{}, c), label, func(ctx context.Context) {
+		err = c.protect(ctx, t.Run) // It logs a panic.
+		c.View.Conduct.note(func(call *evidence.Call) {
+			if err != nil { // Its text may have a user's data, and nothing says which words those are.
+				call.Ending, call.Line = evidence.Failure, cmp.Or(call.Line, "the task returned an error")
+			}
+			if life.Err() == nil {
+				k.Tell(t.Cell, *call)
+			}
+		})
+	})
+	return err
+}

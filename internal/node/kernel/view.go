@@ -1,0 +1,98 @@
+package kernel
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+)
+
+// View is a transaction as a worker has it. Closing it cuts off a worker that is abandoned.
+type View struct {
+	engine.Reading
+	Cell  string
+	stamp reply.Stamp
+	began time.Time
+	// BeganAge is the cell's age just before began, which is the moment checked against the job's expiry.
+	BeganAge time.Duration
+	// cancel ends the handler, whose work is worthless once a read has failed.
+	cancel context.CancelCauseFunc
+	ctx    context.Context
+
+	mu     sync.Mutex
+	moved  *sched.Meter
+	closed bool
+	err    error // of the first read that failed
+	// waited is the time spent in reads, which is not the app's.
+	waited  atomic.Int64
+	reading atomic.Bool
+
+	// notBefore is for engine.Change.
+	notBefore atomic.Int64
+
+	// These belong to Running. Event does not change once the app has begun.
+	Event      Event
+	foundStuck bool
+
+	// How the app did. appTime is zero until its code has returned.
+	ranApp, failed atomic.Bool
+	appTime        atomic.Int64
+	Conduct        Conduct
+	// These belong to MigrationFault.
+	migrating       atomic.Pointer[celldb.Session]
+	failedToMigrate atomic.Pointer[celldb.MigrationError]
+}
+
+// ReadAt ends the transaction if it fails.
+func (v *View) ReadAt(p []byte, offset int64) (int, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.closed {
+		return 0, errReturned
+	}
+	v.reading.Store(true)
+	start := time.Since(v.began)
+	n, err := 0, v.moved.Add(v.ctx, int64(len(p)))
+	if err == nil {
+		n, err = v.Reading.ReadAt(p, offset)
+	}
+	v.waited.Add(int64(time.Since(v.began) - start))
+	v.reading.Store(false)
+	if n < len(p) && v.err == nil {
+		v.err = fmt.Errorf("the cell's data could not be read: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+		v.cancel(v.err)
+	}
+	return n, err
+}
+
+// ownTime is the time since the transaction began, without waits for the cell's bytes.
+func (v *View) ownTime() time.Duration { return time.Since(v.began) - time.Duration(v.waited.Load()) }
+
+// StampNoEarlier has the transaction's commit stamped with that Unix second or a later one.
+func (v *View) StampNoEarlier(second int64) { v.notBefore.Store(max(v.notBefore.Load(), second)) }
+
+func (v *View) stuck() bool { return !v.reading.Load() && v.ownTime() > StuckAfter }
+
+func (v *View) close() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.closed = true
+	return v.err
+}
+
+// Now is when the transaction takes place, in the cell's life.
+func (v *View) Now() celldb.Moment { return celldb.Moment{Age: v.Age(), Commit: v.Info().Commit} }
+
+// AppSucceeded reports whether the app's code has run, and has not failed.
+func (v *View) AppSucceeded() bool { return v.ranApp.Load() && !v.failed.Load() }
+
+// AppTime is how long the app's code took. It is zero until that has returned.
+func (v *View) AppTime() time.Duration { return time.Duration(v.appTime.Load()) }

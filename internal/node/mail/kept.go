@@ -1,0 +1,94 @@
+package mail
+
+import (
+	"cmp"
+	"time"
+
+	"sluice.dev/sluice/internal/base/codec"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+)
+
+// A restore may have to deliver a letter again, and finds it in its sender's history. History merges a cell's commits within a
+// second, so a delivered letter stays in its sender until a later second. It stays somewhat longer, so that a restore finds many
+// letters in each state that it reads: for KeepFor, or until the letters weigh keepWeight. journal/mail-after-a-restore.md has the options.
+const (
+	KeepFor    = time.Minute
+	keepWeight = 64 << 10
+)
+
+// Kept describes the delivered letters that a cell still has. It is the payload of the mail timer.
+type Kept struct {
+	Weight int64
+	// until is when their removal begins, in Unix milliseconds.
+	until int64
+	// second is set once it has begun. The cell has those up to place at the start of that Unix second, and they go when it has come.
+	second, place int64
+}
+
+// KeptOf takes a payload that it cannot read for that of a cell with no such letters. A node of an earlier version writes none.
+func KeptOf(timer celldb.Timer) Kept {
+	r := codec.NewReader(timer.Payload)
+	k := Kept{Weight: r.Int(), until: r.Int(), second: r.Int(), place: int64(r.Uint())}
+	if r.Finish() != nil {
+		return Kept{}
+	}
+	return k
+}
+
+func (k Kept) encode() []byte {
+	if k.Weight == 0 {
+		return nil
+	}
+	return codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(nil, k.Weight), k.until), k.second), uint64(k.place))
+}
+
+// Add counts letters of that weight, which have just been delivered.
+func (k *Kept) Add(weight int64, now time.Time) {
+	if k.Weight == 0 {
+		k.until = now.Add(KeepFor).UnixMilli()
+	}
+	k.Weight += weight
+	if k.Weight >= keepWeight {
+		k.until = min(k.until, now.UnixMilli())
+	}
+}
+
+// due is when there is next something to do, in Unix milliseconds. It means nothing if there are no letters.
+func (k Kept) due() int64 { return cmp.Or(k.second*1000, k.until) }
+
+// tidy removes the letters whose time has come.
+func (k *Kept) tidy(c *kernel.Call, now time.Time) (err error) {
+	if k.Weight == 0 {
+		return nil
+	}
+	setByWrongClock := k.due() > now.Add(KeepFor+engine.MaxLead).UnixMilli()
+	if setByWrongClock || k.second == 0 && now.UnixMilli() >= k.until {
+		k.second = firstUnwrittenSecond(c, now)
+		_, k.place, err = c.DB.Kept()
+		if err != nil {
+			return err
+		}
+	}
+	if k.second == 0 || now.Unix() < k.second {
+		return nil
+	}
+	c.View.StampNoEarlier(k.second)
+	if all, err := c.DB.Archive(k.place, k.second); !all || err != nil {
+		return err
+	}
+	weight, _, err := c.DB.Kept()
+	*k = Kept{}
+	k.Add(weight, now)
+	return err
+}
+
+// firstUnwrittenSecond returns the first Unix second, from now on, in which the cell has no commit.
+func firstUnwrittenSecond(c *kernel.Call, now time.Time) int64 {
+	if last := c.View.Stamped(); last >= now.Unix() && last <= now.Add(engine.MaxLead).Unix() {
+		// Safeguard: a delivered letter outlasts its second.
+		return last + 1
+	}
+	return now.Unix()
+}

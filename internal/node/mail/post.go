@@ -1,0 +1,129 @@
+package mail
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// Timer is set for as long as a cell has mail to deliver or to remove, so that its next holder goes on.
+const Timer = celldb.OwnTimers + "mail"
+
+// Recheck is how far ahead, and how long mail waits when its recipient is busy or out of reach.
+const Recheck = time.Second
+
+// Post is the part of mail that runs inside transactions, on either kernel.
+type Post struct {
+	// process tells this process from all others. It is not zero.
+	process int64
+	// history returns how long the fleet keeps that.
+	history func() time.Duration
+}
+
+// NewPost is given a function that says how long the fleet keeps history.
+func NewPost(history func() time.Duration) *Post {
+	return &Post{process: 1 + rand.Int64N(1<<62), history: history}
+}
+
+// hasWork is the state of a call that leaves its cell with letters to deliver.
+type hasWork struct{}
+
+func (p *Post) era() celldb.Era { return celldb.Era{Now: time.Now(), History: p.history()} }
+
+// Send implements sluice.Mail.
+func (p *Post) Send(c *kernel.Call, to string, payload []byte) error {
+	if err := keyspace.CheckName(to); err != nil {
+		return err
+	}
+	if err := delivery.CheckPayload("mail", payload); err != nil {
+		return err
+	}
+	if overwrite.IsDeleting(c) {
+		return overwrite.ErrDeleted
+	}
+	return c.DB.Post(to, payload, p.process, p.era())
+}
+
+// Prepare sets the mail timer in a transaction that has sent some.
+func Prepare(c *kernel.Call) error {
+	if !c.DB.Posted() {
+		return nil
+	}
+	kernel.State[hasWork](c)
+	return c.DB.HastenTimer(Timer, time.Now().Add(Recheck).UnixMilli())
+}
+
+// Fire is what the mail timer does.
+func Fire(c *kernel.Call, timer celldb.Timer) error {
+	next, err := c.DB.NextMail()
+	if err != nil {
+		return err
+	}
+	if next != 0 {
+		kernel.State[hasWork](c)
+	}
+	now := time.Now()
+	return Schedule(c, KeptOf(timer), now.Add(Recheck).UnixMilli(), now)
+}
+
+// Schedule removes delivered letters whose time has come, and sets the mail timer for what is left to do.
+// recheck is when that is if some letters are due already, in Unix milliseconds.
+func Schedule(c *kernel.Call, kept Kept, recheck int64, now time.Time) error {
+	if err := kept.tidy(c, now); err != nil {
+		return err
+	}
+	var due []int64
+	switch next, err := c.DB.NextMail(); {
+	case err != nil:
+		return err
+	case next > now.UnixMilli():
+		due = append(due, next)
+	case next != 0:
+		due = append(due, recheck)
+	}
+	if kept.Weight > 0 {
+		due = append(due, kept.due())
+	}
+	if len(due) == 0 {
+		return c.DB.CancelTimer(Timer)
+	}
+	wanted := celldb.Timer{Name: Timer, Due: slices.Min(due), Payload: kept.encode()}
+	if set, err := c.DB.Timer(Timer); err != nil || set.Due == wanted.Due && bytes.Equal(set.Payload, wanted.Payload) {
+		return err
+	}
+	return c.DB.SetTimer(wanted)
+}
+
+// LetterJob gives a letter to App.OnMail, unless the cell has had it.
+func (p *Post) LetterJob(from string, letter celldb.Letter) delivery.Job {
+	run := func(c *kernel.Call) (reply.Answer, error) {
+		if had, err := c.DB.Has(from, letter.Postmark); had || err != nil {
+			return reply.Answer{Status: http.StatusOK}, err
+		}
+		if c.App.OnMail == nil {
+			return reply.Answer{}, c.Lacking(evidence.Mail, "", "OnMail")
+		}
+		c.View.Conduct.Heard(letter.Payload)
+		return reply.Answer{Status: http.StatusOK}, c.RunApp(kernel.NewEvent("OnMail", from, uint64(letter.Origin+letter.Seq)), func(ctx context.Context) error {
+			if err := c.DB.Receive(from, letter.Postmark, c.View.Age(), link.IDLifetime, p.era()); err != nil {
+				return err
+			}
+			return c.App.OnMail(ctx, from, slices.Clone(letter.Payload))
+		})
+	}
+	return delivery.Job{Run: run, Undone: func(_ *kernel.Call, _ reply.Answer, failure error) (reply.Answer, error) {
+		return reply.Failure(failure), nil
+	}}
+}

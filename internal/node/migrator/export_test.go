@@ -1,0 +1,3 @@
+package migrator
+
+const RelistPause = relistPause

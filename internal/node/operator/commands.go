@@ -1,0 +1,117 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/restore"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/snapshot"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+const (
+	// maxResultBytes bounds the answer to an operator's query.
+	maxResultBytes = 16 << 20
+	// maxQueryTime is short enough that the requests which wait behind a query are not refused.
+	maxQueryTime = sched.MaxCellWait / 2
+)
+
+var errSlowQuery = fmt.Errorf("the query held its cell for %v and was stopped: export the cell and query the file", maxQueryTime)
+
+// Commands carries out what operators ask about single cells.
+type Commands struct {
+	kernel     *kernel.Live
+	copier     *snapshot.Copier
+	overwriter *overwrite.Writer
+	restorer   *restore.Restorer
+}
+
+// NewCommands reads cells' pasts through restorer.
+func NewCommands(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, restorer *restore.Restorer) *Commands {
+	return &Commands{k, copier, overwriter, restorer}
+}
+
+// Mount serves the commands.
+func (op *Commands) Mount(mux *http.ServeMux) {
+	rpc.Handle(mux, cellops.ListPath, op.List)
+	rpc.Handle(mux, cellops.InspectPath, op.Inspect)
+	rpc.Handle(mux, cellops.QueryPath, op.Query)
+	rpc.Handle(mux, cellops.ExecPath, op.Exec)
+	rpc.HandleCommand(mux, cellops.DeletePath, op.Delete)
+	rpc.HandleCommand(mux, cellops.DeleteOncePath, op.deleteOnce)
+	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
+	command.MountStream(mux, cellops.ExportPath, op.Export)
+	command.MountStream(mux, cellops.ImportPath, op.ImportFile)
+	command.MountStream(mux, cellops.ImportOncePath, op.ImportFile)
+}
+
+// List returns a page of the names of the cells that exist.
+func (op *Commands) List(ctx context.Context, f cellops.Filter) (cellops.Listing, error) {
+	cells, ranges, err := op.kernel.Engine.Cells(ctx)
+	damaged, partial := errors.AsType[cellops.Damaged](err)
+	if err != nil && !partial {
+		return cellops.Listing{}, err
+	}
+	cells = slices.DeleteFunc(cells, func(c cellops.Info) bool {
+		return kernel.IsEmpty(c) || c.Name <= f.After || !strings.HasPrefix(c.Name, f.Prefix)
+	})
+	slices.SortFunc(cells, func(a, b cellops.Info) int { return strings.Compare(a.Name, b.Name) })
+	if f.Limit > 0 && f.Limit < len(cells) {
+		cells = cells[:f.Limit]
+	}
+	return cellops.Listing{Cells: cells, Ranges: ranges, Damaged: damaged}, nil
+}
+
+// Inspect describes a cell.
+func (op *Commands) Inspect(ctx context.Context, t cellops.Target) (cellops.Details, error) {
+	return command.Examine(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Details, error) {
+		details, err := c.DB.Describe()
+		next := details.Wake // A cell also wakes for Sluice's own work.
+		details.Info, details.Node = c.View.Info(), op.kernel.Name
+		details.Wake = next
+		return details, err
+	})
+}
+
+// Query runs a statement that only reads, on a cell as it is or was.
+func (op *Commands) Query(ctx context.Context, t cellops.Target) (cellops.Result, error) {
+	if !t.Past.IsZero() {
+		return op.queryPast(ctx, t)
+	}
+	return command.Examine(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Result, error) {
+		ctx, cancel := context.WithTimeoutCause(ctx, maxQueryTime, errSlowQuery)
+		defer cancel()
+		result, err := c.DB.Query(ctx, t.SQL, maxResultBytes)
+		if err != nil {
+			return result, command.Refuse(http.StatusBadRequest, cmp.Or(context.Cause(ctx), err))
+		}
+		return result, nil
+	})
+}
+
+// Delete deletes a cell. It is not safe to repeat.
+func (op *Commands) Delete(ctx context.Context, t cellops.Target) error {
+	return op.overwriter.Transact(ctx, op.kernel, sched.Request, t.Cell, overwrite.Content{File: overwrite.NoFile()}, refuseIfEmpty)
+}
+
+func (op *Commands) deleteOnce(ctx context.Context, d cellops.Deletion) error {
+	return op.overwriter.Transact(ctx, op.kernel, sched.Request, d.Cell, overwrite.Content{File: overwrite.NoFile(), Key: d.Key, Receipt: reply.Overwritten}, refuseIfEmpty)
+}
+
+func refuseIfEmpty(empty bool) error {
+	if empty {
+		return command.ErrEmptyCell
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"strconv"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// Export works on a copy, so that neither a large cell nor a slow reader keeps requests waiting.
+func (op *Commands) Export(w http.ResponseWriter, r *http.Request) error {
+	ctx := r.Context()
+	copied, copiedSize, err := op.copyAt(ctx, cellops.ParseExport(r.URL.Query()))
+	if err != nil {
+		return err
+	}
+	spool, err := op.copier.NewSpool(ctx)
+	if err != nil {
+		return err
+	}
+	size, err := op.kernel.Pool.Export(ctx, io.NewSectionReader(copied, 0, copiedSize), spool, len(op.kernel.App.Migrations))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	_, _ = io.Copy(w, io.NewSectionReader(spool, 0, size)) // The caller sees a cut answer as an error.
+	return nil
+}
+
+// ImportFile checks and migrates the file on disk before it takes the cell's turn. The whole file is one commit.
+func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
+	ctx, terms, limit := r.Context(), cellops.ParseImport(r.URL.Query()), op.kernel.Limits.CellBytes
+	spool, err := op.copier.NewSpool(ctx)
+	if err != nil {
+		return err
+	}
+	size, err := io.Copy(spool, io.LimitReader(r.Body, limit+1))
+	switch {
+	case errors.As(err, new(*fs.PathError)):
+		return importRefusal(err)
+	case err != nil:
+		return err
+	case size > limit:
+		return command.Refuse(http.StatusRequestEntityTooLarge, fmt.Errorf("the file is over this fleet's limits.cell of %d bytes", limit))
+	}
+	size, wake, err := op.kernel.Pool.Import(ctx, spool, size, celldb.ImportRules{Migrations: op.kernel.App.Migrations, Had: terms.Migrations, Force: terms.Force})
+	if err != nil {
+		return importRefusal(err)
+	}
+	o := overwrite.Content{File: io.NewSectionReader(spool, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
+	return op.overwriter.Transact(ctx, op.kernel, sched.Request, terms.Cell, o, overwrite.UnlessEmpty(terms.Replace))
+}
+
+// importRefusal tells a failure of the node's disk from a fault of the file.
+func importRefusal(err error) error {
+	switch {
+	case errors.As(err, new(*fs.PathError)):
+		return command.Refuse(http.StatusInsufficientStorage, fmt.Errorf("the node's disk cannot take the file: %w", err))
+	case errors.Is(err, celldb.ErrUnfit):
+		return command.Refuse(http.StatusBadRequest, fmt.Errorf("%w; --force imports it all the same", err))
+	}
+	return command.Refuse(http.StatusBadRequest, err)
+}

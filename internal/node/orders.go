@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"sluice.dev/sluice/internal/protocol/control"
+)
+
+// Handoff first rehearses the cells that were written since their turn, if an order for that stands.
+func (n *Node) Handoff(ctx context.Context, order control.HandoffOrder) error {
+	if err := n.Rehearsal.BeforeHandoff(ctx, order.Moves); err != nil {
+		return err
+	}
+	// The order may have been withdrawn, or its leader deposed, during the last look.
+	if err := n.CheckOrder(order.Order); err != nil {
+		return err
+	}
+	n.sendHistory(order)
+	return n.Engine.Handoff(ctx, order)
+}
+
+// Acquire first learns whether a cell killed the node before this one.
+func (n *Node) Acquire(ctx context.Context, order control.AcquireOrder) error {
+	n.Kernel.Running.Inherit(order.Dir, order.Killed)
+	return n.Engine.Acquire(ctx, order)
+}
+
+// Recover first learns whether a cell killed the lost node. One that was only cut off or frozen blames none.
+func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
+	if order.Exited {
+		n.Kernel.Running.Inherit(order.Dir, order.Killed)
+	}
+	return n.Engine.Recover(ctx, order)
+}
+
+// Renumber also tells the log and the black box.
+func (n *Node) Renumber(ctx context.Context, order control.RenumberOrder) error {
+	before := n.Release()
+	err := n.Engine.Renumber(ctx, order)
+	if now := n.Release(); now != before {
+		n.Kernel.Running.Renumber(now)
+		slog.Info("node renumbered", "node", n.Kernel.Name, "release", now)
+	}
+	return err
+}

@@ -1,0 +1,13 @@
+// Package overwrite replaces all of a cell: by a deletion, an import, a restore or a purge.
+//
+// The new [Content] inherits what must outlast the old one:
+//
+//   - the ids of recent requests, so that a gateway's retry does not run one again;
+//   - what the cell has had by mail, so that no letter is taken twice;
+//   - the marks of purges, and the number of a restore that may not have ended.
+//
+// A deleted cell that has any of those is a remnant. The app sees it as empty, and it goes once they have expired.
+//
+// [Writer.Apply] does this inside a transaction, and [Writer.Transact] in one of its own. The app's own [Delete] takes
+// effect at the end of its transaction, in [Writer.Prepare].
+package overwrite

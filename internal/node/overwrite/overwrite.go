@@ -1,0 +1,192 @@
+package overwrite
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/upkeep"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/purge"
+)
+
+// Writer replaces the contents of cells.
+type Writer struct {
+	// RestoreIsOver reports whether a restore is known to have ended. Until then a cell keeps its number.
+	RestoreIsOver func(id int64) bool
+}
+
+// UnlessEmpty is the objection to overwriting what a cell has, if it may not be replaced.
+func UnlessEmpty(replace bool) func(empty bool) error {
+	return func(empty bool) error {
+		if !empty && !replace {
+			return command.Refuse(http.StatusConflict, errors.New("the cell is not empty"))
+		}
+		return nil
+	}
+}
+
+// Transact replaces all of a cell for an operator, unless objection has one. It does nothing to a cell that has
+// been overwritten under the same key, unless that is empty, within reply.KeyLifetime.
+func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class, cell string, o Content, objection func(empty bool) error) error {
+	run := func(c *kernel.Call) (struct{}, error) {
+		if o.hasTakenEffect(c) {
+			return struct{}{}, nil
+		}
+		if err := objection(kernel.IsEmpty(c.View.Info())); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, w.Apply(c, o, nil)
+	}
+	_, refusal, err := command.Operate(ctx, k, class, cell, false, run)
+	if kernel.IsDamage(err) {
+		_, refusal, err = command.Operate(ctx, k, class, cell, true, run)
+	}
+	// A key lets it go to the cell's next holder, as a read may.
+	return command.ForOperator(refusal, err, o.Key == "")
+}
+
+// Content is the next content of a cell, and what makes it take effect once.
+type Content struct {
+	File *io.SectionReader
+	Wake int64
+	// Answers has the digests of those that the file holds, by name.
+	Answers map[string]string
+	// If Key is set, Receipt is recorded under it.
+	Key     string
+	Receipt []byte
+	// Restore, unless zero, is the number of the fleet's restore that this is part of.
+	Restore int64
+	// OwnMail says that the file's records of its mail are right as they are, as those of a restore's file always are.
+	// Otherwise it inherits what the cell has had.
+	OwnMail bool
+	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
+	Purge  purge.ID
+	answer *celldb.Answer
+}
+
+func (o Content) keyName() []byte {
+	return []byte(reply.OverwritingPrefix + reply.Digest(nil, o.Key))
+}
+
+// hasTakenEffect reports whether an earlier attempt under the same key has.
+func (o Content) hasTakenEffect(c *kernel.Call) bool {
+	if o.Key == "" {
+		return false
+	}
+	receipt, _ := c.DB.Recall(o.keyName(), c.View.BeganAge) // As in retries.
+	return receipt != nil
+}
+
+// Apply has a transaction replace its cell. It commits only what differs from present, if that is set and has the cell's bytes.
+// The ids of the cell's recent requests stay, or a gateway's retry would run one of them again. So does what it has had by mail.
+func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err error) {
+	file, wake, deletes := o.File, o.Wake, o.File.Size() == 0
+	b := w.inheritance(c, o.Answers, deletes)
+	if o.OwnMail || o.Restore != 0 {
+		b.Mail = celldb.Correspondence{}
+	}
+	b.Restore = cmp.Or(o.Restore, b.Restore)
+	if o.Key != "" {
+		b.Answers, b.Lifetime = append(b.Answers, celldb.Answer{ID: o.keyName(), Record: o.Receipt}), reply.KeyLifetime
+	}
+	if o.answer != nil {
+		b.Answers = append(b.Answers, *o.answer)
+	}
+	if o.Purge != "" {
+		b.Purges = append(b.Purges, string(o.Purge))
+	}
+	if !deletes || !b.IsEmpty() {
+		file, err = c.Pool.WithInheritance(c.Context(), file, b, c.View.Now())
+		if err != nil {
+			return err
+		}
+		if len(b.Purges) > 0 {
+			wake = celldb.PurgeDue
+		} else if deletes {
+			wake = upkeep.SweepDue()
+		}
+	}
+	wake = upkeep.WakeToCleanFile(c, file, wake)
+	var change *engine.Change
+	switch {
+	case o.Purge != "":
+		change, err = changeAfresh(file, wake)
+	case present != nil && !deletes:
+		change, err = changeFrom(io.NewSectionReader(present, 0, c.View.Info().Bytes), file, wake)
+	default:
+		change, err = changeTo(file, wake)
+	}
+	c.Replace(change)
+	c.Overwrites, c.ByOperator = true, !IsDeleting(c)
+	return err
+}
+
+// inheritance is what the cell's next content inherits, given the answers that it has already.
+func (w *Writer) inheritance(c *kernel.Call, answers map[string]string, deleted bool) celldb.Inheritance {
+	b := celldb.Inheritance{Mail: correspondence(c, deleted), Answers: retries(c, answers), Lifetime: link.IDLifetime, Purges: PurgesOf(c)}
+	if number := LastRestore(c); !w.RestoreIsOver(number) {
+		b.Restore = number
+	}
+	return b
+}
+
+// retries returns what a gateway's retry is to find in place of each answer that the cell has, other than those kept.
+func retries(c *kernel.Call, kept map[string]string) (answers []celldb.Answer) {
+	// A damaged database can answer no retry. Any other failure ends the transaction.
+	_ = c.DB.EachAnswer(c.View.BeganAge, func(name, record []byte) {
+		if sum, ok := kept[string(name)]; ok && sum == reply.Digest(record) {
+			return
+		}
+		if a, err := reply.Decode(record); err == nil && a.RequestID != "" {
+			name = reply.AttemptName(a.RequestID)
+		}
+		answers = append(answers, celldb.Answer{ID: bytes.Clone(name), Record: reply.Overwritten})
+	})
+	return answers
+}
+
+// LastRestore returns the number that a cell keeps of its last restore, or zero.
+func LastRestore(c *kernel.Call) int64 {
+	number, _ := c.DB.LastRestore() // As in retries.
+	return number
+}
+
+// correspondence is what the cell's next content inherits. A deleted cell forgets its senders after a while, so that nothing is left of it.
+func correspondence(c *kernel.Call, deleted bool) celldb.Correspondence {
+	var since time.Duration
+	if deleted {
+		since = c.View.BeganAge - reply.KeyLifetime
+	}
+	m, _ := c.DB.Correspondence(since) // As in retries.
+	return m
+}
+
+// Lingers reports whether a cell that does not exist has recorded something that has not expired.
+func (w *Writer) Lingers(c *kernel.Call) bool { return !w.inheritance(c, nil, true).IsEmpty() }
+
+// ExpireRemnant removes what a cell that does not exist has recorded, or looks again later if that has not expired.
+func (w *Writer) ExpireRemnant(c *kernel.Call) {
+	change := new(engine.Change)
+	if w.Lingers(c) {
+		timer, _ := c.DB.NextTimer() // As in retries.
+		change = c.WakeAt(upkeep.RemnantWake(timer.Due))
+	}
+	c.Replace(change)
+}
+
+// PurgesOf returns the purges that a cell is marked for.
+func PurgesOf(c *kernel.Call) []string {
+	ids, _ := c.DB.Purges() // As in retries.
+	return ids
+}

@@ -1,0 +1,122 @@
+package purging_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/node"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/purge"
+	"sluice.dev/sluice/internal/protocol/undo"
+	"sluice.dev/sluice/internal/testkit/markers"
+)
+
+// tasked is closable with a task, which a request starts first if it has the header.
+func tasked(task func(context.Context) ([]byte, error)) node.App {
+	app := Closable()
+	others := app.Handler
+	app.OnResult = func(context.Context, string, []byte, error) error { return nil }
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, how := node.From(r.Context()), r.Header.Get("Start"); how != "" {
+			Must(c.Tx.Exec(`SAVEPOINT s`))
+			if Check(c.Start("t", task)); how == "undo" {
+				Must(c.Tx.Exec(`ROLLBACK TO s`))
+			}
+		}
+		others.ServeHTTP(w, r)
+	})
+	return app
+}
+
+func TestADeletionDropsTheTasksThatItsTransactionStarted(t *testing.T) {
+	var ran atomic.Int64
+	InWorld(t, tasked(func(context.Context) ([]byte, error) { ran.Add(1); return nil, nil }), func(t *testing.T, w *World) {
+		for _, how := range []string{"undo", "keep"} {
+			r := w.ScriptAt("a", "/delete")
+			r.Header.Set("Start", how)
+			w.Expect(r, "200 ")
+			if time.Sleep(time.Second); ran.Swap(0) != 0 {
+				t.Errorf("%s: the task ran", how)
+			}
+		}
+	})
+}
+
+func TestWorkThatIsUnderWayDoesNotReviveAPurgedCell(t *testing.T) {
+	app := tasked(Thinking("a", "b", "c"))
+	app.OnProgress = func(context.Context, string, []byte) error { return nil }
+	app.OnMail = func(context.Context, string, []byte) error {
+		time.Sleep(5 * time.Second)
+		return errors.New("not now")
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		name := markers.New()
+		r := w.ScriptAt(name, "/mail")
+		r.Header.Set("Start", "keep")
+		w.Expect(r, "200 ")
+		time.Sleep(time.Second)
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: name}))
+		w.PurgeRound()
+		time.Sleep(2 * link.IDLifetime)
+		if w.PurgeRound() {
+			t.Error("the name lingers")
+		}
+		time.Sleep(time.Minute)
+		w.ExpectGone(name)
+	})
+}
+
+func TestAKeyedPurgeKeepsItsNameOnlyAsLongAsItsKey(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		name, secret := markers.New(), markers.New()
+		w.Confide(name, secret)
+		closing := func() *link.Request {
+			r := w.ScriptAt(name, "/purge", countRows)
+			r.Header.Set("Idempotency-Key", "key")
+			return r
+		}
+		began := time.Now()
+		w.Expect(closing(), "200 1.")
+		time.Sleep(time.Second)
+		w.PurgeRound()
+		w.ExpectGone(secret)
+		time.Sleep(9 * time.Minute)
+		w.Expect(closing(), "200 1.")
+		time.Sleep(time.Until(began.Add(11*time.Minute + 2*time.Second))) // An expiry is rounded up by as much.
+		if w.PurgeRound() || len(w.Intents()) > 0 {
+			t.Error("the name lingers")
+		}
+		w.ExpectGone(name, secret)
+	})
+}
+
+// A fleet's restore lists a range's cells long before it comes to the last of them.
+func TestARestoreThatHadListedAPurgedCellDoesNotBringItsNameBack(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		ctx, name := t.Context(), markers.New()
+		w.Confide(name, "text")
+		q := cellops.Question{Point: Moment(), IncludeDeleted: true}
+		w.Confide(name, "later")
+		order := OrderFor(1, Must(w.Restorer.FindCell(ctx, name, q)))
+		Check(w.Purger.BeginPurge(ctx, purge.Intent{ID: purge.NewID(), Cell: name}))
+		w.PurgeRound()
+		if found, outcome := Must(w.Restorer.FindCell(ctx, name, q)), w.Obey(order); found.Verdict != cellops.Untouched || outcome != undo.Gone {
+			t.Errorf("while the name lingers, a survey finds %+v and the order has the outcome %d", found, outcome)
+		}
+		time.Sleep(2 * link.IDLifetime)
+		if w.PurgeRound() {
+			t.Fatal("the name lingers")
+		}
+
+		if outcome := w.Obey(order); outcome != undo.Gone {
+			t.Errorf("the order has the outcome %d", outcome)
+		}
+		w.ExpectGone(name)
+	})
+}

@@ -1,0 +1,48 @@
+package rehearsal
+
+import (
+	"context"
+
+	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+const (
+	MaxCarriedBytes = maxCarriedBytes
+	CrashCause      = crashCause
+	Pulse           = pulse
+	SampleLanes     = sampleLanes
+	SampleOvertime  = sampleOvertime
+)
+
+func (svc *Service) SetHostLoad(load func() hostcpu.Load) { svc.stage.hostLoad = load }
+
+// BeginFindings gives the node findings without an order.
+func (svc *Service) BeginFindings() *findings {
+	svc.director.findings = newFindings(control.RehearsalOrder{}, nil)
+	return svc.director.findings
+}
+
+func (f *findings) FailAndSuspect(cell, cause string) {
+	s := new(sample)
+	s.Image.Info = cellops.Info{Name: cell}
+	f.note(s, failed, result{Fault: control.FaultCheck, Cause: cause})
+	f.suspect(s)
+}
+
+func (f *findings) Report() *control.Rehearsal { return f.report() }
+
+type Trial = trial
+
+func (svc *Service) TryOn(ctx context.Context, to lease.Node, trials ...trial) ([]result, error) {
+	return successor{to, svc.director.client}.try(ctx, trials...)
+}
+
+func (svc *Service) Schema() control.Schema { return svc.blank.report() }
+
+func (svc *Service) LastLook(ctx context.Context, ranges []keyspace.Range) {
+	svc.director.visit.lastLook(ctx, ranges)
+}

@@ -1,0 +1,238 @@
+package rehearsal
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/base/threads"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/redact"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+const (
+	// One call carries so many cells, or so many bytes of their tails.
+	batchCells = 32
+	batchBytes = 1 << 20
+	// So many cells are looked at between two rests, if they need no trial.
+	batchLooks = 128
+	// A range is looked at again for cells written since, or sooner if some trial came to nothing.
+	refreshEvery = 2 * time.Second
+	retryRange   = 250 * time.Millisecond
+	// A handoff begins trials for lastLookTime, and waits for lastLookPatience for those begun.
+	lastLookTime     = 200 * time.Millisecond
+	lastLookPatience = 2 * time.Second
+	// The least rest, as a share of the time worked: for a first look while the node has visitors, for the same on a busy host, and for a later look.
+	firstRest, busyRest, laterRest = 0.25, 1, 4
+)
+
+// scanLanes leaves half of the cores alone.
+func scanLanes() int { return min(max(threads.Cores()/2, 1), 8) }
+
+// scan rehearses the cells of the ordered ranges, and then slowly those that are written, until ctx ends.
+func (v *visit) scan(ctx context.Context) error {
+	if err := v.scanBlank(ctx); err != nil {
+		return err
+	}
+	lanes, ctx := errgroup.WithContext(ctx)
+	for lane := range scanLanes() {
+		lanes.Go(func() (err error) {
+			for err == nil {
+				err = v.scanNext(ctx, lane == 0)
+			}
+			return err
+		})
+	}
+	return lanes.Wait()
+}
+
+// scanBlank waits until ranges are ordered, and rehearses an empty database ahead of them.
+func (v *visit) scanBlank(ctx context.Context) (err error) {
+	for err == nil {
+		var ordered bool
+		var blank triedCell
+		v.findings.with(func() { ordered, blank = len(v.findings.order.Ranges) > 0, v.findings.cells[""] })
+		if blank.ruling != void || ordered && !v.needsCells() {
+			return nil
+		}
+		if !ordered || blank.voids > 0 {
+			err = v.sleep(ctx, orderTick)
+		}
+		if ordered && err == nil {
+			err = v.rehearse(ctx, new(sample))
+		}
+	}
+	return err
+}
+
+func (v *visit) needsCells() bool {
+	known := v.known.Load()
+	return known == nil || known.needsCells(v.service.kernel.App.Migrations)
+}
+
+// scanNext goes through one range, by preference one that is not complete.
+func (v *visit) scanNext(ctx context.Context, mayRefresh bool) error {
+	f := v.findings
+	var span keyspace.Range
+	var tried *triedRange
+	var first bool
+	f.with(func() {
+		for _, r := range f.order.Ranges {
+			t := f.ranges[r]
+			if t.busy || time.Now().Before(t.due) || t.complete && (!mayRefresh || tried != nil && !t.due.Before(tried.due)) {
+				continue
+			}
+			span, tried, first = r, t, !t.complete
+			if first {
+				break
+			}
+		}
+		if tried != nil {
+			tried.busy = true
+		}
+	})
+	if tried == nil {
+		return v.sleep(ctx, orderTick)
+	}
+	complete, err := v.scanRange(ctx, span, first)
+	f.with(func() {
+		tried.busy, tried.complete, tried.due = false, tried.complete || complete, time.Now().Add(retryRange)
+		if complete {
+			tried.due = time.Now().Add(refreshEvery)
+		}
+	})
+	return err
+}
+
+// scanRange reports whether every cell that the range had has had its trial. It fails only if the successor does.
+func (v *visit) scanRange(ctx context.Context, span keyspace.Range, first bool) (complete bool, _ error) {
+	if !v.needsCells() {
+		return true, nil
+	}
+	if first && !v.findings.schemas.sparesMost() {
+		if err := v.service.kernel.Engine.Lend(ctx, span, v.to.Node); err != nil {
+			return false, err
+		}
+	}
+	samples, err := v.untried(ctx, span)
+	if err != nil {
+		if !kernel.IsMoved(err) && ctx.Err() == nil {
+			v.findings.with(func() { v.findings.obstacle = redact.OneLine("range " + span.String() + ": " + err.Error()) })
+		}
+		return false, context.Cause(ctx)
+	}
+	for rest := samples; len(rest) > 0; {
+		giveWay := v.giveWay(ctx)
+		rest, err = v.rehearseSome(ctx, rest)
+		if err != nil {
+			return false, err
+		}
+		if err := giveWay(v.leastRest(first)); err != nil {
+			return false, err
+		}
+	}
+	v.findings.with(func() {
+		complete = !slices.ContainsFunc(samples, func(s *sample) bool { return v.findings.cells[s.Image.Info.Name].ruling == void })
+	})
+	return complete, nil
+}
+
+func (v *visit) leastRest(first bool) float64 {
+	switch {
+	case !first:
+		return laterRest
+	case v.service.kernel.Stats.Unvisited() >= time.Second:
+		return 0
+	case v.load() == hostcpu.Busy:
+		return busyRest
+	}
+	return firstRest
+}
+
+// untried returns the cells of a range that have changed since their trial, or have had none. They share one proof.
+func (v *visit) untried(ctx context.Context, span keyspace.Range) ([]*sample, error) {
+	images, proof, err := v.service.kernel.Engine.UnsavedImages(ctx, span, func(cell cellops.Info) bool { return v.findings.wants(span, cell) && !kernel.IsEmpty(cell) })
+	samples := make([]*sample, len(images))
+	for i, image := range images {
+		samples[i] = &sample{trial: trial{Image: image}, proof: proof}
+	}
+	return samples, err
+}
+
+// rehearseSome sends at most one batch, and returns the samples that are left. It
+// passes over each cell for which the trial of another with the same schema can speak.
+func (v *visit) rehearseSome(ctx context.Context, samples []*sample) ([]*sample, error) {
+	var batch []*sample
+	var bytes int64
+	schemas, schemaOf := v.findings.schemas, map[*sample]celldb.SchemaID{}
+	for looks := 0; len(samples) > 0 && looks < batchLooks && len(batch) < batchCells && bytes < batchBytes; looks++ {
+		next := samples[0]
+		samples = samples[1:]
+		schema, known := v.schemaOf(ctx, next.Image)
+		if known && schemas.spares(schema, next.Image.Info) {
+			v.findings.note(next, alike, result{})
+			continue
+		}
+		batch, bytes = append(batch, next), bytes+next.Image.Tail.Bytes()
+		if !known {
+			continue
+		}
+		schemaOf[next] = schema
+		if !schemas.tried(schema) { // The cells that follow may turn out to need no trial.
+			break
+		}
+	}
+	if len(batch) == 0 {
+		return samples, context.Cause(ctx)
+	}
+	// Only a cell that is sent must be saved first. So a handoff whose cells are all spared waits for no append.
+	if err := batch[0].proof.Wait(ctx); err != nil {
+		return nil, err
+	}
+	err := v.rehearse(ctx, batch...)
+	for s, schema := range schemaOf {
+		schemas.note(schema, s.Image.Info, s.first)
+	}
+	return samples, err
+}
+
+// schemaOf reports false if the cell is to have its own trial whatever its schema. That will also find out if it cannot be read.
+func (v *visit) schemaOf(ctx context.Context, image engine.Image) (celldb.SchemaID, bool) {
+	// Safeguard: App.Check in every cell.
+	if known := v.known.Load(); known == nil || known.Checks || !v.findings.schemas.worthReading(image.Info) {
+		return celldb.SchemaID{}, false
+	}
+	schema, err := v.findings.schemas.reader.Read(ctx, v.service.kernel.Pool, v.service.kernel.Engine.Open(ctx, image), image.Info.Bytes)
+	return schema, err == nil
+}
+
+// lastLook rehearses what it quickly can of the cells that have changed. The handoff goes ahead without the rest.
+func (v *visit) lastLook(ctx context.Context, ranges []keyspace.Range) {
+	if v.known.Load() == nil || !v.needsCells() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastLookPatience)
+	defer cancel()
+	defer context.AfterFunc(v.ctx, cancel)()
+	room, until := make(chan struct{}, scanLanes()), time.Now().Add(lastLookTime)
+	var looks sync.WaitGroup
+	for _, span := range ranges {
+		looks.Go(func() {
+			samples, err := v.untried(ctx, span) // The ranges wait for the store together.
+			room <- struct{}{}
+			defer func() { <-room }()
+			for err == nil && len(samples) > 0 && time.Now().Before(until) {
+				samples, err = v.rehearseSome(ctx, samples)
+			}
+		})
+	}
+	looks.Wait()
+}

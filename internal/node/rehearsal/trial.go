@@ -1,0 +1,324 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/features"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/redact"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/sockets"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// trial is work for a copy of a cell: its migrations, then perhaps a request, a socket's message or the next timer, and App.Check.
+type trial struct {
+	Image   engine.Image
+	Request *link.Request
+	Timer   bool
+	// Route is the holder's name for either.
+	Route string
+	// Patience is how long the handler may take, unless its own limit is less.
+	Patience time.Duration
+	// Unchecked leaves out App.Check, and Spare so many of the last migrations.
+	Unchecked bool
+	Spare     int
+	// Again says that it has failed before.
+	Again bool
+	// written, if set, is a commit that the copy gets first. It does not leave the node.
+	written *patch.Patch
+}
+
+func (t trial) hasEvent() bool { return t.Request != nil || t.Timer }
+
+// phase is a part of a trial.
+type phase uint8
+
+const (
+	migrating phase = iota
+	handling
+	checking
+)
+
+// result is what came of a trial.
+type result struct {
+	// Fault is empty if it went well, or was Void: something else than the release stopped it. Cause explains either.
+	Fault control.Fault
+	Void  bool
+	Cause string
+	Phase phase
+	// Migration is the number of the one that is to blame, if any.
+	Migration int
+	// Status and Sum describe the answer. Took is the app's time.
+	Status int
+	Sum    uint64
+	Took   time.Duration
+	// Fits is above zero if the migrations touched no row. They then work in any cell of the same schema that has at most so many bytes.
+	Fits int64
+}
+
+// stage is what a node's trials share. They take no memory, turn or place that a real request could wait for.
+type stage struct {
+	gate   *sched.Gate
+	copies *kernel.Copies
+	memory *sched.Budget
+	// hostLoad tells whether trials would take processor time that requests need.
+	hostLoad func() hostcpu.Load
+}
+
+// copyBytes is what a trial may keep of its cell, beside what it writes.
+const copyBytes = 8 << 20
+
+func newStage(limits launch.Limits) *stage {
+	return &stage{
+		gate:     sched.NewGate(int(min(max(limits.MemoryBytes/4/copyBytes, 8), 64))),
+		copies:   kernel.NewCopies(limits),
+		memory:   sched.NewBudget(limits),
+		hostLoad: new(hostcpu.Meter).Load,
+	}
+}
+
+// trialRun is one run of a trial. Its kernel and its features are its own, so the app's calls reach nothing of the live node's.
+type trialRun struct {
+	trial
+	kernel   *kernel.Copy
+	features *features.Set
+	memory   *sched.Budget
+	result   result
+}
+
+// perform runs a trial on this node's release.
+func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) result {
+	for arrived := time.Now(); svc.stage.gate.Enter(ctx, arrived) != nil; {
+		if ctx.Err() != nil {
+			return result{Void: true, Cause: context.Cause(ctx).Error()}
+		}
+	}
+	defer svc.stage.gate.Leave()
+	program := *svc.kernel.Program
+	program.App.Migrations = program.App.Migrations[:max(len(program.App.Migrations)-t.Spare, 0)]
+	if t.Unchecked {
+		program.App.Check = nil
+	}
+	noRestoreIsOver := func(id int64) bool { return id <= 0 }
+	p := &trialRun{trial: t, features: features.New(svc.kernel.Engine.Keeps, noRestoreIsOver), memory: svc.stage.memory}
+	p.kernel = svc.stage.copies.Open(ctx, &program, p.features, e.Open(ctx, t.Image))
+	defer p.kernel.Close()
+	if t.written != nil {
+		p.kernel.Apply(*t.written)
+	}
+	if err := p.run(); err != nil {
+		p.result.Fault, p.result.Cause = p.explain(err)
+		p.result.Void = p.result.Fault == ""
+		if migration, ok := errors.AsType[*celldb.MigrationError](err); ok {
+			p.result.Migration = migration.Number
+		}
+	}
+	p.result.Took = p.kernel.Took()
+	return p.result
+}
+
+func (p *trialRun) run() error {
+	if err := p.migrate(); err != nil {
+		return err
+	} else if !p.hasEvent() {
+		return p.check()
+	}
+	p.result.Phase = handling
+	written, err := p.handle()
+	if err != nil || written == nil || kernel.IsEmpty(cellops.Info{Bytes: kernel.SizeAfter(written)}) || p.kernel.App.Check == nil {
+		return err
+	}
+	// A write is not to blame for what was wrong before it.
+	if err := p.check(); err != nil {
+		if fault, _ := p.explain(err); fault == "" {
+			return err
+		}
+		return nil
+	}
+	p.kernel.Apply(written.Patch)
+	return p.check()
+}
+
+// overfilled is a migration that works, but takes the cell past its limit.
+type overfilled struct{ error }
+
+func (o overfilled) Unwrap() error { return o.error }
+
+func (p *trialRun) migrate() error {
+	var session atomic.Pointer[celldb.Session]
+	var fits atomic.Int64
+	change, err := p.kernel.Transact(p.kernel.HandlerTime(), func(c *kernel.Call) error {
+		session.Store(c.DB)
+		err := c.RunApp(kernel.Event{Kind: "Migrate"}, func(context.Context) error { return nil })
+		if err != nil || p.hasEvent() {
+			return err
+		}
+		if full := c.DB.Overfilled(); full != nil {
+			return overfilled{full}
+		}
+		fits.Store(c.DB.MigrationsFit(p.Image.Info.Bytes))
+		return nil
+	})
+	if err == nil {
+		p.result.Fits = fits.Load()
+	}
+	if s := session.Load(); s != nil && errors.Is(err, kernel.ErrTimeout) {
+		return s.Interrupted(kernel.ErrTimeout)
+	}
+	if change != nil {
+		p.kernel.Apply(change.Patch)
+	}
+	return err
+}
+
+func (p *trialRun) check() error {
+	if p.kernel.App.Check == nil {
+		return nil
+	}
+	p.result.Phase = checking
+	_, err := p.kernel.Transact(p.kernel.HandlerTime(), func(c *kernel.Call) error { return c.RunApp(kernel.Event{Kind: "Check"}, p.kernel.App.Check) })
+	return err
+}
+
+func (p *trialRun) patience() time.Duration { return min(p.Patience, p.kernel.HandlerTime()) }
+
+// statusError is an answer that is no success.
+type statusError struct {
+	status int
+	// said is as reply.Answer.Said returns it.
+	said string
+}
+
+func (s statusError) Error() string {
+	return fmt.Sprintf("it answers %d %s", s.status, http.StatusText(s.status))
+}
+
+// handle runs the trial's event, and returns what that wrote. No answer is replayed or recorded.
+func (p *trialRun) handle() (*engine.Change, error) {
+	held := p.memory.Reserve()
+	defer held.Release()
+	var answered atomic.Pointer[reply.Answer]
+	var run func(*kernel.Call) (reply.Answer, error)
+	switch r := p.Request; {
+	case !p.Timer && r.Socket.Op == link.SocketSend && p.kernel.App.OnMessage == nil:
+		return nil, kernel.ErrNoCallback
+	case p.Timer:
+		run = func(c *kernel.Call) (reply.Answer, error) {
+			_, err := p.features.Timers.Fire(c)
+			return reply.Answer{}, err
+		}
+	case r.Delivery != 0:
+		parcel, err := delivery.DecodeParcel(r.Body)
+		if err != nil || len(parcel.Items) != 1 {
+			return nil, kernel.VoidError{Cause: errors.New("the sample is malformed")}
+		}
+		run = p.features.ItemJob(r.Delivery, parcel.From, parcel.Items[0]).Run
+	case r.Socket.Op == link.SocketSend:
+		if signal, err := p.screen(r); signal || err != nil {
+			return nil, err
+		}
+		run = p.features.Hubs.MessageJob(r, nil).Run
+	default:
+		q := request.NewAttempt(p.kernel.Program, r, held)
+		if err := p.admit(q); err != nil {
+			return nil, err
+		}
+		run = q.CallApp
+	}
+	written, err := p.kernel.Transact(p.patience(), func(c *kernel.Call) error {
+		a, err := run(c)
+		answered.Store(&a)
+		if err == nil && redirectsToItself(p.Request, a) {
+			return errRedirectLoop
+		}
+		return asFailure(a, err)
+	})
+	if err == nil {
+		p.result.Status, p.result.Sum = answered.Load().Status, xxhash.Sum64(answered.Load().Body)
+	}
+	return written, err
+}
+
+func asFailure(a reply.Answer, err error) error {
+	if a.Status >= http.StatusBadRequest && (err == nil || errors.Is(err, request.ErrAppFailed)) {
+		return statusError{a.Status, a.Said()}
+	}
+	return err
+}
+
+func (p *trialRun) admit(q *request.Attempt) error {
+	if p.kernel.App.Admit == nil {
+		return nil
+	}
+	return p.kernel.Beside(p.patience(), func(c *kernel.Call) error {
+		return asFailure(q.AdmitIn(c))
+	})
+}
+
+// explain returns no fault for an error that is not the release's.
+func (p *trialRun) explain(err error) (control.Fault, string) {
+	subject := [...]string{migrating: "migrating", handling: "the handler", checking: "App.Check"}[p.result.Phase]
+	fault := [...]control.Fault{migrating: control.FaultMigration, handling: control.FaultError, checking: control.FaultCheck}[p.result.Phase]
+	status, answered := errors.AsType[statusError](err)
+	migration, inMigration := errors.AsType[*celldb.MigrationError](err)
+	if inMigration {
+		subject = fmt.Sprint("migration ", migration.Number)
+	}
+	switch {
+	case errors.As(err, new(kernel.VoidError)), errors.Is(err, sched.ErrOverloaded):
+		return "", redact.OneLine(err.Error())
+	case errors.Is(err, kernel.ErrTimeout):
+		limit := p.kernel.HandlerTime()
+		if p.result.Phase == handling {
+			limit = p.patience()
+		}
+		return control.FaultHang, fmt.Sprintf("%s is still running after %v", subject, limit.Round(time.Millisecond))
+	case errors.As(err, new(overfilled)):
+		return control.FaultSize, err.Error()
+	case answered && reply.IsClientError(status.status):
+		return control.FaultRejection, status.Error()
+	case answered && status.said != "":
+		return fault, redact.OneLine(status.Error() + ": " + p.withoutSecrets(status.said))
+	case answered, inMigration, errors.Is(err, kernel.ErrNoCallback), errors.Is(err, errRedirectLoop):
+		return fault, redact.OneLine(err.Error())
+	}
+	if said := p.kernel.LastComplaint(); said != nil && errors.Is(err, kernel.ErrPanicked) {
+		return fault, redact.OneLine(fmt.Sprintf("%s panics%s: %s", subject, said.Place, p.withoutSecrets(said.Text)))
+	}
+	return fault, redact.OneLine(subject + " fails: " + p.withoutSecrets(err.Error()))
+}
+
+// screen reports whether App.OnSignal takes a message for a signal.
+func (p *trialRun) screen(r *link.Request) (bool, error) {
+	if p.kernel.App.OnSignal == nil {
+		return false, nil
+	}
+	var signal bool // An abandoned worker may still set it, so it is read only after success.
+	err := p.kernel.Beside(p.patience(), func(c *kernel.Call) (err error) {
+		signal, err = sockets.IsSignal(c, r)
+		return err
+	})
+	return err == nil && signal, err
+}
+
+func (t trial) withoutSecrets(said string) string {
+	return redact.WithoutWordsOf(t.Request, t.Route, said)
+}

@@ -1,0 +1,47 @@
+package reply
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"sluice.dev/sluice/internal/node/celldb"
+)
+
+// KeyLifetime is the promised ten minutes. They run from the first answer, which a slow store may delay.
+const KeyLifetime = 10*time.Minute + time.Minute
+
+const DigestBytes = 16
+
+// Digest is the hash from which records' names are made, and by which repeats are recognised.
+func Digest(body []byte, fields ...string) string {
+	h := sha256.New()
+	fmt.Fprintf(h, "%q", fields)
+	h.Write(body)
+	return string(h.Sum(nil)[:DigestBytes])
+}
+
+// Overwritten is recorded in place of the answer to a request whose cell has been deleted or replaced since.
+var Overwritten = []byte{0}
+
+const OverwrittenReason = "the cell was deleted or replaced after this request ran, and its answer went with it"
+
+// AttemptName is what the answer to a request without a key is recorded under, and any request's fence.
+func AttemptName(id string) []byte { return []byte("g" + id) }
+
+// These begin the names under which an operator's commands leave their receipts.
+const StatementPrefix, OverwritingPrefix = "x", "o"
+
+// KindOfRecord reads a row of a cell's recorded answers, as any version of Sluice has written it.
+func KindOfRecord(name, record []byte) celldb.RecordKind {
+	switch a, err := Decode(record); {
+	case bytes.Equal(record, Overwritten), bytes.HasPrefix(name, []byte(OverwritingPrefix)):
+		return celldb.OtherRecord
+	case bytes.HasPrefix(name, []byte(StatementPrefix)):
+		return celldb.StatementRecord
+	case err == nil && a.Status == 0:
+		return celldb.ReadRecord
+	}
+	return celldb.AnswerRecord
+}

@@ -1,0 +1,3 @@
+package request
+
+const PreviewKeyLifetime = previewKeyLifetime

@@ -1,0 +1,144 @@
+package request
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// A cell does not age while no node holds it, and a preview mostly sleeps. So its keys also end by the wall clock,
+	// as it does itself. No other fleet's may: a clock that is wrong would have a write applied twice.
+	previewKeyLifetime = time.Hour
+)
+
+// key is a request's Idempotency-Key, and what a repeat must have in common with the request.
+// A replay does not pass the handler's checks, so only the same sender may get one.
+type key struct {
+	// stem begins the names of all answers that are recorded under this key, whoever sent it.
+	stem string
+	// owner stands for the caller. It is empty on a release without Admit.
+	owner string
+	// digests say what the request was.
+	digests digests
+}
+
+// digests each cover a request's method, URL and body, and differ in the headers that they cover too.
+type digests struct {
+	// credentials covers the headers whose names suggest a credential.
+	credentials string
+	// headers covers all but those that vary between tries. The records of programs built before protocol 4 lack it.
+	headers string
+	// bare covers none. It is empty unless Admit named the caller.
+	bare string
+}
+
+// headersTag precedes digests.headers in a record, and makes the length of that odd.
+const headersTag = "h"
+
+// encode puts credentials first and bare last, which is where programs built before protocol 4 look for them after a rollback.
+func (d digests) encode() string { return d.credentials + headersTag + d.headers + d.bare }
+
+func decodeDigests(recorded string) (d digests) {
+	split := min(reply.DigestBytes, len(recorded))
+	d.credentials, d.bare = recorded[:split], recorded[split:]
+	if rest := d.bare; len(rest)%2 == 1 && len(rest) > reply.DigestBytes {
+		d.headers, d.bare = rest[len(headersTag):][:reply.DigestBytes], rest[len(headersTag)+reply.DigestBytes:]
+	}
+	return d
+}
+
+// keyOf returns the zero key if the request has none. admitted says that the app has an Admit, which named caller.
+func keyOf(r *link.Request, admitted bool, caller string) (k key) {
+	text := r.Header.Get("Idempotency-Key")
+	if text == "" || r.Socket.Op != 0 {
+		return k
+	}
+	line := []string{r.Method, r.URI}
+	k.stem = "k" + reply.Digest(nil, text)
+	k.digests.credentials = reply.Digest(r.Body, append(line, credentials(r.Header)...)...)
+	k.digests.headers = reply.Digest([]byte(k.digests.credentials), stableHeaders(r.Header)...) // The body is hashed only once for both.
+	if admitted {
+		k.owner = reply.Digest(nil, caller)
+	}
+	if caller != "" {
+		k.digests.bare = reply.Digest(r.Body, line...)
+	}
+	return k
+}
+
+// name is what a request's answer is recorded under. It has the request's id
+// too, because Admit may name another caller in the gateway's next attempt.
+func (k key) name(requestID string) []byte {
+	if k.owner == "" {
+		return []byte(k.stem)
+	}
+	return []byte(k.stem + "/" + k.owner + requestID)
+}
+
+// claims reports whether a name with k's stem is this request's business, and whether it is its own caller's.
+// Releases with and without Admit cannot tell each other's callers apart, so they share their keys.
+func (k key) claims(name, requestID string) (claims, own bool) {
+	rest := strings.TrimPrefix(name, k.stem+"/")
+	if k.owner == "" || name == k.stem {
+		return true, false
+	}
+	own = strings.HasPrefix(rest, k.owner)
+	return own || rest[min(reply.DigestBytes, len(rest)):] == requestID, own
+}
+
+// matches reports whether a recorded digest is that of the same request.
+func (k key) matches(recorded string, own bool) bool {
+	first := decodeDigests(recorded)
+	switch {
+	case own && k.digests.bare != "":
+		return first.bare == k.digests.bare
+	case first.headers != "":
+		return first.headers == k.digests.headers
+	}
+	return first.credentials == k.digests.credentials
+}
+
+// stableHeaders lists the headers that a repeat must have too, in an order that recorded digests depend on.
+func stableHeaders(h http.Header) []string {
+	lines := make([]string, 0, len(h))
+	for name, values := range h {
+		if !variesBetweenTries(name) {
+			lines = append(lines, name+": "+strings.Join(values, ", ")) // A proxy may join a header's lines like this.
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+// credentialWords are found in the names of the fields that say who sent a request, or for whom. Such a field binds a key
+// even if its name is also like one that varies. Recorded digests depend on the list.
+var credentialWords = []string{
+	"account", "assertion", "auth", "bearer", "client-cert", "client-id", "credential", "customer", "email", "identity", "jwt", "key",
+	"login", "oidc", "org", "pass", "principal", "secret", "session", "signature", "subject", "tenant", "ticket", "token", "user",
+}
+
+func isCredential(name string) bool {
+	name = strings.ToLower(name)
+	if name == "user-agent" || name == "idempotency-key" || strings.HasPrefix(name, "sec-") {
+		return false
+	}
+	return slices.ContainsFunc(credentialWords, func(word string) bool { return strings.Contains(name, word) })
+}
+
+// credentials lists a header's credentials in an order that recorded digests depend on.
+func credentials(h http.Header) []string {
+	var others []string
+	for name, values := range h {
+		if name != "Authorization" && isCredential(name) {
+			others = append(others, fmt.Sprintf("%s: %q", name, values))
+		}
+	}
+	slices.Sort(others)
+	return slices.Concat(h["Authorization"], h["Cookie"], others)
+}

@@ -1,0 +1,27 @@
+package request
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// The digests are what the release of format 2 recorded for this request, without a caller and with one.
+func TestKeysAreSharedWithTheReleaseThatBoundOnlyCredentials(t *testing.T) {
+	r := &link.Request{Method: http.MethodPost, URI: "/a/", Body: []byte("text"), Header: http.Header{
+		"Idempotency-Key": {"k"}, "Authorization": {"alice"}, "X-Api-Key": {"1"}, "X-Uid": {"7"},
+	}}
+	withCredentials, without := "\xc9\x8a\x30\x11\x2a\x48\x62\x87\xa3\x4c\xfd\x77\x59\x80\x90\x71", "\x5b\x59\x29\x72\xb0\xe9\xe1\x94\x90\xa9\xdf\x42\x78\xa4\xf7\xbf"
+	for caller, recorded := range map[string]string{"": withCredentials, "alice": withCredentials + without} {
+		k := keyOf(r, true, caller)
+		if !k.matches(recorded, true) || !k.matches(recorded, false) {
+			t.Errorf("caller %q: a repeat does not match that release's record", caller)
+		}
+		// That release looks for one digest at the start of a record's, and for the other at its end.
+		if !strings.HasPrefix(k.digests.encode(), withCredentials) || caller != "" && !strings.HasSuffix(k.digests.encode(), without) {
+			t.Errorf("caller %q: after a rollback, that release would not match %x", caller, k.digests.encode())
+		}
+	}
+}

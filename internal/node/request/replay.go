@@ -1,0 +1,201 @@
+package request
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"time"
+
+	"sluice.dev/sluice/internal/node/answers"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// keeping is what a cell records of a request.
+type keeping uint8
+
+const (
+	keepNothing keeping = iota
+	// keepAnswer has every repeat get this answer.
+	keepAnswer
+	// keepStatus has every repeat told briefly how the request ended.
+	keepStatus
+	// keepKey lets a repeat run again, and refuses the key to any other request.
+	keepKey
+	// keepFence lets the request's other attempts run again, but not take effect: the client may have been told that it had none.
+	keepFence
+	// refuseRequest withholds a failure that must stand for its repeats, and that the cell has no room to record.
+	refuseRequest
+)
+
+// ending is all that decides what is recorded.
+type ending struct {
+	method string
+	status int
+	// costly says that the answer is long, and that the cell is too large to keep it for a mere search.
+	costly bool
+	// tooLong says that the cell has no room for the answer, and full that it has none for a brief record either.
+	tooLong, full bool
+	// effect says that the app wrote, and that this is kept. newCell says that the cell did not exist.
+	effect, newCell bool
+	keyed, retried  bool
+}
+
+func (e ending) keeping() keeping {
+	safe := e.method == http.MethodGet || e.method == http.MethodHead || e.method == http.MethodOptions
+	read := safe || e.status < http.StatusBadRequest && (e.costly || e.tooLong)
+	denied := e.status == http.StatusUnauthorized || e.status == http.StatusForbidden || e.newCell && reply.IsClientError(e.status)
+	mustStand := e.effect || !read && !denied
+	stands := e.effect || mustStand && !e.full
+	switch {
+	case !e.effect && !e.keyed && !e.retried:
+		return keepNothing
+	case stands && e.tooLong:
+		return keepStatus
+	case stands:
+		return keepAnswer
+	case mustStand && e.keyed:
+		return refuseRequest
+	case e.retried:
+		return keepFence
+	case denied, e.full:
+		return keepNothing
+	}
+	return keepKey
+}
+
+// past is what a cell has recorded that concerns a request.
+type past struct {
+	// answer, unless its status is zero, is what the request gets in place of running.
+	reply.Answer
+	// keyKept says that a repeat of it has left only its key, and fenced that one of its own attempts has left a fence.
+	keyKept, fenced bool
+}
+
+// remember records what the cell must keep of a request that has run.
+func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect bool) error {
+	e, err := q.ending(c, a, effect)
+	keep := e.keeping()
+	switch {
+	case err != nil, keep == keepNothing, keep == keepKey && before.keyKept, before.fenced:
+		return err
+	case keep == refuseRequest:
+		return errNoRoomForKey
+	case keep == keepFence:
+		return q.fence(c)
+	case keep == keepKey:
+		a = reply.Answer{}
+	}
+	name, lifetime := reply.AttemptName(q.ID), link.IDLifetime
+	if q.keyed() {
+		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
+		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), time.Now().Unix()
+	}
+	// A retry's record must stop the attempts that are still on their way.
+	a.Disposable = !effect && a.Status < http.StatusBadRequest && !q.Retried
+	if keep == keepStatus {
+		a = reply.Shortened(c.Stamp(), a)
+	}
+	return answers.Remember(c, name, a, lifetime)
+}
+
+func (q *Attempt) ending(c *kernel.Call, a reply.Answer, effect bool) (ending, error) {
+	cell, bytes := c.View.Info(), a.RecordBytes()
+	e := ending{method: q.Method, status: a.Status, effect: effect, newCell: kernel.IsEmpty(cell), keyed: q.keyed(), retried: q.Retried}
+	if effect && bytes <= answers.BriefBytes || !effect && !e.keyed && !e.retried { // Most requests end here, and the cell's room decides nothing.
+		return e, nil
+	}
+	r, err := answers.RoomOf(c)
+	if r.Tight && !effect && err == nil {
+		r, err = answers.ShortenForRecords(c, r)
+	}
+	e.costly = len(a.Body) > answers.LongAnswerBytes && cell.Bytes+int64(len(a.Body)) > r.Limit/answers.SpareShare
+	e.tooLong, e.full = !r.Holds(bytes, effect), !r.Holds(answers.BriefBytes, effect)
+	return e, err
+}
+
+func (q *Attempt) fence(c *kernel.Call) error {
+	return answers.Remember(c, reply.AttemptName(q.ID), reply.Answer{}, link.IDLifetime)
+}
+
+// recall finds what this request, or another with its key, has left in the cell.
+func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
+	if q.keyed() {
+		p, err = q.recallKey(c)
+		if err != nil {
+			return past{}, err
+		}
+	}
+	switch {
+	case p.Status == 0: // Overwriting a cell turns its keys into ids, so a keyed request looks here too.
+		p.Answer, p.fenced, err = q.read(c, reply.AttemptName(q.ID))
+		p.fenced = p.fenced && p.Status == 0
+	case q.Retried && p.RequestID != q.ID: // An earlier attempt may still arrive, and find the key expired.
+		err = q.fence(c)
+	}
+	if err != nil || p.Status == 0 {
+		return p, err
+	}
+	return p, errors.Join(q.held.Grow(int64(len(p.Body))), q.reserve(p.Answer))
+}
+
+func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
+	names, err := c.DB.Names([]byte(q.key.stem), c.View.BeganAge)
+	if err != nil {
+		return p, err
+	}
+	reused := false
+	for _, name := range names {
+		claims, own := q.key.claims(string(name), q.ID)
+		if !claims {
+			continue
+		}
+		a, found, err := q.read(c, name)
+		switch {
+		case err != nil:
+			return p, err
+		case !found || q.overslept(a):
+		case a.RequestID != q.ID && !q.key.matches(a.Digest, own):
+			reused = true
+		case a.Status == 0:
+			p.keyKept = true
+		default:
+			return past{Answer: q.replayed(c, a)}, nil
+		}
+	}
+	if reused {
+		p.Answer = reply.Own(c.Stamp(), http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
+	}
+	return p, nil
+}
+
+// overslept reports whether a preview has slept past the end of a key. An attempt of the same request is never so old.
+func (q *Attempt) overslept(a reply.Answer) bool {
+	return q.program.Confined && a.RequestID != q.ID && a.Written != 0 && time.Since(time.Unix(a.Written, 0)) > previewKeyLifetime
+}
+
+func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool, _ error) {
+	record, err := c.DB.Recall(name, c.View.BeganAge)
+	switch {
+	case record == nil || err != nil:
+		return reply.Answer{}, false, err
+	case bytes.Equal(record, reply.Overwritten):
+		return reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason), true, nil
+	}
+	a, err := reply.Decode(record)
+	return a, err == nil, err
+}
+
+// errNoRoomForKey refuses a request that has failed, since a repeat of it could not be given the same answer.
+const errNoRoomForKey = kernel.Refusal("the cell is nearly full, and has no room to record the failure of another request with an Idempotency-Key")
+
+// replayed is what the request gets for repeating the Idempotency-Key of a's. A stream is gone once its client has had it.
+func (q *Attempt) replayed(c *kernel.Call, a reply.Answer) reply.Answer {
+	if a.Header[link.StreamHeader] == nil || a.RequestID == q.ID {
+		return a
+	}
+	own := reply.Own(c.Stamp(), http.StatusConflict, "the request with this Idempotency-Key took effect, and its answer was a stream, which cannot be sent again")
+	own.RequestID, own.Digest = a.RequestID, a.Digest
+	return own
+}

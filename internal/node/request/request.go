@@ -1,0 +1,220 @@
+package request
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sluice.dev/sluice/internal/node/answers"
+	"sluice.dev/sluice/internal/node/blackbox"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/sockets"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+var (
+	// ErrAppFailed undoes the transaction of a request that the app answered with 5xx.
+	ErrAppFailed = errors.New("the app answered 5xx")
+	errRejected  = fmt.Errorf("%w: the app rejected the cell's first request", kernel.ErrSetAside)
+	errOvertaken = fmt.Errorf("%w: another attempt of the request may have been answered already", kernel.ErrSetAside)
+)
+
+// Attempt is one attempt of a client's request. It does not change once its job has begun.
+type Attempt struct {
+	*link.Request
+	program *kernel.Program
+	held    *sched.Reservation
+	admitted
+	key key
+}
+
+// NewAttempt charges the attempt's answer to held.
+func NewAttempt(p *kernel.Program, r *link.Request, held *sched.Reservation) *Attempt {
+	return &Attempt{Request: r, program: p, held: held}
+}
+
+// Job runs the handler, unless the cell has recorded an answer for the request. It follows Admit.
+func (q *Attempt) Job() kernel.Job[reply.Answer] {
+	q.key = keyOf(q.Request, q.program.App.Admit != nil, q.caller)
+	return kernel.Job[reply.Answer]{Run: q.run, Undone: q.undone, Spent: q.took}
+}
+
+func (q *Attempt) keyed() bool { return q.key.stem != "" }
+
+func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
+	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
+	var before past
+	// Any other request can only have been overtaken by its own retry, and needs to know that only if it writes.
+	mayRepeat := q.Retried || q.keyed()
+	if mayRepeat {
+		before, err = q.recall(c)
+		if before.Status != 0 || err != nil {
+			return before.Answer, err
+		}
+	}
+	a, err := q.CallApp(c)
+	if err != nil {
+		return a, err
+	}
+	effect := c.HasEffect(reply.IsClientError(a.Status))
+	if c.StaysEmpty && reply.IsClientError(a.Status) && !effect {
+		return a, errRejected // Its migrations go too.
+	}
+	if effect && !mayRepeat {
+		before, err = q.recall(c)
+		if err != nil {
+			return reply.Answer{}, err
+		}
+	}
+	if effect && (before.fenced || before.Status != 0) {
+		return reply.Answer{}, errOvertaken
+	}
+	c.StaysEmpty = false
+	return a, q.remember(c, before, a, effect)
+}
+
+func (q *Attempt) undone(c *kernel.Call, a reply.Answer, failure error) (reply.Answer, error) {
+	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
+	before, err := q.recall(c)
+	if before.Status != 0 || err != nil {
+		return before.Answer, err
+	}
+	if err := answers.RefuseIfFlooded(c, failure); err != nil {
+		return reply.Answer{}, err
+	}
+	a = answerTo(c.Stamp(), failure, a)
+	return a, q.remember(c, before, a, false)
+}
+
+// answerTo returns what a client is told of a failure, given what the app answered.
+func answerTo(from reply.Stamp, failure error, a reply.Answer) reply.Answer {
+	switch {
+	case errors.Is(failure, ErrAppFailed), errors.Is(failure, errRejected):
+		return a
+	case errors.Is(failure, errOvertaken):
+		return reply.Own(from, http.StatusGatewayTimeout, failure.Error())
+	case errors.Is(failure, celldb.ErrFull):
+		return reply.Own(from, http.StatusInsufficientStorage, failure.Error())
+	}
+	return reply.Own(from, http.StatusInternalServerError, failure.Error())
+}
+
+func (q *Attempt) target() (*url.URL, error) {
+	_, rest := SplitURI(q.URI)
+	return url.ParseRequestURI(rest)
+}
+
+// event is the same in each repeat of the request.
+func (q *Attempt) event(kind, path string) kernel.Event {
+	if q.keyed() {
+		return kernel.Event{ID: blackbox.EventID(xxhash.Sum64String(q.key.stem)), Kind: kind, Name: path}
+	}
+	return kernel.Event{ID: blackbox.EventID(xxhash.Sum64String(q.ID)), Kind: kind, Name: path}
+}
+
+func (q *Attempt) recorder(header http.Header) *recorder {
+	header = header.Clone()
+	if header == nil {
+		header = http.Header{}
+	}
+	return &recorder{header: header, limit: q.program.Limits.BodyBytes, held: q.held}
+}
+
+// CallApp runs the handler. It neither replays an answer nor records one.
+func (q *Attempt) CallApp(c *kernel.Call) (reply.Answer, error) {
+	target, err := q.target()
+	if err != nil {
+		return reply.Own(c.Stamp(), http.StatusBadRequest, err.Error()), nil
+	}
+	c.Request, c.Caller = q.Request, q.caller
+	w, e := q.recorder(q.header), q.event(q.Method, target.Path)
+	c.View.Conduct.Asked(q.Request, target.Path)
+	err = c.RunApp(e, func(ctx context.Context) error {
+		if q.Socket.Op == link.SocketOpen && !q.program.App.Allows(q.Header.Get("Origin"), q.Host) {
+			http.Error(w, "this origin may not open WebSockets: see sluice.App.AllowOrigin", http.StatusForbidden)
+			return nil
+		}
+		r := q.forApp(ctx, target)
+		defer c.View.Conduct.Routed(r)
+		q.program.App.Handler.ServeHTTP(w, r)
+		return nil
+	})
+	if err != nil {
+		return reply.Answer{}, errors.Join(err, w.err)
+	}
+	w.streams = sockets.Opened(c) != ""
+	if w.flushed && !w.streams {
+		c.Complain("a handler's Flush sent nothing", errCannotFlush, "handler", e.String())
+	}
+	a, err := q.answerOf(c, w, e)
+	c.View.Conduct.Answered(a)
+	if err != nil {
+		return a, err
+	}
+	return sockets.SettleOpening(c, a)
+}
+
+// answerOf returns what the app has written. That counts as a failure if it is 5xx.
+func (q *Attempt) answerOf(c *kernel.Call, w *recorder, e kernel.Event) (reply.Answer, error) {
+	a, err := w.answer(c.Stamp(), q.Request)
+	if err == nil {
+		err = q.reserve(a)
+	}
+	if err == nil && a.Status >= http.StatusInternalServerError {
+		c.Complain("a handler answered with an error", ErrAppFailed, "handler", e.String(), "status", a.Status)
+		return a, ErrAppFailed
+	} else if err != nil && !errors.Is(err, sched.ErrOverloaded) {
+		c.Complain("a handler's answer cannot be sent", err, "handler", e.String())
+	}
+	return a, err
+}
+
+// reserve charges the cell for an answer until its gateway has it. It must precede the commit, after which nothing can be refused.
+func (q *Attempt) reserve(a reply.Answer) error {
+	if err := q.ReserveAnswer(len(a.Body)); err != nil {
+		return fmt.Errorf("%w: %w", sched.ErrOverloaded, err)
+	}
+	return nil
+}
+
+func (q *Attempt) forApp(ctx context.Context, target *url.URL) *http.Request {
+	r := http.Request{
+		Method: q.Method, URL: target, RequestURI: q.URI, Host: q.Host, RemoteAddr: q.RemoteAddr,
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		// Middleware may change the header, and the handler may run again.
+		Header: q.Header.Clone(), Body: http.NoBody, ContentLength: int64(len(q.Body)),
+	}
+	if r.Header == nil {
+		r.Header = http.Header{}
+	}
+	for name, values := range r.Header {
+		if trailer, ok := strings.CutPrefix(name, http.TrailerPrefix); ok {
+			delete(r.Header, name)
+			if r.Trailer == nil {
+				r.Trailer = http.Header{}
+			}
+			r.Trailer[trailer] = values
+		}
+	}
+	if q.TLS {
+		r.TLS = overTLS
+	}
+	if len(q.Body) > 0 {
+		r.Body = io.NopCloser(bytes.NewReader(q.Body))
+	}
+	return r.WithContext(ctx)
+}
+
+// overTLS is all that an app learns of its client's connection. Like net/http's own, it is shared and must not be changed.
+var overTLS = &tls.ConnectionState{HandshakeComplete: true}

@@ -1,0 +1,65 @@
+package request
+
+import (
+	"net/http"
+	"strings"
+)
+
+// SplitURI parts a URI into the cell's segment and what the app sees.
+func SplitURI(uri string) (prefix, rest string) {
+	if uri != "" {
+		if i := strings.IndexAny(uri[1:], "/?"); i >= 0 {
+			uri, rest = uri[:i+1], uri[i+1:]
+		}
+	}
+	if !strings.HasPrefix(rest, "/") {
+		rest = "/" + rest
+	}
+	return uri, rest
+}
+
+// rootInCell puts the cell's segment in front of the paths in an answer's header. The app's root is its
+// cell. Left alone, a router's own redirect would lead to another cell, and a cookie would go to all of them.
+func rootInCell(h http.Header, uri string) {
+	prefix, _ := SplitURI(uri)
+	if to := h["Location"]; len(to) > 0 && strings.HasPrefix(to[0], "/") && !strings.HasPrefix(to[0], "//") {
+		h.Set("Location", strings.ReplaceAll(prefix, `\`, "%5C")+to[0]) // A browser takes /\ for the start of a host.
+	}
+	if lines := h["Set-Cookie"]; lines != nil {
+		rooted := make([]string, len(lines))
+		for i, line := range lines {
+			rooted[i] = rootCookie(line, strings.ReplaceAll(prefix, ";", "%3B"), !strings.HasPrefix(uri[len(prefix):], "/"))
+		}
+		h["Set-Cookie"] = rooted
+	}
+}
+
+// rootCookie leaves alone a cookie that is meant for the whole host: one with a Domain, or with the name's
+// prefix that demands Path=/. bare says that the URI's path is only the cell's, which makes a browser's default Path /.
+func rootCookie(line, prefix string, bare bool) string {
+	if strings.HasPrefix(strings.ToLower(line), "__host-") {
+		return line
+	}
+	parts, rooted := strings.Split(line, ";"), false
+	for i, attribute := range parts[1:] {
+		name, value, _ := strings.Cut(attribute, "=")
+		value = strings.TrimSpace(value)
+		switch strings.ToLower(strings.TrimSpace(name)) {
+		case "domain":
+			if value != "" {
+				return line
+			}
+		case "path":
+			rooted = strings.HasPrefix(value, "/")
+			if value == "/" {
+				parts[1+i] = " Path=" + prefix // With a slash, it would not be sent to /CELL itself.
+			} else if rooted {
+				parts[1+i] = " Path=" + prefix + value
+			}
+		}
+	}
+	if bare && !rooted {
+		parts = append(parts, " Path="+prefix)
+	}
+	return strings.Join(parts, ";")
+}

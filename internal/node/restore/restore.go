@@ -1,0 +1,158 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/undo"
+)
+
+// maxCompared is the largest cell that is read in one turn, to find what a restore changes. A larger one is copied first.
+const maxCompared = 8 << 20
+
+// rewind reads a cell's past, which keeps no request waiting. The result lasts until ctx ends.
+//
+// Recorded answers, timers and the tasks that the cell waits for all go back with its tables. So a repeat of
+// an Idempotency-Key is replayed if the restored cell has that request's writes, and runs again if it does not.
+func (rs *Restorer) rewind(ctx context.Context, was Former, spend func(context.Context, int) error) (o overwrite.Content, _ error) {
+	if kernel.IsEmpty(was.Info()) {
+		o.File = overwrite.NoFile()
+		return o, nil
+	}
+	file, err := rs.CopyPast(ctx, was, spend)
+	if err != nil {
+		return o, err
+	}
+	o.Answers = map[string]string{}
+	rewound, err := rs.kernel.Pool.Rewind(ctx, file, was.Info().Bytes, was.Age(), func(name, record []byte) { o.Answers[string(name)] = reply.Digest(record) })
+	if err != nil && ctx.Err() == nil && !errors.As(err, new(*fs.PathError)) {
+		err = fmt.Errorf("%w: the cell was no sound database then: %w", record.ErrDamaged, err)
+	}
+	o.File, o.Wake = io.NewSectionReader(file, 0, rewound.Size), rewound.Wake
+	return o, err
+}
+
+// CellOrder is an order to take one cell back.
+type CellOrder struct {
+	undo.Order
+	Cell string
+	// Spend is called before so many bytes of the past are read.
+	Spend func(context.Context, int) error
+	// Room is taken for as long as the cell's past is in memory.
+	Room *semaphore.Weighted
+	// Allowed is asked in the cell's turn whether the restore may still take cells back.
+	Allowed func(id int) error
+}
+
+// RestoreTo takes a cell back to a position, in one commit. It is safe to repeat. Its outcome must not be shown before the proof is in.
+func (rs *Restorer) RestoreTo(ctx context.Context, order CellOrder) (undo.Outcome, engine.Proof, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	target := cellops.Target{Cell: order.Cell, Past: cellops.Point{Position: order.To}}
+	steps, err := rs.kernel.Engine.Steps(ctx, order.Cell, target.Past)
+	if err != nil {
+		return 0, nil, err
+	}
+	// A repeat need not copy the cell again, and a commit to one that has been purged would store its name again.
+	if outcome, _ := order.Check(steps); outcome != undo.Restored {
+		return outcome, kernel.Proved{}, nil
+	}
+	was, err := rs.FormerOf(ctx, target)
+	if errors.Is(err, cellops.ErrNoSuchPosition) {
+		return undo.Gone, kernel.Proved{}, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	weight := min(1+was.Info().Bytes/pastStretch, restoreRoom/2)
+	if err := order.Room.Acquire(ctx, weight); err != nil {
+		return 0, nil, err
+	}
+	defer order.Room.Release(weight)
+	o, err := rs.rewind(ctx, was, order.Spend)
+	if err != nil {
+		return 0, nil, err
+	}
+	o.Restore = int64(order.ID)
+	return againstPresent(ctx, rs, order.Cell, o.File.Size(), func(c *kernel.Call, present io.ReaderAt) (undo.Outcome, error) {
+		outcome, origin, err := rs.checkInTurn(c, order, steps)
+		if outcome != undo.Restored || err != nil {
+			return outcome, err
+		}
+		if err := order.Allowed(order.ID); err != nil {
+			return 0, err
+		}
+		if err := rs.purger.MayRestore(c, was.erasures); err != nil {
+			return 0, err
+		}
+		c.Origin = &origin
+		return outcome, rs.overwriter.Apply(c, o, present)
+	})
+}
+
+// checkInTurn checks the order against all of the cell's commits. If the steps lack some, the cell waits until those are saved.
+func (rs *Restorer) checkInTurn(c *kernel.Call, order CellOrder, steps cellops.Steps) (_ undo.Outcome, _ cellops.Origin, err error) {
+	if steps[len(steps)-1].To != c.View.Info().Commit {
+		steps, err = rs.kernel.Engine.Steps(c.Context(), c.Cell, cellops.Point{Position: order.To})
+	}
+	outcome, origin := order.Check(steps)
+	// The cell's own record of a restore also outlasts an older program, which drops the origins of what it packs.
+	// A higher ID says nothing, since that restore may have gone ahead of this one.
+	// Safeguard: a cell's own record of its restore.
+	if outcome == undo.Restored && overwrite.LastRestore(c) == int64(order.ID) {
+		outcome = undo.HadIt
+	}
+	return outcome, origin, err
+}
+
+// againstPresent runs a job that replaces a cell with a file of the given size. It gives run the
+// cell's present bytes, so that only the difference need be committed, or nil if they cannot be had.
+func againstPresent[T any](ctx context.Context, rs *Restorer, cell string, size int64, run func(c *kernel.Call, present io.ReaderAt) (T, error)) (T, engine.Proof, error) {
+	if size > maxCompared {
+		// Whatever keeps the cell from being copied, it can still be replaced whole.
+		if result, err := againstCopy(ctx, rs, cell, run); err == nil {
+			return result, kernel.Proved{}, nil
+		}
+	}
+	result, proof, err := kernel.Commit(ctx, rs.kernel, sched.Background, cell, kernel.Job[T]{Run: func(c *kernel.Call) (T, error) {
+		if size > maxCompared {
+			return run(c, nil)
+		}
+		return run(c, c.View)
+	}})
+	if kernel.IsDamage(err) {
+		return kernel.Commit(ctx, rs.kernel, sched.Background, cell, kernel.Job[T]{Blind: true, Run: func(c *kernel.Call) (T, error) { return run(c, nil) }})
+	}
+	return result, proof, err
+}
+
+func againstCopy[T any](ctx context.Context, rs *Restorer, cell string, run func(*kernel.Call, io.ReaderAt) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	spool, err := rs.copier.NewSpool(ctx)
+	if err != nil {
+		return none, err
+	}
+	var result atomic.Pointer[T] // A turn that was abandoned may still run.
+	err = rs.copier.WithCopy(ctx, sched.Background, cell, spool, func(c *kernel.Call, present *io.SectionReader) error {
+		got, err := run(c, present)
+		result.Store(&got)
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
+	return *result.Load(), nil
+}

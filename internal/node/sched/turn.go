@@ -1,0 +1,103 @@
+package sched
+
+import (
+	"context"
+	"time"
+)
+
+// Turn is a job's right to run in a cell.
+type Turn struct {
+	// Since is when it began.
+	Since time.Time
+
+	ticket ticket
+	// first is set for work other than a request: its place at the head of such work in its cell, which it has had since firstSince.
+	first      ticket
+	firstSince time.Time
+	backlog    *backlog
+	class      Class
+}
+
+// Cell is the name of the turn's cell.
+func (t Turn) Cell() string { return t.ticket.queue.cell }
+
+// beforeAll is earlier than any arrival.
+var beforeAll = time.Unix(1, 0)
+
+// PlaceAtGate returns the time by which a job that came to the node at the given one waits at the gate. A job that the backlog has called
+// goes first. It has waited for the processor already, and a second wait would hold its cell and count as its share of the time.
+func (t Turn) PlaceAtGate(arrived time.Time) time.Time {
+	// Safeguard: a job waits for the processor only once.
+	if t.backlog != nil {
+		return beforeAll
+	}
+	return arrived
+}
+
+// Leave ends the turn, and lets the cell's next job begin.
+func (t Turn) Leave() {
+	took := time.Since(t.Since)
+	if t.backlog == nil {
+		t.ticket.leave(max(took/time.Duration(t.ticket.queues.width), 1))
+		return
+	}
+	t.ticket.leave(0) // Requests are judged only by each other's pace.
+	t.backlog.leave(t.class, took)
+	t.first.leave(max(time.Since(t.firstSince), 1))
+}
+
+// Enter waits for a cell's turn, or refuses the work. It holds so many bytes meanwhile. The caller leaves the turn.
+func (s *Scheduler) Enter(ctx context.Context, class Class, cell string, bytes int64) (Turn, error) {
+	// Safeguard: a request waits behind only one job of another class.
+	if class == Request {
+		return s.enterRequest(ctx, s.cells, cell, bytes)
+	}
+	arrived := time.Now()
+	first, err := s.others.enter(ctx, cell, bytes, s.Gate.catchingUp())
+	if err != nil {
+		return Turn{}, err
+	}
+	return s.follow(ctx, class, arrived, first)
+}
+
+// EnterPatiently is Enter for a Request that is never refused, and that waits until ctx ends. It counts as having no bytes.
+func (s *Scheduler) EnterPatiently(ctx context.Context, cell string) (Turn, error) {
+	t := s.cells.joinRegardless(cell)
+	if err := t.await(ctx, nil); err != nil {
+		return Turn{}, err
+	}
+	return Turn{Since: time.Now(), ticket: t}, nil
+}
+
+// EnterBeside is Enter for a part of a request that has no transaction. Several of a cell's have a turn at once.
+func (s *Scheduler) EnterBeside(ctx context.Context, cell string, bytes int64) (Turn, error) {
+	return s.enterRequest(ctx, s.beside, cell, bytes)
+}
+
+func (s *Scheduler) enterRequest(ctx context.Context, qs *queues, cell string, bytes int64) (Turn, error) {
+	t, err := qs.enter(ctx, cell, bytes, s.Gate.catchingUp())
+	if err != nil {
+		return Turn{}, err
+	}
+	return Turn{Since: time.Now(), ticket: t}, nil
+}
+
+// follow takes a job that is first among its cell's other work through the backlog, and then to the end of the cell's requests.
+func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, first ticket) (Turn, error) {
+	firstSince := time.Now()
+	if err := s.backlog.enter(ctx, class, arrived); err != nil {
+		first.leave(0)
+		return Turn{}, err
+	}
+	t := s.cells.joinRegardless(first.queue.cell)
+	free := t.tryTurn()
+	if !free { // A busy cell must not hold up the work of others.
+		s.backlog.leave(class, 0)
+		if err := t.take(ctx); err != nil {
+			first.leave(0)
+			return Turn{}, err
+		}
+		s.backlog.rejoin()
+	}
+	return Turn{Since: time.Now(), ticket: t, first: first, firstSince: firstSince, backlog: &s.backlog, class: class}, nil
+}

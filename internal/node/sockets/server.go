@@ -1,0 +1,107 @@
+package sockets
+
+import (
+	"context"
+	"time"
+
+	"sluice.dev/sluice/internal/base/threads"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// Server is the part of sockets that needs the live kernel: it takes in clients' messages, and gives gateways those that are saved.
+type Server struct {
+	kernel  *kernel.Live
+	hubs    *Hubs
+	sampler kernel.Sampler
+	// firstPasses bounds the hubs that are starting. A handoff starts thousands, and requests must not queue behind them.
+	firstPasses chan struct{}
+}
+
+// NewServer returns one that works until the kernel stops.
+func NewServer(k *kernel.Live, hubs *Hubs, sampler kernel.Sampler) *Server {
+	return &Server{kernel: k, hubs: hubs, sampler: sampler, firstPasses: make(chan struct{}, threads.Cores()/2+1)}
+}
+
+// Committed has a cell's hub look at what a transaction has left for it.
+func (s *Server) Committed(c *kernel.Call) {
+	if kernel.StateIfAny[hasWork](c) != nil {
+		s.notify(c.Cell)
+	}
+}
+
+// Receive waits until a socket has saved messages numbered above from.Seq, or signals.
+func (s *Server) Receive(ctx context.Context, cell string, from link.Socket) *link.Response {
+	poll := make(chan *link.Response, 1)
+	s.hubs.mu.Lock()
+	h := s.hubs.hub(cell)
+	m := s.hubs.member(h, from.ID)
+	m.answer(polled(nil))
+	m.poll, m.position = poll, int64(from.Seq)
+	if m.position >= m.sent {
+		m.position = max(m.position, m.through)
+	}
+	m.resume, m.midway, m.signalled = m.position, from.Skip > 0, false
+	m.offer()
+	m.offerSignals()
+	if !m.plain || m.resume < h.end && !h.pumping {
+		s.notifyHub(h)
+	}
+	s.hubs.mu.Unlock()
+
+	select {
+	case response := <-poll:
+		return response
+	case <-ctx.Done():
+	}
+	s.hubs.mu.Lock()
+	defer s.hubs.mu.Unlock()
+	if m.poll == poll {
+		m.poll, m.lastPoll = nil, time.Now()
+	}
+	return polled(nil)
+}
+
+// notify has a cell's hub look at its sockets and its outbox again.
+func (s *Server) notify(cell string) {
+	s.hubs.mu.Lock()
+	defer s.hubs.mu.Unlock()
+	s.notifyHub(s.hubs.hub(cell))
+}
+
+func (s *Server) notifyHub(h *hub) {
+	h.notified = true
+	if !h.pumping {
+		h.pumping = true
+		go s.pump(h)
+	}
+}
+
+// rest ends the pump. It drops an empty hub, and has any other look out for orphans and for a large outbox.
+func (s *Server) rest(h *hub) {
+	h.pumping = false
+	if len(h.members) == 0 {
+		delete(s.hubs.cells, h.cell)
+		h.unwatch()
+	} else if h.patrol == nil {
+		h.patrol = time.AfterFunc(s.hubs.OrphanAfter/3, func() { s.patrol(h) })
+	}
+}
+
+func (s *Server) patrol(h *hub) {
+	s.hubs.mu.Lock()
+	defer s.hubs.mu.Unlock()
+	if s.hubs.cells[h.cell] != h {
+		return
+	}
+	h.patrol.Reset(s.hubs.OrphanAfter / 3)
+	if h.kept > idleOutboxBytes {
+		s.startJob(h, &h.trimming, s.hubs.trimJob())
+	}
+	for _, m := range h.members {
+		if s.hubs.orphaned(m) {
+			s.notifyHub(h)
+			return
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// maxOutboxBytes is how far a socket may fall behind its cell before it is closed.
+	maxOutboxBytes = 64 << 20
+	// WebSocket close codes.
+	closeUnsupportedData, closeInternalError = 1003, 1011
+)
+
+// ErrNotWebSocket is sluice.ErrNotWebSocket.
+var ErrNotWebSocket = errors.New("the request is not a WebSocket handshake")
+
+// Accept implements sluice.Accept.
+func (hs *Hubs) Accept(c *kernel.Call) (string, error) {
+	if c.Request == nil || c.Request.Socket.Op != link.SocketOpen {
+		return "", ErrNotWebSocket
+	}
+	return hs.open(c, c.Request.Socket.ID)
+}
+
+// opening is the state of a request's call that has asked for its socket or its stream.
+type opening struct {
+	mu sync.Mutex
+	// id is empty unless it has got that.
+	id string
+}
+
+// Opened returns the socket or stream that a request's handler has opened, or nothing.
+func Opened(c *kernel.Call) string {
+	o := kernel.StateIfAny[opening](c)
+	if o == nil {
+		return ""
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.id
+}
+
+// open gives the request its socket or its stream.
+func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
+	o := kernel.State[opening](c)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.id != "" {
+		return id, nil
+	}
+	if limit := c.Limits.Sockets; !hs.admits(c.Cell, limit) {
+		err := fmt.Errorf("%w: it has its limit of %d sockets", sched.ErrOverloaded, limit)
+		c.Refuse(err)
+		return "", err
+	}
+	err := c.DB.AddSocket(id)
+	if err == nil && c.App.OnClose != nil {
+		err = c.DB.SetFarewell(id)
+	}
+	if err == nil {
+		o.id = id
+	}
+	return id, err
+}
+
+// ErrNotAccepted is the failure of a handler that has only pretended to accept a WebSocket.
+var ErrNotAccepted = errors.New("the app answered 101 without calling sluice.Accept")
+
+// SettleOpening returns the answer that goes with what a handler has opened, or else cancels that.
+func SettleOpening(c *kernel.Call, a reply.Answer) (reply.Answer, error) {
+	opened := Opened(c)
+	switch handshake := c.Request.Socket.Op == link.SocketOpen; {
+	case opened != "" && handshake && (a.Status == http.StatusOK || a.Status == http.StatusSwitchingProtocols):
+		a.Status, a.Body = http.StatusSwitchingProtocols, nil
+		if c.Caller != "" {
+			a.Header[link.CallerHeader] = []string{c.Caller}
+		}
+	case a.Status == http.StatusSwitchingProtocols:
+		return a, ErrNotAccepted
+	case opened != "" && a.Status == http.StatusOK:
+		return asStream(a)
+	case opened != "":
+		return a, c.DB.RemoveSocket(opened)
+	}
+	return a, nil
+}
+
+// hasWork is the state of a call that leaves its cell's hub something to look at.
+type hasWork struct{}
+
+// Prepare trims the outbox, and notes whether the cell's hub has work.
+func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
+	var work bool
+	switch replacement, replaced := c.Replacement(); {
+	case replaced:
+		work = replacement != nil
+	case c.DB.TouchedSockets():
+		work, err = true, c.DB.TrimOutbox(hs.PositionsIn(c.Cell), maxOutboxBytes)
+	// Sockets that lost both their gateway and their node, or still need their OnClose, are found when their cell is next used.
+	case c.DB.MayHaveSockets() && !hs.has(c.Cell):
+		work, err = c.DB.HasSockets(c.App.OnClose != nil)
+	}
+	if work {
+		kernel.State[hasWork](c)
+	}
+	return err
+}
+
+// PositionsIn returns a function that says how far each of a cell's sockets is known to have had its messages.
+func (hs *Hubs) PositionsIn(cell string) func(socket string) int64 {
+	return func(socket string) int64 { return hs.position(cell, socket) }
+}

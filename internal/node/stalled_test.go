@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"context"
+	"testing"
+
+	"sluice.dev/sluice/internal/engine"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// stallingEngine keeps each commit waiting for as long as it may, as one does whose store is far behind.
+type stallingEngine struct{ engine.Engine }
+
+func (e stallingEngine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
+	txn, err := e.Engine.Begin(ctx, cell)
+	return stalledTxn{txn, ctx}, err
+}
+
+type stalledTxn struct {
+	engine.Txn
+	ctx context.Context
+}
+
+func (t stalledTxn) Commit(*engine.Change) (engine.Proof, error) {
+	<-t.ctx.Done()
+	return nil, context.Cause(t.ctx)
+}
+
+func TestACommitThatIsStalledForTooLongIsRefusedForOverload(t *testing.T) {
+	w := NewWorld(t, Counter(nil), func(l *launch.Limits) { l.HandlerMillis = 1000 })
+	w.Wrap = func(e engine.Engine) engine.Engine { return stallingEngine{e} }
+	w.RollOut()
+	w.Expect(w.Request("a", "/"), "refused: too many writes are waiting for the store")
+	if refused := w.Admission.Counts.UsersRefused.Load(); refused != 1 {
+		t.Errorf("%d refusals were counted", refused)
+	}
+}

@@ -1,0 +1,76 @@
+package tasks
+
+import (
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/node/heartbeat"
+)
+
+// Roster has the tasks from sluice.Start that run in this process, or whose cells have yet to learn their results. Its zero value is ready.
+type Roster struct {
+	// heartbeats knows of those that run elsewhere.
+	heartbeats heartbeat.Monitor
+
+	mu sync.Mutex
+	// cells has each cell's tasks, by the names of their timers.
+	cells map[string]map[string]*started
+	total int
+}
+
+func (r *Roster) add(cell string, t *started) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cells == nil {
+		r.cells = map[string]map[string]*started{}
+	}
+	if r.cells[cell] == nil {
+		r.cells[cell] = map[string]*started{}
+	}
+	r.cells[cell][t.timer] = t
+	r.total++
+}
+
+func (r *Roster) remove(cell string, t *started) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.cells[cell], t.timer)
+	if len(r.cells[cell]) == 0 {
+		delete(r.cells, cell)
+	}
+	r.total--
+}
+
+func (r *Roster) has(cell, timer string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.cells[cell][timer] != nil
+}
+
+// Count returns how many tasks it has.
+func (r *Roster) Count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.total
+}
+
+// Oldest returns the age of the oldest task, which is above zero if there is any.
+func (r *Roster) Oldest() (age time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, tasks := range r.cells {
+		for _, t := range tasks {
+			age = max(age, time.Since(t.began), 1)
+		}
+	}
+	return age
+}
+
+// recheck has each of a cell's tasks ask the cell whether it is still wanted. The context of one that is not then ends.
+func (r *Roster) recheck(cell string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.cells[cell] {
+		t.news.Ring()
+	}
+}

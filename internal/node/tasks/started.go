@@ -1,0 +1,269 @@
+package tasks
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/backoff"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/heartbeat"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// After its grace, a task that has ended in time gets resultTime to bring its result to a cell that is busy. One that
+	// has not gets lossTime to say so, which only spares the cell's holder from finding that out.
+	resultTime   = 30 * time.Second
+	lossTime     = 2 * time.Second
+	maxNameBytes = 1024
+)
+
+var (
+	errGraceOver = errors.New("the task's cell has moved, and limits.grace is over")
+	errUnwanted  = errors.New("the task has ended, or its cell has given it up")
+	newsRetry    = backoff.Policy{First: 20 * time.Millisecond, Most: time.Second}
+)
+
+// started is a task from sluice.Start, in the process that runs it.
+type started struct {
+	timer string
+	// began is when the task was asked for.
+	began time.Time
+	work  func(context.Context) ([]byte, error)
+	// news rings when there is more to send.
+	news clock.Bell
+
+	mu sync.Mutex
+	// parts have not been taken yet, and weigh weight. roomier is closed when some are.
+	parts   []celldb.Letter
+	weight  int
+	count   int64
+	roomier chan struct{}
+	result  delivery.TaskResult
+}
+
+// Start implements sluice.Start.
+func Start(c *kernel.Call, name string, work func(context.Context) ([]byte, error)) error {
+	switch {
+	case c.App.OnResult == nil:
+		return errors.New("sluice.Start needs App.OnResult")
+	case len(name) > maxNameBytes:
+		return fmt.Errorf("a task's name of %d bytes is over the limit of %d", len(name), maxNameBytes)
+	}
+	t := &started{timer: celldb.TaskTimers + rand.Text(), began: time.Now(), work: work, news: clock.NewBell(), roomier: make(chan struct{})}
+	if err := (record{id: t.timer, name: name}).save(c.DB); err != nil {
+		return err
+	}
+	w := kernel.State[wanted](c)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.started = append(w.started, t)
+	return nil
+}
+
+// Prepare drops the started tasks whose records a savepoint has undone, or that go with a deleted cell.
+func Prepare(c *kernel.Call) (err error) {
+	w := kernel.StateIfAny[wanted](c)
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if c.Overwrites {
+		w.started = nil
+	}
+	w.started = slices.DeleteFunc(w.started, func(t *started) bool {
+		timer, looking := c.DB.Timer(t.timer)
+		err = errors.Join(err, looking)
+		return timer.Due == 0
+	})
+	if len(w.started) > 0 {
+		c.ChangesData = true
+	}
+	return err
+}
+
+// Progress implements sluice.Progress.
+func Progress(ctx context.Context, c *kernel.Call, part []byte) error {
+	task := kernel.StateIfAny[running](c)
+	if task == nil || task.started == nil {
+		return errors.New("sluice.Progress is for a task from sluice.Start, outside any transaction")
+	}
+	if err := delivery.CheckPayload("a part", part); err != nil {
+		return err
+	}
+	t := task.started
+	for weight := celldb.LetterWeight + len(part); ; {
+		t.mu.Lock()
+		roomier, ended, fits := t.roomier, t.result.State != delivery.UnderWay, t.weight+weight <= delivery.ParcelWeight
+		if fits && !ended {
+			t.count, t.weight = t.count+1, t.weight+weight
+			t.parts = append(t.parts, celldb.Letter{Postmark: celldb.Postmark{Seq: t.count}, Payload: slices.Clone(part)})
+		}
+		t.mu.Unlock()
+		if ended {
+			return errUnwanted
+		} else if fits {
+			t.news.Ring()
+			return nil
+		}
+		select {
+		case <-roomier:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// end takes only the first result.
+func (t *started) end(e delivery.TaskResult) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.result.State == delivery.UnderWay {
+		t.result = e
+	}
+	t.news.Ring()
+}
+
+func (t *started) unsent() delivery.Parcel {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return delivery.Parcel{From: t.timer, Items: t.parts, Result: t.result}
+}
+
+func (t *started) taken(count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, part := range t.parts[:count] {
+		t.weight -= celldb.LetterWeight + len(part.Payload)
+	}
+	close(t.roomier)
+	t.parts, t.roomier = t.parts[count:], make(chan struct{})
+}
+
+// runStarted returns once the task's cell has its result, or cannot be told any more.
+func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.Proof, t *started) {
+	defer rn.roster.remove(cell, t)
+	telling, hangUp := context.WithCancel(rn.life)
+	defer hangUp()
+	working, stop := context.WithCancelCause(telling)
+	defer stop(errUnwanted)
+	go func() {
+		e := delivery.TaskResult{State: delivery.Lost}
+		defer func() { t.end(e) }()
+		var result []byte
+		run := func(ctx context.Context) (err error) {
+			e = delivery.ErrorResult(kernel.ErrGoexit)
+			result, err = t.work(ctx)
+			if err != nil {
+				return err
+			}
+			return delivery.CheckPayload("a result", result)
+		}
+		own := &running{runner: rn, started: t}
+		err := rn.kernel.RunTask(working, proof, kernel.Task{Cell: cell, Route: "Start", Function: t.work, State: own, Run: run})
+		switch {
+		case err == nil:
+			e = delivery.TaskResult{State: delivery.Succeeded, Data: result}
+		case working.Err() != nil, errors.Is(err, kernel.ErrUnproved):
+			e = delivery.TaskResult{State: delivery.Lost}
+		default:
+			e = delivery.ErrorResult(err)
+		}
+	}()
+	go func() {
+		departed := rn.awaitDeparture(telling, cell, tenure)
+		if departed {
+			rn.allowGrace(telling, t)
+			t.end(delivery.TaskResult{State: delivery.Lost})
+			stop(errGraceOver)
+			patience := resultTime
+			if t.unsent().Result.State == delivery.Lost {
+				patience = lossTime
+			}
+			_ = clock.Sleep(telling, rn.kernel.Clock, patience)
+			hangUp()
+		}
+	}()
+	rn.tellCell(telling, cell, t)
+}
+
+// awaitDeparture reports true once a cell has left the node. A tenure also ends when its range is split.
+func (rn *Runner) awaitDeparture(ctx context.Context, cell string, tenure context.Context) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-tenure.Done():
+		}
+		// The task's heartbeats begin only after this, so it must not wait behind a backlog.
+		next, _, err := kernel.Commit(ctx, rn.kernel, sched.Request, cell, kernel.Job[context.Context]{Blind: true, Run: func(c *kernel.Call) (context.Context, error) { return c.View.Tenure(), nil }})
+		switch {
+		case err == nil:
+			tenure = next
+		case kernel.IsMoved(err), rn.kernel.Context().Err() != nil:
+			return true
+		default:
+			_ = clock.Sleep(ctx, rn.kernel.Clock, newsRetry.Most)
+		}
+	}
+}
+
+// allowGrace sends a task's heartbeats until its grace is over. A node that can reach no other has none to give.
+func (rn *Runner) allowGrace(ctx context.Context, t *started) {
+	if rn.sender.Relay == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(rn.kernel.Limits.GraceMillis)*time.Millisecond)
+	defer cancel()
+	for clock.Sleep(ctx, rn.kernel.Clock, heartbeat.Interval) == nil {
+		t.news.Ring()
+	}
+}
+
+// tellCell sends a task's parts and then its result, to whichever node holds its cell.
+func (rn *Runner) tellCell(ctx context.Context, cell string, t *started) {
+	for failures := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.news:
+		}
+		p := t.unsent()
+		r := rn.sender.Send(ctx, cell, link.TaskNews, p, rn.sender.OpenWindow())
+		t.taken(r.Taken)
+		switch whole := r.Status == http.StatusOK && r.Taken == len(p.Items) && r.Reason == ""; {
+		case r.Status == http.StatusGone, whole && p.Result.State != delivery.UnderWay:
+			t.end(delivery.TaskResult{State: delivery.Lost})
+			return
+		case whole:
+			failures = 0
+			continue
+		case r.Taken == 0:
+			failures++
+			_ = clock.Sleep(ctx, rn.kernel.Clock, newsRetry.After(min(failures, 64)))
+		}
+		t.news.Ring()
+	}
+}
+
+// Await returns once a retired node's started tasks have ended. Each one's grace bounds that.
+func (rn *Runner) Await(ctx context.Context) {
+	if count := rn.roster.Count(); count > 0 {
+		slog.Info("the node has retired, and waits for its tasks", "tasks", count)
+	}
+	for rn.roster.Count() > 0 && clock.Sleep(ctx, rn.kernel.Clock, 10*time.Millisecond) == nil {
+	}
+}

@@ -1,0 +1,131 @@
+package tasks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime/pprof"
+	"sync"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
+)
+
+// Runner runs the tasks of a node's cells, and takes in the news of those that run elsewhere.
+type Runner struct {
+	kernel  *kernel.Live
+	roster  *Roster
+	sender  *delivery.Sender
+	sampler kernel.Sampler
+	// life is the context of started tasks. It outlasts the kernel and the engine.
+	life context.Context
+	// fireTimer runs a cell's first timer, if that is due.
+	fireTimer func(cell string)
+	lives     lives
+}
+
+// NewRunner runs started tasks until life ends.
+func NewRunner(life context.Context, k *kernel.Live, roster *Roster, sender *delivery.Sender, sampler kernel.Sampler, fireTimer func(cell string)) *Runner {
+	return &Runner{kernel: k, roster: roster, sender: sender, sampler: sampler, life: life, fireTimer: fireTimer}
+}
+
+// wanted is the state of a call in which the app has asked for tasks.
+type wanted struct {
+	mu sync.Mutex
+	// local are from sluice.Go, and started from sluice.Start.
+	local   []func(context.Context)
+	started []*started
+	// first saves local an allocation.
+	first [1]func(context.Context)
+}
+
+// running is the state of a task's own call.
+type running struct {
+	runner *Runner
+	// started is set in a task from sluice.Start, and life in one from sluice.Go.
+	started *started
+	life    context.Context
+}
+
+// Go implements sluice.Go.
+func Go(c *kernel.Call, task func(context.Context)) {
+	c.NoteEffect()
+	w := kernel.State[wanted](c)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.local == nil {
+		w.local = w.first[:0]
+	}
+	w.local = append(w.local, task)
+}
+
+// Committed runs the tasks of a transaction, and ends those of a life that it has ended.
+func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
+	cell, tenure := c.Cell, c.View.Tenure()
+	if c.Overwrites {
+		rn.lives.end(tenure, cell)
+		rn.roster.recheck(cell)
+	}
+	w := kernel.StateIfAny[wanted](c)
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, task := range w.local {
+		own, until := &running{runner: rn}, tenure
+		if c.Overwrites { // It may tidy up outside, but has no cell.
+			own.life = over(tenure)
+		} else {
+			own.life = rn.lives.of(tenure, cell)
+			until = own.life
+		}
+		run := func(ctx context.Context) error {
+			task(ctx)
+			return nil
+		}
+		go func() {
+			_ = rn.kernel.RunTask(until, proof, kernel.Task{Cell: cell, Route: "Go", Function: task, State: own, Run: run}) // Nobody waits for it.
+		}()
+	}
+	for _, t := range w.started {
+		rn.roster.add(cell, t)
+		go rn.runStarted(cell, tenure, proof, t)
+	}
+}
+
+// Transact implements sluice.Transact.
+func Transact(ctx context.Context, c *kernel.Call, f func(context.Context) error) error {
+	task := kernel.StateIfAny[running](c)
+	switch {
+	case c.DB != nil:
+		return errors.New("sluice.Transact is for tasks: a handler is already in its cell's transaction")
+	case task == nil:
+		return errors.New("sluice.Transact is for tasks: App.Admit and App.OnSignal cannot touch the cell")
+	}
+	k := task.runner.kernel
+	// The goroutines that a transaction starts go on to serve other cells, so they must not inherit the task's label.
+	pprof.SetGoroutineLabels(context.Background())
+	defer pprof.SetGoroutineLabels(ctx)
+	k.Stats.Touch()
+	failure, proof, err := kernel.Commit(ctx, k, sched.Due, c.Cell, kernel.Job[error]{
+		Run: func(in *kernel.Call) (error, error) {
+			if err := task.outlived(in); err != nil {
+				return nil, err
+			}
+			return nil, in.RunApp(kernel.Event{Kind: "Transact"}, f)
+		},
+		Undone: func(_ *kernel.Call, _, failure error) (error, error) { return failure, nil },
+	})
+	if err != nil {
+		return err
+	}
+	// The app's error may tell what it read, so it too waits for the proof.
+	err = kernel.Prove(ctx, proof)
+	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errLifeOver) || errors.Is(cause, errUnwanted)) { // Perhaps by this very transaction.
+		err = kernel.Prove(k.Context(), proof)
+	}
+	return cmp.Or(err, failure)
+}

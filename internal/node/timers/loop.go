@@ -1,0 +1,115 @@
+package timers
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/hold"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
+)
+
+const (
+	// Tick is how often the loop looks for timers that are due.
+	Tick = 50 * time.Millisecond
+	// maxFiring bounds the cells whose timers run at once, not counting those that have taken over a Tick.
+	maxFiring = 64
+	// maxQueued bounds the cells that are being seen to while the node has a backlog, so that a burst does not have a goroutine for each.
+	maxQueued = 2 * maxFiring
+)
+
+// Loop fires the timers of a node's cells.
+type Loop struct {
+	kernel  *kernel.Live
+	table   *Table
+	holds   *hold.Holds
+	sampler kernel.Sampler
+}
+
+// NewLoop returns one that does nothing until Run is called.
+func NewLoop(k *kernel.Live, table *Table, holds *hold.Holds, sampler kernel.Sampler) *Loop {
+	return &Loop{k, table, holds, sampler}
+}
+
+// Run runs the timers of the node's cells as they fall due, until the node stops.
+func (l *Loop) Run() {
+	var busy sync.Map // the cells that are being seen to
+	var underWay atomic.Int64
+	room := make(chan struct{}, maxFiring)
+	for l.tick() == nil {
+		for _, cell := range l.kernel.Engine.Due(time.Now().UnixMilli()) {
+			if l.holds.IsHeld(cell) {
+				continue
+			}
+			_, taken := busy.LoadOrStore(cell, nil)
+			if taken {
+				continue
+			}
+			l.awaitShortBacklog(&underWay)
+			makeRoom := sched.TakePlace(room, Tick)
+			underWay.Add(1)
+			go func() {
+				err := l.fireDue(cell)
+				underWay.Add(-1)
+				makeRoom()
+				if err != nil && !kernel.IsMoved(err) {
+					l.kernel.Complain("a timer has to wait", cell, err)
+					_ = clock.Sleep(l.kernel.Context(), clock.System(), Retry.First)
+				}
+				busy.Delete(cell)
+			}()
+		}
+	}
+}
+
+// awaitShortBacklog returns once another cell's timers would not only lengthen the node's backlog, or the node has stopped.
+func (l *Loop) awaitShortBacklog(underWay *atomic.Int64) {
+	for underWay.Load() >= maxQueued && l.kernel.Scheduler.Backlog() >= maxQueued {
+		if l.tick() != nil {
+			return
+		}
+	}
+}
+
+// tick waits for a Tick. It is the node's only one, so it also has the memory watched.
+func (l *Loop) tick() error {
+	if err := clock.Sleep(l.kernel.Context(), clock.System(), Tick); err != nil {
+		return err
+	}
+	l.kernel.WatchMemory()
+	return nil
+}
+
+// fireDue runs a cell's due timers, each in a transaction. Nobody waits for an
+// answer, so it waits for a proof only now and then, lest it run far ahead of the store.
+func (l *Loop) fireDue(cell string) error {
+	const unproved = 64
+	for count := 1; ; count++ {
+		l.kernel.Stats.Touch()
+		fired, proof, err := l.fireNext(cell)
+		if err == nil && count%unproved == 0 {
+			err = kernel.Prove(l.kernel.Context(), proof)
+		}
+		if !fired || err != nil {
+			return err
+		}
+	}
+}
+
+// FireOne runs a cell's first timer now, if that is due. If it fails, the loop tries again.
+func (l *Loop) FireOne(cell string) { _, _, _ = l.fireNext(cell) }
+
+// fireNext runs a cell's first timer, and reports whether that was due.
+func (l *Loop) fireNext(cell string) (bool, engine.Proof, error) {
+	run := func(c *kernel.Call) (bool, error) {
+		// Safeguard: a held cell fires no timer.
+		if l.holds.IsHeld(cell) {
+			return false, nil
+		}
+		return l.table.Fire(c)
+	}
+	return kernel.Commit(l.kernel.Context(), l.kernel, sched.Timer, cell, kernel.Job[bool]{Run: run, Undone: postpone, Observer: l.sampler.ObserverOf(nil)})
+}

@@ -1,0 +1,87 @@
+package timers
+
+import (
+	"context"
+	"time"
+
+	"sluice.dev/sluice/internal/base/backoff"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+// Retry is how long a timer that has failed waits to run again.
+var Retry = backoff.Policy{First: time.Second, Most: 10 * time.Minute}
+
+// RetryAfter is the wait after one more failure.
+func RetryAfter(earlier int64) time.Duration {
+	return Retry.After(int(min(max(earlier, 0), 64)) + 1)
+}
+
+func dueTimer(c *kernel.Call) (celldb.Timer, bool, error) {
+	timer, err := c.DB.NextTimer()
+	return timer, timer.Due != 0 && timer.Due <= time.Now().UnixMilli(), err
+}
+
+// Own is a kind of timer that Sluice sets for itself.
+type Own struct {
+	// Is reports whether a timer's name is of this kind.
+	Is   func(name string) bool
+	Fire func(*kernel.Call, celldb.Timer) error
+	// Reminder says that Fire only starts some work, and leaves the timer due. Such a timer fires in a remnant too.
+	Reminder bool
+}
+
+// Table says what each timer does. Those that are not Sluice's own are the app's.
+type Table struct {
+	Own []Own
+	// ExpireRemnant is what waking a cell that does not exist does.
+	ExpireRemnant func(*kernel.Call)
+}
+
+func (tb *Table) ownOf(timer celldb.Timer) (_ Own, ok bool) {
+	for _, own := range tb.Own {
+		if own.Is(timer.Name) {
+			return own, true
+		}
+	}
+	return Own{}, false
+}
+
+// Fire runs a cell's first timer if that is due, and reports whether the next may be due too.
+func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
+	timer, due, err := dueTimer(c)
+	own, isOwn := tb.ownOf(timer)
+	switch {
+	case due && own.Reminder:
+		return false, own.Fire(c, timer)
+	case celldb.IsRemnant(c.View.Info().Bytes):
+		tb.ExpireRemnant(c)
+		return false, nil
+	case !due:
+		c.RenewsWake = true // That is the other reason to wake a cell.
+		return false, err
+	case isOwn:
+		return true, own.Fire(c, timer)
+	case c.App.OnTimer == nil: // As after a rollback. A later release may want the timer.
+		return true, c.Lacking(evidence.Timers, "", "OnTimer")
+	}
+	return true, c.RunApp(kernel.NewEvent("OnTimer", timer.Name, uint64(timer.Due)), func(ctx context.Context) error {
+		if err := c.DB.CancelTimer(timer.Name); err != nil {
+			return err
+		}
+		return c.App.OnTimer(ctx, timer.Name, timer.Payload)
+	})
+}
+
+// postpone settles a timer that has failed.
+func postpone(c *kernel.Call, _ bool, failure error) (bool, error) {
+	timer, due, err := dueTimer(c)
+	if !due {
+		return false, err
+	}
+	wait := RetryAfter(timer.Failures)
+	c.Complain("a timer failed", failure, "timer", timer.Name, "retry", wait)
+	timer.Due, timer.Failures = time.Now().Add(wait).UnixMilli(), timer.Failures+1
+	return true, c.DB.SetTimer(timer)
+}

@@ -1,0 +1,94 @@
+package cellops
+
+import "time"
+
+// Question says which writes a restore is to undo: those of some releases, those since a time, or another restore.
+type Question struct {
+	// Point has BeforeRelease or At. With Undo, At is a time at which that restore had not begun.
+	Point
+	// Through is the last release whose writes are undone. Zero stands for BeforeRelease itself.
+	Through int `json:"through,omitempty"`
+	// Until, if set, leaves out the cells that had no such write before its second began.
+	Until time.Time `json:"until,omitzero"`
+	// Undo, unless zero, is the ID of the restore to undo.
+	Undo int `json:"undo,omitempty"`
+	// IncludeMigrated also undoes migrations that only added to a cell's schema.
+	IncludeMigrated bool `json:"includeMigrated,omitempty"`
+	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
+	IncludeDeleted bool `json:"includeDeleted,omitempty"`
+	// Again, with At, also takes a cell that a restore has made as it was then, if it has changed since.
+	Again bool `json:"again,omitempty"`
+	// Earlier has the restores that this one undoes or repeats. The answer is right only if the history still shows their commits.
+	Earlier []EarlierRestore `json:"earlier,omitempty"`
+}
+
+// EarlierRestore says when a restore took its cells back, by the controller's clock.
+type EarlierRestore struct {
+	ID    int       `json:"id"`
+	Began time.Time `json:"began"`
+	Ended time.Time `json:"ended"`
+}
+
+// Start returns a point that is no later than any step which bears on the question.
+func (q Question) Start() Point {
+	if q.Undo != 0 {
+		return Point{At: q.At, BeforeRestore: q.Undo}
+	}
+	return q.Point
+}
+
+// Verdict says whether a restore takes a cell, or why not.
+type Verdict uint8
+
+const (
+	// Untouched means that none of the writes in question changed the cell's data.
+	Untouched Verdict = iota
+	// Take means that the cell goes back.
+	Take
+	// MigratedOnly means that they only added to its schema.
+	MigratedOnly
+	// AlreadyUndone means that an earlier restore has undone them, and has not itself been undone.
+	AlreadyUndone
+	// StaysDeleted means that its user or an operator has deleted the cell since. It may have been made anew.
+	StaysDeleted
+	// Imported means that an operator has replaced all of the cell since, so that nothing is left of the releases' writes.
+	Imported
+	// Unreadable means that the cell's history is damaged or has expired.
+	Unreadable
+)
+
+var verdictNames = []string{"untouched", "take", "migratedOnly", "alreadyUndone", "staysDeleted", "imported", "unreadable"}
+
+func (v Verdict) String() string { return nameOf(verdictNames, v) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (v Verdict) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (v *Verdict) UnmarshalText(text []byte) error { return parseName(verdictNames, text, v) }
+
+// Decision is the answer to a Question for one cell.
+type Decision struct {
+	Verdict Verdict `json:"verdict"`
+	// From is the state in which the cell was found, and To the one that it goes back to.
+	// They are set with Take, and with MigratedOnly and StaysDeleted, where they say what including the cell would do.
+	From Position `json:"from,omitzero"`
+	To   Position `json:"to,omitzero"`
+	// LosesLater says that going back also undoes other changes to its data, by the app or an operator. For a time, those are all changes.
+	LosesLater bool `json:"losesLater,omitempty"`
+	// Deletes says that the cell did not exist at To, and Revives that it did and does not at From.
+	Deletes bool `json:"deletes,omitempty"`
+	Revives bool `json:"revives,omitempty"`
+	// OriginUnknown says that a change which counts as the release's has no origin, so that it may be an operator's.
+	OriginUnknown bool `json:"originUnknown,omitempty"`
+	// UndoneBy is the ID of the earlier restore, with AlreadyUndone.
+	UndoneBy int `json:"undoneBy,omitempty"`
+}
+
+// Finding is a Decision and its cell.
+type Finding struct {
+	Cell string `json:"cell"`
+	Decision
+	// Failure says why the cell is Unreadable. It names no cell.
+	Failure string `json:"failure,omitempty"`
+}

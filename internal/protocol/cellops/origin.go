@@ -1,0 +1,164 @@
+package cellops
+
+import (
+	"fmt"
+	"slices"
+)
+
+// MaxRestoreID is the highest ID that a commit can carry.
+const MaxRestoreID = 1<<26 - 1
+
+// Origin says who made a commit, and what it did to the data that the app can see. That data is the app's tables, and
+// the timers, mail and tasks that its code set. The zero Origin is unknown, as it is for all that older programs stored.
+type Origin struct {
+	Maker  Maker  `json:"by"`
+	Impact Impact `json:"impact"`
+	// MovedMail says that the commit sent a letter, had one, or noted a delivery.
+	MovedMail bool `json:"-"`
+	// Restore is the ID of the restore that made the commit, if one did.
+	Restore int `json:"restore,omitempty"`
+	// Undoes counts the commits that the restore went back over: those between its target and itself. It is
+	// zero if that has been forgotten, and then the target is older than every step that the history still has.
+	Undoes uint64 `json:"-"`
+}
+
+// Maker says who made a commit. The values are stored.
+type Maker uint8
+
+const (
+	// ByUnknown made a commit that has no origin.
+	ByUnknown Maker = iota
+	// ByUpkeep is Sluice itself: it records answers, keeps the books of sockets, mail and tasks, sweeps and shrinks.
+	ByUpkeep
+	// ByApp is the app's code. A commit in which a migration ran too is the app's if its code changed data.
+	ByApp
+	// ByMigration is one of the app's migrations.
+	ByMigration
+	// ByOperator is a command such as cell exec, import or delete, or the restore of a backup.
+	ByOperator
+	// ByRestore is a restore from history.
+	ByRestore
+)
+
+// Impact says what a commit did to the data that the app can see. The values are stored.
+type Impact uint8
+
+const (
+	// NoImpact leaves all of it as it was.
+	NoImpact Impact = iota
+	// SchemaAdded keeps every table, column and row that the cell had, and changes only the rest of its schema.
+	SchemaAdded
+	// DataChanged adds, changes or drops some of it.
+	DataChanged
+	// Replaced puts other content, or none, in the place of all that the cell had.
+	Replaced
+)
+
+var (
+	makerNames  = []string{"unknown", "upkeep", "app", "migration", "operator", "restore"}
+	impactNames = []string{"none", "schema", "data", "replaced"}
+)
+
+func (m Maker) String() string  { return nameOf(makerNames, m) }
+func (i Impact) String() string { return nameOf(impactNames, i) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Maker) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// MarshalText implements encoding.TextMarshaler.
+func (i Impact) MarshalText() ([]byte, error) { return []byte(i.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Maker) UnmarshalText(text []byte) error { return parseName(makerNames, text, m) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (i *Impact) UnmarshalText(text []byte) error { return parseName(impactNames, text, i) }
+
+func nameOf[E ~uint8](names []string, value E) string {
+	if int(value) >= len(names) {
+		return fmt.Sprint(uint8(value))
+	}
+	return names[value]
+}
+
+func parseName[E ~uint8](names []string, text []byte, value *E) error {
+	i := slices.Index(names, string(text))
+	if i < 0 {
+		return fmt.Errorf("%q is none of %q", text, names)
+	}
+	*value = E(i)
+	return nil
+}
+
+// Position names one state of one cell exactly. It stays right through moves, splits and compactions.
+//
+// The states that can be read are those between Steps. A cell's newest state ceases to be one if the next commit joins
+// its last step. Its position then still tells which steps came later, but Past fails with ErrNoSuchPosition.
+type Position struct {
+	// Commit is the number of the state's last commit.
+	Commit uint64 `json:"commit"`
+	// At is the second of the commit that made the state, or of the one that ended it. A cell that is
+	// emptied may use its numbers again, and the second also says how much of the history must be read.
+	At int64 `json:"at"`
+}
+
+// Step is a run of a cell's commits that history keeps as one. They have one Stamp, and are upkeep or have the step's Origin.
+// A deletion, a restore and an operator's commit are each a step of their own.
+type Step struct {
+	Stamp
+	Origin
+	// From and To are the cell's commit numbers before and after the step, and Commits counts its commits.
+	From, To, Commits uint64
+	// Bytes is the size of the cell's file after the step.
+	Bytes int64
+	// Existed and Exists say whether the app would have found the cell before the step, and after it.
+	Existed, Exists bool
+}
+
+// Before names the cell as the step found it.
+func (s Step) Before() Position { return Position{s.From, s.At} }
+
+// After names the cell as the step left it.
+func (s Step) After() Position { return Position{s.To, s.At} }
+
+// Steps are a cell's, in order and without a gap, from some step to its last.
+type Steps []Step
+
+// Find returns how many of the steps came before a state, which must lie between two of them or at either end.
+func (steps Steps) Find(p Position) (count int, found bool) {
+	for i, s := range steps {
+		switch p {
+		case s.Before():
+			return i, true
+		case s.After():
+			return i + 1, true
+		}
+	}
+	return 0, false
+}
+
+// Since returns the steps that have a commit after a state, which may lie inside the first of them.
+func (steps Steps) Since(p Position) (later Steps, found bool) {
+	if count, found := steps.Find(p); found {
+		return steps[count:], true
+	}
+	i := slices.IndexFunc(steps, func(s Step) bool { return s.At == p.At && s.From < p.Commit && p.Commit < s.To })
+	if i < 0 {
+		return nil, false
+	}
+	return steps[i:], true
+}
+
+// Commits counts the commits of all the steps.
+func (steps Steps) Commits() (count uint64) {
+	for _, s := range steps {
+		count += s.Commits
+	}
+	return count
+}
+
+// CellSteps are the steps of one cell of a range.
+type CellSteps struct {
+	Cell  string
+	Steps Steps
+}

@@ -1,0 +1,30 @@
+package fleet
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/migration"
+)
+
+// Baseline is how the release before the newest behaved. Its nodes are gone while the newest is still
+// being judged, so a new leader could not ask them.
+type Baseline struct {
+	Series []BaselineSeries `json:"series,omitempty"`
+	// Migrations counts the release's migrations, and Scripts has their digests.
+	Migrations int                `json:"migrations,omitempty"`
+	Scripts    []migration.Digest `json:"scripts,omitempty"`
+	// ShortOfMemory says that its nodes were over their limit too.
+	ShortOfMemory bool `json:"shortOfMemory,omitempty"`
+	// CallCost is the processor time that a call took, if that is known.
+	CallCost time.Duration `json:"callCost,omitempty"`
+}
+
+// BaselineSeries is one route or kind of work.
+type BaselineSeries struct {
+	evidence.Key
+	All    evidence.Counts `json:"all"`
+	Recent evidence.Counts `json:"recent,omitzero"`
+	// FinalRates has the rate of each fault that occurred in its last few calls.
+	FinalRates [evidence.Faults]float64 `json:"finalRates,omitzero"`
+}

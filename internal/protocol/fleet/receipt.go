@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"reflect"
+	"slices"
+)
+
+const keptReceipts = 32
+
+// Receipt says that a request was applied, and which release it made, if any.
+type Receipt struct {
+	Request string `json:"request"`
+	Release int    `json:"release,omitempty"`
+	// Newest is the release that was the newest afterwards. A controller of protocol 3 saves none.
+	Newest int `json:"newest,omitempty"`
+	// Unchanged says that the fleet was already as the request asked.
+	Unchanged bool `json:"unchanged,omitempty"`
+	// Event tells of the request. It is saved in the same swap as the change, and whichever controller leads copies
+	// it to the fleet's events. It is nil if nothing changed, and in a record that a controller of protocol 3 has written.
+	Event *Event `json:"event,omitempty"`
+}
+
+// Once applies change unless the fleet has a receipt for the request. That makes
+// a request safe to repeat when its answer, or that of its compare-and-swap, was lost.
+func (f Fleet) Once(request string, change func(Fleet) (Fleet, error)) (Fleet, error) {
+	if _, done := f.Receipt(request); done {
+		return f, nil
+	}
+	if f.Exists() && f.Deleted {
+		return f, conflict("%s is being deleted", f.Name)
+	}
+	next, err := change(f)
+	if err != nil {
+		return f, err
+	}
+	receipt := Receipt{Request: request, Newest: next.Newest().Number, Unchanged: reflect.DeepEqual(next, f)}
+	if next.Newest().Number != f.Newest().Number {
+		receipt.Release = next.Newest().Number
+	}
+	next.Receipts = append(slices.Clone(next.Receipts[max(len(next.Receipts)-keptReceipts+1, 0):]), receipt)
+	return next, nil
+}
+
+// Receipt looks up what a request did.
+func (f Fleet) Receipt(request string) (Receipt, bool) {
+	for _, receipt := range f.Receipts {
+		if receipt.Request == request {
+			return receipt, true
+		}
+	}
+	return Receipt{}, false
+}
+
+// WithEvent returns f, in which the receipt that Once has just added has an event, unless its request changed nothing.
+func (f Fleet) WithEvent(describe func(Receipt) Event) Fleet {
+	f.Receipts = slices.Clone(f.Receipts)
+	if last := &f.Receipts[len(f.Receipts)-1]; !last.Unchanged {
+		last.Event = new(describe(*last))
+	}
+	return f
+}
+
+// OrderEvents returns the events in the fleet's receipts, oldest first.
+func (f Fleet) OrderEvents() (events []Event) {
+	for _, receipt := range f.Receipts {
+		if receipt.Event != nil {
+			events = append(events, *receipt.Event)
+		}
+	}
+	return events
+}

@@ -1,0 +1,267 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+const (
+	// MaxRestores is how many of a fleet's restores are remembered. Those of single cells are forgotten first.
+	MaxRestores = 500
+	// MaxRunningRestores bounds the restores of single cells that are under way or wait for their turn. Beside them, there may be one of the fleet.
+	MaxRunningRestores = 200
+	// restoreKeyLifetime is how long after its end a key stands for a restore that is not complete. That of a complete one lasts while it is remembered.
+	restoreKeyLifetime = 10 * time.Minute
+)
+
+// Restores is the record of a fleet's restores. It is stored apart from the fleet's own,
+// which a controller of protocol 3 may rewrite without the fields that it does not know.
+type Restores struct {
+	// Last is the highest ID that has been given.
+	Last int `json:"last"`
+	// FleetPlans and CellPlans count the restores that have saved a plan, whether or not they are still remembered.
+	FleetPlans int `json:"fleetPlans,omitempty"`
+	CellPlans  int `json:"cellPlans,omitempty"`
+	// List is in order of ID.
+	List []Restore `json:"list"`
+}
+
+// Get looks a restore up by its ID.
+func (all Restores) Get(id int) (Restore, bool) {
+	return all.latest(func(r Restore) bool { return r.Number == id })
+}
+
+// Known is Get for an ID that an operator gave.
+func (all Restores) Known(f Fleet, id int) (Restore, error) {
+	r, found := all.Get(id)
+	if !found {
+		return r, invalid("%s has no restore %d, or no longer remembers it: `sluice fleet restores %s` lists them", f.Name, id, f.Name)
+	}
+	return r, nil
+}
+
+// OfFleet returns the latest restore that is not of a single cell, or the zero Restore.
+func (all Restores) OfFleet() Restore {
+	r, _ := all.latest(func(r Restore) bool { return r.Cell == nil })
+	return r
+}
+
+// WithKey returns the restore that was begun under a key, if that is still good.
+func (all Restores) WithKey(key string, now time.Time) (Restore, bool) {
+	return all.latest(func(r Restore) bool {
+		return r.Key == key && (r.Running() || r.Complete() || now.Sub(r.Ended) <= restoreKeyLifetime)
+	})
+}
+
+func (all Restores) latest(match func(Restore) bool) (Restore, bool) {
+	for _, r := range slices.Backward(all.List) {
+		if match(r) {
+			return r, true
+		}
+	}
+	return Restore{}, false
+}
+
+// With returns the record with r in the place of the restore that has its ID.
+func (all Restores) With(r Restore) Restores {
+	all.List = slices.Clone(all.List)
+	i := slices.IndexFunc(all.List, func(other Restore) bool { return other.Number == r.Number })
+	if i < 0 {
+		return all
+	}
+	switch {
+	case all.List[i].Planned() || !r.Planned():
+	case r.Cell == nil:
+		all.FleetPlans++
+	default:
+		all.CellPlans++
+	}
+	all.List[i] = r
+	return all
+}
+
+// stands reports whether a restore is under way or has taken effect, and no later one has undone all of it.
+func (all Restores) stands(r Restore) bool {
+	undone := slices.ContainsFunc(all.List, func(later Restore) bool {
+		whole := later.Selection == "" && !later.SkipLaterWrites
+		return later.Undo == r.Number && later.Complete() && whole && all.stands(later)
+	})
+	return (r.Running() || r.Planned()) && !undone
+}
+
+// Resolve checks a request, and fills in what it leaves open.
+//
+// A script that is run again must not reach further than it did at first. So, unless Again is set, "ten minutes ago" means what it meant
+// to a restore which ran within those ten minutes, and a cell that an earlier restore of the same writes spared is spared again.
+func (all Restores) Resolve(f Fleet, q RestoreRequest, now time.Time) (RestoreRequest, error) {
+	switch {
+	case f.Parent != "" && q.Cell == nil && q.Undo == 0:
+		return q, invalid("a preview's cells are restored one at a time")
+	case q.SkipLaterWrites && !q.Scope.At.IsZero():
+		return q, invalid("--skip-later-writes does not go with --at, which undoes every later write")
+	case q.Undo != 0:
+		return all.resolveUndo(f, q, now)
+	}
+	earlier, repeated := all.latest(func(r Restore) bool {
+		recent := r.Running() || r.Ended.After(q.Scope.At)
+		return q.Ago != 0 && r.Ago == q.Ago && r.sameCells(q) && recent && all.stands(r)
+	})
+	if repeated && !q.Again {
+		q.Scope.At = earlier.Scope.At
+	}
+	scope, err := f.RestoreScope(q.Scope, now)
+	if err != nil {
+		return q, err
+	}
+	q.Scope = scope
+	earlier, repeated = all.latest(func(r Restore) bool { return r.sameWrites(q) && r.sameCells(q) && all.stands(r) })
+	// Once a release has been replaced, the cells that it went on writing to after an earlier restore are meant too.
+	if repeated && !q.Again && (scope.Through == 0 || scope.Through == f.Newest().Number) {
+		q.Scope.Until = earlier.Scope.Until
+	}
+	return q, nil
+}
+
+func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (RestoreRequest, error) {
+	undone, err := all.Known(f, q.Undo)
+	switch {
+	case q.Scope != cellops.Scope{}:
+		return q, invalid("--undo takes no time and no release")
+	case err != nil:
+		return q, err
+	case undone.Running():
+		return q, conflict("restore %d is under way: wait for it, or end it with --cancel", q.Undo)
+	}
+	if q.Selection == "" {
+		q.Cell = undone.Cell
+	}
+	if undone.Began.Before(f.HistorySince(now)) {
+		return q, invalid("%v: it no longer reaches restore %d", cellops.ErrOutsideHistory, q.Undo)
+	}
+	return q, nil
+}
+
+// Question returns what nodes are asked for a request that has been resolved.
+func (all Restores) Question(q RestoreRequest) cellops.Question {
+	question := cellops.Question{
+		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
+		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
+	}
+	if undone, found := all.Get(q.Undo); found {
+		question.At = undone.Began
+	}
+	for _, r := range all.List {
+		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
+		if r.Planned() && !r.Running() && (repeated || r.Number == q.Undo) {
+			question.Earlier = append(question.Earlier, cellops.EarlierRestore{ID: r.Number, Began: r.Began, Ended: r.Ended})
+		}
+	}
+	return question
+}
+
+// Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.
+func (all Restores) Same(q RestoreRequest) (Restore, bool) {
+	return all.latest(func(r Restore) bool { return r.same(q) && !r.Cancelled && all.stands(r) })
+}
+
+// Admit says whether a restore may begin for somebody to whom the fleet's latest was the one numbered after. If the
+// same has just been asked for, or is under way, it returns that one, which the caller joins.
+func (all Restores) Admit(f Fleet, r Restore, after int, now time.Time) (joined Restore, joins bool, _ error) {
+	if earlier, found := all.WithKey(r.Key, now); found {
+		return earlier, true, nil
+	}
+	same, found := all.Same(r.RestoreRequest)
+	if found && (same.Running() || r.Cell == nil && same.Number > after) {
+		return same, true, nil
+	}
+	if err := all.checkDistance(r.RestoreRequest); err != nil {
+		return joined, false, err
+	}
+	running := 0
+	for _, other := range all.List {
+		if other.Running() {
+			running++
+		}
+	}
+	switch last := all.OfFleet(); {
+	case f.Loading != nil:
+		return joined, false, f.BarredByLoad()
+	case max(all.Last, f.Restore.Number) >= cellops.MaxRestoreID:
+		return joined, false, conflict("%s has had %d restores, which is the most that a fleet can have", f.Name, cellops.MaxRestoreID)
+	case r.Cell != nil && running >= MaxRunningRestores:
+		return joined, false, conflict("%d restores of %s are under way: wait for them, or name many cells with `fleet restore --cells-from`", running, f.Name)
+	case r.Cell != nil:
+		return joined, false, nil
+	case last.Running():
+		return joined, false, conflict("restore %d of %s %s is under way: wait for it, or end it with --cancel", last.Number, f.Name, last.Whither())
+	case last.Number > after:
+		return joined, false, conflict("%s has just had a restore %s; nothing was changed", f.Name, last.Whither())
+	}
+	return joined, false, f.BarsRestore()
+}
+
+// checkDistance refuses a time such as "ten minutes ago" if the same words meant another time to a restore that stands.
+// A late retry cannot be told from a new wish, and would undo good writes.
+func (all Restores) checkDistance(q RestoreRequest) error {
+	earlier, found := all.latest(func(r Restore) bool { return r.Ago == q.Ago && r.sameCells(q) && all.stands(r) })
+	if q.Ago == 0 || q.Again || !found || earlier.Scope.At.Equal(q.Scope.At) {
+		return nil
+	}
+	return conflict("restore %d was also given --at %v, which then meant %s; nothing was changed. To repeat it, give that time. To go back %v from now, add --again",
+		earlier.Number, q.Ago, earlier.Scope.At.UTC().Format(time.RFC3339), q.Ago)
+}
+
+// Ahead returns the restore that one which is waiting must let go first, if there is any.
+//
+// Restores take turns from their hold until their mail is settled. Each decides what two cells owe each other from what it has itself done to
+// them, so two at once could drop a letter that the other has queued. A fleet's restore that waits for a rollout has no place in the line yet.
+func (all Restores) Ahead(id int) (Restore, bool) {
+	if r, found := all.latest(func(r Restore) bool { return r.Number != id && r.hasTurn() }); found {
+		return r, true
+	}
+	return all.latest(func(r Restore) bool { return r.Number < id && r.Phase == RestoreWaiting && r.Floor == 0 })
+}
+
+// NextID is the ID of the next restore. Cells remember the numbers that controllers of protocol 3 gave too.
+func (all Restores) NextID(f Fleet) int { return max(all.Last, f.Restore.Number) + 1 }
+
+// Add returns the record with a restore that Admit has let in, and that has the next ID.
+func (all Restores) Add(r Restore) Restores {
+	all.Last, all.List = r.Number, append(slices.Clone(all.List), r)
+	if len(all.List) <= MaxRestores {
+		return all
+	}
+	oldest := slices.IndexFunc(all.List, func(old Restore) bool { return old.Cell != nil && !old.Running() })
+	if oldest < 0 {
+		oldest = slices.IndexFunc(all.List, func(old Restore) bool { return !old.Running() })
+	}
+	all.List = slices.Delete(all.List, oldest, oldest+1)
+	return all
+}
+
+// Expire returns the record without the restores that the fleet's history no longer reaches. Each stays long enough for a command to learn its outcome.
+func (all Restores) Expire(f Fleet, now time.Time) Restores {
+	all.List = slices.DeleteFunc(slices.Clone(all.List), func(r Restore) bool {
+		return !r.Running() && now.Sub(r.Ended) > max(f.Spec.History, restoreKeyLifetime)
+	})
+	return all
+}
+
+// Notice returns what nodes must know of the record, but for its Version.
+func (all Restores) Notice(f Fleet) cellops.Notice {
+	notice := cellops.Notice{Over: all.Last, HoldsAll: f.Loading != nil}
+	if !f.Restore.Running() {
+		notice.Over = max(notice.Over, f.Restore.Number)
+	}
+	for _, r := range all.List {
+		if r.Running() && r.Phase != RestoreReleasing {
+			notice.Over = min(notice.Over, r.Number-1)
+		}
+		if r.Holds() {
+			notice.Holds = append(notice.Holds, cellops.Hold{ID: r.Number, Cell: r.Cell, Restoring: r.Phase == RestoreRestoring})
+		}
+	}
+	return notice
+}

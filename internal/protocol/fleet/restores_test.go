@@ -1,0 +1,266 @@
+package fleet
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// operator begins and ends restores as a controller does.
+type operator struct {
+	*testing.T
+	f    Fleet
+	all  Restores
+	now  time.Time
+	keys int
+}
+
+func newOperator(t *testing.T) *operator {
+	return &operator{T: t, f: withReleases(0, 0, 0), now: restoreTime}
+}
+
+func (o *operator) resolve(q RestoreRequest, again bool) RestoreRequest {
+	o.Helper()
+	q.Again = again
+	resolved, err := o.all.Resolve(o.f, q, o.now)
+	if err != nil {
+		o.Fatal(err)
+	}
+	return resolved
+}
+
+// begin checks the ID that the operator gets, and the error.
+func (o *operator) begin(q RestoreRequest, after int, want string) {
+	o.Helper()
+	o.keys++
+	r := Restore{RestoreRequest: o.resolve(q, false), Key: fmt.Sprint(o.keys), Phase: RestoreRestoring, Began: o.now, Plan: SavedList{Tag: "plan"}}
+	joined, joins, err := o.all.Admit(o.f, r, after, o.now)
+	if !joins && err == nil {
+		r.Number = o.all.NextID(o.f)
+		o.all, joined = o.all.Add(r), r
+	}
+	if got := fmt.Sprint(joined.Number, " ", err); !strings.HasPrefix(got, want) {
+		o.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func (o *operator) edit(id int, change func(*Restore)) {
+	r, _ := o.all.Get(id)
+	change(&r)
+	o.all = o.all.With(r)
+}
+
+func (o *operator) end(id int) {
+	o.edit(id, func(r *Restore) { r.Phase, r.Ended = RestoreDone, o.now })
+}
+
+func ofCell(name string, release int) RestoreRequest {
+	return RestoreRequest{Scope: before(release), Cell: new(cellops.IDOf(name))}
+}
+
+func TestOneRestoreOfAFleetAtATime(t *testing.T) {
+	o := newOperator(t)
+	two, three := RestoreRequest{Scope: before(2)}, RestoreRequest{Scope: before(3)}
+	o.begin(two, 0, "1 <nil>")
+	o.begin(two, 1, "1 <nil>") // Its command was lost, and is run again.
+	o.begin(three, 1, "0 restore 1 of notes to before release 2 is under way")
+	o.begin(RestoreRequest{Scope: before(2), SkipLaterWrites: true}, 1, "0 restore 1 of notes")
+	o.begin(ofCell("urgent", 3), 0, "2 <nil>")
+	o.begin(ofCell("urgent", 3), 0, "2 <nil>")
+	o.end(1)
+	o.begin(two, 0, "1 <nil>") // The slower of two operators.
+	o.begin(three, 0, "0 notes has just had a restore")
+	o.begin(three, 1, "3 <nil>")
+	o.edit(3, func(r *Restore) { *r = r.Cancel(false) })
+	o.begin(three, 3, "0 restore 3 of notes to before release 3 is under way")
+	o.end(3)
+	o.f.Progress.Rollout = Rollout{Release: 3, Verdict: "it fails"}
+	o.begin(three, 3, "0 release 3 was judged bad")
+}
+
+func TestRestoresTakeTurnsAndNoneWaitsForAnothersRollback(t *testing.T) {
+	all := Restores{List: []Restore{
+		{Number: 1, Phase: RestoreWaiting, Floor: 3}, {Number: 2, Phase: RestoreWaiting}, {Number: 3, Phase: RestoreWaiting},
+	}}
+	expect := func(want string) {
+		t.Helper()
+		var got []int
+		for _, r := range all.List {
+			ahead, _ := all.Ahead(r.Number)
+			got = append(got, ahead.Number)
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("while the second is %s, these are ahead: %v, want %s", all.List[1].Phase, got, want)
+		}
+	}
+	expect("[0 0 2]")
+	for _, all.List[1].Phase = range []RestorePhase{RestoreHolding, RestorePlanning, RestoreRestoring, RestoreSettling} {
+		expect("[2 0 2]")
+	}
+	all.List[1].Phase = RestoreReleasing
+	expect("[0 0 0]")
+}
+
+func TestIDsGoOnFromThoseOfAnEarlierVersion(t *testing.T) {
+	o := newOperator(t)
+	o.f.Restore = Restore{Number: 7}
+	if o.f = o.f.EndUnplannedRestore(o.now); o.f.Restore.Running() || !strings.Contains(o.f.Restore.Status().String(), "rebuild the app") {
+		t.Errorf("the restore that was under way is now %v", o.f.Restore.Status())
+	}
+	o.begin(RestoreRequest{Scope: before(2)}, 0, "8 <nil>")
+}
+
+func TestARetriedScriptReachesNoFurtherThanItDid(t *testing.T) {
+	o := newOperator(t)
+	ago := func(d time.Duration) RestoreRequest {
+		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: o.now.Add(-d)}}, Ago: d}
+	}
+	first := o.resolve(ago(10*time.Minute), false)
+	first.Scope.Until = o.now.Truncate(time.Second)
+	o.begin(first, 0, "1 <nil>")
+	o.edit(1, func(r *Restore) { r.Scope.Until = first.Scope.Until })
+	o.end(1)
+
+	o.now = o.now.Add(9 * time.Minute)
+	absolute := RestoreRequest{Scope: cellops.Scope{Point: first.Scope.Point}}
+	for _, retry := range []RestoreRequest{ago(10 * time.Minute), absolute} {
+		if got := o.resolve(retry, false); got.Scope != first.Scope {
+			t.Errorf("a retry goes to %+v, and the first went to %+v", got.Scope, first.Scope)
+		}
+	}
+	isNew := func(why string, q RestoreRequest, again bool) {
+		t.Helper()
+		if got := o.resolve(q, again).Scope; !got.At.Equal(q.Scope.At.Truncate(time.Second)) || !got.Until.IsZero() {
+			t.Errorf("%s, it goes to %+v", why, got)
+		}
+	}
+	isNew("with --again", ago(10*time.Minute), true)
+	isNew("with another distance", ago(11*time.Minute), false)
+	o.begin(RestoreRequest{Undo: 1}, 1, "2 <nil>")
+	o.end(2)
+	isNew("once the first is undone", ago(10*time.Minute), false)
+	o.begin(RestoreRequest{Undo: 2}, 2, "3 <nil>")
+	o.end(3)
+	if got := o.resolve(ago(10*time.Minute), false); got.Scope != first.Scope {
+		t.Errorf("once the undo is undone, a retry goes to %+v", got.Scope)
+	}
+	o.now = o.now.Add(2 * time.Minute)
+	isNew("when its ten minutes no longer reach the first", ago(10*time.Minute), false)
+}
+
+func TestAKeyStandsForACompleteRestoreWhileThatIsRemembered(t *testing.T) {
+	o := newOperator(t)
+	o.begin(ofCell("complete", 2), 0, "1 <nil>")
+	o.begin(ofCell("cancelled", 2), 0, "2 <nil>")
+	o.edit(2, func(r *Restore) { *r = r.Cancel(false) })
+	o.end(1)
+	o.end(2)
+	nextDay := o.now.Add(24 * time.Hour)
+	if _, found := o.all.WithKey("1", nextDay); !found {
+		t.Error("a job that is retried the next day would restore again")
+	}
+	if _, found := o.all.WithKey("2", nextDay); found {
+		t.Error("a cancelled restore cannot be run again")
+	}
+}
+
+func TestRequestsThatAreRefused(t *testing.T) {
+	o := newOperator(t)
+	o.begin(RestoreRequest{Scope: before(2)}, 0, "1 <nil>")
+	refused := func(q RestoreRequest, want string) {
+		t.Helper()
+		if _, err := o.all.Resolve(o.f, q, o.now); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%+v: got %v, want %q", q, err, want)
+		}
+	}
+	refused(RestoreRequest{Undo: 1}, "under way")
+	refused(RestoreRequest{Undo: 2}, "has no restore 2")
+	refused(RestoreRequest{Undo: 1, Scope: cellops.Scope{Through: 2}}, "no time and no release")
+	refused(RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: o.now}}, SkipLaterWrites: true}, "does not go with --at")
+	o.end(1)
+	o.now = o.now.Add(o.f.Spec.History + time.Minute)
+	refused(RestoreRequest{Undo: 1}, "no longer reaches restore 1")
+	if left := o.all.Expire(o.f, o.now); len(left.List) > 0 || left.NextID(o.f) != 2 {
+		t.Errorf("past its history, the record is %+v", left)
+	}
+}
+
+func TestTheRecordIsBoundedAndKeepsAFleetsRestoreLongest(t *testing.T) {
+	o := newOperator(t)
+	o.begin(RestoreRequest{Scope: before(2)}, 0, "1 <nil>")
+	o.end(1)
+	for i := range 2 * MaxRestores {
+		o.begin(ofCell(fmt.Sprint(i), 2), 0, fmt.Sprint(i+2, " <nil>"))
+		o.end(i + 2)
+	}
+	if len(o.all.List) != MaxRestores || o.all.OfFleet().Number != 1 {
+		t.Errorf("it has %d restores, and that of the fleet is %d", len(o.all.List), o.all.OfFleet().Number)
+	}
+	for i := range MaxRunningRestores {
+		o.begin(ofCell(fmt.Sprint(i), 3), 0, "")
+	}
+	o.begin(ofCell("one more", 3), 0, "0 200 restores of notes are under way")
+}
+
+func TestWhatNodesAreTold(t *testing.T) {
+	o := newOperator(t)
+	o.begin(RestoreRequest{Scope: before(2)}, 0, "1 <nil>")
+	o.begin(ofCell("a", 2), 0, "2 <nil>")
+	expect := func(want cellops.Notice) {
+		t.Helper()
+		if got := o.all.Notice(o.f); !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+	expect(cellops.Notice{Holds: []cellops.Hold{{ID: 1, Restoring: true}, {ID: 2, Cell: new(cellops.IDOf("a")), Restoring: true}}})
+	o.end(2) // Its cell must remember it while the first could still reach that.
+	o.edit(1, func(r *Restore) { *r = r.Cancel(false) })
+	expect(cellops.Notice{Holds: []cellops.Hold{{ID: 1}}})
+	o.edit(1, func(r *Restore) { r.Phase = RestoreReleasing })
+	expect(cellops.Notice{Over: 2})
+}
+
+func TestALateRetryOfADistanceIsRefused(t *testing.T) {
+	o := newOperator(t)
+	tenMinutesAgo := func(again bool) Restore {
+		q := RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: o.now.Add(-10 * time.Minute)}}, Ago: 10 * time.Minute}
+		return Restore{RestoreRequest: o.resolve(q, again), Key: "another"}
+	}
+	o.begin(tenMinutesAgo(false).RestoreRequest, 0, "1 <nil>")
+	o.end(1)
+	o.now = o.now.Add(time.Hour)
+	o.begin(tenMinutesAgo(false).RestoreRequest, 1, "0 restore 1 was also given --at 10m")
+	keyed := tenMinutesAgo(false)
+	keyed.Key = "1"
+	if joined, _, err := o.all.Admit(o.f, keyed, 1, o.now); joined.Number != 1 || err != nil {
+		t.Errorf("under its key, it joins restore %d: %v", joined.Number, err)
+	}
+	if _, joins, err := o.all.Admit(o.f, tenMinutesAgo(true), 1, o.now); joins || err != nil {
+		t.Errorf("with --again, it joins: %v, %v", joins, err)
+	}
+}
+
+func TestNodesAreToldWhichRestoresARequestRepeatsOrUndoes(t *testing.T) {
+	o := newOperator(t)
+	o.begin(ofCell("urgent", 2), 0, "1 <nil>")
+	o.begin(ofCell("other", 3), 0, "2 <nil>")
+	o.end(1)
+	o.end(2)
+	for want, q := range map[string]RestoreRequest{
+		"[1]": o.resolve(RestoreRequest{Scope: before(2)}, false),
+		"[]":  o.resolve(RestoreRequest{Scope: before(2)}, true),
+		"[2]": o.resolve(RestoreRequest{Undo: 2}, false),
+	} {
+		var ids []int
+		for _, r := range o.all.Question(q).Earlier {
+			ids = append(ids, r.ID)
+		}
+		if fmt.Sprint(ids) != want {
+			t.Errorf("for %+v they are told of %v, want %s", q, ids, want)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// This file has what is said and done when a rollback fails, before it begins or after.
+
+// RollbackTrial is what came of trying a rollback whose target lacks migrations.
+type RollbackTrial struct {
+	// Statements counts the target's SQL statements that were compiled for the newer schema, and Requests those that ran on copies of cells.
+	Statements int `json:"statements"`
+	Requests   int `json:"requests"`
+	// Failure says why the target does not work, if it does not.
+	Failure string `json:"failure,omitempty"`
+	// Skipped says what could not be tried, and why. That is no failure, since the fleet may be in no state for a trial.
+	Skipped []string `json:"skipped,omitempty"`
+}
+
+// Refusal returns the error for a rollback that has failed its trial, or nil.
+func (t RollbackTrial) Refusal(fleetName string, plan RollbackPlan) error {
+	if t.Failure == "" {
+		return nil
+	}
+	return conflict("release %d lacks %s that cells may have applied, and fails on them (%s), so nothing was changed. "+
+		"Deploy a fix, or go back all the same with `sluice rollback %s --to %d --force`, and then restore the cells",
+		plan.Target, plan.missing(), t.Failure, fleetName, plan.Target)
+}
+
+func (p RollbackPlan) missing() string {
+	if p.MissingMigrations == 1 {
+		return "1 migration"
+	}
+	return fmt.Sprint(p.MissingMigrations, " migrations")
+}
+
+// Sentences describes the plan for people.
+func (p RollbackPlan) Sentences() (sentences []string) {
+	say := func(applies bool, format string, args ...any) {
+		if applies {
+			sentences = append(sentences, fmt.Sprintf(format, args...))
+		}
+	}
+	say(p.Program != "", "The program goes back to that of release %d (%.12s).", p.Target, p.Program)
+	say(p.Program == "" && !p.Unchanged, "The program stays.")
+	say(len(p.SettingsChanged) > 0, "Settings that go back: %s.", strings.Join(p.SettingsChanged, ", "))
+	say(p.LimitsChanged, "The limits go back.")
+	say(len(p.SecretsChanged) > 0, "Secrets that go back: %s.", strings.Join(p.SecretsChanged, ", "))
+	say(len(p.SecretsKept) > 0, "Secrets that stay as they are now: %s.", strings.Join(p.SecretsKept, ", "))
+	say(p.MissingMigrations > 0, "Release %d lacks %s that cells may have applied.", p.Target, p.missing())
+	say(p.Watched, "What it runs has not passed every stop, so it is watched as a deploy is.")
+	return sentences
+}
+
+// WithholdRollback says in the newest release's verdict why it is not rolled back, although its deploy asked for that. It is not tried again.
+func (f Fleet) WithholdRollback(why error) Fleet {
+	f.Releases = slices.Clone(f.Releases)
+	f.Releases[len(f.Releases)-1].RollbackOnFailure = false
+	f.Progress.Rollout.Verdict += "; it was not rolled back: " + why.Error()
+	return f
+}
+
+// failedRollback reports whether the newest release is a rollback to a program that has served before, and is judged bad.
+// The program is then not the likely cause: the data is.
+func (f Fleet) failedRollback() bool { return f.Newest().SkipsStops() && f.Verdict(f.Newest()) != "" }
+
+// Advice names the likely cause of a verdict on a rollback, and the ways out. It is empty for any other release.
+func (f Fleet) Advice() string {
+	if !f.failedRollback() {
+		return ""
+	}
+	newest := f.Newest()
+	first, last := f.Undone(newest)
+	if first > last {
+		first = newest.RollbackTo + 1
+	}
+	writers, scope := fmt.Sprint("release ", first), fmt.Sprint("--before-release ", first)
+	if last > first {
+		writers, scope = fmt.Sprintf("releases %d to %d", first, last), fmt.Sprint(scope, " --through-release ", last)
+	}
+	advice := fmt.Sprintf("The program of release %d has served before, so it probably fails on what %s wrote or migrated. ", newest.RollbackTo, writers)
+	if f.Spec.History > 0 {
+		advice += fmt.Sprintf("Restore those cells with `sluice fleet restore %s %s`, which also lets the rollback finish. Or go", f.Name, scope)
+	} else {
+		advice += "The fleet keeps no history to restore those cells from. Go"
+	}
+	advice += fmt.Sprintf(" forward: deploy a fix, or run `sluice rollback %s --to %d`.", f.Name, last)
+	if target, known := f.Release(newest.RollbackTo); known && !target.Config.sameSecrets(newest.Config) {
+		advice += fmt.Sprintf(" If it needs the secrets that it had, run `sluice rollback %s --to %d --secrets`.", f.Name, target.Number)
+	}
+	return advice
+}
+
+// BarsRestore refuses a restore while a bad release would write to the cells again. For a rollback that is judged bad, a restore is the cure.
+func (f Fleet) BarsRestore() error {
+	if f.Verdict(f.Newest()) == "" || f.failedRollback() {
+		return nil
+	}
+	return conflict("release %d was judged bad and would write again: roll back or deploy a fix first", f.Newest().Number)
+}
+
+// ForRestore returns the fleet as a restore begins. It lifts the verdict on a rollback, since
+// the cells that have yet to move are restored only once they have.
+func (f Fleet) ForRestore() Fleet {
+	if f.failedRollback() {
+		f.Progress = f.Progress.Pardon()
+	}
+	return f
+}

@@ -1,0 +1,12 @@
+package link
+
+// Delivery is a kind of request that one node makes of another. It is safe to repeat, and only nodes know what its Body means.
+type Delivery uint8
+
+// The kinds of delivery.
+const (
+	// Mail has letters from another cell.
+	Mail Delivery = iota + 1
+	// TaskNews is from a task that the cell started.
+	TaskNews
+)

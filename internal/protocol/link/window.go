@@ -1,0 +1,14 @@
+package link
+
+import "time"
+
+// WindowAge returns how long ago the request's RetryWindow opened, at the most. It is zero for a request that has none.
+func (r *Request) WindowAge() time.Duration {
+	switch {
+	case r.Window != nil:
+		return RetryWindow - r.Window.Left()
+	case r.Expires != 0:
+		return RetryWindow - (time.Duration(r.Expires) - uptime.Now())
+	}
+	return 0
+}

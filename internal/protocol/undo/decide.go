@@ -1,0 +1,181 @@
+// Package undo decides what a restore does to one cell. It works from the cell's steps alone, and does no I/O.
+//
+// A restore's commit says how far back it went, so the steps form a tree. The lineage of a state is the path to it:
+// the steps whose effects that state has. A restore takes the steps that it went back over out of the lineage, and
+// undoing the restore puts them in again. Every rule here asks about the lineage of the cell's newest state.
+//
+// Steps that have no origin must go through [Infer] first.
+package undo
+
+import (
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// Decide answers a question for the cell that has these steps since q.Start().
+func Decide(steps cellops.Steps, q cellops.Question) cellops.Decision {
+	t := treeOf(steps)
+	switch {
+	case q.Undo != 0:
+		return t.undoRestore(q)
+	case q.BeforeRelease != 0:
+		return t.undoReleases(q)
+	}
+	return t.undoSince(q)
+}
+
+// Shown returns the point at which to read a cell as it was before a release. If the release harmed the cell, that is
+// where a restore goes back to. Otherwise it is before that release, or a later one, first changed the cell's data.
+func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
+	q.IncludeDeleted = true
+	if d := Decide(steps, q); d.Verdict == cellops.Take {
+		return cellops.Point{Position: d.To}
+	}
+	shown := q.Point
+	for _, s := range steps {
+		switch {
+		case isUnknown(s) && !isOfReleases(s, q): // It may not have been compared.
+			return cellops.Point{Position: s.Before()}
+		case !changesData(s):
+		case isReleases(s):
+			return cellops.Point{Position: s.Before()}
+		default:
+			shown = cellops.Point{Position: s.After()}
+		}
+	}
+	return shown
+}
+
+// undoReleases goes back to before the first change that the releases made, of those that the cell still has.
+func (t tree) undoReleases(q cellops.Question) cellops.Decision {
+	harms := func(s cellops.Step) bool { return isHarm(s, q) }
+	migrates := func(s cellops.Step) bool { return isInScope(s, q) && s.Impact == cellops.SchemaAdded }
+	later := func(s cellops.Step) bool { return isWrite(s) && !isOfReleases(s, q) }
+	doubted := func(s cellops.Step) bool { return harms(s) && isUnknown(s) }
+	// An import, or a deletion that is not the releases' own, has left nothing of what came before it.
+	ended := t.last(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.Replaced && later(s) })
+	current := t.after(ended)
+
+	first := t.first(current, harms)
+	if migration := t.first(current, migrates); migration != none && (first == none || migration < first) {
+		if q.IncludeMigrated {
+			first = migration
+		} else if first == none && t.first(t.lineage, harms) == none && t.undoneBy(harms) == none {
+			return t.goBack(cellops.MigratedOnly, migration, later)
+		}
+	}
+	if first != none {
+		d := t.goBack(cellops.Take, first, later)
+		d.OriginUnknown = t.first(current, doubted) != none
+		return d
+	}
+	if first = t.first(t.lineage, harms); first != none {
+		if t.steps[ended].Exists {
+			return cellops.Decision{Verdict: cellops.Imported}
+		}
+		d := t.goBack(unlessDeleted(q), first, later)
+		d.OriginUnknown = d.Verdict == cellops.Take && t.first(t.lineage, doubted) != none
+		return d
+	}
+	if restore := t.undoneBy(func(s cellops.Step) bool { return harms(s) || migrates(s) }); restore != none {
+		return t.alreadyUndone(restore)
+	}
+	return cellops.Decision{Verdict: cellops.Untouched}
+}
+
+// undoSince goes back to a time, whoever has written since.
+func (t tree) undoSince(q cellops.Question) cellops.Decision {
+	// A letter that was had or delivered counts, or the cell would not agree with the others that go back to that time.
+	differs := func(s cellops.Step) bool { return changesData(s) || s.MovedMail }
+	inTime := func(s cellops.Step) bool { return differs(s) && isBefore(s, q) }
+	// If the first difference is a restore to one of these steps, then that restore made the cell as it was at the time.
+	if first := t.first(t.lineage, func(s cellops.Step) bool { return differs(s) || s.Maker == cellops.ByRestore }); first != none {
+		takenAgain := q.Again && t.first(t.after(first), inTime) != none
+		if _, known := t.target(first); known && !takenAgain {
+			return t.alreadyUndone(first)
+		}
+	}
+	switch {
+	case t.first(t.lineage, inTime) != none:
+		return t.goBack(t.verdictAfter(none, q), 0, isWrite)
+	case t.first(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.SchemaAdded && isBefore(s, q) }) == none:
+		return cellops.Decision{Verdict: cellops.Untouched}
+	case q.IncludeMigrated:
+		return t.goBack(t.verdictAfter(none, q), 0, isWrite)
+	}
+	return t.goBack(cellops.MigratedOnly, 0, isWrite)
+}
+
+// undoRestore goes back to the state that a restore found.
+func (t tree) undoRestore(q cellops.Question) cellops.Decision {
+	isIt := func(s cellops.Step) bool { return s.Restore == q.Undo }
+	if restore := t.first(t.lineage, isIt); restore != none {
+		return t.goBack(t.verdictAfter(restore, q), restore, isWrite)
+	}
+	if later := t.undoneBy(isIt); later != none {
+		return t.alreadyUndone(later)
+	}
+	return cellops.Decision{Verdict: cellops.Untouched}
+}
+
+// verdictAfter takes a cell, unless it has been deleted after some step of its lineage.
+func (t tree) verdictAfter(step int, q cellops.Question) cellops.Verdict {
+	if t.first(t.after(step), isDeletion) != none {
+		return unlessDeleted(q)
+	}
+	return cellops.Take
+}
+
+func unlessDeleted(q cellops.Question) cellops.Verdict {
+	if q.IncludeDeleted {
+		return cellops.Take
+	}
+	return cellops.StaysDeleted
+}
+
+// goBack describes going back to just before a step. isLater picks the writes whose loss is worth a warning.
+func (t tree) goBack(verdict cellops.Verdict, step int, isLater func(cellops.Step) bool) cellops.Decision {
+	target, newest := t.steps[step], t.steps[len(t.steps)-1]
+	return cellops.Decision{
+		Verdict: verdict, From: newest.After(), To: target.Before(),
+		LosesLater: t.first(t.after(step-1), isLater) != none,
+		Deletes:    !target.Existed, Revives: target.Existed && !newest.Exists,
+	}
+}
+
+func (t tree) alreadyUndone(restore int) cellops.Decision {
+	return cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: t.steps[restore].Restore}
+}
+
+// changesData reports whether the app can tell that a step was made. To delete a cell that does not exist changes nothing.
+func changesData(s cellops.Step) bool {
+	return s.Impact >= cellops.DataChanged && (s.Existed || s.Exists)
+}
+
+// isReleases reports whether a step may be the work of its release's program.
+func isReleases(s cellops.Step) bool {
+	return s.Maker == cellops.ByApp || s.Maker == cellops.ByMigration || s.Maker == cellops.ByUnknown
+}
+
+// isWrite reports whether somebody would miss a step. A migration is not missed, since it runs again.
+func isWrite(s cellops.Step) bool {
+	return s.Impact >= cellops.DataChanged && (s.Maker == cellops.ByApp || s.Maker == cellops.ByOperator || s.Maker == cellops.ByUnknown)
+}
+
+// isDeletion reports whether the app or an operator asked for the cell to be deleted.
+func isDeletion(s cellops.Step) bool { return isWrite(s) && s.Impact == cellops.Replaced && !s.Exists }
+
+// isOfReleases reports whether one of the releases in question made a step.
+func isOfReleases(s cellops.Step, q cellops.Question) bool {
+	return isReleases(s) && q.BeforeRelease <= s.Release && s.Release <= max(q.Through, q.BeforeRelease)
+}
+
+func isBefore(s cellops.Step, q cellops.Question) bool {
+	return q.Until.IsZero() || s.At < q.Until.Unix()
+}
+
+func isInScope(s cellops.Step, q cellops.Question) bool { return isOfReleases(s, q) && isBefore(s, q) }
+
+// isHarm reports whether a step is one of those that a restore to before a release is for.
+func isHarm(s cellops.Step, q cellops.Question) bool {
+	return isInScope(s, q) && changesData(s)
+}

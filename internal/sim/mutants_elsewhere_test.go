@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	"sluice.dev/sluice/internal/mutant"
+)
+
+// The simulation has no HTTP, no real supervisor and no cloned process, so tests of other packages find these out.
+func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
+	var cases []mutant.Case
+	for _, m := range []struct {
+		removal
+		pkg, test string
+	}{
+		{removal{"naming the lane of a batch that passes another", "r.sent = max(r.sent, b.number+1)", "_ = r"}, "engine/nodelog", "TestABatchThatPassedALateOneIsNeverTakenForDamage"},
+		{removal{"one content for each batch", "b.Number < r.fresh &&", "false &&"}, "relay", "TestARelayAcknowledgesOneContentForEachBatch"},
+		{removal{"no swap without an ETag", "old.Revision > 0 &&", "false &&"}, "base/record", "TestNoSwapIsUnconditional"},
+		{removal{"probing for the ETag of a read", "err == nil &&", "false &&"}, "base/record", "TestAStoreThatGivesNoETagFailsTheProbe"},
+		{removal{"leaving the process of a copied record alone", "n.home.isOriginal(n.saved)", "true"}, "supervisor", "TestASupervisorInACopiedDirectoryLeavesTheOriginalsNodesAlone"},
+		{removal{"no held report from before another pair's move", "barriers > p.barriers+1", "false"}, "controller/observe", "TestAHeldReportIsNoEvidenceOfAnotherPairsLaterMove"},
+		{removal{"no flood from a node that serves nothing", "n.reportsRanges()", "n.Holds()"}, "controller/observe", "TestOnlyANodeThatServesShowsThatItsReleaseLags"},
+		{removal{"checking an order before its method", "n.CheckOrder(o.head())", "error(nil)"}, "protocol/control", "TestARefusedOrderNeverReachesItsMethod"},
+		{removal{"checking the epoch of any call", "rpc.CheckLeader(n.checkEpoch, operations)", "operations"}, "node", "TestADeposedLeadersCallsHaveNoEffect"},
+	} {
+		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
+	}
+	mutant.MustFail(t, cases)
+}

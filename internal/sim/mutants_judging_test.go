@@ -1,0 +1,18 @@
+package sim
+
+// These safeguards matter only when the leader changes while a release is being judged.
+func init() {
+	for test, m := range map[string]removal{
+		"TestTranscripts/76": {"a whole minute of judging under the next leader", "if unfinished &&", "if false && unfinished &&"},
+		"TestTranscripts/77": {"a baseline that outlasts its leader", "o.Trial.Inherit(saved.Baseline)", "_ = saved"},
+		"TestTranscripts/59": {"no judging afterwards without a baseline", "if o.Trial.BaselineLost() {", "if false {"},
+	} {
+		mutants, scripted[m.safeguard] = append(mutants, m), test
+	}
+}
+
+// This one matters only when a holder dies and nobody tells of it.
+func init() {
+	m := removal{"a failed copy counts again only between nodes that live", "if c.Failures == 0 ||", "if true ||"}
+	mutants, scripted[m.safeguard] = append(mutants, m), "TestTranscripts/60"
+}

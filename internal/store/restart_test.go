@@ -1,0 +1,51 @@
+package store_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/store/storetest"
+)
+
+// wires are the connections of clients that outlive their store. A client learns only some time later that a store has closed an idle
+// connection. A PUT that it sends there meanwhile fails with EOF, and is not sent again, since it might have landed. In a cluster the
+// caller deals with that. A test that makes one attempt closes the client's end too, so that the request goes over a new connection.
+type wires struct {
+	mu   sync.Mutex
+	open []net.Conn
+}
+
+// slowToNotice makes that delay long enough for a test to meet it every time.
+type slowToNotice struct{ net.Conn }
+
+func (c slowToNotice) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return n, err
+}
+
+func (w *wires) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.open = append(w.open, conn)
+	return slowToNotice{conn}, nil
+}
+
+// stop stops a store, and closes its clients' connections.
+func (w *wires) stop(server storetest.Server) {
+	server.Stop()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, conn := range w.open {
+		_ = conn.Close() // The client may have been first.
+	}
+	w.open = nil
+}

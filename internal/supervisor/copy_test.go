@@ -1,0 +1,82 @@
+package supervisor
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/checked"
+	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+func copyTree(t *testing.T, from, to string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), "cp", "-a", from+"/.", to).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
+
+// forgetLaterFields makes a node's record as a build of protocol 3 would have written it.
+func forgetLaterFields(t *testing.T, p host.Process) {
+	t.Helper()
+	path := home(filepath.Dir(p.Dir)).saved()
+	record := testkit.Must(checked.ReadFile[saved](path))
+	record.Home = nil
+	if err := checked.WriteFile(path, record, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASupervisorInACopiedDirectoryLeavesTheOriginalsNodesAlone(t *testing.T) {
+	for _, name := range []string{"beside the original", "of an earlier build", "at the original's path"} {
+		t.Run(name, func(t *testing.T) {
+			original := newHost(t, Config{})
+			living, dead := original.start(original.startOrder("living")), original.start(original.startOrder("dead"))
+			testkit.Must(tell(living, "env"))
+			if err := original.Kill(t.Context(), host.NodeOrder{Order: original.order, Node: "dead"}); err != nil {
+				t.Fatal(err)
+			}
+			if name == "of an earlier build" {
+				forgetLaterFields(t, living)
+			}
+			copied := &testHost{t: t, config: original.config, order: original.order}
+			copied.config.Dir = t.TempDir()
+			copyTree(t, original.config.Dir, copied.config.Dir)
+			if name == "at the original's path" { // That is how it looks from another container.
+				original.stop()
+				aside := filepath.Join(t.TempDir(), "aside")
+				if os.Rename(original.config.Dir, aside) != nil || os.Rename(copied.config.Dir, original.config.Dir) != nil {
+					t.Fatal("the directories cannot be swapped")
+				}
+				copied.config.Dir = original.config.Dir
+			}
+			copied.open()
+			defer copied.stop()
+
+			if p, _ := copied.process("living"); p.PID != 0 {
+				t.Errorf("the copy lists the original's node as %+v", p)
+			}
+			if p, _ := copied.process("dead"); !p.Exited || !strings.HasPrefix(p.Dir, copied.config.Dir) {
+				t.Errorf("the copy offers the files in %s, and those of the original are in %s", p.Dir, dead.Dir)
+			}
+			if err := copied.Kill(t.Context(), host.NodeOrder{Order: copied.order, Node: "living", Stacks: true}); err != nil {
+				t.Error(err)
+			}
+			if _, err := tell(living, "env"); err != nil {
+				t.Errorf("the original's node no longer answers: %v", err)
+			}
+		})
+	}
+}
+
+func TestANodeOfAnEarlierBuildIsFoundAgain(t *testing.T) {
+	h := newHost(t, Config{})
+	started := h.start(h.startOrder("a"))
+	h.restart(func() { forgetLaterFields(t, started) })
+	if p, _ := h.process("a"); p.PID != started.PID || p.Exited {
+		t.Errorf("it is listed as %+v", p)
+	}
+}

@@ -1,0 +1,57 @@
+# Tests that failed by chance
+
+## Problem
+
+At c21f01f one CI run passed and the next failed. A third failed in one test, and hung in another. With 1,800 tests, a failure in one run of a thousand for each would fail most runs.
+
+## Finding them
+
+| method | found |
+| --- | --- |
+| whole CI runs on a machine that was busy besides | most of those below, at 10 to 14 minutes a run |
+| each group of packages again and again, on machines of 8 cores with loads of 20 to 75 | four in about 35 runs |
+| each test alone, stopped for 300 ms after every 40 ms | no new one but a flood of connections, in 1,020 tests |
+| the same after every 8 ms | nine that ran into a time limit or a lost connection, at 38 times slower than usual; none was changed |
+
+Stopping a process was expected to find the most, and found the least. It missed the hang below, whose window is a few milliseconds.
+
+## Causes
+
+| test | cause | whose fault |
+| --- | --- | --- |
+| a migration that fails a late rehearsal | Findings outlasted their order, so cells that were written at a manual stage got only a handoff's quick look, or none. | the product's |
+| undoing the restore of a sender | A parcel exactly as old as a change of the hold was let in. | the product's |
+| two tests of a socket's messages | A send stops after 250 ms, and the test polled for good for a message that was never taken. | the test's |
+| routes that outlive a leader | Another test's node had been given the port of one that was cut. | the test's |
+| any that starts a cluster | Another process took the gateway's port before `sluice up` listened on it. A connection in TIME_WAIT now keeps it. | the rig's |
+| the gateway's pings | It needed a pong within 200 ms. | the test's |
+| a successor that cannot read the copies | It waited for 600 trials, of which a busy host allows a few a second. | the test's |
+| tasks on busy cells | On simulated time the gate counted other tests' goroutines. | the rig's |
+| a backup through faults | A cut stream returned its last bytes together with its error, which was then taken for the reader's own, and not retried. This is from reading, and a test of that reader. | the product's |
+| every fault on mixed work | A disk that filled while an import was being migrated got the file refused as bad input. | the product's |
+| a stopped successor | It shared the test's process group, and got SIGHUP when the shell ended. | the rig's |
+| a slow save of the record | Under the race detector a step once waited 5.6 ms for its claim on average, against a bound of 5 and 2.8 in plain runs. Why was not traced. Only plain runs now have the bound. | not known |
+
+The first remedy for the first row was to change the test, to wait for the verdict at the stage. It hung, since no rehearsal runs there. That showed the fault, and the test stayed as it was.
+
+**Unexplained:** `TestARolloutEndsWhileTrafficWakesColdCells` once had 6 of 3,237 requests refused, at a load of about 75 on 8 cores. Such tests now print each refusal's cause.
+
+## Faults that long runs found, and that remain
+
+In none of them was a write seen to be lost, or an answer to be wrong.
+
+- **A sound release can be judged to crash.** The controller gave up on two successors whose *source* was refusing connections. The holder saw each die in a trial, and reported the second death as the
+  release's (`TestLargeWrites`, seed 9106, at a load of 200). A failure should name the nodes that died, so that the controller can discount those that it killed, and begin a new round.
+- **A holder can miss a second crash** when its successor gets far more processor time than it does. With the successor in a session of its own, `TestARealProcessThatExitsInARehearsalHarmsNobody` stalled once in 12 runs. The race was not found.
+- **A gateway that was paused for 5.9 s reset one connection** as it woke, with a request unanswered (the audit's `TestPromises`, seed 9201, at a06002d). A deadline that ran out during the pause is the likely cause.
+- **The audit can fail for want of a backup** in which to plant an error, if faults let none finish (`TestLargeWrites`, seed 9202).
+- **A node that was given up can pass for a spare.** The leader forgets it while its host is silent and the order to fence it is under way, and takes it for new when the host returns
+  (`Rolling` seed 1325500504). 47a1590 kept such names, and the seed passed, but `TestALostZoneIsTakenOverWithoutReadingAPack` then failed. It was reverted before that was traced.
+- **An undo beside three backups can take minutes.** In the audit's long form (`-length 3m`, seeds 9201 and 9202, at 526524e, with all its tests at once on 8 cores and a load of 40 to 65), the turn "an undo amid backups"
+  took 10 to 100 s for each of 16 cells, where the budget allows 2 s for all. It made progress, and the backups rightly waited for it, but the audit gave up after three minutes. The cause is not known.
+  Run alone (`-run 'TestRestores$' -plots backup`), it ended in time in all 12 rounds that were seen, five of them beside 48 busy loops. So a starved processor alone does not explain it.
+- **`TestRestoresOnMixedWork -long` fails on seed 1343.** At 526524e a rollout did not end in time, [partly for a known cause](misplaced-blame.md). With that mended, the test did not see a `fleet restore --at` end
+  in time, after both controllers had crashed and a host's disk had been wiped. That was not traced.
+- **`Rolling` seed 1524700804**, at 47a1590, has a step that was claimed without a good report. That was not traced.
+- **A preview's recovery can repeat without end.** In one CI run at 53c47dc, `TestRandomFaults` (seed 1) ended with three idle nodes of a preview left over. The leader was ordering the recovery of one
+  lost node's only range every 23 ms, two minutes after the last fault. None of the preview's 281 requests had failed. That was not traced. [The shorter takeover](one-swap-after-the-lease.md) is the latest change to that path.

@@ -59,18 +59,19 @@ func TestSlowDownIn200IsThrottling(t *testing.T) {
 
 func TestASessionFromARoleLastsAnHour(t *testing.T) {
 	var granted atomic.Value
-	config, _ := mockS3(t, func(w http.ResponseWriter, r *http.Request) {
+	config, _ := mockS3(t, withSessions("data/1/", denied, func(w http.ResponseWriter, r *http.Request) {
 		seconds := r.FormValue("DurationSeconds")
 		switch {
-		case r.Method == http.MethodGet:
+		case seconds == "":
+			asRoot(w, r)
 		case r.Header.Get("X-Amz-Security-Token") != "" && seconds != "3600":
 			w.WriteHeader(http.StatusBadRequest)
 			_, _ = io.WriteString(w, `<ErrorResponse><Error><Code>ValidationError</Code></Error></ErrorResponse>`)
 		default:
 			granted.Store(seconds)
-			_, _ = io.WriteString(w, `<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>a</AccessKeyId></Credentials></AssumeRoleResult></AssumeRoleResponse>`)
+			_, _ = io.WriteString(w, sessionReply)
 		}
-	})
+	}))
 	config.STS = bucket.STS{Endpoint: config.Endpoints[0], RoleARN: "arn:aws:iam::1:role/previews", SessionSeconds: 7200}
 	for token, want := range map[string]time.Duration{"": 2 * time.Hour, "of a role": time.Hour} {
 		config.SessionToken = token

@@ -121,7 +121,7 @@ func TestSignsByTheStoresClock(t *testing.T) {
 }
 
 func TestAssumesARoleByTheStoresClock(t *testing.T) {
-	ctx, root := t.Context(), serve(t, threeHoursAhead(func(w http.ResponseWriter, _ *http.Request) { reject(w, http.StatusNotFound, "NoSuchKey") }))
+	ctx, root := t.Context(), serve(t, threeHoursAhead(withSessions("data/1/", denied, asRoot)))
 	root.STS = bucket.STS{RoleARN: "arn:aws-cn:iam::123456789012:role/previews", Endpoint: serve(t, threeHoursAhead(func(w http.ResponseWriter, r *http.Request) {
 		if policy := r.FormValue("Policy"); !strings.Contains(policy, `"arn:aws-cn:s3:::sluice"`) {
 			t.Errorf("the policy is not for the role's partition: %s", policy)
@@ -241,6 +241,7 @@ func TestWitnessOnAnyS3(t *testing.T) {
 func TestCredentialsOnAnyS3(t *testing.T) {
 	ctx, root := t.Context(), plain(t, storetest.Start(t).Config)
 	root.Prefix = "prod/"
+	root.Endpoints = serve(t, withSessions("prod/data/1/", denied, httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(root.Endpoints[0]))).ServeHTTP)).Endpoints
 	issuer := testkit.Must(bucket.NewIssuer(root))
 	wantError(t, "a preview without STS", errorOf(issuer.Issue(ctx, "data/1/", bucket.Untrusted)), bucket.ErrCannotLimit)
 	if fleet := testkit.Must(issuer.Issue(ctx, "data/1/", bucket.Trusted)); fleet.Prefix != "prod/data/1/" || fleet.AccessKey != root.AccessKey {

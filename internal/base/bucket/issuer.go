@@ -61,7 +61,13 @@ func (i issuer) Issue(ctx context.Context, prefix string, trust Trust) (Config, 
 	case i.client.config.STS.RoleARN == "":
 		return Config{}, ErrCannotLimit
 	}
-	return assumeRole(ctx, i.client, issued)
+	if issued, err = assumeRole(ctx, i.client, issued); err != nil {
+		return Config{}, err
+	}
+	if err := trySession(ctx, i.client, issued); err != nil {
+		return Config{}, err
+	}
+	return issued, nil
 }
 
 // WithQuota narrows issued credentials to those of a node that may hold dataBytes of

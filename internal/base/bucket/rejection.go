@@ -79,7 +79,9 @@ func (c *client) explain(key string, err error) error {
 
 // alert logs an error that will not pass without an operator, since callers only keep retrying.
 func (c *client) alert(err error) error {
-	c.alarm.Do(func() { slog.Error("cannot use the store", "error", err) })
+	if !c.quiet {
+		c.alarm.Do(func() { slog.Error("cannot use the store", "error", err) })
+	}
 	return err
 }
 

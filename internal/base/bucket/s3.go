@@ -39,6 +39,8 @@ type client struct {
 	config    Config
 	endpoints []*endpoint
 	alarm     rate.Sometimes
+	// quiet says that a refusal is no cause for alarm.
+	quiet bool
 }
 
 // Open returns a client for an S3 bucket. It makes no request, and takes nothing

@@ -60,14 +60,15 @@ func (s *server) needConfinement() error {
 
 // needLimitedCredentials refuses a preview that could never get credentials of its own for the store.
 func (s *server) needLimitedCredentials(ctx context.Context) error {
-	if s.Issuer == nil || s.Cluster.Store.STS.RoleARN != "" {
+	if s.Issuer == nil {
 		return nil
 	}
 	_, err := s.Issuer.Issue(ctx, cluster.DataPrefix(newID()), bucket.Untrusted)
-	if errors.Is(err, bucket.ErrCannotLimit) {
+	if errors.Is(err, bucket.ErrCannotLimit) || errors.Is(err, bucket.ErrUnconfined) {
 		return fleet.ConflictError("a preview needs credentials of its own, and " + err.Error())
 	}
-	return err
+	// Any other failure may pass. The preview waits for that, as each of its nodes gets only a session that has been tried.
+	return nil
 }
 
 // reserve takes a place in the parent's quota, unless the preview has one.

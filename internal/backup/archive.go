@@ -1,6 +1,6 @@
 // Package backup copies a fleet's cells to a folder or a bucket, and back.
 //
-// An archive holds the backups of one fleet. Each object under data/ is named by its SHA-256 and never changes. It is a
+// An archive holds the backups of the one fleet that has claimed it. Each object under data/ is named by its SHA-256 and never changes. It is a
 // blob of compressed chunks, or the index of one range. A backup is one object under backups/, written last, that names its indexes.
 package backup
 
@@ -41,6 +41,8 @@ var (
 type Backup struct {
 	Format int    `json:"format"`
 	Fleet  string `json:"fleet"`
+	// FleetID is empty if an earlier version of Sluice made the backup.
+	FleetID string `json:"fleetId,omitempty"`
 	// Began comes before the reading of any cell. It is also the backup's ID.
 	Began      time.Time        `json:"began"`
 	Migrations migration.Ledger `json:"migrations,omitempty"`

@@ -82,12 +82,13 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 	last, err := a.Open(ctx, "")
 	if err != nil && !errors.Is(err, ErrNone) && !errors.Is(err, ErrDamaged) {
 		return Created{}, err
-	} else if err == nil && last.Fleet != name {
-		return Created{}, fmt.Errorf("the backups there are of the fleet %s: give each fleet a place of its own", last.Fleet)
+	}
+	if err := a.claim(ctx, owner{name, layout.ID}, layout.Created, last); err != nil {
+		return Created{}, err
 	}
 	c := &creator{Archive: a, fleet: f, last: last, progress: progress}
 	c.Backup = Backup{
-		Format: format, Fleet: name, Began: time.Now().Truncate(time.Millisecond),
+		Format: format, Fleet: name, FleetID: layout.ID, Began: time.Now().Truncate(time.Millisecond),
 		Unread: map[string]string{}, Indexes: map[keyspace.Range]cellops.Sum{},
 	}
 	if !c.Began.After(last.Began) { // Whatever the clocks say, it is the newest.

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 
 	"sluice.dev/sluice/internal/base/atomicfile"
@@ -17,6 +19,8 @@ type Medium interface {
 	Get(ctx context.Context, key string) ([]byte, error)
 	// Put returns once the object is durable. Nobody sees a part of it.
 	Put(ctx context.Context, key string, data []byte) error
+	// Claim saves data at ownerKey unless that has an object, and returns what it then has. Of claims that meet, one wins.
+	Claim(ctx context.Context, data []byte) ([]byte, error)
 	// List returns the keys in a folder, whose name ends with a slash.
 	List(ctx context.Context, folder string) ([]string, error)
 }
@@ -43,16 +47,35 @@ func (f Folder) Put(_ context.Context, key string, data []byte) error {
 	return atomicfile.Write(f.path(key), data, true)
 }
 
+// Claim implements Medium. It renames a folder into place, which fails if one with a file is there. Unlike a link, that works on every file system.
+func (f Folder) Claim(ctx context.Context, data []byte) ([]byte, error) {
+	if had, err := f.Get(ctx, ownerKey); !errors.Is(err, bucket.ErrNotFound) {
+		return had, err
+	}
+	draft := ".owner-" + rand.Text()
+	defer os.RemoveAll(f.path(draft))
+	if err := f.Put(ctx, path.Join(draft, path.Base(ownerKey)), data); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(f.path(draft), f.path(path.Dir(ownerKey))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := atomicfile.SyncDir(string(f)); err != nil {
+		return nil, err
+	}
+	return f.Get(ctx, ownerKey)
+}
+
 // makeDir is os.MkdirAll whose work survives a loss of power.
-func makeDir(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+func makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := filepath.Dir(path)
+	parent := filepath.Dir(dir)
 	if err := makeDir(parent); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	return atomicfile.SyncDir(parent)
@@ -70,7 +93,7 @@ func (f Folder) List(_ context.Context, folder string) (keys []string, _ error) 
 	return keys, err
 }
 
-// Bucket is a Medium on an object store. It needs no conditional writes.
+// Bucket is a Medium on an object store. Only its claim is a conditional write.
 type Bucket struct{ bucket.Bucket }
 
 // Get implements Medium.
@@ -83,6 +106,20 @@ func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
 func (b Bucket) Put(ctx context.Context, key string, data []byte) error {
 	_, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (string, error) { return b.Bucket.Put(ctx, key, data, bucket.Condition{}) })
 	return err
+}
+
+// Claim implements Medium.
+func (b Bucket) Claim(ctx context.Context, data []byte) ([]byte, error) {
+	if had, err := b.Get(ctx, ownerKey); !errors.Is(err, bucket.ErrNotFound) {
+		return had, err
+	}
+	_, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (string, error) {
+		return b.Bucket.Put(ctx, ownerKey, data, bucket.Condition{IfAbsent: true})
+	})
+	if err != nil && !errors.Is(err, bucket.ErrPrecondition) {
+		return nil, err
+	}
+	return b.Get(ctx, ownerKey)
 }
 
 // List implements Medium.

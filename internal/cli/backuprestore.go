@@ -81,7 +81,7 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if err != nil {
 		return err
 	}
-	return say(s, lineOf(b), "%s: restored %d cells from backup %s", name, b.Cells, b.ID())
+	return say(s, lineOf(b), "%s: restored %d cells from backup %s of %s", name, b.Cells, b.ID(), printable(b.Fleet))
 }
 
 // checkFleet fails unless the fleet can take cells, and has none that would be in the way.

@@ -35,6 +35,7 @@ var ErrSplit = errors.New("the range has been split")
 // Layout says where a fleet's cells are, and what they may have had.
 type Layout struct {
 	ID         string           `json:"id"`
+	Created    time.Time        `json:"created,omitzero"`
 	Migrations migration.Ledger `json:"migrations"`
 	// Holders has each node's ranges. With Damaged, they cover every cell.
 	Holders map[string][]keyspace.Range `json:"holders"`
@@ -220,7 +221,7 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
-	layout := Layout{ID: f.ID, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged}
+	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged}
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
 	}

@@ -260,6 +260,7 @@ func (r *runner) start(a action.Action) {
 			if order.Env, err = fleet.NewVault(t.config.Cluster.Secret).Environ(r.id, release.Config); err != nil {
 				return err
 			}
+			launch.MarkSecrets(order.Env, release.Config.SecretNames())
 			if order.Config.Store, err = t.config.Credentials.Issue(ctx, cluster.DataPrefix(r.id), bucket.Trust(!order.Confined)); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ const (
 	// A trace of every goroutine may follow a program's last words.
 	lastWordsWithin = 256 << 10
 	lastWordsBytes  = 1000
+	tooLong         = "a line that is too long to quote"
 )
 
 var runtimeFailure = regexp.MustCompile(`(?m)^(panic|fatal error): .*$`)
@@ -31,5 +32,8 @@ func lastWords(path string) string {
 	if line == nil {
 		line = lastLines(bytes.TrimSpace(end[:n]), 1)
 	}
-	return string(line[:min(len(line), lastWordsBytes)])
+	if len(line) > lastWordsBytes { // A cut could leave part of a secret, which could not be masked.
+		return tooLong
+	}
+	return string(line)
 }

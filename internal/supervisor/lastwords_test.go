@@ -13,7 +13,7 @@ func TestLastWords(t *testing.T) {
 		"":                     "",
 		"starting\nno key\n\n": "no key",
 		"serving\npanic: runtime error: nil\n\ngoroutine 1:\n\tmain.go:3\n": "panic: runtime error: nil",
-		strings.Repeat("x", 2*lastWordsWithin):                              strings.Repeat("x", lastWordsBytes),
+		strings.Repeat("x", 2*lastWordsWithin):                              tooLong,
 	} {
 		if err := os.WriteFile(path, []byte(log), 0o600); err != nil {
 			t.Fatal(err)

@@ -19,7 +19,9 @@ import (
 // Half of the traffic goes to a cell that always fails. The release passes its checks, and goes wrong after its last step.
 func TestAVerdictAfterTheLastStep(t *testing.T) {
 	t.Parallel()
-	const secret = "sk-live-4f9a01c7"
+	// The secret shares a word with the requests, and has spaces that a node joins.
+	const password = "sk-live-4f9a01c7"
+	const secret = "user=ada  password=" + password
 	var checked atomic.Int64
 	check := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { checked.Add(1) }))
 	defer check.Close()
@@ -54,7 +56,7 @@ func TestAVerdictAfterTheLastStep(t *testing.T) {
 	c.Await(fleet, func(s rig.Status) bool { return s.Release == 3 && s.Phase == "Ready" })
 	for _, said := range []string{c.Run("rollout", "history", fleet), c.Run("events", fleet)} {
 		for _, want := range []string{"errors: ", "requests to GET /orders/{id}", `such as "shop-`, "logged: a handler panicked at main.go:", ": the key [secret] was refused for …"} {
-			if !strings.Contains(said, want) || strings.Contains(said, secret) || strings.Contains(said, `"broken"`) {
+			if !strings.Contains(said, want) || strings.Contains(said, password) || strings.Contains(said, `"broken"`) {
 				t.Errorf("want %q, and neither the secret nor the cell that always failed, in\n%s", want, said)
 			}
 		}

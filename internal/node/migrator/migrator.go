@@ -14,10 +14,10 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/hold"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
-	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
@@ -183,7 +183,7 @@ func (j *migrationJob) note(cell string, failure error) {
 	if failure != nil {
 		j.mu.Lock()
 		defer j.mu.Unlock()
-		j.failed[cell] = evidence.Printable(failure.Error(), control.MaxCauseBytes)
+		j.failed[cell] = redact.OneLine(failure.Error())
 	}
 }
 

@@ -9,12 +9,20 @@ import (
 	"strings"
 
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
 var sourceLine = regexp.MustCompile(`(?m)^\t(.+\.go:\d+)`)
 
 var word = regexp.MustCompile(`[\pL\pN]{3,}`)
+
+// secrets is made before the app's own code runs, which may clear its environment.
+var secrets = evidence.Mask(launch.Secrets())
+
+// WithoutSecrets masks the node's secrets. It must come before a text is cut or changed, since the controller can mask only those that are whole.
+func WithoutSecrets(text string) string { return secrets.Replace(text) }
 
 // PlaceIn returns " at FILE:LINE" for the first of a stack's frames that is not the runtime's, or nothing.
 func PlaceIn(stack string) string {
@@ -42,7 +50,6 @@ func WithoutWordsOf(r *link.Request, route, said string) string {
 	}
 	all := bytes.Join(parts, []byte(" "))
 	taken := func(w string) bool { return bytes.Contains(all, []byte(w)) && !strings.Contains(route, w) }
-	// All between two spaces goes or stays together, since the controller can mask only a secret that is whole.
 	fields := strings.Fields(said)
 	for i, field := range fields {
 		if slices.ContainsFunc(word.FindAllString(field, -1), taken) {
@@ -52,9 +59,9 @@ func WithoutWordsOf(r *link.Request, route, said string) string {
 	return strings.Join(fields, " ")
 }
 
-// OneLine makes any text fit to be a cause. It cuts at a space, so as to leave no part of a secret.
+// OneLine makes any text fit to be a cause.
 func OneLine(text string) string {
-	text = strings.Join(strings.Fields(text), " ")
+	text = strings.Join(strings.Fields(WithoutSecrets(text)), " ")
 	if len(text) > control.MaxCauseBytes {
 		text = text[:max(strings.LastIndexByte(text[:control.MaxCauseBytes], ' '), 0)]
 	}

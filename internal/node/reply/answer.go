@@ -53,7 +53,7 @@ func (a Answer) RecordBytes() int64 {
 
 // Own is a final answer that comes from Sluice, not from the app.
 func Own(from Stamp, status int, reason string) Answer {
-	reason = strings.Join(strings.Fields(reason), " ")
+	reason = strings.Join(strings.Fields(redact.WithoutSecrets(reason)), " ")
 	return Answer{Stamp: from, Status: status, Body: []byte(reason + "\n"), Header: http.Header{
 		"Content-Type":           {"text/plain; charset=utf-8"},
 		"X-Content-Type-Options": {"nosniff"},

@@ -3,36 +3,31 @@ package fleet
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
-const (
-	masked = "[secret]"
-	// Masking a shorter text would mostly hit what is no secret, and so give it away.
-	minMaskedBytes = 6
-)
-
-// Mask replaces each line of each secret in a fleet's history, as it is and as %q and slog write it.
+// Mask hides each secret in a fleet's history.
 func (v Vault) Mask(f Fleet) *strings.Replacer {
-	texts := map[string]bool{}
+	var all []string
 	for _, release := range f.Releases {
 		shared := release.Config.Shared
 		// No node is started with secrets that do not open.
 		secrets, _ := v.Environ(f.ID, Config{Secrets: release.Config.Secrets, Shared: Shared{Owner: shared.Owner, Secrets: shared.Secrets}})
-		for _, secret := range secrets {
-			for line := range strings.Lines(secret) {
-				if line = strings.TrimSpace(line); len(line) >= minMaskedBytes {
-					quoted := strconv.Quote(line)
-					texts[line], texts[quoted[1:len(quoted)-1]] = true, true
-				}
-			}
+		all = slices.AppendSeq(all, maps.Values(secrets))
+	}
+	return evidence.Mask(all)
+}
+
+// SecretNames lists the variables of Environ whose values are secrets.
+func (c Config) SecretNames() []string {
+	names := slices.Collect(maps.Keys(c.Secrets))
+	for name := range c.Shared.Secrets {
+		if _, replaced := c.Env[name]; !replaced {
+			names = append(names, name)
 		}
 	}
-	var pairs []string
-	// The longest comes first, because one secret may begin with another.
-	for _, text := range slices.SortedFunc(maps.Keys(texts), func(a, b string) int { return len(b) - len(a) }) {
-		pairs = append(pairs, text, masked)
-	}
-	return strings.NewReplacer(pairs...)
+	slices.Sort(names)
+	return slices.Compact(names)
 }

@@ -65,7 +65,9 @@ func TestASessionThatReachesBeyondItsPrefixIsNotIssued(t *testing.T) {
 }
 
 func TestASessionIsNotIssuedWhileItsReachIsUnknown(t *testing.T) {
-	failing := func(w http.ResponseWriter, _ *http.Request) { reject(w, http.StatusInternalServerError, "InternalError") }
+	failing := func(w http.ResponseWriter, _ *http.Request) {
+		reject(w, http.StatusInternalServerError, "InternalError")
+	}
 	for name, store := range map[string]http.HandlerFunc{
 		"the store fails outside the prefix": withSessions("data/1/", failing, asRoot),
 		"the store denies the prefix too":    withSessions("elsewhere/", denied, asRoot),

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -47,6 +48,10 @@ func (s *server) authenticate(next http.Handler) http.Handler {
 			defer context.AfterFunc(valid, func() { cancel(errUnauthorized) })()
 		}
 		ctx = context.WithValue(context.WithValue(ctx, callerKey{}, who), callKey{}, r.URL.Query().Get(callParameter))
+		ctx = context.WithValue(ctx, identifyKey{}, func() error {
+			_, _, err := s.identify(r)
+			return refusal(err, "")
+		})
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
@@ -95,12 +100,15 @@ func (s *server) admit(ctx context.Context, rule access, name string) error {
 	if !s.leading() {
 		return fleet.ErrNotLeader
 	}
-	if who.Fleet == "" || name == "" {
+	if who.Fleet == "" {
 		return nil
 	}
-	f, err := s.Controller.Fleet(name)
+	f, err := s.Controller.Fleet(cmp.Or(name, who.Fleet))
 	if err == nil && !who.owns(f) {
-		return fleet.ErrUnknown
+		err = fleet.ErrUnknown
+	}
+	if name == "" && errors.Is(err, fleet.ErrUnknown) { // The token has lapsed with its fleet.
+		return errUnauthorized
 	}
 	return err
 }

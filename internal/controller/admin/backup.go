@@ -179,7 +179,7 @@ func (s *server) mountBackup() {
 			return err
 		})
 	})
-	serveUpload(s, writeRangePath, touches(Admin, "backup restore"), parseRangeWrite, func(ctx context.Context, r rangeWrite, parcels io.Reader) error {
+	serveUpload(s, writeRangePath, touches(Admin, "backup restore"), cellsPatience, parseRangeWrite, func(ctx context.Context, r rangeWrite, parcels io.Reader) error {
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error { return n.WriteCells(ctx, r.terms, parcels) })
 	})
 }

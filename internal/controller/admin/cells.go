@@ -161,7 +161,7 @@ func (s *server) mountCells() {
 		return err
 	})
 	for _, path := range []string{importPath, importOncePath} {
-		serveUpload(s, path, touches(Admin, "cell import").orPreviewToken(ownPreview), parseImport, s.importCell)
+		serveUpload(s, path, touches(Admin, "cell import").orPreviewToken(ownPreview), cellsPatience, parseImport, s.importCell)
 	}
 }
 

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"regexp"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/program"
 )
@@ -20,7 +22,7 @@ func (s *server) mountPrograms() {
 	// A program does nothing until a deploy names it.
 	rule := looks(Deployer).ofAnyFleet().orPreviewToken(always)
 	serve(s, HasProgram, rule, s.hasProgram)
-	serveUpload(s, uploadPath+"{digest}", rule, func(r *http.Request) string { return r.PathValue("digest") }, s.upload)
+	serveUpload(s, uploadPath+"{digest}", rule, programPatience, func(r *http.Request) string { return r.PathValue("digest") }, s.upload)
 }
 
 func (s *server) hasProgram(ctx context.Context, digest string) (bool, error) {
@@ -53,7 +55,9 @@ func (s *server) upload(ctx context.Context, digest string, body io.Reader) erro
 		return context.Cause(ctx)
 	}
 	compressed, actual, err := program.Receive(body)
-	if err != nil {
+	if refused, cut := errors.AsType[*rpc.Error](err); cut {
+		return refused
+	} else if err != nil {
 		return invalid("the upload is not a compressed program: %v", err)
 	}
 	if actual != digest {

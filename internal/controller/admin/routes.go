@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -82,6 +83,7 @@ func serve[In, Out any](s *server, e Endpoint[In, Out], rule access, f func(cont
 func serveStream[In about](s *server, path string, rule access, f func(context.Context, In, io.Writer) error) {
 	s.routes.add(path, rule, *new(In), func(mux *http.ServeMux) {
 		rpc.HandleStream(mux, path, func(ctx context.Context, in In, w io.Writer) error {
+			w = checkedWriter{w, func() error { return stillKnown(ctx) }}
 			_, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, w) })
 			return err
 		})
@@ -89,11 +91,13 @@ func serveStream[In about](s *server, path string, rule access, f func(context.C
 }
 
 // serveUpload is serve for a request whose body is not JSON, and that has no answer. parse finds its input in the URL.
-func serveUpload[In any](s *server, path string, rule access, parse func(*http.Request) In, f func(context.Context, In, io.Reader) error) {
+// The body fails once it has brought no bytes for the patience.
+func serveUpload[In any](s *server, path string, rule access, patience time.Duration, parse func(*http.Request) In, f func(context.Context, In, io.Reader) error) {
 	s.routes.add(path, rule, *new(In), func(mux *http.ServeMux) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			ctx, in := r.Context(), parse(r)
-			if _, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, r.Body) }); err != nil {
+			body := checkedBody{r.Body, http.NewResponseController(w), patience, func() error { return stillKnown(ctx) }}
+			if _, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, body) }); err != nil {
 				rpc.Fail(w, err)
 			}
 		})

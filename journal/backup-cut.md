@@ -31,8 +31,7 @@ must leave nothing held, so the hold must lapse, and then somebody has to prove 
 
 So the proof comes from the cells. `internal/backup/cut.go` has the argument: if no cell has a new receipt between a first and a third
 survey, and all copies agree with the second, they are a cut. The pause is then only a help. It lives in nodes' memory for five seconds,
-needs no write to the store, and a node that misses it costs one more round. A fleet whose mail is quiet is never paused, and one whose
-copies have no mail is not even surveyed.
+needs no write to the store, and a node that misses it costs one more round. A fleet whose mail is quiet is never paused.
 
 Each part was taken out in turn, against the model in `cut_test.go`:
 

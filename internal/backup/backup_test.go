@@ -26,7 +26,7 @@ import (
 
 // fakeFleet has ranges of one depth. It cuts each stream once before it sends it whole.
 type fakeFleet struct {
-	// Source is nil: a backup of cells that have no mail must neither survey nor pause it.
+	// Source is nil: a backup of cells that have no mail must not pause it.
 	Source
 	depth      int
 	unreadable string
@@ -51,6 +51,21 @@ func random(n int) []byte {
 
 func layoutAt(depth int) admin.Layout {
 	return admin.Layout{Holders: map[string][]keyspace.Range{"node": keyspace.Level(depth)}}
+}
+
+func (f *fakeFleet) SurveyMail(_ context.Context, ranges cellops.MailSurvey) (admin.MailSurveyed, error) {
+	answer := admin.MailSurveyed{Ranges: map[keyspace.Range]cellops.RangeMail{}}
+	for span := range ranges {
+		var present []keyspace.Hash
+		for name := range f.cells {
+			if hash := keyspace.HashOf(name); span.Contains(hash) {
+				present = append(present, hash)
+			}
+		}
+		slices.Sort(present)
+		answer.Ranges[span] = cellops.RangeMail{Version: sha256.Sum256(fmt.Append(nil, present)), Present: present}
+	}
+	return answer, nil
 }
 
 func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Reader) error) error {

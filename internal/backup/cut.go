@@ -21,7 +21,7 @@ import (
 // not sent, or lack one that left its sender. Rounds of three surveys mend that, by reading some cells again:
 //
 //  1. A survey notes what each cell has received.
-//  2. A second finds the cells whose mail differs from that of their copies. Those are read again.
+//  2. A second finds the cells whose mail differs from that of their copies, and those that are gone. Those are read again.
 //  3. A third shows whether any cell has received a letter since the first.
 //
 // If none has, each copy has the mail that its cell had at some moment between the first survey and the third, when no letter
@@ -124,6 +124,14 @@ func outdated(copies map[string]cellops.MailPrint, now cellops.RangeMail) (names
 	return names
 }
 
+// gone lists the copied cells of a range that no longer exist. Each may have sent or had a letter first, of which nothing is left.
+func gone(copied []keyspace.Hash, now cellops.RangeMail) []keyspace.Hash {
+	return slices.DeleteFunc(slices.Clone(copied), func(cell keyspace.Hash) bool {
+		_, present := slices.BinarySearch(now.Present, cell)
+		return present
+	})
+}
+
 // forgetfulSenders returns the cells whose letters have arrived, but which have no record of sending any. Each has a number
 // that changes with its letters. Such a cell may have sent one and been deleted since it was copied, which no print of its own shows.
 func (s survey) forgetfulSenders() map[keyspace.Hash]uint64 {
@@ -156,15 +164,10 @@ type cutter struct {
 
 // cut returns why the copies could not be made a cut, or nothing.
 func (c *creator) cut(ctx context.Context) (lack string, _ error) {
-	var anyMail bool
 	for _, part := range c.parts {
 		if part.earlierVersion {
 			return earlierVersion, nil
 		}
-		anyMail = anyMail || len(part.mail) > 0
-	}
-	if !anyMail { // No copy has sent or received a letter.
-		return "", nil
 	}
 	lack, err := (&cutter{creator: c}).rounds(ctx)
 	if errors.Is(err, admin.ErrCannotSurvey) {
@@ -230,8 +233,8 @@ func (c *cutter) readOutdated(ctx context.Context) (read int, _ error) {
 	work := map[keyspace.Range]selection{}
 	for span, part := range c.parts {
 		names := slices.DeleteFunc(outdated(part.mail, c.latest[span]), func(name string) bool { return part.unread[name] != "" })
-		if len(names) > 0 {
-			work[span] = selection{names: names}
+		if hashes := gone(part.cells, c.latest[span]); len(names)+len(hashes) > 0 {
+			work[span] = selection{names, hashes}
 		}
 	}
 	forgetful := c.latest.forgetfulSenders()

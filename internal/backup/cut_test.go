@@ -162,10 +162,14 @@ func (f *mailFleet) SurveyMail(_ context.Context, ranges cellops.MailSurvey) (ad
 			if state := f.cells[name].mail(name); state.Print != 0 {
 				found.Cells[name] = state
 			}
+			if !f.cells[name].Deleted {
+				found.Present = append(found.Present, keyspace.HashOf(name))
+			}
 		}
-		found.Version = sha256.Sum256(fmt.Append(nil, found.Cells))
+		slices.Sort(found.Present)
+		found.Version = sha256.Sum256(fmt.Append(nil, found.Cells, found.Present))
 		if found.Version == ranges[span] {
-			found.Cells = nil
+			found.Cells, found.Present = nil, nil
 		}
 		answer.Ranges[span] = found
 	}
@@ -273,6 +277,31 @@ func TestALetterThatADeletedCellHasHadDoesNotWaitInABackup(t *testing.T) {
 			made, cells := f.backUp(t)
 			if repeats := cells["trader1"] == nil && cells["trader0"].Booked["trader1"] == 0; repeats == made.Cut || booked == 30 && repeats {
 				t.Fatalf("deleted before look %d, and booked before %d: it repeats the letter: %v; it is called a cut: %v", deleted, booked, repeats, made.Cut)
+			}
+		}
+	}
+}
+
+// The recipient's copy has no mail, so only its absence shows that the copy is out of date.
+func TestABackupHasNoOlderCopyOfACellThatHadALetterAndWasDeleted(t *testing.T) {
+	const firstSurvey = 5 // A remnant outlasts a round, but not a long reading.
+	for name, senderStays := range map[string]bool{"its sender stays": true, "its sender goes too": false} {
+		for look := 1; look < 26; look++ {
+			for i := range 11 {
+				f, from, to := newMailFleet(1, 0, 0), fmt.Sprint("trader", i), fmt.Sprint("trader", i+1)
+				f.script = map[int]func(){look: func() {
+					f.cells[from].Sent[to], f.cells[from].Booked[to], f.cells[to].Had[from] = 1, 1, 1
+					if f.cells[to].Deleted = true; look <= firstSurvey {
+						delete(f.cells, to)
+					}
+					if !senderStays {
+						delete(f.cells, from)
+					}
+				}}
+				_, cells := f.backUp(t)
+				if sent := cells[from] == nil || cells[from].Sent[to] > 0; sent && cells[to] != nil {
+					t.Fatalf("%s before look %d: %s is from after its letter, and %s from before it", name, look, from, to)
+				}
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,7 @@ func (b *Server) surveyMail(ctx context.Context, survey cellops.MailSurvey) (map
 				return err
 			}
 			if found.Version == known {
-				found.Cells = nil
+				found.Cells, found.Present = nil, nil
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -90,12 +91,17 @@ func (b *Server) surveyRange(ctx context.Context, span keyspace.Range) (cellops.
 			}
 		}
 		now.cells[image.Info] = state
+		if !celldb.IsRemnant(image.Info.Bytes) {
+			answer.Present = append(answer.Present, keyspace.HashOf(image.Info.Name))
+		}
 		if state.Print != 0 {
 			answer.Cells[image.Info.Name] = state
 			fmt.Fprintf(version, "%q %d %t\n", image.Info.Name, state.Print, state.Deleted)
 		}
 	}
 	b.surveyor.remember(span, now)
+	slices.Sort(answer.Present)
+	fmt.Fprint(version, answer.Present)
 	answer.Version = cellops.Sum(version.Sum(nil))
 	return answer, nil
 }

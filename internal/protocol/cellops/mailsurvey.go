@@ -43,6 +43,8 @@ type RangeMail struct {
 	Version Sum `json:"version"`
 	// Cells leaves out those with a zero Print, and those that are damaged. It is left out itself if the caller has this Version.
 	Cells map[string]MailState `json:"cells,omitempty"`
+	// Present has the hash of each cell that exists, with mail or without, in rising order. It is left out with Cells.
+	Present []keyspace.Hash `json:"present,omitempty"`
 }
 
 // MailPauseLife is how long a node keeps to a MailPause that is not repeated.

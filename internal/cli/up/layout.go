@@ -97,6 +97,7 @@ func (l *layout) load(o Options) (err error) {
 	}
 	l.config, err = cluster.ReadConfig(l.configFile())
 	if l.config.Domain = o.Domain; len(o.S3.Endpoints) > 0 {
+		o.S3.STS.SessionSeconds = l.config.Store.STS.SessionSeconds // It has no flag.
 		l.config.Store = o.S3
 	}
 	return err

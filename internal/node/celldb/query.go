@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -55,6 +56,9 @@ func columnValue(row *sqlite3.Stmt, i int) any {
 			return f
 		}
 	case sqlite3.TEXT:
+		if text := row.ColumnRawText(i); !utf8.Valid(text) { // JSON would show each wrong byte as the same character.
+			return fmt.Sprintf("CAST(x'%x' AS TEXT)", text)
+		}
 	}
 	return row.ColumnText(i)
 }

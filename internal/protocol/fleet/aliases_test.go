@@ -31,3 +31,10 @@ func TestAliasesCannotMakeAFileHuge(t *testing.T) {
 		t.Errorf("a small alias gave %v, %v", file.Env, err)
 	}
 }
+
+func TestAnAliasAsAKeyStandsForItsAnchorsValue(t *testing.T) {
+	file, err := ParseFile([]byte("name: notes\nenv:\n  VARIABLE: &var API_TOKEN\n  *var : abc\n"))
+	if err != nil || file.Env["API_TOKEN"] != "abc" || len(file.Env) != 2 {
+		t.Errorf("got %v, %v", file.Env, err)
+	}
+}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -135,6 +136,9 @@ func likelyCause(text string) string {
 	return ""
 }
 
+// resolved returns what an alias stands for, and any other node as it is.
+func resolved(node *yaml.Node) *yaml.Node { return cmp.Or(node.Alias, node) }
+
 func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 
 // keyLines has the line of each key that a file sets, by its dotted path. It does
@@ -155,9 +159,7 @@ func (l keyLines) fail(key, format string, args ...any) error {
 }
 
 func (l keyLines) read(node *yaml.Node, key string, into reflect.Value) error {
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
+	node = resolved(node)
 	switch kind := into.Kind(); {
 	case isNull(node) && (isSection(into) || kind == reflect.Slice), kind == reflect.Slice && node.Kind == yaml.SequenceNode && len(node.Content) == 0:
 		return nil
@@ -195,7 +197,7 @@ func (l keyLines) readMapping(node *yaml.Node, parent string, into reflect.Value
 		into.Set(reflect.MakeMap(into.Type()))
 	}
 	for pair := range slices.Chunk(node.Content, 2) {
-		name := pair[0].Value
+		name := resolved(pair[0]).Value
 		key := strings.TrimPrefix(parent+"."+name, ".")
 		first := l[key]
 		if l[key] = pair[0].Line; first > 0 {

@@ -28,5 +28,6 @@ func signal(ctx context.Context, socket string, message Message) error {
 	if err := checkMessage(message, MaxSignalBytes); err != nil {
 		return err
 	}
-	return call(ctx).Signal(socket, message)
+	c := call(ctx)
+	return c.WhileAppRuns(func() error { return c.Signal(socket, message) })
 }

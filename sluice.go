@@ -10,7 +10,7 @@
 // Do anything else, such as calling another service, in a task: see [Start].
 //
 // The functions here take the context that Sluice gave the handler, or one derived
-// from it. They panic on any other.
+// from it. They panic on any other. Once the handler has returned, they fail.
 package sluice
 
 import (
@@ -128,7 +128,7 @@ func SetRoute(ctx context.Context, name string) { call(ctx).SetRoute(name) }
 
 // Tx returns the handler's transaction on its cell's database, for use until the
 // handler returns. Sluice ends it: calling Commit or Rollback fails the request.
-func Tx(ctx context.Context) *sql.Tx { return inTransaction(ctx).Tx }
+func Tx(ctx context.Context) *sql.Tx { return transactionOf(ctx).Tx }
 
 func call(ctx context.Context) node.Call {
 	c := node.From(ctx)
@@ -138,7 +138,22 @@ func call(ctx context.Context) node.Call {
 	return c
 }
 
-func inTransaction(ctx context.Context) node.Call {
+// inTransaction runs f as part of the handler's transaction, or fails if the handler has returned.
+func inTransaction(ctx context.Context, f func(node.Call) error) error {
+	c := transactionOf(ctx)
+	return c.WhileAppRuns(func() error { return f(c) })
+}
+
+// fromTransaction is inTransaction for a function with a result.
+func fromTransaction[T any](ctx context.Context, f func(node.Call) (T, error)) (result T, err error) {
+	err = inTransaction(ctx, func(c node.Call) (err error) {
+		result, err = f(c)
+		return err
+	})
+	return result, err
+}
+
+func transactionOf(ctx context.Context) node.Call {
 	c := call(ctx)
 	if c.Tx == nil {
 		panic("sluice: App.Admit and App.OnSignal have no transaction, and a task has one only in sluice.Transact")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -37,7 +38,9 @@ var (
 //
 // The socket belongs to the cell, not to a goroutine or a node. It stays open
 // through rollouts and crashes, and no message is lost or repeated.
-func Accept(ctx context.Context) (socket string, err error) { return inTransaction(ctx).Accept() }
+func Accept(ctx context.Context) (socket string, err error) {
+	return fromTransaction(ctx, node.Call.Accept)
+}
 
 // Send queues a message for a socket, and never waits for its client. The message
 // leaves once the transaction is saved. It is dropped if the socket has closed.
@@ -51,7 +54,7 @@ func Send(ctx context.Context, socket string, message Message) error {
 
 // Subscribe makes a socket get every later [Broadcast] of its cell.
 func Subscribe(ctx context.Context, socket string) error {
-	return inTransaction(ctx).DB.Subscribe(socket)
+	return inTransaction(ctx, func(c node.Call) error { return c.DB.Subscribe(socket) })
 }
 
 // Broadcast is [Send] to every subscribed socket of the cell. The message is stored
@@ -62,7 +65,9 @@ func send(ctx context.Context, socket string, message Message) error {
 	if err := checkMessage(message, MaxMessageBytes); err != nil {
 		return err
 	}
-	return inTransaction(ctx).DB.Send(celldb.Message{Socket: socket, Binary: message.Binary, Data: message.Data})
+	return inTransaction(ctx, func(c node.Call) error {
+		return c.DB.Send(celldb.Message{Socket: socket, Binary: message.Binary, Data: message.Data})
+	})
 }
 
 func checkMessage(message Message, limit int) error {
@@ -78,7 +83,7 @@ func checkMessage(message Message, limit int) error {
 // AwaitDrain asks for one call of [App.OnDrain], once the socket's client has been
 // sent all that is queued for it. Use it to send a long backlog in parts, at the client's pace.
 func AwaitDrain(ctx context.Context, socket string) error {
-	return inTransaction(ctx).DB.SetDrain(socket, true)
+	return inTransaction(ctx, func(c node.Call) error { return c.DB.SetDrain(socket, true) })
 }
 
 // CloseSocket closes a socket after the messages that are queued for it, with a code
@@ -93,12 +98,14 @@ func CloseSocket(ctx context.Context, socket string, code int, reason string) er
 	case len(reason) > 123 || !utf8.ValidString(reason):
 		return errors.New("a close reason is up to 123 bytes of UTF-8")
 	}
-	return inTransaction(ctx).DB.Send(celldb.Message{Socket: socket, Close: int64(code), Data: []byte(reason)})
+	return inTransaction(ctx, func(c node.Call) error {
+		return c.DB.Send(celldb.Message{Socket: socket, Close: int64(code), Data: []byte(reason)})
+	})
 }
 
 // Sockets lists the cell's open sockets.
 func Sockets(ctx context.Context) ([]string, error) {
-	all, err := inTransaction(ctx).DB.Sockets()
+	all, err := fromTransaction(ctx, func(c node.Call) ([]celldb.Socket, error) { return c.DB.Sockets() })
 	var open []string
 	for _, socket := range all {
 		if socket.Phase == celldb.Open {
@@ -110,8 +117,10 @@ func Sockets(ctx context.Context) ([]string, error) {
 
 // SocketState returns what [SetSocketState] last stored for a socket.
 func SocketState(ctx context.Context, socket string) ([]byte, error) {
-	_, state, err := inTransaction(ctx).DB.Socket(socket)
-	return state, err
+	return fromTransaction(ctx, func(c node.Call) ([]byte, error) {
+		_, state, err := c.DB.Socket(socket)
+		return state, err
+	})
 }
 
 // SetSocketState keeps up to [MaxStateBytes] with a socket, for as long as it lives.
@@ -120,5 +129,5 @@ func SetSocketState(ctx context.Context, socket string, state []byte) error {
 	if len(state) > MaxStateBytes {
 		return fmt.Errorf("a socket's state of %d bytes is over the limit of %d", len(state), MaxStateBytes)
 	}
-	return inTransaction(ctx).DB.SetSocketState(socket, state)
+	return inTransaction(ctx, func(c node.Call) error { return c.DB.SetSocketState(socket, state) })
 }

@@ -3,6 +3,7 @@ package sluice
 import (
 	"context"
 
+	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/delivery"
 )
 
@@ -19,7 +20,7 @@ var ErrTaskLost = delivery.ErrTaskLost
 // a rollout, the task goes on where it is for the fleet's limits.grace. After that its context ends, and it counts as lost.
 // Its context also ends if the cell is deleted or replaced, and App.OnResult is then not called.
 func Start(ctx context.Context, name string, task func(ctx context.Context) (result []byte, err error)) error {
-	return inTransaction(ctx).Start(name, task)
+	return inTransaction(ctx, func(c node.Call) error { return c.Start(name, task) })
 }
 
 // Progress has [App.OnProgress] called with a part of the work of a task from [Start]: once, in order, and before
@@ -29,7 +30,15 @@ func Progress(ctx context.Context, part []byte) error { return call(ctx).Progres
 // Go is like [Start] for work that may be dropped: nothing records it, its context ends
 // when the cell moves or is deleted, replaced or restored, and it dies with its node. Until then
 // the task gets back into its cell with [Transact]. One from a transaction that deletes the cell runs, but cannot.
-func Go(ctx context.Context, task func(ctx context.Context)) { inTransaction(ctx).Go(task) }
+func Go(ctx context.Context, task func(ctx context.Context)) {
+	err := inTransaction(ctx, func(c node.Call) error {
+		c.Go(task)
+		return nil
+	})
+	if err != nil {
+		call(ctx).Complain("sluice.Go started nothing", err)
+	}
+}
 
 // Transact runs f as a transaction on a task's cell, and returns nil once that is saved. If f fails, it is undone and its
 // error returned. After any other error, the transaction may or may not have taken effect. Like a handler, f may run

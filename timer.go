@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/celldb"
 )
 
@@ -16,9 +17,10 @@ func SetTimer(ctx context.Context, name string, at time.Time, payload []byte) er
 	if err := checkTimerName(name); err != nil {
 		return err
 	}
-	due := max(at.Add(time.Millisecond-1).UnixMilli(), 1)
-	db := inTransaction(ctx).DB
-	return db.ForApp(func() error { return db.SetTimer(celldb.Timer{Name: name, Due: due, Payload: payload}) })
+	timer := celldb.Timer{Name: name, Due: max(at.Add(time.Millisecond-1).UnixMilli(), 1), Payload: payload}
+	return inTransaction(ctx, func(c node.Call) error {
+		return c.DB.ForApp(func() error { return c.DB.SetTimer(timer) })
+	})
 }
 
 // CancelTimer removes a timer, if there is one of that name.
@@ -26,8 +28,9 @@ func CancelTimer(ctx context.Context, name string) error {
 	if err := checkTimerName(name); err != nil {
 		return err
 	}
-	db := inTransaction(ctx).DB
-	return db.ForApp(func() error { return db.CancelTimer(name) })
+	return inTransaction(ctx, func(c node.Call) error {
+		return c.DB.ForApp(func() error { return c.DB.CancelTimer(name) })
+	})
 }
 
 func checkTimerName(name string) error {

@@ -36,11 +36,20 @@ func signalSelf(signal syscall.Signal) func(context.Context) {
 	}
 }
 
+// unprintable is a panic's value that panics again in whatever has recovered it.
+type unprintable struct{}
+
+func (unprintable) Error() string { panic(unprintable{}) }
+
+func panicTwice(context.Context) error { panic(unprintable{}) }
+
 // endings are tasks that end their process.
 var endings = map[string]func(context.Context){
 	"/overflow": func(ctx context.Context) { Check(overflow(ctx)) },
 	"/child":    func(context.Context) { go panic("in a goroutine of a task") },
 	"/transact": func(ctx context.Context) { Check(node.From(ctx).Transact(ctx, overflow)) },
+	"/twice":    func(ctx context.Context) { Check(panicTwice(ctx)) },
+	"/twice-in": func(ctx context.Context) { Check(node.From(ctx).Transact(ctx, panicTwice)) },
 	"/exit":     func(context.Context) { os.Exit(3) },
 	"/kill":     signalSelf(syscall.SIGKILL),
 	"/quit":     signalSelf(syscall.SIGQUIT),
@@ -83,6 +92,7 @@ func TestWhoIsSuspendedAfterTwoRealDeaths(t *testing.T) {
 	}
 	for ending, want := range map[string]string{
 		"/overflow": "[poison]", "/child": "[poison]", "/transact": "[handler poison]",
+		"/twice": "[poison]", "/twice-in": "[handler poison]",
 		"/exit": "[handler poison task]", "/hoard": "[handler poison task]", "/kill": "[]", "/quit": "[]",
 	} {
 		t.Run(ending[1:], func(t *testing.T) {

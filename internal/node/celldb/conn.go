@@ -58,7 +58,7 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	}
 	c.driver = opened.(sqlitedriver.Conn)
 	c.raw = c.driver.Raw()
-	c.db = sql.OpenDB(appConn{c})
+	c.db = sql.OpenDB(new(appConn))
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
 	err = c.raw.Exec(fmt.Sprintf(`PRAGMA page_size=%d; PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF;
@@ -91,13 +91,17 @@ func (c *conn) switchTo(schema schemaKey) error {
 	if _, err := c.raw.FileControl("", sqlite3.FCNTL_RESET_CACHE); err != nil {
 		return err
 	}
-	same := schema == c.schema && schema.fingerprint != fingerprint{} && !c.policy.sawDDL
+	same := c.knows(schema)
 	c.schema, c.policy.sawDDL = schema, false
 	if same {
 		return nil
 	}
 	c.forgetAppStatements()
 	return c.raw.Exec(`PRAGMA writable_schema=RESET`)
+}
+
+func (c *conn) knows(schema schemaKey) bool {
+	return schema == c.schema && schema.fingerprint != fingerprint{} && !c.policy.sawDDL
 }
 
 func (c *conn) forgetAppStatements() {

@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"database/sql/driver"
@@ -12,9 +13,12 @@ import (
 	"strings"
 )
 
-// appConn is a connection as database/sql, and so the app, sees it. It is its own
-// connector. Everything goes through the session, which owns the real transaction.
-type appConn struct{ *conn }
+// appConn is a connection as database/sql, and so the app, sees it. It is also the connector of others, and the transaction.
+// Everything goes through the access for which it was begun, whose session owns the real transaction.
+type appConn struct{ access *access }
+
+// accessKey finds the access in the context of BeginTx.
+type accessKey struct{}
 
 // compiled and cursor are the parts of the SQLite library's driver that are used.
 type (
@@ -55,23 +59,42 @@ func (p prepared) check(args []driver.NamedValue) error {
 	return nil
 }
 
-func (c appConn) Connect(context.Context) (driver.Conn, error) { return c, nil }
-func (c appConn) Driver() driver.Driver                        { return c }
-func (appConn) Open(string) (driver.Conn, error)               { return nil, errUnsupported }
-func (appConn) Close() error                                   { return nil }
-func (c appConn) Begin() (driver.Tx, error)                    { return c, nil }
-func (appConn) Commit() error                                  { return errAppEndedTx }
-func (appConn) Rollback() error                                { return errAppEndedTx }
+func (*appConn) Connect(context.Context) (driver.Conn, error) { return new(appConn), nil }
+func (c *appConn) Driver() driver.Driver                      { return c }
+func (*appConn) Open(string) (driver.Conn, error)             { return nil, errUnsupported }
+func (*appConn) Close() error                                 { return nil }
+func (*appConn) Begin() (driver.Tx, error)                    { return nil, errUnsupported }
+func (c *appConn) Commit() error                              { return c.Rollback() }
+
+// ResetSession and IsValid let database/sql keep a connection whose transaction has ended with its context.
+func (*appConn) ResetSession(context.Context) error { return nil }
+func (*appConn) IsValid() bool                      { return true }
+
+func (c *appConn) BeginTx(ctx context.Context, _ driver.TxOptions) (driver.Tx, error) {
+	c.access = ctx.Value(accessKey{}).(*access)
+	return c, nil
+}
+
+// Rollback fails the session, unless the access has ended.
+func (c *appConn) Rollback() error {
+	a := c.access
+	c.access = nil
+	_ = a.use(func(*conn) error { // Any other failure has come first.
+		a.session.failure = errAppEndedTx
+		return nil
+	})
+	return errAppEndedTx
+}
 
 // CheckNamedValue leaves arguments to the statement: ExecContext takes none.
-func (appConn) CheckNamedValue(*driver.NamedValue) error { return nil }
+func (*appConn) CheckNamedValue(*driver.NamedValue) error { return nil }
 
 // ExecContext runs scripts of several statements. A single one is better compiled and kept.
-func (c appConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
+func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
 	if len(args) > 0 || !strings.Contains(query, ";") {
 		return nil, driver.ErrSkip
 	}
-	return c.session.exec(func(conn *conn) error {
+	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
 		if err := conn.script(query); err != nil {
 			return err
@@ -81,28 +104,13 @@ func (c appConn) ExecContext(ctx context.Context, query string, args []driver.Na
 	})
 }
 
-func (c appConn) Prepare(query string) (driver.Stmt, error) {
-	statement := &appStmt{session: c.session, query: query}
-	return statement, c.session.asApp(func(c *conn) error {
-		if cached, ok := c.app[query]; ok && !c.policy.sawDDL {
-			delete(c.app, query)
-			statement.compiled = cached
-		} else {
-			fresh, err := c.driver.PrepareContext(c.session.ctx, query)
-			if err != nil {
-				return err
-			}
-			c.session.pool.statements.note(query)
-			p := &statement.compiled
-			if p.compiled, ok = fresh.(compiled); !ok {
-				return errUnsupported
-			}
-			for i := range p.BindCount() {
-				p.parameters = append(p.parameters, p.BindName(i+1))
-			}
+func (c *appConn) Prepare(query string) (driver.Stmt, error) {
+	s := &appStmt{access: c.access, query: query}
+	return s, s.access.use(func(c *conn) (err error) {
+		if s.idle, err = s.access.borrow(c, query); err == nil {
+			s.inputs, s.NamedValueChecker = s.idle.NumInput(), s.idle.compiled
 		}
-		statement.inputs = statement.compiled.NumInput()
-		return nil
+		return err
 	})
 }
 
@@ -124,9 +132,9 @@ type result struct{ id, rows int64 }
 func (r result) LastInsertId() (int64, error) { return r.id, nil }
 func (r result) RowsAffected() (int64, error) { return r.rows, nil }
 
-func (s *Session) exec(f func(*conn) error) (driver.Result, error) {
+func (a *access) exec(f func(*conn) error) (driver.Result, error) {
 	var r result
-	err := s.asApp(func(c *conn) error {
+	err := a.use(func(c *conn) error {
 		before := c.raw.TotalChanges()
 		err := f(c)
 		r = result{c.raw.LastInsertRowID(), c.changesSince(before)}
@@ -135,56 +143,83 @@ func (s *Session) exec(f func(*conn) error) (driver.Result, error) {
 	return r, err
 }
 
-// appStmt is a compiled statement on loan from the connection's cache.
+// appStmt is a statement that the app has prepared. Any number of its runs may overlap, each with a loan of its own.
 type appStmt struct {
-	session  *Session
-	query    string
-	compiled prepared
-	inputs   int
+	driver.NamedValueChecker
+	access *access
+	query  string
+	inputs int
+	// idle, if set, is for the next run.
+	idle   *loan
+	closed bool
 }
 
-func (s *appStmt) NumInput() int                              { return s.inputs }
-func (s *appStmt) CheckNamedValue(v *driver.NamedValue) error { return s.compiled.CheckNamedValue(v) }
-func (*appStmt) Exec([]driver.Value) (driver.Result, error)   { return nil, errUnsupported }
-func (*appStmt) Query([]driver.Value) (driver.Rows, error)    { return nil, errUnsupported }
+func (s *appStmt) NumInput() int                            { return s.inputs }
+func (*appStmt) Exec([]driver.Value) (driver.Result, error) { return nil, errUnsupported }
+func (*appStmt) Query([]driver.Value) (driver.Rows, error)  { return nil, errUnsupported }
 
 func (s *appStmt) Close() error {
-	return s.session.use(func(c *conn) error {
-		if _, twin := c.app[s.query]; twin || c.policy.sawDDL {
-			return s.compiled.Close()
+	return s.access.use(func(c *conn) error {
+		idle := s.idle
+		s.idle, s.closed = nil, true
+		if idle == nil {
+			return nil
 		}
-		if len(c.app) >= maxCachedStatements {
-			c.forgetAppStatements()
-		}
-		c.app[s.query] = s.compiled
-		return nil
+		return s.access.giveBack(c, idle)
 	})
 }
 
+// start begins a run, which stop must end.
+func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) (l *loan, err error) {
+	l, s.idle = s.idle, nil
+	if l == nil {
+		if l, err = s.access.borrow(c, s.query); err != nil {
+			return nil, err
+		}
+	}
+	if err := l.start(either{s.access.session.ctx, ctx}, args); err != nil {
+		return nil, errors.Join(err, s.stop(c, l))
+	}
+	return l, nil
+}
+
 // start binds the arguments. If one fails, the library leaves those before it bound, for the next cell to read.
-func (s *appStmt) start(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
-	if err := s.compiled.check(args); err != nil {
-		return nil, err
+func (l *loan) start(ctx context.Context, args []driver.NamedValue) error {
+	if err := l.check(args); err != nil {
+		return err
 	}
-	rows, err := s.compiled.QueryContext(either{s.session.ctx, ctx}, args)
+	rows, err := l.QueryContext(ctx, args)
 	if err != nil {
-		return nil, errors.Join(err, s.compiled.ClearBindings())
+		return errors.Join(err, l.ClearBindings())
 	}
-	return rows, nil
+	var ok bool
+	if l.rows, ok = rows.(cursor); !ok {
+		return errors.Join(errUnsupported, rows.Close())
+	}
+	return nil
+}
+
+func (s *appStmt) stop(c *conn, l *loan) error {
+	err := l.stop()
+	if s.idle != nil || s.closed {
+		return errors.Join(err, s.access.giveBack(c, l))
+	}
+	s.idle = l
+	return err
 }
 
 // ExecContext steps through a query, because the library's own would reset last_insert_rowid() first.
 func (s *appStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
-	return s.session.exec(func(*conn) error {
-		rows, err := s.start(ctx, args)
+	return s.access.exec(func(c *conn) error {
+		l, err := s.start(ctx, c, args)
 		if err != nil {
 			return err
 		}
-		row := make([]driver.Value, len(rows.Columns()))
+		row := make([]driver.Value, len(l.rows.Columns()))
 		for err == nil {
-			err = rows.Next(row)
+			err = l.rows.Next(row)
 		}
-		closing := rows.Close()
+		closing := s.stop(c, l)
 		if errors.Is(err, io.EOF) {
 			return closing
 		}
@@ -193,57 +228,63 @@ func (s *appStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (dr
 }
 
 func (s *appStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
-	result := &appRows{session: s.session}
-	return result, s.session.asApp(func(*conn) error {
-		rows, err := s.start(ctx, args)
-		if err != nil {
-			return err
+	r := &appRows{statement: s}
+	return r, s.access.use(func(c *conn) (err error) {
+		if r.loan, err = s.start(ctx, c, args); err == nil {
+			r.columns = r.loan.rows.Columns()
 		}
-		var ok bool
-		if result.cursor, ok = rows.(cursor); !ok {
-			return errUnsupported
-		}
-		result.columns = rows.Columns()
-		return nil
+		return err
 	})
 }
 
+// appRows is one run of a statement. database/sql closes it once, and does not use it afterwards.
 type appRows struct {
-	session *Session
-	cursor  cursor
-	columns []string
+	statement *appStmt
+	loan      *loan
+	columns   []string
 }
 
 func (r *appRows) Columns() []string { return r.columns }
 
+// Next copies blobs out of SQLite's memory, which goes on to other cells while the app may still have the row.
 func (r *appRows) Next(row []driver.Value) error {
-	return r.session.asApp(func(*conn) error { return r.cursor.Next(row) })
+	return r.statement.access.use(func(*conn) error {
+		if err := r.loan.rows.Next(row); err != nil {
+			return err
+		}
+		for i, value := range row {
+			if blob, ok := value.([]byte); ok {
+				row[i] = bytes.Clone(blob)
+			}
+		}
+		return nil
+	})
 }
 
 func (r *appRows) Close() error {
-	return r.session.asApp(func(*conn) error { return r.cursor.Close() })
+	return r.statement.access.use(func(c *conn) error { return r.statement.stop(c, r.loan) })
 }
 
 // describe runs f unless the session has failed, which the next row then reports.
 func (r *appRows) describe(f func()) {
-	_ = r.session.asApp(func(*conn) error {
+	_ = r.statement.access.use(func(*conn) error {
 		f()
 		return nil
 	})
 }
 
 func (r *appRows) ColumnTypeDatabaseTypeName(i int) (name string) {
-	r.describe(func() { name = r.cursor.ColumnTypeDatabaseTypeName(i) })
+	r.describe(func() { name = r.loan.rows.ColumnTypeDatabaseTypeName(i) })
 	return name
 }
 
 func (r *appRows) ColumnTypeNullable(i int) (nullable, known bool) {
-	r.describe(func() { nullable, known = r.cursor.ColumnTypeNullable(i) })
+	r.describe(func() { nullable, known = r.loan.rows.ColumnTypeNullable(i) })
 	return nullable, known
 }
 
 func (r *appRows) ColumnTypeScanType(i int) reflect.Type {
 	scanType := reflect.TypeFor[any]()
-	r.describe(func() { scanType = r.cursor.ColumnTypeScanType(i) })
+	r.describe(func() { scanType = r.loan.rows.ColumnTypeScanType(i) })
 	return scanType
 }

@@ -26,6 +26,7 @@ const (
 	atLargestRoot   = 52
 	atEncoding      = 56
 	atUserVersion   = 60
+	atApplicationID = 68
 	atStamp         = 72
 	atScrubbed      = atStamp + 2 // is 1 if every free page is known to be zero
 	atTraces        = atStamp + 3 // is a traces
@@ -66,10 +67,12 @@ func (f fingerprint) signed() fingerprint {
 // schemaKey is all that a connection reads from a file when it parses the schema, and never again.
 type schemaKey struct {
 	fingerprint
-	format uint32
+	format, cookie uint32
 }
 
-func (h *header) schemaKey() schemaKey { return schemaKey{h.stamp().schema, h.uint32(atSchemaFormat)} }
+func (h *header) schemaKey() schemaKey {
+	return schemaKey{h.stamp().schema, h.uint32(atSchemaFormat), h.uint32(atSchemaCookie)}
+}
 
 func (h *header) uint32(at int) uint32 { return binary.BigEndian.Uint32(h[at:]) }
 
@@ -108,6 +111,8 @@ func (h *header) setStamp(s stamp) {
 	h[atStamp], h[atStamp+1] = format, byte(s.features)
 	copy(h[atStamp+4:], s.schema[:])
 }
+
+func (h *header) isStamped() bool { return h[atStamp] != 0 }
 
 func (h *header) clearStamp() { clear(h[atStamp:atValidFor]) }
 

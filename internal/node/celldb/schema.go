@@ -77,6 +77,19 @@ func (s *Session) require(tables feature) error {
 	return s.write(tables, func(*conn) error { return nil })
 }
 
+// checkStamp corrects the stamp that the session has found, if it has the wrong features. The session's first write saves that.
+// Earlier versions left such stamps: with no mark of an imported virtual table, or of a table that was made as a transaction ended.
+// So a connection looks at each schema once, and only then shares it among the cells that have its key.
+func (s *Session) checkStamp(c *conn) {
+	switch actual, err := c.stamp(s.found.uint32(atSchemaCookie)); {
+	case err != nil: // Any statement that needs the schema meets this too.
+		c.schema = schemaKey{}
+	case actual.features != s.found.stamp().features:
+		s.found.setStamp(actual)
+		c.schema = s.found.schemaKey()
+	}
+}
+
 // stamp sums up the schema as it is now.
 func (c *conn) stamp(cookie uint32) (stamp, error) {
 	var result stamp

@@ -52,12 +52,12 @@ type Session struct {
 
 	mu            sync.Mutex
 	conn          *conn
-	tx            *sql.Tx
 	inTransaction bool
 	restamped     bool  // the connection knows the state that the session has made
 	patched       bool  // Finish has copied what the session wrote
 	failure       error // lasts for the rest of the session
 	changesBefore int64
+	askedDeletion bool // a savepoint may have undone that
 	// added has the features that the session may have created, and touched those that it has written to.
 	added, touched feature
 	sent           int64 // the weight added to the outbox
@@ -79,8 +79,15 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 	c.session, c.file.overlay, content.spare = s, content, &c.spare
 	err := s.use(func(c *conn) error {
 		s.changesBefore, c.policy.madeVirtualTable = c.raw.TotalChanges(), false
-		c.watchDeletions(found.stamp().features&virtualTables != 0)
-		return c.switchTo(found.schemaKey())
+		known := c.knows(found.schemaKey())
+		if err := c.switchTo(found.schemaKey()); err != nil {
+			return err
+		}
+		if !known && found.isStamped() {
+			s.checkStamp(c)
+		}
+		c.watchDeletions(s.found.stamp().features&virtualTables != 0)
+		return nil
 	})
 	if err == nil {
 		err = s.begin()
@@ -165,15 +172,10 @@ func (s *Session) RunApp(f func(*sql.Tx)) error {
 	if err := s.use(s.beginRun); err != nil {
 		return err
 	}
-	// The session's context would let database/sql end the transaction at any moment.
-	tx, err := s.conn.db.BeginTx(context.WithoutCancel(s.ctx), nil)
-	if err != nil {
+	before := s.space()
+	if err := s.lend(f); err != nil {
 		return err
 	}
-	before := s.space()
-	s.tx = tx
-	f(tx)
-	s.endApp()
 	return s.use(func(c *conn) error {
 		if err := s.checkSize(c, before); err != nil {
 			return err
@@ -182,12 +184,19 @@ func (s *Session) RunApp(f func(*sql.Tx)) error {
 	})
 }
 
-// endApp closes whatever rows and statements the app left open.
-func (s *Session) endApp() {
-	if s.tx != nil && errors.Is(s.tx.Rollback(), sql.ErrTxDone) {
-		s.fail(errAppEndedTx)
+// lend calls f with an access, which ends however f does.
+func (s *Session) lend(f func(*sql.Tx)) error {
+	a := &access{session: s}
+	// When this context ends, database/sql ends its own part in the background. With the session's, it could do so at any moment.
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), accessKey{}, a))
+	defer cancel()
+	tx, err := s.conn.db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
 	}
-	s.tx = nil
+	defer a.end()
+	f(tx)
+	return nil
 }
 
 // Wrote reports whether a statement has tried to write since Migrate.
@@ -238,7 +247,7 @@ func (s *Session) finish() error {
 			return err
 		}
 		if h.uint32(atSchemaCookie) == s.found.uint32(atSchemaCookie) {
-			if found := s.found.stamp(); found.features&virtualTables != 0 {
+			if found := s.found.stamp(); found.features&virtualTables != 0 || found != h.stamp() {
 				h.setStamp(found.renewed())
 				c.schema, s.restamped = h.schemaKey(), true
 			}
@@ -255,7 +264,6 @@ func (s *Session) finish() error {
 
 // Close gives the connection back. It must not overlap RunApp.
 func (s *Session) Close() {
-	s.endApp()
 	err := s.use(func(c *conn) error {
 		wrote := s.content.written || c.raw.TxnState("") == sqlite3.TXN_WRITE
 		if wrote && !s.restamped && s.found.stamp().features&virtualTables != 0 {

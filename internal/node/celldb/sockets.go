@@ -155,3 +155,12 @@ func (s *Session) SetFarewell(id string) error {
 func (s *Session) Subscribe(id string) error {
 	return s.updateSocket(id, `subscribed = coalesce(subscribed, `+outboxEnd+`)`)
 }
+
+// HasSocket reports whether the cell has a socket. If that cannot be told, the session fails.
+func (s *Session) HasSocket(id string) bool {
+	_, _, err := s.Socket(id)
+	if err != nil && !errors.Is(err, ErrNoSocket) {
+		s.fail(err)
+	}
+	return err == nil
+}

@@ -47,8 +47,8 @@ func Beside[T any](caller context.Context, k *Live, cell string, bytes int64, ar
 		return Ran[T]{}, k.Refusal(o.err)
 	case errors.Is(o.err, sched.ErrOverloaded), errors.Is(o.err, errCellUnfit):
 		return Ran[T]{}, o.err
-	case errors.Is(o.err, ErrTimeout):
-		o.err = k.abandoned(cell)
+	case isCutShort(o.err):
+		o.err = k.cutShort(cell, o.err)
 	}
 	v.failedWith(o.err)
 	k.record(v, 0, o.err)

@@ -5,9 +5,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
-	"runtime/debug"
-	"strings"
 	"sync"
 
 	"sluice.dev/sluice/internal/engine"
@@ -16,7 +13,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// Call is one run of a job or of the app's code in one cell. The library's functions find it in their context.
+// Call is one run of a job or of the app's code in one cell, and runs that code at most once. The library's functions find it in their context.
 type Call struct {
 	*Program
 	Cell string
@@ -53,6 +50,10 @@ type Call struct {
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
+
+	// library is held during WhileAppRuns, and guards appReturned.
+	library     sync.Mutex
+	appReturned bool
 
 	// mu guards what the app's goroutines may set.
 	mu sync.Mutex
@@ -130,33 +131,24 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 	return cmp.Or(c.refused, broken, failure)
 }
 
-// ErrPanicked is the failure of app code that panicked.
-var ErrPanicked = errors.New("the handler panicked")
+// ErrAppReturned is what the library tells a goroutine that has outlived its handler.
+var ErrAppReturned = errors.New("the handler has returned, and its transaction has ended")
 
-// protect turns a panic into an error. What the panic said is for the log, not for clients.
-func (c *Call) protect(ctx context.Context, f func(context.Context) error) (err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			if ctx.Err() == nil { // Otherwise its SQL was cut short, as in any handoff.
-				stack := appFrames(string(debug.Stack()))
-				c.Complain("a handler panicked", fmt.Errorf("%v", p), "stack", stack)
-				c.View.Conduct.panicked(p, stack)
-			}
-			err = ErrPanicked
-		}
-	}()
-	return f(ctx)
+// WhileAppRuns does something that the app has asked of the library, unless the app's function has returned.
+// Such calls take turns, and each is over before the transaction goes on to its end.
+func (c *Call) WhileAppRuns(f func() error) error {
+	c.library.Lock()
+	defer c.library.Unlock()
+	if c.appReturned {
+		return ErrAppReturned
+	}
+	return f()
 }
 
-// appFrames cuts a stack that protect took down to what lies between the panic and protect itself.
-func appFrames(stack string) string {
-	if _, after, ok := strings.Cut(stack, "\npanic("); ok {
-		stack = "panic(" + after
-	}
-	if end := strings.Index(stack, ".(*Call).protect("); end >= 0 {
-		stack = stack[:strings.LastIndexByte(stack[:end], '\n')+1]
-	}
-	return stack
+func (c *Call) endApp() {
+	c.library.Lock()
+	defer c.library.Unlock()
+	c.appReturned = true
 }
 
 // finish ends the session, and returns what the engine is to commit, given the cell's last wake time.
@@ -211,5 +203,5 @@ func (c *Call) NoteEffect() {
 func (c *Call) HasEffect(exact bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.effect || c.DB.Wrote() && (!exact || c.DB.RowsChanged() != c.rowsBefore || c.DB.ChangedSchema())
+	return c.effect || c.DB.Deletion() != celldb.NoDeletion || c.DB.Wrote() && (!exact || c.DB.RowsChanged() != c.rowsBefore || c.DB.ChangedSchema())
 }

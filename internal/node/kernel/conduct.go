@@ -127,7 +127,7 @@ func (c *Call) SetRoute(name string) {
 
 // record counts a transaction that has ended, if the app ran in it. Its error is as supervise returned it.
 func (k *Live) record(v *View, spentBefore time.Duration, err error) {
-	cutShort := errors.Is(err, ErrTimeout) || errors.Is(err, ErrGoexit)
+	cutShort := isCutShort(err)
 	if !v.ranApp.Load() {
 		return
 	}

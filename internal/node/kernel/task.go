@@ -26,7 +26,7 @@ type Task struct {
 	Run   func(context.Context) error
 }
 
-// RunTask runs a task once proof is in. If life ends first, the task has been cut short.
+// RunTask runs a task once proof is in, in a goroutine that is for nothing else. If life ends first, the task has been cut short.
 func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err error) {
 	k.Stats.tasks.Add(1)
 	defer k.Stats.tasks.Add(-1)
@@ -37,21 +37,20 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 	e := NewEvent("task", runtime.FuncForPC(reflect.ValueOf(t.Function).Pointer()).Name(), 0)
 	noted := k.Running.addTask(hash, e.ID)
 	if noted {
-		defer func() { k.Running.taskReturned(hash, e.ID, life.Err() == nil) }()
+		defer unlessDying(func() { k.Running.taskReturned(hash, e.ID, life.Err() == nil) })
 	}
 	c := k.newCall(&View{Cell: t.Cell, stamp: k.Stamp(), Conduct: Conduct{call: evidence.Call{Work: evidence.Tasks, Route: t.Route}}})
 	c.states = append(c.states, t.State)
-	label := pprof.Labels(blackbox.TaskLabel, strconv.FormatUint(uint64(hash), 10))
-	pprof.Do(context.WithValue(life, callKey{}, c), label, func(ctx context.Context) {
-		err = c.protect(ctx, t.Run) // It logs a panic.
-		c.View.Conduct.note(func(call *evidence.Call) {
-			if err != nil { // Its text may have a user's data, and nothing says which words those are.
-				call.Ending, call.Line = evidence.Failure, cmp.Or(call.Line, "the task returned an error")
-			}
-			if life.Err() == nil {
-				k.Tell(t.Cell, *call)
-			}
-		})
+	ctx := pprof.WithLabels(context.WithValue(life, callKey{}, c), pprof.Labels(blackbox.TaskLabel, strconv.FormatUint(uint64(hash), 10)))
+	pprof.SetGoroutineLabels(ctx) // It stays to the goroutine's end, so that the trace of any death has it.
+	err = c.protect(ctx, t.Run)   // It logs a panic.
+	c.View.Conduct.note(func(call *evidence.Call) {
+		if err != nil { // Its text may have a user's data, and nothing says which words those are.
+			call.Ending, call.Line = evidence.Failure, cmp.Or(call.Line, "the task returned an error")
+		}
+		if life.Err() == nil {
+			k.Tell(t.Cell, *call)
+		}
 	})
 	return err
 }

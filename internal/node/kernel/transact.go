@@ -73,17 +73,22 @@ func CommitInTurn[T any](ctx context.Context, k *Live, turn sched.Turn, j Job[T]
 		}
 		result, proof, err = Attempt(ctx, k, turn, j)
 	}
-	if errors.Is(err, ErrTimeout) && j.Undone != nil {
-		failure := k.abandoned(turn.Cell())
+	if isCutShort(err) && j.Undone != nil {
+		failure := k.cutShort(turn.Cell(), err)
 		settle := Job[T]{Arrived: j.Arrived, Run: func(c *Call) (none T, _ error) { return j.Undone(c, none, failure) }}
 		return Attempt(ctx, k, turn, settle)
 	}
 	return result, proof, err
 }
 
-// abandoned logs that a handler ran out of time, and returns what its client is told.
-func (k *Live) abandoned(cell string) error {
-	failure := fmt.Errorf("%w: the limit is %v", ErrTimeout, k.HandlerTime())
+// isCutShort reports whether a job's worker never came to an end of its own, and so has not settled the job.
+func isCutShort(err error) bool { return errors.Is(err, ErrTimeout) || errors.Is(err, ErrGoexit) }
+
+// cutShort logs that a handler was, and returns what its client is told.
+func (k *Live) cutShort(cell string, failure error) error {
+	if errors.Is(failure, ErrTimeout) {
+		failure = fmt.Errorf("%w: the limit is %v", ErrTimeout, k.HandlerTime())
+	}
 	k.Complain("a handler was abandoned", cell, failure)
 	return failure
 }
@@ -180,10 +185,10 @@ func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome
 	k.workers.Go(func() {
 		// This also runs if the app calls runtime.Goexit.
 		o := outcome[T]{err: ErrGoexit}
-		defer func() {
+		defer unlessDying(func() {
 			k.Running.returned(v)
 			done <- o
-		}()
+		})
 		o = f()
 	})
 	select {

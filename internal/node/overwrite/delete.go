@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"sync"
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -30,42 +29,33 @@ func Delete(c *kernel.Call, purges bool) error {
 	case waiting != 0:
 		return ErrMailWaiting
 	}
-	d := kernel.State[deletion](c)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if purges && d.purge == "" {
-		d.purge = purge.NewID()
+	if purges {
+		return c.DB.AskDeletion(celldb.Purge)
 	}
-	c.NoteEffect()
-	return nil
+	return c.DB.AskDeletion(celldb.Delete)
 }
 
-// deletion is the state of a call in which the app has asked for one.
-type deletion struct {
-	mu     sync.Mutex
-	purge  purge.ID
-	answer *celldb.Answer
-}
+// lastAnswer is the state of a call whose request deletes its own cell.
+type lastAnswer struct{ celldb.Answer }
 
-// IsDeleting reports whether the app has asked to delete the call's cell.
-func IsDeleting(c *kernel.Call) bool { return kernel.StateIfAny[deletion](c) != nil }
+// IsDeleting reports whether the app has asked to delete the call's cell, and no savepoint has undone that.
+func IsDeleting(c *kernel.Call) bool { return c.DB.Deletion() != celldb.NoDeletion }
 
-// KeepAnswer has the answer to a request that deletes its own cell outlast that. IsDeleting must be true.
-func KeepAnswer(c *kernel.Call, a celldb.Answer) {
-	d := kernel.State[deletion](c)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.answer = &a
-}
+// KeepAnswer has the answer to a request that deletes its own cell outlast that. The app must have returned.
+func KeepAnswer(c *kernel.Call, a celldb.Answer) { kernel.State[lastAnswer](c).Answer = a }
 
 // Prepare carries out the deletion that the app has asked for, if any.
 func (w *Writer) Prepare(c *kernel.Call) error {
-	d := kernel.StateIfAny[deletion](c)
-	if d == nil {
+	asked := c.DB.Deletion()
+	if asked == celldb.NoDeletion {
 		return nil
 	}
-	d.mu.Lock()
-	nothing := Content{File: NoFile(), Purge: d.purge, answer: d.answer}
-	d.mu.Unlock()
+	nothing := Content{File: NoFile()}
+	if asked == celldb.Purge {
+		nothing.Purge = purge.NewID()
+	}
+	if last := kernel.StateIfAny[lastAnswer](c); last != nil {
+		nothing.answer = &last.Answer
+	}
 	return w.Apply(c, nothing, nil)
 }

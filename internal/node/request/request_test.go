@@ -48,7 +48,7 @@ func TestFailuresAreUndoneAndCounted(t *testing.T) {
 	wants := map[string]string{
 		"/5xx": "502 n=2.", "/panic": "500 the handler panicked\n", "/commit": "500 an app must not commit",
 		"/long": "500 the answer's body is over the fleet's limit of 1048576 bytes", "/full": "507 the cell's database is at its size limit",
-		"/exit": "refused: the handler's goroutine exited",
+		"/exit": "500 the handler's goroutine exited",
 	}
 	for path, want := range wants {
 		w.Expect(w.Request("a", path), want)

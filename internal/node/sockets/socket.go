@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/reply"
@@ -30,30 +29,20 @@ func (hs *Hubs) Accept(c *kernel.Call) (string, error) {
 	return hs.open(c, c.Request.Socket.ID)
 }
 
-// opening is the state of a request's call that has asked for its socket or its stream.
-type opening struct {
-	mu sync.Mutex
-	// id is empty unless it has got that.
-	id string
-}
+// opening is the state of a request's call that has asked for its socket or its stream. It has that only while the cell has its row.
+type opening struct{ id string }
 
-// Opened returns the socket or stream that a request's handler has opened, or nothing.
+// Opened returns the socket or stream that a request's handler has opened, unless a savepoint has undone that.
 func Opened(c *kernel.Call) string {
-	o := kernel.StateIfAny[opening](c)
-	if o == nil {
-		return ""
+	if o := kernel.StateIfAny[opening](c); o != nil && c.DB.HasSocket(o.id) {
+		return o.id
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.id
+	return ""
 }
 
-// open gives the request its socket or its stream.
+// open gives the request its socket or its stream. It is called within WhileAppRuns.
 func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
-	o := kernel.State[opening](c)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.id != "" {
+	if Opened(c) != "" {
 		return id, nil
 	}
 	if limit := c.Limits.Sockets; !hs.admits(c.Cell, limit) {
@@ -66,7 +55,7 @@ func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
 		err = c.DB.SetFarewell(id)
 	}
 	if err == nil {
-		o.id = id
+		kernel.State[opening](c).id = id
 	}
 	return id, err
 }

@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"runtime/pprof"
@@ -127,5 +126,8 @@ func Transact(ctx context.Context, c *kernel.Call, f func(context.Context) error
 	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errLifeOver) || errors.Is(cause, errUnwanted)) { // Perhaps by this very transaction.
 		err = kernel.Prove(k.Context(), proof)
 	}
-	return cmp.Or(err, failure)
+	if err != nil {
+		return err
+	}
+	return kernel.ForApp(failure)
 }

@@ -1,0 +1,98 @@
+package celldb
+
+import (
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"sync"
+	"testing"
+
+	"sluice.dev/sluice/internal/testkit"
+)
+
+func (c *cell) asApp(t *testing.T, p *Pool, f func(*sql.Tx)) {
+	t.Helper()
+	if err := c.transact(p, func(s *Session) error { return s.RunApp(f) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRunsOfOneStatementHaveTheirOwnArguments(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	c.asApp(t, p, func(tx *sql.Tx) {
+		echo := testkit.Must(tx.Prepare(`SELECT ?`))
+		first, second := testkit.Must(echo.Query(1)), testkit.Must(echo.Query(2))
+		defer first.Close()
+		defer second.Close()
+		for i, rows := range []*sql.Rows{first, second} {
+			var got int
+			if !rows.Next() || errors.Join(rows.Scan(&got), rows.Err()) != nil || got != i+1 {
+				t.Errorf("the run with %d has %d", i+1, got)
+			}
+		}
+	})
+	c.asApp(t, p, func(tx *sql.Tx) {
+		insert := testkit.Must(tx.Prepare(`INSERT INTO t VALUES (?1, ?1) RETURNING v`))
+		var all sync.WaitGroup
+		for worker := range 8 {
+			all.Go(func() {
+				for id := worker * 50; id < (worker+1)*50; id++ {
+					var got int
+					if err := insert.QueryRow(id).Scan(&got); err != nil || got != id {
+						t.Errorf("inserting %d returned %d, %v", id, got, err)
+					}
+				}
+			})
+		}
+		all.Wait()
+	})
+	if seen := c.run(p, `SELECT count(*) AS n FROM t WHERE id = v`); seen != "[n][400]" {
+		t.Error(seen)
+	}
+}
+
+type panicking struct{}
+
+func (panicking) Value() (driver.Value, error) { panic("in Value") }
+func (panicking) Scan(any) error               { panic("in Scan") }
+
+// Each of these leaves a lock of database/sql taken for good.
+func TestTransactionEndsWhateverTheAppLeavesOpen(t *testing.T) {
+	p := newPool(t)
+	scan := func(into any) func(*sql.Tx) {
+		return func(tx *sql.Tx) {
+			rows := testkit.Must(tx.Query(`SELECT v FROM t`))
+			rows.Next()
+			testkit.Must(0, errors.Join(rows.Scan(into), rows.Err()))
+		}
+	}
+	for name, misuse := range map[string]func(*sql.Tx){
+		"RawBytes": scan(new(sql.RawBytes)),
+		"Scanner":  scan(panicking{}),
+		"Valuer":   func(tx *sql.Tx) { _ = tx.QueryRow(`SELECT ?`, panicking{}).Scan(new(int)) },
+	} {
+		c := cell{migrations: table}
+		c.asApp(t, p, func(tx *sql.Tx) {
+			defer func() { _ = recover() }()
+			testkit.Must(tx.Exec(`INSERT INTO t (v) VALUES (x'01'), (x'02')`))
+			misuse(tx)
+		})
+		if seen := c.run(p, `SELECT v FROM t`); seen != "[v][[1]][[2]]" {
+			t.Errorf("after %s: %s", name, seen)
+		}
+	}
+}
+
+func TestTextWithNoStatementDoesNothing(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	for _, text := range []string{"", " \n", "-- none", "/* none **/ -- \n /* open *", "/* a */ INSERT INTO t (v) VALUES (1) /* b */", "--\nINSERT INTO t (v) VALUES (2)"} {
+		c.asApp(t, p, func(tx *sql.Tx) {
+			if _, err := tx.Exec(text); err != nil {
+				t.Errorf("%q: %v", text, err)
+			}
+		})
+	}
+	if seen := c.run(p, `SELECT v FROM t`); seen != "[v][1][2]" {
+		t.Error(seen)
+	}
+}

@@ -54,4 +54,4 @@ In none of them was a write seen to be lost, or an answer to be wrong.
   in time, after both controllers had crashed and a host's disk had been wiped. That was not traced.
 - **`Rolling` seed 1524700804**, at 47a1590, has a step that was claimed without a good report. That was not traced.
 - **A preview's recovery can repeat without end.** In one CI run at 53c47dc, `TestRandomFaults` (seed 1) ended with three idle nodes of a preview left over. The leader was ordering the recovery of one
-  lost node's only range every 23 ms, two minutes after the last fault. None of the preview's 281 requests had failed. That was not traced. [The shorter takeover](one-swap-after-the-lease.md) is the latest change to that path.
+  lost node's only range every 23 ms, two minutes after the last fault. None of the preview's 281 requests had failed. It has since been [traced and fixed](bug-preview-recovered-without-end.md).

@@ -7,7 +7,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -56,5 +58,33 @@ func TestAGiverAnswersForALeaseThatLagsItsMark(t *testing.T) {
 	l.leased(lease.Lease{Range: keyspace.Root, Epoch: 4, Holder: lease.Node{Name: "giver"}}, 0, func(lease.Node) *Node { return giver })
 	if unknown := l.describe().Unknown; unknown > 0 || giver.Share != 1 {
 		t.Errorf("%d ranges are unknown, and the giver answers for %v of the key space", unknown, giver.Share)
+	}
+}
+
+// News of a holder can come while the swap that puts the fleet to sleep is on its way.
+func TestANodeThatHeldARangeAsItsFleetFellAsleepIsRecoveredOnce(t *testing.T) {
+	for name, learn := range map[string]func(*Fleet, *Node){
+		"a slow read of the lease": func(o *Fleet, n *Node) {
+			o.Leased(keyspace.Root, []lease.Record{{Value: lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: n.Node}}}, nil)
+		},
+		"a report": func(o *Fleet, n *Node) {
+			o.answer(n, 0, control.Report{Storage: control.Storage{Ranges: []control.Held{{Range: keyspace.Root, Epoch: 1}}}})
+		},
+	} {
+		o := newFleet()
+		lost := o.list("lost", 1, host.Process{})
+		learn(o, lost)
+		for _, asleep := range []bool{true, false} {
+			record := o.Record
+			record.Progress.Asleep = asleep
+			o.Recorded(record)
+			o.Survey(nil, true)
+		}
+		o.list("lost", 1, host.Process{Exited: true})
+		moves := []control.Move{{To: o.list("taker", 1, host.Process{}).Node, Ranges: []keyspace.Range{keyspace.Root}}}
+		o.End(o.Begin(action.Action{Kind: action.Recover, Node: "lost", Other: "taker", Moves: moves}), nil)
+		if o.Survey(nil, true); lost.Holds() {
+			t.Errorf("after %s, a node that has been recovered still holds %v", name, lost.Ranges)
+		}
 	}
 }

@@ -197,7 +197,7 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 		}
 	}
 	if is.Asleep && !was.Asleep {
-		o.ledger = newLedger(after.Depth)
+		o.ledger.doubtUnserved(slices.Collect(maps.Keys(o.ledger.leaves)), 0) // The leases are read at the next waking.
 	} else if was.Asleep && !is.Asleep {
 		o.Woke = o.Now
 	}

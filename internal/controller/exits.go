@@ -13,10 +13,11 @@ import (
 // portPatience is how long a recovery waits to learn whether a port is closed. One that is says so in a round trip.
 const portPatience = 250 * time.Millisecond
 
-// recoverCall sends a RecoverOrder. A supervisor can be wrong about an exit, as on a cloned machine, so a fencer checks
-// the lost node's port. A confined fencer can call nobody, so the controller checks for it.
+// recoverCall sends a RecoverOrder. Only an exit that a supervisor has witnessed ends a read lease early, since a firewall can make a port look closed.
+// The witness may be a clone of the node's machine, so a fencer checks the port too. A confined fencer can call nobody, so the controller checks for it.
 func (r *runner) recoverCall(fencer, lost *observe.Node, order control.RecoverOrder) call {
 	send := r.link(fencer).Recover
+	order.Exited = order.Exited && lost.Witnessed
 	if !r.policy.Confined || !order.Exited {
 		return with(send, order)
 	}

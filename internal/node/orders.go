@@ -28,7 +28,7 @@ func (n *Node) Acquire(ctx context.Context, order control.AcquireOrder) error {
 
 // Recover first learns whether a cell killed the lost node. One that was only cut off or frozen blames none.
 func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
-	if order.Exited {
+	if order.Exited || order.Killed {
 		n.Kernel.Running.Inherit(order.Dir, order.Killed)
 	}
 	return n.Engine.Recover(ctx, order)

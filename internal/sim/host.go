@@ -131,7 +131,9 @@ func (h *supervisor) noteExit(n *node, killed bool) {
 	if killed {
 		exit = "signal: killed"
 	}
-	h.edit(func() { n.listing.Exited, n.listing.Killed, n.listing.Exit = true, killed, exit })
+	h.edit(func() {
+		n.listing.Exited, n.listing.Witnessed, n.listing.Killed, n.listing.Exit = true, true, killed, exit
+	})
 }
 
 func (h *supervisor) kill(_ context.Context, o host.NodeOrder) error {

@@ -230,7 +230,7 @@ func TestARelayThatWakesAcknowledgesNothing(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				if err := remains.Discard(s.client.Context(), s.storeFor(s.client)); err != nil {
+				if err := remains.Discard(s.client.Context(), s.storeFor(s.client), nil); err != nil {
 					return err
 				}
 			}

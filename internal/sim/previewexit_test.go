@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/sim/world"
 )
@@ -24,6 +25,18 @@ func (b *testbed) servePreview() *node {
 	b.awaitServing(pr, time.Second)
 	b.Run(2 * time.Second)
 	return b.liveNodes()[0]
+}
+
+// A firewall can make a living node's port look closed, so that is no proof of an exit which was only inferred.
+func TestAnExitThatNobodyWitnessedDoesNotEndAReadLease(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		old := b.servePreview()
+		old.on.edit(func() { old.listing.Exited, old.listing.Killed = true, true })
+		old.kill()
+		if took := b.awaitOtherServing(pr, old); took < nodelog.ShortestLease {
+			t.Errorf("another node served after %s", took)
+		}
+	})
 }
 
 // The node runs on, and cannot hear from the store that it is fenced, so it answers reads until its read lease ends.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/base/checked"
+	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -78,5 +79,42 @@ func TestANodeOfAnEarlierBuildIsFoundAgain(t *testing.T) {
 	h.restart(func() { forgetLaterFields(t, started) })
 	if p, _ := h.process("a"); p.PID != started.PID || p.Exited {
 		t.Errorf("it is listed as %+v", p)
+	}
+}
+
+func TestNodesEndWhenTheStoreHasMoved(t *testing.T) {
+	for _, first := range []string{"old", ""} { // An earlier build records none.
+		h := newHost(t, Config{Store: first})
+		started := h.start(h.startOrder("a"))
+		h.restart(func() { h.config.Store = "old" })
+		if _, err := tell(started, "env"); err != nil {
+			t.Fatalf("a node of the same store no longer answers: %v", err)
+		}
+		h.restart(func() { h.config.Store = "new" })
+		if p := h.awaitExit("a"); !p.Killed {
+			t.Errorf("it is listed as %+v", p)
+		}
+	}
+}
+
+func TestOnlyAnExitThatWasWatchedIsWitnessed(t *testing.T) {
+	h := newHost(t, Config{})
+	h.start(h.startOrder("watched"))
+	path := home(filepath.Dir(h.start(h.startOrder("inferred")).Dir)).saved()
+	record := testkit.Must(checked.ReadFile[saved](path))
+	defer testkit.Must(proc.Find(record.ID)).Kill()
+	h.restart(func() {
+		record.ID.Boot = "that of a machine from which this one was cloned"
+		if err := checked.WriteFile(path, record, false); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if err := h.Kill(t.Context(), host.NodeOrder{Order: h.order, Node: "watched"}); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]bool{"watched": true, "inferred": false} {
+		if p, _ := h.process(name); !p.Exited || p.Witnessed != want {
+			t.Errorf("%s is listed as %+v", name, p)
+		}
 	}
 }

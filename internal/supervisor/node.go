@@ -47,6 +47,8 @@ func (s *Supervisor) home(name string) home { return home(filepath.Join(s.homes(
 type saved struct {
 	Format int    `json:"format"`
 	Host   string `json:"host"`
+	// Store is the Config.Store of the supervisor that started it. A build of protocol 3 leaves it out.
+	Store string `json:"store,omitempty"`
 	host.Process
 	// ID is saved before the process gets its configuration, without which it does nothing.
 	ID     proc.ID `json:"id"`
@@ -132,18 +134,19 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 		if offence := n.offence.Load(); offence != nil {
 			end = exit{crashed, "ended by its host: " + *offence}
 		}
-		s.ended(n, end)
+		s.ended(n, end, true)
 	})
 }
 
-// ended lists a node as exited. The caller must be certain of that.
-func (s *Supervisor) ended(n *node, end exit) {
+// ended lists a node as exited. The caller must be certain of that. Witnessed is as in host.Process.
+func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	var said string
 	if end.cause == crashed {
 		said = lastWords(n.home.log())
 	}
 	s.change(func() {
 		n.Exited, n.Exit, n.Killed, n.LastWords = true, end.how, end.cause == killed, said
+		n.Witnessed = witnessed
 		s.nodes[n.Node.Name] = n
 		s.exits[exitKind{end.cause, n.Confine != nil}]++
 	})
@@ -215,7 +218,7 @@ func (s *Supervisor) findNode(name string) error {
 		close(n.exited)
 		s.change(func() { s.nodes[name] = n })
 	case n.ID == proc.ID{}:
-		s.ended(n, exit{killed, "its supervisor stopped while starting it"})
+		s.ended(n, exit{killed, "its supervisor stopped while starting it"}, false)
 	default:
 		return s.adopt(n, original)
 	}
@@ -227,7 +230,7 @@ func (s *Supervisor) adopt(n *node, original bool) error {
 	handle, err := proc.Find(n.ID)
 	switch {
 	case errors.Is(err, proc.ErrGone):
-		s.ended(n, unseenExit)
+		s.ended(n, unseenExit, false)
 	case err != nil:
 		return err
 	case !original:
@@ -235,9 +238,26 @@ func (s *Supervisor) adopt(n *node, original bool) error {
 		return errCopied
 	default:
 		n.handle = handle
+		s.checkStore(n)
 		s.supervise(n, nil)
 	}
 	return nil
+}
+
+// checkStore ends a node that may be using another store than this supervisor. No fence would reach it there,
+// so it would fire its cells' timers beside their new holder. A node whose record does not say is taken to use this one.
+func (s *Supervisor) checkStore(n *node) {
+	switch n.Store {
+	case s.config.Store:
+	case "":
+		n.Store = s.config.Store
+		if err := n.home.save(n.saved); err != nil {
+			slog.Warn("a later supervisor will not know the node's store", "node", n.Node.Name, "err", err)
+		}
+	default:
+		slog.Warn("ending a node that was started for another store", "node", n.Node.Name, "store", n.Store)
+		n.kill()
+	}
 }
 
 // Remove implements host.Host.

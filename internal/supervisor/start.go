@@ -86,7 +86,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	o.Config.Node.Addr = net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(int(listener.Addr().(*net.TCPAddr).AddrPort().Port())))
 	o.Config.Dir, o.Config.Confined = n.home.data(), o.Confined
 	n.saved = saved{
-		Format: savedFormat, Host: s.config.Name, Digest: o.Digest,
+		Format: savedFormat, Host: s.config.Name, Store: s.config.Store, Digest: o.Digest,
 		Process: host.Process{Node: o.Config.Node, FleetID: o.Config.FleetID, Fleet: o.Config.Fleet, Dir: o.Config.Dir},
 	}
 	if o.Config.Store.Proxies = s.config.Proxies; o.Confined {
@@ -102,7 +102,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		if errors.Is(err, syscall.ENOEXEC) {
 			err = fmt.Errorf("%w: this host needs a program built with GOARCH=%s", err, runtime.GOARCH)
 		}
-		s.ended(n, exit{crashed, "could not start: " + err.Error()})
+		s.ended(n, exit{crashed, "could not start: " + err.Error()}, true)
 	}
 	return nil
 }

@@ -45,6 +45,8 @@ import (
 type Config struct {
 	Name, Dir string
 	Ports     Ports
+	// Store names the store. Nodes that were started under another name are ended.
+	Store string
 	// Bucket has the programs, and so do the supervisors that Peers reaches.
 	Bucket bucket.Bucket
 	Peers  *rpc.Client

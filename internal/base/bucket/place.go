@@ -12,11 +12,14 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 )
 
+// Name says which store c is for, as its cluster file has it.
+func (c Config) Name() string { return fmt.Sprintf("%q %q %q", c.Endpoints, c.Bucket, c.Prefix) }
+
 // Place digests where c's store is, for a machine that resolves names with resolve. Processes with
 // the same Place have the same store. Those with different ones may too, and have to prove it.
 func (c Config) Place(machine string, resolve func(host string) []netip.Addr) string {
 	digest := sha256.New()
-	fmt.Fprintf(digest, "%q %q %q", c.Endpoints, c.Bucket, c.Prefix)
+	fmt.Fprint(digest, c.Name())
 	for _, endpoint := range c.Endpoints {
 		var addrs []netip.Addr
 		if u, err := url.Parse(endpoint); err == nil {

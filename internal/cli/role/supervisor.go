@@ -60,7 +60,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			},
 		})
 		host, err := supervisor.Open(supervisor.Config{
-			Name: c.Name, Dir: s.Dir, MemoryBytes: s.MemoryBytes, MaxNodes: s.MaxNodes, NoPreviews: s.NoPreviews,
+			Name: c.Name, Dir: s.Dir, Store: store.Name(), MemoryBytes: s.MemoryBytes, MaxNodes: s.MaxNodes, NoPreviews: s.NoPreviews,
 			Ports:  supervisor.Ports{Bind: tcpAddr(p.listener).IP.String(), Advertise: p.advertise, First: s.FirstPort, Last: s.LastPort},
 			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
 			Inside: p.cluster.Perimeter(p.store, p.self, cluster.SystemResolve).Inside, Resolve: cluster.SystemResolve,

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -40,6 +41,8 @@ type ledger struct {
 
 type leaf struct {
 	epoch uint64
+	// asked is what epoch was when the lease was last to be read.
+	asked uint64
 	// holder is nil for a range that is unknown or unheld.
 	holder *Node
 }
@@ -151,6 +154,8 @@ func (l *ledger) leased(found lease.Lease, due time.Duration, holder func(lease.
 	case found.Epoch >= at.epoch:
 		l.clear(found.Range).epoch = found.Epoch
 		l.unheld[found.Range] = found.Floor
+	case found.Epoch+1 < at.asked:
+		l.damaged[found.Range] = fmt.Sprintf("%v: %s is an older copy: it has epoch %d, and had reached %d", record.ErrDamaged, lease.Key(found.Range), found.Epoch, at.asked)
 	}
 }
 
@@ -160,6 +165,7 @@ func (l *ledger) due(now, again time.Duration) []keyspace.Range {
 	for r, due := range l.unknown {
 		if due <= now {
 			ranges, l.unknown[r] = append(ranges, r), again
+			l.leaves[r].asked = l.leaves[r].epoch
 		}
 	}
 	slices.Sort(ranges)

@@ -3,6 +3,7 @@ package observe
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -74,6 +75,7 @@ func TestANodeThatHeldARangeAsItsFleetFellAsleepIsRecoveredOnce(t *testing.T) {
 		o := newFleet()
 		lost := o.list("lost", 1, host.Process{})
 		learn(o, lost)
+		o.Survey(nil, true)
 		for _, asleep := range []bool{true, false} {
 			record := o.Record
 			record.Progress.Asleep = asleep
@@ -86,5 +88,20 @@ func TestANodeThatHeldARangeAsItsFleetFellAsleepIsRecoveredOnce(t *testing.T) {
 		if o.Survey(nil, true); lost.Holds() {
 			t.Errorf("after %s, a node that has been recovered still holds %v", name, lost.Ranges)
 		}
+	}
+}
+
+func TestALeaseThatHasGoneBackIsNamed(t *testing.T) {
+	l, n := newLedger(0), &Node{serves: map[keyspace.Range]bool{}}
+	older := lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: lease.Node{Name: "retired"}}
+	l.due(0, 0)
+	l.reported(n, []control.Held{{Range: keyspace.Root, Epoch: 3}}, 0)
+	l.doubt(keyspace.Root, 0)
+	if l.leased(older, 0, nil); l.describe().Damage != "" {
+		t.Error("a read that a report has overtaken is taken for damage")
+	}
+	l.due(0, 0)
+	if l.leased(older, 0, nil); !strings.Contains(l.describe().Damage, lease.Key(keyspace.Root)) {
+		t.Errorf("the damage is %q", l.describe().Damage)
 	}
 }

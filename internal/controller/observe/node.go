@@ -62,8 +62,8 @@ type Node struct {
 	// Finishing is when it was first heard to wait for its tasks. Until their grace is over, each such report renews Retiring.
 	Finishing time.Duration
 	Cause     blame.Cause
-	// Killed is as its host said.
-	Killed bool
+	// Killed and Witnessed are as its host said.
+	Killed, Witnessed bool
 	// Swept says that its log needs no deleting, and Damage why it could not be recovered.
 	Swept  bool
 	Damage string
@@ -183,6 +183,7 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	}
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
+	n.Witnessed = p.Witnessed
 	if o.news.Ended = append(o.news.Ended, n); expected || !n.ours && n.Report == nil {
 		return
 	}

@@ -10,11 +10,15 @@ import (
 	"sluice.dev/sluice/internal/engine"
 )
 
-// Close ends and deletes the log of a node that holds no lease and will take none.
-func (w *Writer) Close(ctx context.Context) error {
+// Close ends and deletes the log of a node that holds no lease and will take none. From the given revisions on, its former leases do not name it.
+func (w *Writer) Close(ctx context.Context, moved Revisions) error {
 	w.quit(engine.ErrRetired)
 	next, _ := w.Progress()
-	if err := w.advance(ctx, func(s *State) { s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, "" }); err != nil {
+	err := w.advance(ctx, func(s *State) {
+		s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, ""
+		s.Leases = s.Leases.With(moved)
+	})
+	if err != nil {
 		return err
 	}
 	return deleteLog(ctx, w.store, w.node, func(listedSlot) bool { return false })

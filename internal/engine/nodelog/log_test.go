@@ -115,7 +115,7 @@ func TestAFencedWriterSavesNothingAndStopsItsNode(t *testing.T) {
 		r.commit(1)
 		r.cut.Store(true)
 		remains, _ := r.fence(Evidence{})
-		r.check(remains.Discard(r.Context(), r.store))
+		r.check(remains.Discard(r.Context(), r.store, nil))
 		r.cut.Store(false)
 		if err := r.Saved(r.Context(), r.Append(sample)+1); !errors.Is(err, engine.ErrFenced) || !errors.Is(context.Cause(r.life), engine.ErrFenced) {
 			r.Errorf("the append ended with %v, and the node with %v", err, context.Cause(r.life))
@@ -128,7 +128,7 @@ func TestAFencedWriterSavesNothingAndStopsItsNode(t *testing.T) {
 
 func TestANameIsNeverUsedTwice(t *testing.T) {
 	withLog(t, func(r *rig) {
-		r.check(r.Close(r.Context()))
+		r.check(r.Close(r.Context(), nil))
 		if _, err := Start(r.life, r.kill, r.store, self, nil); !errors.Is(err, engine.ErrFenced) || len(r.slots()) > 0 {
 			r.Errorf("a second start ended with %v, and the log has %v", err, r.slots())
 		}
@@ -260,7 +260,7 @@ func TestASurveyShowsWhichLogsGrowAndOmitsALoneSeal(t *testing.T) {
 		if first := survey(); len(first) != 1 || !maps.Equal(first, survey()) {
 			r.Errorf("a fenced log is missing or has moved from %v", first)
 		}
-		if r.check(remains.Discard(r.Context(), r.store)); len(survey()) > 0 {
+		if r.check(remains.Discard(r.Context(), r.store, nil)); len(survey()) > 0 {
 			r.Error("a deleted log is listed")
 		}
 	})
@@ -269,7 +269,7 @@ func TestASurveyShowsWhichLogsGrowAndOmitsALoneSeal(t *testing.T) {
 func TestAnAppendPastTheEndOfARetiredLogIsNoDamage(t *testing.T) {
 	withLog(t, func(r *rig) {
 		next, _ := r.Progress()
-		r.check(r.Close(r.Context()))
+		r.check(r.Close(r.Context(), nil))
 		remains, _ := r.fence(Evidence{LogNext: next + 1})
 		r.expectTail(remains, 0)
 	})

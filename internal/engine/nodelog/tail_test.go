@@ -40,7 +40,7 @@ func TestTrimmedCommitsComeBackFromTailObjects(t *testing.T) {
 		remains, _ := r.fence(Evidence{})
 		r.expectTail(remains, 0, want...)
 		r.expectTail(remains, kept[5].Slot, want[5:]...)
-		if r.check(remains.Discard(r.Context(), r.store)); r.tailObjects() > 0 {
+		if r.check(remains.Discard(r.Context(), r.store, nil)); r.tailObjects() > 0 {
 			r.Error("a discarded log has tail objects")
 		}
 	})

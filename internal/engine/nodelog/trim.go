@@ -19,6 +19,8 @@ type Needed struct {
 	From uint64
 	// Commits has, in order for each cell, those of earlier slots that are in no pack.
 	Commits []Logged
+	// Leases has the revisions that need no more than this.
+	Leases Revisions
 	// Exactly asks that the store be left with no other commit of those slots.
 	Exactly bool
 }
@@ -53,7 +55,10 @@ func (w *Writer) Trim(ctx context.Context, needed Needed) error {
 		// Safeguard: a number that outlasts a trim.
 		// Safeguard: naming tail objects in the record.
 		// Safeguard: the trim mark.
-		err = w.advance(ctx, func(s *State) { s.Trim, s.Tails = mark, next.Tails })
+		err = w.advance(ctx, func(s *State) {
+			s.Trim, s.Tails = mark, next.Tails
+			s.Leases = s.Leases.With(needed.Leases)
+		})
 	}
 	if err != nil {
 		w.stop(err) // The upload may yet land, so its number cannot be used again.

@@ -124,7 +124,7 @@ func (c *checkpointer) closeLog() {
 	}
 	err := c.trimming.Acquire(ctx, 1)
 	if err == nil {
-		err = c.journal.Close(ctx)
+		err = c.journal.Close(ctx, c.table.revisions())
 	}
 	if err != nil {
 		c.Log.Warn("leaving the log for another node to delete", "error", err)

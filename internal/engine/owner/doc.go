@@ -19,7 +19,8 @@
 // on. If a mark ends them, the heir's follow. A slot is deleted only after the trim mark has passed it.
 // By then each of its commits is in a pack that a lease names, or in a tail object that the node's
 // record names. A log is damaged if it ends before its trim mark, a checkpoint, its node's last report, or
-// the slot that its record or a lane's says is saved.
+// the slot that its record or a lane's says is saved. The record also has the revision of each lease that the log
+// was trimmed for, so a lease that is put back from an older copy is damage too.
 //
 // A commit and a pack's index carry each cell's size, wake time and number of migrations, so a node
 // knows them without reading the cell. A large commit, or an imported file, skips the log: it is saved
@@ -42,7 +43,7 @@
 // the log, and swaps the log's end into the record, which also proves that nothing was deleted meanwhile.
 //
 // No lease is swapped until the longest read lease that the record allows, and 0.1 s, have passed since the last
-// batch was first seen. The fencer skips that wait only if the supervisor reports an exit and the node's port is
+// batch was first seen. The fencer skips that wait only if the supervisor has witnessed the exit and the node's port is
 // closed too. Meanwhile it reads the leases and the packs' indexes, saves each tail as a pack, and settles any
 // marks. So one swap of each lease is all that follows. Beside those it marks the record Sealed, which tells later
 // fencers that they need not wait.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,17 +85,22 @@ func discardLog(l *life, lost string, remains *nodelog.Remains) error {
 		return err
 	}
 	var needed atomic.Bool
+	var mu sync.Mutex
+	moved := nodelog.Revisions{}
 	err = eachLease(l, slices.Sorted(maps.Keys(epochs)), func(current lease.Record) error {
 		// A lease that is behind the log lags a mark, and will name the node.
 		// Safeguard: keeping a log that is ahead of its lease.
 		if current.Value.Holder.Name == lost || current.Value.Epoch < epochs[current.Value.Range] {
 			needed.Store(true)
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		moved[current.Value.Range] = current.Revision
 		return nil
 	})
 	// Safeguard: keeping a log that a lease needs.
 	if err != nil || needed.Load() {
 		return err
 	}
-	return remains.Discard(l.ctx, l.Store)
+	return remains.Discard(l.ctx, l.Store, moved)
 }

@@ -110,7 +110,7 @@ func (s *settler) asFencer(lost string, remains *nodelog.Remains, dir string) er
 				if to, _ := remains.Heir(current.Value); current.Value.Holder.Name != lost || to != mark.Heir {
 					return nil
 				}
-				tail, err := remains.Tail(current.Value)
+				tail, err := remains.TailOf(current)
 				if err != nil {
 					return unlessStale(s.life, current, err)
 				}

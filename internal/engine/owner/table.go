@@ -25,12 +25,14 @@ type table struct {
 	retiring bool
 	// leaving has the holdings that a mark has given away, until their leases have moved.
 	leaving map[*holding]bool
+	// passed has the revisions by which leases had left this node, or been split.
+	passed nodelog.Revisions
 }
 
 func newTable() *table {
 	return &table{
 		version: 1, held: map[keyspace.Range]*holding{}, served: map[keyspace.Range]uint64{},
-		moved: map[keyspace.Range]lease.Route{}, leaving: map[*holding]bool{},
+		moved: map[keyspace.Range]lease.Route{}, leaving: map[*holding]bool{}, passed: nodelog.Revisions{},
 	}
 }
 
@@ -103,7 +105,25 @@ func (t *table) unpacked(mark uint64) nodelog.Needed {
 		h.mu.Unlock()
 	}
 	t.mu.RUnlock()
-	return neededOf(tails, mark)
+	needed := neededOf(tails, mark)
+	needed.Leases = t.revisions() // They are read last, so they have all that has left the tails.
+	return needed
+}
+
+// revisions returns how far the leases have got that name this node, or once did.
+func (t *table) revisions() nodelog.Revisions {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	reached := maps.Clone(t.passed)
+	for _, h := range t.named() {
+		reached[h.span] = max(reached[h.span], h.lease().Revision)
+	}
+	return reached
+}
+
+// pass notes that a lease has been changed since the revision that this node last held. It needs mu.
+func (t *table) pass(last lease.Record) {
+	t.passed[last.Value.Range] = max(t.passed[last.Value.Range], last.Revision+1)
 }
 
 // install starts serving h, unless this node has already had its tenure: its lease may have moved on since.
@@ -159,6 +179,7 @@ func (t *table) split(h *holding, divide func() [2]*holding) {
 	halves := divide()
 	t.hold(halves[0])
 	t.hold(halves[1])
+	t.pass(h.record)
 	t.drop(h, halves[0].record.Value, halves[1].record.Value)
 }
 
@@ -166,6 +187,7 @@ func (t *table) split(h *holding, divide func() [2]*holding) {
 func (t *table) release(h *holding, l lease.Lease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.pass(h.lease())
 	t.drop(h, l)
 }
 
@@ -199,6 +221,7 @@ func (t *table) owes(span keyspace.Range) bool {
 func (t *table) settled(h *holding) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.pass(h.lease())
 	delete(t.leaving, h)
 }
 

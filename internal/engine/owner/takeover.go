@@ -266,7 +266,7 @@ func unlessStale(l *life, read lease.Record, err error) error {
 
 // takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
 func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) error {
-	tail, err := log.Tail(current.Value)
+	tail, err := log.TailOf(current)
 	if err != nil {
 		return err
 	}

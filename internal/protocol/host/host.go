@@ -108,6 +108,9 @@ type Process struct {
 	// Exited is set only once the process is known to have ended. Exit then says how.
 	Exited bool   `json:"exited,omitempty"`
 	Exit   string `json:"exit,omitempty"`
+	// Witnessed says that the kernel told a supervisor of the exit, through a handle on the running process. Any other exit
+	// is inferred from a record, which may be that of another machine. A build of protocol 3 leaves it out.
+	Witnessed bool `json:"witnessed,omitempty"`
 	// LastWords is the line of its log that best says why it crashed, if it did. It may hold anything, secrets too.
 	LastWords string `json:"lastWords,omitempty"`
 	// Killed says that the exit is not known to be the program's own doing: a

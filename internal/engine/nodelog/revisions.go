@@ -1,0 +1,65 @@
+package nodelog
+
+import (
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"slices"
+
+	"sluice.dev/sluice/internal/base/codec"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// Revisions has, for each of some ranges, a revision that its lease is known to have reached.
+type Revisions map[keyspace.Range]uint64
+
+// With returns the later of each range's revisions. It changes neither map.
+func (r Revisions) With(more Revisions) Revisions {
+	if len(more) == 0 {
+		return r
+	}
+	both := maps.Clone(more)
+	for span, revision := range r {
+		both[span] = max(both[span], revision)
+	}
+	return both
+}
+
+// MarshalText takes about four bytes for a range, since a node may have thousands.
+func (r Revisions) MarshalText() ([]byte, error) {
+	var data []byte
+	var last keyspace.Range
+	for _, span := range slices.Sorted(maps.Keys(r)) {
+		data = codec.AppendInt(codec.AppendInt(data, uint64(span-last)), r[span])
+		last = span
+	}
+	return base64.RawStdEncoding.AppendEncode(nil, data), nil
+}
+
+// UnmarshalText undoes MarshalText.
+func (r *Revisions) UnmarshalText(text []byte) error {
+	data, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	*r = Revisions{}
+	var span keyspace.Range
+	reader := codec.NewReader(data)
+	for reader.More() {
+		span += keyspace.Range(reader.Uint())
+		(*r)[span] = reader.Uint()
+	}
+	return reader.Finish()
+}
+
+// TailOf is Tail for a stored lease. It also fails if the log was trimmed for a later revision, whose packs have commits that this one lacks.
+func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
+	if reached := r.state.Value.Leases[stored.Value.Range]; stored.Revision < reached {
+		return nil, fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s shows that it had reached %d",
+			record.ErrDamaged, lease.Key(stored.Value.Range), stored.Revision, StateKey(r.node), reached)
+	}
+	return r.Tail(stored.Value)
+}

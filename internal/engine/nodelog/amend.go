@@ -14,11 +14,8 @@ import (
 func (w *Writer) Close(ctx context.Context, moved Revisions) error {
 	w.quit(engine.ErrRetired)
 	next, _ := w.Progress()
-	err := w.advance(ctx, func(s *State) {
-		s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, ""
-		s.Leases = s.Leases.With(moved)
-	})
-	if err != nil {
+	empty := func(s *State) { s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, "" }
+	if err := w.advance(ctx, withLeases(moved, empty)); err != nil {
 		return err
 	}
 	return deleteLog(ctx, w.store, w.node, func(listedSlot) bool { return false })

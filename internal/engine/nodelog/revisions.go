@@ -28,6 +28,14 @@ func (r Revisions) With(more Revisions) Revisions {
 	return both
 }
 
+// withLeases returns a change of a node's record that drops commits, and also says which leases do without them.
+func withLeases(reached Revisions, drop func(*State)) func(*State) {
+	return func(s *State) {
+		drop(s)
+		s.Leases = s.Leases.With(reached)
+	}
+}
+
 // MarshalText takes about four bytes for a range, since a node may have thousands.
 func (r Revisions) MarshalText() ([]byte, error) {
 	var data []byte

@@ -55,10 +55,7 @@ func (w *Writer) Trim(ctx context.Context, needed Needed) error {
 		// Safeguard: a number that outlasts a trim.
 		// Safeguard: naming tail objects in the record.
 		// Safeguard: the trim mark.
-		err = w.advance(ctx, func(s *State) {
-			s.Trim, s.Tails = mark, next.Tails
-			s.Leases = s.Leases.With(needed.Leases)
-		})
+		err = w.advance(ctx, withLeases(needed.Leases, func(s *State) { s.Trim, s.Tails = mark, next.Tails }))
 	}
 	if err != nil {
 		w.stop(err) // The upload may yet land, so its number cannot be used again.

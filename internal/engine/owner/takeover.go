@@ -256,8 +256,12 @@ func (t *taker) unlessLagging(read lease.Record, relieve func() error) error {
 // unlessStale turns damage into a conflict if the lease has changed since it was read: the log need only fit the newest.
 func unlessStale(l *life, read lease.Record, err error) error {
 	if errors.Is(err, record.ErrDamaged) {
+		now, failure := lease.Read(l.ctx, l.Store, read.Value.Range)
+		if failure != nil {
+			return failure
+		}
 		// Safeguard: rereading a lease before calling its log damaged.
-		if now, failure := lease.Read(l.ctx, l.Store, read.Value.Range); failure == nil && now.Revision > read.Revision {
+		if now.Revision > read.Revision {
 			return record.ErrConflict
 		}
 	}

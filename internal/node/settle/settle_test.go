@@ -237,6 +237,26 @@ func TestUndoingTheRestoreOfADeletedCellGivesItNoOldMail(t *testing.T) {
 	})
 }
 
+// The later life inherits the remnant's record, so the restore seems to take the old letters from it.
+func TestARestoreToWhenACellWasDeletedGivesItNoOldMail(t *testing.T) {
+	run := func(t *testing.T, want string, only ...string) {
+		InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+			w.Expect(w.Mailing("a", "b 1"), "200")
+			time.Sleep(time.Second)
+			Check(w.Operator.Delete(t.Context(), cellops.Target{Cell: "b"}))
+			then := Moment()
+			w.Expect(w.Mailing("a", "b 2"), "200")
+			time.Sleep(time.Second)
+
+			w.PlanMail(BackTo(then), only...).Run()
+			time.Sleep(Archived)
+			w.Expect(w.Script("b", `SELECT group_concat(text, ' ') FROM log`), want)
+		})
+	}
+	t.Run("with its sender", func(t *testing.T) { run(t, "200 .") })
+	t.Run("alone", func(t *testing.T) { run(t, "200 a:2.", "b") })
+}
+
 func TestRevivingASenderDeliversTheLettersThatWereMissing(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
 		w.Expect(w.Script("b", `INSERT INTO log VALUES ('made')`), "200")

@@ -111,12 +111,14 @@ type HadEntry struct {
 	From    cellops.CellID `json:"from"`
 	Located bool           `json:"located"`
 	Target  Had            `json:"target"`
+	// Earlier is what the cell had had before the deletions that led to its target.
+	Earlier Spans `json:"earlier,omitempty"`
 	RecipientChange
 }
 
 // Compare returns the entries of Changes. former begins with the state that the restore found, and goes on with
 // those before each deletion that it takes back. It is empty if the first could not be read.
-// earlier has the target's EarlierLives, if the restore forks. Letters that those have had may be waiting again.
+// earlier has the target's remnant if it is a deleted cell, and its EarlierLives if the restore forks. Letters that those have had may be waiting again.
 func Compare(former []Ledger, target Ledger, earlier []Ledger) (sent []SentEntry, had []HadEntry) {
 	recipients, senders := map[cellops.CellID]string{}, map[Check]HadEntry{}
 	for _, l := range slices.Concat(former, earlier, []Ledger{target}) {
@@ -138,7 +140,10 @@ func Compare(former []Ledger, target Ledger, earlier []Ledger) (sent []SentEntry
 	}
 	for check, entry := range senders {
 		change := compareHad(ofEach(former, func(l Ledger) Had { return l.Had[check] }), target.Had[check])
-		if change == nil && slices.ContainsFunc(earlier, func(l Ledger) bool { return len(l.Had[check].Letters) > 0 }) {
+		for _, l := range earlier {
+			entry.Earlier = entry.Earlier.Union(l.Had[check].Letters)
+		}
+		if change == nil && len(entry.Earlier) > 0 {
 			change = new(RecipientChange)
 		}
 		if change != nil {

@@ -64,7 +64,7 @@ func Join(cells []Changes, toOneTime bool) (pairs []Pair, breaks []Break) {
 				continue
 			}
 			p := pairOf(entry.From, c.Cell)
-			p.Recipient, p.Had = &entry.RecipientChange, entry.Target
+			p.Recipient, p.Had, p.HadEarlier = &entry.RecipientChange, entry.Target, entry.Earlier
 		}
 	}
 	return pairs, breaks
@@ -87,7 +87,7 @@ func (p Pair) Answered(a HadAnswer, scope Scope) Pair {
 	if !scope.Preview || p.Recipient == nil {
 		p.Had = a.Had
 	}
-	p.HadEarlier, p.HadOnce, p.Purged = a.Earlier, a.Once, a.Purged
+	p.HadEarlier, p.HadOnce, p.Purged = p.HadEarlier.Union(a.Earlier), a.Once, a.Purged
 	p.Traceless, p.To.Name = a.Name == "", cmp.Or(p.To.Name, a.Name)
 	return p
 }

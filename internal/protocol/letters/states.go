@@ -39,6 +39,10 @@ func StatesOf(steps cellops.Steps, to cellops.Position, scope Scope) (s States, 
 	if len(undone) > 0 {
 		s.Until = undone[0].At
 	}
+	// A restore leaves nothing of a deleted cell. What its remnant had had by then was no part of what is undone, though a later life inherits it.
+	if len(undone) > 0 && !undone[0].Existed {
+		s.Earlier = []cellops.Point{{Position: to}}
+	}
 	for _, step := range undone {
 		s.Forks = s.Forks || step.Maker == cellops.ByRestore
 		if EndsLife(step) {
@@ -50,7 +54,7 @@ func StatesOf(steps cellops.Steps, to cellops.Position, scope Scope) (s States, 
 
 // Across is given all of the cell's steps. It finds the deletions that led to the former state and not to the target, and those that led to the target.
 func (s States) Across(steps cellops.Steps) States {
-	s.Earlier = EarlierLives(steps, s.Target.Position)
+	s.Earlier = append(EarlierLives(steps, s.Target.Position), s.Earlier...)
 	lives := slices.DeleteFunc(EarlierLives(steps, s.Former[0].Position), func(life cellops.Point) bool { return slices.Contains(s.Earlier, life) })
 	s.Former = append(s.Former[:1:1], lives...)
 	return s

@@ -57,7 +57,17 @@ func (s *Scheduler) Enter(ctx context.Context, class Class, cell string, bytes i
 	if err != nil {
 		return Turn{}, err
 	}
-	return s.follow(ctx, class, arrived, first)
+	return s.follow(ctx, class, arrived, first, ticket.take)
+}
+
+// EnterForTask is Enter for a task's transaction. That is Due, but no record of it would let it be tried again. So it is never refused, and waits until ctx ends.
+func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error) {
+	arrived, first := time.Now(), s.others.joinRegardless(cell)
+	patiently := func(t ticket, ctx context.Context) error { return t.await(ctx, nil) }
+	if err := patiently(first, ctx); err != nil {
+		return Turn{}, err
+	}
+	return s.follow(ctx, Due, arrived, first, patiently)
 }
 
 // EnterPatiently is Enter for a Request that is never refused, and that waits until ctx ends. It counts as having no bytes.
@@ -83,7 +93,7 @@ func (s *Scheduler) enterRequest(ctx context.Context, qs *queues, cell string, b
 }
 
 // follow takes a job that is first among its cell's other work through the backlog, and then to the end of the cell's requests.
-func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, first ticket) (Turn, error) {
+func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, first ticket, take func(ticket, context.Context) error) (Turn, error) {
 	firstSince := time.Now()
 	if err := s.backlog.enter(ctx, class, arrived); err != nil {
 		first.leave(0)
@@ -93,7 +103,7 @@ func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, 
 	free := t.tryTurn()
 	if !free { // A busy cell must not hold up the work of others.
 		s.backlog.leave(class, 0)
-		if err := t.take(ctx); err != nil {
+		if err := take(t, ctx); err != nil {
 			first.leave(0)
 			return Turn{}, err
 		}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"runtime/pprof"
 	"sync"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
-	"sluice.dev/sluice/internal/node/sched"
 )
 
 // Runner runs the tasks of a node's cells, and takes in the news of those that run elsewhere.
@@ -95,6 +95,17 @@ func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 	}
 }
 
+// commitInOwnTurn is kernel.Commit that waits for its turn however long that takes.
+func commitInOwnTurn(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[error]) (error, engine.Proof, error) {
+	j.Arrived = time.Now()
+	turn, err := k.Scheduler.EnterForTask(ctx, cell)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer turn.Leave()
+	return kernel.CommitInTurn(ctx, k, turn, j)
+}
+
 // Transact implements sluice.Transact.
 func Transact(ctx context.Context, c *kernel.Call, f func(context.Context) error) error {
 	task := kernel.StateIfAny[running](c)
@@ -109,7 +120,7 @@ func Transact(ctx context.Context, c *kernel.Call, f func(context.Context) error
 	pprof.SetGoroutineLabels(context.Background())
 	defer pprof.SetGoroutineLabels(ctx)
 	k.Stats.Touch()
-	failure, proof, err := kernel.Commit(ctx, k, sched.Due, c.Cell, kernel.Job[error]{
+	failure, proof, err := commitInOwnTurn(ctx, k, c.Cell, kernel.Job[error]{
 		Run: func(in *kernel.Call) (error, error) {
 			if err := task.outlived(in); err != nil {
 				return nil, err

@@ -1,0 +1,14 @@
+# A task's transaction was refused in a burst
+
+**Found by** an independent tester of clients and the library (a model), in work that had not been released.
+
+**How it showed.** 400 cells mailed one. All 10 of that cell's tasks got "too many requests waiting" from `Transact`, and their writes were dropped.
+
+**Cause.** [The scheduler](requests-first.md) refuses work that would wait long, on the ground that it is recorded and will be tried again. A task's transaction
+is not, and the app cannot safely repeat it after an error.
+
+**Fix.** It waits for its turn until its context ends. It still gives way to requests. A loop of retries in `Transact` would have lost its place each time.
+
+**Cost.** A task can wait for as long as a burst lasts.
+
+**Test.** `TestABurstOfTransactionsRunsLateAndLosesNone`, in `internal/node/tasks`.

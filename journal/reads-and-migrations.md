@@ -59,4 +59,4 @@ SQLite compiles. A list of statement patterns was written first and dropped: tex
 
 - A read with an `Idempotency-Key`, or one that a gateway has retried, writes a record and waits.
 - A migration that writes rows makes its cell's first read wait. `fleet migrate` ends that sooner.
-- A read is still refused if its migration's commit is, as at a storage quota. It could be answered without the commit.
+- A read is still refused if its migration's commit is. It could be answered without the commit. [The storage quota](bug-migration-at-the-quota.md) no longer refuses one.

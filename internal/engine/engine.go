@@ -119,6 +119,8 @@ type Change struct {
 	// Repeatable says that if the change were lost, the cell's next holder would make it again, with the same result, before
 	// it ran the app's code. It is saved like any other, but Proof.WaitForApp does not wait for it. It needs a Patch.
 	Repeatable bool
+	// MigratedBytes is how much of the growth is that of migrations. The storage quota does not refuse it, or a full fleet could neither read nor delete.
+	MigratedBytes int64
 }
 
 // Proof stands for a transaction being safe to answer.

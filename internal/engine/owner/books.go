@@ -180,7 +180,7 @@ func (b *books) appendCommits(commits []patch.Delta, h *holding, c *cell, change
 	if h.uploads.has(c.name) {
 		return nil, errOvertaken
 	}
-	if err := b.checkQuota(change.Size - c.size); err != nil {
+	if err := b.checkQuota(change.Size - c.size - change.MigratedBytes); err != nil {
 		return nil, err
 	}
 	preface, tag, err := patch.TagsOf(change.Origin)

@@ -37,6 +37,9 @@ func (s *Session) MigrationsNow() int {
 	return int(s.committedHeader().uint32(atUserVersion))
 }
 
+// Bytes returns the size of the file as of the session's last commit, such as that of Migrate. It runs no SQL.
+func (s *Session) Bytes() int64 { return s.space().size }
+
 // MigrationsOf counts those that a cell's file has.
 func MigrationsOf(file io.ReaderAt) (int, error) {
 	var h header

@@ -47,6 +47,8 @@ type Call struct {
 	rowsBefore int64
 	// migratedRepeatably says that the cell existed, and that the session began with migrations that write no rows and have constant defaults.
 	migratedRepeatably bool
+	// migratedBytes is what migrations have added to a cell that existed.
+	migratedBytes int64
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
@@ -175,7 +177,7 @@ func (c *Call) finish(was int64) (*engine.Change, error) {
 	case c.StaysEmpty:
 		return &engine.Change{Patch: celldb.AsRemnant(*changed), Wake: wake}, nil
 	}
-	return &engine.Change{Patch: *changed, Wake: wake, Repeatable: onlyMigrated && wake == was}, nil
+	return &engine.Change{Patch: *changed, Wake: wake, Repeatable: onlyMigrated && wake == was, MigratedBytes: c.migratedBytes}, nil
 }
 
 // Replace has the transaction commit change, or nothing, in place of what the session wrote.

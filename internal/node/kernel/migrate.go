@@ -53,6 +53,9 @@ func (c *Call) migrate() error {
 		return unmigrated{failure}
 	}
 	v.failedToMigrate.Store(c.DB.Overfilled())
+	if !IsEmpty(v.Info()) {
+		c.migratedBytes = max(c.DB.Bytes()-v.Info().Bytes, 0)
+	}
 	// Safeguard: a read waits for a migration of rows.
 	c.migratedRepeatably = untouched && c.DB.SchemaOnly()
 	return err

@@ -115,10 +115,12 @@ func (w *World) Start(release int) []control.Move {
 	config := launch.Config{Node: lease.Node{Name: fmt.Sprint("node", len(w.Nodes)), Release: release}, Limits: w.Limits}
 	config.Node.Addr, config.Dir = inProcess+strconv.Itoa(len(w.Nodes)), Must(os.MkdirTemp("", "node"))
 	ctx, kill := context.WithCancel(context.Background())
+	tuning := owner.DefaultTuning(w.Limits.MemoryBytes, 16<<30)
+	tuning.StoredBytes = w.Limits.StoredBytes
 	started := Must(owner.Start(ctx, owner.Config{
 		Node: config.Node, Store: record.Store{Bucket: w.Store, Clock: clock.System()}, Disk: shelf.Dir(config.Dir), Log: slog.Default(),
 		Dial:   w.dial,
-		Tuning: owner.DefaultTuning(w.Limits.MemoryBytes, 16<<30),
+		Tuning: tuning,
 	}))
 	var given engine.Engine = started
 	if w.Wrap != nil {

@@ -30,6 +30,10 @@ import (
 // The names of a Foreign server's TLS files, in its directory.
 const certificateFile, keyFile = "public.crt", "private.key"
 
+// peersDir names the variable that says where Foreign servers keep their files, if not among the temporary ones.
+// A folder in memory keeps them from stalling behind tests that write gigabytes.
+const peersDir = "SLUICE_TEST_PEERS_DIR"
+
 // Foreign is someone else's S3 server. It serves HTTPS on loopback, with one
 // bucket, until the test ends.
 type Foreign struct {
@@ -52,7 +56,10 @@ func newForeign(t testing.TB, program string) *Foreign {
 	if err != nil {
 		t.Skipf("%s is not on the PATH", program)
 	}
-	f := &Foreign{t: t, dir: t.TempDir(), program: path}
+	f := &Foreign{t: t, program: path}
+	f.dir, err = os.MkdirTemp(os.Getenv(peersDir), "sluice-"+program) //nolint:usetesting // TempDir cannot be told where.
+	f.must(err)
+	t.Cleanup(func() { f.must(os.RemoveAll(f.dir)) })
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	f.must(err)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(24 * time.Hour)}

@@ -1,5 +1,7 @@
 # A step does not wait for the whole fleet
 
+**This was taken out again**, since it [weakened a promise](bug-steps-on-older-reports.md).
+
 ## Problem
 
 A step was an order, one append, an answer, and then a report from each of 180 nodes. [The trace](rollout-trace.md) put the round at 20 of a step's 64 ms on real machines.

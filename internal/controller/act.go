@@ -71,7 +71,6 @@ func (r *runner) dispatch(order observe.Order) {
 		send, patience = r.removeFleet, timing.Order.Most
 	case action.Prepare:
 		send, patience = r.nodeCall(order), timing.Copy.After(order.Failures+1)
-		r.widen(r.links[order.Peer])
 	default:
 		send = r.nodeCall(order)
 	}

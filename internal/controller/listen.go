@@ -161,27 +161,12 @@ func (r *runner) poll(n *observe.Node, l *link) {
 			if awaited || l.hurried {
 				r.wake.Ring()
 			}
-			failures, pause, l.hurried = 0, o.NextQuestion(n)-o.Now, false
+			failures, pause, l.hurried = 0, asked+o.PollPause()-o.Now, false
 		})
 		if r.policy.Confined { // Its code could otherwise have itself asked without a pause.
 			t.sleep(l.ctx, timing.PollHurried, nil)
 		}
 		t.sleep(l.ctx, pause, l.poke)
-	}
-}
-
-// widen gets a node's link ready for an order to hand over. That is sent beside a question which the node holds,
-// and a new connection would cost it two more round trips.
-func (r *runner) widen(l *link) {
-	if l == nil {
-		return
-	}
-	if line, ok := l.Node.(control.Widener); ok {
-		r.term.spawn(func() {
-			ctx, cancel := r.term.timeout(l.ctx, timing.Evidence)
-			defer cancel()
-			line.Widen(ctx)
-		})
 	}
 }
 

@@ -57,8 +57,6 @@ type runner struct {
 	migrating  migrating
 	// tracer follows the rollout that is under way, or is nil.
 	tracer *trace.Tracer
-	// savedRevision is the last that a save of progress has made.
-	savedRevision uint64
 	// masked is the newest release whose secrets known.Mask hides.
 	masked int
 	// links has every node that is not gone, and watching those whose logs are being watched.
@@ -147,9 +145,6 @@ func (r *runner) pass() time.Duration {
 	if wait := o.Gathering(); wait > 0 {
 		return wait
 	}
-	if wait := r.awaitStep(current.Revision); wait > 0 {
-		return wait
-	}
 	if newest := current.Value.Newest().Number; newest != r.masked {
 		o.Mask, r.masked = fleet.NewVault(t.config.Cluster.Secret).Mask(current.Value).Replace, newest
 	}
@@ -186,22 +181,6 @@ func (r *runner) pass() time.Duration {
 	return r.decision.Again
 }
 
-// awaitStep returns how long a pass may be put off for a step that is under way, given the record's revision. A plan could begin
-// no other step, and the order's answer would have to wait for it. But a revision that is not the runner's own is planned on at once.
-func (r *runner) awaitStep(revision uint64) time.Duration {
-	wait := r.known.StepEnding()
-	switch {
-	case wait <= 0:
-		return 0
-	case r.known.Saving != nil: // The end of the save shows whose any new revision is, and wakes the runner.
-	case revision == r.savedRevision:
-		r.post(revision)
-	case revision != r.board.gist.revision:
-		return 0
-	}
-	return wait
-}
-
 var errOvertaken = errors.New("the record has changed since it was planned on")
 
 // save swaps progress into the revision that it was planned on, and no other.
@@ -213,13 +192,8 @@ func (r *runner) save(revision uint64, progress fleet.Progress) {
 		current.Value.Progress = progress
 		return r.events.redacted(current.Value), nil // Evidence may be older than a purge.
 	})
-	landed := r.saved(err, "cannot save a fleet's progress")
-	r.learn(func() {
-		r.known.Saving = nil
-		if landed {
-			r.savedRevision = revision + 1
-		}
-	})
+	r.saved(err, "cannot save a fleet's progress")
+	r.learn(func() { r.known.Saving = nil })
 }
 
 // saved reports whether a swap has landed. If the store has refused it, it says so and rests.

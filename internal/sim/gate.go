@@ -13,11 +13,10 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // gateAudit is a controller's bucket. It checks that each step is claimed only on fresh evidence: a good
-// report from every holder, made after leases last moved in a step, or else rolling evidence.
+// report from every holder, made after leases last moved in a step.
 type gateAudit struct {
 	bucket.Bucket
 	cluster *controlled
@@ -46,10 +45,10 @@ func (g gateAudit) judgeClaim(key string, data []byte) error {
 	if claim == nil || reflect.DeepEqual(claim, before.Progress.Claim) || c.wentAhead(claim, before.Progress) {
 		return nil
 	}
-	return c.unlessRolling(c.objection(before, g.firstSent(data)), g.heard, next.Value, claim.Purpose)
+	return c.objection(before, g.firstSent(data))
 }
 
-// orderAudit is a node as a controller sees it. It holds a rollout's step to the same rule as it begins, whether or not it has waited for its claim.
+// orderAudit is a node as a controller sees it. It holds each step to the same rule as it begins, whether or not it has waited for its claim.
 type orderAudit struct {
 	control.Node
 	cluster *controlled
@@ -72,9 +71,6 @@ func (a orderAudit) Report(ctx context.Context, o control.ReportOrder) (control.
 		}
 		if len(h.holds[o.Target]) > 0 && report.Storage.LogLag >= time.Second {
 			h.lagged[report.Release] = h.process.Now()
-		}
-		if own := h.parties[o.Target]; own != nil && o.After != nil && isDone(*o.After, h.holds[o.Target]) {
-			own.reported = append(own.reported, o.Target)
 		}
 	})
 	c.set(func() {
@@ -102,39 +98,42 @@ func (a orderAudit) judgeHandoff(o control.HandoffOrder) (end func(error) error)
 	case !claimed && !f.Progress.MayBeGiving(o.Target):
 		c.oracle.violate("promise 4: %s was told to hand over, and the record does not name it", o.Target)
 	case !claimed:
-		objection = a.beginStep(f, c.objection(f, true))
+		objection = a.judgeStep(f, o, c.objection(f, true))
 		c.set(func() { c.ahead[o.Target] = f.Progress.Rollout.Steps })
-	case f.Progress.Claim.Purpose == fleet.ForRollout:
-		objection = a.beginStep(f, nil)
+	default:
+		objection = a.judgeStep(f, o, nil)
 	}
 	if objection != nil {
 		c.oracle.violate("promise 4: a step began while %v", objection)
 	}
-	return h.begin(append(takersOf(o.Moves), o.Target)...)
+	return h.begin()
 }
 
-// beginStep judges the first order of a rollout's step. ByLeases is the objection that the leases' own history raises, if any.
-func (a orderAudit) beginStep(f fleet.Fleet, byLeases error) error {
+// judgeStep judges an order of a step. ByLeases is the objection that the leases' own history raises, if any.
+func (a orderAudit) judgeStep(f fleet.Fleet, o control.HandoffOrder, byLeases error) (objection error) {
 	c, h := a.cluster, a.heard
-	var first bool
-	h.set(func() { first = h.underWay == 0 })
-	if !first { // The orders of a wide step are given together, on the same evidence.
-		return nil
-	}
 	holders, unwaived := c.holderNames(nil), c.holderNames(c.waived(f))
-	h.set(func() { byLeases = cmp.Or(byLeases, h.usual(unwaived, h.excusesLag(f, holders))) })
-	objection := c.unlessRolling(byLeases, h, f, fleet.ForRollout)
-	h.set(func() { h.lastStep = f.Progress.Rollout })
+	h.set(func() {
+		objection = h.objection(unwaived, h.excusesLag(f, holders))
+		if h.underWay == 0 { // An earlier order of the same step may have changed leases already.
+			objection = cmp.Or(byLeases, objection)
+		}
+		for _, move := range o.Moves {
+			if h.givenUp[move.To.Name] {
+				objection = fmt.Errorf("its target %s had been given up", move.To.Name)
+			}
+		}
+	})
 	return objection
 }
 
 func (a orderAudit) Acquire(ctx context.Context, o control.AcquireOrder) error {
-	end := a.heard.begin(o.Target)
+	end := a.heard.begin()
 	return end(a.Node.Acquire(ctx, o))
 }
 
 func (a orderAudit) Split(ctx context.Context, o control.SplitOrder) error {
-	end := a.heard.begin(o.Target)
+	end := a.heard.begin()
 	return end(a.Node.Split(ctx, o))
 }
 
@@ -143,35 +142,8 @@ func (a orderAudit) Recover(ctx context.Context, o control.RecoverOrder) error {
 	if len(o.Moves) == 0 { // It only deletes a log.
 		return a.Node.Recover(ctx, o)
 	}
-	end := a.heard.begin(takersOf(o.Moves)...)
+	end := a.heard.begin()
 	return end(a.Node.Recover(ctx, o))
-}
-
-func (a orderAudit) Retire(ctx context.Context, o control.Order) error {
-	a.heard.set(func() { a.heard.retired[o.Target] = true })
-	return a.Node.Retire(ctx, o)
-}
-
-func takersOf(moves []control.Move) (names []string) {
-	for _, move := range moves {
-		names = append(names, move.To.Name)
-	}
-	return names
-}
-
-// unlessRolling returns an objection to a step by the usual rule, unless the step has rolling evidence.
-func (c *controlled) unlessRolling(objection error, h *hearsay, f fleet.Fleet, purpose fleet.Purpose) error {
-	if objection == nil {
-		return nil
-	}
-	holders := c.holderNames(nil)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if err := h.rolling(f, purpose, holders); err != nil {
-		return fmt.Errorf("%w, and it had no rolling evidence: %w", objection, err)
-	}
-	h.rolled++
-	return nil
 }
 
 // holderNames lists the nodes that leases name, but for those of some releases.
@@ -184,7 +156,7 @@ func (c *controlled) holderNames(except map[int]bool) (names []string) {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// waived has the superseded releases that were judged bad, or have shown that they cannot keep a node up. The usual rule asks nothing of their nodes.
+// waived has the superseded releases that were judged bad, or have shown that they cannot keep a node up. The gate asks nothing of their nodes.
 func (c *controlled) waived(f fleet.Fleet) map[int]bool {
 	waived := map[int]bool{}
 	for _, r := range f.Releases {
@@ -237,11 +209,4 @@ func (c *controlled) objection(f fleet.Fleet, fresh bool) error {
 		}
 	}
 	return nil
-}
-
-// isDone reports whether a node that holds some ranges has done its part in a move.
-func isDone(part control.MovePart, held []control.Held) bool {
-	return !slices.ContainsFunc(part.Ranges, func(r keyspace.Range) bool {
-		return part.Takes != slices.ContainsFunc(held, func(h control.Held) bool { return h.Range == r })
-	})
 }

@@ -18,7 +18,6 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"no swap without an ETag", "old.Revision > 0 &&", "false &&"}, "base/record", "TestNoSwapIsUnconditional"},
 		{removal{"probing for the ETag of a read", "err == nil &&", "false &&"}, "base/record", "TestAStoreThatGivesNoETagFailsTheProbe"},
 		{removal{"leaving the process of a copied record alone", "n.home.isOriginal(n.saved)", "true"}, "supervisor", "TestASupervisorInACopiedDirectoryLeavesTheOriginalsNodesAlone"},
-		{removal{"no held report from before another pair's move", "barriers > p.barriers+1", "false"}, "controller/observe", "TestAHeldReportIsNoEvidenceOfAnotherPairsLaterMove"},
 		{removal{"no flood from a node that serves nothing", "n.reportsRanges()", "n.Holds()"}, "controller/observe", "TestOnlyANodeThatServesShowsThatItsReleaseLags"},
 		{removal{"checking an order before its method", "n.CheckOrder(o.head())", "error(nil)"}, "protocol/control", "TestARefusedOrderNeverReachesItsMethod"},
 		{removal{"checking the epoch of any call", "rpc.CheckLeader(n.checkEpoch, operations)", "operations"}, "node", "TestADeposedLeadersCallsHaveNoEffect"},

@@ -8,7 +8,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// runRolling is one seeded run with enough nodes for steps to go by rolling evidence. Rollouts
+// runRolling is one seeded run of a fleet with many nodes. Rollouts
 // follow each other closely, so that most faults and most changes of mind come in the middle of one.
 func runRolling(s *simulation) error {
 	s.set(func() { s.rate = 50 })

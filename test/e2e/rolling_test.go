@@ -10,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/bench/traffic"
 )
 
-// Forty nodes are enough for rolling evidence, and allow two steps on one report.
+// One more step may begin on the node's last report, and the status may not yet show the one before.
 func TestALargeRolloutStopsAtASilentNodeAndGoesOn(t *testing.T) {
 	const size, mostSteps = 40, 2
 	c := testcluster.Start(t, rig.Options{Hosts: 4, StoreLatency: 60 * time.Millisecond})

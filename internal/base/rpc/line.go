@@ -106,19 +106,6 @@ func (l *Line) take(ctx context.Context) (*wire, error) {
 	return l.dial(ctx)
 }
 
-// Widen opens a second connection, unless two are idle. It spares a handshake to a call that is about to be made beside another.
-func (l *Line) Widen(ctx context.Context) {
-	l.mu.Lock()
-	enough := len(l.idle) >= 2
-	l.mu.Unlock()
-	if enough {
-		return
-	}
-	if w, err := l.dial(ctx); err == nil { // The call will meet any error again.
-		l.keep(w)
-	}
-}
-
 func (l *Line) dial(ctx context.Context) (*wire, error) {
 	conn, err := l.client.credentials.Dial(ctx, l.addr)
 	if err != nil {

@@ -146,8 +146,8 @@ func (r refusals) repeats(l Loss) bool {
 	return l.Cause == Refused && known && l.At-l.Age <= last
 }
 
-// Charges sums up the record. A failed start stops counting against its release once another
-// node of it is ready, and against its host once a new release is deployed.
+// Charges sums up the record. A failed start stops counting against its release once another node of it has
+// become ready since that start began, and against its host once a new release is deployed.
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
 	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}}
 	refused := refusals{}
@@ -162,7 +162,7 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 		if rule.crash || line.InLoop() {
 			release.Crashes, release.Crashing = release.Crashes+1, release.Crashing.with(l, true)
 		}
-		if l.At > ready[l.Release] {
+		if l.At-l.Age >= ready[l.Release] {
 			counts := rule.misstart && !refused.repeats(l)
 			if counts && l.Cause == Refused {
 				refused[placement{l.Host, l.Release}] = l.At

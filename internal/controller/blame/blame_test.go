@@ -72,3 +72,13 @@ func TestAHostsRefusalsCountOnceForEachTry(t *testing.T) {
 		}
 	}
 }
+
+// The nodes on a host that is cut off from the store all run out of time together, while one elsewhere starts well.
+func TestStartsThatFailBesideOneThatSucceedsSayNothingOfTheRelease(t *testing.T) {
+	r := repeated(15, Unready, 15*time.Second)
+	for ready, want := range map[time.Duration]int{now - 2*time.Second: 0, now - 16*time.Second: 15} {
+		if got := r.Charges(now, 0, map[int]time.Duration{1: ready}).Releases[1].Misstarts.Count; got != want {
+			t.Errorf("%d misstarts, %s after a node became ready; want %d", got, now-ready, want)
+		}
+	}
+}

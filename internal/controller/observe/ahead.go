@@ -23,3 +23,18 @@ func (a ahead) over(p fleet.Progress) fleet.Progress {
 	}
 	return p
 }
+
+// foretell tells the nodes that the record names for the next steps who their successors are, once each. They then
+// open their connections and ask their successors while earlier steps are under way, and not in their own.
+func (o *Fleet) foretell() {
+	for _, name := range o.Record.Progress.Next {
+		n := o.Node(name)
+		if n == nil || !n.Serving() || n.Involved > 0 {
+			continue
+		}
+		if s := n.successor; s != nil && s != n.foretold && s.Idle() && s.Retiring == 0 && s.Copies[name].At != 0 {
+			n.foretold, n.hint = s, new(s.Node)
+			o.news.Ask = append(o.news.Ask, n)
+		}
+	}
+}

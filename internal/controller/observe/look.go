@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
-	"sluice.dev/sluice/internal/protocol/control"
 )
 
 // LookPause is the rest between two looks at a node's log, while so many logs are watched. A silent node's cells
@@ -21,15 +20,4 @@ func (o *Fleet) LookPause(n *Node, watched int) time.Duration {
 // PollPause is the usual time from one question to a node until the next.
 func (o *Fleet) PollPause() time.Duration {
 	return min(max(time.Duration(len(o.Nodes))*timing.PollPerNode, timing.PollFast), timing.PollSlow)
-}
-
-// NextQuestion returns when a node that has just reported is to be asked again, unless something calls for that sooner.
-func (o *Fleet) NextQuestion(n *Node) time.Duration {
-	switch {
-	case n.awaitedMove() != nil:
-		return n.Asked + control.LongestMoveWait
-	case len(n.serves) > 0 && o.stepping():
-		return n.nextSlot()
-	}
-	return n.Asked + o.PollPause()
 }

@@ -78,16 +78,10 @@ type Node struct {
 	// renumbered says that Release is later than the one that it started with.
 	renumbered bool
 	lookup     lookup
-	// movesBefore is the fleet's count of moves when Report was asked for, and movesAtQuestion that when the node was last asked.
-	movesBefore, movesAtQuestion int
-	// question is the nonce of the question that Report answers. The report's own is later if it came with an order's answer.
-	question uint64
 	// successor is the last node that was told to copy all of its ranges, and foretold the last that it has been told to expect.
 	successor, foretold *Node
 	// hint goes with its next question.
 	hint *lease.Node
-	// party is its part in its last order, if it reports that without being asked again.
-	party *party
 	// explained says that the last order to change the node's ranges is known to have ended.
 	explained bool
 }
@@ -131,11 +125,18 @@ func (n *Node) Moved() bool { return n.Involved > 0 || n.Changed > 0 }
 // Idle reports whether the node runs, holds nothing, and is not about to.
 func (n *Node) Idle() bool { return !n.Gone() && !n.Holds() && n.Current() }
 
-// know returns the node of a name, which it adds if that is new.
+// givenUp is what is kept of a node that was forgotten while it may still have run: when it was given up, and when fenced.
+type givenUp struct{ at, fenced time.Duration }
+
+// know returns the node of a name, which it adds if that is new. One that was given up stays so, since a fence cannot be taken back.
 func (o *Fleet) know(id lease.Node) *Node {
 	i, found := o.find(id.Name)
 	if !found {
 		n := &Node{Node: id, Born: o.Now, SilentSince: o.Now, Line: id.Name, Copies: map[string]Copy{}, serves: map[keyspace.Range]bool{}}
+		if was, returns := o.givenUp[id.Name]; returns {
+			n.Condemned, n.Orders[action.Recover].Again = was.at, was.fenced
+			delete(o.givenUp, id.Name)
+		}
 		o.Nodes = slices.Insert(o.Nodes, i, n)
 	}
 	return o.Nodes[i]
@@ -146,6 +147,9 @@ func (o *Fleet) Forget(n *Node) {
 	if i, found := o.find(n.Name); found && o.Nodes[i] == n {
 		for span := range n.serves {
 			o.ledger.doubt(span, 0)
+		}
+		if n.Condemned != 0 && n.Exited == 0 {
+			o.givenUp[n.Name] = givenUp{n.Condemned, n.Orders[action.Recover].Again}
 		}
 		o.Nodes, o.news.Ended, n.Ranges = slices.Delete(o.Nodes, i, i+1), append(o.news.Ended, n), nil
 	}
@@ -177,9 +181,6 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	n.Release, n.renumbered = max(n.Release, p.Node.Release), n.Release > p.Node.Release
 	if n.Addr, n.Host, n.Dir = p.Node.Addr, hostName, p.Dir; !p.Exited || n.Exited != 0 {
 		return
-	}
-	if n.Retiring == 0 {
-		o.raiseAlarm()
 	}
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed

@@ -100,21 +100,12 @@ type Fleet struct {
 	// surveyedAt is when this leader could begin to judge.
 	surveyedAt time.Time
 
-	ledger *ledger
-	ahead  ahead
-	nonce  uint64
-	// moves counts the orders that have moved or split a node's ranges, or may have. lastStep is the last that this leader gave for a rollout.
-	moves    int
-	lastStep rolloutStep
-	// barriers counts the times that Barrier has been raised.
-	barriers uint64
-	// alarm is like Barrier, for the last time that a node was lost or ranges moved unseen.
-	alarm uint64
-	// holders counts the nodes that held ranges at the last Survey.
-	holders int
-	// unheard has the nodes whose reports the next step waits for. gatheringRolls says that it is expected to take rolling evidence.
-	unheard        map[*Node]bool
-	gatheringRolls bool
+	ledger  *ledger
+	ahead   ahead
+	nonce   uint64
+	givenUp map[string]givenUp
+	// unheard has the nodes whose reports the next step waits for.
+	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
 	news      News
@@ -132,7 +123,7 @@ type News struct {
 func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 	return &Fleet{
 		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{}, Lagged: map[int]time.Duration{},
-		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, Mask: strings.Clone,
+		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, givenUp: map[string]givenUp{}, Mask: strings.Clone,
 	}
 }
 
@@ -207,12 +198,6 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 // Survey takes in the hosts, and whether all have had their chance to answer. It ends a round of observing.
 func (o *Fleet) Survey(hosts []Host, allTried bool) {
 	o.Hosts, o.Coverage, o.gathering = hosts, o.ledger.describe(), 0
-	o.holders = 0
-	for _, n := range o.Nodes {
-		if n.Holds() {
-			o.holders++
-		}
-	}
 	if !o.Surveyed {
 		o.surveyedAt = o.Wall
 	}

@@ -177,3 +177,14 @@ func TestAFailedCopyCountsAgainOnceBothNodesHaveReported(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatWasGivenUpIsNoSpareWhenItsHostReturns(t *testing.T) {
+	o := newFleet()
+	n := o.list("a", 1, host.Process{})
+	o.answer(n, 0, control.Report{})
+	o.Condemn(action.Action{Node: "a", Why: "its host is silent"})
+	o.Forget(n)
+	if back := o.list("a", 1, host.Process{}); back.Idle() || !back.Gone() {
+		t.Errorf("the node is back as %+v", back)
+	}
+}

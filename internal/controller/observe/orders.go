@@ -68,7 +68,6 @@ func (order Order) NumberFor(n *Node) uint64 {
 func (o *Fleet) Condemn(a action.Action) {
 	if n := o.Node(a.Node); !n.Gone() {
 		n.Condemned, o.news.Ended = o.Now, append(o.news.Ended, n)
-		o.raiseAlarm()
 		o.lose(n, a.Cause, "lost", fmt.Sprintf("gave up on %s: %s", n.Name, a.Why))
 	}
 }
@@ -162,8 +161,9 @@ func (o *Fleet) Begin(a action.Action) Order {
 	for _, mover := range order.Movers {
 		mover.Involved++
 	}
-	o.enlist(order)
-	o.beginStep(order)
+	if a.Kind == action.Handoff && o.Moving == 1 {
+		o.foretell()
+	}
 	return order
 }
 
@@ -179,14 +179,8 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 		mover.Involved, mover.Changed, mover.explained = mover.Involved-1, o.nonce, err == nil
 	}
 	if len(order.Movers) > 0 {
-		o.Moving, o.moves = o.Moving-1, o.moves+1
-		// A party that is gone can never say what became of the order, so every other node must.
-		if slices.ContainsFunc(order.Movers, (*Node).Gone) {
-			o.raiseAlarm()
-		}
+		o.Moving, o.news.Ask = o.Moving-1, append(o.news.Ask, order.Movers...)
 		o.raiseBarrier(order.calm)
-		o.discharge(order, err)
-		o.gather()
 	}
 	if o.conclude(order, err); err == nil && (len(order.Movers) > 0 || order.Kind == action.Prepare) {
 		o.Trouble = ""

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
-	"sluice.dev/sluice/internal/controller/rolling"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -66,13 +65,13 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	steady := n.Holds() && o.Moving == 0
 	order := control.ReportOrder{
 		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue),
-		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion, After: n.awaitedMove(),
+		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion,
 	}
 	if n.hint != nil {
 		order.Successor, n.hint = n.hint, nil
 	}
 	o.askEvidence(n, &order)
-	n.SilentSince, n.movesAtQuestion = cmp.Or(n.SilentSince, o.Now), o.moves
+	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
 	return order
 }
 
@@ -88,7 +87,6 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	if n.Garbled = err == nil && !good; !good {
 		return false, false
 	}
-	n.party.answered(order, report)
 	last, slow := n.Report, o.Since(n.SilentSince) >= timing.SlowAnswer
 	awaited = last == nil || last.Nonce <= n.Changed || slow
 	if last != nil && slow {
@@ -112,13 +110,11 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	report.Storage.Ranges, report.Evidence = nil, nil // Both have been taken in.
 	o.suspensions(n, report)
 	n.Report, n.Asked, n.SilentSince = report, asked, 0
-	n.question, n.movesBefore = order.Nonce, n.movesAtQuestion
 	if unseen {
 		o.raiseBarrier(false)
-		o.raiseAlarm() // Any node may have been party to that order.
-		o.gather()
-	} else if o.unheard[n] {
-		awaited = o.heard(n) || awaited
+	} else if o.unheard[n] && report.Nonce > o.Barrier {
+		delete(o.unheard, n)
+		awaited = awaited || len(o.unheard) == 0
 	}
 	// Safeguard: no flood from a node that serves nothing.
 	if n.Lagging() && n.reportsRanges() {
@@ -128,8 +124,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 		n.Loads.advance(n, timing.Load)
 		n.Census, n.censusAsked = report, asked
 	}
-	// The order's answer is about to come, and a plan would only hold it up.
-	return true, awaited && (!report.AfterMove || n.Involved == 0)
+	return true, awaited
 }
 
 // finishing takes in that a node has retired, perhaps for an earlier leader, and waits for its tasks. A preview's get no grace.
@@ -181,46 +176,26 @@ func (o *Fleet) movedUnseen(n *Node, report *control.Report) bool {
 	return changed && !explained
 }
 
-// raiseBarrier notes that ranges have just moved.
+// raiseBarrier notes that ranges have just moved. Once none is moving, it has every node that may hold one asked for new evidence.
 func (o *Fleet) raiseBarrier(calm bool) {
 	o.Settled, o.Barrier = o.Now, o.nonce
-	o.barriers++
 	if !calm {
 		o.Disturbed = o.Now
 	}
-}
-
-// gather has every node that may hold a range asked for the evidence that the next step needs, once none is moving.
-func (o *Fleet) gather() {
 	if o.Moving > 0 {
 		return
 	}
 	clear(o.unheard)
-	o.gathering, o.gatheringRolls = cmp.Or(o.gathering, o.Now), o.rolls()
+	o.gathering = cmp.Or(o.gathering, o.Now)
 	for _, n := range o.Nodes {
-		if n.Idle() && len(n.serves) == 0 || !o.wanted(n) {
+		if n.Idle() && len(n.serves) == 0 {
 			continue
 		}
+		o.news.Ask = append(o.news.Ask, n)
 		if n.Report != nil && !n.Gone() && n.Retiring == 0 {
 			o.unheard[n] = true
 		}
-		// The answer to a question that is on its way may be enough for rolling evidence. If it is not, heard asks again.
-		if !o.unheard[n] || !o.gatheringRolls || n.SilentSince == 0 {
-			o.news.Ask = append(o.news.Ask, n)
-		}
 	}
-}
-
-// heard takes in that a node has reported for which the next step waits. It reports whether that was the last.
-func (o *Fleet) heard(n *Node) bool {
-	if !o.wanted(n) {
-		delete(o.unheard, n)
-		return len(o.unheard) == 0
-	}
-	if o.gatheringRolls && o.Moving == 0 && o.Since(n.Asked) <= rolling.MaxAge {
-		o.news.Ask = append(o.news.Ask, n)
-	}
-	return false
 }
 
 // Gathering returns how much longer a plan should wait for the reports that follow a step. It

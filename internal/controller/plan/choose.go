@@ -32,13 +32,11 @@ type choice struct {
 	// held has the gates on single steps that show as closed, by name. ask is as in Decision.
 	held map[string]wait.Reason
 	ask  []string
-	// awaitsRound says that the most pressing step is no rollout's, and waits for the reports that a rollout's could do without.
-	awaitsRound bool
 }
 
 // choose picks the most pressing step that no gate holds. A fleet that needs none has its ranges split.
-// NoRoom says why some node cannot be started, whatever it is for. F is from forNextStep, and usual is what that was given.
-func (v *view) choose(f, usual facts, wanted []steps.Step, noRoom wait.Reason) (c choice) {
+// NoRoom says why some node cannot be started, whatever it is for.
+func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choice) {
 	ready := v.sift(f, wanted, noRoom, &c)
 	c.ask = append(c.ask, uncounted(f, wanted)...)
 
@@ -61,9 +59,6 @@ func (v *view) choose(f, usual facts, wanted []steps.Step, noRoom wait.Reason) (
 	mayRoll := v.gates.permit(claimRolloutStep, &f)
 	for _, s := range ready {
 		switch {
-		// Safeguard: rolling evidence only for a rollout's steps.
-		case !s.Rolls() && !v.gates.permit(claimAnyStep, &usual):
-			c.awaitsRound = true
 		case !s.Rolls():
 			c.claim = &s.Claim
 		case mayRoll && jointReady:

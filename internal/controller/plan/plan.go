@@ -140,7 +140,7 @@ func (v *view) serve() Decision {
 	known := facts{fleet: f, health: health.Check(f, v.memo.Health), admission: admission, roll: roll}
 	v.gateRelease(&known, next.Superseded)
 	mayOrder := v.gates.permit(giveOrders, &known)
-	last := v.claimed(v.gates.permit(giveOrders, new(v.forClaim(known))))
+	last := v.claimed(mayOrder)
 
 	// What does the fleet need? Earlier needs are first in line for spare nodes and hosts.
 	pool := place.NewPool(f, place.Bounds{Size: size.Nodes, Surge: rollout.Surge(f, size.Nodes), Claimed: last.targets, Doubled: last.doubled})
@@ -158,11 +158,7 @@ func (v *view) serve() Decision {
 
 	// Repairs go ahead, and steps pass the gates.
 	known.last, known.repairing = last, len(repairs.Moves) > 0
-	stepping := v.forNextStep(known)
-	choice := v.choose(stepping, known, wanted, pool.Refusal())
-	if !choice.awaitsRound {
-		known = stepping
-	}
+	choice := v.choose(known, wanted, pool.Refusal())
 	finished, leftOver := roll.Finished(v.settled(last), pool.Taken)
 
 	next.Size, next.SizeReason, next.Rollout = size.Nodes, size.Why, roll.Rollout
@@ -174,7 +170,7 @@ func (v *view) serve() Decision {
 	}
 	next, actions := admission.Enter(next, slices.Concat(
 		rollout.Undo(f), roll.Checks.Actions, renumberings, repairs.Renumberings, pool.Starts(), repairs.Moves, last.actions,
-		v.ahead(choice.claim, roll, v.gates.permit(giveOrders, &known)), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool),
+		v.ahead(choice.claim, roll, mayOrder), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool),
 	))
 
 	d := Decision{

@@ -143,12 +143,8 @@ const (
 const (
 	// Nodes are asked between PollFast and PollSlow apart, by PollPerNode, which bounds a large fleet's cost.
 	PollFast, PollSlow, PollPerNode = 250 * ms, time.Second, 1500 * time.Microsecond
-	// PollRolling replaces those while steps go by rolling evidence. It is half of rolling.MaxAge, which leaves the other half for the answer.
-	PollRolling = 125 * ms
 	// Round is how long plans give way to the reports that follow a step.
 	Round = 20 * ms
-	// Step is how long they give way to a step on rolling evidence. Most end sooner, and so cost one plan each.
-	Step = 50 * ms
 	// PollHurried is the pause between reports that a step waits for.
 	PollHurried = 15 * ms
 	// A suspect's log is looked at likewise, by the number of suspects.

@@ -52,8 +52,7 @@ type life struct {
 // Engine implements engine.Engine and Peer, by passing each call to the job that it is for.
 type Engine struct {
 	*life
-	orders   orderBook
-	lastMove lastMove
+	orders orderBook
 
 	table        *table
 	copier       *copier

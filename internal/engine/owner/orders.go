@@ -57,13 +57,11 @@ func (e *Engine) Report(ctx context.Context, o control.ReportOrder) (control.Rep
 	if o.Successor != nil {
 		e.giver.expect(*o.Successor)
 	}
-	afterMove := o.After != nil && e.awaitMove(ctx, *o.After)
 	// The count comes first, so that the ranges show all that an order which it misses has done.
 	abandoned := e.orders.settle(o)
 	report := e.reporter.report(o)
 	// Safeguard: reporting an abandoned order.
 	report.Storage.Abandoned = abandoned
-	report.AfterMove = afterMove
 	if report.Storage.RangesVersion != o.KnownRanges {
 		report.Storage.Handoff = e.giver.times.Load()
 	}
@@ -92,16 +90,10 @@ func (e *Engine) Handoff(ctx context.Context, o control.HandoffOrder) error {
 	defer end()
 	stillWanted := func() error { return errors.Join(e.CheckOrder(o.Order), context.Cause(e.ctx)) }
 	var moves errgroup.Group
-	var given control.MovePart
 	for _, move := range o.Moves {
 		moves.Go(func() error { return e.giver.handOff(ctx, move, stillWanted) })
-		given.Ranges = append(given.Ranges, move.Ranges...)
 	}
-	if err := moves.Wait(); err != nil {
-		return err
-	}
-	e.lastMove.done(given)
-	return nil
+	return moves.Wait()
 }
 
 // Acquire implements control.Node.

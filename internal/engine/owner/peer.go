@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 
-	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -70,17 +69,7 @@ func (e *Engine) Offer(ctx context.Context, o Offer) ([]lease.Pack, error) {
 func (e *Engine) Bequeath(ctx context.Context, b Bequest) error { return e.heir.receive(ctx, b) }
 
 // Inherit implements Peer.
-func (e *Engine) Inherit(_ context.Context, tails []Tail) error {
-	if err := e.heir.inherit(tails); err != nil {
-		return err
-	}
-	taken := control.MovePart{Takes: true}
-	for _, tail := range tails {
-		taken.Ranges = append(taken.Ranges, tail.Range)
-	}
-	e.lastMove.done(taken)
-	return nil
-}
+func (e *Engine) Inherit(_ context.Context, tails []Tail) error { return e.heir.inherit(tails) }
 
 // Settled implements Peer.
 func (e *Engine) Settled(ctx context.Context, span keyspace.Range) error {

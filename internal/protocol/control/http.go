@@ -53,14 +53,6 @@ type remote struct{ line *rpc.Line }
 // Dial returns the node that listens on addr.
 func Dial(client *rpc.Client, addr string) Node { return remote{client.Line(addr)} }
 
-// Widener is a Node that is reached over connections which take time to open.
-type Widener interface {
-	// Widen gets ready for an order that is sent while a report is awaited.
-	Widen(context.Context)
-}
-
-func (r remote) Widen(ctx context.Context) { r.line.Widen(ctx) }
-
 func (r remote) Report(ctx context.Context, o ReportOrder) (Report, error) {
 	return rpc.CallOn[Report](ctx, r.line, "/control/report", o)
 }

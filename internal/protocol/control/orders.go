@@ -74,8 +74,6 @@ type ReportOrder struct {
 	// NoneAwaited says that the leader waits for none of the numbered orders that it has given the node. That withdraws them:
 	// one that arrives later is refused, a handoff that has not closed its ranges is called off, and the rest are counted in Storage.Abandoned.
 	NoneAwaited bool `json:"noneAwaited,omitempty"`
-	// After, if set, has the node hold the order until it has done its part in a move, for LongestMoveWait at most.
-	After *MovePart `json:"after,omitempty"`
 	// Successor, if set, is likely to be given all of the node's ranges in one of the next few steps. The node
 	// gets ready for that meanwhile, in ways that disturb no cell. It is only a hint, and the report does not wait.
 	Successor *lease.Node `json:"successor,omitempty"`
@@ -103,20 +101,6 @@ type ReportOrder struct {
 	// Relays has the addresses of those that the node is to use, the best first. Nil changes nothing.
 	Relays []string `json:"relays,omitzero"`
 }
-
-// MovePart is the part of one node in a handoff. The giver's is done when its order has
-// succeeded, and the taker's when it serves the ranges on the strength of their mark.
-type MovePart struct {
-	Ranges []keyspace.Range `json:"ranges"`
-	Takes  bool             `json:"takes,omitempty"`
-}
-
-const (
-	// AfterProtocol is the first in which a node heeds ReportOrder.After.
-	AfterProtocol = 4
-	// LongestMoveWait is well short of the time after which a controller takes a node's silence for trouble.
-	LongestMoveWait = 125 * time.Millisecond
-)
 
 // Move sends ranges to a node. In a handoff, a zero To leaves them unheld.
 type Move struct {

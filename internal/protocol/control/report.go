@@ -25,8 +25,6 @@ type Report struct {
 	Usage    Usage         `json:"usage"`
 	// Build is the version of Sluice that the program was built with. A node of protocol 3 leaves it out.
 	Build string `json:"build,omitempty"`
-	// AfterMove says that the report was made after the node had done the part that ReportOrder.After names.
-	AfterMove bool `json:"afterMove,omitempty"`
 	// Evidence is there if the order asked for it.
 	Evidence *evidence.Report `json:"evidence,omitempty"`
 	// Suspended names, in order, the cells that have been refused work for killing their nodes, and still would be.

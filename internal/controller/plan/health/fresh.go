@@ -3,7 +3,6 @@ package health
 import (
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/plan/wait"
-	"sluice.dev/sluice/internal/controller/rolling"
 	"sluice.dev/sluice/internal/controller/timing"
 )
 
@@ -13,8 +12,8 @@ func fresh(f *diagnose.Fleet, n *diagnose.Node) bool {
 	return n.Answers && n.Report.Nonce > f.Barrier && f.Since(n.Asked) < timing.Evidence
 }
 
-// sinceLastStep is the usual rule. It says why a node's report is not fresh, if it is not.
-func sinceLastStep(f *diagnose.Fleet, n *diagnose.Node) wait.Reason {
+// staleness says why a node's report is not fresh, if it is not.
+func staleness(f *diagnose.Fleet, n *diagnose.Node) wait.Reason {
 	switch {
 	case fresh(f, n):
 		return nil
@@ -39,37 +38,4 @@ func (r *Report) askIfResting(f *diagnose.Fleet, n *diagnose.Node) {
 	if f.Moving == 0 && n.SilentSince == 0 {
 		r.Ask = append(r.Ask, n.Name)
 	}
-}
-
-// ForStep returns the Report by which a step is judged, given that of Check and the Memo that went into it. It differs only if
-// package rolling allows the step, and no node's report is bad. Then a report is also fresh if it has no flaw by that package's rule.
-func (r Report) ForStep(f *diagnose.Fleet, step rolling.Step, last Memo) Report {
-	// Safeguard: rolling evidence only past the canary and between stops.
-	if r.Good() || !step.Allowed() || f.Moving > 0 {
-		return r
-	}
-	for _, n := range f.Nodes {
-		if n.Gone() && !n.Holds() {
-			continue
-		}
-		// The function check does not look at a node that holds nothing, or at one of a broken release. This rule has no such exceptions.
-		flaw, unchecked := f.RollingFlaw(n.Node), !n.Holds() || f.Broken(n.Release)
-		if n.Gone() || flaw == rolling.Bad || flaw != rolling.None && unchecked {
-			return r
-		}
-	}
-	return check(f, last, whileRolling)
-}
-
-// whileRolling says why a node's report is not enough as rolling evidence, if it is not.
-func whileRolling(f *diagnose.Fleet, n *diagnose.Node) wait.Reason {
-	switch f.RollingFlaw(n.Node) {
-	case rolling.None:
-		return nil
-	case rolling.BeforeExit:
-		return beforeExit{n.Name}
-	case rolling.TooOld:
-		return oldReport{n.Name, f.Since(n.Asked)}
-	}
-	return beforeLastStep{n.Name}
 }

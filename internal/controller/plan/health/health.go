@@ -34,12 +34,7 @@ func (r Report) Restored() bool { return r.Stale == nil && r.Restoring == nil }
 func (r Report) Good() bool { return r.Restored() && r.Unheld == nil && r.Lagging == nil }
 
 // Check weighs the holders' reports. Last is the Memo of the Report before.
-func Check(f *diagnose.Fleet, last Memo) Report {
-	return check(f, last, sinceLastStep)
-}
-
-// check is Check by a rule, which says why a holder's report is not fresh.
-func check(f *diagnose.Fleet, last Memo, rule func(*diagnose.Fleet, *diagnose.Node) wait.Reason) (r Report) {
+func Check(f *diagnose.Fleet, last Memo) (r Report) {
 	var unheld, stale, lagging, restoring wait.Several
 	switch {
 	case f.Damage != "":
@@ -50,7 +45,7 @@ func check(f *diagnose.Fleet, last Memo, rule func(*diagnose.Fleet, *diagnose.No
 		unheld.Add(unreported{f.Unknown})
 	}
 	for _, n := range f.Holders {
-		switch outdated := rule(f, n); {
+		switch outdated := staleness(f, n); {
 		// A broken release's troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
 		case f.Broken(n.Release) && !n.Fenced():
 		case n.Gone():

@@ -44,7 +44,6 @@ type (
 	garbled        struct{ node string }
 	neverReported  struct{ node string }
 	beforeLastStep struct{ node string }
-	beforeExit     struct{ node string }
 	abandonedOrder struct{ node string }
 	rangesMoving   struct{}
 	oldReport      struct {
@@ -56,7 +55,6 @@ type (
 func (r garbled) String() string        { return r.node + " sends empty or replayed reports" }
 func (r neverReported) String() string  { return r.node + " has not reported" }
 func (r beforeLastStep) String() string { return r.node + " has not reported since the last step" }
-func (r beforeExit) String() string     { return r.node + " has not reported since a node was lost" }
 func (rangesMoving) String() string     { return "ranges are moving" }
 
 func (r abandonedOrder) String() string {

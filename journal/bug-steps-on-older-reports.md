@@ -33,6 +33,12 @@ The rest of that change was read for other promises of the gate that it had weak
 The first guess for the second seed was the audit's account of leases that lag their marks. A trace of every change of holder ruled that out.
 Without rolling evidence both seeds take other paths, so each cause has a test with no seed.
 
+Two other tests had passed by luck, and failed once the timing changed. Both were mended in the planner:
+
+- `TestALostZoneIsTakenOverWithoutReadingAPack` had stopped an earlier try at the first fix. With the returning nodes no longer counted, a spare was started sooner to spread
+  the fleet, and a repair took that in place of a node at the warm copy. A repair now passes over a planned successor that has copied nothing.
+- `TestWideStepsSpreadTheirWorkOverTheHosts` failed on three of six seeds before and after. Hosts took turns among all nodes, but not among those that were ready.
+
 ## Cost
 
 Each step waits for the slowest node's report again. In simulated time, 180 nodes took 8.5 s by this rule and 5.0 s by the other, or 23.0 and 6.6 s with one host 80 ms away.

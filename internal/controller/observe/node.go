@@ -28,6 +28,9 @@ type Node struct {
 	// For and Line are as in blame.Loss.
 	For, Line string
 
+	// Planned says that it was started for a step that could wait, and not for a repair.
+	Planned bool
+
 	// Report is the last good one, or nil if the node has never been ready. It was asked for at Asked.
 	Report *control.Report
 	Asked  time.Duration

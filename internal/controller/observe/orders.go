@@ -75,7 +75,7 @@ func (o *Fleet) Condemn(a action.Action) {
 // Starting adds the node that an action starts.
 func (o *Fleet) Starting(a action.Action, name string) *Node {
 	n := o.know(lease.Node{Name: name, Release: a.Release})
-	n.Host, n.For, n.Launching, n.ours = a.Host, a.Other, true, true
+	n.Host, n.For, n.Planned, n.Launching, n.ours = a.Host, a.Other, a.CanWait, true, true
 	o.tell(n, "start", fmt.Sprintf("starting %s on %s %s", name, a.Host, a.Why))
 	return n
 }

@@ -138,7 +138,11 @@ func (v *view) join(f facts, rolling []*steps.Step) candidate {
 		}
 	}
 	var transfers []fleet.Transfer
-	for _, s := range announced(v.Record.Progress, rolling) {
+	rolling = announced(v.Record.Progress, rolling)
+	if allowance := f.roll.Allowance; allowance.Unbounded() && len(rolling) > allowance.Nodes() {
+		hostsInTurn(rolling)
+	}
+	for _, s := range rolling {
 		transfers = append(transfers, s.Transfers[0])
 	}
 	joint.portion = f.roll.Take(transfers)
@@ -146,6 +150,16 @@ func (v *view) join(f facts, rolling []*steps.Step) candidate {
 	joint.Transfers = joint.portion.Transfers
 	joint.Why = fmt.Sprintf("release %d has failed %d of %d requests", f.roll.Release, served.Errors, served.Requests)
 	return joint
+}
+
+// hostsInTurn puts each host's first step before any second. Those that are ready may be only some of a list that had that order.
+func hostsInTurn(ready []*steps.Step) {
+	onHost, turn := map[string]int{}, make(map[*steps.Step]int, len(ready))
+	for _, s := range ready {
+		turn[s] = onHost[s.Source.Host]
+		onHost[s.Source.Host]++
+	}
+	slices.SortStableFunc(ready, func(a, b *steps.Step) int { return cmp.Compare(turn[a], turn[b]) })
 }
 
 // mustCount reports whether a step's source must count its cells before a canary is picked from them.

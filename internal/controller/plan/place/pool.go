@@ -105,7 +105,7 @@ func (p *Pool) Fill(needs []Need) []Offer {
 		}
 	}
 	for i, need := range needs {
-		offers[i] = Offer{Need: need, Node: p.take(need, meant[need.Source], func(*node) bool { return true })}
+		offers[i] = Offer{Need: need, Node: p.take(need, meant[need.Source], func(n *node) bool { return !p.misplaced(n, need) })}
 	}
 	for i, need := range needs {
 		if offers[i].Node != nil {
@@ -117,6 +117,15 @@ func (p *Pool) Fill(needs []Need) []Offer {
 		}
 	}
 	return offers
+}
+
+// misplaced reports whether a spare that was to succeed a node has none of its files, now that the node is lost, while another host has them.
+func (p *Pool) misplaced(n *node, need Need) bool {
+	if !need.Urgent || !n.Planned || n.Copies[need.Source.Name].At != 0 {
+		return false
+	}
+	preferred := p.preferred(need)
+	return preferred != nil && preferred.Name != n.Host
 }
 
 // borrow takes a spare that was not meant for the need, or returns nil.

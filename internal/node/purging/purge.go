@@ -163,7 +163,7 @@ const (
 	// lingering ones are remnants that cannot expire yet.
 	lingering
 	emptied
-	// reborn ones have been written since their deletion.
+	// reborn ones have been written since their deletion, even if they have been deleted again.
 	reborn
 	// ended says that the purge has its receipt. Whatever has the name now is another cell.
 	ended
@@ -187,6 +187,21 @@ func (p *Purger) standingOf(c *kernel.Call, id purge.ID) (standing, error) {
 	return emptied, nil
 }
 
+// orReborn corrects the standing of a cell that has lost its mark, and is empty now. All that its history has came after the purge's deletion.
+func (p *Purger) orReborn(ctx context.Context, cell string, found standing) (standing, error) {
+	if found != emptied {
+		return found, nil
+	}
+	history, err := p.kernel.Engine.History(ctx, cell)
+	switch {
+	case errors.Is(err, record.ErrDamaged): // An erasure that was cut short leaves gaps, and must be finished.
+		return emptied, nil
+	case slices.ContainsFunc(history.Writers, func(w cellops.Writer) bool { return w.Bytes > 0 }):
+		return reborn, nil
+	}
+	return emptied, err
+}
+
 // approach finds a cell's standing before anything is erased, and keeps the record of its name's last purge.
 func (p *Purger) approach(ctx context.Context, in purge.Intent) (standing, error) {
 	found, err := kernel.Transact(ctx, p.kernel, sched.Due, in.Cell, kernel.Job[standing]{Run: func(c *kernel.Call) (standing, error) { return p.standingOf(c, in.ID) }})
@@ -200,6 +215,9 @@ func (p *Purger) approach(ctx context.Context, in purge.Intent) (standing, error
 	// Safeguard: a purge that has ended erases nothing more.
 	if over || err != nil {
 		return ended, err
+	}
+	if found, err = p.orReborn(ctx, in.Cell, found); err != nil {
+		return found, err
 	}
 	return found, p.noteLastPurge(ctx, in.Cell, time.Now().Unix())
 }
@@ -218,6 +236,9 @@ func (p *Purger) unmark(ctx context.Context, in purge.Intent) (standing, error) 
 		}
 		return p.standingOf(c, in.ID)
 	}})
+	if err == nil {
+		found, err = p.orReborn(ctx, in.Cell, found)
+	}
 	if err != nil || found == lingering {
 		return found, err
 	}

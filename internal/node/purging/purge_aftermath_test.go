@@ -120,3 +120,22 @@ func TestARestoreThatHadListedAPurgedCellDoesNotBringItsNameBack(t *testing.T) {
 		w.ExpectGone(name)
 	})
 }
+
+func TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		ctx, name, first := t.Context(), markers.New(), markers.New()
+		w.Confide(name, first)
+		Check(w.Purger.BeginPurge(ctx, purge.Intent{ID: purge.NewID(), Cell: name}))
+		w.PurgeRound()
+		w.Confide(name, "second life")
+		alive := Moment()
+		Check(w.Operator.Delete(ctx, cellops.Target{Cell: name}))
+		time.Sleep(2 * link.IDLifetime)
+		if w.PurgeRound() {
+			t.Error("the purge goes on")
+		}
+		w.ExpectGone(first)
+		w.RestoreCell(name, alive)
+		w.Expect(w.Script(name, countRows), "200 1.")
+	})
+}

@@ -67,7 +67,9 @@ func (d *deleting) erase(ctx context.Context, s session, cell admin.CellRef) (er
 	if d.key != "" {
 		p.Purge = purge.KeyedID(string(d.key), cell.Cell)
 	}
-	if p.PurgeRef, err = admin.PurgeCell.Call(ctx, s.Client, p.CellPurge); err != nil {
+	if p.PurgeRef, err = admin.PurgeCell.Call(ctx, s.Client, p.CellPurge); admin.InDoubt(err) {
+		return fmt.Errorf("%w; the purge may or may not have begun", err)
+	} else if err != nil {
 		return err
 	}
 	if !d.asked() {

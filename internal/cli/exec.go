@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"net/http"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
@@ -24,10 +21,8 @@ func cellExecCommand(g *globals) *cobra.Command {
 		}
 		order := admin.CellStatement{CellRef: cell, Key: cmp.Or(string(key), rand.Text())}
 		effect, err := admin.ExecCell.Call(ctx, s.Client, order)
-		if refusal, refused := errors.AsType[*rpc.Error](err); err != nil && (!refused || refusal.Status >= http.StatusInternalServerError) {
-			return fmt.Errorf("%w; it may or may not have taken effect: within ten minutes, it is safe to repeat with --key %q", err, order.Key)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return orRepeat(err, order.Key)
 		}
 		return say(s, effect, "%s: %s", printable(cell.Cell), describeEffect(effect))
 	})
@@ -37,4 +32,12 @@ func cellExecCommand(g *globals) *cobra.Command {
 
 func describeEffect(e cellops.Effect) string {
 	return fmt.Sprintf("%d row%s changed%s", e.Rows, textIf(e.Rows != 1, "s"), textIf(e.Repeated, ", by an earlier attempt"))
+}
+
+// orRepeat adds the way on to an error that leaves it open whether a command under a key has changed its cell.
+func orRepeat(err error, key string) error {
+	if !admin.InDoubt(err) {
+		return err
+	}
+	return fmt.Errorf("%w; it may or may not have taken effect: within ten minutes, it is safe to repeat with --key %q", err, key)
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"time"
 
@@ -67,9 +66,14 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04"} {
 		t, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), now.Location())
-		if err == nil && t.Unix() <= 0 { // The zero time would stand for the present.
+		switch second := t.Truncate(time.Second); {
+		case err != nil:
+		case t.Unix() <= 0: // The zero time would stand for the present.
 			return t, cellops.ErrOutsideHistory
-		} else if err == nil {
+		case !t.Equal(second):
+			return t, fmt.Errorf("the history has only whole seconds: give %s to leave out all writes of that second, or %s to keep them all",
+				second.Format(time.RFC3339), second.Add(time.Second).Format(time.RFC3339))
+		default:
 			return t, nil
 		}
 	}
@@ -133,8 +137,8 @@ type restoredCell struct {
 func restoreCell(ctx context.Context, s session, order admin.CellRestoration) error {
 	s.Patience = waitPatience / 2 // A large cell takes a while.
 	answer, err := admin.RestoreCell.Call(ctx, s.Client, order)
-	if status := refusalStatus(err); err != nil && !order.DryRun && (status == 0 || status >= http.StatusInternalServerError) {
-		return fmt.Errorf("%w; it may have taken effect, or may yet: `sluice fleet restores %s` shows it, and it is safe to repeat with --key %q", err, order.Fleet, order.Key)
+	if err != nil && !order.DryRun {
+		return orInDoubt(err, order.Fleet, order.Key)
 	} else if err != nil {
 		return err
 	}

@@ -84,6 +84,14 @@ func orOutdated(err error) error {
 	return err
 }
 
+// orInDoubt adds the way on to an error that leaves it open whether a restore has begun.
+func orInDoubt(err error, name, key string) error {
+	if !admin.InDoubt(err) {
+		return err
+	}
+	return fmt.Errorf("%w; it may have taken effect, or may yet: `sluice fleet restores %s` shows it, and it is safe to repeat with --key %q", err, name, key)
+}
+
 func (r *restoring) query(s session, name string) (q admin.RestoreQuery, err error) {
 	q = admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, WithLetters: r.dryRun || !r.yes}
 	q.RestoreRequest = fleet.RestoreRequest{
@@ -114,7 +122,14 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return err
 	}
 	ref := admin.RestoreRef{Ref: plan.Ref, Pin: plan.Pin, Restore: plan.Repeats}
-	switch description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && !plan.Waits; {
+	description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && !plan.Waits
+	unchanged := func(why string) error {
+		return say(s, struct {
+			admin.RestorePlan
+			waited
+		}{plan, r.ended(nil)}, "%s\nNothing was changed.", why)
+	}
+	switch {
 	case r.dryRun:
 		return say(s, plan, "%s\nNothing was changed.", description)
 	case len(plan.UnknownCells) > 0:
@@ -124,11 +139,9 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return r.follow(ctx, s, ref, false)
 	case idle && plan.Repeats != 0:
 		return r.follow(ctx, s, ref, true)
-	case idle:
-		return say(s, struct {
-			admin.RestorePlan
-			waited
-		}{plan, r.ended(nil)}, "%s\nNothing was changed.", description)
+	case idle && r.key == "":
+		return unchanged(description)
+	case idle: // A repeat under the key must not take what is written from now on.
 	case r.yes:
 		fmt.Fprintln(s.cmd.ErrOrStderr(), description)
 	default:
@@ -137,9 +150,16 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		}
 	}
 	query.Pin, query.RestoreRequest = plan.Pin, plan.RestoreRequest
-	begun, err := admin.BeginRestore.Call(ctx, s.Client, admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach})
-	if err != nil {
-		return err
+	order := admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach, Idle: idle}
+	begun, err := admin.BeginRestore.Call(ctx, s.Client, order)
+	switch {
+	case err != nil:
+		return orInDoubt(err, name, order.Key)
+	case begun.ID == 0 && idle:
+		return unchanged(description)
+	case begun.ID == 0:
+		plan.Reach = cellops.Reach{}
+		return unchanged(name + ": " + admin.IdleBefore + ".")
 	}
 	ref.Restore = begun.ID
 	return r.report(ctx, s, ref, restoreResult{RestoreStatus: begun, Repeated: begun.ID <= plan.After && !begun.Running()})

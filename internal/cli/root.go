@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/admin"
 )
 
 const (
@@ -145,6 +146,9 @@ func (e inputError) Unwrap() error { return e.error }
 func badInput(format string, args ...any) error { return inputError{fmt.Errorf(format, args...)} }
 
 func isBadInput(err error) bool {
+	if admin.InDoubt(err) {
+		return false
+	}
 	switch refusalStatus(err) {
 	case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge:
 		return true

@@ -53,7 +53,7 @@ func (a *auditor) awaitLetter(at *cell, id string, r *rand.Rand) (got []string) 
 // bequeath purges a cell that has had letters, and uses its name again. It then restores the fleet to when the last letter
 // was just sent, to before the first, and to when all had arrived.
 func (a *auditor) bequeath(ctx context.Context, r *rand.Rand) {
-	now := func() string { return "--at=" + time.Now().UTC().Format(time.RFC3339Nano) }
+	now := func() string { return "--at=" + time.Now().UTC().Format(time.RFC3339) }
 	for ctx.Err() == nil {
 		from, to := &cell{Fleet: heirs, Name: "sender-" + a.id()}, &cell{Fleet: heirs, Name: "heir-" + a.id()}
 		send := func() string { id, _ := a.achieve(from, Op{Kind: Mail, Target: to.Name}, r); return id }

@@ -144,7 +144,7 @@ func (s *server) whileHolds(ctx context.Context, name string, holder lease.Node,
 		defer cancel()
 		for clock.Sleep(ctx, clock.System(), holderCheck) == nil {
 			now, err := s.Controller.Holders(ctx, name, span)
-			if next, held := now[span]; err != nil || held && next.Name != holder.Name {
+			if _, next, held := keyspace.Lookup(now, span.First(), span.Depth()); err != nil || held && next.Name != holder.Name {
 				return
 			}
 		}

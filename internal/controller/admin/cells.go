@@ -2,13 +2,11 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"strings"
+	"time"
 
 	"sluice.dev/sluice/internal/base/frames"
 	"sluice.dev/sluice/internal/base/rpc"
@@ -25,13 +23,7 @@ const (
 	QueryCell   Endpoint[CellRef, cellops.Result]       = "/v1/cells/query"
 	ExecCell    Endpoint[CellStatement, cellops.Effect] = "/v1/cells/exec"
 
-	exportPath                         = "/v1/cells/export"
-	importPath                         = "/v1/cells/import"
-	deleteCell Endpoint[CellRef, None] = "/v1/cells/delete"
-
-	// These take a key. They are apart because a controller of protocol 3 would ignore it.
-	importOncePath                              = "/v1/cells/import-once"
-	deleteCellOnce Endpoint[cellDeletion, None] = "/v1/cells/delete-once"
+	exportPath = "/v1/cells/export"
 )
 
 // CellRef names a cell and, for a query, the SQL.
@@ -48,150 +40,64 @@ type CellStatement struct {
 	Key string `json:"key"`
 }
 
-// cellDeletion has a key, under which it takes effect once.
-type cellDeletion struct {
-	CellRef
-	Key string `json:"key"`
-}
-
 // Export copies a cell to w, as a SQLite file.
 func (c *Client) Export(ctx context.Context, cell CellRef, w io.Writer) error {
 	return download(ctx, c, exportPath, cell, w)
 }
 
-// ImportOptions allow for a cell that is not empty, and for a file that does not fit the app.
-type ImportOptions struct {
-	Replace, Force bool
-	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect.
-	Key string
-}
-
-// Import makes a SQLite file the content of a cell.
-func (c *Client) Import(ctx context.Context, cell CellRef, file *io.SectionReader, options ImportOptions) error {
-	query := cellops.ImportTerms{Cell: cell.Cell, Replace: options.Replace, Force: options.Force, Key: options.Key}.Query()
-	query.Set("fleet", cell.Fleet)
-	query.Set("id", cell.ID)
-	query.Set(callParameter, rand.Text())
-	return c.do(ctx, func(ctx context.Context, addr string) error {
-		body := io.NewSectionReader(file, 0, file.Size())
-		if options.Key != "" {
-			return keyNeeds(newController, c.post(ctx, addr, importOncePath+"?"+query.Encode(), body))
-		}
-		return atMostOnce(c.post(ctx, addr, importPath+"?"+query.Encode(), body))
-	})
-}
-
-// DeleteCell empties a cell.
-func (c *Client) DeleteCell(ctx context.Context, cell CellRef) error {
-	path := newCall(string(deleteCell))
-	return c.do(ctx, func(ctx context.Context, addr string) error {
-		return atMostOnce(rpc.Command(ctx, c.rpc, addr, path, cell))
-	})
-}
-
-// DeleteCellOnce is DeleteCell under a key, which keeps a repeat within ten minutes from having any effect.
-func (c *Client) DeleteCellOnce(ctx context.Context, cell CellRef, key string) error {
-	_, err := deleteCellOnce.Call(ctx, c, cellDeletion{cell, key})
-	return keyNeeds(newController, err)
-}
-
-const (
-	newController = "the leading controller to be upgraded"
-	newNode       = "the app to be rebuilt with this version of Sluice"
-)
-
-// keyNeeds explains the answer of a process that does not know the paths that take a key.
-func keyNeeds(what string, err error) error {
-	if refusal, refused := errors.AsType[*rpc.Error](err); refused && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "page not found") {
-		return &rpc.Error{Status: http.StatusPreconditionFailed, Message: "--key needs " + what + "; nothing was changed"}
-	}
-	return err
-}
-
-// atMostOnce stops the repeat of a call that may have taken effect: that would destroy what was written in between.
-func atMostOnce(err error) error {
-	if err == nil || errors.As(err, new(*rpc.Error)) || isDialError(err) {
-		return err
-	}
-	return final{fmt.Errorf("the answer was lost, so this may or may not have taken effect: %w", err)}
-}
-
-func isDialError(err error) bool {
-	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial"
-}
-
 func (s *server) mountCells() {
 	serve(s, ListCells, touches(Admin, "cell list"), s.listCells)
 	serve(s, InspectCell, touches(Admin, "cell inspect"), func(ctx context.Context, c CellRef) (cellops.Details, error) {
-		return atHolder(ctx, s, c, func(n cellops.Node) (cellops.Details, error) { return n.Inspect(ctx, c.Cell) })
+		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Details, error) { return n.Inspect(ctx, c.Cell) })
 	})
 	serve(s, QueryCell, touches(Admin, "cell query"), func(ctx context.Context, c CellRef) (cellops.Result, error) {
-		return atHolder(ctx, s, c, func(n cellops.Node) (cellops.Result, error) { return n.QueryAt(ctx, c.Target) })
+		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Result, error) { return n.QueryAt(ctx, c.Target) })
 	})
-	serve(s, ExecCell, touches(Admin, "cell exec"), func(ctx context.Context, c CellStatement) (cellops.Effect, error) {
+	serve(s, ExecCell, acts(Admin, "cell exec"), func(ctx context.Context, c CellStatement) (cellops.Effect, error) {
 		statement := cellops.Statement{Target: c.Target, Key: c.Key}
-		return atHolder(ctx, s, c.CellRef, func(n cellops.Node) (cellops.Effect, error) { return n.Exec(ctx, statement) })
+		return atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (cellops.Effect, error) { return n.Exec(ctx, statement) })
 	})
-	serve(s, deleteCell, touches(Admin, "cell delete"), func(ctx context.Context, c CellRef) (None, error) {
-		return atHolder(ctx, s, c, func(n cellops.Node) (None, error) { return None{}, atMostOnce(n.Delete(ctx, c.Cell)) })
-	})
-	serve(s, deleteCellOnce, touches(Admin, "cell delete"), func(ctx context.Context, d cellDeletion) (None, error) {
-		if d.Key == "" {
-			return None{}, errNoKey
-		}
-		return atHolder(ctx, s, d.CellRef, func(n cellops.Node) (None, error) {
-			return None{}, keyNeeds(newNode, n.DeleteOnce(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key}))
-		})
-	})
-	serveStream(s, exportPath, touches(Admin, "cell export"), func(ctx context.Context, c CellRef, w io.Writer) error {
-		file, err := atHolder(ctx, s, c, func(n cellops.Node) (io.ReadCloser, error) { return n.ExportAt(ctx, c.Target) })
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		f, err := s.Controller.Fleet(c.Fleet)
-		if err != nil {
-			return err
-		}
-		if f.Parent != "" {
-			w = frames.Limit(w, 2*int64(max(f.Config.Limits.Cell, fleet.DefaultLimits().Cell))) // The limit may have been lowered.
-		}
-		_, err = io.Copy(w, file)
-		return err
-	})
-	for _, path := range []string{importPath, importOncePath} {
-		serveUpload(s, path, touches(Admin, "cell import").orPreviewToken(ownPreview), cellsPatience, parseImport, s.importCell)
-	}
+	serveStream(s, exportPath, touches(Admin, "cell export"), s.exportCell)
+	s.mountOverwrites()
 }
 
-var errNoKey = invalid("this call needs a key that is the same in each attempt")
+// exportSilence is how long a node that has begun to send an export, and so has all of it on its disk, may send nothing.
+const exportSilence = 20 * time.Second
 
-func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) error {
+var errSilentExport = errors.New("the cell's node has stopped sending the export")
+
+// exportCell leaves a node that has lost the cell only until the file begins. From then on the file is whole, wherever the cell goes.
+func (s *server) exportCell(ctx context.Context, c CellRef, w io.Writer) error {
+	sending, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	file, err := atHolder(ctx, s, c, func(holding context.Context, n cellops.Node) (io.ReadCloser, error) {
+		defer context.AfterFunc(holding, func() { cancel(nil) })()
+		return n.ExportAt(sending, c.Target)
+	})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	f, err := s.Controller.Fleet(c.Fleet)
 	if err != nil {
 		return err
 	}
-	c.terms.Migrations = len(f.Progress.Migrations)
-	_, err = atHolder(ctx, s, c.CellRef, func(n cellops.Node) (None, error) {
-		err := n.Import(ctx, c.terms, file)
-		if c.terms.Key != "" {
-			return None{}, keyNeeds(newNode, err)
-		}
-		return None{}, atMostOnce(err)
-	})
+	if f.Parent != "" {
+		w = frames.Limit(w, 2*int64(max(f.Config.Limits.Cell, fleet.DefaultLimits().Cell))) // The limit may have been lowered.
+	}
+	_, err = io.Copy(w, impatientReader{file, func() { cancel(errSilentExport) }})
 	return err
 }
 
-type cellImport struct {
-	CellRef
-	terms cellops.ImportTerms
+// impatientReader calls giveUp if a read takes exportSilence.
+type impatientReader struct {
+	io.Reader
+	giveUp func()
 }
 
-func parseImport(r *http.Request) cellImport {
-	query := r.URL.Query()
-	terms := cellops.ParseImport(query)
-	return cellImport{CellRef{Ref{query.Get("fleet")}, Pin{query.Get("id")}, cellops.Target{Cell: terms.Cell}}, terms}
+func (r impatientReader) Read(p []byte) (int, error) {
+	defer time.AfterFunc(exportSilence, r.giveUp).Stop()
+	return r.Reader.Read(p)
 }
 
 // A preview's node may answer with anything, at any length.
@@ -221,7 +127,8 @@ func (s *server) nodeClient(ctx context.Context, name string) (*rpc.Client, erro
 	return client, nil
 }
 
-func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(cellops.Node) (T, error)) (result T, err error) {
+// atHolder calls a cell's node, for as long as that is what the node is.
+func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(context.Context, cellops.Node) (T, error)) (result T, err error) {
 	if err := keyspace.CheckName(c.Cell); err != nil {
 		return result, invalid("%v", err)
 	}
@@ -236,7 +143,8 @@ func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(cellop
 		return result, err
 	}
 	hash := keyspace.HashOf(c.Cell)
-	holders, err := s.Controller.Holders(ctx, c.Fleet, keyspace.At(hash, keyspace.MaxDepth))
+	spot := keyspace.At(hash, keyspace.MaxDepth)
+	holders, err := s.Controller.Holders(ctx, c.Fleet, spot)
 	if err != nil {
 		return result, err
 	}
@@ -244,7 +152,9 @@ func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(cellop
 	if !held {
 		return result, tryAgain("no node holds the cell")
 	}
-	result, err = call(cellops.Node{Client: client, Addr: holder.Addr})
+	ctx, stop := s.whileHolds(ctx, c.Fleet, holder, spot)
+	defer stop()
+	result, err = call(ctx, cellops.Node{Client: client, Addr: holder.Addr})
 	return result, fromNode(holder.Name, err)
 }
 

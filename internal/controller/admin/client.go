@@ -65,33 +65,30 @@ func NewClient(c cluster.Context) *Client {
 // Call sends in to the leader, and again to its successor if it fails or hangs.
 func (e Endpoint[In, Out]) Call(ctx context.Context, c *Client, in In) (out Out, err error) {
 	path := newCall(string(e))
-	var sent bool
-	err = c.do(ctx, func(ctx context.Context, addr string) (err error) {
-		sent = true
-		ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+longPoll, errNoAnswer)
-		defer cancel()
-		if out, err = rpc.Call[Out](ctx, c.rpc, addr, path, in); err != nil && errors.Is(context.Cause(ctx), errNoAnswer) {
-			return final{errNoAnswer}
-		}
+	_, changes := any(in).(change)
+	_, acts := any(in).(action)
+	do := c.do
+	if changes || acts {
+		do = c.doOnce
+	}
+	err = do(ctx, func(ctx context.Context, addr string) (err error) {
+		out, err = e.attempt(ctx, c, addr, path, in)
 		return err
 	})
-	if _, changes := any(in).(change); changes && sent && err != nil && !isRefusal(err) && !errors.Is(err, errNoAnswer) {
+	if changes && InDoubt(err) && !errors.Is(err, errNoAnswer) {
 		err = fmt.Errorf("%w; the outcome is unknown, and `sluice events` shows a change that has taken effect", err)
 	}
 	return out, err
 }
 
-// change is an input that asks for one.
-type change interface{ isChange() }
-
-func (Change[T]) isChange()  {}
-func (DrainOrder) isChange() {}
-func (Token) isChange()      {}
-
-// isRefusal reports whether a call has certainly changed nothing.
-func isRefusal(err error) bool {
-	refusal, refused := errors.AsType[*rpc.Error](err)
-	return refused && refusal.Status < http.StatusInternalServerError
+func (Endpoint[In, Out]) attempt(ctx context.Context, c *Client, addr, path string, in In) (Out, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+longPoll, errNoAnswer)
+	defer cancel()
+	out, err := rpc.Call[Out](ctx, c.rpc, addr, path, in)
+	if err != nil && errors.Is(context.Cause(ctx), errNoAnswer) {
+		return out, final{errNoAnswer}
+	}
+	return out, err
 }
 
 // Upload puts a program in the store, unless it is there.

@@ -100,10 +100,20 @@ func TestAwait(t *testing.T) {
 }
 
 func (w *world) holdEverythingAt(node http.HandlerFunc) {
-	server := httptest.NewServer(node)
+	w.serveNode(func(rw http.ResponseWriter, _ *http.Request) { _, _ = rw.Write([]byte("{}")) }, node)
+}
+
+// holdEverythingAtOutdated is for a node that takes no keys.
+func (w *world) holdEverythingAtOutdated(node http.HandlerFunc) { w.serveNode(http.NotFound, node) }
+
+func (w *world) serveNode(aboutKeys, node http.HandlerFunc) {
+	mux := http.NewServeMux()
+	mux.Handle(cellops.TakesKeysPath, aboutKeys)
+	mux.Handle("/", node)
+	server := httptest.NewServer(mux)
 	w.t.Cleanup(server.Close)
 	w.edit(func() {
-		w.holders = map[keyspace.Range]lease.Node{keyspace.Root: {Name: "n", Addr: server.Listener.Addr().String()}}
+		w.holders = map[keyspace.Range]lease.Node{keyspace.Root: {Name: server.URL, Addr: server.Listener.Addr().String()}}
 	})
 }
 
@@ -126,12 +136,12 @@ func TestAnImportFollowsItsCell(t *testing.T) {
 	}
 }
 
-func TestACellIsNotDeletedAgainAfterALostAnswer(t *testing.T) {
+func TestANodeThatTakesNoKeysIsNotAskedAgainAfterALostAnswer(t *testing.T) {
 	for _, lostBy := range []string{"node", "leader"} {
 		t.Run(lostBy, func(t *testing.T) {
 			w := newWorld(t)
 			var deletes atomic.Int32
-			w.holdEverythingAt(func(rw http.ResponseWriter, r *http.Request) {
+			w.holdEverythingAtOutdated(func(rw http.ResponseWriter, r *http.Request) {
 				if deletes.Add(1); lostBy == "node" {
 					die(r)
 				}

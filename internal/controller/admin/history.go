@@ -20,6 +20,9 @@ const (
 	RestoreCell Endpoint[CellRestoration, RestoredCell] = "/v1/restores/cell"
 )
 
+// IdleBefore says why a restore does not begin under a key that is spent.
+const IdleBefore = "the same command with this key has already found nothing to restore"
+
 // CellRestoration asks for a cell to be made as it was at its target's point.
 type CellRestoration struct {
 	CellRef
@@ -52,7 +55,7 @@ type RestoredCell struct {
 	// Deleted says that the cell did not exist then, and LosesLater that it loses other writes too.
 	Deleted    bool `json:"deleted,omitempty"`
 	LosesLater bool `json:"losesLaterWrites,omitempty"`
-	// Undo is a time at which the cell was as the restore's plan found it.
+	// Undo is the second at whose start the cell was as the restore found it. It is zero if the history does not show that.
 	Undo          time.Time `json:"undo,omitzero"`
 	BrokenLetters int       `json:"brokenLetters,omitempty"`
 	DryRun        bool      `json:"dryRun,omitempty"`
@@ -75,7 +78,7 @@ func PointFlags(p cellops.Point) string {
 
 func (s *server) mountHistory() {
 	serve(s, CellHistory, touches(Admin, "cell history"), func(ctx context.Context, c CellRef) (cellops.History, error) {
-		history, err := atHolder(ctx, s, c, func(n cellops.Node) (cellops.History, error) { return n.History(ctx, c.Cell) })
+		history, err := atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.History, error) { return n.History(ctx, c.Cell) })
 		if err != nil {
 			return history, err
 		}
@@ -86,7 +89,7 @@ func (s *server) mountHistory() {
 		history.Writers = append([]cellops.Writer{}, history.Writers...)
 		return history, err
 	})
-	serve(s, RestoreCell, touches(Admin, "cell restore"), s.restoreCell)
+	serve(s, RestoreCell, acts(Admin, "cell restore"), s.restoreCell)
 	s.mountRestore()
 }
 
@@ -98,7 +101,7 @@ func (s *server) restoreCell(ctx context.Context, c CellRestoration) (none Resto
 	if c.Key == "" {
 		return none, errNoRestoreKey
 	}
-	_, restores, err := s.restorerOf(c.Fleet)
+	_, restores, err := s.restorerOf(c.Fleet, c.Pin)
 	if err != nil {
 		return none, err
 	}
@@ -121,18 +124,46 @@ func (s *server) restoreCell(ctx context.Context, c CellRestoration) (none Resto
 			return none, err
 		}
 		order.Shown = preview.Plan.Reach()
-		if c.DryRun || order.Shown.Cells == 0 && !preview.Same.Running() {
-			return previewedCell(preview, c.DryRun)
+		if c.DryRun {
+			return previewedCell(preview, true)
 		}
-		if id, err = restores.Begin(ctx, order); err != nil {
+		order.Idle = order.Shown.Cells == 0 && !preview.Same.Running()
+		if order.Idle && order.Shown.Unreadable > 0 { // Its key stays good for when the history has been mended.
+			return previewedCell(preview, false)
+		}
+		switch id, err = restores.Begin(ctx, order); {
+		case err != nil:
 			return none, err
+		case id == 0 && order.Idle:
+			return previewedCell(preview, false)
+		case id == 0:
+			return RestoredCell{Scope: preview.Request.Scope, Unchanged: true, Reason: IdleBefore}, nil
 		}
 	}
 	status, err := restores.Await(ctx, id, hasEnded)
 	if err != nil {
 		return none, err
 	}
-	return restoredCell(status)
+	result, err := restoredCell(status)
+	if err == nil && !result.Unchanged {
+		result.Undo, err = s.secondOfRestore(ctx, c.CellRef, id)
+	}
+	return result, err
+}
+
+// secondOfRestore returns that of a restore's commit to a cell. It fails only if the call is worth repeating, since the cell is restored.
+func (s *server) secondOfRestore(ctx context.Context, c CellRef, id int) (time.Time, error) {
+	c.Past = cellops.Point{}
+	history, err := atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.History, error) { return n.History(ctx, c.Cell) })
+	if err = refusal(err, c.Fleet); err != nil && !isFinal(err) {
+		return time.Time{}, tryAgain(err.Error())
+	}
+	for _, w := range history.Writers {
+		if w.Restore == id {
+			return w.First, nil
+		}
+	}
+	return time.Time{}, nil
 }
 
 func previewedCell(p restorer.Preview, dryRun bool) (RestoredCell, error) {
@@ -159,7 +190,7 @@ func restoredCell(r fleet.RestoreStatus) (RestoredCell, error) {
 	case r.Restored == 0:
 		result.Unchanged, result.Reason = true, "it was deleted, imported or restored just before"
 	default:
-		result.Deleted, result.LosesLater, result.Undo = r.Reach.Deleted > 0, r.Reach.Later > 0, r.Began
+		result.Deleted, result.LosesLater = r.Reach.Deleted > 0, r.Reach.Later > 0
 	}
 	return result, nil
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -64,13 +65,13 @@ func (c *Client) AwaitPurge(ctx context.Context, ref PurgeRef, see func(PurgePro
 }
 
 func (s *server) mountPurge() {
-	serve(s, PurgeCell, touches(Admin, "cell delete --purge"), func(ctx context.Context, p CellPurge) (PurgeRef, error) {
+	serve(s, PurgeCell, acts(Admin, "cell delete --purge"), func(ctx context.Context, p CellPurge) (PurgeRef, error) {
 		f, err := s.Controller.Fleet(p.Fleet)
 		if err != nil {
 			return p.PurgeRef, err
 		}
-		p.ID = f.ID
-		return atHolder(ctx, s, CellRef{Ref: p.Ref, Target: cellops.Target{Cell: p.Cell}}, func(n cellops.Node) (PurgeRef, error) {
+		p.ID = cmp.Or(p.ID, f.ID)
+		return atHolder(ctx, s, CellRef{p.Ref, p.Pin, cellops.Target{Cell: p.Cell}}, func(ctx context.Context, n cellops.Node) (PurgeRef, error) {
 			return p.PurgeRef, n.Purge(ctx, purge.Intent{ID: p.Purge, Cell: p.Cell})
 		})
 	})

@@ -26,6 +26,7 @@ const (
 	PlanUndo    Endpoint[UndoQuery, UndoPlan]       = "/v1/restores/plan-undo"
 
 	// BeginRestore answers once the restore's plan is saved, or after a while, or at once if it must wait for a rollout.
+	// The ID is zero if the key has been spent on nothing.
 	BeginRestore Endpoint[RestoreOrder, fleet.RestoreStatus] = "/v1/restores/begin"
 	// CancelRestore reports whether the restore could still be cancelled. It has ended only once WatchRestore says so.
 	CancelRestore Endpoint[Cancellation, bool] = "/v1/restores/cancel"
@@ -131,6 +132,8 @@ type RestoreOrder struct {
 	// After and Shown are the plan's.
 	After int           `json:"after,omitempty"`
 	Shown cellops.Reach `json:"shown"`
+	// Idle says that the plan has nothing to do, and spends the key on that.
+	Idle bool `json:"idle,omitempty"`
 }
 
 // RestoreRef names a restore.
@@ -238,9 +241,9 @@ func (s *server) mountRestore() {
 	serve(s, PlanUndo, looks(Deployer).onDashboard(), s.planUndo)
 	serveStream(s, listPlanPath, touches(Admin, "fleet restore --list"), s.listPlan)
 	serveStream(s, listOutcomePath, touches(Admin, "fleet restores, the cells"), s.listOutcome)
-	serve(s, BeginRestore, touches(Admin, "fleet restore"), s.beginRestore)
-	serve(s, CancelRestore, touches(Admin, "fleet restore --cancel"), func(ctx context.Context, c Cancellation) (bool, error) {
-		restores, err := s.Controller.Restorer(c.Fleet)
+	serve(s, BeginRestore, acts(Admin, "fleet restore"), s.beginRestore)
+	serve(s, CancelRestore, acts(Admin, "fleet restore --cancel"), func(ctx context.Context, c Cancellation) (bool, error) {
+		_, restores, err := s.restorerOf(c.Fleet, c.Pin)
 		if err != nil {
 			return false, err
 		}
@@ -272,7 +275,7 @@ func (s *server) mountRestore() {
 func hasEnded(r fleet.Restore) bool { return !r.Running() }
 
 // restorerOf refuses a fleet that has no cells to restore.
-func (s *server) restorerOf(name string) (fleet.Fleet, *restorer.Restorer, error) {
+func (s *server) restorerOf(name string, pin Pin) (fleet.Fleet, *restorer.Restorer, error) {
 	f, err := s.Controller.Fleet(name)
 	if err != nil {
 		return f, nil, err
@@ -281,6 +284,9 @@ func (s *server) restorerOf(name string) (fleet.Fleet, *restorer.Restorer, error
 		return f, nil, fleet.ConflictError(name + " has no cells: it has no release yet, or is being deleted")
 	}
 	restores, err := s.Controller.Restorer(name)
+	if err == nil { // It belongs to the fleet that had the name just now.
+		err = s.checkPin(pin, name)
+	}
 	return f, restores, err
 }
 
@@ -295,7 +301,7 @@ func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedR
 	if err != nil {
 		return none, err
 	}
-	f, restores, err := s.restorerOf(q.Fleet)
+	f, restores, err := s.restorerOf(q.Fleet, q.Pin)
 	if err != nil {
 		return none, err
 	}
@@ -326,7 +332,7 @@ func (s *server) listPlan(ctx context.Context, q RestoreQuery, w io.Writer) erro
 }
 
 func (s *server) listOutcome(ctx context.Context, ref RestoreRef, w io.Writer) error {
-	_, restores, err := s.restorerOf(ref.Fleet)
+	_, restores, err := s.restorerOf(ref.Fleet, ref.Pin)
 	if err != nil {
 		return err
 	}
@@ -370,12 +376,12 @@ func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.R
 	if o.Key == "" {
 		return none, errNoRestoreKey
 	}
-	_, restores, err := s.restorerOf(o.Fleet)
+	_, restores, err := s.restorerOf(o.Fleet, o.Pin)
 	if err != nil {
 		return none, err
 	}
-	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown})
-	if err != nil {
+	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown, Idle: o.Idle})
+	if err != nil || id == 0 {
 		return none, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, beginPatience)

@@ -34,7 +34,7 @@ func (r Role) includes(other Role) bool {
 	return slices.Contains(roles, other) && slices.Index(roles, r) >= slices.Index(roles, other)
 }
 
-// access is the rule of one route. Make it with looks, changes or touches.
+// access is the rule of one route. Make it with looks, changes, touches or acts.
 //
 // A token for one fleet may make only calls whose input has a Ref to that fleet or to one of its previews.
 type access struct {
@@ -42,6 +42,8 @@ type access struct {
 	// deed names the call in the events, as its command does. early has it recorded before it begins.
 	deed  string
 	early bool
+	// settles says that the handler's success is the answer, whatever becomes of the leader or the fleet afterwards.
+	settles bool
 	// previews, if set, says which calls a preview token may make. A deployer may make those too.
 	previews func(parent, name string) bool
 	// unscoped lets a token for one fleet make a call that names none. The handler keeps it to its own.
@@ -56,8 +58,13 @@ func looks(role Role) access { return access{role: role} }
 // with update, or else records its deed between checking the change and making it.
 func changes(role Role, deed string) access { return access{role: role, deed: deed} }
 
-// touches is for a call that reads or writes cells, or destroys something. It begins once the events say who made it.
+// touches is for a call that reads cells. It begins once the events say who made it.
 func touches(role Role, deed string) access { return access{role: role, deed: deed, early: true} }
+
+// acts is touches for a call that changes cells or a restore. Its handler checks the call's pin once it has hold of the fleet.
+func acts(role Role, deed string) access {
+	return access{role: role, deed: deed, early: true, settles: true}
+}
 
 func (a access) orPreviewToken(may func(parent, name string) bool) access {
 	a.previews = may

@@ -58,7 +58,7 @@ func guarded[Out any](ctx context.Context, s *server, rule access, in any, f fun
 		out, err = f(ctx)
 	}
 	// An ID is never reused, so one that has the name before and after had it throughout.
-	if err == nil {
+	if err == nil && !rule.settles {
 		err = s.checkPin(in, name)
 	}
 	if err == nil {

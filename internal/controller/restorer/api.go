@@ -99,6 +99,8 @@ type Order struct {
 	Key   string
 	After int
 	Shown cellops.Reach
+	// Idle says that the Preview found nothing to do. The order then only spends its key, so that no later attempt does anything.
+	Idle bool
 }
 
 // key binds the order's to what was asked, since one key may serve all the commands of a job.
@@ -132,6 +134,7 @@ func (s *Restorer) CheckControllers(ctx context.Context) error {
 }
 
 // Begin returns the ID of a restore that is in the store. If the same one has just been begun, or is under way, it returns that.
+// It returns zero if this attempt or an earlier one has spent the key on nothing.
 func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 	ctx, cancel := s.within(ctx)
 	defer cancel()
@@ -139,13 +142,22 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 	wholeFleet, outdated := false, s.CheckControllers(ctx)
 	_, err := s.update(ctx, func(all fleet.Restores) (fleet.Restores, error) {
 		f, _ := s.Fleet.Record()
+		// What an earlier attempt has done stands, even if the request would be refused by now.
+		earlier, begun := all.WithKey(o.key(), s.Now())
+		id, wholeFleet = earlier.Number, begun && earlier.Cell == nil
+		switch {
+		case begun, all.IsIdle(o.key()):
+			return all, nil
+		case o.Idle:
+			return all.AddIdle(o.key(), s.Now()), nil
+		}
 		resolved, err := all.Resolve(f, request, s.Now())
 		if err != nil {
 			return all, err
 		}
 		r := restore.New(f, resolved, o.key(), o.Shown, s.Now())
 		wholeFleet = r.Cell == nil
-		joined, joins, err := all.Admit(f, r, o.After, s.Now())
+		joined, joins, err := all.Admit(f, r, o.After)
 		if joins || err != nil {
 			id = joined.Number
 			return all, err

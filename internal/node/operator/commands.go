@@ -50,6 +50,7 @@ func (op *Commands) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, cellops.ExecPath, op.Exec)
 	rpc.HandleCommand(mux, cellops.DeletePath, op.Delete)
 	rpc.HandleCommand(mux, cellops.DeleteOncePath, op.deleteOnce)
+	rpc.HandleCommand(mux, cellops.TakesKeysPath, func(context.Context, struct{}) error { return nil })
 	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
 	command.MountStream(mux, cellops.ExportPath, op.Export)
 	command.MountStream(mux, cellops.ImportPath, op.ImportFile)

@@ -181,7 +181,7 @@ func (rs *Restorer) ordersFor(ctx context.Context, o cellops.TakeBack) (orders [
 			return nil, err
 		}
 	}
-	each := CellOrder{Spend: Unmetered, Room: rs.room, Allowed: rs.holds.Restores.MayRestore}
+	each := CellOrder{Spend: Unmetered, Room: rs.room, Allowed: rs.holds.Restores.MayRestore, OpensSecond: o.OpensSecond}
 	if o.BytesPerSecond > 0 {
 		rs.budget.Set(o.BytesPerSecond)
 		each.Spend, each.Room = rs.budget.Spend, rs.pacedRoom

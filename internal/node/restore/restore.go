@@ -7,9 +7,11 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -55,6 +57,8 @@ type CellOrder struct {
 	Room *semaphore.Weighted
 	// Allowed is asked in the cell's turn whether the restore may still take cells back.
 	Allowed func(id int) error
+	// OpensSecond is as in cellops.TakeBack.
+	OpensSecond bool
 }
 
 // RestoreTo takes a cell back to a position, in one commit. It is safe to repeat. Its outcome must not be shown before the proof is in.
@@ -114,7 +118,17 @@ func (rs *Restorer) checkInTurn(c *kernel.Call, order CellOrder, steps cellops.S
 	if outcome == undo.Restored && overwrite.LastRestore(c) == int64(order.ID) {
 		outcome = undo.HadIt
 	}
+	if outcome == undo.Restored && err == nil && order.OpensSecond {
+		err = rs.leaveSecond(c, steps[len(steps)-1].Stamp)
+	}
 	return outcome, origin, err
+}
+
+// leaveSecond keeps the cell's turn until the second of its last commit is over. It waits a second at most for a clock that lags.
+func (rs *Restorer) leaveSecond(c *kernel.Call, last cellops.Stamp) error {
+	next := last.Time().Add(time.Second)
+	c.View.StampNoEarlier(next.Unix())
+	return clock.Sleep(c.Context(), rs.kernel.Clock, min(max(time.Until(next), 0), time.Second))
 }
 
 // againstPresent runs a job that replaces a cell with a file of the given size. It gives run the

@@ -29,6 +29,8 @@ const (
 	// These take a key. They are apart because a node of protocol 3 would ignore it.
 	ImportOncePath = "/cells/import-once"
 	DeleteOncePath = "/cells/delete-once"
+	// TakesKeysPath does nothing. A node that has it has those two.
+	TakesKeysPath = "/cells/takes-keys"
 )
 
 // Info describes a cell.
@@ -210,4 +212,9 @@ type Deletion struct {
 // DeleteOnce is Delete under a key.
 func (n Node) DeleteOnce(ctx context.Context, d Deletion) error {
 	return rpc.Command(ctx, n.Client, n.Addr, DeleteOncePath, d)
+}
+
+// TakesKeys fails as for an unknown path unless the node can delete and import under a key.
+func (n Node) TakesKeys(ctx context.Context) error {
+	return rpc.Command(ctx, n.Client, n.Addr, TakesKeysPath, struct{}{})
 }

@@ -97,6 +97,8 @@ type TakeBack struct {
 	SkipLaterWrites bool     `json:"skipLaterWrites,omitempty"`
 	// BytesPerSecond is the node's share of the fleet's budget, for all its ranges together. The restore of a single cell has none.
 	BytesPerSecond int64 `json:"bytesPerSecond,omitempty"`
+	// OpensSecond makes each commit its cell's first of a second, which then names the state that the restore found.
+	OpensSecond bool `json:"opensSecond,omitempty"`
 }
 
 // NameCells asks for the names of some cells of a range, and whether a restore took them back.

@@ -26,6 +26,26 @@ type Restores struct {
 	CellPlans  int `json:"cellPlans,omitempty"`
 	// List is in order of ID.
 	List []Restore `json:"list"`
+	// Idle has the keys of the latest requests that found nothing to restore, the oldest first.
+	Idle []IdleKey `json:"idle,omitempty"`
+}
+
+// IdleKey is a key under which no restore may begin, since its caller was told that nothing was changed.
+type IdleKey struct {
+	Key   string    `json:"key"`
+	Spent time.Time `json:"spent"`
+}
+
+// IsIdle reports whether a key is one of those.
+func (all Restores) IsIdle(key string) bool {
+	return slices.ContainsFunc(all.Idle, func(k IdleKey) bool { return k.Key == key })
+}
+
+// AddIdle returns the record with one more such key.
+func (all Restores) AddIdle(key string, now time.Time) Restores {
+	kept := all.Idle[max(len(all.Idle)+1-MaxRestores, 0):]
+	all.Idle = append(slices.Clone(kept), IdleKey{key, now})
+	return all
 }
 
 // Get looks a restore up by its ID.
@@ -168,10 +188,7 @@ func (all Restores) Same(q RestoreRequest) (Restore, bool) {
 
 // Admit says whether a restore may begin for somebody to whom the fleet's latest was the one numbered after. If the
 // same has just been asked for, or is under way, it returns that one, which the caller joins.
-func (all Restores) Admit(f Fleet, r Restore, after int, now time.Time) (joined Restore, joins bool, _ error) {
-	if earlier, found := all.WithKey(r.Key, now); found {
-		return earlier, true, nil
-	}
+func (all Restores) Admit(f Fleet, r Restore, after int) (joined Restore, joins bool, _ error) {
 	same, found := all.Same(r.RestoreRequest)
 	if found && (same.Running() || r.Cell == nil && same.Number > after) {
 		return same, true, nil
@@ -243,9 +260,9 @@ func (all Restores) Add(r Restore) Restores {
 
 // Expire returns the record without the restores that the fleet's history no longer reaches. Each stays long enough for a command to learn its outcome.
 func (all Restores) Expire(f Fleet, now time.Time) Restores {
-	all.List = slices.DeleteFunc(slices.Clone(all.List), func(r Restore) bool {
-		return !r.Running() && now.Sub(r.Ended) > max(f.Spec.History, restoreKeyLifetime)
-	})
+	old := func(t time.Time) bool { return now.Sub(t) > max(f.Spec.History, restoreKeyLifetime) }
+	all.List = slices.DeleteFunc(slices.Clone(all.List), func(r Restore) bool { return !r.Running() && old(r.Ended) })
+	all.Idle = slices.DeleteFunc(slices.Clone(all.Idle), func(k IdleKey) bool { return old(k.Spent) })
 	return all
 }
 

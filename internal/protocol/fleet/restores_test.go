@@ -38,7 +38,7 @@ func (o *operator) begin(q RestoreRequest, after int, want string) {
 	o.Helper()
 	o.keys++
 	r := Restore{RestoreRequest: o.resolve(q, false), Key: fmt.Sprint(o.keys), Phase: RestoreRestoring, Began: o.now, Plan: SavedList{Tag: "plan"}}
-	joined, joins, err := o.all.Admit(o.f, r, after, o.now)
+	joined, joins, err := o.all.Admit(o.f, r, after)
 	if !joins && err == nil {
 		r.Number = o.all.NextID(o.f)
 		o.all, joined = o.all.Add(r), r
@@ -234,12 +234,10 @@ func TestALateRetryOfADistanceIsRefused(t *testing.T) {
 	o.end(1)
 	o.now = o.now.Add(time.Hour)
 	o.begin(tenMinutesAgo(false).RestoreRequest, 1, "0 restore 1 was also given --at 10m")
-	keyed := tenMinutesAgo(false)
-	keyed.Key = "1"
-	if joined, _, err := o.all.Admit(o.f, keyed, 1, o.now); joined.Number != 1 || err != nil {
-		t.Errorf("under its key, it joins restore %d: %v", joined.Number, err)
+	if joined, _ := o.all.WithKey("1", o.now); joined.Number != 1 {
+		t.Errorf("under its key, it joins restore %d", joined.Number)
 	}
-	if _, joins, err := o.all.Admit(o.f, tenMinutesAgo(true), 1, o.now); joins || err != nil {
+	if _, joins, err := o.all.Admit(o.f, tenMinutesAgo(true), 1); joins || err != nil {
 		t.Errorf("with --again, it joins: %v, %v", joins, err)
 	}
 }

@@ -31,9 +31,11 @@ func TestTheUndoTimeOfABusyCellsRestoreHasEveryWriteThatItTook(t *testing.T) {
 	writer.Wait()
 	n.Must(err)
 	var result struct{ Undo string }
-	n.Must(json.Unmarshal([]byte(output), &result))
+	n.Must(json.Unmarshal(output, &result))
 
-	texts := func() []string { return strings.Fields(n.Run("cell", "query", fleet, "busy", "SELECT text FROM notes")) }
+	texts := func() []string {
+		return strings.Fields(n.Run("cell", "query", fleet, "busy", "SELECT text FROM notes"))
+	}
 	kept := texts()
 	n.Run("cell", "restore", fleet, "busy", "--at", result.Undo)
 	back := texts()

@@ -36,6 +36,8 @@ func (c *Call) label(change *engine.Change) {
 		return
 	}
 	change.Origin, change.NotBefore = c.commitOrigin(), c.View.notBefore.Load()
+	// No restore goes back over a purge, so none undoes the arrival of a letter that asked for it.
+	change.Origin.MovedMail = change.Origin.MovedMail && !change.Afresh
 	switch {
 	case IsEmpty(cellops.Info{Bytes: SizeAfter(change)}):
 		change.Schema = cellops.NoSchema

@@ -216,6 +216,37 @@ func TestARestoreToATimeGivesAPurgedCellsLettersToNoLaterCellOfItsName(t *testin
 	})
 }
 
+func TestARestoreOfANamesNextUserGivesItNoLetterOfThePurgedCell(t *testing.T) {
+	app := Mailer(func(ctx context.Context, text string) error {
+		if text == "purge" {
+			return node.From(ctx).Delete(true)
+		}
+		return nil
+	})
+	run := func(t *testing.T, toBeforeThePurge bool) {
+		InWorld(t, app, func(t *testing.T, w *World) {
+			w.Expect(w.Mailing("a", "b private"), "200")
+			time.Sleep(time.Second)
+			then := Moment()
+			w.Expect(w.Mailing("a", "b purge"), "200")
+			time.Sleep(time.Second)
+			if later := Moment(); !toBeforeThePurge {
+				then = later
+			}
+			w.Expect(w.Script("b", `INSERT INTO log VALUES ('newcomer')`), "200")
+			for time.Sleep(time.Second); w.PurgeRound(); {
+				time.Sleep(time.Minute)
+			}
+			w.PlanMail(BackTo(then), "b").Run()
+			if time.Sleep(Forgotten); w.BytesOf("b") != 0 || len(w.Intents()) > 0 {
+				t.Error("the purged cell's letters have come again")
+			}
+		})
+	}
+	t.Run("to after the purge", func(t *testing.T) { run(t, false) })
+	t.Run("to before it", func(t *testing.T) { run(t, true) })
+}
+
 func TestUndoingTheRestoreOfADeletedCellGivesItNoOldMail(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
 		w.Expect(w.Mailing("a", "b 1"), "200")

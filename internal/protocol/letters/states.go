@@ -41,7 +41,7 @@ func StatesOf(steps cellops.Steps, to cellops.Position, scope Scope) (s States, 
 	}
 	// A restore leaves nothing of a deleted cell. What its remnant had had by then was no part of what is undone, though a later life inherits it.
 	if len(undone) > 0 && !undone[0].Existed {
-		s.Earlier = []cellops.Point{{Position: to}}
+		s.Earlier = slices.Compact([]cellops.Point{{Position: to}, {Position: lastRemnant(undone, to)}})
 	}
 	for _, step := range undone {
 		s.Forks = s.Forks || step.Maker == cellops.ByRestore
@@ -50,6 +50,17 @@ func StatesOf(steps cellops.Steps, to cellops.Position, scope Scope) (s States, 
 		}
 	}
 	return s, taken
+}
+
+// lastRemnant follows a deleted cell from a position until it exists or takes a letter. A purge's remnant comes only after the oldest state that is kept.
+func lastRemnant(steps cellops.Steps, from cellops.Position) cellops.Position {
+	for _, step := range steps {
+		if step.Exists || step.MovedMail {
+			break
+		}
+		from = step.After()
+	}
+	return from
 }
 
 // Across is given all of the cell's steps. It finds the deletions that led to the former state and not to the target, and those that led to the target.

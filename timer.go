@@ -17,10 +17,22 @@ func SetTimer(ctx context.Context, name string, at time.Time, payload []byte) er
 	if err := checkTimerName(name); err != nil {
 		return err
 	}
-	timer := celldb.Timer{Name: name, Due: max(at.Add(time.Millisecond-1).UnixMilli(), 1), Payload: payload}
+	timer := celldb.Timer{Name: name, Due: dueAt(at), Payload: payload}
 	return inTransaction(ctx, func(c node.Call) error {
 		return c.DB.ForApp(func() error { return c.DB.SetTimer(timer) })
 	})
+}
+
+// dueAt rounds a time up to Unix milliseconds, from 1 to the end of the year 9999. Beyond some point, UnixMilli would overflow.
+func dueAt(at time.Time) int64 {
+	const lastSecond = 253402300799
+	switch second := at.Unix(); {
+	case second < 0:
+		return 1
+	case second >= lastSecond:
+		return lastSecond * 1000
+	}
+	return max(at.Add(time.Millisecond-1).UnixMilli(), 1)
 }
 
 // CancelTimer removes a timer, if there is one of that name.

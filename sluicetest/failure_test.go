@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,4 +104,21 @@ func TestTransactReturnsTheVeryErrorOfItsFunction(t *testing.T) {
 	if err := <-got; any(err) != any(io.EOF) {
 		t.Errorf("got %#v", err)
 	}
+}
+
+type panickingScanner struct{}
+
+func (panickingScanner) Scan(any) error { panic("in Scan") }
+
+func TestPanicsInAScannerDoNotSuspendTheCell(t *testing.T) {
+	fleet := testkit.Must(sluicetest.Start(sluice.App{Migrations: notes, Handler: routes{"scan": func(ctx context.Context) (any, error) {
+		return nil, sluice.Tx(ctx).QueryRow(`SELECT 1`).Scan(panickingScanner{})
+	}}}, "name: test\nlimits: {handler: 3s}"))
+	defer fleet.Close()
+	for range 2 {
+		if got := post(t, fleet, "/ada/scan"); !strings.HasPrefix(got, "5") {
+			t.Errorf("got %s", got)
+		}
+	}
+	awaitNotes(t, fleet, "ada", "")
 }

@@ -4,6 +4,8 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -93,6 +95,46 @@ func TestTextWithNoStatementDoesNothing(t *testing.T) {
 		})
 	}
 	if seen := c.run(p, `SELECT v FROM t`); seen != "[v][1][2]" {
+		t.Error(seen)
+	}
+}
+
+func TestAnEmptyUserVersionIsRefused(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	for _, statement := range []string{`PRAGMA user_version = ''`, `PRAGMA main.USER_VERSION("")`, `/**/ PRAGMA user_version = ''; SELECT 1`} {
+		if seen := c.run(p, statement, `PRAGMA user_version`); !strings.HasSuffix(seen, "Sluice manages PRAGMA user_version | [user_version][1]") {
+			t.Errorf("%s: %s", statement, seen)
+		}
+	}
+}
+
+func TestSluicesOwnWritesAreNoChanges(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	var seen []string
+	err := c.transact(p, func(s *Session) error {
+		return s.RunApp(func(tx *sql.Tx) {
+			count := func() { seen = append(seen, observe(tx, `SELECT changes() AS a, total_changes() AS b`)) }
+			observe(tx, `UPDATE t SET v = 1`)
+			testkit.Must(0, s.SetTimer(Timer{Name: "t", Due: 1}))
+			count()
+			observe(tx, `INSERT INTO t (v) VALUES (1), (2)`)
+			testkit.Must(0, errors.Join(s.CancelTimer("t"), s.CancelTimer("t")))
+			count()
+			observe(tx, `DELETE FROM t WHERE v = 3`)
+			count()
+		})
+	})
+	if want := "[[a b][0 0] [a b][2 2] [a b][0 2]]"; err != nil || fmt.Sprint(seen) != want {
+		t.Errorf("got %s and %v, want %s", seen, err, want)
+	}
+}
+
+func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION SELECT 1`, 199)); seen != "[1][1]" {
+		t.Error(seen)
+	}
+	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION ALL SELECT 1`, 499)); !strings.Contains(seen, "nested too deeply") {
 		t.Error(seen)
 	}
 }

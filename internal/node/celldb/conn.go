@@ -66,8 +66,8 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	_, defensive := c.raw.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	return c, errors.Join(err, defensive, fts5.Register(c.raw), rtree.Register(c.raw), c.raw.SetAuthorizer(c.policy.authorize),
 		// SQLite's own count from the start of the connection, across cells.
-		c.counter("total_changes", func() int64 { return c.raw.TotalChanges() - c.session.changesBefore }),
-		c.counter("changes", func() int64 { return c.changesSince(c.session.changesBefore) }))
+		c.counter("total_changes", func() int64 { return c.raw.TotalChanges() - c.session.changesBefore - c.session.run.ownRows }),
+		c.counter("changes", func() int64 { return c.session.appChanges(c) }))
 }
 
 func (c *conn) counter(name string, value func() int64) error {

@@ -27,6 +27,7 @@ type (
 		driver.StmtQueryContext
 		driver.NamedValueChecker
 		ClearBindings() error
+		ReadOnly() bool
 		BindCount() int
 		BindName(parameter int) string
 	}
@@ -96,6 +97,7 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
+		conn.session.run.ownLast = false
 		if err := conn.script(query); err != nil {
 			return err
 		}
@@ -201,6 +203,9 @@ func (l *loan) start(ctx context.Context, args []driver.NamedValue) error {
 
 func (s *appStmt) stop(c *conn, l *loan) error {
 	err := l.stop()
+	if !l.ReadOnly() {
+		c.session.run.ownLast = false
+	}
 	if s.idle != nil || s.closed {
 		return errors.Join(err, s.access.giveBack(c, l))
 	}

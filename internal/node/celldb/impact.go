@@ -28,6 +28,19 @@ type appRun struct {
 	rowsBefore, ownRows int64
 	// scheduled says that the app has sent a letter, or set or cancelled a timer.
 	scheduled bool
+	// ownLast says that Sluice's statements have come after the app's last write, which changed lastChanges rows.
+	ownLast     bool
+	lastChanges int64
+	// ownTotal is the connection's count after Sluice's last.
+	ownTotal int64
+}
+
+// appChanges is SQL's changes(), for which a call to the library is no statement.
+func (s *Session) appChanges(c *conn) int64 {
+	if s.run.ownLast && c.raw.TotalChanges() == s.run.ownTotal {
+		return s.run.lastChanges
+	}
+	return c.changesSince(s.changesBefore)
 }
 
 // beginRun is called before the app's code.
@@ -61,9 +74,10 @@ func (s *Session) own(c *conn, tables feature, f func(*conn) error) error {
 	if !s.run.running && !ofMail {
 		return f(c)
 	}
-	before := c.raw.TotalChanges()
+	before, lastChanges := c.raw.TotalChanges(), s.appChanges(c)
 	err := f(c)
 	rows := c.raw.TotalChanges() - before
+	s.run.ownLast, s.run.lastChanges, s.run.ownTotal = true, lastChanges, before+rows
 	s.run.ownRows += rows
 	s.run.scheduled = s.run.scheduled || tables == mail && rows > 0 // During a run, only the app's Post writes there.
 	s.impact.MovedMail = s.impact.MovedMail || ofMail && rows > 0

@@ -73,6 +73,24 @@ func (s *Session) NextMail() (due int64, err error) {
 	return due, err
 }
 
+// HasMailToDeliver reports whether a letter has yet to arrive. One to the cell itself, which has that name, is on its queue for a while longer.
+func (s *Session) HasMailToDeliver(self string) (has bool, _ error) {
+	var own Postmark
+	err := s.read(mail, func(c *conn) error {
+		others, err := c.number(`SELECT 1 FROM _sluice_recipients WHERE name != ?`, self)
+		has = others != 0
+		return errors.Join(err, c.run(`SELECT origin, seq FROM _sluice_mail WHERE recipient = ? ORDER BY place DESC`, func(row *sqlite3.Stmt) bool {
+			own = Postmark{row.ColumnInt64(0), row.ColumnInt64(1)}
+			return false
+		}, self))
+	})
+	if has || own == (Postmark{}) || err != nil {
+		return has, err
+	}
+	arrived, err := s.Has(self, own)
+	return !arrived, err
+}
+
 // Letters returns the first that wait for a cell, and their weight. They have one origin, and weigh at most most, unless there is only one.
 func (s *Session) Letters(to string, most int) (first []Letter, weight int, err error) {
 	err = s.read(mail, func(c *conn) error {

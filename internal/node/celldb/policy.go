@@ -13,6 +13,8 @@ const (
 	reservedNames  = "names that start with " + reservedPrefix + " are Sluice's own"
 )
 
+const managedPragma = "Sluice manages PRAGMA "
+
 // policy decides, as a statement is compiled, what an app's SQL may do, and
 // notes what it may leave behind in the connection.
 type policy struct {
@@ -28,6 +30,8 @@ type policy struct {
 	appDDL, madeVirtualTable bool
 	// migration, if set, is told what a migration's statements do.
 	migration *migrationWatch
+	// namedUserVersion says that the app has compiled that pragma, which also taints the connection.
+	namedUserVersion bool
 	// tainted says that the connection may hold state of this cell, and must not serve another.
 	tainted bool
 }
@@ -65,6 +69,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 		p.denied = reason
 		return sqlite3.AUTH_DENY
 	}
+	p.namedUserVersion = p.namedUserVersion || action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, "user_version")
 	// Making any TEMP object inserts into the temp schema's table.
 	if action == sqlite3.AUTH_INSERT && schema == "temp" || action == sqlite3.AUTH_PRAGMA || action == sqlite3.AUTH_ANALYZE {
 		p.tainted = true
@@ -92,7 +97,7 @@ func refusal(action sqlite3.AuthorizerActionCode, first, second string) string {
 	case action == sqlite3.AUTH_PRAGMA:
 		name := strings.ToLower(first)
 		if !slices.Contains(harmlessPragmas, name) && (second != "" || !slices.Contains(readablePragmas, name)) {
-			return "Sluice manages PRAGMA " + name
+			return managedPragma + name
 		}
 	case action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE || action == sqlite3.AUTH_DELETE:
 		second = "" // A column may have any name.

@@ -24,13 +24,13 @@ const (
 	virtualTables feature = 1 << 7
 )
 
-// featureTables names one table of each feature, and has the SQL that creates them all.
-var featureTables = map[feature]struct{ table, create string }{
-	requests: {"_sluice_requests", createRequests},
-	timers:   {"_sluice_timers", createTimers},
-	sockets:  {"_sluice_sockets", createSockets},
-	mail:     {"_sluice_mail", createMail},
-	senders:  {"_sluice_senders", createSenders},
+// featureTables has those of each feature.
+var featureTables = map[feature]Tables{
+	requests: {"_sluice_requests", createRequests, requests},
+	timers:   {"_sluice_timers", createTimers, timers},
+	sockets:  {"_sluice_sockets", createSockets, sockets},
+	mail:     {"_sluice_mail", createMail, mail},
+	senders:  {"_sluice_senders", createSenders, senders},
 }
 
 // has reports whether the cell has a feature's tables.
@@ -63,8 +63,7 @@ func (s *Session) write(tables feature, f func(*conn) error) error {
 		s.touched |= tables
 		found, err := s.has(c, tables)
 		if !found && err == nil {
-			s.added |= tables
-			err = c.raw.Exec(featureTables[tables].create)
+			err = s.makeTables(c, featureTables[tables])
 		}
 		if err != nil {
 			return err

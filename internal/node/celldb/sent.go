@@ -58,10 +58,7 @@ func (c *conn) ifTable(name string, f func() error) error {
 }
 
 func (c *conn) requireTable(name, create string) error {
-	if found, err := c.hasTable(name); found || err != nil {
-		return err
-	}
-	return c.raw.Exec(create)
+	return c.session.requireTables(c, Tables{table: name, create: create})
 }
 
 // recordSent adds a letter to a recipient's path, and returns its postmark.

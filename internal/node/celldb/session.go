@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,9 +61,11 @@ type Session struct {
 	askedDeletion bool // a savepoint may have undone that
 	// added has the features that the session may have created, and touched those that it has written to.
 	added, touched feature
-	sent           int64 // the weight added to the outbox
-	run            appRun
-	impact         Impact
+	// made has the tables that Sluice has made in SQLite's present transaction, and toMake is from MakeFirst.
+	made, toMake []Tables
+	sent         int64 // the weight added to the outbox
+	run          appRun
+	impact       Impact
 	// cleaned is what Clean leaves in the header, if it has run.
 	cleaned *traces
 }
@@ -114,8 +117,8 @@ func (s *Session) use(f func(*conn) error) (err error) {
 	}
 	defer func() {
 		switch p := recover(); {
-		case p != nil: // SQLite panics when it reaches its memory limit.
-			s.failure = fmt.Errorf("SQLite failed, most likely at its memory limit of %d bytes: %v", s.pool.limits.MemoryBytes, p)
+		case p != nil:
+			s.failure = s.pool.explainPanic(p)
 		case s.content.err != nil:
 			s.failure = s.content.err
 		case s.inTransaction && s.conn.raw.GetAutocommit():
@@ -129,17 +132,46 @@ func (s *Session) use(f func(*conn) error) (err error) {
 	return f(s.conn)
 }
 
+// explainPanic tells SQLite's two limits apart. It panics with an error of its own when it lacks memory, and its stack, which is small, overflows into no memory at all.
+func (p *Pool) explainPanic(value any) error {
+	if _, outOfBounds := value.(runtime.Error); outOfBounds {
+		return fmt.Errorf("SQLite failed, most likely on a statement that is nested too deeply, such as one of over 200 UNION terms: %v", value)
+	}
+	return fmt.Errorf("SQLite failed, most likely at its memory limit of %d bytes: %v", p.limits.MemoryBytes, value)
+}
+
 // asApp is use for SQL that the app wrote.
 func (s *Session) asApp(f func(*conn) error) error {
 	return s.use(func(c *conn) error {
 		c.policy.restricted, c.policy.denied = true, ""
 		defer func() { c.policy.restricted = false }()
 		err := f(c)
+		s.blameLateTables(err)
+		if refusal := s.keepUserVersion(c); refusal != nil {
+			err = refusal
+		}
 		if err != nil && c.policy.denied != "" {
 			return fmt.Errorf("%w: %s", err, c.policy.denied)
 		}
 		return err
 	})
+}
+
+// keepUserVersion refuses an empty argument to that pragma, which would zero it. The policy cannot tell that from none. It needs mu.
+func (s *Session) keepUserVersion(c *conn) error {
+	if !c.policy.namedUserVersion {
+		return nil
+	}
+	c.policy.restricted = false
+	right := int32(s.committedHeader().uint32(atUserVersion))
+	if version, err := c.number(`PRAGMA user_version`); err != nil || version == int64(right) {
+		return err
+	}
+	c.policy.denied = managedPragma + "user_version"
+	if err := c.raw.Exec(fmt.Sprintf(`PRAGMA user_version = %d`, right)); err != nil {
+		s.failure = err
+	}
+	return sqlite3.AUTH
 }
 
 func (s *Session) fail(err error) {
@@ -153,7 +185,7 @@ func (s *Session) fail(err error) {
 func (s *Session) begin() error {
 	return s.use(func(c *conn) error {
 		err := c.run(`BEGIN`, nil)
-		s.inTransaction = err == nil
+		s.inTransaction, s.made = err == nil, nil
 		return err
 	})
 }
@@ -169,6 +201,9 @@ func (s *Session) commit() error {
 // RunApp calls f with the transaction, which f may use until it returns. The
 // error says why the transaction cannot be kept, whatever f made of it.
 func (s *Session) RunApp(f func(*sql.Tx)) error {
+	if err := s.makeFirst(); err != nil {
+		return err
+	}
 	if err := s.use(s.beginRun); err != nil {
 		return err
 	}

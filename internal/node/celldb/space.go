@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
@@ -115,7 +116,8 @@ func (s *Session) rebuild(to Spool) (int64, error) {
 		c.raw.Limit(sqlite3.LIMIT_ATTACHED, 1)
 		// An imported schema may have strings in double quotes, which SQLite reads but would not write again.
 		_, err := c.raw.Config(sqlite3.DBCONFIG_DQS_DDL, true)
-		return errors.Join(err, c.raw.Exec(`VACUUM INTO `+sqlite3.Quote(name)))
+		// The copy would have the page size of a new cell, at which the same rows can take twice the room.
+		return errors.Join(err, c.raw.Exec(fmt.Sprintf(`PRAGMA page_size = %d; VACUUM INTO %s`, s.content.pageSize, sqlite3.Quote(name))))
 	})
 	return target.size, err
 }

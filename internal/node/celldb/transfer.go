@@ -1,8 +1,8 @@
 package celldb
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +12,13 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// atAhead is where an export repeats its user_version if that was beyond the app's migrations, as it
-// is after a rollback. It then goes into any fleet, whatever migrations that has had.
-const atAhead = atStamp + 4
+// exportMark is what an export has in place of a stamp. It no longer fits once SQLite has written to the file.
+func (h *header) exportMark() []byte {
+	const tag = "\x00\x00\x00\x00\x00\x00\x00\x00cell" // Earlier versions read the first eight bytes.
+	return slices.Concat([]byte(tag), h[atChangeCounter:][:4], h[atSchemaCookie:][:4])
+}
+
+func (h *header) isExport() bool { return bytes.Equal(h[atStamp:atValidFor], h.exportMark()) }
 
 // object is a row of sqlite_schema.
 type object struct{ kind, name, table, sql string }
@@ -46,7 +50,7 @@ func (c *conn) dropTransient(kept []string) error {
 }
 
 // Export writes a cell's file as an ordinary SQLite file that has only live rows, and returns its size.
-func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool, migrations int) (int64, error) {
+func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool) (int64, error) {
 	s, err := p.Open(ctx, file, file.Size())
 	if err != nil {
 		return 0, err
@@ -66,11 +70,11 @@ func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool, mig
 	if err := exported.zeroUnused(ctx); err != nil {
 		return 0, err
 	}
-	var h header // Nothing of Sluice's stays in the header, but for atAhead.
-	if s.Migrations() > migrations {
-		copy(h[atAhead:], s.found[atUserVersion:][:4])
+	var h header
+	if _, err := to.ReadAt(h[:], 0); err != nil {
+		return 0, err
 	}
-	_, err = to.WriteAt(h[atStamp:atValidFor], atStamp)
+	_, err = to.WriteAt(h.exportMark(), atStamp)
 	return exported.size, err
 }
 
@@ -87,7 +91,8 @@ type ImportRules struct {
 // Import checks an ordinary SQLite file, and migrates it and makes it a cell's
 // content where it is. It returns its new size, and when its first timer is due.
 func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportRules) (_, wake int64, err error) {
-	if err := adoptHeader(file, size, max(rules.Had, len(rules.Migrations))); err != nil {
+	wasCell, err := adoptHeader(file, size, max(rules.Had, len(rules.Migrations)))
+	if err != nil {
 		return 0, 0, err
 	}
 	var shapes appShapes
@@ -121,7 +126,7 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportR
 	if err := result.checkIntegrity(); err != nil {
 		return 0, 0, err
 	}
-	if !rules.Force {
+	if !rules.Force && !wasCell { // A cell can serve with a view or a trigger that names a dropped table.
 		if err := result.checkUsable(); err != nil {
 			return 0, 0, err
 		}
@@ -147,22 +152,24 @@ func (s *Session) checkShape(check func(shape) error) error {
 
 const userVersionRule = "the file's PRAGMA user_version, now %d, must count the app's migrations that it already has"
 
-func adoptHeader(file Spool, size int64, migrations int) error {
+// adoptHeader reports whether the file is an export, as Sluice left it.
+func adoptHeader(file Spool, size int64, migrations int) (wasCell bool, _ error) {
 	var h header
 	if _, err := file.ReadAt(h[:], 0); err != nil {
-		return errors.New("not a SQLite database")
+		return false, errors.New("not a SQLite database")
 	}
-	version, ahead := h.uint32(atUserVersion), binary.BigEndian.Uint32(h[atAhead:])
+	wasCell = h.isExport()
 	h.clearStamp()
 	if err := h.check(size); err != nil { // Open would take an odd size for a remnant's.
-		return err
+		return false, err
 	}
-	if int(version) > migrations && version != ahead {
-		return fmt.Errorf(userVersionRule+", and no release of this fleet has had more than %d", int32(version), migrations)
+	// The cell would skip the fleet's next migrations, whatever those turn out to be.
+	if version := h.uint32(atUserVersion); int(version) > migrations {
+		return false, fmt.Errorf(userVersionRule+", and no release of this fleet has had more than %d", int32(version), migrations)
 	}
 	h[atWriteVersion], h[atReadVersion] = 1, 1 // 2 would ask for a write-ahead log.
 	_, err := file.WriteAt(h[:], 0)
-	return err
+	return wasCell, err
 }
 
 func (s *Session) adopt(migrations []string, shapes appShapes) (Timer, error) {

@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -36,12 +37,50 @@ func TestImportRefusesWhatWouldFailLater(t *testing.T) {
 }
 
 // After a rollback a cell has more migrations than the app.
-func TestExportOfANewerSchemaGoesInAgain(t *testing.T) {
+func TestExportOfANewerSchemaGoesOnlyIntoAFleetThatHasHadIt(t *testing.T) {
 	p, c := newPool(t), cell{migrations: append(table[:1:1], `CREATE TABLE u (v)`)}
 	c.run(p)
-	again := imported(t, p, exportBytes(t, p, c.file), table)
-	if seen := again.run(p, `PRAGMA user_version`); seen != "[user_version][2]" {
+	file := exportBytes(t, p, c.file)
+	if _, err := importBytes(t, p, file, table); err == nil || !strings.Contains(err.Error(), "no release of this fleet has had more than 1") {
+		t.Errorf("a fleet that has had one migration: %v", err)
+	}
+	again := memory(file)
+	if _, _, err := p.Import(t.Context(), &again, int64(len(file)), ImportRules{Migrations: table, Had: 2}); err != nil {
+		t.Fatal(err)
+	}
+	if seen := (&cell{file: again, migrations: table}).run(p, `PRAGMA user_version`); seen != "[user_version][2]" {
 		t.Error(seen)
+	}
+}
+
+func TestExportThatNamesADroppedTableGoesInAgainUnlessEdited(t *testing.T) {
+	for _, statement := range []string{
+		`CREATE VIEW w AS SELECT * FROM gone`, `CREATE TABLE child (p REFERENCES gone)`, `CREATE TRIGGER x AFTER DELETE ON t BEGIN DELETE FROM gone; END`,
+	} {
+		p, c := newPool(t), cell{migrations: table}
+		c.run(p, `CREATE TABLE gone (id INTEGER PRIMARY KEY)`, statement, `DROP TABLE gone`)
+		file := exportBytes(t, p, c.file)
+		if _, err := importBytes(t, p, file, table); err != nil {
+			t.Errorf("%s: %v", statement, err)
+		}
+		file[atChangeCounter+3]++
+		if _, err := importBytes(t, p, file, table); !errors.Is(err, ErrUnfit) {
+			t.Errorf("%s, once written to: %v", statement, err)
+		}
+	}
+}
+
+// A row of 520 bytes has a page of 1,024 to itself.
+func TestNeitherAnExportNorAShrinkGrowsACell(t *testing.T) {
+	p := newLargePool(t)
+	c := imported(t, p, ordinaryFile(t, `PRAGMA page_size = 4096; CREATE TABLE t (id INTEGER PRIMARY KEY, v); PRAGMA user_version = 1;`+
+		fill(1, 1100, 520)+`; DELETE FROM t WHERE id > 1000`), []string{`CREATE TABLE t (id INTEGER PRIMARY KEY, v)`})
+	shrunk, err := p.Shrink(t.Context(), whole(c.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if exported := exportBytes(t, p, c.file); len(exported) > len(c.file) || shrunk.Size > int64(len(c.file)) {
+		t.Errorf("a cell of %d bytes exports as %d, and shrinks to %d", len(c.file), len(exported), shrunk.Size)
 	}
 }
 
@@ -71,7 +110,7 @@ func whole(file []byte) *io.SectionReader {
 func exportBytes(t testing.TB, p *Pool, file []byte) []byte {
 	t.Helper()
 	var spool memory
-	if _, err := p.Export(t.Context(), whole(file), &spool, len(table)); err != nil {
+	if _, err := p.Export(t.Context(), whole(file), &spool); err != nil {
 		t.Fatal(err)
 	}
 	return spool

@@ -52,8 +52,8 @@ type Running struct {
 	// views maps each transaction to its slot in the black box.
 	views     map[*View]int
 	freeSlots []int
-	// lingering has the handlers that timed out and have not returned, and lingeringIn counts them by cell.
-	lingering   map[*View]struct{}
+	// lingering has the handlers that timed out and have not returned, and says of each whether it may still run. lingeringIn counts those by cell.
+	lingering   map[*View]bool
 	lingeringIn map[string]int
 	most        int
 	// tasks has the cells whose tasks are in the black box. They have the first slots, but for freeTaskSlots.
@@ -63,7 +63,7 @@ type Running struct {
 
 // newRunning has room for the given number of handlers, as the gate has.
 func newRunning(most int, box *blackbox.Box) *Running {
-	r := &Running{box: box, most: most, views: map[*View]int{}, lingering: map[*View]struct{}{}, lingeringIn: map[string]int{}}
+	r := &Running{box: box, most: most, views: map[*View]int{}, lingering: map[*View]bool{}, lingeringIn: map[string]int{}}
 	for slot := range most {
 		r.freeSlots = append(r.freeSlots, blackbox.TaskSlots+most-1-slot)
 	}
@@ -76,6 +76,9 @@ func (r *Running) add(v *View, e Event) error {
 	hash := keyspace.HashOf(v.Cell)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if _, again := r.views[v]; again {
+		return nil
+	}
 	if left := r.box.Quarantine(hash); left > 0 {
 		r.box.Identify(v.Cell)
 		return fmt.Errorf("%w for %v more: its code was running each time that its node died", errCellUnfit, left.Round(time.Second))
@@ -118,8 +121,9 @@ func (r *Running) returned(v *View) {
 	if wasRunning && v.ctx.Err() == nil {
 		r.box.Acquit(keyspace.HashOf(v.Cell), v.Event.ID)
 	}
-	if _, ok := r.lingering[v]; ok {
-		delete(r.lingering, v)
+	counted := r.lingering[v]
+	delete(r.lingering, v)
+	if counted {
 		r.lingeringIn[v.Cell]--
 		if r.lingeringIn[v.Cell] == 0 {
 			delete(r.lingeringIn, v.Cell)
@@ -129,13 +133,15 @@ func (r *Running) returned(v *View) {
 
 // abandon notes that nobody waits for a transaction's worker any more. It reports
 // whether so many handlers linger that only a new process can get rid of them.
-func (r *Running) abandon(v *View, timedOut bool) (swamped bool) {
+func (r *Running) abandon(v *View, timedOut, deadlocked bool) (swamped bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	wasRunning := r.remove(v)
 	if wasRunning && timedOut {
-		r.lingering[v] = struct{}{}
-		r.lingeringIn[v.Cell]++
+		r.lingering[v] = !deadlocked
+		if !deadlocked {
+			r.lingeringIn[v.Cell]++
+		}
 	}
 	return len(r.lingering) > 2*r.most
 }

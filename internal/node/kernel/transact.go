@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
@@ -201,7 +202,12 @@ func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome
 	k.Scheduler.Gate.Leave()
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
-		swamped := k.Running.abandon(v, errors.Is(cause, ErrTimeout))
+		timedOut := errors.Is(cause, ErrTimeout)
+		deadlocked := timedOut && claimScanDeadlock()
+		if deadlocked {
+			k.Complain("a handler will never return", v.Cell, errScanDeadlock)
+		}
+		swamped := k.Running.abandon(v, timedOut, deadlocked)
 		if swamped {
 			k.stop(errors.New("too many handlers ignore their context and never return"))
 		}
@@ -228,8 +234,19 @@ func work[T any](k *Live, v *View, j Job[T]) outcome[T] {
 	return inSession(k.newCall(v), j.Blind, func(c *Call) (T, error) { return j.Undone(c, o.result, o.err) })
 }
 
-// inSession gives a new call a session on its cell, and runs f in that.
-func inSession[T any](c *Call, blind bool, f func(*Call) (T, error)) (o outcome[T]) {
+// inSession gives a new call a session on its cell, and runs f in that. It begins again if tables must be made before the app runs.
+func inSession[T any](c *Call, blind bool, f func(*Call) (T, error)) outcome[T] {
+	for first := []celldb.Tables(nil); ; c = newCall(c.Program, c.kernel, c.hooks, c.View) {
+		o := inOneSession(c, blind, first, f)
+		late, again := errors.AsType[*celldb.LateTablesError](o.err)
+		if !again || !slices.ContainsFunc(late.Tables, func(t celldb.Tables) bool { return !slices.Contains(first, t) }) {
+			return o
+		}
+		first = append(first, late.Tables...)
+	}
+}
+
+func inOneSession[T any](c *Call, blind bool, first []celldb.Tables, f func(*Call) (T, error)) (o outcome[T]) {
 	info := c.View.Info()
 	if blind {
 		info.Bytes = 0
@@ -242,6 +259,7 @@ func inSession[T any](c *Call, blind bool, f func(*Call) (T, error)) (o outcome[
 		return outcome[T]{err: openError{err}}
 	}
 	defer session.Close()
+	session.MakeFirst(first)
 	c.DB, o.call = session, c
 	o.result, o.err = f(c)
 	if o.err != nil {

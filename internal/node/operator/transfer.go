@@ -27,7 +27,7 @@ func (op *Commands) Export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	size, err := op.kernel.Pool.Export(ctx, io.NewSectionReader(copied, 0, copiedSize), spool, len(op.kernel.App.Migrations))
+	size, err := op.kernel.Pool.Export(ctx, io.NewSectionReader(copied, 0, copiedSize), spool)
 	if err != nil {
 		return err
 	}

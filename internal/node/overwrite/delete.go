@@ -23,10 +23,10 @@ func NoFile() *io.SectionReader { return io.NewSectionReader(strings.NewReader("
 
 // Delete implements sluice.Delete and sluice.Purge.
 func Delete(c *kernel.Call, purges bool) error {
-	switch waiting, err := c.DB.NextMail(); {
+	switch waiting, err := c.DB.HasMailToDeliver(c.Cell); {
 	case err != nil:
 		return err
-	case waiting != 0:
+	case waiting:
 		return ErrMailWaiting
 	}
 	if purges {

@@ -2,13 +2,17 @@ package tasks_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 func TestATaskOutlastsAnOverloadOfTheNodeThatItsCellHasLeft(t *testing.T) {
@@ -22,6 +26,29 @@ func TestATaskOutlastsAnOverloadOfTheNodeThatItsCellHasLeft(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		release()
 		w.ExpectLog(time.Minute, "x", "a@1 b@2 t=done@2")
+	}, WithGrace)
+}
+
+// A link reads a long body only once the cell's earlier ones are done with.
+func TestATaskOutlastsTheWaitOfItsLongResult(t *testing.T) {
+	long := func(context.Context) ([]byte, error) {
+		time.Sleep(10 * time.Second)
+		return nil, errors.New(strings.Repeat("x", 100<<10))
+	}
+	InWorld(t, Starter(long), func(t *testing.T, w *World) {
+		w.Link()
+		relay, roomAt := w.Sender.Relay, time.Now().Add(75*time.Second) // That is after its grace.
+		w.Sender.Relay = func(ctx context.Context, r *link.Request, moved *engine.MovedError) *link.Response {
+			if len(r.Body) > 64<<10 && time.Now().Before(roomAt) {
+				time.Sleep(5 * time.Second)
+				return &link.Response{Outcome: link.Refused}
+			}
+			return relay(ctx, r, moved)
+		}
+		w.Expect(w.Request("x", "/start"), "200")
+		w.RollOut()
+		time.Sleep(2 * time.Minute)
+		w.Expect(w.Script("x", `SELECT substr(text, 1, 6) FROM log`), "200 t=xxxx.")
 	}, WithGrace)
 }
 

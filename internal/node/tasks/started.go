@@ -186,7 +186,7 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 	go func() {
 		departed := rn.awaitDeparture(telling, cell, tenure)
 		if departed {
-			rn.allowGrace(telling, t)
+			rn.allowGrace(telling, cell, t)
 			t.end(delivery.TaskResult{State: delivery.Lost})
 			stop(errGraceOver)
 			patience := resultTime
@@ -221,15 +221,22 @@ func (rn *Runner) awaitDeparture(ctx context.Context, cell string, tenure contex
 	}
 }
 
-// allowGrace sends a task's heartbeats until its grace is over. A node that can reach no other has none to give.
-func (rn *Runner) allowGrace(ctx context.Context, t *started) {
+// allowGrace returns when a task's grace is over, and has its heartbeats sent until ctx ends. A node that can reach no other has none to give.
+func (rn *Runner) allowGrace(ctx context.Context, cell string, t *started) {
 	if rn.sender.Relay == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(rn.kernel.Limits.GraceMillis)*time.Millisecond)
-	defer cancel()
+	go rn.sendHeartbeats(ctx, cell, t)
+	_ = clock.Sleep(ctx, rn.kernel.Clock, time.Duration(rn.kernel.Limits.GraceMillis)*time.Millisecond) // Either end is that of the grace.
+}
+
+// sendHeartbeats keeps them apart from the task's news, because a long parcel can wait unread, and so unheard, for a busy cell.
+func (rn *Runner) sendHeartbeats(ctx context.Context, cell string, t *started) {
 	for clock.Sleep(ctx, rn.kernel.Clock, heartbeat.Interval) == nil {
-		t.news.Ring()
+		r := rn.sender.Send(ctx, cell, link.TaskNews, delivery.Parcel{From: t.timer}, rn.sender.OpenWindow())
+		if r.Status == http.StatusGone {
+			t.news.Ring() // tellCell then learns that too.
+		}
 	}
 }
 

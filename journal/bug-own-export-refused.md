@@ -1,0 +1,13 @@
+# M2: A working cell's export could not be imported
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** A cell had a view, trigger or foreign key that named a dropped table. It served well, but the import of its export said "cannot be used".
+
+**Cause.** An import compiles every use of every table, to find what another build of SQLite has and this one lacks. An export cannot need such a thing
+more than its cell did.
+
+**Fix.** An export has a mark in its header, which repeats the file's change counter and schema cookie. While that fits, this one check is left out.
+An export by an earlier version, or one that has been written to, needs `--force`.
+
+**Cost.** None. **Test.** `TestExportThatNamesADroppedTableGoesInAgainUnlessEdited` in `internal/node/celldb`.

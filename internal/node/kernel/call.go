@@ -127,7 +127,9 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 		v.appTime.Store(int64(max(v.ownTime()-start, 1)))
 	})
 	if broken != nil && v.ctx.Err() == nil {
-		c.Complain("a transaction failed", broken)
+		if _, runsAgain := errors.AsType[*celldb.LateTablesError](broken); !runsAgain {
+			c.Complain("a transaction failed", broken)
+		}
 		return broken
 	}
 	return cmp.Or(c.refused, broken, failure)

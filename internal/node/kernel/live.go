@@ -59,6 +59,7 @@ func NewLive(app App, e engine.Engine, config launch.Config) (*Live, error) {
 		Engine:  e, Scheduler: sched.New(limits), Clock: clock.System(),
 		Stats: newStats(), Evidence: evidence.NewTally(), complaints: rate.NewLimiter(5, 50),
 	}
+	k.App = newUploads(config.Dir, k.HandlerTime()).tidy(app)
 	handlers := k.Scheduler.Gate.Most()
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, handlers))
 	k.Stamp = k.stampNow
@@ -104,3 +105,19 @@ func (k *Live) isFatal(cell string, e Event) bool { return k.Running.fatal(cell,
 func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
 
 func (k *Live) newCall(v *View) *Call { return newCall(k.Program, k, k.hooks, v) }
+
+// NextTenure is for the end of a cell's tenure, which also comes when its range is split. It returns the next, or nil if the
+// cell has left the node or ctx has ended. It takes no turn, so a busy cell does not delay it.
+func (k *Live) NextTenure(ctx context.Context, cell string) context.Context {
+	for ctx.Err() == nil && k.ctx.Err() == nil {
+		txn, err := k.Engine.Begin(ctx, cell)
+		if err == nil {
+			return txn.Tenure()
+		}
+		if IsMoved(err) {
+			break
+		}
+		_ = clock.Sleep(ctx, k.Clock, time.Second) // The loop's condition sees the error.
+	}
+	return nil
+}

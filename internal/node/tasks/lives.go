@@ -10,59 +10,86 @@ import (
 
 var errLifeOver = errors.New("the task's cell has been deleted, replaced or restored")
 
-// lives has the contexts of the tasks from sluice.Go. A cell's life ends with its tenure, or when the cell is overwritten.
-// It is kept until then, since a task may leave goroutines behind. The methods are called in the cell's turn.
+// lives has the contexts of the tasks from sluice.Go. A cell's life ends when the cell leaves the node, or is overwritten.
+// It is kept until then, since a task may leave goroutines behind. The methods of and end are called in the cell's turn.
 type lives struct {
-	mu      sync.Mutex
-	tenures map[context.Context]map[string]life
+	kernel *kernel.Live
+
+	mu    sync.Mutex
+	cells map[string]*life
+	// watched has the cells that are to be looked for at the end of each tenure.
+	watched map[context.Context]map[string]*life
 }
 
 type life struct {
 	ctx context.Context
 	end context.CancelCauseFunc
+	// tenure is the last under which its cell was seen.
+	tenure context.Context
 }
 
-func newLife(tenure context.Context) (l life) {
-	l.ctx, l.end = context.WithCancelCause(tenure)
-	return l
+func newLives(k *kernel.Live) *lives {
+	return &lives{kernel: k, cells: map[string]*life{}, watched: map[context.Context]map[string]*life{}}
 }
 
 func (l *lives) of(tenure context.Context, cell string) context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	cells := l.tenures[tenure]
-	if cells == nil {
-		cells = map[string]life{}
-		if l.tenures == nil {
-			l.tenures = map[context.Context]map[string]life{}
-		}
-		l.tenures[tenure] = cells
-		context.AfterFunc(tenure, func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			delete(l.tenures, tenure)
-		})
+	present := l.cells[cell]
+	if present == nil {
+		present = new(life)
+		present.ctx, present.end = context.WithCancelCause(l.kernel.Context())
+		l.cells[cell] = present
 	}
-	if _, lives := cells[cell]; !lives {
-		cells[cell] = newLife(tenure)
-	}
-	return cells[cell].ctx
+	l.watch(tenure, cell, present)
+	return present.ctx
 }
 
-func (l *lives) end(tenure context.Context, cell string) {
+// watch needs mu.
+func (l *lives) watch(tenure context.Context, cell string, present *life) {
+	if l.watched[tenure] == nil {
+		l.watched[tenure] = map[string]*life{}
+		context.AfterFunc(tenure, func() { l.follow(tenure) })
+	}
+	present.tenure, l.watched[tenure][cell] = tenure, present
+}
+
+// follow ends the lives of the cells that have left with a tenure. After a split, none has.
+func (l *lives) follow(ended context.Context) {
+	l.mu.Lock()
+	cells := l.watched[ended]
+	delete(l.watched, ended)
+	l.mu.Unlock()
+	for cell, present := range cells {
+		next := l.kernel.NextTenure(l.kernel.Context(), cell)
+		l.mu.Lock()
+		switch {
+		case l.cells[cell] != present || present.tenure != ended: // A transaction has come first.
+		case next != nil:
+			l.watch(next, cell, present)
+		default:
+			present.end(context.Canceled)
+			delete(l.cells, cell)
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *lives) end(cell string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if present, lives := l.tenures[tenure][cell]; lives {
+	if present := l.cells[cell]; present != nil {
 		present.end(errLifeOver)
-		delete(l.tenures[tenure], cell)
+		delete(l.cells, cell)
+		delete(l.watched[present.tenure], cell)
 	}
 }
 
 // over is the life of a task that a deletion starts.
-func over(tenure context.Context) context.Context {
-	l := newLife(tenure)
-	l.end(errLifeOver)
-	return l.ctx
+func over() context.Context {
+	ctx, end := context.WithCancelCause(context.Background())
+	end(errLifeOver)
+	return ctx
 }
 
 // outlived fails if a task's transaction, in, finds another life of the cell than that which started the task.

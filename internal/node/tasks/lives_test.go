@@ -11,6 +11,8 @@ import (
 	"sluice.dev/sluice/internal/node/celldb"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -118,5 +120,23 @@ func TestATaskFromADeletionRunsWithoutItsCell(t *testing.T) {
 			t.Errorf("the context ended with %v, or the task wrote", task.Err())
 		}
 		w.Expect(w.Script("a", countLate), "200 0.")
+	})
+}
+
+func TestATaskOutlastsASplitButNotWhatFollows(t *testing.T) {
+	withTasks(t, func(t *testing.T, w *World, start func(how, cell, path string) context.Context) {
+		deleted, moved := start("Go", "a", "/"), start("Go", "b", "/")
+		order := control.Order{Target: w.Kernel.Name}
+		Check(w.Split(t.Context(), control.SplitOrder{Order: order, Ranges: EveryCell}))
+		time.Sleep(time.Second)
+		Check(errors.Join(deleted.Err(), moved.Err(), writeLate(deleted), writeLate(moved)))
+
+		w.Expect(w.ScriptAt("a", "/delete"), "200 ")
+		if deleted.Err() == nil || moved.Err() != nil {
+			t.Errorf("after one cell's deletion, the contexts have %v and %v", deleted.Err(), moved.Err())
+		}
+		halves := keyspace.Root.Halves()
+		Check(w.Handoff(t.Context(), control.HandoffOrder{Order: order, Moves: []control.Move{{Ranges: halves[:]}}}))
+		<-moved.Done()
 	})
 }

@@ -18,7 +18,6 @@ import (
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/heartbeat"
 	"sluice.dev/sluice/internal/node/kernel"
-	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -200,25 +199,17 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 	rn.tellCell(telling, cell, t)
 }
 
-// awaitDeparture reports true once a cell has left the node. A tenure also ends when its range is split.
+// awaitDeparture reports true once a cell has left the node.
 func (rn *Runner) awaitDeparture(ctx context.Context, cell string, tenure context.Context) bool {
-	for {
+	for tenure != nil {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-tenure.Done():
 		}
-		// The task's heartbeats begin only after this, so it must not wait behind a backlog.
-		next, _, err := kernel.Commit(ctx, rn.kernel, sched.Request, cell, kernel.Job[context.Context]{Blind: true, Run: func(c *kernel.Call) (context.Context, error) { return c.View.Tenure(), nil }})
-		switch {
-		case err == nil:
-			tenure = next
-		case kernel.IsMoved(err), rn.kernel.Context().Err() != nil:
-			return true
-		default:
-			_ = clock.Sleep(ctx, rn.kernel.Clock, newsRetry.Most)
-		}
+		tenure = rn.kernel.NextTenure(ctx, cell)
 	}
+	return ctx.Err() == nil
 }
 
 // allowGrace returns when a task's grace is over, and has its heartbeats sent until ctx ends. A node that can reach no other has none to give.

@@ -22,12 +22,13 @@ type Runner struct {
 	life context.Context
 	// fireTimer runs a cell's first timer, if that is due.
 	fireTimer func(cell string)
-	lives     lives
+	// lives is for tasks from sluice.Go, and afterlives for those that a deletion starts, which only their cell's departure ends.
+	lives, afterlives *lives
 }
 
 // NewRunner runs started tasks until life ends.
 func NewRunner(life context.Context, k *kernel.Live, roster *Roster, sender *delivery.Sender, sampler kernel.Sampler, fireTimer func(cell string)) *Runner {
-	return &Runner{kernel: k, roster: roster, sender: sender, sampler: sampler, life: life, fireTimer: fireTimer}
+	return &Runner{kernel: k, roster: roster, sender: sender, sampler: sampler, life: life, fireTimer: fireTimer, lives: newLives(k), afterlives: newLives(k)}
 }
 
 // wanted is the state of a call in which the app has asked for tasks.
@@ -64,7 +65,7 @@ func Go(c *kernel.Call, task func(context.Context)) {
 func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 	cell, tenure := c.Cell, c.View.Tenure()
 	if c.Overwrites {
-		rn.lives.end(tenure, cell)
+		rn.lives.end(cell)
 		rn.roster.recheck(cell)
 	}
 	w := kernel.StateIfAny[wanted](c)
@@ -74,9 +75,10 @@ func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, task := range w.local {
-		own, until := &running{runner: rn}, tenure
+		own := &running{runner: rn}
+		var until context.Context
 		if c.Overwrites { // It may tidy up outside, but has no cell.
-			own.life = over(tenure)
+			own.life, until = over(), rn.afterlives.of(tenure, cell)
 		} else {
 			own.life = rn.lives.of(tenure, cell)
 			until = own.life

@@ -107,12 +107,12 @@ func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
 func (k *Live) newCall(v *View) *Call { return newCall(k.Program, k, k.hooks, v) }
 
 // NextTenure is for the end of a cell's tenure, which also comes when its range is split. It returns the next, or nil if the
-// cell has left the node or ctx has ended. It takes no turn, so a busy cell does not delay it.
+// cell has left the node or ctx has ended. A task's heartbeats begin only after this, so it does not wait behind the backlog.
 func (k *Live) NextTenure(ctx context.Context, cell string) context.Context {
 	for ctx.Err() == nil && k.ctx.Err() == nil {
-		txn, err := k.Engine.Begin(ctx, cell)
+		next, _, err := Commit(ctx, k, sched.Request, cell, Job[context.Context]{Blind: true, Run: func(c *Call) (context.Context, error) { return c.View.Tenure(), nil }})
 		if err == nil {
-			return txn.Tenure()
+			return next
 		}
 		if IsMoved(err) {
 			break

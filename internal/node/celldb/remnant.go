@@ -27,11 +27,14 @@ func (s *Session) LastRestore() (number int64, err error) {
 	return number, err
 }
 
-// EachAnswer calls f for each answer that has not expired at the given age. Its arguments last only for the call.
-func (s *Session) EachAnswer(age time.Duration, f func(id, answer []byte)) error {
+// BeganBlank reports whether the session was opened on no file.
+func (s *Session) BeganBlank() bool { return s.found == header(s.pool.blank) }
+
+// EachAnswer calls f for each answer that has not expired at the given age. Its bytes last only for the call.
+func (s *Session) EachAnswer(age time.Duration, f func(Answer)) error {
 	return s.read(requests, func(c *conn) error {
-		return c.run(`SELECT id, answer FROM _sluice_requests WHERE slot >= ? AND slot < ?`, func(row *sqlite3.Stmt) bool {
-			f(row.ColumnRawBlob(0), row.ColumnRawBlob(1))
+		return c.run(`SELECT id, answer, slot FROM _sluice_requests WHERE slot >= ? AND slot < ?`, func(row *sqlite3.Stmt) bool {
+			f(Answer{ID: row.ColumnRawBlob(0), Record: row.ColumnRawBlob(1), slot: row.ColumnInt64(2)})
 			return true
 		}, slotAt(age), restoreSlot)
 	})
@@ -39,10 +42,8 @@ func (s *Session) EachAnswer(age time.Duration, f func(id, answer []byte)) error
 
 // Inheritance is what a cell's next content must know of its last.
 type Inheritance struct {
-	Mail Correspondence
-	// Answers are recorded for Lifetime.
-	Answers  []Answer
-	Lifetime time.Duration
+	Mail    Correspondence
+	Answers []Answer
 	// Restore, unless zero, is for LastRestore.
 	Restore int64
 	// Purges has the IDs of those that are to mark the cell.
@@ -52,8 +53,9 @@ type Inheritance struct {
 // Answer is a record, and the id that it is found under.
 type Answer struct {
 	ID, Record []byte
-	// Lifetime, unless zero, takes the place of the inheritance's.
+	// Lifetime is that of a new answer. One from EachAnswer has a slot instead, and expires when it would have.
 	Lifetime time.Duration
+	slot     int64
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
@@ -90,13 +92,14 @@ func (p *Pool) WithInheritance(ctx context.Context, file *io.SectionReader, b In
 	return s.content.reader(), err
 }
 
-// accept gives the answers free slots of commits before now, which no later commit can want. Rising slots are the fastest to fill.
+// accept gives new answers free slots of commits before now, which no later commit can want. Rising slots are the fastest to fill.
 func (c *conn) accept(b Inheritance, now Moment) error {
 	first := now.Commit - uint64(len(b.Answers))
 	spare := first
 	for i, a := range b.Answers {
-		for now.Commit = first + uint64(i); ; now.Commit = spare {
-			if err := c.run(`INSERT OR IGNORE INTO _sluice_requests VALUES (?, ?, ?)`, nil, now.slot(cmp.Or(a.Lifetime, b.Lifetime)), a.ID, a.Record); err != nil {
+		now.Commit = first + uint64(i)
+		for slot := cmp.Or(a.slot, now.slot(a.Lifetime)); ; slot = slot>>commitBits<<commitBits | int64(spare%(1<<commitBits)) {
+			if err := c.run(`INSERT OR IGNORE INTO _sluice_requests VALUES (?, ?, ?)`, nil, slot, a.ID, a.Record); err != nil {
 				return err
 			} else if c.raw.Changes() > 0 {
 				break

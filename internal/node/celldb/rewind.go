@@ -17,7 +17,7 @@ type Rewound struct {
 func NewSpool(data []byte) Spool { return new(memory(data)) }
 
 // Rewind ends the sockets in a file that a cell once had: their clients have seen what came later. Those that
-// are owed App.OnClose stay until they have had it. It calls answer as EachAnswer does.
+// are owed App.OnClose stay until they have had it. It calls answer for each that EachAnswer finds.
 func (p *Pool) Rewind(ctx context.Context, file Spool, size int64, age time.Duration, answer func(id, answer []byte)) (Rewound, error) {
 	s, err := p.Open(ctx, file, size)
 	if err != nil {
@@ -25,7 +25,7 @@ func (p *Pool) Rewind(ctx context.Context, file Spool, size int64, age time.Dura
 	}
 	defer s.Close()
 	timer, err := s.NextTimer()
-	if err := errors.Join(err, s.EachAnswer(age, answer), s.read(sockets, (*conn).endSockets)); err != nil {
+	if err := errors.Join(err, s.EachAnswer(age, func(a Answer) { answer(a.ID, a.Record) }), s.read(sockets, (*conn).endSockets)); err != nil {
 		return Rewound{}, err
 	}
 	changes, err := s.Finish()

@@ -97,7 +97,7 @@ func TestFilesAgreeWithTheSqlite3Program(t *testing.T) {
 		sqlite3(`PRAGMA user_version = 1`)
 		Check(load())
 		w.Expect(w.Request("b", "/"), "200 ") // The connections go back and forth between page sizes.
-		w.Expect(Keyed(w.Request("a", "/"), "k"), "200 n=42.")
+		w.Expect(Keyed(w.Request("a", "/"), settings), "200 n=42.")
 		file := Must(io.ReadAll(Must(op.Export(ctx, "a"))))
 		Check(os.WriteFile(path, file, 0o600))
 		got := sqlite3(`PRAGMA integrity_check; SELECT n FROM counter; SELECT length(b) FROM other; SELECT name FROM sqlite_schema`)
@@ -147,10 +147,13 @@ func TestRetryDoesNotRunAgainInAnOverwrittenCell(t *testing.T) {
 				Check(op.Import(ctx, cellops.ImportTerms{Cell: "a", Replace: true}, bytes.NewReader(file)))
 			}
 			w.Crash()
-			for _, r := range []*link.Request{Retried(lost), Retried(withKey), withKey, overtaken} {
+			for _, r := range []*link.Request{Retried(lost), overtaken} {
 				w.Expect(r, "504 the cell was deleted or replaced")
 			}
-			w.Expect(Keyed(w.Request("a", "/read"), "k"), c.after)
+			for _, r := range []*link.Request{Retried(withKey), withKey} {
+				w.Expect(r, "200 n=2.")
+			}
+			w.Expect(w.Request("a", "/read"), c.after)
 		})
 	}
 }

@@ -2,7 +2,7 @@
 //
 // The new [Content] inherits what must outlast the old one:
 //
-//   - the ids of recent requests, so that a gateway's retry does not run one again;
+//   - the ids of recent requests, and the answers and receipts under keys, so that no repeat runs one again;
 //   - what the cell has had by mail, so that no letter is taken twice;
 //   - the marks of purges, and the number of a restore that may not have ended.
 //

@@ -1,7 +1,6 @@
 package overwrite
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/upkeep"
-	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -84,21 +82,24 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 	if o.Key == "" {
 		return false
 	}
-	receipt, _ := c.DB.Recall(o.keyName(), c.View.BeganAge) // As in retries.
+	receipt, _ := c.DB.Recall(o.keyName(), c.View.BeganAge) // A damaged cell has none. Any other failure ends the transaction.
 	return receipt != nil
 }
 
 // Apply has a transaction replace its cell. It commits only what differs from present, if that is set and has the cell's bytes.
-// The ids of the cell's recent requests stay, or a gateway's retry would run one of them again. So does what it has had by mail.
+// The records of the cell's recent requests stay, or a repeat would run one of them again. So does what it has had by mail.
 func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err error) {
 	file, wake, deletes := o.File, o.Wake, o.File.Size() == 0
-	b := w.inheritance(c, o.Answers, deletes)
+	b, whole := w.inheritance(c, o, deletes)
+	if !whole {
+		b.Answers = append(b.Answers, fences(c, o.Purge != "")...)
+	}
 	if o.OwnMail || o.Restore != 0 {
 		b.Mail = celldb.Correspondence{}
 	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
 	if o.Key != "" {
-		b.Answers, b.Lifetime = append(b.Answers, celldb.Answer{ID: o.keyName(), Record: o.Receipt}), reply.KeyLifetime
+		b.Answers = append(b.Answers, celldb.Answer{ID: o.keyName(), Record: o.Receipt, Lifetime: reply.KeyLifetime})
 	}
 	if o.answer != nil {
 		b.Answers = append(b.Answers, *o.answer)
@@ -132,33 +133,19 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	return err
 }
 
-// inheritance is what the cell's next content inherits, given the answers that it has already.
-func (w *Writer) inheritance(c *kernel.Call, answers map[string]string, deleted bool) celldb.Inheritance {
-	b := celldb.Inheritance{Mail: correspondence(c, deleted), Answers: retries(c, answers), Lifetime: link.IDLifetime, Purges: PurgesOf(c)}
+// inheritance is what the cell's next content inherits. whole says that all of the cell's records of requests could be read.
+func (w *Writer) inheritance(c *kernel.Call, next Content, deleted bool) (b celldb.Inheritance, whole bool) {
+	b = celldb.Inheritance{Mail: correspondence(c, deleted), Purges: PurgesOf(c)}
+	b.Answers, whole = records(c, next)
 	if number := LastRestore(c); !w.RestoreIsOver(number) {
 		b.Restore = number
 	}
-	return b
-}
-
-// retries returns what a gateway's retry is to find in place of each answer that the cell has, other than those kept.
-func retries(c *kernel.Call, kept map[string]string) (answers []celldb.Answer) {
-	// A damaged database can answer no retry. Any other failure ends the transaction.
-	_ = c.DB.EachAnswer(c.View.BeganAge, func(name, record []byte) {
-		if sum, ok := kept[string(name)]; ok && sum == reply.Digest(record) {
-			return
-		}
-		if a, err := reply.Decode(record); err == nil && a.RequestID != "" {
-			name = reply.AttemptName(a.RequestID)
-		}
-		answers = append(answers, celldb.Answer{ID: bytes.Clone(name), Record: reply.Overwritten})
-	})
-	return answers
+	return b, whole
 }
 
 // LastRestore returns the number that a cell keeps of its last restore, or zero.
 func LastRestore(c *kernel.Call) int64 {
-	number, _ := c.DB.LastRestore() // As in retries.
+	number, _ := c.DB.LastRestore() // As in hasTakenEffect.
 	return number
 }
 
@@ -168,18 +155,21 @@ func correspondence(c *kernel.Call, deleted bool) celldb.Correspondence {
 	if deleted {
 		since = c.View.BeganAge - reply.KeyLifetime
 	}
-	m, _ := c.DB.Correspondence(since) // As in retries.
+	m, _ := c.DB.Correspondence(since) // As in hasTakenEffect.
 	return m
 }
 
 // Lingers reports whether a cell that does not exist has recorded something that has not expired.
-func (w *Writer) Lingers(c *kernel.Call) bool { return !w.inheritance(c, nil, true).IsEmpty() }
+func (w *Writer) Lingers(c *kernel.Call) bool {
+	b, _ := w.inheritance(c, Content{}, true)
+	return !b.IsEmpty()
+}
 
 // ExpireRemnant removes what a cell that does not exist has recorded, or looks again later if that has not expired.
 func (w *Writer) ExpireRemnant(c *kernel.Call) {
 	change := new(engine.Change)
 	if w.Lingers(c) {
-		timer, _ := c.DB.NextTimer() // As in retries.
+		timer, _ := c.DB.NextTimer() // As in hasTakenEffect.
 		change = c.WakeAt(upkeep.RemnantWake(timer.Due))
 	}
 	c.Replace(change)
@@ -187,6 +177,6 @@ func (w *Writer) ExpireRemnant(c *kernel.Call) {
 
 // PurgesOf returns the purges that a cell is marked for.
 func PurgesOf(c *kernel.Call) []string {
-	ids, _ := c.DB.Purges() // As in retries.
+	ids, _ := c.DB.Purges() // As in hasTakenEffect.
 	return ids
 }

@@ -30,6 +30,12 @@ const OverwrittenReason = "the cell was deleted or replaced after this request r
 // AttemptName is what the answer to a request without a key is recorded under, and any request's fence.
 func AttemptName(id string) []byte { return []byte("g" + id) }
 
+// KeyPrefix begins the names of the answers to requests with an Idempotency-Key.
+const KeyPrefix = "k"
+
+// A cell whose records were lost to damage has these in their place. One stands for the ids of its requests, and one for their keys.
+var LostAttempts, LostKeys = []byte("lg"), []byte("lk")
+
 // These begin the names under which an operator's commands leave their receipts.
 const StatementPrefix, OverwritingPrefix = "x", "o"
 

@@ -60,7 +60,7 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 		return k
 	}
 	line := []string{r.Method, r.URI}
-	k.stem = "k" + reply.Digest(nil, text)
+	k.stem = reply.KeyPrefix + reply.Digest(nil, text)
 	k.digests.credentials = reply.Digest(r.Body, append(line, credentials(r.Header)...)...)
 	k.digests.headers = reply.Digest([]byte(k.digests.credentials), stableHeaders(r.Header)...) // The body is hashed only once for both.
 	if admitted {
@@ -102,6 +102,11 @@ func (k key) matches(recorded string, own bool) bool {
 		return first.headers == k.digests.headers
 	}
 	return first.credentials == k.digests.credentials
+}
+
+// matchesFirstVersion is matches for a record of version 1, whose digest covers no headers but Authorization and Cookie.
+func matchesFirstVersion(recorded string, r *link.Request) bool {
+	return recorded == reply.Digest(r.Body, slices.Concat([]string{r.Method, r.URI}, r.Header["Authorization"], r.Header["Cookie"])...)
 }
 
 // stableHeaders lists the headers that a repeat must have too, in an order that recorded digests depend on.

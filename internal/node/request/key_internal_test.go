@@ -1,10 +1,12 @@
 package request
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"strings"
 	"testing"
 
+	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -23,5 +25,24 @@ func TestKeysAreSharedWithTheReleaseThatBoundOnlyCredentials(t *testing.T) {
 		if !strings.HasPrefix(k.digests.encode(), withCredentials) || caller != "" && !strings.HasSuffix(k.digests.encode(), without) {
 			t.Errorf("caller %q: after a rollback, that release would not match %x", caller, k.digests.encode())
 		}
+	}
+}
+
+func TestAKeyOfTheFirstReleaseIsHonoured(t *testing.T) {
+	q := &Attempt{Request: &link.Request{Method: http.MethodPost, URI: "/a/", Body: []byte("text"), Header: http.Header{
+		"Idempotency-Key": {"k"}, "Authorization": {"alice"}, "Cookie": {"c=1"}, "X-Api-Key": {"1"},
+	}}}
+	q.key = keyOf(q.Request, false, "")
+	sum := sha256.Sum256([]byte(`["POST" "/a/" "alice" "c=1"]text`))
+	recorded := reply.Answer{Digest: string(sum[:16])}
+	if !q.repeats(recorded, false) {
+		t.Error("an unchanged repeat does not match that release's record")
+	}
+	if later := (reply.Answer{Digest: recorded.Digest, Written: 1}); q.repeats(later, false) {
+		t.Error("it matches a later release's record of a request without X-Api-Key")
+	}
+	q.Header.Set("Authorization", "bob")
+	if q.key = keyOf(q.Request, false, ""); q.repeats(recorded, false) {
+		t.Error("another caller's request matches")
 	}
 }

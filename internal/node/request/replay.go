@@ -128,7 +128,7 @@ func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 		}
 	}
 	switch {
-	case p.Status == 0: // Overwriting a cell turns its keys into ids, so a keyed request looks here too.
+	case p.Status == 0: // A purge turns a cell's keys into ids, so a keyed request looks here too.
 		p.Answer, p.fenced, err = q.read(c, reply.AttemptName(q.ID))
 		p.fenced = p.fenced && p.Status == 0
 	case q.Retried && p.RequestID != q.ID: // An earlier attempt may still arrive, and find the key expired.
@@ -156,7 +156,7 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case err != nil:
 			return p, err
 		case !found || q.overslept(a):
-		case a.RequestID != q.ID && !q.key.matches(a.Digest, own):
+		case a.RequestID != q.ID && !q.repeats(a, own):
 			reused = true
 		case a.Status == 0:
 			p.keyKept = true
@@ -168,6 +168,22 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		p.Answer = reply.Own(c.Stamp(), http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
 	}
 	return p, nil
+}
+
+// repeats reports whether the request is the same as the one whose record has its key. Only records of version 1 have no time.
+func (q *Attempt) repeats(a reply.Answer, own bool) bool {
+	return q.key.matches(a.Digest, own) || a.Written == 0 && matchesFirstVersion(a.Digest, q.Request)
+}
+
+// mayBeLost reports whether the cell has lost records, of which one may have been this request's.
+func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
+	if q.Retried {
+		_, lost, err = q.read(c, reply.LostAttempts)
+	}
+	if q.keyed() && !lost && err == nil {
+		_, lost, err = q.read(c, reply.LostKeys)
+	}
+	return lost, err
 }
 
 // overslept reports whether a preview has slept past the end of a key. An attempt of the same request is never so old.

@@ -25,9 +25,10 @@ import (
 
 var (
 	// ErrAppFailed undoes the transaction of a request that the app answered with 5xx.
-	ErrAppFailed = errors.New("the app answered 5xx")
-	errRejected  = fmt.Errorf("%w: the app rejected the cell's first request", kernel.ErrSetAside)
-	errOvertaken = fmt.Errorf("%w: another attempt of the request may have been answered already", kernel.ErrSetAside)
+	ErrAppFailed  = errors.New("the app answered 5xx")
+	errRejected   = fmt.Errorf("%w: the app rejected the cell's first request", kernel.ErrSetAside)
+	errOvertaken  = fmt.Errorf("%w: another attempt of the request may have been answered already", kernel.ErrSetAside)
+	errRecordLost = fmt.Errorf("%w: the cell was damaged and has been replaced, and cannot tell for up to ten minutes whether this request has run", kernel.ErrSetAside)
 )
 
 // Attempt is one attempt of a client's request. It does not change once its job has begun.
@@ -80,6 +81,14 @@ func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
 	if effect && (before.fenced || before.Status != 0) {
 		return reply.Answer{}, errOvertaken
 	}
+	if effect {
+		switch lost, err := q.mayBeLost(c); {
+		case err != nil:
+			return reply.Answer{}, err
+		case lost:
+			return reply.Answer{}, errRecordLost
+		}
+	}
 	c.StaysEmpty = false
 	return a, q.remember(c, before, a, effect)
 }
@@ -92,6 +101,9 @@ func (q *Attempt) undone(c *kernel.Call, a reply.Answer, failure error) (reply.A
 	}
 	if err := answers.RefuseIfFlooded(c, failure); err != nil {
 		return reply.Answer{}, err
+	}
+	if errors.Is(failure, errRecordLost) { // It is not recorded, so that a repeat runs once the doubt has passed.
+		return reply.Own(c.Stamp(), http.StatusGatewayTimeout, failure.Error()), nil
 	}
 	a = answerTo(c.Stamp(), failure, a)
 	return a, q.remember(c, before, a, false)

@@ -1,0 +1,66 @@
+package overwrite
+
+import (
+	"bytes"
+	"time"
+
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// Of the answers longer than shortRecordBytes, a cell's next content inherits at most wholeAnswerBytes, and at most a
+	// wholeAnswerShare of the cell's limit. The rest are shortened.
+	shortRecordBytes = 1 << 10
+	wholeAnswerBytes = 1 << 20
+	wholeAnswerShare = 16
+)
+
+// records returns what repeats are to find in a cell's next content, besides the records that this has already.
+// whole is false if the cell is too damaged to tell. Any other failure ends the transaction.
+func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool) {
+	room := min(wholeAnswerBytes, c.Limits.CellBytes/wholeAnswerShare)
+	err := c.DB.EachAnswer(c.View.BeganAge, func(old celldb.Answer) {
+		if sum, ok := next.Answers[string(old.ID)]; ok && sum == reply.Digest(old.Record) {
+			return
+		}
+		old.ID = bytes.Clone(old.ID)
+		a, err := reply.Decode(old.Record)
+		keyed := err == nil && bytes.HasPrefix(old.ID, []byte(reply.KeyPrefix))
+		switch size := int64(len(old.Record)); {
+		case keyed && a.Status == 0: // It only read, and may run again.
+			return
+		case next.Purge != "": // Nothing of an answer may stay, and the cell's name must go soon.
+			if keyed {
+				old.ID = reply.AttemptName(a.RequestID)
+			}
+			old = celldb.Answer{ID: old.ID, Record: reply.Overwritten, Lifetime: link.IDLifetime}
+		case !keyed:
+			old.Record = reply.Overwritten
+		case size <= shortRecordBytes:
+			old.Record = bytes.Clone(old.Record)
+		case size <= room:
+			old.Record, room = bytes.Clone(old.Record), room-size
+		default:
+			old.Record = reply.Shortened(c.Stamp(), a).Encode()
+		}
+		answers = append(answers, old)
+	})
+	blind := c.DB.BeganBlank() && c.View.Info().Bytes > 0
+	return answers, err == nil && !blind
+}
+
+// fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted.
+func fences(c *kernel.Call, purged bool) []celldb.Answer {
+	lost := []celldb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime}}
+	left := reply.KeyLifetime
+	if stamped := c.View.Stamped(); stamped != 0 {
+		left -= max(time.Since(time.Unix(stamped, 0)), 0)
+	}
+	if left > 0 && !purged {
+		lost = append(lost, celldb.Answer{ID: reply.LostKeys, Record: reply.Overwritten, Lifetime: left})
+	}
+	return lost
+}

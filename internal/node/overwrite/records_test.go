@@ -1,0 +1,109 @@
+package overwrite_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/patch"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+func deleteCell(w *World) { Check(w.Operator.Delete(w.T.Context(), cellops.Target{Cell: "a"})) }
+
+// importCell replaces the cell a with a new one that has counted to 1.
+func importCell(w *World) {
+	export := httptest.NewRecorder()
+	Check(w.Operator.Export(export, httptest.NewRequestWithContext(w.T.Context(), http.MethodPost, "/?cell=model", nil)))
+	file := export.Body.Bytes()
+	Check(w.Overwrite("a", io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), 0, func(bool) error { return nil }))
+}
+
+func TestKeysOutlastAnOverwriteForTheirOwnLifetime(t *testing.T) {
+	for name, overwrite := range map[string]func(*World, cellops.Point){
+		"delete":  func(w *World, _ cellops.Point) { deleteCell(w) },
+		"import":  func(w *World, _ cellops.Point) { importCell(w) },
+		"restore": func(w *World, then cellops.Point) { w.RestoreCell("a", then) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+				w.Expect(w.Request("model", "/"), "200 n=1.")
+				w.Expect(w.Request("a", "/"), "200 n=1.")
+				then := Moment()
+				keyed := func(path string) *link.Request { return Keyed(w.Request("a", path), "k") }
+				exec := func() error { return Second(w.Statement("a", `UPDATE counter SET n = n + 100`, "ticket")) }
+				w.Expect(keyed("/"), "200 n=2.")
+				Check(exec())
+				for range 2 { // A second overwrite neither ends a key nor renews it.
+					w.Expect(w.Request("a", "/"), "200 ")
+					overwrite(w, then)
+					time.Sleep(5 * time.Minute)
+					before := Describe(w.Expect(w.Request("a", "/read"), "200 "))
+					if w.Expect(keyed("/"), "200 n=2.").Header.Get("Sluice-Replayed") != "true" {
+						t.Error("the repeat ran")
+					}
+					w.Expect(keyed("/other"), "422 ")
+					ExpectRefusal(t, exec(), http.StatusConflict, "deleted or replaced since")
+					w.Expect(w.Request("a", "/read"), before)
+				}
+				time.Sleep(reply.KeyLifetime - 10*time.Minute + 5*time.Second)
+				w.Expect(keyed("/other"), "200 ")
+			})
+		})
+	}
+}
+
+func TestADeletedCellKeepsOnlySomeLongAnswersWhole(t *testing.T) {
+	long := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, strings.Repeat("x", 300<<10)) }
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/long": long}), func(t *testing.T, w *World) {
+		const count = 8
+		for i := range count {
+			w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(i)), "200 xxx")
+		}
+		deleteCell(w)
+		w.Expect(Keyed(w.Request("a", "/long"), "0"), "200 xxx")
+		w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(count-1)), "200 the request has run")
+		if size := w.BytesOf("a"); size > 3<<19 {
+			t.Errorf("the deleted cell has %d bytes", size)
+		}
+		time.Sleep(reply.KeyLifetime + 2*link.IDLifetime)
+		if size := w.BytesOf("a"); size != 0 {
+			t.Errorf("once its keys have expired, the deleted cell has %d bytes", size)
+		}
+	})
+}
+
+func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
+	InWorld(t, Counter(nil), func(_ *testing.T, w *World) {
+		keyed := func() *link.Request { return Keyed(w.Request("a", "/"), "k") }
+		plain := w.Request("a", "/")
+		w.Expect(plain, "200 n=1.")
+		w.Expect(keyed(), "200 n=2.")
+		txn := Must(w.Begin(w.T.Context(), "a"))
+		size := txn.Info().Bytes
+		noHeader := patch.Patch{Keep: size, Size: size, Extents: []patch.Extent{{Data: make([]byte, 100)}}}
+		Check(Must(txn.Commit(&engine.Change{Patch: noHeader})).Wait(w.T.Context()))
+		deleteCell(w)
+
+		w.Expect(Retried(plain), "504 ")
+		w.Expect(keyed(), "504 ")
+		if size := w.BytesOf("a"); size%2 == 0 {
+			w.T.Errorf("the deleted cell is back, with %d bytes", size)
+		}
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		w.Expect(Keyed(w.Request("a", "/read"), "another"), "200 n=1.")
+		time.Sleep(10 * time.Minute)
+		w.Expect(keyed(), "504 ")
+		time.Sleep(reply.KeyLifetime - 10*time.Minute + 5*time.Second)
+		w.Expect(keyed(), "200 n=2.")
+	})
+}

@@ -1,0 +1,30 @@
+# L5: A key was forgotten when its cell was deleted, replaced or restored
+
+**Found by** independent testers of the library and of the operator's tools (models). J9, a lead from the audit, is the same rule.
+
+**How it showed.** A keyed request mailed a refund and set a timer that deleted the cell. Its repeat, 3 s later, ran again: 40 refunds
+for 20 keys. `cell exec --key` ran again a minute after an import, and deleted later writes. After a restore, a client that had lost its
+answer ran its write a second time, and the restore's undo brought back the first run, which nobody had been told of.
+
+**Cause.** An overwrite turned each record into a marker under the gateway's request id, for 45 s. That served the gateway's retries
+only. Operators' receipts kept their names, but got the same 45 s.
+
+**Fix.** Each record passes to the cell's next content under its own name and in its own slot, so it expires when it would have,
+however many overwrites follow (`overwrite/records.go`). A keyed answer stays whole. Answers of over 1 KiB do so up to 1 MiB in
+all, and the rest keep their status.
+
+| option | verdict |
+| --- | --- |
+| Refuse the repeat with 409. | A client that lost its answer would never learn it, and the promise is the first answer. |
+| Give each record a new ten minutes. | A cell that is overwritten often would never forget a key. |
+| Keep keys through a purge too. | Not done, see below. |
+
+**Cost.** A deleted cell's remnant stays for up to eleven minutes after a keyed write, not 45 s, and has the answers. A write that a
+restore undid needs a new key to be made again.
+
+**Left open: a purge.** Keys are rows in the cell, and the cell is stored under its name. A purge ends when the name is gone, so keeping
+them would make `--purge --wait` take eleven minutes after any keyed write, and the fault tests demand far less. Keys outside the cell
+would need a read of the store for each keyed request to a new cell, or a list in the range's lease that grows without bound. So a purge
+keeps only request ids, and the key of the request that asked for it.
+
+**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlySomeLongAnswersWhole`, `TestARestoreLetsNoRequestRunAgain`.

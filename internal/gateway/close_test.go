@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,50 @@ func TestAMessageThatIsCutShortByACloseGetsNoCleanClose(t *testing.T) {
 		t.Errorf("the close ended with %v, want 1013", err)
 	}
 	couriertest.Receive(t, cell.closed)
+	w.stop()
+}
+
+func TestMessagesThatHaveArrivedAreAppliedThoughTheirClientHasGone(t *testing.T) {
+	t.Parallel()
+	const count = 5000 // That is more than the inbox holds, and the kernel takes the rest.
+	w, cell, gone := started(t), newEchoCell(), make(chan struct{})
+	w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
+		if r.Socket.Op == link.SocketSend {
+			<-gone
+		}
+		return cell.do(ctx, r)
+	})
+	conn := w.rawSocket()
+	const mask = "\x00\x00\x00\x00"
+	testkit.Must(io.WriteString(conn, strings.Repeat("\x81\x81"+mask+"m", count)+"\x88\x82"+mask+"\x03\xe8"))
+	testkit.Must(0, conn.Close())
+	close(gone)
+	<-cell.closed
+	if w.stop(); cell.applied != count {
+		t.Errorf("%d of %d messages were applied", cell.applied, count)
+	}
+}
+
+func TestASlowClientThatAnswersGetsAllThatPrecedesAClose(t *testing.T) {
+	t.Parallel()
+	const count = 100
+	w, cell := started(t), newEchoCell()
+	for i := range uint64(count) {
+		cell.outbox = append(cell.outbox, link.Message{Seq: 2 * (i + 1), Data: bytes.Repeat([]byte("x"), 300)})
+	}
+	cell.outbox = append(cell.outbox, link.Message{Seq: 2 * (count + 1), Close: 4000})
+	w.Holder(1, cell.do)
+	conn := w.socket()
+	<-cell.closed // The gateway has given up waiting for the client's close frame.
+	for i := range count {
+		_, _, err := conn.Read(t.Context())
+		if err := errors.Join(err, conn.Write(t.Context(), websocket.MessageText, []byte("ack"))); err != nil {
+			t.Fatalf("at message %d: %v", i, err)
+		}
+	}
+	if _, _, err := conn.Read(t.Context()); websocket.CloseStatus(err) != 4000 {
+		t.Errorf("the socket ended with %v", err)
+	}
 	w.stop()
 }
 

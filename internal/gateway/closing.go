@@ -18,6 +18,8 @@ const (
 	notSavedReason = "not every message was saved"
 	// cellCloseWait is how long a cell that has stopped taking a client's messages gets to give its own close code.
 	cellCloseWait = 2 * time.Second
+	// closeWait is how long a client's messages are still taken after the gateway's close frame.
+	closeWait = 5 * time.Second
 )
 
 // errClientCloses is returned once, before the client's close frame. The library leaves the connection open after an error
@@ -43,7 +45,7 @@ func (s *socket) answerClose(ctx context.Context) {
 }
 
 // close passes on a cell's close. That is not clean if the cell has passed over a message which the gateway has read.
-func (f *frameWriter) close(code websocket.StatusCode, reason string) {
+func (f frameWriter) close(code websocket.StatusCode, reason string) {
 	if code == websocket.StatusNormalClosure && !f.inbox.awaitSaved(f.writing) {
 		code, reason = websocket.StatusTryAgainLater, notSavedReason
 	}
@@ -84,7 +86,7 @@ func (c *closeSpotter) Read(p []byte) (n int, err error) {
 // frameScanner follows where frames begin, by RFC 6455, section 5.2. Checking them is left to the library.
 type frameScanner struct {
 	// header has the first filled bytes of a frame's header.
-	header [14]byte
+	header [longestHeader]byte
 	filled int
 	// payload is how much is left of the frame whose header was read last.
 	payload uint64
@@ -92,7 +94,6 @@ type frameScanner struct {
 
 // skipToClose takes the next bytes of the connection up to the first close frame, and returns how many it took.
 func (f *frameScanner) skipToClose(data []byte) (taken int) {
-	const opcodeBits, opcodeClose = 0x0f, 8
 	for taken < len(data) {
 		if f.payload > 0 {
 			skip := min(f.payload, uint64(len(data)-taken))
@@ -115,7 +116,7 @@ func (f *frameScanner) skipToClose(data []byte) (taken int) {
 
 // payloadLength reads a frame's header, and reports whether it has all of it.
 func payloadLength(header []byte) (length uint64, whole bool) {
-	const maskBit, maskBytes, twoBytesFollow, eightBytesFollow = 0x80, 4, 126, 127
+	const maskBit, maskBytes = 0x80, 4
 	if len(header) < 2 {
 		return 0, false
 	}

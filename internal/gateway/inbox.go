@@ -63,7 +63,7 @@ func (s *socket) end(ctx context.Context, err error) {
 		s.close(websocket.StatusInvalidFramePayloadData, err.Error())
 	default:
 		s.note(websocket.StatusAbnormalClosure, "")
-		_ = s.conn.CloseNow() // It may be closed already.
+		s.stopReading()
 	}
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"io"
 	"sync"
 	"time"
 
@@ -57,7 +56,7 @@ func (b *batch) drop() {
 
 // sink is the client's end of an outflow.
 type sink interface {
-	// write sends a message or a piece of one, and flush all that was written. After an error the connection is closed.
+	// write sends a message or a piece of one, and flush all that was written. After an error nothing more can be sent.
 	write(piece link.Message) error
 	flush() error
 	close(code websocket.StatusCode, reason string)
@@ -146,53 +145,18 @@ func (o *outflow) write(piece link.Message) bool {
 // frameWriter is a WebSocket's sink.
 type frameWriter struct {
 	*socket
-	// partial is the message of which a part has been written, if any. Its writes end with writing.
-	partial io.WriteCloser
+	// writing ends with the outflow.
 	writing context.Context
-	// stall ends writing, unless it is stopped in time.
-	stall *time.Timer
 }
 
-func (s *socket) newFrameWriter(ctx context.Context) (_ *frameWriter, stop func()) {
-	writing, giveUp := context.WithCancel(ctx)
-	f := &frameWriter{socket: s, writing: writing, stall: time.AfterFunc(deadTime, giveUp)}
-	f.stall.Stop()
-	return f, giveUp
-}
-
-func (f *frameWriter) write(piece link.Message) error {
-	f.pen <- struct{}{}
+func (f frameWriter) write(piece link.Message) error {
 	began := time.Now()
-	f.stall.Reset(deadTime)
-	err := f.writeFrames(piece)
-	f.stall.Stop()
-	<-f.pen
-	if err != nil {
-		_ = f.conn.CloseNow() // It may be closed already.
-	} else if time.Since(began) > yieldTime {
+	err := f.client.out.send(piece, !f.pulse.deaf.Load())
+	if err == nil && time.Since(began) > yieldTime {
 		// A write that had to wait ended because the client read. Its pongs may be far behind.
 		f.pulse.heard.Store(true)
 	}
 	return err
 }
 
-func (f *frameWriter) flush() error { return nil }
-
-func (f *frameWriter) writeFrames(piece link.Message) (err error) {
-	kind := websocket.MessageText
-	if piece.Binary {
-		kind = websocket.MessageBinary
-	}
-	if f.partial == nil {
-		if !piece.More {
-			return f.conn.Write(f.writing, kind, piece.Data)
-		}
-		if f.partial, err = f.conn.Writer(f.writing, kind); err != nil {
-			return err
-		}
-	}
-	if _, err = f.partial.Write(piece.Data); err == nil && !piece.More {
-		err, f.partial = f.partial.Close(), nil
-	}
-	return err
-}
+func (f frameWriter) flush() error { return nil }

@@ -17,9 +17,6 @@ const (
 	// deadTime is how long a socket or a stream may seem to take nothing. Its backlog is in its cell, so waiting costs
 	// no more than for a quiet one. With stallTime, it must stay below the time after which a cell closes a socket that does not poll.
 	deadTime = (deadPings + 1) * defaultPingTime
-	// controlWait is how long a ping or a pong waits for a write that is in progress. The
-	// library ends the connection if one takes 5 s, which would cut off a reader that is only slow.
-	controlWait = 2 * time.Second
 )
 
 // pulse is what is known of whether a client is alive. Silence is counted in ticks, not by
@@ -53,9 +50,9 @@ func (s *socket) watchPulse(offset time.Duration) (stop func()) {
 		mu.Unlock()
 		if dead {
 			s.note(websocket.StatusAbnormalClosure, "the client stopped answering pings")
-			_ = s.conn.CloseNow() // It may be closed already.
+			s.client.cut()
 		} else if !alive {
-			s.ping()
+			s.client.out.post(opcodePing, nil)
 		}
 	}
 	mu.Lock()
@@ -69,29 +66,11 @@ func (s *socket) watchPulse(offset time.Duration) (stop func()) {
 	}
 }
 
-func (s *socket) ping() {
-	if s.betweenPieces() {
-		ctx, cancel := context.WithTimeout(s.gateway.life, stallTime)
-		defer cancel()
-		_ = s.conn.Ping(ctx) // ponged hears the answer.
-	}
-}
-
-// pinged reports whether to answer a ping.
-func (s *socket) pinged(context.Context, []byte) bool {
+// pinged answers a ping, and tells the library not to.
+func (s *socket) pinged(_ context.Context, payload []byte) bool {
 	s.pulse.heard.Store(true)
-	return s.betweenPieces()
+	s.client.out.post(opcodePong, payload)
+	return false
 }
 
 func (s *socket) ponged(context.Context, []byte) { s.pulse.heard.Store(true) }
-
-// betweenPieces waits for the end of the write that is in progress, and reports whether that came soon.
-func (s *socket) betweenPieces() bool {
-	select {
-	case s.pen <- struct{}{}:
-		<-s.pen
-		return true
-	case <-time.After(controlWait):
-		return false
-	}
-}

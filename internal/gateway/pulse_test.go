@@ -13,6 +13,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -37,7 +38,7 @@ func (p *pipeHandshake) RoundTrip(r *http.Request) (_ *http.Response, err error)
 func TestAClientIsDroppedAfterExactlyItsUnansweredPings(t *testing.T) {
 	const answered = 2 * deadPings
 	synctest.Test(t, func(t *testing.T) {
-		s := &socket{line: line{gateway: &Gateway{pingTime: defaultPingTime, life: t.Context()}}, pen: make(chan struct{}, 1), noted: make(chan struct{})}
+		s := &socket{line: line{gateway: &Gateway{pingTime: defaultPingTime, life: t.Context()}}, noted: make(chan struct{})}
 		var pings atomic.Int32
 		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
 			HTTPClient:     &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},
@@ -53,6 +54,50 @@ func TestAClientIsDroppedAfterExactlyItsUnansweredPings(t *testing.T) {
 		want := offset + (2*answered+deadPings+1)*defaultPingTime
 		if took := time.Since(began); pings.Load() != answered+deadPings || took != want || s.code != websocket.StatusAbnormalClosure {
 			t.Errorf("it was dropped with %d after %d pings and %v, want %d and %v", s.code, pings.Load(), took, answered+deadPings, want)
+		}
+	})
+}
+
+func TestAPingWaitsForAReaderThatPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ponged := new(socket), false
+		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
+			HTTPClient:     &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},
+			OnPongReceived: func(context.Context, []byte) { ponged = true },
+		})
+		testkit.Must(0, err)
+		defer func() { _ = conn.CloseNow() }() // It may be closed already.
+		s.conn.CloseRead(t.Context())
+		go func() { _ = conn.Ping(t.Context()) }() // Its pong is seen above.
+		time.Sleep(deadTime / 2)
+		go func() { _ = frameWriter{s, t.Context()}.write(link.Message{Data: []byte("later")}) }() // The read shows a failure.
+		if _, data, err := conn.Read(t.Context()); string(data) != "later" || !ponged {
+			t.Errorf("the client read %q, %v, and its pong came: %t", data, err, ponged)
+		}
+	})
+}
+
+func TestALongBacklogHasPingsInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, pings := new(socket), 0
+		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
+			HTTPClient:     &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},
+			OnPingReceived: func(context.Context, []byte) bool { pings++; return false },
+		})
+		testkit.Must(0, err)
+		defer func() { _ = conn.CloseNow() }() // It may be closed already.
+		const messageBytes, count = 16 << 10, 65
+		go func() {
+			for range count {
+				_ = frameWriter{s, t.Context()}.write(link.Message{Data: make([]byte, messageBytes)}) // The read shows a failure.
+			}
+		}()
+		for range count {
+			_, _, err := conn.Read(t.Context())
+			testkit.Must(0, err)
+		}
+		if want := count * messageBytes / pingEveryBytes; pings != want {
+			t.Errorf("the backlog had %d pings, want %d", pings, want)
 		}
 	})
 }

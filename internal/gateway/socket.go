@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"io"
 	"log/slog"
 	"math"
@@ -30,8 +31,12 @@ var (
 	closePatience   = courier.Patience{Hold: courier.HoldTime, Total: link.RetryWindow, Losses: math.MaxInt, Insist: true}
 )
 
-// socketBufferBytes is the size of the two buffers that a socket always has. Longer messages pass them by.
-const socketBufferBytes = 1 << 10
+const (
+	// socketBufferBytes is the size of the buffer that a socket always reads into. Longer messages pass it by.
+	socketBufferBytes = 1 << 10
+	// closeFrameBytes has room for any close frame, and longestReason is what fits in one.
+	closeFrameBytes, longestReason = 128, 123
+)
 
 // line joins a WebSocket or a stream to its cell, on whichever node that is.
 type line struct {
@@ -45,11 +50,11 @@ type line struct {
 type socket struct {
 	line
 	caller string
+	// conn reads from client.
 	conn   *websocket.Conn
+	client clientConn
 	inbox  inbox
 	pulse  pulse
-	// pen is full while a piece of a message is being written.
-	pen chan struct{}
 
 	// noted is closed once code and reason say why the connection ends.
 	ending sync.Once
@@ -85,7 +90,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	w.Header().Del("Sec-WebSocket-Extensions")
 	s := &socket{
 		line: line{g, t, who, request.ID}, caller: strings.Clone(response.Header.Get(link.CallerHeader)),
-		code: websocket.StatusAbnormalClosure, pen: make(chan struct{}, 1), noted: make(chan struct{}),
+		code: websocket.StatusAbnormalClosure, noted: make(chan struct{}),
 	}
 	if err := s.accept(w, r); err != nil {
 		s.hangUp(s.code, s.reason)
@@ -97,14 +102,13 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 		defer held.Release()
 		defer logPanic(g.log, s.who)
 		s.run(g.open)
-		s.hangUp(s.code, s.reason)
 	})
 }
 
 // accept answers the handshake. The app has seen the Origin, and has chosen any subprotocol.
 func (s *socket) accept(w http.ResponseWriter, r *http.Request) (err error) {
 	options := &websocket.AcceptOptions{InsecureSkipVerify: true, OnPingReceived: s.pinged, OnPongReceived: s.ponged}
-	s.conn, err = websocket.Accept(upgrader{w}, r, options)
+	s.conn, err = websocket.Accept(upgrader{w, &s.client}, r, options)
 	return err
 }
 
@@ -117,7 +121,10 @@ func logPanic(log *slog.Logger, who quota.Claimant) {
 
 // upgrader gives the WebSocket library a connection on which half a message cannot pass for a whole one,
 // and on which the gateway learns of a close frame before the library does.
-type upgrader struct{ http.ResponseWriter }
+type upgrader struct {
+	http.ResponseWriter
+	client *clientConn
+}
 
 func (u upgrader) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffers, err := http.NewResponseController(u.ResponseWriter).Hijack()
@@ -126,8 +133,9 @@ func (u upgrader) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	early := make([]byte, buffers.Reader.Buffered()) // A client may send frames without waiting for the handshake's answer.
 	_, err = io.ReadFull(buffers.Reader, early)
-	spotter := &closeSpotter{Conn: link.NoEOF(conn), unread: early}
-	return spotter, bufio.NewReadWriter(bufio.NewReaderSize(spotter, socketBufferBytes), bufio.NewWriterSize(spotter, socketBufferBytes)), err
+	c := u.client
+	c.closeSpotter, c.raw, c.out.conn = closeSpotter{Conn: link.NoEOF(conn), unread: early}, conn, conn
+	return c, bufio.NewReadWriter(bufio.NewReaderSize(c, socketBufferBytes), bufio.NewWriterSize(c, closeFrameBytes)), err
 }
 
 // isHandshake spares the app an open that the WebSocket library would then refuse.
@@ -141,25 +149,31 @@ func isHandshake(r *http.Request) bool {
 		r.ContentLength == 0 && hasToken(r.Header, "Connection", "upgrade") && r.Header.Get("Sec-WebSocket-Version") == "13"
 }
 
-// run returns once the connection has ended, which it brings about when open ends.
+// run returns once the connection has ended, which it brings about when open ends, and the cell has been told.
 func (s *socket) run(open context.Context) {
+	defer s.client.cut()
+	var group sync.WaitGroup
+	defer group.Wait()
+	s.converse(open, &group)
+	group.Go(func() { s.client.linger(open) })
+	s.hangUp(s.code, s.reason)
+}
+
+// converse carries messages until the client's have ended, and its cell has saved them. A write may then still be going on in group.
+func (s *socket) converse(open context.Context, group *sync.WaitGroup) {
 	s.tenant.metrics.sockets.Inc()
 	defer s.tenant.metrics.sockets.Dec()
-	defer func() { _ = s.conn.CloseNow() }() // It may be closed already.
-	s.conn.SetReadLimit(-1)                  // The bodyReader has the limit.
+	defer s.stopReading()
+	s.conn.SetReadLimit(-1) // The bodyReader has the limit.
 	defer context.AfterFunc(open, func() { s.close(websocket.StatusServiceRestart, "the gateway is stopping") })()
 	defer s.watchPulse(rand.N(s.gateway.pingTime))()
 	receiving, stop := context.WithCancel(s.gateway.life)
-	var group sync.WaitGroup
-	group.Go(func() {
-		frames, stop := s.newFrameWriter(receiving)
-		defer stop()
-		s.toClient(receiving, frames)
-	})
+	defer stop()
+	group.Go(func() { s.toClient(receiving, frameWriter{s, receiving}) })
 	s.toCell(s.gateway.life)
-	stop()
-	group.Wait()
 }
+
+func (s *socket) stopReading() { _ = s.conn.CloseNow() } // It may have stopped already.
 
 // note keeps the first cause of the connection's end, which the app is told.
 func (s *socket) note(code websocket.StatusCode, reason string) {
@@ -171,10 +185,17 @@ func (s *socket) note(code websocket.StatusCode, reason string) {
 
 // close sends the first cause too, so that it does not matter which of two calls reaches the connection first.
 func (s *socket) close(code websocket.StatusCode, reason string) {
-	const longestReason = 123 // What fits in a close frame.
-	reason = strings.ToValidUTF8(reason[:min(len(reason), longestReason)], "")
-	s.note(code, reason)
-	_ = s.conn.Close(s.code, s.reason) // The connection is closed even if the handshake fails.
+	s.note(code, strings.ToValidUTF8(reason[:min(len(reason), longestReason)], ""))
+	s.client.out.post(opcodeClose, closePayload(s.code, s.reason))
+	time.AfterFunc(closeWait, s.stopReading)
+}
+
+// closePayload puts 1011 in place of a code that no frame may carry, as a preview's node could send.
+func closePayload(code websocket.StatusCode, reason string) []byte {
+	if sendable := code >= 1000 && code <= 1003 || code >= 1007 && code <= 1014 || code >= 3000 && code <= 4999; !sendable {
+		code, reason = websocket.StatusInternalError, ""
+	}
+	return append(binary.BigEndian.AppendUint16(nil, uint16(code)), reason...)
 }
 
 // step takes a request about the socket to its cell.

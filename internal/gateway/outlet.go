@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// These are from RFC 6455, section 5.2.
+const (
+	finalBit, opcodeBits             = 0x80, 0x0f
+	twoBytesFollow, eightBytesFollow = 126, 127
+	longestHeader                    = 14
+
+	opcodeContinuation, opcodeText, opcodeBinary = 0, 1, 2
+	opcodeClose, opcodePing, opcodePong          = 8, 9, 10
+)
+
+const (
+	// mostPostedBytes bounds the pings and pongs that wait for a client which does not read.
+	mostPostedBytes = 4 << 10
+	// pingEveryBytes puts pings among the messages. Buffers on the way may take a backlog at once, and
+	// only the pongs then show that the client is working through it.
+	pingEveryBytes = pieceBytes
+)
+
+var (
+	errCloseSent = errors.New("the close frame has been sent")
+	frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// outlet writes a WebSocket's frames. The library does only the reading, because it ends both directions when a write
+// fails, or when a ping, a pong or a close waits 5 s behind a client that is merely slow.
+type outlet struct {
+	conn net.Conn
+
+	// pen is held during a write, and guards the next three.
+	pen        sync.Mutex
+	midMessage bool
+	unpinged   int
+	err        error
+
+	mu sync.Mutex
+	// posted has the control frames that wait for the pen. closing says that one was a close frame, which nothing may follow.
+	posted  []byte
+	closing bool
+	posting sync.WaitGroup
+}
+
+func appendFrame(frames []byte, first byte, payload []byte) []byte {
+	switch length := len(payload); {
+	case length < twoBytesFollow:
+		frames = append(frames, first, byte(length))
+	case length <= math.MaxUint16:
+		frames = binary.BigEndian.AppendUint16(append(frames, first, twoBytesFollow), uint16(length))
+	default:
+		frames = binary.BigEndian.AppendUint64(append(frames, first, eightBytesFollow), uint64(length))
+	}
+	return append(frames, payload...)
+}
+
+// send writes a message or a piece of one, and may follow that with a ping.
+func (o *outlet) send(piece link.Message, mayPing bool) error {
+	o.pen.Lock()
+	defer o.pen.Unlock()
+	if o.isClosing() {
+		return errCloseSent
+	}
+	var first byte = opcodeText
+	if o.midMessage {
+		first = opcodeContinuation
+	} else if piece.Binary {
+		first = opcodeBinary
+	}
+	if o.midMessage = piece.More; !piece.More {
+		first |= finalBit
+	}
+	frames := frameBuffers.Get().(*[]byte)
+	defer frameBuffers.Put(frames)
+	*frames = appendFrame((*frames)[:0], first, piece.Data)
+	if o.unpinged += len(*frames); o.unpinged >= pingEveryBytes && mayPing {
+		*frames, o.unpinged = appendFrame(*frames, finalBit|opcodePing, nil), 0
+	}
+	return o.write(*frames)
+}
+
+// post has a control frame written after the piece that is in progress. It never waits.
+func (o *outlet) post(opcode byte, payload []byte) {
+	o.postFrame(appendFrame(nil, finalBit|opcode, payload))
+}
+
+func (o *outlet) postFrame(frame []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	closes := frame[0]&opcodeBits == opcodeClose
+	if o.closing || !closes && len(o.posted) > mostPostedBytes {
+		return
+	}
+	if len(o.posted) == 0 {
+		o.posting.Go(o.writePosted)
+	}
+	o.posted, o.closing = append(o.posted, frame...), closes
+}
+
+func (o *outlet) writePosted() {
+	o.pen.Lock()
+	defer o.pen.Unlock()
+	o.mu.Lock()
+	frames := o.posted
+	o.posted = nil
+	o.mu.Unlock()
+	_ = o.write(frames) // The next send gets the error.
+}
+
+func (o *outlet) isClosing() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closing
+}
+
+// write drops a client that takes nothing. After any other failure the connection stays open, because
+// what the client sent before it left can still be read.
+func (o *outlet) write(frames []byte) error {
+	if o.err != nil {
+		return o.err
+	}
+	_ = o.conn.SetWriteDeadline(time.Now().Add(deadTime)) // If this fails, so does the write.
+	if _, o.err = o.conn.Write(frames); errors.Is(o.err, os.ErrDeadlineExceeded) {
+		_ = o.conn.Close() // It may be closed already.
+	}
+	return o.err
+}

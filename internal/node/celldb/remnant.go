@@ -28,7 +28,7 @@ func (s *Session) LastRestore() (number int64, err error) {
 }
 
 // BeganBlank reports whether the session was opened on no file.
-func (s *Session) BeganBlank() bool { return s.found == header(s.pool.blank) }
+func (s *Session) BeganBlank() bool { return s.content.base == nil }
 
 // EachAnswer calls f for each answer that has not expired at the given age. Its bytes last only for the call.
 func (s *Session) EachAnswer(age time.Duration, f func(Answer)) error {

@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/patch"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -29,7 +30,7 @@ func importCell(w *World) {
 }
 
 func TestKeysOutlastAnOverwriteForTheirOwnLifetime(t *testing.T) {
-	for name, overwrite := range map[string]func(*World, cellops.Point){
+	for name, replace := range map[string]func(*World, cellops.Point){
 		"delete":  func(w *World, _ cellops.Point) { deleteCell(w) },
 		"import":  func(w *World, _ cellops.Point) { importCell(w) },
 		"restore": func(w *World, then cellops.Point) { w.RestoreCell("a", then) },
@@ -45,7 +46,7 @@ func TestKeysOutlastAnOverwriteForTheirOwnLifetime(t *testing.T) {
 				Check(exec())
 				for range 2 { // A second overwrite neither ends a key nor renews it.
 					w.Expect(w.Request("a", "/"), "200 ")
-					overwrite(w, then)
+					replace(w, then)
 					time.Sleep(5 * time.Minute)
 					before := Describe(w.Expect(w.Request("a", "/read"), "200 "))
 					if w.Expect(keyed("/"), "200 n=2.").Header.Get("Sluice-Replayed") != "true" {
@@ -105,5 +106,16 @@ func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
 		w.Expect(keyed(), "504 ")
 		time.Sleep(reply.KeyLifetime - 10*time.Minute + 5*time.Second)
 		w.Expect(keyed(), "200 n=2.")
+	})
+}
+
+func TestADeletedCellThatIsReplacedTakesNewKeys(t *testing.T) {
+	InWorld(t, Counter(nil), func(_ *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		then := Moment()
+		deleteCell(w)
+		Check(w.Overwrite("a", overwrite.NoFile(), 0, func(bool) error { return nil }))
+		w.RestoreCell("a", then)
+		w.Expect(Keyed(w.Request("a", "/"), "k"), "200 n=2.")
 	})
 }

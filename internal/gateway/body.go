@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// A client must move pieceBytes, in either direction, every stallTime.
 	pieceBytes = 128 << 10
 	stallTime  = 30 * time.Second
+	// mostSavedTime is the longest that a reader who has been faster may take over one piece.
+	mostSavedTime = 5 * time.Minute
 	// crowdedStallTime replaces stallTime while the client holds memory that others wait for.
 	crowdedStallTime = 5 * time.Second
 )
@@ -71,29 +74,40 @@ func (b bodyReader) read(r io.Reader, length int64) ([]byte, error) {
 	}
 }
 
+// paceOf is how long an answer's client has for each piece.
+func paceOf(response *link.Response) time.Duration {
+	if isStream(response) {
+		return mostSavedTime
+	}
+	return stallTime
+}
+
 // writeBody gives up on a client that stalls. The server then closes its connection.
-func writeBody(w http.ResponseWriter, body []byte) { writePieces(w, body, func() {}) }
+func writeBody(w http.ResponseWriter, body []byte) { writePieces(w, body, stallTime, func() {}) }
 
 // writeAnswer is writeBody for a body that memory pays for. While others wait for that, it gives up sooner.
-func writeAnswer(w http.ResponseWriter, body []byte, memory *quota.Share) {
+func writeAnswer(w http.ResponseWriter, body []byte, pace time.Duration, memory *quota.Share) {
 	if memory.Held() == 0 {
-		writeBody(w, body)
+		writePieces(w, body, pace, func() {})
 		return
 	}
 	stall := watchStall(crowdedStallTime, memory.Wanted, func() {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // If this fails, so has the write.
 	})
 	defer stall.stop()
-	writePieces(w, body, stall.progress)
+	writePieces(w, body, pace, stall.progress)
 }
 
-func writePieces(w http.ResponseWriter, body []byte, progress func()) {
+// writePieces lets a client keep the time that it has not needed for earlier pieces. TCP opens a full
+// window again in steps of several pieces, so a client that reads steadily seems to take them in bursts.
+func writePieces(w http.ResponseWriter, body []byte, pace time.Duration, progress func()) {
+	var saved time.Duration
 	for controller := http.NewResponseController(w); ; progress() {
-		n := min(len(body), pieceBytes)
-		_ = controller.SetWriteDeadline(time.Now().Add(stallTime)) // If this fails, so does the write.
+		n, deadline := min(len(body), pieceBytes), time.Now().Add(min(saved+pace, mostSavedTime))
+		_ = controller.SetWriteDeadline(deadline) // If this fails, so does the write.
 		if _, err := w.Write(body[:n]); err != nil || n == len(body) {
 			return
 		}
-		body = body[n:]
+		body, saved = body[n:], time.Until(deadline)
 	}
 }

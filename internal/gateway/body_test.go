@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -63,5 +64,45 @@ func TestABodyThatStopsArrivingGets408(t *testing.T) {
 		}
 		client.Close()
 		time.Sleep(time.Minute)
+	})
+}
+
+// burstyClient reads at twice the least rate, but its window opens only for every fourth piece.
+type burstyClient struct {
+	http.ResponseWriter
+	deadline     time.Time
+	pieces, stop int
+}
+
+func (c *burstyClient) SetWriteDeadline(at time.Time) error {
+	c.deadline = at
+	return nil
+}
+
+func (c *burstyClient) Write(p []byte) (int, error) {
+	const step = 4
+	var wait time.Duration
+	if c.pieces == c.stop {
+		wait = time.Hour
+	} else if c.pieces > 0 && c.pieces%step == 0 {
+		wait = step * stallTime / 2
+	}
+	if left := time.Until(c.deadline); wait > left {
+		time.Sleep(left)
+		return 0, os.ErrDeadlineExceeded
+	}
+	time.Sleep(wait)
+	c.pieces++
+	return len(p), nil
+}
+
+func TestASteadyReaderMayTakeItsPiecesInBursts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const steady = 100
+		client, began := &burstyClient{stop: steady}, time.Now()
+		writeBody(client, make([]byte, 2*steady*pieceBytes))
+		if took := time.Since(began); client.pieces != steady || took > steady*stallTime/2+mostSavedTime {
+			t.Errorf("it was cut off after %d pieces and %v, and stalled after %d", client.pieces, took, steady)
+		}
 	})
 }

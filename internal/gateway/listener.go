@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,10 +52,13 @@ type idleConn struct {
 	since int64
 }
 
-// limitConnections returns the listener for server, whose Handler it wraps and whose ConnState it sets.
+// limitConnections returns the listener for server, whose Handler it wraps and whose ConnState and ConnContext it sets.
 func limitConnections(listener net.Listener, limit int64, server *http.Server) *limitedListener {
 	l := &limitedListener{
 		Listener: listener, tokens: make(chan struct{}, limit), closed: make(chan struct{}), sweepEvery: 20 * time.Millisecond, leastIdle: leastIdle,
+	}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
 	}
 	handler := server.Handler
 	server.ConnState, server.Handler = noteState, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -70,16 +76,25 @@ var origin = time.Now()
 // wrapper is a connection of TLS, or of package front.
 type wrapper interface{ NetConn() net.Conn }
 
-func noteState(conn net.Conn, state http.ConnState) {
+func unwrap(conn net.Conn) *countedConn {
 	for wrapped, ok := conn.(wrapper); ok; wrapped, ok = conn.(wrapper) {
 		conn = wrapped.NetConn()
 	}
+	return conn.(*countedConn)
+}
+
+func noteState(conn net.Conn, state http.ConnState) {
 	var since time.Duration
 	if state == http.StateIdle {
 		since = time.Since(origin) + 1
 	}
-	conn.(*countedConn).idleSince.Store(int64(since))
+	unwrap(conn).idleSince.Store(int64(since))
 }
+
+type connKey struct{}
+
+// connOf returns the connection of a request that net/http serves, as it does all of HTTP/1.0.
+func connOf(r *http.Request) *countedConn { return unwrap(r.Context().Value(connKey{}).(net.Conn)) }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
@@ -142,11 +157,63 @@ type countedConn struct {
 	release func()
 	// idleSince counts from origin, and is zero unless the connection is between requests.
 	idleSince atomic.Int64
+
+	mu sync.Mutex
+	// readBy is the read deadline, unless that was set to interrupt a read or has been extended.
+	readBy time.Time
+}
+
+const (
+	// A deadline that is noticed this late has passed while the gateway was paused. What the client sent meanwhile is in time.
+	overslept = 50 * time.Millisecond
+	// wakingTime is how long the gateway then has to read that.
+	wakingTime = time.Second
+)
+
+func (c *countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.extendIfOverslept() {
+		return c.Conn.Read(p)
+	}
+	return n, err
+}
+
+func (c *countedConn) extendIfOverslept() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readBy.IsZero() || time.Since(c.readBy) < overslept {
+		return false
+	}
+	c.readBy = time.Time{}
+	return c.Conn.SetReadDeadline(time.Now().Add(wakingTime)) == nil
+}
+
+func (c *countedConn) SetReadDeadline(at time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readBy = at; time.Until(at) <= 0 {
+		c.readBy = time.Time{}
+	}
+	return c.Conn.SetReadDeadline(at)
+}
+
+func (c *countedConn) SetDeadline(at time.Time) error {
+	return errors.Join(c.SetReadDeadline(at), c.SetWriteDeadline(at))
 }
 
 func (c *countedConn) Close() error {
 	defer c.release()
 	return c.Conn.Close()
+}
+
+func (c *countedConn) resetOnClose(reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	if tcp, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(seconds) // If this fails, the connection is closed already.
+	}
 }
 
 // CloseWrite lets net/http deliver an error to a client that is still sending.

@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/testkit"
@@ -54,4 +56,34 @@ func TestLittleIsQueuedAheadOfASlowClient(t *testing.T) {
 	if taken, _ := conn.Write(make([]byte, 64*pieceBytes)); taken > 4*pieceBytes {
 		t.Errorf("the kernel took %d bytes for a client that has read none", taken)
 	}
+}
+
+// pausedConn's first read comes after a pause of its process.
+type pausedConn struct {
+	net.Conn
+	pause time.Duration
+}
+
+func (c *pausedConn) Read(p []byte) (int, error) {
+	time.Sleep(c.pause)
+	c.pause = 0
+	return c.Conn.Read(p)
+}
+
+func TestARequestThatCameDuringAPauseIsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := net.Pipe()
+		defer client.Close()
+		conn, buffer := &countedConn{Conn: &pausedConn{server, stallTime + time.Second}}, make([]byte, 16)
+		testkit.Must(0, conn.SetReadDeadline(time.Now().Add(stallTime)))
+		go func() { _, _ = client.Write([]byte("GET")) }() // The read shows a failure.
+		if n, err := conn.Read(buffer); string(buffer[:n]) != "GET" {
+			t.Errorf("after a pause, the read got %q, %v", buffer[:n], err)
+		}
+		began := time.Now()
+		testkit.Must(0, conn.SetReadDeadline(began.Add(stallTime)))
+		if _, err := conn.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) != stallTime {
+			t.Errorf("with no pause, a silent client's read ended with %v after %v", err, time.Since(began))
+		}
+	})
 }

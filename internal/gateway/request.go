@@ -105,6 +105,9 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 		return nil
 	}
 	cleanRequest(request.Header)
+	streamer := who
+	streamer.Socket = true
+	request.NoStream = !g.slots.Admits(streamer, 1)
 	answer := g.answerBytes.Share(who)
 	defer answer.Release()
 	t.backlogs.begin(node, time.Now())
@@ -113,7 +116,7 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 	request.Body = nil // A client that is slow to read holds only its answer.
 	memory.Release()
 	if isStream(response) {
-		return beginStream(w, r, line{g, t, who, request.ID}, response, &answer)
+		return beginStream(w, r, line{g, t, streamer, request.ID}, response, &answer, !request.NoStream)
 	}
 	t.respond(w, r, response, &answer)
 	return nil
@@ -170,10 +173,13 @@ func (t *tenant) respond(w http.ResponseWriter, r *http.Request, response *link.
 		t.metrics.answered(response.Status)
 		header := w.Header()
 		trailers := copyAnswer(header, response.Header, t.view.Fleet().Preview)
+		if !r.ProtoAtLeast(1, 1) { // It has none, and only a length tells a whole body from one that is cut off.
+			trailers = nil
+		}
 		shareAcrossOrigins(header, r)
 		describeBody(header, trailers, r.Method, response)
 		w.WriteHeader(response.Status)
-		writeAnswer(w, response.Body, memory)
+		writeAnswer(w, response.Body, paceOf(response), memory)
 		maps.Copy(header, trailers)
 	}
 }

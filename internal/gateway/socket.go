@@ -223,6 +223,8 @@ func closeCode(response *link.Response) (_ websocket.StatusCode, reason string) 
 		return websocket.StatusTryAgainLater, response.Reason
 	case response.Status == http.StatusGone, response.Status == http.StatusConflict:
 		return websocket.StatusTryAgainLater, "the cell has dropped this socket"
+	case response.Status == http.StatusRequestEntityTooLarge:
+		return websocket.StatusMessageTooBig, "the message is over the fleet's limits.body"
 	case response.Status != http.StatusOK:
 		return websocket.StatusInternalError, "the app failed"
 	}

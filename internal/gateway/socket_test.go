@@ -162,6 +162,7 @@ func TestEachEndOfASocketHasItsCode(t *testing.T) {
 		"too long a message":     {message: strings.Repeat("x", link.MaxMessageBytes+1), want: websocket.StatusMessageTooBig},
 		"text that is not UTF-8": {message: "\xff", want: websocket.StatusInvalidFramePayloadData},
 		"the app fails":          {op: link.SocketSend, status: 500, want: websocket.StatusInternalError},
+		"over the body's limit":  {op: link.SocketSend, status: 413, want: websocket.StatusMessageTooBig},
 		"the cell drops it":      {op: link.SocketReceive, status: 410, want: websocket.StatusTryAgainLater},
 		"the cell goes back":     {op: link.SocketSend, status: 409, want: websocket.StatusTryAgainLater},
 		"the gateway stops":      {stop: true, want: websocket.StatusServiceRestart},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/sse"
@@ -20,6 +21,10 @@ type stream struct {
 	line
 	w http.ResponseWriter
 	r *http.Request
+	// begun says that the header and the handler's part have been sent.
+	begun bool
+	// admitted says that the gateway had room for it when its request left. Only an older node opens one otherwise.
+	admitted bool
 	// code and reason are why it ended.
 	code   websocket.StatusCode
 	reason string
@@ -36,13 +41,39 @@ func isStream(r *link.Response) bool {
 }
 
 // beginStream sends the header, and what the handler wrote.
-func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.Response, memory *quota.Share) *stream {
-	s := &stream{line: l, w: w, r: r, code: websocket.StatusAbnormalClosure}
+func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.Response, memory *quota.Share, admitted bool) *stream {
+	s := &stream{line: l, w: w, r: r, admitted: admitted, code: websocket.StatusAbnormalClosure}
 	if kind, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); kind == sse.ContentType {
 		s.events = sse.NewWriter(w, len(response.Body) > 0 && !bytes.HasSuffix(response.Body, []byte("\n")))
 	}
-	l.tenant.respond(w, r, response, memory)
+	s.resetOnClose(true)
+	defer s.attend()()
+	if l.tenant.respond(w, r, response, memory); r.Method != http.MethodHead {
+		s.begun = http.NewResponseController(w).Flush() == nil
+	}
 	return s
+}
+
+// attend tells the cell now and then that the stream has a gateway, which it otherwise learns from polls.
+func (s *stream) attend() (stop func()) {
+	ctx, stop := context.WithCancel(s.gateway.life)
+	first := time.AfterFunc(s.gateway.pingTime, func() {
+		for {
+			s.tell(ctx, &link.Request{Socket: link.Socket{Op: link.SocketConfirm}}, closePatience)
+			if clock.Sleep(ctx, clock.System(), s.gateway.pingTime) != nil {
+				return
+			}
+		}
+	})
+	context.AfterFunc(ctx, func() { first.Stop() })
+	return stop
+}
+
+// resetOnClose says how the connection is to end, even if the process dies, where its end is the body's. In HTTP/1.0 only a reset looks broken.
+func (s *stream) resetOnClose(reset bool) {
+	if !s.r.ProtoAtLeast(1, 1) {
+		connOf(s.r).resetOnClose(reset)
+	}
 }
 
 // run returns once the app has ended the stream. After any other end it aborts the answer, which must not look whole.
@@ -56,19 +87,22 @@ func (s *stream) run(slot *quota.Share) {
 		}()
 	}()
 	if s.r.Method == http.MethodHead {
+		s.resetOnClose(false)
 		return
 	}
-	// It stays, so it must not use up its cell's share of requests.
-	s.who.Socket = true
-	stay := g.slots.Share(s.who)
-	defer stay.Release()
-	if slot.Release(); s.flush() == nil && stay.Grow(1) {
+	if s.begun && s.admitted {
+		slot.Reassign(s.who) // It stays, so it must not use up its cell's share of requests.
+		s.deadline(0)
 		s.follow()
 	}
-	if s.code != websocket.StatusNormalClosure {
-		_ = s.flush() // What the app sent before it failed is still the client's.
+	// What the app sent before it failed is still the client's.
+	if s.flush() != nil || s.code != websocket.StatusNormalClosure {
+		if !s.r.ProtoAtLeast(1, 1) {
+			_ = connOf(s.r).Close() // This comes before TLS can say that all is well. It may be closed already.
+		}
 		panic(http.ErrAbortHandler)
 	}
+	s.resetOnClose(false)
 	s.deadline(stallTime)
 }
 

@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -43,4 +46,87 @@ func TestAQuietStreamIsPingedAndBrokenOffWhenItsGatewayStops(t *testing.T) {
 			couriertest.Receive(t, cell.closed)
 		})
 	}
+}
+
+// streaming is a node on which each plain request opens a stream of cell's, if its gateway has room.
+func streaming(cell *echoCell) func(context.Context, *link.Request) *link.Response {
+	return func(ctx context.Context, r *link.Request) *link.Response {
+		switch {
+		case r.Socket.Op == link.SocketClose:
+			return couriertest.Answer("")
+		case r.Socket.Op != 0:
+			return cell.do(ctx, r)
+		case r.NoStream:
+			return &link.Response{Outcome: link.Refused, Reason: "no room"}
+		}
+		return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}}, Body: []byte("first")}
+	}
+}
+
+func TestABrokenStreamDoesNotLookWholeInHTTP10(t *testing.T) {
+	for code, whole := range map[int]bool{1000: true, 1011: false} {
+		t.Run(fmt.Sprint(code), func(t *testing.T) {
+			t.Parallel()
+			w, cell := started(t), newEchoCell()
+			cell.outbox = []link.Message{{Seq: 2, Data: []byte(" second")}, {Seq: 4, Close: code}}
+			w.Holder(1, streaming(cell))
+			conn := testkit.Must(net.Dial("tcp", w.addr))
+			defer conn.Close()
+			testkit.Must(io.WriteString(conn, "GET /a HTTP/1.0\r\nHost: notes.example.test\r\n\r\n"))
+			if got, err := io.ReadAll(conn); whole != (err == nil) || whole && !bytes.HasSuffix(got, []byte("first second")) {
+				t.Errorf("the client got %q, %v", got, err)
+			}
+			w.stop()
+		})
+	}
+}
+
+func TestAStreamBeyondItsCellsShareIsRefused(t *testing.T) {
+	t.Parallel()
+	w, cell := newWorld(t), newEchoCell()
+	w.AddFleet("notes")
+	w.Lead()
+	w.start(Config{MemoryBytes: 1 << 20})
+	w.Holder(1, streaming(cell))
+	var streams []io.Reader
+	for len(streams) < 1000 {
+		response := testkit.Must(w.client.Do(w.request("notes", "/a", "")))
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusServiceUnavailable {
+			break
+		}
+		streams = append(streams, response.Body)
+	}
+	cell.apply(&link.Request{Socket: link.Socket{Seq: 1}, Body: []byte(" second")})
+	for i, stream := range streams {
+		if _, err := io.ReadFull(stream, make([]byte, len("first second"))); err != nil {
+			t.Fatalf("stream %d of %d broke: %v", i, len(streams), err)
+		}
+	}
+	w.stop()
+}
+
+func TestACellHearsOfAStreamWhoseFirstPartIsSlow(t *testing.T) {
+	t.Parallel()
+	w, heard := newWorld(t), make(chan struct{}, 1)
+	w.AddFleet("notes")
+	w.Lead()
+	w.start(Config{PingTime: 20 * time.Millisecond})
+	w.Holder(1, func(_ context.Context, r *link.Request) *link.Response {
+		switch r.Socket.Op {
+		case 0:
+			return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}}, Body: make([]byte, 32<<20)}
+		case link.SocketConfirm:
+			select {
+			case heard <- struct{}{}:
+			default:
+			}
+		}
+		return couriertest.Answer("")
+	})
+	response := testkit.Must(w.client.Do(w.request("notes", "/a", "")))
+	couriertest.Receive(t, heard)
+	couriertest.Receive(t, heard)
+	response.Body.Close()
+	w.stop()
 }

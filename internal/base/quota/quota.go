@@ -77,6 +77,14 @@ func (p *Pool) Crowded(who Claimant) bool {
 	return p.totals[who.wholeGroup()] >= 7*(p.size-p.used)
 }
 
+// Admits reports whether a new share of n would be granted now.
+func (p *Pool) Admits(who Claimant, n int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	free := p.size - p.used
+	return n <= free && fair(usage{p.totals[who], p.totals[who.wholeGroup()], p.previews}, who.Preview, free)
+}
+
 // Share returns a share that holds nothing yet.
 func (p *Pool) Share(who Claimant) Share { return Share{pool: p, who: who} }
 
@@ -95,6 +103,16 @@ func (s *Share) Move() Share {
 	moved := *s
 	s.held = 0
 	return moved
+}
+
+// Reassign has what the share holds count against another claimant, whether that is fair or not.
+func (s *Share) Reassign(to Claimant) {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	held := s.held
+	s.add(-held)
+	s.who = to
+	s.add(held)
 }
 
 // Grow raises the share to n, if that is fair. Whatever n is, a share counts as at

@@ -80,7 +80,11 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
 	k := s.Kernel
 	if int64(len(r.Body)) > k.Limits.BodyBytes && r.Delivery == 0 {
-		return reply.Own(k.Stamp(), http.StatusRequestEntityTooLarge, reply.OverLimit("request", k.Limits.BodyBytes).Error()).ResponseUnseen(r), nil
+		tooLarge := reply.Own(k.Stamp(), http.StatusRequestEntityTooLarge, reply.OverLimit("request", k.Limits.BodyBytes).Error())
+		if r.Socket.Op == link.SocketSend { // This closes the socket, which says nothing of what an earlier attempt did.
+			return tooLarge.Response(r), nil
+		}
+		return tooLarge.ResponseUnseen(r), nil
 	}
 	class, arrived := sched.Request, time.Now()
 	if r.Delivery == link.Mail {

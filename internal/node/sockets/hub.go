@@ -59,6 +59,8 @@ type member struct {
 	lastPoll time.Time
 	// midway says that the poll is for the rest of a message, and signalled that the last one got only signals.
 	midway, signalled bool
+	// starved says that the poll waits for saved messages. Its client took so long over signals that it would miss every pass.
+	starved bool
 	// unread has the rows of the outbox above unreadFrom, from a pass that was proved between two of its polls.
 	unread     []celldb.Message
 	unreadFrom int64

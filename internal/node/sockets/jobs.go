@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -147,8 +148,13 @@ func (hs *Hubs) MessageJob(r *link.Request, screening error) kernel.Job[reply.An
 		}
 		c.Caller = r.Inbound.Caller
 		c.View.Conduct.Heard(r.Body)
-		return c.App.OnMessage(ctx, from.ID, kernel.Message{Data: r.Body, Binary: from.Binary})
+		return c.App.OnMessage(ctx, from.ID, messageOf(r))
 	})
+}
+
+// messageOf gives the app bytes of its own, which it may change. The request's may be needed for another run.
+func messageOf(r *link.Request) kernel.Message {
+	return kernel.Message{Data: bytes.Clone(r.Body), Binary: r.Socket.Binary}
 }
 
 // ConfirmJob says whether the cell has a client's messages. Its proof is theirs too.

@@ -284,3 +284,65 @@ func TestARehearsalTriesOnSignalAndStreamsAndSendsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowClientGetsSavedMessagesAmidSignals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWorld(t, presence())
+		w.Open("a", "x")
+		w.Open("a", "y")
+		signals := uint64(0)
+		// poll is that of a client which takes a second over each answer, while signals keep coming.
+		poll := func(after uint64) link.Message {
+			time.Sleep(time.Second)
+			signals++
+			w.Expect(sends(w, "x", signals, 0, "~here"), "200 ")
+			return w.Expect(w.Poll("a", "x", after), "200 ").Messages[0]
+		}
+		poll(0)
+		time.Sleep(time.Second)
+		w.Say("a", "saved")
+		saved := poll(0)
+		if string(saved.Data) != "saved" {
+			t.Fatalf("the poll got %q", saved.Data)
+		}
+		poll(saved.Seq)
+		time.Sleep(time.Second)
+		w.Expect(sends(w, "y", 1, 0, "for another"), "200 ")
+		if got := poll(saved.Seq); string(got.Data) != "~here" {
+			t.Errorf("with no saved message for it, the poll got %q", got.Data)
+		}
+	})
+}
+
+func TestTheAppMayChangeAMessagesBytes(t *testing.T) {
+	app := Chat()
+	echo := app.OnMessage
+	app.OnSignal = func(_ context.Context, _ string, m node.Message) bool {
+		m.Data[0]++
+		return false
+	}
+	app.OnMessage = func(ctx context.Context, socket string, m node.Message) error {
+		m.Data[1]++
+		return echo(ctx, socket, m)
+	}
+	w := NewWorld(t, app)
+	w.Open("a", "x")
+	message := sends(w, "x", 1, 0, "aa")
+	w.Expect(message, "200 ")
+	w.ExpectMessages("a", "x", 0, "ab")
+	if string(message.Body) != "aa" {
+		t.Errorf("another run would get %q", message.Body)
+	}
+}
+
+func TestAStreamThatItsGatewayCannotHoldHasNoEffect(t *testing.T) {
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{
+		"/stream": func(_ http.ResponseWriter, r *http.Request) { _, _ = node.From(r.Context()).Stream() }, // The app may ignore this.
+	}))
+	plain, stream := w.Request("a", "/"), w.Request("a", "/stream")
+	plain.NoStream, stream.NoStream = true, true
+	if got := <-w.Attempt(stream); got.Outcome != link.Refused {
+		t.Errorf("got %s", Describe(got))
+	}
+	w.Expect(plain, "200 n=1.")
+}

@@ -203,6 +203,10 @@ func (s *Server) deliver(h *hub, p *pass) {
 		default:
 			m.position = max(m.position, socket.Opened)
 		}
+		if m.starved && max(m.position, socket.Opened) >= p.end { // None of the messages was for it.
+			m.starved = false
+			m.offerSignals()
+		}
 		unread = unread || m.unread != nil
 	}
 	for id := range p.members {

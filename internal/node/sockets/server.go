@@ -41,6 +41,7 @@ func (s *Server) Receive(ctx context.Context, cell string, from link.Socket) *li
 	if m.position >= m.sent {
 		m.position = max(m.position, m.through)
 	}
+	m.starved = m.signalled && m.position < h.end && time.Since(m.lastPoll) >= pollGap
 	m.resume, m.midway, m.signalled = m.position, from.Skip > 0, false
 	m.offer()
 	m.offerSignals()

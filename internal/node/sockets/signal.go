@@ -94,7 +94,7 @@ func callOnSignal(c *kernel.Call, r *link.Request) (s screening, _ error) {
 	c.View.Conduct.Heard(r.Body)
 	out := kernel.State[outgoing](c)
 	err := c.RunBeside(e, func(ctx context.Context) {
-		s.signal = c.App.OnSignal(ctx, r.Socket.ID, kernel.Message{Data: r.Body, Binary: r.Socket.Binary})
+		s.signal = c.App.OnSignal(ctx, r.Socket.ID, messageOf(r))
 	})
 	out.mu.Lock()
 	defer out.mu.Unlock()
@@ -175,9 +175,9 @@ func (m *member) signal(message link.Message, now time.Time) {
 	m.offerSignals()
 }
 
-// offerSignals answers the member's poll with its signals, unless the client is in the middle of a message.
+// offerSignals answers the member's poll with its signals, unless the client is in the middle of a message or is starved.
 func (m *member) offerSignals() {
-	if m.poll != nil && len(m.signals) > 0 && !m.midway {
+	if m.poll != nil && len(m.signals) > 0 && !m.midway && !m.starved {
 		m.answer(polled(m.signals))
 		m.signals, m.signalBytes, m.signalled = nil, 0, true
 	}

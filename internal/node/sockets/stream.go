@@ -14,10 +14,16 @@ var (
 	errCompressed = errors.New("a stream cannot have a Content-Encoding: keep compressing middleware off its route")
 )
 
+const errNoRoomInGateway = kernel.Refusal("the gateway has too many sockets and streams for this cell or fleet")
+
 // Stream implements sluice.Stream.
 func (hs *Hubs) Stream(c *kernel.Call) (string, error) {
 	if c.Request == nil || c.Request.Socket.Op != 0 {
 		return "", errNoRequest
+	}
+	if c.Request.NoStream {
+		c.Refuse(errNoRoomInGateway)
+		return "", errNoRoomInGateway
 	}
 	return hs.open(c, c.Request.ID)
 }

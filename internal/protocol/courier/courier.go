@@ -142,8 +142,11 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 	for {
 		hint := c.view.Find(d.hash)
 		switch fleet := c.view.Fleet(); {
-		case c.view.Life().Err() != nil:
+		case errors.Is(context.Cause(c.view.Life()), routes.ErrUnknownFleet):
 			so.reason = "the fleet is gone"
+			return so.verdict()
+		case c.view.Life().Err() != nil:
+			so.reason = "the process that has the request is stopping"
 			return so.verdict()
 		case fleet.Unavailable != "":
 			so.reason = fleet.Unavailable

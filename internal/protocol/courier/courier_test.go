@@ -378,3 +378,18 @@ func TestAnAttemptThatFailsGivesItsMemoryBack(t *testing.T) {
 		t.Errorf("the retry held %d bytes", heldAtRetry.Load())
 	}
 }
+
+func TestASenderThatStopsDoesNotSayThatTheFleetIsGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.AddFleet("notes")
+	w.Lead()
+	following, stop := context.WithCancel(t.Context())
+	w.table = routes.Follow(following, w.Store, w.Cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
+	arrived := make(chan *link.Request, 1)
+	w.Holder(1, couriertest.Hangs(arrived))
+	done := w.postLater("notes", "a", "")
+	couriertest.Receive(t, arrived)
+	stop()
+	w.expect(couriertest.Receive(t, done), link.Unknown, "is stopping")
+}

@@ -11,22 +11,25 @@ import (
 )
 
 const (
-	// MaxHeaderBytes is the size of the largest header that a link carries.
+	// MaxHeaderBytes is the size of the largest header of a client's or an app's.
 	MaxHeaderBytes = 256 << 10
 	// maxItems bounds each list in a head, so that a few bytes cannot decode into many.
 	maxItems       = 4096
 	maxReasonBytes = 1024
+	// ownFields and ownHeaderBytes are the room for what a node adds to the header of an app's answer.
+	ownFields, ownHeaderBytes = 16, 64 << 10
 )
 
-// HeaderFits reports whether a link can carry h.
-func HeaderFits(h http.Header) bool {
-	count, size := 0, 0
+// HeaderFits reports whether a link can carry a client's or an app's header.
+func HeaderFits(h http.Header) bool { return headerWithin(h, maxItems, MaxHeaderBytes) }
+
+func headerWithin(h http.Header, fields, bytes int) bool {
 	for name, values := range h {
 		for _, value := range values {
-			count, size = count+1, size+len(name)+len(value)
+			fields, bytes = fields-1, bytes-len(name)-len(value)
 		}
 	}
-	return count <= maxItems && size <= MaxHeaderBytes
+	return fields >= 0 && bytes >= 0
 }
 
 type encoder []byte
@@ -91,7 +94,7 @@ func (d decoder) string() string {
 }
 
 func (d decoder) header() http.Header {
-	values := make([]string, d.count())
+	values := make([]string, d.upTo(maxItems+ownFields))
 	h := make(http.Header, len(values))
 	for i := range values {
 		name := d.string()
@@ -117,7 +120,7 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.bool(r.Socket.Binary)
 	e.int(r.Socket.Code)
 	e.int(r.Socket.Skip)
-	e.bool(r.Socket.Short)
+	e.bool(r.Socket.Short || r.NoStream) // They share a place, which an older node ignores in a plain request.
 	e.inbound(r.Inbound)
 	e.header(r.Header)
 	return r.Body, nil
@@ -135,6 +138,9 @@ func decodeRequest(head []byte) (*Request, error) {
 	r.Socket.Op = SocketOp(d.upTo(int(SocketClose)))
 	r.Socket.Seq, r.Socket.Binary, r.Socket.Code = d.Uint(), d.bool(), d.int()
 	r.Socket.Skip, r.Socket.Short = d.int(), d.bool()
+	if r.Socket.Op == 0 {
+		r.NoStream, r.Socket.Short = r.Socket.Short, false
+	}
 	r.Inbound, r.Header = d.inbound(), d.header()
 	return r, d.Finish()
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -246,3 +247,16 @@ func TestANodeOfAnotherProtocolIsRefusedAtOnce(t *testing.T) {
 type left time.Duration
 
 func (l left) Left() time.Duration { return time.Duration(l) }
+
+func TestAHeaderAtItsLimitsHasRoomForTheNodesOwnFields(t *testing.T) {
+	_, addr := serve(t, func(_ context.Context, r *Request) *Response {
+		r.Header["Sluice-Node"], r.Header["Sluice-Release"] = []string{"notes-r1-e1-1"}, []string{"1"}
+		return echo(t.Context(), r)
+	})
+	for name, values := range map[string][]string{"bytes": {strings.Repeat("x", MaxHeaderBytes-1)}, "fields": slices.Repeat([]string{"x"}, maxItems)} {
+		got := NewClient(credentials).Do(t.Context(), addr, &Request{Header: http.Header{"X": values}}, granted)
+		if got.Outcome != Answered || !slices.Equal(got.Header["X"], values) {
+			t.Errorf("at the limit of %s, the outcome is %v: %s", name, got.Outcome, got.Reason)
+		}
+	}
+}

@@ -31,6 +31,8 @@ type Request struct {
 	Retried bool
 	// Held says that the request has waited a second or more for its cell to have a node. Many others will have too.
 	Held bool
+	// NoStream says that the gateway has no room for another stream of this cell. A plain request that opens one is to be Refused.
+	NoStream bool
 	// Window, unless nil, is the request's RetryWindow. Only a gateway has it.
 	Window Window
 	// Expires, unless zero, is when Window ends, on the node's clock. An attempt that has

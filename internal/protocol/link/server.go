@@ -265,7 +265,7 @@ func (s *Server) answer(ctx context.Context, w *wire, c *call, response *Respons
 // bounded returns a response that the gateway's decoder accepts.
 func (r *Response) bounded() *Response {
 	switch {
-	case !HeaderFits(r.Header):
+	case !headerWithin(r.Header, maxItems+ownFields, MaxHeaderBytes+ownHeaderBytes):
 		return &Response{Outcome: Unknown, Reason: fmt.Sprintf("the answer's header is over %d bytes or %d fields", MaxHeaderBytes, maxItems)}
 	case len(r.Messages) > maxItems:
 		return &Response{Outcome: r.Outcome, Status: r.Status, Messages: r.Messages[:maxItems]}

@@ -142,7 +142,7 @@ func (t *Table) set(f Fleet) *View {
 
 func (t *Table) drop(name string) {
 	if v := t.views[name]; v != nil {
-		v.remove()
+		v.remove(ErrUnknownFleet)
 		delete(t.views, name)
 	}
 }

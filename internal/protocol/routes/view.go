@@ -16,7 +16,7 @@ type View struct {
 	table  *Table
 	fleet  atomic.Pointer[Fleet]
 	life   context.Context
-	remove context.CancelFunc
+	remove context.CancelCauseFunc
 	// published says that the leader being followed lists the fleet.
 	published      atomic.Bool
 	reread, waking pace
@@ -47,7 +47,7 @@ func (h *Hint) Trouble() error {
 
 func newView(t *Table, f Fleet) *View {
 	v := &View{table: t, hints: map[keyspace.Range]*Hint{}, deepest: f.Depth}
-	v.life, v.remove = context.WithCancel(t.life)
+	v.life, v.remove = context.WithCancelCause(t.life)
 	v.fleet.Store(&f)
 	return v
 }
@@ -55,7 +55,7 @@ func newView(t *Table, f Fleet) *View {
 // Fleet returns the fleet's present description, which must not be changed.
 func (v *View) Fleet() *Fleet { return v.fleet.Load() }
 
-// Life ends when the fleet is gone.
+// Life ends when the fleet is gone, with the cause ErrUnknownFleet, or when the table is no longer followed.
 func (v *View) Life() context.Context { return v.life }
 
 // Damaged reports whether the leader has said that damage in the store keeps a lost node's cells from being recovered.

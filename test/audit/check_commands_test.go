@@ -95,24 +95,47 @@ func contentOf(v *View) (c content) {
 	return c
 }
 
-// remembers says whether the cell has had a call since it was last replaced, and so knows its key.
-func (c content) remembers(id string) bool {
-	return slices.Contains(strings.Fields(string(c[max(0, strings.LastIndex(string(c), imported)):])), id)
+// life is the state of a churned cell. Its answers outlast its content.
+type life struct {
+	content content
+	// answers has a line for each keyed call that has run, with its ID and the content that it left.
+	answers string
 }
 
-// change is an operation on a churned cell. It says whether its answer fits the content before it.
+func answerLine(id string, after content) string { return "\n" + id + ":" + string(after) + "." }
+
+func (l life) hasRun(k *call) bool { return strings.Contains(l.answers, "\n"+k.ID+":") }
+
+func (l life) after(k *call) life {
+	if l.content += content(k.ID + " "); k.Keyed {
+		l.answers += answerLine(k.ID, l.content)
+	}
+	return l
+}
+
+// lifeStep is an operation on a churned cell. It says whether its answer fits the state before it.
+type lifeStep func(before life) (fits bool, after life)
+
+// change is a lifeStep that concerns only the content.
 type change func(before content) (fits bool, after content)
 
 var contentModel = porcupine.Model{
-	Init: func() any { return content("") },
-	Step: func(before, input, _ any) (bool, any) { return input.(change)(before.(content)) },
+	Init: func() any { return life{} },
+	Step: func(before, input, _ any) (bool, any) { return input.(lifeStep)(before.(life)) },
 }
 
 // history is what was done to a churned cell.
 type history []porcupine.Operation
 
-func (h *history) add(during span, f change) {
+func (h *history) addStep(during span, f lifeStep) {
 	*h = append(*h, porcupine.Operation{Input: f, Call: int64(during.Start), Return: int64(during.End)})
+}
+
+func (h *history) add(during span, f change) {
+	h.addStep(during, func(l life) (fits bool, _ life) {
+		fits, l.content = f(l.content)
+		return fits, l
+	})
 }
 
 func (h *history) saw(during span, seen content) {
@@ -159,18 +182,19 @@ func (c *checker) history(doubt bool) (h history) {
 			case k.Kind != Arm:
 			case t.View != nil:
 				after := contentOf(t.View)
-				h.add(t.span, func(c content) (bool, content) {
+				h.addStep(t.span, func(l life) (bool, life) {
 					if t.Replay != "" {
-						return c.remembers(k.ID), c
+						return strings.Contains(l.answers, answerLine(k.ID, after)), l
 					}
-					return !c.remembers(k.ID) && c+content(k.ID+" ") == after, after
+					next := l.after(k)
+					return !l.hasRun(k) && next.content == after, next
 				})
 			case t.unknown() && seen[k.ID]:
-				h.add(t.forever(), func(c content) (bool, content) {
-					if c.remembers(k.ID) {
-						return true, c
+				h.addStep(t.forever(), func(l life) (bool, life) {
+					if l.hasRun(k) {
+						return true, l
 					}
-					return true, c + content(k.ID+" ")
+					return true, l.after(k)
 				})
 			}
 		}

@@ -285,6 +285,7 @@ func (a *auditor) tour() []byte {
 	a.restore(at, r, file, "--replace=true")
 	a.query(at)
 	write(1)
+	a.arm(at, r, true)(1)
 	a.list()
 	a.visit(at, "delete", "--yes")
 	for range 8 {
@@ -292,6 +293,7 @@ func (a *auditor) tour() []byte {
 	}
 	a.list()
 	write(0)
+	a.arm(at, r, true)(0)
 	for _, report := range reports {
 		a.run(a.Context(), report...)
 	}

@@ -112,6 +112,9 @@ func (s specimen) tour() toured {
 	return toured{v[0], v[1], v[2], v[3], &t[1], &t[2], &l[0], &l[1]}
 }
 
+// runAnew makes a replay look like a first answer.
+func (t *try) runAnew() { t.Replay, t.Release = "", 1 }
+
 func (s specimen) lastListing() *listing {
 	s.write()
 	return &s.record.Listings[len(s.record.Listings)-1]
@@ -221,10 +224,11 @@ var violations = []violation[specimen]{
 	{"a command that fails in a rollout without faults", unnoticed, func(s specimen) { s.tour().query.Exit = 1 }},
 	{"an import that did not hold", replaced, func(s specimen) { t := s.tour(); t.query.View = t.export.View }},
 	{"an import over data, without --replace", replaced, func(s specimen) { s.tour().restore.Args = nil }},
-	{"a delete that did not hold", replaced, func(s specimen) { s.Final = *s.tour().afterImport.View }},
+	{"a delete that did not hold", replaced, func(s specimen) { s.tour(); s.Final = *s.Calls[1].Tries[0].View }},
 	{"a delete that was applied again", replaced, func(s specimen) { s.tour(); s.Final = View{} }},
-	{"a key that outlived an import", replaced, func(s specimen) { s.tour().afterImport.Replay = "true" }},
-	{"a key that outlived a delete", replaced, func(s specimen) { s.tour().afterDelete.Replay = "true"; s.Final = View{} }},
+	{"a key that an import ended", replaced, func(s specimen) { s.tour().afterImport.runAnew() }},
+	{"a key that a delete ended", replaced, func(s specimen) { s.tour().afterDelete.runAnew() }},
+	{"a replay of another answer", replaced, func(s specimen) { s.tour().afterImport.View = s.Calls[1].Tries[0].View }},
 	{"a timer that outlived a delete", replaced, func(s specimen) { s.tour(); s.add(Fired + "0") }},
 	{"a blob that outlived a delete", replaced, func(s specimen) { s.Final.Blobs = s.tour().restore.View.Blobs }},
 	{"a timer lost in a cell that was replaced", finished, func(s specimen) { s.tour(); s.Final.Log = s.Final.Log[:1] }},

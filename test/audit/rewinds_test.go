@@ -24,8 +24,6 @@ type page struct {
 	span
 	Release       int
 	Before, After string
-	// ID is that of its entry. Last is that of the last entry that it found, and Earlier is the hash of those before.
-	ID, Last, Earlier string
 	// Digest is that of the blob that it showed, if the diaries have large pages. Due is that of the last one put, by its log.
 	Digest, Due []byte
 }
@@ -71,10 +69,7 @@ func (a *auditor) keepDiary(ctx context.Context, name string, r *rand.Rand) {
 		if t := e.Tries[len(e.Tries)-1]; t.View != nil {
 			sum := func(log []Entry) string { return fmt.Sprintf("%d-%x", len(log), hash(fmt.Append(nil, log))[:8]) }
 			log := t.View.Log
-			p := page{span: span{e.Tries[0].Start, t.End}, Release: t.Release, Before: sum(log[:len(log)-1]), After: sum(log), ID: e.ID}
-			if n := len(log) - 2; n >= 0 {
-				p.Last, p.Earlier = log[n].ID, sum(log[:n])
-			}
+			p := page{span: span{e.Tries[0].Start, t.End}, Release: t.Release, Before: sum(log[:len(log)-1]), After: sum(log)}
 			if a.largePages {
 				p.Digest, p.Due = t.View.Digest, lastPut(log, blobs)
 			}
@@ -194,11 +189,6 @@ func (w rewind) was(pages []page, found page) bool {
 		if p.Start <= w.Point.End && next.End >= w.Point.Start && byRelease && p.After == found.Before {
 			return true
 		}
-		// A write whose answer was lost runs again after a restore. Only the undoing of that restore shows its first run.
-		ranTwice := next.Before != p.After && next.Start <= w.Point.End && next.End >= w.Point.Start
-		if ranTwice && found.Earlier == p.After && found.Last == next.ID {
-			return true
-		}
 	}
 	return false
 }
@@ -227,21 +217,19 @@ func checkRewinds(r *record, found findings) {
 	}
 }
 
-// A write's answer is lost, a restore takes the write back, its repeat runs, and the restore is undone.
-func TestAnUndoneRestoreMayShowARunThatNobodySaw(t *testing.T) {
-	for last, want := range map[string]int{"3": 0, "another": 1} {
-		found := findings{}
-		checkRewinds(&record{
-			Rewinds: []rewind{{span{25, 45}, "d", span{15, 15}, 0, 1}, {span{46, 60}, "d", span{35, 35}, 0, 1}},
-			Diaries: map[string][]page{"d": {
-				{span: span{10, 11}, ID: "1", After: "1"},
-				{span: span{20, 21}, ID: "2", Before: "1", After: "12"},
-				{span: span{30, 40}, ID: "3", Before: "1", After: "13"},
-				{span: span{50, 51}, ID: "4", Before: "12?", Earlier: "12", Last: last},
-			}},
-		}, found)
-		if len(found[rewound]) != want {
-			t.Errorf("with %q as the last entry: %v", last, found)
-		}
+// A write's answer is lost, a restore takes the write back, its repeat runs again, and the restore is undone.
+func TestAnUndoneRestoreMustNotShowARunThatNobodySaw(t *testing.T) {
+	found := findings{}
+	checkRewinds(&record{
+		Rewinds: []rewind{{span{25, 45}, "d", span{15, 15}, 0, 1}, {span{46, 60}, "d", span{35, 35}, 0, 1}},
+		Diaries: map[string][]page{"d": {
+			{span: span{10, 11}, After: "1"},
+			{span: span{20, 21}, Before: "1", After: "12"},
+			{span: span{30, 40}, Before: "1", After: "13"},
+			{span: span{50, 51}, Before: "123"},
+		}},
+	}, found)
+	if len(found[rewound]) != 1 {
+		t.Errorf("the checker found %v", found)
 	}
 }

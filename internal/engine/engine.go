@@ -61,6 +61,8 @@ type Engine interface {
 	Keeps() time.Duration
 	// Due lists the held cells whose wake time is set and not after now, in Unix milliseconds.
 	Due(now int64) []string
+	// Marked lists the held cells whose wake time has the mark of cellops.MarkWake.
+	Marked() []string
 	// Context ends when the engine stops, with ErrRetired, ErrFenced or another cause.
 	// The process should then let its answers leave, and exit.
 	Context() context.Context

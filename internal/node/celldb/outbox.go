@@ -8,7 +8,7 @@ import (
 
 // All of a cell's sockets share one outbox, so that a broadcast is one row. A
 // message's number is the last one's plus its own weight, so a difference of two
-// numbers is a size. The last row is never trimmed, which keeps the numbers rising.
+// numbers is a size. The last row loses only its data, which keeps the numbers rising.
 const (
 	outboxEnd = `(SELECT coalesce(max(seq), 0) FROM _sluice_outbox)`
 	// messageOverhead is what a message weighs besides its data.
@@ -130,13 +130,15 @@ func (s *Session) TrimOutboxNow(position func(id string) int64, maxBytes int64) 
 		if err != nil {
 			return err
 		}
-		had := end - 1
+		had := end
 		for _, socket := range all {
 			if socket.Phase == Open || socket.Phase == Closing {
 				had = min(had, max(position(socket.ID), socket.Opened))
 			}
 		}
-		if err := c.run(`DELETE FROM _sluice_outbox WHERE seq <= ?`, nil, had); err != nil {
+		if err := errors.Join(
+			c.run(`DELETE FROM _sluice_outbox WHERE seq <= ?`, nil, min(had, end-1)),
+			c.run(`UPDATE _sluice_outbox SET data = NULL WHERE seq = ? AND data NOTNULL`, nil, had)); err != nil {
 			return err
 		}
 		if maxBytes, err = s.outboxRoom(c, maxBytes); err != nil || end-maxBytes <= had {

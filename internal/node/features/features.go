@@ -30,7 +30,7 @@ type Set struct {
 // New returns a set that knows no socket or task. history says how long the fleet keeps that, and restoreIsOver whether a restore has ended.
 func New(history func() time.Duration, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
-	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Own: []timers.Own{
+	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.PurgeTimers) }, Fire: purging.Remind, Reminder: true},
 		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire},
 		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.TaskTimers) }, Fire: s.Roster.Fire},
@@ -61,7 +61,7 @@ func (s *Set) Prepare(c *kernel.Call, wake int64) (_ int64, err error) {
 
 // FinalWake implements kernel.Hooks.
 func (s *Set) FinalWake(c *kernel.Call, wake int64, wrote bool) int64 {
-	return upkeep.FinalWake(c, wake, wrote)
+	return sockets.FinalWake(c, upkeep.FinalWake(c, wake, wrote))
 }
 
 // ItemJob is the work for one item of a parcel.

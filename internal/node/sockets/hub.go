@@ -12,7 +12,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// idleOutboxBytes is the most that a cell which has stopped sending keeps of what it has delivered, besides the last message.
+// idleOutboxBytes is the most that a cell which has stopped sending keeps of what it has delivered.
 const idleOutboxBytes = 256 << 10
 
 // Hubs has a hub for each cell that has sockets. Hubs hold nothing that matters

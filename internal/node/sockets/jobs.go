@@ -98,6 +98,7 @@ func CloseJob(id string) kernel.Job[reply.Answer] {
 	return kernel.Job[reply.Answer]{
 		Run: func(c *kernel.Call) (reply.Answer, error) {
 			socket, _, err := c.DB.Socket(id)
+			c.RenewsWake = err == nil && socket.Farewell // It may be the last.
 			switch {
 			case errors.Is(err, celldb.ErrNoSocket):
 				return answerOf(c, http.StatusGone), nil

@@ -87,13 +87,18 @@ type hasWork struct{}
 
 // Prepare trims the outbox, and notes whether the cell's hub has work.
 func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
+	if _, replaced := c.Replacement(); !replaced {
+		if err := noteOwedClose(c); err != nil {
+			return err
+		}
+	}
 	var work bool
 	switch replacement, replaced := c.Replacement(); {
 	case replaced:
 		work = replacement != nil
 	case c.DB.TouchedSockets():
 		work, err = true, c.DB.TrimOutbox(hs.PositionsIn(c.Cell), maxOutboxBytes)
-	// Sockets that lost both their gateway and their node, or still need their OnClose, are found when their cell is next used.
+	// Sockets that lost both their gateway and their node, or still need their OnClose, are found when their cell is next used or woken.
 	case c.DB.MayHaveSockets() && !hs.has(c.Cell):
 		work, err = c.DB.HasSockets(c.App.OnClose != nil)
 	}

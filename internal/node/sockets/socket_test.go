@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,6 +240,63 @@ func TestASocketThatStillSendsIsNoOrphan(t *testing.T) {
 		for seq := range uint64(10) {
 			time.Sleep(w.Features.Hubs.OrphanAfter / 2)
 			w.Expect(w.Step("a", "", link.Socket{Op: link.SocketSend, ID: "x", Seq: seq + 1}, "hello"), "200 ")
+		}
+	})
+}
+
+func TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied(t *testing.T) {
+	for name, move := range map[string]func(*World){"rollout": (*World).RollOut, "crash": (*World).Crash} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var closed, fired atomic.Int32
+				app := Counter(map[string]http.HandlerFunc{
+					"/accept": Accept,
+					"/timer":  func(_ http.ResponseWriter, r *http.Request) { SetTimer(r.Context(), time.Hour) },
+				})
+				app.OnClose = func(context.Context, string) error { closed.Add(1); return nil }
+				app.OnTimer = func(context.Context, string, []byte) error { fired.Add(1); return nil }
+				w := NewWorld(t, app)
+				w.Open("plain", "x")
+				w.Open("timed", "y")
+				w.Expect(w.Request("timed", "/timer"), "200 ")
+				due := time.Now().Add(time.Hour)
+				move(w)
+				time.Sleep(3 * time.Minute)
+				if closed.Load() != 2 || len(w.Marked()) > 0 || w.Info("plain").Wake != 0 {
+					t.Errorf("OnClose ran %d times, and %q are still marked", closed.Load(), w.Marked())
+				}
+				// A mark brings no timer forward.
+				w.Open("timed", "z")
+				w.Attempt(w.Poll("timed", "z", 0))
+				time.Sleep(time.Until(due) - time.Second)
+				early := fired.Load()
+				if time.Sleep(2 * time.Second); early != 0 || fired.Load() != 1 {
+					t.Errorf("the timer fired %d times early, and %d in all", early, fired.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestADeliveredMessageTakesNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		app := Chat()
+		chat := app.Handler
+		app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/grow" {
+				Must(node.From(r.Context()).Tx.Exec(`CREATE TABLE ballast AS SELECT zeroblob(500000)`))
+			}
+			chat.ServeHTTP(w, r)
+		})
+		w, text := NewWorld(t, app, func(l *launch.Limits) { l.CellBytes = 1 << 20 }), strings.Repeat("x", 600_000)
+		w.Open("a", "x")
+		w.Say("a", text)
+		poll := w.Attempt(w.Poll("a", "x", w.ExpectMessages("a", "x", 0, text)))
+		synctest.Wait()
+		w.Expect(w.Request("a", "/grow"), "200 ")
+		w.Say("a", "next")
+		if got := w.ExpectFrom(poll, "200 ").Messages; len(got) != 1 || string(got[0].Data) != "next" {
+			t.Errorf("the socket got %.100v", got)
 		}
 	})
 }

@@ -37,6 +37,8 @@ type Table struct {
 	Own []Own
 	// ExpireRemnant is what waking a cell that does not exist does.
 	ExpireRemnant func(*kernel.Call)
+	// Watched reports whether a cell with a marked wake time need not be woken for that.
+	Watched func(cell string) bool
 }
 
 func (tb *Table) ownOf(timer celldb.Timer) (_ Own, ok bool) {

@@ -103,6 +103,9 @@ type Storage struct {
 
 // NextDuty is when a preview next needs a process, although nobody calls it, or zero for never.
 func (s Storage) NextDuty() int64 {
+	if s.NextWake == cellops.NoWakeButMarked {
+		s.NextWake = 0
+	}
 	if s.NextWake == 0 || s.NextExpiry == 0 {
 		return s.NextWake + s.NextExpiry
 	}

@@ -1,0 +1,25 @@
+# L24: `OnClose` never ran in an idle cell that moved after its gateway died
+
+**Found by** independent testers of the clients and of partitions (models).
+
+**How it showed.** A gateway was killed, and a rollout followed. `OnClose` ran for 0 of 20 idle cells.
+
+**Cause.** Only a hub, in the holder's memory, notices a socket without a gateway. The next holder makes one when a gateway polls or the cell is used, and neither happened.
+
+**Fix.** A holder knows one thing of each cell without reading it: its wake time. A cell whose app is owed an `OnClose` now has a mark in the last
+digits of that (`cellops/wake.go`). Every 5 s the timers' loop wakes the marked cells that have no hub.
+
+| option | verdict |
+| --- | --- |
+| A timer every 30 s in each cell with sockets. | A commit each time, for sockets that are idle and well. |
+| Read every cell after a move. | A rollout would read all cold cells. |
+| A flag of its own in commits and packs. | A new stored format, which an app of fa2ef7c could not read after a rollback. |
+| A mark in the wake time. | Chosen. Nothing is written while sockets are idle, and an older program keeps or drops it harmlessly. |
+
+**Cost.** A timer that is over 16 s away in such a cell wakes it up to 8 s early, for one more commit. `cell list` shows that earlier time. One plain
+wake time in 8,192 has the mark by chance, and its cell is looked at every 5 s.
+
+**Left open.** The two minutes begin again at each move, since a new holder cannot know how long a gateway has been silent. A socket that
+an older program opened is marked at its cell's next change to a socket or a timer.
+
+**Test.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`.

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -82,6 +84,39 @@ func TestPreviewSleepsAndWakes(t *testing.T) {
 
 		b.liveNodes()[0].kill()
 		b.awaitServing(pr, time.Second)
+	})
+}
+
+func TestAPreviewWakesForATimerThatWasSetAfterItsClaimToSleep(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.apply("previews: {idle: 5s}")
+		b.createPreview("pr", "p1", time.Hour)
+		b.awaitServing(pr, time.Second)
+		n, leader := b.liveNodes()[0], b.leader()
+		claimed := func() bool {
+			f, err := leader.Fleet(pr)
+			return err == nil && f.Progress.Claim != nil && f.Progress.Claim.Purpose == fleet.ForSleep
+		}
+		for began := b.Now(); !claimed(); b.Run(time.Millisecond) {
+			if b.Now()-began > time.Minute {
+				t.Fatal("it never fell asleep")
+			}
+		}
+		leader.Kill()
+		now := b.Now()
+		var letGo, heldAgain atomic.Bool
+		b.set(func() {
+			n.active, n.visited = now, now // A request sets a timer, which no report shows once the node has let go.
+			b.tamper = func(_ *node, r *control.Report) error {
+				if len(r.Storage.Loads) == 0 {
+					letGo.Store(true)
+				} else if letGo.Load() {
+					heldAgain.Store(true)
+				}
+				return nil
+			}
+		})
+		b.await("waking", 20*time.Second, heldAgain.Load)
 	})
 }
 

@@ -43,7 +43,8 @@ func (v *view) drowsy(roll *rollout.State) bool {
 
 // stepToSleep lets go of all the ranges of the fleet's one node.
 func (v *view) stepToSleep() steps.Step {
-	return steps.Step{Claim: fleet.Claim{Purpose: fleet.ForSleep, Transfers: []fleet.Transfer{{From: v.Holders[0].Name}}, Why: "it is idle"}}
+	n := v.Holders[0]
+	return steps.Step{Claim: fleet.Claim{Purpose: fleet.ForSleep, Transfers: []fleet.Transfer{{From: n.Name}}, Why: "it is idle", Uptime: n.Said().Uptime}}
 }
 
 // drowse returns progress with the beginning or the end of a step to sleep. Stillborn is as in repair.Repairs.
@@ -52,15 +53,16 @@ func (v *view) drowse(next fleet.Progress, chosen *fleet.Claim, c claimed, still
 	case chosen != nil && chosen.Purpose == fleet.ForSleep:
 		next.WakeAt = v.Holders[0].Report.Storage.NextDuty()
 	case c.slept:
-		// What slipped in before the handoff may have set a timer that WakeAt lacks. A request
-		// calls the sleep off. After other work, the fleet wakes again as soon as it may.
+		// What slipped in between the claim and the handoff, however far apart, may have set a timer that WakeAt lacks.
+		// A recent request calls the sleep off. After other work, the fleet wakes again as soon as it may.
 		n, turn := v.Node(v.Record.Progress.Claim.Transfers[0].From), min(timing.Turn, v.Record.Spec.Previews.Idle)
 		next.Claim = nil
 		if n == nil || n.Gone() || v.Record.Progress.Epoch != v.Epoch {
 			break
 		}
 		next.Asleep = unvisited(n.Report) >= turn
-		if next.Asleep && n.Report.Traffic.Idle < turn {
+		sinceClaim := n.Report.Uptime - v.Record.Progress.Claim.Uptime
+		if slack := turn / 2; next.Asleep && n.Report.Traffic.Idle < sinceClaim+slack {
 			next.WakeAt = v.Wall.UnixMilli()
 		}
 	case stillborn:

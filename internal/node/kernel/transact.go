@@ -170,6 +170,9 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 	if err != nil {
 		return nil, k.Refusal(err)
 	}
+	if o.change != nil && o.change.Wake != txn.Info().Wake { // However long ago its work began, a preview must not sleep through this.
+		k.Stats.Touch()
+	}
 	k.liveHooks.Committed(o.call, proof)
 	for _, f := range after {
 		if f != nil {

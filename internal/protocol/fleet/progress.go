@@ -89,6 +89,8 @@ type Claim struct {
 	Transfers []Transfer `json:"transfers"`
 	// Why is for people.
 	Why string `json:"why,omitempty"`
+	// Uptime, in a step to sleep, is that of the node's report from which Progress.WakeAt was taken.
+	Uptime time.Duration `json:"uptime,omitempty"`
 }
 
 // Transfer moves ranges between two nodes.

@@ -125,6 +125,13 @@ func (w *waiting) followProgram(ctx context.Context, s session, receipt admin.Re
 func (w *waiting) followAs(ctx context.Context, s session, receipt admin.Receipt, rollback *admin.Receipt) error {
 	result := released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), Unchanged: receipt.Unchanged, Rollback: w.changes}
 	at := textIf(result.URL != "", " at "+result.URL)
+	if receipt.Continues != 0 {
+		s.note("Release %d has the program of release %d, which has not reached every cell. Its rollout begins again, and each cell lacks this change until that reaches it.",
+			receipt.Release, receipt.Continues)
+	}
+	if receipt.Paused {
+		s.note("Rollouts are paused, so release %d waits for `sluice rollout resume %s`.", receipt.Release, receipt.Fleet)
+	}
 	var err error
 	if !w.asked() {
 		query := admin.StatusQuery{Ref: admin.Ref{Fleet: receipt.Fleet}, Pin: admin.Pin{ID: receipt.ID}, Brief: true}

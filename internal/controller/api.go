@@ -195,6 +195,7 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 	for _, p := range t.nodeProcesses() {
 		nodes[p.Host]++
 	}
+	hostless := t.hostlessNodes()
 	h := t.hosts
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -203,6 +204,9 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 		hosts[i] = fleet.HostStatus{
 			Name: m.Name, Addr: m.Addr, Reachable: m.reachable(t.now()), Drained: h.drained(m), Build: build.Of(m.Build),
 			Nodes: nodes[m.Name] + h.describe(m, t.now()).Nodes - m.nodes, CannotConfine: m.state.CannotConfine,
+		}
+		if m.heard == 0 {
+			hosts[i].Nodes += hostless
 		}
 	}
 	return hosts, nil

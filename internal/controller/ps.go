@@ -110,3 +110,17 @@ func (t *term) nodeProcesses() []fleet.Process {
 	}
 	return processes
 }
+
+// hostlessNodes counts the nodes that serve although no host has listed them. Any may be on a host that has yet to answer this leader.
+func (t *term) hostlessNodes() (count int) {
+	for _, r := range t.runners() {
+		r.mu.Lock()
+		for _, n := range r.known.Nodes {
+			if n.Host == "" && n.Serving() {
+				count++
+			}
+		}
+		r.mu.Unlock()
+	}
+	return count
+}

@@ -85,7 +85,7 @@ func (p *transcript) operate(verb, rest string, words []string) (known bool) {
 	case "apply":
 		p.apply(strings.ReplaceAll(rest, "; ", "\n"))
 	case "deploy":
-		options := fleet.Options{ReplaceHosts: slices.Contains(words, "--replace-hosts")}
+		options := fleet.Options{ReplaceHosts: slices.Contains(words, "--replace-hosts"), RollbackOnFailure: slices.Contains(words, "--rollback-on-failure")}
 		p.update(fleetName, func(f fleet.Fleet) (fleet.Fleet, error) {
 			return order.Mark(f, f.Deploy(words[0], "test", options, p.wall())), nil
 		})

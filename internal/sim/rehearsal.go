@@ -62,8 +62,8 @@ func (s *simulation) rehearse(n *node, order *control.RehearsalOrder, r *control
 		if h.found.Release != order.To.Release || h.found.Round != order.Round {
 			h.found, h.sampled = control.Rehearsal{Release: order.To.Release, Round: order.Round, Cells: control.Tally{Tried: len(h.passed)}}, 0
 		}
-		elapsed := now - h.ordered
-		if h.order.To != order.To || away {
+		elapsed, begins := now-h.ordered, h.order.To != order.To
+		if begins || away {
 			elapsed = 0
 		}
 		if h.order, h.ordered, h.found.Obstacle = *order, now, ""; away {
@@ -77,6 +77,9 @@ func (s *simulation) rehearse(n *node, order *control.RehearsalOrder, r *control
 		found.Sampling, found.Routes = h.sampled < order.Requests, slices.Clone(found.Routes)
 		found.Failures, found.Suspects = slices.Clone(found.Failures), slices.Clone(found.Suspects)
 		found.Passed = slices.DeleteFunc(slices.Clone(order.Ranges), func(r keyspace.Range) bool { return !h.has(r) })
+		if begins { // A holder looks at every range again for each successor.
+			found.Passed = nil
+		}
 		r.Rehearsal = &found
 
 		if s.rehearsed[found.Release] == nil {

@@ -13,27 +13,46 @@ const (
 	tooLong         = "a line that is too long to quote"
 )
 
-var runtimeFailure = regexp.MustCompile(`(?m)^(panic|fatal error): .*$`)
+var (
+	runtimeFailure = regexp.MustCompile(`(?m)^(panic|fatal error): .*$`)
+	lastFrame      = regexp.MustCompile(`\n\t[^\n]+\.(go|s):\d+[^\n]*\n$`)
+)
 
 // lastWords returns the line of a log that best says why its program ended, or nothing.
 func lastWords(path string) string {
-	file, err := os.Open(path)
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return ""
-	}
-	end := make([]byte, min(info.Size(), lastWordsWithin))
-	n, _ := file.ReadAt(end, info.Size()-int64(len(end))) // What can be read will do.
-	line := runtimeFailure.Find(end[:n])
+	end := endOf(path)
+	line := runtimeFailure.Find(end)
 	if line == nil {
-		line = lastLines(bytes.TrimSpace(end[:n]), 1)
+		line = lastLines(bytes.TrimSpace(end), 1)
 	}
 	if len(line) > lastWordsBytes { // A cut could leave part of a secret, which could not be masked.
 		return tooLong
 	}
 	return string(line)
+}
+
+// endOf returns what can be read of the end of a log.
+func endOf(path string) []byte {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
+	end := make([]byte, min(info.Size(), lastWordsWithin))
+	n, _ := file.ReadAt(end, info.Size()-int64(len(end))) // What can be read will do.
+	return end[:n]
+}
+
+// unseenExit judges a process whose status only an earlier supervisor could see. It has crashed if its log ends
+// as only a panic or a fatal error ends one, with the stack of a goroutine.
+func unseenExit(logPath string) exit {
+	const how = "ended, with a status that only an earlier supervisor could see"
+	if end := endOf(logPath); runtimeFailure.Match(end) && lastFrame.Match(end) {
+		return exit{crashed, how}
+	}
+	return exit{killed, how}
 }

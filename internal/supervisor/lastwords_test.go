@@ -23,3 +23,20 @@ func TestLastWords(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic(t *testing.T) {
+	const stack = "panic: boom\n\ngoroutine 7 [running]:\nmain.f()\n\t/app/main.go:3 +0x1d\n"
+	path := filepath.Join(t.TempDir(), "log")
+	for log, want := range map[string]exitCause{
+		"serving\n":            killed,
+		"serving\n" + stack:    crashed,
+		stack + "it goes on\n": killed,
+	} {
+		if err := os.WriteFile(path, []byte(log), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := unseenExit(path).cause; got != want {
+			t.Errorf("%q: got %s, want %s", log, got, want)
+		}
+	}
+}

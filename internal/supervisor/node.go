@@ -97,8 +97,6 @@ type exit struct {
 	how   string
 }
 
-var unseenExit = exit{killed, "ended, with a status that only an earlier supervisor could see"}
-
 func exitOf(state *os.ProcessState) exit {
 	status, _ := state.Sys().(syscall.WaitStatus)
 	switch sig := status.Signal(); {
@@ -123,7 +121,7 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 		if n.handle.Wait() != nil {
 			return // The supervisor is closing.
 		}
-		end := unseenExit
+		end := unseenExit(n.home.log())
 		if child != nil {
 			// The unreaped child keeps its number from reuse, so this group is certainly its own.
 			_ = syscall.Kill(-child.Pid, syscall.SIGKILL)
@@ -230,7 +228,7 @@ func (s *Supervisor) adopt(n *node, original bool) error {
 	handle, err := proc.Find(n.ID)
 	switch {
 	case errors.Is(err, proc.ErrGone):
-		s.ended(n, unseenExit, false)
+		s.ended(n, unseenExit(n.home.log()), false)
 	case err != nil:
 		return err
 	case !original:

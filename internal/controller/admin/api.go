@@ -126,6 +126,10 @@ type Receipt struct {
 	Unchanged bool `json:"unchanged,omitempty"`
 	// CarriesSettings, with Unchanged, says that Newest is the release that takes the present settings to some cells.
 	CarriesSettings bool `json:"carriesSettings,omitempty"`
+	// Continues is set if Release changes the settings of a program that has not reached every cell. It is the release that brought that.
+	Continues int `json:"continues,omitempty"`
+	// Paused says that a pause holds Newest.
+	Paused bool `json:"paused,omitempty"`
 	// Trial is set for a rollback that was tried first.
 	Trial *fleet.RollbackTrial `json:"trial,omitempty"`
 }

@@ -122,9 +122,14 @@ func (s *server) update(ctx context.Context, name, request string, change func(f
 		return Receipt{}, err
 	}
 	kept, _ := f.Receipt(request)
+	made, _ := f.Release(kept.Release)
+	if f.Progress.LastCompleted() >= made.Continues {
+		made.Continues = 0
+	}
 	return Receipt{
 		Fleet: name, ID: f.ID, Release: kept.Release, Newest: cmp.Or(kept.Newest, f.Newest().Number),
 		Unchanged: kept.Unchanged, CarriesSettings: kept.Unchanged && f.CarriesSettings(),
+		Continues: made.Continues, Paused: f.Paused && !f.Progress.Reached(f.Newest().Number),
 	}, s.recordChange(ctx, deed, name, kept)
 }
 

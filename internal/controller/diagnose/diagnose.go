@@ -33,8 +33,10 @@ type Fleet struct {
 	// Widespread is when most holders were last in trouble at once.
 	Widespread time.Duration
 
-	hosts map[string]*Host
-	nodes map[string]*Node
+	// drainsUnheard says that a drained host has never answered this leader.
+	drainsUnheard bool
+	hosts         map[string]*Host
+	nodes         map[string]*Node
 }
 
 // Of diagnoses a fleet. Widespread is that of the last diagnosis.
@@ -47,6 +49,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	for i, h := range o.Hosts {
 		d.Hosts[i], d.hosts[h.Name] = d.host(h), &d.Hosts[i]
 		if h.Drained {
+			d.drainsUnheard = d.drainsUnheard || h.Arrived == 0
 			continue
 		}
 		d.InService++
@@ -86,12 +89,13 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 // Node returns the named node, or nil.
 func (d *Fleet) Node(name string) *Node { return d.nodes[name] }
 
-// Host returns the named host. One that is unknown is silent, and has no nodes.
+// Host returns the named host. One that is unknown is silent, and has no nodes. A node whose
+// host is not known may be on any that this leader has not heard from, so it must leave if one of those is drained.
 func (d *Fleet) Host(name string) *Host {
 	if h := d.hosts[name]; h != nil {
 		return h
 	}
-	return &Host{State: Silent}
+	return &Host{State: Silent, Host: observe.Host{Drained: name == "" && d.drainsUnheard}}
 }
 
 // widespread returns when most holders were last in trouble. The fault is then more likely the controller's or the store's
@@ -124,9 +128,10 @@ func (d *Fleet) floods(n *Node) bool {
 	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing()
 }
 
-// replacing reports whether the newest release is on its way to replace the others.
+// replacing reports whether the newest release is on its way to replace the others. A pause from before
+// it was made only delays that: whoever deployed it has not asked for cells to stay with a release that cannot serve them.
 func (d *Fleet) replacing() bool {
-	return !d.Record.Paused && d.Record.Progress.Verdict(d.Newest.Number) == ""
+	return !d.Record.PausedAtNewest() && d.Record.Progress.Verdict(d.Newest.Number) == ""
 }
 
 // Broken reports whether a release is known to be bad or not to run, and a later one is on its way to replace it.

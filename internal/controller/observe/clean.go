@@ -71,3 +71,8 @@ func (o *Fleet) lastWords(n *Node, line string) string {
 	o.mask(&line)
 	return "; logged: " + line
 }
+
+// isRuntimeFailure reports whether a program's last words are those of a panic or a fatal error. A node that was fenced has others.
+func isRuntimeFailure(line string) bool {
+	return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,10 +27,11 @@ func narrate(before, after fleet.Fleet) []fleet.Event {
 	tell(newest.Number != before.Newest().Number, "release", "release %d: %s", newest.Number, newest.Cause)
 	tell(after.Paused && !before.Paused, "pause", "an operator paused the rollout")
 	tell(!after.Paused && before.Paused, "resume", "the rollout is no longer paused")
-	tell(after.Promoted > before.Promoted, "promote", "an operator promoted release %d", newest.Number)
+	sameStops := slices.Equal(after.Spec.Rollout.Stages, before.Spec.Rollout.Stages) // Otherwise they have been counted again.
+	tell(sameStops && after.Promoted > before.Promoted, "promote", "an operator promoted release %d", newest.Number)
 	tell(rollout.Pardons > was.Rollout.Pardons, "pardon", "an operator overruled the verdict on release %d", rollout.Release)
 	tell(is.Size != was.Size, "size", "the size is now %d nodes: %s", is.Size, is.SizeReason)
-	tell(rollout.Passed > was.Rollout.Passed, "stop-passed", "release %d has passed stop %d", rollout.Release, rollout.Passed)
+	tell(sameStops && rollout.Passed > was.Rollout.Passed, "stop-passed", "release %d has passed stop %d", rollout.Release, rollout.Passed)
 	if is.Claim != nil && !reflect.DeepEqual(is.Claim, was.Claim) {
 		tell(true, "step", "the gate is open; %s moves %s (%s)", is.Claim.Purpose, describe(is.Claim), is.Claim.Why)
 	}

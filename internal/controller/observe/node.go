@@ -188,22 +188,32 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
 	n.Witnessed = p.Witnessed
-	if o.news.Ended = append(o.news.Ended, n); expected || !n.ours && n.Report == nil {
+	o.news.Ended = append(o.news.Ended, n)
+	panicked := !p.Killed && isRuntimeFailure(p.LastWords)
+	unheard := !n.ours && n.Report == nil
+	if expected || unheard && (!panicked || o.mayBeCounted(n.Release)) {
 		return
 	}
 	cause := blame.Crashed
 	// A node that cannot reach the store may well give up.
 	switch outside := p.Killed || o.StoreSteady == 0; {
+	case unheard: // It has panicked while nobody led.
 	case n.Report == nil && outside:
 		cause = blame.Interrupted
 	case n.Report == nil:
 		cause = blame.Stillborn
 	case outside:
 		cause = blame.Killed
-	case !n.ours && o.Since(n.Born) < timing.Straggling: // By then, a node that the last leader fenced has ended or been given up.
+	case !n.ours && !panicked && o.Since(n.Born) < timing.Straggling: // By then, a node that the last leader fenced has ended or been given up.
 		cause = blame.Quit
 	}
 	o.lose(n, cause, "exit", fmt.Sprintf("%s no longer runs (%.300s)%s", n.Name, p.Exit, o.lastWords(n, p.LastWords)))
+}
+
+// mayBeCounted reports whether an earlier leader may have dealt with a crash of a release that this one has only just heard of.
+func (o *Fleet) mayBeCounted(release int) bool {
+	rollout := &o.Record.Progress.Rollout
+	return rollout.Release == release && rollout.Crashes+rollout.Pardons > 0
 }
 
 func (o *Fleet) lose(n *Node, cause blame.Cause, event, what string) {

@@ -92,6 +92,8 @@ type Fleet struct {
 	Trial     *judge.Trial
 	Checks    Checks
 	Rehearsed map[string]*control.Rehearsal
+	// Probation is the trial of the record's fleet.Probation, if it has one. Its new side is every node that runs the program.
+	Probation *judge.Trial
 	// EarlierCrashes counts those that earlier leaders held against it.
 	EarlierCrashes int
 	// Mask hides the fleet's secrets in what nodes say. The runner keeps it up to date.
@@ -131,8 +133,10 @@ func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 func (o *Fleet) News() (news News) {
 	news, o.news = o.news, News{}
 	for _, n := range news.Ended {
-		if o.Trial != nil {
-			o.Trial.Forget(n.Name)
+		for _, t := range []*judge.Trial{o.Trial, o.Probation} {
+			if t != nil {
+				t.Forget(n.Name)
+			}
 		}
 	}
 	return news

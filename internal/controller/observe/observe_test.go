@@ -178,6 +178,18 @@ func TestAFailedCopyCountsAgainOnceBothNodesHaveReported(t *testing.T) {
 	}
 }
 
+func TestAPanicIsACrashWhoeverStartedTheNode(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		o := newFleet()
+		if heard {
+			o.answer(o.list("a", 2, host.Process{}), 0, control.Report{})
+		}
+		if n := o.list("a", 2, host.Process{Exited: true, LastWords: "panic: boom"}); n.Cause != blame.Crashed {
+			t.Errorf("the cause is %v, for a node that has reported to this leader: %t", n.Cause, heard)
+		}
+	}
+}
+
 func TestANodeThatWasGivenUpIsNoSpareWhenItsHostReturns(t *testing.T) {
 	o := newFleet()
 	n := o.list("a", 1, host.Process{})

@@ -40,16 +40,9 @@ func (o *Fleet) Checked(asked time.Duration, failure, silence string) {
 }
 
 // Predecessor is the last release before the newest that reached every cell, or zero.
-func (o *Fleet) Predecessor() (number int) {
-	for _, release := range o.Record.Progress.Completed {
-		if release < o.Record.Newest().Number {
-			number = release
-		}
-	}
-	return number
-}
+func (o *Fleet) Predecessor() int { return o.Record.Progress.CompletedBefore(o.Record.Newest().Number) }
 
-// Pardons counts the verdicts on a release that an operator has overruled. Each begins a new round of its rehearsal.
+// Pardons counts the verdicts on a release that an operator has overruled.
 func (o *Fleet) Pardons(release int) int {
 	if rollout := &o.Record.Progress.Rollout; rollout.Release == release {
 		return rollout.Pardons
@@ -60,6 +53,7 @@ func (o *Fleet) Pardons(release int) int {
 // followTrial starts afresh for each release, and at each pardon. A new leader takes up what the last one saved.
 func (o *Fleet) followTrial() {
 	newest, saved := o.Record.Newest().Number, &o.Record.Progress
+	o.followProbation()
 	if o.Trial == nil || o.Trial.New != newest {
 		o.Trial, o.Checks, o.Rehearsed = judge.NewTrial(newest, o.Predecessor()), Checks{}, map[string]*control.Rehearsal{}
 		o.EarlierCrashes = 0
@@ -76,6 +70,20 @@ func (o *Fleet) followTrial() {
 	// A rollback may fail on the cells that a restore has yet to reach, and a verdict would keep the rest from it.
 	if o.Restoring && o.Record.Newest().SkipsStops() {
 		o.Trial.Pardon(o.Trial.Pardons)
+	}
+}
+
+// followProbation keeps the trial of a release that a change of settings has superseded, or takes it up from an earlier leader.
+func (o *Fleet) followProbation() {
+	switch p := o.Record.Probation(); {
+	case p == nil:
+		o.Probation = nil
+	case o.Probation != nil && o.Probation.New == p.Release:
+	case o.Trial != nil && o.Trial.New == p.Release:
+		o.Probation = o.Trial
+	default:
+		o.Probation = judge.NewTrial(p.Release, p.Against)
+		o.Probation.Inherit(p.Baseline)
 	}
 }
 
@@ -103,7 +111,17 @@ func (o *Fleet) JudgedUntil() time.Time {
 	if o.Trial.BaselineLost() {
 		return time.Time{}
 	}
-	ended, unfinished := o.Record.Progress.Rollout.Ended, o.Record.Progress.Baseline != nil
+	return o.aftercareEnd(o.Record.Progress.Rollout.Ended, o.Record.Progress.Baseline != nil)
+}
+
+// OnProbation reports whether the release of a fleet.Probation is still judged.
+func (o *Fleet) OnProbation() bool {
+	p := o.Record.Probation()
+	return p != nil && o.Probation != nil && o.Wall.Before(o.aftercareEnd(p.Ended, true))
+}
+
+// aftercareEnd is given when a rollout ended, and whether the record says that its judging has yet to.
+func (o *Fleet) aftercareEnd(ended time.Time, unfinished bool) time.Time {
 	// Safeguard: a whole minute of judging under the next leader.
 	if unfinished && o.surveyedAt.After(ended) {
 		return o.surveyedAt.Add(timing.Aftercare)
@@ -138,13 +156,20 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 		report.Evidence.Clean(o.Mask)
 		// Safeguard: not judging a rollback by the nodes that stay.
 		t.Add(n.Name, o.side(n), report, o.Now, o.Record.Spec.Rollout.Thresholds)
+		if p := o.Probation; p != nil && n.Release >= p.New {
+			p.Add(n.Name, p.New, report, o.Now, o.Record.Spec.Rollout.Thresholds)
+		}
 		n.testified = o.Now
 	}
 }
 
 // Findings returns what a report says of a release's rehearsal in its present round, or nil.
 func (o *Fleet) Findings(report *control.Report, release int) *control.Rehearsal {
-	if found := report.Rehearsal; found != nil && found.Release == release && found.Round == o.Pardons(release) {
+	var round int
+	if rollout := &o.Record.Progress.Rollout; rollout.Release == release {
+		round = rollout.Round()
+	}
+	if found := report.Rehearsal; found != nil && found.Release == release && found.Round == round {
 		return found
 	}
 	return nil

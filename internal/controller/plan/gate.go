@@ -46,10 +46,11 @@ var table = gates{
 	{NoCellsRestoring, everyMove, always, func(f *facts) wait.Reason { return f.health.Restoring }},
 
 	// The release has earned more cells. A watch goes on through a pause, so that a pause holds no release at its stop.
+	// Whether a pause holds rescues is for diagnose.Fleet.Broken to say.
 	{ReleaseHealthy, theRelease, inRollout, func(f *facts) wait.Reason { return f.roll.Unhealthy }},
 	{WatchOver, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Watching }},
 	{Promoted, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Promotion }},
-	{NotPaused, theRelease &^ leaveStop, inRollout, func(f *facts) wait.Reason { return f.roll.Pause }},
+	{NotPaused, theRelease &^ (leaveStop | allowRescues), inRollout, func(f *facts) wait.Reason { return f.roll.Pause }},
 	{EvidenceIn, thePace, inRollout, func(f *facts) wait.Reason { return f.roll.Resting }},
 	{ChecksPass, theStop, withChecks, func(f *facts) wait.Reason { return f.roll.Checks.Waiting }},
 

@@ -170,7 +170,7 @@ func (v *view) serve() Decision {
 	}
 	next, actions := admission.Enter(next, slices.Concat(
 		rollout.Undo(f), roll.Checks.Actions, renumberings, repairs.Renumberings, pool.Starts(), repairs.Moves, last.actions,
-		v.ahead(choice.claim, roll, mayOrder), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool),
+		v.ahead(choice.claim, roll, mayOrder), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool, dry.Orders),
 	))
 
 	d := Decision{
@@ -223,9 +223,11 @@ func (v *view) rehearsals(roll *rollout.State, wanted []steps.Step) rehearse.Ord
 }
 
 // cleanUp clears away the empty nodes for which the plan has found no use.
-func (v *view) cleanUp(f *facts, pool *place.Pool) []action.Action {
+func (v *view) cleanUp(f *facts, pool *place.Pool, rehearsals rehearse.Orders) []action.Action {
 	return repair.CleanUp(v.Fleet, repair.Uses{
-		Wanted:        func(n *node) bool { return pool.Taken(n) || f.last.targets[n] },
+		Wanted: func(n *node) bool {
+			return pool.Taken(n) || f.last.targets[n] || f.last.pending && rehearsals.Use(n.Name)
+		},
 		Unsettled:     f.last.slept || v.Unknown+v.Moving+v.Arriving+f.last.arriving > 0,
 		Restored:      f.health.Restored(),
 		ShortOfRoom:   pool.Unplaced() > 0,

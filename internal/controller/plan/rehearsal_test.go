@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -118,5 +119,26 @@ func TestHoldersAreAskedAsTheirSamplingEnds(t *testing.T) {
 	r.after(time.Second)
 	if due := slices.Contains(r.last.Ask, "a20"); early || !due {
 		t.Errorf("a holder is asked a second early: %v, and when its time is up: %v", early, due)
+	}
+}
+
+func TestARehearsalBeginsAgainIfItsNodesWereKilled(t *testing.T) {
+	for name, c := range map[string]struct {
+		crashes, reruns int
+		bad             bool
+	}{
+		"no node has crashed":    {},
+		"one has":                {crashes: 1, bad: true},
+		"they are always killed": {reruns: timing.Reruns, bad: true},
+	} {
+		s := steady(2, 4)
+		s.deploy(fleet.Release{})
+		s.Record.Spec.Rollout.Thresholds.Crashes, s.Record.Progress.Rollout.Reruns = 1, c.reruns
+		s.spare("b0", 2, "a0")
+		s.crash("b0", now-time.Second, c.crashes)
+		s.node("a0").Report.Rehearsal = &control.Rehearsal{Release: 2, Round: c.reruns, Failures: []control.Failure{{Fault: control.FaultCrash, Cell: "alice"}}}
+		if r := s.plan().Progress.Rollout; (r.Verdict != "") != c.bad || (r.Round() > c.reruns) == c.bad {
+			t.Errorf("%s: %+v", name, r)
+		}
 	}
 }

@@ -77,6 +77,8 @@ const (
 	Young, KilledYoung = 15 * time.Second, 3 * time.Second
 	// A release cannot run after so many Crashes, or Misstarts, in a run. Fewer may be one host's fault.
 	Crashes, Misstarts = 2, 3
+	// Reruns is how often a rehearsal begins again because its nodes were killed. More kills than that are no chance, as when a trial takes all memory.
+	Reruns = 3
 )
 
 // What the planner waits for.

@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"sluice.dev/sluice/internal/node/reply"
@@ -62,7 +63,11 @@ func (k *Live) Count(v *View) { k.record(v, 0, nil) }
 // requests, where anybody could make it pass for a sign that the release works.
 func (k *Live) CountRejection(v *View, rejection reply.Answer) {
 	v.Conduct.Answered(rejection)
-	if call := v.Conduct.call; call.Ending == evidence.Rejection {
+	call := v.Conduct.call
+	if rejection.Status/100 == 3 { // A handler's redirect is an answer, but this one keeps the user from the cell.
+		call.Ending, call.Line = evidence.Rejection, "App.Admit answered "+strconv.Itoa(rejection.Status)
+	}
+	if call.Ending == evidence.Rejection {
 		k.Tell(v.Cell, call)
 	}
 }

@@ -100,3 +100,15 @@ func TestEvidenceHasWhatNeverReachesAHandler(t *testing.T) {
 	w.ExpectSeries("requests", 2, 0, 1)
 	Eventually(t, "a timer finds no OnTimer", func() bool { return w.Series()["timers"].Faults[evidence.Rejected].Hits > 0 })
 }
+
+func TestARedirectByAdmitIsARejection(t *testing.T) {
+	t.Parallel()
+	app := Counter(nil)
+	app.Admit = func(w http.ResponseWriter, r *http.Request) (string, bool) {
+		http.Redirect(w, r, "/sign-in", http.StatusFound)
+		return "", false
+	}
+	w := NewWorld(t, app)
+	w.Expect(w.Request("a", "/"), "302")
+	w.ExpectSeries("requests", 1, 0, 1)
+}

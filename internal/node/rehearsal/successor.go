@@ -194,10 +194,11 @@ func (s successor) try(ctx context.Context, trials ...trial) (results []result, 
 	return results, nil
 }
 
-// gone asks a few times, since a process that is ending may still accept a connection.
+// gone asks until it has a clear answer, since a process that is ending may still accept a connection, and a holder that
+// is short of processor may be slow to see a refusal. A successor that says nothing for pulsePatience is only out of reach.
 func (s successor) gone(ctx context.Context) bool {
-	for range 5 {
-		_, err := s.introduce(ctx, 200*time.Millisecond)
+	for began := time.Now(); time.Since(began) < pulsePatience; {
+		_, err := s.introduce(ctx, pulsePatience)
 		refusal, refused := errors.AsType[*rpc.Error](err)
 		if err == nil || refused {
 			return refused && refusal.Status == http.StatusGone

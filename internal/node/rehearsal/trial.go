@@ -269,7 +269,11 @@ func (p *trialRun) admit(q *request.Attempt) error {
 		return nil
 	}
 	return p.kernel.Beside(p.patience(), func(c *kernel.Call) error {
-		return asFailure(q.AdmitIn(c))
+		rejection, err := q.AdmitIn(c)
+		if err == nil && rejection.Status/100 == 3 {
+			return statusError{status: rejection.Status}
+		}
+		return asFailure(rejection, err)
 	})
 }
 
@@ -293,7 +297,7 @@ func (p *trialRun) explain(err error) (control.Fault, string) {
 		return control.FaultHang, fmt.Sprintf("%s is still running after %v", subject, limit.Round(time.Millisecond))
 	case errors.As(err, new(overfilled)):
 		return control.FaultSize, err.Error()
-	case answered && reply.IsClientError(status.status):
+	case answered && (reply.IsClientError(status.status) || status.status/100 == 3):
 		return control.FaultRejection, status.Error()
 	case answered && status.said != "":
 		return fault, redact.OneLine(status.Error() + ": " + p.withoutSecrets(status.said))

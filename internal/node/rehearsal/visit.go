@@ -139,7 +139,8 @@ func (v *visit) retrySuspects(ctx context.Context) error {
 		switch {
 		case errors.Is(err, errDied):
 			crash := result{Fault: control.FaultCrash, Cause: crashCause}
-			f.note(s, rule(crash, v.rerun(v.ctx, s.trial, crash)), crash)
+			// The controller may end the visit as soon as it hears of the death.
+			f.note(s, rule(crash, v.rerun(v.service.kernel.Context(), s.trial, crash)), crash)
 		case err != nil:
 			return err
 		default:

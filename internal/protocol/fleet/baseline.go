@@ -28,3 +28,29 @@ type BaselineSeries struct {
 	// FinalRates has the rate of each fault that occurred in its last few calls.
 	FinalRates [evidence.Faults]float64 `json:"finalRates,omitzero"`
 }
+
+// Probation is the judging of a release that had reached every cell, and whose last minute a change of settings has cut short. The
+// release that the change made has the same program, so comparing those two would excuse whatever that does wrong.
+type Probation struct {
+	// Release reached every cell at Ended. It is compared with the release Against, which behaved as Baseline says.
+	Release  int       `json:"release"`
+	Ended    time.Time `json:"ended"`
+	Against  int       `json:"against"`
+	Baseline *Baseline `json:"baseline"`
+}
+
+// Probation returns the judging that goes on beside that of the newest release, or nil. Until the controller has
+// turned to that release, it follows from the rollout before.
+func (f Fleet) Probation() *Probation {
+	p, newest := &f.Progress, f.Newest()
+	last := p.Rollout
+	switch {
+	case last.Release == newest.Number:
+		return p.Probation
+	case newest.Continues == 0, newest.Continues > last.Release, last.Verdict != "":
+		return nil
+	case p.Probation != nil, last.Ended.IsZero(), p.Baseline == nil:
+		return p.Probation
+	}
+	return &Probation{Release: last.Release, Ended: last.Ended, Against: p.CompletedBefore(last.Release), Baseline: p.Baseline}
+}

@@ -24,7 +24,7 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	if !f.Exists() {
 		f = Fleet{ID: id, Name: file.Name, Created: now, Depth: keyspace.InitialDepth(file.Nodes.Max)}
 	}
-	f.Spec = file.Spec
+	f = f.withSpec(file.Spec)
 	config := f.Config
 	config.Limits = file.Limits
 	if file.Env != nil {
@@ -33,7 +33,8 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	return f.reconfigure(config, "fleet file", now)
 }
 
-// reconfigure releases the newest program again if config differs from what it runs with.
+// reconfigure releases the newest program again if config differs from what it runs with. If that is still
+// being rolled out or judged, the wishes of its deploy go on.
 func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, error) {
 	if err := config.check(); err != nil {
 		return f, err
@@ -43,15 +44,16 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	if same || len(f.Releases) == 0 {
 		return f, nil
 	}
-	return f.add(Release{Digest: f.Newest().Digest, Cause: cause}, now), nil
+	newest := f.Newest()
+	next := Release{Digest: newest.Digest, Cause: cause}
+	if onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil; onTrial && newest.RollbackTo == 0 {
+		next.Continues, next.Options = newest.Origin(), newest.Options
+	}
+	return f.add(next, now), nil
 }
 
-// Deploy makes the next release. It ends a pause of the rollout that it supersedes, but not
-// one that was set between rollouts. A change of Config ends neither: the program is the same.
+// Deploy makes the next release. Any pause holds that too.
 func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Fleet {
-	if previous := f.Newest().Number; previous > 0 && !f.Progress.Reached(previous) {
-		f.Paused = false
-	}
 	return f.add(Release{Digest: digest, Cause: cause, Options: options}, now)
 }
 

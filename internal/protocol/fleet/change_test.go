@@ -75,14 +75,14 @@ func TestRollbackSkipsReleasesThatNeverCompleted(t *testing.T) {
 	}
 }
 
-func TestAPauseBelongsToItsRollout(t *testing.T) {
+func TestAPauseOutlastsLaterReleases(t *testing.T) {
 	idle, rolling := serving(t), deploy(serving(t), "v2")
 	idle.Paused, rolling.Paused = true, true
-	if !deploy(idle, "v2").Paused {
-		t.Error("a pause between rollouts did not hold the next")
+	if !deploy(deploy(idle, "v2"), "v3").Paused {
+		t.Error("a pause between rollouts did not hold the next two")
 	}
-	if deploy(rolling, "v3").Paused {
-		t.Error("the pause of a superseded rollout held its fix")
+	if !deploy(rolling, "v3").Paused {
+		t.Error("a deploy lifted the pause of the rollout that it superseded")
 	}
 	if !testkit.Must(rolling.EditEnv(Edit{Unset: []string{"MODE"}}, noon)).Paused {
 		t.Error("a change of settings let a paused program spread")

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,6 +38,8 @@ type Fleet struct {
 	Releases []Release `json:"releases,omitempty"`
 	// Paused stops the steps of a rollout, on an operator's order. Repair goes on.
 	Paused bool `json:"paused,omitempty"`
+	// PausedAt is the release that was the newest at the last such order. A controller of protocol 3 saves none.
+	PausedAt int `json:"pausedAt,omitempty"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
 	// Expires is when the controller deletes a preview.
@@ -95,6 +98,8 @@ type Release struct {
 	Upload time.Duration `json:"upload,omitempty"`
 	// RollbackTo is the release whose program and settings this one brings back, or zero.
 	RollbackTo int `json:"rollbackTo,omitempty"`
+	// Continues is the release that brought the program, if this one changed its settings while that was still on trial.
+	Continues int `json:"continues,omitempty"`
 	// Watched marks a rollback to something that has not passed every stop. It spreads as a deploy does.
 	Watched bool `json:"watched,omitempty"`
 	// Forced lets its migrations disagree with those that cells may have applied.
@@ -107,6 +112,9 @@ type Release struct {
 // SkipsStops reports whether the release may spread with no watch and no stages. Only a
 // rollback may, and only to a program and settings that have passed them all.
 func (r Release) SkipsStops() bool { return r.RollbackTo != 0 && !r.Watched }
+
+// Origin is the release for which the Options were given.
+func (r Release) Origin() int { return cmp.Or(r.Continues, r.Number) }
 
 // Options are a deploy's wishes for its rollout.
 type Options struct {
@@ -131,6 +139,9 @@ func (f Fleet) Newest() Release {
 	}
 	return f.Releases[len(f.Releases)-1]
 }
+
+// PausedAtNewest reports whether an operator has paused the newest release itself, and not one before it.
+func (f Fleet) PausedAtNewest() bool { return f.Paused && f.PausedAt == f.Newest().Number }
 
 // Release looks a release up by its number.
 func (f Fleet) Release(number int) (Release, bool) {
@@ -168,8 +179,8 @@ const keptReleases = 25
 func (f Fleet) add(release Release, now time.Time) Fleet {
 	previous := f.Newest().Number
 	f.Releases = slices.Clone(f.Releases)
-	if previous > 0 {
-		f.Releases[len(f.Releases)-1].Verdict = f.Progress.Verdict(previous)
+	for i, r := range f.Releases {
+		f.Releases[i].Verdict = f.Verdict(r)
 	}
 	release.Number, release.Config, release.Created = previous+1, f.Config, now
 	f.Releases, f.Promoted = append(f.Releases, release), 0

@@ -64,12 +64,12 @@ func (o Order) checkRelease(f Fleet) error {
 	return nil
 }
 
-// Pause stops the rollout, or holds the next one.
+// Pause stops the rollout, and holds later ones, until Resume or a rollback.
 func (o Order) Pause(f Fleet) (Fleet, error) {
 	if err := o.checkRelease(f); err != nil {
 		return f, err
 	}
-	f.Paused = true
+	f.Paused, f.PausedAt = true, f.Newest().Number
 	return f, nil
 }
 
@@ -142,12 +142,12 @@ func (o Order) Release(f Fleet, change func(Fleet) (Fleet, error)) (next Fleet, 
 }
 
 // Mark returns next, in which the release that the order has added to f, if any, has the order's force. If the order
-// joins the rollout that is under way, it takes that release back out, so that the rollout keeps its progress and any pause.
+// joins the rollout that is under way, it takes that release back out, so that the rollout keeps its progress.
 func (o Order) Mark(f, next Fleet) Fleet {
 	switch {
 	case next.Newest().Number == f.Newest().Number:
 	case o.joins(f, next.Newest()):
-		next.Releases, next.Promoted, next.Paused, next.Progress = f.Releases, f.Promoted, f.Paused, f.Progress
+		next.Releases, next.Promoted, next.Progress = f.Releases, f.Promoted, f.Progress
 	case o.Force:
 		next.Releases = slices.Clone(next.Releases)
 		next.Releases[len(next.Releases)-1].Forced = true

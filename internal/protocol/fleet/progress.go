@@ -25,6 +25,8 @@ type Progress struct {
 	Rollout Rollout `json:"rollout,omitzero"`
 	// Baseline is kept from Rollout's last step until a leader has finished judging its release.
 	Baseline *Baseline `json:"baseline,omitempty"`
+	// Probation is set while an earlier release is still judged. A controller of protocol 3 drops it.
+	Probation *Probation `json:"probation,omitempty"`
 	// Superseded has the Passed of each release that a later one replaced in mid-rollout, unless that is zero.
 	Superseded map[int]int `json:"superseded,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
@@ -61,13 +63,20 @@ type Rollout struct {
 	Unproven string `json:"unproven,omitempty"`
 	// Verdict says why the release was judged bad, if it was.
 	Verdict string `json:"verdict,omitempty"`
+	// Blames, unless zero, is an earlier release whose program the verdict is on. It holds against that and each one since.
+	Blames int `json:"blames,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.
 	Refused bool `json:"refused,omitempty"`
 	// Crashes counts those of the release that have been put up with.
 	Crashes int `json:"crashes,omitempty"`
 	// Pardons counts the verdicts that an operator has overruled.
 	Pardons int `json:"pardons,omitempty"`
+	// Reruns counts the times that the rehearsal has begun again, because it blamed the release for deaths that were not its fault.
+	Reruns int `json:"reruns,omitempty"`
 }
+
+// Round tells the rehearsal's present findings from those that no longer count.
+func (r Rollout) Round() int { return r.Pardons + r.Reruns }
 
 // Purpose says why cells are moved.
 type Purpose string
@@ -123,6 +132,16 @@ func (p Progress) LastCompleted() int {
 	return p.Completed[len(p.Completed)-1]
 }
 
+// CompletedBefore returns the latest release before one that reached every cell, or zero.
+func (p Progress) CompletedBefore(release int) (number int) {
+	for _, completed := range p.Completed {
+		if completed < release {
+			number = completed
+		}
+	}
+	return number
+}
+
 // Reached reports whether the release has been on every cell.
 func (p Progress) Reached(release int) bool { return slices.Contains(p.Completed, release) }
 
@@ -138,7 +157,7 @@ func (p Progress) Verdict(release int) string {
 // judged only by what it does from now on.
 func (p Progress) Pardon() Progress {
 	if p.Rollout.Verdict != "" {
-		p.Rollout.Verdict, p.Rollout.Crashes = "", 0
+		p.Rollout.Verdict, p.Rollout.Blames, p.Rollout.Crashes, p.Probation = "", 0, 0, nil
 		p.Rollout.Pardons++
 	}
 	return p

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,11 @@ var restoreTime = time.Date(2027, 1, 10, 12, 0, 0, 5e8, time.UTC)
 func withReleases(rollbacks ...int) Fleet {
 	f := Fleet{ID: "id", Name: "notes", Spec: DefaultSpec(), Created: restoreTime.Add(-time.Hour)}
 	for i, to := range rollbacks {
-		f.Releases = append(f.Releases, Release{Number: i + 1, RollbackTo: to})
+		digest := strconv.Itoa(i + 1)
+		if to != 0 {
+			digest = f.Releases[to-1].Digest
+		}
+		f.Releases = append(f.Releases, Release{Number: i + 1, Digest: digest, RollbackTo: to})
 	}
 	return f
 }

@@ -308,3 +308,19 @@ func TestTheRulesOfARollbackHoldInEveryHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestARollbackUndoesNoReleaseThatRanItsOwnProgram(t *testing.T) {
+	f := serving(t)
+	for range 2 {
+		f = complete(testkit.Must(complete(deploy(f, "bad")).Rollback(0, noon)))
+	}
+	rotated := complete(testkit.Must(serving(t).EditSecrets(Edit{Set: map[string]string{"KEY": "new"}}, vault, noon)))
+	for name, f := range map[string]Fleet{"past two rollbacks": f, "past a change of secrets": rotated} {
+		f = complete(deploy(f, "bad"))
+		bad := f.Newest().Number
+		f = testkit.Must(f.Rollback(1, noon))
+		if first, last := f.Undone(f.Newest()); first != bad || last != bad {
+			t.Errorf("%s: releases %d to %d are undone, and only %d was bad", name, first, last, bad)
+		}
+	}
+}

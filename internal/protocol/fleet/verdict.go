@@ -7,7 +7,13 @@ import (
 )
 
 // Verdict says why a release was judged bad, or is empty.
-func (f Fleet) Verdict(r Release) string { return cmp.Or(r.Verdict, f.Progress.Verdict(r.Number)) }
+func (f Fleet) Verdict(r Release) string {
+	rollout := &f.Progress.Rollout
+	if cmp.Or(rollout.Blames, rollout.Release) <= r.Number && r.Number <= rollout.Release {
+		return cmp.Or(r.Verdict, rollout.Verdict)
+	}
+	return r.Verdict
+}
 
 // condemnation is a verdict that stands against a program.
 type condemnation struct {

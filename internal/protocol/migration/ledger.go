@@ -37,6 +37,8 @@ type Ledger []Entry
 type Entry struct {
 	// Scripts has what has stood there, the latest last: more than one after a repair, or an operator's --force.
 	Scripts []Digest `json:"d"`
+	// Displaced counts the first Scripts, which a --force has replaced. Cells that have a later one would skip them.
+	Displaced int `json:"x,omitempty"`
 	// Release brought the latest, and Schema is what that leaves in an empty database, if it is known.
 	Release int    `json:"r"`
 	Schema  Digest `json:"s,omitempty"`
@@ -48,6 +50,23 @@ const keptScripts = 8
 
 func (e Entry) latest() Digest { return e.Scripts[len(e.Scripts)-1] }
 
+// admits reports whether a script is the latest, or one that this has repaired.
+func (e Entry) admits(script Digest) bool {
+	return slices.Index(e.Scripts, script) >= e.Displaced
+}
+
+// followedBy returns the entry with another script as its latest.
+func (e Entry) followedBy(script, schema Digest, release int) Entry {
+	repairs := e.Failed && (e.Schema == 0 || e.Schema == schema)
+	earlier := slices.DeleteFunc(slices.Clone(e.Scripts), func(other Digest) bool { return other == script })
+	displaced := len(earlier)
+	if repairs {
+		displaced = e.Displaced - (len(e.Scripts) - len(earlier))
+	}
+	dropped := max(len(earlier)-keptScripts+1, 0)
+	return Entry{Scripts: append(earlier[dropped:], script), Displaced: max(displaced-dropped, 0), Release: release, Schema: schema}
+}
+
 // CountAt counts the migrations that the ledger has had since a release or before, up to the first that it has not.
 func (l Ledger) CountAt(release int) int {
 	if i := slices.IndexFunc(l, func(e Entry) bool { return e.Release > release }); i >= 0 {
@@ -58,9 +77,7 @@ func (l Ledger) CountAt(release int) int {
 
 // Covers reports whether a release can bring a cell no migration that the ledger lacks.
 func (l Ledger) Covers(list List) bool {
-	return len(list.Scripts) <= len(l) && slices.EqualFunc(l[:len(list.Scripts)], list.Scripts, func(e Entry, script Digest) bool {
-		return slices.Contains(e.Scripts, script)
-	})
+	return len(list.Scripts) <= len(l) && slices.EqualFunc(l[:len(list.Scripts)], list.Scripts, Entry.admits)
 }
 
 // Objection says why a release must not be given cells, or is empty. If there is none yet, but
@@ -69,7 +86,7 @@ func (l Ledger) Objection(list List) (objection string, settled bool) {
 	settled = true
 	for i, e := range l[:min(len(l), len(list.Scripts))] {
 		switch schema := list.schema(i); {
-		case slices.Contains(e.Scripts, list.Scripts[i]):
+		case e.admits(list.Scripts[i]):
 		case !e.Failed:
 			return fmt.Sprintf("migration %d is not the one that cells may have applied since release %d%s, and they would skip it: put that one back and append the change",
 				i+1, e.Release, l.origin(list.Scripts[i])), true
@@ -105,14 +122,24 @@ func (l Ledger) With(release int, list List) Ledger {
 		}
 		switch schema := list.schema(i); {
 		case !slices.Contains(e.Scripts, script):
-			scripts := slices.Concat(e.Scripts[max(len(e.Scripts)-keptScripts+1, 0):], []Digest{script})
-			e = Entry{Scripts: scripts, Release: release, Schema: schema}
+			e = e.followedBy(script, schema, release)
 		case e.latest() == script && e.Schema == 0 && schema != 0:
 			e.Schema = schema
 		default:
 			continue
 		}
 		next = next.set(i, e)
+	}
+	return next
+}
+
+// Admit is With for a release that is about to be given cells. Any of its scripts that had been displaced is the latest again.
+func (l Ledger) Admit(release int, list List) Ledger {
+	next := l.With(release, list)
+	for i, script := range list.Scripts {
+		if !next[i].admits(script) {
+			next = next.set(i, next[i].followedBy(script, list.schema(i), release))
+		}
 	}
 	return next
 }

@@ -34,7 +34,12 @@ func (p *Planner) Judge(r fleet.Rollout) (_ fleet.Rollout, o Outcome) {
 	if f.Newest.SkipsStops() {
 		return r, o
 	}
-	finding, request := p.weigh(p.allFindings(r.Release))
+	reports := p.allFindings(r.Release)
+	if r.Verdict == "" && r.Reruns < timing.Reruns && p.misblamed(r.Release, reports) {
+		r.Reruns++
+		reports = nil
+	}
+	finding, request := p.weigh(reports)
 	if r.Steps == 0 {
 		r.Verdict = cmp.Or(r.Verdict, p.blank(r.Release).Reason)
 	}
@@ -70,6 +75,14 @@ func (p *Planner) Judge(r fleet.Rollout) (_ fleet.Rollout, o Outcome) {
 	o.Sampling = cmp.Or(stuck.Reason(), busy.Reason())
 	r.Sampled = finished && o.Sampling == nil
 	return r, o
+}
+
+// misblamed reports whether a holder has seen two successors die in a trial, although no node of the release has crashed.
+// It cannot tell why they died: the controller may have given them up, or somebody may have killed them.
+func (p *Planner) misblamed(release int, reports []*control.Rehearsal) bool {
+	return p.f.Charges.Releases[release].Crashes == 0 && slices.ContainsFunc(reports, func(found *control.Rehearsal) bool {
+		return len(found.Failures) > 0 && found.Failures[0].Fault == control.FaultCrash
+	})
 }
 
 // allFindings returns what the holders last said of a release.

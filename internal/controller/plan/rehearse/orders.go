@@ -1,6 +1,7 @@
 package rehearse
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -20,6 +21,16 @@ func (orders Orders) Changed(last Orders) (names []string) {
 		}
 	}
 	return names
+}
+
+// Use reports whether some holder is to rehearse on a node.
+func (orders Orders) Use(name string) bool {
+	for _, order := range orders {
+		if order.To.Name == name {
+			return true
+		}
+	}
+	return false
 }
 
 // Pair is a holder, and the node of the new release on which it can rehearse.
@@ -45,7 +56,7 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 	// The findings must go on showing that sampling has ended, until the record says so.
 	samples := roll.Sampling != nil || roll.Sampled && !f.Record.Progress.Rollout.Sampled
 	order := func(from, successor *node, cells bool) {
-		o := &control.RehearsalOrder{To: successor.Node.Node, Round: roll.Pardons}
+		o := &control.RehearsalOrder{To: successor.Node.Node, Round: roll.Round()}
 		if cells && p.NeedsCells(from, successor) {
 			o.Ranges = from.Ranges
 		}
@@ -71,7 +82,7 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 			continue
 		}
 		if f.IsNew(to) && p.MayCheck(from, to) {
-			order(from, to, true)
+			order(from, p.triedOn(from, to), true)
 		}
 	}
 	if roll.Halted {
@@ -92,11 +103,19 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 	// Without an order a holder could not say what its successor died of.
 	for _, n := range others {
 		last := p.lastOrder(n, roll.Release)
-		if orders[n.Name] == nil && last != nil && last.Round == roll.Pardons && f.Running(last.To.Name) == nil {
+		if orders[n.Name] == nil && last != nil && last.Round == roll.Round() && f.Running(last.To.Name) == nil {
 			orders[n.Name] = last
 		}
 	}
 	return orders
+}
+
+// triedOn returns the node on which a holder rehearses the cells that are about to go to a target.
+func (p *Planner) triedOn(holder, target *node) *node {
+	if last := p.lastOrder(holder, target.Release); last != nil && NeedsStandIn(target) {
+		return cmp.Or(p.f.Running(last.To.Name), target)
+	}
+	return target
 }
 
 // copied reports whether a pair's successor has the holder's files, on which its cells are rehearsed. The few samples of requests need no copy.
@@ -106,7 +125,7 @@ func (p *Planner) copied(pair Pair) bool {
 
 // samplingOrder returns a holder's standing order, if that has it sample requests for the rollout as it now stands.
 func (p *Planner) samplingOrder(n *node, r fleet.Rollout) *control.RehearsalOrder {
-	if order := p.lastOrder(n, r.Release); order != nil && order.Round == r.Pardons && order.Requests > 0 {
+	if order := p.lastOrder(n, r.Release); order != nil && order.Round == r.Round() && order.Requests > 0 {
 		return order
 	}
 	return nil

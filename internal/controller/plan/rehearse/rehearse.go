@@ -84,9 +84,12 @@ func (p *Planner) Unrehearsed(from, to *node, ranges []keyspace.Range) wait.Reas
 	return rangesRemain{node: from.Name, ranges: left, cellsTried: found.Cells.Tried, obstacle: found.Obstacle}
 }
 
-// MayCheck reports whether a node can rehearse what remains of another's cells. One that holds cells runs no Check.
+// NeedsStandIn reports whether the cells that go to a node must be rehearsed on another. One that holds cells runs no Check.
+func NeedsStandIn(target *node) bool { return target.Holds() && target.Said().Schema.Checks }
+
+// MayCheck reports whether a node can rehearse what remains of another's cells.
 func (p *Planner) MayCheck(from, successor *node) bool {
-	return !successor.Holds() || !successor.Said().Schema.Checks || p.Unrehearsed(from, successor, from.Ranges) == nil
+	return !NeedsStandIn(successor) || p.Unrehearsed(from, successor, from.Ranges) == nil
 }
 
 // Findings returns what a holder last said of its rehearsal of a release, or nil.

@@ -57,7 +57,7 @@ func mayServe(n *node) bool {
 	return n.Exited == 0 && (n.On.State != diagnose.Silent || saves)
 }
 
-// takers returns the replacement once it is ready, or else the lost node's peers if it is slow to come.
+// takers returns the replacement once it is ready, or else the lost node's peers if it is slow to come or does not start.
 func (p planner) takers(r place.Offer) []*node {
 	slow := r.Node != nil && !r.Node.Launching && p.Since(r.Node.Born) >= timing.Replacement
 	switch {
@@ -67,7 +67,7 @@ func (p planner) takers(r place.Offer) []*node {
 		return nil
 	case r.Refusal != nil:
 		return place.Peers(p.Fleet, r.Release, r.Source)
-	case !slow && p.Since(r.Source.Exited) < timing.Relaunch:
+	case !slow && !p.CannotStart(r.Release) && p.Since(r.Source.Exited) < timing.Relaunch:
 		return nil
 	}
 	return p.peersFor(r.Source, r.Release)

@@ -71,7 +71,7 @@ func (p planner) replacements() (needs []place.Need) {
 		switch _, known := p.Record.Release(n.Release); {
 		case !known: // Its record is damaged. Every holder has reached the last completed release.
 			r.Release = cmp.Or(p.Record.Progress.LastCompleted(), p.Newest.Number)
-		case p.rescues(n), p.curable(n.Release, p.CannotKeep(n)) && allowance.RepairMayMove(n.Release):
+		case p.rescues(n), p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n)) && allowance.RepairMayMove(n.Release):
 			r.Release, allowance = p.Newest.Number, allowance.After(n.Share)
 		case n.Exited != 0:
 			r.NotBefore = n.Exited + timing.Restart.After(line.Strikes-1)
@@ -90,6 +90,11 @@ func (p planner) replacements() (needs []place.Need) {
 // the newest has served them before, it is only for cells that their own release is failing to keep a node up for.
 func (p planner) curable(release int, failing bool) bool {
 	return p.Broken(release) && (p.Newest.SkipsStops() || failing)
+}
+
+// leftToPeers reports whether a lost node's release no longer starts, but has running nodes that can take its cells.
+func (p planner) leftToPeers(n *node) bool {
+	return p.CannotStart(n.Release) && len(p.peersFor(n, n.Release)) > 0
 }
 
 // rescues reports whether a lost node's cells go to the newest release whatever stop that stands at. They do if they are stranded:

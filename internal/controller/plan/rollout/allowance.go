@@ -69,7 +69,7 @@ func (s *State) Allow(permits Permits, superseded map[int]int) {
 	a.repairs, a.rescues = permits.Repairs, permits.Rescues
 	a.stop = stopBound{short: true, share: math.Inf(1), toStage: math.Inf(1)}
 	if stop, ahead := s.nextStop(); ahead {
-		a.stop = stopBound{ahead: true, short: !s.StandsAtStop(), share: float64(stop.Percent)/100 - s.share, toStage: s.nextStageShare() - s.share}
+		a.stop = stopBound{ahead: true, short: !s.StandsAtStop(), share: s.shareAt(stop) - s.share, toStage: s.nextStageShare() - s.share}
 		a.later = laterReleases(s.f, superseded)
 	}
 	s.Parted = partedOf(s)
@@ -80,7 +80,7 @@ func (s *State) Allow(permits Permits, superseded map[int]int) {
 func (s *State) nextStageShare() float64 {
 	stages := s.f.Record.Spec.Rollout.Stages
 	if passed := max(s.Passed-1, 0); passed < len(stages) {
-		return float64(stages[passed].Percent) / 100
+		return s.shareAt(stages[passed])
 	}
 	return math.Inf(1)
 }

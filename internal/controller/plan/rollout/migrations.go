@@ -78,7 +78,7 @@ func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Pr
 		return acquires || slices.ContainsFunc(order.Moves, func(m control.Move) bool { return a.namesNewest(m.To.Name) })
 	})
 	if a.withheld == nil && (len(actions) < all || a.givesToNewest(next.Transfers())) {
-		next.Migrations = next.Migrations.With(a.f.Newest.Number, a.list)
+		next.Migrations = next.Migrations.Admit(a.f.Newest.Number, a.list)
 	}
 	return next, actions
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 
 	"sluice.dev/sluice/internal/controller/blame"
@@ -95,6 +96,10 @@ func (s *State) Ask() (names []string) {
 // Begin returns a fleet's progress, turned to its newest release.
 func Begin(f *diagnose.Fleet) fleet.Progress {
 	next, last := f.Record.Progress, f.Record.Progress.Rollout
+	next.Probation = f.Record.Probation()
+	if f.Surveyed && !f.OnProbation() {
+		next.Probation = nil
+	}
 	if last.Release == f.Newest.Number {
 		return next
 	}
@@ -121,7 +126,7 @@ func Assess(f *diagnose.Fleet, r fleet.Rollout, rehearser *rehearse.Planner, las
 	}
 	s.Rollout, s.Rehearsal = rehearser.Judge(s.Rollout)
 	s.finding = rehearser.ExplainCrash(judge.Judge(c, limits), s.Release)
-	s.Verdict = cmp.Or(s.Verdict, s.finding.Verdict())
+	s.conclude(s.finding)
 	gaps := s.gaps(c)
 	if len(gaps) > 0 && f.Moved() > 0 {
 		s.Lacks = gaps[0].what
@@ -162,18 +167,37 @@ func (s *State) aftercare(c judge.Case) {
 		c.Trial = nil // Only requests are still counted.
 	}
 	if c.Trial != nil {
-		s.Verdict = cmp.Or(s.Verdict, judge.Judge(c, s.f.Record.Spec.Rollout.Thresholds).Verdict())
+		s.conclude(judge.Judge(c, s.f.Record.Spec.Rollout.Thresholds))
 	}
 	if s.Unproven != "" && len(s.gaps(c)) == 0 {
 		s.Unproven = ""
 	}
 }
 
+// conclude sets any verdict that follows from a finding on the newest release, or from the probation of its program. While
+// the release looks worse than the one before, its settings may be at fault, so the program is not blamed.
+func (s *State) conclude(finding judge.Finding) {
+	f := s.f
+	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
+	if s.Verdict != "" || finding.Outcome >= judge.Doubtful || !f.OnProbation() {
+		return
+	}
+	t := f.Probation
+	c := judge.Case{
+		Trial: t, Ready: true, Charges: f.Charges.Releases[t.New], OldCharges: f.Charges.Releases[t.Old], StoreAway: storeAway(f),
+	}
+	if verdict := judge.Judge(c, f.Record.Spec.Rollout.Thresholds).Verdict(); verdict != "" {
+		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, against release %d", verdict, t.New, t.Old), t.New
+	}
+}
+
+func storeAway(f *diagnose.Fleet) bool { return f.StoreSteady <= evidence.HungAfter }
+
 // caseOf gathers the evidence on the newest release.
 func caseOf(f *diagnose.Fleet) judge.Case {
 	c := StartsOf(f, f.Newest.Number)
 	c.Trial, c.New, c.OldCharges, c.EarlierCrashes = f.Trial, f.Tallies[f.Newest.Number], f.Charges.Releases[f.Predecessor()], f.EarlierCrashes
-	c.Rollback, c.FailedCheck, c.StoreAway = f.Newest.SkipsStops(), f.Checks.Failure, f.StoreSteady <= evidence.HungAfter
+	c.Rollback, c.FailedCheck, c.StoreAway = f.Newest.SkipsStops(), f.Checks.Failure, storeAway(f)
 	return c
 }
 

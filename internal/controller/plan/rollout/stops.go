@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // This file has the places at which a release stands, and what it waits for there. The gates decide when it leaves one.
@@ -35,7 +36,13 @@ func (s *State) stopAfter(passed int) (fleet.Stage, bool) {
 // StandsAtStop reports whether the release has the share of its next stop, and its rollout has not ended.
 func (s *State) StandsAtStop() bool {
 	stop, ok := s.nextStop()
-	return ok && s.Ended.IsZero() && s.share > 0 && 100*s.share >= float64(stop.Percent)
+	return ok && s.Ended.IsZero() && s.share > 0 && s.share >= s.shareAt(stop)
+}
+
+// shareAt is the part of the key space that a release has at a stop. It leaves room for the largest range, or a
+// stage that is rounded up would have every cell, and nothing left to hold back.
+func (s *State) shareAt(stop fleet.Stage) float64 {
+	return min(float64(stop.Percent)/100, 1-keyspace.At(0, max(s.f.Record.Depth, 1)).Share())
 }
 
 // BeforeOrAtCanary reports whether the release has passed no stop.
@@ -55,7 +62,7 @@ func (s *State) standAtStop() {
 		return
 	}
 	stop, _ := s.nextStop()
-	s.Memo.Watch = s.Memo.Watch.after(s.f, Place{s.Release, s.Pardons, s.Passed}, s.BeforeOrAtCanary())
+	s.Memo.Watch = s.Memo.Watch.after(s.f, Place{s.Release, s.Pardons, stop.Percent}, s.BeforeOrAtCanary())
 	s.Checks = checksOf(s.f)
 	stood := s.Memo.Watch.Stood
 	if s.BeforeOrAtCanary() {
@@ -82,7 +89,7 @@ func (s *State) tryCanary(stood time.Duration) {
 	}
 }
 
-// Place tells one wait of a rollout from the others. After counts the stops or the steps that came before it.
+// Place tells one wait of a rollout from the others. After is its stop's percent, or counts the steps that came before it.
 type Place struct{ Release, Pardons, After int }
 
 // Watch times one wait. By the instant Counted, the release had been seen serving At that place for Stood.

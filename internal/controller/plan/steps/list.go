@@ -51,27 +51,46 @@ func (m Maker) growth(goal Goal) []Step {
 		m.Pool.KeepForGrowth(roll.Parted.Extra())
 		return nil
 	}
-	release := commonestRelease(f)
-	gives := func(n *node) bool { return n.Release == release }
-	// A rollout that is under way takes the new nodes as its own, so that no cell moves twice. But a new node has
-	// cells from many others, so not if those must be rehearsed, or would be more than a step may move.
-	if sample := f.Holders.Find(f.IsNew); sample != nil && roll.Rehearsal.Sampling == nil && roll.Allowance.Fits(1/float64(size.Nodes)) {
-		rolls := func(n *node) bool { return roll.Rolls(n) && !m.Rehearser.NeedsCells(n, sample) }
-		if f.Holders.Any(rolls) {
-			release, gives = f.Newest.Number, rolls
-		}
+	need, gives := m.newcomer(goal)
+	if need.Prefer != "" { // Which host is next depends on the step before.
+		missing = 1
 	}
-	offers := m.Pool.Fill(slices.Repeat([]place.Need{{Release: release, Why: fmt.Sprintf("to grow to %d nodes: %s", size.Nodes, size.Why)}}, missing))
+	offers := m.Pool.Fill(slices.Repeat([]place.Need{need}, missing))
 	ready := slices.IndexFunc(offers, func(o place.Offer) bool { return o.Unready() == nil })
 	if ready < 0 {
 		return []Step{{Unready: offers[0].Unready()}}
 	}
 	donors := f.Holders.Filter(func(n *node) bool { return n.IsWell() && !f.Leaving(n) && n != roll.Parted.Heir && gives(n) })
+	if need.Prefer != "" {
+		donors = donors.Filter(func(n *node) bool { return n.Host == offers[ready].Node.Host })
+	}
 	transfers := place.Skim(donors, 1/float64(size.Nodes), offers[ready].Node)
 	if len(transfers) == 0 {
 		return []Step{{Unready: noSpareRange{}}}
 	}
 	return []Step{m.step(fleet.ForGrowth, offers[ready].Why, transfers...)}
+}
+
+// newcomer says what kind of node the fleet grows by, and which holders may give it cells. If it prefers a host, only those on its own may.
+func (m Maker) newcomer(goal Goal) (need place.Need, gives func(*node) bool) {
+	f, roll, size := m.Fleet, goal.Rollout, goal.Size
+	need = place.Need{Release: commonestRelease(f), Why: fmt.Sprintf("to grow to %d nodes: %s", size.Nodes, size.Why)}
+	same := func(n *node) bool { return n.Release == need.Release }
+	// Each cell is to change its host once. One that growth moved to another might end where it began.
+	if roll.Open() && f.Newest.ReplaceHosts {
+		need.Prefer = slices.MaxFunc(f.Holders.Filter(same), place.ByShare).Host
+		return need, same
+	}
+	// A rollout that is under way takes the new nodes as its own, so that no cell moves twice. But a new node has
+	// cells from many others, so not if those must be rehearsed, or would be more than a step may move.
+	if sample := f.Holders.Find(f.IsNew); sample != nil && roll.Rehearsal.Sampling == nil && roll.Allowance.Fits(1/float64(size.Nodes)) {
+		rolls := func(n *node) bool { return roll.Rolls(n) && !m.Rehearser.NeedsCells(n, sample) }
+		if f.Holders.Any(rolls) {
+			need.Release = f.Newest.Number
+			return need, rolls
+		}
+	}
+	return need, same
 }
 
 func commonestRelease(f *diagnose.Fleet) int {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/plan/rehearse"
 	"sluice.dev/sluice/internal/controller/plan/rollout"
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -113,10 +114,15 @@ func (m Maker) seenTo(n *node, roll *rollout.State) bool {
 	return n.Gone() || m.Fleet.Leaving(n) || roll.Stays(n)
 }
 
+// changesHost reports whether a node's cells have yet to leave their host for --replace-hosts.
+func (m Maker) changesHost(n *node) bool {
+	return m.Fleet.Newest.ReplaceHosts && n.Release < m.Fleet.Newest.Origin()
+}
+
 // successor uses otherHost if the rollout is to replace hosts.
 func (m Maker) successor(n *node, roll *rollout.State, otherHost string) place.Need {
 	switch newest, rolls := &m.Fleet.Newest, rollsAlone(n, roll); {
-	case rolls && newest.ReplaceHosts:
+	case rolls && m.changesHost(n):
 		return place.Need{Release: newest.Number, Source: n, Prefer: otherHost, Avoid: n.Host, Why: "to succeed " + n.Name}
 	case rolls:
 		return place.Need{Release: newest.Number, Source: n, Prefer: n.Host, Why: "to succeed " + n.Name}
@@ -138,11 +144,14 @@ func (m Maker) joinings(roll *rollout.State) (steps []Step) {
 		if heir.On.Drained || m.Fleet.Leaving(heir) {
 			s.Unready = heirLeaving{heir.Name}
 		}
-		// The app's code is rehearsed only where a crash harms nobody: on a node that holds nothing.
-		if sampling := roll.Rehearsal.Sampling; sampling != nil || !m.Rehearser.MayCheck(n, heir) {
+		// The app's code is rehearsed only where a crash harms nobody: on a node that holds nothing. That
+		// stays until the cells have moved, since those that are written meanwhile need another trial.
+		if sampling := roll.Rehearsal.Sampling; sampling != nil || rehearse.NeedsStandIn(heir) {
 			empty := m.Succession(fleet.ForRollout, m.Pool.FillOne(need))
-			s.Successor, s.Unready, s.Transfers = empty.Successor, empty.Unready, empty.Transfers
-			s.Unrehearsed = cmp.Or(s.Unrehearsed, sampling)
+			s.Successor, s.Unrehearsed = empty.Successor, cmp.Or(s.Unrehearsed, sampling)
+			if s.Unrehearsed != nil || s.Successor == nil {
+				s.Unready, s.Transfers = empty.Unready, empty.Transfers
+			}
 		}
 		steps = append(steps, s)
 	}

@@ -1,0 +1,16 @@
+# U2, J30: `App.Check` stopped looking at cells long before they moved
+
+**Found by** a review of the journal (a model), and a test that failed now and then.
+
+**How it showed.** The rest of the canary's node moves to a node that holds cells, and such a node runs no `Check`. Cells that were written after their first trial moved unchecked, however long the watch.
+
+**Cause.** Once the cells had passed on an empty node, the holder was sent to the real target and the empty node was retired. The earlier fix for U2, by which a range is looked at again
+for each new order, is sound for migrations. But with a `Check` it also made the cells pass and stop passing in turn, as the order went from one node to the other.
+
+**Fix.** The empty node stays, and keeps the order until the cells have moved. So the looks every 2 s and the last look of the handoff run `Check` too. The model of a holder in the
+simulation now forgets what has passed when its successor changes, as the real one does.
+
+**What remains:** a cell that is written during or after the last look, which lasts 200 ms, moves on the strength of its earlier trial. Closing that gap would hold every request
+for as long as the app's code takes. **Cost:** one more idle node during a watch.
+
+**Tests:** transcript 95.

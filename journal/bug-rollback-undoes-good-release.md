@@ -1,0 +1,11 @@
+# `rollback --to` printed a restore that undid a good release
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** After two earlier rollbacks, `rollback --to 1` advised a restore that covered a release with the program of release 1. All its writes were undone.
+
+**Cause.** `Fleet.Undone` stopped only at a rollback to the same number, and the same program goes by several.
+
+**Fix.** It stops at any release with the program and settings of the target, unless that was judged bad, or its secrets are all that the rollback changes.
+
+**Tests:** `TestARollbackUndoesNoReleaseThatRanItsOwnProgram`.

@@ -22,8 +22,8 @@ write a row of 94 bytes and an answer of 78, and expire one answer:
 
 I expected that to be all. A random test that looks for deleted rows' markers found two more places. SQLite leaves copies of the rows
 that it moves in the gap of a b-tree page, so that is zeroed too. And a large value that takes over pages freed in the same transaction
-keeps their old bytes in the slack of its last page. That one stays. Finding the slack means following overflow pointers from every
-written page, and a stale pointer would zero live data. It is under a page, goes with that value, and never reaches an export.
+keeps their old bytes in the slack of its last page. That was left at first, for fear that a stale pointer would zero live data, and
+[is zeroed now](bug-deleted-bytes-after-long-value.md).
 
 **Exports** do not rely on any of this, since earlier cells were never zeroed. They are rebuilt by `VACUUM INTO`, which unlike `VACUUM`
 keeps rowids. `sqlite_stat4` has samples of rows that may be gone, so it is emptied. The price: a corrupt cell cannot be exported.

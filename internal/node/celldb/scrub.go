@@ -28,22 +28,24 @@ func (o *overlay) scrub(found *header) (freed []int64, err error) {
 	}
 	// SQLite lists a page that it frees in the first trunk, or makes it the first. So only the written start of the chain is news.
 	var leaves []int64
+	trunks := map[int64]bool{}
 	rest := h.uint32(atFirstTrunk)
 	for range len(o.pages) {
 		trunk, written := o.pages[o.offsetOf(rest)]
 		if !written {
 			break
 		}
+		trunks[o.offsetOf(rest)] = true
 		count := len(leaves)
 		if rest, leaves, err = o.readTrunk(trunk, leaves); err != nil {
 			return nil, err
 		}
 		clear(trunk[trunkHead+4*(len(leaves)-count):])
 	}
-	if len(leaves) == 0 {
-		return nil, nil
+	var wasFree map[int64]bool
+	if len(leaves) > 0 {
+		wasFree, err = o.formerLeaves(found.uint32(atFirstTrunk))
 	}
-	wasFree, err := o.formerLeaves(found.uint32(atFirstTrunk))
 	for _, leaf := range leaves {
 		if page, written := o.pages[leaf]; written {
 			clear(page)
@@ -51,6 +53,7 @@ func (o *overlay) scrub(found *header) (freed []int64, err error) {
 			freed = append(freed, leaf)
 		}
 	}
+	o.scrubSlack(h, trunks)
 	return freed, err
 }
 
@@ -115,9 +118,7 @@ func (o *overlay) formerLeaves(first uint32) (map[int64]bool, error) {
 // scrubTrees zeroes the gap in the middle of each written b-tree page, where SQLite leaves copies of the rows that it moves:
 // https://sqlite.org/fileformat2.html#b_tree_pages
 func (o *overlay) scrubTrees(h *header) {
-	// Overflow and trunk pages begin with a page number, whose first byte could be a type's from here on.
-	const fewestAmbiguous = 2 << 24
-	if o.size/o.pageSize >= fewestAmbiguous {
+	if !o.hasTypedPages() {
 		return
 	}
 	for offset, page := range o.pages {
@@ -140,6 +141,13 @@ func (o *overlay) scrubTrees(h *header) {
 			clear(page[start:end])
 		}
 	}
+}
+
+// hasTypedPages reports whether a page's first byte shows if it is a b-tree's.
+func (o *overlay) hasTypedPages() bool {
+	// Overflow and trunk pages begin with a page number, whose first byte could be a type's from here on.
+	const fewestAmbiguous = 2 << 24
+	return o.size/o.pageSize < fewestAmbiguous
 }
 
 // isPointerMap finds the pages that only a file with auto_vacuum has, and that have no type:

@@ -38,7 +38,29 @@ func deletedRows(p *Pool, c *cell) int {
 	return count
 }
 
-// Inserts come first: the last page of a large value that takes the place of deleted rows in the same transaction keeps some of them.
+// Long values take the pages of rows that the same transaction has deleted, or that a savepoint has undone.
+func TestLongValuesKeepNothingOfDeletedRows(t *testing.T) {
+	const damaged = `SELECT count(*) AS n FROM t WHERE replace(v, printf('<%08d>', id), '') != '' OR length(CAST(v AS BLOB)) != length(v)`
+	for seed := range uint64(6) {
+		p, random := newLargePool(t), rand.New(rand.NewPCG(seed, 3))
+		c := imported(t, p, ordinaryFile(t, fmt.Sprintf(`PRAGMA page_size = %d; PRAGMA auto_vacuum = %d; VACUUM`, 512<<(seed/2), seed%3)), table)
+		for step, next := 0, 0; step < 25; step++ {
+			var script []string
+			for range 2 + random.IntN(6) {
+				next += 4
+				script = append(script, []string{
+					fill(next, next+random.IntN(4), 10+random.IntN(6000)), fill(next, next, 10+random.IntN(6000)),
+					fmt.Sprintf(`DELETE FROM t WHERE id %% 3 = %d`, random.IntN(3)), `SAVEPOINT s`, `ROLLBACK TO s`,
+				}[random.IntN(5)])
+			}
+			c.run(p, script...)
+			if left, seen := deletedRows(p, &c), c.run(p, `PRAGMA integrity_check`, damaged); left > 0 || seen != "[integrity_check][ok] | [n][0]" {
+				t.Fatalf("seed %d, step %d: %d markers of deleted rows are left; %s", seed, step, left, seen)
+			}
+		}
+	}
+}
+
 func TestDeletedRowsLeaveNoBytes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it searches large files on one goroutine, which takes the race detector minutes")

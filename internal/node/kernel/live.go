@@ -61,7 +61,7 @@ func NewLive(app App, e engine.Engine, config launch.Config) (*Live, error) {
 	}
 	k.App = newUploads(config.Dir, k.HandlerTime()).tidy(app)
 	handlers := k.Scheduler.Gate.Most()
-	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, handlers))
+	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
 	k.Stamp = k.stampNow
 	k.ctx, k.stop = context.WithCancelCause(e.Context())
 	k.describeMigrations()

@@ -52,20 +52,37 @@ type Running struct {
 	// views maps each transaction to its slot in the black box.
 	views     map[*View]int
 	freeSlots []int
-	// lingering has the handlers that timed out and have not returned, and says of each whether it may still run. lingeringIn counts those by cell.
-	lingering   map[*View]bool
-	lingeringIn map[string]int
-	most        int
+	// lingering has the handlers that timed out and have not returned, and lingeringIn counts by cell those that may still run.
+	// They have the last slots of the black box, but for freeLateSlots.
+	lingering     map[*View]lingerer
+	freeLateSlots []int
+	lingeringIn   map[string]int
+	most          int
 	// tasks has the cells whose tasks are in the black box. They have the first slots, but for freeTaskSlots.
 	tasks         map[keyspace.Hash]*cellTasks
 	freeTaskSlots []int
 }
 
+// lingerer is a handler that has timed out. Its slot is zero if it has none.
+type lingerer struct {
+	slot   int
+	mayRun bool
+}
+
+// lingeringEach is how many handlers may linger for each that may run.
+const lingeringEach = 2
+
+// slotsFor is how many the black box needs for so many handlers.
+func slotsFor(most int) int { return (1 + lingeringEach) * most }
+
 // newRunning has room for the given number of handlers, as the gate has.
 func newRunning(most int, box *blackbox.Box) *Running {
-	r := &Running{box: box, most: most, views: map[*View]int{}, lingering: map[*View]bool{}, lingeringIn: map[string]int{}}
+	r := &Running{box: box, most: most, views: map[*View]int{}, lingering: map[*View]lingerer{}, lingeringIn: map[string]int{}}
 	for slot := range most {
 		r.freeSlots = append(r.freeSlots, blackbox.TaskSlots+most-1-slot)
+	}
+	for slot := slotsFor(most) - 1; slot >= most; slot-- {
+		r.freeLateSlots = append(r.freeLateSlots, blackbox.TaskSlots+slot)
 	}
 	r.tasks = map[keyspace.Hash]*cellTasks{}
 	return r
@@ -121,9 +138,13 @@ func (r *Running) returned(v *View) {
 	if wasRunning && v.ctx.Err() == nil {
 		r.box.Acquit(keyspace.HashOf(v.Cell), v.Event.ID)
 	}
-	counted := r.lingering[v]
+	late := r.lingering[v]
 	delete(r.lingering, v)
-	if counted {
+	if late.slot != 0 {
+		r.box.Set(late.slot, 0, 0)
+		r.freeLateSlots = append(r.freeLateSlots, late.slot)
+	}
+	if late.mayRun {
 		r.lingeringIn[v.Cell]--
 		if r.lingeringIn[v.Cell] == 0 {
 			delete(r.lingeringIn, v.Cell)
@@ -138,12 +159,23 @@ func (r *Running) abandon(v *View, timedOut, deadlocked bool) (swamped bool) {
 	defer r.mu.Unlock()
 	wasRunning := r.remove(v)
 	if wasRunning && timedOut {
-		r.lingering[v] = !deadlocked
-		if !deadlocked {
-			r.lingeringIn[v.Cell]++
-		}
+		r.lingering[v] = r.linger(v, !deadlocked)
 	}
-	return len(r.lingering) > 2*r.most
+	return len(r.lingering) > lingeringEach*r.most
+}
+
+// linger keeps a handler that may still run in the black box, since it can yet kill the node. It needs mu.
+func (r *Running) linger(v *View, mayRun bool) lingerer {
+	late := lingerer{mayRun: mayRun}
+	if !mayRun {
+		return late
+	}
+	r.lingeringIn[v.Cell]++
+	if last := len(r.freeLateSlots) - 1; last >= 0 {
+		late.slot, r.freeLateSlots = r.freeLateSlots[last], r.freeLateSlots[:last]
+		r.box.Set(late.slot, keyspace.HashOf(v.Cell), 0) // Its event is settled, and does not come again.
+	}
+	return late
 }
 
 // watchMemory notes in the black box whether the process is over its limit.

@@ -139,3 +139,19 @@ func TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds(t *testing.T) {
 		w.Expect(w.Script(name, countRows), "200 1.")
 	})
 }
+
+func TestAPurgeThatWaitsForItsLeaderDoesNotReviveItsCell(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		for _, wait := range []time.Duration{50 * time.Second, 65 * time.Second, 5 * time.Minute} {
+			name := markers.New()
+			w.Confide(name, "text")
+			w.Expect(w.ScriptAt(name, "/purge"), "200 ")
+			time.Sleep(wait)
+			ExpectRefusal(t, Second(w.Operator.Inspect(t.Context(), cellops.Target{Cell: name})), http.StatusNotFound, "empty")
+			if w.PurgeRound() {
+				t.Error("the name lingers")
+			}
+			w.ExpectGone(name)
+		}
+	})
+}

@@ -15,6 +15,10 @@ const SweepEvery = link.IDLifetime + 2*time.Second
 
 // Sweep forgets some expired answers, and returns when the cell is next to be woken for that or for a timer.
 func Sweep(c *kernel.Call) (wake int64, _ error) {
+	// A sweep is a write, and must not be the one that makes a cell.
+	if kernel.IsEmpty(c.View.Info()) && !c.DB.Wrote() && c.DB.MigrationsNow() == c.DB.Migrations() {
+		c.StaysEmpty = true
+	}
 	age := c.View.Age()
 	backlog, err := c.DB.Backlog(age)
 	if err == nil && backlog.Expired {

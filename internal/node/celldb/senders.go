@@ -16,9 +16,6 @@ import (
 const createSenders = `
 	CREATE TABLE _sluice_senders(name TEXT, origin INTEGER, seq INTEGER, changed INTEGER, replaced INTEGER, PRIMARY KEY (name, origin)) WITHOUT ROWID`
 
-// mostInherited bounds the rows that outlast a cell's content, so that they fit in one transaction.
-const mostInherited = 100_000
-
 // senderKey stands for a sender's name, which must not outlive a purge in other cells.
 func senderKey(name string) string { return keyOf(cellops.IDOf(name)) }
 
@@ -76,11 +73,11 @@ func (s *Session) Correspondence(since time.Duration) (m Correspondence, err err
 	m.had = map[cellops.CellID][]hadRow{}
 	err = s.read(senders, func(c *conn) error {
 		heard := map[string]bool{}
-		err := c.run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders WHERE changed >= ? ORDER BY changed DESC LIMIT ?`, func(row *sqlite3.Stmt) bool {
+		err := c.run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders WHERE changed >= ?`, func(row *sqlite3.Stmt) bool {
 			from := sender{row.ColumnText(0), Postmark{row.ColumnInt64(1), row.ColumnInt64(2)}, row.ColumnInt64(3), row.ColumnBool(4)}
 			m.senders, heard[from.name] = append(m.senders, from), true
 			return true
-		}, second(since), int64(mostInherited))
+		}, second(since))
 		return errors.Join(err, c.eachHad(func(id cellops.CellID, row hadRow) {
 			if heard[keyOf(id)] {
 				m.had[id] = append(m.had[id], row)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"sluice.dev/sluice/internal/base/atomicfile"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -40,6 +41,9 @@ func exportCell(ctx context.Context, s session, cell admin.CellRef, path string,
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	if err := atomicfile.SyncDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return say(s, cell, "%s: saved as %s", printable(cell.Cell), path)

@@ -79,7 +79,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
 	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
-	p.Plan, err = survey(ctx, s.each(func(string) {}), all.Question(p.Request), cells, p.Request.SkipLaterWrites)
+	p.Plan, err = survey(ctx, s.each(func(string) {}), all.Question(f, p.Request), cells, p.Request.SkipLaterWrites)
 	if err == nil && withLetters {
 		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
 	}
@@ -272,8 +272,7 @@ func (s *Restorer) Report(ctx context.Context, id int) (report Report, err error
 	for _, b := range report.Letters {
 		ids = append(ids, b.From, b.To)
 	}
-	all, _, _, _ := s.look()
-	named, err := nameCells(ctx, s.each(func(string) {}), r, all.Question(r.RestoreRequest).Start(), ids)
+	named, err := nameCells(ctx, s.each(func(string) {}), r, s.question(r).Start(), ids)
 	if err != nil {
 		return report, err
 	}

@@ -212,9 +212,10 @@ func (j *job) makePlan(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 	return restore.AfterPlanning(r, plan, saved, j.Now()), nil
 }
 
-func (j *job) question(r fleet.Restore) cellops.Question {
-	all, _, _, _ := j.look()
-	return all.Question(r.RestoreRequest)
+func (s *Restorer) question(r fleet.Restore) cellops.Question {
+	all, _, _, _ := s.look()
+	f, _ := s.Fleet.Record()
+	return all.Question(f, r.RestoreRequest)
 }
 
 func (j *job) selection(ctx context.Context, r fleet.Restore) (cells selection, _ error) {

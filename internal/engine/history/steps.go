@@ -32,7 +32,7 @@ func (l *stepList) add(stored ...pack.Step) {
 		preface := patch.PrefaceOf(l.prefaces, s.Tag)
 		step := cellops.Step{
 			Stamp: s.Stamp, Origin: patch.OriginOf(preface, s.Tag),
-			From: s.From, To: s.To, Commits: s.Commits, Bytes: s.Size, Existed: existed, Exists: l.exists,
+			From: s.From, To: s.To, Commits: s.Commits, Bytes: s.Size, Schema: s.Schema, Existed: existed, Exists: l.exists,
 		}
 		if kept := len(l.steps) - len(preface); kept < len(l.steps) {
 			step.From, step.Commits = l.steps[kept].From, step.Commits+l.steps[kept:].Commits()

@@ -7,7 +7,7 @@ import (
 )
 
 // Tag is a commit's origin as it is stored. From the lowest bit on, it has the maker, the impact, whether
-// mail moved, and the ID of a restore. The zero Tag is the unknown origin.
+// mail moved, and the ID of a restore or a migration's other tails. The zero Tag is the unknown origin.
 //
 // How many commits a restore undoes does not fit beside those. So the restore's commit follows a preface: a commit
 // that changes nothing, and whose tag has that count in place of all but the maker. A count
@@ -35,6 +35,9 @@ func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
 	if o.MovedMail {
 		own |= mailBit
 	}
+	if o.Maker == cellops.ByMigration {
+		own |= Tag(o.OtherTails) << idShift
+	}
 	if o.Maker != cellops.ByRestore {
 		return nil, own, nil
 	}
@@ -50,6 +53,9 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 		return cellops.Origin{Maker: cellops.ByUpkeep}
 	}
 	o := cellops.Origin{Maker: own.maker(), Impact: own.impact(), MovedMail: own&mailBit != 0, Restore: int(own >> idShift)}
+	if o.Maker == cellops.ByMigration {
+		o.Restore, o.OtherTails = 0, cellops.MigrationTails(own>>idShift)
+	}
 	for _, t := range preface {
 		o.Undoes = o.Undoes<<countBits | uint64(t>>makerBits)
 	}

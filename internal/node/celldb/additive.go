@@ -26,6 +26,9 @@ type migrationWatch struct {
 	changed bool
 	// schemaOnly asks the narrower question, whether they touch any row at all.
 	schemaOnly *schemaonly.Watch
+	// tails has a watch that began before each later script, in order. A cell that was idle gets the migrations of
+	// several releases at once, and each release's are judged by what the cell had when their turn came.
+	tails []*migrationWatch
 }
 
 // destructiveAlters are the functions by which SQLite carries out an ALTER TABLE that renames or drops. The authorizer is told no more than that.
@@ -71,6 +74,13 @@ func (w *migrationWatch) see(action sqlite3.AuthorizerActionCode, first, second 
 	if !doneForMigrations(action, first) {
 		w.schemaOnly.See(action, first, second)
 	}
+	w.note(action, first, second)
+	for _, tail := range w.tails {
+		tail.note(action, first, second)
+	}
+}
+
+func (w *migrationWatch) note(action sqlite3.AuthorizerActionCode, first, second string) {
 	switch action {
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_DELETE:
 		w.aimed = w.aimed || w.hadTable(first)
@@ -96,27 +106,52 @@ func (w *migrationWatch) hadColumn(table, column string) bool {
 	return had && (columns == nil || column == "ROWID" || slices.Contains(columns, strings.ToLower(column)))
 }
 
-// script runs one migration. A statement that could write, but finds no row in this cell, changes nothing.
-func (w *migrationWatch) script(c *conn, script string) error {
-	before := c.raw.TotalChanges()
-	w.aimed, c.policy.migration = false, w
-	defer func() { c.policy.migration = nil }()
-	err := c.migrate(script)
-	w.changed = w.changed || w.aimed && c.raw.TotalChanges() != before
+// beginTail adds a watch for the scripts that are left, unless the cell is new or they are too many for an origin.
+func (w *migrationWatch) beginTail(c *conn, scripts []string) error {
+	if c.session.content.base == nil || len(scripts) > cellops.MaxMigrationTail {
+		return nil
+	}
+	tail, err := newMigrationWatch(c, scripts)
+	w.tails = append(w.tails, tail)
 	return err
 }
 
-// finish is called after the last script.
-func (w *migrationWatch) finish(c *conn) (cellops.Impact, error) {
-	if !w.changed && len(w.counted) > 0 {
-		now, err := c.counters()
-		if err != nil {
-			return cellops.NoImpact, err
+// script runs one migration. A statement that could write, but finds no row in this cell, changes nothing.
+func (w *migrationWatch) script(c *conn, script string) error {
+	before := c.raw.TotalChanges()
+	c.policy.migration = w
+	defer func() { c.policy.migration = nil }()
+	err := c.migrate(script)
+	wrote := c.raw.TotalChanges() != before
+	w.endScript(wrote)
+	for _, tail := range w.tails {
+		tail.endScript(wrote)
+	}
+	return err
+}
+
+func (w *migrationWatch) endScript(wrote bool) {
+	w.changed, w.aimed = w.changed || w.aimed && wrote, false
+}
+
+// finish is called after the last script. It returns the impact of them all, and the tails that have the other.
+func (w *migrationWatch) finish(c *conn) (_ cellops.Impact, others cellops.MigrationTails, err error) {
+	for _, watch := range append([]*migrationWatch{w}, w.tails...) {
+		if !watch.changed && len(watch.counted) > 0 {
+			now, err := c.counters()
+			if err != nil {
+				return cellops.NoImpact, 0, err
+			}
+			watch.changed = now.fellSince(watch.counted)
 		}
-		w.changed = now.fellSince(w.counted)
+	}
+	for i, tail := range w.tails {
+		if tail.changed != w.changed {
+			others = others.With(len(w.tails) - i)
+		}
 	}
 	if w.changed {
-		return cellops.DataChanged, nil
+		return cellops.DataChanged, others, nil
 	}
-	return cellops.SchemaAdded, nil
+	return cellops.SchemaAdded, others, nil
 }

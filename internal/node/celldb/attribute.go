@@ -35,23 +35,33 @@ type Circumstances struct {
 	// MayHaveTask says that a task which the app began earlier may still run.
 	MayHaveTask bool
 	KindOf      func(id, record []byte) RecordKind
+	// EarlierMigrations counts those of Migrations whose work is not to count as the step's.
+	EarlierMigrations int
+	// Overwritten is what an overwrite leaves in place of a record, and HeirOf the id under which it may do so in place of the record's own.
+	Overwritten []byte
+	HeirOf      func(record []byte) (id []byte)
 }
 
 // Attribute returns the origin of a step that has none, from the states before and after it.
 //
 // But for a task, the app's code cannot write without leaving a sign in Sluice's own tables. Where there is one, where a task
 // may have made the change, or where a restore has been, it returns the zero Origin. Any other change is a migration's or an operator's.
+// The exception is a step in which the cell was deleted and made anew: that is the app's, and has replaced it.
 func (p *Pool) Attribute(ctx context.Context, before, after *io.SectionReader, known Circumstances) (none cellops.Origin, _ error) {
 	pair, err := p.openPair(ctx, before, after)
 	if err != nil {
 		return none, err
 	}
 	defer pair.close()
-	seen, err := pair.signs(known.Until, known.KindOf)
+	seen, err := pair.signs(known)
 	migrated := pair.older.Migrations() < pair.newer.Migrations()
 	switch {
-	case err != nil, seen.app, seen.restore:
+	case err != nil, seen.restore:
 		return none, err
+	case seen.app && seen.overwrite && pair.existed && pair.exists:
+		return cellops.Origin{Maker: cellops.ByApp, Impact: cellops.Replaced}, nil
+	case seen.app:
+		return none, nil
 	case !pair.exists && (!pair.existed || known.MayHaveTask):
 		return none, nil
 	case !pair.exists:
@@ -62,6 +72,11 @@ func (p *Pool) Attribute(ctx context.Context, before, after *io.SectionReader, k
 		return none, nil
 	}
 	pair.mayFill = migrated
+	if earlier := min(known.EarlierMigrations, len(known.Migrations)); migrated && pair.existed && earlier < pair.newer.Migrations() {
+		if err := pair.older.Migrate(known.Migrations[:earlier]); err != nil {
+			return none, err
+		}
+	}
 	did, err := pair.compare(known.Until, known.Migrations)
 	switch {
 	case err != nil || did.Impact == cellops.NoImpact:
@@ -76,22 +91,33 @@ func (p *Pool) Attribute(ctx context.Context, before, after *io.SectionReader, k
 	return did, nil
 }
 
-// signs says who has been at work between two states of a cell. Once app is set, the others may be incomplete.
+// signs says who has been at work between two states of a cell. Once app is set, statement and upkeep may be incomplete.
 type signs struct {
 	app, statement, restore, upkeep bool
 	// otherFile says that the schema was made anew and that no recorded answer is left, as after an import.
 	otherFile bool
+	// overwrite says that the newer state has come from what a deletion or an import left.
+	overwrite bool
 }
 
-func (p statePair) signs(until time.Time, kindOf func(id, record []byte) RecordKind) (seen signs, _ error) {
-	kept, err := p.eachNewRecord(func(id, record []byte) bool {
-		kind := kindOf(id, record)
-		seen.app = kind == AnswerRecord
+func (p statePair) signs(known Circumstances) (seen signs, _ error) {
+	heirs := map[string]bool{}
+	kept, err := p.eachNewRecord(func(id, record []byte) {
+		kind := known.KindOf(id, record)
+		seen.app = seen.app || kind == AnswerRecord
 		seen.statement = seen.statement || kind == StatementRecord
 		seen.upkeep = seen.upkeep || kind == ReadRecord
-		return !seen.app
-	})
-	if err != nil || seen.app {
+		if bytes.Equal(record, known.Overwritten) {
+			heirs[string(id)], seen.overwrite = true, true
+		}
+	}, func() bool { return seen.app })
+	if err == nil && len(heirs) > 0 {
+		err = p.older.EachAnswer(0, func(id, record []byte) {
+			delete(heirs, string(id))
+			delete(heirs, string(known.HeirOf(record)))
+		})
+	}
+	if err != nil {
 		return seen, err
 	}
 	had, olderErr := p.older.schedule()
@@ -99,16 +125,30 @@ func (p statePair) signs(until time.Time, kindOf func(id, record []byte) RecordK
 	sockets, socketsErr := p.older.hasAnySocket() // One that opens leaves a record.
 	first, firstErr := p.older.LastRestore()
 	second, secondErr := p.newer.LastRestore()
-	seen.app = sockets || has.showsCallbackSince(had, until)
+	wasReborn, wasErr := p.older.beganAsRemnant()
+	isReborn, isErr := p.newer.beganAsRemnant()
+	// An heir that is left stands for a request which ran within the step, before the overwrite.
+	seen.app = seen.app || len(heirs) > 0 || sockets || has.showsCallbackSince(had, known.Until)
+	seen.overwrite = kept == 0 && (seen.overwrite || isReborn && !wasReborn)
 	seen.otherFile = kept == 0 && p.older.found.uint32(atSchemaCookie) != p.newer.found.uint32(atSchemaCookie)
 	seen.restore = second != 0 && second != first
 	seen.upkeep = seen.upkeep || !maps.Equal(had.letters, has.letters)
-	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr)
+	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr, wasErr, isErr)
 }
 
-// eachNewRecord visits the recorded answers that only the newer state has, the last to expire first, until visit returns false.
-// It counts those on its way that both states have.
-func (p statePair) eachNewRecord(visit func(id, record []byte) bool) (kept int, _ error) {
+// beganAsRemnant reports whether the table of answers is the file's first. In any other cell, the migrations have run before it is made.
+func (s *Session) beganAsRemnant() (began bool, err error) {
+	err = s.read(requests, func(c *conn) error {
+		found, err := c.number(`SELECT EXISTS (SELECT 1 FROM sqlite_schema WHERE rowid = 1 AND name = '_sluice_requests')`)
+		began = found != 0
+		return err
+	})
+	return began, err
+}
+
+// eachNewRecord visits the recorded answers that only the newer state has, the last to expire first.
+// It counts those on its way that both states have, and stops at such a one if enough has been seen.
+func (p statePair) eachNewRecord(visit func(id, record []byte), enough func() bool) (kept int, _ error) {
 	var lookup error
 	err := p.newer.read(requests, func(c *conn) error {
 		return c.run(`SELECT id, answer, slot FROM _sluice_requests WHERE slot < ? ORDER BY slot DESC`, func(row *sqlite3.Stmt) bool {
@@ -117,8 +157,10 @@ func (p statePair) eachNewRecord(visit func(id, record []byte) bool) (kept int, 
 			had, lookup = p.older.hasRecord(row.ColumnInt64(2), id, record)
 			if had {
 				kept++
+			} else {
+				visit(id, record)
 			}
-			return lookup == nil && (had || visit(id, record))
+			return lookup == nil && (!had || !enough())
 		}, restoreSlot)
 	})
 	return kept, cmp.Or(err, lookup)

@@ -74,6 +74,9 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 		if err = s.asApp(func(c *conn) error { return watch.script(c, migrations[number-1]) }); err == nil {
 			err = s.use(func(c *conn) error { return after(c, number) })
 		}
+		if err == nil && number < last {
+			err = s.use(func(c *conn) error { return watch.beginTail(c, migrations[number:]) })
+		}
 	}
 	if err != nil {
 		s.fail(err)
@@ -81,7 +84,7 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 	}
 	var schemaOnly bool
 	err = s.use(func(c *conn) (err error) {
-		if s.impact.Migrations, err = watch.finish(c); err != nil {
+		if s.impact.Migrations, s.impact.OtherTails, err = watch.finish(c); err != nil {
 			return err
 		}
 		if schemaOnly, err = watch.schemaOnly.Conclude(c.raw); err != nil {

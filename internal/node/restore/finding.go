@@ -135,10 +135,19 @@ func (rs *Restorer) infer(ctx context.Context, cell string, steps cellops.Steps,
 	}
 	attribute := func(before, after cellops.Position, mayHaveTask bool) (cellops.Origin, error) {
 		return rs.readPair(ctx, cell, before, after, cellops.Origin{}, func(older, newer *io.SectionReader, until time.Time) (cellops.Origin, error) {
-			return rs.kernel.Pool.Attribute(ctx, older, newer, celldb.Circumstances{Until: until, Migrations: rs.kernel.App.Migrations, MayHaveTask: mayHaveTask, KindOf: reply.KindOfRecord})
+			return rs.kernel.Pool.Attribute(ctx, older, newer, celldb.Circumstances{
+				Until: until, Migrations: rs.kernel.App.Migrations, EarlierMigrations: q.EarlierMigrations, MayHaveTask: mayHaveTask,
+				KindOf: reply.KindOfRecord, Overwritten: reply.Overwritten, HeirOf: heirOf,
+			})
 		})
 	}
 	return undo.Infer(steps, q, compare, attribute)
+}
+
+// heirOf returns the name under which an overwrite keeps a request from being retried, given its record.
+func heirOf(record []byte) []byte {
+	answer, _ := reply.Decode(record) // Any other record keeps its name.
+	return reply.AttemptName(answer.RequestID)
 }
 
 // pairReader finds an origin from two states of a cell, the later of which it had by the given time.

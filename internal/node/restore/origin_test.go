@@ -37,8 +37,11 @@ func diarist() node.App {
 		switch verb, argument, _ := strings.Cut(r.URL.Path[1:], "/"); verb {
 		case "accept":
 			Accept(w, r)
-		case "timer":
-			due := time.Now().Add(10 * time.Second).UnixMilli()
+		case "timer", "now":
+			due := time.Now().UnixMilli()
+			if verb == "timer" {
+				due += 10_000
+			}
 			Check(c.DB.ForApp(func() error { return c.DB.SetTimer(celldb.Timer{Name: argument, Due: due}) }))
 		case "mail":
 			Check(c.Mail(argument, nil))
@@ -192,6 +195,11 @@ func removing(w *World, cell string) {
 	Check(w.Operator.Delete(w.T.Context(), cellops.Target{Cell: cell}))
 }
 
+func deletingAndJotting(w *World, cell string) {
+	ask(w, cell, "/delete")
+	jot(w, cell, "anew")
+}
+
 func nothing(*World, string) {}
 
 var episodes = []episode{
@@ -259,6 +267,9 @@ var episodes = []episode{
 	{name: "a removal", during: removing, after: nothing, want: "untouched: none"},
 	{name: "a removal after the harm", during: oneByOne(jotting("bad"), removing), after: nothing, want: "staysDeleted loses: none", needsOrigin: true},
 	{name: "a deletion after the rollback", during: jotting("bad"), after: asking("/delete"), want: "staysDeleted loses: none"},
+	{name: "a deletion by a timer that it has just set", during: asking("/now/deletes"), after: nothing, want: "take: old"},
+	{name: "a new life in the second of its deletion", during: jotting("bad"), want: "staysDeleted loses: anew", after: deletingAndJotting},
+	{name: "a new life in the second of a busy cell's deletion", during: jotting("bad"), want: "staysDeleted loses: anew", after: oneByOne(jotting("later"), deletingAndJotting)},
 	{name: "a new life after the rollback", during: jotting("bad"), after: oneByOne(asking("/delete"), jotting("anew")), want: "staysDeleted loses: anew"},
 }
 
@@ -397,6 +408,45 @@ func TestAMigrationIsTheReleasesWriteOnlyIfItChangesData(t *testing.T) {
 					q := OfReleaseTwo
 					q.IncludeMigrated = c.include
 					expectEpisodes(w, migrated, takeBack(w, 1, q))
+				})
+			})
+		}
+	}
+}
+
+func TestAReleaseIsJudgedByItsOwnMigrationsInACellThatLackedEarlierOnes(t *testing.T) {
+	const changes, fills = `UPDATE log SET text = upper(text)`, `CREATE TABLE more AS SELECT * FROM log`
+	for _, c := range []struct {
+		name, earlier string
+		own           []string
+		want          cellops.Verdict
+	}{
+		{"it has none", changes, nil, cellops.Untouched},
+		{"it only adds", changes, []string{fills}, cellops.MigratedOnly},
+		{"it fills what it adds, in two", changes, []string{`ALTER TABLE log ADD mood`, `UPDATE log SET mood = 1`}, cellops.MigratedOnly},
+		{"it changes what the earlier one filled", fills, []string{`UPDATE more SET text = ''`}, cellops.Take},
+		{"it changes, and adds", fills, []string{`DELETE FROM more`, `CREATE TABLE most (x)`}, cellops.Take},
+	} {
+		for _, origins := range []bool{true, false} {
+			t.Run(fmt.Sprint(c.name, " ", origins), func(t *testing.T) {
+				InWorld(t, diarist(), func(t *testing.T, w *World) {
+					if !origins {
+						w.Wrap = func(e engine.Engine) engine.Engine { return originless{e} }
+						w.Crash()
+					}
+					jot(w, "idle", "old")
+					good := slices.Concat(w.App.Migrations, []string{c.earlier})
+					for _, migrations := range [][]string{good, slices.Concat(good, c.own)} {
+						w.App.Migrations = migrations
+						w.RollOut()
+					}
+					w.Expect(w.Script("idle", `SELECT 1`), "200 ")
+					w.App.Migrations = good
+					w.RollOut()
+					q := cellops.Question{Point: cellops.Point{BeforeRelease: 3}, EarlierMigrations: len(good)}
+					if got := Must(w.Restorer.FindCell(t.Context(), "idle", q)).Verdict; got != c.want {
+						t.Errorf("got %v, want %v", got, c.want)
+					}
 				})
 			})
 		}

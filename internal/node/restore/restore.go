@@ -27,8 +27,8 @@ const maxCompared = 8 << 20
 
 // rewind reads a cell's past, which keeps no request waiting. The result lasts until ctx ends.
 //
-// Recorded answers, timers and the tasks that the cell waits for all go back with its tables. So a repeat of
-// an Idempotency-Key is replayed if the restored cell has that request's writes, and runs again if it does not.
+// Timers and the tasks that the cell waits for go back with its tables. A repeat of an
+// Idempotency-Key still gets its first answer, whether or not the restored cell has that request's writes.
 func (rs *Restorer) rewind(ctx context.Context, was Former, spend func(context.Context, int) error) (o overwrite.Content, _ error) {
 	if kernel.IsEmpty(was.Info()) {
 		o.File = overwrite.NoFile()
@@ -140,16 +140,18 @@ func againstPresent[T any](ctx context.Context, rs *Restorer, cell string, size 
 			return result, kernel.Proved{}, nil
 		}
 	}
-	result, proof, err := kernel.Commit(ctx, rs.kernel, sched.Background, cell, kernel.Job[T]{Run: func(c *kernel.Call) (T, error) {
-		if size > maxCompared {
-			return run(c, nil)
-		}
-		return run(c, c.View)
-	}})
-	if kernel.IsDamage(err) {
-		return kernel.Commit(ctx, rs.kernel, sched.Background, cell, kernel.Job[T]{Blind: true, Run: func(c *kernel.Call) (T, error) { return run(c, nil) }})
+	whole := func(c *kernel.Call) (T, error) { return run(c, nil) }
+	// Each needs less of a damaged cell than the one before. The last cannot pass on the records of its requests.
+	jobs := []kernel.Job[T]{{Run: func(c *kernel.Call) (T, error) { return run(c, c.View) }}, {Run: whole}, {Run: whole, Blind: true}}
+	if size > maxCompared {
+		jobs = jobs[1:]
 	}
-	return result, proof, err
+	for ; ; jobs = jobs[1:] {
+		result, proof, err := kernel.Commit(ctx, rs.kernel, sched.Background, cell, jobs[0])
+		if !kernel.IsDamage(err) || len(jobs) == 1 {
+			return result, proof, err
+		}
+	}
 }
 
 func againstCopy[T any](ctx context.Context, rs *Restorer, cell string, run func(*kernel.Call, io.ReaderAt) (T, error)) (none T, _ error) {

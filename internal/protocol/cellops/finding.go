@@ -8,6 +8,8 @@ type Question struct {
 	Point
 	// Through is the last release whose writes are undone. Zero stands for BeforeRelease itself.
 	Through int `json:"through,omitempty"`
+	// EarlierMigrations counts those that the app had before BeforeRelease. They are not the releases' work, whenever a cell gets them.
+	EarlierMigrations int `json:"earlierMigrations,omitempty"`
 	// Until, if set, leaves out the cells that had no such write before its second began.
 	Until time.Time `json:"until,omitzero"`
 	// Undo, unless zero, is the ID of the restore to undo.

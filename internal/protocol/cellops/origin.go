@@ -20,7 +20,22 @@ type Origin struct {
 	// Undoes counts the commits that the restore went back over: those between its target and itself. It is
 	// zero if that has been forgotten, and then the target is older than every step that the history still has.
 	Undoes uint64 `json:"-"`
+	// OtherTails is for a commit of several migrations. Its Impact is that of them all, which is SchemaAdded or DataChanged.
+	// These tails of them have the other of the two, on the cell as the earlier migrations had left it.
+	OtherTails MigrationTails `json:"-"`
 }
+
+// MaxMigrationTail is the longest of the MigrationTails that a commit can carry.
+const MaxMigrationTail = 26
+
+// MigrationTails is a set of lengths. Each stands for so many of a commit's migrations, up to its last.
+type MigrationTails uint32
+
+// With adds a length from 1 to MaxMigrationTail.
+func (t MigrationTails) With(length int) MigrationTails { return t | 1<<(length-1) }
+
+// Has reports whether a positive length is in the set.
+func (t MigrationTails) Has(length int) bool { return t>>(length-1)&1 != 0 }
 
 // Maker says who made a commit. The values are stored.
 type Maker uint8
@@ -111,6 +126,8 @@ type Step struct {
 	From, To, Commits uint64
 	// Bytes is the size of the cell's file after the step.
 	Bytes int64
+	// Schema is the cell's after the step.
+	Schema Schema
 	// Existed and Exists say whether the app would have found the cell before the step, and after it.
 	Existed, Exists bool
 }

@@ -164,10 +164,14 @@ func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (Resto
 }
 
 // Question returns what nodes are asked for a request that has been resolved.
-func (all Restores) Question(q RestoreRequest) cellops.Question {
+func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	question := cellops.Question{
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
+	}
+	question.EarlierMigrations = f.Progress.Migrations.CountAt(q.Scope.BeforeRelease - 1)
+	if before, found := f.Release(q.Scope.BeforeRelease - 1); found { // A rollback lacks some that the fleet has had.
+		question.EarlierMigrations = min(question.EarlierMigrations, f.MigrationsOf(before))
 	}
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began

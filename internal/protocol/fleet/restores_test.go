@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // operator begins and ends restores as a controller does.
@@ -254,11 +255,27 @@ func TestNodesAreToldWhichRestoresARequestRepeatsOrUndoes(t *testing.T) {
 		"[2]": o.resolve(RestoreRequest{Undo: 2}, false),
 	} {
 		var ids []int
-		for _, r := range o.all.Question(q).Earlier {
+		for _, r := range o.all.Question(o.f, q).Earlier {
 			ids = append(ids, r.ID)
 		}
 		if fmt.Sprint(ids) != want {
 			t.Errorf("for %+v they are told of %v, want %s", q, ids, want)
+		}
+	}
+}
+
+func TestNodesAreToldWhichMigrationsCameBeforeARelease(t *testing.T) {
+	o := newOperator(t)
+	o.f = withReleases(0, 0, 0, 2, 0)
+	for i := range o.f.Releases {
+		o.f.Releases[i].Digest = []string{"one", "two", "three", "two", "three"}[i]
+	}
+	o.f.Progress.Migrations = migration.Ledger{{Release: 1}, {Release: 2}, {Release: 3}}
+	// Release 5 brings back the migration that release 4 had left behind.
+	for release, want := range map[int]int{1: 0, 2: 1, 3: 2, 5: 2} {
+		q := RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{BeforeRelease: release}}}
+		if got := o.all.Question(o.f, q).EarlierMigrations; got != want {
+			t.Errorf("%d migrations came before release %d, want %d", got, release, want)
 		}
 	}
 }

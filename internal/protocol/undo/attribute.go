@@ -9,7 +9,8 @@ import (
 // maxAttributed is how many of a cell's steps are looked at one by one. It bounds what a busy cell costs.
 const maxAttributed = 64
 
-// Attributer returns the origin of one step from the states before and after it. It returns the zero Origin if the app's code may have had a part.
+// Attributer returns the origin of one step from the states before and after it. It returns the zero Origin if the app's code may have had a part,
+// unless the cell was deleted and made anew within the step.
 // mayHaveTask says that the app may have run in an earlier step of the same release. A task that it began then writes without a sign.
 type Attributer func(before, after cellops.Position, mayHaveTask bool) (cellops.Origin, error)
 
@@ -24,10 +25,15 @@ func Infer(steps cellops.Steps, q cellops.Question, compare Comparer, attribute 
 	attributed, looked := slices.Clone(steps), 0
 	ran := map[int]bool{} // It has the releases whose code may have run so far. A task ends when its cell moves to another.
 	for i, s := range steps {
-		if isUnknown(s) && looked < maxAttributed {
+		// A cell seldom gets smaller, unless it is deleted.
+		if isUnknown(s) && (looked < maxAttributed || s.Bytes < steps[i-1].Bytes) {
 			looked++
-			if attributed[i].Origin, err = attribute(s.Before(), s.After(), ran[s.Release]); err != nil {
+			origin, err := attribute(s.Before(), s.After(), ran[s.Release])
+			if err != nil {
 				return nil, err
+			}
+			if origin.Maker != cellops.ByApp || !isOfReleases(s, q) { // Or else it is taken as any other of theirs, with its doubt.
+				attributed[i].Origin = origin
 			}
 		}
 		if by := attributed[i].Maker; by != cellops.ByOperator && by != cellops.ByMigration {

@@ -48,7 +48,7 @@ func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
 // undoReleases goes back to before the first change that the releases made, of those that the cell still has.
 func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 	harms := func(s cellops.Step) bool { return isHarm(s, q) }
-	migrates := func(s cellops.Step) bool { return isInScope(s, q) && s.Impact == cellops.SchemaAdded }
+	migrates := func(s cellops.Step) bool { return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded }
 	later := func(s cellops.Step) bool { return isWrite(s) && !isOfReleases(s, q) }
 	doubted := func(s cellops.Step) bool { return harms(s) && isUnknown(s) }
 	// An import, or a deletion that is not the releases' own, has left nothing of what came before it.
@@ -69,7 +69,7 @@ func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 		return d
 	}
 	if first = t.first(t.lineage, harms); first != none {
-		if t.steps[ended].Exists {
+		if !isDeletion(t.steps[ended]) {
 			return cellops.Decision{Verdict: cellops.Imported}
 		}
 		d := t.goBack(unlessDeleted(q), first, later)
@@ -162,7 +162,10 @@ func isWrite(s cellops.Step) bool {
 }
 
 // isDeletion reports whether the app or an operator asked for the cell to be deleted.
-func isDeletion(s cellops.Step) bool { return isWrite(s) && s.Impact == cellops.Replaced && !s.Exists }
+// The app cannot import, so if the cell exists after its step, that had no origin and has made the cell anew too.
+func isDeletion(s cellops.Step) bool {
+	return isWrite(s) && s.Impact == cellops.Replaced && (!s.Exists || s.Maker == cellops.ByApp)
+}
 
 // isOfReleases reports whether one of the releases in question made a step.
 func isOfReleases(s cellops.Step, q cellops.Question) bool {
@@ -177,5 +180,22 @@ func isInScope(s cellops.Step, q cellops.Question) bool { return isOfReleases(s,
 
 // isHarm reports whether a step is one of those that a restore to before a release is for.
 func isHarm(s cellops.Step, q cellops.Question) bool {
+	s.Impact = ownImpact(s, q)
 	return isInScope(s, q) && changesData(s)
+}
+
+// ownImpact is a step's, without that of the migrations which the app had before the releases in question.
+func ownImpact(s cellops.Step, q cellops.Question) cellops.Impact {
+	had, known := s.Schema.Migrations()
+	switch own := had - q.EarlierMigrations; {
+	case s.Maker != cellops.ByMigration || !known:
+		return s.Impact
+	case own <= 0:
+		return cellops.NoImpact
+	case !s.OtherTails.Has(own):
+		return s.Impact
+	case s.Impact == cellops.SchemaAdded:
+		return cellops.DataChanged
+	}
+	return cellops.SchemaAdded
 }

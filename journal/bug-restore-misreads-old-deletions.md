@@ -11,12 +11,12 @@ of the app, so an operator was blamed. In the second the cell existed before and
 **Fix.** Both have signs.
 
 - An overwrite leaves a mark in place of each recorded answer. A mark that stands for no answer of the earlier state is that of a request within the step.
-- A cell was made anew if it has none of its earlier answers, and has either such marks or a table of answers that is older than its app's tables, as only a remnant's is.
+- A cell was made anew if it has none of its earlier answers, and has either such marks or an answer whose slot has the number of a commit before the step, which only an overwrite gives.
 
 A step in which the cell got smaller is now looked at even after the first 64.
 
-**Options.** A replacement keeps none of the file, which the step's patch shows. But steps that are still in the log do not carry that, and a shrink looks the same.
+**Options.** The order of the tables in the schema does not show a remnant, as was first guessed: every cell has its table of answers first. A replacement keeps none of the file, which the step's patch shows. But steps that are still in the log do not carry that, and a shrink looks the same.
 
-**What remains.** A cell that had come from a remnant before, and had been idle for 45 s, leaves neither sign. It is taken, with the mark `loses-later-writes`.
+**What remains.** A cell that has no recent answer, and that a callback deletes just after it has had mail, leaves neither sign. If it is used again in that second, it is taken, with the mark `loses-later-writes`.
 
-**Test.** Three episodes of `TestCommitsWithoutAnOriginAreDecidedByTheirData`, in `internal/node/restore`.
+**Test.** `TestADeletionIsFoundAmongTheOtherCommitsOfItsSecond`, in `internal/node/restore`. A first version passed without the fix, since only an old program's packs join such steps.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"time"
@@ -32,6 +33,8 @@ type Circumstances struct {
 	// Until and Migrations are as for Compare.
 	Until      time.Time
 	Migrations []string
+	// Commit is the number of the earlier state's last.
+	Commit uint64
 	// MayHaveTask says that a task which the app began earlier may still run.
 	MayHaveTask bool
 	KindOf      func(id, record []byte) RecordKind
@@ -112,9 +115,9 @@ func (p statePair) signs(known Circumstances) (seen signs, _ error) {
 		}
 	}, func() bool { return seen.app })
 	if err == nil && len(heirs) > 0 {
-		err = p.older.EachAnswer(0, func(id, record []byte) {
-			delete(heirs, string(id))
-			delete(heirs, string(known.HeirOf(record)))
+		err = p.older.EachAnswer(0, func(a Answer) {
+			delete(heirs, string(a.ID))
+			delete(heirs, string(known.HeirOf(a.Record)))
 		})
 	}
 	if err != nil {
@@ -125,25 +128,34 @@ func (p statePair) signs(known Circumstances) (seen signs, _ error) {
 	sockets, socketsErr := p.older.hasAnySocket() // One that opens leaves a record.
 	first, firstErr := p.older.LastRestore()
 	second, secondErr := p.newer.LastRestore()
-	wasReborn, wasErr := p.older.beganAsRemnant()
-	isReborn, isErr := p.newer.beganAsRemnant()
+	inherited, inheritedErr := p.hasInheritedAnswer(known.Commit)
 	// An heir that is left stands for a request which ran within the step, before the overwrite.
 	seen.app = seen.app || len(heirs) > 0 || sockets || has.showsCallbackSince(had, known.Until)
-	seen.overwrite = kept == 0 && (seen.overwrite || isReborn && !wasReborn)
+	seen.overwrite = kept == 0 && (seen.overwrite || inherited)
 	seen.otherFile = kept == 0 && p.older.found.uint32(atSchemaCookie) != p.newer.found.uint32(atSchemaCookie)
 	seen.restore = second != 0 && second != first
 	seen.upkeep = seen.upkeep || !maps.Equal(had.letters, has.letters)
-	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr, wasErr, isErr)
+	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr, inheritedErr)
 }
 
-// beganAsRemnant reports whether the table of answers is the file's first. In any other cell, the migrations have run before it is made.
-func (s *Session) beganAsRemnant() (began bool, err error) {
-	err = s.read(requests, func(c *conn) error {
-		found, err := c.number(`SELECT EXISTS (SELECT 1 FROM sqlite_schema WHERE rowid = 1 AND name = '_sluice_requests')`)
-		began = found != 0
-		return err
-	})
-	return began, err
+// hasInheritedAnswer reports whether an answer in newer has the slot of a commit before the step, and older has nothing there.
+// Only an overwrite gives such slots. A request that deletes its own cell leaves its answer in one.
+func (p statePair) hasInheritedAnswer(commit uint64) (bool, error) {
+	const mostInherited = 1 << (commitBits - 4)
+	number := func(s *Session, query string, argument int64) (found int64, err error) {
+		err = s.read(requests, func(c *conn) error {
+			found, err = c.number(query, argument)
+			return err
+		})
+		return found, err
+	}
+	const inherited = `SELECT slot FROM _sluice_requests WHERE slot < %d AND (? - 1 - slot) & %d < %d`
+	slot, err := number(p.newer, fmt.Sprintf(inherited, restoreSlot, 1<<commitBits-1, mostInherited), int64(commit%(1<<commitBits)))
+	if slot == 0 || err != nil {
+		return false, err
+	}
+	had, err := number(p.older, `SELECT count(*) FROM _sluice_requests WHERE slot = ?`, slot)
+	return had == 0, err
 }
 
 // eachNewRecord visits the recorded answers that only the newer state has, the last to expire first.

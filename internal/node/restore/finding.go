@@ -136,7 +136,7 @@ func (rs *Restorer) infer(ctx context.Context, cell string, steps cellops.Steps,
 	attribute := func(before, after cellops.Position, mayHaveTask bool) (cellops.Origin, error) {
 		return rs.readPair(ctx, cell, before, after, cellops.Origin{}, func(older, newer *io.SectionReader, until time.Time) (cellops.Origin, error) {
 			return rs.kernel.Pool.Attribute(ctx, older, newer, celldb.Circumstances{
-				Until: until, Migrations: rs.kernel.App.Migrations, EarlierMigrations: q.EarlierMigrations, MayHaveTask: mayHaveTask,
+				Until: until, Commit: before.Commit, Migrations: rs.kernel.App.Migrations, EarlierMigrations: q.EarlierMigrations, MayHaveTask: mayHaveTask,
 				KindOf: reply.KindOfRecord, Overwritten: reply.Overwritten, HeirOf: heirOf,
 			})
 		})

@@ -195,11 +195,6 @@ func removing(w *World, cell string) {
 	Check(w.Operator.Delete(w.T.Context(), cellops.Target{Cell: cell}))
 }
 
-func deletingAndJotting(w *World, cell string) {
-	ask(w, cell, "/delete")
-	jot(w, cell, "anew")
-}
-
 func nothing(*World, string) {}
 
 var episodes = []episode{
@@ -267,9 +262,6 @@ var episodes = []episode{
 	{name: "a removal", during: removing, after: nothing, want: "untouched: none"},
 	{name: "a removal after the harm", during: oneByOne(jotting("bad"), removing), after: nothing, want: "staysDeleted loses: none", needsOrigin: true},
 	{name: "a deletion after the rollback", during: jotting("bad"), after: asking("/delete"), want: "staysDeleted loses: none"},
-	{name: "a deletion by a timer that it has just set", during: asking("/now/deletes"), after: nothing, want: "take: old"},
-	{name: "a new life in the second of its deletion", during: jotting("bad"), want: "staysDeleted loses: anew", after: deletingAndJotting},
-	{name: "a new life in the second of a busy cell's deletion", during: jotting("bad"), want: "staysDeleted loses: anew", after: oneByOne(jotting("later"), deletingAndJotting)},
 	{name: "a new life after the rollback", during: jotting("bad"), after: oneByOne(asking("/delete"), jotting("anew")), want: "staysDeleted loses: anew"},
 }
 
@@ -378,6 +370,47 @@ func TestCommitsWithoutAnOriginAreDecidedByTheirData(t *testing.T) {
 			}
 		}
 		expectEpisodes(w, decidable, takeBack(w, 1, OfReleaseTwo))
+	}, WithGrace)
+}
+
+// folding shows a second's commits as one step, as the packs of a program without origins have them.
+type folding struct{ engine.Engine }
+
+func (e folding) Steps(ctx context.Context, cell string, since cellops.Point) (folded cellops.Steps, _ error) {
+	steps, err := e.Engine.Steps(ctx, cell, since)
+	for _, s := range steps {
+		if last := len(folded) - 1; last >= 0 && folded[last].Stamp == s.Stamp && folded[last].Bytes > 0 {
+			s.From, s.Existed, s.Commits = folded[last].From, folded[last].Existed, folded[last].Commits+s.Commits
+			folded = folded[:last]
+		}
+		folded = append(folded, s)
+	}
+	return folded, err
+}
+
+func TestADeletionIsFoundAmongTheOtherCommitsOfItsSecond(t *testing.T) {
+	anew := func(w *World, cell string) {
+		ask(w, cell, "/delete")
+		jot(w, cell, "anew")
+	}
+	folded := []episode{
+		{name: "by a timer that is just set", during: asking("/now/deletes"), after: nothing, want: "take: old"},
+		{name: "by an operator", during: removing, after: nothing, want: "untouched: none"},
+		{name: "of an idle cell", during: jotting("bad"), after: anew, want: "staysDeleted loses: anew"},
+		{name: "of a busy cell", during: jotting("bad"), after: oneByOne(jotting("later"), anew), want: "staysDeleted loses: anew"},
+	}
+	InWorld(t, diarist(), func(t *testing.T, w *World) {
+		w.Wrap = func(e engine.Engine) engine.Engine { return originless{e} }
+		play(w, folded)
+		w.Wrap = func(e engine.Engine) engine.Engine { return folding{e} }
+		w.Crash()
+		found := map[string]cellops.Finding{}
+		for _, e := range folded {
+			if found[e.name] = Must(w.Restorer.FindCell(t.Context(), e.name, OfReleaseTwo)); found[e.name].Verdict == cellops.Take {
+				w.Obey(OrderFor(1, found[e.name]))
+			}
+		}
+		expectEpisodes(w, folded, found)
 	}, WithGrace)
 }
 

@@ -17,7 +17,7 @@ all, and the rest keep their status.
 | --- | --- |
 | Refuse the repeat with 409. | A client that lost its answer would never learn it, and the promise is the first answer. |
 | Give each record a new ten minutes. | A cell that is overwritten often would never forget a key. |
-| Keep keys through a purge too. | Not done, see below. |
+| Keep keys through a purge too. | Done only for as long as the name stays, see below. |
 
 **Cost.** A deleted cell's remnant stays for up to eleven minutes after a keyed write, not 45 s, and has the answers. A write that a
 restore undid needs a new key to be made again.
@@ -25,6 +25,8 @@ restore undid needs a new key to be made again.
 **Left open: a purge.** Keys are rows in the cell, and the cell is stored under its name. A purge ends when the name is gone, so keeping
 them would make `--purge --wait` take eleven minutes after any keyed write, and the fault tests demand far less. Keys outside the cell
 would need a read of the store for each keyed request to a new cell, or a list in the range's lease that grows without bound. So a purge
-keeps only request ids, and the key of the request that asked for it.
+erases the answers and keeps the keys, which refuse a repeat but do not hold the name back. They last their ten minutes if the cell is used
+again, and otherwise go with the name, after 45 s or more. The key of a request that purges its own cell does hold it back.
 
-**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlySomeLongAnswersWhole`, `TestARestoreLetsNoRequestRunAgain`.
+**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlySomeLongAnswersWhole`, `TestARestoreLetsNoRequestRunAgain`,
+`TestAPurgedCellsKeysLastAsLongAsItsName`.

@@ -209,8 +209,13 @@ func (r *runner) hostCall(o observe.Order, client host.Host) call {
 
 // fleetCall carries out an action that changes the fleet's record.
 func (r *runner) fleetCall(a action.Action) call {
-	t, depth := r.term, r.known.Record.Depth
+	t, depth, expires := r.term, r.known.Record.Depth, r.known.Record.Expires
 	return func(ctx context.Context) error {
+		if a.Kind == action.Expire {
+			if err := confirmExpiry(ctx, r.data.Bucket, expires); err != nil {
+				return err
+			}
+		}
 		if a.Kind == action.Provision {
 			// Hosts that have just joined should get their share of the first nodes.
 			t.spawn(func() { _ = t.hosts.readRoster() }) // followRoster reports failures.

@@ -140,6 +140,7 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 	if err != nil {
 		return nil, err
 	}
+	noteDate(request.Context(), response)
 	if response.StatusCode == http.StatusForbidden {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 			e.skew.Store(int64(time.Until(date)))

@@ -55,7 +55,7 @@ func execOnce(c *kernel.Call, s cellops.Statement) (none cellops.Effect, _ error
 }
 
 func repeatedEffect(record []byte, sum string) (none cellops.Effect, _ error) {
-	if bytes.Equal(record, reply.Overwritten) {
+	if bytes.Equal(record, reply.Overwritten) || bytes.Equal(record, reply.Purged) {
 		return none, command.Refuse(http.StatusConflict, errors.New("the statement took effect, and the cell has been deleted or replaced since"))
 	}
 	first, err := reply.Decode(record)

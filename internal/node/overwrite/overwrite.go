@@ -1,11 +1,13 @@
 package overwrite
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
@@ -162,6 +164,7 @@ func correspondence(c *kernel.Call, deleted bool) celldb.Correspondence {
 // Lingers reports whether a cell that does not exist has recorded something that has not expired.
 func (w *Writer) Lingers(c *kernel.Call) bool {
 	b, _ := w.inheritance(c, Content{}, true)
+	b.Answers = slices.DeleteFunc(b.Answers, func(a celldb.Answer) bool { return bytes.Equal(a.Record, reply.Purged) })
 	return !b.IsEmpty()
 }
 

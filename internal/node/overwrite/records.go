@@ -22,6 +22,7 @@ const (
 // whole is false if the cell is too damaged to tell. Any other failure ends the transaction.
 func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool) {
 	room := min(wholeAnswerBytes, c.Limits.CellBytes/wholeAnswerShare)
+	purgedKeys := false
 	err := c.DB.EachAnswer(c.View.BeganAge, func(old celldb.Answer) {
 		if sum, ok := next.Answers[string(old.ID)]; ok && sum == reply.Digest(old.Record) {
 			return
@@ -32,11 +33,10 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		switch size := int64(len(old.Record)); {
 		case keyed && a.Status == 0: // It only read, and may run again.
 			return
-		case next.Purge != "": // Nothing of an answer may stay, and the cell's name must go soon.
-			if keyed {
-				old.ID = reply.AttemptName(a.RequestID)
-			}
-			old = celldb.Answer{ID: old.ID, Record: reply.Overwritten, Lifetime: link.IDLifetime}
+		case bytes.Equal(old.Record, reply.Purged):
+			old.Record = reply.Purged
+		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
+			old.Record, purgedKeys = reply.Purged, true
 		case !keyed:
 			old.Record = reply.Overwritten
 		case size <= shortRecordBytes:
@@ -48,6 +48,9 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		}
 		answers = append(answers, old)
 	})
+	if purgedKeys { // The name must stay for as long as a gateway may retry one of their requests.
+		answers = append(answers, celldb.Answer{ID: reply.AttemptName(""), Record: reply.Overwritten, Lifetime: link.IDLifetime})
+	}
 	blind := c.DB.BeganBlank() && c.View.Info().Bytes > 0
 	return answers, err == nil && !blind
 }

@@ -90,7 +90,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	name, lifetime := reply.AttemptName(q.ID), link.IDLifetime
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
-		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), time.Now().Unix()
+		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
 	}
 	// A retry's record must stop the attempts that are still on their way.
 	a.Disposable = !effect && a.Status < http.StatusBadRequest && !q.Retried
@@ -128,7 +128,7 @@ func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 		}
 	}
 	switch {
-	case p.Status == 0: // A purge turns a cell's keys into ids, so a keyed request looks here too.
+	case p.Status == 0: // A keyed request may have a fence, and an older program's overwrite turns keys into ids.
 		p.Answer, p.fenced, err = q.read(c, reply.AttemptName(q.ID))
 		p.fenced = p.fenced && p.Status == 0
 	case q.Retried && p.RequestID != q.ID: // An earlier attempt may still arrive, and find the key expired.
@@ -156,6 +156,8 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case err != nil:
 			return p, err
 		case !found || q.overslept(a):
+		case a.Digest == "": // A purge has left only the key.
+			return past{Answer: a}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
 			reused = true
 		case a.Status == 0:
@@ -187,8 +189,10 @@ func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
 }
 
 // overslept reports whether a preview has slept past the end of a key. An attempt of the same request is never so old.
+// A record has the later of the node's time and the gateway's, and both must say that it is old, so no one wrong clock ends it early.
 func (q *Attempt) overslept(a reply.Answer) bool {
-	return q.program.Confined && a.RequestID != q.ID && a.Written != 0 && time.Since(time.Unix(a.Written, 0)) > previewKeyLifetime
+	end := time.Unix(a.Written, 0).Add(previewKeyLifetime)
+	return q.program.Confined && a.RequestID != q.ID && a.Written != 0 && time.Now().After(end) && (q.SenderWall.IsZero() || q.SenderWall.After(end))
 }
 
 func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool, _ error) {
@@ -196,7 +200,9 @@ func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool,
 	switch {
 	case record == nil || err != nil:
 		return reply.Answer{}, false, err
-	case bytes.Equal(record, reply.Overwritten):
+	case bytes.Equal(record, reply.Purged) && !q.Retried:
+		return reply.Own(c.Stamp(), http.StatusConflict, "a request with this Idempotency-Key has run, and its cell has been purged since"), true, nil
+	case bytes.Equal(record, reply.Overwritten), bytes.Equal(record, reply.Purged):
 		return reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason), true, nil
 	}
 	a, err := reply.Decode(record)

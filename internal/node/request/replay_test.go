@@ -305,6 +305,31 @@ func TestAKeyDoesNotLastForDaysInAPreviewThatSleeps(t *testing.T) {
 	})
 }
 
+func TestOneWrongClockEndsNoKeyOfAPreview(t *testing.T) {
+	const off = 2 * time.Hour
+	// In each case the node's clock goes on by off. These are how far the gateway's is ahead of it, before and after.
+	for name, ahead := range map[string][2]time.Duration{"the first node is behind": {off, 0}, "the second node is ahead": {0, -off}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := NewWorld(t, Counter(nil))
+				skipped := skippable(w, func(c *launch.Config) { c.Confined = true })
+				send := func(ahead time.Duration, want string) {
+					r := Keyed(w.Request("a", "/"), "job")
+					r.SenderWall = time.Now().Add(ahead)
+					w.Expect(r, want)
+				}
+				send(ahead[0], "200 n=1.")
+				skipped.Add(-int64(off))
+				time.Sleep(off)
+				send(ahead[1], "200 n=1.")
+				skipped.Add(-int64(off))
+				time.Sleep(off)
+				send(ahead[1], "200 n=2.")
+			})
+		})
+	}
+}
+
 func TestAKeyRecordedInTheFirstFormatIsReplayed(t *testing.T) {
 	w := NewWorld(t, Counter(nil))
 	name, record := Must(hex.DecodeString("6b33e16bc480019ee4a86b6fb0c02650da")), Must(hex.DecodeString("01016e0131026964104b00d2377be6e5a2d6474dc15c293b99c90105666972737401410162"))

@@ -46,11 +46,15 @@ type Client struct {
 	// Trusting lets nodes name others to connect to. Set it before the first call.
 	Trusting    bool
 	credentials rpc.Credentials
-	links       sync.Map // From an address to its *link.
+	// epoch is not moved by later steps of the wall clock.
+	epoch epoch
+	links sync.Map // From an address to its *link.
 }
 
 // NewClient returns a client for the nodes that have the credentials. Its links close when idle.
-func NewClient(credentials rpc.Credentials) *Client { return &Client{credentials: credentials} }
+func NewClient(credentials rpc.Credentials) *Client {
+	return &Client{credentials: credentials, epoch: epochOf(time.Now(), uptime.Now())}
+}
 
 type link struct {
 	ready chan struct{}
@@ -60,6 +64,8 @@ type link struct {
 	heard    atomic.Int64 // When the last frame came, by uptime.
 	// lead is how far the node's clock is ahead of ours, at the least.
 	lead atomic.Int64
+	// epoch is the node's.
+	epoch epoch
 }
 
 // Do makes one attempt. If ctx ends first, the outcome is Unknown or Unreached.
@@ -102,7 +108,7 @@ func (c *Client) link(addr string) *link {
 }
 
 func (c *Client) run(addr string, l *link) {
-	if l.err = l.connect(c.credentials, addr); l.err != nil {
+	if l.err = l.connect(c.credentials, addr, c.epoch); l.err != nil {
 		c.links.Delete(addr)
 		close(l.ready)
 		return
@@ -114,7 +120,7 @@ func (c *Client) run(addr string, l *link) {
 	l.close(err)
 }
 
-func (l *link) connect(credentials rpc.Credentials, addr string) error {
+func (l *link) connect(credentials rpc.Credentials, addr string, own epoch) error {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTime)
 	defer cancel()
 	conn, err := credentials.Dial(ctx, addr)
@@ -122,7 +128,7 @@ func (l *link) connect(credentials rpc.Credentials, addr string) error {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	in, hello, err := handshake(ctx, conn, credentials)
+	in, hello, err := l.handshake(ctx, conn, credentials, own)
 	if !stop() {
 		return errSilent
 	}
@@ -141,12 +147,12 @@ func (l *link) connect(credentials rpc.Credentials, addr string) error {
 var errUnproved = errors.New("the node wants proof of the store")
 
 // handshake returns the node's side of conn, after its first frame.
-func handshake(ctx context.Context, conn net.Conn, credentials rpc.Credentials) (io.Reader, frame, error) {
+func (l *link) handshake(ctx context.Context, conn net.Conn, credentials rpc.Credentials, own epoch) (io.Reader, frame, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+path, nil)
 	if err != nil {
 		return nil, frame{}, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, wallHeader: {formatWall(own.at(uptime.Now()))}}
 	credentials.Authorize(request.Header)
 	if err := request.Write(conn); err != nil {
 		return nil, frame{}, err
@@ -170,6 +176,7 @@ func handshake(ctx context.Context, conn net.Conn, credentials rpc.Credentials) 
 		return nil, frame{}, fmt.Errorf("%w: %s", cause, strings.TrimSpace(string(reason)))
 	}
 	hello, err := (&frameReader{in: in}).read()
+	l.epoch = parseEpoch(response.Header, hello.stamp)
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
 
@@ -247,7 +254,7 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 	if request.Window != nil {
 		// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
 		nodeNow := time.Duration(l.lead.Load()) + uptime.Now()
-		expires = max(nodeNow+request.Window.Left(), 1)
+		expires = max(nodeNow+request.left(l.epoch.at(nodeNow)), 1)
 	}
 	body, err := l.send(ctx, c, expires, request)
 	if err != nil {

@@ -38,6 +38,8 @@ type Request struct {
 	// Expires, unless zero, is when Window ends, on the node's clock. An attempt that has
 	// not looked up ID by then must be Refused, because the cell may have forgotten the ID.
 	Expires Deadline
+	// SenderWall, unless zero, is when the attempt came, by the gateway's wall clock. Only a node has it.
+	SenderWall time.Time
 	// Socket is zero for a plain request.
 	Socket  Socket
 	Inbound Inbound
@@ -56,6 +58,8 @@ type Request struct {
 	Body   []byte
 
 	room *room // Nil unless the request came over a link.
+	// firstSent is when the first attempt that may have run was sent, by its node's wall clock.
+	firstSent time.Time
 }
 
 // Window is a time within which something must begin.

@@ -46,6 +46,7 @@ type Server struct {
 	answers, messages *quota.Pool
 	workers           workers.Pool
 	draining          atomic.Bool
+	wall              func() time.Time
 
 	mu    sync.Mutex
 	wires map[*wire]struct{}
@@ -56,7 +57,7 @@ func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
 	limits.BodyBytes = max(limits.BodyBytes, MaxMessageBytes)
 	limits.MemoryBytes = max(limits.MemoryBytes, MaxMessageBytes)
 	s := &Server{
-		backend: backend, limits: limits,
+		backend: backend, limits: limits, wall: time.Now,
 		requests: newIntake(limits.MemoryBytes), answers: quota.New(limits.MemoryBytes), messages: quota.New(limits.MemoryBytes / 4),
 		wires: map[*wire]struct{}{},
 	}
@@ -117,8 +118,10 @@ func (s *Server) upgrade(rw http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// The gateway sends nothing before it has this, so nothing is left in the server's buffer.
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n"+
+		wallHeader+": "+formatWall(s.wall())+"\r\n\r\n")
 	w := newWire(conn, conn)
+	w.sender = parseEpoch(r.Header, uptime.Now())
 	if err == nil {
 		err = s.serve(w)
 	}
@@ -189,7 +192,7 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request
 	if s.draining.Load() {
 		return &Response{Outcome: Moved}
 	}
-	request.Body = f.body
+	request.Body, request.SenderWall = f.body, w.sender.at(uptime.Now())
 	if f.size > s.limits.BodyBytes {
 		return refusal(fmt.Errorf("the request's body is over the node's limit of %d bytes", s.limits.BodyBytes))
 	}

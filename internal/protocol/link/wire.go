@@ -54,6 +54,7 @@ type call struct {
 type wire struct {
 	conn   net.Conn
 	peer   string
+	sender epoch // Only a node's end has it.
 	in     *bufio.Reader
 	queued clock.Bell
 	closed chan struct{}

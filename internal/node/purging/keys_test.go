@@ -1,0 +1,36 @@
+package purging_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/purge"
+)
+
+func TestAPurgedCellsKeysLastAsLongAsItsName(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		keyed := func(cell string) *link.Request { return Keyed(w.Request(cell, "/"), "k") }
+		exec := func(cell string) error { return Second(w.Statement(cell, `UPDATE counter SET n = 100`, "ticket")) }
+		for _, cell := range []string{"reused", "gone"} {
+			first := keyed(cell)
+			w.Expect(first, "200 n=1.")
+			Check(exec(cell))
+			Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: cell}))
+			w.PurgeRound()
+			w.Expect(keyed(cell), "409 a request with this Idempotency-Key has run")
+			w.Expect(Retried(first), "504 ")
+		}
+		w.Expect(w.Request("reused", "/"), "200 n=1.")
+		time.Sleep(2 * link.IDLifetime)
+		if w.PurgeRound() || w.BytesOf("gone") != 0 {
+			t.Error("the keys hold the name back")
+		}
+		time.Sleep(8 * time.Minute)
+		w.Expect(keyed("reused"), "409 ")
+		ExpectRefusal(t, exec("reused"), http.StatusConflict, "deleted or replaced since")
+		w.Expect(w.Request("reused", "/read"), "200 n=1.")
+	})
+}

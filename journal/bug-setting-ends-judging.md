@@ -8,7 +8,8 @@
 
 **Fix.** The release names the one that it `Continues`, and takes its options. Cells that `--replace-hosts` has already moved stay on their new host. If the program was in its last minute,
 the record keeps a `Probation` with the older baseline, and the leader runs that trial beside the new one. Its verdict is on the program, so a rollback goes back past both releases.
-While the new release looks worse than its predecessor, the setting is the suspect, and the program is not blamed. The command says when a change rides on an unfinished rollout.
+While the new release looks worse than its predecessor, the setting is the suspect, and the program is not blamed.
+For the same reason its nodes give evidence on the program only once the earlier release has none. The command says when a change rides on an unfinished rollout.
 
 Holding the change for the rest of the minute would delay an urgent secret. Comparing it only with the older release would blame the program for a bad setting, and roll back too far.
 

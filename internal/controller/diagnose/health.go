@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -15,6 +16,26 @@ const mostProblems = 8
 
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
+	health, problems := d.healthForUsers()
+	return health, append(problems, d.failingWork()...)
+}
+
+// failingWork names the work that no user waits for, if some has lately failed. It does not count against health.
+func (d *Fleet) failingWork() []string {
+	var last *Node
+	for _, n := range d.Holders {
+		if n.WorkFailed != 0 && d.Since(n.WorkFailed) < timing.Retried && (last == nil || n.WorkFailed > last.WorkFailed) {
+			last = n
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("a timer, mail or task failed %s ago on %s, and may be waiting to be tried again: see `sluice logs`",
+		d.Since(last.WorkFailed).Round(time.Second), last.Name)}
+}
+
+func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 	switch {
 	case !d.Awake() || d.Record.Newest().Number == 0:
 		return fleet.Healthy, nil
@@ -28,7 +49,8 @@ func (d *Fleet) Health() (fleet.Health, []string) {
 	if adrift := len(d.Unheld) + d.Unknown; adrift > 0 && d.Moving == 0 && d.Since(d.Settled) >= timing.Suspect {
 		outages = append(outages, fmt.Sprintf("no node serves %d ranges", adrift))
 	}
-	var working, failing, succeeding bool
+	// mayWork says that a node which does not answer is saving, so that users may well reach it.
+	var working, mayWork, failing, succeeding bool
 	var unheard string
 	for _, n := range d.Holders {
 		if what := cmp.Or(n.Damage, n.Said().Storage.Damage); what != "" {
@@ -44,9 +66,11 @@ func (d *Fleet) Health() (fleet.Health, []string) {
 		case n.Gone():
 			outages = append(outages, fmt.Sprintf("%s is lost, and its cells await recovery", n.Name))
 		case d.Since(n.SilentSince) >= timing.Suspect:
-			outages = append(outages, n.Name+" does not answer")
+			mayWork, outages = mayWork || n.Saves(), append(outages, n.Name+" does not answer")
 		case n.Lagging():
 			outages = append(outages, n.Name+" cannot save")
+		case d.Unreached(n):
+			working, outages = working || lately, append(outages, "a gateway cannot reach "+n.Name)
 		case n.Report == nil:
 			working, unheard = true, n.Name
 		case n.Failed >= timing.Failing:
@@ -69,8 +93,12 @@ func (d *Fleet) Health() (fleet.Health, []string) {
 		return fleet.HealthUnknown, []string{"no node serves yet"}
 	case len(problems) == 0 && unheard != "":
 		return fleet.HealthUnknown, []string{unheard + " has yet to answer this leader"}
+	case len(problems) == 0 && d.Gateways.Lost():
+		return fleet.HealthUnknown, []string{"no gateway is heard from"}
 	case len(problems) == 0:
 		return fleet.Healthy, nil
+	case !working && mayWork:
+		return fleet.HealthUnknown, problems
 	case !working || failing && !succeeding:
 		return fleet.Down, problems
 	}

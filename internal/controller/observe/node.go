@@ -42,6 +42,8 @@ type Node struct {
 	Outcomes
 	// Refusals takes the requests that the node had no capacity for as its failures.
 	Refusals Outcomes
+	// WorkFailed is when it was last heard that a timer, mail or task had failed there.
+	WorkFailed time.Duration
 	// Usage spans about timing.Sample, and Loads timing.Load.
 	Usage, Loads Pair
 	// Census is the last report that counted the cells of each range. It was asked for at censusAsked.

@@ -66,9 +66,10 @@ type Fleet struct {
 	Nodes []*Node
 	Coverage
 	// Copies says which hosts have warm copies of ranges. A node's own files are on its Host.
-	Copies copies.Index
-	Turn   Turn
-	DryRun DryRun
+	Copies   copies.Index
+	Gateways Gateways
+	Turn     Turn
+	DryRun   DryRun
 
 	// Moving counts the orders under way that move or split ranges. The last of them
 	// ended at Settled, and only a report with a nonce above Barrier was asked for since.
@@ -92,7 +93,7 @@ type Fleet struct {
 	Trial     *judge.Trial
 	Checks    Checks
 	Rehearsed map[string]*control.Rehearsal
-	// Probation is the trial of the record's fleet.Probation, if it has one. Its new side is every node that runs the program.
+	// Probation is the trial of the record's fleet.Probation, if it has one. Its new side is the nodes that run the program.
 	Probation *judge.Trial
 	// EarlierCrashes counts those that earlier leaders held against it.
 	EarlierCrashes int

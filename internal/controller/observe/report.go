@@ -101,6 +101,9 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	o.count(n, report)
 	n.Outcomes = n.withTraffic(n.Said().Traffic.OfUsers(), report.Traffic.OfUsers(), last == nil, o.Now)
 	n.Refusals = n.Refusals.withTraffic(n.Said().Refusals(), report.Refusals(), last == nil, o.Now)
+	if report.Traffic.WorkErrors() > n.Said().Traffic.WorkErrors() && last != nil {
+		n.WorkFailed = o.Now
+	}
 	o.takeEvidence(n, order, report)
 	if report.Storage.RangesVersion != order.KnownRanges {
 		awaited = true

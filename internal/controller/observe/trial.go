@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
@@ -156,11 +157,18 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 		report.Evidence.Clean(o.Mask)
 		// Safeguard: not judging a rollback by the nodes that stay.
 		t.Add(n.Name, o.side(n), report, o.Now, o.Record.Spec.Rollout.Thresholds)
-		if p := o.Probation; p != nil && n.Release >= p.New {
+		if p := o.Probation; p != nil && o.speaksFor(n, p.New) {
 			p.Add(n.Name, p.New, report, o.Now, o.Record.Spec.Rollout.Thresholds)
 		}
 		n.testified = o.Now
 	}
+}
+
+// speaksFor reports whether a node's evidence counts in the probation of a release. One with later settings may
+// fail because of those, so it counts only once the release has no node left to speak for itself.
+func (o *Fleet) speaksFor(n *Node, release int) bool {
+	own := func(other *Node) bool { return other.Release == release && other.Serving() }
+	return n.Release == release || n.Release > release && !slices.ContainsFunc(o.Nodes, own)
 }
 
 // Findings returns what a report says of a release's rehearsal in its present round, or nil.

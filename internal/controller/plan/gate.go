@@ -21,6 +21,7 @@ const (
 	FreshEvidence     = "fresh_evidence"
 	LogsKeepingUp     = "logs_keeping_up"
 	NoCellsRestoring  = "no_cells_restoring"
+	GatewaysReach     = "gateways_reach"
 	ReleaseHealthy    = "release_healthy"
 	WatchOver         = "watch_over"
 	Promoted          = "promoted"
@@ -44,6 +45,9 @@ var table = gates{
 	{FreshEvidence, everyMove, always, func(f *facts) wait.Reason { return f.health.Stale }},
 	{LogsKeepingUp, everyMove, always, func(f *facts) wait.Reason { return f.health.Lagging }},
 	{NoCellsRestoring, everyMove, always, func(f *facts) wait.Reason { return f.health.Restoring }},
+
+	// Users' requests get to the nodes. A drain may be the cure if they do not, so only the release waits.
+	{GatewaysReach, theRelease &^ allowRescues, inRollout, gatewaysReach},
 
 	// The release has earned more cells. A watch goes on through a pause, so that a pause holds no release at its stop.
 	// Whether a pause holds rescues is for diagnose.Fleet.Broken to say.
@@ -71,6 +75,8 @@ func targetReady(f *facts) wait.Reason {
 	}
 	return f.admission.Withholds(f.step.Transfers)
 }
+
+func gatewaysReach(f *facts) wait.Reason { return wait.If(f.roll.Open(), f.health.Unreached) }
 
 func noRepairDraws(f *facts) wait.Reason {
 	return wait.If(f.repairing && f.roll.Allowance.StopAhead(), repairFirst{})

@@ -39,6 +39,7 @@ var closers = map[string]func(*scene){
 	FreshEvidence:    func(s *scene) { s.node("a3").Asked = now - timing.Evidence },
 	LogsKeepingUp:    func(s *scene) { s.node("a3").Report.Storage.LogLag = timing.Lag },
 	NoCellsRestoring: func(s *scene) { s.node("a3").Report.Storage.Restoring = 1 },
+	GatewaysReach:    func(s *scene) { s.Gateways.Unreached = []string{"b0"} },
 	ReleaseHealthy:   func(s *scene) { s.failing(time.Second, 0) },
 	WatchOver:        func(s *scene) { s.stages(fleet.Stage{Percent: 25, Watch: time.Minute}) },
 	Promoted:         func(s *scene) { s.stages(fleet.Stage{Percent: 25, Manual: true}) },

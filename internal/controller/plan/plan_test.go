@@ -465,3 +465,26 @@ func BenchmarkPlan(b *testing.B) {
 		}
 	}
 }
+
+func TestHealthFollowsWhatUsersGet(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*scene)
+		want    fleet.Health
+		problem string
+	}{
+		"a node out of the gateways' reach": {func(s *scene) { s.HeardGateways([]string{"a1"}, 0) }, fleet.Degraded, "cannot reach a1"},
+		"all of them":                       {func(s *scene) { s.HeardGateways([]string{"a0", "a1"}, 0) }, fleet.Down, "cannot reach a0"},
+		"no gateway":                        {func(s *scene) { s.HeardGateways(nil, timing.GatewaysLost) }, fleet.HealthUnknown, "no gateway"},
+		"a letter that fails":               {func(s *scene) { s.node("a0").WorkFailed = now - time.Minute }, fleet.Healthy, "mail or task failed 1m0s ago on a0"},
+		"a controller that is cut off": {func(s *scene) {
+			silence(s.node("a0"), 5*time.Second, true)
+			silence(s.node("a1"), 5*time.Second, true)
+		}, fleet.HealthUnknown, "does not answer"},
+	} {
+		s := steady(2, 4)
+		c.change(s)
+		if got, problems := diagnose.Of(&s.Fleet, 0).Health(); got != c.want || !strings.Contains(fmt.Sprint(problems), c.problem) {
+			t.Errorf("%s: %s, with %q", name, got, problems)
+		}
+	}
+}

@@ -142,3 +142,25 @@ func TestARehearsalBeginsAgainIfItsNodesWereKilled(t *testing.T) {
 		}
 	}
 }
+
+func TestARehearsalWithoutRequestsPassesOnlyIfGatewaysWereThere(t *testing.T) {
+	for _, silence := range []time.Duration{0, 3 * time.Second} {
+		r := newRehearsing()
+		r.after(0, "b0", "b1", "b2", "b3", "b4", "b5", "b6", "b7")
+		r.after(time.Millisecond)
+		r.Now += 5 * time.Second
+		r.HeardGateways(nil, silence)
+		for _, n := range r.Nodes {
+			n.Report.Rehearsal = &control.Rehearsal{Release: 2}
+		}
+		r.after(0)
+		if p := r.last.Progress; (p != nil && p.Rollout.Sampled) != (silence == 0) {
+			t.Errorf("after a silence of %s: %s", silence, r.last.Reason)
+		}
+		r.HeardGateways(nil, 0)
+		r.after(time.Second)
+		if again := r.last.Progress.Rollout; again.Sampled != (silence == 0) || (again.Round() == 1) == again.Sampled {
+			t.Errorf("once the gateways are back from a silence of %s: %+v", silence, again)
+		}
+	}
+}

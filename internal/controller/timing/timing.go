@@ -48,6 +48,8 @@ const (
 	Evidence = 2 * time.Second
 	// HostSilent is a watch's HostWait, and time for its answer to travel.
 	HostWait, HostSilent = 500 * ms, 1250 * ms
+	// GatewaysLost is longer than a gateway takes to find a leader again. After NoGateways they are taken to have been removed.
+	GatewaysLost, NoGateways = 5 * time.Second, 5 * time.Minute
 	// Survey is how long a new leader waits for a node's first report before it plans without.
 	Survey = time.Second
 	// Transit is how long a range that has left one node gets to show in another's report, before its lease is read.
@@ -65,6 +67,8 @@ const (
 	Failing = 5
 	// FailingShare is the part of a fleet's recent requests that may fail while it counts as healthy. Writes are often only a few in a hundred.
 	FailingShare = 0.01
+	// Retried is longer than a timer or a letter that fails waits for its next try.
+	Retried = 11 * time.Minute
 	// Recovery is the least time for which requests must succeed before earlier failures are forgotten.
 	Recovery = 500 * ms
 )

@@ -175,6 +175,9 @@ func (t Traffic) OfUsers() evidence.Share {
 	return *t.Users
 }
 
+// WorkErrors counts the errors that no user waited for.
+func (t Traffic) WorkErrors() uint64 { return t.Errors - min(t.Errors, t.OfUsers().Hits) }
+
 // Refusals counts the requests that users have made of a node. Its hits are those that it had no capacity for.
 func (r *Report) Refusals() evidence.Share {
 	refused := r.Traffic.Refused

@@ -16,13 +16,17 @@ func (e ConflictError) Error() string { return string(e) }
 
 func conflict(format string, args ...any) error { return ConflictError(fmt.Sprintf(format, args...)) }
 
+// mostGrowth is how far a new fleet's ranges provide for it to grow. They split if it grows further, but never merge, and
+// a node that has tens of thousands cannot move them in time.
+const mostGrowth = 16
+
 // Apply makes the fleet what the file says. If there is none, it creates one with the given id.
 func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	if key, problem := file.problem(); problem != "" {
 		return f, invalid("%s: %s", key, problem)
 	}
 	if !f.Exists() {
-		f = Fleet{ID: id, Name: file.Name, Created: now, Depth: keyspace.InitialDepth(file.Nodes.Max)}
+		f = Fleet{ID: id, Name: file.Name, Created: now, Depth: keyspace.InitialDepth(min(file.Nodes.Max, mostGrowth*file.Nodes.Min))}
 	}
 	f = f.withSpec(file.Spec)
 	config := f.Config

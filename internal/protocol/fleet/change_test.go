@@ -180,3 +180,11 @@ func TestChangesArePureAndApplyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallFleetBeginsWithFewRangesWhateverItsMaximum(t *testing.T) {
+	for nodes, ranges := range map[string]int{"{min: 2, max: 4096}": 2048, "{min: 2, max: 8}": 512, "1024": 65536} {
+		if f := testkit.Must(Fleet{}.Apply(mustParse(t, "name: notes\nnodes: "+nodes), "id", noon)); 1<<f.Depth != ranges {
+			t.Errorf("nodes: %s begins with %d ranges", nodes, 1<<f.Depth)
+		}
+	}
+}

@@ -71,7 +71,7 @@ type Rollout struct {
 	Crashes int `json:"crashes,omitempty"`
 	// Pardons counts the verdicts that an operator has overruled.
 	Pardons int `json:"pardons,omitempty"`
-	// Reruns counts the times that the rehearsal has begun again, because it blamed the release for deaths that were not its fault.
+	// Reruns counts the times that the rehearsal has begun again, because its nodes were killed or no gateway brought requests.
 	Reruns int `json:"reruns,omitempty"`
 }
 

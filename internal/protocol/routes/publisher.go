@@ -31,6 +31,8 @@ type Publisher struct {
 	version      Version
 	history      []change      // The last entry made version.
 	changed      chan struct{} // Closed at the next change. Nil while nobody waits.
+
+	followers followers
 }
 
 type published struct {
@@ -152,13 +154,14 @@ func (p *Publisher) Mount(mux *http.ServeMux, wake func(ctx context.Context, fle
 	rpc.HandleCommand(mux, wakePath, wake)
 }
 
-func (p *Publisher) watch(ctx context.Context, known Version) (Delta, error) {
+func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) {
+	defer p.followers.hear(order)()
 	select {
-	case <-p.changeAfter(known):
+	case <-p.changeAfter(order.Version):
 	case <-time.After(watchTime):
 	case <-ctx.Done():
 	}
-	return p.since(known), nil
+	return p.since(order.Version), nil
 }
 
 func (p *Publisher) changeAfter(known Version) <-chan struct{} {

@@ -43,6 +43,7 @@ type Table struct {
 	spareReads            *semaphore.Weighted
 	lookups               singleflight.Group
 	hosts                 hostDirectory
+	prober                prober
 
 	mu      sync.RWMutex
 	views   map[string]*View
@@ -58,6 +59,7 @@ func Follow(ctx context.Context, store record.Store, peers rpc.Credentials, log 
 		hosts: hostDirectory{roster: cluster.Roster{Store: store, Prefix: cluster.HostsPrefix}},
 		views: map[string]*View{}, absent: map[string]time.Time{},
 	}
+	t.prober.dial, t.prober.failed = peers.Dial, map[string]bool{}
 	t.dataOf = func(id string) record.Store {
 		return record.Store{Bucket: bucket.Within(store.Bucket, cluster.DataPrefix(id)), Clock: store.Clock}
 	}
@@ -91,7 +93,7 @@ func (t *Table) follow(ctx context.Context) {
 func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 	for patience := wholePatience; ; patience = watchPatience {
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, *known)
+		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.prober.unreached()})
 		cancel()
 		if err != nil {
 			return err

@@ -22,6 +22,8 @@ type Memo struct {
 type Report struct {
 	// These close all_ranges_held, fresh_evidence, logs_keeping_up and no_cells_restoring.
 	Unheld, Stale, Lagging, Restoring wait.Reason
+	// Unreached closes gateways_reach.
+	Unreached wait.Reason
 	// Ask names the nodes whose next report may open a gate.
 	Ask  []string
 	Memo Memo
@@ -73,11 +75,24 @@ func Check(f *diagnose.Fleet, last Memo) (r Report) {
 			r.Ask = append(r.Ask, n.Name)
 		}
 	}
+	r.Unreached = unreached(f)
 	// A step that is merely under way does not make health unknown.
-	r.Memo.UnknownSince = wait.Since(last.UnknownSince, f.Now, unheld.Count+stale.Count+lagging.Count > 0)
+	r.Memo.UnknownSince = wait.Since(last.UnknownSince, f.Now, unheld.Count+stale.Count+lagging.Count > 0 || r.Unreached != nil)
 	if f.Moving > 0 && stale.Count == 0 {
 		stale.Add(rangesMoving{})
 	}
 	r.Unheld, r.Stale, r.Lagging, r.Restoring = unheld.Reason(), stale.Reason(), lagging.Reason(), restoring.Reason()
 	return r
+}
+
+// unreached says why users' requests may not be getting to the nodes, so that their reports show too little. That holds no way
+// out: neither a rollback, nor the replacement of a broken release.
+func unreached(f *diagnose.Fleet) wait.Reason {
+	if f.Newest.SkipsStops() {
+		return nil
+	}
+	if n := f.Holders.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && !f.Broken(n.Release) }); n != nil {
+		return outOfReach{n.Name}
+	}
+	return wait.If(f.Gateways.Lost(), gatewaysLost{})
 }

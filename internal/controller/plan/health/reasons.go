@@ -90,3 +90,12 @@ func (r leasesBehind) String() string {
 func (r cellsRestoring) String() string { return fmt.Sprintf("%d remain on %s", r.cells, r.node) }
 
 func tenths(d time.Duration) time.Duration { return d.Round(100 * time.Millisecond) }
+
+// The reasons for Report.Unreached.
+type (
+	outOfReach   struct{ node string }
+	gatewaysLost struct{}
+)
+
+func (r outOfReach) String() string { return "a gateway cannot reach " + r.node }
+func (gatewaysLost) String() string { return "no gateway is heard from" }

@@ -73,9 +73,18 @@ func (p *Planner) Judge(r fleet.Rollout) (_ fleet.Rollout, o Outcome) {
 	}
 	// Safeguard: rehearsing requests before the first step.
 	o.Sampling = cmp.Or(stuck.Reason(), busy.Reason())
+	// A fleet that seemed quiet while no gateway was there may be a busy one.
+	if blind := o.began != 0 && f.Gateways.Away >= o.began && !slices.ContainsFunc(reports, triedRequests); blind && finished {
+		o.Sampling = cmp.Or(o.Sampling, wait.Reason(noGateway{}))
+		if f.Gateways.Away != f.Now {
+			r.Reruns, o.began, o.straggling = r.Reruns+1, 0, 0
+		}
+	}
 	r.Sampled = finished && o.Sampling == nil
 	return r, o
 }
+
+func triedRequests(found *control.Rehearsal) bool { return len(found.Routes) > 0 }
 
 // misblamed reports whether a holder has seen two successors die in a trial, although no node of the release has crashed.
 // It cannot tell why they died: the controller may have given them up, or somebody may have killed them.

@@ -46,3 +46,9 @@ func hindered(what, obstacle string) string {
 	}
 	return what + ": " + obstacle
 }
+
+type noGateway struct{}
+
+func (noGateway) String() string {
+	return "no request was tried, and no gateway was there to bring any"
+}

@@ -53,8 +53,7 @@ func recovers(a action.Action) bool { return a.Kind == action.Recover }
 
 // mayServe reports whether it is a guess that a node is lost. It is none if its host is gone too and its log stands still.
 func mayServe(n *node) bool {
-	saves := n.Log.Moved && n.Log.Looked-n.Log.Seen < timing.CutOff
-	return n.Exited == 0 && (n.On.State != diagnose.Silent || saves)
+	return n.Exited == 0 && (n.On.State != diagnose.Silent || n.Saves())
 }
 
 // takers returns the replacement once it is ready, or else the lost node's peers if it is slow to come or does not start.

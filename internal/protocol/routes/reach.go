@@ -1,0 +1,138 @@
+package routes
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// This file tells the leader what only gateways can know: whether users' requests get to the nodes.
+
+const (
+	// probeAfter lets a range that is only moving arrive, before its holder is called.
+	probeAfter = 500 * time.Millisecond
+	// probePatience allows for one lost packet.
+	probePatience = 2 * time.Second
+	// A complaint stands for complaintTime, in which its gateway would have repeated it.
+	complaintTime = 2*watchTime + watchTime/2
+)
+
+// watchOrder asks for what has changed since a version. A gateway of protocol 3 sends only that.
+type watchOrder struct {
+	Version
+	// Unreached names the nodes for which requests wait, and to which the gateway can open no connection.
+	Unreached []string `json:"unreached,omitempty"`
+}
+
+// prober is a gateway's side. Its zero value calls nobody.
+type prober struct {
+	dial func(ctx context.Context, addr string) (net.Conn, error)
+
+	mu sync.Mutex
+	// failed has each node that is being called, and whether the last call has failed.
+	failed map[string]bool
+}
+
+// doubt has a hint's node called, until it can be reached or the hint has changed.
+func (p *prober) doubt(hint *Hint) {
+	name := hint.Node.Name
+	if p.dial == nil || name == "" {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, called := p.failed[name]; !called {
+		p.failed[name] = false
+		go p.follow(hint.Current, hint.Node)
+	}
+}
+
+func (p *prober) follow(ctx context.Context, node lease.Node) {
+	for clock.Sleep(ctx, clock.System(), probeAfter) == nil && !p.reaches(ctx, node.Addr) && ctx.Err() == nil {
+		p.mu.Lock()
+		p.failed[node.Name] = true
+		p.mu.Unlock()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.failed, node.Name)
+}
+
+// reaches asks only whether the network lets a connection through. The controller sees for itself if a node is paused or busy.
+func (p *prober) reaches(ctx context.Context, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	conn, err := p.dial(ctx, addr)
+	if err == nil {
+		_ = conn.Close() // Nothing was sent on it.
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return !ok || failure.Op != "dial"
+}
+
+func (p *prober) unreached() (names []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name, failed := range p.failed {
+		if failed {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Reach is what a leader has heard from gateways.
+type Reach struct {
+	// Unreached names, in order, the nodes that some gateway cannot reach.
+	Unreached []string
+	// Silent is for how long no gateway has been following the leader. It is zero if none ever has.
+	Silent time.Duration
+}
+
+// followers is the leader's side.
+type followers struct {
+	mu sync.Mutex
+	// watching counts the watches under way. The last ended at left.
+	watching int
+	left     time.Time
+	// complaints has when each node was last said to be out of reach.
+	complaints map[string]time.Time
+}
+
+// hear takes in a watch. The caller calls ended once it has answered that.
+func (f *followers) hear(order watchOrder) (ended func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.watching++
+	if f.complaints == nil {
+		f.complaints = map[string]time.Time{}
+	}
+	for _, name := range order.Unreached {
+		f.complaints[name] = time.Now()
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.watching, f.left = f.watching-1, time.Now()
+	}
+}
+
+// Reach returns what gateways have lately said.
+func (p *Publisher) Reach() (r Reach) {
+	f := &p.followers
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.complaints, func(_ string, at time.Time) bool { return time.Since(at) >= complaintTime })
+	r.Unreached = slices.Sorted(maps.Keys(f.complaints))
+	if f.watching == 0 && !f.left.IsZero() {
+		r.Silent = time.Since(f.left)
+	}
+	return r
+}

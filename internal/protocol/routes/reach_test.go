@@ -1,0 +1,50 @@
+package routes
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		gateway, leader := &prober{failed: map[string]bool{}}, NewPublisher()
+		gateway.dial = func(_ context.Context, addr string) (net.Conn, error) {
+			if addr == "cut off" && !mended.Load() {
+				return nil, &net.OpError{Op: "dial", Err: syscall.EHOSTUNREACH}
+			}
+			return nil, context.DeadlineExceeded // As when a node is paused, and so ends no handshake.
+		}
+		for _, name := range []string{"cut off", "paused"} {
+			gateway.doubt(&Hint{Route: lease.Route{Range: keyspace.Root, Node: lease.Node{Name: name, Addr: name}}, Current: t.Context()})
+		}
+		watchFor := func(seconds int) Reach {
+			for range seconds {
+				if _, err := leader.watch(t.Context(), watchOrder{leader.version, gateway.unreached()}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return leader.Reach()
+		}
+		if r := watchFor(3); !slices.Equal(r.Unreached, []string{"cut off"}) || r.Silent != 0 {
+			t.Errorf("during the cut: %+v", r)
+		}
+		mended.Store(true)
+		if r := watchFor(4); len(r.Unreached) > 0 {
+			t.Errorf("after it: %+v", r)
+		}
+		time.Sleep(time.Minute)
+		if r := leader.Reach(); r.Silent != time.Minute {
+			t.Errorf("a minute after the last watch: %+v", r)
+		}
+	})
+}

@@ -37,6 +37,10 @@ func (t Turn) PlaceAtGate(arrived time.Time) time.Time {
 // Leave ends the turn, and lets the cell's next job begin.
 func (t Turn) Leave() {
 	took := time.Since(t.Since)
+	if t.backlog == nil && t.class != Request {
+		t.ticket.leave(0)
+		return
+	}
 	if t.backlog == nil {
 		t.ticket.leave(max(took/time.Duration(t.ticket.queues.width), 1))
 		return
@@ -70,13 +74,13 @@ func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error)
 	return s.follow(ctx, Due, arrived, first, patiently)
 }
 
-// EnterPatiently is Enter for a Request that is never refused, and that waits until ctx ends. It counts as having no bytes.
+// EnterPatiently is Enter for work that waits among the requests, is never refused, and waits until ctx ends. It counts as having no bytes, and not in their pace.
 func (s *Scheduler) EnterPatiently(ctx context.Context, cell string) (Turn, error) {
 	t := s.cells.joinRegardless(cell)
 	if err := t.await(ctx, nil); err != nil {
 		return Turn{}, err
 	}
-	return Turn{Since: time.Now(), ticket: t}, nil
+	return Turn{Since: time.Now(), ticket: t, class: Due}, nil
 }
 
 // EnterBeside is Enter for a part of a request that has no transaction. Several of a cell's have a turn at once.

@@ -97,6 +97,51 @@ func TestNoTaskIsLostWithinItsGraceHoweverBusyItsCell(t *testing.T) {
 	}
 }
 
+func TestABurstOfProgressHasNoRequestRefused(t *testing.T) {
+	const tasks, parts, partTime = 150, 4, 30 * time.Millisecond
+	var begin chan struct{}
+	app := Starter(func(ctx context.Context) ([]byte, error) {
+		<-begin
+		for range parts {
+			Check(node.From(ctx).Progress(ctx, nil))
+		}
+		return nil, nil
+	})
+	app.OnProgress = func(ctx context.Context, _ string, _ []byte) error { return clock.Sleep(ctx, clock.System(), partTime) }
+	InWorld(t, app, func(t *testing.T, w *World) {
+		begin = make(chan struct{}) // The fake clock moves only while all wait for channels of its own.
+		for range tasks {
+			w.Expect(w.Request("x", "/start"), "200")
+		}
+		close(begin)
+		for end := time.Now().Add(2 * tasks * parts * partTime); time.Now().Before(end) && !t.Failed(); time.Sleep(100 * time.Millisecond) {
+			began := time.Now()
+			if w.Expect(w.Script("x", `SELECT 1`), "200 1."); time.Since(began) > 10*partTime {
+				t.Errorf("a read waited for %v", time.Since(began))
+			}
+		}
+		w.Expect(w.Script("x", `SELECT count(*) FROM log WHERE text = 't=@1'`), fmt.Sprintf("200 %d.", tasks))
+	})
+}
+
+func TestManyResultsGetIntoABusyCellTogether(t *testing.T) {
+	const tasks = 60
+	InWorld(t, withSlowRoute(Starter(Thinking("a"))), func(t *testing.T, w *World) {
+		w.Link()
+		for range tasks {
+			w.Expect(w.Request("x", "/start"), "200")
+		}
+		w.RollOut()
+		var clients sync.WaitGroup
+		busy, rest := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer rest()
+		keepBusy(w, busy, &clients, "x", 3, 1)
+		clients.Wait()
+		time.Sleep(time.Minute)
+		w.Expect(w.Script("x", `SELECT count(*) FROM log WHERE text = 't=done@2'`), fmt.Sprintf("200 %d.", tasks))
+	}, WithGrace)
+}
+
 func TestATaskWhoseNodeDiesInItsGraceIsLostInABusyCell(t *testing.T) {
 	InWorld(t, withSlowRoute(Starter(Thinking("a", "b", "c"))), func(t *testing.T, w *World) {
 		w.Link()

@@ -24,6 +24,7 @@ type Runner struct {
 	fireTimer func(cell string)
 	// lives is for tasks from sluice.Go, and afterlives for those that a deletion starts, which only their cell's departure ends.
 	lives, afterlives *lives
+	lines             lines
 }
 
 // NewRunner runs started tasks until life ends.

@@ -4,15 +4,39 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
 // This file removes what a deleted fleet leaves behind.
+
+// strays says whether a node may run, and serve, that its fleet's runner does not know of.
+type strays struct {
+	// accounted says that this leader has known every holder of the living fleet, and forgotten that it has dropped a node whose exit nobody witnessed.
+	accounted, forgotten bool
+}
+
+func (s strays) possible() bool { return s.forgotten || !s.accounted }
+
+// survey follows each of o's.
+func (s *strays) survey(o *observe.Fleet) {
+	unserved := o.Record.Progress.Asleep || !o.Record.Progress.Provisioned
+	allKnown := o.Unknown == 0 && o.Damage == ""
+	s.accounted = s.accounted || !o.Record.Deleted && (unserved || allKnown)
+}
+
+// ended takes in one of observe.News.Ended. A node without an address never ran, unless a preview's lease named it.
+func (s *strays) ended(o *observe.Fleet, n *observe.Node) {
+	mayRun := !n.Witnessed && (n.Addr != "" || o.Confined)
+	s.forgotten = s.forgotten || mayRun && o.Node(n.Name) != n
+}
 
 // removeFleet removes all of a deleted fleet once its nodes are gone. Its record
 // goes last, so that a new leader finishes what this one does not.
@@ -24,10 +48,72 @@ func (r *runner) removeFleet(ctx context.Context) error {
 		return err
 	}
 	t.hosts.deleteLogs(ctx, r.id)
-	if err := errors.Join(t.store.DeleteAll(ctx, prefix), t.store.DeleteAll(ctx, restoresPrefix(r.id)), t.store.Bucket.Delete(ctx, eventsKey(r.id))); err != nil {
+	if err := t.deleteObjects(ctx, r.id); err != nil {
 		return err
 	}
+	var unfenced bool
+	r.note(func() { unfenced = r.strays.possible() })
+	if unfenced {
+		// A node that still runs finds its record gone. Until then it may answer, also in the place of a fleet that has the same name.
+		if err := clock.Sleep(ctx, t.config.Clock, nodelog.LastAnswer); err != nil {
+			return err
+		}
+		if err := t.deleteObjects(ctx, r.id); err != nil {
+			return err
+		}
+	}
+	if !t.mark(ctx, cluster.DeletedPrefix+r.id) {
+		return errors.New("the store does not take the note of a deleted fleet")
+	}
+	if err := t.store.Bucket.Delete(ctx, cluster.NamesPrefix+r.name); err != nil {
+		return err
+	}
+	t.spawn(func() { t.sweepDeleted(r.id) })
 	return r.amend(t.ctx, func(fleet.Fleet) (fleet.Fleet, error) { return fleet.Fleet{}, nil })
+}
+
+func (t *term) deleteObjects(ctx context.Context, fleetID string) error {
+	return errors.Join(
+		t.store.DeleteAll(ctx, cluster.DataPrefix(fleetID)), t.store.DeleteAll(ctx, restoresPrefix(fleetID)), t.store.Bucket.Delete(ctx, eventsKey(fleetID)),
+	)
+}
+
+// resumeSweeps goes on with the sweeps that earlier leaders have not finished.
+func (t *term) resumeSweeps() {
+	listed, err := t.store.List(t.ctx, cluster.DeletedPrefix, "")
+	if err != nil && t.ctx.Err() == nil {
+		t.config.Log.Error("cannot list the deleted fleets", "error", err)
+	}
+	for _, info := range listed {
+		t.spawn(func() { t.sweepDeleted(strings.TrimPrefix(info.Key, cluster.DeletedPrefix)) })
+	}
+}
+
+// sweepDeleted deletes what lands after a fleet's deletion: late writes, and those of nodes and relays that were paused.
+// A silent host may have such a process, so the sweeps begin again when the last one has come back or been forgotten.
+func (t *term) sweepDeleted(fleetID string) {
+	for sweeps := 0; sweeps < timing.LateSweeps; {
+		if !t.sleep(t.ctx, timing.LateSweep.After(sweeps+1), nil) {
+			return
+		}
+		if t.deleteObjects(t.ctx, fleetID) == nil {
+			sweeps++
+		}
+		if sweeps == timing.LateSweeps && t.hosts.anySilent() {
+			for t.hosts.anySilent() {
+				if !t.sleep(t.ctx, timing.Resync, nil) {
+					return
+				}
+			}
+			sweeps = 0
+		}
+	}
+	_ = t.store.Delete(t.ctx, []string{cluster.DeletedPrefix + fleetID}) // If it stays, the next leader sweeps again.
+}
+
+func (h *hostTable) anySilent() bool {
+	hosts, _ := h.observe(nil)
+	return slices.ContainsFunc(hosts, silent)
 }
 
 // deleteOrphans deletes the previews of fleets that have been deleted.

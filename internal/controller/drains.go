@@ -21,11 +21,35 @@ func (h *hostTable) drained(m *machine) bool {
 }
 
 func (h *hostTable) readDrains() error {
-	found, err := record.Read[[]string](h.term.ctx, h.term.store, drainsKey)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
+	t := h.term
+	h.mu.Lock()
+	known := h.drains.Revision
+	h.mu.Unlock()
+	found, err := record.Read[[]string](t.ctx, t.store, drainsKey)
+	switch {
+	case errors.Is(err, record.ErrDamaged): // Repairs matter more than where they put nodes.
+		if !h.drainsDamaged.Swap(true) {
+			t.events.add(fleet.Event{Kind: "damage", Message: explainDrains(err).Error()})
+		}
+		t.config.Log.Error("going on without the stored list of drained hosts", "error", explainDrains(err))
+	case errors.Is(err, bucket.ErrNotFound):
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.drains.Revision == known { // The next swap creates it, with the hosts that this leader knows of.
+			h.drains.Revision, h.drains.ETag = 0, ""
+		}
+	default:
+		h.adoptDrains(found)
+		return err
 	}
-	h.adoptDrains(found)
+	return nil
+}
+
+// explainDrains adds to damage what to do about it.
+func explainDrains(err error) error {
+	if errors.Is(err, record.ErrDamaged) {
+		return fleet.ConflictError(fmt.Sprintf("%v. Put it back; or delete it, and drain each host again that should stay empty", err))
+	}
 	return err
 }
 
@@ -52,7 +76,7 @@ func (h *hostTable) setDrained(ctx context.Context, name string, drained bool) e
 		}
 		current, err := record.Swap(ctx, h.term.store, drainsKey, old, next)
 		if h.adoptDrains(current); !errors.Is(err, record.ErrConflict) {
-			return err
+			return explainDrains(err)
 		}
 	}
 }

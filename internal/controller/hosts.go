@@ -31,6 +31,8 @@ type hostTable struct {
 	roster  cluster.Roster
 	// rosterTurn guards roster.
 	rosterTurn chan struct{}
+	// drainsDamaged says that an event has told of that.
+	drainsDamaged atomic.Bool
 
 	mu sync.Mutex
 	// byName also has the hosts that have left the roster, which nodes may still name.

@@ -2,9 +2,8 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
@@ -63,11 +62,10 @@ func (r *runner) listen() {
 			r.term.spawn(func() { r.readNumber(n, name) })
 		}
 	}
-	if r.readingLeases {
+	if r.known.Reads() >= parallelReads {
 		return
 	}
 	if ranges := r.known.Unaccounted(); len(ranges) > 0 {
-		r.readingLeases = true
 		r.term.spawn(func() { r.readLeases(ranges) })
 	}
 }
@@ -209,24 +207,38 @@ func (r *runner) readNumber(n *observe.Node, name string) {
 	r.learn(func() { r.known.LookedUp(n, found.Value.Release) })
 }
 
-// readLeases looks up ranges that nobody reports.
+// leaseRead is the outcome of reading a range's leases.
+type leaseRead struct {
+	span  keyspace.Range
+	found []lease.Record
+	err   error
+}
+
+// readLeases looks up ranges that nobody reports. It takes in their leases together, so that one order can recover
+// all of a node's. But a read that goes on and on holds up only its own range.
 func (r *runner) readLeases(ranges []keyspace.Range) {
-	found, failures := make([][]lease.Record, len(ranges)), make([]error, len(ranges))
-	var group errgroup.Group
-	group.SetLimit(parallelReads)
-	for i, span := range ranges {
-		group.Go(func() error {
-			found[i], failures[i] = r.leaves(span)
+	t := r.term
+	reads, all := make(chan leaseRead, len(ranges)), clock.NewBell()
+	t.spawn(func() {
+		_ = each(ranges, parallelReads, func(span keyspace.Range) error { // Each failure is kept with its range.
+			found, err := r.leaves(span)
+			reads <- leaseRead{span, found, err}
 			return nil
 		})
-	}
-	_ = group.Wait() // Each failure is kept with its range.
-	r.learn(func() {
-		r.readingLeases = false
-		for i, span := range ranges {
-			r.known.Leased(span, found[i], failures[i])
-		}
+		all.Ring()
 	})
+	for left := len(ranges); left > 0 && t.sleep(r.ctx, timing.Reread, all); {
+		r.learn(func() {
+			stuck := len(reads) == 0
+			for ; len(reads) > 0; left-- {
+				read := <-reads
+				r.known.Leased(read.span, read.found, read.err)
+			}
+			if i := slices.IndexFunc(ranges, r.known.Reading); stuck && i >= 0 {
+				r.known.Trouble, r.known.TroubleAt = "the store does not give "+lease.Key(ranges[i]), r.known.Now
+			}
+		})
+	}
 }
 
 // leaves reads a range's leases. Confined code can write its own, so no address in one is dialled.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -30,6 +31,10 @@ type entry struct {
 	// The term's mutex guards these.
 	record fleetRecord
 	runner *runner
+	// marked says that the store has the name under cluster.NamesPrefix.
+	marked bool
+	// damage says why the leader has no copy of a record that should exist.
+	damage string
 }
 
 func (t *term) entry(name string) *entry {
@@ -71,13 +76,17 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 		r = newRunner(t, e.name, next.Value)
 	}
 	t.mu.Lock()
-	e.record, e.runner = next, r
+	unmarked := r != nil && !e.marked && !next.Value.Deleted
+	e.record, e.runner, e.marked, e.damage = next, r, r != nil, ""
 	t.mu.Unlock()
 	if old != nil && old != r {
 		old.stop()
 	}
 	if r == nil {
 		return
+	}
+	if unmarked {
+		t.spawn(func() { t.mark(r.ctx, cluster.NamesPrefix+e.name) })
 	}
 	r.events.follow(next.Value)
 	r.wake.Ring()
@@ -98,7 +107,10 @@ func (t *term) update(ctx context.Context, name string, change func(fleetRecord)
 			return fleet.Fleet{}, fleet.ErrNotLeader
 		}
 		old := t.record(name)
-		next, err := change(old)
+		next, err := old.Value, t.damageTo(name)
+		if err == nil {
+			next, err = change(old)
+		}
 		if err != nil || reflect.DeepEqual(next, old.Value) {
 			<-e.turn
 			return next, err
@@ -136,25 +148,81 @@ func (r *runner) amend(ctx context.Context, change func(fleet.Fleet) (fleet.Flee
 	return err
 }
 
-// readFleets reads the records that differ from the leader's copies.
+// mark saves an empty object, and reports whether it has.
+func (t *term) mark(ctx context.Context, key string) bool {
+	_, err := bucket.Retry(ctx, t.store.Clock, func(ctx context.Context) (string, error) {
+		return t.store.Bucket.Put(ctx, key, nil, bucket.Condition{})
+	})
+	if err != nil && ctx.Err() == nil {
+		t.config.Log.Error("cannot save a mark", "key", key, "error", err)
+	}
+	return err == nil
+}
+
+// readNames learns which fleets should have records. It comes before the first readFleets.
+func (t *term) readNames() error {
+	listed, err := t.store.List(t.ctx, cluster.NamesPrefix, "")
+	for _, info := range listed {
+		e := t.entry(strings.TrimPrefix(info.Key, cluster.NamesPrefix))
+		t.mu.Lock()
+		e.marked = true
+		t.mu.Unlock()
+	}
+	return err
+}
+
+// readFleets reads the records that differ from the leader's copies, and those that it lacks.
 func (t *term) readFleets() error {
 	listed, err := t.store.List(t.ctx, cluster.FleetsPrefix, "")
 	if err != nil {
 		return err
 	}
-	return each(listed, parallelReads, func(info bucket.Info) error {
+	var names []string
+	for _, info := range listed {
 		name := strings.TrimPrefix(info.Key, cluster.FleetsPrefix)
-		if known := t.record(name); known.Revision != 0 && known.ETag == info.ETag {
-			return nil
+		if known := t.record(name); known.Revision == 0 || known.ETag != info.ETag {
+			names = append(names, name)
 		}
-		found, err := record.Read[fleet.Fleet](t.ctx, t.store, info.Key)
-		if errors.Is(err, record.ErrDamaged) || errors.Is(err, bucket.ErrNotFound) {
-			t.config.Log.Error("leaving a fleet alone until its record is restored", "fleet", name, "error", err)
-			return nil
+	}
+	t.mu.Lock()
+	for name, e := range t.entries {
+		if e.record.Revision == 0 && (e.marked || e.damage != "") {
+			names = append(names, name)
 		}
-		t.adopt(t.entry(name), found)
+	}
+	t.mu.Unlock()
+	slices.Sort(names)
+	return each(slices.Compact(names), parallelReads, t.readFleet)
+}
+
+func (t *term) readFleet(name string) error {
+	e := t.entry(name)
+	found, err := cluster.ReadFleet[fleet.Fleet](t.ctx, t.store, name)
+	var damage string
+	switch {
+	case errors.Is(err, record.ErrDamaged):
+		t.config.Log.Error("leaving a fleet alone until its record is restored", "fleet", name, "error", err)
+		damage = err.Error()
+	case !errors.Is(err, bucket.ErrNotFound):
+		t.adopt(e, found)
 		return err
-	})
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e.record.Revision == 0 {
+		e.damage, e.marked = damage, false
+	}
+	return nil
+}
+
+// damageTo fails for a name whose record is lost or cannot be read. That is never taken for a name without a fleet.
+func (t *term) damageTo(name string) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.entries[name]; e != nil && e.damage != "" {
+		return fleet.ConflictError(e.damage)
+	}
+	return nil
 }
 
 // fleets returns the fleets that exist, in order of name.

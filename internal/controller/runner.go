@@ -55,6 +55,7 @@ type runner struct {
 	copies     *warmCopies
 	statements statementBook
 	migrating  migrating
+	strays     strays
 	// tracer follows the rollout that is under way, or is nil.
 	tracer *trace.Tracer
 	// masked is the newest release whose secrets known.Mask hides.
@@ -62,7 +63,6 @@ type runner struct {
 	// links has every node that is not gone, and watching those whose logs are being watched.
 	links         map[*observe.Node]*link
 	watching      map[*observe.Node]bool
-	readingLeases bool
 	endingRestore bool
 }
 
@@ -116,6 +116,7 @@ func (r *runner) apply(change func()) {
 	}
 	for _, n := range news.Ended {
 		r.purger.departed = r.known.Now
+		r.strays.ended(r.known, n)
 		if l := r.links[n]; l != nil {
 			l.cancel()
 			delete(r.links, n)
@@ -150,6 +151,7 @@ func (r *runner) pass() time.Duration {
 	}
 	o.Recorded(current.Value)
 	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
+	r.strays.survey(o)
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)

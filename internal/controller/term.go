@@ -139,6 +139,7 @@ func (t *term) begin() error {
 	var group errgroup.Group
 	group.Go(t.hosts.readDrains)
 	group.Go(t.hosts.readRoster)
+	group.Go(t.readNames)
 	if err := errors.Join(group.Wait(), t.readFleets()); err != nil {
 		return err
 	}
@@ -146,6 +147,7 @@ func (t *term) begin() error {
 		t.spawn(func() { role.members(t.ctx, t) })
 	}
 	t.spawn(t.hosts.followRoster)
+	t.spawn(t.resumeSweeps)
 	t.spawn(func() {
 		for t.sleep(t.ctx, timing.Resync, nil) {
 			if err := errors.Join(t.hosts.readDrains(), t.readFleets(), t.deleteOrphans()); err != nil && t.ctx.Err() == nil {

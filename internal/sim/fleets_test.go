@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/sim/world"
@@ -57,7 +58,7 @@ func TestADeletedFleetsNodesAreNotItsNamesakes(t *testing.T) {
 		b.cutFromControllers("h1", 10*time.Second)
 		b.Run(2 * time.Second)
 		b.update("other", func(f fleet.Fleet) (fleet.Fleet, error) { f.Deleted = true; return f, nil })
-		b.await("deletion", 5*time.Second, func() bool { return b.status("other").Name == "" })
+		b.await("deletion", nodelog.LastAnswer+time.Second, func() bool { return b.status("other").Name == "" })
 		b.createFleet("other", "second", 2)
 		b.await("the orphan's removal", 15*time.Second, func() (removed bool) {
 			if status := fmt.Sprint(b.status("other")); strings.Contains(status, left.Name+" ") {

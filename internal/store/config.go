@@ -24,9 +24,12 @@ type Config struct {
 	// The rest are optional.
 	// Processes is how many share the bucket, and with it the limits of an S3-like store.
 	Processes int
-	TLS       *tls.Config
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// Worth, unless empty, has the prefixes of the keys whose loss matters. Until it has one, the store tells no client its position:
+	// it may have been started without its disk, and that client would then refuse the right data.
+	Worth   []string
+	TLS     *tls.Config
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 	// OnServing, unless nil, is called once the disk is open, with a check that fails while the store refuses requests.
 	OnServing func(ready func() error)
 }

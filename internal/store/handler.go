@@ -184,7 +184,7 @@ func (s *server) send(w http.ResponseWriter, answer reply, err error) {
 		answer, _ = document(refused.status, refused) // strings always marshal
 	}
 	// A client must not adopt the position of a store that is behind.
-	if refused == nil || refused.Code != wire.CodeBehind {
+	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind && s.worthy.Load() {
 		w.Header()[wire.PositionHeader] = []string{s.disk.Position().String()}
 	}
 	out := &replyWriter{to: w, answer: answer}

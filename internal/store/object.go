@@ -65,6 +65,7 @@ func (s *server) putObject(r *request) (action, error) {
 		return action{}, err
 	}
 	write.ETag = body.etag()
+	s.noteWorth(r.key)
 	return action{
 		conditional: write.IfAbsent || write.IfMatch != "",
 		writes:      []string{r.key},

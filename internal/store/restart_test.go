@@ -3,10 +3,14 @@ package store_test
 import (
 	"context"
 	"net"
+	"path/filepath"
 	"sync"
+	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/store/storetest"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // wires are the connections of clients that outlive their store. A client learns only some time later that a store has closed an idle
@@ -48,4 +52,27 @@ func (w *wires) stop(server storetest.Server) {
 		_ = conn.Close() // The client may have been first.
 	}
 	w.open = nil
+}
+
+func TestTheRightStoreIsUsedAfterAStartWithoutItsDisk(t *testing.T) {
+	const worth = "meta/fleets/"
+	ctx, right := t.Context(), storetest.StartAt(t, t.TempDir(), "127.0.0.1:0", worth)
+	root, oldFile, newFile := right.Config, filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "new")
+	var clients wires
+	root.Dial = clients.dial
+	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"notes", nil, create))
+	testkit.Must(bucket.OpenWitness(ctx, root, oldFile, worth))
+	clients.stop(right)
+
+	empty, gateway := storetest.StartAt(t, t.TempDir(), right.Addr, worth), storetest.Open(t, root)
+	testkit.Must(gateway.Put(ctx, "meta/gateways/g", nil, create))
+	testkit.Must(bucket.OpenWitness(ctx, root, newFile, worth))
+	wantError(t, "a witness of the right store", errorOf(bucket.OpenWitness(ctx, root, oldFile, worth)), bucket.ErrBehind)
+	clients.stop(empty)
+
+	storetest.StartAt(t, right.Dir, right.Addr, worth)
+	wantError(t, "a process that saw the empty store", errorOf(gateway.Get(ctx, worth+"notes")), nil)
+	for _, file := range []string{newFile, oldFile} {
+		wantError(t, file, errorOf(bucket.OpenWitness(ctx, root, file, worth)), nil)
+	}
 }

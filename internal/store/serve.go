@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,8 @@ type server struct {
 	counters counters
 	// behind is the answer to every request, once the store is known to have lost commits.
 	behind atomic.Pointer[failure]
+	// worthy says that the store has had a key of Config.Worth since it started.
+	worthy atomic.Bool
 	// open is read-locked by each handler, and locked for good before the disk closes.
 	open sync.RWMutex
 }
@@ -43,6 +47,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	s := &server{config: c, disk: objects, injector: injector{serving: ctx, processes: c.Processes}, counters: counters{sums: map[Series]Counts{}}}
 	s.injector.set(c.Faults)
+	s.worthy.Store(len(c.Worth) == 0 || slices.ContainsFunc(c.Worth, s.mayHave))
 	if c.Metrics != nil {
 		err = c.Metrics.Register(s)
 	}
@@ -56,6 +61,18 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.open.Lock()
 	s.injector.lateWrites.Wait()
 	return errors.Join(err, objects.Close())
+}
+
+func (s *server) mayHave(prefix string) bool {
+	page, err := s.disk.List(disk.Query{Prefix: prefix, From: prefix, Limit: 1})
+	return err != nil || len(page.Objects) > 0
+}
+
+// noteWorth precedes each write of a key.
+func (s *server) noteWorth(key string) {
+	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+		s.worthy.Store(true)
+	}
 }
 
 func (s *server) readiness() error {

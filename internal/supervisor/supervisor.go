@@ -77,6 +77,7 @@ type Supervisor struct {
 	lock     io.Closer
 	programs *programs
 	copies   *warm.Keeper
+	disk     diskWatch
 	// ctx ends, and then work is waited for, in Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -127,6 +128,7 @@ func Open(config Config) (*Supervisor, error) {
 		return nil, err
 	}
 	s.work.Go(s.keepTidy)
+	s.work.Go(s.watchDisk)
 	s.work.Go(s.findOwners)
 	s.work.Go(func() { s.copies.Run(s.ctx) })
 	if config.Keys != nil {
@@ -236,10 +238,7 @@ func (s *Supervisor) state() host.State {
 	if limit := s.config.MemoryBytes; limit > 0 {
 		state.MemoryBytes, state.MemoryFree = limit, min(state.MemoryFree, max(0, limit-residentBytes(state.Processes)))
 	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(s.config.Dir, &disk) == nil {
-		state.DiskFree = int64(disk.Bavail * uint64(disk.Bsize))
-	}
+	state.DiskFree = s.diskFree()
 	return state
 }
 

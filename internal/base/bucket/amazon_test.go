@@ -1,12 +1,14 @@
 package bucket_test
 
 import (
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,6 +80,36 @@ func TestASessionFromARoleLastsAnHour(t *testing.T) {
 		_, err := testkit.Must(bucket.NewIssuer(config)).Issue(t.Context(), "data/1/", bucket.Untrusted)
 		if err != nil || granted.Load() != fmt.Sprint(want.Seconds()) || config.Session() != want {
 			t.Errorf("with the token %q: got %v s, planned for %v, want %v: %v", token, granted.Load(), config.Session(), want, err)
+		}
+	}
+}
+
+func TestOnlyTheKeysThatFailedAreDeletedAgain(t *testing.T) {
+	var deleted sync.Map
+	config, _ := mockS3(t, func(w http.ResponseWriter, r *http.Request) {
+		var batch struct {
+			Keys []string `xml:"Object>Key"`
+		}
+		if err := xml.NewDecoder(r.Body).Decode(&batch); err != nil {
+			t.Error(err)
+		}
+		_, _ = io.WriteString(w, "<DeleteResult>")
+		for i, key := range batch.Keys {
+			if i%2 == 1 {
+				_, _ = io.WriteString(w, "<Error><Key>"+key+"</Key><Code>InternalError</Code></Error>")
+			} else if _, again := deleted.LoadOrStore(key, true); again {
+				t.Errorf("%s was sent again", key)
+			}
+		}
+		_, _ = io.WriteString(w, "</DeleteResult>")
+	})
+	keys := []string{"a", "b", "c", "d", "e"}
+	if err := testkit.Must(bucket.Open(config)).Delete(t.Context(), keys...); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range keys {
+		if _, found := deleted.Load(key); !found {
+			t.Errorf("%s was not deleted", key)
 		}
 	}
 }

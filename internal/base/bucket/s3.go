@@ -180,25 +180,40 @@ func (c *client) Delete(ctx context.Context, keys ...string) error {
 	}
 	_, err := fanOut(c.endpoints, func(e *endpoint) (struct{}, error) {
 		for batch := range slices.Chunk(homes[e], keysPerDelete) {
-			reply, err := e.s3.DeleteObjects(ctx, &s3.DeleteObjectsInput{
-				Bucket: &c.config.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
-			}, s3.WithAPIOptions(withContentMD5))
-			if err != nil {
-				return struct{}{}, c.explain(*batch[0].Key, err)
-			}
-			// A batch that fails in part is still answered with 200, and its keys have no status.
-			if len(reply.Errors) > 0 {
-				first := reply.Errors[0]
-				r := &rejection{http.StatusInternalServerError, aws.ToString(first.Code), aws.ToString(first.Message)}
-				if r.Code == "AccessDenied" || r.Code == "InvalidArgument" || r.Code == "KeyTooLongError" {
-					r.status = http.StatusBadRequest
-				}
-				return struct{}{}, c.explain(aws.ToString(first.Key), r)
+			if err := c.deleteBatch(ctx, e, batch); err != nil {
+				return struct{}{}, err
 			}
 		}
 		return struct{}{}, nil
 	})
 	return err
+}
+
+// deleteBatch sends again the keys that met an internal error, for as long as that gets further. A caller
+// could only repeat them all, and a large batch may then never be without one.
+func (c *client) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectIdentifier) error {
+	reply, err := e.s3.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+		Bucket: &c.config.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
+	}, s3.WithAPIOptions(withContentMD5))
+	if err != nil {
+		return c.explain(*batch[0].Key, err)
+	}
+	// A batch that fails in part is still answered with 200, and its keys have no status.
+	var failed []types.ObjectIdentifier
+	for _, failure := range reply.Errors {
+		r := &rejection{http.StatusInternalServerError, aws.ToString(failure.Code), aws.ToString(failure.Message)}
+		if r.Code == "AccessDenied" || r.Code == "InvalidArgument" || r.Code == "KeyTooLongError" {
+			r.status = http.StatusBadRequest
+		}
+		if r.Code != "InternalError" || failure.Key == nil || len(reply.Errors) >= len(batch) {
+			return c.explain(aws.ToString(failure.Key), r)
+		}
+		failed = append(failed, types.ObjectIdentifier{Key: failure.Key})
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	return c.deleteBatch(ctx, e, failed)
 }
 
 // withContentMD5 replaces the CRC-32 that the SDK gives a batch delete. Every S3 takes MD5 there, and some nothing else.

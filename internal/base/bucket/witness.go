@@ -40,16 +40,21 @@ type Witness struct {
 	path   string
 	last   testimony
 	etag   string
+	// awaited, unless empty, has prefixes of which the store must have a key before the file is first saved.
+	awaited []string
 }
 
 // OpenWitness returns ErrBehind if the store lacks what the file at path says that it
 // had. Call it before writing to the store. It waits out an outage until ctx ends.
-func OpenWitness(ctx context.Context, c Config, path string) (*Witness, error) {
+//
+// Given worth, a new witness remembers nothing of a store that has no key with such a prefix. That may be an
+// empty one which was started by mistake, and the right one would then be refused.
+func OpenWitness(ctx context.Context, c Config, path string, worth ...string) (*Witness, error) {
 	client, err := newClient(c)
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{client: client, path: path, last: testimony{Format: witnessFormat, Name: rand.Text()}}
+	w := &Witness{client: client, path: path, awaited: worth, last: testimony{Format: witnessFormat, Name: rand.Text()}}
 	if err := w.load(); err != nil {
 		return nil, err
 	}
@@ -90,7 +95,7 @@ func (w *Witness) load() error {
 	if len(saved.Positions) != len(w.client.endpoints) {
 		return w.behind(fmt.Errorf("%w: its keys were spread over %d endpoints, and now there are %d", ErrBehind, len(saved.Positions), len(w.client.endpoints)))
 	}
-	w.last = saved
+	w.last, w.awaited = saved, nil
 	for i, position := range saved.Positions {
 		w.client.endpoints[i].observe(position)
 	}
@@ -105,7 +110,7 @@ func (w *Witness) advance(ctx context.Context) error {
 	count, err := Insist(ctx, w.raise)
 	if errors.Is(err, ErrBehind) {
 		return w.behind(err)
-	} else if err != nil {
+	} else if err != nil || len(w.awaited) > 0 {
 		return err
 	}
 	w.last.Count, w.last.Positions = count, nil
@@ -117,6 +122,19 @@ func (w *Witness) advance(ctx context.Context) error {
 
 // raise swaps the next count into the store. A delayed swap cannot lower it again.
 func (w *Witness) raise(ctx context.Context) (uint64, error) {
+	for _, prefix := range w.awaited {
+		listed, err := w.client.List(ctx, w.client.config.Prefix+prefix, "")
+		if err != nil {
+			return 0, err
+		}
+		if len(listed) > 0 {
+			w.awaited = nil
+			break
+		}
+	}
+	if len(w.awaited) > 0 {
+		return 0, nil
+	}
 	key, count := w.client.config.Prefix+witnessPrefix+w.last.Name, w.last.Count
 	etag := w.etag
 	w.etag = ""

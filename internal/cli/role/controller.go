@@ -2,6 +2,7 @@ package role
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -39,7 +40,10 @@ func (r Controller) Run(ctx context.Context, c Common) error {
 		}
 		var witness *bucket.Witness
 		if err := p.awaitStore(func() (err error) {
-			witness, err = bucket.OpenWitness(p.ctx, p.cluster.Store, filepath.Join(r.Dir, "witness.json"))
+			if _, err := p.cluster.CheckOwner(p.ctx, p.store); errors.Is(err, cluster.ErrOtherCluster) { // The witness meets any other failure too.
+				return err
+			}
+			witness, err = bucket.OpenWitness(p.ctx, p.cluster.Store, filepath.Join(r.Dir, "witness.json"), cluster.FleetsPrefix)
 			return err
 		}); err != nil {
 			return err

@@ -185,10 +185,17 @@ func (p *process) join(prefix string) error {
 // announce checks the store and the versions, and then lists the process under its role's prefix.
 func (p *process) announce(prefix string) error {
 	return p.awaitStore(func() error {
+		if _, err := p.cluster.CheckOwner(p.ctx, p.store); err != nil {
+			return err
+		}
 		checks, ctx := errgroup.WithContext(p.ctx)
 		checks.Go(func() error { return bucket.Probe(ctx, p.store.Bucket) })
 		checks.Go(func() error { return p.cluster.CheckCompatible(ctx, p.store, p.self) })
 		if err := checks.Wait(); err != nil {
+			return err
+		}
+		// The claim is a conditional write, so it follows the probe of those.
+		if err := p.cluster.Claim(p.ctx, p.store); err != nil {
 			return err
 		}
 		if p.beforeListing != nil {

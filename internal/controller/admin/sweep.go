@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"path"
 	"sync"
 	"time"
 
@@ -78,7 +79,7 @@ func (s *sweeper) sweep(ctx context.Context, leading func() bool) error {
 	return s.store.Bucket.Delete(ctx, expired...)
 }
 
-// unnamed reads the fleets from the store, and fails if it cannot read one: the controller leaves a damaged record out.
+// unnamed reads the fleets from the store, and fails if it cannot read one: the controller leaves a damaged or lost record out.
 func (s *sweeper) unnamed(ctx context.Context) (map[string]time.Time, error) {
 	programs, err := s.store.List(ctx, cluster.ProgramKey(""), "")
 	if err != nil {
@@ -88,12 +89,20 @@ func (s *sweeper) unnamed(ctx context.Context) (map[string]time.Time, error) {
 	for _, program := range programs {
 		unnamed[program.Key] = time.Now()
 	}
+	marked, err := s.store.List(ctx, cluster.NamesPrefix, "")
+	if err != nil {
+		return nil, err
+	}
 	fleets, err := s.store.List(ctx, cluster.FleetsPrefix, "")
 	if err != nil {
 		return nil, err
 	}
-	for _, info := range fleets {
-		f, err := record.Read[fleet.Fleet](ctx, s.store, info.Key)
+	names := map[string]bool{}
+	for _, info := range append(marked, fleets...) {
+		names[path.Base(info.Key)] = true
+	}
+	for name := range names {
+		f, err := record.Read[fleet.Fleet](ctx, s.store, fleet.Key(name))
 		if err != nil {
 			return nil, err
 		}

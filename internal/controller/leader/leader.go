@@ -64,12 +64,12 @@ func Campaign(ctx context.Context, s record.Store, self cluster.Leader, seen fun
 	var reads pace
 	for first := true; ; first = false {
 		asked := s.Clock.Now()
-		found, err := record.Read[seat](ctx, s, cluster.LeaderKey)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		found, err := readSeat(ctx, s, last)
+		if err != nil {
 			return nil, err
 		}
 		now, moved := s.Clock.Now(), found.Revision != last.Revision
-		if moved && !first {
+		if moved && !first && found.Value.Name != "" {
 			seen(found.Value.Leader)
 		}
 		// The leader cannot renew while the store is away, and is not to blame for that.
@@ -83,7 +83,7 @@ func Campaign(ctx context.Context, s record.Store, self cluster.Leader, seen fun
 			switch t.seat, err = record.Swap(ctx, s, cluster.LeaderKey, found, seat{Leader: self, Grace: t.grace}); {
 			case err == nil:
 				return t, nil
-			case !errors.Is(err, record.ErrConflict):
+			case !isTaken(err):
 				return nil, err
 			}
 		}
@@ -103,7 +103,7 @@ func (t *Term) Hold(ctx context.Context) error {
 		if err := clock.Sleep(ctx, t.store.Clock, rest); err != nil {
 			return err
 		}
-		if err := t.renew(ctx); errors.Is(err, record.ErrConflict) {
+		if err := t.renew(ctx); isTaken(err) {
 			return ErrDeposed
 		} else if err != nil {
 			return err

@@ -37,6 +37,7 @@ type ledger struct {
 	// damaged says what is wrong with some of the unknown ranges.
 	damaged map[keyspace.Range]string
 	touched map[*Node]bool
+	reading map[keyspace.Range]bool
 }
 
 type leaf struct {
@@ -54,7 +55,7 @@ func (at *leaf) served(r keyspace.Range) bool {
 func newLedger(depth int) *ledger {
 	l := &ledger{
 		leaves: map[keyspace.Range]*leaf{}, unknown: map[keyspace.Range]time.Duration{},
-		unheld: map[keyspace.Range]int{}, damaged: map[keyspace.Range]string{}, touched: map[*Node]bool{},
+		unheld: map[keyspace.Range]int{}, damaged: map[keyspace.Range]string{}, touched: map[*Node]bool{}, reading: map[keyspace.Range]bool{},
 	}
 	for _, r := range keyspace.Level(depth) {
 		l.leaves[r], l.unknown[r] = &leaf{}, 0
@@ -165,7 +166,6 @@ func (l *ledger) due(now, again time.Duration) []keyspace.Range {
 	for r, due := range l.unknown {
 		if due <= now {
 			ranges, l.unknown[r] = append(ranges, r), again
-			l.leaves[r].asked = l.leaves[r].epoch
 		}
 	}
 	slices.Sort(ranges)
@@ -225,16 +225,28 @@ func (o *Fleet) HoldersOf(only []keyspace.Range) (holders map[keyspace.Range]lea
 	})
 }
 
-// Unaccounted returns the ranges whose leases should be read now.
+// Unaccounted returns the ranges whose leases should be read now, but for those that are being read. Leased must follow for each.
 func (o *Fleet) Unaccounted() []keyspace.Range {
 	if !o.Surveyed || !o.Awake() || !o.Record.Progress.Provisioned {
 		return nil
 	}
-	return o.ledger.due(o.Now, o.Now+timing.Reread)
+	ranges := slices.DeleteFunc(o.ledger.due(o.Now, o.Now+timing.Reread), o.Reading)
+	for _, r := range ranges {
+		at := o.ledger.leaves[r]
+		at.asked, o.ledger.reading[r] = at.epoch, true
+	}
+	return ranges
 }
+
+// Reading reports whether a range's leases are being read.
+func (o *Fleet) Reading(r keyspace.Range) bool { return o.ledger.reading[r] }
+
+// Reads counts the ranges for which Reading holds.
+func (o *Fleet) Reads() int { return len(o.ledger.reading) }
 
 // Leased takes in the outcome of reading a range's leases. They may name nodes that no host knows.
 func (o *Fleet) Leased(r keyspace.Range, found []lease.Record, err error) {
+	delete(o.ledger.reading, r)
 	if _, wanted := o.ledger.unknown[r]; wanted && errors.Is(err, record.ErrDamaged) {
 		o.ledger.damaged[r] = err.Error()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -92,16 +93,20 @@ func TestANodeThatHeldARangeAsItsFleetFellAsleepIsRecoveredOnce(t *testing.T) {
 }
 
 func TestALeaseThatHasGoneBackIsNamed(t *testing.T) {
-	l, n := newLedger(0), &Node{serves: map[keyspace.Range]bool{}}
+	o := newFleet()
+	o.Surveyed, o.Record.Progress.Provisioned = true, true
+	l, n := o.ledger, &Node{serves: map[keyspace.Range]bool{}}
 	older := lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: lease.Node{Name: "retired"}}
-	l.due(0, 0)
+	o.Unaccounted()
 	l.reported(n, []control.Held{{Range: keyspace.Root, Epoch: 3}}, 0)
 	l.doubt(keyspace.Root, 0)
-	if l.leased(older, 0, nil); l.describe().Damage != "" {
+	o.Unaccounted()
+	if o.Leased(keyspace.Root, []lease.Record{{Value: older}}, nil); l.describe().Damage != "" {
 		t.Error("a read that a report has overtaken is taken for damage")
 	}
-	l.due(0, 0)
-	if l.leased(older, 0, nil); !strings.Contains(l.describe().Damage, lease.Key(keyspace.Root)) {
+	o.Now += time.Minute
+	o.Unaccounted()
+	if o.Leased(keyspace.Root, []lease.Record{{Value: older}}, nil); !strings.Contains(l.describe().Damage, lease.Key(keyspace.Root)) {
 		t.Errorf("the damage is %q", l.describe().Damage)
 	}
 }

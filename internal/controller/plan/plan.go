@@ -96,7 +96,7 @@ func planWith(gates gates, f *diagnose.Fleet, advice autoscale.Advice, memo Memo
 	record := &f.Record
 	d := Decision{Phase: fleet.Provisioning, Again: timing.CalmTick}
 	switch {
-	case record.Deleted && f.Surveyed && len(f.Nodes) == 0:
+	case record.Deleted && f.Surveyed && len(f.Nodes) == 0 && !f.Orders[action.Provision].UnderWay:
 		d.Reason, d.Actions = "being deleted", []action.Action{{Kind: action.Purge}}
 	case record.Deleted:
 		d.Reason, d.Actions = "being deleted", repair.EndAll(f)

@@ -25,6 +25,15 @@ type Volume struct {
 	Bytes int64
 }
 
+// StandIn returns a catalog with one volume that stands for all those of h, whose own catalog cannot be read.
+// The volume names that object as its only part, so the past is back once the object is.
+func StandIn(h lease.History) Catalog {
+	return Catalog{{Newest: h.Newest, Parts: []lease.Archive{h.Catalog}}}
+}
+
+// IsStandIn reports whether the volume is one that StandIn has made.
+func (v Volume) IsStandIn() bool { return len(v.Parts) == 1 && v.Parts[0].IsCatalog }
+
 // From returns the volumes that it takes to go back to a point.
 func (c Catalog) From(at cellops.Point) Catalog {
 	if i := slices.IndexFunc(c, func(v Volume) bool { return at.Precedes(v.Newest) }); i >= 0 {
@@ -54,7 +63,7 @@ type Revision struct {
 // horizon, and as many more as it takes to keep within mostBytes, unless that is zero.
 func (c Catalog) Revise(after lease.Record, horizon, mostBytes int64) Revision {
 	r := Revision{History: after.Value.History}
-	if r.Catalog != (lease.Archive{}) {
+	if r.Catalog != (lease.Archive{}) && !slices.Contains(c.Parts(), r.Catalog) {
 		r.Dropped = append(r.Dropped, r.Catalog)
 	}
 	var bytes int64
@@ -99,6 +108,9 @@ func DecodeCatalog(name lease.Archive, data []byte) (c Catalog, _ error) {
 		v := Volume{Newest: patch.ReadStamp(r), Bytes: r.Int(), Parts: make([]lease.Archive, r.Count())}
 		for i := range v.Parts {
 			v.Parts[i] = lease.Archive{Range: keyspace.Range(r.Uint()), Revision: r.Uint(), Sum: r.Uint()}
+		}
+		if v.Bytes == 0 && len(v.Parts) == 1 { // No part is empty.
+			v.Parts[0].IsCatalog = true
 		}
 		c = append(c, v)
 	}

@@ -16,6 +16,9 @@ import (
 // log. An append cannot tell: it creates its slot in an empty store as in any other.
 const AnchorTime = 5 * time.Second
 
+// LastAnswer is the longest that a node goes on answering once its record has been deleted: a batch that it saves last renews its read lease.
+const LastAnswer = AnchorTime + LongestLease + Margin
+
 // anchor is a moment at which the store is known to have had the log.
 type anchor struct {
 	at time.Duration

@@ -37,8 +37,8 @@ func (a *archivist) revise(ctx context.Context, current lease.Record, layers []p
 	catalog, err := a.volumes.catalog(ctx, current.Value.History)
 	if errors.Is(err, record.ErrDamaged) {
 		// The cells themselves are whole, and must go on being compacted.
-		a.Log.Error("giving up a range's history", "range", current.Value.Range, "error", a.damage.note(err))
-		current.Value.History.Lost, err = current.Value.History.Lost.Max(current.Value.History.Newest), nil
+		a.Log.Error("a range's earlier history cannot be read until its catalog is put back", "range", current.Value.Range, "error", a.damage.note(err))
+		catalog, err = history.StandIn(current.Value.History), nil
 	}
 	if err != nil {
 		return history.Revision{}, err

@@ -148,9 +148,20 @@ func (b *books) unload(h *holding) {
 	h.living, h.liveBytes, h.tailBytes, h.nextWake = 0, 0, 0, 0
 }
 
+// tailsFull reports whether h may log no more until a checkpoint. Ranges with short tails have some more
+// room, so that one whose checkpoint is held up stops only its own writes. The caller has h.mu.
+func (b *books) tailsFull(h *holding) bool {
+	const shortTail, reserve = 64, 8 // as parts of TailBytes
+	limit := b.TailBytes
+	if h.tailBytes < b.TailBytes/shortTail {
+		limit += b.TailBytes / reserve
+	}
+	return b.tailBytes.Load() > limit
+}
+
 // commit logs a change, which the log saves whole or not at all. The caller has h.mu, and h is not closed.
 func (b *books) commit(h *holding, c *cell, change *engine.Change, release int) error {
-	if b.tailBytes.Load() > b.TailBytes {
+	if b.tailsFull(h) {
 		return engine.ErrOverloaded
 	}
 	commits, err := b.appendCommits(make([]patch.Delta, 0, 1), h, c, change, release)

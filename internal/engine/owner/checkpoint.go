@@ -21,6 +21,8 @@ const (
 	parallelCheckpoints = 16
 	longestPause        = 250 * time.Millisecond
 	retirePatience      = 5 * time.Second
+	// trimPatience is how long checkpoints wait for a trim, which also deletes garbage.
+	trimPatience = 2 * time.Second
 	// floodLasts is how long a flood is taken to go on after a checkpoint that it forced.
 	floodLasts = 5 * time.Second
 	// A batch is bulk if so many like it would force a checkpoint.
@@ -42,6 +44,8 @@ type checkpointer struct {
 	// trimming is held while the log is trimmed, swept or closed.
 	trimming   *semaphore.Weighted
 	floodUntil atomic.Int64 // on the clock
+	// lastTrim is run's alone.
+	lastTrim *task
 }
 
 func (c *checkpointer) run() {
@@ -57,24 +61,39 @@ func (c *checkpointer) run() {
 		}
 		next, _ := c.journal.Progress()
 		grown := c.books.loggedBytes.Load() >= c.CheckpointBytes || c.books.tailBytes.Load() > c.TailBytes
-		var err error
 		switch {
 		case next > last && (grown || c.journal.TrimDue(c.CheckpointSlots, c.LaneTrim)):
-			last, err = next, c.shorten(grown)
+			last = next
+			c.shorten(grown)
 		case c.clock.Now() >= sweepAt:
-			sweepAt, err = c.clock.Now()+laterSweeps*c.SweepGrace, c.sweep()
+			sweepAt = c.clock.Now() + laterSweeps*c.SweepGrace
+			c.trimAside(c.sweep)
 		// Safeguard: a checkpoint for stalled commits.
 		case c.books.tailsHalfFull() && c.books.stalledBytes.Load() > 0: // They add nothing to the log, which may so never grow enough.
 			c.checkpointAll(c.worthPacking(sizesOf(c.table.all()), c.Wall()), 0)
 		}
-		if err != nil && c.ctx.Err() == nil {
+	}
+}
+
+// trimAside runs a trim, unless the last one is still going on. One that takes long is left to itself: writes
+// would stop without checkpoints, while a long log only slows a recovery.
+func (c *checkpointer) trimAside(trim func() error) {
+	if c.lastTrim != nil && !c.lastTrim.ended() {
+		return
+	}
+	c.lastTrim = startTask(func() error {
+		if err := trim(); err != nil && c.ctx.Err() == nil {
 			c.Log.Warn("could not trim the log", "error", err)
 		}
+		return nil
+	})
+	if clock.Wait(c.ctx, c.clock, trimPatience, c.lastTrim.done) == nil && !c.lastTrim.ended() {
+		c.Log.Warn("a trim of the log is taking long: the store may be failing to delete")
 	}
 }
 
 // shorten packs the tails that are worth it, and trims the log. In a flood all are: they would be by the next time.
-func (c *checkpointer) shorten(flood bool) error {
+func (c *checkpointer) shorten(flood bool) {
 	c.books.loggedBytes.Store(0)
 	holdings := c.table.all()
 	if flood {
@@ -83,6 +102,10 @@ func (c *checkpointer) shorten(flood bool) error {
 		holdings = c.worthPacking(sizesOf(holdings), c.Wall())
 	}
 	c.checkpointAll(holdings, c.UpkeepPace)
+	c.trimAside(func() error { return c.trim(flood) })
+}
+
+func (c *checkpointer) trim(flood bool) error {
 	if err := c.trimming.Acquire(c.ctx, 1); err != nil {
 		return err
 	}

@@ -196,10 +196,26 @@ func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer) error {
 	if err := l.Verify(file); err != nil {
 		return err
 	}
-	if err := c.library.uploadUnlessRefused(ctx, l.Pack, file); err != nil {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if err := c.library.uploadUnlessRefused(ctx, l.Pack, localBody{file, giveUp}); err != nil {
 		return err
 	}
 	return l.Verify(file)
+}
+
+// localBody is a file that is being uploaded. An upload is retried whatever went wrong, but a file that cannot be read will not get better.
+type localBody struct {
+	io.ReaderAt
+	giveUp context.CancelCauseFunc
+}
+
+func (b localBody) ReadAt(data []byte, offset int64) (int, error) {
+	n, err := b.ReaderAt.ReadAt(data, offset)
+	if n < len(data) {
+		b.giveUp(err)
+	}
+	return n, err
 }
 
 // mergeWithoutDisk merges once to learn the pack's name and size, and again as the upload reads it.

@@ -150,6 +150,11 @@ func (c *copier) fetch(p lease.Pack, from lease.Node) error {
 	if c.shelf.Has(p) {
 		return nil
 	}
+	release, ok := c.shelf.Reserve(p)
+	if !ok {
+		return errNoRoom
+	}
+	defer release()
 	if from.Name != "" && from.Name != c.Node.Name {
 		err := c.download(p, &c.copied, max(c.peerFactor.Load(), 1), func(ctx context.Context) (io.ReadCloser, error) { return c.Dial(from).ReadPack(ctx, p) })
 		if err == nil || errors.Is(err, errNoRoom) {

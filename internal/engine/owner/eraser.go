@@ -183,7 +183,7 @@ func tidy(pieces []pack.Piece, l lease.Lease) bool {
 func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) error {
 	e.volumes.forget()
 	defer e.volumes.forget()
-	catalog, err := e.volumes.catalog(e.ctx, settled.Value.History)
+	catalog, err := e.volumes.knownVolumes(e.ctx, settled.Value.History)
 	if err != nil {
 		return err
 	}
@@ -222,7 +222,7 @@ func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) erro
 func (e *eraser) eraseLateParts(l lease.Record, erased []keyspace.Hash) error {
 	e.volumes.forget()
 	defer e.volumes.forget()
-	catalog, err := e.volumes.catalog(e.ctx, l.Value.History)
+	catalog, err := e.volumes.knownVolumes(e.ctx, l.Value.History)
 	if err != nil {
 		return e.unlessReplaced(e.ctx, l, err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/history"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -215,11 +216,14 @@ func (s *sweeper) sweepHistory(l lease.Record, readUsers func() ([]lease.Record,
 	named := map[lease.Archive]bool{}
 	// Safeguard: sparing a split range's history.
 	for _, user := range users {
-		catalog, err := s.volumes.catalog(s.ctx, user.Value.History)
+		catalog, err := s.volumes.storedCatalog(s.ctx, user.Value.History)
 		if errors.Is(err, bucket.ErrNotFound) {
 			return nil // The lease has changed since it was read. The next round reads it again.
 		} else if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(catalog, history.Volume.IsStandIn) {
+			return nil // Any part may be one that it stands for.
 		}
 		for _, a := range append(catalog.Parts(), user.Value.History.Catalog) {
 			named[a] = true

@@ -33,6 +33,15 @@ func (t *task) wait(ctx context.Context) error {
 	return t.err
 }
 
+func (t *task) ended() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // inBackground returns a function that starts work, unless that is still running.
 func inBackground(work func()) func() {
 	var group errgroup.Group

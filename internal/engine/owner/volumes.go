@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,7 +88,33 @@ func (v *volumes) shared(name lease.Archive, offset, length int64) ([]byte, erro
 	return v.get(ctx, name, offset, length)
 }
 
-func (v *volumes) catalog(ctx context.Context, h lease.History) (history.Catalog, error) {
+// catalog returns the volumes of h. A stand-in is replaced with those that it stands for, if their catalog has been put back.
+func (v *volumes) catalog(ctx context.Context, h lease.History) (all history.Catalog, _ error) {
+	stored, err := v.storedCatalog(ctx, h)
+	for _, volume := range stored {
+		if !volume.IsStandIn() {
+			all = append(all, volume)
+			continue
+		}
+		switch earlier, err := v.catalog(ctx, lease.History{Catalog: volume.Parts[0]}); {
+		case errors.Is(v.damage.note(err), record.ErrDamaged):
+			all = append(all, volume)
+		case err != nil:
+			return nil, err
+		default:
+			all = append(all, earlier...)
+		}
+	}
+	return all, err
+}
+
+// knownVolumes is catalog without the stand-ins that are left.
+func (v *volumes) knownVolumes(ctx context.Context, h lease.History) (history.Catalog, error) {
+	catalog, err := v.catalog(ctx, h)
+	return slices.DeleteFunc(catalog, history.Volume.IsStandIn), err
+}
+
+func (v *volumes) storedCatalog(ctx context.Context, h lease.History) (history.Catalog, error) {
 	if h.Catalog == (lease.Archive{}) {
 		return nil, nil
 	}
@@ -124,6 +151,9 @@ func (v *volumes) reader(ctx context.Context) history.Read {
 }
 
 func (v *volumes) part(ctx context.Context, name lease.Archive) (history.Part, error) {
+	if name.IsCatalog {
+		return history.Part{}, fmt.Errorf("%w: %s is missing or corrupt", record.ErrDamaged, name.Key())
+	}
 	return v.parts.get(ctx, name, func() (history.Part, int64, error) {
 		part, err := history.OpenPart(name, v.reader(v.ctx))
 		return part, 2*part.Bytes + 160*int64(len(part.Chapters)), err

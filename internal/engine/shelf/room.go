@@ -33,6 +33,21 @@ func (s *Shelf) Fits(p lease.Pack) bool {
 	return s.bytes+p.Size <= s.limits.fillTo
 }
 
+// Reserve keeps room for p until release is called. It reports false if p does not fit beside the other copies that are on their way.
+func (s *Shelf) Reserve(p lease.Pack) (release func(), ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bytes+s.reserved+p.Size > s.limits.fillTo {
+		return nil, false
+	}
+	s.reserved += p.Size
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.reserved -= p.Size
+	}, true
+}
+
 // CouldHold reports whether so many bytes would fit if all else were evicted.
 func (s *Shelf) CouldHold(bytes int64) bool {
 	s.mu.Lock()

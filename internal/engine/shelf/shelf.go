@@ -27,11 +27,15 @@ type Shelf struct {
 	clock  clock.Clock
 	budget int64
 	drafts atomic.Uint64
+	// overdue counts the writes that Put has stopped waiting for.
+	overdue atomic.Int64
 
 	mu     sync.Mutex
 	copies map[lease.Pack]*usage
 	bytes  int64
 	limits limits
+	// reserved is the size of the copies that are on their way.
+	reserved int64
 	// writes has a channel for each that is under way, which is closed at its end.
 	writes []chan struct{}
 	// unwritten is the size of the copies that are only in memory, and descriptors counts those that are kept open.
@@ -57,6 +61,7 @@ const (
 	maxUnwritten  = 8 << 20
 	writeDelay    = time.Second
 	writesPerTidy = 16
+	putPatience   = 2 * time.Second
 )
 
 // New returns an empty shelf.
@@ -102,11 +107,30 @@ func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
 }
 
 // Put adds a pack that is in memory. A full or broken disk is no error: the store has the pack.
+// Nor is one that hangs waited for, and it is given no more until it has caught up.
 func (s *Shelf) Put(p lease.Pack, data []byte) {
-	_ = s.Write(func(w io.Writer) (lease.Pack, error) {
-		_, err := w.Write(data)
-		return p, err
-	})
+	if s.overdue.Load() > 0 {
+		return
+	}
+	written, end := make(chan struct{}), s.beginWrite()
+	go func() {
+		defer close(written)
+		defer end()
+		_ = s.Write(func(w io.Writer) (lease.Pack, error) {
+			_, err := w.Write(data)
+			return p, err
+		})
+	}()
+	_ = clock.Wait(context.Background(), s.clock, putPatience, written) // That context never ends.
+	select {
+	case <-written:
+	default:
+		s.overdue.Add(1)
+		go func() {
+			<-written
+			s.overdue.Add(-1)
+		}()
+	}
 }
 
 // PutLater is Put for when requests are waiting: creating a file takes longer than all else in taking a range.

@@ -106,3 +106,33 @@ func TestADirKnowsItsRoom(t *testing.T) {
 		t.Errorf("got %+v", room)
 	}
 }
+
+// hungDisk creates no file until it is thawed.
+type hungDisk struct {
+	shelf.Disk
+	thawed chan struct{}
+}
+
+func (d hungDisk) Write(name string, fill func(io.Writer) error) error {
+	<-d.thawed
+	return d.Disk.Write(name, fill)
+}
+
+func TestPutDoesNotWaitForADiskThatHangs(t *testing.T) {
+	dir := shelf.Dir(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		disk := hungDisk{dir, make(chan struct{})}
+		s, began := shelf.New(disk, clock.System(), 1<<20), time.Now()
+		for range 10 {
+			s.Put(aPack, []byte(content))
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("it took %s", took)
+		}
+		close(disk.thawed)
+		synctest.Wait()
+		s.Drop(aPack)
+		s.Put(aPack, []byte(content))
+		readAndClose(t, open(t, s))
+	})
+}

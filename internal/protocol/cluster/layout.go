@@ -6,6 +6,12 @@ const (
 	LeaderKey = "meta/leader"
 	// FleetsPrefix, followed by a fleet's name, holds its record.
 	FleetsPrefix = "meta/fleets/"
+	// NamesPrefix, followed by the same, holds an empty object while the fleet exists. It tells a lost record from none.
+	NamesPrefix = "meta/names/"
+	// DeletedPrefix, followed by a deleted fleet's ID, holds an empty object for as long as late writes of that fleet are looked for.
+	DeletedPrefix = "meta/deleted/"
+	// IdentityKey says whose the store is.
+	IdentityKey = "meta/cluster"
 	// HostsPrefix, followed by a host's name, holds the Member that its supervisor wrote when it started.
 	HostsPrefix = "meta/hosts/"
 	// GatewaysPrefix, ControllersPrefix and StoresPrefix are the same for those roles.
@@ -15,6 +21,9 @@ const (
 
 	dataPrefix = "data/"
 )
+
+// WorthPrefixes begin the keys that show a store to have had a fleet. Until then, roles have written only what they would write again.
+func WorthPrefixes() []string { return []string{FleetsPrefix, dataPrefix} }
 
 // ProgramKey holds the program with the given SHA-256, compressed with zstd.
 func ProgramKey(digest string) string { return "programs/" + digest }

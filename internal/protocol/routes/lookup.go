@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
@@ -62,7 +61,7 @@ func (t *Table) readFleet(name string) (*View, error) {
 	t.mu.RUnlock()
 	ctx, cancel := context.WithTimeout(t.life, readPatience)
 	defer cancel()
-	found, err := record.Read[fleet.Fleet](ctx, t.store, fleet.Key(name))
+	found, err := cluster.ReadFleet[fleet.Fleet](ctx, t.store, name)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -44,6 +44,16 @@ func (d *Disk) Wipe() {
 	clear(d.files)
 }
 
+// Bytes is the size of all files.
+func (d *Disk) Bytes() (sum int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, data := range d.files {
+		sum += int64(len(data))
+	}
+	return sum
+}
+
 // Mentions reports whether any file has some text in it.
 func (d *Disk) Mentions(text string) bool {
 	d.mu.Lock()

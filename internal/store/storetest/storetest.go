@@ -30,8 +30,8 @@ type Server struct {
 // Start runs an empty store until the test ends.
 func Start(t testing.TB) Server { return StartAt(t, t.TempDir(), "127.0.0.1:0") }
 
-// StartAt runs the store in dir, on addr.
-func StartAt(t testing.TB, dir, addr string) Server {
+// StartAt runs the store in dir, on addr. Worth is as in store.Config.
+func StartAt(t testing.TB, dir, addr string, worth ...string) Server {
 	t.Helper()
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
@@ -39,6 +39,7 @@ func StartAt(t testing.TB, dir, addr string) Server {
 	}
 	addr = listener.Addr().String()
 	server, client := Config(dir, addr)
+	server.Worth = worth
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- store.Serve(ctx, listener, server) }()

@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
+)
+
+// ErrOtherCluster means that a store is in use by a cluster with another secret.
+var ErrOtherCluster = errors.New("the store belongs to another cluster")
+
+func (c Config) identity() string { return hex.EncodeToString(c.derive("identity")) }
+
+// CheckOwner fails if the store is another cluster's, and reports whether no cluster has claimed it. It writes nothing.
+func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool, _ error) {
+	switch found, err := record.Read[string](ctx, s, IdentityKey); {
+	case errors.Is(err, bucket.ErrNotFound):
+		return true, nil
+	case errors.Is(err, record.ErrDamaged):
+		slog.Error("cannot tell whose the store is: delete that object, and the next role to start writes it again", "err", err)
+	case err != nil:
+		return false, err
+	case found.Value != c.identity():
+		return false, fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own", ErrOtherCluster, IdentityKey)
+	}
+	return false, nil
+}
+
+// Claim is CheckOwner that makes an unclaimed store this cluster's. A role calls it before it writes a record.
+func (c Config) Claim(ctx context.Context, s record.Store) error {
+	unclaimed, err := c.CheckOwner(ctx, s)
+	if unclaimed {
+		if _, err = record.Swap(ctx, s, IdentityKey, record.Record[string]{}, c.identity()); errors.Is(err, record.ErrConflict) {
+			_, err = c.CheckOwner(ctx, s)
+		}
+	}
+	return err
+}

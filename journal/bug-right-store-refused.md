@@ -1,0 +1,13 @@
+# H5: After one start without its disk, the store refused everybody on the right data
+
+**Found by** two independent testers of the storage core (models).
+
+**Cause.** Roles that reached the empty store first remembered its position, and a new controller saved that. To the right store it was a commit which it lacked, so it shut itself.
+
+**Fix.** A position is worth defending only once there is something to lose. `sluice store` tells none until it has a fleet's record or data, and a new witness saves nothing until the store has a fleet's record. It still checks every position that it is shown.
+
+**Cost.** A store that has never had a fleet can be emptied unnoticed. A controller lists the fleets each second until there is one.
+
+**Test.** `TestTheRightStoreIsUsedAfterAStartWithoutItsDisk`.
+
+**Options.** The older of two stores could win. But a disk that was given up long ago, and is mounted by mistake, is the older one too.

@@ -1,0 +1,13 @@
+# S8: A second cluster on the same bucket took the first one down
+
+**Found by** an independent tester of S3 (a model). The second cluster's roles overwrote the first one's records, and its controller came to lead.
+
+**Cause.** Nothing in a bucket said whose it was.
+
+**Fix.** `meta/cluster` has a digest of the cluster's secret, created by a conditional write. Each role reads it before it writes anything, and exits if it is another's. A damaged one stops nobody, and is logged.
+
+**Cost.** Two more reads as a role starts. A bucket of fa2ef7c is claimed by the first role of this build, so it is not protected until then.
+
+**Test.** `TestAStoreBelongsToTheFirstClusterThatClaimsIt`.
+
+**Options.** Members that refuse a newcomer's credentials could count as refusals, but a stopped cluster refuses nobody.

@@ -152,6 +152,8 @@ func (r *runner) pass() time.Duration {
 	o.Recorded(current.Value)
 	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
 	r.strays.survey(o)
+	reach := t.routes.Reach()
+	o.HeardGateways(reach.Unreached, reach.Silent)
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)

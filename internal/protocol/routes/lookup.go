@@ -91,6 +91,7 @@ func (t *Table) readFleet(name string) (*View, error) {
 // The lease is then read in the background, unless the leader is likely to be quicker.
 func (v *View) Doubt(hint *Hint, h keyspace.Hash, stuck time.Duration) {
 	f := v.Fleet()
+	v.table.prober.doubt(hint)
 	led := v.table.Following() && v.published.Load()
 	if led && (f.Asleep || stuck < leaderGrace && hint.Epoch > 0) {
 		return

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func (c *Controller) runner(name string) (*runner, error) {
 	if r := t.runner(name); r != nil {
 		return r, nil
 	}
-	return nil, unknownFleet(name)
+	return nil, cmp.Or(t.damageTo(name), unknownFleet(name))
 }
 
 // Update swaps a fleet's record for what change makes of it. Change may run more than
@@ -51,7 +52,7 @@ func (c *Controller) Fleet(name string) (fleet.Fleet, error) {
 	if f := t.record(name).Value; f.Exists() {
 		return f, nil
 	}
-	return fleet.Fleet{}, unknownFleet(name)
+	return fleet.Fleet{}, cmp.Or(t.damageTo(name), unknownFleet(name))
 }
 
 // Fleets returns every fleet and preview, in order of name.

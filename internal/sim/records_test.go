@@ -47,12 +47,15 @@ func TestALostFleetRecordIsDamageUntilItIsPutBack(t *testing.T) {
 		key := fleet.Key("notes")
 		saved := b.remove(key)
 		b.replaceControllers()
-		_, err := b.leader().Update(context.Background(), "notes", func(f fleet.Fleet) (fleet.Fleet, error) {
+		_, readErr := b.leader().Fleet("notes")
+		_, makeErr := b.leader().Update(context.Background(), "notes", func(f fleet.Fleet) (fleet.Fleet, error) {
 			t.Error("the name is offered for a new fleet")
 			return f, nil
 		})
-		if err == nil || errors.Is(err, fleet.ErrUnknown) || !strings.Contains(err.Error(), key) {
-			t.Errorf("got %v", err)
+		for _, err := range []error{readErr, makeErr} {
+			if err == nil || errors.Is(err, fleet.ErrUnknown) || !strings.Contains(err.Error(), key) {
+				t.Errorf("got %v", err)
+			}
 		}
 		b.put(key, saved)
 		b.awaitDone("notes", 15*time.Second)

@@ -194,9 +194,11 @@ func (p *process) announce(prefix string) error {
 		if err := checks.Wait(); err != nil {
 			return err
 		}
-		// The claim is a conditional write, so it follows the probe of those.
-		if err := p.cluster.Claim(p.ctx, p.store); err != nil {
-			return err
+		// The claim is a conditional write, so it follows the probe of those. A store makes none: it may be the bucket of another cluster file.
+		if prefix != cluster.StoresPrefix {
+			if err := p.cluster.Claim(p.ctx, p.store); err != nil {
+				return err
+			}
 		}
 		if p.beforeListing != nil {
 			if err := p.beforeListing(); err != nil {

@@ -10,12 +10,15 @@ answer ran its write a second time, and the restore's undo brought back the firs
 only. Operators' receipts kept their names, but got the same 45 s.
 
 **Fix.** Each record passes to the cell's next content under its own name and in its own slot, so it expires when it would have,
-however many overwrites follow (`overwrite/records.go`). A keyed answer stays whole. Answers of over 1 KiB do so up to 1 MiB in
-all, and the rest keep their status.
+however many overwrites follow (`overwrite/records.go`). The newest 2 MiB of answers stay whole, and the rest leave their keys,
+whose repeats get 409.
+
+Two first tries were wrong. Keeping every short answer left 105 MB in a deleted cell that had 100,000 keys. And a blind session was
+told by its header, which a remnant shares, so restoring a deleted cell fenced its keys. The audit found that.
 
 | option | verdict |
 | --- | --- |
-| Refuse the repeat with 409. | A client that lost its answer would never learn it, and the promise is the first answer. |
+| Refuse every repeat with 409. | A client that lost its answer would never learn it, and the promise is the first answer. |
 | Give each record a new ten minutes. | A cell that is overwritten often would never forget a key. |
 | Keep keys through a purge too. | Done only for as long as the name stays, see below. |
 
@@ -28,5 +31,5 @@ would need a read of the store for each keyed request to a new cell, or a list i
 erases the answers and keeps the keys, which refuse a repeat but do not hold the name back. They last their ten minutes if the cell is used
 again, and otherwise go with the name, after 45 s or more. The key of a request that purges its own cell does hold it back.
 
-**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlySomeLongAnswersWhole`, `TestARestoreLetsNoRequestRunAgain`,
+**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlyItsNewestAnswers`, `TestACellWithVeryManyKeysCanBeDeleted`, `TestARestoreLetsNoRequestRunAgain`,
 `TestAPurgedCellsKeysLastAsLongAsItsName`.

@@ -30,10 +30,10 @@ func (s *Session) LastRestore() (number int64, err error) {
 // BeganBlank reports whether the session was opened on no file.
 func (s *Session) BeganBlank() bool { return s.content.base == nil }
 
-// EachAnswer calls f for each answer that has not expired at the given age. Its bytes last only for the call.
+// EachAnswer calls f for each answer that has not expired at the given age, the last to expire first. Its bytes last only for the call.
 func (s *Session) EachAnswer(age time.Duration, f func(Answer)) error {
 	return s.read(requests, func(c *conn) error {
-		return c.run(`SELECT id, answer, slot FROM _sluice_requests WHERE slot >= ? AND slot < ?`, func(row *sqlite3.Stmt) bool {
+		return c.run(`SELECT id, answer, slot FROM _sluice_requests WHERE slot >= ? AND slot < ? ORDER BY slot DESC`, func(row *sqlite3.Stmt) bool {
 			f(Answer{ID: row.ColumnRawBlob(0), Record: row.ColumnRawBlob(1), slot: row.ColumnInt64(2)})
 			return true
 		}, slotAt(age), restoreSlot)

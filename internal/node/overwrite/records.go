@@ -2,6 +2,7 @@ package overwrite
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/node/celldb"
@@ -10,13 +11,9 @@ import (
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-const (
-	// Of the answers longer than shortRecordBytes, a cell's next content inherits at most wholeAnswerBytes, and at most a
-	// wholeAnswerShare of the cell's limit. The rest are shortened.
-	shortRecordBytes = 1 << 10
-	wholeAnswerBytes = 1 << 20
-	wholeAnswerShare = 16
-)
+// A cell's next content inherits the newest answers, up to wholeAnswerBytes and a wholeAnswerShare of the cell's limit.
+// Of the rest it gets only the keys, so that a busy cell can still be overwritten within a transaction's memory.
+const wholeAnswerBytes, wholeAnswerShare = 2 << 20, 16
 
 // records returns what repeats are to find in a cell's next content, besides the records that this has already.
 // whole is false if the cell is too damaged to tell. Any other failure ends the transaction.
@@ -37,18 +34,15 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 			old.Record = reply.Purged
 		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
 			old.Record, purgedKeys = reply.Purged, true
-		case !keyed:
-			old.Record = reply.Overwritten
-		case size <= shortRecordBytes:
-			old.Record = bytes.Clone(old.Record)
-		case size <= room:
+		case keyed && size <= room:
 			old.Record, room = bytes.Clone(old.Record), room-size
 		default:
-			old.Record = reply.Shortened(c.Stamp(), a).Encode()
+			old.Record = reply.Overwritten
 		}
 		answers = append(answers, old)
 	})
-	if purgedKeys { // The name must stay for as long as a gateway may retry one of their requests.
+	slices.Reverse(answers) // Rising slots are the fastest to fill.
+	if purgedKeys {         // The name must stay for as long as a gateway may retry one of their requests.
 		answers = append(answers, celldb.Answer{ID: reply.AttemptName(""), Record: reply.Overwritten, Lifetime: link.IDLifetime})
 	}
 	blind := c.DB.BeganBlank() && c.View.Info().Bytes > 0

@@ -2,6 +2,7 @@ package overwrite_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,9 +13,12 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -63,17 +67,18 @@ func TestKeysOutlastAnOverwriteForTheirOwnLifetime(t *testing.T) {
 	}
 }
 
-func TestADeletedCellKeepsOnlySomeLongAnswersWhole(t *testing.T) {
-	long := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, strings.Repeat("x", 300<<10)) }
+func long(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, strings.Repeat("x", 300<<10)) }
+
+func TestADeletedCellKeepsOnlyItsNewestAnswers(t *testing.T) {
 	InWorld(t, Counter(map[string]http.HandlerFunc{"/long": long}), func(t *testing.T, w *World) {
-		const count = 8
+		const count = 12
 		for i := range count {
 			w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(i)), "200 xxx")
 		}
 		deleteCell(w)
-		w.Expect(Keyed(w.Request("a", "/long"), "0"), "200 xxx")
-		w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(count-1)), "200 the request has run")
-		if size := w.BytesOf("a"); size > 3<<19 {
+		w.Expect(Keyed(w.Request("a", "/long"), "0"), "409 a request with this Idempotency-Key has run")
+		w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(count-1)), "200 xxx")
+		if size := w.BytesOf("a"); size > 5<<19 {
 			t.Errorf("the deleted cell has %d bytes", size)
 		}
 		time.Sleep(reply.KeyLifetime + 2*link.IDLifetime)
@@ -118,4 +123,26 @@ func TestADeletedCellThatIsReplacedTakesNewKeys(t *testing.T) {
 		w.RestoreCell("a", then)
 		w.Expect(Keyed(w.Request("a", "/"), "k"), "200 n=2.")
 	})
+}
+
+func TestACellWithVeryManyKeysCanBeDeleted(t *testing.T) {
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/long": long}))
+	oldest := func() *link.Request { return Keyed(w.Request("a", "/long"), "oldest") }
+	w.Expect(oldest(), "200 xxx")
+	const rounds, each = 10, 10_000
+	for round := range uint64(rounds) {
+		Must(kernel.Transact(t.Context(), w.Kernel, sched.Request, "a", kernel.Job[bool]{Run: func(c *kernel.Call) (_ bool, err error) {
+			record := reply.Answer{Status: http.StatusOK, Body: make([]byte, 900), RequestID: "id", Digest: "digest"}.Encode()
+			for i := range uint64(each) {
+				n := 1000 + round*each + i
+				err = errors.Join(err, c.DB.Remember(fmt.Append(nil, reply.KeyPrefix, n), record, celldb.Moment{Age: c.View.Age(), Commit: n}, reply.KeyLifetime+time.Second))
+			}
+			return true, err
+		}}))
+	}
+	deleteCell(w)
+	if size := w.BytesOf("a"); size > 16<<20 {
+		t.Errorf("the deleted cell has %d bytes", size)
+	}
+	w.Expect(oldest(), "409 a request with this Idempotency-Key has run")
 }

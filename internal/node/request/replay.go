@@ -156,8 +156,10 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case err != nil:
 			return p, err
 		case !found || q.overslept(a):
-		case a.Digest == "": // A purge has left only the key.
+		case a.Digest == "" && q.Retried: // An overwrite has left only the key.
 			return past{Answer: a}, nil
+		case a.Digest == "":
+			return past{Answer: reply.Own(c.Stamp(), http.StatusConflict, answerGoneReason)}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
 			reused = true
 		case a.Status == 0:
@@ -171,6 +173,8 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 	}
 	return p, nil
 }
+
+const answerGoneReason = "a request with this Idempotency-Key has run, and its answer went when the cell was deleted or replaced"
 
 // repeats reports whether the request is the same as the one whose record has its key. Only records of version 1 have no time.
 func (q *Attempt) repeats(a reply.Answer, own bool) bool {
@@ -200,8 +204,6 @@ func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool,
 	switch {
 	case record == nil || err != nil:
 		return reply.Answer{}, false, err
-	case bytes.Equal(record, reply.Purged) && !q.Retried:
-		return reply.Own(c.Stamp(), http.StatusConflict, "a request with this Idempotency-Key has run, and its cell has been purged since"), true, nil
 	case bytes.Equal(record, reply.Overwritten), bytes.Equal(record, reply.Purged):
 		return reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason), true, nil
 	}

@@ -51,18 +51,24 @@ type Purger struct {
 	filing sync.Map
 	// erasures counts those of the cells that share a stripe. A past that was read before one must not be committed after it.
 	erasures [256]atomic.Uint64
+	// lateSlots repeats the flushes of the node's log, and latePacks the sweeps of the cells' ranges.
+	lateSlots, latePacks lateSweeper
 }
 
 // NewPurger calls forget to have the names of purged cells dropped from all that the node reports.
 func NewPurger(k *kernel.Live, overwriter *overwrite.Writer, forget func(purged func(cell string) bool)) *Purger {
-	return &Purger{kernel: k, overwriter: overwriter, forget: forget}
+	return &Purger{
+		kernel: k, overwriter: overwriter, forget: forget,
+		lateSlots: lateSweeper{kernel: k, sweep: func(ctx context.Context, _ []keyspace.Hash) error { return k.Engine.Flush(ctx) }},
+		latePacks: lateSweeper{kernel: k, sweep: func(ctx context.Context, erased []keyspace.Hash) error { return sweepHeld(ctx, k.Engine, erased) }},
+	}
 }
 
 // Mount serves the orders about purges.
 func (p *Purger) Mount(mux *http.ServeMux) {
 	rpc.HandleCommand(mux, cellops.PurgePath, p.BeginPurge)
 	rpc.Handle(mux, cellops.ErasePath, p.ErasePurged)
-	rpc.HandleCommand(mux, cellops.SweepPath, p.sweepErased)
+	rpc.HandleCommand(mux, cellops.SweepPath, p.SweepErased)
 	rpc.HandleCommand(mux, cellops.FlushPath, p.FlushErased)
 }
 
@@ -293,8 +299,9 @@ func (p *Purger) confirmErased(ctx context.Context, cell string) (lingers bool, 
 	}})
 }
 
-// sweepErased deletes the packs that had the erased cells.
-func (p *Purger) sweepErased(ctx context.Context, erased []keyspace.Hash) error {
+// SweepErased deletes the packs that had the erased cells.
+func (p *Purger) SweepErased(ctx context.Context, erased []keyspace.Hash) error {
+	p.latePacks.watch(erased)
 	return command.AboutPast(p.kernel.Engine.SweepPacks(ctx, erased...))
 }
 
@@ -306,6 +313,7 @@ func (p *Purger) FlushErased(ctx context.Context, erased []keyspace.Hash) error 
 	}
 	purged := func(cell string) bool { return cell != "" && hashes[keyspace.HashOf(cell)] }
 	p.forget(purged)
+	p.lateSlots.watch(erased)
 	return command.AboutPast(p.kernel.Engine.Flush(ctx, erased...))
 }
 

@@ -47,9 +47,7 @@ In none of them was a write seen to be lost, or an answer to be wrong.
 - **The audit can fail for want of a backup** in which to plant an error, if faults let none finish (`TestLargeWrites`, seed 9202).
 - **A node that was given up can pass for a spare.** The leader forgets it while its host is silent and the order to fence it is under way, and takes it for new when the host returns
   (`Rolling` seed 1325500504). 47a1590 kept such names, and the seed passed, but `TestALostZoneIsTakenOverWithoutReadingAPack` then failed. It was reverted before that was traced.
-- **An undo beside three backups can take minutes.** In the audit's long form (`-length 3m`, seeds 9201 and 9202, at 526524e, with all its tests at once on 8 cores and a load of 40 to 65), the turn "an undo amid backups"
-  took 10 to 100 s for each of 16 cells, where the budget allows 2 s for all. It made progress, and the backups rightly waited for it, but the audit gave up after three minutes. The cause is not known.
-  Run alone (`-run 'TestRestores$' -plots backup`), it ended in time in all 12 rounds that were seen, five of them beside 48 busy loops. So a starved processor alone does not explain it.
+- **An undo beside three backups could take minutes** in the audit's long form. [Its cells had grown](bug-undo-amid-backups-is-slow.md).
 - **`TestRestoresOnMixedWork -long` fails on seed 1343.** At 526524e a rollout did not end in time, [partly for a known cause](misplaced-blame.md). With that mended, the test did not see a `fleet restore --at` end
   in time, after both controllers had crashed and a host's disk had been wiped. That was not traced.
 - **`Rolling` seed 1524700804**, at 47a1590, has a step that was claimed without a good report. That was not traced.

@@ -191,6 +191,16 @@ func (p *teller) slowPoint(s setup, seconds int) (time.Duration, string) {
 	return at, point
 }
 
+// keepPace has the next restore take some seconds again. Cells grow with the payments that are made while a restore lasts.
+func (p *teller) keepPace(s setup, seconds int) {
+	size := 0
+	for _, cell := range decode[[]struct{ Bytes int }](p, "cell", "list", p.Fleet, "--limit=0") {
+		size += cell.Bytes
+	}
+	s.rollout = fmt.Sprint("bytesPerSecond: ", 2*size/seconds)
+	p.apply(p.Fleet, s)
+}
+
 // awaitTaken returns once some of a turn's cells have been seen to go back.
 func (p *teller) awaitTaken(t turn, cells int) {
 	ctx, cancel := p.patiently()
@@ -334,6 +344,7 @@ func (p *teller) backUpMidway() {
 
 // undoAmidBackups begins three backups at about the time of an undo, so that the undo begins in the middle of some.
 func (p *teller) undoAmidBackups(done restoredBy) restoredBy {
+	p.keepPace(setup{2, "7d", ""}, 2)
 	var jobs []func()
 	var drills []func() string
 	for range 3 {

@@ -54,3 +54,20 @@ func TestAHistoryThatHasExpiredChangesNothing(t *testing.T) {
 		w.Expect(w.Request("a", "/read"), "200 n=1.")
 	})
 }
+
+func TestACellThatIsDamagedAfterItsRestoreIsNotRestoredAgain(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		then := Moment()
+		w.Expect(w.Request("a", "/"), "200 n=2.")
+		plan := w.Plan(1, cellops.Question{Point: then})
+		restoreAll(w, plan)
+		w.Expect(w.Request("a", "/"), "200 n=2.")
+		garble(w, "a")
+		w.Crash()
+		commits := w.Commits("a")
+		if tally := restoreAll(w, plan); tally != (cellops.Tally{Restored: 1}) || w.Commits("a") != commits {
+			t.Errorf("the repeat has the tally %+v, and made %d commits", tally, w.Commits("a")-commits)
+		}
+	})
+}

@@ -9,6 +9,9 @@ is not, and the app cannot safely repeat it after an error.
 
 **Fix.** It waits for its turn until its context ends. It still gives way to requests. A loop of retries in `Transact` would have lost its place each time.
 
+**What failed.** At first all of them joined the cell's line of timers and mail, which refuses work once it is long. A new tester (a model) showed that 100
+workers in a loop then starved those for good. Now they have a line of their own, and one at a time goes on to the other.
+
 **Cost.** A task can wait for as long as a burst lasts.
 
-**Test.** `TestABurstOfTransactionsRunsLateAndLosesNone`, in `internal/node/tasks`.
+**Tests.** `TestABurstOfTransactionsRunsLateAndLosesNone` and `TestEndlessTransactionsStarveNoMail`, in `internal/node/tasks`.

@@ -30,7 +30,9 @@ type Scheduler struct {
 	// cells gives transactions their turns, and beside gives them to calls that have no transaction.
 	cells, beside *queues
 	// others lines up each cell's work that is no request, so that only the first of it goes on to the backlog and to cells.
-	others  *queues
+	others *queues
+	// tasks lines up each cell's tasks' transactions, so that only one waits in others, and they never crowd out its timers and mail.
+	tasks   *queues
 	backlog backlog
 }
 
@@ -43,6 +45,7 @@ func New(limits launch.Limits) *Scheduler {
 		Memory: memory, Large: NewSlots(limits), Uploads: NewUploads(limits), Gate: gate, backlog: backlog{gate: gate},
 		// One cell may take half of the room for large requests, and an eighth of the handlers.
 		cells: newQueues(memory.largeLimit/2, 1), others: newQueues(memory.largeLimit/2, 1), beside: newQueues(memory.largeLimit/2, handlers/8),
+		tasks: newQueues(0, 1),
 	}
 }
 

@@ -66,8 +66,13 @@ func (s *Scheduler) Enter(ctx context.Context, class Class, cell string, bytes i
 
 // EnterForTask is Enter for a task's transaction. That is Due, but no record of it would let it be tried again. So it is never refused, and waits until ctx ends.
 func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error) {
-	arrived, first := time.Now(), s.others.joinRegardless(cell)
 	patiently := func(t ticket, ctx context.Context) error { return t.await(ctx, nil) }
+	inLine := s.tasks.joinRegardless(cell)
+	if err := patiently(inLine, ctx); err != nil {
+		return Turn{}, err
+	}
+	defer inLine.leave(0)
+	arrived, first := time.Now(), s.others.joinRegardless(cell)
 	if err := patiently(first, ctx); err != nil {
 		return Turn{}, err
 	}

@@ -2,6 +2,7 @@ package tasks_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,5 +30,32 @@ func TestABurstOfTransactionsRunsLateAndLosesNone(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+	})
+}
+
+func TestEndlessTransactionsStarveNoMail(t *testing.T) {
+	app := tasking(map[string]func(context.Context){"/work": func(task context.Context) {
+		for range 300 {
+			go func() {
+				for task.Err() == nil {
+					_ = node.From(task).Transact(task, func(context.Context) error { time.Sleep(100 * time.Millisecond); return nil })
+				}
+			}()
+		}
+		<-task.Done()
+	}, "/send": func(task context.Context) {
+		Check(node.From(task).Transact(task, func(ctx context.Context) error { return node.From(ctx).Mail("busy", nil) }))
+	}})
+	var arrived atomic.Bool
+	app.OnMail = func(context.Context, string, []byte) error { arrived.Store(true); return nil }
+	InWorld(t, app, func(t *testing.T, w *World) {
+		w.Expect(w.Request("busy", "/work"), "200 ")
+		time.Sleep(5 * time.Second)
+		w.Expect(w.Request("sender", "/send"), "200 ")
+		if time.Sleep(5 * time.Second); !arrived.Load() {
+			t.Error("the letter has not arrived")
+		}
+		w.Crash() // That ends the workers.
+		time.Sleep(time.Minute)
 	})
 }

@@ -13,14 +13,14 @@ const (
 	minMaskedBytes = 6
 )
 
-// Mask replaces each line of each secret, as it is and as %q and slog write it. It finds only lines that are whole, so it must come before any other change to a text.
+// Mask replaces each line of each secret, as it is, as %q or slog write it, and as both do.
+// It finds only lines that are whole, so it must come before any other change to a text.
 func Mask(secrets []string) *strings.Replacer {
 	texts := map[string]bool{}
 	for _, secret := range secrets {
 		for line := range strings.Lines(secret) {
 			if line = strings.TrimSpace(line); len(line) >= minMaskedBytes {
-				quoted := strconv.Quote(line)
-				texts[line], texts[quoted[1:len(quoted)-1]] = true, true
+				texts[line], texts[escaped(line)], texts[escaped(escaped(line))] = true, true, true
 			}
 		}
 	}
@@ -30,4 +30,9 @@ func Mask(secrets []string) *strings.Replacer {
 		pairs = append(pairs, text, masked)
 	}
 	return strings.NewReplacer(pairs...)
+}
+
+func escaped(text string) string {
+	quoted := strconv.Quote(text)
+	return quoted[1 : len(quoted)-1]
 }

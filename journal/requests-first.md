@@ -52,7 +52,7 @@ Tiny cells get writes meanwhile. Neither test has been run on the node before th
 | the same, but all 400 get it at once | 1,090 and 1,854, in two runs |
 | a backup of 200 such cells is restored into one node | 0, in one run |
 
-So a burst of first requests still crowds out other cells, since their migrations stand at the gate as requests.
+So a burst of first requests still crowded out other cells, since their migrations stood at the gate as requests. [That is mended](bug-backfill-refuses-other-cells.md).
 
 ## What failed
 
@@ -85,6 +85,6 @@ The backlog cannot tell a job that computes from one that waits for a service. W
 Letting more in would give the processor to jobs that do compute. A cell's own work stays in order, so its letters wait for a timer of its own that is in the backlog.
 
 The restore, the migration job and the rehearsal still pace themselves as well, since the backlog knows nothing of the store or the host. The retry loops of shrinking, purges, surveys and
-sockets are still their own. A commit that blocks, as a large one does, counts as active, so other such work goes on meanwhile only while a core is idle. A migration that a request sets off is part of that request.
+sockets are still their own. A commit that blocks, as a large one does, counts as active, so other such work goes on meanwhile only while a core is idle. A light migration that a request sets off is part of that request.
 
 Waits in the backlog are not in a node's `QueueTime`. So a burst of timers shows to the autoscaler only as processor time, which is enough to grow the fleet if the timers compute. What the extra queues cost in mail a second has not been measured.

@@ -96,6 +96,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	}
 	defer held.Release()
 	var work kernel.Job[reply.Answer]
+	commit := commitEvent
 	switch {
 	case r.Delivery == link.TaskNews:
 		return s.Tasks.Receive(ctx, r)
@@ -117,11 +118,11 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 			s.Counts.Rejected.Add(1)
 			return rejection, nil
 		}
-		work = q.Job()
+		work, commit = q.Job(), kernel.CommitRequest
 	}
 	work.Arrived, work.Expires, work.Bytes = arrived, r.Expires, int64(len(r.Body))
 	work.Observer = s.Sampler.ObserverOf(r)
-	a, proof, err := kernel.Commit(ctx, k, sched.Request, r.Cell, work)
+	a, proof, err := commit(ctx, k, r.Cell, work)
 	if err != nil {
 		return nil, err
 	}
@@ -131,4 +132,9 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		return nil, err
 	}
 	return a.Response(r), nil
+}
+
+// commitEvent commits what a socket has asked for.
+func commitEvent(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[reply.Answer]) (reply.Answer, engine.Proof, error) {
+	return kernel.Commit(ctx, k, sched.Request, cell, j)
 }

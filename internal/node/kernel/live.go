@@ -36,6 +36,7 @@ type Live struct {
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	workers   workers.Pool
+	heavy     heavyMigrations
 	// complaints keeps a failing app from flooding the log.
 	complaints *rate.Limiter
 	lastStamp  atomic.Pointer[spelledStamp]

@@ -40,7 +40,11 @@ func (c *Call) migrate() error {
 	// Safeguard: a read waits for the cell that it makes.
 	untouched := !IsEmpty(v.Info()) && !c.DB.Wrote()
 	v.migrating.Store(c.DB)
+	began := v.ownTime()
 	err := c.DB.Migrate(migrations)
+	if !c.DB.SchemaOnly() && v.ownTime()-began >= heavyTime && v.Info().Bytes >= heavyBytes {
+		v.heavyFrom.Store(int64(c.DB.Migrations()) + 1)
+	}
 	if v.ctx.Err() != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Job[T any] struct {
 	Spent time.Duration
 	// roomMade says that the cell's recorded answers have given way to the job already.
 	roomMade bool
+	// avoidsHeavy has it fail with errHeavy, before it waits for the processor, if its cell has such a migration ahead.
+	avoidsHeavy bool
 	// Blind jobs get a session on an empty cell, so they work on one that is damaged.
 	Blind bool
 	// Observer, if set, sees the job's transaction.
@@ -127,8 +129,15 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	if err != nil {
 		return none, nil, k.Refusal(err)
 	}
+	if j.avoidsHeavy && k.heavy.isAhead(txn.Info()) {
+		return none, nil, errHeavy
+	}
 	if err := k.Scheduler.Gate.Enter(caller, turn.PlaceAtGate(j.Arrived)); err != nil {
 		return none, nil, err
+	}
+	if j.avoidsHeavy && k.heavy.isAhead(txn.Info()) { // The node may have seen its first meanwhile.
+		k.Scheduler.Gate.Leave()
+		return none, nil, errHeavy
 	}
 	*v = View{Reading: txn, Cell: turn.Cell(), stamp: k.stampUnder(txn.Release()), BeganAge: txn.Age(), began: time.Now(), ctx: ctx, cancel: cancel, moved: moved}
 	inTime := limit.Stop()
@@ -138,6 +147,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	}
 	limit.Reset(k.HandlerTime()) // The handler has all of its time.
 	o, readErr := supervise(k, v, txn.Tenure(), func() outcome[T] { return work(k, v, j) })
+	k.heavy.note(v)
 	leaveUploads() // A commit may wait for long, and needs only the patch.
 	switch {
 	case errors.Is(o.err, errTenureOver), errors.Is(o.err, errCrowded):

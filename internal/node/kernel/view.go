@@ -46,6 +46,8 @@ type View struct {
 	ranApp, failed atomic.Bool
 	appTime        atomic.Int64
 	Conduct        Conduct
+	// heavyFrom, unless zero, is for heavyMigrations.from.
+	heavyFrom atomic.Int64
 	// These belong to MigrationFault.
 	migrating       atomic.Pointer[celldb.Session]
 	failedToMigrate atomic.Pointer[celldb.MigrationError]

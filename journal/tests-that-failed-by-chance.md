@@ -38,18 +38,13 @@ The first remedy for the first row was to change the test, to wait for the verdi
 
 ## Faults that long runs found, and that remain
 
-In none of them was a write seen to be lost, or an answer to be wrong.
+In none of them was a write seen to be lost, or an answer to be wrong. Four others have been mended: see [killed successors](bug-killed-successors-blamed.md) and
+[the two `Rolling` seeds](bug-steps-on-older-reports.md#the-two-seeds).
 
-- **A sound release can be judged to crash.** The controller gave up on two successors whose *source* was refusing connections. The holder saw each die in a trial, and reported the second death as the
-  release's (`TestLargeWrites`, seed 9106, at a load of 200). A failure should name the nodes that died, so that the controller can discount those that it killed, and begin a new round.
-- **A holder can miss a second crash** when its successor gets far more processor time than it does. With the successor in a session of its own, `TestARealProcessThatExitsInARehearsalHarmsNobody` stalled once in 12 runs. The race was not found.
 - **A gateway that was paused for 5.9 s reset one connection** as it woke, with a request unanswered (the audit's `TestPromises`, seed 9201, at a06002d). A deadline that ran out during the pause is the likely cause.
 - **The audit can fail for want of a backup** in which to plant an error, if faults let none finish (`TestLargeWrites`, seed 9202).
-- **A node that was given up can pass for a spare.** The leader forgets it while its host is silent and the order to fence it is under way, and takes it for new when the host returns
-  (`Rolling` seed 1325500504). 47a1590 kept such names, and the seed passed, but `TestALostZoneIsTakenOverWithoutReadingAPack` then failed. It was reverted before that was traced.
 - **An undo beside three backups could take minutes** in the audit's long form. [Its cells had grown](bug-undo-amid-backups-is-slow.md).
 - **`TestRestoresOnMixedWork -long` fails on seed 1343.** At 526524e a rollout did not end in time, [partly for a known cause](misplaced-blame.md). With that mended, the test did not see a `fleet restore --at` end
   in time, after both controllers had crashed and a host's disk had been wiped. That was not traced.
-- **`Rolling` seed 1524700804**, at 47a1590, has a step that was claimed without a good report. That was not traced.
 - **A preview's recovery can repeat without end.** In one CI run at 53c47dc, `TestRandomFaults` (seed 1) ended with three idle nodes of a preview left over. The leader was ordering the recovery of one
   lost node's only range every 23 ms, two minutes after the last fault. None of the preview's 281 requests had failed. It has since been [traced and fixed](bug-preview-recovered-without-end.md).

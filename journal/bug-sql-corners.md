@@ -9,6 +9,10 @@
 | `changes()` counted the rows of a call to the library. | SQLite has one count for each connection. | The app's count is kept across Sluice's own statements. `total_changes()` leaves those out too. | `TestSluicesOwnWritesAreNoChanges` |
 | 220 `UNION ALL` terms got 500 and blamed memory. | This build of SQLite has a small stack. | Only the error is mended, and the manual gives the limit. | `TestAStatementThatIsTooDeepSaysSo` |
 
+The first fix for `changes()` forgot the app's count at any script or change of schema, as a second tester (a model) showed. It is now kept until SQLite's
+own counts move (`TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows`). One case is left. If Sluice's last statement changed no row, a write of no
+rows shows only in its text, so a `changes()` later in that same script gives the count before it.
+
 A larger stack needs another build of SQLite. Moving the stack into the heap would take the library's private fields, and an overflow there
 would overwrite cached pages without a fault. As it is, the transaction is undone and nothing is harmed.
 

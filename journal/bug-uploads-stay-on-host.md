@@ -6,10 +6,10 @@
 
 **Cause.** `net/http`'s server removes those files when a handler returns. Sluice calls the handler itself, and did not.
 
-**Fix.** The kernel does so after the handler and after `Admit`, in rehearsals too. That alone misses a form that was parsed on a copy of the
-request, as behind most middleware. So it also removes every such file in the node's own folder that is older than all uploads still being
-handled. An app that sets `TMPDIR` gets only the first part, since others may use that folder.
+**Fix.** The kernel does so after the handler and after `Admit`, in rehearsals too.
 
-**Cost.** One listing of the folder for each request with a multipart body.
+**What failed.** That misses a form that is parsed on a copy of the request, as `net/http` does. So the first fix also removed every such file in the
+node's folder that was older than all uploads still being handled. A second tester (a model) showed that this took the files of forms that tasks had
+parsed for themselves. A file does not say whose it is, so the sweep was taken out. Behind such middleware, the app must still remove its files.
 
-**Tests.** `TestUploadsLeaveNoFiles` in `sluicetest`, and `TestUploadsOfACopiedRequestGoOnceNoHandlerCanHaveThem` in `internal/node/kernel`.
+**Cost.** None. **Test.** `TestUploadsLeaveNoFiles` in `sluicetest`.

@@ -129,6 +129,33 @@ func TestSluicesOwnWritesAreNoChanges(t *testing.T) {
 	}
 }
 
+func TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows(t *testing.T) {
+	p := newPool(t)
+	for _, call := range []func(*Session) error{
+		func(s *Session) error { return s.SetTimer(Timer{Name: "t", Due: 1}) },
+		func(s *Session) error {
+			return errors.Join(s.SetTimer(Timer{Name: "t", Due: 1}), s.CancelTimer("none"))
+		},
+	} {
+		for next, want := range map[string]string{
+			`SAVEPOINT s;`: "3", `CREATE TABLE u (v)`: "3", `UPDATE t SET v = 0 WHERE 0;`: "0", `INSERT INTO t (v) SELECT 10 + value FROM generate_series(1, changes() + 1);`: "4",
+		} {
+			var seen string
+			err := (&cell{migrations: table}).transact(p, func(s *Session) error {
+				return s.RunApp(func(tx *sql.Tx) {
+					observe(tx, `INSERT INTO t (v) VALUES (1), (2), (3)`)
+					testkit.Must(0, call(s))
+					testkit.Must(tx.Exec(next))
+					seen = observe(tx, `SELECT changes() AS n`)
+				})
+			})
+			if err != nil || seen != "[n]["+want+"]" {
+				t.Errorf("after %s: got %s and %v, want %s", next, seen, err, want)
+			}
+		}
+	}
+}
+
 func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
 	p, c := newPool(t), cell{migrations: table}
 	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION SELECT 1`, 199)); seen != "[1][1]" {

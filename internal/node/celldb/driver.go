@@ -97,7 +97,7 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
-		conn.session.run.ownLast = false
+		defer conn.session.appRan(query)
 		if err := conn.script(query); err != nil {
 			return err
 		}
@@ -204,7 +204,7 @@ func (l *loan) start(ctx context.Context, args []driver.NamedValue) error {
 func (s *appStmt) stop(c *conn, l *loan) error {
 	err := l.stop()
 	if !l.ReadOnly() {
-		c.session.run.ownLast = false
+		c.session.appRan(s.query)
 	}
 	if s.idle != nil || s.closed {
 		return errors.Join(err, s.access.giveBack(c, l))

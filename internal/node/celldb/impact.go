@@ -1,6 +1,8 @@
 package celldb
 
 import (
+	"regexp"
+
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
@@ -29,19 +31,32 @@ type appRun struct {
 	rowsBefore, ownRows int64
 	// scheduled says that the app has sent a letter, or set or cancelled a timer.
 	scheduled bool
-	// ownLast says that Sluice's statements have come after the app's last write, which changed lastChanges rows.
-	ownLast     bool
-	lastChanges int64
-	// ownTotal is the connection's count after Sluice's last.
-	ownTotal int64
+	hidden    hiddenChanges
+}
+
+// hiddenChanges is the count of rows in the app's last write, once Sluice's own statements have taken its place in the connection.
+type hiddenChanges struct {
+	set  bool
+	rows int64
+	// total and last are the connection's counts as Sluice left them. The app's next write changes one, unless both it and Sluice's changed no row.
+	total, last int64
 }
 
 // appChanges is SQL's changes(), for which a call to the library is no statement.
 func (s *Session) appChanges(c *conn) int64 {
-	if s.run.ownLast && c.raw.TotalChanges() == s.run.ownTotal {
-		return s.run.lastChanges
+	if h := s.run.hidden; h.set && c.raw.TotalChanges() == h.total && c.raw.Changes() == h.last {
+		return h.rows
 	}
 	return c.changesSince(s.changesBefore)
+}
+
+var mayWriteRows = regexp.MustCompile(`(?i)\b(insert|update|delete|replace)\b`)
+
+// appRan notes SQL of the app's that has run and is not known to be read-only. It is for the write that the counts do not show.
+func (s *Session) appRan(sql string) {
+	if h := &s.run.hidden; h.set && h.last == 0 && h.rows != 0 && mayWriteRows.MatchString(sql) {
+		h.set = false
+	}
 }
 
 // beginRun is called before the app's code.
@@ -78,7 +93,7 @@ func (s *Session) own(c *conn, tables feature, f func(*conn) error) error {
 	before, lastChanges := c.raw.TotalChanges(), s.appChanges(c)
 	err := f(c)
 	rows := c.raw.TotalChanges() - before
-	s.run.ownLast, s.run.lastChanges, s.run.ownTotal = true, lastChanges, before+rows
+	s.run.hidden = hiddenChanges{set: true, rows: lastChanges, total: before + rows, last: c.raw.Changes()}
 	s.run.ownRows += rows
 	s.run.scheduled = s.run.scheduled || tables == mail && rows > 0 // During a run, only the app's Post writes there.
 	s.impact.MovedMail = s.impact.MovedMail || ofMail && rows > 0

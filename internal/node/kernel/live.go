@@ -56,11 +56,10 @@ func NewLive(app App, e engine.Engine, config launch.Config) (*Live, error) {
 		return nil, err
 	}
 	k := &Live{
-		Program: &Program{App: app, Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool},
+		Program: &Program{App: app.tidyingUploads(), Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool},
 		Engine:  e, Scheduler: sched.New(limits), Clock: clock.System(),
 		Stats: newStats(), Evidence: evidence.NewTally(), complaints: rate.NewLimiter(5, 50),
 	}
-	k.App = newUploads(config.Dir, k.HandlerTime()).tidy(app)
 	handlers := k.Scheduler.Gate.Most()
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
 	k.Stamp = k.stampNow

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
 )
 
 var errLifeOver = errors.New("the task's cell has been deleted, replaced or restored")
@@ -60,18 +62,33 @@ func (l *lives) follow(ended context.Context) {
 	cells := l.watched[ended]
 	delete(l.watched, ended)
 	l.mu.Unlock()
+	room := make(chan struct{}, mostFollowed)
 	for cell, present := range cells {
-		next := l.kernel.NextTenure(l.kernel.Context(), cell)
-		l.mu.Lock()
-		switch {
-		case l.cells[cell] != present || present.tenure != ended: // A transaction has come first.
-		case next != nil:
-			l.watch(next, cell, present)
-		default:
-			present.end(context.Canceled)
-			delete(l.cells, cell)
-		}
-		l.mu.Unlock()
+		makeRoom := sched.TakePlace(room, followTime)
+		go func() {
+			defer makeRoom()
+			l.followCell(ended, cell, present)
+		}()
+	}
+}
+
+// mostFollowed bounds the cells that are looked for at once, not counting those that are so busy that it has taken followTime.
+const (
+	mostFollowed = 8
+	followTime   = 50 * time.Millisecond
+)
+
+func (l *lives) followCell(ended context.Context, cell string, present *life) {
+	next := l.kernel.NextTenure(l.kernel.Context(), cell)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.cells[cell] != present || present.tenure != ended: // A transaction has come first.
+	case next != nil:
+		l.watch(next, cell, present)
+	default:
+		present.end(context.Canceled)
+		delete(l.cells, cell)
 	}
 }
 

@@ -3,6 +3,7 @@ package tasks_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/celldb"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -138,5 +140,24 @@ func TestATaskOutlastsASplitButNotWhatFollows(t *testing.T) {
 		halves := keyspace.Root.Halves()
 		Check(w.Handoff(t.Context(), control.HandoffOrder{Order: order, Moves: []control.Move{{Ranges: halves[:]}}}))
 		<-moved.Done()
+	})
+}
+
+func TestBusyCellsDoNotKeepOthersTasksFromEnding(t *testing.T) {
+	withTasks(t, func(t *testing.T, w *World, start func(how, cell, path string) context.Context) {
+		var idle []context.Context
+		for i := range 20 {
+			idle = append(idle, start("Go", fmt.Sprint("idle", i), "/"))
+			start("Go", fmt.Sprint("busy", i), "/")
+			turn := Must(w.Kernel.Scheduler.Enter(t.Context(), sched.Request, fmt.Sprint("busy", i), 0))
+			defer turn.Leave()
+		}
+		w.RollOut()
+		time.Sleep(time.Second)
+		for i, task := range idle {
+			if task.Err() == nil {
+				t.Errorf("the task of idle cell %d goes on after its move", i)
+			}
+		}
 	})
 }

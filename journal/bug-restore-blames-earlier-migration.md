@@ -25,3 +25,6 @@ The count is that of the release just before, not the fleet's most. A migration 
 **Cost.** An existing cell that lacks several migrations reads its list of tables once for each, up to 27 times. A release with over 26 migrations of its own is judged by the whole commit.
 
 **Tests.** `TestAReleaseIsJudgedByItsOwnMigrationsInACellThatLackedEarlierOnes` in `internal/node/restore`, and `TestNodesAreToldWhichMigrationsCameBeforeARelease` in `internal/protocol/fleet`.
+
+**A second tester** found two gaps in the first fix. A later repair of the earlier migration made it count as the release's again, since the ledger names only the latest release for each. The saved count
+of the release before now decides. And `cell query --before-release` was not told the count, so it showed another state than the restore made (`TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration`).

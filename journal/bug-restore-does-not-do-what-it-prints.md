@@ -21,3 +21,6 @@ spends its key in the record of restores, in the same kind of swap that would be
 **Cost.** A script that passes fractions must choose a second. An idle `cell restore` makes one write to the store. The latest 500 such keys are kept.
 
 **Tests.** `TestATimeWithinASecondIsRefused` and `TestAnAttemptAtARestoreThatHasFoundNothingToDoChangesNothingLater`, in `test/e2e`.
+
+**A second tester** found that the first fix left out a command that joined a restore, or found its work done by one. Its retry restored again after an undo. Such a key now stands for that
+restore (`TestAKeyedRestoreThatFindsItsWorkDoneChangesNothingLater`).

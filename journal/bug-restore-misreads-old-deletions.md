@@ -20,3 +20,5 @@ A step in which the cell got smaller is now looked at even after the first 64.
 **What remains.** A cell that has no recent answer, and that a callback deletes just after it has had mail, leaves neither sign. If it is used again in that second, it is taken, with the mark `loses-later-writes`.
 
 **Test.** `TestADeletionIsFoundAmongTheOtherCommitsOfItsSecond`, in `internal/node/restore`. A first version passed without the fix, since only an old program's packs join such steps.
+
+**A second tester** found that the first fix took an import for a deletion if a request followed in its second, so `--at` left the cell. The order of the tables does tell those two apart: an import makes the table of answers last.

@@ -136,12 +136,7 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return badInput("%s; nothing was changed", describeUnknown(plan))
 	case plan.Joins:
 		s.note("This restore is already under way.")
-		return r.follow(ctx, s, ref, false)
-	case idle && plan.Repeats != 0:
-		return r.follow(ctx, s, ref, true)
-	case idle && r.key == "":
-		return unchanged(description)
-	case idle: // A repeat under the key must not take what is written from now on.
+	case idle:
 	case r.yes:
 		fmt.Fprintln(s.cmd.ErrOrStderr(), description)
 	default:
@@ -150,11 +145,19 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		}
 	}
 	query.Pin, query.RestoreRequest = plan.Pin, plan.RestoreRequest
-	order := admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach, Idle: idle}
-	begun, err := admin.BeginRestore.Call(ctx, s.Client, order)
+	order := admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach}
+	order.Idle, order.Same = idle || plan.Joins, plan.Repeats
+	var begun fleet.RestoreStatus
+	switch {
+	case !order.Idle || r.key != "": // A repeat under the key must not take what is written from now on.
+		begun, err = admin.BeginRestore.Call(ctx, s.Client, order)
+		err = orInDoubt(err, name, order.Key)
+	case plan.Repeats != 0:
+		begun, err = admin.WatchRestore.Call(ctx, s.Client, ref)
+	}
 	switch {
 	case err != nil:
-		return orInDoubt(err, name, order.Key)
+		return err
 	case begun.ID == 0 && idle:
 		return unchanged(description)
 	case begun.ID == 0:
@@ -162,7 +165,8 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return unchanged(name + ": " + admin.IdleBefore + ".")
 	}
 	ref.Restore = begun.ID
-	return r.report(ctx, s, ref, restoreResult{RestoreStatus: begun, Repeated: begun.ID <= plan.After && !begun.Running()})
+	repeated := begun.ID <= plan.After || begun.ID == plan.Repeats
+	return r.report(ctx, s, ref, restoreResult{RestoreStatus: begun, Repeated: repeated && !plan.Joins && !begun.Running()})
 }
 
 // restoreResult is what `fleet restore` prints.
@@ -172,15 +176,6 @@ type restoreResult struct {
 	Repeated    bool   `json:"repeated,omitempty"`
 	UndoCommand string `json:"undoCommand"`
 	waited
-}
-
-// follow reports on a restore that an earlier command began.
-func (r *restoring) follow(ctx context.Context, s session, ref admin.RestoreRef, repeated bool) error {
-	status, err := admin.WatchRestore.Call(ctx, s.Client, ref)
-	if err != nil {
-		return err
-	}
-	return r.report(ctx, s, ref, restoreResult{RestoreStatus: status, Repeated: repeated})
 }
 
 // report shows a restore, after its end if that was asked for.

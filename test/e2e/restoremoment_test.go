@@ -76,3 +76,16 @@ func TestAnAttemptAtARestoreThatHasFoundNothingToDoChangesNothingLater(t *testin
 	n.Run("cell", "restore", fleet, "a", "--at", then, "--key", "another job")
 	n.expect("first", "a")
 }
+
+func TestAKeyedRestoreThatFindsItsWorkDoneChangesNothingLater(t *testing.T) {
+	n := openNotebook(t)
+	n.write("good", "a")
+	then := nextSecond()
+	n.write("bad", "a")
+	restored := n.restore("--at", then)
+	n.mustSay(n.restore("--at", then, "--key", "job"), "nothing was changed")
+	n.runPrinted(restored)
+	n.write("later", "a")
+	n.mustSay(n.restore("--at", then, "--key", "job"), "nothing was changed")
+	n.expect("good bad later", "a")
+}

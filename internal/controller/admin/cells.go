@@ -51,7 +51,9 @@ func (s *server) mountCells() {
 		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Details, error) { return n.Inspect(ctx, c.Cell) })
 	})
 	serve(s, QueryCell, touches(Admin, "cell query"), func(ctx context.Context, c CellRef) (cellops.Result, error) {
-		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Result, error) { return n.QueryAt(ctx, c.Target) })
+		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Result, error) {
+			return n.QueryAt(ctx, s.targetOf(c))
+		})
 	})
 	serve(s, ExecCell, acts(Admin, "cell exec"), func(ctx context.Context, c CellStatement) (cellops.Effect, error) {
 		statement := cellops.Statement{Target: c.Target, Key: c.Key}
@@ -72,7 +74,7 @@ func (s *server) exportCell(ctx context.Context, c CellRef, w io.Writer) error {
 	defer cancel(nil)
 	file, err := atHolder(ctx, s, c, func(holding context.Context, n cellops.Node) (io.ReadCloser, error) {
 		defer context.AfterFunc(holding, func() { cancel(nil) })()
-		return n.ExportAt(sending, c.Target)
+		return n.ExportAt(sending, s.targetOf(c))
 	})
 	if err != nil {
 		return err

@@ -207,6 +207,14 @@ func (s *server) checkPoint(c CellRef) error {
 	return f.CheckPoint(c.Past, now())
 }
 
+// targetOf adds what a node must know to show a cell as a restore would make it.
+func (s *server) targetOf(c CellRef) cellops.Target {
+	if f, err := s.Controller.Fleet(c.Fleet); err == nil { // Or else the call is refused in the end.
+		c.EarlierMigrations = f.EarlierMigrations(cellops.Scope{Point: c.Past})
+	}
+	return c.Target
+}
+
 // mayShorten keeps all but admins from erasing the past, which a shorter history does.
 func mayShorten(who caller, before, after fleet.Fleet) error {
 	if after.Spec.History >= before.Spec.History || who.Role == Admin {

@@ -132,8 +132,9 @@ type RestoreOrder struct {
 	// After and Shown are the plan's.
 	After int           `json:"after,omitempty"`
 	Shown cellops.Reach `json:"shown"`
-	// Idle says that the plan has nothing to do, and spends the key on that.
+	// Idle says that the plan has nothing to do, or is that of the restore Same, and spends the key on that.
 	Idle bool `json:"idle,omitempty"`
+	Same int  `json:"same,omitempty"`
 }
 
 // RestoreRef names a restore.
@@ -380,7 +381,7 @@ func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.R
 	if err != nil {
 		return none, err
 	}
-	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown, Idle: o.Idle})
+	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown, Idle: o.Idle, Same: o.Same})
 	if err != nil || id == 0 {
 		return none, err
 	}

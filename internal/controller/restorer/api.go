@@ -99,8 +99,10 @@ type Order struct {
 	Key   string
 	After int
 	Shown cellops.Reach
-	// Idle says that the Preview found nothing to do. The order then only spends its key, so that no later attempt does anything.
+	// Idle says that the Preview found nothing to do, or only to follow the restore Same. The order then
+	// just spends its key, on that restore if Same is set, so that no later attempt does anything.
 	Idle bool
+	Same int
 }
 
 // key binds the order's to what was asked, since one key may serve all the commands of a job.
@@ -149,7 +151,8 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		case begun, all.IsIdle(o.key()):
 			return all, nil
 		case o.Idle:
-			return all.AddIdle(o.key(), s.Now()), nil
+			id = o.Same
+			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now()}), nil
 		}
 		resolved, err := all.Resolve(f, request, s.Now())
 		if err != nil {
@@ -158,9 +161,12 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		r := restore.New(f, resolved, o.key(), o.Shown, s.Now())
 		wholeFleet = r.Cell == nil
 		joined, joins, err := all.Admit(f, r, o.After)
-		if joins || err != nil {
-			id = joined.Number
+		if err != nil {
 			return all, err
+		}
+		if joins {
+			id = joined.Number
+			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now()}), nil
 		}
 		if outdated != nil {
 			return all, outdated

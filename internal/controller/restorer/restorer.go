@@ -127,7 +127,7 @@ func (s *Restorer) Run() {
 		case err != nil:
 			s.sleep(s.ctx, timing.ExpireRestores)
 			s.load()
-		case len(all.List)+len(all.Idle) == 0 && tidied == all.Last:
+		case len(all.List)+len(all.Spent) == 0 && tidied == all.Last:
 			awaitChange(s.ctx, changed)
 		default:
 			tidied = s.tidy(tidied)

@@ -61,7 +61,7 @@ func (p *Pool) Attribute(ctx context.Context, before, after *io.SectionReader, k
 	switch {
 	case err != nil, seen.restore:
 		return none, err
-	case seen.app && seen.overwrite && pair.existed && pair.exists:
+	case seen.app && seen.deletion && pair.existed && pair.exists:
 		return cellops.Origin{Maker: cellops.ByApp, Impact: cellops.Replaced}, nil
 	case seen.app:
 		return none, nil
@@ -99,19 +99,19 @@ type signs struct {
 	app, statement, restore, upkeep bool
 	// otherFile says that the schema was made anew and that no recorded answer is left, as after an import.
 	otherFile bool
-	// overwrite says that the newer state has come from what a deletion or an import left.
-	overwrite bool
+	// deletion says that the newer state has come from what a deletion left.
+	deletion bool
 }
 
 func (p statePair) signs(known Circumstances) (seen signs, _ error) {
-	heirs := map[string]bool{}
+	heirs, marked := map[string]bool{}, false
 	kept, err := p.eachNewRecord(func(id, record []byte) {
 		kind := known.KindOf(id, record)
 		seen.app = seen.app || kind == AnswerRecord
 		seen.statement = seen.statement || kind == StatementRecord
 		seen.upkeep = seen.upkeep || kind == ReadRecord
 		if bytes.Equal(record, known.Overwritten) {
-			heirs[string(id)], seen.overwrite = true, true
+			heirs[string(id)], marked = true, true
 		}
 	}, func() bool { return seen.app })
 	if err == nil && len(heirs) > 0 {
@@ -129,13 +129,24 @@ func (p statePair) signs(known Circumstances) (seen signs, _ error) {
 	first, firstErr := p.older.LastRestore()
 	second, secondErr := p.newer.LastRestore()
 	inherited, inheritedErr := p.hasInheritedAnswer(known.Commit)
+	blank, blankErr := p.newer.isFromBlank()
 	// An heir that is left stands for a request which ran within the step, before the overwrite.
 	seen.app = seen.app || len(heirs) > 0 || sockets || has.showsCallbackSince(had, known.Until)
-	seen.overwrite = kept == 0 && (seen.overwrite || inherited)
+	seen.deletion = kept == 0 && (marked || inherited) && blank
 	seen.otherFile = kept == 0 && p.older.found.uint32(atSchemaCookie) != p.newer.found.uint32(atSchemaCookie)
 	seen.restore = second != 0 && second != first
 	seen.upkeep = seen.upkeep || !maps.Equal(had.letters, has.letters)
-	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr, inheritedErr)
+	return seen, cmp.Or(olderErr, newerErr, socketsErr, firstErr, secondErr, inheritedErr, blankErr)
+}
+
+// isFromBlank reports whether the file began as a new cell's, whose first table is that of answers. An import makes that table last.
+func (s *Session) isFromBlank() (blank bool, err error) {
+	err = s.read(requests, func(c *conn) error {
+		found, err := c.number(`SELECT count(*) FROM sqlite_schema WHERE rowid = 1 AND name = '_sluice_requests'`)
+		blank = found != 0
+		return err
+	})
+	return blank, err
 }
 
 // hasInheritedAnswer reports whether an answer in newer has the slot of a commit before the step, and older has nothing there.

@@ -37,7 +37,7 @@ func (op *Commands) existing(ctx context.Context, t cellops.Target) (restore.For
 	var was restore.Former
 	err := command.CheckName(t.Cell)
 	if err == nil {
-		t.Past, err = op.restorer.PointShown(ctx, t.Cell, t.Past)
+		t.Past, err = op.restorer.PointShown(ctx, t)
 	}
 	if err == nil {
 		was, err = op.restorer.FormerOf(ctx, t)

@@ -110,11 +110,12 @@ func (rs *Restorer) hasHad(ctx context.Context, cell string, states []cellops.Po
 }
 
 // PointShown returns the point at which a cell is read for an operator. Before a release means before it changed the cell's data.
-func (rs *Restorer) PointShown(ctx context.Context, cell string, asked cellops.Point) (cellops.Point, error) {
+func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.Point, error) {
+	cell, asked := t.Cell, t.Past
 	if asked.BeforeRelease == 0 {
 		return asked, nil
 	}
-	q := cellops.Question{Point: asked}
+	q := cellops.Question{Point: asked, EarlierMigrations: t.EarlierMigrations}
 	steps, err := rs.kernel.Engine.Steps(ctx, cell, asked)
 	if err == nil {
 		steps, err = rs.infer(ctx, cell, steps, q)

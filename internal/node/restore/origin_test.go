@@ -397,6 +397,11 @@ func TestADeletionIsFoundAmongTheOtherCommitsOfItsSecond(t *testing.T) {
 		{name: "by a timer that is just set", during: asking("/now/deletes"), after: nothing, want: "take: old"},
 		{name: "by an operator", during: removing, after: nothing, want: "untouched: none"},
 		{name: "of an idle cell", during: jotting("bad"), after: anew, want: "staysDeleted loses: anew"},
+		{name: "none, but an import", during: jotting("bad"), want: "take loses: old", after: func(w *World, cell string) {
+			jot(w, cell, "later")
+			importing(w, cell)
+			jot(w, cell, "anew")
+		}},
 		{name: "of a busy cell", during: jotting("bad"), after: oneByOne(jotting("later"), anew), want: "staysDeleted loses: anew"},
 	}
 	InWorld(t, diarist(), func(t *testing.T, w *World) {
@@ -484,6 +489,22 @@ func TestAReleaseIsJudgedByItsOwnMigrationsInACellThatLackedEarlierOnes(t *testi
 			})
 		}
 	}
+}
+
+func TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration(t *testing.T) {
+	InWorld(t, diarist(), func(t *testing.T, w *World) {
+		jot(w, "a", "old")
+		w.App.Migrations = slices.Concat(w.App.Migrations, []string{`UPDATE log SET text = upper(text)`})
+		w.RollOut()
+		w.RollOut()
+		w.Expect(w.Script("a", `SELECT 1`), "200 ")
+		repairing(w, "a")
+		jot(w, "a", "bad")
+		past := cellops.Target{Cell: "a", Past: cellops.Point{BeforeRelease: 3}, EarlierMigrations: len(w.App.Migrations), SQL: `SELECT group_concat(text, ' ') FROM log`}
+		if got := string(Must(w.Operator.Query(t.Context(), past)).Rows[0][0]); got != `"OLD repair"` {
+			t.Errorf("it shows %s", got)
+		}
+	})
 }
 
 // Its data shows no more than that of a migration which fills what it adds.

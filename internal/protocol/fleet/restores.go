@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 const (
@@ -26,25 +27,28 @@ type Restores struct {
 	CellPlans  int `json:"cellPlans,omitempty"`
 	// List is in order of ID.
 	List []Restore `json:"list"`
-	// Idle has the keys of the latest requests that found nothing to restore, the oldest first.
-	Idle []IdleKey `json:"idle,omitempty"`
+	// Spent has the keys of the latest requests that began no restore, the oldest first.
+	Spent []SpentKey `json:"spent,omitempty"`
 }
 
-// IdleKey is a key under which no restore may begin, since its caller was told that nothing was changed.
-type IdleKey struct {
-	Key   string    `json:"key"`
-	Spent time.Time `json:"spent"`
+// SpentKey is that of a request which has joined a restore, or else has found nothing to do. A repeat must not begin one.
+type SpentKey struct {
+	Key    string    `json:"key"`
+	Joined int       `json:"joined,omitempty"`
+	At     time.Time `json:"at"`
 }
 
-// IsIdle reports whether a key is one of those.
-func (all Restores) IsIdle(key string) bool {
-	return slices.ContainsFunc(all.Idle, func(k IdleKey) bool { return k.Key == key })
+// IsIdle reports whether a key was spent on nothing.
+func (all Restores) IsIdle(key string) bool { return all.spentOn(key, 0) }
+
+func (all Restores) spentOn(key string, id int) bool {
+	return slices.ContainsFunc(all.Spent, func(k SpentKey) bool { return k.Key == key && k.Joined == id })
 }
 
-// AddIdle returns the record with one more such key.
-func (all Restores) AddIdle(key string, now time.Time) Restores {
-	kept := all.Idle[max(len(all.Idle)+1-MaxRestores, 0):]
-	all.Idle = append(slices.Clone(kept), IdleKey{key, now})
+// Spend returns the record with one more such key.
+func (all Restores) Spend(k SpentKey) Restores {
+	kept := all.Spent[max(len(all.Spent)+1-MaxRestores, 0):]
+	all.Spent = append(slices.Clone(kept), k)
 	return all
 }
 
@@ -68,10 +72,10 @@ func (all Restores) OfFleet() Restore {
 	return r
 }
 
-// WithKey returns the restore that was begun under a key, if that is still good.
+// WithKey returns the restore that was begun or joined under a key, if that is still good.
 func (all Restores) WithKey(key string, now time.Time) (Restore, bool) {
 	return all.latest(func(r Restore) bool {
-		return r.Key == key && (r.Running() || r.Complete() || now.Sub(r.Ended) <= restoreKeyLifetime)
+		return (r.Key == key || all.spentOn(key, r.Number)) && (r.Running() || r.Complete() || now.Sub(r.Ended) <= restoreKeyLifetime)
 	})
 }
 
@@ -169,10 +173,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
 	}
-	question.EarlierMigrations = f.Progress.Migrations.CountAt(q.Scope.BeforeRelease - 1)
-	if before, found := f.Release(q.Scope.BeforeRelease - 1); found { // A rollback lacks some that the fleet has had.
-		question.EarlierMigrations = min(question.EarlierMigrations, f.MigrationsOf(before))
-	}
+	question.EarlierMigrations = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -183,6 +184,23 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		}
 	}
 	return question
+}
+
+// EarlierMigrations counts those that the app had before a scope's releases, up to the first that one of these has repaired.
+func (f Fleet) EarlierMigrations(s cellops.Scope) int {
+	ledger := f.Progress.Migrations
+	count := ledger.CountAt(s.BeforeRelease - 1)
+	// A rollback lacks some that the fleet has had, and a later repair hides which release brought one.
+	if before, found := f.Release(s.BeforeRelease - 1); found {
+		count = min(f.MigrationsOf(before), len(ledger))
+	}
+	repaired := slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
+		return s.BeforeRelease <= e.Release && e.Release <= max(s.Through, s.BeforeRelease)
+	})
+	if repaired >= 0 {
+		return repaired
+	}
+	return count
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.
@@ -266,7 +284,7 @@ func (all Restores) Add(r Restore) Restores {
 func (all Restores) Expire(f Fleet, now time.Time) Restores {
 	old := func(t time.Time) bool { return now.Sub(t) > max(f.Spec.History, restoreKeyLifetime) }
 	all.List = slices.DeleteFunc(slices.Clone(all.List), func(r Restore) bool { return !r.Running() && old(r.Ended) })
-	all.Idle = slices.DeleteFunc(slices.Clone(all.Idle), func(k IdleKey) bool { return old(k.Spent) })
+	all.Spent = slices.DeleteFunc(slices.Clone(all.Spent), func(k SpentKey) bool { return old(k.At) })
 	return all
 }
 

@@ -32,6 +32,7 @@ func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
 	}
 	shown := q.Point
 	for _, s := range steps {
+		s.Impact = ownImpact(s, q)
 		switch {
 		case isUnknown(s) && !isOfReleases(s, q): // It may not have been compared.
 			return cellops.Point{Position: s.Before()}

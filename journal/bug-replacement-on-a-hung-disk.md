@@ -4,7 +4,9 @@
 
 **Cause.** The supervisor answered as usual, and a replacement prefers the lost node's host.
 
-**Fix.** A supervisor touches its directory each second. While that takes over 5 s, it reports no free disk, so nodes start elsewhere. A start that is sent in those first seconds still waits for its minute.
+**Fix.** A supervisor touches its directory each second. While that takes over 5 s, it reports no free disk, so nodes start elsewhere, and it refuses the starts that are waiting for the disk.
+
+**A wrong guess.** The report alone did nothing for the case: the replacement was ordered 3 s after the disk froze. Nor did it help to bound only the start: the check of the cached program hung first.
 
 **Test.** `TestADiskThatHangsOffersNoRoom`.
 

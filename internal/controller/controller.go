@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
@@ -70,6 +71,8 @@ type Controller struct {
 	config  Config
 	store   record.Store
 	metrics *metrics
+	// newestEpoch is the last that this controller has had, or found in a fleet's record. The leader's own record may have been put back from a copy.
+	newestEpoch atomic.Uint64
 
 	mu     sync.Mutex
 	leader cluster.Leader
@@ -83,8 +86,9 @@ func New(config Config) *Controller {
 
 // Run takes part in elections, and leads when it wins, until ctx ends or the store is found damaged.
 func (c *Controller) Run(ctx context.Context) error {
-	for {
-		won, err := leader.Campaign(ctx, c.store, c.config.Self, func(l cluster.Leader) { c.seat(l, nil) })
+	for self := c.config.Self; ; {
+		self.Epoch = c.newestEpoch.Load()
+		won, err := leader.Campaign(ctx, c.store, self, func(l cluster.Leader) { c.seat(l, nil) })
 		if err == nil {
 			c.config.Log.Info("leading", "epoch", won.Epoch)
 			err = c.lead(ctx, won)
@@ -112,6 +116,7 @@ func (c *Controller) lead(ctx context.Context, won *leader.Term) error {
 	<-t.ctx.Done()
 	c.seat(cluster.Leader{}, nil)
 	t.wait()
+	c.newestEpoch.Store(max(won.Epoch, t.laterEpoch.Load()))
 	err := context.Cause(t.ctx)
 	if !errors.Is(err, leader.ErrDeposed) {
 		won.Resign(ctx)

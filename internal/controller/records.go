@@ -61,6 +61,7 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 	e.adopting <- struct{}{}
 	defer func() { <-e.adopting }()
 	if next.Value.Progress.Epoch > t.Epoch {
+		t.laterEpoch.Store(next.Value.Progress.Epoch)
 		t.end(leader.ErrDeposed)
 		return
 	}

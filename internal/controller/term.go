@@ -45,6 +45,8 @@ type term struct {
 	quota       observe.WakeQuota
 	// These number nodes and status versions, which the epoch makes unique.
 	nodeSerial, versionSerial atomic.Uint64
+	// laterEpoch is one that a fleet's record has shown, which ended the term.
+	laterEpoch atomic.Uint64
 
 	// mu is taken last: nothing that holds it takes another lock.
 	mu      sync.Mutex

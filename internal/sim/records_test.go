@@ -86,6 +86,23 @@ func TestADamagedRecordOfTheClusterStopsNoRepair(t *testing.T) {
 	}
 }
 
+func TestAnOlderCopyOfTheLeadersRecordStopsNoRepair(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.serve(2, "")
+		older := b.remove(cluster.LeaderKey)
+		b.replaceControllers()
+		b.Run(5 * time.Second)
+		b.put(cluster.LeaderKey, older)
+		lost := b.holders()[0]
+		lost.kill()
+		for _, c := range b.controllers {
+			c.Kill()
+		}
+		b.addController()
+		b.awaitRecovery(15*time.Second, lost)
+	})
+}
+
 func TestALeaseThatCannotBeReadHoldsUpOnlyItsRange(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.serve(2, "")

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,22 @@ func (w *diskWatch) run(ctx context.Context, write func()) {
 
 func (s *Supervisor) watchDisk() {
 	s.disk.run(s.ctx, func() { _ = os.Chtimes(s.config.Dir, time.Now(), time.Time{}) }) // A disk that fails says so itself, to each start.
+}
+
+// unlessDiskHangs waits for work only while the disk answers. The work goes on regardless, so the node that it starts may turn up as a spare.
+func (s *Supervisor) unlessDiskHangs(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Second):
+		}
+		if s.disk.hung.Load() {
+			return refuse(http.StatusUnprocessableEntity, "the disk of host %s does not answer", s.config.Name)
+		}
+	}
 }
 
 // diskFree is host.State.DiskFree. A disk that hangs has next to nothing to give, since zero means unknown.

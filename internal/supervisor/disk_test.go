@@ -3,7 +3,6 @@ package supervisor
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 func TestADiskThatHangsOffersNoRoom(t *testing.T) {
@@ -11,7 +10,13 @@ func TestADiskThatHangsOffersNoRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		thawed := make(chan struct{})
 		go s.disk.run(t.Context(), func() { <-thawed })
-		time.Sleep(2 * diskPatience)
+		start := func() error {
+			<-thawed
+			return nil
+		}
+		if s.unlessDiskHangs(start) == nil {
+			t.Error("a start that hangs is not refused")
+		}
 		if free := s.diskFree(); free != 1 {
 			t.Errorf("while it hangs, %d bytes are free", free)
 		}

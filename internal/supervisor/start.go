@@ -48,22 +48,27 @@ func (s *Supervisor) Start(ctx context.Context, o host.StartOrder) (host.Process
 	if o.Confined && s.cannotConfine() != "" {
 		return host.Process{}, refuse(http.StatusUnprocessableEntity, "host %s cannot confine a preview: %s", s.config.Name, s.cannotConfine())
 	}
-	if err := s.programs.fetch(ctx, o.Digest, o.Sources); err != nil {
+	if err := s.unlessDiskHangs(func() error { return s.startOnce(ctx, o) }); err != nil {
 		return host.Process{}, err
+	}
+	_, process := s.find(name)
+	return process, nil
+}
+
+func (s *Supervisor) startOnce(ctx context.Context, o host.StartOrder) error {
+	if err := s.programs.fetch(ctx, o.Digest, o.Sources); err != nil {
+		return err
 	}
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	// While the program came, a newer leader may have called, or a repeat of this order.
 	if err := errors.Join(s.admit(o.Order), s.ctx.Err()); err != nil {
-		return host.Process{}, err
+		return err
 	}
-	if n, _ := s.find(name); n == nil {
-		if err := s.start(o); err != nil {
-			return host.Process{}, err
-		}
+	if n, _ := s.find(o.Config.Node.Name); n != nil {
+		return nil
 	}
-	_, process := s.find(name)
-	return process, nil
+	return s.start(o)
 }
 
 func (s *Supervisor) start(o host.StartOrder) (err error) {

@@ -77,6 +77,13 @@ func TestAHostIsLostWhoseWarmCopiesAreDamaged(t *testing.T) {
 	awaitStatus(t, l, func(s fleet.Status) bool {
 		return s.WarmCopies != nil && s.WarmCopies.Covered == 1 && s.WarmCopies.Bytes > 0
 	})
+	// The status goes by the revisions that holders last told of, which may be from before the handoffs' packs.
+	testcluster.Await(l.Cluster, func() (copies int, _ error) {
+		for _, m := range l.Hosts[1:] {
+			copies += len(testkit.Must(filepath.Glob(filepath.Join(copiesDir(m), "*", "*.pack"))))
+		}
+		return copies, nil
+	}, func(copies int) bool { return copies >= 16 })
 	random := rand.New(rand.NewPCG(*seed, 0))
 	var harmed int
 	for _, m := range l.Hosts[1:] {

@@ -56,7 +56,7 @@ type Term struct {
 	grace time.Duration
 }
 
-// Campaign returns once self leads. Until then it tells seen who does, but only of a leader
+// Campaign returns once self leads, with an epoch above the one that self has. Until then it tells seen who does, but only of a leader
 // that it sees renew: a record that stands still may be a copy of another cluster's.
 func Campaign(ctx context.Context, s record.Store, self cluster.Leader, seen func(cluster.Leader)) (*Term, error) {
 	var last record.Record[seat]
@@ -77,10 +77,12 @@ func Campaign(ctx context.Context, s record.Store, self cluster.Leader, seen fun
 			last, stillSince = found, now
 		}
 		reads.note(now - asked)
+		self.Epoch = max(self.Epoch, found.Value.Epoch)
 		if found.Revision == 0 || found.Value.Vacant || now-stillSince >= takeOverAfter+found.Value.Grace {
-			self.Epoch = found.Value.Epoch + 1
-			t := &Term{Leader: self, store: s, pace: reads, renewed: s.Clock.Wary(), steadySince: now, grace: reads.grace(now)}
-			switch t.seat, err = record.Swap(ctx, s, cluster.LeaderKey, found, seat{Leader: self, Grace: t.grace}); {
+			next := self
+			next.Epoch = self.Epoch + 1
+			t := &Term{Leader: next, store: s, pace: reads, renewed: s.Clock.Wary(), steadySince: now, grace: reads.grace(now)}
+			switch t.seat, err = record.Swap(ctx, s, cluster.LeaderKey, found, seat{Leader: next, Grace: t.grace}); {
 			case err == nil:
 				return t, nil
 			case !isTaken(err):

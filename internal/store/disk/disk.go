@@ -12,11 +12,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"sluice.dev/sluice/internal/base/bucket/wire"
 )
@@ -99,6 +101,8 @@ func (s *Store) Close() error {
 }
 
 func indexOptions(fs vfs.FS, log *slog.Logger) *pebble.Options {
+	// A compaction that meets damage is tried again at once, and its complaints would fill the disk.
+	damaged, failed := &rate.Sometimes{Interval: time.Minute}, &rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		FS:                 fs,
 		Logger:             indexLog{log},
@@ -114,7 +118,10 @@ func indexOptions(fs vfs.FS, log *slog.Logger) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble's default is to exit. The read fails, and other objects stay available.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				log.Error("the store's index is damaged", "file", info.Path, "error", info.Details)
+				damaged.Do(func() { log.Error("the store's index is damaged", "file", info.Path, "error", info.Details) })
+			},
+			BackgroundError: func(err error) {
+				failed.Do(func() { log.Error("the upkeep of the store's index has failed", "error", err) })
 			},
 		},
 	}

@@ -52,14 +52,14 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Socket.Op == link.SocketReceive {
 		return s.Sockets.Receive(ctx, r.Cell, r.Socket)
 	}
-	if r.Delivery == link.TaskNews {
+	if r.Errand == link.TaskNews {
 		answered := s.Tasks.Hear(r)
 		defer answered()
 	}
 	if r.Held {
 		k.Scheduler.Gate.CatchUp()
 	}
-	if r.Delivery == 0 {
+	if r.Errand == 0 {
 		k.Stats.Visit()
 	}
 	response, err := s.Serve(ctx, r)
@@ -69,7 +69,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if errors.Is(err, sched.ErrOverloaded) {
 		s.Counts.Shed.Add(1)
 	}
-	if r.Delivery == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
+	if r.Errand == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
 		s.Counts.UsersRefused.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)
@@ -79,7 +79,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 // Serve is Do without its checks and counts, for what comes from the node itself. Its errors are those of kernel.Transact.
 func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
 	k := s.Kernel
-	if int64(len(r.Body)) > k.Limits.BodyBytes && r.Delivery == 0 {
+	if int64(len(r.Body)) > k.Limits.BodyBytes && r.Errand == 0 {
 		tooLarge := reply.Own(k.Stamp(), http.StatusRequestEntityTooLarge, reply.OverLimit("request", k.Limits.BodyBytes).Error())
 		if r.Socket.Op == link.SocketSend { // This closes the socket, which says nothing of what an earlier attempt did.
 			return tooLarge.Response(r), nil
@@ -87,7 +87,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		return tooLarge.ResponseUnseen(r), nil
 	}
 	class, arrived := sched.Request, time.Now()
-	if r.Delivery == link.Mail {
+	if r.Errand == link.Mail {
 		class = sched.Due
 	}
 	held, err := k.Scheduler.Arrive(class, arrived, int64(len(r.Body))) // Nothing before this may allocate.
@@ -98,9 +98,9 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	var work kernel.Job[reply.Answer]
 	commit := commitEvent
 	switch {
-	case r.Delivery == link.TaskNews:
+	case r.Errand == link.TaskNews:
 		return s.Tasks.Receive(ctx, r)
-	case r.Delivery != 0:
+	case r.Errand != 0:
 		return s.Mail.Receive(ctx, r)
 	case r.Socket.Op == link.SocketSend:
 		return s.Sockets.TakeMessages(ctx, r, arrived)

@@ -74,7 +74,7 @@ func (in *Intake) TakeItems(ctx context.Context, jobOf func(from string, item ce
 		j.Bytes = int64(len(item.Payload))
 		if in.sampler.SamplesWrites() {
 			alone := Parcel{From: in.From, Items: []celldb.Letter{item}}
-			j.Observer = in.sampler.ObserverOf(&link.Request{Cell: in.request.Cell, Delivery: in.request.Delivery, Body: alone.encode()})
+			j.Observer = in.sampler.ObserverOf(&link.Request{Cell: in.request.Cell, Errand: in.request.Errand, Body: alone.encode()})
 		}
 		succeeded := in.Run(ctx, j)
 		if !succeeded {

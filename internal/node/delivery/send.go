@@ -49,7 +49,7 @@ func NewSender(k *kernel.Live, local func(context.Context, *link.Request) (*link
 
 // Send takes a parcel to its cell, here or on another node. A confined node has no relay.
 func (s *Sender) Send(ctx context.Context, cell string, kind link.Delivery, p Parcel, w Window) Receipt {
-	r := &link.Request{Cell: cell, Delivery: kind, Body: p.encode(), Window: w}
+	r := &link.Request{Cell: cell, Errand: kind, Body: p.encode(), Window: w}
 	if p.Stamped != 0 {
 		r.Header = http.Header{StampedHeader: {strconv.FormatInt(p.Stamped, 10)}}
 	}

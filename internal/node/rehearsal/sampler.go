@@ -152,7 +152,7 @@ func (t tapped) offer(image engine.Image, v *kernel.View, result any, proof engi
 	var shape string
 	if r := t.request; r != nil && r.Socket.Op == link.SocketSend {
 		s.Route = "OnMessage"
-	} else if r != nil && r.Delivery == 0 {
+	} else if r != nil && r.Errand == 0 {
 		s.Route, shape = v.Conduct.Route(), shapeOf(r.URI)
 	}
 	t.mu.Lock()
@@ -162,7 +162,7 @@ func (t tapped) offer(image engine.Image, v *kernel.View, result any, proof engi
 	}
 	r := t.request // Its body goes back to the link's pools.
 	s.Request = &link.Request{
-		Cell: r.Cell, ID: r.ID, Socket: r.Socket, Delivery: r.Delivery, Inbound: link.Inbound{Caller: r.Inbound.Caller}, Method: r.Method, URI: r.URI, Host: r.Host,
+		Cell: r.Cell, ID: r.ID, Socket: r.Socket, Errand: r.Errand, Inbound: link.Inbound{Caller: r.Inbound.Caller}, Method: r.Method, URI: r.URI, Host: r.Host,
 		RemoteAddr: r.RemoteAddr, TLS: r.TLS, Header: r.Header, Body: bytes.Clone(r.Body),
 	}
 	if len(a.Body) <= maxSampleBytes {

@@ -225,12 +225,12 @@ func (p *trialRun) handle() (*engine.Change, error) {
 			_, err := p.features.Timers.Fire(c)
 			return reply.Answer{}, err
 		}
-	case r.Delivery != 0:
+	case r.Errand != 0:
 		parcel, err := delivery.DecodeParcel(r.Body)
 		if err != nil || len(parcel.Items) != 1 {
 			return nil, kernel.VoidError{Cause: errors.New("the sample is malformed")}
 		}
-		run = p.features.ItemJob(r.Delivery, parcel.From, parcel.Items[0]).Run
+		run = p.features.ItemJob(r.Errand, parcel.From, parcel.Items[0]).Run
 	case r.Socket.Op == link.SocketSend:
 		if signal, err := p.screen(r); signal || err != nil {
 			return nil, err

@@ -114,7 +114,7 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.bool(r.Retried)
 	e.bool(r.Held)
 	e.bool(r.TLS)
-	e.uint(uint64(r.Delivery))
+	e.uint(uint64(r.Errand))
 	e.uint(uint64(r.Socket.Op))
 	e.uint(r.Socket.Seq)
 	e.bool(r.Socket.Binary)
@@ -134,7 +134,7 @@ func decodeRequest(head []byte) (*Request, error) {
 	}
 	r.Socket.ID = d.kept()
 	r.Retried, r.Held, r.TLS = d.bool(), d.bool(), d.bool()
-	r.Delivery = Delivery(d.upTo(int(TaskNews)))
+	r.Errand = Delivery(d.upTo(int(TaskNews)))
 	r.Socket.Op = SocketOp(d.upTo(int(SocketClose)))
 	r.Socket.Seq, r.Socket.Binary, r.Socket.Code = d.Uint(), d.bool(), d.int()
 	r.Socket.Skip, r.Socket.Short = d.int(), d.bool()

@@ -20,6 +20,8 @@ const (
 
 // Request is a client's request on its way to a cell. Nothing outside Header,
 // Body and the request line comes from the client.
+//
+// A rehearsal sends it to a node of another build in gob, which goes by the names of fields. So those must not change.
 type Request struct {
 	// Node names the node that the gateway means. Any other answers Moved.
 	Node string
@@ -43,8 +45,8 @@ type Request struct {
 	// Socket is zero for a plain request.
 	Socket  Socket
 	Inbound Inbound
-	// Delivery is zero unless the request is from another node.
-	Delivery Delivery
+	// Errand is zero unless the request is from another node.
+	Errand Delivery
 
 	Method string
 	// URI is the path and query as the client sent them, the cell's segment included.

@@ -17,9 +17,10 @@ digits of that (`cellops/wake.go`). Every 5 s the timers' loop wakes the marked 
 | A mark in the wake time. | Chosen. Nothing is written while sockets are idle, and an older program keeps or drops it harmlessly. |
 
 **Cost.** A timer that is over 16 s away in such a cell wakes it up to 8 s early, for one more commit. `cell list` shows that earlier time. One plain
-wake time in 8,192 has the mark by chance, and its cell is looked at every 5 s.
+wake time in 8,192 would have the mark by chance, and is put off by a millisecond. At first it was left, and a tester showed that the look
+every 5 s kept a preview awake.
 
 **Left open.** The two minutes begin again at each move, since a new holder cannot know how long a gateway has been silent. A socket that
 an older program opened is marked at its cell's next change to a socket or a timer.
 
-**Test.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`.
+**Tests.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`, `TestATimerThatHasTheMarkByChanceLeavesItsNodeIdle`.

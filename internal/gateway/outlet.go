@@ -27,7 +27,7 @@ const (
 	mostPostedBytes = 4 << 10
 	// pingEveryBytes puts pings among the messages. Buffers on the way may take a backlog at once, and
 	// only the pongs then show that the client is working through it.
-	pingEveryBytes = pieceBytes
+	pingEveryBytes = 32 << 10
 )
 
 var (

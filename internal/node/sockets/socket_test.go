@@ -17,6 +17,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -297,6 +298,22 @@ func TestADeliveredMessageTakesNoRoom(t *testing.T) {
 		w.Say("a", "next")
 		if got := w.ExpectFrom(poll, "200 ").Messages; len(got) != 1 || string(got[0].Data) != "next" {
 			t.Errorf("the socket got %.100v", got)
+		}
+	})
+}
+
+func TestATimerThatHasTheMarkByChanceLeavesItsNodeIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		due := cellops.MarkWake(time.Now().Add(time.Hour).UnixMilli(), 0)
+		w := NewWorld(t, Counter(map[string]http.HandlerFunc{
+			"/timer": func(_ http.ResponseWriter, r *http.Request) {
+				Check(node.From(r.Context()).DB.SetTimer(celldb.Timer{Name: "t", Due: due}))
+			},
+		}))
+		w.Expect(w.Request("a", "/timer"), "200 ")
+		time.Sleep(time.Minute)
+		if idle := w.Traffic().Idle; idle < time.Minute {
+			t.Errorf("the node has been idle for %v", idle)
 		}
 	})
 }

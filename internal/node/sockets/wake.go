@@ -28,7 +28,7 @@ func noteOwedClose(c *kernel.Call) (err error) {
 // FinalWake marks the wake time of a cell that has sockets, so that its next holder watches them although no gateway polls.
 func FinalWake(c *kernel.Call, wake int64) int64 {
 	if kernel.StateIfAny[owesClose](c) == nil {
-		return wake
+		return cellops.UnmarkWake(wake)
 	}
 	return cellops.MarkWake(wake, time.Now().UnixMilli())
 }

@@ -2,7 +2,7 @@ package cellops
 
 // A cell's next holder must learn that it has sockets without reading it, and a wake time is all that it has of each cell.
 // So the wake time of a cell whose app is owed a call when its sockets end has a mark in its last digits. An older program takes
-// that for a plain wake time, and one that has the mark by chance only costs its cell a look now and then.
+// that for a plain wake time.
 const (
 	markPeriod, mark = 8192, 4097
 
@@ -19,6 +19,17 @@ func MarkWake(wake, now int64) int64 {
 		return wake
 	}
 	return wake - (wake-mark)%markPeriod
+}
+
+// UnmarkWake is for any other cell, whose wake time may have the mark by chance. That then comes a millisecond later.
+func UnmarkWake(wake int64) int64 {
+	switch {
+	case wake == NoWakeButMarked:
+		return 0
+	case IsMarked(wake):
+		return wake + 1
+	}
+	return wake
 }
 
 // IsMarked reports whether a wake time has the mark.

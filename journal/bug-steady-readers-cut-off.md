@@ -11,9 +11,11 @@ backlog at once, and the first ping lay behind it. The WebSocket library ends a 
 **Fix.** A download keeps the time that it has not needed, up to five minutes, and a stream's first part has those for each piece. A socket has a ping
 after each 32 KiB of messages. Pings and pongs wait their turn as messages do.
 
-The first spacing was 128 KiB, and a tester showed that it cut off a client which read 1 kB/s. Some such rate remains whatever the spacing,
-since a full window opens only in steps of tens of kilobytes, and until then a slow client looks like a dead one.
+The first spacing was 128 KiB, and a tester showed that it cut off a client which read 1 kB/s. Closer pings alone did not
+help, since the write that waited for the client's window still had 80 s. A pong now renews that, and the gateway tells the cell meanwhile that
+the socket lives. Some least rate remains whatever the spacing: between two pongs, a slow client looks like a dead one.
 
 **Cost.** A client that stops reading an answer keeps its place for up to five minutes, not 30 s. If others wait for its memory, it still has 5 s.
 
-**Tests.** `TestASteadyReaderMayTakeItsPiecesInBursts`, `TestALongBacklogHasPingsInIt`, `TestAPingWaitsForAReaderThatPauses`.
+**Tests.** `TestASteadyReaderMayTakeItsPiecesInBursts`, `TestALongBacklogHasPingsInIt`, `TestAPingWaitsForAReaderThatPauses`,
+`TestAPongGivesABlockedWriteMoreTime`, `TestACellHearsOfASocketWhoseWriteIsBlocked`.

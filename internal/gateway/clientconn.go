@@ -66,5 +66,6 @@ func (c *clientConn) discard(silence time.Duration) error {
 		if _, err := c.Read(buffer); err != nil {
 			return err
 		}
+		c.out.allow()
 	}
 }

@@ -151,7 +151,9 @@ type frameWriter struct {
 
 func (f frameWriter) write(piece link.Message) error {
 	began := time.Now()
+	f.pulse.writeTicks.Store(1)
 	err := f.client.out.send(piece, !f.pulse.deaf.Load())
+	f.pulse.writeTicks.Store(0)
 	if err == nil && time.Since(began) > yieldTime {
 		// A write that had to wait ended because the client read. Its pongs may be far behind.
 		f.pulse.heard.Store(true)

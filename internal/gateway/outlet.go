@@ -124,13 +124,19 @@ func (o *outlet) isClosing() bool {
 	return o.closing
 }
 
+// allow gives the write that is in progress, or the next, all of its time. A full window opens
+// only in large steps, so a pong may show that a client reads long before a write does.
+func (o *outlet) allow() {
+	_ = o.conn.SetWriteDeadline(time.Now().Add(deadTime)) // If this fails, so does the write.
+}
+
 // write drops a client that takes nothing. After any other failure the connection stays open, because
 // what the client sent before it left can still be read.
 func (o *outlet) write(frames []byte) error {
 	if o.err != nil {
 		return o.err
 	}
-	_ = o.conn.SetWriteDeadline(time.Now().Add(deadTime)) // If this fails, so does the write.
+	o.allow()
 	if _, o.err = o.conn.Write(frames); errors.Is(o.err, os.ErrDeadlineExceeded) {
 		_ = o.conn.Close() // It may be closed already.
 	}

@@ -15,7 +15,7 @@ const (
 	// deadPings is how many pings in a row a client may leave unanswered.
 	deadPings = 3
 	// deadTime is how long a socket or a stream may seem to take nothing. Its backlog is in its cell, so waiting costs
-	// no more than for a quiet one. With stallTime, it must stay below the time after which a cell closes a socket that does not poll.
+	// no more than for a quiet one. For a stream, with stallTime, it must stay below the time after which a cell closes a socket that does not poll.
 	deadTime = (deadPings + 1) * defaultPingTime
 )
 
@@ -26,6 +26,8 @@ type pulse struct {
 	heard atomic.Bool
 	// deaf says that the gateway is not reading, because the cell is behind.
 	deaf atomic.Bool
+	// writeTicks is zero between writes of messages, and otherwise one more than the ticks that the write has lasted.
+	writeTicks atomic.Int64
 }
 
 // watchPulse pings a silent client, and drops one that stays so. Its first tick is late by offset,
@@ -54,6 +56,9 @@ func (s *socket) watchPulse(offset time.Duration) (stop func()) {
 		} else if !alive {
 			s.client.out.post(opcodePing, nil)
 		}
+		if ticks := s.pulse.writeTicks.Load(); ticks > 0 && s.pulse.writeTicks.CompareAndSwap(ticks, ticks+1) && ticks > 1 {
+			s.vouch(s.gateway.life)
+		}
 	}
 	mu.Lock()
 	defer mu.Unlock()
@@ -73,4 +78,7 @@ func (s *socket) pinged(_ context.Context, payload []byte) bool {
 	return false
 }
 
-func (s *socket) ponged(context.Context, []byte) { s.pulse.heard.Store(true) }
+func (s *socket) ponged(context.Context, []byte) {
+	s.pulse.heard.Store(true)
+	s.client.out.allow()
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -100,4 +101,52 @@ func TestALongBacklogHasPingsInIt(t *testing.T) {
 			t.Errorf("the backlog had %d pings, want %d", pings, want)
 		}
 	})
+}
+
+func TestAPongGivesABlockedWriteMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(socket)
+		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
+			HTTPClient: &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},
+		})
+		testkit.Must(0, err)
+		defer func() { _ = conn.CloseNow() }() // It may be closed already.
+		time.AfterFunc(deadTime/2, func() { s.ponged(t.Context(), nil) })
+		began := time.Now()
+		if err := (frameWriter{s, t.Context()}).write(link.Message{Data: []byte("never taken")}); err == nil || time.Since(began) != deadTime*3/2 {
+			t.Errorf("the write ended with %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestACellHearsOfASocketWhoseWriteIsBlocked(t *testing.T) {
+	t.Parallel()
+	w, cell, heard := newWorld(t), newEchoCell(), make(chan struct{})
+	w.AddFleet("notes")
+	w.Lead()
+	w.start(Config{PingTime: 500 * time.Millisecond})
+	hear := sync.OnceFunc(func() { close(heard) })
+	w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
+		switch r.Socket.Op {
+		case link.SocketConfirm:
+			hear()
+		case link.SocketReceive: // It has no end, so the client's buffers fill.
+			return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Messages: []link.Message{{Seq: r.Socket.Seq + 1, Data: make([]byte, link.ShortBytes)}}}
+		}
+		return cell.do(ctx, r)
+	})
+	conn := w.socket()
+	for waiting := true; waiting; {
+		select {
+		case <-heard:
+			waiting = false
+		case <-cell.closed:
+			t.Fatal("the socket ended, and its cell had not heard of it")
+		case <-time.After(20 * time.Millisecond):
+			go func() { _ = conn.Ping(t.Context()) }() // It shows that the client lives, and nothing reads its pong.
+		}
+	}
+	testkit.Must(0, conn.CloseNow())
+	<-cell.closed
+	w.stop()
 }

@@ -211,6 +211,11 @@ func (l *line) tell(ctx context.Context, request *link.Request, p courier.Patien
 	return l.step(ctx, request, p, &answer)
 }
 
+// vouch tells the cell that the socket has a gateway, while a long write keeps that from polling.
+func (l *line) vouch(ctx context.Context) {
+	l.tell(ctx, &link.Request{Socket: link.Socket{Op: link.SocketConfirm}}, closePatience)
+}
+
 // hangUp tells the cell that the connection has ended.
 func (l *line) hangUp(code websocket.StatusCode, reason string) {
 	l.tell(l.gateway.life, &link.Request{Socket: link.Socket{Op: link.SocketClose, Code: int(code)}, Body: []byte(reason)}, closePatience)

@@ -54,12 +54,12 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	return s
 }
 
-// attend tells the cell now and then that the stream has a gateway, which it otherwise learns from polls.
+// attend vouches for the stream now and then.
 func (s *stream) attend() (stop func()) {
 	ctx, stop := context.WithCancel(s.gateway.life)
 	first := time.AfterFunc(s.gateway.pingTime, func() {
 		for {
-			s.tell(ctx, &link.Request{Socket: link.Socket{Op: link.SocketConfirm}}, closePatience)
+			s.vouch(ctx)
 			if clock.Sleep(ctx, clock.System(), s.gateway.pingTime) != nil {
 				return
 			}

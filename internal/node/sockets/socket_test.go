@@ -16,8 +16,8 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
-	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )

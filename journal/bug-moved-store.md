@@ -14,10 +14,13 @@ was put back from an older copy was served too.
 | An older lease and a newer log read as a range with an empty tail. | A node's record in the store has the revision of each lease that its log was trimmed or deleted for. An earlier revision is damage. | `TestALeaseThatIsOlderThanItsLogIsDamage` |
 | A leader that knew a later epoch ignored such a lease in silence, and requests hung. | It names it as damaged. | `TestALeaseThatHasGoneBackIsNamed` |
 
-**Cost.** A node's record grows by about four bytes for each range that it has held. The field is additive. Changing only the address of the same store now restarts a host's nodes.
+Another independent tester then found two gaps. The record lacked the ranges in which a crashed node had been idle, so its fencer now adds every lease that it takes. And a large commit changes only the lease,
+so the record is now swapped just after each: `TestALeaseFromBeforeALargeCommitIsDamage`.
+
+**Cost.** One more write follows a large commit, which does not wait for it. A node's record grows by about four bytes for each range that it has held. The field is additive. Changing only the address of the same store now restarts a host's nodes.
 
 **Options.** Listing a range's packs for later revisions needs no new field, but a pack of the very next revision may be an upload whose swap never landed, and that is the common case of a torn copy.
 The log's position in place of the revision would miss a large commit, which changes a lease and skips the log.
 
 **What is left.** A copy that was made while nodes ran is refused, not mended. The logs of apps built with fa2ef7c have no revisions. An older lease that names no holder has no log to be checked
-against, so only a leader that has seen the later one refuses it. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
+against, so only a leader that has seen the later one refuses it. So it is with a copy from within the round trip after a large commit, and with one whose node's log was not discarded by the fencer that took that range. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.

@@ -17,16 +17,24 @@ import (
 func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
 	for name, moveOn := range map[string]func(*script){
 		"its holder packed and trimmed": func(s *script) {
+			s.writeMany(s.a, 30)
 			s.Run(time.Minute)
 			s.a.Kill()
 		},
 		"its holder retired": func(s *script) {
+			s.writeMany(s.a, 30)
 			s.must(s.wait(s.handoff(s.a, s.b)))
 			s.must(s.wait(s.order(s.a, func(n remote.Node, o control.Order) error { return n.Retire(s.client.Context(), o) })))
 		},
 		"its holder was recovered": func(s *script) {
+			s.writeMany(s.a, 30)
 			s.a.Kill()
 			s.must(s.wait(s.recover(s.a, s.b)))
+		},
+		"its holder was recovered while it was idle": func(s *script) {
+			s.a.Kill()
+			s.must(s.wait(s.recover(s.a, s.b)))
+			s.writeMany(s.b, 30)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +47,6 @@ func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
 				}
 				older, err := s.objects.Get(ctx, key)
 				s.must(err)
-				s.writeMany(s.a, 30)
 				moveOn(s)
 				s.Run(5 * time.Second)
 				s.b.Kill()
@@ -59,4 +66,21 @@ func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALeaseFromBeforeALargeCommitIsDamage(t *testing.T) {
+	playTuned(t, func(s *simulation) {
+		smallLog(s)
+		neverTrim(s)
+	}, func(s *script) {
+		ctx, key := context.Background(), lease.Key(keyspace.Root)
+		older, err := s.objects.Get(ctx, key)
+		s.must(errors.Join(err, s.rewrite(s.a, "large", 0, 100_000)))
+		s.Run(100 * time.Millisecond)
+		s.a.Kill()
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(ctx, key))
+		s.put(key, older.Data)
+		s.expectDamage()
+	})
 }

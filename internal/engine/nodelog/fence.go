@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -251,12 +252,13 @@ func placeSeal(ctx context.Context, s record.Store, node string, state State, la
 // Discard deletes the log, which no lease may need from the given revisions on. The seal stays for good: nothing proves that the node will never append again.
 func (r *Remains) Discard(ctx context.Context, s record.Store, moved Revisions) error {
 	end := r.state.Value.End
-	if r.state.Value.Trim < end {
-		emptied := r.state.Value
+	// Another fencer may have emptied the log, and known fewer of its leases.
+	for state := r.state; state.Value.Trim < end || !maps.Equal(state.Value.Leases, state.Value.Leases.With(moved)); {
+		emptied := state.Value
 		emptied.Trim, emptied.Tails, emptied.Lanes = end, Tails{}, nil
 		emptied.Leases = emptied.Leases.With(moved)
-		_, err := record.Swap(ctx, s, StateKey(r.node), r.state, emptied)
-		if err != nil && !errors.Is(err, record.ErrConflict) {
+		var err error
+		if state, err = record.Swap(ctx, s, StateKey(r.node), state, emptied); err != nil && !errors.Is(err, record.ErrConflict) {
 			return err
 		}
 	}

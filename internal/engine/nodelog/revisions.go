@@ -36,6 +36,21 @@ func withLeases(reached Revisions, drop func(*State)) func(*State) {
 	}
 }
 
+// RecordLeases saves the revisions that reached returns, for a commit that is in no log. Calls that wait together share one swap.
+func (w *Writer) RecordLeases(reached func() Revisions) {
+	if !w.takeTurn(w.ctx) {
+		return
+	}
+	defer w.endTurn()
+	next := w.state.Value
+	if next.Leases = next.Leases.With(reached()); maps.Equal(next.Leases, w.state.Value.Leases) {
+		return
+	}
+	if err := w.swap(w.ctx, next); err != nil {
+		w.fail(err)
+	}
+}
+
 // MarshalText takes about four bytes for a range, since a node may have thousands.
 func (r Revisions) MarshalText() ([]byte, error) {
 	var data []byte
@@ -63,7 +78,7 @@ func (r *Revisions) UnmarshalText(text []byte) error {
 	return reader.Finish()
 }
 
-// TailOf is Tail for a stored lease. It also fails if the log was trimmed for a later revision, whose packs have commits that this one lacks.
+// TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
 func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
 	if reached := r.state.Value.Leases[stored.Value.Range]; stored.Revision < reached {
 		return nil, fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s shows that it had reached %d",

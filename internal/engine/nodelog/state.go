@@ -24,7 +24,7 @@ type State struct {
 	// Trim is the first slot that a lease may need. What it may need of earlier ones is in Tails.
 	Trim  uint64 `json:"trim"`
 	Tails Tails  `json:"tails,omitzero"`
-	// Leases has the revisions that the log was trimmed for. An earlier one may need what is gone. A build of protocol 3 leaves it out.
+	// Leases has the revisions that the log was trimmed for, or that have a large commit. An earlier one may lack writes. A build of protocol 3 leaves it out.
 	Leases Revisions `json:"leases,omitempty"`
 	// Saved says that every slot below it was saved, so a log that ends sooner has lost some. A build of protocol 3 leaves it out.
 	Saved uint64 `json:"saved,omitempty"`

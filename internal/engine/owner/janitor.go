@@ -59,7 +59,7 @@ func (j *janitor) round() error {
 			if err != nil {
 				return err
 			}
-			return discardLog(j.life, node, remains)
+			return discardLog(j.life, node, remains, nil)
 		})
 	}
 	return group.Wait()
@@ -78,8 +78,9 @@ func (j *janitor) stillLogs() (map[string]string, error) {
 	return after, err
 }
 
-// discardLog deletes a fenced node's log, unless a lease still needs it.
-func discardLog(l *life, lost string, remains *nodelog.Remains) error {
+// discardLog deletes a fenced node's log, unless a lease still needs it. Taken has the leases that were
+// taken from the node, since its log does not show the ranges in which it was idle.
+func discardLog(l *life, lost string, remains *nodelog.Remains, taken nodelog.Revisions) error {
 	epochs, err := remains.Epochs()
 	if err != nil {
 		return err
@@ -102,5 +103,5 @@ func discardLog(l *life, lost string, remains *nodelog.Remains) error {
 	if err != nil || needed.Load() {
 		return err
 	}
-	return remains.Discard(l.ctx, l.Store, moved)
+	return remains.Discard(l.ctx, l.Store, moved.With(taken))
 }

@@ -64,6 +64,7 @@ func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	if err := c.swap(added); err != nil {
 		return unknown{err}, nil
 	}
+	go b.journal.RecordLeases(b.table.revisions) // Nothing else would show an earlier copy of the lease to lack this commit.
 	return proof{journal: b.journal, committedAt: b.clock.Wary()}, nil
 }
 

@@ -112,6 +112,13 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	}
 	// Leases are read during the fence. If one changes meanwhile, its swap finds out.
 	var moves errgroup.Group
+	var mu sync.Mutex
+	taken := nodelog.Revisions{}
+	note := func(span keyspace.Range, revision uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		taken[span] = revision
+	}
 	moves.Go(func() error {
 		if ended.wait(t.ctx) != nil {
 			return nil
@@ -128,6 +135,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 			}
 			return eachLease(t.life, move.Ranges, func(current lease.Record) error {
 				if current.Value.Holder.Name != o.Lost {
+					note(current.Value.Range, current.Revision)
 					return t.unlessLagging(current, givers[current.Value.Holder.Name])
 				}
 				indexed := t.readAhead(current, move.To, o.Dir)
@@ -138,7 +146,11 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 				if _, marked := log.Heir(current.Value); marked {
 					return nil
 				}
-				return unlessStale(t.life, current, t.takeOver(current, log, courier, indexed))
+				err := t.takeOver(current, log, courier, indexed)
+				if err == nil {
+					note(current.Value.Range, current.Revision+1)
+				}
+				return unlessStale(t.life, current, err)
 			})
 		})
 	}
@@ -152,12 +164,12 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 		return t.damage.note(err)
 	}
 	if len(o.Moves) == 0 {
-		return discardLog(t.life, o.Lost, remains)
+		return discardLog(t.life, o.Lost, remains, nil)
 	}
 	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "reading", reading, "fencing", fencing)
 	go func() {
 		if !t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil {
-			_ = discardLog(t.life, o.Lost, remains) // The controller orders a sweep too.
+			_ = discardLog(t.life, o.Lost, remains, taken) // The controller orders a sweep too.
 		}
 	}()
 	return nil

@@ -50,7 +50,7 @@ func TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites(t *testing.T) {
 }
 
 func TestATakerKeepsItsCopiesWithinItsDisk(t *testing.T) {
-	const cells, size = 16, 20_000
+	const cells, size = 16, 100_000
 	playTuned(t, func(s *simulation) { s.tuning.DiskBytes = 5 * size }, func(s *script) {
 		for depth := range 3 {
 			s.split(s.a, depth)

@@ -10,4 +10,6 @@
 
 **Test.** `TestAStoreBelongsToTheFirstClusterThatClaimsIt`.
 
+**A wrong first try.** The store's own process claimed too, which shut out a cluster that uses `sluice store` as a plain bucket under another cluster file.
+
 **Options.** Members that refuse a newcomer's credentials could count as refusals, but a stopped cluster refuses nobody.

@@ -95,7 +95,7 @@ func (c *Controller) journal(name string) (*journal, error) {
 	if r := t.runner(name); r != nil {
 		return r.events, nil
 	}
-	return nil, unknownFleet(name)
+	return nil, cmp.Or(t.damageTo(name), unknownFleet(name))
 }
 
 // Record adds an event, and returns once it is in the store.

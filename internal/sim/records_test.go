@@ -52,7 +52,8 @@ func TestALostFleetRecordIsDamageUntilItIsPutBack(t *testing.T) {
 			t.Error("the name is offered for a new fleet")
 			return f, nil
 		})
-		for _, err := range []error{readErr, makeErr} {
+		eventErr := b.leader().Record(context.Background(), "notes", fleet.Event{})
+		for _, err := range []error{readErr, makeErr, eventErr} {
 			if err == nil || errors.Is(err, fleet.ErrUnknown) || !strings.Contains(err.Error(), key) {
 				t.Errorf("got %v", err)
 			}

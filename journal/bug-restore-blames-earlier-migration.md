@@ -28,3 +28,6 @@ The count is that of the release just before, not the fleet's most. A migration 
 
 **A second tester** found two gaps in the first fix. A later repair of the earlier migration made it count as the release's again, since the ledger names only the latest release for each. The saved count
 of the release before now decides. And `cell query --before-release` was not told the count, so it showed another state than the restore made (`TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration`).
+
+The second fix counted all migrations from a repaired one on as the repairing release's, and the tester showed that this took cells which had never run the repair. Now only the repaired one counts, and only in a cell that ran it.
+If a later one changed data in the same commit, the two cannot be told apart, and the cell is listed as `schema-only` (`TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly`).

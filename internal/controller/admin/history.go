@@ -210,7 +210,7 @@ func (s *server) checkPoint(c CellRef) error {
 // targetOf adds what a node must know to show a cell as a restore would make it.
 func (s *server) targetOf(c CellRef) cellops.Target {
 	if f, err := s.Controller.Fleet(c.Fleet); err == nil { // Or else the call is refused in the end.
-		c.EarlierMigrations = f.EarlierMigrations(cellops.Scope{Point: c.Past})
+		c.EarlierMigrations, c.RepairedMigration = f.EarlierMigrations(cellops.Scope{Point: c.Past})
 	}
 	return c.Target
 }

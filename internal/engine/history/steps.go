@@ -11,8 +11,9 @@ import (
 type stepList struct {
 	since cellops.Point
 	steps cellops.Steps
-	// exists says whether the cell does after the last step that was added.
+	// exists and schema describe the cell after the last step that was added.
 	exists bool
+	schema cellops.Schema
 	// prefaces has the tags of the last of steps, as far back as they are parts of prefaces.
 	prefaces []patch.Tag
 }
@@ -20,19 +21,20 @@ type stepList struct {
 // begin says how the next step finds the cell.
 func (l *stepList) begin(before cellops.Info) {
 	l.exists = patch.Delta{Schema: before.Schema, Patch: patch.Patch{Size: before.Bytes}}.Exists()
+	l.schema = before.Schema
 }
 
 func (l *stepList) add(stored ...pack.Step) {
 	for _, s := range stored {
-		existed := l.exists
-		l.exists = s.Exists()
+		existed, schemaBefore := l.exists, l.schema
+		l.exists, l.schema = s.Exists(), s.Schema
 		if len(l.steps) == 0 && !l.since.Precedes(s.Stamp) {
 			continue
 		}
 		preface := patch.PrefaceOf(l.prefaces, s.Tag)
 		step := cellops.Step{
 			Stamp: s.Stamp, Origin: patch.OriginOf(preface, s.Tag),
-			From: s.From, To: s.To, Commits: s.Commits, Bytes: s.Size, Schema: s.Schema, Existed: existed, Exists: l.exists,
+			From: s.From, To: s.To, Commits: s.Commits, Bytes: s.Size, SchemaBefore: schemaBefore, Schema: s.Schema, Existed: existed, Exists: l.exists,
 		}
 		if kept := len(l.steps) - len(preface); kept < len(l.steps) {
 			step.From, step.Commits = l.steps[kept].From, step.Commits+l.steps[kept:].Commits()

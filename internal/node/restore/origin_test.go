@@ -491,6 +491,36 @@ func TestAReleaseIsJudgedByItsOwnMigrationsInACellThatLackedEarlierOnes(t *testi
 	}
 }
 
+func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
+	const changes, adds = `UPDATE log SET text = upper(text)`, `CREATE TABLE more (x)`
+	for _, c := range []struct {
+		repaired, later string
+		want            cellops.Verdict
+	}{
+		{adds, changes, cellops.MigratedOnly},
+		{changes, adds, cellops.Take},
+	} {
+		t.Run(c.repaired, func(t *testing.T) {
+			InWorld(t, diarist(), func(t *testing.T, w *World) {
+				jot(w, "lacked it", "old")
+				w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.repaired})
+				w.RollOut()
+				jot(w, "had it", "old")
+				w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.later})
+				w.RollOut()
+				w.RollOut()
+				q := cellops.Question{Point: cellops.Point{BeforeRelease: 4}, EarlierMigrations: 3, RepairedMigration: 2}
+				for cell, want := range map[string]cellops.Verdict{"had it": cellops.Untouched, "lacked it": c.want} {
+					w.Expect(w.Script(cell, `SELECT 1`), "200 ")
+					if got := Must(w.Restorer.FindCell(t.Context(), cell, q)).Verdict; got != want {
+						t.Errorf("the cell that %s: got %v, want %v", cell, got, want)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration(t *testing.T) {
 	InWorld(t, diarist(), func(t *testing.T, w *World) {
 		jot(w, "a", "old")

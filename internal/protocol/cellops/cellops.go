@@ -63,8 +63,9 @@ type Target struct {
 	SQL  string `json:"sql,omitempty"`
 	// Past, unless zero, asks for the cell as it was.
 	Past Point `json:"past,omitzero"`
-	// EarlierMigrations is as in a Question. The controller sets it.
+	// These are as in a Question. The controller sets them.
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
+	RepairedMigration int `json:"repairedMigration,omitempty"`
 }
 
 // Statement is SQL that writes. A repeat with the same Key within ten minutes has no further effect.
@@ -147,6 +148,7 @@ func (n Node) Export(ctx context.Context, cell string) (io.ReadCloser, error) {
 // ExportAt is Export for a target that may be in the past.
 func (n Node) ExportAt(ctx context.Context, t Target) (io.ReadCloser, error) {
 	query := url.Values{"cell": {t.Cell}, "beforeRelease": {strconv.Itoa(t.Past.BeforeRelease)}, "at": {t.Past.At.Format(time.RFC3339)}}
+	query.Set("repairedMigration", strconv.Itoa(t.RepairedMigration))
 	query.Set("earlierMigrations", strconv.Itoa(t.EarlierMigrations))
 	return n.Client.Stream(ctx, n.Addr, ExportPath+"?"+query.Encode(), nil)
 }
@@ -156,6 +158,7 @@ func ParseExport(query url.Values) Target {
 	t := Target{Cell: query.Get("cell")}
 	t.Past.BeforeRelease, _ = strconv.Atoi(query.Get("beforeRelease")) // What is absent is zero.
 	t.EarlierMigrations, _ = strconv.Atoi(query.Get("earlierMigrations"))
+	t.RepairedMigration, _ = strconv.Atoi(query.Get("repairedMigration"))
 	t.Past.At, _ = time.Parse(time.RFC3339, query.Get("at"))
 	return t
 }

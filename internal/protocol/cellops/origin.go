@@ -126,8 +126,8 @@ type Step struct {
 	From, To, Commits uint64
 	// Bytes is the size of the cell's file after the step.
 	Bytes int64
-	// Schema is the cell's after the step.
-	Schema Schema
+	// SchemaBefore and Schema are the cell's before the step, and after it.
+	SchemaBefore, Schema Schema
 	// Existed and Exists say whether the app would have found the cell before the step, and after it.
 	Existed, Exists bool
 }

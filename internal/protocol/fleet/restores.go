@@ -173,7 +173,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
 	}
-	question.EarlierMigrations = f.EarlierMigrations(q.Scope)
+	question.EarlierMigrations, question.RepairedMigration = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -186,21 +186,17 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	return question
 }
 
-// EarlierMigrations counts those that the app had before a scope's releases, up to the first that one of these has repaired.
-func (f Fleet) EarlierMigrations(s cellops.Scope) int {
+// EarlierMigrations counts those that the app had before a scope's releases. It also returns the number of the first that one of these has repaired, or zero.
+func (f Fleet) EarlierMigrations(s cellops.Scope) (count, repaired int) {
 	ledger := f.Progress.Migrations
-	count := ledger.CountAt(s.BeforeRelease - 1)
+	count = ledger.CountAt(s.BeforeRelease - 1)
 	// A rollback lacks some that the fleet has had, and a later repair hides which release brought one.
 	if before, found := f.Release(s.BeforeRelease - 1); found {
 		count = min(f.MigrationsOf(before), len(ledger))
 	}
-	repaired := slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
+	return count, 1 + slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
 		return s.BeforeRelease <= e.Release && e.Release <= max(s.Through, s.BeforeRelease)
 	})
-	if repaired >= 0 {
-		return repaired
-	}
-	return count
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.

@@ -280,9 +280,9 @@ func TestNodesAreToldWhichMigrationsCameBeforeARelease(t *testing.T) {
 	}
 	o.f.Progress.MigrationCounts = map[int]int{2: 2}
 	o.f.Progress.Migrations[1].Release = 5 // It has repaired that of release 2.
-	for release, want := range map[int]int{3: 2, 5: 1} {
-		if got := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); got != want {
-			t.Errorf("after a repair, %d migrations came before release %d, want %d", got, release, want)
+	for release, want := range map[int]int{3: 0, 5: 2} {
+		if count, repaired := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); count != 2 || repaired != want {
+			t.Errorf("%d migrations came before release %d, which has repaired number %d, want 2 and %d", count, release, repaired, want)
 		}
 	}
 }

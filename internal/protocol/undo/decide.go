@@ -187,13 +187,28 @@ func isHarm(s cellops.Step, q cellops.Question) bool {
 
 // ownImpact is a step's, without that of the migrations which the app had before the releases in question.
 func ownImpact(s cellops.Step, q cellops.Question) cellops.Impact {
-	had, known := s.Schema.Migrations()
-	switch own := had - q.EarlierMigrations; {
-	case s.Maker != cellops.ByMigration || !known:
+	has, known := s.Schema.Migrations()
+	if s.Maker != cellops.ByMigration || !known {
 		return s.Impact
-	case own <= 0:
+	}
+	own := tailImpact(s, has-q.EarlierMigrations)
+	had, existed := s.SchemaBefore.Migrations()
+	if ranRepair := (!existed || had < q.RepairedMigration) && 0 < q.RepairedMigration && q.RepairedMigration <= has; !ranRepair {
+		return own
+	}
+	// A migration after the repaired one may hide what that did. The cell is then only listed, since taking it could lose writes for nothing.
+	if after := has - q.RepairedMigration; tailImpact(s, after) != cellops.DataChanged {
+		return max(own, tailImpact(s, after+1))
+	}
+	return max(own, cellops.SchemaAdded)
+}
+
+// tailImpact is that of so many of a step's last migrations, or of all if it has no more.
+func tailImpact(s cellops.Step, length int) cellops.Impact {
+	switch {
+	case length <= 0:
 		return cellops.NoImpact
-	case !s.OtherTails.Has(own):
+	case !s.OtherTails.Has(length):
 		return s.Impact
 	case s.Impact == cellops.SchemaAdded:
 		return cellops.DataChanged

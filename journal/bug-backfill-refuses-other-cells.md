@@ -11,6 +11,10 @@ half of them for tiny cells, and the release was judged to overload its nodes.
 it waits in [the backlog](requests-first.md), and the cell's other requests wait for that one. In one run of the same case, on a crowded machine, no request failed.
 Tiny cells waited for 0.7 s at most, and large ones for 8 s.
 
+**What failed.** A second tester (a model) found two faults in the first fix. Such a request waited behind any burst of mail, and was refused. It now goes
+to the head of the backlog, and skips it if no other heavy migration is under way. And the limit on its wait also covered its handler, whose
+timeout was then neither answered with 500 nor recorded under its key.
+
 | other option | why not |
 | --- | --- |
 | Have every migration wait there | An added column would wait behind a burst of timers, on every rollout. |
@@ -20,4 +24,4 @@ Tiny cells waited for 0.7 s at most, and large ones for 8 s.
 **Cost and limits.** Those requests get 503 after 20 s. A node learns only from its own first heavy migration. A migration that a socket's message
 sets off, or one in a cell that has not been written since format 1, still waits among the requests.
 
-**Tests.** `TestARequestWithAHeavyMigrationWaitsAsOtherWorkDoes` and `TestOnlyALongMigrationOfRowsInALargeCellIsHeavy` in `internal/node/kernel`.
+**Tests.** Those of `internal/node/kernel/heavy_test.go`, such as `TestASecondHeavyMigrationWaitsAtTheHeadOfOtherWork`.

@@ -11,7 +11,11 @@ counted towards its expected wait, and each could keep the turn for a second.
 keeps a turn for as long as it has waited. One parcel for each turn would have lost results: 60 of them behind 3 s handlers outlast their grace.
 The backlog was not used, since [that has lost tasks before](requests-first.md).
 
-**Not mended.** News for many cells at once still waits for the processor as requests do.
+**What failed.** At first the line was for all tasks. A second tester (a model) showed that a busy cell then lost 41 of 80 results in a rollout:
+their node was stopped before a second in each round had taken them in. So parcels from another node each keep a place of their own, as before
+(`TestMuchNewsOfMovedTasksGetsIntoABusyCellInTime`). A refusal is the lesser harm.
+
+**Not mended.** A burst from tasks whose cell has moved can still have its requests refused. News for many cells at once waits for the processor as requests do.
 
 **Cost.** A cell that requests keep full gives its tasks' news at most a second in each round.
 

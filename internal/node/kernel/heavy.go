@@ -47,11 +47,12 @@ func (h *heavyMigrations) isAhead(cell cellops.Info) bool {
 }
 
 // claim returns end if the caller's request is to migrate the cell, and otherwise the channel of the one that is.
-func (h *heavyMigrations) claim(cell string) (end func(), ended <-chan struct{}) {
+// alone says that no other cell's is under way.
+func (h *heavyMigrations) claim(cell string) (end func(), alone bool, ended <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if other := h.underWay[cell]; other != nil {
-		return nil, other
+		return nil, false, other
 	}
 	if h.underWay == nil {
 		h.underWay = map[string]chan struct{}{}
@@ -63,28 +64,36 @@ func (h *heavyMigrations) claim(cell string) (end func(), ended <-chan struct{})
 		defer h.mu.Unlock()
 		delete(h.underWay, cell)
 		close(own)
-	}, nil
+	}, len(h.underWay) == 1, nil
 }
 
-// CommitRequest is Commit for a client's request. One that would apply a heavy migration waits as work
-// that is due does, and its cell's other requests wait for it.
+// CommitRequest is Commit for a client's request. One that would apply a heavy migration beside
+// others gives way to the node's other requests, and its cell's other requests wait for it.
 func CommitRequest[T any](ctx context.Context, k *Live, cell string, j Job[T]) (result T, proof engine.Proof, err error) {
 	j.avoidsHeavy = true
 	if result, proof, err = Commit(ctx, k, sched.Request, cell, j); !errors.Is(err, errHeavy) {
 		return result, proof, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, heavyWait)
+	waiting, cancel := context.WithTimeout(ctx, heavyWait)
 	defer cancel()
 	for errors.Is(err, errHeavy) {
-		end, ended := k.heavy.claim(cell)
+		end, alone, ended := k.heavy.claim(cell)
 		if end != nil {
 			defer end()
 			j.avoidsHeavy = false
-			return Commit(ctx, k, sched.Due, cell, j)
+			if alone {
+				return Commit(ctx, k, sched.Request, cell, j)
+			}
+			turn, err := k.Scheduler.EnterHeavy(waiting, cell)
+			if err != nil {
+				return result, nil, err
+			}
+			defer turn.Leave()
+			return CommitInTurn(ctx, k, turn, j)
 		}
 		select {
 		case <-ended:
-		case <-ctx.Done():
+		case <-waiting.Done():
 			return result, nil, sched.ErrExpired
 		}
 		j.Arrived = time.Now() // This wait was not for the processor.

@@ -32,7 +32,9 @@ type Scheduler struct {
 	// others lines up each cell's work that is no request, so that only the first of it goes on to the backlog and to cells.
 	others *queues
 	// tasks lines up each cell's tasks' transactions, so that only one waits in others, and they never crowd out its timers and mail.
-	tasks   *queues
+	tasks *queues
+	// heavy takes the place of others for EnterHeavy, which must not wait for its cell's timers or mail.
+	heavy   *queues
 	backlog backlog
 }
 
@@ -45,7 +47,7 @@ func New(limits launch.Limits) *Scheduler {
 		Memory: memory, Large: NewSlots(limits), Uploads: NewUploads(limits), Gate: gate, backlog: backlog{gate: gate},
 		// One cell may take half of the room for large requests, and an eighth of the handlers.
 		cells: newQueues(memory.largeLimit/2, 1), others: newQueues(memory.largeLimit/2, 1), beside: newQueues(memory.largeLimit/2, handlers/8),
-		tasks: newQueues(0, 1),
+		tasks: newQueues(0, 1), heavy: newQueues(0, 1),
 	}
 }
 

@@ -142,6 +142,33 @@ func TestManyResultsGetIntoABusyCellTogether(t *testing.T) {
 	}, WithGrace)
 }
 
+// The parts take 18 s in all. The tasks end 10 s before their grace does, and each request takes 3 s.
+func TestMuchNewsOfMovedTasksGetsIntoABusyCellInTime(t *testing.T) {
+	const tasks, parts = 150, 4
+	app := Starter(func(ctx context.Context) ([]byte, error) {
+		time.Sleep(50 * time.Second)
+		for range parts {
+			Check(node.From(ctx).Progress(ctx, nil))
+		}
+		return []byte("done"), nil
+	})
+	app.OnProgress = func(ctx context.Context, _ string, _ []byte) error {
+		return clock.Sleep(ctx, clock.System(), 30*time.Millisecond)
+	}
+	InWorld(t, withSlowRoute(app), func(t *testing.T, w *World) {
+		w.Link()
+		for range tasks {
+			w.Expect(w.Request("x", "/start"), "200")
+		}
+		w.RollOut()
+		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			<-w.Attempt(w.Request("x", "/slow"))
+		}
+		time.Sleep(time.Minute)
+		w.Expect(w.Script("x", `SELECT count(*) FROM log WHERE text = 't=done@2'`), fmt.Sprintf("200 %d.", tasks))
+	}, WithGrace)
+}
+
 func TestATaskWhoseNodeDiesInItsGraceIsLostInABusyCell(t *testing.T) {
 	InWorld(t, withSlowRoute(Starter(Thinking("a", "b", "c"))), func(t *testing.T, w *World) {
 		w.Link()

@@ -9,4 +9,7 @@
 **Fix.** An entry counts the scripts that were displaced, and a release with one of those is refused. If it is forced, or is a rollback, its script becomes the latest and displaces the others.
 The holders of an old release do not bring a script back. Forces from before this version are not known.
 
+An independent tester of these fixes (a model) found that a plain rollback still brought `b` back. That now takes `--force` too, and `--rollback-on-failure` is withheld
+(`TestARollbackToAMigrationThatWasForcedOutIsRefused`). A forced edit that leaves the same schema displaces nothing.
+
 **Tests:** `TestALedgerObjectsToWhatCellsWouldSkip`.

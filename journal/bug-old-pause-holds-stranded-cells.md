@@ -9,4 +9,7 @@
 **Fix.** The record has the release at which the pause was set. One from before the newest release holds its steps, but not the cells that nothing else can serve. A pause of the newest
 release still holds those, since a migration cannot be taken back. A record without the number counts as an old pause.
 
+An independent tester of these fixes (a model) found that a secret, set during a pause, made the pause count as old, so that the paused program could be given every cell.
+The pause now goes with the program (`TestAPauseOfAProgramOutlastsAChangeOfItsSettings`).
+
 **Tests:** transcript 91.

@@ -11,4 +11,7 @@
 The first idea was to have a holder sample for longer if it had lately had visitors. That would have slowed every deploy to a fleet with little traffic.
 **What remains:** the leader notices after up to 2 s, so a shorter `rehearse` can miss it. Nor does it see a load balancer that is away.
 
+An independent tester of these fixes (a model) found that a new leader missed no gateway that it had never heard. It now expects one if any has announced itself
+(`TestANewLeaderMissesTheGatewaysThatItExpects`).
+
 **Tests:** `TestARehearsalWithoutRequestsPassesOnlyIfGatewaysWereThere`.

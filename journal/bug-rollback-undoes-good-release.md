@@ -8,4 +8,7 @@
 
 **Fix.** It stops at any release with the program and settings of the target, unless that was judged bad, or its secrets are all that the rollback changes.
 
+An independent tester of these fixes (a model) found that the first fix also stopped at such a release that had not reached every cell, and so hid the bad one before it.
+Now only one that has counts (`TestARollbackUndoesABadReleaseThatAnUnfinishedOneHasSuperseded`).
+
 **Tests:** `TestARollbackUndoesNoReleaseThatRanItsOwnProgram`.

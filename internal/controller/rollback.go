@@ -151,6 +151,7 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 // rollBack undoes a bad release whose deploy asked for that, by the same rules as for an operator. If they refuse, the verdict says so.
 func (r *runner) rollBack(ctx context.Context, a action.Action) error {
 	tried, refusal := r.term.record(r.name).Value.PlanRollback(fleet.RollbackWish{})
+	refusal = cmp.Or(refusal, tried.Objection(r.name))
 	if refusal == nil && tried.MissingMigrations > 0 {
 		trial, err := r.tryRollback(ctx, tried)
 		if err != nil {

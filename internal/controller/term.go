@@ -146,7 +146,11 @@ func (t *term) begin() error {
 		return err
 	}
 	for _, role := range t.roles {
-		t.spawn(func() { role.members(t.ctx, t) })
+		t.spawn(func() {
+			if members := role.members(t.ctx, t); len(members) > 0 && role.roster.Prefix == cluster.GatewaysPrefix {
+				t.routes.ExpectGateways()
+			}
+		})
 	}
 	t.spawn(t.hosts.followRoster)
 	t.spawn(t.resumeSweeps)

@@ -50,7 +50,10 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 		switch {
 		case err != nil:
 			return f, err
-		case c.Force, plan.MissingMigrations == 0:
+		case c.Force:
+		case plan.DisplacedMigration != 0:
+			return f, plan.Objection(f.Name)
+		case plan.MissingMigrations == 0:
 		case preview.Trial == nil || plan.Target != preview.Target || plan.MissingMigrations != preview.MissingMigrations:
 			return f, errUntried
 		case preview.Trial.Failure != "":

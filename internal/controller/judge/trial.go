@@ -18,6 +18,8 @@ const slice = 250 * time.Millisecond
 type Trial struct {
 	New, Old int
 	Pardons  int
+	// CountsChronic is for a new release whose cells have not come from the old one. That they came with a fault is then no excuse.
+	CountsChronic bool
 
 	// lines has the kinds of work, and then the routes in the order in which they were heard of.
 	lines []*line
@@ -143,6 +145,9 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 		before := s.counts[l.key]
 		more := series.Since(before)
 		s.counts[l.key], more.Stuck = series.Counts, 0
+		if t.CountsChronic {
+			more = more.WithChronic()
+		}
 		switch {
 		case release == t.Old:
 			l.old.add(more, heard)

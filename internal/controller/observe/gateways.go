@@ -15,7 +15,7 @@ type Gateways struct {
 	Silent, Away time.Duration
 }
 
-// HeardGateways takes in what the gateways have lately said. Silent is zero if none has ever followed this leader.
+// HeardGateways takes in what the gateways have lately said. Silent is zero if the cluster has none.
 func (o *Fleet) HeardGateways(unreached []string, silent time.Duration) {
 	if silent >= timing.NoGateways {
 		silent = 0

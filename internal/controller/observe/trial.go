@@ -74,18 +74,23 @@ func (o *Fleet) followTrial() {
 	}
 }
 
-// followProbation keeps the trial of a release that a change of settings has superseded, or takes it up from an earlier leader.
+// followProbation keeps the trial of a release that another with its program has superseded, or takes it up from an earlier leader.
 func (o *Fleet) followProbation() {
-	switch p := o.Record.Probation(); {
-	case p == nil:
-		o.Probation = nil
-	case o.Probation != nil && o.Probation.New == p.Release:
-	case o.Trial != nil && o.Trial.New == p.Release:
-		o.Probation = o.Trial
-	default:
-		o.Probation = judge.NewTrial(p.Release, p.Against)
-		o.Probation.Inherit(p.Baseline)
+	p := o.Record.Probation()
+	if p == nil || p.Baseline == nil {
+		o.Probation, o.Sequel = nil, nil
+		return
 	}
+	trialOf := func(release int, known ...*judge.Trial) *judge.Trial {
+		if i := slices.IndexFunc(known, func(t *judge.Trial) bool { return t != nil && t.New == release }); i >= 0 {
+			return known[i]
+		}
+		t := judge.NewTrial(release, p.Against)
+		t.Inherit(p.Baseline)
+		return t
+	}
+	o.Probation, o.Sequel = trialOf(p.Release, o.Probation, o.Trial), trialOf(o.Record.Newest().Number, o.Sequel)
+	o.Sequel.CountsChronic = true
 }
 
 // Done reports whether the record says that the newest release has reached every cell.
@@ -115,10 +120,10 @@ func (o *Fleet) JudgedUntil() time.Time {
 	return o.aftercareEnd(o.Record.Progress.Rollout.Ended, o.Record.Progress.Baseline != nil)
 }
 
-// OnProbation reports whether the release of a fleet.Probation is still judged.
+// OnProbation reports whether a fleet.Probation is still judged. If its release is bad, the newest has no better standard for all of its own trial.
 func (o *Fleet) OnProbation() bool {
 	p := o.Record.Probation()
-	return p != nil && o.Probation != nil && o.Wall.Before(o.aftercareEnd(p.Ended, true))
+	return p != nil && o.Probation != nil && (o.Wall.Before(o.aftercareEnd(p.Ended, true)) || p.Verdict != "" && o.OnTrial())
 }
 
 // aftercareEnd is given when a rollout ended, and whether the record says that its judging has yet to.
@@ -157,18 +162,13 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 		report.Evidence.Clean(o.Mask)
 		// Safeguard: not judging a rollback by the nodes that stay.
 		t.Add(n.Name, o.side(n), report, o.Now, o.Record.Spec.Rollout.Thresholds)
-		if p := o.Probation; p != nil && o.speaksFor(n, p.New) {
-			p.Add(n.Name, p.New, report, o.Now, o.Record.Spec.Rollout.Thresholds)
+		for _, other := range []*judge.Trial{o.Probation, o.Sequel} {
+			if other != nil && n.Release == other.New {
+				other.Add(n.Name, n.Release, report, o.Now, o.Record.Spec.Rollout.Thresholds)
+			}
 		}
 		n.testified = o.Now
 	}
-}
-
-// speaksFor reports whether a node's evidence counts in the probation of a release. One with later settings may
-// fail because of those, so it counts only once the release has no node left to speak for itself.
-func (o *Fleet) speaksFor(n *Node, release int) bool {
-	own := func(other *Node) bool { return other.Release == release && other.Serving() }
-	return n.Release == release || n.Release > release && !slices.ContainsFunc(o.Nodes, own)
 }
 
 // Findings returns what a report says of a release's rehearsal in its present round, or nil.

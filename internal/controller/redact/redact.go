@@ -89,6 +89,11 @@ func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet {
 		f.Releases[i].Verdict = n.Text(f.Releases[i].Verdict)
 	}
 	f.Progress.Rollout.Verdict = n.Text(f.Progress.Rollout.Verdict)
+	if f.Progress.Probation != nil {
+		probation := *f.Progress.Probation
+		probation.Verdict = n.Text(probation.Verdict)
+		f.Progress.Probation = &probation
+	}
 	if f.Migration != nil {
 		job := *f.Migration
 		job.Failures = slices.Clone(job.Failures)

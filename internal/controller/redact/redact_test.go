@@ -32,9 +32,9 @@ func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 
 	const verdict, other = `errors; in cells such as "bob", "marker"; logged: private`, `errors; in cell "markers"; logged: why`
 	before := fleet.Fleet{Releases: []fleet.Release{{Verdict: verdict}, {Verdict: other}}}
-	before.Progress.Rollout.Verdict = verdict
+	before.Progress.Rollout.Verdict, before.Progress.Probation = verdict, &fleet.Probation{Verdict: verdict}
 	after, want := names.Fleet(before), `errors; in cells such as "bob", (purged)`
-	if after.Releases[0].Verdict != want || after.Progress.Rollout.Verdict != want || after.Releases[1].Verdict != other || before.Releases[0].Verdict != verdict {
+	if after.Progress.Probation.Verdict != want || after.Releases[0].Verdict != want || after.Progress.Rollout.Verdict != want || after.Releases[1].Verdict != other || before.Releases[0].Verdict != verdict {
 		t.Errorf("%+v became %+v", before, after)
 	}
 }

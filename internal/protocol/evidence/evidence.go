@@ -166,6 +166,16 @@ func (c *Counts) without(f Fault, part Share) Share {
 	return Share{min(c.Faults[f].Hits-min(c.Faults[f].Hits, part.Hits), of), of}
 }
 
+// WithChronic returns the counts as if no cell had come to its node with a fault.
+func (c Counts) WithChronic() Counts {
+	for i := range c.Faults {
+		f := &c.Faults[i]
+		f.Echoes = Share{f.Echoes.Hits - min(f.Echoes.Hits, f.Chronic.Hits), f.Echoes.Of - min(f.Echoes.Of, f.Chronic.Of)}
+		f.Spread, f.Chronic = f.Spread+f.Chronic.Hits, Share{}
+	}
+	return c
+}
+
 // Cells counts the cells that have had a call. One that its node has forgotten counts again.
 func (c *Counts) Cells() uint64 { return c.Calls - min(c.Calls, c.Repeats) }
 

@@ -29,14 +29,18 @@ type BaselineSeries struct {
 	FinalRates [evidence.Faults]float64 `json:"finalRates,omitzero"`
 }
 
-// Probation is the judging of a release that had reached every cell, and whose last minute a change of settings has cut short. The
-// release that the change made has the same program, so comparing those two would excuse whatever that does wrong.
+// Probation is the judging of a release that had reached every cell, and whose last minute another with the same program has cut
+// short. Comparing those two would excuse whatever the program does wrong, so both are compared with the one before.
 type Probation struct {
 	// Release reached every cell at Ended. It is compared with the release Against, which behaved as Baseline says.
 	Release  int       `json:"release"`
 	Ended    time.Time `json:"ended"`
 	Against  int       `json:"against"`
-	Baseline *Baseline `json:"baseline"`
+	Baseline *Baseline `json:"baseline,omitempty"`
+	// Doubted says that Release has looked worse than that, so that it is no standard for the next.
+	Doubted bool `json:"doubted,omitempty"`
+	// Verdict says why Release was judged bad. It outlasts the judging, which then has no Baseline.
+	Verdict string `json:"verdict,omitempty"`
 }
 
 // Probation returns the judging that goes on beside that of the newest release, or nil. Until the controller has
@@ -49,7 +53,7 @@ func (f Fleet) Probation() *Probation {
 		return p.Probation
 	case newest.Continues == 0, newest.Continues > last.Release, last.Verdict != "":
 		return nil
-	case p.Probation != nil, last.Ended.IsZero(), p.Baseline == nil:
+	case p.Probation != nil && p.Probation.Baseline != nil, last.Ended.IsZero(), p.Baseline == nil:
 		return p.Probation
 	}
 	return &Probation{Release: last.Release, Ended: last.Ended, Against: p.CompletedBefore(last.Release), Baseline: p.Baseline}

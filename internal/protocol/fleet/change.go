@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,15 +51,25 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	}
 	newest := f.Newest()
 	next := Release{Digest: newest.Digest, Cause: cause}
-	if onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil; onTrial && newest.RollbackTo == 0 {
-		next.Continues, next.Options = newest.Origin(), newest.Options
+	if next.Continues = f.trialOf(newest.Digest); next.Continues != 0 {
+		next.Options, next.OptionsOf = newest.Options, cmp.Or(newest.OptionsOf, newest.Number)
 	}
 	return f.add(next, now), nil
 }
 
 // Deploy makes the next release. Any pause holds that too.
 func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Fleet {
-	return f.add(Release{Digest: digest, Cause: cause, Options: options}, now)
+	return f.add(Release{Digest: digest, Cause: cause, Options: options, Continues: f.trialOf(digest)}, now)
+}
+
+// trialOf returns the release with which a program's trial began, if that is the newest and is still being rolled out or judged.
+func (f Fleet) trialOf(digest string) int {
+	newest := f.Newest()
+	onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil
+	if !onTrial || newest.Digest != digest || newest.RollbackTo != 0 {
+		return 0
+	}
+	return newest.Origin()
 }
 
 // Edit is a change to a fleet's settings or secrets.

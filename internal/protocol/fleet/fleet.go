@@ -98,8 +98,10 @@ type Release struct {
 	Upload time.Duration `json:"upload,omitempty"`
 	// RollbackTo is the release whose program and settings this one brings back, or zero.
 	RollbackTo int `json:"rollbackTo,omitempty"`
-	// Continues is the release that brought the program, if this one changed its settings while that was still on trial.
+	// Continues is the release that brought the program, if that was still on trial when this one was made.
 	Continues int `json:"continues,omitempty"`
+	// OptionsOf is the release whose deploy gave the Options, if this one only changed its settings.
+	OptionsOf int `json:"optionsOf,omitempty"`
 	// Watched marks a rollback to something that has not passed every stop. It spreads as a deploy does.
 	Watched bool `json:"watched,omitempty"`
 	// Forced lets its migrations disagree with those that cells may have applied.
@@ -113,7 +115,7 @@ type Release struct {
 // rollback may, and only to a program and settings that have passed them all.
 func (r Release) SkipsStops() bool { return r.RollbackTo != 0 && !r.Watched }
 
-// Origin is the release for which the Options were given.
+// Origin is the release with which its program's trial began.
 func (r Release) Origin() int { return cmp.Or(r.Continues, r.Number) }
 
 // Options are a deploy's wishes for its rollout.
@@ -140,8 +142,11 @@ func (f Fleet) Newest() Release {
 	return f.Releases[len(f.Releases)-1]
 }
 
-// PausedAtNewest reports whether an operator has paused the newest release itself, and not one before it.
-func (f Fleet) PausedAtNewest() bool { return f.Paused && f.PausedAt == f.Newest().Number }
+// PausedAtNewest reports whether an operator has paused the newest release itself, or the unfinished rollout of its program.
+func (f Fleet) PausedAtNewest() bool {
+	newest := f.Newest()
+	return f.Paused && (f.PausedAt == newest.Number || f.PausedAt >= newest.Origin() && f.Progress.LastCompleted() < newest.Origin())
+}
 
 // Release looks a release up by its number.
 func (f Fleet) Release(number int) (Release, bool) {

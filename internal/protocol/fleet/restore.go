@@ -222,12 +222,12 @@ func (f Fleet) HistorySince(now time.Time) time.Time {
 	return time.Unix(max(now.Add(-f.Spec.History).Unix(), f.Created.Unix()), 0).UTC()
 }
 
-// Undone returns the releases that a rollback took the place of: all since its program and settings last ran, under
+// Undone returns the releases that a rollback took the place of: all since its program and settings last had every cell, under
 // whatever number. Their secrets count only if they were judged bad, or are all that the rollback changes.
 func (f Fleet) Undone(rollback Release) (first, last int) {
 	for first = rollback.Number; first-1 > rollback.RollbackTo; first-- {
 		earlier, _ := f.Release(first - 1)
-		sound := f.Verdict(earlier) == "" && (first < rollback.Number || earlier.Config.sameSecrets(rollback.Config))
+		sound := f.Progress.Reached(earlier.Number) && f.Verdict(earlier) == "" && (first < rollback.Number || earlier.Config.sameSecrets(rollback.Config))
 		if earlier.RollbackTo == rollback.RollbackTo || earlier.sameCode(rollback) && sound {
 			break
 		}

@@ -41,6 +41,8 @@ type RollbackPlan struct {
 	SecretsKept []string `json:"secretsKept,omitempty"`
 	// MissingMigrations counts those that cells may have applied and the target lacks. With any, it is tried first.
 	MissingMigrations int `json:"missingMigrations,omitempty"`
+	// DisplacedMigration, unless zero, is the number of one of the target's that a --force has replaced since.
+	DisplacedMigration int `json:"displacedMigration,omitempty"`
 	// Watched says that it stops where a deploy does.
 	Watched bool `json:"watched,omitempty"`
 
@@ -97,8 +99,8 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 	secretsTried := slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Config.sameOwnSecrets(config) && f.pastCanary(r) })
 	plan.Watched = bad || !codeProven || !secretsTried
 	plan.MissingMigrations = max(len(f.Progress.Migrations)-f.MigrationsOf(target), 0)
-
 	if target.Digest != newest.Digest {
+		plan.DisplacedMigration = f.Progress.Migrations.DisplacedSince(target.Number, f.MigrationsOf(target))
 		plan.Program = target.Digest
 	}
 	plan.SettingsChanged, plan.LimitsChanged = Config{Env: newest.Config.Env}.differences(Config{Env: config.Env}), newest.Config.Limits != config.Limits

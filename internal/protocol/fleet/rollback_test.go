@@ -309,6 +309,26 @@ func TestTheRulesOfARollbackHoldInEveryHistory(t *testing.T) {
 	})
 }
 
+func TestARollbackUndoesABadReleaseThatAnUnfinishedOneHasSuperseded(t *testing.T) {
+	f := testkit.Must(deploy(deploy(serving(t), "bad"), "v1").Rollback(0, noon))
+	if first, last := f.Undone(f.Newest()); first != 2 || last != 3 {
+		t.Errorf("releases %d to %d are undone", first, last)
+	}
+}
+
+func TestARollbackToAMigrationThatWasForcedOutIsRefused(t *testing.T) {
+	list := func(script, schema migration.Digest) migration.List {
+		return migration.List{Scripts: []migration.Digest{script}, Schemas: []migration.Digest{schema}, Tried: true}
+	}
+	for schema, refused := range map[migration.Digest]bool{1: false, 2: true} {
+		f := complete(deploy(serving(t), "v2"))
+		f.Progress.Migrations, f.Progress.MigrationCounts = migration.Ledger{}.Admit(1, list(1, 1)).Admit(2, list(2, schema)), map[int]int{1: 1, 2: 1}
+		if err := testkit.Must(f.PlanRollback(RollbackWish{})).Objection(f.Name); (err != nil) != refused {
+			t.Errorf("with schema %d in place of 1: %v", schema, err)
+		}
+	}
+}
+
 func TestARollbackUndoesNoReleaseThatRanItsOwnProgram(t *testing.T) {
 	f := serving(t)
 	for range 2 {

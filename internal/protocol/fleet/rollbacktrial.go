@@ -29,6 +29,15 @@ func (t RollbackTrial) Refusal(fleetName string, plan RollbackPlan) error {
 		plan.Target, plan.missing(), t.Failure, fleetName, plan.Target)
 }
 
+// Objection returns the error for a rollback that no trial can clear, or nil.
+func (p RollbackPlan) Objection(fleetName string) error {
+	if p.DisplacedMigration == 0 {
+		return nil
+	}
+	return conflict("migration %d of release %d has been replaced with --force, and cells that have the other would skip it, so nothing was changed. "+
+		"Deploy a fix, or go back all the same with `sluice rollback %s --to %d --force`", p.DisplacedMigration, p.Target, fleetName, p.Target)
+}
+
 func (p RollbackPlan) missing() string {
 	if p.MissingMigrations == 1 {
 		return "1 migration"
@@ -50,6 +59,7 @@ func (p RollbackPlan) Sentences() (sentences []string) {
 	say(len(p.SecretsChanged) > 0, "Secrets that go back: %s.", strings.Join(p.SecretsChanged, ", "))
 	say(len(p.SecretsKept) > 0, "Secrets that stay as they are now: %s.", strings.Join(p.SecretsKept, ", "))
 	say(p.MissingMigrations > 0, "Release %d lacks %s that cells may have applied.", p.Target, p.missing())
+	say(p.DisplacedMigration > 0, "Its migration %d has been replaced, and some cells may lack it, so this takes --force.", p.DisplacedMigration)
 	say(p.Watched, "What it runs has not passed every stop, so it is watched as a deploy is.")
 	return sentences
 }

@@ -37,7 +37,7 @@ type Ledger []Entry
 type Entry struct {
 	// Scripts has what has stood there, the latest last: more than one after a repair, or an operator's --force.
 	Scripts []Digest `json:"d"`
-	// Displaced counts the first Scripts, which a --force has replaced. Cells that have a later one would skip them.
+	// Displaced counts the first Scripts, which a --force has replaced by one with another schema. Cells that have a later one would skip them.
 	Displaced int `json:"x,omitempty"`
 	// Release brought the latest, and Schema is what that leaves in an empty database, if it is known.
 	Release int    `json:"r"`
@@ -50,17 +50,17 @@ const keptScripts = 8
 
 func (e Entry) latest() Digest { return e.Scripts[len(e.Scripts)-1] }
 
-// admits reports whether a script is the latest, or one that this has repaired.
+// admits reports whether a script is the latest, or one that this has repaired or is as good as.
 func (e Entry) admits(script Digest) bool {
 	return slices.Index(e.Scripts, script) >= e.Displaced
 }
 
 // followedBy returns the entry with another script as its latest.
 func (e Entry) followedBy(script, schema Digest, release int) Entry {
-	repairs := e.Failed && (e.Schema == 0 || e.Schema == schema)
+	alike := e.Failed && e.Schema == 0 || schema != 0 && e.Schema == schema
 	earlier := slices.DeleteFunc(slices.Clone(e.Scripts), func(other Digest) bool { return other == script })
 	displaced := len(earlier)
-	if repairs {
+	if alike {
 		displaced = e.Displaced - (len(e.Scripts) - len(earlier))
 	}
 	dropped := max(len(earlier)-keptScripts+1, 0)
@@ -73,6 +73,11 @@ func (l Ledger) CountAt(release int) int {
 		return i
 	}
 	return len(l)
+}
+
+// DisplacedSince returns the number of the first of a release's migrations that a later release has displaced, or zero. It has count of them.
+func (l Ledger) DisplacedSince(release, count int) int {
+	return 1 + slices.IndexFunc(l[:min(count, len(l))], func(e Entry) bool { return e.Displaced > 0 && e.Release > release })
 }
 
 // Covers reports whether a release can bring a cell no migration that the ledger lacks.

@@ -92,7 +92,7 @@ func (p *prober) unreached() (names []string) {
 type Reach struct {
 	// Unreached names, in order, the nodes that some gateway cannot reach.
 	Unreached []string
-	// Silent is for how long no gateway has been following the leader. It is zero if none ever has.
+	// Silent is for how long no gateway has been following the leader. It is zero if none ever has, and none is expected.
 	Silent time.Duration
 }
 
@@ -121,6 +121,16 @@ func (f *followers) hear(order watchOrder) (ended func()) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.watching, f.left = f.watching-1, time.Now()
+	}
+}
+
+// ExpectGateways says that the cluster has some, so that their silence counts from now if none has been heard yet.
+func (p *Publisher) ExpectGateways() {
+	f := &p.followers
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.left.IsZero() {
+		f.left = time.Now()
 	}
 }
 

@@ -48,3 +48,14 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeaderMissesTheGatewaysThatItExpects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		with, without := NewPublisher(), NewPublisher()
+		with.ExpectGateways()
+		time.Sleep(time.Minute)
+		if with.Reach().Silent != time.Minute || without.Reach().Silent != 0 {
+			t.Errorf("with gateways %+v, and without %+v", with.Reach(), without.Reach())
+		}
+	})
+}

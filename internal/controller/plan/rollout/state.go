@@ -1,8 +1,6 @@
 package rollout
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 
 	"sluice.dev/sluice/internal/controller/blame"
@@ -96,10 +94,7 @@ func (s *State) Ask() (names []string) {
 // Begin returns a fleet's progress, turned to its newest release.
 func Begin(f *diagnose.Fleet) fleet.Progress {
 	next, last := f.Record.Progress, f.Record.Progress.Rollout
-	next.Probation = f.Record.Probation()
-	if f.Surveyed && !f.OnProbation() {
-		next.Probation = nil
-	}
+	next.Probation = probationOf(f)
 	if last.Release == f.Newest.Number {
 		return next
 	}
@@ -171,23 +166,6 @@ func (s *State) aftercare(c judge.Case) {
 	}
 	if s.Unproven != "" && len(s.gaps(c)) == 0 {
 		s.Unproven = ""
-	}
-}
-
-// conclude sets any verdict that follows from a finding on the newest release, or from the probation of its program. While
-// the release looks worse than the one before, its settings may be at fault, so the program is not blamed.
-func (s *State) conclude(finding judge.Finding) {
-	f := s.f
-	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
-	if s.Verdict != "" || finding.Outcome >= judge.Doubtful || !f.OnProbation() {
-		return
-	}
-	t := f.Probation
-	c := judge.Case{
-		Trial: t, Ready: true, Charges: f.Charges.Releases[t.New], OldCharges: f.Charges.Releases[t.Old], StoreAway: storeAway(f),
-	}
-	if verdict := judge.Judge(c, f.Record.Spec.Rollout.Thresholds).Verdict(); verdict != "" {
-		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, against release %d", verdict, t.New, t.Old), t.New
 	}
 }
 

@@ -116,7 +116,8 @@ func (m Maker) seenTo(n *node, roll *rollout.State) bool {
 
 // changesHost reports whether a node's cells have yet to leave their host for --replace-hosts.
 func (m Maker) changesHost(n *node) bool {
-	return m.Fleet.Newest.ReplaceHosts && n.Release < m.Fleet.Newest.Origin()
+	newest := &m.Fleet.Newest
+	return newest.ReplaceHosts && n.Release < cmp.Or(newest.OptionsOf, newest.Number)
 }
 
 // successor uses otherHost if the rollout is to replace hosts.

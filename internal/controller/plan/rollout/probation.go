@@ -1,0 +1,51 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+
+	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/judge"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// This file judges a fleet.Probation. The newest release may have the settings that mend the earlier one, or those
+// that break it, so each is judged by what its own nodes do.
+
+// probationOf returns what the record is to say of the probation.
+func probationOf(f *diagnose.Fleet) *fleet.Probation {
+	saved := f.Record.Probation()
+	if saved == nil || !f.Surveyed {
+		return saved
+	}
+	p := *saved
+	switch {
+	case !f.OnProbation() && p.Verdict == "":
+		return nil
+	case !f.OnProbation():
+		p.Baseline = nil
+	case p.Verdict == "":
+		finding := againstBaseline(f, f.Probation)
+		p.Verdict, p.Doubted = finding.Verdict(), p.Doubted || finding.Outcome >= judge.Doubtful
+	}
+	return &p
+}
+
+func againstBaseline(f *diagnose.Fleet, t *judge.Trial) judge.Finding {
+	c := judge.Case{Trial: t, Ready: true, Charges: f.Charges.Releases[t.New], OldCharges: f.Charges.Releases[t.Old], StoreAway: storeAway(f)}
+	return judge.Judge(c, f.Record.Spec.Rollout.Thresholds)
+}
+
+// conclude sets any verdict on the newest release, given the finding against its predecessor. That excuses whatever
+// the predecessor does wrong too. So if that is in doubt, and the newest is bad by the older baseline, their program is.
+func (s *State) conclude(finding judge.Finding) {
+	f := s.f
+	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
+	p := f.Record.Probation()
+	if s.Verdict != "" || !f.OnProbation() || !p.Doubted {
+		return
+	}
+	if verdict := againstBaseline(f, f.Sequel).Verdict(); verdict != "" {
+		s.Verdict, s.Blames = fmt.Sprintf("%s; that is against release %d, since release %d has the same program", verdict, p.Against, p.Release), p.Release
+	}
+}

@@ -6,9 +6,9 @@
 
 **Cause.** `Fleet.Undone` stopped only at a rollback to the same number, and the same program goes by several.
 
-**Fix.** It stops at any release with the program and settings of the target, unless that was judged bad, or its secrets are all that the rollback changes.
+**Fix.** It stops at any release with the program and settings of the target, unless that was judged bad, or the rollback takes its secrets back.
 
 An independent tester of these fixes (a model) found that the first fix also stopped at such a release that had not reached every cell, and so hid the bad one before it.
-Now only one that has counts (`TestARollbackUndoesABadReleaseThatAnUnfinishedOneHasSuperseded`).
+It also left out the first of two changes of secrets (`TestARollbackOfSecretsUndoesEachChangeOfThem`). Now only a release that has had every cell counts (`TestARollbackUndoesABadReleaseThatAnUnfinishedOneHasSuperseded`).
 
 **Tests:** `TestARollbackUndoesNoReleaseThatRanItsOwnProgram`.

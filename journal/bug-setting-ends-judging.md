@@ -16,4 +16,7 @@ Holding the change for the rest of the minute would delay an urgent secret. Comp
 very change that mended a bad setting (transcript 97). And it left out a second deploy of the same program (transcript 96).
 The second try passed in the simulation and failed on a real cluster: nodes excuse cells that came to them failing, and by then all did. The older baseline now counts those.
 
+A fault that first shows on the later release may be either's. If the earlier has no node left, `--rollback-on-failure` goes back past both (transcript 98).
+**What remains:** if it still has some and they have not met the fault, or in a rollback by hand, only the change of settings is undone.
+
 **Tests:** transcripts 93 and 94, and `TestEveryCellChangesItsHostWhateverElseChanges`.

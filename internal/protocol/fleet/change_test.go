@@ -191,6 +191,9 @@ func TestASmallFleetBeginsWithFewRangesWhateverItsMaximum(t *testing.T) {
 
 func TestAPauseOfAProgramOutlastsAChangeOfItsSettings(t *testing.T) {
 	f := deploy(serving(t), "v2")
+	if f.Paused = true; !f.PausedAtNewest() || deploy(f, "v3").PausedAtNewest() {
+		t.Error("a pause that names no release must be of the newest")
+	}
 	f = testkit.Must(Order{Seen: f.Seen()}.Pause(f))
 	if !testkit.Must(f.EditEnv(Edit{Unset: []string{"MODE"}}, noon)).PausedAtNewest() || deploy(f, "v3").PausedAtNewest() {
 		t.Error("the pause must be of the program that it was set for, and of no other")

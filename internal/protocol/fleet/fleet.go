@@ -38,7 +38,7 @@ type Fleet struct {
 	Releases []Release `json:"releases,omitempty"`
 	// Paused stops the steps of a rollout, on an operator's order. Repair goes on.
 	Paused bool `json:"paused,omitempty"`
-	// PausedAt is the release that was the newest at the last such order. A controller of protocol 3 saves none.
+	// PausedAt is the release that was the newest at the last such order. A controller of protocol 3 saves none, which stands for the newest.
 	PausedAt int `json:"pausedAt,omitempty"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
@@ -145,7 +145,8 @@ func (f Fleet) Newest() Release {
 // PausedAtNewest reports whether an operator has paused the newest release itself, or the unfinished rollout of its program.
 func (f Fleet) PausedAtNewest() bool {
 	newest := f.Newest()
-	return f.Paused && (f.PausedAt == newest.Number || f.PausedAt >= newest.Origin() && f.Progress.LastCompleted() < newest.Origin())
+	at := cmp.Or(f.PausedAt, newest.Number)
+	return f.Paused && (at == newest.Number || at >= newest.Origin() && f.Progress.LastCompleted() < newest.Origin())
 }
 
 // Release looks a release up by its number.
@@ -183,6 +184,9 @@ const keptReleases = 25
 // add appends the next release, which runs with f.Config.
 func (f Fleet) add(release Release, now time.Time) Fleet {
 	previous := f.Newest().Number
+	if f.Paused {
+		f.PausedAt = cmp.Or(f.PausedAt, previous)
+	}
 	f.Releases = slices.Clone(f.Releases)
 	for i, r := range f.Releases {
 		f.Releases[i].Verdict = f.Verdict(r)

@@ -223,11 +223,13 @@ func (f Fleet) HistorySince(now time.Time) time.Time {
 }
 
 // Undone returns the releases that a rollback took the place of: all since its program and settings last had every cell, under
-// whatever number. Their secrets count only if they were judged bad, or are all that the rollback changes.
+// whatever number. Their secrets count only if they were judged bad, or if the rollback takes them back.
 func (f Fleet) Undone(rollback Release) (first, last int) {
+	target, _ := f.Release(rollback.RollbackTo)
+	secretsStay := !target.Config.sameSecrets(rollback.Config)
 	for first = rollback.Number; first-1 > rollback.RollbackTo; first-- {
 		earlier, _ := f.Release(first - 1)
-		sound := f.Progress.Reached(earlier.Number) && f.Verdict(earlier) == "" && (first < rollback.Number || earlier.Config.sameSecrets(rollback.Config))
+		sound := f.Progress.Reached(earlier.Number) && f.Verdict(earlier) == "" && (secretsStay || earlier.Config.sameSecrets(rollback.Config))
 		if earlier.RollbackTo == rollback.RollbackTo || earlier.sameCode(rollback) && sound {
 			break
 		}

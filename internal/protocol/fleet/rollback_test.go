@@ -329,6 +329,17 @@ func TestARollbackToAMigrationThatWasForcedOutIsRefused(t *testing.T) {
 	}
 }
 
+func TestARollbackOfSecretsUndoesEachChangeOfThem(t *testing.T) {
+	f := serving(t)
+	for _, name := range []string{"KEY", "OTHER"} {
+		f = complete(testkit.Must(f.EditSecrets(Edit{Set: map[string]string{name: "new"}}, vault, noon)))
+	}
+	f = f.ApplyRollback(testkit.Must(f.PlanRollback(RollbackWish{To: 1, Secrets: true})), noon)
+	if first, last := f.Undone(f.Newest()); first != 2 || last != 3 {
+		t.Errorf("releases %d to %d are undone", first, last)
+	}
+}
+
 func TestARollbackUndoesNoReleaseThatRanItsOwnProgram(t *testing.T) {
 	f := serving(t)
 	for range 2 {

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -40,12 +39,27 @@ func againstBaseline(f *diagnose.Fleet, t *judge.Trial) judge.Finding {
 // the predecessor does wrong too. So if that is in doubt, and the newest is bad by the older baseline, their program is.
 func (s *State) conclude(finding judge.Finding) {
 	f := s.f
-	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
+	if s.Verdict != "" {
+		return
+	}
+	s.Verdict = finding.Verdict()
+	if !f.OnProbation() {
+		return
+	}
 	p := f.Record.Probation()
-	if s.Verdict != "" || !f.OnProbation() || !p.Doubted {
+	if s.Verdict != "" && suspect(f, p.Release) {
+		s.Blames = p.Release
+	}
+	if s.Verdict != "" || !p.Doubted {
 		return
 	}
 	if verdict := againstBaseline(f, f.Sequel).Verdict(); verdict != "" {
 		s.Verdict, s.Blames = fmt.Sprintf("%s; that is against release %d, since release %d has the same program", verdict, p.Against, p.Release), p.Release
 	}
+}
+
+// suspect reports whether a verdict on the newest release also falls on an earlier one with its program. If that has no node left
+// to show that it does well, there is no telling whether the program or the settings are at fault, and a rollback on failure must undo both.
+func suspect(f *diagnose.Fleet, release int) bool {
+	return f.Newest.RollbackOnFailure && !f.Holders.Any(func(n *node) bool { return n.Release == release })
 }

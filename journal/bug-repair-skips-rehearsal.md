@@ -9,4 +9,4 @@ repair then counted them as beyond their own release.
 
 **Fix.** Peers take over as soon as the release is known not to start, and no repair changes the release of cells that peers can take.
 
-**Tests:** transcript 92.
+**Tests:** `TestPeersTakeASilentHoldersCellsBeforeAnUntriedReleaseDoes`. Transcript 92 plays the whole story, but passed before the fix too.

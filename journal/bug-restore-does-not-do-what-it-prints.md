@@ -24,3 +24,5 @@ spends its key in the record of restores, in the same kind of swap that would be
 
 **A second tester** found that the first fix left out a command that joined a restore, or found its work done by one. Its retry restored again after an undo. Such a key now stands for that
 restore (`TestAKeyedRestoreThatFindsItsWorkDoneChangesNothingLater`).
+
+A third showed that 500 idle restores of single cells pushed out a job's key. The two kinds are now counted apart (`TestTheKeysOfSingleCellsPushOutNoneOfAFleets`).

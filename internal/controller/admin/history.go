@@ -209,9 +209,13 @@ func (s *server) checkPoint(c CellRef) error {
 
 // targetOf adds what a node must know to show a cell as a restore would make it.
 func (s *server) targetOf(c CellRef) cellops.Target {
-	if f, err := s.Controller.Fleet(c.Fleet); err == nil { // Or else the call is refused in the end.
-		c.EarlierMigrations, c.RepairedMigration = f.EarlierMigrations(cellops.Scope{Point: c.Past})
+	if c.Past.BeforeRelease == 0 {
+		return c.Target
 	}
+	f, _ := s.Controller.Fleet(c.Fleet) // atHolder has checked the fleet and the point.
+	scope, _ := f.RestoreScope(cellops.Scope{Point: c.Past}, now())
+	c.Through = scope.Through
+	c.EarlierMigrations, c.RepairedMigration, c.RepairedBy = f.EarlierMigrations(scope)
 	return c.Target
 }
 

@@ -152,7 +152,7 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 			return all, nil
 		case o.Idle:
 			id = o.Same
-			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now()}), nil
+			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now(), Single: o.Single}), nil
 		}
 		resolved, err := all.Resolve(f, request, s.Now())
 		if err != nil {
@@ -166,7 +166,7 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		}
 		if joins {
 			id = joined.Number
-			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now()}), nil
+			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now(), Single: o.Single}), nil
 		}
 		if outdated != nil {
 			return all, outdated

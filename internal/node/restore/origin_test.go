@@ -509,12 +509,16 @@ func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
 				w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.later})
 				w.RollOut()
 				w.RollOut()
-				q := cellops.Question{Point: cellops.Point{BeforeRelease: 4}, EarlierMigrations: 3, RepairedMigration: 2}
+				q := cellops.Question{Point: cellops.Point{BeforeRelease: 4}, EarlierMigrations: 3, RepairedMigration: 2, RepairedBy: 4}
 				for cell, want := range map[string]cellops.Verdict{"had it": cellops.Untouched, "lacked it": c.want} {
 					w.Expect(w.Script(cell, `SELECT 1`), "200 ")
 					if got := Must(w.Restorer.FindCell(t.Context(), cell, q)).Verdict; got != want {
 						t.Errorf("the cell that %s: got %v, want %v", cell, got, want)
 					}
+				}
+				q.Through, q.RepairedBy = 5, 5
+				if got := Must(w.Restorer.FindCell(t.Context(), "lacked it", q)).Verdict; got != cellops.Untouched {
+					t.Errorf("a cell that had the migration before its repair: got %v", got)
 				}
 			})
 		})

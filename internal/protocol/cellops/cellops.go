@@ -66,6 +66,16 @@ type Target struct {
 	// These are as in a Question. The controller sets them.
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
 	RepairedMigration int `json:"repairedMigration,omitempty"`
+	RepairedBy        int `json:"repairedBy,omitempty"`
+	Through           int `json:"through,omitempty"`
+}
+
+// numbers names a target's numbers as an export's query has them.
+func (t *Target) numbers() map[string]*int {
+	return map[string]*int{
+		"beforeRelease": &t.Past.BeforeRelease, "through": &t.Through,
+		"earlierMigrations": &t.EarlierMigrations, "repairedMigration": &t.RepairedMigration, "repairedBy": &t.RepairedBy,
+	}
 }
 
 // Statement is SQL that writes. A repeat with the same Key within ten minutes has no further effect.
@@ -147,18 +157,19 @@ func (n Node) Export(ctx context.Context, cell string) (io.ReadCloser, error) {
 
 // ExportAt is Export for a target that may be in the past.
 func (n Node) ExportAt(ctx context.Context, t Target) (io.ReadCloser, error) {
-	query := url.Values{"cell": {t.Cell}, "beforeRelease": {strconv.Itoa(t.Past.BeforeRelease)}, "at": {t.Past.At.Format(time.RFC3339)}}
-	query.Set("repairedMigration", strconv.Itoa(t.RepairedMigration))
-	query.Set("earlierMigrations", strconv.Itoa(t.EarlierMigrations))
+	query := url.Values{"cell": {t.Cell}, "at": {t.Past.At.Format(time.RFC3339)}}
+	for name, number := range t.numbers() {
+		query.Set(name, strconv.Itoa(*number))
+	}
 	return n.Client.Stream(ctx, n.Addr, ExportPath+"?"+query.Encode(), nil)
 }
 
 // ParseExport reads the target from an export's query.
 func ParseExport(query url.Values) Target {
 	t := Target{Cell: query.Get("cell")}
-	t.Past.BeforeRelease, _ = strconv.Atoi(query.Get("beforeRelease")) // What is absent is zero.
-	t.EarlierMigrations, _ = strconv.Atoi(query.Get("earlierMigrations"))
-	t.RepairedMigration, _ = strconv.Atoi(query.Get("repairedMigration"))
+	for name, number := range t.numbers() {
+		*number, _ = strconv.Atoi(query.Get(name)) // What is absent is zero.
+	}
 	t.Past.At, _ = time.Parse(time.RFC3339, query.Get("at"))
 	return t
 }

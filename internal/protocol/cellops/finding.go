@@ -10,8 +10,10 @@ type Question struct {
 	Through int `json:"through,omitempty"`
 	// EarlierMigrations counts those that the app had before BeforeRelease. They are not the releases' work, whenever a cell gets them.
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
-	// RepairedMigration, unless zero, is the number of the first of those that the releases have repaired in place. That one is their work.
+	// RepairedMigration, unless zero, is the number of the first of those that the releases have repaired in place. That one
+	// is their work from the release RepairedBy on.
 	RepairedMigration int `json:"repairedMigration,omitempty"`
+	RepairedBy        int `json:"repairedBy,omitempty"`
 	// Until, if set, leaves out the cells that had no such write before its second began.
 	Until time.Time `json:"until,omitzero"`
 	// Undo, unless zero, is the ID of the restore to undo.

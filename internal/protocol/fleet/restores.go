@@ -36,6 +36,8 @@ type SpentKey struct {
 	Key    string    `json:"key"`
 	Joined int       `json:"joined,omitempty"`
 	At     time.Time `json:"at"`
+	// Single says that the request was about one cell.
+	Single bool `json:"single,omitempty"`
 }
 
 // IsIdle reports whether a key was spent on nothing.
@@ -45,10 +47,19 @@ func (all Restores) spentOn(key string, id int) bool {
 	return slices.ContainsFunc(all.Spent, func(k SpentKey) bool { return k.Key == key && k.Joined == id })
 }
 
-// Spend returns the record with one more such key.
+// Spend returns the record with one more such key. It keeps MaxRestores of single cells, and as many others.
 func (all Restores) Spend(k SpentKey) Restores {
-	kept := all.Spent[max(len(all.Spent)+1-MaxRestores, 0):]
-	all.Spent = append(slices.Clone(kept), k)
+	all.Spent = append(slices.Clone(all.Spent), k)
+	alike := 0
+	for i, other := range slices.Backward(all.Spent) {
+		if other.Single != k.Single {
+			continue
+		}
+		if alike++; alike > MaxRestores {
+			all.Spent = slices.Delete(all.Spent, i, i+1)
+			break
+		}
+	}
 	return all
 }
 
@@ -173,7 +184,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
 	}
-	question.EarlierMigrations, question.RepairedMigration = f.EarlierMigrations(q.Scope)
+	question.EarlierMigrations, question.RepairedMigration, question.RepairedBy = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -186,17 +197,21 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	return question
 }
 
-// EarlierMigrations counts those that the app had before a scope's releases. It also returns the number of the first that one of these has repaired, or zero.
-func (f Fleet) EarlierMigrations(s cellops.Scope) (count, repaired int) {
+// EarlierMigrations counts those that the app had before a scope's releases. It also returns the number of the first that one of these has repaired, and that release, or zeros.
+func (f Fleet) EarlierMigrations(s cellops.Scope) (count, repaired, by int) {
 	ledger := f.Progress.Migrations
 	count = ledger.CountAt(s.BeforeRelease - 1)
 	// A rollback lacks some that the fleet has had, and a later repair hides which release brought one.
 	if before, found := f.Release(s.BeforeRelease - 1); found {
 		count = min(f.MigrationsOf(before), len(ledger))
 	}
-	return count, 1 + slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
+	i := slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
 		return s.BeforeRelease <= e.Release && e.Release <= max(s.Through, s.BeforeRelease)
 	})
+	if i < 0 {
+		return count, 0, 0
+	}
+	return count, i + 1, ledger[i].Release
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.

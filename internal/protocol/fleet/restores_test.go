@@ -281,8 +281,18 @@ func TestNodesAreToldWhichMigrationsCameBeforeARelease(t *testing.T) {
 	o.f.Progress.MigrationCounts = map[int]int{2: 2}
 	o.f.Progress.Migrations[1].Release = 5 // It has repaired that of release 2.
 	for release, want := range map[int]int{3: 0, 5: 2} {
-		if count, repaired := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); count != 2 || repaired != want {
+		if count, repaired, _ := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); count != 2 || repaired != want {
 			t.Errorf("%d migrations came before release %d, which has repaired number %d, want 2 and %d", count, release, repaired, want)
 		}
+	}
+}
+
+func TestTheKeysOfSingleCellsPushOutNoneOfAFleets(t *testing.T) {
+	all := Restores{}.Spend(SpentKey{Key: "job"})
+	for i := range MaxRestores + 1 {
+		all = all.Spend(SpentKey{Key: fmt.Sprint(i), Single: true})
+	}
+	if !all.IsIdle("job") || all.IsIdle("0") || !all.IsIdle("1") {
+		t.Errorf("%d keys are kept, the first of which is %q", len(all.Spent), all.Spent[0].Key)
 	}
 }

@@ -193,7 +193,8 @@ func ownImpact(s cellops.Step, q cellops.Question) cellops.Impact {
 	}
 	own := tailImpact(s, has-q.EarlierMigrations)
 	had, existed := s.SchemaBefore.Migrations()
-	if ranRepair := (!existed || had < q.RepairedMigration) && 0 < q.RepairedMigration && q.RepairedMigration <= has; !ranRepair {
+	ran := (!existed || had < q.RepairedMigration) && 0 < q.RepairedMigration && q.RepairedMigration <= has
+	if !ran || s.Release < q.RepairedBy {
 		return own
 	}
 	// A migration after the repaired one may hide what that did. The cell is then only listed, since taking it could lose writes for nothing.

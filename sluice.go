@@ -69,6 +69,7 @@ type App struct {
 
 	// OnResult runs once for each task from [Start], with its result, or with a failure that is
 	// [ErrTaskLost] or has the text of the task's error. If it fails, it runs again as OnTimer does.
+	// It does not run if the cell has been deleted or replaced, or restored to before the task.
 	OnResult func(ctx context.Context, name string, result []byte, failure error) error
 	// OnProgress gets each part from [Progress]. If it fails, the task's context ends and OnResult gets that failure.
 	OnProgress func(ctx context.Context, name string, part []byte) error
@@ -87,7 +88,7 @@ type App struct {
 	OnSignal func(ctx context.Context, socket string, message Message) (signal bool)
 	// OnDrain is the call that [AwaitDrain] asks for. If it fails, the socket is closed with code 1011.
 	OnDrain func(ctx context.Context, socket string) error
-	// OnClose runs when a socket has ended, for whatever reason. The socket's state is still there.
+	// OnClose runs once when a socket has ended, unless its cell has been deleted or replaced. The socket's state is still there.
 	OnClose func(ctx context.Context, socket string) error
 
 	// OnShutdown runs once, after the node's last work and before its process exits, as for flushing traces. It is no

@@ -16,9 +16,9 @@ var ErrTaskLost = delivery.ErrTaskLost
 // Start runs task in a goroutine once the transaction is saved, and not at all if that is undone. The cell serves other
 // requests meanwhile, so this is the place for a slow call to the outside. The name, of up to 1 KiB, is for the app's own use.
 //
-// [App.OnResult] is then called exactly once, on whichever node and release has the cell by then. If the cell moves, as in
+// [App.OnResult] is then called once, on whichever node and release has the cell by then. If the cell moves, as in
 // a rollout, the task goes on where it is for the fleet's limits.grace. After that its context ends, and it counts as lost.
-// Its context also ends if the cell is deleted or replaced, and App.OnResult is then not called.
+// Its context also ends if the cell is deleted, replaced or restored to before the task, and App.OnResult is then not called.
 func Start(ctx context.Context, name string, task func(ctx context.Context) (result []byte, err error)) error {
 	return inTransaction(ctx, func(c node.Call) error { return c.Start(name, task) })
 }

@@ -15,7 +15,7 @@ was put back from an older copy was served too.
 | A leader that knew a later epoch ignored such a lease in silence, and requests hung. | It names it as damaged. | `TestALeaseThatHasGoneBackIsNamed` |
 
 Another independent tester then found two gaps. The record lacked the ranges in which a crashed node had been idle, so its fencer now adds every lease that it takes. And a large commit changes only the lease,
-so the record is now swapped just after each: `TestALeaseFromBeforeALargeCommitIsDamage`.
+so the record is now swapped just after each: `TestALeaseFromBeforeALargeCommitIsDamage`. A third was a copy from before a split that no trim had followed: `TestALeaseFromBeforeItsSplitIsDamage`.
 
 **Cost.** One more write follows a large commit, which does not wait for it. A node's record grows by about four bytes for each range that it has held. The field is additive. Changing only the address of the same store now restarts a host's nodes.
 

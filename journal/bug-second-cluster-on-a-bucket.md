@@ -6,10 +6,12 @@
 
 **Fix.** `meta/cluster` has a digest of the cluster's secret, created by a conditional write. Each role reads it before it writes anything, and exits if it is another's. A damaged one stops nobody, and is logged.
 
-**Cost.** Two more reads as a role starts. A bucket of fa2ef7c is claimed by the first role of this build, so it is not protected until then.
+**Cost.** Two more reads as a role starts. A bucket of fa2ef7c is claimed by the first controller of this build that leads, so it is not protected until then.
 
 **Test.** `TestAStoreBelongsToTheFirstClusterThatClaimsIt`.
 
 **A wrong first try.** The store's own process claimed too, which shut out a cluster that uses `sluice store` as a plain bucket under another cluster file.
+An independent tester (a model) found two more. A stray gateway claimed a bucket of fa2ef7c, and locked its cluster out: `TestANewcomerDoesNotClaimAStoreThatHasHadALeader`. And the check waited for ever on a store
+that refused it, where a role used to exit with advice: `TestARoleDoesNotWaitForAStoreThatRefusesIt`.
 
 **Options.** Members that refuse a newcomer's credentials could count as refusals, but a stopped cluster refuses nobody.

@@ -84,3 +84,22 @@ func TestALeaseFromBeforeALargeCommitIsDamage(t *testing.T) {
 		s.expectDamage()
 	})
 }
+
+func TestALeaseFromBeforeItsSplitIsDamage(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		ctx, key := context.Background(), lease.Key(keyspace.Root)
+		older, err := s.objects.Get(ctx, key)
+		s.must(err)
+		s.writeMany(s.a, 3)
+		s.split(s.a, 0)
+		s.a.Kill()
+		s.must(s.wait(s.recover(s.a, s.b)))
+		s.Run(5 * time.Second)
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(ctx, key))
+		s.put(key, older.Data)
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("the recovery ended with %v", err)
+		}
+	})
+}

@@ -24,7 +24,7 @@ type Config struct {
 	// The rest are optional.
 	// Processes is how many share the bucket, and with it the limits of an S3-like store.
 	Processes int
-	// Worth, unless empty, has the prefixes of the keys whose loss matters. Until it has one, the store tells no client its position:
+	// Worth, unless empty, has parts of the keys whose loss matters, which may follow any prefix. Until it has one, the store tells no client its position:
 	// it may have been started without its disk, and that client would then refuse the right data.
 	Worth   []string
 	TLS     *tls.Config

@@ -76,3 +76,22 @@ func TestTheRightStoreIsUsedAfterAStartWithoutItsDisk(t *testing.T) {
 		wantError(t, file, errorOf(bucket.OpenWitness(ctx, root, file, worth)), nil)
 	}
 }
+
+func TestAnEmptiedStoreIsRefusedUnderAnyPrefix(t *testing.T) {
+	const worth = "data/"
+	ctx, right := t.Context(), storetest.StartAt(t, t.TempDir(), "127.0.0.1:0", worth)
+	root := right.Config
+	var clients wires
+	root.Dial = clients.dial
+	writer, reader := storetest.Open(t, root), storetest.Open(t, root)
+	testkit.Must(writer.Put(ctx, "prod/data/log/0", nil, create))
+	clients.stop(right)
+	right = storetest.StartAt(t, right.Dir, right.Addr, worth)
+	testkit.Must(reader.Get(ctx, "prod/data/log/0"))
+	clients.stop(right)
+	for _, client := range []bucket.Bucket{writer, reader} {
+		empty := storetest.StartAt(t, t.TempDir(), right.Addr, worth)
+		wantError(t, "an append", errorOf(client.Put(ctx, "prod/data/log/1", nil, create)), bucket.ErrBehind)
+		clients.stop(empty)
+	}
+}

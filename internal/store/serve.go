@@ -47,7 +47,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	s := &server{config: c, disk: objects, injector: injector{serving: ctx, processes: c.Processes}, counters: counters{sums: map[Series]Counts{}}}
 	s.injector.set(c.Faults)
-	s.worthy.Store(len(c.Worth) == 0 || slices.ContainsFunc(c.Worth, s.mayHave))
+	s.findWorth()
 	if c.Metrics != nil {
 		err = c.Metrics.Register(s)
 	}
@@ -63,14 +63,19 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	return errors.Join(err, objects.Close())
 }
 
-func (s *server) mayHave(prefix string) bool {
-	page, err := s.disk.List(disk.Query{Prefix: prefix, From: prefix, Limit: 1})
-	return err != nil || len(page.Objects) > 0
+// findWorth looks at the keys that the store has at its start. In doubt, they matter.
+func (s *server) findWorth() {
+	const fewKeys = 1000
+	page, err := s.disk.List(disk.Query{Limit: fewKeys})
+	s.worthy.Store(len(s.config.Worth) == 0 || err != nil || page.Next != "")
+	for _, o := range page.Objects {
+		s.noteWorth(o.Key)
+	}
 }
 
 // noteWorth precedes each write of a key.
 func (s *server) noteWorth(key string) {
-	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(part string) bool { return strings.Contains(key, part) }) {
 		s.worthy.Store(true)
 	}
 }

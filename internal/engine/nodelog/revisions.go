@@ -81,8 +81,8 @@ func (r *Revisions) UnmarshalText(text []byte) error {
 // TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
 func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
 	if reached := r.state.Value.Leases[stored.Value.Range]; stored.Revision < reached {
-		return nil, fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s shows that it had reached %d",
-			record.ErrDamaged, lease.Key(stored.Value.Range), stored.Revision, StateKey(r.node), reached)
+		return nil, fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s knows a later one",
+			record.ErrDamaged, lease.Key(stored.Value.Range), stored.Revision, StateKey(r.node))
 	}
 	return r.Tail(stored.Value)
 }

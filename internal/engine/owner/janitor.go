@@ -3,6 +3,7 @@ package owner
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,11 @@ func discardLog(l *life, lost string, remains *nodelog.Remains, taken nodelog.Re
 		mu.Lock()
 		defer mu.Unlock()
 		moved[current.Value.Range] = current.Revision
+		for r := current.Value.Range.Parent(); r.Valid(); r = r.Parent() {
+			if _, logged := epochs[r]; logged {
+				moved[r] = math.MaxUint64 // It has been split, so any revision that has a tail is an older one.
+			}
+		}
 		return nil
 	})
 	// Safeguard: keeping a log that a lease needs.

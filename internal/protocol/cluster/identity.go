@@ -18,7 +18,15 @@ func (c Config) identity() string { return hex.EncodeToString(c.derive("identity
 
 // CheckOwner fails if the store is another cluster's, and reports whether no cluster has claimed it. It writes nothing.
 func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool, _ error) {
-	switch found, err := record.Read[string](ctx, s, IdentityKey); {
+	// A role that is starting had better exit than wait for a store that refuses it.
+	found, err := bucket.Insist(ctx, func(ctx context.Context) (record.Record[string], error) {
+		object, err := s.Bucket.Get(ctx, IdentityKey)
+		if err != nil {
+			return record.Record[string]{}, err
+		}
+		return record.Decode[string](IdentityKey, object)
+	})
+	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		return true, nil
 	case errors.Is(err, record.ErrDamaged):
@@ -26,12 +34,23 @@ func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool,
 	case err != nil:
 		return false, err
 	case found.Value != c.identity():
-		return false, fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own", ErrOtherCluster, IdentityKey)
+		return false, fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own. "+
+			"If the store is this cluster's after all, stop the other one and delete that object", ErrOtherCluster, IdentityKey)
 	}
 	return false, nil
 }
 
-// Claim is CheckOwner that makes an unclaimed store this cluster's. A role calls it before it writes a record.
+// ClaimIfUnused is for a role that is about to write its record. A store that has had a leader may be that of a cluster
+// of protocol 3, which made no claim. So only a controller that has come to lead there calls Claim.
+func (c Config) ClaimIfUnused(ctx context.Context, s record.Store) error {
+	if _, err := s.Get(ctx, LeaderKey); errors.Is(err, bucket.ErrNotFound) {
+		return c.Claim(ctx, s)
+	}
+	_, err := c.CheckOwner(ctx, s)
+	return err
+}
+
+// Claim is CheckOwner that makes an unclaimed store this cluster's.
 func (c Config) Claim(ctx context.Context, s record.Store) error {
 	unclaimed, err := c.CheckOwner(ctx, s)
 	if unclaimed {

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -22,5 +24,32 @@ func TestAStoreBelongsToTheFirstClusterThatClaimsIt(t *testing.T) {
 		if err := second.Claim(t.Context(), s); !errors.Is(err, ErrOtherCluster) {
 			t.Fatalf("the second cluster got %v", err)
 		}
+	}
+}
+
+func TestANewcomerDoesNotClaimAStoreThatHasHadALeader(t *testing.T) {
+	s := record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}
+	rightful, stray := New(bucket.Config{}, "localhost", false), New(bucket.Config{}, "localhost", false)
+	_, err := record.Swap(t.Context(), s, LeaderKey, record.Record[Leader]{}, Leader{Epoch: 1})
+	if err = errors.Join(err, stray.ClaimIfUnused(t.Context(), s), rightful.Claim(t.Context(), s)); err != nil {
+		t.Fatal(err)
+	}
+	if err := stray.ClaimIfUnused(t.Context(), s); !errors.Is(err, ErrOtherCluster) {
+		t.Errorf("once the store is claimed, the stray gets %v", err)
+	}
+}
+
+type shutStore struct{ bucket.Bucket }
+
+func (shutStore) Get(context.Context, string) (bucket.Object, error) {
+	return bucket.Object{}, bucket.ErrBehind
+}
+
+func TestARoleDoesNotWaitForAStoreThatRefusesIt(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := New(bucket.Config{}, "localhost", false).CheckOwner(ctx, record.Store{Bucket: shutStore{}, Clock: clock.System()})
+	if !errors.Is(err, bucket.ErrBehind) || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }

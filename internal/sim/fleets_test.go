@@ -55,7 +55,7 @@ func TestADeletedFleetsNodesAreNotItsNamesakes(t *testing.T) {
 		b.createFleet("other", "first", 2)
 		b.awaitDone("other", 3*time.Second)
 		left := b.nodesWhere(func(n *node) bool { return n.Host == "h1" })[0]
-		b.cutFromControllers("h1", 10*time.Second)
+		b.cutFromControllers("h1", 10*time.Second+nodelog.LastAnswer)
 		b.Run(2 * time.Second)
 		b.update("other", func(f fleet.Fleet) (fleet.Fleet, error) { f.Deleted = true; return f, nil })
 		b.await("deletion", nodelog.LastAnswer+time.Second, func() bool { return b.status("other").Name == "" })

@@ -16,6 +16,8 @@ type Turn struct {
 	firstSince time.Time
 	backlog    *backlog
 	class      Class
+	// ofTask keeps the turn out of the pace by which timers and mail are refused.
+	ofTask bool
 }
 
 // Cell is the name of the turn's cell.
@@ -47,6 +49,10 @@ func (t Turn) Leave() {
 	}
 	t.ticket.leave(0) // Requests are judged only by each other's pace.
 	t.backlog.leave(t.class, took)
+	if t.ofTask {
+		t.first.leave(0)
+		return
+	}
 	t.first.leave(max(time.Since(t.firstSince), 1))
 }
 
@@ -76,7 +82,9 @@ func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error)
 	if err := patiently(first, ctx); err != nil {
 		return Turn{}, err
 	}
-	return s.follow(ctx, Due, arrived, first, patiently)
+	turn, err := s.follow(ctx, Due, arrived, first, patiently)
+	turn.ofTask = true
+	return turn, err
 }
 
 // EnterPatiently is Enter for work that waits among the requests, is never refused, and waits until ctx ends. It counts as having no bytes, and not in their pace.

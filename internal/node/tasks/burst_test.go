@@ -34,11 +34,17 @@ func TestABurstOfTransactionsRunsLateAndLosesNone(t *testing.T) {
 }
 
 func TestEndlessTransactionsStarveNoMail(t *testing.T) {
+	t.Run("many", func(t *testing.T) { mailBesideWorkers(t, 300, 100*time.Millisecond, 5*time.Second) })
+	t.Run("slow", func(t *testing.T) { mailBesideWorkers(t, 4, 3600*time.Millisecond, 2*time.Minute) })
+}
+
+// mailBesideWorkers sends a letter once the workers have run for a while, and expects it within as long again.
+func mailBesideWorkers(t *testing.T, workers int, each, while time.Duration) {
 	app := tasking(map[string]func(context.Context){"/work": func(task context.Context) {
-		for range 300 {
+		for range workers {
 			go func() {
 				for task.Err() == nil {
-					_ = node.From(task).Transact(task, func(context.Context) error { time.Sleep(100 * time.Millisecond); return nil })
+					_ = node.From(task).Transact(task, func(context.Context) error { time.Sleep(each); return nil })
 				}
 			}()
 		}
@@ -50,9 +56,9 @@ func TestEndlessTransactionsStarveNoMail(t *testing.T) {
 	app.OnMail = func(context.Context, string, []byte) error { arrived.Store(true); return nil }
 	InWorld(t, app, func(t *testing.T, w *World) {
 		w.Expect(w.Request("busy", "/work"), "200 ")
-		time.Sleep(5 * time.Second)
+		time.Sleep(while)
 		w.Expect(w.Request("sender", "/send"), "200 ")
-		if time.Sleep(5 * time.Second); !arrived.Load() {
+		if time.Sleep(while); !arrived.Load() {
 			t.Error("the letter has not arrived")
 		}
 		w.Crash() // That ends the workers.

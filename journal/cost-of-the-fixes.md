@@ -1,0 +1,16 @@
+# What the fixes cost a rollout
+
+Several fixes are on the path of a rollout or a request. Each step [waits again for every node's report](rolling-evidence.md). The gateway frames WebSocket messages
+itself, a query copies its blobs, a keyed write has one more lookup, and a connection that changes schema scans it.
+
+Each pair of commits ran in turn, three times, on an otherwise idle virtual machine of 32 AMD EPYC cores. No request failed, and every run counted.
+
+| `sluice bench one-machine` | commit | rollout, s | p99.9, ms | processor time of the whole run, s |
+| --- | --- | --- | --- | --- |
+| `--cells 20000 --rate 2000` | fb46979, before the strict steps | 1.71, 1.43, 1.41 | 56, 42, 48 | 205, 191, 206 |
+| | 8c6f3fe, with them | 1.51, 1.40, 1.44 | 41, 42, 47 | 198, 194, 206 |
+| `--nodes 40 --cells 30000 --rate 4000` | f0a7b54, before all the fixes | 3.46, 2.91, 2.92 | 101, 48, 47 | 435, 398, 413 |
+| | b41942d, with nearly all | 2.94, 3.28, 2.86 | 41, 47, 42 | 414, 418, 410 |
+
+No difference lies outside the runs' spread. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
+no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.

@@ -10,6 +10,6 @@
 The holders of an old release do not bring a script back. Forces from before this version are not known.
 
 An independent tester of these fixes (a model) found that a plain rollback still brought `b` back. That now takes `--force` too, and `--rollback-on-failure` is withheld
-(`TestARollbackToAMigrationThatWasForcedOutIsRefused`). A forced edit that leaves the same schema displaces nothing.
+(`TestARollbackToAMigrationThatWasForcedOutIsRefused`). A forced edit that leaves the same schema displaces nothing, but only if that schema is known when its first cells move. Often it is not, and the rollback then takes `--force` needlessly.
 
 **Tests:** `TestALedgerObjectsToWhatCellsWouldSkip`.

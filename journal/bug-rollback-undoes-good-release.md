@@ -11,4 +11,6 @@
 An independent tester of these fixes (a model) found that the first fix also stopped at such a release that had not reached every cell, and so hid the bad one before it.
 It also left out the first of two changes of secrets (`TestARollbackOfSecretsUndoesEachChangeOfThem`). Now only a release that has had every cell counts (`TestARollbackUndoesABadReleaseThatAnUnfinishedOneHasSuperseded`).
 
+That in turn took in an unfinished release which the rollback runs again. Such releases are now left out at the start of the span (`TestARollbackSparesAnUnfinishedReleaseThatItRunsAgain`).
+
 **Tests:** `TestARollbackUndoesNoReleaseThatRanItsOwnProgram`.

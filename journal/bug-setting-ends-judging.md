@@ -17,6 +17,7 @@ very change that mended a bad setting (transcript 97). And it left out a second 
 The second try passed in the simulation and failed on a real cluster: nodes excuse cells that came to them failing, and by then all did. The older baseline now counts those.
 
 A fault that first shows on the later release may be either's. If the earlier has no node left, `--rollback-on-failure` goes back past both (transcript 98).
+A further tester found two more faults: a release between the two did not count as showing that the program does well, and a verdict on the earlier release alone rolled nothing back (transcript 99).
 **What remains:** if it still has some and they have not met the fault, or in a rollback by hand, only the change of settings is undone.
 
 **Tests:** transcripts 93 and 94, and `TestEveryCellChangesItsHostWhateverElseChanges`.

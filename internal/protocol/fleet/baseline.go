@@ -58,3 +58,11 @@ func (f Fleet) Probation() *Probation {
 	}
 	return &Probation{Release: last.Release, Ended: last.Ended, Against: p.CompletedBefore(last.Release), Baseline: p.Baseline}
 }
+
+// MayMend reports whether the newest release gets its chance after a verdict on an earlier one with its program. It does if
+// it has other settings, unless the deploy asked for a rollback on failure.
+func (f Fleet) MayMend(release int) bool {
+	bad, _ := f.Release(release)
+	newest := f.Newest()
+	return !newest.RollbackOnFailure && !newest.Config.same(bad.Config)
+}

@@ -227,12 +227,18 @@ func (f Fleet) HistorySince(now time.Time) time.Time {
 func (f Fleet) Undone(rollback Release) (first, last int) {
 	target, _ := f.Release(rollback.RollbackTo)
 	secretsStay := !target.Config.sameSecrets(rollback.Config)
+	sound := func(number int) bool {
+		r, _ := f.Release(number)
+		return r.sameCode(rollback) && f.Verdict(r) == "" && (secretsStay || r.Config.sameSecrets(rollback.Config))
+	}
 	for first = rollback.Number; first-1 > rollback.RollbackTo; first-- {
-		earlier, _ := f.Release(first - 1)
-		sound := f.Progress.Reached(earlier.Number) && f.Verdict(earlier) == "" && (secretsStay || earlier.Config.sameSecrets(rollback.Config))
-		if earlier.RollbackTo == rollback.RollbackTo || earlier.sameCode(rollback) && sound {
+		if earlier, _ := f.Release(first - 1); earlier.RollbackTo == rollback.RollbackTo || sound(first-1) && f.Progress.Reached(first-1) {
 			break
 		}
+	}
+	// One that never had every cell is undone only along with another that served beside it.
+	for first < rollback.Number && sound(first) {
+		first++
 	}
 	return first, rollback.Number - 1
 }

@@ -340,6 +340,15 @@ func TestARollbackOfSecretsUndoesEachChangeOfThem(t *testing.T) {
 	}
 }
 
+func TestARollbackSparesAnUnfinishedReleaseThatItRunsAgain(t *testing.T) {
+	f := testkit.Must(serving(t).EditSecrets(Edit{Set: map[string]string{"KEY": "new"}}, vault, noon))
+	f.Progress.Superseded = map[int]int{2: 1}
+	f = testkit.Must(deploy(f, "bad").Rollback(0, noon))
+	if first, last := f.Undone(f.Newest()); first != 3 || last != 3 {
+		t.Errorf("releases %d to %d are undone", first, last)
+	}
+}
+
 func TestARollbackUndoesNoReleaseThatRanItsOwnProgram(t *testing.T) {
 	f := serving(t)
 	for range 2 {

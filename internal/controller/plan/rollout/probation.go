@@ -50,6 +50,9 @@ func (s *State) conclude(finding judge.Finding) {
 	if s.Verdict != "" && suspect(f, p.Release) {
 		s.Blames = p.Release
 	}
+	if s.Verdict == "" && p.Verdict != "" && !f.Record.MayMend(p.Release) {
+		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, which has the same program", p.Verdict, p.Release), p.Release
+	}
 	if s.Verdict != "" || !p.Doubted {
 		return
 	}
@@ -58,8 +61,8 @@ func (s *State) conclude(finding judge.Finding) {
 	}
 }
 
-// suspect reports whether a verdict on the newest release also falls on an earlier one with its program. If that has no node left
-// to show that it does well, there is no telling whether the program or the settings are at fault, and a rollback on failure must undo both.
+// suspect reports whether a verdict on the newest release also falls on an earlier one with its program. If no earlier node is left
+// to show that the program does well, there is no telling whether the program or the settings are at fault, and a rollback on failure must undo both.
 func suspect(f *diagnose.Fleet, release int) bool {
-	return f.Newest.RollbackOnFailure && !f.Holders.Any(func(n *node) bool { return n.Release == release })
+	return f.Newest.RollbackOnFailure && !f.Holders.Any(func(n *node) bool { return release <= n.Release && !f.IsNew(n) })
 }

@@ -9,7 +9,7 @@
 **A fault of that fix.** It looked for those keys only at the top, so a cluster under a prefix was never told a position, and an emptied store took its writes. An independent tester (a model) lost 70 that way.
 The keys now count under any prefix: `TestAnEmptiedStoreIsRefusedUnderAnyPrefix`.
 
-**What is left.** If just one of several store processes starts without its disk, and a controller with a new directory leads, that process gets a fleet's keys and its position is saved. Deleting that controller's `witness.json` should end the refusal.
+**What is left.** Under a prefix that itself has `data/` in it, every key counts, so the fault remains there. If just one of several store processes starts without its disk, and a controller with a new directory leads, that process gets a fleet's keys and its position is saved. Deleting that controller's `witness.json` should end the refusal.
 
 **Cost.** A store that has never had a fleet can be emptied unnoticed. A controller lists the fleets each second until there is one.
 

@@ -12,6 +12,8 @@ The port is still checked, against a machine that was cloned with its memory.
 **Tests.** `TestOnlyAnExitThatWasWatchedIsWitnessed`, `TestAnExitThatNobodyWitnessedDoesNotEndAReadLease`.
 
 **A fault of that fix.** An independent tester (a model) found that no cell was suspended under supervisors of fa2ef7c, since the same word in the order has a successor look for the cell to blame.
-An exit that is known to be the program's own doing now counts as witnessed: `TestACrashUnderASupervisorOfProtocol3CountsAsWitnessed`. So does an inferred exit whose log ends in a crash, which is weaker evidence.
+An exit that is known to be the program's own doing now counts as witnessed: `TestACrashUnderASupervisorOfProtocol3CountsAsWitnessed`.
+That at first took in an inferred exit whose log ends in a panic, and another tester got stale reads from a node that had recovered from one. A supervisor now marks each exit that it infers, and
+the rule holds only for those of fa2ef7c: `TestAnInferredCrashDoesNotEndAReadLease`. A crash while the supervisor was down is so not held against a cell.
 
 **Options.** Always waiting is simpler, but adds 1.6 s to every crash, where the kernel's word is as good as the clocks that the wait relies on.

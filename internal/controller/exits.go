@@ -17,8 +17,7 @@ const portPatience = 250 * time.Millisecond
 // The witness may be a clone of the node's machine, so a fencer checks the port too. A confined fencer can call nobody, so the controller checks for it.
 func (r *runner) recoverCall(fencer, lost *observe.Node, order control.RecoverOrder) call {
 	send := r.link(fencer).Recover
-	// A supervisor of protocol 3 does not say what it has witnessed, but lists every exit that it has inferred as Killed.
-	order.Exited = order.Exited && (lost.Witnessed || !lost.Killed)
+	order.Exited = order.Exited && lost.Witnessed
 	if !r.policy.Confined || !order.Exited {
 		return with(send, order)
 	}

@@ -39,6 +39,18 @@ func TestAnExitThatNobodyWitnessedDoesNotEndAReadLease(t *testing.T) {
 	})
 }
 
+// A living node's log may end in a panic that it has recovered from.
+func TestAnInferredCrashDoesNotEndAReadLease(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		old := b.servePreview()
+		old.on.edit(func() { old.listing.Exited, old.listing.Inferred = true, true })
+		old.kill()
+		if took := b.awaitOtherServing(pr, old); took < nodelog.ShortestLease {
+			t.Errorf("another node served after %s", took)
+		}
+	})
+}
+
 // The order that skips the wait also has the successor look for the cell that was to blame.
 func TestACrashUnderASupervisorOfProtocol3CountsAsWitnessed(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {

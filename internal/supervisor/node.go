@@ -144,7 +144,7 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	}
 	s.change(func() {
 		n.Exited, n.Exit, n.Killed, n.LastWords = true, end.how, end.cause == killed, said
-		n.Witnessed = witnessed
+		n.Witnessed, n.Inferred = witnessed, !witnessed
 		s.nodes[n.Node.Name] = n
 		s.exits[exitKind{end.cause, n.Confine != nil}]++
 	})

@@ -189,7 +189,8 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	}
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
-	n.Witnessed = p.Witnessed
+	// A supervisor of protocol 3 says neither, but lists every exit that it has inferred as Killed.
+	n.Witnessed = p.Witnessed || !p.Inferred && !p.Killed
 	o.news.Ended = append(o.news.Ended, n)
 	panicked := !p.Killed && isRuntimeFailure(p.LastWords)
 	unheard := !n.ours && n.Report == nil

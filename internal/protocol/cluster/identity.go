@@ -30,7 +30,7 @@ func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool,
 	case errors.Is(err, bucket.ErrNotFound):
 		return true, nil
 	case errors.Is(err, record.ErrDamaged):
-		slog.Error("cannot tell whose the store is: delete that object, and the next role to start writes it again", "err", err)
+		slog.Error("cannot tell whose the store is: delete that object, and restart the leading controller, whose successor writes it again", "err", err)
 	case err != nil:
 		return false, err
 	case found.Value != c.identity():

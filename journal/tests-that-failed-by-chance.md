@@ -48,3 +48,10 @@ In none of them was a write seen to be lost, or an answer to be wrong. Four othe
   in time, after both controllers had crashed and a host's disk had been wiped. That was not traced.
 - **A preview's recovery can repeat without end.** In one CI run at 53c47dc, `TestRandomFaults` (seed 1) ended with three idle nodes of a preview left over. The leader was ordering the recovery of one
   lost node's only range every 23 ms, two minutes after the last fault. None of the preview's 281 requests had failed. It has since been [traced and fixed](bug-preview-recovered-without-end.md).
+
+## After the fixes
+
+| test | cause | whose fault |
+| --- | --- | --- |
+| a host whose warm copies are damaged | The status can say that every range is covered a moment before the copies are there. The test now also waits for the files. | the test's |
+| a purge after many relays and nodes | Since an import takes effect once, it leaves a receipt as any write does, and a purge keeps the name for its 45 s. The test had chosen an import because it left none. So its purge took 57 s of the 60 allowed, and once all of them. It and two like it now wait until the receipt has expired, with the same limits. | the test's |

@@ -32,6 +32,7 @@ func TestWritesThatLandLateDoNotUndoAPurge(t *testing.T) {
 		names[i] = markers.New()
 		l.Run("cell", "import", notes, names[i], file, "--force")
 	}
+	outwaitImports()
 
 	heal := l.TroubleStore(store.Faults{LateWriteRate: 0.2, LateBy: lateBy})
 	var purges sync.WaitGroup

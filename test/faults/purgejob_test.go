@@ -21,11 +21,12 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/markers"
 )
 
-// importSecret makes a cell that has no request to remember, and returns the marker in its row.
+// importSecret makes a cell that has had no request, and returns the marker in its row.
 func importSecret(t *testing.T, l *testcluster.Lab, name string) (secret string) {
 	secret, file := markers.New(), filepath.Join(t.TempDir(), "cell.db")
 	db := testkit.Must(sqlite3.Open(file))
@@ -33,6 +34,9 @@ func importSecret(t *testing.T, l *testcluster.Lab, name string) (secret string)
 	l.Run("cell", "import", notes, name, file, "--force")
 	return secret
 }
+
+// outwaitImports returns once no import can be retried. Until then a purge keeps its cell's name, as after any write.
+func outwaitImports() { time.Sleep(link.IDLifetime) }
 
 // The lanes are made and ended by the real code, as when a fleet's relay is restarted 80 times. Each lost node leaves a seal.
 func TestAPurgeEndsAfterManyRelaysAndNodesHaveComeAndGone(t *testing.T) {
@@ -58,6 +62,7 @@ func TestAPurgeEndsAfterManyRelaysAndNodesHaveComeAndGone(t *testing.T) {
 
 	name := markers.New()
 	secret := importSecret(t, l, name)
+	outwaitImports()
 	if _, err := l.Rig.Run(ctx, "cell", "delete", notes, name, "--purge", "--yes", "--wait", "--timeout", "60s"); err != nil {
 		t.Errorf("the purge does not end: %v\nstatus: %+v", err, testkit.Must(status(ctx, l, notes)).Purges)
 	}
@@ -88,6 +93,7 @@ func TestAStrandedCellDoesNotKeepAnothersBytesInTheLogs(t *testing.T) {
 
 	importSecret(t, l, opener)
 	unluckySecret := importSecret(t, l, unlucky)
+	outwaitImports()
 	purge(opener)
 	awaitStatus(t, l, func(s fleet.Status) bool { return s.Purges != nil && strings.Contains(s.Purges.Reason, "land late") })
 	began := time.Now()

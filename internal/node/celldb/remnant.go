@@ -58,6 +58,11 @@ type Answer struct {
 	slot     int64
 }
 
+// Left returns how long an answer from EachAnswer still lasts at an age.
+func (a Answer) Left(age time.Duration) time.Duration {
+	return time.Duration(a.slot>>commitBits)*time.Second - age
+}
+
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
 func (b Inheritance) IsEmpty() bool {
 	return len(b.Answers)+len(b.Purges) == 0 && !b.Mail.HasSenders() && b.Restore == 0

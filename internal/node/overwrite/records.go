@@ -19,7 +19,8 @@ const wholeAnswerBytes, wholeAnswerShare = 2 << 20, 16
 // whole is false if the cell is too damaged to tell. Any other failure ends the transaction.
 func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool) {
 	room := min(wholeAnswerBytes, c.Limits.CellBytes/wholeAnswerShare)
-	purgedKeys := false
+	// retriable is how much longer a gateway may retry the request of a key that a purge keeps.
+	var retriable time.Duration
 	err := c.DB.EachAnswer(c.View.BeganAge, func(old celldb.Answer) {
 		if sum, ok := next.Answers[string(old.ID)]; ok && sum == reply.Digest(old.Record) {
 			return
@@ -33,7 +34,8 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		case bytes.Equal(old.Record, reply.Purged):
 			old.Record = reply.Purged
 		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
-			old.Record, purgedKeys = reply.Purged, true
+			since := reply.KeyLifetime - old.Left(c.View.BeganAge)
+			old.Record, retriable = reply.Purged, max(retriable, link.IDLifetime-since)
 		case keyed && size <= room:
 			old.Record, room = bytes.Clone(old.Record), room-size
 		default:
@@ -42,8 +44,8 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		answers = append(answers, old)
 	})
 	slices.Reverse(answers) // Rising slots are the fastest to fill.
-	if purgedKeys {         // The name must stay for as long as a gateway may retry one of their requests.
-		answers = append(answers, celldb.Answer{ID: reply.AttemptName(""), Record: reply.Overwritten, Lifetime: link.IDLifetime})
+	if retriable > 0 {      // The name must stay for as long as a gateway may retry one of their requests.
+		answers = append(answers, celldb.Answer{ID: reply.AttemptName(""), Record: reply.Overwritten, Lifetime: retriable})
 	}
 	blind := c.DB.BeganBlank() && c.View.Info().Bytes > 0
 	return answers, err == nil && !blind

@@ -34,3 +34,19 @@ func TestAPurgedCellsKeysLastAsLongAsItsName(t *testing.T) {
 		w.Expect(w.Request("reused", "/read"), "200 n=1.")
 	})
 }
+
+func TestAKeyHoldsAPurgedNameBackOnlyWhileItsRequestCanBeRetried(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		w.Expect(Keyed(w.Request("old", "/"), "k"), "200 n=1.")
+		time.Sleep(link.IDLifetime + 2*time.Second)
+		w.Expect(Keyed(w.Request("recent", "/"), "k"), "200 n=1.")
+		time.Sleep(link.IDLifetime - 5*time.Second)
+		for _, cell := range []string{"old", "recent"} {
+			Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: cell}))
+		}
+		w.PurgeRound()
+		if old, recent := w.BytesOf("old"), w.BytesOf("recent"); old != 0 || recent == 0 {
+			t.Errorf("the cell with an old key has %d bytes, and that with a recent one %d", old, recent)
+		}
+	})
+}

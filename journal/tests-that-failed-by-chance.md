@@ -56,3 +56,4 @@ In none of them was a write seen to be lost, or an answer to be wrong. Four othe
 | a host whose warm copies are damaged | The status can say that every range is covered a moment before the copies are there. The test now also waits for the files. | the test's |
 | a purge after many relays and nodes | Since an import takes effect once, it leaves a receipt as any write does, and a purge keeps the name for its 45 s. The test had chosen an import because it left none. So its purge took 57 s of the 60 allowed, and once all of them. It and two like it now wait until the receipt has expired, with the same limits. That was only half of it, and CI failed again: see the next row. | the test's |
 | the same, again | Any key of the last ten minutes held a purged name for 45 s from the purge, not from its write. The first log fitted both readings, and the test passed once by a second or two. The hold now ends 45 s after the key's write (`TestAKeyHoldsAPurgedNameBackOnlyWhileItsRequestCanBeRetried`). | the product's |
+| a stranded cell beside another | It took any purge that was still under way for the stranded cell's. The other cell is imported just before its purge, which now lasts a minute. The test now asks whether the stranded cell's own markers are gone. | the test's |

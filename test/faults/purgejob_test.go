@@ -116,12 +116,11 @@ func TestAStrandedCellDoesNotKeepAnothersBytesInTheLogs(t *testing.T) {
 	defer cancel()
 	s := testkit.Must(status(look, l, notes))
 	// The lost node's cell may have been erased from it in time. If not, its purge must wait, and say for what.
-	if s.Purges == nil {
+	// A purge that has not ended has the name in its intent. The bystander's may not have, since its import was recent.
+	if s.Purges == nil || !strings.Contains(s.Purges.Reason, stuck) {
 		if found := search(l, l.Hosts, []string{unlucky, unluckySecret}); len(found) > 0 {
-			t.Errorf("the purges have ended, and markers are in %v", found)
+			t.Errorf("markers are in %v, and the status of the purges does not name the lost node %s: %+v", found, stuck, s.Purges)
 		}
-	} else if !strings.Contains(s.Purges.Reason, stuck) {
-		t.Errorf("the status of the purges does not name the lost node %s: %+v", stuck, s.Purges)
 	}
 	if found := search(l, l.Hosts, []string{secret}); len(found) > 0 {
 		t.Errorf("the bytes of the healthy node's cell are still in %v", found)

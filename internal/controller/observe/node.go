@@ -64,7 +64,7 @@ type Node struct {
 
 	// Retiring is when the node was told to retire, Condemned when it was given up, and Exited when its host saw it end.
 	Retiring, Condemned, Exited time.Duration
-	// Finishing is when it was first heard to wait for its tasks. Until their grace is over, each such report renews Retiring.
+	// Finishing is when it was first heard to wait for its tasks. Each such report renews Retiring.
 	Finishing time.Duration
 	Cause     blame.Cause
 	// Killed and Witnessed are as its host said.

@@ -131,17 +131,13 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 }
 
 // finishing takes in that a node has retired, perhaps for an earlier leader, and waits for its tasks. A preview's get no grace.
+// The node bounds that wait itself, since only it knows whether their cells are still taking their results.
 func (o *Fleet) finishing(n *Node) {
 	if o.Confined || n.Holds() {
 		return
 	}
 	delete(o.unheard, n)
-	if n.Finishing == 0 {
-		n.Finishing, n.Retiring = o.Now, o.Now
-	}
-	if release, _ := o.Release(n.Release); o.Since(n.Finishing) < release.Config.Limits.Grace {
-		n.Retiring = o.Now
-	}
+	n.Finishing, n.Retiring = cmp.Or(n.Finishing, o.Now), o.Now
 }
 
 func (o *Fleet) holds(n *Node, held []control.Held) {

@@ -142,9 +142,8 @@ func TestManyResultsGetIntoABusyCellTogether(t *testing.T) {
 	}, WithGrace)
 }
 
-// The parts take 18 s in all. The tasks end 10 s before their grace does, and each request takes 3 s.
-func TestMuchNewsOfMovedTasksGetsIntoABusyCellInTime(t *testing.T) {
-	const tasks, parts = 150, 4
+// reportingLate is an app whose tasks send all their parts after 50 s, and end. Its cells take so long for each.
+func reportingLate(parts int, each time.Duration) node.App {
 	app := Starter(func(ctx context.Context) ([]byte, error) {
 		time.Sleep(50 * time.Second)
 		for range parts {
@@ -152,10 +151,14 @@ func TestMuchNewsOfMovedTasksGetsIntoABusyCellInTime(t *testing.T) {
 		}
 		return []byte("done"), nil
 	})
-	app.OnProgress = func(ctx context.Context, _ string, _ []byte) error {
-		return clock.Sleep(ctx, clock.System(), 30*time.Millisecond)
-	}
-	InWorld(t, withSlowRoute(app), func(t *testing.T, w *World) {
+	app.OnProgress = func(ctx context.Context, _ string, _ []byte) error { return clock.Sleep(ctx, clock.System(), each) }
+	return app
+}
+
+// The parts take 18 s in all. The tasks end 10 s before their grace does, and each request takes 3 s.
+func TestMuchNewsOfMovedTasksGetsIntoABusyCellInTime(t *testing.T) {
+	const tasks, parts = 150, 4
+	InWorld(t, withSlowRoute(reportingLate(parts, 30*time.Millisecond)), func(t *testing.T, w *World) {
 		w.Link()
 		for range tasks {
 			w.Expect(w.Request("x", "/start"), "200")
@@ -232,4 +235,37 @@ func TestDeletingACellEndsTheContextOfItsStartedTask(t *testing.T) {
 			}, WithGrace)
 		})
 	}
+}
+
+// The parts take 3 minutes in all, and come 10 s before the grace ends.
+func TestResultsWaitForAsLongAsTheirCellTakesNews(t *testing.T) {
+	const tasks, parts = 150, 4
+	InWorld(t, withSlowRoute(reportingLate(parts, 300*time.Millisecond)), func(t *testing.T, w *World) {
+		w.Link()
+		for range tasks {
+			w.Expect(w.Request("x", "/start"), "200")
+		}
+		first := w.Node
+		w.RollOut()
+		for end := time.Now().Add(time.Hour); first.Features.Roster.Count() > 0 && time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if answer := Describe(<-w.Attempt(w.Request("x", "/slow"))); !strings.HasPrefix(answer, "200") {
+				t.Fatalf("a request got %s", answer)
+			}
+		}
+		time.Sleep(time.Minute)
+		w.Expect(w.Script("x", `SELECT count(*) FROM log WHERE text = 't=done@2'`), fmt.Sprintf("200 %d.", tasks))
+	}, WithGrace)
+}
+
+func TestANodeGivesUpAResultThatNoCellTakes(t *testing.T) {
+	InWorld(t, reportingLate(0, 0), func(t *testing.T, w *World) {
+		w.Link()
+		w.Expect(w.Request("x", "/start"), "200")
+		first := w.Node
+		w.RollOut()
+		w.Close()
+		if time.Sleep(5 * time.Minute); first.Features.Roster.Count() != 0 {
+			t.Error("the task's node still waits")
+		}
+	}, WithGrace)
 }

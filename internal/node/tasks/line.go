@@ -21,7 +21,7 @@ type lines struct {
 // line gets one cell's parcels their turns, one parcel after another. So however many wait, they are one job among the cell's requests.
 //
 // A task's news is only in the memory of its node. So the line waits for as long as it takes, and then keeps the turn for as
-// long as it has waited, up to delivery.IntakeTime. A busy cell thus takes many parts after one wait, and gives them at most half of its time.
+// long as it has waited, up to delivery.IntakeTime. A busy cell thus takes many parts after one wait, and gives a line at most half of its time.
 type line struct {
 	kernel *kernel.Live
 	cell   string

@@ -15,7 +15,11 @@ func (rn *Runner) Hear(r *link.Request) (answered func()) {
 
 // Receive takes in a task's progress, and then its result.
 func (rn *Runner) Receive(ctx context.Context, r *link.Request) (*link.Response, error) {
-	turns, leave, err := rn.lineFor(ctx, r)
+	waiting := &rn.ownNews
+	if relayed := r.Node != ""; relayed {
+		waiting = &rn.relayedNews
+	}
+	turns, leave, err := waiting.enter(ctx, rn.kernel, r.Cell)
 	if err != nil {
 		return nil, err
 	}
@@ -35,14 +39,4 @@ func (rn *Runner) Receive(ctx context.Context, r *link.Request) (*link.Response,
 		go rn.fireTimer(r.Cell)
 	}
 	return in.Receipt(ctx)
-}
-
-// lineFor gives a parcel from another node a line of its own. That node will soon be stopped, and its tasks' results would
-// be lost if they had to share one turn in each round of a busy cell's requests. The node's own tasks can wait.
-func (rn *Runner) lineFor(ctx context.Context, r *link.Request) (_ *line, leave func(), _ error) {
-	if relayed := r.Node != ""; relayed {
-		alone := &line{kernel: rn.kernel, cell: r.Cell}
-		return alone, alone.leaveTurn, nil
-	}
-	return rn.lines.enter(ctx, rn.kernel, r.Cell)
 }

@@ -12,30 +12,35 @@ type Roster struct {
 	// heartbeats knows of those that run elsewhere.
 	heartbeats heartbeat.Monitor
 
-	mu sync.Mutex
-	// cells has each cell's tasks, by the names of their timers.
-	cells map[string]map[string]*started
+	mu    sync.Mutex
+	cells map[string]*cellTasks
 	total int
+}
+
+type cellTasks struct {
+	byTimer map[string]*started
+	// intakes counts the parcels of which the cell has taken a part or a result.
+	intakes int
 }
 
 func (r *Roster) add(cell string, t *started) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.cells == nil {
-		r.cells = map[string]map[string]*started{}
+		r.cells = map[string]*cellTasks{}
 	}
 	if r.cells[cell] == nil {
-		r.cells[cell] = map[string]*started{}
+		r.cells[cell] = &cellTasks{byTimer: map[string]*started{}}
 	}
-	r.cells[cell][t.timer] = t
+	r.cells[cell].byTimer[t.timer] = t
 	r.total++
 }
 
 func (r *Roster) remove(cell string, t *started) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.cells[cell], t.timer)
-	if len(r.cells[cell]) == 0 {
+	delete(r.cells[cell].byTimer, t.timer)
+	if len(r.cells[cell].byTimer) == 0 {
 		delete(r.cells, cell)
 	}
 	r.total--
@@ -44,7 +49,28 @@ func (r *Roster) remove(cell string, t *started) {
 func (r *Roster) has(cell, timer string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.cells[cell][timer] != nil
+	return r.of(cell).byTimer[timer] != nil
+}
+
+// of needs mu.
+func (r *Roster) of(cell string) cellTasks {
+	if tasks := r.cells[cell]; tasks != nil {
+		return *tasks
+	}
+	return cellTasks{}
+}
+
+// noteIntake is for a task that is on the roster.
+func (r *Roster) noteIntake(cell string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cells[cell].intakes++
+}
+
+func (r *Roster) intakes(cell string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.of(cell).intakes
 }
 
 // Count returns how many tasks it has.
@@ -59,7 +85,7 @@ func (r *Roster) Oldest() (age time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, tasks := range r.cells {
-		for _, t := range tasks {
+		for _, t := range tasks.byTimer {
 			age = max(age, time.Since(t.began), 1)
 		}
 	}
@@ -70,7 +96,7 @@ func (r *Roster) Oldest() (age time.Duration) {
 func (r *Roster) recheck(cell string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, t := range r.cells[cell] {
+	for _, t := range r.of(cell).byTimer {
 		t.news.Ring()
 	}
 }

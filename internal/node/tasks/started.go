@@ -22,9 +22,7 @@ import (
 )
 
 const (
-	// After its grace, a task that has ended in time gets resultTime to bring its result to a cell that is busy. One that
-	// has not gets lossTime to say so, which only spares the cell's holder from finding that out.
-	resultTime   = 30 * time.Second
+	// A task that has outlasted its grace gets lossTime to say so, which only spares the cell's holder from finding that out.
 	lossTime     = 2 * time.Second
 	maxNameBytes = 1024
 )
@@ -188,11 +186,11 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 			rn.allowGrace(telling, cell, t)
 			t.end(delivery.TaskResult{State: delivery.Lost})
 			stop(errGraceOver)
-			patience := resultTime
 			if t.unsent().Result.State == delivery.Lost {
-				patience = lossTime
+				_ = clock.Sleep(telling, rn.kernel.Clock, lossTime)
+			} else {
+				rn.awaitStall(telling, cell)
 			}
-			_ = clock.Sleep(telling, rn.kernel.Clock, patience)
 			hangUp()
 		}
 	}()
@@ -221,6 +219,18 @@ func (rn *Runner) allowGrace(ctx context.Context, cell string, t *started) {
 	_ = clock.Sleep(ctx, rn.kernel.Clock, time.Duration(rn.kernel.Limits.GraceMillis)*time.Millisecond) // Either end is that of the grace.
 }
 
+// awaitStall returns once a cell has taken no news from this node for as long as one parcel may last, or ctx has ended. So a result
+// that was ready in time waits behind any amount of other tasks' news. That runs out, since their grace ends too.
+func (rn *Runner) awaitStall(ctx context.Context, cell string) {
+	for {
+		before := rn.roster.intakes(cell)
+		err := clock.Sleep(ctx, rn.kernel.Clock, link.RetryWindow+rn.kernel.HandlerTime())
+		if err != nil || rn.roster.intakes(cell) == before {
+			return
+		}
+	}
+}
+
 // sendHeartbeats keeps them apart from the task's news, because a long parcel can wait unread, and so unheard, for a busy cell.
 func (rn *Runner) sendHeartbeats(ctx context.Context, cell string, t *started) {
 	for clock.Sleep(ctx, rn.kernel.Clock, heartbeat.Interval) == nil {
@@ -242,8 +252,13 @@ func (rn *Runner) tellCell(ctx context.Context, cell string, t *started) {
 		p := t.unsent()
 		r := rn.sender.Send(ctx, cell, link.TaskNews, p, rn.sender.OpenWindow())
 		t.taken(r.Taken)
-		switch whole := r.Status == http.StatusOK && r.Taken == len(p.Items) && r.Reason == ""; {
-		case r.Status == http.StatusGone, whole && p.Result.State != delivery.UnderWay:
+		whole := r.Status == http.StatusOK && r.Taken == len(p.Items) && r.Reason == ""
+		ended := r.Status == http.StatusGone || whole && p.Result.State != delivery.UnderWay
+		if ended || r.Taken > 0 {
+			rn.roster.noteIntake(cell)
+		}
+		switch {
+		case ended:
 			t.end(delivery.TaskResult{State: delivery.Lost})
 			return
 		case whole:
@@ -257,7 +272,7 @@ func (rn *Runner) tellCell(ctx context.Context, cell string, t *started) {
 	}
 }
 
-// Await returns once a retired node's started tasks have ended. Each one's grace bounds that.
+// Await returns once a retired node's started tasks have ended. Each one's grace bounds that, and then awaitStall.
 func (rn *Runner) Await(ctx context.Context) {
 	if count := rn.roster.Count(); count > 0 {
 		slog.Info("the node has retired, and waits for its tasks", "tasks", count)

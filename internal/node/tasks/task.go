@@ -24,7 +24,8 @@ type Runner struct {
 	fireTimer func(cell string)
 	// lives is for tasks from sluice.Go, and afterlives for those that a deletion starts, which only their cell's departure ends.
 	lives, afterlives *lives
-	lines             lines
+	// News from other nodes has lines of its own. Those nodes give up when a cell takes nothing of theirs, and this one's tasks may never pause.
+	ownNews, relayedNews lines
 }
 
 // NewRunner runs started tasks until life ends.

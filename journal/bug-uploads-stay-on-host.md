@@ -10,6 +10,18 @@
 
 **What failed.** That misses a form that is parsed on a copy of the request, as `net/http` does. So the first fix also removed every such file in the
 node's folder that was older than all uploads still being handled. A second tester (a model) showed that this took the files of forms that tasks had
-parsed for themselves. A file does not say whose it is, so the sweep was taken out. Behind such middleware, the app must still remove its files.
+parsed for themselves. A file does not say whose it is, so the sweep was taken out.
 
-**Cost.** None. **Test.** `TestUploadsLeaveNoFiles` in `sluicetest`.
+**A form on a copy.** Its files are now known by three signs together: `ReadForm` was the first to read the request's body, the file has appeared since, and it begins
+with one of the body's files. A file that another running request may own, by the same content, is left until that one returns.
+
+| option | why not |
+| --- | --- |
+| Parse the form before the handler, so that copies share it | It passes the app's own limit on the body, and `MultipartReader` then fails. |
+| Leave out the first sign | An app that gives each body to a task to parse would lose that task's file whenever the same upload came again meanwhile. |
+
+**What remains.** Middleware that both buffers or decodes the body and copies the request hides the first sign, and the files stay.
+
+**Cost.** Parsing a form lists the temporary folder. If it is on a copy and has left files, the body is read once more.
+
+**Tests.** `TestUploadsLeaveNoFiles`, `TestAnUploadToACopyOfTheRequestLeavesOnlyOthersFiles` and `TestAnUploadDoesNotTakeTheFileOfAnEqualOne` in `sluicetest`.

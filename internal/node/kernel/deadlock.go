@@ -56,7 +56,11 @@ func goroutines() []runtime.StackRecord {
 
 // isScanDeadlock recognises a goroutine that waits to close rows, in a panic.
 func isScanDeadlock(stack []uintptr) bool {
-	wanted := []string{"sync.(*RWMutex).Lock", "database/sql.(*Rows).Close", "runtime.gopanic"}
+	return hasFrames(stack, "sync.(*RWMutex).Lock", "database/sql.(*Rows).Close", "runtime.gopanic")
+}
+
+// hasFrames reports whether a stack has the functions, from the innermost outwards.
+func hasFrames(stack []uintptr, wanted ...string) bool {
 	for frames, more := runtime.CallersFrames(stack), true; more && len(wanted) > 0; {
 		var frame runtime.Frame
 		if frame, more = frames.Next(); frame.Function == wanted[0] {

@@ -1,12 +1,10 @@
 package request
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -223,7 +221,7 @@ func (q *Attempt) forApp(ctx context.Context, target *url.URL) *http.Request {
 		r.TLS = overTLS
 	}
 	if len(q.Body) > 0 {
-		r.Body = io.NopCloser(bytes.NewReader(q.Body))
+		r.Body = kernel.NewBody(q.Body)
 	}
 	return r.WithContext(ctx)
 }

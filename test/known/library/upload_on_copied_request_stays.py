@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-# A form that is parsed on middleware's copy of the request must not stay on the host (the rest of S4). CONTROL=1: there is no copy.
+# A form that is parsed from a buffer, on middleware's copy of the request, must not stay on the host (the rest of S4). CONTROL=1: there is no copy.
 from rig import *
 app = gobuild('own', '''package main
-import ("fmt"; "net/http"; "os"; "path/filepath"; "sluice.dev/sluice")
+import ("bytes"; "fmt"; "io"; "net/http"; "os"; "path/filepath"; "sluice.dev/sluice")
 func main() { sluice.Main(sluice.App{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	all, _ := io.ReadAll(r.Body); r.Body = io.NopCloser(bytes.NewReader(all))
 	if r.URL.Path == "/copy" { r = r.WithContext(r.Context()) }
 	r.ParseMultipartForm(1)
 	files, _ := filepath.Glob(filepath.Join(os.TempDir(), "multipart-*"))

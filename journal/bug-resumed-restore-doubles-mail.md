@@ -1,25 +1,31 @@
-# A restore to a time that is cancelled and run again leaves letters arrived and unsent
-
-**This is not fixed.**
+# N1: A restore to a time that was cancelled and run again left letters arrived and unsent
 
 **Found by** an independent tester of the operator's tools (a model).
 
-**How it shows.** 300 cells make 150 payments by mail after a time. `fleet restore --at` that time is cancelled, and run again. All 300 cells go back, but 41 payees end up credited and no payer debited.
-The letters are listed as `extra`, and the command exits 0. It needs no fault and no traffic. By reading, `cell restore --at` followed by `fleet restore --at` the same time does it too.
+**How it showed.** 300 cells make 150 payments by mail after a time. `fleet restore --at` that time is cancelled, and run again. All 300 cells went back, but 41 payees ended up credited and no payer debited.
+The letters were listed as `extra`, and the command exited 0. `cell restore --at` followed by `fleet restore --at` the same time did it too.
 
-**Cause.** Each step is right by itself. The cancel settles mail, so a sender that has not gone back delivers its letters again to a recipient that has. The second run takes the sender, and leaves the
-recipient as `already-undone` (`undoSince` in `protocol/undo`), since a repeat must keep what was written after the first restore. The letter that arrived again is among those writes.
+**Cause.** Each step was right by itself. The cancel settles mail, so a sender that has not gone back delivers its letters again to a recipient that has. The second run took the sender, and left the
+recipient as `already-undone`, since a repeat must keep what was written after the first restore. The letter that arrived again was among those writes.
+Reading found two more ways to the same end. The second run inherits the first's `until`, and so left a cell whose first change came later, even if that was such a letter. And an `--undo` in two parts behaved as `--at` did.
 
-**Options.** None has been built or tried.
+**Fix.** A plan that leaves cells for one of those reasons asks which letters it would leave `extra`, takes their recipients too, and repeats that for the cells that it has added (`planFor` in `controller/restorer`).
+The dry run makes the same plan, so it counts and names those cells first. A repeat of a finished restore takes no cell, and so draws in none.
+
+**Options.** Only the third was built.
 
 | option | against |
 | --- | --- |
-| A cancel delivers nothing again from cells of its plan that it has not reached | If the restore is never run again, those letters are lost, or their recipients stay held for good. |
-| The second run takes every cell again | Cells lose the writes since their first restore, which is what a repeat promises not to do. `--again` does this, and by reading ends with no broken letter. |
-| The second run takes a restored cell again if it has had a letter whose sending the plan undoes | It keeps the cut, but such cells lose their later writes, and their own later letters may draw in others. Planning would have to read mail, and repeat until nothing is added. |
-| The same, but only for a cell with no other write since | It loses nothing, and mends a quiet fleet. A commit does not say that it came from a letter which was delivered again, so that needs a new origin. Under traffic some letters stay broken. |
-| Refuse the second run if it would break letters, unless `--again` or a choice of cells is given | It is the smallest change, and makes the operator choose between the two losses. Each such restore must open its cells to count letters first. |
+| A cancel delivers nothing again from cells of its plan that it has not reached | If the restore is never run again, those letters are lost. It does nothing for new letters, or for a restore of one cell. |
+| The second run takes every cell again | Cells lose the writes since their first restore for no reason. `--again` does this. |
+| **The second run takes a cell again if it has had a letter whose sending the plan undoes** | Such a cell loses its later writes, as every other cell of that restore does. |
+| The same, but only for a cell with no other write since | Under traffic some letters stay broken. |
+| Refuse the second run if it would break letters | The operator's only ways on would be the second option, or the bug. |
 
-The last two together seem best.
+No design keeps both: the app's later writes may rest on the letter, so they cannot stay while it goes.
 
-**Until then,** look at `--list` before running a cancelled restore again. If it names `extra` letters, add `--again`, or undo the cancelled restore first.
+A restore to before a release draws nobody in. It promises to keep the writes of cells that the release did not harm, and lists the letters that this breaks. An undo outside which new mail has gone does the same.
+
+**Cost.** A restore that follows another with the same aim opens each of its cells once more while it plans, and makes one more round for each link in a chain of such letters. With `--at`, timers and mail wait meanwhile. A first restore costs what it did.
+
+**Tests.** `TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes` in `test/e2e`. The tester's script now restores 231 cells in its second run, and no payee is left credited.

@@ -26,6 +26,8 @@ type Entry struct {
 // Hash places the entry in its range.
 func (e Entry) Hash() keyspace.Hash { return e.Cell.Hash }
 
+func (e Entry) compare(other Entry) int { return e.Cell.Compare(other.Cell) }
+
 // Plan is what a restore does with each cell that the writes in question touched.
 type Plan struct {
 	// Entries are in order of their IDs, once the plan is sorted.
@@ -48,8 +50,25 @@ func (p *Plan) Add(found cellops.Found, skipLaterWrites bool) {
 
 // Sort is called once all has been added.
 func (p *Plan) Sort() {
-	slices.SortFunc(p.Entries, func(a, b Entry) int { return a.Cell.Compare(b.Cell) })
+	slices.SortFunc(p.Entries, Entry.compare)
 	slices.Sort(p.Unknown)
+}
+
+// TakeToo adds the cells that another plan takes or cannot read, in place of what this one had for them. Both are sorted.
+func (p *Plan) TakeToo(other Plan) {
+	had := len(p.Entries)
+	for _, e := range other.Entries {
+		i, listed := slices.BinarySearchFunc(p.Entries[:had], e, Entry.compare)
+		switch {
+		case !e.Take && e.Verdict != cellops.Unreadable:
+		case listed:
+			p.Entries[i] = e
+		default:
+			p.Entries, p.Spared = append(p.Entries, e), max(p.Spared-1, 0)
+		}
+	}
+	p.Failure = cmp.Or(p.Failure, other.Failure)
+	p.Sort()
 }
 
 // Moves returns the cells that go back, in order of their IDs.

@@ -79,7 +79,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
 	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
-	p.Plan, err = survey(ctx, s.each(func(string) {}), all.Question(f, p.Request), cells, p.Request.SkipLaterWrites)
+	p.Plan, err = planFor(ctx, s.each(func(string) {}), p.Request, all.Question(f, p.Request), cells)
 	if err == nil && withLetters {
 		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
 	}

@@ -201,7 +201,7 @@ func (j *job) makePlan(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 	if err != nil {
 		return r, err
 	}
-	plan, err := survey(ctx, j.each(j.explain), j.question(r), cells, r.SkipLaterWrites)
+	plan, err := planFor(ctx, j.each(j.explain), r.RestoreRequest, j.question(r), cells)
 	if err != nil {
 		return r, err
 	}

@@ -27,11 +27,13 @@ type selected struct {
 
 func (c selected) hash() keyspace.Hash { return c.id.Hash }
 
+func (c selected) compare(other selected) int { return c.id.Compare(other.id) }
+
 func selectNames(names []string) (cells selection) {
 	for _, name := range names {
 		cells = append(cells, selected{cellops.IDOf(name), name})
 	}
-	slices.SortFunc(cells, func(a, b selected) int { return a.id.Compare(b.id) })
+	slices.SortFunc(cells, selected.compare)
 	return slices.Compact(cells)
 }
 
@@ -42,8 +44,8 @@ func (cells selection) ids() (ids []cellops.CellID) {
 	return ids
 }
 
-func (cells selection) has(name string) bool {
-	_, found := slices.BinarySearchFunc(cells, cellops.IDOf(name), func(c selected, id cellops.CellID) int { return c.id.Compare(id) })
+func (cells selection) has(id cellops.CellID) bool {
+	_, found := slices.BinarySearchFunc(cells, selected{id: id}, selected.compare)
 	return found || len(cells) == 0
 }
 
@@ -54,7 +56,7 @@ func (cells selection) wanted() restore.Wanted {
 	return restore.Around(cells, selected.hash)
 }
 
-// survey makes a plan from what the holder of each range finds. A dry run and the restore itself both use it.
+// survey makes a plan from what the holder of each range finds.
 func survey(ctx context.Context, each mail.Each, question cellops.Question, cells selection, skipLaterWrites bool) (restore.Plan, error) {
 	var mu sync.Mutex
 	var plan restore.Plan
@@ -72,7 +74,7 @@ func survey(ctx context.Context, each mail.Each, question cellops.Question, cell
 			return err
 		}
 		// A preview's node may answer anything.
-		found.Findings = slices.DeleteFunc(found.Findings, func(f cellops.Finding) bool { return !cells.has(f.Cell) })
+		found.Findings = slices.DeleteFunc(found.Findings, func(f cellops.Finding) bool { return !cells.has(cellops.IDOf(f.Cell)) })
 		mu.Lock()
 		defer mu.Unlock()
 		if len(plan.Entries)+len(found.Findings) > restore.MaxCells {

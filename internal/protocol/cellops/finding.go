@@ -22,7 +22,7 @@ type Question struct {
 	IncludeMigrated bool `json:"includeMigrated,omitempty"`
 	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
-	// Again, with At, also takes a cell that a restore has made as it was then, if it has changed since.
+	// Again, with At or Undo, also takes a cell that a restore has made as it was then, if it has changed since.
 	Again bool `json:"again,omitempty"`
 	// Earlier has the restores that this one undoes or repeats. The answer is right only if the history still shows their commits.
 	Earlier []EarlierRestore `json:"earlier,omitempty"`

@@ -182,7 +182,7 @@ func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (Resto
 func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	question := cellops.Question{
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
-		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again,
+		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again && q.Undo == 0,
 	}
 	question.EarlierMigrations, question.RepairedMigration, question.RepairedBy = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {

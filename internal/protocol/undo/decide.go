@@ -85,8 +85,6 @@ func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 
 // undoSince goes back to a time, whoever has written since.
 func (t tree) undoSince(q cellops.Question) cellops.Decision {
-	// A letter that was had or delivered counts, or the cell would not agree with the others that go back to that time.
-	differs := func(s cellops.Step) bool { return changesData(s) || s.MovedMail }
 	inTime := func(s cellops.Step) bool { return differs(s) && isBefore(s, q) }
 	// If the first difference is a restore to one of these steps, then that restore made the cell as it was at the time.
 	if first := t.first(t.lineage, func(s cellops.Step) bool { return differs(s) || s.Maker == cellops.ByRestore }); first != none {
@@ -112,10 +110,14 @@ func (t tree) undoRestore(q cellops.Question) cellops.Decision {
 	if restore := t.first(t.lineage, isIt); restore != none {
 		return t.goBack(t.verdictAfter(restore, q), restore, isWrite)
 	}
-	if later := t.undoneBy(isIt); later != none {
-		return t.alreadyUndone(later)
+	later := t.undoneBy(isIt)
+	if later == none {
+		return cellops.Decision{Verdict: cellops.Untouched}
 	}
-	return cellops.Decision{Verdict: cellops.Untouched}
+	if restore, known := t.target(later); q.Again && known && isIt(t.steps[restore]) && t.first(t.after(later), differs) != none {
+		return t.goBack(t.verdictAfter(later, q), restore, isWrite)
+	}
+	return t.alreadyUndone(later)
 }
 
 // verdictAfter takes a cell, unless it has been deleted after some step of its lineage.
@@ -151,6 +153,9 @@ func (t tree) alreadyUndone(restore int) cellops.Decision {
 func changesData(s cellops.Step) bool {
 	return s.Impact >= cellops.DataChanged && (s.Existed || s.Exists)
 }
+
+// differs also counts a letter that was had or delivered. Or else the cell would not agree with the others that go back with it.
+func differs(s cellops.Step) bool { return changesData(s) || s.MovedMail }
 
 // isReleases reports whether a step may be the work of its release's program.
 func isReleases(s cellops.Step) bool {

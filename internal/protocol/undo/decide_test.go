@@ -184,6 +184,11 @@ func TestUndoingARestore(t *testing.T) {
 		row{"2write 3back:0 3back:1 3write", "alreadyUndone by:2"},
 		row{"2write 3back:0 3back:1 3back:2", "take to:1"},
 	)
+	expect(t, cellops.Question{Undo: 1, Again: true},
+		row{"2write 3back:0 3back:1 3write", "take to:1 +loses"},
+		row{"2write 3back:0 3back:1 3upkeep", "alreadyUndone by:2"},
+		row{"2write 3back:0 3back:0 3write", "alreadyUndone by:2"},
+	)
 }
 
 func TestStepsWithoutAnOriginAreComparedInRuns(t *testing.T) {

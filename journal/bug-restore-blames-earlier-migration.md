@@ -31,5 +31,6 @@ of the release before now decides. And `cell query --before-release` was not tol
 
 The second fix counted all migrations from a repaired one on as the repairing release's, and the tester showed that this took cells which had never run the repair. Now only the repaired one counts, and only in a cell that ran it.
 If a later one changed data in the same commit, the two cannot be told apart, and the cell is listed as `schema-only` (`TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly`).
+[Later](bug-restore-misses-bad-repair.md) the commit got a bit for that too, and the tails were halved to 13.
 
 A third tester showed that this still took cells which had run the first text, under an earlier release of the restore's scope. The question now names the repairing release, and a query is given the restore's whole scope.

@@ -215,7 +215,7 @@ func (s *server) targetOf(c CellRef) cellops.Target {
 	f, _ := s.Controller.Fleet(c.Fleet) // atHolder has checked the fleet and the point.
 	scope, _ := f.RestoreScope(cellops.Scope{Point: c.Past}, now())
 	c.Through = scope.Through
-	c.EarlierMigrations, c.RepairedMigration, c.RepairedBy = f.EarlierMigrations(scope)
+	c.EarlierMigrations, c.Repairs = f.EarlierMigrations(scope)
 	return c.Target
 }
 

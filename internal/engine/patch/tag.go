@@ -7,7 +7,7 @@ import (
 )
 
 // Tag is a commit's origin as it is stored. From the lowest bit on, it has the maker, the impact, whether
-// mail moved, and the ID of a restore or a migration's other tails. The zero Tag is the unknown origin.
+// mail moved, and the ID of a restore or a migration's two sets of tails. The zero Tag is the unknown origin.
 //
 // How many commits a restore undoes does not fit beside those. So the restore's commit follows a preface: a commit
 // that changes nothing, and whose tag has that count in place of all but the maker. A count
@@ -19,6 +19,7 @@ const (
 	impactShift = makerBits
 	mailBit     = Tag(1) << 5
 	idShift     = 6
+	headsShift  = idShift + cellops.MaxMigrationTail
 	countBits   = 32 - makerBits
 
 	// These take the place of the maker in a preface.
@@ -36,7 +37,7 @@ func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
 		own |= mailBit
 	}
 	if o.Maker == cellops.ByMigration {
-		own |= Tag(o.OtherTails) << idShift
+		own |= Tag(o.OtherTails)<<idShift | Tag(o.ChangingHeads)<<headsShift
 	}
 	if o.Maker != cellops.ByRestore {
 		return nil, own, nil
@@ -54,7 +55,8 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 	}
 	o := cellops.Origin{Maker: own.maker(), Impact: own.impact(), MovedMail: own&mailBit != 0, Restore: int(own >> idShift)}
 	if o.Maker == cellops.ByMigration {
-		o.Restore, o.OtherTails = 0, cellops.MigrationTails(own>>idShift)
+		o.Restore = 0
+		o.OtherTails, o.ChangingHeads = cellops.MigrationTails(own%(1<<headsShift)>>idShift), cellops.MigrationTails(own>>headsShift)
 	}
 	for _, t := range preface {
 		o.Undoes = o.Undoes<<countBits | uint64(t>>makerBits)

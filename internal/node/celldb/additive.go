@@ -29,6 +29,8 @@ type migrationWatch struct {
 	// tails has a watch that began before each later script, in order. A cell that was idle gets the migrations of
 	// several releases at once, and each release's are judged by what the cell had when their turn came.
 	tails []*migrationWatch
+	// changingHeads is as in cellops.Origin. It is for a release that has repaired one migration among others'.
+	changingHeads cellops.MigrationTails
 }
 
 // destructiveAlters are the functions by which SQLite carries out an ALTER TABLE that renames or drops. The authorizer is told no more than that.
@@ -111,9 +113,37 @@ func (w *migrationWatch) beginTail(c *conn, scripts []string) error {
 	if c.session.content.base == nil || len(scripts) > cellops.MaxMigrationTail {
 		return nil
 	}
+	if err := w.endHead(c, len(scripts)+1); err != nil {
+		return err
+	}
 	tail, err := newMigrationWatch(c, scripts)
 	w.tails = append(w.tails, tail)
 	return err
+}
+
+// endHead notes what the script that has just run did by itself, which the newest watch has seen alone. length counts it and those after it.
+func (w *migrationWatch) endHead(c *conn, length int) error {
+	if length > cellops.MaxMigrationTail {
+		return nil
+	}
+	newest := w
+	if len(w.tails) > 0 {
+		newest = w.tails[len(w.tails)-1]
+	}
+	changed, err := newest.hasChanged(c)
+	if changed {
+		w.changingHeads = w.changingHeads.With(length)
+	}
+	return err
+}
+
+// hasChanged reports whether the scripts so far have changed what the cell had.
+func (w *migrationWatch) hasChanged(c *conn) (bool, error) {
+	if w.changed || len(w.counted) == 0 {
+		return w.changed, nil
+	}
+	now, err := c.counters()
+	return err == nil && now.fellSince(w.counted), err
 }
 
 // script runs one migration. A statement that could write, but finds no row in this cell, changes nothing.
@@ -137,12 +167,8 @@ func (w *migrationWatch) endScript(wrote bool) {
 // finish is called after the last script. It returns the impact of them all, and the tails that have the other.
 func (w *migrationWatch) finish(c *conn) (_ cellops.Impact, others cellops.MigrationTails, err error) {
 	for _, watch := range append([]*migrationWatch{w}, w.tails...) {
-		if !watch.changed && len(watch.counted) > 0 {
-			now, err := c.counters()
-			if err != nil {
-				return cellops.NoImpact, 0, err
-			}
-			watch.changed = now.fellSince(watch.counted)
+		if watch.changed, err = watch.hasChanged(c); err != nil {
+			return cellops.NoImpact, 0, err
 		}
 	}
 	for i, tail := range w.tails {

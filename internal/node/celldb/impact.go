@@ -8,9 +8,9 @@ import (
 
 // Impact says what a session has done to the data that the app can see.
 type Impact struct {
-	// Migrations is that of Migrate, and OtherTails is as in cellops.Origin.
-	Migrations cellops.Impact
-	OtherTails cellops.MigrationTails
+	// Migrations is that of Migrate, and the tails are as in cellops.Origin.
+	Migrations                cellops.Impact
+	OtherTails, ChangingHeads cellops.MigrationTails
 	// Changed says that RunApp or Exec has changed the app's tables, or its timers or mail.
 	Changed bool
 	// MovedMail says that a letter was sent or had, or a delivery noted.

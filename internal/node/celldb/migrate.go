@@ -87,6 +87,7 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 		if s.impact.Migrations, s.impact.OtherTails, err = watch.finish(c); err != nil {
 			return err
 		}
+		s.impact.ChangingHeads = watch.changingHeads
 		if schemaOnly, err = watch.schemaOnly.Conclude(c.raw); err != nil {
 			return err
 		}

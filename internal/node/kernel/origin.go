@@ -25,7 +25,7 @@ func (c *Call) commitOrigin() cellops.Origin {
 	case did.Changed || c.ChangesData:
 		o.Maker, o.Impact = author, cellops.DataChanged
 	case did.Migrations != cellops.NoImpact:
-		o.Maker, o.Impact, o.OtherTails = cellops.ByMigration, did.Migrations, did.OtherTails
+		o.Maker, o.Impact, o.OtherTails, o.ChangingHeads = cellops.ByMigration, did.Migrations, did.OtherTails, did.ChangingHeads
 	}
 	return o
 }

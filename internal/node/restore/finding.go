@@ -115,7 +115,7 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 	if asked.BeforeRelease == 0 {
 		return asked, nil
 	}
-	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, RepairedMigration: t.RepairedMigration, RepairedBy: t.RepairedBy}
+	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs}
 	steps, err := rs.kernel.Engine.Steps(ctx, cell, asked)
 	if err == nil {
 		steps, err = rs.infer(ctx, cell, steps, q)

@@ -25,6 +25,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/protocol/undo"
 )
 
@@ -499,8 +500,9 @@ func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
 	}{
 		{adds, changes, cellops.MigratedOnly},
 		{changes, adds, cellops.Take},
+		{changes, changes, cellops.Take},
 	} {
-		t.Run(c.repaired, func(t *testing.T) {
+		t.Run(c.repaired+c.later, func(t *testing.T) {
 			InWorld(t, diarist(), func(t *testing.T, w *World) {
 				jot(w, "lacked it", "old")
 				w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.repaired})
@@ -509,14 +511,18 @@ func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
 				w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.later})
 				w.RollOut()
 				w.RollOut()
-				q := cellops.Question{Point: cellops.Point{BeforeRelease: 4}, EarlierMigrations: 3, RepairedMigration: 2, RepairedBy: 4}
+				q := cellops.Question{Point: cellops.Point{BeforeRelease: 4}, EarlierMigrations: 3, Repairs: []migration.Repair{{Migration: 2, First: 4, Last: 4}}}
 				for cell, want := range map[string]cellops.Verdict{"had it": cellops.Untouched, "lacked it": c.want} {
 					w.Expect(w.Script(cell, `SELECT 1`), "200 ")
 					if got := Must(w.Restorer.FindCell(t.Context(), cell, q)).Verdict; got != want {
 						t.Errorf("the cell that %s: got %v, want %v", cell, got, want)
 					}
 				}
-				q.Through, q.RepairedBy = 5, 5
+				q.Repairs = append(q.Repairs, migration.Repair{Migration: 3, First: 4, Last: 4})
+				if got := Must(w.Restorer.FindCell(t.Context(), "lacked it", q)).Verdict; got != cellops.Take {
+					t.Errorf("with both migrations repaired: got %v", got)
+				}
+				q.Through, q.Repairs = 5, []migration.Repair{{Migration: 2, First: 5, Last: 5}}
 				if got := Must(w.Restorer.FindCell(t.Context(), "lacked it", q)).Verdict; got != cellops.Untouched {
 					t.Errorf("a cell that had the migration before its repair: got %v", got)
 				}

@@ -15,6 +15,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // The paths on a node's port. An import's body is the file, so its arguments are in the query.
@@ -64,18 +65,14 @@ type Target struct {
 	// Past, unless zero, asks for the cell as it was.
 	Past Point `json:"past,omitzero"`
 	// These are as in a Question. The controller sets them.
-	EarlierMigrations int `json:"earlierMigrations,omitempty"`
-	RepairedMigration int `json:"repairedMigration,omitempty"`
-	RepairedBy        int `json:"repairedBy,omitempty"`
-	Through           int `json:"through,omitempty"`
+	EarlierMigrations int                `json:"earlierMigrations,omitempty"`
+	Repairs           []migration.Repair `json:"repairs,omitempty"`
+	Through           int                `json:"through,omitempty"`
 }
 
 // numbers names a target's numbers as an export's query has them.
 func (t *Target) numbers() map[string]*int {
-	return map[string]*int{
-		"beforeRelease": &t.Past.BeforeRelease, "through": &t.Through,
-		"earlierMigrations": &t.EarlierMigrations, "repairedMigration": &t.RepairedMigration, "repairedBy": &t.RepairedBy,
-	}
+	return map[string]*int{"beforeRelease": &t.Past.BeforeRelease, "through": &t.Through, "earlierMigrations": &t.EarlierMigrations}
 }
 
 // Statement is SQL that writes. A repeat with the same Key within ten minutes has no further effect.
@@ -161,6 +158,8 @@ func (n Node) ExportAt(ctx context.Context, t Target) (io.ReadCloser, error) {
 	for name, number := range t.numbers() {
 		query.Set(name, strconv.Itoa(*number))
 	}
+	repairs, _ := json.Marshal(t.Repairs) // It cannot fail for this type.
+	query.Set("repairs", string(repairs))
 	return n.Client.Stream(ctx, n.Addr, ExportPath+"?"+query.Encode(), nil)
 }
 
@@ -170,6 +169,7 @@ func ParseExport(query url.Values) Target {
 	for name, number := range t.numbers() {
 		*number, _ = strconv.Atoi(query.Get(name)) // What is absent is zero.
 	}
+	_ = json.Unmarshal([]byte(query.Get("repairs")), &t.Repairs)
 	t.Past.At, _ = time.Parse(time.RFC3339, query.Get("at"))
 	return t
 }

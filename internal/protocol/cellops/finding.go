@@ -1,6 +1,10 @@
 package cellops
 
-import "time"
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/migration"
+)
 
 // Question says which writes a restore is to undo: those of some releases, those since a time, or another restore.
 type Question struct {
@@ -10,10 +14,8 @@ type Question struct {
 	Through int `json:"through,omitempty"`
 	// EarlierMigrations counts those that the app had before BeforeRelease. They are not the releases' work, whenever a cell gets them.
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
-	// RepairedMigration, unless zero, is the number of the first of those that the releases have repaired in place. That one
-	// is their work from the release RepairedBy on.
-	RepairedMigration int `json:"repairedMigration,omitempty"`
-	RepairedBy        int `json:"repairedBy,omitempty"`
+	// Repairs has those of them that the releases have changed in place, and that are therefore their work after all.
+	Repairs []migration.Repair `json:"repairs,omitempty"`
 	// Until, if set, leaves out the cells that had no such write before its second began.
 	Until time.Time `json:"until,omitzero"`
 	// Undo, unless zero, is the ID of the restore to undo.

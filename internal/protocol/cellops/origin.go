@@ -23,10 +23,12 @@ type Origin struct {
 	// OtherTails is for a commit of several migrations. Its Impact is that of them all, which is SchemaAdded or DataChanged.
 	// These tails of them have the other of the two, on the cell as the earlier migrations had left it.
 	OtherTails MigrationTails `json:"-"`
+	// ChangingHeads has the tails of two or more whose first migration changed data by itself.
+	ChangingHeads MigrationTails `json:"-"`
 }
 
 // MaxMigrationTail is the longest of the MigrationTails that a commit can carry.
-const MaxMigrationTail = 26
+const MaxMigrationTail = 13
 
 // MigrationTails is a set of lengths. Each stands for so many of a commit's migrations, up to its last.
 type MigrationTails uint32

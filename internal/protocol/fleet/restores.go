@@ -184,7 +184,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again && q.Undo == 0,
 	}
-	question.EarlierMigrations, question.RepairedMigration, question.RepairedBy = f.EarlierMigrations(q.Scope)
+	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -197,21 +197,15 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	return question
 }
 
-// EarlierMigrations counts those that the app had before a scope's releases. It also returns the number of the first that one of these has repaired, and that release, or zeros.
-func (f Fleet) EarlierMigrations(s cellops.Scope) (count, repaired, by int) {
+// EarlierMigrations counts those that the app had before a scope's releases. It also returns what these have repaired of them.
+func (f Fleet) EarlierMigrations(s cellops.Scope) (count int, _ []migration.Repair) {
 	ledger := f.Progress.Migrations
 	count = ledger.CountAt(s.BeforeRelease - 1)
 	// A rollback lacks some that the fleet has had, and a later repair hides which release brought one.
 	if before, found := f.Release(s.BeforeRelease - 1); found {
 		count = min(f.MigrationsOf(before), len(ledger))
 	}
-	i := slices.IndexFunc(ledger[:count], func(e migration.Entry) bool {
-		return s.BeforeRelease <= e.Release && e.Release <= max(s.Through, s.BeforeRelease)
-	})
-	if i < 0 {
-		return count, 0, 0
-	}
-	return count, i + 1, ledger[i].Release
+	return count, ledger[:count].Repairs(s.BeforeRelease, max(s.Through, s.BeforeRelease))
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.

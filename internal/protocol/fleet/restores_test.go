@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -279,10 +280,10 @@ func TestNodesAreToldWhichMigrationsCameBeforeARelease(t *testing.T) {
 		}
 	}
 	o.f.Progress.MigrationCounts = map[int]int{2: 2}
-	o.f.Progress.Migrations[1].Release = 5 // It has repaired that of release 2.
-	for release, want := range map[int]int{3: 0, 5: 2} {
-		if count, repaired, _ := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); count != 2 || repaired != want {
-			t.Errorf("%d migrations came before release %d, which has repaired number %d, want 2 and %d", count, release, repaired, want)
+	o.f.Progress.Migrations[1] = migration.Entry{Scripts: []migration.Digest{1, 2}, Release: 5} // It has repaired that of release 2.
+	for release, want := range map[int][]migration.Repair{3: nil, 5: {{Migration: 2, First: 5, Last: 5}}} {
+		if count, repaired := o.f.EarlierMigrations(cellops.Scope{Point: cellops.Point{BeforeRelease: release}}); count != 2 || !slices.Equal(repaired, want) {
+			t.Errorf("%d migrations came before release %d, which has repaired %v, want 2 and %v", count, release, repaired, want)
 		}
 	}
 }

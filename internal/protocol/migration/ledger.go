@@ -44,6 +44,8 @@ type Entry struct {
 	Schema  Digest `json:"s,omitempty"`
 	// Failed says that the latest has ended badly in some cell.
 	Failed bool `json:"f,omitempty"`
+	// Versions is in order of release. It is empty while all have had the same script.
+	Versions []Version `json:"v,omitempty"`
 }
 
 const keptScripts = 8
@@ -64,7 +66,7 @@ func (e Entry) followedBy(script, schema Digest, release int) Entry {
 		displaced = e.Displaced - (len(e.Scripts) - len(earlier))
 	}
 	dropped := max(len(earlier)-keptScripts+1, 0)
-	return Entry{Scripts: append(earlier[dropped:], script), Displaced: max(displaced-dropped, 0), Release: release, Schema: schema}
+	return Entry{Scripts: append(earlier[dropped:], script), Displaced: max(displaced-dropped, 0), Release: release, Schema: schema, Versions: e.Versions}
 }
 
 // CountAt counts the migrations that the ledger has had since a release or before, up to the first that it has not.
@@ -125,14 +127,16 @@ func (l Ledger) With(release int, list List) Ledger {
 		if i < len(l) {
 			e = l[i]
 		}
+		versions := e.versionsWith(release, script)
 		switch schema := list.schema(i); {
 		case !slices.Contains(e.Scripts, script):
 			e = e.followedBy(script, schema, release)
 		case e.latest() == script && e.Schema == 0 && schema != 0:
 			e.Schema = schema
-		default:
+		case slices.Equal(versions, e.Versions):
 			continue
 		}
+		e.Versions = versions
 		next = next.set(i, e)
 	}
 	return next

@@ -198,15 +198,25 @@ func ownImpact(s cellops.Step, q cellops.Question) cellops.Impact {
 	}
 	own := tailImpact(s, has-q.EarlierMigrations)
 	had, existed := s.SchemaBefore.Migrations()
-	ran := (!existed || had < q.RepairedMigration) && 0 < q.RepairedMigration && q.RepairedMigration <= has
-	if !ran || s.Release < q.RepairedBy {
-		return own
+	for _, r := range q.Repairs {
+		ran := (!existed || had < r.Migration) && r.Migration <= has
+		if ran && r.First <= s.Release && s.Release <= r.Last {
+			own = max(own, headImpact(s, has-r.Migration+1))
+		}
 	}
-	// A migration after the repaired one may hide what that did. The cell is then only listed, since taking it could lose writes for nothing.
-	if after := has - q.RepairedMigration; tailImpact(s, after) != cellops.DataChanged {
-		return max(own, tailImpact(s, after+1))
+	return own
+}
+
+// headImpact is that of the first of so many of a step's last migrations. If the step does not record it, and
+// a later one hides it, the cell is only listed, since taking it could lose writes for nothing.
+func headImpact(s cellops.Step, length int) cellops.Impact {
+	switch {
+	case s.ChangingHeads.Has(length):
+		return cellops.DataChanged
+	case tailImpact(s, length-1) != cellops.DataChanged:
+		return tailImpact(s, length)
 	}
-	return max(own, cellops.SchemaAdded)
+	return cellops.SchemaAdded
 }
 
 // tailImpact is that of so many of a step's last migrations, or of all if it has no more.

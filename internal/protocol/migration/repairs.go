@@ -1,0 +1,69 @@
+package migration
+
+import "slices"
+
+// keptVersions bounds an Entry's Versions.
+const keptVersions = 32
+
+// Version says which script the releases from one on have had in a place.
+type Version struct {
+	Release int    `json:"r"`
+	Script  Digest `json:"d"`
+}
+
+// versions falls back on what an entry says without them, as it does if a controller of protocol 3 has saved it.
+func (e Entry) versions() []Version {
+	switch n := len(e.Scripts); {
+	case len(e.Versions) > 0 || n == 0:
+		return e.Versions
+	case n > 1:
+		return []Version{{0, e.Scripts[n-2]}, {e.Release, e.latest()}}
+	}
+	return []Version{{e.Release, e.latest()}}
+}
+
+// versionOf returns the index of a release's, or -1.
+func versionOf(versions []Version, release int) int {
+	later := slices.IndexFunc(versions, func(v Version) bool { return v.Release > release })
+	if later < 0 {
+		later = len(versions)
+	}
+	return later - 1
+}
+
+// versionsWith returns the entry's Versions once it is known that a release has the script.
+func (e Entry) versionsWith(release int, script Digest) []Version {
+	versions := e.versions()
+	i := versionOf(versions, release)
+	if i < 0 || versions[i].Script == script || versions[i].Release == release {
+		return e.Versions
+	}
+	versions = slices.Insert(slices.Clone(versions), i+1, Version{release, script})
+	return versions[max(len(versions)-keptVersions, 0):]
+}
+
+// Repair says that the releases from First to Last have had another script for a migration, which counts from 1.
+type Repair struct {
+	Migration int `json:"migration"`
+	First     int `json:"first"`
+	Last      int `json:"last"`
+}
+
+// Repairs says where the releases from first to last differ from the one before them.
+func (l Ledger) Repairs(first, last int) (repairs []Repair) {
+	for i, e := range l {
+		versions := e.versions()
+		before := versionOf(versions, first-1)
+		for j, v := range versions {
+			if j <= before || v.Release > last || before >= 0 && v.Script == versions[before].Script {
+				continue
+			}
+			r := Repair{Migration: i + 1, First: v.Release, Last: last}
+			if j+1 < len(versions) {
+				r.Last = min(versions[j+1].Release-1, last)
+			}
+			repairs = append(repairs, r)
+		}
+	}
+	return repairs
+}

@@ -71,6 +71,8 @@ func (r *runner) dispatch(order observe.Order) {
 		send, patience = r.removeFleet, timing.Order.Most
 	case action.Prepare:
 		send, patience = r.nodeCall(order), timing.Copy.After(order.Failures+1)
+	case action.Recover, action.Acquire:
+		send = r.unlessPutBack(r.nodeCall(order))
 	default:
 		send = r.nodeCall(order)
 	}
@@ -104,6 +106,16 @@ func (r *runner) send(send call, patience time.Duration, needs ...context.Contex
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// unlessPutBack is for an order that has ranges served from the store alone. A node that is new to them cannot tell if it is an older one.
+func (r *runner) unlessPutBack(send call) call {
+	return func(ctx context.Context) error {
+		if err := r.term.Kept(ctx); err != nil {
+			return err
+		}
+		return send(ctx)
+	}
 }
 
 // files returns the directory in which to may find the files of from, and whether from was killed there.

@@ -62,7 +62,7 @@ func (c *carrier) live() {
 	c.mu.Unlock()
 	for _, t := range waiting {
 		if t.done != nil {
-			t.done(errOver)
+			t.done(0, errOver)
 		}
 	}
 	if c.fleet.Relay.ctx.Err() == nil {
@@ -87,7 +87,7 @@ func (c *carrier) with(change func(h *hold, now time.Duration)) error {
 }
 
 // accept is the lane's lane.Ride.Save.
-func (c *carrier) accept(p lane.Parcel, done func(error)) {
+func (c *carrier) accept(p lane.Parcel, done lane.Done) {
 	var refusal error
 	err := c.with(func(h *hold, now time.Duration) {
 		if len(h.slots) == 0 && len(h.waiting) == 0 {
@@ -98,7 +98,7 @@ func (c *carrier) accept(p lane.Parcel, done func(error)) {
 		c.replan(now)
 	})
 	if err = errors.Join(err, refusal); err != nil {
-		go done(err)
+		go done(0, err)
 	}
 }
 
@@ -133,14 +133,14 @@ func (c *carrier) save(s *slot, batches []lane.Batch) {
 		c.end(err)
 		return
 	}
-	var done []func(error)
+	var done []lane.Done
 	_ = c.with(func(h *hold, now time.Duration) { // If the lane has ended, they are told that.
 		done = h.land(s, now)
 		c.replan(now)
 		c.announce()
 	})
 	for _, tell := range done {
-		tell(nil)
+		tell(s.number+1, nil)
 	}
 	c.fleet.metrics.slots.Inc()
 	c.fleet.metrics.batches.Add(float64(len(done)))

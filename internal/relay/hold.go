@@ -60,7 +60,7 @@ type rider struct {
 type ticket struct {
 	lane.Batch
 	// done is nil once the batch is saved. home is then the slot that is kept for it.
-	done func(error)
+	done lane.Done
 	home *slot
 	// It must leave by due. It has boarded so many slots, of which the last is aboard.
 	due    time.Duration
@@ -87,7 +87,7 @@ func (h *hold) rider(node string) *rider {
 }
 
 // accept takes a batch, or says why not.
-func (h *hold) accept(p lane.Parcel, done func(error), now time.Duration) error {
+func (h *hold) accept(p lane.Parcel, done lane.Done, now time.Duration) error {
 	r := h.rider(p.Node)
 	// Safeguard: refusing a closed node.
 	if r.closed {
@@ -234,7 +234,7 @@ func (h *hold) depart(now, pace time.Duration) (*slot, []lane.Batch) {
 }
 
 // land notes that the store has a slot, and returns those who waited for that.
-func (h *hold) land(s *slot, now time.Duration) (done []func(error)) {
+func (h *hold) land(s *slot, now time.Duration) (done []lane.Done) {
 	s.saved, h.landed = true, now
 	for h.next-h.trim < uint64(len(h.slots)) && h.slots[h.next-h.trim].saved {
 		h.next++

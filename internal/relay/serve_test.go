@@ -59,7 +59,7 @@ func (s served) of(fleetID string) lane.Relay {
 
 func save(ride lane.Ride, b lane.Batch) error {
 	outcome := make(chan error, 1)
-	ride.Save(lane.Parcel{Batch: b}, func(err error) { outcome <- err })
+	ride.Save(lane.Parcel{Batch: b}, func(_ uint64, err error) { outcome <- err })
 	return <-outcome
 }
 

@@ -63,8 +63,10 @@ type distant struct{ lane.Relay }
 func (d distant) Join(ctx context.Context) (lane.Ride, error) {
 	ride, err := d.Relay.Join(ctx)
 	save := ride.Save
-	ride.Save = func(p lane.Parcel, done func(error)) {
-		time.AfterFunc(hop, func() { save(p, func(err error) { time.AfterFunc(hop, func() { done(err) }) }) })
+	ride.Save = func(p lane.Parcel, done lane.Done) {
+		time.AfterFunc(hop, func() {
+			save(p, func(end uint64, err error) { time.AfterFunc(hop, func() { done(end, err) }) })
+		})
 	}
 	return ride, err
 }

@@ -104,19 +104,23 @@ func (r remoteRelay) Join(ctx context.Context) (lane.Ride, error) {
 		}) // However it ends, so does the ride.
 		close(over)
 	}()
-	save := func(ctx context.Context, p lane.Parcel) error {
+	save := func(ctx context.Context, p lane.Parcel) (uint64, error) {
+		var end uint64
 		outcome := make(chan error, 1)
-		ride.Save(p, func(err error) { outcome <- err })
+		ride.Save(p, func(slotEnd uint64, err error) {
+			end = slotEnd
+			outcome <- err
+		})
 		select {
 		case err := <-outcome:
-			return err
+			return end, err
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return 0, context.Cause(ctx)
 		}
 	}
-	return lane.Ride{Lane: ride.Lane, Over: over, Save: func(p lane.Parcel, done func(error)) {
+	return lane.Ride{Lane: ride.Lane, Over: over, Save: func(p lane.Parcel, done lane.Done) {
 		m := world.Message{From: r.from, To: to.Process, Verb: "save", Subject: fmt.Sprint(p.Number)}
-		go func() { done(world.Command(ctx, m, func(ctx context.Context) error { return save(ctx, p) })) }()
+		go func() { done(world.Call(ctx, m, func(ctx context.Context) (uint64, error) { return save(ctx, p) })) }()
 	}}, nil
 }
 

@@ -48,6 +48,7 @@ var scenarios = []seeded{
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Bulky", 20, onLanes(inBulk, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Large", 15, withLargeCommits},
+	{"Unguarded", 10, unguarded(onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly))},
 	{"Relayed", 10, onLanes(runControlled, []string{"h0", "h1", "h2"}, tidyRecklessly)},
 }
 

@@ -38,6 +38,8 @@ type simulation struct {
 	moreNodes int
 	// bulk is set by inBulk.
 	bulk bool
+	// unguarded has the store pass for one that cannot tell when it has been put back, as S3 cannot.
+	unguarded bool
 
 	lookups sync.Map
 
@@ -77,7 +79,7 @@ func newSimulation(seed uint64) *simulation {
 }
 
 func (s *simulation) bucketFor(p *world.Process) bucket.Bucket {
-	return world.RemoteBucket{From: p, To: s.store, Bucket: s.queue}
+	return world.RemoteBucket{From: p, To: s.store, Bucket: s.queue, Unguarded: s.unguarded}
 }
 
 // storeFor is the fleet's part of the store as a role sees it, with the cap on listings that only nodes are spared.

@@ -91,9 +91,7 @@ func TestABucketEmptiedUnderARunningCluster(t *testing.T) {
 	for time.Since(emptied) < 2*nodelog.AnchorTime {
 		sent := time.Since(emptied)
 		if answer := c.Do(post("/shop/notes", "into the void", nil)); answer.Status < http.StatusInternalServerError {
-			if t.Logf("a write sent %s after the loss got %d", sent, answer.Status); sent > nodelog.AnchorTime {
-				t.Fatal("that is past the bound")
-			}
+			t.Fatalf("a write sent %s after the loss got %d", sent, answer.Status)
 		}
 		time.Sleep(200 * time.Millisecond)
 	}

@@ -150,6 +150,8 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 		if position, err := wire.ParsePosition(header); err == nil {
 			e.observe(position)
 		}
+	} else if response.StatusCode == http.StatusOK {
+		NoteUnguarded(request.Context())
 	}
 	return response, nil
 }

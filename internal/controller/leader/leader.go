@@ -45,9 +45,12 @@ type seat struct {
 type Term struct {
 	cluster.Leader
 	store record.Store
-	seat  record.Record[seat]
+	// unguarded is as bucket.Unguarded reports it.
+	unguarded bool
 
-	mu   sync.Mutex
+	mu sync.Mutex
+	// seat is changed only by Hold, which may read it without mu.
+	seat record.Record[seat]
 	pace pace
 	// renewed is when the last renewal that succeeded was sent, by the wary clock.
 	renewed     time.Duration
@@ -82,7 +85,11 @@ func Campaign(ctx context.Context, s record.Store, self cluster.Leader, seen fun
 			next := self
 			next.Epoch = self.Epoch + 1
 			t := &Term{Leader: next, store: s, pace: reads, renewed: s.Clock.Wary(), steadySince: now, grace: reads.grace(now)}
-			switch t.seat, err = record.Swap(ctx, s, cluster.LeaderKey, found, seat{Leader: next, Grace: t.grace}); {
+			t.unguarded, err = bucket.Unguarded(ctx, func(ctx context.Context) (err error) {
+				t.seat, err = record.Swap(ctx, s, cluster.LeaderKey, found, seat{Leader: next, Grace: t.grace})
+				return err
+			})
+			switch {
 			case err == nil:
 				return t, nil
 			case !isTaken(err):
@@ -127,7 +134,6 @@ func (t *Term) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.seat = renewed
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -138,7 +144,7 @@ func (t *Term) renew(ctx context.Context) error {
 	if t.pace.note(now - began); throttled {
 		t.pace.slowDown(now)
 	}
-	t.renewed, t.grace = sent, next.Grace
+	t.seat, t.renewed, t.grace = renewed, sent, next.Grace
 	return nil
 }
 

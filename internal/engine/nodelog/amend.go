@@ -71,6 +71,7 @@ func (w *Writer) swap(ctx context.Context, next State) error {
 		return engine.ErrFenced
 	}
 	w.state = state
+	w.lookout.swapped(state.Revision)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil {

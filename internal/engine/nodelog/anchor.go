@@ -12,8 +12,8 @@ import (
 	"sluice.dev/sluice/internal/engine"
 )
 
-// AnchorTime is the longest that a node goes on saving to a store that has lost its
-// log. An append cannot tell: it creates its slot in an empty store as in any other.
+// AnchorTime is the longest that a node goes on saving to a store that has lost its log. An append cannot
+// tell: it creates its slot in an empty store as in any other. On an unguarded store a lookout tells at once.
 const AnchorTime = 5 * time.Second
 
 // LastAnswer is the longest that a node goes on answering once its record has been deleted: a batch that it saves last renews its read lease.
@@ -73,13 +73,7 @@ func (w *Writer) anchored() bool { return w.store.Clock.Wary()-w.anchor.at < Anc
 func checkKept(ctx context.Context, s record.Store, node string, next uint64) error {
 	var slotErr error
 	if next > 0 {
-		_, slotErr = bucket.Retry(ctx, s.Clock, func(ctx context.Context) (struct{}, error) {
-			body, err := s.Bucket.Open(ctx, SlotKey(node, next-1), 0, 0)
-			if err == nil {
-				err = body.Close()
-			}
-			return struct{}{}, err
-		})
+		slotErr = touch(ctx, s, SlotKey(node, next-1))
 	}
 	// The record is read second, since it changes before any slot is rightly deleted.
 	state, err := record.Read[State](ctx, s, StateKey(node))

@@ -25,7 +25,7 @@ const (
 	mostHedges = 4
 )
 
-// hedger saves slots, and sends a second copy of one that is late. The same bytes twice are harmless.
+// hedger saves or checks slots, and sends a second copy of a request that is late. The same bytes twice are harmless.
 type hedger struct {
 	pace pace
 	// timing says that a slot is being timed. One is at a time, or a single stall would set the pace.
@@ -86,13 +86,21 @@ func (h *hedger) delay(size int) time.Duration {
 }
 
 func (h *hedger) save(ctx context.Context, s record.Store, key string, data []byte) error {
+	return h.do(ctx, s, len(data), func(ctx context.Context, s record.Store) error { return saveSlot(ctx, s, key, data) })
+}
+
+// request may be made twice at once. It retries until its outcome is known or its context ends.
+type request func(context.Context, record.Store) error
+
+// do makes a request that sends so many bytes.
+func (h *hedger) do(ctx context.Context, s record.Store, size int, send request) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := s.Clock.Now()
 	s.Bucket = bucket.OnThrottle(s.Bucket, func() { h.calmAt.Store(int64(s.Clock.Now() + Heartbeat)) })
 	results := make(chan error, 2)
-	go func() { results <- saveSlot(ctx, s, key, data) }()
-	defer s.Clock.AfterFunc(h.delay(len(data)), func() { results <- h.keepSending(ctx, s, key, data) })()
+	go func() { results <- send(ctx, s) }()
+	defer s.Clock.AfterFunc(h.delay(size), func() { results <- h.keepSending(ctx, s, size, send) })()
 	if h.timing.Swap(true) {
 		return <-results
 	}
@@ -105,7 +113,7 @@ func (h *hedger) save(ctx context.Context, s record.Store, key string, data []by
 }
 
 // keepSending starts afresh at short intervals, so that the log moves soon after an outage of any length.
-func (h *hedger) keepSending(ctx context.Context, s record.Store, key string, data []byte) error {
+func (h *hedger) keepSending(ctx context.Context, s record.Store, size int, send request) error {
 	select {
 	case h.hedges <- struct{}{}:
 		defer func() { <-h.hedges }()
@@ -116,8 +124,8 @@ func (h *hedger) keepSending(ctx context.Context, s record.Store, key string, da
 			_ = clock.Sleep(ctx, s.Clock, wait) // The loop's condition sees the error.
 			continue
 		}
-		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+time.Duration(len(data))*bucket.SlowestByte)
-		err := saveSlot(attempt, record.Store{Bucket: bucket.OnThrottle(s.Bucket, cancel), Clock: s.Clock}, key, data)
+		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+time.Duration(size)*bucket.SlowestByte)
+		err := send(attempt, record.Store{Bucket: bucket.OnThrottle(s.Bucket, cancel), Clock: s.Clock})
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
 			return err

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
@@ -44,11 +46,12 @@ func laneSlots(id string) slotSet { return slotSet(lanesPrefix + id + "/") }
 // LaneLog is a lane in the store, as its relay writes it. Only one of Amend and Check may run at a time,
 // and one DeleteSome. Save, Amend and Check may fail with ErrLaneSealed.
 type LaneLog struct {
-	store  record.Store
-	id     string
-	hedge  *hedger
-	state  record.Record[LaneState]
-	marker marker
+	store   record.Store
+	id      string
+	hedge   *hedger
+	lookout *lookout
+	state   record.Record[LaneState]
+	marker  marker
 	// trim is that of state, for DeleteSome.
 	trim, deleted atomic.Uint64
 }
@@ -58,14 +61,26 @@ func StartLane(ctx context.Context, s record.Store, id string, window uint64) (*
 	l := &LaneLog{store: s, id: id, hedge: newHedger(laneHedgeDelay)}
 	return l, l.whileMarking(ctx, func() (err error) {
 		// Safeguard: sealing a lane's whole window.
-		l.state, err = record.Swap(ctx, s, LaneKey(id), record.Record[LaneState]{}, LaneState{Phase: Open, Window: window})
+		l.state, l.lookout, err = startLog(ctx, s, LaneKey(id), "", LaneState{Phase: Open, Window: window})
 		return err
 	})
 }
 
-// Save returns once a slot is saved. The caller must keep to the window.
+// Save returns once a slot is saved, in a store that was not emptied or put back before the call. The caller must keep to the window.
 func (l *LaneLog) Save(ctx context.Context, slot uint64, batches []lane.Batch) error {
-	err := l.hedge.save(ctx, l.store, laneSlots(l.id).key(slot), lane.EncodeSlot(slot, batches))
+	group, ctx := errgroup.WithContext(ctx)
+	if l.lookout.needed {
+		// Safeguard: a relay's check beside each slot.
+		group.Go(func() error { return l.lookout.check(ctx, l.lookout.sight()) })
+	}
+	group.Go(func() error {
+		err := l.hedge.save(ctx, l.store, laneSlots(l.id).key(slot), lane.EncodeSlot(slot, batches))
+		if err == nil {
+			l.lookout.landed(landmark{next: slot + 1, lane: l.id, end: slot + 1})
+		}
+		return err
+	})
+	err := group.Wait()
 	if errors.Is(err, engine.ErrFenced) {
 		return ErrLaneSealed
 	}
@@ -87,6 +102,7 @@ func (l *LaneLog) amend(ctx context.Context, trim, next uint64, heads map[string
 		return ErrLaneSealed
 	}
 	l.state = state
+	l.lookout.swapped(state.Revision)
 	l.trim.Store(state.Value.Trim)
 	return err
 }

@@ -39,6 +39,9 @@ type journey struct {
 	// leaveOwn is set once it has been sent to the node's own slot.
 	leaveOwn context.CancelFunc
 	landed   bool
+	check    checkState
+	// vouched is what a relay's word on it proves the store to have had.
+	vouched sight
 }
 
 // run sends each batch in turn, and sends on those that a relay is late with.
@@ -131,10 +134,11 @@ func (w *Writer) send(b *batch, now time.Duration) {
 		w.sendOwn(b)
 		return
 	}
+	w.checkBeside(b, r)
 	b.rides, b.boarded, b.awaited = append(b.rides, r), now, true
 	r.sent, w.allowance.carried = max(r.sent, b.number+1), w.allowance.carried+len(b.data)
 	// Safeguard: trimming a lane by its nodes' records.
-	r.Save(lane.Parcel{Batch: w.labelled(b), Trim: w.recorded, Haste: b.haste}, func(err error) { w.answered(b, r, err) })
+	r.Save(lane.Parcel{Batch: w.labelled(b), Trim: w.recorded, Haste: b.haste}, func(end uint64, err error) { w.answered(b, r, end, err) })
 }
 
 // labelled returns b as it is sent now. The caller holds mu.
@@ -144,6 +148,7 @@ func (w *Writer) labelled(b *batch) lane.Batch {
 
 // sendOwn sends b to the node's own slot, until it has landed anywhere. The caller holds mu.
 func (w *Writer) sendOwn(b *batch) {
+	w.checkBeside(b, nil)
 	sent := w.labelled(b)
 	var ctx context.Context
 	ctx, b.leaveOwn = context.WithCancel(w.ctx)
@@ -157,6 +162,7 @@ func (w *Writer) sendOwn(b *batch) {
 		defer w.mu.Unlock()
 		if err == nil {
 			w.ownNext = max(w.ownNext, b.number+1)
+			w.lookout.landed(landmark{next: b.number + 1, end: b.number + 1})
 			w.land(b)
 		}
 	}()
@@ -171,7 +177,7 @@ func ownSlot(b lane.Batch) []byte {
 }
 
 // answered takes in a relay's word on a batch.
-func (w *Writer) answered(b *batch, r *ride, err error) {
+func (w *Writer) answered(b *batch, r *ride, end uint64, err error) {
 	if errors.Is(err, lane.ErrClosed) {
 		w.fail(engine.ErrFenced)
 		return
@@ -189,6 +195,10 @@ func (w *Writer) answered(b *batch, r *ride, err error) {
 	}
 	switch {
 	case err == nil:
+		if b.vouched.within(r.Lane) {
+			w.lookout.passed(b.vouched)
+		}
+		w.lookout.landed(landmark{next: b.number + 1, lane: r.Lane, end: end})
 		w.land(b)
 		return
 	case errors.Is(err, lane.ErrFull):
@@ -264,6 +274,10 @@ func (w *Writer) release() {
 	// Safeguard: answering in order.
 	for len(w.queue) > 0 && w.queue[0].landed && w.ctx.Err() == nil {
 		b := w.queue[0]
+		// Safeguard: waiting for the check beside an append.
+		if b.check == checking {
+			break
+		}
 		w.queue[0] = nil
 		// Safeguard: no renewal by a retried append.
 		w.queue, w.next, w.sent = w.queue[1:], b.number+1, b.wary

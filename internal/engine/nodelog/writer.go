@@ -29,6 +29,8 @@ type Writer struct {
 	stop  context.CancelCauseFunc // ends the whole node
 	work  clock.Bell
 	hedge *hedger
+	// lookout has its own lock, which may be taken under mu.
+	lookout *lookout
 	// lanePace is how long relays take.
 	lanePace pace
 	// unanchored rings when a batch waits for the anchor.
@@ -88,14 +90,14 @@ type batch struct {
 // It calls ages between appends, with no lock held.
 func Start(ctx context.Context, stop context.CancelCauseFunc, s record.Store, node lease.Node, ages func() []Age) (*Writer, error) {
 	began := s.Clock.Wary()
-	state, err := record.Swap(ctx, s, StateKey(node.Name), record.Record[State]{}, State{Phase: Open, Addr: node.Addr, LeaseMillis: ShortestLease.Milliseconds()})
+	state, lookout, err := startLog(ctx, s, StateKey(node.Name), node.Name, State{Phase: Open, Addr: node.Addr, LeaseMillis: ShortestLease.Milliseconds()})
 	if errors.Is(err, record.ErrConflict) {
 		return nil, fmt.Errorf("the name %s has been used before: %w", node.Name, engine.ErrFenced)
 	}
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: s, node: node.Name, ages: ages, stop: stop, turn: make(chan struct{}, 1), state: state, work: clock.NewBell(), anchor: anchor{at: began}}
+	w := &Writer{store: s, node: node.Name, ages: ages, stop: stop, turn: make(chan struct{}, 1), state: state, lookout: lookout, work: clock.NewBell(), anchor: anchor{at: began}}
 	w.hedge, w.unanchored, w.recordedAt = newHedger(leastHedgeDelay), clock.NewBell(), s.Clock.Now()
 	w.lease, w.slowed, w.unrecorded.began = ShortestLease, clock.NewBell(), clock.NewBell()
 	w.ctx, w.quit = context.WithCancelCause(ctx)

@@ -52,6 +52,10 @@ func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	}
 	added, err := c.upload()
 	if err == nil {
+		// Safeguard: a check before a large commit.
+		err = b.journal.Kept() // The swap cannot tell, if the lease has not changed since the copy was made.
+	}
+	if err == nil {
 		err = c.takeTurn()
 	}
 	if err != nil {

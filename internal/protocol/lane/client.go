@@ -26,7 +26,7 @@ func (r remote) Join(ctx context.Context) (Ride, error) {
 	if err != nil {
 		return Ride{}, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgrade}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgrade}, slotsHeader: {"1"}}
 	response, err := r.client.Do(request)
 	if err != nil {
 		return Ride{}, err
@@ -38,7 +38,7 @@ func (r remote) Join(ctx context.Context) (Ride, error) {
 		return Ride{}, fmt.Errorf("the relay at %s answered %s", r.addr, response.Status)
 	}
 	ctx, end := context.WithCancel(ctx)
-	s := &stream{out: outbox{filled: clock.NewBell()}, waiting: map[uint64]func(error){}}
+	s := &stream{out: outbox{filled: clock.NewBell()}, waiting: map[uint64]Done{}, withSlots: response.Header.Get(slotsHeader) != ""}
 	go s.out.drain(ctx, conn)
 	go func() {
 		s.read(bufio.NewReader(conn))
@@ -51,16 +51,18 @@ func (r remote) Join(ctx context.Context) (Ride, error) {
 // stream is a node's end of a ride.
 type stream struct {
 	out outbox
-	mu  sync.Mutex
+	// withSlots says that the relay's answers name their slots.
+	withSlots bool
+	mu        sync.Mutex
 	// waiting is by batch, and nil once the connection has ended.
-	waiting map[uint64]func(error)
+	waiting map[uint64]Done
 }
 
-func (s *stream) save(p Parcel, done func(error)) {
+func (s *stream) save(p Parcel, done Done) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting == nil || s.waiting[p.Number] != nil {
-		go done(errUnknown)
+		go done(0, errUnknown)
 		return
 	}
 	s.waiting[p.Number] = done
@@ -69,16 +71,16 @@ func (s *stream) save(p Parcel, done func(error)) {
 
 func (s *stream) read(in *bufio.Reader) {
 	for {
-		number, verdict, err := readAnswer(in)
+		a, err := readAnswer(in, s.withSlots)
 		s.mu.Lock()
-		done := s.waiting[number]
+		done := s.waiting[a.number]
 		if err != nil || done == nil {
 			s.mu.Unlock()
 			return
 		}
-		delete(s.waiting, number)
+		delete(s.waiting, a.number)
 		s.mu.Unlock()
-		done(verdict)
+		done(a.end, a.verdict)
 	}
 }
 
@@ -88,7 +90,7 @@ func (s *stream) abandon() {
 	s.waiting = nil
 	s.mu.Unlock()
 	for _, done := range waiting {
-		done(errUnknown)
+		done(0, errUnknown)
 	}
 }
 

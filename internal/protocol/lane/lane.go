@@ -65,11 +65,15 @@ const (
 	Urgent
 )
 
+// Done takes a relay's word on a batch. err is nil only if the store has the batch. end is
+// then the number after that of a slot which has it, or zero from a relay of protocol 3.
+type Done func(end uint64, err error)
+
 // Ride is a node's use of a lane.
 type Ride struct {
 	Lane string
-	// Save does not block. It has another goroutine call done once, with nil only if the store has the batch.
-	Save func(p Parcel, done func(error))
+	// Save does not block. It has another goroutine call done once.
+	Save func(p Parcel, done Done)
 	// Over is closed when the ride is known to be of no more use.
 	Over <-chan struct{}
 }

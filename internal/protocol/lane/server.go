@@ -16,7 +16,7 @@ import (
 func Handler(r Relay) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+joinPath, func(w http.ResponseWriter, request *http.Request) {
-		if err := serveRide(request.Context(), r, w); err != nil {
+		if err := serveRide(request.Context(), r, w, request.Header.Get(slotsHeader) != ""); err != nil {
 			rpc.Fail(w, err)
 		}
 	})
@@ -31,7 +31,7 @@ func Handler(r Relay) http.Handler {
 }
 
 // serveRide fails only while it can still answer in HTTP.
-func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
+func serveRide(ctx context.Context, r Relay, w http.ResponseWriter, withSlots bool) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	ride, err := r.Join(ctx)
@@ -44,7 +44,7 @@ func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
 	}
 	out := &outbox{filled: clock.NewBell()}
 	out.add(func(b []byte) []byte {
-		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgrade, laneHeader, ride.Lane)
+		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: 1\r\n\r\n", upgrade, laneHeader, ride.Lane, slotsHeader)
 	})
 	go out.drain(ctx, conn)
 	go func() {
@@ -55,7 +55,9 @@ func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
 				return
 			}
 			number := p.Number
-			ride.Save(p, func(err error) { out.add(func(b []byte) []byte { return appendAnswer(b, number, err) }) })
+			ride.Save(p, func(end uint64, err error) {
+				out.add(func(b []byte) []byte { return answer{number, err, end}.append(b, withSlots) })
+			})
 		}
 	}()
 	select {

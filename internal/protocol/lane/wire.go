@@ -13,15 +13,18 @@ import (
 )
 
 // A ride is one connection, upgraded from HTTP. The node sends parcels, each after its
-// length, and the relay answers each with the batch's number and a verdict.
+// length, and the relay answers each with the batch's number and a verdict. The
+// batch's slot follows if both sides have sent slotsHeader, which those of protocol 3 do not.
 const (
-	joinPath   = "/lane/join"
-	closePath  = "/lane/close"
-	upgrade    = "sluice-lane"
-	laneHeader = "Sluice-Lane"
+	joinPath    = "/lane/join"
+	closePath   = "/lane/close"
+	upgrade     = "sluice-lane"
+	laneHeader  = "Sluice-Lane"
+	slotsHeader = "Sluice-Lane-Slots"
 
 	maxParcelBytes = MaxBatchBytes + 1024
 	answerBytes    = 8 + 1
+	slotBytes      = 8
 )
 
 var errUnknown = errors.New("the relay cannot say whether the batch is saved")
@@ -29,18 +32,33 @@ var errUnknown = errors.New("the relay cannot say whether the batch is saved")
 // verdicts are sent by their index. The last stands for any other error.
 var verdicts = []error{nil, ErrClosed, ErrFull, errUnknown}
 
-func appendAnswer(to []byte, number uint64, err error) []byte {
-	verdict := 0
-	for verdict < len(verdicts)-1 && !errors.Is(err, verdicts[verdict]) {
-		verdict++
-	}
-	return append(binary.BigEndian.AppendUint64(to, number), byte(verdict))
+// answer is a relay's word on a batch. See Done.
+type answer struct {
+	number  uint64
+	verdict error
+	end     uint64
 }
 
-func readAnswer(in *bufio.Reader) (number uint64, verdict, err error) {
-	var answer [answerBytes]byte
-	_, err = io.ReadFull(in, answer[:])
-	return binary.BigEndian.Uint64(answer[:]), verdicts[min(int(answer[8]), len(verdicts)-1)], err
+func (a answer) append(to []byte, withSlot bool) []byte {
+	verdict := 0
+	for verdict < len(verdicts)-1 && !errors.Is(a.verdict, verdicts[verdict]) {
+		verdict++
+	}
+	to = append(binary.BigEndian.AppendUint64(to, a.number), byte(verdict))
+	if withSlot {
+		to = binary.BigEndian.AppendUint64(to, a.end)
+	}
+	return to
+}
+
+func readAnswer(in *bufio.Reader, withSlot bool) (answer, error) {
+	var data [answerBytes + slotBytes]byte
+	size := answerBytes
+	if withSlot {
+		size += slotBytes
+	}
+	_, err := io.ReadFull(in, data[:size])
+	return answer{binary.BigEndian.Uint64(data[:]), verdicts[min(int(data[8]), len(verdicts)-1)], binary.BigEndian.Uint64(data[answerBytes:])}, err
 }
 
 func (p Parcel) appendFrame(to []byte) []byte {

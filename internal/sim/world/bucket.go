@@ -11,6 +11,8 @@ import (
 type RemoteBucket struct {
 	From, To *Process
 	Bucket   bucket.Bucket
+	// Unguarded is what it tells bucket.Unguarded.
+	Unguarded bool
 }
 
 func (r RemoteBucket) message(verb, key string) Message { return Message{r.From, r.To, verb, key} }
@@ -29,6 +31,9 @@ func (r RemoteBucket) Open(ctx context.Context, key string, offset, length int64
 
 // Put implements bucket.Bucket.
 func (r RemoteBucket) Put(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
+	if r.Unguarded {
+		bucket.NoteUnguarded(ctx)
+	}
 	return Call(ctx, r.message("PUT", key), func(ctx context.Context) (string, error) { return r.Bucket.Put(ctx, key, data, when) })
 }
 

@@ -34,7 +34,7 @@ Stopping a process was expected to find the most, and found the least. It missed
 
 The first remedy for the first row was to change the test, to wait for the verdict at the stage. It hung, since no rehearsal runs there. That showed the fault, and the test stayed as it was.
 
-**Unexplained:** `TestARolloutEndsWhileTrafficWakesColdCells` once had 6 of 3,237 requests refused, at a load of about 75 on 8 cores. Such tests now print each refusal's cause.
+`TestARolloutEndsWhileTrafficWakesColdCells` once had 6 of 3,237 requests refused, at a load of about 75 on 8 cores. Such tests now print each refusal's cause, which [explained the next failure](bug-ci-starved-its-clusters.md).
 
 ## Faults that long runs found, and that remain
 

@@ -83,7 +83,7 @@ func SkipIfShort(t testing.TB) {
 // AwaitTurn keeps the machine from running more clusters than it can carry.
 func AwaitTurn(t testing.TB) {
 	t.Helper()
-	turn := mustWorkspace(t).lock(t, "cluster", max(2, runtime.NumCPU()/2))
+	turn := mustWorkspace(t).lock(t, "cluster", max(2, runtime.NumCPU()/3))
 	t.Cleanup(func() { _ = turn.Close() })
 }
 

@@ -46,7 +46,9 @@ func TestADeployWhoseAnswerIsLostMakesOneRelease(t *testing.T) {
 
 func TestAStandbyNamesALeaderThatTheContextLacks(t *testing.T) {
 	w := newWorld(t)
+	w.client.mu.Lock() // A probe's losers outlive it.
 	w.client.addrs, w.client.leader = w.addrs[1:2:2], leaderAt{}
+	w.client.mu.Unlock()
 	if made := w.deploy(fleet.Options{}); made != 2 {
 		t.Errorf("release %d", made)
 	}

@@ -14,7 +14,9 @@ import (
 func takeOver(t *testing.T) (deposed, leader *world, client *Client) {
 	deposed, leader = newWorld(t), newWorld(t)
 	client = deposed.client
+	client.mu.Lock() // A probe's losers outlive it.
 	client.addrs = []string{deposed.addrs[0], leader.addrs[0]}
+	client.mu.Unlock()
 	deposed.unconfirmed.Store(true)
 	leader.epoch.Store(2)
 	// The deposed leader is the quicker to say that it leads.

@@ -112,23 +112,27 @@ func TestAStrandedCellDoesNotKeepAnothersBytesInTheLogs(t *testing.T) {
 	awaitStatus(t, l, func(s fleet.Status) bool { return strings.Contains(s.Reason, "log/"+stuck) })
 
 	time.Sleep(45 * time.Second)
-	look, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	s := testkit.Must(status(look, l, notes))
 	// The lost node's cell may have been erased from it in time. If not, its purge must wait, and say for what.
-	// A purge that has not ended has the name in its intent. The bystander's may not have, since its import was recent.
-	if s.Purges == nil || !strings.Contains(s.Purges.Reason, stuck) {
-		if found := search(l, l.Hosts, []string{unlucky, unluckySecret}); len(found) > 0 {
-			t.Errorf("markers are in %v, and the status of the purges does not name the lost node %s: %+v", found, stuck, s.Purges)
+	wantErasedOrNamed := func(words string) {
+		t.Helper()
+		look, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if s := testkit.Must(status(look, l, notes)); s.Purges == nil || !strings.Contains(s.Purges.Reason, words) {
+			if found := search(l, l.Hosts, []string{unlucky, unluckySecret}); len(found) > 0 {
+				t.Errorf("markers are in %v, and the status of the purges does not say %q: %+v", found, words, s.Purges)
+			}
 		}
 	}
-	if found := search(l, l.Hosts, []string{secret}); len(found) > 0 {
-		t.Errorf("the bytes of the healthy node's cell are still in %v", found)
+	wantErasedOrNamed(stuck)
+	// A purge that has not ended has the name in its intent. The bystander's may not have, since its import was recent.
+	if found := search(l, l.Hosts, []string{opener, secret}); len(found) > 0 {
+		t.Errorf("markers of the healthy node's cells are still in %v", found)
 	}
 	l.Run("cell", "delete", notes, beside(healthy), "--purge", "--yes", "--wait")
 	if found := search(l, l.Hosts, []string{bystander}); len(found) > 0 {
 		t.Errorf("the name of the healthy node's cell is still in %v", found)
 	}
+	wantErasedOrNamed("waiting for node " + stuck) // The reason can no longer be the bystander's.
 	wantFailure(t, l, stuck, "cell", "delete", notes, beside(0), "--purge", "--yes", "--wait", "--timeout", "8s")
 }
 

@@ -9,7 +9,9 @@
 **Fix.** An operator's statement gets a `LIKE` and `GLOB` that look at its context. Aliases may stand for 1 MiB. The options are in
 [interrupting-patterns.md](interrupting-patterns.md).
 
-**Cost and limits.** Such a statement uses no index for a prefix. `instr`, `replace`, and a pattern that only a view or trigger has still cannot be
-interrupted.
+A later tester (a model) saw `instr` hold a cell for 30 s. It and `replace` now take linear time, and a statement that is stuck in any other function is abandoned after 6 s.
 
-**Tests.** `TestAnOperatorsPatternEndsWithItsContext` in `internal/node/celldb`, `TestAliasesCannotMakeAFileHuge` in `internal/protocol/fleet`.
+**Cost and limits.** A statement with a pattern uses no index for a prefix. One that is abandoned keeps a core until its function returns.
+
+**Tests.** `TestAnOperatorsPatternEndsWithItsContext` and `TestAnOperatorsSearchOfMegabytesEnds` in `internal/node/celldb`,
+`TestAJobThatIgnoresItsOwnLimitIsSettledThen` in `internal/node/kernel`, `TestAliasesCannotMakeAFileHuge` in `internal/protocol/fleet`.

@@ -7,4 +7,7 @@ Lowering SQLite's limit on a pattern's length was not tried: 256 bytes on a valu
 `GLOB` gets functions of Sluice's own, which look at the context every 4,096 steps. A property test compares them with SQLite's on escapes, sets, blobs, NULs and NULLs.
 
 SQLite uses an index for a prefix pattern only with its own functions, so such a statement now scans, and its connection is closed afterwards. Apps keep SQLite's functions.
-`instr` and `replace` have the same worst case and cannot be interrupted yet, and nor can a pattern in a view or trigger that a statement without those words reaches.
+`instr` and `replace` have the same worst case. They get functions that take linear time, and so need no context, with a property test of their own.
+
+No list of functions is complete: `trim` is quadratic too, and a view or trigger can hide any of them. So a second after its limit, the kernel abandons the
+statement as it does a handler, which answers the operator and frees the cell. That alone would have left `instr` over 64 MiB on a core for days.

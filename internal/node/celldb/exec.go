@@ -38,6 +38,11 @@ func (s *Session) asOperator(ctx context.Context, text string, f func(*sqlite3.S
 			}
 			defer done()
 		}
+		if maySearch.MatchString(text) {
+			if err := c.searchLinearly(s.pool.limits.MemoryBytes); err != nil {
+				return err
+			}
+		}
 		statement, tail, err := c.raw.Prepare(text)
 		if err != nil {
 			return err

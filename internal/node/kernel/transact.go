@@ -85,7 +85,10 @@ func CommitInTurn[T any](ctx context.Context, k *Live, turn sched.Turn, j Job[T]
 }
 
 // isCutShort reports whether a job's worker never came to an end of its own, and so has not settled the job.
-func isCutShort(err error) bool { return errors.Is(err, ErrTimeout) || errors.Is(err, ErrGoexit) }
+func isCutShort(err error) bool {
+	_, overdue := errors.AsType[overdueError](err)
+	return overdue || errors.Is(err, ErrTimeout) || errors.Is(err, ErrGoexit)
+}
 
 // cutShort logs that a handler was, and returns what its client is told.
 func (k *Live) cutShort(cell string, failure error) error {

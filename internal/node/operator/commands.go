@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/node/command"
@@ -25,6 +26,8 @@ const (
 	maxResultBytes = 16 << 20
 	// maxQueryTime is short enough that the requests which wait behind a query are not refused.
 	maxQueryTime = sched.MaxCellWait / 2
+	// abandonQueryTime is for a statement that is inside one of SQLite's functions, where it cannot be interrupted.
+	abandonQueryTime = maxQueryTime + time.Second
 )
 
 var errSlowQuery = fmt.Errorf("the query held its cell for %v and was stopped: export the cell and query the file", maxQueryTime)
@@ -93,6 +96,7 @@ func (op *Commands) Query(ctx context.Context, t cellops.Target) (cellops.Result
 	return command.Examine(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Result, error) {
 		ctx, cancel := context.WithTimeoutCause(ctx, maxQueryTime, errSlowQuery)
 		defer cancel()
+		defer c.AbandonAfter(abandonQueryTime, command.Refuse(http.StatusBadRequest, errSlowQuery))()
 		result, err := c.DB.Query(ctx, t.SQL, maxResultBytes)
 		if err != nil {
 			return result, command.Refuse(http.StatusBadRequest, cmp.Or(context.Cause(ctx), err))

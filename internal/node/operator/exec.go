@@ -46,6 +46,7 @@ func execOnce(c *kernel.Call, s cellops.Statement) (none cellops.Effect, _ error
 	}
 	ctx, cancel := context.WithTimeoutCause(c.Context(), maxQueryTime, errSlowExec)
 	defer cancel()
+	defer c.AbandonAfter(abandonQueryTime, errSlowExec)()
 	c.ByOperator = true
 	rows, err := c.DB.Exec(ctx, s.SQL)
 	if err != nil {

@@ -1,14 +1,32 @@
-# J5: A pause that stops all of a node's clocks allows stale reads
+# J5: A pause that stopped all of a node's clocks allowed stale reads
 
-**Found by** reading [the entry on suspension](suspension.md), which left it open. It is still open. No machine was really paused.
+**Found by** reading [the entry on suspension](suspension.md), which left it open. No machine was really paused: the tests give a link's ends their clocks.
 
-**Cause.** A read lease is measured on the node's clock. If a hypervisor stops every clock, the node wakes inside a lease that ran out long ago.
+**Cause.** A read lease was measured on the node's clocks alone. If a hypervisor stops them all, the node wakes inside a lease that ran out long ago.
 
-**What was built, and taken out.** A gateway sent a reading of its own clock ahead of its requests, at most every 40 ms. If that had gained 40 ms on the node's, the node dropped its read lease until a new batch was saved.
-A new link has nothing to compare with, and a long pause always ends the old one, so a new link dropped the lease too. Its own tests passed.
+**Fix.** A gateway already kept a lower bound on each node's clock, for a request's expiry. Each request now carries that bound (`link/pause.go`). A delay can only make it
+too low, so a node whose clock reads 25 ms less has really lost time. It ends its read lease before the request begins, and only a batch that is sent afterwards renews it.
+It also sets that link's clock forward, so one pause costs each link one batch.
 
-But reads over a new link, or one that had stalled for a moment, then needed the store. `TestPipelinedMessagesArriveOnceAndInOrder`, which stalls the store just after a rollout, failed in 4 of 4 runs. And it was no whole fix: a gateway that
-is paused together with the node sees no gap, and an operator's commands carry no reading.
+A new link has no earlier reading, so it goes by the two wall clocks. If they differ, either way, the lease ends too.
 
-**What is left to try.** A node could compare by sender and not by link, and shorten the lease by the gap. That spares new links, and misses a gateway's first request to a node. Only a round trip to the store for each read covers every case.
-A request's expiry already has the gateway's idea of the node's clock, but mixed with the request's age, which hides a pause.
+| option | verdict |
+| --- | --- |
+| Send the gateway's own clock, and have the node look for a gain. | Built first, and taken out. The node cannot tell a link that catches up after a stall from a pause. The gateway can, since it has the bound. |
+| End the lease at each new link. | Part of that first try. Reads just after a rollout then needed the store, and `TestPipelinedMessagesArriveOnceAndInOrder`, which stalls it then, failed 4 of 4 runs. |
+| Add each gain to the node's own clock. | The jitter of a thousand senders adds up, and two nodes that mail each other would push each other's clocks for ever. |
+| Have a new link read the node's record, in place of a write. | A fencer counts its wait from the last batch, so it may take over just after that read. |
+
+**Cost.** About six bytes in each request. Between hosts whose wall clocks differ by over 25 ms, each new link makes its node's reads wait for one batch.
+Gateways and apps of fa2ef7c have only the old protection.
+
+**Left open.**
+
+- A gateway that is paused together with the node. To both, that run is the same as one without a pause, until something comes from another machine. So only a round trip
+  to another machine in each read could tell, which is what a read lease exists to spare. The node stops when it next hears from the store, and it sends a batch within a second.
+- A new link to a node whose wall clock was ahead by just the length of the pause, to within 25 ms.
+
+An operator's commands carry no reading. The leader sends them, and it is the one that gives a node up.
+
+**Tests.** `TestANodeWhoseClocksStoodStillAsksTheStoreBeforeItAnswers`, `TestANodeHearsOfEachPauseBeforeItsNextRequest`, `TestANewLinkGoesByTheWallClocks`, `TestADelayIsNoPause`,
+`TestOnlyALaterBatchRenewsALeaseThatWasEnded`.

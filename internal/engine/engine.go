@@ -51,6 +51,9 @@ type Engine interface {
 	// Holds returns nil once it is proved that the node served the cell at some moment during the
 	// call. It reads nothing, and may run beside the cell's transaction. It waits and fails as Begin does.
 	Holds(ctx context.Context, cell string) error
+	// Doubt says that the machine's clocks may have stood still. Nothing that was saved or sent before now is then
+	// proof for a later transaction, or for Holds. It never waits.
+	Doubt()
 	// Cells lists the cells, other than empty ones, of the ranges that it returns:
 	// those that the node holds and is not handing off. With a cellops.Damaged, it still lists the rest.
 	Cells(ctx context.Context) ([]cellops.Info, []keyspace.Range, error)

@@ -64,6 +64,17 @@ func (w *Writer) followStore() {
 	}
 }
 
+// EndLease ends the read lease. Only a batch that has not been sent yet can renew it, and an idle writer sends one at once.
+func (w *Writer) EndLease() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sent -= LongestLease
+	for _, b := range w.queue[:w.unsent-w.next] {
+		b.wary -= LongestLease
+	}
+	w.work.Ring()
+}
+
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 	w.mu.Lock()

@@ -167,6 +167,9 @@ func (e *Engine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
 // Holds implements engine.Engine.
 func (e *Engine) Holds(ctx context.Context, cell string) error { return e.books.holds(ctx, cell) }
 
+// Doubt implements engine.Engine.
+func (e *Engine) Doubt() { e.books.journal.EndLease() }
+
 // Cells implements engine.Engine. It shows only what is saved.
 func (e *Engine) Cells(ctx context.Context) ([]cellops.Info, []keyspace.Range, error) {
 	return e.books.list(ctx)

@@ -139,8 +139,11 @@ func (l *link) connect(credentials rpc.Credentials, addr string, own epoch) erro
 		}
 		return err
 	}
-	l.wire = newWire(conn, in)
+	l.wire = newWire(conn, in, uptime.Now)
 	l.note(hello)
+	if !l.epoch.IsZero() {
+		l.lead.Add(int64(firstDoubt(time.Now(), l.epoch.at(l.nodeNow()))))
+	}
 	return nil
 }
 
@@ -191,6 +194,9 @@ func (l *link) note(f frame) {
 	}
 	l.lead.Store(lead)
 }
+
+// nodeNow is what the node's clock reads, at the least, unless it has stood still.
+func (l *link) nodeNow() time.Duration { return time.Duration(l.lead.Load()) + uptime.Now() }
 
 func (c *Client) read(l *link) error {
 	frames := frameReader{in: l.in}
@@ -250,10 +256,14 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 	c := l.open(l.lastCall.Add(1), nil)
 	defer l.forget(c)
 
+	// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
+	nodeNow := l.nodeNow()
+	request.expected = 0
+	if !l.epoch.IsZero() { // A node that tells no time cannot decode it.
+		request.expected = nodeNow
+	}
 	var expires time.Duration
 	if request.Window != nil {
-		// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
-		nodeNow := time.Duration(l.lead.Load()) + uptime.Now()
 		expires = max(nodeNow+request.left(l.epoch.at(nodeNow)), 1)
 	}
 	body, err := l.send(ctx, c, expires, request)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/base/codec"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -123,6 +124,9 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.bool(r.Socket.Short || r.NoStream) // They share a place, which an older node ignores in a plain request.
 	e.inbound(r.Inbound)
 	e.header(r.Header)
+	if r.expected > 0 {
+		e.uint(uint64(r.expected))
+	}
 	return r.Body, nil
 }
 
@@ -142,6 +146,9 @@ func decodeRequest(head []byte) (*Request, error) {
 		r.NoStream, r.Socket.Short = r.Socket.Short, false
 	}
 	r.Inbound, r.Header = d.inbound(), d.header()
+	if d.More() {
+		r.expected = time.Duration(d.Uint())
+	}
 	return r, d.Finish()
 }
 

@@ -20,7 +20,7 @@ func TestABusyLinkIsPingedOnlyAsFarAsEitherEndNeeds(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			near, far := net.Pipe()
-			l := &link{wire: newWire(near, near)}
+			l := &link{wire: newWire(near, near, uptime.Now)}
 			defer l.close(io.EOF)
 			l.open(1, nil)
 			var pings atomic.Int32

@@ -62,6 +62,8 @@ type Request struct {
 	room *room // Nil unless the request came over a link.
 	// firstSent is when the first attempt that may have run was sent, by its node's wall clock.
 	firstSent time.Time
+	// expected, unless zero, is the least that the node's clock can have read when the attempt was sent.
+	expected time.Duration
 }
 
 // Window is a time within which something must begin.

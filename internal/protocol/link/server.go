@@ -40,6 +40,10 @@ type Limits struct {
 
 // Server is a node's end of its links.
 type Server struct {
+	// OnPause, unless nil, is called when a request shows that this machine's clocks may have stood still, and
+	// before that request or any later one of its link begins. It must not wait. Set it before the first link opens.
+	OnPause func()
+
 	backend           Backend
 	limits            Limits
 	requests          intake
@@ -47,6 +51,7 @@ type Server struct {
 	workers           workers.Pool
 	draining          atomic.Bool
 	wall              func() time.Time
+	uptime            func() time.Duration
 
 	mu    sync.Mutex
 	wires map[*wire]struct{}
@@ -57,7 +62,7 @@ func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
 	limits.BodyBytes = max(limits.BodyBytes, MaxMessageBytes)
 	limits.MemoryBytes = max(limits.MemoryBytes, MaxMessageBytes)
 	s := &Server{
-		backend: backend, limits: limits, wall: time.Now,
+		backend: backend, limits: limits, wall: time.Now, uptime: uptime.Now,
 		requests: newIntake(limits.MemoryBytes), answers: quota.New(limits.MemoryBytes), messages: quota.New(limits.MemoryBytes / 4),
 		wires: map[*wire]struct{}{},
 	}
@@ -71,7 +76,7 @@ func (s *Server) Announce(heirAddr string) {
 	defer s.mu.Unlock()
 	for w := range s.wires {
 		w.mu.Lock()
-		start := w.begin(kindHeir, 0, uptime.Now())
+		start := w.begin(kindHeir, 0, w.clock.now())
 		w.out = append(w.out, heirAddr...)
 		w.end(start)
 	}
@@ -117,31 +122,35 @@ func (s *Server) upgrade(rw http.ResponseWriter, r *http.Request) {
 		http.Error(rw, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	wall, began := s.wall(), s.uptime() // The gateway takes the two for one moment.
 	// The gateway sends nothing before it has this, so nothing is left in the server's buffer.
 	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n"+
-		wallHeader+": "+formatWall(s.wall())+"\r\n\r\n")
-	w := newWire(conn, conn)
-	w.sender = parseEpoch(r.Header, uptime.Now())
+		wallHeader+": "+formatWall(wall)+"\r\n\r\n")
+	w := newWire(conn, conn, s.uptime)
+	w.sender = parseEpoch(r.Header, began)
 	if err == nil {
-		err = s.serve(w)
+		err = s.serve(w, began)
 	}
 	w.close(err)
 }
 
-func (s *Server) serve(w *wire) error {
+func (s *Server) serve(w *wire, began time.Duration) error {
 	s.mu.Lock()
 	s.wires[w] = struct{}{}
+	draining := s.draining.Load()
+	if !draining { // Under the lock, so that it is the first frame.
+		w.signalAt(kindPing, 0, began)
+	}
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.wires, w)
 	}()
-	if s.draining.Load() {
+	if draining {
 		return errGoodbye
 	}
 	defer w.cancelAll()
-	w.signal(kindPing, 0)
 	frames := frameReader{in: w.in}
 	var renewed time.Time
 	for {
@@ -175,6 +184,9 @@ func (s *Server) start(w *wire, f frame) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := w.open(f.call, cancel)
 	request, err := decodeRequest(f.head)
+	if err == nil && w.clock.catchUp(request.expected) && s.OnPause != nil {
+		s.OnPause()
+	}
 	s.workers.Go(func() {
 		defer w.forget(c)
 		defer cancel()
@@ -192,7 +204,7 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request
 	if s.draining.Load() {
 		return &Response{Outcome: Moved}
 	}
-	request.Body, request.SenderWall = f.body, w.sender.at(uptime.Now())
+	request.Body, request.SenderWall = f.body, w.sender.at(s.uptime())
 	if f.size > s.limits.BodyBytes {
 		return refusal(fmt.Errorf("the request's body is over the node's limit of %d bytes", s.limits.BodyBytes))
 	}
@@ -207,7 +219,7 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request
 		}
 	}
 	if f.stamp != 0 {
-		if request.Expires = Deadline(f.stamp); request.Expires.Passed() {
+		if request.Expires = w.clock.deadline(f.stamp); request.Expires.Passed() {
 			return refusal(errors.New("the request took too long to reach its node"))
 		}
 	}
@@ -258,7 +270,7 @@ func refusal(err error) *Response { return &Response{Outcome: Refused, Reason: e
 
 // answer has nobody to tell of a failure: the gateway has cancelled the call or lost the link.
 func (s *Server) answer(ctx context.Context, w *wire, c *call, response *Response) {
-	if body, _ := w.send(ctx, c, uptime.Now(), response.bounded()); body != nil {
+	if body, _ := w.send(ctx, c, w.clock.now(), response.bounded()); body != nil {
 		if _, err := w.await(ctx, c); err == nil {
 			_ = w.pour(ctx, c, body)
 		}

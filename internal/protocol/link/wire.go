@@ -55,6 +55,7 @@ type wire struct {
 	conn   net.Conn
 	peer   string
 	sender epoch // Only a node's end has it.
+	clock  wireClock
 	in     *bufio.Reader
 	queued clock.Bell
 	closed chan struct{}
@@ -69,9 +70,9 @@ type wire struct {
 	spare []chan frame // The events of forgotten calls, all empty.
 }
 
-func newWire(conn net.Conn, in io.Reader) *wire {
+func newWire(conn net.Conn, in io.Reader, now func() time.Duration) *wire {
 	w := &wire{
-		conn: conn, peer: conn.RemoteAddr().String(), in: bufio.NewReaderSize(in, chunkBytes/2),
+		conn: conn, peer: conn.RemoteAddr().String(), in: bufio.NewReaderSize(in, chunkBytes/2), clock: wireClock{own: now},
 		queued: clock.NewBell(), closed: make(chan struct{}), calls: map[uint64]*call{},
 		messages: lane{limit: backlogBytes, first: make(chan struct{}, 1)},
 		chunks:   lane{limit: 2 * chunkBytes, first: make(chan struct{}, 1)},
@@ -163,9 +164,11 @@ func (w *wire) end(start int) {
 }
 
 // signal sends a frame that has no payload. It never waits.
-func (w *wire) signal(k kind, id uint64) {
+func (w *wire) signal(k kind, id uint64) { w.signalAt(k, id, w.clock.now()) }
+
+func (w *wire) signalAt(k kind, id uint64, stamp time.Duration) {
 	w.mu.Lock()
-	w.end(w.begin(k, id, uptime.Now()))
+	w.end(w.begin(k, id, stamp))
 }
 
 // lane lets senders wait for room in order. Only the first is woken by a write.

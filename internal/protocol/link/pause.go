@@ -1,0 +1,44 @@
+package link
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A hypervisor's pause can stop all the clocks of a node's machine, and then only another machine's can show it.
+// So each request says what its node's clock must read by now, at the least. No delay can make that too high.
+// A node whose clock reads less has lost time: it says so to its engine, and sets the link's clock forward.
+
+// leastPause is the least loss of time that a node acts on. Smaller ones add up until it does. It is well within a fencer's margin.
+const leastPause = 25 * time.Millisecond
+
+// wireClock gives the readings that one end of a link sends.
+type wireClock struct {
+	own func() time.Duration
+	// gained is how far it has been set forward, which only a node does. Each link has its own, so that no gateway's clock moves another's.
+	gained atomic.Int64
+}
+
+func (c *wireClock) now() time.Duration { return c.own() + time.Duration(c.gained.Load()) }
+
+// catchUp reports whether the clock was behind the reading that a request expects. Only the link's reader may call it.
+func (c *wireClock) catchUp(expected time.Duration) bool {
+	lost := expected - c.now()
+	if expected == 0 || lost < leastPause {
+		return false
+	}
+	c.gained.Add(int64(lost))
+	return true
+}
+
+// deadline converts a moment on this clock to the process's own.
+func (c *wireClock) deadline(at time.Duration) Deadline {
+	return Deadline(max(at-time.Duration(c.gained.Load()), 1))
+}
+
+// firstDoubt is what a new link adds to the readings that it expects. It has seen no earlier reading, so it goes by
+// the wall clocks, each as of the handshake's end. If they agree, the result is only the time that the node's reply took.
+// A node's clock that is ahead counts too, since it may have been further ahead before a pause.
+func firstDoubt(own, node time.Time) time.Duration {
+	return min(own.Sub(node).Abs(), dialTime+time.Second)
+}

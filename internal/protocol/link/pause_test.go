@@ -1,0 +1,97 @@
+package link
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// pausable is a node whose clocks can all lose time. It answers with how many pauses it has been told of.
+type pausable struct {
+	addr         string
+	lost, pauses atomic.Int64
+}
+
+func newPausable(t *testing.T, wallAhead time.Duration) *pausable {
+	mux, listener := http.NewServeMux(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	p := &pausable{addr: listener.Addr().String()}
+	s := Mount(mux, p, Limits{})
+	s.wall = func() time.Time { return time.Now().Add(wallAhead - time.Duration(p.lost.Load())) }
+	s.uptime = func() time.Duration { return uptime.Now() - time.Duration(p.lost.Load()) + time.Hour }
+	s.OnPause = func() { p.pauses.Add(1) }
+	go func() { _ = rpc.Serve(t.Context(), listener, credentials, mux) }()
+	return p
+}
+
+func (p *pausable) Do(context.Context, *Request) *Response {
+	return &Response{Outcome: Answered, Status: int(p.pauses.Load())}
+}
+
+func (p *pausable) expect(t *testing.T, c *Client, pauses int) {
+	t.Helper()
+	for range 3 {
+		if got := c.Do(t.Context(), p.addr, new(Request), granted); got.Outcome != Answered || got.Status != pauses {
+			t.Fatalf("got %+v, want an answer after %d pauses", got, pauses)
+		}
+	}
+}
+
+func TestANodeHearsOfEachPauseBeforeItsNextRequest(t *testing.T) {
+	node, client := newPausable(t, 0), NewClient(credentials)
+	node.expect(t, client, 0)
+	for i, pause := range []time.Duration{time.Minute, 2 * time.Second, 2 * time.Second} {
+		node.lost.Add(int64(pause))
+		node.expect(t, client, i+1)
+	}
+}
+
+func TestANewLinkGoesByTheWallClocks(t *testing.T) {
+	for _, c := range []struct {
+		wallAhead, lost time.Duration
+		pauses          int
+	}{
+		{0, 0, 0},
+		{0, 2 * time.Second, 1},
+		{time.Minute, 2 * time.Second, 1},
+		{-50 * 365 * 24 * time.Hour, 0, 1},
+	} {
+		node := newPausable(t, c.wallAhead)
+		node.lost.Store(int64(c.lost))
+		node.expect(t, NewClient(credentials), c.pauses)
+	}
+}
+
+func TestADelayIsNoPause(t *testing.T) {
+	var l link
+	node := wireClock{own: uptime.Now}
+	for _, delay := range []time.Duration{time.Second, 0, time.Minute, time.Millisecond} {
+		if l.note(frame{kind: kindPing, stamp: node.now() - delay}); node.catchUp(l.nodeNow()) {
+			t.Errorf("a frame that took %v passed for a pause", delay)
+		}
+	}
+}
+
+func TestAnExpiryIsNoLaterForAClockThatWasSetForward(t *testing.T) {
+	node := wireClock{own: func() time.Duration { return time.Second }}
+	node.catchUp(time.Minute)
+	if got := node.deadline(time.Minute + RetryWindow); got != Deadline(time.Second+RetryWindow) {
+		t.Errorf("it expires at %v", time.Duration(got))
+	}
+}
+
+func TestANodeThatTellsNoTimeIsSentNoReading(t *testing.T) {
+	near, far := net.Pipe()
+	l := &link{wire: newWire(near, near, uptime.Now)}
+	defer l.close(errIdle)
+	l.lead.Store(int64(time.Hour))
+	go l.do(t.Context(), &Request{expected: time.Hour}, granted)
+	if got := testkit.Must(decodeRequest(testkit.Must((&frameReader{in: far}).read()).head)); got.expected != 0 {
+		t.Errorf("it was told %v", got.expected)
+	}
+}

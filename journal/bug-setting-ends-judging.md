@@ -18,6 +18,6 @@ The second try passed in the simulation and failed on a real cluster: nodes excu
 
 A fault that first shows on the later release may be either's. If the earlier has no node left, `--rollback-on-failure` goes back past both (transcript 98).
 A further tester found two more faults: a release between the two did not count as showing that the program does well, and a verdict on the earlier release alone rolled nothing back (transcript 99).
-**What remains:** if it still has some and they have not met the fault, or in a rollback by hand, only the change of settings is undone.
+A third found that two changes still hid the program. [One rule](bug-two-settings-hide-a-program.md) has replaced the comparisons above.
 
 **Tests:** transcripts 93 and 94, and `TestEveryCellChangesItsHostWhateverElseChanges`.

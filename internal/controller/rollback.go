@@ -152,6 +152,9 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 func (r *runner) rollBack(ctx context.Context, a action.Action) error {
 	tried, refusal := r.term.record(r.name).Value.PlanRollback(fleet.RollbackWish{})
 	refusal = cmp.Or(refusal, tried.Objection(r.name))
+	if tried.Unchanged {
+		refusal = fmt.Errorf("release %d has the same program and settings", tried.Target)
+	}
 	if refusal == nil && tried.MissingMigrations > 0 {
 		trial, err := r.tryRollback(ctx, tried)
 		if err != nil {

@@ -18,7 +18,7 @@ func (t *Trial) Baseline() *fleet.Baseline {
 		if l.old.all.Calls == 0 {
 			continue
 		}
-		series := fleet.BaselineSeries{Key: l.key, All: l.old.all, Recent: l.old.recent[0].Plus(l.old.recent[1])}
+		series := fleet.BaselineSeries{Key: l.key, All: l.old.all, Recent: l.old.recent[0].Plus(l.old.recent[1]), TrialRates: l.old.trialRates}
 		series.All.Slowed, series.Recent.Slowed = evidence.Histogram{}, evidence.Histogram{} // Only the new release's are read.
 		for f, last := range l.old.lastFault {
 			if l.old.since-last.at < fewCalls {
@@ -46,7 +46,7 @@ func (t *Trial) Inherit(saved *fleet.Baseline) {
 		if l == nil {
 			continue
 		}
-		l.old = baseline{all: series.All, recent: [2]evidence.Counts{1: series.Recent}}
+		l.old = baseline{all: series.All, recent: [2]evidence.Counts{1: series.Recent}, trialRates: series.TrialRates}
 		for f, rate := range series.FinalRates {
 			l.old.lastFault[f].rate = rate
 		}

@@ -31,7 +31,7 @@ func (c Case) series(limits fleet.Thresholds) (worst Finding) {
 		}
 		// What is yet to be weighed can raise a doubt, or settle one, but not condemn.
 		pending := l.held.Plus(l.open)
-		h := hearing{l, l.weigh(l.weighed, &pending, t.now, limits), t, c.StoreAway, limits}
+		h := hearing{l, t.weigh(l, &pending, t.now, limits), t, c.StoreAway, limits}
 		worst = worst.or(h.fault(evidence.Failed)).or(h.cells(evidence.Failed))
 		// A rollback may well lack a route or be slower, and there is nothing to go back to.
 		if c.Rollback {

@@ -18,7 +18,8 @@ const slice = 250 * time.Millisecond
 type Trial struct {
 	New, Old int
 	Pardons  int
-	// CountsChronic is for a new release whose cells have not come from the old one. That they came with a fault is then no excuse.
+	// CountsChronic is for a new release whose cells have not come from the old one. That they came with a fault is then
+	// no excuse, and so the old release answers for all its cells' faults too.
 	CountsChronic bool
 
 	// lines has the kinds of work, and then the routes in the order in which they were heard of.
@@ -163,7 +164,7 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 func (t *Trial) closeSlice(limits fleet.Thresholds) {
 	// Routes read their kind's baseline, so all are weighed before any moves on.
 	for _, l := range t.lines {
-		l.weighed = l.weigh(l.weighed, &l.held, t.opened, limits)
+		l.weighed = t.weigh(l, &l.held, t.opened, limits)
 	}
 	for _, l := range t.lines {
 		l.held, l.open = l.open, evidence.Counts{}
@@ -203,6 +204,8 @@ type baseline struct {
 	// all runs from its nodes' starts, and since counts its calls in the trial.
 	all   evidence.Counts
 	since uint64
+	// trialRates is the share of those that had each fault.
+	trialRates [evidence.Faults]float64
 	// slices has the open one first. last is the latest three that had any call, and recent has at least its last recentCalls.
 	slices [3]evidence.Counts
 	last   evidence.Counts
@@ -222,6 +225,7 @@ func (b *baseline) add(more evidence.Counts, timely bool) {
 		b.slices[0], b.recent[0] = b.slices[0].Plus(more), b.recent[0].Plus(more)
 		b.last = b.slices[0].Plus(b.slices[1]).Plus(b.slices[2])
 		for f := range evidence.Faults {
+			b.trialRates[f] += (float64(more.Faults[f].Hits) - b.trialRates[f]*float64(more.Calls)) / float64(b.since)
 			if rate := b.typical(b.slices[0], f).Rate(); more.Faults[f].Hits > 0 && rate > 0 {
 				b.lastFault[f].at, b.lastFault[f].rate = b.since, rate
 			}

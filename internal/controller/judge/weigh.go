@@ -106,8 +106,9 @@ func (b breakage) with(broken, fair, old evidence.Share, span time.Duration) bre
 	return b
 }
 
-// weigh returns the standing after a slice of the new release's calls.
-func (l *line) weigh(s standing, c *evidence.Counts, now time.Duration, limits fleet.Thresholds) standing {
+// weigh returns a series' standing after a further slice of the new release's calls.
+func (t *Trial) weigh(l *line, c *evidence.Counts, now time.Duration, limits fleet.Thresholds) standing {
+	s := l.weighed
 	if c.Calls+l.stuck == 0 {
 		return s
 	}
@@ -119,6 +120,9 @@ func (l *line) weigh(s standing, c *evidence.Counts, now time.Duration, limits f
 	for f := range evidence.Faults {
 		seen, slack := l.sight(c, f), slack(limits, f == evidence.Rejected)
 		seen.limit = old.limit(f, slack)
+		if t.CountsChronic {
+			seen.limit = max(seen.limit, slack+old.withChronic(f))
+		}
 		if s.well[f] = wellAfter(s.well[f], seen.fair, old); s.well[f] < allClear && old.endedBadly(f, slack) {
 			seen.limit = 1
 		}
@@ -203,6 +207,12 @@ func (b *baseline) limit(f evidence.Fault, slack float64) float64 {
 		}
 	}
 	return max(atMost(all), slack+worst)
+}
+
+// withChronic is the old release's rate of a fault at its worst, with no cell left out.
+func (b *baseline) withChronic(f evidence.Fault) float64 {
+	rate := func(c evidence.Counts) float64 { return roundedUp(evidence.Share{Hits: c.Faults[f].Hits, Of: c.Calls}) }
+	return max(rate(b.all), b.trialRates[f], rate(b.recent[0].Plus(b.recent[1])))
 }
 
 // usual is the old release's usualQuantile at its worst, or zero if it sets no standard. One that fails is often quick about it.

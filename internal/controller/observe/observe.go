@@ -93,8 +93,8 @@ type Fleet struct {
 	Trial     *judge.Trial
 	Checks    Checks
 	Rehearsed map[string]*control.Rehearsal
-	// While a fleet.Probation is judged, Probation is the trial of its release, and Sequel that of the newest against the same baseline.
-	Probation, Sequel *judge.Trial
+	// Probation is the trial of the incumbent, while a fleet.Probation is open.
+	Probation *judge.Trial
 	// EarlierCrashes counts those that earlier leaders held against it.
 	EarlierCrashes int
 	// Mask hides the fleet's secrets in what nodes say. The runner keeps it up to date.
@@ -134,7 +134,7 @@ func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 func (o *Fleet) News() (news News) {
 	news, o.news = o.news, News{}
 	for _, n := range news.Ended {
-		for _, t := range []*judge.Trial{o.Trial, o.Probation, o.Sequel} {
+		for _, t := range []*judge.Trial{o.Trial, o.Probation} {
 			if t != nil {
 				t.Forget(n.Name)
 			}

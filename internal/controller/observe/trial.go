@@ -2,7 +2,6 @@ package observe
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
@@ -71,26 +70,28 @@ func (o *Fleet) followTrial() {
 	// A rollback may fail on the cells that a restore has yet to reach, and a verdict would keep the rest from it.
 	if o.Restoring && o.Record.Newest().SkipsStops() {
 		o.Trial.Pardon(o.Trial.Pardons)
+		if o.Probation != nil {
+			o.Probation.Pardon(o.Probation.Pardons)
+		}
 	}
 }
 
-// followProbation keeps the trial of a release that another with its program has superseded, or takes it up from an earlier leader.
+// followProbation keeps a trial of the incumbent. The first goes on with its own, unless an earlier leader had that.
 func (o *Fleet) followProbation() {
-	p := o.Record.Probation()
-	if p == nil || p.Baseline == nil {
-		o.Probation, o.Sequel = nil, nil
+	p, incumbent := o.Record.Probation(), o.Record.Progress.LastCompleted()
+	fits := func(t *judge.Trial) bool { return t != nil && t.New == incumbent && t.Old == p.Against }
+	switch {
+	case !p.Open():
+		o.Probation = nil
 		return
+	case fits(o.Probation):
+	case fits(o.Trial):
+		o.Probation = o.Trial
+	default:
+		o.Probation = judge.NewTrial(incumbent, p.Against)
+		o.Probation.Inherit(p.Baseline)
 	}
-	trialOf := func(release int, known ...*judge.Trial) *judge.Trial {
-		if i := slices.IndexFunc(known, func(t *judge.Trial) bool { return t != nil && t.New == release }); i >= 0 {
-			return known[i]
-		}
-		t := judge.NewTrial(release, p.Against)
-		t.Inherit(p.Baseline)
-		return t
-	}
-	o.Probation, o.Sequel = trialOf(p.Release, o.Probation, o.Trial), trialOf(o.Record.Newest().Number, o.Sequel)
-	o.Sequel.CountsChronic = true
+	o.Probation.CountsChronic = 0 < p.Doubted && p.Doubted < incumbent
 }
 
 // Done reports whether the record says that the newest release has reached every cell.
@@ -120,10 +121,13 @@ func (o *Fleet) JudgedUntil() time.Time {
 	return o.aftercareEnd(o.Record.Progress.Rollout.Ended, o.Record.Progress.Baseline != nil)
 }
 
-// OnProbation reports whether a fleet.Probation is still judged. If its release is bad, the newest has no better standard for all of its own trial.
+// OnProbation reports whether a fleet.Probation is still judged. An incumbent that is bad leaves that to the next.
 func (o *Fleet) OnProbation() bool {
-	p := o.Record.Probation()
-	return p != nil && o.Probation != nil && (o.Wall.Before(o.aftercareEnd(p.Ended, true)) || p.Verdict != "" && o.OnTrial())
+	if o.Probation == nil {
+		return false
+	}
+	incumbent, _ := o.Record.Release(o.Probation.New)
+	return o.Record.Verdict(incumbent) != "" || o.Wall.Before(o.aftercareEnd(o.Record.Probation().Ended, true))
 }
 
 // aftercareEnd is given when a rollout ended, and whether the record says that its judging has yet to.
@@ -162,10 +166,8 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 		report.Evidence.Clean(o.Mask)
 		// Safeguard: not judging a rollback by the nodes that stay.
 		t.Add(n.Name, o.side(n), report, o.Now, o.Record.Spec.Rollout.Thresholds)
-		for _, other := range []*judge.Trial{o.Probation, o.Sequel} {
-			if other != nil && n.Release == other.New {
-				other.Add(n.Name, n.Release, report, o.Now, o.Record.Spec.Rollout.Thresholds)
-			}
+		if o.Probation != nil && n.Release == o.Probation.New {
+			o.Probation.Add(n.Name, n.Release, report, o.Now, o.Record.Spec.Rollout.Thresholds)
 		}
 		n.testified = o.Now
 	}

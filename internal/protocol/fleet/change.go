@@ -65,8 +65,8 @@ func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Flee
 // trialOf returns the release with which a program's trial began, if that is the newest and is still being rolled out or judged.
 func (f Fleet) trialOf(digest string) int {
 	newest := f.Newest()
-	onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil
-	if !onTrial || newest.Digest != digest || newest.RollbackTo != 0 {
+	onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil || f.Probation().Open()
+	if !onTrial || newest.Digest != digest || newest.RollbackTo != 0 && newest.Continues == 0 {
 		return 0
 	}
 	return newest.Origin()

@@ -97,6 +97,9 @@ func (f Fleet) Advice() string {
 		advice += "The fleet keeps no history to restore those cells from. Go"
 	}
 	advice += fmt.Sprintf(" forward: deploy a fix, or run `sluice rollback %s --to %d`.", f.Name, last)
+	if newest.Continues != 0 {
+		advice += fmt.Sprintf(" But release %d was still being judged, and may be bad itself: to go back past it, run `sluice rollback %s`.", newest.RollbackTo, f.Name)
+	}
 	if target, known := f.Release(newest.RollbackTo); known && !target.Config.sameSecrets(newest.Config) {
 		advice += fmt.Sprintf(" If it needs the secrets that it had, run `sluice rollback %s --to %d --secrets`.", f.Name, target.Number)
 	}

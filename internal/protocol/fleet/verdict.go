@@ -8,8 +8,8 @@ import (
 
 // Verdict says why a release was judged bad, or is empty.
 func (f Fleet) Verdict(r Release) string {
-	if p := f.Progress.Probation; p != nil && p.Release == r.Number && p.Verdict != "" {
-		return p.Verdict
+	if p := f.Progress.Probation; p != nil && p.Verdict != "" && p.Blames <= r.Number && r.Number <= p.Judged {
+		return cmp.Or(r.Verdict, p.Verdict)
 	}
 	rollout := &f.Progress.Rollout
 	if cmp.Or(rollout.Blames, rollout.Release) <= r.Number && r.Number <= rollout.Release {

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -8,61 +9,79 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// This file judges a fleet.Probation. The newest release may have the settings that mend the earlier one, or those
-// that break it, so each is judged by what its own nodes do.
+// This file judges a fleet.Probation. The newest release is compared with the incumbent, which shows what its settings
+// do. The incumbent is compared with the release before the program, which shows what that does.
 
 // probationOf returns what the record is to say of the probation.
 func probationOf(f *diagnose.Fleet) *fleet.Probation {
-	saved := f.Record.Probation()
-	if saved == nil || !f.Surveyed {
-		return saved
-	}
-	p := *saved
+	p := f.Record.Probation()
 	switch {
+	case p == nil, !f.Surveyed:
+		return p
 	case !f.OnProbation() && p.Verdict == "":
 		return nil
 	case !f.OnProbation():
 		p.Baseline = nil
-	case p.Verdict == "":
-		finding := againstBaseline(f, f.Probation)
-		p.Verdict, p.Doubted = finding.Verdict(), p.Doubted || finding.Outcome >= judge.Doubtful
+		return p
 	}
-	return &p
+	incumbent, _ := f.Record.Release(f.Probation.New)
+	bad, finding := f.Record.Verdict(incumbent) != "", judgeIncumbent(f)
+	if bad || finding.Outcome >= judge.Doubtful {
+		p.Doubted = cmp.Or(p.Doubted, incumbent.Number)
+	}
+	// A verdict on the newest release is its rollout's.
+	if !bad && finding.Outcome == judge.Bad && incumbent.Number != f.Newest.Number {
+		p.Verdict, p.Blames, p.Judged = finding.Reason, firstSuspect(f, p), incumbent.Number
+	}
+	return p
 }
 
-func againstBaseline(f *diagnose.Fleet, t *judge.Trial) judge.Finding {
+func judgeIncumbent(f *diagnose.Fleet) judge.Finding {
+	t := f.Probation
 	c := judge.Case{Trial: t, Ready: true, Charges: f.Charges.Releases[t.New], OldCharges: f.Charges.Releases[t.Old], StoreAway: storeAway(f)}
 	return judge.Judge(c, f.Record.Spec.Rollout.Thresholds)
 }
 
-// conclude sets any verdict on the newest release, given the finding against its predecessor. That excuses whatever
-// the predecessor does wrong too. So if that is in doubt, and the newest is bad by the older baseline, their program is.
+// firstSuspect returns the earliest release on which a verdict on the incumbent falls. No earlier node is left to tell the program's
+// fault from the settings', so a rollback on failure undoes both. Otherwise the settings go first, unless an earlier release looked bad too.
+func firstSuspect(f *diagnose.Fleet, p *fleet.Probation) int {
+	if f.Newest.RollbackOnFailure {
+		return p.Release
+	}
+	incumbent := f.Probation.New
+	return min(f.Record.FirstAlike(incumbent), cmp.Or(p.Doubted, incumbent))
+}
+
+// conclude sets any verdict on the newest release, given the finding against its predecessor.
 func (s *State) conclude(finding judge.Finding) {
 	f := s.f
-	if s.Verdict != "" {
+	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
+	if s.Verdict != "" || !f.OnProbation() {
 		return
 	}
-	s.Verdict = finding.Verdict()
-	if !f.OnProbation() {
-		return
-	}
-	p := f.Record.Probation()
-	if s.Verdict != "" && suspect(f, p.Release) {
-		s.Blames = p.Release
-	}
-	if s.Verdict == "" && p.Verdict != "" && !f.Record.MayMend(p.Release) {
-		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, which has the same program", p.Verdict, p.Release), p.Release
-	}
-	if s.Verdict != "" || !p.Doubted {
-		return
-	}
-	if verdict := againstBaseline(f, f.Sequel).Verdict(); verdict != "" {
-		s.Verdict, s.Blames = fmt.Sprintf("%s; that is against release %d, since release %d has the same program", verdict, p.Against, p.Release), p.Release
+	switch p := f.Record.Probation(); {
+	case p.Verdict != "" && !f.Record.MayMend(p.Judged):
+		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, which has the same program", p.Verdict, p.Judged), p.Blames
+	case f.Probation.New == f.Newest.Number:
+		if verdict := judgeIncumbent(f).Verdict(); verdict != "" {
+			s.Verdict = fmt.Sprintf("%s; that is against release %d, since release %d has the same program", verdict, p.Against, p.Release)
+			s.Blames = firstSuspect(f, p)
+		}
 	}
 }
 
-// suspect reports whether a verdict on the newest release also falls on an earlier one with its program. If no earlier node is left
-// to show that the program does well, there is no telling whether the program or the settings are at fault, and a rollback on failure must undo both.
-func suspect(f *diagnose.Fleet, release int) bool {
-	return f.Newest.RollbackOnFailure && !f.Holders.Any(func(n *node) bool { return release <= n.Release && !f.IsNew(n) })
+// blame says how far back a new verdict on the newest release's own nodes reaches.
+func (s *State) blame() {
+	f := s.f
+	if s.Verdict == "" || s.Blames != 0 || f.Record.Progress.Verdict(s.Release) != "" {
+		return
+	}
+	p := f.Record.Probation()
+	earlier := func(n *node) bool { return p.Release <= n.Release && !f.IsNew(n) }
+	switch {
+	case f.OnProbation() && f.Newest.RollbackOnFailure && !f.Holders.Any(earlier):
+		s.Blames = p.Release
+	case f.OnProbation(), f.Newest.RollbackTo != 0 && f.Newest.Continues != 0:
+		s.Blames = f.Record.FirstAlike(s.Release)
+	}
 }

@@ -136,8 +136,9 @@ func Assess(f *diagnose.Fleet, r fleet.Rollout, rehearser *rehearse.Planner, las
 	return s
 }
 
-// sumUp sets Unhealthy and Phase from the rest, in a rollout that has not ended.
+// sumUp sets Blames, Unhealthy and Phase from the rest, in a rollout that has not ended.
 func (s *State) sumUp() {
+	s.blame()
 	s.Unhealthy = s.doubt
 	if s.finding.Urgent { // A verdict may be seconds away.
 		s.Unhealthy = judged{s.finding.Reason}
@@ -163,6 +164,7 @@ func (s *State) aftercare(c judge.Case) {
 	}
 	if c.Trial != nil {
 		s.conclude(judge.Judge(c, s.f.Record.Spec.Rollout.Thresholds))
+		s.blame()
 	}
 	if s.Unproven != "" && len(s.gaps(c)) == 0 {
 		s.Unproven = ""

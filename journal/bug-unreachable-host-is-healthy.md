@@ -12,8 +12,7 @@ The gate holds only a release: a drain, a rollback and a rescue go on. A fleet w
 
 Counting the gateways' 503s was the other option. Those come only after 20 s, and also when a bad release hangs, which must not hold its replacement.
 
-**What remains:** nobody calls a node before a request needs it, so the steps of about three seconds still go there, and a small fleet can finish its rollout in that time.
-The cure is for gateways to call each successor before its step, which was not built. Its cells are not moved away by
+**What remains:** a small fleet could still [outrun the complaint](bug-steps-outrun-gateways.md). A host may be cut off after it has got cells. Those are not moved away by
 themselves: drain the host. A gateway of fa2ef7c names no node. **Cost:** one gateway that is cut off from a node holds every deploy of that fleet, as long as its users fail.
 
 **Tests:** `TestALeaderHearsWhichNodesAGatewayCannotReach`, `TestHealthFollowsWhatUsersGet`, and the row of `gateways_reach` in the tests of the gate.

@@ -154,6 +154,7 @@ func (r *runner) pass() time.Duration {
 	r.strays.survey(o)
 	reach := t.routes.Reach()
 	o.HeardGateways(reach.Unreached, reach.Silent)
+	o.Introduced(t.routes.Introduce(r.id, o.Newcomers()))
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)

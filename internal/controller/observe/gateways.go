@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // Gateways is what is known of the way from users to the nodes.
@@ -13,17 +14,48 @@ type Gateways struct {
 	Unreached []string
 	// Silent is for how long no gateway has been heard, and Away when that was last long enough to keep requests back.
 	Silent, Away time.Duration
+	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.
+	Awaited []string
+	// removed says that they have been silent for so long that the cluster is taken to have none.
+	removed bool
 }
 
 // HeardGateways takes in what the gateways have lately said. Silent is zero if the cluster has none.
 func (o *Fleet) HeardGateways(unreached []string, silent time.Duration) {
-	if silent >= timing.NoGateways {
+	if o.Gateways.removed = silent >= timing.NoGateways; o.Gateways.removed {
 		silent = 0
 	}
 	o.Gateways.Unreached, o.Gateways.Silent = unreached, silent
 	if silent >= timing.Suspect {
 		o.Gateways.Away = o.Now
 	}
+}
+
+// Newcomers returns the nodes of a release that is rolling out which are ready, and have yet to get cells. A rollback that skips the stops does not wait for the gateways.
+func (o *Fleet) Newcomers() (nodes []lease.Node) {
+	newest := o.Record.Newest()
+	if o.Done() || newest.SkipsStops() {
+		return nil
+	}
+	for _, n := range o.Nodes {
+		if n.Release == newest.Number && n.Report != nil && !n.Gone() && !n.Holds() && n.Retiring == 0 {
+			nodes = append(nodes, n.Node)
+		}
+	}
+	return nodes
+}
+
+// Introduced takes in the names of those Newcomers that not every gateway has been seen to reach. It follows HeardGateways.
+func (o *Fleet) Introduced(awaited []string) {
+	if o.Gateways.Awaited = awaited; o.Gateways.removed {
+		o.Gateways.Awaited = nil
+	}
+}
+
+// Await reports whether a node is a newcomer that not every gateway has been seen to reach.
+func (g *Gateways) Await(n *Node) bool {
+	_, found := slices.BinarySearch(g.Awaited, n.Name)
+	return found
 }
 
 // Reach reports whether no gateway has said that it cannot reach a node.

@@ -37,8 +37,10 @@ type Publisher struct {
 
 type published struct {
 	Fleet
-	routes  map[keyspace.Range]lease.Route
-	damaged []string // Replaced, never changed.
+	routes map[keyspace.Range]lease.Route
+	// These are replaced, never changed.
+	damaged    []string
+	introduced []lease.Node
 }
 
 // change names a route that changed, or with a zero range the fleet itself.
@@ -50,7 +52,10 @@ type change struct {
 // NewPublisher returns an empty table. Followers keep what an earlier leader told
 // them until they learn better, so it may be served before it is filled.
 func NewPublisher() *Publisher {
-	return &Publisher{fleets: map[string]*published{}, byID: map[string]*published{}, version: Version{Publisher: rand.Text()}}
+	return &Publisher{
+		fleets: map[string]*published{}, byID: map[string]*published{}, version: Version{Publisher: rand.Text()},
+		followers: followers{gateways: map[string]*watcher{}, complaints: map[string]time.Time{}},
+	}
 }
 
 // SetFleet adds or changes a fleet. A new ID drops the routes of the old one.
@@ -152,6 +157,7 @@ func (p *Publisher) record(c change) {
 func (p *Publisher) Mount(mux *http.ServeMux, wake func(ctx context.Context, fleet string) error) {
 	rpc.Handle(mux, watchPath, p.watch)
 	rpc.HandleCommand(mux, wakePath, wake)
+	rpc.HandleCommand(mux, greetedPath, p.followers.greeted)
 }
 
 func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) {
@@ -185,7 +191,7 @@ func (p *Publisher) since(known Version) Delta {
 	delta := Delta{Version: p.version, Whole: known.Publisher != p.version.Publisher || behind > uint64(len(p.history))}
 	if delta.Whole {
 		for _, f := range p.fleets {
-			delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(slices.Collect(maps.Values(f.routes))), f.damaged})
+			delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(slices.Collect(maps.Values(f.routes))), f.damaged, f.introduced})
 		}
 		return delta
 	}
@@ -205,7 +211,7 @@ func (p *Publisher) since(known Version) Delta {
 				routes = append(routes, route)
 			}
 		}
-		delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(routes), f.damaged})
+		delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(routes), f.damaged, f.introduced})
 	}
 	return delta
 }

@@ -27,6 +27,8 @@ const (
 // watchOrder asks for what has changed since a version. A gateway of protocol 3 sends only that.
 type watchOrder struct {
 	Version
+	// Gateway is as in its greetings.
+	Gateway string `json:"gateway,omitempty"`
 	// Unreached names the nodes for which requests wait, and to which the gateway can open no connection.
 	Unreached []string `json:"unreached,omitempty"`
 }
@@ -102,18 +104,38 @@ type followers struct {
 	// watching counts the watches under way. The last ended at left.
 	watching int
 	left     time.Time
+	// gateways has all those of protocol 3 as one, with no name.
+	gateways map[string]*watcher
 	// complaints has when each node was last said to be out of reach.
 	complaints map[string]time.Time
+}
+
+// watcher is one gateway. Its watching and left are as those of all.
+type watcher struct {
+	watching int
+	left     time.Time
+	// reached has when it last said that it had got through to each node.
+	reached map[string]time.Time
+}
+
+func (g *watcher) follows() bool { return g.watching > 0 || time.Since(g.left) < followTime }
+
+// gateway adds one that is new. The caller has the lock.
+func (f *followers) gateway(id string) *watcher {
+	if f.gateways[id] == nil {
+		f.gateways[id] = &watcher{left: time.Now(), reached: map[string]time.Time{}}
+	}
+	return f.gateways[id]
 }
 
 // hear takes in a watch. The caller calls ended once it has answered that.
 func (f *followers) hear(order watchOrder) (ended func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.watching++
-	if f.complaints == nil {
-		f.complaints = map[string]time.Time{}
-	}
+	maps.DeleteFunc(f.gateways, func(_ string, g *watcher) bool { return !g.follows() })
+	g := f.gateway(order.Gateway)
+	maps.DeleteFunc(g.reached, func(_ string, at time.Time) bool { return time.Since(at) >= greetingTime })
+	f.watching, g.watching = f.watching+1, g.watching+1
 	for _, name := range order.Unreached {
 		f.complaints[name] = time.Now()
 	}
@@ -121,6 +143,7 @@ func (f *followers) hear(order watchOrder) (ended func()) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.watching, f.left = f.watching-1, time.Now()
+		g.watching, g.left = g.watching-1, f.left
 	}
 }
 

@@ -64,6 +64,8 @@ type FleetDelta struct {
 	Holdings []Holding `json:"holdings,omitempty"`
 	// Damaged names every lost node whose cells cannot be recovered from what the store has.
 	Damaged []string `json:"damaged,omitempty"`
+	// Introduced has every node that gateways are to call, since it is about to be given cells.
+	Introduced []lease.Node `json:"introduced,omitempty"`
 }
 
 // Holding lists ranges of one node.

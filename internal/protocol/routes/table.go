@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ type Table struct {
 	lookups               singleflight.Group
 	hosts                 hostDirectory
 	prober                prober
+	greeter               greeter
 
 	mu      sync.RWMutex
 	views   map[string]*View
@@ -63,7 +65,9 @@ func Follow(ctx context.Context, store record.Store, peers rpc.Credentials, log 
 	t.dataOf = func(id string) record.Store {
 		return record.Store{Bucket: bucket.Within(store.Bucket, cluster.DataPrefix(id)), Clock: store.Clock}
 	}
+	t.greeter.gateway, t.greeter.reaches, t.greeter.news = rand.Text(), t.prober.reaches, clock.NewBell()
 	go t.follow(ctx)
+	go t.greeter.tell(ctx, t.sendGreetings)
 	return t
 }
 
@@ -93,7 +97,7 @@ func (t *Table) follow(ctx context.Context) {
 func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 	for patience := wholePatience; ; patience = watchPatience {
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.prober.unreached()})
+		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.greeter.gateway, t.prober.unreached()})
 		cancel()
 		if err != nil {
 			return err
@@ -103,6 +107,26 @@ func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 		if t.leader.Swap(&addr) == nil {
 			t.log.Info("following the leader's routes", "addr", addr)
 		}
+		t.greet(delta)
+	}
+}
+
+// greet follows apply, once the leader is known to which the outcomes are to go.
+func (t *Table) greet(delta Delta) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, changed := range delta.Fleets {
+		if v := t.views[changed.Fleet.Name]; v != nil {
+			v.calls = t.greeter.greet(v.life, v.calls, changed.Introduced)
+		}
+	}
+}
+
+func (t *Table) sendGreetings(news greetings) {
+	if leader := t.leader.Load(); leader != nil {
+		ctx, cancel := context.WithTimeout(t.life, watchPatience)
+		defer cancel()
+		_ = rpc.Command(ctx, t.peers, *leader, greetedPath, news) // The watch reports a leader that is lost.
 	}
 }
 

@@ -21,6 +21,8 @@ type View struct {
 	published      atomic.Bool
 	reread, waking pace
 	damaged        atomic.Pointer[[]string]
+	// calls belongs to the goroutine that follows the leader.
+	calls calls
 
 	mu      sync.RWMutex
 	hints   map[keyspace.Range]*Hint

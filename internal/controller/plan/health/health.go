@@ -86,12 +86,13 @@ func Check(f *diagnose.Fleet, last Memo) (r Report) {
 }
 
 // unreached says why users' requests may not be getting to the nodes, so that their reports show too little. That holds no way
-// out: neither a rollback, nor the replacement of a broken release.
+// out: neither a rollback that skips the stops, nor the replacement of a broken release.
 func unreached(f *diagnose.Fleet) wait.Reason {
 	if f.Newest.SkipsStops() {
 		return nil
 	}
-	if n := f.Holders.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && !f.Broken(n.Release) }); n != nil {
+	matters := func(n *diagnose.Node) bool { return n.Holds() && !f.Broken(n.Release) || f.Gateways.Await(n.Node) }
+	if n := f.Nodes.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && matters(n) }); n != nil {
 		return outOfReach{n.Name}
 	}
 	return wait.If(f.Gateways.Lost(), gatewaysLost{})

@@ -102,12 +102,13 @@ type Watch struct {
 func (last Watch) after(f *diagnose.Fleet, at Place, canary bool) Watch {
 	w := Watch{At: at, Stood: last.Stood, Counted: f.Now}
 	unwell := f.Holders.Filter(func(n *node) bool { return f.IsNew(n) && !n.IsWell() })
+	inReach := f.Gateways.Silent < timing.Suspect && !f.Holders.Any(func(n *node) bool { return f.IsNew(n) && f.Unreached(n) })
 	switch {
 	// What a lost canary had yet to report, such as handlers that hung, is lost with it.
 	case at != last.At, canary && unwell.Any((*node).Gone):
 		w.Stood = 0
 	// A long gap between passes is the controller's own stall, in which it watched nothing.
-	case len(unwell) == 0:
+	case len(unwell) == 0 && inReach:
 		w.Stood += min(f.Since(last.Counted), timing.PollSlow)
 	}
 	return w

@@ -66,6 +66,8 @@ func (m Maker) step(purpose fleet.Purpose, why string, transfers ...fleet.Transf
 			s.Unready = copying{from.Name, to.Name}
 		} else if !from.Answers || !health.Heard(f, to) {
 			s.Unready = unheard{from.Name, to.Name}
+		} else if purpose != fleet.ForDrain && f.Gateways.Await(to.Node) {
+			s.Unready = ungreeted{to.Name}
 		}
 		s.Unrehearsed = cmp.Or(s.Unrehearsed, m.Rehearser.Unrehearsed(from, to, from.Held(t.Ranges)))
 	}
@@ -105,6 +107,7 @@ func Pairs(steps []Step) (pairs []rehearse.Pair) {
 type (
 	copying      struct{ from, to string }
 	unheard      struct{ from, to string }
+	ungreeted    struct{ node string }
 	noPeer       struct{ node string }
 	heirLeaving  struct{ node string }
 	noSpareRange struct{}
@@ -112,6 +115,7 @@ type (
 
 func (r copying) String() string     { return r.to + " is copying from " + r.from }
 func (r unheard) String() string     { return r.from + " or " + r.to + " has not reported" }
+func (r ungreeted) String() string   { return "a gateway has yet to reach " + r.node }
 func (r noPeer) String() string      { return "no node can take the cells of " + r.node }
 func (r heirLeaving) String() string { return r.node + " is to leave its host first" }
 func (noSpareRange) String() string  { return "no node has a range to spare until some are split" }

@@ -11,7 +11,7 @@ import (
 
 // This file has the rules of a rollback. docs/rollouts.md has the same table.
 //
-//	target       The release that is named. Otherwise, the last earlier one that finished and is not bad.
+//	target       The release that is named. Otherwise, the last earlier one that finished, is not bad, and has not been rolled back.
 //	secrets      The newest that have passed a canary stay, unless rollbackConfig says otherwise.
 //	tried first  If the target lacks migrations that cells may have applied. A failure refuses it, unless it is forced.
 //	held by      No rehearsal, watch or stage, if the target's program and settings have finished and do not stand judged bad,
@@ -146,11 +146,22 @@ func (f Fleet) rollbackTarget(to int) (Release, error) {
 		}
 		return target, nil
 	}
-	target, ok := f.lastRelease(func(r Release) bool { return r.Number < f.Newest().Number && f.proven(r) })
-	if !ok {
-		return target, invalid("%s has no earlier release that reached every cell: name one with --to, or deploy", f.Name)
+	latest := f.Newest().Number - 1
+	for _, r := range slices.Backward(f.Releases) {
+		switch {
+		case r.Number <= latest && f.proven(r):
+			return r, nil
+		case r.RollbackTo != 0 && f.returnsToProven(r): // What it has undone stays undone, even if it is judged bad.
+			latest = min(latest, r.RollbackTo)
+		}
 	}
-	return target, nil
+	return Release{}, invalid("%s has no earlier release that reached every cell: name one with --to, or deploy", f.Name)
+}
+
+// returnsToProven reports whether a rollback's target is proven. One that has left the history is taken to be.
+func (f Fleet) returnsToProven(rollback Release) bool {
+	target, known := f.Release(rollback.RollbackTo)
+	return !known || f.proven(target)
 }
 
 func (f Fleet) lastRelease(fits func(Release) bool) (Release, bool) {

@@ -16,7 +16,6 @@ Refusing before the handler runs was the first idea. It would have failed reads 
 **Cost.** One more lookup in each keyed or retried write. After a damaged cell is replaced, its keyed writes fail for what is left of those
 eleven minutes. A cell that has been unreadable for that long has no wait.
 
-**Left open.** Operators' keys have no fence, which would stop the commands that repair the cell. So a `cell exec --key` that is followed by
-damage, a replacement and its own repeat, all within ten minutes, runs again.
+Operators' keys [meet the same fence](bug-operators-key-after-damage.md).
 
 **Test.** `TestNoRepeatRunsInACellThatLostItsRecordsToDamage`.

@@ -19,7 +19,7 @@ func cellExecCommand(g *globals) *cobra.Command {
 		if cell.SQL = args[0]; !utf8.ValidString(cell.SQL) { // JSON would quietly change it.
 			return badInput("the statement is not UTF-8")
 		}
-		order := admin.CellStatement{CellRef: cell, Key: cmp.Or(string(key), rand.Text())}
+		order := admin.CellStatement{CellRef: cell, Key: cmp.Or(string(key), rand.Text()), MayRepeat: key != ""}
 		effect, err := admin.ExecCell.Call(ctx, s.Client, order)
 		if err != nil {
 			return orRepeat(err, order.Key)

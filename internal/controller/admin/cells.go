@@ -38,6 +38,8 @@ type CellStatement struct {
 	CellRef
 	// Key is random, and the same in each attempt: the statement takes effect once.
 	Key string `json:"key"`
+	// MayRepeat is as in a cellops.Statement.
+	MayRepeat bool `json:"mayRepeat,omitempty"`
 }
 
 // Export copies a cell to w, as a SQLite file.
@@ -56,7 +58,7 @@ func (s *server) mountCells() {
 		})
 	})
 	serve(s, ExecCell, acts(Admin, "cell exec"), func(ctx context.Context, c CellStatement) (cellops.Effect, error) {
-		statement := cellops.Statement{Target: c.Target, Key: c.Key}
+		statement := cellops.Statement{Target: c.Target, Key: c.Key, MayRepeat: c.MayRepeat}
 		return atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (cellops.Effect, error) { return n.Exec(ctx, statement) })
 	})
 	serveStream(s, exportPath, touches(Admin, "cell export"), s.exportCell)

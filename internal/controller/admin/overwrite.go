@@ -30,6 +30,8 @@ const (
 type cellDeletion struct {
 	CellRef
 	Key string `json:"key"`
+	// MayRepeat is as in a cellops.Statement.
+	MayRepeat bool `json:"mayRepeat,omitempty"`
 }
 
 // keyQuery asks about the node that holds a cell. It is no CellRef, since it reads nothing of the cell and needs no event.
@@ -48,12 +50,13 @@ type ImportOptions struct {
 
 // Import makes a SQLite file the content of a cell.
 func (c *Client) Import(ctx context.Context, cell CellRef, file *io.SectionReader, options ImportOptions) (err error) {
-	if options.Key == "" {
+	given := options.Key != ""
+	if !given {
 		if options.Key, err = c.ownKey(ctx, cell); err != nil {
 			return err
 		}
 	}
-	query := cellops.ImportTerms{Cell: cell.Cell, Replace: options.Replace, Force: options.Force, Key: options.Key}.Query()
+	query := cellops.ImportTerms{Cell: cell.Cell, Replace: options.Replace, Force: options.Force, Key: options.Key, MayRepeat: given}.Query()
 	query.Set("fleet", cell.Fleet)
 	query.Set("id", cell.ID)
 	query.Set(callParameter, rand.Text())
@@ -75,7 +78,7 @@ func (c *Client) DeleteCell(ctx context.Context, cell CellRef) error {
 		return err
 	}
 	if key != "" {
-		return c.DeleteCellOnce(ctx, cell, key)
+		return c.deleteUnderKey(ctx, cellDeletion{CellRef: cell, Key: key})
 	}
 	path := newCall(string(deleteCell))
 	return c.do(ctx, func(ctx context.Context, addr string) error {
@@ -85,9 +88,13 @@ func (c *Client) DeleteCell(ctx context.Context, cell CellRef) error {
 
 // DeleteCellOnce is DeleteCell under a key, which keeps a repeat within ten minutes from having any effect.
 func (c *Client) DeleteCellOnce(ctx context.Context, cell CellRef, key string) error {
+	return c.deleteUnderKey(ctx, cellDeletion{CellRef: cell, Key: key, MayRepeat: true})
+}
+
+func (c *Client) deleteUnderKey(ctx context.Context, d cellDeletion) error {
 	path := newCall(string(deleteCellOnce))
 	return sayingDoubt(c.doOnce(ctx, func(ctx context.Context, addr string) error {
-		_, err := deleteCellOnce.attempt(ctx, c, addr, path, cellDeletion{cell, key})
+		_, err := deleteCellOnce.attempt(ctx, c, addr, path, d)
 		return keyNeeds(newController, err)
 	}))
 }
@@ -147,7 +154,7 @@ func (s *server) mountOverwrites() {
 			return None{}, errNoKey
 		}
 		return atHolder(ctx, s, d.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
-			return None{}, keyNeeds(newNode, n.DeleteOnce(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key}))
+			return None{}, keyNeeds(newNode, n.DeleteOnce(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key, MayRepeat: d.MayRepeat}))
 		})
 	})
 	for _, path := range []string{importPath, importOncePath} {

@@ -111,7 +111,8 @@ func (op *Commands) Delete(ctx context.Context, t cellops.Target) error {
 }
 
 func (op *Commands) deleteOnce(ctx context.Context, d cellops.Deletion) error {
-	return op.overwriter.Transact(ctx, op.kernel, sched.Request, d.Cell, overwrite.Content{File: overwrite.NoFile(), Key: d.Key, Receipt: reply.Overwritten}, refuseIfEmpty)
+	nothing := overwrite.Content{File: overwrite.NoFile(), Key: d.Key, MayRepeat: d.MayRepeat, Receipt: reply.Overwritten}
+	return op.overwriter.Transact(ctx, op.kernel, sched.Request, d.Cell, nothing, refuseIfEmpty)
 }
 
 func refuseIfEmpty(empty bool) error {

@@ -56,7 +56,7 @@ func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return importRefusal(err)
 	}
-	o := overwrite.Content{File: io.NewSectionReader(spool, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
+	o := overwrite.Content{File: io.NewSectionReader(spool, 0, size), Wake: wake, Key: terms.Key, MayRepeat: terms.MayRepeat, Receipt: reply.Overwritten}
 	return op.overwriter.Transact(ctx, op.kernel, sched.Request, terms.Cell, o, overwrite.UnlessEmpty(terms.Replace))
 }
 

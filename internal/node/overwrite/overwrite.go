@@ -46,6 +46,9 @@ func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class
 		if err := objection(kernel.IsEmpty(c.View.Info())); err != nil {
 			return struct{}{}, err
 		}
+		if o.MayRepeat && HasLostKeys(c) {
+			return struct{}{}, ErrKeysLost
+		}
 		return struct{}{}, w.Apply(c, o, nil)
 	}
 	_, refusal, err := command.Operate(ctx, k, class, cell, false, run)
@@ -62,9 +65,10 @@ type Content struct {
 	Wake int64
 	// Answers has the digests of those that the file holds, by name.
 	Answers map[string]string
-	// If Key is set, Receipt is recorded under it.
-	Key     string
-	Receipt []byte
+	// If Key is set, Receipt is recorded under it. MayRepeat is as in cellops.Statement.
+	Key       string
+	MayRepeat bool
+	Receipt   []byte
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
 	Restore int64
 	// OwnMail says that the file's records of its mail are right as they are, as those of a restore's file always are.

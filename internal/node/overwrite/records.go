@@ -2,10 +2,13 @@ package overwrite
 
 import (
 	"bytes"
+	"errors"
+	"net/http"
 	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -47,18 +50,34 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 	if retriable > 0 {      // The name must stay for as long as a gateway may retry one of their requests.
 		answers = append(answers, celldb.Answer{ID: reply.AttemptName(""), Record: reply.Overwritten, Lifetime: retriable})
 	}
-	blind := c.DB.BeganBlank() && c.View.Info().Bytes > 0
-	return answers, err == nil && !blind
+	return answers, err == nil && !isBlind(c)
+}
+
+// isBlind reports whether a call sees nothing of its cell, which is damaged.
+func isBlind(c *kernel.Call) bool { return c.DB.BeganBlank() && c.View.Info().Bytes > 0 }
+
+// ErrKeysLost refuses an operator's command that may be a repeat.
+var ErrKeysLost = command.Refuse(http.StatusConflict, errors.New(
+	"damage has cost the cell its record of recent keys, so this may be a repeat, and nothing was changed: if it is none, run it without --key"))
+
+// HasLostKeys reports whether a key that the cell has no record of may have been used all the same.
+func HasLostKeys(c *kernel.Call) bool {
+	fence, err := c.DB.Recall(reply.LostKeys, c.View.BeganAge)
+	return fence != nil || (err != nil || isBlind(c)) && keysLast(c) > 0
+}
+
+// keysLast returns how much longer any key that the cell has recorded can last.
+func keysLast(c *kernel.Call) time.Duration {
+	if stamped := c.View.Stamped(); stamped != 0 {
+		return reply.KeyLifetime - max(time.Since(time.Unix(stamped, 0)), 0)
+	}
+	return reply.KeyLifetime
 }
 
 // fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted.
 func fences(c *kernel.Call, purged bool) []celldb.Answer {
 	lost := []celldb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime}}
-	left := reply.KeyLifetime
-	if stamped := c.View.Stamped(); stamped != 0 {
-		left -= max(time.Since(time.Unix(stamped, 0)), 0)
-	}
-	if left > 0 && !purged {
+	if left := keysLast(c); left > 0 && !purged {
 		lost = append(lost, celldb.Answer{ID: reply.LostKeys, Record: reply.Overwritten, Lifetime: left})
 	}
 	return lost

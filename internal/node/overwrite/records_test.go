@@ -25,6 +25,13 @@ import (
 
 func deleteCell(w *World) { Check(w.Operator.Delete(w.T.Context(), cellops.Target{Cell: "a"})) }
 
+func damageCell(w *World) {
+	txn := Must(w.Begin(w.T.Context(), "a"))
+	size := txn.Info().Bytes
+	noHeader := patch.Patch{Keep: size, Size: size, Extents: []patch.Extent{{Data: make([]byte, 100)}}}
+	Check(Must(txn.Commit(&engine.Change{Patch: noHeader})).Wait(w.T.Context()))
+}
+
 // importCell replaces the cell a with a new one that has counted to 1.
 func importCell(w *World) {
 	export := httptest.NewRecorder()
@@ -94,10 +101,7 @@ func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
 		plain := w.Request("a", "/")
 		w.Expect(plain, "200 n=1.")
 		w.Expect(keyed(), "200 n=2.")
-		txn := Must(w.Begin(w.T.Context(), "a"))
-		size := txn.Info().Bytes
-		noHeader := patch.Patch{Keep: size, Size: size, Extents: []patch.Extent{{Data: make([]byte, 100)}}}
-		Check(Must(txn.Commit(&engine.Change{Patch: noHeader})).Wait(w.T.Context()))
+		damageCell(w)
 		deleteCell(w)
 
 		w.Expect(Retried(plain), "504 ")
@@ -111,6 +115,32 @@ func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
 		w.Expect(keyed(), "504 ")
 		time.Sleep(reply.KeyLifetime - 10*time.Minute + 5*time.Second)
 		w.Expect(keyed(), "200 n=2.")
+	})
+}
+
+func TestAnOperatorsKeyDoesNotRunAgainInACellThatLostItsRecordsToDamage(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		exec := func(key string, mayRepeat bool) error {
+			return Second(w.Operator.Exec(t.Context(), cellops.Statement{Target: cellops.Target{Cell: "a", SQL: `CREATE TABLE ` + key + ` (x)`}, Key: key, MayRepeat: mayRepeat}))
+		}
+		remove := func() error {
+			nothing := overwrite.Content{File: overwrite.NoFile(), Key: "gone", MayRepeat: true, Receipt: reply.Overwritten}
+			return (&overwrite.Writer{RestoreIsOver: func(int64) bool { return true }}).Transact(t.Context(), w.Kernel, sched.Request, "a", nothing, overwrite.UnlessEmpty(true))
+		}
+		w.Expect(w.Request("model", "/"), "200 n=1.")
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		Check(remove())
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		Check(exec("first", true))
+		damageCell(w)
+		ExpectRefusal(t, remove(), http.StatusConflict, "without --key")
+
+		importCell(w)
+		ExpectRefusal(t, remove(), http.StatusConflict, "without --key")
+		Check(exec("repair", false))
+		Check(exec("repair", true))
+		time.Sleep(reply.KeyLifetime + 5*time.Second)
+		Check(exec("first", true))
 	})
 }
 

@@ -79,6 +79,8 @@ func (t *Target) numbers() map[string]*int {
 type Statement struct {
 	Target
 	Key string `json:"key"`
+	// MayRepeat says that an operator gave the key, so that an earlier command may have had it.
+	MayRepeat bool `json:"mayRepeat,omitempty"`
 }
 
 // Effect is what a Statement did.
@@ -183,8 +185,9 @@ type ImportTerms struct {
 	Force bool
 	// Migrations is the most that any release of the fleet has had. In a rollout or after a rollback, the node's own may be fewer.
 	Migrations int
-	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect.
-	Key string
+	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect. MayRepeat is as in a Statement.
+	Key       string
+	MayRepeat bool
 }
 
 // ParseImport reads the terms from an import's query.
@@ -192,6 +195,7 @@ func ParseImport(query url.Values) ImportTerms {
 	migrations, _ := strconv.Atoi(query.Get("migrations")) // Without a number, the node goes by its own.
 	return ImportTerms{
 		Cell: query.Get("cell"), Replace: query.Get("replace") == "true", Force: query.Get("force") == "true", Migrations: migrations, Key: query.Get("key"),
+		MayRepeat: query.Get("mayRepeat") == "true",
 	}
 }
 
@@ -199,7 +203,7 @@ func ParseImport(query url.Values) ImportTerms {
 func (t ImportTerms) Query() url.Values {
 	return url.Values{
 		"cell": {t.Cell}, "replace": {strconv.FormatBool(t.Replace)}, "force": {strconv.FormatBool(t.Force)}, "migrations": {strconv.Itoa(t.Migrations)},
-		"key": {t.Key},
+		"key": {t.Key}, "mayRepeat": {strconv.FormatBool(t.MayRepeat)},
 	}
 }
 
@@ -225,6 +229,8 @@ func (n Node) Delete(ctx context.Context, cell string) error {
 type Deletion struct {
 	Cell string `json:"cell"`
 	Key  string `json:"key"`
+	// MayRepeat is as in a Statement.
+	MayRepeat bool `json:"mayRepeat,omitempty"`
 }
 
 // DeleteOnce is Delete under a key.

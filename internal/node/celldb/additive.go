@@ -21,7 +21,7 @@ type migrationWatch struct {
 	counted counters
 	// altering says that the ALTER TABLE being compiled is of such a table.
 	altering bool
-	// aimed says that a statement of the present script can write to what the cell had.
+	// aimed says that the present statement can write to what the cell had.
 	aimed   bool
 	changed bool
 	// schemaOnly asks the narrower question, whether they touch any row at all.
@@ -146,21 +146,23 @@ func (w *migrationWatch) hasChanged(c *conn) (bool, error) {
 	return err == nil && now.fellSince(w.counted), err
 }
 
-// script runs one migration. A statement that could write, but finds no row in this cell, changes nothing.
+// script runs one migration.
 func (w *migrationWatch) script(c *conn, script string) error {
-	before := c.raw.TotalChanges()
 	c.policy.migration = w
 	defer func() { c.policy.migration = nil }()
-	err := c.migrate(script)
-	wrote := c.raw.TotalChanges() != before
-	w.endScript(wrote)
-	for _, tail := range w.tails {
-		tail.endScript(wrote)
-	}
-	return err
+	before := c.raw.TotalChanges()
+	return c.migrate(script, func() {
+		now := c.raw.TotalChanges()
+		w.endStatement(now != before)
+		for _, tail := range w.tails {
+			tail.endStatement(now != before)
+		}
+		before = now
+	})
 }
 
-func (w *migrationWatch) endScript(wrote bool) {
+// endStatement is told whether any row was written. A statement that could write, but finds no row in this cell, changes nothing.
+func (w *migrationWatch) endStatement(wrote bool) {
 	w.changed, w.aimed = w.changed || w.aimed && wrote, false
 }
 

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,6 +148,9 @@ func TestAMigrationOnlyAddsUnlessItChangesWhatTheCellHad(t *testing.T) {
 		{"a table with rows", library, `CREATE TABLE copy (x); INSERT INTO copy SELECT title FROM books`, added, changed},
 		{"a column that is filled", library, `ALTER TABLE books ADD slug; UPDATE books SET slug = upper(title)`, added, changed},
 		{"an update", library, `UPDATE Books SET TITLE = id`, changed, changed},
+		{"a table with rows, and a repair that finds none", library, `CREATE TABLE a (x); INSERT INTO a VALUES (1);; DELETE FROM tags WHERE 0; -- none
+			INSERT INTO a VALUES (2); -- the end`, added, changed},
+		{"a deletion at the end of a very long script", library, strings.Repeat(`SELECT 'a long script';`, 5000) + `DELETE FROM tags`, changed, changed},
 		{"an update of rowids", library, `UPDATE books SET rowid = rowid + 5`, changed, changed},
 		{"an insert", library, `INSERT INTO empty VALUES (1)`, changed, changed},
 		{"a deletion", library, `DELETE FROM tags`, changed, changed},

@@ -165,10 +165,10 @@ func (p *Pool) Schemas(ctx context.Context, migrations []string) (schemas []migr
 	return schemas
 }
 
-func (c *conn) migrate(script string) error {
+func (c *conn) migrate(script string, afterStatement func()) error {
 	c.policy.migrating = true
 	defer func() { c.policy.migrating = false }()
-	if err := c.script(script); err != nil {
+	if err := c.stepwise(script, afterStatement); err != nil {
 		return err
 	}
 	_, err := c.raw.Config(sqlite3.DBCONFIG_LEGACY_ALTER_TABLE, false)

@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -8,10 +9,40 @@ import (
 // script runs any number of the app's statements. None may have a parameter, which SQLite would take for NULL.
 // SQLite's own limit on parameters cannot see to that: it would also stop the statements that a virtual table runs.
 func (c *conn) script(statements string) error {
+	if err := checkNoParameter(statements); err != nil {
+		return err
+	}
+	return c.raw.Exec(statements)
+}
+
+// maxStepwise bounds the work of running a script stepwise, since all the rest of it is copied for each statement.
+const maxStepwise = 16 << 20
+
+// stepwise is script that calls after when each statement has run. What is left of a very long script counts as one statement.
+func (c *conn) stepwise(statements string, after func()) error {
+	if err := checkNoParameter(statements); err != nil {
+		return err
+	}
+	for copied := 0; copied < maxStepwise; copied += len(statements) {
+		stmt, rest, err := c.raw.Prepare(statements)
+		if stmt == nil {
+			return err
+		}
+		if err := cmp.Or(stmt.Exec(), stmt.Close()); err != nil {
+			return err
+		}
+		after()
+		statements = rest
+	}
+	defer after()
+	return c.raw.Exec(statements)
+}
+
+func checkNoParameter(statements string) error {
 	if at := firstParameter(statements); at >= 0 {
 		return fmt.Errorf("%w: line %d of the script", errNoArgument, 1+strings.Count(statements[:at], "\n"))
 	}
-	return c.raw.Exec(statements)
+	return nil
 }
 
 // firstParameter returns where the first parameter begins, or -1: https://sqlite.org/lang_expr.html#varparam

@@ -26,6 +26,8 @@ type Question struct {
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
 	// Again, with At or Undo, also takes a cell that a restore has made as it was then, if it has changed since.
 	Again bool `json:"again,omitempty"`
+	// Others, with At, has the IDs of the restores that are known to have had another aim. Whatever state they left a cell in, the writes since are still to be undone.
+	Others []int `json:"others,omitempty"`
 	// Earlier has the restores that this one undoes or repeats. The answer is right only if the history still shows their commits.
 	Earlier []EarlierRestore `json:"earlier,omitempty"`
 }

@@ -189,6 +189,9 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		question.At = undone.Began
 	}
 	for _, r := range all.List {
+		if !q.Scope.At.IsZero() && r.Planned() && !r.sameWrites(q) {
+			question.Others = append(question.Others, r.Number)
+		}
 		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
 		if r.Planned() && !r.Running() && (repeated || r.Number == q.Undo) {
 			question.Earlier = append(question.Earlier, cellops.EarlierRestore{ID: r.Number, Began: r.Began, Ended: r.Ended})

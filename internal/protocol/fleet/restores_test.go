@@ -265,6 +265,19 @@ func TestNodesAreToldWhichRestoresARequestRepeatsOrUndoes(t *testing.T) {
 	}
 }
 
+func TestARestoreToATimeRepeatsOnlyThoseToThatTime(t *testing.T) {
+	at := func(second int64) RestoreRequest {
+		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}}
+	}
+	var all Restores
+	for i, q := range []RestoreRequest{at(5), {Undo: 1}, at(9), {Scope: before(2)}} {
+		all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}})
+	}
+	if got := all.Question(withReleases(0, 0), at(9)).Others; !slices.Equal(got, []int{1, 2, 4}) {
+		t.Errorf("the others are %v", got)
+	}
+}
+
 func TestNodesAreToldWhichMigrationsCameBeforeARelease(t *testing.T) {
 	o := newOperator(t)
 	o.f = withReleases(0, 0, 0, 2, 0)

@@ -8,6 +8,8 @@
 package undo
 
 import (
+	"slices"
+
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
@@ -88,7 +90,9 @@ func (t tree) undoSince(q cellops.Question) cellops.Decision {
 	inTime := func(s cellops.Step) bool { return differs(s) && isBefore(s, q) }
 	// If the first difference is a restore to one of these steps, then that restore made the cell as it was at the time.
 	if first := t.first(t.lineage, func(s cellops.Step) bool { return differs(s) || s.Maker == cellops.ByRestore }); first != none {
-		takenAgain := q.Again && t.first(t.after(first), inTime) != none
+		// Only a repeat keeps what was written after it.
+		isNew := q.Again || slices.Contains(q.Others, t.steps[first].Restore)
+		takenAgain := isNew && t.first(t.after(first), inTime) != none
 		if _, known := t.target(first); known && !takenAgain {
 			return t.alreadyUndone(first)
 		}

@@ -170,6 +170,13 @@ func TestGoingBackToATime(t *testing.T) {
 	again := q
 	again.Again = true
 	expect(t, again, row{"1write 1back:0 1write", "take to:0 +loses"}, row{"1write 1back:0 1upkeep", "alreadyUndone by:1"})
+	afterOthers := q
+	afterOthers.Others = []int{0, 1}
+	expect(t, afterOthers,
+		row{"1back:-5 1back:0 1write", "take to:0 +loses"},
+		row{"1back:-5 1back:0 1upkeep", "alreadyUndone by:1"},
+		row{"1back:-5 1back:0 1write 1back:0 1write", "alreadyUndone by:3"},
+	)
 	q.Until = time.Unix(101, 0)
 	expect(t, q, row{"1upkeep 1write", "untouched"})
 }

@@ -14,3 +14,12 @@ Each pair of commits ran in turn, three times, on an otherwise idle virtual mach
 
 No difference lies outside the runs' spread. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
 no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.
+
+The [check beside each append](store-put-back-under-a-running-cluster.md) is not made on `sluice store`. To time it, 93cb0ee was built to take that store for S3. The load was that of the 40 nodes above.
+
+| commit | rollout, s | p99.9 in it, ms | steady p99.9, ms | requests to the store that the rollout caused |
+| --- | --- | --- | --- | --- |
+| 1aefea5, without the check | 3.48, 2.74, 2.85 | 58, 40, 39 | 33.6, 33.9, 33.3 | 5,530, 5,399, 5,372 |
+| 93cb0ee, with it | 2.99, 2.88, 2.86 | 53, 47, 48 | 34.6, 33.9, 34.3 | 6,088, 6,072, 6,133 |
+
+On Amazon S3, whose latencies vary more, the slowest of four requests will cost more. That was not measured.

@@ -4,10 +4,16 @@
 
 **Cause.** The leader knew only the records that were listed, and took a missing or unreadable one for a name without a fleet.
 
-**Fix.** An empty object under `meta/names/` says that a fleet exists. The leader writes it after the record, also for fleets of earlier builds, and deletes it with the fleet. A name with that mark and no
+**Fix.** An object under `meta/names/` says that a fleet exists. The leader writes it after the record, also for fleets of earlier builds, and deletes it with the fleet. A name with that mark and no
 record is damage, as is a record that does not verify. Commands are refused with the object's key, a gateway does not say that there is no such fleet, and the sweep of programs waits. The leader looks for the record every 10 s.
 
-**Cost.** One write for each fleet, one listing for each leader, and a second read when a gateway looks up an unknown name.
+**Two gaps**, found by another independent tester (a model). A record that was put back from a copy made before the last deploy was trusted, so a release's number was used twice, and cells went back to the older program.
+The mark now follows each revision, and a leader and the sweep of programs refuse an earlier one: `TestAnOlderCopyOfAFleetsRecordIsDamage`. A copy is missed if it lacks only the last round trip's change, or the last 5 s of a rollout's progress.
+
+And the advice to give a fleet up by deleting its mark fenced nobody, so a gateway that was cut off acknowledged writes at the old nodes for the new fleet of that name. The mark is now the record of that fleet being deleted.
+Copied into the record's place, it starts the ordinary deletion: `TestAFleetThatIsGivenUpIsFencedAndDeleted`. The leader could have begun that by itself once both objects were gone, but an accident would then delete a fleet's data.
+
+**Cost.** One write in the background for each command, and one every 5 s of a rollout. A mark for every revision broke `TestLargeRollout`'s bound on requests. Also one read for each fleet and one listing for each leader, and a second read when a gateway looks up an unknown name.
 
 **Test.** `TestALostFleetRecordIsDamageUntilItIsPutBack`.
 

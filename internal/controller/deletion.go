@@ -62,10 +62,10 @@ func (r *runner) removeFleet(ctx context.Context) error {
 			return err
 		}
 	}
-	if !t.mark(ctx, cluster.DeletedPrefix+r.id) {
+	if !t.mark(ctx, cluster.DeletedPrefix+r.id, nil) {
 		return errors.New("the store does not take the note of a deleted fleet")
 	}
-	if err := t.store.Bucket.Delete(ctx, cluster.NamesPrefix+r.name); err != nil {
+	if err := t.unmark(ctx, r.name); err != nil {
 		return err
 	}
 	t.spawn(func() { t.sweepDeleted(r.id) })

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -27,11 +28,14 @@ type entry struct {
 	turn chan struct{}
 	// adopting orders the effects of revisions.
 	adopting chan struct{}
+	// marking is held while the name's mark is changed. revised rings when that is due.
+	marking chan struct{}
+	revised clock.Bell
 
 	// The term's mutex guards these.
 	record fleetRecord
 	runner *runner
-	// marked says that the store has the name under cluster.NamesPrefix.
+	// marked says that the store had the name under cluster.NamesPrefix, and that its record is yet to be read.
 	marked bool
 	// damage says why the leader has no copy of a record that should exist.
 	damage string
@@ -41,7 +45,9 @@ func (t *term) entry(name string) *entry {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.entries[name] == nil {
-		t.entries[name] = &entry{name: name, turn: make(chan struct{}, 1), adopting: make(chan struct{}, 1)}
+		t.entries[name] = &entry{
+			name: name, turn: make(chan struct{}, 1), adopting: make(chan struct{}, 1), marking: make(chan struct{}, 1), revised: clock.NewBell(),
+		}
 	}
 	return t.entries[name]
 }
@@ -77,8 +83,7 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 		r = newRunner(t, e.name, next.Value)
 	}
 	t.mu.Lock()
-	unmarked := r != nil && !e.marked && !next.Value.Deleted
-	e.record, e.runner, e.marked, e.damage = next, r, r != nil, ""
+	e.record, e.runner, e.marked, e.damage = next, r, false, ""
 	t.mu.Unlock()
 	if old != nil && old != r {
 		old.stop()
@@ -86,13 +91,12 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 	if r == nil {
 		return
 	}
-	if unmarked {
-		t.spawn(func() { t.mark(r.ctx, cluster.NamesPrefix+e.name) })
-	}
+	e.revised.Ring()
 	r.events.follow(next.Value)
 	r.wake.Ring()
 	if r != old {
 		t.spawn(r.run)
+		t.spawn(func() { t.keepMarked(e, r) })
 	}
 }
 
@@ -149,29 +153,6 @@ func (r *runner) amend(ctx context.Context, change func(fleet.Fleet) (fleet.Flee
 	return err
 }
 
-// mark saves an empty object, and reports whether it has.
-func (t *term) mark(ctx context.Context, key string) bool {
-	_, err := bucket.Retry(ctx, t.store.Clock, func(ctx context.Context) (string, error) {
-		return t.store.Bucket.Put(ctx, key, nil, bucket.Condition{})
-	})
-	if err != nil && ctx.Err() == nil {
-		t.config.Log.Error("cannot save a mark", "key", key, "error", err)
-	}
-	return err == nil
-}
-
-// readNames learns which fleets should have records. It comes before the first readFleets.
-func (t *term) readNames() error {
-	listed, err := t.store.List(t.ctx, cluster.NamesPrefix, "")
-	for _, info := range listed {
-		e := t.entry(strings.TrimPrefix(info.Key, cluster.NamesPrefix))
-		t.mu.Lock()
-		e.marked = true
-		t.mu.Unlock()
-	}
-	return err
-}
-
 // readFleets reads the records that differ from the leader's copies, and those that it lacks.
 func (t *term) readFleets() error {
 	listed, err := t.store.List(t.ctx, cluster.FleetsPrefix, "")
@@ -198,7 +179,7 @@ func (t *term) readFleets() error {
 
 func (t *term) readFleet(name string) error {
 	e := t.entry(name)
-	found, err := cluster.ReadFleet[fleet.Fleet](t.ctx, t.store, name)
+	found, err := cluster.ReadNewestFleet[fleet.Fleet](t.ctx, t.store, name)
 	var damage string
 	switch {
 	case errors.Is(err, record.ErrDamaged):
@@ -216,7 +197,7 @@ func (t *term) readFleet(name string) error {
 	return nil
 }
 
-// damageTo fails for a name whose record is lost or cannot be read. That is never taken for a name without a fleet.
+// damageTo fails for a name whose record is lost, older than it was, or cannot be read. That is never taken for a name without a fleet.
 func (t *term) damageTo(name string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -63,6 +63,51 @@ func TestALostFleetRecordIsDamageUntilItIsPutBack(t *testing.T) {
 	})
 }
 
+func TestAnOlderCopyOfAFleetsRecordIsDamage(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.serve(2, "")
+		key := fleet.Key("notes")
+		older := b.remove(key)
+		b.put(key, older)
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { f.Paused = true; return f, nil })
+		b.Run(time.Second)
+		newest := b.remove(key)
+		b.put(key, older)
+		b.replaceControllers()
+		b.Run(time.Minute)
+		if _, err := b.leader().Fleet("notes"); err == nil || !strings.Contains(err.Error(), key+" is an older copy") {
+			t.Fatalf("got %v", err)
+		}
+		b.put(key, newest)
+		b.await("the newest record", 15*time.Second, func() bool {
+			f, _ := b.leader().Fleet("notes")
+			return f.Paused
+		})
+	})
+}
+
+func TestAFleetThatIsGivenUpIsFencedAndDeleted(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.createFleet("other", "first", 1)
+		b.awaitDone("other", 3*time.Second)
+		b.Run(time.Second)
+		left := b.liveNodes()[0]
+		b.remove(fleet.Key("other"))
+		b.replaceControllers()
+		b.cutFromControllers(left.Host, 10*time.Minute)
+		mark := b.remove(cluster.NamesPrefix + "other")
+		b.put(cluster.NamesPrefix+"other", mark)
+		b.put(fleet.Key("other"), mark)
+		b.await("deletion", time.Minute, func() bool {
+			_, err := b.leader().Fleet("other")
+			return errors.Is(err, fleet.ErrUnknown)
+		})
+		if keys := append(b.keys(cluster.DataPrefix("first")), b.keys(cluster.NamesPrefix)...); len(keys) > 0 || left.engine.Context().Err() == nil {
+			t.Errorf("the store has %v, and the node's engine has ended with %v", keys, left.engine.Context().Err())
+		}
+	})
+}
+
 func TestADamagedRecordOfTheClusterStopsNoRepair(t *testing.T) {
 	for name, damage := range map[string]func(*testbed){
 		"corrupt drains":   func(b *testbed) { b.put("meta/drains", []byte("corrupt")) },

@@ -127,7 +127,7 @@ func Swap[T any](ctx context.Context, s Store, key string, old Record[T], next T
 	if old.Revision > 0 && old.ETag == "" {
 		return old, fmt.Errorf("swap %s: %w: it gave the record no ETag", key, bucket.ErrUnsound)
 	}
-	data, err := encode(old.Revision+1, next)
+	data, err := Encode(old.Revision+1, next)
 	if err != nil {
 		return old, err
 	}
@@ -172,7 +172,8 @@ func checksum(revision uint64, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(strconv.AppendUint(nil, revision, 10)), crc32.IEEETable, value)
 }
 
-func encode[T any](revision uint64, value T) ([]byte, error) {
+// Encode returns what is stored for a revision.
+func Encode[T any](revision uint64, value T) ([]byte, error) {
 	raw, err := json.Marshal(value)
 	if err != nil {
 		return nil, err

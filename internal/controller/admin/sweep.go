@@ -102,7 +102,7 @@ func (s *sweeper) unnamed(ctx context.Context) (map[string]time.Time, error) {
 		names[path.Base(info.Key)] = true
 	}
 	for name := range names {
-		f, err := record.Read[fleet.Fleet](ctx, s.store, fleet.Key(name))
+		f, err := cluster.ReadNewestFleet[fleet.Fleet](ctx, s.store, name)
 		if err != nil {
 			return nil, err
 		}

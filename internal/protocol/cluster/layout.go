@@ -6,7 +6,7 @@ const (
 	LeaderKey = "meta/leader"
 	// FleetsPrefix, followed by a fleet's name, holds its record.
 	FleetsPrefix = "meta/fleets/"
-	// NamesPrefix, followed by the same, holds an empty object while the fleet exists. It tells a lost record from none.
+	// NamesPrefix, followed by the same, holds a mark while the fleet exists. It tells a lost record from none, and has its last revision.
 	NamesPrefix = "meta/names/"
 	// DeletedPrefix, followed by a deleted fleet's ID, holds an empty object for as long as late writes of that fleet are looked for.
 	DeletedPrefix = "meta/deleted/"

@@ -22,3 +22,5 @@ A place that fa2ef7c filled has no id. It goes to a fleet of its name, unless th
 than a fa2ef7c place's newest backup cannot be told from its owner, so it gets the place if it comes first.
 
 **Tests.** `TestOnlyOneOfTheFleetsThatBeginTogetherGetsAPlace` and `TestAFleetCannotAddToItsNamesakesBackups`, in `internal/backup`.
+
+**A folder whose claim was deleted** could not be claimed again while the empty `owner/` stayed, since Go renames nothing over a folder. An empty one is now removed first: `TestAFolderWhoseClaimWasDeletedCanBeClaimed`.

@@ -9,7 +9,11 @@
 **A fault of that fix.** It looked for those keys only at the top, so a cluster under a prefix was never told a position, and an emptied store took its writes. An independent tester (a model) lost 70 that way.
 The keys now count under any prefix: `TestAnEmptiedStoreIsRefusedUnderAnyPrefix`.
 
-**What is left.** Under a prefix that itself has `data/` in it, every key counts, so the fault remains there. If just one of several store processes starts without its disk, and a controller with a new directory leads, that process gets a fleet's keys and its position is saved. Deleting that controller's `witness.json` should end the refusal.
+Under a prefix that itself has `data/` in it, every key then counted. The store now leaves its own cluster's prefix out: `TestAClustersPrefixGivesAnEmptyStoreNoWorth`.
+
+**One of several processes.** If just one started without its disk, and a controller with a new directory led, that process got a fleet's keys and its position was saved. Not saving it would not do, since writes were acknowledged on it.
+A witness now leaves an object on each process, under `meta/parts/`, and a new one refuses a store that has only some of them: `TestANewWitnessRefusesAStoreOfWhichOneProcessLacksItsDisk`.
+Positions in the store would serve too, but would be wrong in a copy of its objects.
 
 **Cost.** A store that has never had a fleet can be emptied unnoticed. A controller lists the fleets each second until there is one.
 

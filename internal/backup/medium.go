@@ -57,6 +57,8 @@ func (f Folder) Claim(ctx context.Context, data []byte) ([]byte, error) {
 	if err := f.Put(ctx, path.Join(draft, path.Base(ownerKey)), data); err != nil {
 		return nil, err
 	}
+	// Go renames nothing over a folder, even an empty one. One that has a claim cannot be removed.
+	_ = os.Remove(f.path(path.Dir(ownerKey)))
 	if err := os.Rename(f.path(draft), f.path(path.Dir(ownerKey))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -31,6 +32,18 @@ func TestOnlyOneOfTheFleetsThatBeginTogetherGetsAPlace(t *testing.T) {
 			if won := newest.Fleet == fmt.Sprint("fleet-", i); won != (err == nil) || !won && !strings.Contains(err.Error(), "of the fleet "+newest.Fleet) {
 				t.Errorf("%s: the newest backup is of %s, and fleet-%d got %v", name, newest.Fleet, i, err)
 			}
+		}
+	}
+}
+
+func TestAFolderWhoseClaimWasDeletedCanBeClaimed(t *testing.T) {
+	folder := Folder(t.TempDir())
+	for _, claim := range []string{"first", "second"} {
+		if got, err := folder.Claim(t.Context(), []byte(claim)); string(got) != claim || err != nil {
+			t.Fatalf("got %q, %v", got, err)
+		}
+		if err := os.Remove(folder.path(ownerKey)); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

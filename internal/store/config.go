@@ -26,7 +26,9 @@ type Config struct {
 	Processes int
 	// Worth, unless empty, has parts of the keys whose loss matters, which may follow any prefix. Until it has one, the store tells no client its position:
 	// it may have been started without its disk, and that client would then refuse the right data.
-	Worth   []string
+	Worth []string
+	// Prefix is that of the store's own cluster. Whatever it has in it does not count for Worth.
+	Prefix  string
 	TLS     *tls.Config
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

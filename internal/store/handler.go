@@ -184,8 +184,12 @@ func (s *server) send(w http.ResponseWriter, answer reply, err error) {
 		answer, _ = document(refused.status, refused) // strings always marshal
 	}
 	// A client must not adopt the position of a store that is behind.
-	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind && s.worthy.Load() {
-		w.Header()[wire.PositionHeader] = []string{s.disk.Position().String()}
+	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind {
+		var position wire.Position // The zero one tells a client only what kind of store this is.
+		if s.worthy.Load() {
+			position = s.disk.Position()
+		}
+		w.Header()[wire.PositionHeader] = []string{position.String()}
 	}
 	out := &replyWriter{to: w, answer: answer}
 	if answer.body != nil {

@@ -77,6 +77,41 @@ func TestTheRightStoreIsUsedAfterAStartWithoutItsDisk(t *testing.T) {
 	}
 }
 
+func TestAClustersPrefixGivesAnEmptyStoreNoWorth(t *testing.T) {
+	const prefix, worth = "sluice-data/", "data/"
+	ctx, right := t.Context(), storetest.StartUnder(t, t.TempDir(), "127.0.0.1:0", prefix, worth)
+	root := right.Config
+	var clients wires
+	root.Dial = clients.dial
+	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"log/0", nil, create))
+	clients.stop(right)
+
+	empty, gateway := storetest.StartUnder(t, t.TempDir(), right.Addr, prefix, worth), storetest.Open(t, root)
+	unguarded, err := bucket.Unguarded(ctx, func(ctx context.Context) error { return errorOf(gateway.Put(ctx, "meta/gateways/g", nil, create)) })
+	if unguarded || err != nil {
+		t.Errorf("a store without worth passes for S3: %t, %v", unguarded, err)
+	}
+	clients.stop(empty)
+	storetest.StartUnder(t, right.Dir, right.Addr, prefix, worth)
+	wantError(t, "a process that saw the empty store", errorOf(gateway.Get(ctx, worth+"log/0")), nil)
+}
+
+func TestANewWitnessRefusesAStoreOfWhichOneProcessLacksItsDisk(t *testing.T) {
+	ctx, servers := t.Context(), []storetest.Server{storetest.Start(t), storetest.Start(t), storetest.Start(t)}
+	root := servers[0].Config
+	root.Endpoints = []string{"http://" + servers[0].Addr, "http://" + servers[1].Addr, "http://" + servers[2].Addr}
+	openNew := func() error { return errorOf(bucket.OpenWitness(ctx, root, filepath.Join(t.TempDir(), "witness"))) }
+	wantError(t, "the first witness", openNew(), nil)
+	for _, right := range servers {
+		right.Stop()
+		empty := storetest.StartAt(t, t.TempDir(), right.Addr)
+		wantError(t, "without a disk", openNew(), bucket.ErrBehind)
+		empty.Stop()
+		storetest.StartAt(t, right.Dir, right.Addr)
+		wantError(t, "on the right data", openNew(), nil)
+	}
+}
+
 func TestAnEmptiedStoreIsRefusedUnderAnyPrefix(t *testing.T) {
 	const worth = "data/"
 	ctx, right := t.Context(), storetest.StartAt(t, t.TempDir(), "127.0.0.1:0", worth)

@@ -75,7 +75,7 @@ func (s *server) findWorth() {
 
 // noteWorth precedes each write of a key.
 func (s *server) noteWorth(key string) {
-	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(part string) bool { return strings.Contains(key, part) }) {
+	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(part string) bool { return strings.Contains(strings.TrimPrefix(key, s.config.Prefix), part) }) {
 		s.worthy.Store(true)
 	}
 }

@@ -42,6 +42,8 @@ type Witness struct {
 	etag   string
 	// awaited, unless empty, has prefixes of which the store must have a key before the file is first saved.
 	awaited []string
+	// unmarked says that the store has several processes, and that markParts is yet to succeed.
+	unmarked bool
 }
 
 // OpenWitness returns ErrBehind if the store lacks what the file at path says that it
@@ -54,9 +56,14 @@ func OpenWitness(ctx context.Context, c Config, path string, worth ...string) (*
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{client: client, path: path, awaited: worth, last: testimony{Format: witnessFormat, Name: rand.Text()}}
+	w := &Witness{client: client, path: path, awaited: worth, unmarked: len(client.endpoints) > 1, last: testimony{Format: witnessFormat, Name: rand.Text()}}
 	if err := w.load(); err != nil {
 		return nil, err
+	}
+	if w.unmarked && w.last.Count == 0 {
+		if _, err := Insist(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, client.checkParts(ctx) }); err != nil {
+			return nil, err
+		}
 	}
 	if err := w.advance(ctx); err != nil {
 		return nil, err
@@ -154,6 +161,12 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 		if _, err := w.client.List(ctx, key, ""); err != nil {
 			return 0, err
 		}
+	}
+	if w.unmarked {
+		if err := w.client.markParts(ctx); err != nil {
+			return 0, err
+		}
+		w.unmarked = false
 	}
 	etag, err := w.client.Put(ctx, key, strconv.AppendUint(nil, count+1, 10), Condition{IfAbsent: etag == "", IfMatch: etag})
 	if errors.Is(err, ErrPrecondition) || errors.Is(err, ErrNotFound) {

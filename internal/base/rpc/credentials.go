@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"time"
 
 	"sluice.dev/sluice/internal/base/direct"
@@ -71,6 +72,14 @@ func pinOf(publicKeyInfo []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
+var errWrongKey = errors.New("the server's key is not the one that these credentials name")
+
+// IsStranger reports whether a call failed because its server has other credentials.
+func IsStranger(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return refused && refusal.Status == http.StatusUnauthorized || errors.Is(err, errWrongKey)
+}
+
 // ClientTLS trusts only the server whose key has the pin. It is nil for an empty pin.
 // Names and dates play no part, so a wrong clock or a new address breaks nothing.
 func ClientTLS(pin string) *tls.Config {
@@ -82,7 +91,7 @@ func ClientTLS(pin string) *tls.Config {
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the key instead of a chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 || pinOf(state.PeerCertificates[0].RawSubjectPublicKeyInfo) != pin {
-				return errors.New("the server's key is not the one that these credentials name")
+				return errWrongKey
 			}
 			return nil
 		},

@@ -29,7 +29,8 @@ func (s Store) Run(ctx context.Context, c Common) error {
 		p.Go(func() error {
 			return store.Serve(p.ctx, p.listener, store.Config{
 				Dir: p.self.Dir, Bucket: root.Bucket, AccessKey: root.AccessKey, SecretKey: root.SecretKey,
-				Faults: s.Faults, Worth: cluster.WorthPrefixes(), Processes: len(root.Endpoints), TLS: secure, Log: slog.Default(), Metrics: p.metrics, OnServing: p.ready.set,
+				Faults: s.Faults, Worth: cluster.WorthPrefixes(), Prefix: root.Prefix, Processes: len(root.Endpoints),
+				TLS: secure, Log: slog.Default(), Metrics: p.metrics, OnServing: p.ready.set,
 			})
 		})
 		// Joining only lists the process, so a store goes on without it.

@@ -6,38 +6,76 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 )
 
 // ErrOtherCluster means that a store is in use by a cluster with another secret.
 var ErrOtherCluster = errors.New("the store belongs to another cluster")
 
-func (c Config) identity() string { return hex.EncodeToString(c.derive("identity")) }
+// renewalWait is longer than a leader takes between two renewals of its record, on a quick store.
+const renewalWait = 2 * time.Second
+
+// Identity tells clusters apart, and reveals nothing of their secrets.
+func (c Config) Identity() string { return hex.EncodeToString(c.derive("identity")) }
 
 // CheckOwner fails if the store is another cluster's, and reports whether no cluster has claimed it. It writes nothing.
 func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool, _ error) {
-	// A role that is starting had better exit than wait for a store that refuses it.
-	found, err := bucket.Insist(ctx, func(ctx context.Context) (record.Record[string], error) {
-		object, err := s.Bucket.Get(ctx, IdentityKey)
-		if err != nil {
-			return record.Record[string]{}, err
-		}
-		return record.Decode[string](IdentityKey, object)
-	})
+	found, err := readAtStart[string](ctx, s, IdentityKey)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
-		return true, nil
+		err = c.checkLeader(ctx, s)
+		return err == nil, err
 	case errors.Is(err, record.ErrDamaged):
-		slog.Error("cannot tell whose the store is: delete that object, and restart the leading controller, whose successor writes it again", "err", err)
-	case err != nil:
-		return false, err
-	case found.Value != c.identity():
-		return false, fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own. "+
-			"If the store is this cluster's after all, stop the other one and delete that object", ErrOtherCluster, IdentityKey)
+		slog.Error("the object that says whose the store is cannot be read: delete that object, and the next controller to lead writes it again", "err", err)
+		return false, c.checkLeader(ctx, s)
+	case err == nil && found.Value != c.Identity():
+		return false, otherCluster(IdentityKey)
 	}
-	return false, nil
+	return false, err
+}
+
+// checkLeader stands in for a claim that is missing. It fails if the last leader was another cluster's.
+func (c Config) checkLeader(ctx context.Context, s record.Store) error {
+	last, err := readAtStart[Leader](ctx, s, LeaderKey)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, record.ErrDamaged):
+		return nil
+	case err != nil, last.Value.Cluster == c.Identity():
+		return err
+	case last.Value.Cluster != "":
+		return otherCluster(LeaderKey)
+	case !rpc.IsStranger(c.ping(ctx, last.Value.Member, askPatience)):
+		return nil
+	}
+	// A leader of protocol 3 names no cluster. Any process may have got its address since, unless it still renews its record.
+	if err := clock.Sleep(ctx, s.Clock, renewalWait); err != nil {
+		return err
+	}
+	if now, err := readAtStart[Leader](ctx, s, LeaderKey); err == nil && now.Revision > last.Revision && now.Value == last.Value {
+		return otherCluster(LeaderKey)
+	}
+	return nil
+}
+
+// readAtStart is record.Read for a role that is starting, which had better exit than wait for a store that refuses it.
+func readAtStart[T any](ctx context.Context, s record.Store, key string) (record.Record[T], error) {
+	return bucket.Insist(ctx, func(ctx context.Context) (record.Record[T], error) {
+		object, err := s.Bucket.Get(ctx, key)
+		if err != nil {
+			return record.Record[T]{}, err
+		}
+		return record.Decode[T](key, object)
+	})
+}
+
+func otherCluster(key string) error {
+	return fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own. "+
+		"If the store is this cluster's after all, stop the other one and delete that object", ErrOtherCluster, key)
 }
 
 // ClaimIfUnused is for a role that is about to write its record. A store that has had a leader may be that of a cluster
@@ -54,7 +92,7 @@ func (c Config) ClaimIfUnused(ctx context.Context, s record.Store) error {
 func (c Config) Claim(ctx context.Context, s record.Store) error {
 	unclaimed, err := c.CheckOwner(ctx, s)
 	if unclaimed {
-		if _, err = record.Swap(ctx, s, IdentityKey, record.Record[string]{}, c.identity()); errors.Is(err, record.ErrConflict) {
+		if _, err = record.Swap(ctx, s, IdentityKey, record.Record[string]{}, c.Identity()); errors.Is(err, record.ErrConflict) {
 			_, err = c.CheckOwner(ctx, s)
 		}
 	}

@@ -40,6 +40,8 @@ type Leader struct {
 	AdminAddr string `json:"adminAddr"`
 	// Epoch rises with each change of leader.
 	Epoch uint64 `json:"epoch"`
+	// Cluster is the Config's Identity. A controller of protocol 3 leaves it out.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // FindLeader returns the controller that last led, or bucket.ErrNotFound if none ever has.

@@ -33,13 +33,19 @@ func Start(t testing.TB) Server { return StartAt(t, t.TempDir(), "127.0.0.1:0") 
 // StartAt runs the store in dir, on addr. Worth is as in store.Config.
 func StartAt(t testing.TB, dir, addr string, worth ...string) Server {
 	t.Helper()
+	return StartUnder(t, dir, addr, "", worth...)
+}
+
+// StartUnder is StartAt for a cluster that has a prefix.
+func StartUnder(t testing.TB, dir, addr, prefix string, worth ...string) Server {
+	t.Helper()
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		t.Fatal(err)
 	}
 	addr = listener.Addr().String()
 	server, client := Config(dir, addr)
-	server.Worth = worth
+	server.Worth, server.Prefix, client.Prefix = worth, prefix, prefix
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- store.Serve(ctx, listener, server) }()

@@ -2,11 +2,13 @@ package sockets_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -345,4 +347,42 @@ func TestAStreamThatItsGatewayCannotHoldHasNoEffect(t *testing.T) {
 		t.Errorf("got %s", Describe(got))
 	}
 	w.Expect(plain, "200 n=1.")
+}
+
+// Each poll of the client finds a signal, so none ever waits.
+func TestOnDrainRunsOnceAmidSignals(t *testing.T) {
+	for name, others := range map[string]bool{"in a quiet cell": false, "beside others' messages": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var drains atomic.Int64
+				app := presence()
+				echo := app.OnMessage
+				app.OnMessage = func(ctx context.Context, socket string, m node.Message) error {
+					return errors.Join(echo(ctx, socket, m), node.From(ctx).DB.SetDrain(socket, socket == "x"))
+				}
+				app.OnDrain = func(context.Context, string) error { drains.Add(1); return nil }
+				w := NewWorld(t, app)
+				w.Open("a", "x")
+				w.Open("a", "y")
+				w.Expect(sends(w, "x", 1, 0, "backlog"), "200 ")
+				var after, seq uint64
+				for range 20 {
+					seq++
+					w.Expect(sends(w, "y", seq, 0, "~here"), "200 ")
+					if others {
+						seq++
+						w.Expect(sends(w, "y", seq, 0, "for another"), "200 ")
+					}
+					time.Sleep(100 * time.Millisecond)
+					if after == 0 && drains.Load() > 0 {
+						t.Fatal("OnDrain ran before the client had its message")
+					}
+					after = max(after, w.Expect(w.Poll("a", "x", after), "200 ").Messages[0].Seq)
+				}
+				if drains.Load() != 1 {
+					t.Errorf("OnDrain ran %d times", drains.Load())
+				}
+			})
+		})
+	}
 }

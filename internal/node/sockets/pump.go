@@ -45,11 +45,13 @@ type place struct {
 	// polling says that its poll waits or got only signals, and expected that another is about to come.
 	polling, expected bool
 	served            time.Time
+	// busy says that a job for the socket may commit after the pass has looked.
+	busy bool
 }
 
 func (m *member) place() place {
 	expected := time.Since(m.lastPoll) < pollGap
-	return place{m.resume, m.poll != nil || expected && m.signalled, expected, m.lastPoll}
+	return place{m.resume, m.poll != nil || expected && m.signalled, expected, m.lastPoll, m.busy}
 }
 
 func (at place) waits(end int64) bool {
@@ -192,6 +194,8 @@ func (s *Server) deliver(h *hub, p *pass) {
 		switch {
 		case s.hubs.orphaned(m) || socket.Phase == celldb.Ended:
 			s.startJob(h, &m.busy, CloseJob(socket.ID))
+		case m.poll == nil && socket.Drain && m.signalled && !at.busy && m.hasHadAll(p.end): // While signals keep coming, no poll waits.
+			s.startJob(h, &m.busy, s.hubs.drainJob(socket.ID))
 		case m.poll == nil:
 		case socket.Phase == celldb.Overrun:
 			m.answer(socketGone)
@@ -275,6 +279,13 @@ func (m *member) offer() bool {
 	m.sent, m.through = int64(messages[len(messages)-1].Seq), through
 	m.answer(polled(slices.Clip(messages)))
 	return true
+}
+
+// hasHadAll reports whether the member's last poll showed that it lacks no message of an outbox that ends there.
+func (m *member) hasHadAll(end int64) bool {
+	rows, from := m.unread, max(m.position, m.socket.Opened)
+	lacks := func(row celldb.Message) bool { return row.Seq > from && m.socket.Gets(&row) }
+	return from >= end || len(rows) > 0 && from >= m.unreadFrom && rows[len(rows)-1].Seq >= end && !slices.ContainsFunc(rows, lacks)
 }
 
 // startJob runs a job unless one is on its way, which busy says. A later pass starts it again if it is still needed.

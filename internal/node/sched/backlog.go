@@ -28,7 +28,11 @@ type backlog struct {
 	timers, others line
 	// timersLead is how much more time timers have had than the others.
 	timersLead time.Duration
-	active     int
+	// heavy has the requests that will compute for long. They count among the others for timers, and get all but an eighth of
+	// the others' time. heavyLead is how much more than that they have had.
+	heavy     line
+	heavyLead time.Duration
+	active    int
 	// restEnds is when work may next be called although requests are waiting.
 	restEnds time.Time
 	// ticking says that the backlog is about to be looked at again.
@@ -88,8 +92,12 @@ func (b *backlog) enter(ctx context.Context, class Class, arrived time.Time) err
 		arrived = arrived.Add(backgroundLag)
 	}
 	own := &b.others
-	if class == Timer {
+	switch class {
+	case Timer:
 		own = &b.timers
+	case heavyRequest:
+		own = &b.heavy
+	default:
 	}
 	w := own.join(arrived)
 	b.tickSoon()
@@ -127,6 +135,14 @@ func (b *backlog) leave(class Class, took time.Duration) {
 	} else {
 		b.timersLead = max(b.timersLead-took, -longestLead)
 	}
+	switch {
+	case len(b.heavy) == 0: // Nothing is owed to the next.
+		b.heavyLead = 0
+	case class == heavyRequest:
+		b.heavyLead = min(b.heavyLead+took, longestLead)
+	case class != Timer:
+		b.heavyLead = max(b.heavyLead-restFactor*took, -restFactor*longestLead)
+	}
 	if b.gate.hasWaiters() {
 		now := time.Now()
 		rest := max(b.restEnds.Sub(now), 0) + restFactor*took/time.Duration(b.gate.cores())
@@ -150,14 +166,17 @@ func (b *backlog) call() {
 // nextLine returns the line whose turn it is. The caller has mu, and some job waits.
 func (b *backlog) nextLine() *line {
 	// Safeguard: timers and other work share the backlog's time.
-	if len(b.others) == 0 || len(b.timers) > 0 && b.timersLead <= 0 {
+	if len(b.others)+len(b.heavy) == 0 || len(b.timers) > 0 && b.timersLead <= 0 {
 		return &b.timers
+	}
+	if len(b.others) == 0 || len(b.heavy) > 0 && b.heavyLead <= 0 {
+		return &b.heavy
 	}
 	return &b.others
 }
 
-// waiting counts the jobs in both lines. The caller has mu.
-func (b *backlog) waiting() int { return len(b.timers) + len(b.others) }
+// waiting counts the jobs in all lines. The caller has mu.
+func (b *backlog) waiting() int { return len(b.timers) + len(b.others) + len(b.heavy) }
 
 // tickSoon has the backlog looked at for as long as anybody waits: nothing tells it that a core has fallen idle. The caller has mu.
 func (b *backlog) tickSoon() {

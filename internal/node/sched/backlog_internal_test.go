@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,6 +101,35 @@ func TestABusyCellsWorkKeepsItsPlaceInTheBacklog(t *testing.T) {
 		// The second gets to the backlog only once the first has left, and by then the next has been called.
 		if got := fmt.Sprintln(<-order, <-order, <-order, <-order, <-order); got != "hot a hot b c\n" {
 			t.Errorf("the order was %s", got)
+		}
+	})
+}
+
+func TestHeavyRequestsAndOtherWorkStarveNeither(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 50 * time.Millisecond
+		s := oneAtATime()
+		ctx, cancel := context.WithTimeout(t.Context(), 800*each)
+		defer cancel()
+		var heavy, letters atomic.Int64
+		var workers sync.WaitGroup
+		repeat := func(count *atomic.Int64, enter func() (Turn, error)) {
+			workers.Go(func() {
+				for ctx.Err() == nil {
+					if turn, err := enter(); err == nil {
+						time.Sleep(each)
+						count.Add(1)
+						turn.Leave()
+					}
+				}
+			})
+		}
+		for i := range 4 {
+			repeat(&heavy, func() (Turn, error) { return s.EnterHeavy(ctx, fmt.Sprint("large", i)) })
+			repeat(&letters, func() (Turn, error) { return s.Enter(ctx, Due, fmt.Sprint("small", i), 0) })
+		}
+		if workers.Wait(); heavy.Load() < 650 || letters.Load() < 80 {
+			t.Errorf("%d heavy requests and %d letters have run", heavy.Load(), letters.Load())
 		}
 	})
 }

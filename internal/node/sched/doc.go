@@ -21,7 +21,7 @@
 // The backlog lets one job for each core be active, and more while a core is idle, up to half of the gate. While requests wait at
 // the gate, it lets them have all but an eighth of the time. So such work fills what requests leave, and is never starved.
 // Timers have a line of their own, and half of the backlog's time while other jobs wait too, so a burst of either does not stop the other.
-// In the second line, work that is due passes work that can wait, unless that is over a second older.
+// Requests with a heavy migration take all but an eighth of the other jobs' time. Among those jobs, work that is due passes work that can wait, unless that is over a second older.
 // Parcels of mail share a quarter of the memory for requests.
 //
 // The backlog knows only the processor. Work that can wait also rests for the sake of the store and the host, by [Pressure].

@@ -18,6 +18,8 @@ const (
 	Timer
 	// Background is work that can wait, such as migrating idle cells, a restore or a backup.
 	Background
+	// heavyRequest is that of EnterHeavy.
+	heavyRequest
 )
 
 // Scheduler decides when each piece of a node's work runs, and refuses what it cannot run soon.

@@ -130,12 +130,11 @@ func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, 
 }
 
 // EnterHeavy is Enter for a request that will compute for long. It leaves the processor to other requests as work that is due
-// does, but waits ahead of all such work. It waits until ctx ends, and counts as having no bytes.
+// does, but has a line of its own, with most of the time. It waits until ctx ends, and counts as having no bytes.
 func (s *Scheduler) EnterHeavy(ctx context.Context, cell string) (Turn, error) {
-	const lead = 24 * time.Hour
 	first := s.heavy.joinRegardless(cell)
 	if err := first.await(ctx, nil); err != nil {
 		return Turn{}, err
 	}
-	return s.follow(ctx, Due, time.Now().Add(-lead), first, ticket.take)
+	return s.follow(ctx, heavyRequest, time.Now(), first, ticket.take)
 }

@@ -17,7 +17,18 @@ const mostProblems = 8
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
 	health, problems := d.healthForUsers()
-	return health, append(problems, d.failingWork()...)
+	return health, slices.Concat(problems, d.stalledMail(), d.failingWork())
+}
+
+// stalledMail names a node whose mail has not got through for longer than a failover explains. It does not count against health.
+func (d *Fleet) stalledMail() []string {
+	for _, n := range d.Holders {
+		if stalled := n.Said().Traffic.MailStalled; stalled >= time.Minute {
+			return []string{fmt.Sprintf("mail from %s has not got through for %s: its recipient is out of reach or overloaded; see `sluice logs`",
+				n.Name, stalled.Round(time.Second))}
+		}
+	}
+	return nil
 }
 
 // failingWork names the work that no user waits for, if some has lately failed. It does not count against health.

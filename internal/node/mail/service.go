@@ -39,6 +39,7 @@ type Service struct {
 	// bytes is the weight of the parcels on their way.
 	bytes             atomic.Int64
 	delivered, failed atomic.Uint64
+	stall             stall
 
 	mu       sync.Mutex
 	carriers map[string]*carrier
@@ -157,7 +158,9 @@ func (c *carrier) await() (landed []*flight, more bool) {
 	}
 	for _, f := range landed {
 		delete(c.flying, f.to.Name)
-		if f.Status != http.StatusOK && f.Reason != hold.ErrHeld.Error() && c.mail.kernel.Context().Err() == nil {
+		held := f.Reason == hold.ErrHeld.Error()
+		c.mail.stall.note(c.cell, f.to.Name, f.Status != 0 || held)
+		if f.Status != http.StatusOK && !held && c.mail.kernel.Context().Err() == nil {
 			c.mail.failed.Add(1)
 			c.mail.kernel.Complain("mail was not delivered", c.cell, errors.New(f.Reason), "to", f.to.Name)
 		}

@@ -161,6 +161,8 @@ type Traffic struct {
 	Sockets int `json:"sockets,omitempty"`
 	// OldestTask is how long the oldest task from sluice.Start has been running, or zero if none is.
 	OldestTask time.Duration `json:"oldestTask,omitempty"`
+	// MailStalled is for how long some of the node's mail has got no answer from its recipient's holder, or zero.
+	MailStalled time.Duration `json:"mailStalled,omitempty"`
 	// Idle is the time since the last request or timer.
 	Idle time.Duration `json:"idle"`
 	// Unvisited is the time since the last request or socket message, whatever timers and tasks have done.

@@ -20,16 +20,10 @@ told by its header, which a remnant shares, so restoring a deleted cell fenced i
 | --- | --- |
 | Refuse every repeat with 409. | A client that lost its answer would never learn it, and the promise is the first answer. |
 | Give each record a new ten minutes. | A cell that is overwritten often would never forget a key. |
-| Keep keys through a purge too. | Done only for as long as the name stays, see below. |
 
 **Cost.** A deleted cell's remnant stays for up to eleven minutes after a keyed write, not 45 s, and has the answers. A write that a
 restore undid needs a new key to be made again.
 
-**Left open: a purge.** Keys are rows in the cell, and the cell is stored under its name. A purge ends when the name is gone, so keeping
-them would make `--purge --wait` take eleven minutes after any keyed write, and the fault tests demand far less. Keys outside the cell
-would need a read of the store for each keyed request to a new cell, or a list in the range's lease that grows without bound. So a purge
-erases the answers and keeps the keys, which refuse a repeat but do not hold the name back. They last their ten minutes if the cell is used
-again, and otherwise go with the name, after 45 s or more. The key of a request that purges its own cell does hold it back.
+**A purge** erases the name that keys are stored under. [That has its own entry](bug-key-runs-again-after-purge.md).
 
-**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlyItsNewestAnswers`, `TestACellWithVeryManyKeysCanBeDeleted`, `TestARestoreLetsNoRequestRunAgain`,
-`TestAPurgedCellsKeysLastAsLongAsItsName`.
+**Tests.** `TestKeysOutlastAnOverwriteForTheirOwnLifetime`, `TestADeletedCellKeepsOnlyItsNewestAnswers`, `TestACellWithVeryManyKeysCanBeDeleted`, `TestARestoreLetsNoRequestRunAgain`.

@@ -167,6 +167,9 @@ func (e *Engine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
 // Holds implements engine.Engine.
 func (e *Engine) Holds(ctx context.Context, cell string) error { return e.books.holds(ctx, cell) }
 
+// Gains implements engine.Engine.
+func (e *Engine) Gains() uint64 { return e.table.gained() }
+
 // Doubt implements engine.Engine.
 func (e *Engine) Doubt() { e.books.journal.EndLease() }
 

@@ -23,6 +23,8 @@ type table struct {
 	served   map[keyspace.Range]uint64 // the highest epoch ever held
 	moved    map[keyspace.Range]lease.Route
 	retiring bool
+	// gains counts the ranges that have been installed.
+	gains uint64
 	// leaving has the holdings that a mark has given away, until their leases have moved.
 	leaving map[*holding]bool
 	// passed has the revisions by which leases had left this node, or been split.
@@ -137,7 +139,14 @@ func (t *table) install(h *holding) (bool, error) {
 		return false, nil
 	}
 	t.hold(h)
+	t.gains++
 	return true, nil
+}
+
+func (t *table) gained() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.gains
 }
 
 // hasServed reports whether this node has held a range under an epoch, or a later one.

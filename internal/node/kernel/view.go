@@ -54,25 +54,36 @@ type View struct {
 }
 
 // ReadAt ends the transaction if it fails.
-func (v *View) ReadAt(p []byte, offset int64) (int, error) {
+func (v *View) ReadAt(p []byte, offset int64) (n int, _ error) {
+	err := v.AwaitStore(func(ctx context.Context) (err error) {
+		if err := v.moved.Add(ctx, int64(len(p))); err != nil {
+			return err
+		}
+		if n, err = v.Reading.ReadAt(p, offset); n < len(p) {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		return nil
+	})
+	return n, err
+}
+
+// AwaitStore runs f as a read of the cell runs: its time is not the app's, and its failure ends the transaction, which is refused.
+func (v *View) AwaitStore(f func(context.Context) error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.closed {
-		return 0, errReturned
+		return errReturned
 	}
 	v.reading.Store(true)
 	start := time.Since(v.began)
-	n, err := 0, v.moved.Add(v.ctx, int64(len(p)))
-	if err == nil {
-		n, err = v.Reading.ReadAt(p, offset)
-	}
+	err := f(v.ctx)
 	v.waited.Add(int64(time.Since(v.began) - start))
 	v.reading.Store(false)
-	if n < len(p) && v.err == nil {
-		v.err = fmt.Errorf("the cell's data could not be read: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+	if err != nil && v.err == nil {
+		v.err = fmt.Errorf("the cell's data could not be read: %w", err)
 		v.cancel(v.err)
 	}
-	return n, err
+	return err
 }
 
 // ownTime is the time since the transaction began, without waits for the cell's bytes.

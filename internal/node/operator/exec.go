@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/node/answers"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -36,13 +37,15 @@ func (op *Commands) Exec(ctx context.Context, s cellops.Statement) (cellops.Effe
 // execOnce records its effect as a request does its answer, in the same commit.
 func execOnce(c *kernel.Call, s cellops.Statement) (none cellops.Effect, _ error) {
 	name, sum := []byte(reply.StatementPrefix+reply.Digest(nil, s.Key)), reply.Digest(nil, s.SQL)
-	switch record, err := c.DB.Recall(name, c.View.BeganAge); {
+	switch record, err := c.Recall(name); {
 	case err != nil:
 		return none, err
 	case record != nil:
 		return repeatedEffect(record, sum)
 	case kernel.IsEmpty(c.View.Info()):
 		return none, command.ErrEmptyCell
+	case s.MayRepeat && overwrite.HasLostKeys(c):
+		return none, overwrite.ErrKeysLost
 	}
 	ctx, cancel := context.WithTimeoutCause(c.Context(), maxQueryTime, errSlowExec)
 	defer cancel()
@@ -56,7 +59,7 @@ func execOnce(c *kernel.Call, s cellops.Statement) (none cellops.Effect, _ error
 }
 
 func repeatedEffect(record []byte, sum string) (none cellops.Effect, _ error) {
-	if bytes.Equal(record, reply.Overwritten) || bytes.Equal(record, reply.Purged) {
+	if bytes.Equal(record, reply.Overwritten) {
 		return none, command.Refuse(http.StatusConflict, errors.New("the statement took effect, and the cell has been deleted or replaced since"))
 	}
 	first, err := reply.Decode(record)

@@ -88,7 +88,7 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 	if o.Key == "" {
 		return false
 	}
-	receipt, _ := c.DB.Recall(o.keyName(), c.View.BeganAge) // A damaged cell has none. Any other failure ends the transaction.
+	receipt, _ := c.Recall(o.keyName()) // A damaged cell has none. Any other failure ends the transaction.
 	return receipt != nil
 }
 
@@ -98,7 +98,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	file, wake, deletes := o.File, o.Wake, o.File.Size() == 0
 	b, whole := w.inheritance(c, o, deletes)
 	if !whole {
-		b.Answers = append(b.Answers, fences(c, o.Purge != "")...)
+		b.Answers = append(b.Answers, fences(c)...)
 	}
 	if o.OwnMail || o.Restore != 0 {
 		b.Mail = celldb.Correspondence{}
@@ -168,8 +168,20 @@ func correspondence(c *kernel.Call, deleted bool) celldb.Correspondence {
 // Lingers reports whether a cell that does not exist has recorded something that has not expired.
 func (w *Writer) Lingers(c *kernel.Call) bool {
 	b, _ := w.inheritance(c, Content{}, true)
-	b.Answers = slices.DeleteFunc(b.Answers, func(a celldb.Answer) bool { return bytes.Equal(a.Record, reply.Purged) })
 	return !b.IsEmpty()
+}
+
+// BareKeys returns the records of a cell that does not exist which say only that a key was used, and whether that is all that lingers.
+func (w *Writer) BareKeys(c *kernel.Call) (keys []celldb.Answer, all bool) {
+	b, _ := w.inheritance(c, Content{}, true)
+	b.Answers = slices.DeleteFunc(b.Answers, func(a celldb.Answer) bool {
+		bare := bytes.Equal(a.Record, reply.Overwritten) && !reply.IsAttemptName(a.ID) && !bytes.Equal(a.ID, reply.LostAttempts)
+		if bare {
+			keys = append(keys, a)
+		}
+		return bare
+	})
+	return keys, b.IsEmpty()
 }
 
 // ExpireRemnant removes what a cell that does not exist has recorded, or looks again later if that has not expired.

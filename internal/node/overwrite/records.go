@@ -34,11 +34,9 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		switch size := int64(len(old.Record)); {
 		case keyed && a.Status == 0: // It only read, and may run again.
 			return
-		case bytes.Equal(old.Record, reply.Purged):
-			old.Record = reply.Purged
 		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
 			since := reply.KeyLifetime - old.Left(c.View.BeganAge)
-			old.Record, retriable = reply.Purged, max(retriable, link.IDLifetime-since)
+			old.Record, retriable = reply.Overwritten, max(retriable, link.IDLifetime-since)
 		case keyed && size <= room:
 			old.Record, room = bytes.Clone(old.Record), room-size
 		default:
@@ -62,7 +60,7 @@ var ErrKeysLost = command.Refuse(http.StatusConflict, errors.New(
 
 // HasLostKeys reports whether a key that the cell has no record of may have been used all the same.
 func HasLostKeys(c *kernel.Call) bool {
-	fence, err := c.DB.Recall(reply.LostKeys, c.View.BeganAge)
+	fence, err := c.Recall(reply.LostKeys)
 	return fence != nil || (err != nil || isBlind(c)) && keysLast(c) > 0
 }
 
@@ -75,9 +73,9 @@ func keysLast(c *kernel.Call) time.Duration {
 }
 
 // fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted.
-func fences(c *kernel.Call, purged bool) []celldb.Answer {
+func fences(c *kernel.Call) []celldb.Answer {
 	lost := []celldb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime}}
-	if left := keysLast(c); left > 0 && !purged {
+	if left := keysLast(c); left > 0 {
 		lost = append(lost, celldb.Answer{ID: reply.LostKeys, Record: reply.Overwritten, Lifetime: left})
 	}
 	return lost

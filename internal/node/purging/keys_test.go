@@ -6,11 +6,13 @@ import (
 	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
-func TestAPurgedCellsKeysLastAsLongAsItsName(t *testing.T) {
+func TestAPurgedCellsKeysOutlastItsName(t *testing.T) {
 	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
 		keyed := func(cell string) *link.Request { return Keyed(w.Request(cell, "/"), "k") }
 		exec := func(cell string) error { return Second(w.Statement(cell, `UPDATE counter SET n = 100`, "ticket")) }
@@ -28,10 +30,41 @@ func TestAPurgedCellsKeysLastAsLongAsItsName(t *testing.T) {
 		if w.PurgeRound() || w.BytesOf("gone") != 0 {
 			t.Error("the keys hold the name back")
 		}
+		w.Expect(keyed("gone"), "409 ")
+		if w.RollOut(); w.BytesOf("gone") != 0 {
+			t.Error("a repeat has brought the name back")
+		}
 		time.Sleep(8 * time.Minute)
+		w.Expect(keyed("gone"), "409 ")
+		w.Expect(Retried(keyed("gone")), "504 ")
+		w.Expect(Keyed(w.Request("gone", "/"), "another"), "200 n=1.")
+		w.Expect(keyed("gone"), "409 ")
+		ExpectRefusal(t, exec("gone"), http.StatusConflict, "deleted or replaced since")
 		w.Expect(keyed("reused"), "409 ")
 		ExpectRefusal(t, exec("reused"), http.StatusConflict, "deleted or replaced since")
 		w.Expect(w.Request("reused", "/read"), "200 n=1.")
+		time.Sleep(2 * time.Minute)
+		w.Expect(keyed("gone"), "200 n=2.")
+		time.Sleep(time.Hour)
+		if files := Must(purge.KeyFiles(t.Context(), w.Purger.Store)); len(files) != 0 {
+			t.Errorf("%d files of keys are left", len(files))
+		}
+	})
+}
+
+func TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		first, back := w.Node, lease.Node{Name: w.Kernel.Name, Addr: "in process 0", Release: 1}
+		w.Expect(Keyed(w.Request("gone", "/"), "k"), "200 n=1.")
+		Check(first.Handoff(t.Context(), control.HandoffOrder{Order: control.Order{Target: back.Name}, Moves: w.Start(1)}))
+		time.Sleep(2 * link.IDLifetime)
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "gone"}))
+		if w.PurgeRound() || w.BytesOf("gone") != 0 {
+			t.Fatal("the name is still there")
+		}
+		Check(w.Handoff(t.Context(), control.HandoffOrder{Order: control.Order{Target: w.Kernel.Name}, Moves: []control.Move{{To: back, Ranges: EveryCell}}}))
+		w.Node = first
+		w.Expect(Keyed(w.Request("gone", "/"), "k"), "409 ")
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -53,15 +54,19 @@ type Purger struct {
 	erasures [256]atomic.Uint64
 	// lateSlots repeats the flushes of the node's log, and latePacks the sweeps of the cells' ranges.
 	lateSlots, latePacks lateSweeper
+	keys                 *keyShelf
 }
 
 // NewPurger calls forget to have the names of purged cells dropped from all that the node reports.
 func NewPurger(k *kernel.Live, overwriter *overwrite.Writer, forget func(purged func(cell string) bool)) *Purger {
-	return &Purger{
+	p := &Purger{
 		kernel: k, overwriter: overwriter, forget: forget,
 		lateSlots: lateSweeper{kernel: k, sweep: func(ctx context.Context, _ []keyspace.Hash) error { return k.Engine.Flush(ctx) }},
 		latePacks: lateSweeper{kernel: k, sweep: func(ctx context.Context, erased []keyspace.Hash) error { return sweepHeld(ctx, k.Engine, erased) }},
 	}
+	p.keys = &keyShelf{kernel: k, store: &p.Store, files: map[purge.Digest][]purge.KeyFile{}}
+	k.PurgedNames = p.keys.names
+	return p
 }
 
 // Mount serves the orders about purges.
@@ -175,7 +180,7 @@ const (
 	ended
 )
 
-// standingOf also empties a remnant that has expired.
+// standingOf also empties a remnant that has nothing left but keys, which it files.
 func (p *Purger) standingOf(c *kernel.Call, id purge.ID) (standing, error) {
 	ids, err := c.DB.Purges()
 	switch info := c.View.Info(); {
@@ -185,12 +190,15 @@ func (p *Purger) standingOf(c *kernel.Call, id purge.ID) (standing, error) {
 		return marked, nil
 	case !kernel.IsEmpty(info):
 		return reborn, nil
-	case info.Bytes > 0 && p.overwriter.Lingers(c):
-		return lingering, nil
-	case info.Bytes > 0:
-		p.overwriter.ExpireRemnant(c)
+	case info.Bytes == 0:
+		return emptied, nil
 	}
-	return emptied, nil
+	keys, all := p.overwriter.BareKeys(c)
+	if !all {
+		return lingering, nil
+	}
+	c.Replace(new(engine.Change))
+	return emptied, p.keys.file(c, keys)
 }
 
 // orReborn corrects the standing of a cell that has lost its mark, and is empty now. All that its history has came after the purge's deletion.

@@ -25,9 +25,6 @@ func Digest(body []byte, fields ...string) string {
 // Overwritten is recorded in place of the answer to a request whose cell has been deleted or replaced since.
 var Overwritten = []byte{0}
 
-// Purged is recorded in place of an answer or a receipt under a key, once its cell has been purged. Unlike any other record, it does not keep a deleted cell's name stored.
-var Purged = []byte{0, 0}
-
 const OverwrittenReason = "the cell was deleted or replaced after this request ran, and its answer went with it"
 
 // AttemptName is what the answer to a request without a key is recorded under, and any request's fence.
@@ -50,7 +47,7 @@ const StatementPrefix, OverwritingPrefix = "x", "o"
 // KindOfRecord reads a row of a cell's recorded answers, as any version of Sluice has written it.
 func KindOfRecord(name, record []byte) celldb.RecordKind {
 	switch a, err := Decode(record); {
-	case bytes.Equal(record, Overwritten), bytes.Equal(record, Purged), bytes.HasPrefix(name, []byte(OverwritingPrefix)):
+	case bytes.Equal(record, Overwritten), bytes.HasPrefix(name, []byte(OverwritingPrefix)):
 		return celldb.OtherRecord
 	case bytes.HasPrefix(name, []byte(StatementPrefix)):
 		return celldb.StatementRecord

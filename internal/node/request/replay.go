@@ -156,10 +156,8 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case err != nil:
 			return p, err
 		case !found || q.overslept(a):
-		case a.Digest == "" && q.Retried: // An overwrite has left only the key.
-			return past{Answer: a}, nil
 		case a.Digest == "":
-			return past{Answer: reply.Own(c.Stamp(), http.StatusConflict, answerGoneReason)}, nil
+			return q.answerGone(c), nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
 			reused = true
 		case a.Status == 0:
@@ -168,10 +166,27 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			return past{Answer: q.replayed(c, a)}, nil
 		}
 	}
+	purged, err := c.Purged([]byte(q.key.stem))
+	if err != nil {
+		return p, err
+	}
+	for _, name := range purged {
+		if claims, _ := q.key.claims(string(name), q.ID); claims {
+			return q.answerGone(c), nil
+		}
+	}
 	if reused {
 		p.Answer = reply.Own(c.Stamp(), http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
 	}
 	return p, nil
+}
+
+// answerGone is what a request gets if an overwrite has left only its key.
+func (q *Attempt) answerGone(c *kernel.Call) past {
+	if q.Retried {
+		return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}
+	}
+	return past{Answer: reply.Own(c.Stamp(), http.StatusConflict, answerGoneReason)}
 }
 
 const answerGoneReason = "a request with this Idempotency-Key has run, and its answer went when the cell was deleted or replaced"
@@ -187,7 +202,9 @@ func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
 		_, lost, err = q.read(c, reply.LostAttempts)
 	}
 	if q.keyed() && !lost && err == nil {
-		_, lost, err = q.read(c, reply.LostKeys)
+		var record []byte
+		record, err = c.Recall(reply.LostKeys)
+		lost = record != nil
 	}
 	return lost, err
 }
@@ -204,7 +221,7 @@ func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool,
 	switch {
 	case record == nil || err != nil:
 		return reply.Answer{}, false, err
-	case bytes.Equal(record, reply.Overwritten), bytes.Equal(record, reply.Purged):
+	case bytes.Equal(record, reply.Overwritten):
 		return reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason), true, nil
 	}
 	a, err := reply.Decode(record)

@@ -1,0 +1,201 @@
+package purging
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/purge"
+)
+
+// A file of keys is deleted once both the node's clock and the store's say that it is keyFileLifetime old.
+const keyFileLifetime, keyTidyEvery = time.Hour, time.Minute
+
+// keyShelf keeps the keys of purged cells in the store, once their names are gone.
+//
+// Only a cell's holder files any, and before it commits the end of the name. So a node knows all that matter to it
+// if it has listed them since it last gained a range, and a request needs the store only for that one listing.
+type keyShelf struct {
+	kernel *kernel.Live
+	store  *record.Store
+
+	mu    sync.Mutex
+	files map[purge.Digest][]purge.KeyFile
+	// listing is the newest, which may be under way.
+	listing *keyListing
+	// tidying says that a goroutine runs until files is empty.
+	tidying bool
+}
+
+type keyListing struct {
+	// gains is the engine's count from before it began.
+	gains uint64
+	done  chan struct{}
+	err   error // Set before done is closed.
+}
+
+// file stores the keys of a cell whose name is about to go.
+func (s *keyShelf) file(c *kernel.Call, records []celldb.Answer) error {
+	if len(records) == 0 {
+		return nil
+	}
+	keys := make([]purge.Key, len(records))
+	for i, r := range records {
+		keys[i] = purge.Key{Name: r.ID, Until: c.View.BeganAge + r.Left(c.View.BeganAge) + time.Second}
+	}
+	return c.View.AwaitStore(func(ctx context.Context) error {
+		stored, err := s.storeTime(ctx)
+		if err != nil {
+			return err
+		}
+		f := purge.KeyFile{Cell: cellops.IDOf(c.Cell).Check, Filed: max(time.Now().Unix(), stored.Unix()), ID: purge.NewID()}
+		if err := f.Write(ctx, *s.store, keys); err != nil {
+			return err
+		}
+		s.learn(f)
+		return nil
+	})
+}
+
+// names implements kernel.Program.PurgedNames.
+func (s *keyShelf) names(c *kernel.Call, stem []byte) (names [][]byte, _ error) {
+	if s.store.Bucket == nil {
+		return nil, nil
+	}
+	err := c.View.AwaitStore(func(ctx context.Context) error {
+		l := s.currentListing()
+		select {
+		case <-l.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		for _, f := range s.filesOf(c.Cell) {
+			keys, err := f.Read(ctx, *s.store)
+			if err != nil {
+				return err
+			}
+			for _, key := range keys {
+				if key.Until > c.View.BeganAge && bytes.HasPrefix(key.Name, stem) {
+					names = append(names, key.Name)
+				}
+			}
+		}
+		return l.err
+	})
+	return names, err
+}
+
+// currentListing returns one that began after the node had gained all its ranges.
+func (s *keyShelf) currentListing() *keyListing {
+	gains := s.kernel.Engine.Gains()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listing == nil || s.listing.gains < gains {
+		s.listing = &keyListing{gains: gains, done: make(chan struct{})}
+		go s.list(s.listing)
+	}
+	return s.listing
+}
+
+func (s *keyShelf) list(l *keyListing) {
+	defer close(l.done)
+	var files []purge.KeyFile
+	files, l.err = purge.KeyFiles(s.kernel.Context(), *s.store)
+	s.learn(files...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.err != nil && s.listing == l {
+		s.listing = nil
+	}
+}
+
+func (s *keyShelf) filesOf(cell string) []purge.KeyFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.files) == 0 {
+		return nil
+	}
+	return slices.Clone(s.files[cellops.IDOf(cell).Check])
+}
+
+func (s *keyShelf) learn(files ...purge.KeyFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range files {
+		if !slices.Contains(s.files[f.Cell], f) {
+			s.files[f.Cell] = append(s.files[f.Cell], f)
+		}
+	}
+	if len(s.files) > 0 && !s.tidying {
+		s.tidying = true
+		go s.keepTidy()
+	}
+}
+
+func (s *keyShelf) keepTidy() {
+	ctx := s.kernel.Context()
+	for more := true; more && clock.Sleep(ctx, s.kernel.Clock, keyTidyEvery) == nil; {
+		if err := s.tidy(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("could not delete the expired keys of purged cells", "error", err)
+		}
+		s.mu.Lock()
+		s.tidying = len(s.files) > 0
+		more = s.tidying
+		s.mu.Unlock()
+	}
+}
+
+func (s *keyShelf) tidy(ctx context.Context) error {
+	expired := s.expiredAt(time.Now())
+	if len(expired) == 0 {
+		return nil
+	}
+	stored, err := s.storeTime(ctx)
+	if err != nil {
+		return err
+	}
+	expired = slices.DeleteFunc(expired, func(f purge.KeyFile) bool { return !stored.IsZero() && !hasExpired(f, stored) })
+	if err := purge.DeleteKeyFiles(ctx, *s.store, expired); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, gone := range expired {
+		s.files[gone.Cell] = slices.DeleteFunc(s.files[gone.Cell], func(f purge.KeyFile) bool { return f == gone })
+		if len(s.files[gone.Cell]) == 0 {
+			delete(s.files, gone.Cell)
+		}
+	}
+	return nil
+}
+
+func (s *keyShelf) expiredAt(now time.Time) (expired []purge.KeyFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, files := range s.files {
+		for _, f := range files {
+			if hasExpired(f, now) {
+				expired = append(expired, f)
+			}
+		}
+	}
+	return expired
+}
+
+func hasExpired(f purge.KeyFile, now time.Time) bool {
+	return now.Sub(time.Unix(f.Filed, 0)) > keyFileLifetime
+}
+
+// storeTime is zero for a store that tells none.
+func (s *keyShelf) storeTime(ctx context.Context) (time.Time, error) {
+	return bucket.Retry(ctx, s.kernel.Clock, func(ctx context.Context) (time.Time, error) { return bucket.Time(ctx, s.store.Bucket, "clock") })
+}

@@ -1,0 +1,84 @@
+package purge
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
+)
+
+// Idempotency keys are rows of their cell, and a purge erases its name before they end. So their hashes are filed under the name's digest.
+const keysPrefix = "purged-keys/"
+
+// Key is the hashed name of a record that a purged cell had.
+type Key struct {
+	Name []byte `json:"name"`
+	// Until is the age of the cell's range at which it ends.
+	Until time.Duration `json:"until"`
+}
+
+// KeyFile names one object of keys. It never changes.
+type KeyFile struct {
+	Cell Digest
+	// Filed is a Unix second.
+	Filed int64
+	ID    ID
+}
+
+func (f KeyFile) key() string { return fmt.Sprintf("%s%x-%d-%s", keysPrefix, f.Cell, f.Filed, f.ID) }
+
+func parseKeyFile(key string) (f KeyFile, ok bool) {
+	cell, rest, _ := strings.Cut(strings.TrimPrefix(key, keysPrefix), "-")
+	second, id, _ := strings.Cut(rest, "-")
+	digest, _ := hex.DecodeString(cell) // The comparison below finds any fault.
+	copy(f.Cell[:], digest)
+	f.Filed, _ = strconv.ParseInt(second, 10, 64)
+	f.ID = ID(id)
+	return f, f.key() == key
+}
+
+// Write stores the file.
+func (f KeyFile) Write(ctx context.Context, s record.Store, keys []Key) error {
+	_, err := record.Swap(ctx, s, f.key(), record.Record[[]Key]{}, keys)
+	return err
+}
+
+// Read returns no keys if the file has been deleted.
+func (f KeyFile) Read(ctx context.Context, s record.Store) ([]Key, error) {
+	stored, err := record.Read[[]Key](ctx, s, f.key())
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, nil
+	}
+	return stored.Value, err
+}
+
+// DeleteKeyFiles removes files. Missing ones are no error.
+func DeleteKeyFiles(ctx context.Context, s record.Store, files []KeyFile) error {
+	keys := make([]string, len(files))
+	for i, f := range files {
+		keys[i] = f.key()
+	}
+	return s.Delete(ctx, keys)
+}
+
+// KeyFiles lists all of a fleet's.
+func KeyFiles(ctx context.Context, s record.Store) (files []KeyFile, _ error) {
+	for after := ""; ; {
+		listed, err := s.List(ctx, keysPrefix, after)
+		for _, info := range listed {
+			after = info.Key
+			if f, ok := parseKeyFile(info.Key); ok {
+				files = append(files, f)
+			}
+		}
+		if !errors.Is(err, bucket.ErrTooLarge) || len(listed) == 0 {
+			return files, err
+		}
+	}
+}

@@ -1,0 +1,28 @@
+# L5: A key ran again once a purge had erased its cell's name
+
+**Found by** an independent tester of the operator's tools (a model). [The first fix](bug-key-forgotten-after-overwrite.md) left it open.
+
+**How it showed.** A keyed request mailed a refund, and its cell was purged. A minute later the name was gone, and the repeat mailed a second refund.
+A gateway's retry of a late repeat could do the same.
+
+**Cause.** Keys are rows of their cell, which is stored under its name. The purge dropped them with the name.
+
+**Fix.** "Erased" and "once" can both hold, since a key is only a hash, and a purge already keeps a hash of the name. Before the holder commits the end of the name, it
+stores the keys under that hash, each with the age of the range at which it ends (`purging/keys.go`). A keyed request or command that finds no record in its cell looks there too.
+
+Only a cell's holder files its keys. So one listing after a node has gained a range tells it of all that matter, and no other request reads the store unless its own cell was purged.
+
+The keys that a purge left in the cell had a record of their own, which an app of fa2ef7c could not decode, and answered with 503. They now have the one that it knows. And a purge of a
+damaged cell now keeps the fence that stands for its lost keys, as a deletion does.
+
+| option | verdict |
+| --- | --- |
+| Keep the name until its keys end. | `--purge --wait` would take eleven minutes after any keyed write. |
+| Read the store in each keyed request to an empty cell. | It misses a cell that a request without a key has made again. |
+| Move the keys to a cell that is named by the hash. | It must stay in the same range through splits, and an older program would hash that name to another. |
+| A list in the range's lease. | It has no bound, and an older program would drop it. |
+
+**Cost.** After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
+An app of fa2ef7c does not look for them.
+
+**Tests.** `TestAPurgedCellsKeysOutlastItsName`, `TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked`.

@@ -12,8 +12,7 @@ stores the keys under that hash, each with the age of the range at which it ends
 
 Only a cell's holder files its keys. So one listing after a node has gained a range tells it of all that matter, and no other request reads the store unless its own cell was purged.
 
-The keys that a purge left in the cell had a record of their own, which an app of fa2ef7c could not decode, and answered with 503. They now have the one that it knows. And a purge of a
-damaged cell now keeps the fence that stands for its lost keys, as a deletion does.
+A purge of a damaged cell now keeps the fence that stands for its lost keys, as a deletion does.
 
 | option | verdict |
 | --- | --- |
@@ -23,6 +22,6 @@ damaged cell now keeps the fence that stands for its lost keys, as a deletion do
 | A list in the range's lease. | It has no bound, and an older program would drop it. |
 
 **Cost.** After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
-An app of fa2ef7c does not look for them.
+An app of fa2ef7c does not look for them. While they are still in the cell, it answers a repeat with 422: it would need the request's digest, which a purge must erase.
 
 **Tests.** `TestAPurgedCellsKeysOutlastItsName`, `TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked`.

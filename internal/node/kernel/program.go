@@ -19,8 +19,8 @@ type Program struct {
 	Pool     *celldb.Pool
 	// Stamp says who the node is now. A call's answers carry [Call.Stamp] instead.
 	Stamp func() reply.Stamp
-	// PurgedNames, unless nil, is for [Call.Purged]. It is set before the first transaction.
-	PurgedNames func(c *Call, stem []byte) ([][]byte, error)
+	// FindPurged, unless nil, is for [Call.Purged]. It is set before the first transaction.
+	FindPurged func(c *Call, stem []byte) ([]celldb.Answer, error)
 }
 
 // HandlerTime is how long the app may take over one event.

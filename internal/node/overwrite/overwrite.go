@@ -175,7 +175,7 @@ func (w *Writer) Lingers(c *kernel.Call) bool {
 func (w *Writer) BareKeys(c *kernel.Call) (keys []celldb.Answer, all bool) {
 	b, _ := w.inheritance(c, Content{}, true)
 	b.Answers = slices.DeleteFunc(b.Answers, func(a celldb.Answer) bool {
-		bare := bytes.Equal(a.Record, reply.Overwritten) && !reply.IsAttemptName(a.ID) && !bytes.Equal(a.ID, reply.LostAttempts)
+		bare := reply.IsBare(a.Record) && !reply.IsAttemptName(a.ID) && !bytes.Equal(a.ID, reply.LostAttempts)
 		if bare {
 			keys = append(keys, a)
 		}

@@ -15,13 +15,14 @@ import (
 )
 
 // A cell's next content inherits the newest answers, up to wholeAnswerBytes and a wholeAnswerShare of the cell's limit.
-// Of the rest it gets only the keys, so that a busy cell can still be overwritten within a transaction's memory.
+// Of the rest it gets stubs, with as many bytes again of digests, so that a busy cell can still be overwritten within a transaction's memory.
 const wholeAnswerBytes, wholeAnswerShare = 2 << 20, 16
 
 // records returns what repeats are to find in a cell's next content, besides the records that this has already.
 // whole is false if the cell is too damaged to tell. Any other failure ends the transaction.
 func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool) {
 	room := min(wholeAnswerBytes, c.Limits.CellBytes/wholeAnswerShare)
+	digestRoom := room
 	// retriable is how much longer a gateway may retry the request of a key that a purge keeps.
 	var retriable time.Duration
 	err := c.DB.EachAnswer(c.View.BeganAge, func(old celldb.Answer) {
@@ -37,8 +38,15 @@ func records(c *kernel.Call, next Content) (answers []celldb.Answer, whole bool)
 		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
 			since := reply.KeyLifetime - old.Left(c.View.BeganAge)
 			old.Record, retriable = reply.Overwritten, max(retriable, link.IDLifetime-since)
+			if keyed {
+				old.Record = a.Stub("")
+			}
 		case keyed && size <= room:
 			old.Record, room = bytes.Clone(old.Record), room-size
+		case keyed && int64(len(a.Digest)) <= digestRoom:
+			old.Record, digestRoom = a.Stub(a.Digest), digestRoom-int64(len(a.Digest))
+		case keyed:
+			old.Record = a.Stub("")
 		default:
 			old.Record = reply.Overwritten
 		}

@@ -95,6 +95,29 @@ func TestADeletedCellKeepsOnlyItsNewestAnswers(t *testing.T) {
 	})
 }
 
+func failing(w http.ResponseWriter, _ *http.Request) {
+	http.Error(w, strings.Repeat("x", 300<<10), http.StatusBadGateway)
+}
+
+func TestAnAnswerThatIsNotKeptStillTellsAFailureAndItsRequest(t *testing.T) {
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/long": long, "/fail": failing}), func(t *testing.T, w *World) {
+		w.Expect(Keyed(w.Request("a", "/long"), "paid"), "200 xxx")
+		w.Expect(Keyed(w.Request("a", "/fail"), "unpaid"), "502 xxx")
+		for i := range 8 {
+			w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint(i)), "200 xxx")
+		}
+		for range 2 {
+			w.Expect(w.Request("a", "/"), "200 ")
+			deleteCell(w)
+			w.Expect(Keyed(w.Request("a", "/fail"), "unpaid"), "502 a request with this Idempotency-Key got 502")
+			w.Expect(Keyed(w.Request("a", "/long"), "paid"), "409 a request with this Idempotency-Key has run")
+			w.Expect(Retried(Keyed(w.Request("a", "/long"), "paid")), "504 ")
+			// An older program too goes by the digest.
+			w.Expect(Keyed(w.Request("a", "/"), "paid"), "422 ")
+		}
+	})
+}
+
 func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
 	InWorld(t, Counter(nil), func(_ *testing.T, w *World) {
 		keyed := func() *link.Request { return Keyed(w.Request("a", "/"), "k") }

@@ -50,7 +50,7 @@ func (s *keyShelf) file(c *kernel.Call, records []celldb.Answer) error {
 	}
 	keys := make([]purge.Key, len(records))
 	for i, r := range records {
-		keys[i] = purge.Key{Name: r.ID, Until: c.View.BeganAge + r.Left(c.View.BeganAge) + time.Second}
+		keys[i] = purge.Key{Name: r.ID, Record: r.Record, Until: c.View.BeganAge + r.Left(c.View.BeganAge) + time.Second}
 	}
 	return c.View.AwaitStore(func(ctx context.Context) error {
 		stored, err := s.storeTime(ctx)
@@ -66,8 +66,8 @@ func (s *keyShelf) file(c *kernel.Call, records []celldb.Answer) error {
 	})
 }
 
-// names implements kernel.Program.PurgedNames.
-func (s *keyShelf) names(c *kernel.Call, stem []byte) (names [][]byte, _ error) {
+// find implements kernel.Program.FindPurged.
+func (s *keyShelf) find(c *kernel.Call, stem []byte) (found []celldb.Answer, _ error) {
 	if s.store.Bucket == nil {
 		return nil, nil
 	}
@@ -85,13 +85,13 @@ func (s *keyShelf) names(c *kernel.Call, stem []byte) (names [][]byte, _ error) 
 			}
 			for _, key := range keys {
 				if key.Until > c.View.BeganAge && bytes.HasPrefix(key.Name, stem) {
-					names = append(names, key.Name)
+					found = append(found, celldb.Answer{ID: key.Name, Record: key.Record})
 				}
 			}
 		}
 		return l.err
 	})
-	return names, err
+	return found, err
 }
 
 // currentListing returns one that began after the node had gained all its ranges.

@@ -52,6 +52,23 @@ func TestAPurgedCellsKeysOutlastItsName(t *testing.T) {
 	})
 }
 
+func TestTheRepeatOfAFailureStillFailsAfterAPurge(t *testing.T) {
+	fail := func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "a secret", http.StatusBadGateway) }
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/fail": fail}), func(t *testing.T, w *World) {
+		w.Expect(w.Request("gone", "/"), "200 n=1.")
+		w.Expect(Keyed(w.Request("gone", "/fail"), "k"), "502 a secret")
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "gone"}))
+		for _, lingers := range []bool{true, false} {
+			if w.PurgeRound() != lingers {
+				t.Fatalf("the name lingers: %t", !lingers)
+			}
+			w.Expect(Keyed(w.Request("gone", "/fail"), "k"), "502 a request with this Idempotency-Key got 502")
+			time.Sleep(2 * link.IDLifetime)
+		}
+		w.ExpectGone("a secret")
+	})
+}
+
 func TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked(t *testing.T) {
 	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
 		first, back := w.Node, lease.Node{Name: w.Kernel.Name, Addr: "in process 0", Release: 1}

@@ -65,7 +65,7 @@ func NewPurger(k *kernel.Live, overwriter *overwrite.Writer, forget func(purged 
 		latePacks: lateSweeper{kernel: k, sweep: func(ctx context.Context, erased []keyspace.Hash) error { return sweepHeld(ctx, k.Engine, erased) }},
 	}
 	p.keys = &keyShelf{kernel: k, store: &p.Store, files: map[purge.Digest][]purge.KeyFile{}}
-	k.PurgedNames = p.keys.names
+	k.FindPurged = p.keys.find
 	return p
 }
 

@@ -47,7 +47,7 @@ const StatementPrefix, OverwritingPrefix = "x", "o"
 // KindOfRecord reads a row of a cell's recorded answers, as any version of Sluice has written it.
 func KindOfRecord(name, record []byte) celldb.RecordKind {
 	switch a, err := Decode(record); {
-	case bytes.Equal(record, Overwritten), bytes.HasPrefix(name, []byte(OverwritingPrefix)):
+	case bytes.Equal(record, Overwritten), a.IsStub(), bytes.HasPrefix(name, []byte(OverwritingPrefix)):
 		return celldb.OtherRecord
 	case bytes.HasPrefix(name, []byte(StatementPrefix)):
 		return celldb.StatementRecord

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/node/answers"
+	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -141,23 +143,21 @@ func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 }
 
 func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
-	names, err := c.DB.Names([]byte(q.key.stem), c.View.BeganAge)
+	records, err := q.claimed(c)
 	if err != nil {
 		return p, err
 	}
 	reused := false
-	for _, name := range names {
-		claims, own := q.key.claims(string(name), q.ID)
-		if !claims {
-			continue
-		}
-		a, found, err := q.read(c, name)
-		switch {
+	for _, record := range records {
+		_, own := q.key.claims(string(record.ID), q.ID)
+		switch a, err := reply.DecodeKeyed(record.Record); {
 		case err != nil:
 			return p, err
-		case !found || q.overslept(a):
-		case a.Digest == "":
-			return q.answerGone(c), nil
+		case q.overslept(a):
+		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
+			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
+		case a.IsStub() && q.Retried: // It has no request's id, and Admit may have named another caller in the first attempt.
+			return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
 			reused = true
 		case a.Status == 0:
@@ -166,30 +166,32 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			return past{Answer: q.replayed(c, a)}, nil
 		}
 	}
-	purged, err := c.Purged([]byte(q.key.stem))
-	if err != nil {
-		return p, err
-	}
-	for _, name := range purged {
-		if claims, _ := q.key.claims(string(name), q.ID); claims {
-			return q.answerGone(c), nil
-		}
-	}
 	if reused {
 		p.Answer = reply.Own(c.Stamp(), http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
 	}
 	return p, nil
 }
 
-// answerGone is what a request gets if an overwrite has left only its key.
-func (q *Attempt) answerGone(c *kernel.Call) past {
-	if q.Retried {
-		return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}
+// claimed returns the records under the request's key that are its business: the cell's, and then those that a purge has taken out.
+func (q *Attempt) claimed(c *kernel.Call) (records []celldb.Answer, _ error) {
+	foreign := func(name []byte) bool {
+		claims, _ := q.key.claims(string(name), q.ID)
+		return !claims
 	}
-	return past{Answer: reply.Own(c.Stamp(), http.StatusConflict, answerGoneReason)}
+	names, err := c.DB.Names([]byte(q.key.stem), c.View.BeganAge)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.DeleteFunc(names, foreign) {
+		record, err := c.DB.Recall(name, c.View.BeganAge)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, celldb.Answer{ID: name, Record: record})
+	}
+	purged, err := c.Purged([]byte(q.key.stem))
+	return append(records, slices.DeleteFunc(purged, func(a celldb.Answer) bool { return foreign(a.ID) })...), err
 }
-
-const answerGoneReason = "a request with this Idempotency-Key has run, and its answer went when the cell was deleted or replaced"
 
 // repeats reports whether the request is the same as the one whose record has its key. Only records of version 1 have no time.
 func (q *Attempt) repeats(a reply.Answer, own bool) bool {

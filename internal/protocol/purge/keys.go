@@ -19,6 +19,8 @@ const keysPrefix = "purged-keys/"
 // Key is the hashed name of a record that a purged cell had.
 type Key struct {
 	Name []byte `json:"name"`
+	// Record says only whether its request failed, and with which status.
+	Record []byte `json:"record"`
 	// Until is the age of the cell's range at which it ends.
 	Until time.Duration `json:"until"`
 }

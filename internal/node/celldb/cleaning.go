@@ -84,7 +84,9 @@ func (p Cleaning) step(c *conn) (Cleaning, error) {
 	var more bool
 	switch {
 	case p.phase == notBegun, p.isStale(indexes, rtrees):
-		return Cleaning{phase: underWay, indexes: indexes, rtrees: rtrees}, nil
+		indexes, err = c.owning(indexes, "_data")
+		rtrees, listing = c.owning(rtrees, "_node")
+		return Cleaning{phase: underWay, indexes: indexes, rtrees: rtrees}, errors.Join(err, listing)
 	case len(p.indexes) > 0 && p.rewriting:
 		more, err = ftsIndex{c, p.indexes[0]}.continueRewrite()
 	case len(p.indexes) > 0:
@@ -99,6 +101,17 @@ func (p Cleaning) step(c *conn) (Cleaning, error) {
 		p = p.nextTable()
 	}
 	return p, err
+}
+
+// owning returns the virtual tables whose modules claim the table with that suffix. Any other of such a name is the app's.
+func (c *conn) owning(virtual []string, suffix string) (owners []string, err error) {
+	for _, name := range virtual {
+		own, asking := c.number(`SELECT 1 FROM pragma_table_list(?) WHERE type = 'shadow'`, name+suffix)
+		if err = errors.Join(err, asking); own == 1 {
+			owners = append(owners, name)
+		}
+	}
+	return owners, err
 }
 
 // allowShadowWrites lets a session that has not yet written change virtual tables' own tables.

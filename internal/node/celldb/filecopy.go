@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"context"
+	"io"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -53,6 +54,27 @@ func (f *fileCopy) clean(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// compact rids the copy of its free pages, if it has any. It builds the new file behind the old one, and then moves it to the front.
+func (f *fileCopy) compact(ctx context.Context) error {
+	s, err := f.pool.Open(ctx, f.file, f.size)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if found := s.space(); found.used == found.size {
+		return nil
+	}
+	behind := spoolTail{f.file, f.size}
+	f.size, err = s.rebuild(behind)
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.NewOffsetWriter(f.file, 0), io.NewSectionReader(behind, 0, f.size)); err != nil {
+		return err
+	}
+	return f.file.Truncate(f.size)
 }
 
 // zeroUnused removes what the file has of deleted rows outside of any table.

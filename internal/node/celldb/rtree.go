@@ -11,14 +11,13 @@ import (
 	"sluice.dev/sluice/internal/engine/patch"
 )
 
-// clearRtreeNodes zeroes what follows the last entry in some nodes of an R*Tree, where SQLite leaves the coordinates of deleted rows.
+// clearRtreeNodes zeroes what follows the last entry in some nodes of an R*Tree or a Geopoly table, where SQLite leaves the coordinates of deleted rows.
 // It begins after a node, and returns the last that it has seen, and whether any may be left. It needs allowShadowWrites.
 func (c *conn) clearRtreeNodes(name string, after int64) (last int64, more bool, _ error) {
 	// A node has its depth and its number of entries, in two bytes each. An entry has an id, and four bytes for each coordinate.
 	const headBytes, idBytes, coordinateBytes, nodesAtOnce = 4, 8, 4, 256
-	// Beside the coordinates, the table has its id and any auxiliary columns. The table of rowids has those, and two more.
-	coordinates, err := c.number(`SELECT (SELECT count(*) FROM pragma_table_info(?1)) - (SELECT count(*) FROM pragma_table_info(?1 || '_rowid')) + 1`, name)
-	if err != nil {
+	coordinates, known, err := c.coordinatesOf(name)
+	if err != nil || !known {
 		return 0, false, err
 	}
 	nodes, cleared := sqlite3.QuoteIdentifier(name+"_node"), map[int64][]byte{}
@@ -37,4 +36,18 @@ func (c *conn) clearRtreeNodes(name string, after int64) (last int64, more bool,
 		err = errors.Join(err, c.run(`UPDATE `+nodes+` SET data = ? WHERE nodeno = ?`, nil, cleared[number], number))
 	}
 	return last, len(cleared) == nodesAtOnce, err
+}
+
+// coordinatesOf returns how many an entry of a tree has, if its columns show that.
+func (c *conn) coordinatesOf(name string) (count int64, known bool, _ error) {
+	// The table of rowids has two columns, and the auxiliary ones. An R*Tree has its id and its coordinates beside those.
+	// A Geopoly table has nothing beside them, since its shape is one, and its entries are boxes in a plane.
+	beside, err := c.number(`SELECT (SELECT count(*) FROM pragma_table_xinfo(?1)) - (SELECT count(*) - 2 FROM pragma_table_xinfo(?1 || '_rowid'))`, name)
+	switch beside {
+	case 0:
+		return 4, true, err
+	case 3, 5, 7, 9, 11:
+		return beside - 1, true, err
+	}
+	return 0, false, err
 }

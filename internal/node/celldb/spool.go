@@ -27,6 +27,22 @@ func Apply(file Spool, p patch.Patch) error {
 	return file.Truncate(p.Size)
 }
 
+// spoolTail is the part of a Spool from an offset on.
+type spoolTail struct {
+	whole Spool
+	from  int64
+}
+
+func (t spoolTail) ReadAt(p []byte, offset int64) (int, error) {
+	return t.whole.ReadAt(p, t.from+offset)
+}
+
+func (t spoolTail) WriteAt(p []byte, offset int64) (int, error) {
+	return t.whole.WriteAt(p, t.from+offset)
+}
+
+func (t spoolTail) Truncate(size int64) error { return t.whole.Truncate(t.from + size) }
+
 // memory is a Spool for what is known to be small.
 type memory []byte
 

@@ -320,3 +320,55 @@ func TestWhatARolledBackProgramDeletesIsCleanedToo(t *testing.T) {
 		}
 	}
 }
+
+func TestACleaningKeepsEveryKindOfTreeWhole(t *testing.T) {
+	const box = `value, value + 1, 3, 4`
+	for name, c := range map[string]struct{ module, columns, values string }{
+		"one dimension":    {`rtree(id, a, b)`, `a, b`, `value, value + 1`},
+		"five, and labels": {`rtree(id, a, b, c, d, e, f, g, h, i, j, +k, +l)`, `a, b, c, d, e, f, g, h, i, j`, box + `, ` + box + `, 1, 2`},
+		"integers":         {`rtree_i32(_shape, a, b, c, d)`, `a, b, c, d`, box},
+		"polygons":         {`geopoly()`, `_shape`, `geopoly_regular(value, 3, 1, 5)`},
+		"named polygons":   {`geopoly(name, kind)`, `_shape, name`, `geopoly_regular(value, 3, 1, 5), 'kept'`},
+		"hidden columns":   {`geopoly(name hidden, kind hidden)`, `_shape`, `geopoly_regular(value, 3, 1, 5)`},
+	} {
+		p, live := newPool(t), cell{migrations: []string{`CREATE VIRTUAL TABLE places USING ` + c.module}}
+		live.run(p, `INSERT INTO places (`+c.columns+`) SELECT `+c.values+` FROM generate_series(1, 300)`, `DELETE FROM places WHERE rowid % 3 = 0`)
+		const nodes, rows = `SELECT sum(length(rtrim(hex(data), '0'))) FROM places_node`, `SELECT count(*), sum(rowid), rtreecheck('places') FROM places`
+		dirty, want := live.run(p, nodes), live.run(p, rows)
+		files := map[string][]byte{"an export": exportBytes(t, p, live.file), "a backup": shedBytes(t, p, live.file)}
+		cleanCell(t, p, &live, func() {})
+		files["the cell"] = live.file
+		for what, file := range files {
+			if got := (&cell{file: file}).run(p, rows); got != want || !strings.Contains(got, "[200 30000 ") {
+				t.Errorf("%s: %s has %s, want %s", name, what, got, want)
+			}
+			if (&cell{file: file}).run(p, nodes) == dirty {
+				t.Errorf("%s: %s has not been cleaned", name, what)
+			}
+		}
+	}
+}
+
+func TestACleaningLeavesTablesThatOnlyLookLikeAnIndexsOwn(t *testing.T) {
+	p, c := newPool(t), cell{migrations: []string{`CREATE VIRTUAL TABLE a USING fts5(id, x0, x1); CREATE VIRTUAL TABLE b USING rtree(id, x0, x1);
+		CREATE TABLE a_node (nodeno, data); CREATE TABLE a_parent (v); CREATE TABLE a_rowid (u, v);
+		CREATE TABLE b_data (id, block); CREATE TABLE b_idx (v); CREATE TABLE b_config (v); CREATE VIEW broken AS SELECT * FROM gone`}}
+	c.run(p, `INSERT INTO a_node VALUES (1, x'00000000ffff')`, `INSERT INTO b_data VALUES (10, x'000000000101000001010101')`)
+	const rows = `SELECT hex(data), hex(block) FROM a_node, b_data`
+	want := c.run(p, rows)
+	if got := (&cell{file: shedBytes(t, p, c.file)}).run(p, rows); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAnExportKeepsNoPagesThatItsCleaningFreed(t *testing.T) {
+	p, c := newLargePool(t), cell{migrations: []string{`CREATE VIRTUAL TABLE search USING fts5(text)`}}
+	for range 20 {
+		c.run(p, `INSERT INTO search SELECT hex(randomblob(8)) || ' ' || hex(randomblob(8)) FROM generate_series(1, 300)`)
+	}
+	exported := cell{file: exportBytes(t, p, c.file)}
+	size, seen := len(exported.file), exported.run(p, `SELECT count(*) FROM search`, `PRAGMA freelist_count`, `PRAGMA integrity_check`)
+	if size > len(c.file) || seen != "[count(*)][6000] | [freelist_count][0] | [integrity_check][ok]" {
+		t.Errorf("a cell of %d bytes exports as %d: %s", len(c.file), size, seen)
+	}
+}

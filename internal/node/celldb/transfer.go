@@ -67,6 +67,9 @@ func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool) (in
 	if err := exported.clean(ctx); err != nil {
 		return 0, err
 	}
+	if err := exported.compact(ctx); err != nil {
+		return 0, err
+	}
 	if err := exported.zeroUnused(ctx); err != nil {
 		return 0, err
 	}

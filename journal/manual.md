@@ -17,6 +17,6 @@ the fault suite's commands are in its README. Alerts, symptoms, health and failu
 ## What went wrong
 
 The docs' test runs a page's examples in order on one fleet. With history and backups on one page, the drill followed a rolled-back release that had added a migration, and
-`backup restore` refused it. A backup goes by the migrations that its fleet's cells may have had, and not by those that they have. The manual had not said so, and now does.
+`backup restore` refused it. A backup goes by the migrations that its fleet's cells may have had, and not by those that they have. The manual had not said so. [It now goes by those that they have](bug-backup-fits-the-wrong-fleets.md).
 
 A draft said that repairing a failed migration needs `--force`. `migration.Ledger` allows it without, if the schema stays the same.

@@ -201,7 +201,7 @@ func TestABackupThatDoesNotFitIsRefused(t *testing.T) {
 	a, f := Archive{Folder(t.TempDir())}, newFleet(2, 10)
 	f.unreadable = "cell/3"
 	made := create(t, a, f)
-	if objection := made.Objection(nil); made.Cells != 9 || made.Unread["cell/3"] == "" || !strings.Contains(objection, "lacks 1 cells") {
+	if objection := testkit.Must(a.Objection(t.Context(), made.Backup, nil)); made.Cells != 9 || made.Unread["cell/3"] == "" || !strings.Contains(objection, "lacks 1 cells") {
 		t.Errorf("%d cells, unread %v: %s", made.Cells, made.Unread, objection)
 	}
 	if _, err := a.Create(t.Context(), "other", layoutAt(2), f, unseen); err == nil {
@@ -214,8 +214,41 @@ func TestABackupThatDoesNotFitIsRefused(t *testing.T) {
 		return migration.Ledger{}.With(1, migration.List{Scripts: scripts})
 	}
 	for want, had := range map[string]migration.Ledger{"": ledger(1, 2, 3), "only 1": ledger(1), "another migration 2": ledger(1, 3, 2)} {
-		if got := (Backup{Migrations: ledger(1, 2)}).Objection(had); !strings.Contains(got, want) || want == "" && got != "" {
+		if got := (Backup{Migrations: ledger(1, 2)}).disagreement(had); !strings.Contains(got, want) || want == "" && got != "" {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAMigrationThatWasDisplacedDoesNotMakeABackupFit(t *testing.T) {
+	list := func(script migration.Digest) migration.List {
+		return migration.List{Scripts: []migration.Digest{script}, Schemas: []migration.Digest{script}}
+	}
+	first := migration.Ledger{}.Admit(1, list(1))
+	forced := first.Admit(2, list(2))
+	for _, c := range []struct {
+		backup, fleet migration.Ledger
+		fits          bool
+	}{{forced, first, false}, {first, forced, false}, {forced, forced, true}, {forced, migration.Ledger{}.Admit(1, list(2)), true}} {
+		if got := (Backup{Migrations: c.backup}).disagreement(c.fleet); c.fits != (got == "") {
+			t.Errorf("a backup with %+v, in a fleet with %+v: %q", c.backup, c.fleet, got)
+		}
+	}
+}
+
+func TestABackupNeedsOnlyTheMigrationsThatItsCellsHave(t *testing.T) {
+	first := migration.Ledger{}.With(1, migration.List{Scripts: []migration.Digest{1}})
+	for most, want := range map[byte]string{1: "", 2: "have had 2 migrations"} {
+		a, f, layout := Archive{Folder(t.TempDir())}, newFleet(2, 0), layoutAt(2)
+		layout.Migrations = first.With(2, migration.List{Scripts: []migration.Digest{1, 2}}).With(3, migration.List{Scripts: []migration.Digest{1, 2, 3}})
+		f.migrations = layout.Migrations
+		for name, count := range map[string]byte{"a": 1, "b": most, "c": 0} {
+			f.cells[name] = make([]byte, 512)
+			f.cells[name][63] = count
+		}
+		b := testkit.Must(a.Create(t.Context(), "notes", layout, f, unseen))
+		if got := testkit.Must(a.Objection(t.Context(), b.Backup, first)); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("with a cell of %d migrations: got %q, want %q", most, got, want)
 		}
 	}
 }
@@ -230,7 +263,7 @@ func TestABackupKnowsTheMigrationsOfARolloutThatOvertookIt(t *testing.T) {
 		f.migrations = layout.Migrations.With(2, migration.List{Scripts: []migration.Digest{1, 2}})
 	}))
 	other := layout.Migrations.With(2, migration.List{Scripts: []migration.Digest{1, 3}})
-	if objection := testkit.Must(a.Open(t.Context(), "")).Objection(other); !strings.Contains(objection, "another migration 2") {
+	if objection := testkit.Must(a.Open(t.Context(), "")).disagreement(other); !strings.Contains(objection, "another migration 2") {
 		t.Errorf("the objection to a fleet with another second migration is %q", objection)
 	}
 }

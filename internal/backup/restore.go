@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,15 +77,62 @@ func (a Archive) Verify(ctx context.Context, b Backup, progress Progress) error 
 }
 
 // Objection says why a backup should not go into a fleet that has had these migrations, or is empty.
-func (b Backup) Objection(had migration.Ledger) string {
+func (a Archive) Objection(ctx context.Context, b Backup, had migration.Ledger) (string, error) {
+	if b.disagreement(had) != "" { // The backup names all that its fleet has had, which may be more than any of its cells has.
+		most, err := a.mostMigrations(ctx, b)
+		if err != nil {
+			return "", err
+		}
+		b.Migrations = b.Migrations[:min(most, len(b.Migrations))]
+	}
+	return cmp.Or(b.disagreement(had), b.Lack()), nil
+}
+
+// mostMigrations reads the first chunk of each cell.
+func (a Archive) mostMigrations(ctx context.Context, b Backup) (most int, _ error) {
+	var mu sync.Mutex
+	err := a.eachIndex(ctx, b, func(float64) {}, func(ctx context.Context, _ keyspace.Range, entries []entry) error {
+		r := restorer{Archive: a, blobs: map[cellops.Sum][]byte{}}
+		for _, e := range entries {
+			count, err := r.migrationsOf(ctx, e)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			most = max(most, count)
+			mu.Unlock()
+		}
+		return nil
+	})
+	return most, err
+}
+
+// migrationsOf returns a cell's user version: https://sqlite.org/fileformat2.html#user_version_number
+func (r restorer) migrationsOf(ctx context.Context, e entry) (int, error) {
+	const at, size = 60, 4
+	if e.Bytes < at+size || len(e.Chunks) == 0 {
+		return 0, nil
+	}
+	first, err := r.chunk(ctx, e.Cell, e.Chunks[0])
+	if err != nil {
+		return 0, err
+	}
+	header, err := first.Unpack()
+	if err != nil || len(header) < at+size {
+		return 0, fmt.Errorf("%w: the start of cell %q cannot be unpacked", ErrDamaged, e.Cell)
+	}
+	return int(binary.BigEndian.Uint32(header[at:])), nil
+}
+
+func (b Backup) disagreement(had migration.Ledger) string {
 	for i, e := range b.Migrations {
 		if i >= len(had) {
-			return fmt.Sprintf("its cells may have had %d migrations, and the fleet's releases have had only %d: deploy the program that ran then, or a later one", len(b.Migrations), len(had))
-		} else if !slices.ContainsFunc(e.Scripts, func(script migration.Digest) bool { return slices.Contains(had[i].Scripts, script) }) {
+			return fmt.Sprintf("some of its cells have had %d migrations, and the fleet's releases have had only %d: deploy the program that ran then, or a later one", len(b.Migrations), len(had))
+		} else if !e.Agrees(had[i]) {
 			return fmt.Sprintf("its cells have had another migration %d than the fleet's releases have", i+1)
 		}
 	}
-	return b.Lack()
+	return ""
 }
 
 // Lack says what could not be read when the backup was made, or is empty.
@@ -147,12 +196,9 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 			return err
 		}
 		for _, piece := range e.Chunks {
-			blob, err := r.blob(ctx, piece.Blob)
-			if err == nil && (piece.Offset < 0 || piece.Length < 0 || piece.Length > len(blob)-piece.Offset) {
-				err = fmt.Errorf("%w: part of cell %q lies outside %s", ErrDamaged, e.Cell, dataKey(piece.Blob))
-			}
+			packed, err := r.chunk(ctx, e.Cell, piece)
 			if err == nil {
-				err = out.Chunk(cellops.Chunk{Sum: piece.Sum, Packed: blob[piece.Offset:][:piece.Length]})
+				err = out.Chunk(packed)
 			}
 			if err != nil {
 				return err
@@ -160,6 +206,17 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 		}
 	}
 	return cmp.Or(out.End(), buffered.Flush())
+}
+
+func (r restorer) chunk(ctx context.Context, cell string, piece chunk) (cellops.Chunk, error) {
+	blob, err := r.blob(ctx, piece.Blob)
+	if err != nil {
+		return cellops.Chunk{}, err
+	}
+	if piece.Offset < 0 || piece.Length < 0 || piece.Length > len(blob)-piece.Offset {
+		return cellops.Chunk{}, fmt.Errorf("%w: part of cell %q lies outside %s", ErrDamaged, cell, dataKey(piece.Blob))
+	}
+	return cellops.Chunk{Sum: piece.Sum, Packed: blob[piece.Offset:][:piece.Length]}, nil
 }
 
 func (r restorer) blob(ctx context.Context, sum cellops.Sum) ([]byte, error) {

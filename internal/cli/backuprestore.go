@@ -56,7 +56,10 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	objection := b.Objection(layout.Migrations)
+	objection, err := archive.Objection(ctx, b, layout.Migrations)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	if b.HasMail && !keepsMail {
 		lost := "its mail would be lost, since " + admin.ErrCannotSurvey.Error() + ": upgrade the cluster, and rebuild and deploy the app"
 		objection = strings.TrimSuffix(lost+"; "+objection, "; ")

@@ -105,6 +105,7 @@ func TestABackupThatCannotBeTrustedChangesNothing(t *testing.T) {
 	c.Must(os.WriteFile(blob, sound, 0o600))
 
 	c.Run("deploy", fleet, notesWith(t, `CREATE TABLE tags (name)`), "--wait")
+	c.Run("fleet", "migrate", fleet, "--wait")
 	c.Run("backup", "create", fleet, dir)
 	wantRefusal(t, c, "have had only 1", "backup", "restore", "other", dir)
 	if listed := c.Run("cell", "list", "other", "--json"); strings.Contains(listed, "name") {

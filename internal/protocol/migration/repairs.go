@@ -67,3 +67,8 @@ func (l Ledger) Repairs(first, last int) (repairs []Repair) {
 	}
 	return repairs
 }
+
+// Agrees reports whether two fleets' entries now have the same script, or repairs of it. One that either has displaced does not count.
+func (e Entry) Agrees(other Entry) bool {
+	return slices.ContainsFunc(e.Scripts, func(script Digest) bool { return e.admits(script) && other.admits(script) })
+}

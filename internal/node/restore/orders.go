@@ -184,7 +184,7 @@ func (rs *Restorer) ordersFor(ctx context.Context, o cellops.TakeBack) (orders [
 	each := CellOrder{Spend: Unmetered, Room: rs.room, Allowed: rs.holds.Restores.MayRestore, OpensSecond: o.OpensSecond}
 	if o.BytesPerSecond > 0 {
 		rs.budget.Set(o.BytesPerSecond)
-		each.Spend, each.Room = rs.budget.Spend, rs.pacedRoom
+		each.Spend, each.Room, each.BytesPerSecond = rs.budget.Spend, rs.pacedRoom, o.BytesPerSecond
 	}
 	for _, name := range names {
 		i, planned := slices.BinarySearchFunc(o.Moves, cellops.IDOf(name), func(m cellops.Move, id cellops.CellID) int { return m.Cell.Compare(id) })
@@ -285,5 +285,5 @@ func (rs *Restorer) nameCells(ctx context.Context, o cellops.NameCells) (named [
 }
 
 // restoreRoom is how many small cells a node restores at once, not counting those that only wait to be saved.
-// A request waits behind no more than these. A large cell takes up to half of the room.
+// A request waits behind no more than these. A large cell takes more of the room: see CellOrder.weight.
 const restoreRoom = 32

@@ -53,12 +53,26 @@ type CellOrder struct {
 	Cell string
 	// Spend is called before so many bytes of the past are read.
 	Spend func(context.Context, int) error
-	// Room is taken for as long as the cell's past is in memory.
-	Room *semaphore.Weighted
+	// Room is taken for as long as the cell's past is in memory. BytesPerSecond is the rate that Spend keeps to, if it has one.
+	Room           *semaphore.Weighted
+	BytesPerSecond int64
 	// Allowed is asked in the cell's turn whether the restore may still take cells back.
 	Allowed func(id int) error
 	// OpensSecond is as in cellops.TakeBack.
 	OpensSecond bool
+}
+
+// roomSeconds is how much of the budget the cells that are being read may need together, unless there is only one.
+// They share it, and a lost node or leader wastes all that they have had of it.
+const roomSeconds = 4
+
+// weight is the room that a cell of some size takes.
+func (o CellOrder) weight(size int64) int64 {
+	forMemory := min(1+size/pastStretch, restoreRoom/2)
+	if o.BytesPerSecond == 0 {
+		return forMemory
+	}
+	return max(forMemory, min(1+size*restoreRoom/roomSeconds/o.BytesPerSecond, restoreRoom))
 }
 
 // RestoreTo takes a cell back to a position, in one commit. It is safe to repeat. Its outcome must not be shown before the proof is in.
@@ -80,7 +94,7 @@ func (rs *Restorer) RestoreTo(ctx context.Context, order CellOrder) (undo.Outcom
 	} else if err != nil {
 		return 0, nil, err
 	}
-	weight := min(1+was.Info().Bytes/pastStretch, restoreRoom/2)
+	weight := order.weight(was.Info().Bytes)
 	if err := order.Room.Acquire(ctx, weight); err != nil {
 		return 0, nil, err
 	}

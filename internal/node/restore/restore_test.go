@@ -288,6 +288,37 @@ func TestAFleetsRestoreKeepsToItsBudget(t *testing.T) {
 	})
 }
 
+func TestARestoreThatIsCutShortAgainAndAgainStillEnds(t *testing.T) {
+	const cells = 8
+	InWorld(t, Scripted(Blobs), func(t *testing.T, w *World) {
+		for cell := range cells {
+			w.Expect(w.Script(fmt.Sprint(cell), Megabyte, Megabyte, Megabyte), "200 ")
+		}
+		then := Moment()
+		for cell := range cells {
+			w.Expect(w.Script(fmt.Sprint(cell), `DELETE FROM t`), "200 ")
+		}
+		question := cellops.Question{Point: then}
+		w.Announce(Restoring(1))
+		// Each attempt has the budget for three cells.
+		for range cells {
+			order := w.Plan(1, question)
+			order.BytesPerSecond = 1 << 20
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			var ranges sync.WaitGroup
+			for _, order.Range = range w.Ranges() {
+				part := order
+				ranges.Go(func() { _, _ = w.Restorer.TakeBack(ctx, part) })
+			}
+			ranges.Wait()
+			cancel()
+		}
+		if left := w.Plan(1, question).Moves; len(left) > 0 {
+			t.Errorf("%d of %d cells are left", len(left), cells)
+		}
+	})
+}
+
 // measured counts the bytes of commits.
 type measured struct {
 	engine.Engine

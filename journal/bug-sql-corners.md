@@ -10,8 +10,8 @@
 | 220 `UNION ALL` terms got 500 and blamed memory. | This build of SQLite has a small stack. | Only the error is mended, and the manual gives the limit. | `TestAStatementThatIsTooDeepSaysSo` |
 
 The first fix for `changes()` forgot the app's count at any script or change of schema, as a second tester (a model) showed. It is now kept until SQLite's
-own counts move (`TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows`). One case is left. If Sluice's last statement changed no row, a write of no
-rows shows only in its text, so a `changes()` later in that same script gives the count before it.
+own counts move (`TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows`). If Sluice's last statement changed no row, a write of no
+rows shows only in its text. A `changes()` later in that same script gave the count before it, so such a script now runs one statement at a time (the same test).
 
 A larger stack needs another build of SQLite. Moving the stack into the heap would take the library's private fields, and an overflow there
 would overwrite cached pages without a fault. As it is, the transaction is undone and nothing is harmed.

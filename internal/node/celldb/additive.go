@@ -151,7 +151,7 @@ func (w *migrationWatch) script(c *conn, script string) error {
 	c.policy.migration = w
 	defer func() { c.policy.migration = nil }()
 	before := c.raw.TotalChanges()
-	return c.migrate(script, func() {
+	return c.migrate(script, func(string, bool) {
 		now := c.raw.TotalChanges()
 		w.endStatement(now != before)
 		for _, tail := range w.tails {

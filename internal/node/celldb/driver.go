@@ -97,8 +97,7 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
-		defer conn.session.appRan(query)
-		if err := conn.script(query); err != nil {
+		if err := conn.session.appScript(conn, query); err != nil {
 			return err
 		}
 		conn.session.pool.statements.note(query)

@@ -54,9 +54,24 @@ var mayWriteRows = regexp.MustCompile(`(?i)\b(insert|update|delete|replace)\b`)
 
 // appRan notes SQL of the app's that has run and is not known to be read-only. It is for the write that the counts do not show.
 func (s *Session) appRan(sql string) {
-	if h := &s.run.hidden; h.set && h.last == 0 && h.rows != 0 && mayWriteRows.MatchString(sql) {
-		h.set = false
+	if s.run.hidden.masksEmptyWrite() && mayWriteRows.MatchString(sql) {
+		s.run.hidden.set = false
 	}
+}
+
+// masksEmptyWrite reports whether a write of no rows would change the app's count, and none of the connection's.
+func (h hiddenChanges) masksEmptyWrite() bool { return h.set && h.last == 0 && h.rows != 0 }
+
+// appScript runs the app's statements, each of which must see changes() as the one before has left it.
+func (s *Session) appScript(c *conn, statements string) error {
+	if !s.run.hidden.masksEmptyWrite() {
+		return c.script(statements)
+	}
+	return c.stepwise(statements, func(sql string, readOnly bool) {
+		if !readOnly {
+			s.appRan(sql)
+		}
+	})
 }
 
 // beginRun is called before the app's code.

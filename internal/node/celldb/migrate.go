@@ -165,7 +165,7 @@ func (p *Pool) Schemas(ctx context.Context, migrations []string) (schemas []migr
 	return schemas
 }
 
-func (c *conn) migrate(script string, afterStatement func()) error {
+func (c *conn) migrate(script string, afterStatement func(sql string, readOnly bool)) error {
 	c.policy.migrating = true
 	defer func() { c.policy.migrating = false }()
 	if err := c.stepwise(script, afterStatement); err != nil {

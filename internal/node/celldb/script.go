@@ -18,8 +18,8 @@ func (c *conn) script(statements string) error {
 // maxStepwise bounds the work of running a script stepwise, since all the rest of it is copied for each statement.
 const maxStepwise = 16 << 20
 
-// stepwise is script that calls after when each statement has run. What is left of a very long script counts as one statement.
-func (c *conn) stepwise(statements string, after func()) error {
+// stepwise is script that calls after when each statement has run, or has failed. What is left of a very long script counts as one statement.
+func (c *conn) stepwise(statements string, after func(sql string, readOnly bool)) error {
 	if err := checkNoParameter(statements); err != nil {
 		return err
 	}
@@ -28,13 +28,15 @@ func (c *conn) stepwise(statements string, after func()) error {
 		if stmt == nil {
 			return err
 		}
-		if err := cmp.Or(stmt.Exec(), stmt.Close()); err != nil {
+		readOnly := stmt.ReadOnly()
+		err = cmp.Or(stmt.Exec(), stmt.Close())
+		after(statements[:len(statements)-len(rest)], readOnly)
+		if err != nil {
 			return err
 		}
-		after()
 		statements = rest
 	}
-	defer after()
+	defer after(statements, false)
 	return c.raw.Exec(statements)
 }
 

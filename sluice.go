@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // App is a program for a fleet. Only Handler is required.
@@ -101,7 +102,7 @@ type App struct {
 // Main runs the app as a node of a fleet, and never returns. Call it from main.
 func Main(app App) {
 	if err := node.Run(node.App(app)); err != nil {
-		fmt.Fprintln(os.Stderr, "sluice:", err)
+		fmt.Fprintf(os.Stderr, "%s%v\n", launch.StopPrefix, err)
 		os.Exit(1)
 	}
 	os.Exit(0)

@@ -10,7 +10,13 @@ the parent of its nodes, cannot get their status, and reported every exit as a k
 **Fix.** Both look at the node's last words. A panic or a fatal error is no fence, and is a crash whoever started the node. A supervisor that has no status reports a crash if the log ends in the
 stack that the Go runtime prints with those.
 
-**What remains:** in those two situations, an app that calls `os.Exit` is not told from a kill or a fence. It counts once four nodes in a row have died young.
-Linux gives the status of a process to others than its parent only from 6.15 on.
+That left an app's `os.Exit` uncounted in both situations, as a tester of the fix (a model) showed.
 
-**Tests:** `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`.
+- A restarted supervisor now asks the kernel. `/proc/PID/stat` has the status until the process is reaped, and its pidfd from then on, since Linux 6.15.
+- The library begins its own last line with `sluice: `, as fa2ef7c's does, and a fenced node ends that way. So a new leader takes any other last words for the app's doing. An exit from before its time
+  counts once a lease names the node. Counting all of those would turn one failed start, which is no verdict, into a crash.
+
+**What remains:** an `os.Exit` while the host has no supervisor cannot be told from a kill. Nor, mostly, can one after a supervisor's restart on Linux before 6.15. Those count once four nodes in a row have died young.
+Go runs no hook at an exit, so the cure would be a parent process for each node that outlives supervisors. It was not built: it changes confinement and how nodes are found again.
+
+**Tests:** `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`, `TestARestartedSupervisorTellsAnExitFromAKill`, `TestAnAppsOwnExitIsACrashUnderANewLeader`.

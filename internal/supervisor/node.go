@@ -97,15 +97,18 @@ type exit struct {
 	how   string
 }
 
-func exitOf(state *os.ProcessState) exit {
-	status, _ := state.Sys().(syscall.WaitStatus)
-	switch sig := status.Signal(); {
-	case state.Success():
-		return exit{retired, state.String()}
-	case sig == syscall.SIGKILL, sig == syscall.SIGTERM, sig == syscall.SIGINT, sig == syscall.SIGHUP:
-		return exit{killed, state.String()}
+func exitOf(status syscall.WaitStatus) exit {
+	how := fmt.Sprint("exit status ", status.ExitStatus())
+	if status.Signaled() {
+		how = "signal: " + status.Signal().String()
 	}
-	return exit{crashed, state.String()}
+	switch sig := status.Signal(); {
+	case status.ExitStatus() == 0:
+		return exit{retired, how}
+	case sig == syscall.SIGKILL, sig == syscall.SIGTERM, sig == syscall.SIGINT, sig == syscall.SIGHUP:
+		return exit{killed, how}
+	}
+	return exit{crashed, how}
 }
 
 // supervise lists a node, and reports its exit. child is nil unless this process started it.
@@ -126,8 +129,11 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 			// The unreaped child keeps its number from reuse, so this group is certainly its own.
 			_ = syscall.Kill(-child.Pid, syscall.SIGKILL)
 			if state, err := child.Wait(); err == nil {
-				end = exitOf(state)
+				status, _ := state.Sys().(syscall.WaitStatus)
+				end = exitOf(status)
 			}
+		} else if status, known := n.handle.Status(); known {
+			end = exitOf(status)
 		}
 		if offence := n.offence.Load(); offence != nil {
 			end = exit{crashed, "ended by its host: " + *offence}

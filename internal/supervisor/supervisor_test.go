@@ -136,6 +136,22 @@ func TestARestartedSupervisorReportsOnlyCertainExits(t *testing.T) {
 	}
 }
 
+func TestARestartedSupervisorTellsAnExitFromAKill(t *testing.T) {
+	h := newHost(t, Config{})
+	quitter, victim := h.start(h.startOrder("quitter")), h.start(h.startOrder("victim"))
+	testkit.Must(tell(quitter, "env"))
+	testkit.Must(tell(victim, "env"))
+	h.restart(func() {})
+	_, _ = tell(quitter, "exit ...") // It gives no answer.
+	if p := h.awaitExit("quitter"); p.Exit != "exit status 3" || p.Killed {
+		t.Errorf("after its own exit: %+v", p)
+	}
+	end(testkit.Must(proc.Identify(victim.PID)))
+	if p := h.awaitExit("victim"); !p.Killed {
+		t.Errorf("after a kill: %+v", p)
+	}
+}
+
 func TestStaleAndMisdirectedOrdersAreRefusedAcrossRestarts(t *testing.T) {
 	h := newHost(t, Config{})
 	h.start(h.startOrder("n1"))

@@ -139,7 +139,10 @@ func Residents(dir string) (found []Resident) {
 }
 
 // Handle is a grip on one process, which need not be a child.
-type Handle struct{ pidfd *os.File }
+type Handle struct {
+	pidfd *os.File
+	id    ID
+}
 
 // Find returns a handle on a process, or ErrGone, or ErrOutOfSight.
 func Find(id ID) (*Handle, error) {
@@ -153,7 +156,7 @@ func Find(id ID) (*Handle, error) {
 		return nil, ErrOutOfSight
 	}
 	// The handle comes first: if the PID is still the same process's afterwards, so is the handle.
-	handle, err := open(id.PID)
+	handle, err := open(id)
 	if err != nil {
 		return nil, err
 	}

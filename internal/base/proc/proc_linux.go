@@ -1,15 +1,19 @@
 package proc
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-func open(pid int) (*Handle, error) {
-	fd, err := unix.PidfdOpen(pid, 0)
+func open(id ID) (*Handle, error) {
+	fd, err := unix.PidfdOpen(id.PID, 0)
 	// The last two mean that the number now belongs to some process's thread.
 	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) {
 		return nil, ErrGone
@@ -20,7 +24,7 @@ func open(pid int) (*Handle, error) {
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return &Handle{os.NewFile(uintptr(fd), "pidfd")}, nil
+	return &Handle{os.NewFile(uintptr(fd), "pidfd"), id}, nil
 }
 
 // Wait returns nil once every thread of the process has ended. It does not reap a child.
@@ -37,6 +41,35 @@ func (h *Handle) Wait() error {
 			}
 		}
 	})
+}
+
+// Status says how a process ended, once Wait has returned. /proc has that until the parent
+// has reaped the process. From then on the handle does, but only since Linux 6.15.
+func (h *Handle) Status() (status syscall.WaitStatus, known bool) {
+	// A reader who may not trace the process is shown zero.
+	if status = unreapedStatus(h.id); status != 0 {
+		return status, true
+	}
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if raw, err := h.pidfd.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			known = unix.IoctlPidfdInfo(int(fd), &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
+		})
+	}
+	return syscall.WaitStatus(info.Exit_code), known
+}
+
+// unreapedStatus reads the field of a process's stat that package procfs leaves out, or returns zero.
+func unreapedStatus(id ID) syscall.WaitStatus {
+	// These are the fields' numbers in proc_pid_stat(5). The name, which may hold anything, comes just before state.
+	const state, startTime, exitCode = 3, 22, 52
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", id.PID)) // It may have been reaped.
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if len(fields) <= exitCode-state || fields[startTime-state] != strconv.FormatUint(id.Started, 10) {
+		return 0
+	}
+	status, _ := strconv.ParseUint(fields[exitCode-state], 10, 32)
+	return syscall.WaitStatus(status)
 }
 
 // Signal sends sig, unless the process has ended.

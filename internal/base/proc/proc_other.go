@@ -11,10 +11,13 @@ import (
 // On other systems only the client commands work.
 var errNotLinux = errors.New("hosts need Linux")
 
-func open(int) (*Handle, error) { return nil, errNotLinux }
+func open(ID) (*Handle, error) { return nil, errNotLinux }
 
 // Wait needs Linux.
 func (*Handle) Wait() error { return errNotLinux }
+
+// Status needs Linux.
+func (*Handle) Status() (status syscall.WaitStatus, known bool) { return status, false }
 
 // Signal needs Linux.
 func (*Handle) Signal(syscall.Signal) {}

@@ -72,7 +72,7 @@ func (o *Fleet) lastWords(n *Node, line string) string {
 	return "; logged: " + line
 }
 
-// isRuntimeFailure reports whether a program's last words are those of a panic or a fatal error. A node that was fenced has others.
+// isRuntimeFailure reports whether a program's last words are those of a panic or a fatal error.
 func isRuntimeFailure(line string) bool {
 	return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
 }

@@ -252,6 +252,9 @@ func (o *Fleet) Leased(r keyspace.Range, found []lease.Record, err error) {
 	}
 	for _, leaf := range found {
 		o.ledger.leased(leaf.Value, o.Now, o.know)
+		if n := o.Node(leaf.Value.Holder.Name); n != nil {
+			o.judgeExit(n)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/action"
@@ -13,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -89,6 +91,8 @@ type Node struct {
 	hint *lease.Node
 	// explained says that the last order to change the node's ranges is known to have ended.
 	explained bool
+	// unjudgedExit describes an exit that judgeExit has yet to count.
+	unjudgedExit string
 }
 
 // Gone reports whether the node will never be given work again.
@@ -192,9 +196,16 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	// A supervisor of protocol 3 says neither, but lists every exit that it has inferred as Killed.
 	n.Witnessed = p.Witnessed || !p.Inferred && !p.Killed
 	o.news.Ended = append(o.news.Ended, n)
-	panicked := !p.Killed && isRuntimeFailure(p.LastWords)
+	// A node that was fenced, or has retired, has other last words or none.
+	byApp := !p.Killed && p.LastWords != "" && !strings.HasPrefix(p.LastWords, launch.StopPrefix)
 	unheard := !n.ours && n.Report == nil
-	if expected || unheard && (!panicked || o.mayBeCounted(n.Release)) {
+	if expected || unheard && (!byApp || o.mayBeCounted(n.Release)) {
+		return
+	}
+	what := fmt.Sprintf("%s no longer runs (%.300s)", n.Name, p.Exit)
+	if unheard && !isRuntimeFailure(p.LastWords) {
+		n.unjudgedExit = what
+		o.judgeExit(n)
 		return
 	}
 	cause := blame.Crashed
@@ -207,10 +218,18 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 		cause = blame.Stillborn
 	case outside:
 		cause = blame.Killed
-	case !n.ours && !panicked && o.Since(n.Born) < timing.Straggling: // By then, a node that the last leader fenced has ended or been given up.
+	case !n.ours && !byApp && o.Since(n.Born) < timing.Straggling: // By then, a node that the last leader fenced has ended or been given up.
 		cause = blame.Quit
 	}
-	o.lose(n, cause, "exit", fmt.Sprintf("%s no longer runs (%.300s)%s", n.Name, p.Exit, o.lastWords(n, p.LastWords)))
+	o.lose(n, cause, "exit", what+o.lastWords(n, p.LastWords))
+}
+
+// judgeExit takes an app's exit while nobody led for a crash, once a lease names the node. Otherwise it may only have failed to start.
+func (o *Fleet) judgeExit(n *Node) {
+	if n.unjudgedExit != "" && len(n.serves) > 0 {
+		o.lose(n, blame.Crashed, "exit", n.unjudgedExit)
+		n.unjudgedExit = ""
+	}
 }
 
 // mayBeCounted reports whether an earlier leader may have dealt with a crash of a release that this one has only just heard of.

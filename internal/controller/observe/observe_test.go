@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -186,6 +187,32 @@ func TestAPanicIsACrashWhoeverStartedTheNode(t *testing.T) {
 		}
 		if n := o.list("a", 2, host.Process{Exited: true, LastWords: "panic: boom"}); n.Cause != blame.Crashed {
 			t.Errorf("the cause is %v, for a node that has reported to this leader: %t", n.Cause, heard)
+		}
+	}
+}
+
+func TestAnAppsOwnExitIsACrashUnderANewLeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		lastWords   string
+		heard, held bool
+		want        blame.Cause
+	}{
+		"it has reported":               {"out of patience", true, true, blame.Crashed},
+		"it was fenced":                 {launch.StopPrefix + "fenced", true, true, blame.Quit},
+		"it served while nobody led":    {"out of patience", false, true, blame.Crashed},
+		"it was fenced before":          {launch.StopPrefix + "fenced", false, true, blame.Blameless},
+		"it may not have started fully": {"cannot start", false, false, blame.Blameless},
+	} {
+		o := newFleet()
+		if c.heard {
+			o.answer(o.list("a", 2, host.Process{}), 0, control.Report{})
+		}
+		n := o.list("a", 2, host.Process{Exited: true, LastWords: c.lastWords})
+		if c.held {
+			o.Leased(keyspace.Root, []lease.Record{{Value: lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: n.Node}}}, nil)
+		}
+		if n.Cause != c.want || len(o.Losses) > 1 {
+			t.Errorf("%s: the cause is %d, want %d; the losses are %v", name, n.Cause, c.want, o.Losses)
 		}
 	}
 }

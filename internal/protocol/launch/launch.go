@@ -17,6 +17,9 @@ const (
 	BrokerFD = 5
 )
 
+// StopPrefix begins the last line of a node that the library ends with an error, as when it has been fenced.
+const StopPrefix = "sluice: "
+
 // Config is everything that a node knows at its start.
 type Config struct {
 	// FleetID is never reused, as the fleet's name may be.

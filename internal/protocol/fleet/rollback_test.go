@@ -331,6 +331,22 @@ func TestARollbackToAMigrationThatWasForcedOutIsRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTargetsOwnScriptDecidesWhetherARollbackNeedsForce(t *testing.T) {
+	list := func(script, schema migration.Digest) migration.List {
+		return migration.List{Scripts: []migration.Digest{script}, Schemas: []migration.Digest{schema}, Tried: true}
+	}
+	// Release 2 has forced another schema in, and release 3 has repaired its script.
+	f := complete(deploy(complete(deploy(serving(t), "v2")), "v3"))
+	f.Progress.Migrations = migration.Ledger{}.Admit(1, list(1, 1)).Admit(2, list(2, 2)).WithFailure(list(2, 2), 1).Admit(3, list(3, 2))
+	f.Progress.MigrationCounts = map[int]int{1: 1, 2: 1, 3: 1}
+	for target, forced := range map[int]bool{1: true, 2: false} {
+		plan := testkit.Must(f.PlanRollback(RollbackWish{To: target}))
+		if err := plan.Objection(f.Name); (err != nil) != forced || plan.Release().Forced != forced {
+			t.Errorf("to release %d: %v; its release is forced: %t", target, err, plan.Release().Forced)
+		}
+	}
+}
+
 func TestARollbackOfSecretsUndoesEachChangeOfThem(t *testing.T) {
 	f := serving(t)
 	for _, name := range []string{"KEY", "OTHER"} {

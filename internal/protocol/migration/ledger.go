@@ -79,7 +79,11 @@ func (l Ledger) CountAt(release int) int {
 
 // DisplacedSince returns the number of the first of a release's migrations that a later release has displaced, or zero. It has count of them.
 func (l Ledger) DisplacedSince(release, count int) int {
-	return 1 + slices.IndexFunc(l[:min(count, len(l))], func(e Entry) bool { return e.Displaced > 0 && e.Release > release })
+	return 1 + slices.IndexFunc(l[:min(count, len(l))], func(e Entry) bool {
+		versions := e.versions()
+		i := max(versionOf(versions, release), 0) // One that is older than all that are kept has the nearest.
+		return e.Displaced > 0 && !e.admits(versions[i].Script)
+	})
 }
 
 // Covers reports whether a release can bring a cell no migration that the ledger lacks.

@@ -39,13 +39,14 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	r := &next.Rollout
 	overruled := f.Newest.Forced || r.Refused && r.Verdict == ""
 	switch objection, settled := next.Migrations.Objection(a.list); {
-	case !a.unsaved, overruled, f.Newest.SkipsStops():
-	case objection != "":
+	case !a.unsaved, f.Newest.SkipsStops():
+	case overruled && (a.list.Tried || objection == "" && settled):
+	case objection != "" && !overruled:
 		a.withheld = migrationsRefused{objection}
 		if r.Verdict == "" {
 			r.Verdict, r.Refused = "migrations: "+objection+wayPast(f), true
 		}
-	case !settled:
+	case !settled, overruled: // Only its schema shows whether a script displaces the one that it replaces.
 		a.withheld, a.Ask = migrationsUntried{n.Name}, []string{n.Name}
 	}
 	return next, a
@@ -55,6 +56,9 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 func wayPast(f *diagnose.Fleet) string {
 	if f.Record.Parent != "" {
 		return ", or delete the preview's data with `sluice preview create --reset`"
+	}
+	if f.Newest.RollbackTo != 0 {
+		return ", or resume with --force"
 	}
 	return ", or add --force"
 }

@@ -13,4 +13,8 @@ simulation now forgets what has passed when its successor changes, as the real o
 **What remains:** a cell that is written during or after the last look, which lasts 200 ms, moves on the strength of its earlier trial. Closing that gap would hold every request
 for as long as the app's code takes. **Cost:** one more idle node during a watch.
 
+A last look without a time limit was tried. It caught the write of the known issue's script, 3.2 s into the handoff, for 100 cells and a `Check` of 300 ms. It was not kept. The cells that are written during that
+look move untried just the same, and in a busy fleet they are as many. Each step would take a whole pass over its written cells, and a handoff gets only 5 s at its first try. A migration that fails after
+the move changes nothing in its cell, and is a verdict at once.
+
 **Tests:** transcript 95.

@@ -114,7 +114,7 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 		cause += ", with the present secrets"
 	}
 	plan.release = Release{Digest: target.Digest, Config: config, RollbackTo: target.Number, Watched: plan.Watched, Cause: cause}
-	plan.release.Forced = plan.DisplacedMigration != 0 // Nothing but force gets past the Objection.
+	plan.release.Forced = plan.DisplacedMigration != 0              // Nothing but force gets past the Objection.
 	if p := f.Probation(); p.Open() && target.Number >= p.Release { // The program stays, and so does its trial.
 		plan.release.Continues, plan.release.RollbackOnFailure = newest.Origin(), newest.RollbackOnFailure
 	}

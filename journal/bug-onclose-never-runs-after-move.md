@@ -20,7 +20,12 @@ digits of that (`cellops/wake.go`). Every 5 s the timers' loop wakes the marked 
 wake time in 8,192 would have the mark by chance, and is put off by a millisecond. At first it was left, and a tester showed that the look
 every 5 s kept a preview awake.
 
-**Left open.** The two minutes begin again at each move, since a new holder cannot know how long a gateway has been silent. A socket that
+**The wait began again at each move,** so `OnClose` could take over three minutes, as an independent tester (a model) showed. A hub now looks every 15 s, and notes in the cell the age
+at which a socket's gateway fell silent (`sockets/silence.go`). That is in spare bits of a column, which an app of fa2ef7c ignores. The next holder goes on from there, but waits at least 20 s,
+since the silence may have ended just before the move. It costs a commit when a gateway has been silent for 15 s, and one when it is back. Passing the time on in a handoff would have missed a crash.
+
+**Left open.** A cell that moves every 30 s, or more often, puts `OnClose` off for as long as that goes on. A socket that
 an older program opened is marked at its cell's next change to a socket or a timer.
 
-**Tests.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`, `TestATimerThatHasTheMarkByChanceLeavesItsNodeIdle`.
+**Tests.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`, `TestATimerThatHasTheMarkByChanceLeavesItsNodeIdle`, `TestAMoveDoesNotBeginTheWaitForADeadGatewayAgain`,
+`TestASilenceThatHasEndedDoesNotCountAfterAMove`.

@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"errors"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -13,8 +14,9 @@ const (
 		CREATE TABLE _sluice_outbox(seq INTEGER PRIMARY KEY, socket TEXT, close INTEGER, binary INTEGER, data BLOB)`
 	selectSockets = `SELECT id, opened, coalesce(subscribed, -1), received, phase, drain FROM _sluice_sockets`
 
-	// The column drain has a bit for each call that the app is owed.
+	// The column drain has a bit for each call that the app is owed, and above those the seconds of SilentSince, which older programs ignore.
 	owesDrain, owesClose int64 = 1, 2
+	silenceShift               = 8
 )
 
 // ErrNoSocket means that the cell has no socket of that name.
@@ -48,11 +50,14 @@ type Socket struct {
 	Drain bool
 	// Farewell says that the app that accepted the socket wants a call when it ends.
 	Farewell bool
+	// SilentSince, unless zero, is the cell's age when the socket's gateway was last heard, which was a while ago.
+	SilentSince time.Duration
 }
 
 func scanSocket(row *sqlite3.Stmt) Socket {
 	return Socket{row.ColumnText(0), row.ColumnInt64(1), row.ColumnInt64(2), row.ColumnInt64(3),
-		Phase(row.ColumnInt64(4)), row.ColumnInt64(5)&owesDrain != 0, row.ColumnInt64(5)&owesClose != 0}
+		Phase(row.ColumnInt64(4)), row.ColumnInt64(5)&owesDrain != 0, row.ColumnInt64(5)&owesClose != 0,
+		time.Duration(row.ColumnInt64(5)>>silenceShift) * time.Second}
 }
 
 // MayHaveSockets is false if the cell has never had one. It runs no SQL.
@@ -118,6 +123,11 @@ func (s *Session) EndSocket(id string) error {
 
 func (c *conn) dropUnreadOutbox() error {
 	return c.run(`DELETE FROM _sluice_outbox WHERE NOT EXISTS (SELECT 1 FROM _sluice_sockets WHERE phase != ?)`, nil, int64(Ended))
+}
+
+// SetSilentSince sets that field of a socket, in whole seconds.
+func (s *Session) SetSilentSince(id string, age time.Duration) error {
+	return s.updateSocket(id, `drain = drain & ?2 | ?3`, int64(1<<silenceShift-1), int64(age/time.Second)<<silenceShift)
 }
 
 // updateSocket runs assignments, in which ?2 is the value, on one socket.

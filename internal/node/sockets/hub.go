@@ -34,8 +34,8 @@ type hub struct {
 	members map[string]*member
 	// end is where the outbox ended at the last pass, and kept how much was in it.
 	end, kept int64
-	// trimming says that a trimJob is on its way.
-	trimming bool
+	// trimming says that a trimJob is on its way, and noting that a silenceJob is.
+	trimming, noting bool
 	// pumping says that the pump runs, and notified that it must make another pass.
 	pumping, notified bool
 	// tenure is the one whose end notifies the hub, until unwatch is called.
@@ -163,10 +163,6 @@ func (m *member) answer(response *link.Response) {
 		m.poll <- response
 		m.poll, m.lastPoll = nil, time.Now()
 	}
-}
-
-func (hs *Hubs) orphaned(m *member) bool {
-	return m.poll == nil && min(time.Since(m.lastPoll), time.Since(m.lastEvent)) > hs.OrphanAfter
 }
 
 func polled(messages []link.Message) *link.Response {

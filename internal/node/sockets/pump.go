@@ -31,6 +31,7 @@ var pumpBackoff = backoff.Policy{First: 100 * time.Millisecond, Most: 1600 * tim
 // pass is one look at a cell's sockets and outbox, for all its members at once.
 type pass struct {
 	tenure context.Context
+	age    time.Duration
 	// members has those that there were when the pass began.
 	members   map[string]place
 	sockets   []celldb.Socket
@@ -117,7 +118,7 @@ func (s *Server) makePass(h *hub, first bool, held *sched.Reservation) (*pass, e
 }
 
 func (s *Server) look(c *kernel.Call, h *hub, held *sched.Reservation) (p *pass, err error) {
-	p = &pass{tenure: c.View.Tenure(), batches: map[int64][]celldb.Message{}, held: held}
+	p = &pass{tenure: c.View.Tenure(), age: c.View.BeganAge, batches: map[int64][]celldb.Message{}, held: held}
 	s.hubs.mu.Lock()
 	p.members = make(map[string]place, len(h.members))
 	for id, m := range h.members {
@@ -183,7 +184,7 @@ func (s *Server) deliver(h *hub, p *pass) {
 	h.watch(p.tenure, func() { s.notify(h.cell) })
 	unread := false
 	for _, socket := range p.sockets {
-		m, at := s.hubs.member(h, socket.ID), p.members[socket.ID]
+		m, at := s.hubs.memberFor(h, socket, p.age), p.members[socket.ID]
 		delete(p.members, socket.ID)
 		m.socket, m.plain, m.unread = socket, !socket.Drain && socket.Phase != celldb.Overrun, nil
 		m.see()

@@ -85,7 +85,7 @@ func (s *Server) rest(h *hub) {
 		delete(s.hubs.cells, h.cell)
 		h.unwatch()
 	} else if h.patrol == nil {
-		h.patrol = time.AfterFunc(s.hubs.OrphanAfter/3, func() { s.patrol(h) })
+		h.patrol = time.AfterFunc(s.hubs.patrolEvery(), func() { s.patrol(h) })
 	}
 }
 
@@ -95,7 +95,7 @@ func (s *Server) patrol(h *hub) {
 	if s.hubs.cells[h.cell] != h {
 		return
 	}
-	h.patrol.Reset(s.hubs.OrphanAfter / 3)
+	h.patrol.Reset(s.hubs.patrolEvery())
 	if h.kept > idleOutboxBytes {
 		s.startJob(h, &h.trimming, s.hubs.trimJob())
 	}
@@ -103,6 +103,9 @@ func (s *Server) patrol(h *hub) {
 		if s.hubs.orphaned(m) {
 			s.notifyHub(h)
 			return
+		}
+		if s.hubs.misnoted(m) {
+			s.startJob(h, &h.noting, s.hubs.silenceJob(h))
 		}
 	}
 }

@@ -279,6 +279,52 @@ func TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied(t *testing.T) {
 	}
 }
 
+func closeCounter(closed *atomic.Int32) node.App {
+	app := Counter(map[string]http.HandlerFunc{"/accept": Accept})
+	app.OnClose = func(context.Context, string) error { closed.Add(1); return nil }
+	return app
+}
+
+func TestAMoveDoesNotBeginTheWaitForADeadGatewayAgain(t *testing.T) {
+	for _, after := range []time.Duration{25 * time.Second, time.Minute, 105 * time.Second, 130 * time.Second} {
+		for name, move := range map[string]func(*World){"rollout": (*World).RollOut, "crash": (*World).Crash} {
+			t.Run(name+" after "+after.String(), func(t *testing.T) {
+				var closed atomic.Int32
+				InWorld(t, closeCounter(&closed), func(t *testing.T, w *World) {
+					w.Open("a", "x")
+					died := time.Now()
+					time.Sleep(after)
+					move(w)
+					if time.Sleep(time.Until(died.Add(115 * time.Second))); after < 2*time.Minute && closed.Load() != 0 {
+						t.Error("OnClose ran early")
+					}
+					if time.Sleep(time.Until(died.Add(3 * time.Minute))); closed.Load() != 1 {
+						t.Errorf("OnClose has run %d times", closed.Load())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestASilenceThatHasEndedDoesNotCountAfterAMove(t *testing.T) {
+	var closed atomic.Int32
+	InWorld(t, closeCounter(&closed), func(t *testing.T, w *World) {
+		w.Open("a", "x")
+		time.Sleep(100 * time.Second)
+		w.Attempt(w.Poll("a", "x", 0))
+		time.Sleep(time.Minute)
+		commits := w.Commits("a")
+		if time.Sleep(10 * time.Minute); w.Commits("a") != commits {
+			t.Error("a socket that is idle and well has cost commits")
+		}
+		w.RollOut()
+		if time.Sleep(115 * time.Second); closed.Load() != 0 {
+			t.Error("OnClose ran early")
+		}
+	})
+}
+
 func TestADeliveredMessageTakesNoRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		app := Chat()

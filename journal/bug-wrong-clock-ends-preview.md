@@ -9,11 +9,13 @@ whose clock was ahead deleted previews early, with their data.
 
 **Fix.** Each needs two. A gateway tells its time in a link's handshake. A key is recorded with the later of that and the node's, and ends only when both
 say that an hour has passed. The leader reads the `Date` of an answer from the store before it deletes a preview, and waits if that is over a minute short.
+A preview's life begins at the later of the two, or one that was made under a leader whose clock was behind would be due at once by every right clock.
 
 Never ending a key by the wall clock is still no option: a preview that sleeps would give tomorrow's tests today's answers.
 
-**Cost.** One read of the store for each expiry. While a leader's clock is wrong in this way, it does nothing else for that preview.
+**Cost.** One read of the store for each expiry, and for each `preview create`. While a leader's clock is wrong in this way, it does nothing else for that preview.
 
-**Left open.** A preview that is made while the leader's clock is behind gets too early an end. Two clocks on one machine are one clock.
+**Left open.** Two clocks on one machine are one clock.
 
-**Tests.** `TestOneWrongClockEndsNoKeyOfAPreview`, `TestANodeLearnsItsGatewaysWallClock`, `TestAPreviewExpiresOnlyIfTheStoresClockAgrees`.
+**Tests.** `TestOneWrongClockEndsNoKeyOfAPreview`, `TestANodeLearnsItsGatewaysWallClock`, `TestAPreviewExpiresOnlyIfTheStoresClockAgrees`,
+`TestAPreviewsLifeBeginsByTheLaterOfTwoClocks`.

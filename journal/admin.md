@@ -77,5 +77,4 @@ the page sends it in a header. The page's files hold no data and are served to a
 
 A preview token could upload without bound into the store that its parent depends on. Counting only what previews name
 would miss uploads that are never deployed. Counting every program that nobody names would let one fleet's token use
-up another's quota. So the leader also remembers who uploaded what, until the sweep deletes it. That memory is not
-stored: a change of leader forgives at most one quota of unnamed programs, which the sweep then deletes.
+up another's quota. So the leader also [stores who uploaded what](bug-new-leader-forgives-uploads.md), until the sweep deletes it.

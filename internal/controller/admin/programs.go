@@ -42,6 +42,16 @@ func (s *server) needProgram(ctx context.Context, digest string) error {
 	return err
 }
 
+// unopposedFromNow returns a function that reports whether no other controller can have led since.
+func (s *server) unopposedFromNow() func() bool {
+	then, _ := s.Controller.Leader()
+	return func() bool {
+		confirmed := s.Controller.Confirmed()
+		now, _ := s.Controller.Leader()
+		return confirmed && now.Epoch == then.Epoch
+	}
+}
+
 // upload verifies the digest first, or a preview token could replace the parent's program.
 func (s *server) upload(ctx context.Context, digest string, body io.Reader) error {
 	who, slots := callerOf(ctx), s.previewUploads
@@ -63,7 +73,8 @@ func (s *server) upload(ctx context.Context, digest string, body io.Reader) erro
 	if actual != digest {
 		return invalid("the upload has digest %s, not %.80q", actual, digest)
 	}
-	defer s.sweeper.nudge(s.leading)
+	defer s.sweeper.nudge(s.unopposedFromNow())
+	s.sweeper.keep(digest)
 	if who.Role == "" {
 		parent, err := s.Controller.Fleet(who.Fleet)
 		if err == nil {
@@ -73,7 +84,6 @@ func (s *server) upload(ctx context.Context, digest string, body io.Reader) erro
 			return err
 		}
 	}
-	s.sweeper.keep(digest)
 	_, err = bucket.Retry(ctx, s.store.Clock, func(ctx context.Context) (string, error) {
 		return s.Bucket.Put(ctx, cluster.ProgramKey(digest), compressed, bucket.Condition{})
 	})

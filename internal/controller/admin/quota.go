@@ -4,14 +4,41 @@ import (
 	"context"
 	"fmt"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// charge is a program that a fleet's preview token uploaded under this leader.
+// charge is a program that a fleet's preview token has uploaded. It is stored as an empty object, whose key says all.
 type charge struct {
-	parentID string
+	digest   string
 	size     int64
+	parentID string
+}
+
+const chargeFormat = cluster.ChargesPrefix + "%64s-%d-%s"
+
+func (c charge) key() string { return fmt.Sprintf(chargeFormat, c.digest, c.size, c.parentID) }
+
+func readCharges(ctx context.Context, store record.Store) (charges []charge, _ error) {
+	listed, err := store.List(ctx, cluster.ChargesPrefix, "")
+	for _, info := range listed {
+		var c charge
+		if _, err := fmt.Sscanf(info.Key, chargeFormat, &c.digest, &c.size, &c.parentID); err == nil {
+			charges = append(charges, c)
+		}
+	}
+	return charges, err
+}
+
+func keysOfCharges(charges []charge, programKey string) (keys []string) {
+	for _, c := range charges {
+		if cluster.ProgramKey(c.digest) == programKey {
+			keys = append(keys, c.key())
+		}
+	}
+	return keys
 }
 
 // chargeUpload counts a program toward the parent's previews.programs, or refuses it. The quota covers
@@ -30,11 +57,15 @@ func (s *server) chargeUpload(ctx context.Context, parent fleet.Fleet, digest st
 		sizeOf[program.Key] = program.Size
 	}
 
-	s.sweeper.mu.Lock()
-	defer s.sweeper.mu.Unlock()
+	s.charging.Lock()
+	defer s.charging.Unlock()
+	charges, err := readCharges(ctx, s.store)
+	if err != nil {
+		return err
+	}
 	counted := map[string]int64{cluster.ProgramKey(digest): size}
-	for key, c := range s.sweeper.charges {
-		if c.parentID == parent.ID {
+	for _, c := range charges {
+		if key := cluster.ProgramKey(c.digest); c.parentID == parent.ID {
 			counted[key] = max(counted[key], c.size)
 		}
 	}
@@ -53,6 +84,8 @@ func (s *server) chargeUpload(ctx context.Context, parent fleet.Fleet, digest st
 		return fleet.ConflictError(fmt.Sprintf("the programs of %s's previews would come to %s, and previews.programs is %s: "+
 			"raise it, or delete previews, whose programs go an hour or more later", parent.Name, total, quota))
 	}
-	s.sweeper.charges[cluster.ProgramKey(digest)] = charge{parent.ID, size}
-	return nil
+	_, err = bucket.Retry(ctx, s.store.Clock, func(ctx context.Context) (string, error) {
+		return s.Bucket.Put(ctx, charge{digest, size, parent.ID}.key(), nil, bucket.Condition{})
+	})
+	return err
 }

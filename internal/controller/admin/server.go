@@ -73,6 +73,8 @@ type server struct {
 	// Preview tokens queue apart, so that their slow uploads cannot hold up an operator's.
 	uploads, previewUploads chan struct{}
 	sweeper                 *sweeper
+	// charging is held while an upload is counted toward a quota.
+	charging sync.Mutex
 
 	mu sync.Mutex
 	// creating counts the requests under way for each preview. They count toward its parent's quota.
@@ -101,7 +103,7 @@ func newServer(c Config) *server {
 		previewUploads: make(chan struct{}, parallelUploads),
 		creating:       map[string]int{},
 	}
-	s.sweeper = &sweeper{store: s.store, pace: rate.Sometimes{Interval: sweepEvery}, charges: map[string]charge{}}
+	s.sweeper = &sweeper{store: s.store, pace: rate.Sometimes{Interval: sweepEvery}}
 	s.mountLeader()
 	s.mountChanges()
 	s.mountQueries()

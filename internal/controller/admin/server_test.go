@@ -143,9 +143,11 @@ func TestATokensUploadsKeepToTheirQuota(t *testing.T) {
 	if w.program, status = upload(w.client, 0); status != http.StatusOK {
 		t.Fatalf("an operator's upload: status %d", status)
 	}
-	// The next leader counts what previews name.
+	// The next leader counts those uploads too, and what previews name.
 	w.must(w.createPreview(w.client, "notes", "pr"))
 	w.epoch.Add(1)
+	race(1, 0)
+	w.apply("name: notes\npreviews: {programs: 190kB}")
 	race(1, 2)
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -30,8 +32,6 @@ type sweeper struct {
 	mu sync.Mutex
 	// unused has the time since which each program's key has been of no use.
 	unused map[string]time.Time
-	// charges has, by key, the uploads of preview tokens.
-	charges map[string]charge
 }
 
 // keep must come before a look at whether a program exists.
@@ -41,46 +41,90 @@ func (s *sweeper) keep(digest string) {
 	delete(s.unused, cluster.ProgramKey(digest))
 }
 
-// nudge follows an upload, since nothing else makes programs pile up.
-func (s *sweeper) nudge(leading func() bool) {
+// nudge follows an upload, since nothing else makes programs pile up. unopposed says that no other controller can have led since the nudge.
+func (s *sweeper) nudge(unopposed func() bool) {
 	s.pace.Do(func() {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), sweepEvery)
 			defer cancel()
-			if err := s.sweep(ctx, leading); err != nil {
+			if err := s.sweep(ctx, unopposed); err != nil {
 				slog.Warn("unused programs were not deleted", "error", err)
 			}
 		}()
 	})
 }
 
-func (s *sweeper) sweep(ctx context.Context, leading func() bool) error {
-	candidates, err := s.unnamed(ctx)
+func (s *sweeper) sweep(ctx context.Context, unopposed func() bool) error {
+	charges, err := readCharges(ctx, s.store)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var expired []string
-	for key := range candidates {
-		if since, seen := s.unused[key]; seen && time.Since(since) > programGrace {
-			expired = append(expired, key)
-			delete(candidates, key)
-			delete(s.charges, key)
-		} else if seen {
-			candidates[key] = since
+	candidates, err := s.unnamed(ctx, charges)
+	if err != nil {
+		return err
+	}
+	for _, key := range s.expired(candidates) {
+		program, err := s.store.Get(ctx, key)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		if err := s.remove(ctx, key, program.Data, charges, unopposed); err != nil {
+			return err
 		}
 	}
-	if s.unused = candidates; len(expired) == 0 || !leading() {
+	return nil
+}
+
+// expired notes which programs are of no use now, and returns those that have been for long enough.
+func (s *sweeper) expired(candidates map[string]time.Time) (keys []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key := range candidates {
+		if since, seen := s.unused[key]; seen {
+			candidates[key] = since
+		}
+		if time.Since(candidates[key]) > programGrace {
+			keys = append(keys, key)
+		}
+	}
+	s.unused = candidates
+	return keys
+}
+
+// remove deletes a program and its charges, unless it has been asked for. A deletion has no condition, and may land after
+// a pause in which another leader has deployed the program. So unless that is ruled out afterwards, it is put back.
+func (s *sweeper) remove(ctx context.Context, key string, program []byte, charges []charge, unopposed func() bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, unused := s.unused[key]; !unused || !unopposed() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	delete(s.unused, key)
+	deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
-	return s.store.Bucket.Delete(ctx, expired...)
+	err := s.store.Bucket.Delete(deleting, key)
+	if err == nil && unopposed() {
+		return s.store.Delete(deleting, keysOfCharges(charges, key))
+	}
+	if len(program) > 0 {
+		go s.putBack(context.WithoutCancel(ctx), key, program)
+	}
+	return err
+}
+
+func (s *sweeper) putBack(ctx context.Context, key string, program []byte) {
+	ctx, cancel := context.WithTimeout(ctx, programGrace)
+	defer cancel()
+	_, err := bucket.Retry(ctx, s.store.Clock, func(ctx context.Context) (string, error) {
+		return s.store.Bucket.Put(ctx, key, program, bucket.Condition{})
+	})
+	if err != nil {
+		slog.Warn("a program that may be in use was not put back: deploy it again if it is", "key", key, "error", err)
+	}
 }
 
 // unnamed reads the fleets from the store, and fails if it cannot read one: the controller leaves a damaged or lost record out.
-func (s *sweeper) unnamed(ctx context.Context) (map[string]time.Time, error) {
+func (s *sweeper) unnamed(ctx context.Context, charges []charge) (map[string]time.Time, error) {
 	programs, err := s.store.List(ctx, cluster.ProgramKey(""), "")
 	if err != nil {
 		return nil, err
@@ -88,6 +132,9 @@ func (s *sweeper) unnamed(ctx context.Context) (map[string]time.Time, error) {
 	unnamed := map[string]time.Time{}
 	for _, program := range programs {
 		unnamed[program.Key] = time.Now()
+	}
+	for _, c := range charges { // Its upload may have failed.
+		unnamed[cluster.ProgramKey(c.digest)] = time.Now()
 	}
 	marked, err := s.store.List(ctx, cluster.NamesPrefix, "")
 	if err != nil {

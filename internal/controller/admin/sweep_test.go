@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -39,17 +41,49 @@ func TestOnlyLongUnusedProgramsAreDeleted(t *testing.T) {
 		for _, digest := range []string{"asked", "named", "unused"} {
 			put(cluster.ProgramKey(digest))
 		}
-		notes := fleet.Fleet{Releases: []fleet.Release{{Digest: "named"}}}
+		for _, digest := range []string{"named", "failed"} {
+			put(charge{fmt.Sprintf("%064x", digest), 1, "id"}.key())
+		}
+		notes := fleet.Fleet{Releases: []fleet.Release{{Digest: "named"}, {Digest: fmt.Sprintf("%064x", "named")}}}
 		_, err := record.Swap(t.Context(), s.store, fleet.Key("notes"), record.Record[fleet.Fleet]{}, notes)
 		err = errors.Join(err, sweepAfter(0, "asked named unused"), sweepAfter(programGrace/2, "asked named unused"))
 		s.keep("asked")
 		if err = errors.Join(err, sweepAfter(programGrace, "asked named")); err != nil {
 			t.Fatal(err)
 		}
+		if left, err := readCharges(t.Context(), s.store); err != nil || len(left) != 1 {
+			t.Errorf("the charges are %v, %v", left, err)
+		}
 
 		put(fleet.Key("damaged"))
 		if err := sweepAfter(2*programGrace, "asked named"); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("with a damaged record: %v", err)
+		}
+	})
+}
+
+// pausing is the store of a leader that is replaced while its deletion is on its way.
+type pausing struct {
+	bucket.Bucket
+	replaced bool
+}
+
+func (p *pausing) Delete(ctx context.Context, keys ...string) error {
+	p.replaced = true
+	return p.Bucket.Delete(ctx, keys...)
+}
+
+func TestALateSweepLeavesTheNextLeaderItsProgram(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, key := &pausing{Bucket: bucket.NewMemory()}, cluster.ProgramKey("old")
+		s := sweeper{store: record.Store{Bucket: store, Clock: clock.System()}}
+		_, err := store.Put(t.Context(), key, []byte("program"), bucket.Condition{})
+		for range 2 {
+			err = errors.Join(err, s.sweep(t.Context(), func() bool { return !store.replaced }))
+			time.Sleep(2 * programGrace)
+		}
+		if got, missing := store.Get(t.Context(), key); err != nil || !store.replaced || string(got.Data) != "program" {
+			t.Errorf("the sweep got %v, and left %q, %v", err, got.Data, missing)
 		}
 	})
 }

@@ -10,6 +10,8 @@ const (
 	NamesPrefix = "meta/names/"
 	// DeletedPrefix, followed by a deleted fleet's ID, holds an empty object for as long as late writes of that fleet are looked for.
 	DeletedPrefix = "meta/deleted/"
+	// ChargesPrefix holds an empty object for each program that a preview token has uploaded, until that is swept.
+	ChargesPrefix = "meta/charges/"
 	// IdentityKey says whose the store is.
 	IdentityKey = "meta/cluster"
 	// HostsPrefix, followed by a host's name, holds the Member that its supervisor wrote when it started.

@@ -7,10 +7,15 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // ErrUnconfined means that the store lets a session reach beyond the prefix that its policy names.
 var ErrUnconfined = errors.New("this store does not keep a session to its prefix")
+
+const tidyPatience = 5 * time.Second
 
 // trySession returns nil only if the store, which knows the session, has denied it each kind of access
 // beside its prefix. A policy is only a request: some servers take one, and do not enforce it.
@@ -29,7 +34,11 @@ func trySession(ctx context.Context, root *client, issued Config) error {
 	if _, err = root.Put(ctx, key, data, Condition{}); err == nil {
 		err = tryOutside(ctx, session, key, data)
 	}
-	return errors.Join(err, root.Delete(ctx, key))
+	// The object goes even if the caller has left, or the store fails for a moment.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyPatience)
+	defer cancel()
+	_, left := Retry(ctx, clock.System(), func(ctx context.Context) (struct{}, error) { return struct{}{}, root.Delete(ctx, key) })
+	return errors.Join(err, left)
 }
 
 func tryOutside(ctx context.Context, session Bucket, key string, data []byte) error {

@@ -1,10 +1,12 @@
 package bucket_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -38,10 +40,14 @@ func withSessions(prefix string, outside, others http.HandlerFunc) http.HandlerF
 }
 
 func issueFrom(t *testing.T, store http.HandlerFunc) (bucket.Config, error) {
+	return issueUntil(t.Context(), t, store)
+}
+
+func issueUntil(ctx context.Context, t *testing.T, store http.HandlerFunc) (bucket.Config, error) {
 	root := serve(t, store)
 	sts := serve(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, sessionReply) })
 	root.STS = bucket.STS{RoleARN: "arn:aws:iam::123456789012:role/previews", Endpoint: sts.Endpoints[0]}
-	return testkit.Must(bucket.NewIssuer(root)).Issue(t.Context(), "data/1/", bucket.Untrusted)
+	return testkit.Must(bucket.NewIssuer(root)).Issue(ctx, "data/1/", bucket.Untrusted)
 }
 
 func TestASessionThatReachesBeyondItsPrefixIsNotIssued(t *testing.T) {
@@ -75,5 +81,21 @@ func TestASessionIsNotIssuedWhileItsReachIsUnknown(t *testing.T) {
 		if issued, err := issueFrom(t, store); err == nil || errors.Is(err, bucket.ErrUnconfined) || issued.SecretKey != "" {
 			t.Errorf("%s: got the key %q, and %v", name, issued.SecretKey, err)
 		}
+	}
+}
+
+func TestATryThatIsCutShortLeavesNoObject(t *testing.T) {
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	var deleted atomic.Bool
+	_, err := issueUntil(ctx, t, withSessions("data/1/", func(w http.ResponseWriter, r *http.Request) {
+		leave()
+		denied(w, r)
+	}, func(w http.ResponseWriter, r *http.Request) {
+		deleted.Store(deleted.Load() || r.URL.Query().Has("delete"))
+		asRoot(w, r)
+	}))
+	if err == nil || !deleted.Load() {
+		t.Errorf("got %v, and the object was deleted: %t", err, deleted.Load())
 	}
 }

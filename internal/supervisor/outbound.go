@@ -33,10 +33,8 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, outboundPatience)
 	defer cancel()
-	inside, err := s.config.Inside(ctx)
-	if err != nil {
-		slog.Warn("refusing a preview's call, for want of the cluster's addresses", "err", err)
-		return nil, errNoPerimeter
+	if _, err := s.perimeter(ctx); err != nil {
+		return nil, err
 	}
 	candidates := []netip.Addr{target.Addr}
 	if target.Name != "" {
@@ -46,6 +44,11 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 	}
 	var refused, failed error
 	for _, candidate := range candidates {
+		// Whoever owns the name decides how long its lookup and each attempt take, and a machine may join meanwhile.
+		inside, err := s.perimeter(ctx)
+		if err != nil {
+			return nil, err
+		}
 		if err := c.Outbound.Judge(target, candidate, inside); err != nil {
 			refused = cmp.Or(refused, err)
 			continue
@@ -57,4 +60,13 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 		failed = cmp.Or(errors.Unwrap(err), err)
 	}
 	return nil, cmp.Or(failed, refused)
+}
+
+func (s *Supervisor) perimeter(ctx context.Context) (outbound.Inside, error) {
+	inside, err := s.config.Inside(ctx)
+	if err != nil {
+		slog.Warn("refusing a preview's call, for want of the cluster's addresses", "err", err)
+		return inside, errNoPerimeter
+	}
+	return inside, nil
 }

@@ -62,3 +62,21 @@ func TestANameIsDialledOnlyWhereItWasJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatJoinsDuringALookupIsNotDialled(t *testing.T) {
+	gateway := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer gateway.Close()
+	addr := gateway.Addr().(*net.TCPAddr).AddrPort()
+	inside := outbound.Inside{Domain: "localhost"}
+	s := &Supervisor{config: Config{
+		Resolve: func(context.Context, string) ([]netip.Addr, error) {
+			inside.Addrs = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+			return []netip.Addr{addr.Addr()}, nil
+		},
+		Inside: func(context.Context) (outbound.Inside, error) { return inside, nil },
+	}}
+	name := fmt.Sprint("api.example.test:", addr.Port())
+	if _, err := s.dialFor(t.Context(), &confinement{Outbound: outbound.List{name, addr.String()}}, name); !strings.Contains(fmt.Sprint(err), "the cluster's own") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** A node read up to ten such cells at once, and they shared its budget. So they would all have ended together, after a minute or more, and each kill threw away what all of them had read.
 
-**Fix.** The cells that a node reads at once may need four seconds of its budget together, or else it reads one alone. A kill then wastes that much, or that one cell's. The same 20 cells were then restored within two minutes.
+**Fix.** The cells that a node reads at once may need four seconds of its budget together, or else it reads one alone. A kill then wastes that much, or that one cell's. The same 20 cells were then restored in 82 s.
 
 **Options.** Keeping a half-read copy would not outlast the node. Paying for a whole cell first would read it in one burst.
 

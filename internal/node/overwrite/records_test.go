@@ -159,6 +159,7 @@ func TestAnOperatorsKeyDoesNotRunAgainInACellThatLostItsRecordsToDamage(t *testi
 		ExpectRefusal(t, remove(), http.StatusConflict, "without --key")
 
 		importCell(w)
+		ExpectRefusal(t, exec("first", true), http.StatusConflict, "without --key")
 		ExpectRefusal(t, remove(), http.StatusConflict, "without --key")
 		Check(exec("repair", false))
 		Check(exec("repair", true))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -209,11 +210,31 @@ func (p *Purger) orReborn(ctx context.Context, cell string, found standing) (sta
 	history, err := p.kernel.Engine.History(ctx, cell)
 	switch {
 	case errors.Is(err, record.ErrDamaged): // An erasure that was cut short leaves gaps, and must be finished.
-		return emptied, nil
+		steps, err := p.readableSteps(ctx, cell)
+		if slices.ContainsFunc(steps, func(s cellops.Step) bool { return s.Exists }) {
+			return reborn, nil
+		}
+		return emptied, err
 	case slices.ContainsFunc(history.Writers, func(w cellops.Writer) bool { return w.Bytes > 0 }):
 		return reborn, nil
 	}
 	return emptied, err
+}
+
+// readableSteps returns those of a cell that are later than any damage to its history.
+func (p *Purger) readableSteps(ctx context.Context, cell string) (readable cellops.Steps, failure error) {
+	now := time.Now().Unix()
+	sort.Search(int(now), func(second int) bool {
+		steps, err := p.kernel.Engine.Steps(ctx, cell, cellops.Point{At: time.Unix(int64(second), 0)})
+		switch {
+		case err == nil:
+			readable = steps
+		case !errors.Is(err, record.ErrDamaged) && !errors.Is(err, cellops.ErrOutsideHistory):
+			failure = err
+		}
+		return err == nil
+	})
+	return readable, failure
 }
 
 // approach finds a cell's standing before anything is erased, and keeps the record of its name's last purge.

@@ -3,11 +3,14 @@ package purging_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -121,23 +124,49 @@ func TestARestoreThatHadListedAPurgedCellDoesNotBringItsNameBack(t *testing.T) {
 	})
 }
 
+// damagedBefore has lost all history from before a time, as a range has whose catalog was once missing.
+type damagedBefore struct {
+	engine.Engine
+	time time.Time
+}
+
+func (damagedBefore) History(context.Context, string) (cellops.History, error) {
+	return cellops.History{}, record.ErrDamaged
+}
+
+func (e damagedBefore) Steps(ctx context.Context, cell string, since cellops.Point) (cellops.Steps, error) {
+	if !since.IsExact() && since.At.Before(e.time) {
+		return nil, record.ErrDamaged
+	}
+	return e.Engine.Steps(ctx, cell, since)
+}
+
 func TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds(t *testing.T) {
-	InWorld(t, Closable(), func(t *testing.T, w *World) {
-		ctx, name, first := t.Context(), markers.New(), markers.New()
-		w.Confide(name, first)
-		Check(w.Purger.BeginPurge(ctx, purge.Intent{ID: purge.NewID(), Cell: name}))
-		w.PurgeRound()
-		w.Confide(name, "second life")
-		alive := Moment()
-		Check(w.Operator.Delete(ctx, cellops.Target{Cell: name}))
-		time.Sleep(2 * link.IDLifetime)
-		if w.PurgeRound() {
-			t.Error("the purge goes on")
-		}
-		w.ExpectGone(first)
-		w.RestoreCell(name, alive)
-		w.Expect(w.Script(name, countRows), "200 1.")
-	})
+	for _, damaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged ", damaged), func(t *testing.T) {
+			InWorld(t, Closable(), func(t *testing.T, w *World) {
+				if damaged {
+					lost := time.Now()
+					w.Wrap = func(e engine.Engine) engine.Engine { return damagedBefore{e, lost} }
+					w.RollOut()
+				}
+				ctx, name, first := t.Context(), markers.New(), markers.New()
+				w.Confide(name, first)
+				Check(w.Purger.BeginPurge(ctx, purge.Intent{ID: purge.NewID(), Cell: name}))
+				w.PurgeRound()
+				w.Confide(name, "second life")
+				alive := Moment()
+				Check(w.Operator.Delete(ctx, cellops.Target{Cell: name}))
+				time.Sleep(2 * link.IDLifetime)
+				if w.PurgeRound() {
+					t.Error("the purge goes on")
+				}
+				w.ExpectGone(first)
+				w.RestoreCell(name, alive)
+				w.Expect(w.Script(name, countRows), "200 1.")
+			})
+		})
+	}
 }
 
 func TestAPurgeThatWaitsForItsLeaderDoesNotReviveItsCell(t *testing.T) {

@@ -298,6 +298,10 @@ func (h *hold) tidy(now time.Duration) (silent []string) {
 			h.slots, h.trim = h.slots[1:], h.trim+1
 		}
 		for _, t := range s.tickets {
+			// A purge waits only for the slots that it finds after its nodes have trimmed their logs. So a batch must not move on an older word.
+			if now-h.rider(t.Node).heard > h.Silent+2*h.Upkeep {
+				continue
+			}
 			// Safeguard: moving a stuck node's batches.
 			if now-s.left >= h.Stuck && !t.queued {
 				t.queued, t.copies, t.due = true, 0, now+lane.Leisure

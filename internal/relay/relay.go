@@ -29,7 +29,7 @@ type Tuning struct {
 	HostBytes int64
 	// Upkeep is the pause between two looks at a lane. The waits below are no finer.
 	Upkeep time.Duration
-	// A node that has sent nothing for Silent has its record read. A batch that is still needed after Stuck moves to a new slot.
+	// A node that has sent nothing for Silent has its record read. A batch that is known to be still needed after Stuck moves to a new slot.
 	Silent, Stuck time.Duration
 	// A lane's record is amended when its trim mark has moved, after any commit, after so many slots, or at this age if the lane has any.
 	AmendSlots uint64

@@ -1,0 +1,26 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/lane"
+)
+
+func TestABatchMovesToALaterSlotOnlyOnItsNodesRecentWord(t *testing.T) {
+	h := &hold{Tuning: DefaultTuning(), riders: map[string]*rider{}}
+	if err := h.accept(lane.Parcel{Batch: lane.Batch{Node: "a", Data: []byte("private")}}, func(uint64, error) {}, 0); err != nil {
+		t.Fatal(err)
+	}
+	first, _ := h.depart(0, 0)
+	h.land(first, 0)
+
+	now := h.Stuck + time.Minute
+	if silent := h.tidy(now); len(silent) != 1 || len(h.waiting) > 0 {
+		t.Fatalf("while the node's record is unread, the relay asks after %q, and moves %d batches", silent, len(h.waiting))
+	}
+	h.pass(h.rider("a"), 0, now)
+	if h.tidy(now + h.Upkeep); len(h.waiting) != 1 {
+		t.Errorf("once the record is read, it moves %d batches", len(h.waiting))
+	}
+}

@@ -127,7 +127,7 @@ func TestAPreviewInheritsOnlyLimits(t *testing.T) {
 	order := PreviewOrder{Name: "pr-1", Digest: "v9", TTL: time.Hour}
 	preview := testkit.Must(Fleet{}.DeployPreview(parent, order, "preview id", noon))
 	want := parent.Config.Limits
-	want.Memory, want.Storage, want.Disk, want.Cores = 256<<20, 1<<30, 4<<30, 1
+	want.Memory, want.Body, want.Storage, want.Disk, want.Cores = 256<<20, 32<<20, 1<<30, 4<<30, 1
 	if c := preview.Newest().Config; len(c.Env)+len(c.Secrets) > 0 || c.Limits != want {
 		t.Errorf("config: %+v", c)
 	}

@@ -25,6 +25,9 @@ type PreviewOrder struct {
 	Env map[string]string `json:"env,omitempty"`
 }
 
+// bodyCopies is how many times a node may hold a request's body. A preview's host ends it if that takes much more than its memory.
+const bodyCopies = 8
+
 // DeployPreview deploys to the preview f, and starts its TTL again. If there is
 // none, it creates one with the given id. It takes the parent's limits, within
 // the quotas, and what it keeps for previews, but nothing else of its Config.
@@ -54,6 +57,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 
 	limits := parent.Config.Limits
 	limits.Memory, limits.Disk, limits.Cores = min(limits.Memory, quota.Memory), min(limits.Disk, 4*quota.Storage), 1
+	limits.Body = min(limits.Body, limits.Memory/bodyCopies)
 	if limits.Storage == 0 || limits.Storage > quota.Storage {
 		limits.Storage = quota.Storage
 	}

@@ -44,6 +44,7 @@ type Node struct {
 	Holds    *hold.Holds
 	Features *features.Set
 	Copier   *snapshot.Copier
+	Purger   *purging.Purger
 
 	Rehearsal *rehearsal.Service
 	Shrinker  *upkeep.Shrinker
@@ -57,7 +58,6 @@ type Node struct {
 	Tasks     *tasks.Runner
 	Admission *admission.Server
 
-	Purger   *purging.Purger
 	Restorer *restore.Restorer
 	Settler  *settle.Settler
 	Backups  *backup.Server
@@ -85,6 +85,7 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 	n.Features = features.New(e.Keeps, n.Holds.Restores.IsOver)
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter
+	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.
 
 	n.Rehearsal = rehearsal.Start(k, n.client)
 	n.Shrinker = upkeep.NewShrinker(k, n.Copier)
@@ -98,7 +99,6 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, n.Rehearsal, n.Timers.FireOne)
 	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Tasks: n.Tasks, Sampler: n.Rehearsal}
 
-	n.Purger = purging.NewPurger(k, overwriter, n.forget)
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)
 	n.Backups = backup.NewServer(k, n.Copier, overwriter, n.Holds)

@@ -9,7 +9,12 @@
 | A merge's upload was retried for ever, though its local file had been cut short. | A failed read ends the upload, and the merge is made without the disk. | `TestAnUploadEndsWhenItsFileHasBeenCutShort` |
 | A checkpoint waited for its optional local copy, on a disk that hung. | It waits for 2 s once, and no more copies are tried until the disk answers. | `TestPutDoesNotWaitForADiskThatHangs` |
 | A range that was being compacted could fill the limit on tails, which is the whole node's. | Ranges with short tails have an eighth more room. | `TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites` |
+| A round of checkpoints waited for every range, so a store that failed one range's packs or lease stopped them all. | After 5 s a checkpoint goes on by itself, up to 16 of them. Its tail is limited to three quarters, other ranges' heavy writes get half of the rest, and after 30 s the status names the range. | `TestARangeWhoseCheckpointFailsStopsOnlyItsOwnWrites` |
+| A large commit or a merge whose upload kept failing held its slot or its turn for ever. | It is given up after eight attempts and a minute. | `TestALargeCommitThatTheStoreKeepsFailingIsRefused` |
+| Only a checkpoint's copy had a limit. A large commit, a merge, a copy ahead of a move and a link still waited for a disk that hung, as another independent tester (a model) showed. | The shelf makes each such call in a goroutine that it can leave behind after 5 s, and has no room until that returns. A purge still waits for it. | `TestNothingWaitsLongForADiskThatHangs` |
 
-**Cost.** Tails may take an eighth more memory.
+**Cost.** Tails may take an eighth more memory. The bytes of a local copy are copied once more in memory. A disk that stalls for 5 s loses the copy that was being written.
 
-**What is left.** A store that fails the packs or the lease of just one range still holds up the round of checkpoints, and so in the end the node's writes. The status shows the refusals, but does not name the range.
+**Options.** Running the whole of a write in the goroutine that is left behind needs no copy, but its caller's own code would then go on after the caller had returned.
+
+**Limits.** A lease's swap cannot be given up, since it may yet land. So a range whose lease the store keeps failing cannot move, and large commits to it keep their slots. A read of a local copy that hangs holds its request.

@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/sim/world"
 )
 
 // rewrite gives a cell new random bytes.
@@ -30,12 +31,7 @@ func TestWritesGoOnWhileTheStoreDeletesNothing(t *testing.T) {
 
 func TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites(t *testing.T) {
 	playTuned(t, smallTails, func(s *script) {
-		s.split(s.a, 0)
-		s.Run(10 * time.Second)
-		stuck, other := keyspace.At(keyspace.HashOf("large"), 1), "other"
-		for i := 0; stuck.Contains(keyspace.HashOf(other)); i++ {
-			other = fmt.Sprint("other", i)
-		}
+		stuck, other := s.twoRanges()
 		s.lose(s.a, "PUT", "history/"+stuck.String())
 		for round := 0; !errors.Is(s.rewrite(s.a, "large", round, 8<<10), engine.ErrOverloaded); round++ {
 			if s.Run(500 * time.Millisecond); round == 200 {
@@ -46,6 +42,62 @@ func TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites(t *testing.T) {
 			s.must(s.rewrite(s.a, other, round, 100))
 			s.Run(100 * time.Millisecond)
 		}
+	})
+}
+
+// twoRanges splits the range, and returns the half that has the cell "large", and a cell of the other.
+func (s *script) twoRanges() (keyspace.Range, string) {
+	s.split(s.a, 0)
+	s.Run(10 * time.Second)
+	half, other := keyspace.At(keyspace.HashOf("large"), 1), "other"
+	for i := 0; half.Contains(keyspace.HashOf(other)); i++ {
+		other = fmt.Sprint("other", i)
+	}
+	return half, other
+}
+
+func TestARangeWhoseCheckpointFailsStopsOnlyItsOwnWrites(t *testing.T) {
+	const heavy = 70 << 10
+	for _, objects := range []string{"packs/", "leases/"} {
+		t.Run(objects, func(t *testing.T) {
+			playTuned(t, func(s *simulation) { s.tuning.CheckpointBytes, s.tuning.TailBytes = 256<<10, 1<<20 }, func(s *script) {
+				stuck, other := s.twoRanges()
+				mend := s.while(s.a.Process, "PUT", objects+stuck.String(), lost)
+				for round := 0; !errors.Is(s.rewrite(s.a, "large", round, 30<<10), engine.ErrOverloaded); round++ {
+					if s.Run(500 * time.Millisecond); round == 200 {
+						t.Fatal("the range's tail has no limit")
+					}
+				}
+				for round := range 80 {
+					s.must(s.rewrite(s.a, other, round, heavy))
+					s.Run(500 * time.Millisecond)
+				}
+				if named := s.report(s.a).Storage.Stuck; len(named) != 1 || named[0] != stuck {
+					t.Errorf("the report names %v, want %s", named, stuck)
+				}
+				mend()
+				s.Run(6 * time.Minute)
+				s.must(s.rewrite(s.a, "large", 0, heavy))
+				if named := s.report(s.a).Storage.Stuck; len(named) > 0 {
+					t.Errorf("the report still names %v", named)
+				}
+				s.a.Kill()
+				s.must(s.wait(s.recover(s.a, s.b)))
+				last, _ := randomFile(79, heavy)
+				s.expectFile(s.b, other, last)
+			})
+		})
+	}
+}
+
+func TestALargeCommitThatTheStoreKeepsFailingIsRefused(t *testing.T) {
+	playTuned(t, smallLog, func(s *script) {
+		mend := s.while(s.a.Process, "PUT", "packs/", func(f *world.Fate) { f.Lost, f.Reset = true, time.Millisecond })
+		if err := s.rewrite(s.a, "large", 0, 1000); !errors.Is(err, engine.ErrOverloaded) {
+			t.Errorf("got %v", err)
+		}
+		mend()
+		s.must(s.rewrite(s.a, "large", 1, 1000))
 	})
 }
 

@@ -71,6 +71,9 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 			for _, s := range n.Said().Suspended {
 				lesser = append(lesser, observe.Describe(s))
 			}
+			if stuck := n.Said().Storage.Stuck; len(stuck) > 0 && stuck[0].Valid() && !n.Lagging() {
+				lesser = append(lesser, fmt.Sprintf("the store does not take the packs or the lease of range %s from %s", stuck[0], n.Name))
+			}
 		}
 		lately := n.Succeeded != 0 && d.Since(n.Succeeded) < timing.Lately
 		switch {

@@ -31,6 +31,8 @@ type books struct {
 	storedBytes atomic.Int64 // of all held cells
 	tailBytes   atomic.Int64 // not yet in packs
 	loggedBytes atomic.Int64 // since the last checkpoint began
+	// stuckBytes is about how much of tailBytes the stragglers have.
+	stuckBytes atomic.Int64
 	// tailFreed is closed and replaced whenever tailBytes falls.
 	tailFreed atomic.Pointer[chan struct{}]
 	// stalledBytes is the weight of the commits that wait to be logged.
@@ -156,7 +158,7 @@ func (b *books) tailsFull(h *holding) bool {
 	if h.tailBytes < b.TailBytes/shortTail {
 		limit += b.TailBytes / reserve
 	}
-	return b.tailBytes.Load() > limit
+	return b.tailBytes.Load() > limit || h.stuckSince != 0 && h.tailBytes > b.TailBytes/4*3
 }
 
 // commit logs a change, which the log saves whole or not at all. The caller has h.mu, and h is not closed.

@@ -34,10 +34,11 @@ const (
 // checkpointer keeps the log short, and closes it when the node retires.
 type checkpointer struct {
 	*life
-	table   *table
-	journal *nodelog.Writer
-	library *library
-	books   *books
+	table      *table
+	journal    *nodelog.Writer
+	library    *library
+	books      *books
+	stragglers *stragglers
 	// beforeClose, if set, is the last work of a node that retires.
 	beforeClose func(context.Context) error
 
@@ -59,6 +60,7 @@ func (c *checkpointer) run() {
 		if c.books.loggedBytes.Load() >= c.CheckpointBytes/pipelineFrom && c.journal.Pipeline(int(c.CheckpointBytes/bulkSlots)) != nil {
 			return // The engine has stopped.
 		}
+		c.books.setStuck(c.stragglers.tailBytes())
 		next, _ := c.journal.Progress()
 		grown := c.books.loggedBytes.Load() >= c.CheckpointBytes || c.books.tailBytes.Load() > c.TailBytes
 		switch {
@@ -111,7 +113,8 @@ func (c *checkpointer) trim(flood bool) error {
 	}
 	defer c.trimming.Release(1)
 	needed := c.needed()
-	if flood {
+	// A straggler's old commits would keep all later slots.
+	if flood && c.books.stuckBytes.Load() == 0 {
 		// What came during the packing stays in its slots: a tail object would write it once more.
 		for _, commit := range needed.Commits {
 			// Safeguard: keeping the slots of a flood.
@@ -179,8 +182,10 @@ func (c *checkpointer) checkpointAll(holdings []*holding, pace time.Duration) {
 		group.Go(func() error {
 			defer building.Release(size)
 			if h.tryTurn() {
-				defer h.endTurn()
-				c.books.checkpoint(h)
+				c.stragglers.run(h, size, func() {
+					defer h.endTurn()
+					c.books.checkpoint(h)
+				})
 			}
 			return nil
 		})

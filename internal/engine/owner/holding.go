@@ -51,6 +51,8 @@ type holding struct {
 	tailBytes int64
 	// checkpointDue says that the checkpointer has wanted the tail packed since it last was. It does not wait for the turn.
 	checkpointDue bool
+	// stuckSince, unless zero, is when the checkpointer stopped waiting for a checkpoint that is still under way.
+	stuckSince time.Duration
 	// forgotten is the highest commit number of any cell that has been dropped from cells.
 	forgotten uint64
 	rest      rest

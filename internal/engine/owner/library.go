@@ -29,6 +29,8 @@ const (
 	smallPack = 64 << 10
 	// parsedKept is how long an index waits for its range, unless its pack is on the shelf.
 	parsedKept = 10 * time.Second
+	// An upload that can be given up is, once it has failed so often and for so long.
+	lastingFailures, lastingFailure = 8, time.Minute
 )
 
 // library reads packs, wherever they are, and saves new ones.
@@ -144,12 +146,17 @@ func (l *library) upload(ctx context.Context, p lease.Pack, body io.ReaderAt) er
 	return err
 }
 
-// uploadUnlessRefused gives up at a refusal, as of a pack that passes a quota. A merge that went on trying would keep
+// uploadUnlessRefused gives up at a refusal, as of a pack that passes a quota, and takes lasting failure for one. A merge that went on trying would keep
 // its range's turn and hold up every other compaction, and a large commit would keep its cell and its memory.
 func (l *library) uploadUnlessRefused(ctx context.Context, p lease.Pack, body io.ReaderAt) error {
 	var refusal error
+	var failures int
+	began := l.clock.Now()
 	_, err := bucket.RetryTransfer(ctx, l.clock, p.Size, func(ctx context.Context) (struct{}, error) {
 		err := l.Store.Bucket.Upload(ctx, p.Key(), body, p.Size)
+		if failures++; err != nil && failures >= lastingFailures && l.clock.Now()-began >= lastingFailure {
+			err = fmt.Errorf("%w: %d attempts have failed: %w", bucket.ErrRefused, failures, err)
+		}
 		// Safeguard: giving up a merge that the store refuses.
 		if errors.Is(err, bucket.ErrRefused) {
 			refusal, err = err, nil

@@ -34,6 +34,18 @@ func (b *books) fallenBehind() bool {
 // tailsHalfFull reports whether heavy commits must wait for a checkpoint.
 func (b *books) tailsHalfFull() bool { return b.tailBytes.Load() > b.TailBytes/2 }
 
+// roomBesideStuck reports whether h may use the half of what the stragglers leave, since no checkpoint will free their part. The caller has h.mu.
+func (b *books) roomBesideStuck(h *holding) bool {
+	return h.stuckSince == 0 && b.tailBytes.Load() <= (b.TailBytes+b.stuckBytes.Load())/2
+}
+
+// setStuck wakes the stalled commits if they have gained room.
+func (b *books) setStuck(bytes int64) {
+	if b.stuckBytes.Swap(bytes) < bytes {
+		b.freeTail(0)
+	}
+}
+
 // freeTail accounts for commits that have left the tails, and wakes those that are stalled for that.
 func (b *books) freeTail(bytes int64) {
 	b.tailBytes.Add(-bytes)
@@ -98,7 +110,7 @@ func (t *txn) stall(bytes int64, waited bool) (wait func() error) {
 	}
 	freed := *b.tailFreed.Load() // It comes first, so that no checkpoint is missed.
 	// Safeguard: leaving half of the tails to small commits.
-	if b.tailsHalfFull() {
+	if b.tailsHalfFull() && !b.roomBesideStuck(h) {
 		return func() error {
 			b.filled.Ring()
 			return t.await(freed)

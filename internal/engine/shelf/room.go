@@ -30,14 +30,14 @@ func (s *Shelf) measureRoom() {
 func (s *Shelf) Fits(p lease.Pack) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.bytes+p.Size <= s.limits.fillTo
+	return s.hasRoom(s.bytes + p.Size)
 }
 
 // Reserve keeps room for p until release is called. It reports false if p does not fit beside the other copies that are on their way.
 func (s *Shelf) Reserve(p lease.Pack) (release func(), ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bytes+s.reserved+p.Size > s.limits.fillTo {
+	if !s.hasRoom(s.bytes + s.reserved + p.Size) {
 		return nil, false
 	}
 	s.reserved += p.Size
@@ -52,5 +52,8 @@ func (s *Shelf) Reserve(p lease.Pack) (release func(), ok bool) {
 func (s *Shelf) CouldHold(bytes int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return bytes <= s.limits.fillTo
+	return s.hasRoom(bytes)
 }
+
+// hasRoom reports whether the copies may grow to so many bytes. A disk that hangs has room for none. The caller has mu.
+func (s *Shelf) hasRoom(bytes int64) bool { return bytes <= s.limits.fillTo && !s.isHung() }

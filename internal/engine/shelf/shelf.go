@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -27,8 +26,8 @@ type Shelf struct {
 	clock  clock.Clock
 	budget int64
 	drafts atomic.Uint64
-	// overdue counts the writes that Put has stopped waiting for.
-	overdue atomic.Int64
+	// overdue counts the writes that Put has stopped waiting for, and hung the errands that have outlasted diskPatience.
+	overdue, hung atomic.Int64
 
 	mu     sync.Mutex
 	copies map[lease.Pack]*usage
@@ -84,26 +83,6 @@ func (s *Shelf) Bytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.bytes
-}
-
-// Write adds the pack that fill writes and then names.
-func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
-	defer s.beginWrite()()
-	draft := fmt.Sprintf("draft-%d", s.drafts.Add(1))
-	var p lease.Pack
-	err := s.disk.Write(draft, func(w io.Writer) (err error) {
-		p, err = fill(w)
-		return err
-	})
-	if err == nil {
-		err = s.disk.Rename(draft, p.FileName())
-	}
-	if err != nil {
-		_ = s.disk.Remove(draft) // It may not exist.
-		return err
-	}
-	s.add(p)
-	return nil
 }
 
 // Put adds a pack that is in memory. A full or broken disk is no error: the store has the pack.
@@ -178,10 +157,13 @@ func (s *Shelf) writeDue() {
 
 // Link adds p by sharing the copy in another node's directory, and reports whether there is a copy now.
 func (s *Shelf) Link(dir string, p lease.Pack) bool {
-	if dir != "" && !s.Has(p) {
-		if err := s.disk.Link(dir, p.FileName()); err == nil || errors.Is(err, fs.ErrExist) {
-			s.add(p)
-		}
+	if dir != "" && !s.Has(p) && !s.isHung() {
+		_ = s.startErrand(func(func()) error { // Has shows the outcome.
+			if err := s.disk.Link(dir, p.FileName()); err == nil || errors.Is(err, fs.ErrExist) {
+				s.add(p)
+			}
+			return nil
+		}).await()
 	}
 	return s.Has(p)
 }

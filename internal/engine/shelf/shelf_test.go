@@ -1,6 +1,7 @@
 package shelf_test
 
 import (
+	"context"
 	"io"
 	"os"
 	"testing"
@@ -116,6 +117,49 @@ type hungDisk struct {
 func (d hungDisk) Write(name string, fill func(io.Writer) error) error {
 	<-d.thawed
 	return d.Disk.Write(name, fill)
+}
+
+func (d hungDisk) Link(dir, name string) error {
+	<-d.thawed
+	return d.Disk.Link(dir, name)
+}
+
+func TestNothingWaitsLongForADiskThatHangs(t *testing.T) {
+	write := func(size int) func(*shelf.Shelf) bool {
+		return func(s *shelf.Shelf) bool {
+			return s.Write(func(w io.Writer) (lease.Pack, error) {
+				_, err := w.Write(make([]byte, size))
+				return aPack, err
+			}) == nil
+		}
+	}
+	other := t.TempDir()
+	shelf.New(shelf.Dir(other), clock.System(), 1<<20).Put(aPack, []byte(content))
+	for name, add := range map[string]func(*shelf.Shelf) bool{
+		"a short write": write(len(content)), "a long write": write(3 << 20), "a link": func(s *shelf.Shelf) bool { return s.Link(other, aPack) },
+	} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			disk := hungDisk{shelf.Dir(dir), make(chan struct{})}
+			s, began := shelf.New(disk, clock.System(), 1<<20), time.Now()
+			for range 10 {
+				if add(s) || s.Fits(aPack) || time.Since(began) > 5*time.Second {
+					t.Fatalf("%s: after %s the disk still counts as working", name, time.Since(began))
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			if s.AwaitWrites(ctx) == nil {
+				t.Errorf("%s: a purge would not wait for what may still land", name)
+			}
+			close(disk.thawed)
+			synctest.Wait()
+			s.Drop(aPack)
+			if left, err := os.ReadDir(dir); len(left) > 0 || err != nil || !add(s) {
+				t.Errorf("%s: once the disk answers it has %v (%v), or takes no copy", name, left, err)
+			}
+		})
+	}
 }
 
 func TestPutDoesNotWaitForADiskThatHangs(t *testing.T) {

@@ -97,6 +97,8 @@ type Storage struct {
 	NextWake int64 `json:"nextWake,omitempty"`
 	// NextExpiry is when a preview's one range next has history to delete, in the same way.
 	NextExpiry int64 `json:"nextExpiry,omitempty"`
+	// Stuck has ranges whose packs or leases the store has long failed to take.
+	Stuck []keyspace.Range `json:"stuck,omitempty"`
 	// Damage describes stored data that the node found missing or corrupt.
 	Damage string `json:"damage,omitempty"`
 }

@@ -1,0 +1,141 @@
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// No call to a disk can be cancelled, so those that add a copy are made by goroutines that can be left behind.
+
+const (
+	// diskPatience is how long one step may take. The disk then counts as hung, and is given no more until that step has ended.
+	diskPatience = 5 * time.Second
+	stepBytes    = 256 << 10
+)
+
+var (
+	errHung      = errors.New("the disk does not answer")
+	errAbandoned = errors.New("the copy is no longer wanted")
+)
+
+// errand is work for the disk, which AwaitWrites waits for even if its caller has not.
+type errand struct {
+	shelf *Shelf
+	// outcomes has room for that of a step which nobody waits for, and for the last.
+	outcomes chan error
+	ended    chan struct{}
+}
+
+// startErrand runs work, which may report on steps before its last.
+func (s *Shelf) startErrand(work func(stepDone func()) error) errand {
+	e, end := errand{s, make(chan error, 2), make(chan struct{})}, s.beginWrite()
+	go func() {
+		err := work(func() { e.outcomes <- nil })
+		end()
+		close(e.ended)
+		e.outcomes <- err
+	}()
+	return e
+}
+
+// await returns the outcome of the next step, or errHung.
+func (e errand) await() error {
+	late := make(chan struct{})
+	defer e.shelf.clock.AfterFunc(diskPatience, func() { close(late) })()
+	select {
+	case err := <-e.outcomes:
+		return err
+	case <-late:
+	}
+	e.shelf.hung.Add(1)
+	go func() {
+		<-e.ended
+		e.shelf.hung.Add(-1)
+	}()
+	return errHung
+}
+
+func (s *Shelf) isHung() bool { return s.hung.Load() > 0 }
+
+// draft is a copy that is being written. It passes its bytes to an errand, a step at a time.
+type draft struct {
+	errand
+	steps  chan step
+	buffer []byte
+	// failure, once set, is returned for good. The errand may then still read buffer.
+	failure error
+}
+
+// step is some of a copy's bytes. The last one names it.
+type step struct {
+	data []byte
+	pack *lease.Pack
+}
+
+// Write adds the pack that fill writes and then names. It fails if the disk hangs, and the copy may then still appear.
+func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
+	if s.isHung() {
+		return errHung
+	}
+	steps := make(chan step, 1)
+	d := &draft{steps: steps, errand: s.startErrand(func(stepDone func()) error { return s.writeSteps(steps, stepDone) })}
+	p, err := fill(d)
+	if err == nil {
+		err = d.send(&p)
+	}
+	close(steps)
+	if err != nil && d.failure == nil {
+		_ = d.await() // The draft is then gone.
+	}
+	return err
+}
+
+func (d *draft) Write(data []byte) (written int, _ error) {
+	for d.failure == nil && written < len(data) {
+		n := min(len(data)-written, stepBytes-len(d.buffer))
+		d.buffer, written = append(d.buffer, data[written:written+n]...), written+n
+		if len(d.buffer) == stepBytes {
+			_ = d.send(nil) // It sets failure.
+		}
+	}
+	return written, d.failure
+}
+
+func (d *draft) send(last *lease.Pack) error {
+	if d.failure == nil {
+		d.steps <- step{d.buffer, last}
+		d.failure, d.buffer = d.await(), d.buffer[:0]
+	}
+	return d.failure
+}
+
+func (s *Shelf) writeSteps(steps <-chan step, stepDone func()) error {
+	name := fmt.Sprintf("draft-%d", s.drafts.Add(1))
+	var p lease.Pack
+	err := s.disk.Write(name, func(w io.Writer) error {
+		for next := range steps {
+			if _, err := w.Write(next.data); err != nil {
+				return err
+			}
+			if next.pack != nil {
+				p = *next.pack
+				return nil
+			}
+			stepDone()
+		}
+		return errAbandoned
+	})
+	if err == nil {
+		err = s.disk.Rename(name, p.FileName())
+	}
+	if err != nil {
+		_ = s.disk.Remove(name) // It may not exist.
+		return err
+	}
+	s.add(p)
+	return nil
+}

@@ -25,8 +25,8 @@ func planFor(ctx context.Context, each mail.Each, r fleet.RestoreRequest, questi
 	}
 	question.Again, question.Until, question.Earlier = true, time.Time{}, nil
 	added, decided := plan.Moves(), map[cellops.CellID]bool{}
-	for _, m := range added {
-		decided[m.Cell] = true
+	for _, e := range plan.Entries {
+		decided[e.Cell] = e.Take || e.Verdict == cellops.Imported
 	}
 	for len(added) > 0 {
 		breaks, err := mail.Preview(ctx, each, mailPlan(r, added))

@@ -16,7 +16,8 @@ type Question struct {
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
 	// Repairs has those of them that the releases have changed in place, and that are therefore their work after all.
 	Repairs []migration.Repair `json:"repairs,omitempty"`
-	// Until, if set, leaves out the cells that had no such write before its second began.
+	// Until, if set, leaves out the cells that had no such write before its second began, and those that were imported from then on.
+	// With Undo it does only the latter.
 	Until time.Time `json:"until,omitzero"`
 	// Undo, unless zero, is the ID of the restore to undo.
 	Undo int `json:"undo,omitempty"`

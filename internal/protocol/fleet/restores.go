@@ -193,6 +193,9 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 			question.Others = append(question.Others, r.Number)
 		}
 		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
+		if repeated && q.Undo != 0 && r.Planned() && !r.Running() && question.Until.IsZero() {
+			question.Until = r.Began
+		}
 		if r.Planned() && !r.Running() && (repeated || r.Number == q.Undo) {
 			question.Earlier = append(question.Earlier, cellops.EarlierRestore{ID: r.Number, Began: r.Began, Ended: r.Ended})
 		}

@@ -265,6 +265,18 @@ func TestNodesAreToldWhichRestoresARequestRepeatsOrUndoes(t *testing.T) {
 	}
 }
 
+func TestARepeatedUndoReachesNoFurtherThanItsFirstRun(t *testing.T) {
+	saved, began, undo := SavedList{Tag: "saved"}, time.Unix(9, 0), RestoreRequest{Undo: 1}
+	all := Restores{}.Add(Restore{Number: 1, Plan: saved, Began: time.Unix(5, 0), Ended: time.Unix(6, 0)})
+	if until := all.Question(withReleases(0), undo).Until; !until.IsZero() {
+		t.Errorf("the first run ends at %v", until)
+	}
+	all = all.Add(Restore{Number: 2, RestoreRequest: undo, Plan: saved, Began: began, Ended: began.Add(time.Minute)})
+	if until := all.Question(withReleases(0), undo).Until; !until.Equal(began) {
+		t.Errorf("the repeat ends at %v", until)
+	}
+}
+
 func TestARestoreToATimeRepeatsOnlyThoseToThatTime(t *testing.T) {
 	at := func(second int64) RestoreRequest {
 		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}}

@@ -99,11 +99,11 @@ func (t tree) undoSince(q cellops.Question) cellops.Decision {
 	}
 	switch {
 	case t.first(t.lineage, inTime) != none:
-		return t.goBack(t.verdictAfter(none, q), 0, isWrite)
+		return t.goBackPast(none, 0, q)
 	case t.first(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.SchemaAdded && isBefore(s, q) }) == none:
 		return cellops.Decision{Verdict: cellops.Untouched}
 	case q.IncludeMigrated:
-		return t.goBack(t.verdictAfter(none, q), 0, isWrite)
+		return t.goBackPast(none, 0, q)
 	}
 	return t.goBack(cellops.MigratedOnly, 0, isWrite)
 }
@@ -112,24 +112,31 @@ func (t tree) undoSince(q cellops.Question) cellops.Decision {
 func (t tree) undoRestore(q cellops.Question) cellops.Decision {
 	isIt := func(s cellops.Step) bool { return s.Restore == q.Undo }
 	if restore := t.first(t.lineage, isIt); restore != none {
-		return t.goBack(t.verdictAfter(restore, q), restore, isWrite)
+		return t.goBackPast(restore, restore, q)
 	}
 	later := t.undoneBy(isIt)
 	if later == none {
 		return cellops.Decision{Verdict: cellops.Untouched}
 	}
 	if restore, known := t.target(later); q.Again && known && isIt(t.steps[restore]) && t.first(t.after(later), differs) != none {
-		return t.goBack(t.verdictAfter(later, q), restore, isWrite)
+		return t.goBackPast(later, restore, q)
 	}
 	return t.alreadyUndone(later)
 }
 
-// verdictAfter takes a cell, unless it has been deleted after some step of its lineage.
-func (t tree) verdictAfter(step int, q cellops.Question) cellops.Verdict {
-	if t.first(t.after(step), isDeletion) != none {
-		return unlessDeleted(q)
+// goBackPast goes back to before a step, over all of the lineage that follows another.
+// It leaves a cell that has been deleted there, or imported since the restore was first run.
+func (t tree) goBackPast(kept, to int, q cellops.Question) cellops.Decision {
+	importedLate := func(s cellops.Step) bool {
+		return s.Maker == cellops.ByOperator && s.Impact == cellops.Replaced && s.Exists && !isBefore(s, q)
 	}
-	return cellops.Take
+	switch undone := t.after(kept); {
+	case t.first(undone, importedLate) != none:
+		return cellops.Decision{Verdict: cellops.Imported}
+	case t.first(undone, isDeletion) != none:
+		return t.goBack(unlessDeleted(q), to, isWrite)
+	}
+	return t.goBack(cellops.Take, to, isWrite)
 }
 
 func unlessDeleted(q cellops.Question) cellops.Verdict {

@@ -178,10 +178,14 @@ func TestGoingBackToATime(t *testing.T) {
 		row{"1back:-5 1back:0 1write 1back:0 1write", "alreadyUndone by:3"},
 	)
 	q.Until = time.Unix(101, 0)
-	expect(t, q, row{"1upkeep 1write", "untouched"})
+	expect(t, q, row{"1upkeep 1write", "untouched"}, row{"1write 1import 1write", "imported"}, row{"1import 1write", "take to:0 +loses"})
 }
 
 func TestUndoingARestore(t *testing.T) {
+	expect(t, cellops.Question{Undo: 1, Until: time.Unix(103, 0)},
+		row{"2write 3back:0 3import", "take to:1 +loses"},
+		row{"2write 3back:0 3write 3import", "imported"},
+	)
 	expect(t, cellops.Question{Undo: 1},
 		row{"2write 3write", "untouched"},
 		row{"2write 3back:0 3upkeep", "take to:1"},

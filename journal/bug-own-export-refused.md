@@ -11,3 +11,6 @@ more than its cell did.
 An export by an earlier version, or one that has been written to, needs `--force`.
 
 **Cost.** None. **Test.** `TestExportThatNamesADroppedTableGoesInAgainUnlessEdited` in `internal/node/celldb`.
+
+**A later tester** (a model) noticed the same for a foreign key to columns that are not unique, which a handler can make. The check of foreign keys is now left out for such an export too
+(`TestExportWithAKeyThatNamesNoUniqueColumnGoesInAgain`).

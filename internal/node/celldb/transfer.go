@@ -140,7 +140,10 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportR
 			return 0, 0, fmt.Errorf("%w ("+userVersionRule+")", err, s.Migrations())
 		}
 	}
-	return changes.Size, timer.Due, result.use((*conn).checkForeignKeys)
+	if !wasCell { // A cell can serve with a key that SQLite cannot check, until something writes to its tables.
+		err = result.use((*conn).checkForeignKeys)
+	}
+	return changes.Size, timer.Due, err
 }
 
 func (s *Session) checkShape(check func(shape) error) error {

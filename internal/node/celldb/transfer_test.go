@@ -70,6 +70,14 @@ func TestExportThatNamesADroppedTableGoesInAgainUnlessEdited(t *testing.T) {
 	}
 }
 
+func TestExportWithAKeyThatNamesNoUniqueColumnGoesInAgain(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	c.run(p, `CREATE TABLE child (p REFERENCES t (nothing_unique))`)
+	if _, err := importBytes(t, p, exportBytes(t, p, c.file), table); err != nil {
+		t.Error(err)
+	}
+}
+
 // A row of 520 bytes has a page of 1,024 to itself.
 func TestNeitherAnExportNorAShrinkGrowsACell(t *testing.T) {
 	p := newLargePool(t)

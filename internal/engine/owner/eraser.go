@@ -183,10 +183,11 @@ func tidy(pieces []pack.Piece, l lease.Lease) bool {
 func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) error {
 	e.volumes.forget()
 	defer e.volumes.forget()
-	catalog, err := e.volumes.knownVolumes(e.ctx, settled.Value.History)
+	found, err := e.storedHistory(settled)
 	if err != nil {
 		return err
 	}
+	catalog := found.volumes()
 	begins, err := e.lastLives(catalog, living)
 	if err != nil {
 		return err
@@ -200,15 +201,17 @@ func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) erro
 	// order is negative if all that a part has of a cell is to go, and zero if only the steps until it was last emptied are.
 	order := func(part lease.Archive, cell string) int {
 		volume, named := volumeOf[part]
-		if begin, lives := begins[cell]; named && lives {
-			return cmp.Compare(volume, begin)
+		begin, lives := begins[cell]
+		switch {
+		case !named || !lives:
+			return -1
+		// Of the hidden parts of one revision, any may be an abandoned one from before the cell was emptied.
+		case 0 <= begin && begin < volume && volume < len(found.hidden) && byAge(part, found.hidden[begin]) == 0:
+			return -1
 		}
-		return -1
+		return cmp.Compare(volume, begin)
 	}
-	stored, err := e.partsUpTo(settled)
-	if err == nil {
-		err = e.rewrite(stored, cells, false, func(part lease.Archive, cell string) bool { return order(part, cell) < 0 })
-	}
+	err = e.rewrite(found.stored, cells, false, func(part lease.Archive, cell string) bool { return order(part, cell) < 0 })
 	// The step that emptied a cell goes last: after a crash it is what shows where to stop.
 	if err == nil && len(living) > 0 {
 		err = e.rewrite(catalog.Parts(), living, true, func(part lease.Archive, cell string) bool { return order(part, cell) == 0 })
@@ -222,30 +225,27 @@ func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) erro
 func (e *eraser) eraseLateParts(l lease.Record, erased []keyspace.Hash) error {
 	e.volumes.forget()
 	defer e.volumes.forget()
-	catalog, err := e.volumes.knownVolumes(e.ctx, l.Value.History)
-	if err != nil {
-		return e.unlessReplaced(e.ctx, l, err)
-	}
-	stored, err := e.partsUpTo(l)
+	found, err := e.storedHistory(l)
 	if err != nil {
 		return err
 	}
 	named := map[lease.Archive]bool{}
-	for _, part := range catalog.Parts() {
+	for _, part := range found.known.Parts() {
 		named[part] = true
 	}
 	var rewrites errgroup.Group
 	rewrites.SetLimit(parallelParts)
-	for _, name := range stored {
+	for _, name := range found.stored {
 		if !named[name] {
-			rewrites.Go(func() error { return e.eraseHashes(name, l.Value.Range, erased) })
+			rewrites.Go(func() error { return e.eraseHashes(name, l.Value.Range, erased, slices.Contains(found.hidden, name)) })
 		}
 	}
 	return rewrites.Wait()
 }
 
 // eraseHashes takes out of a part all that it has of those cells of span whose hashes are among erased.
-func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []keyspace.Hash) error {
+// A hidden part may have the next life of a cell that exists, so that one stays.
+func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []keyspace.Hash, hidden bool) error {
 	part, err := e.volumes.part(e.ctx, name)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil // It has been swept since it was listed.
@@ -258,13 +258,35 @@ func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []k
 			cells = append(cells, chapter.Before.Name)
 		}
 	}
-	if len(cells) == 0 {
-		return nil
+	if hidden {
+		cells, err = e.withoutLiving(cells)
+	}
+	if len(cells) == 0 || err != nil {
+		return err
 	}
 	return e.rewritePart(name, cells, false)
 }
 
-// lastLives returns for each cell the position of the last volume in which it was emptied, or of the first.
+// withoutLiving returns those of some cells that have nothing now.
+func (e *eraser) withoutLiving(cells []string) (empty []string, _ error) {
+	for _, cell := range cells {
+		h := e.table.find(keyspace.HashOf(cell))
+		if h == nil {
+			return nil, e.table.movedError()
+		}
+		if err := e.books.load(e.ctx, h); err != nil {
+			return nil, err
+		}
+		h.mu.Lock()
+		if len(pack.Pieces(h.layers, cell)) == 0 {
+			empty = append(empty, cell)
+		}
+		h.mu.Unlock()
+	}
+	return empty, nil
+}
+
+// lastLives returns for each cell the position of the last volume in which it was emptied, or -1.
 func (e *eraser) lastLives(catalog history.Catalog, cells []string) (map[string]int, error) {
 	if len(cells) == 0 {
 		return nil, nil
@@ -275,7 +297,7 @@ func (e *eraser) lastLives(catalog history.Catalog, cells []string) (map[string]
 	}
 	begins := map[string]int{}
 	for _, cell := range cells {
-		begins[cell] = 0
+		begins[cell] = -1
 		for i, parts := range volumes {
 			for _, part := range parts {
 				if empties, err := part.Empties(cell); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -106,12 +105,6 @@ func (v *volumes) catalog(ctx context.Context, h lease.History) (all history.Cat
 		}
 	}
 	return all, err
-}
-
-// knownVolumes is catalog without the stand-ins that are left.
-func (v *volumes) knownVolumes(ctx context.Context, h lease.History) (history.Catalog, error) {
-	catalog, err := v.catalog(ctx, h)
-	return slices.DeleteFunc(catalog, history.Volume.IsStandIn), err
 }
 
 func (v *volumes) storedCatalog(ctx context.Context, h lease.History) (history.Catalog, error) {

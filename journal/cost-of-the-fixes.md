@@ -10,9 +10,11 @@ Each pair of commits ran in turn, three times, on an otherwise idle virtual mach
 | `--cells 20000 --rate 2000` | fb46979, before the strict steps | 1.71, 1.43, 1.41 | 56, 42, 48 | 205, 191, 206 |
 | | 8c6f3fe, with them | 1.51, 1.40, 1.44 | 41, 42, 47 | 198, 194, 206 |
 | `--nodes 40 --cells 30000 --rate 4000` | f0a7b54, before all the fixes | 3.46, 2.91, 2.92 | 101, 48, 47 | 435, 398, 413 |
-| | b41942d, with nearly all | 2.94, 3.28, 2.86 | 41, 47, 42 | 414, 418, 410 |
+| | b41942d, with most | 2.94, 3.28, 2.86 | 41, 47, 42 | 414, 418, 410 |
+| the same | 1aefea5 | 3.47, 2.79, 2.91 | 50, 39, 40 | 430, 393, 383 |
+| | 367feff, whose gateways call a step's target first, and send their clocks | 2.95, 2.76, 3.01 | 52, 51, 50 | 406, 403, 405 |
 
-No difference lies outside the runs' spread. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
+No difference lies outside the runs' spread, but for 367feff's p99.9, which may be 10 ms worse. Its runs also waited longer for the host's processors. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
 no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.
 
 The [check beside each append](store-put-back-under-a-running-cluster.md) is not made on `sluice store`. To time it, 93cb0ee was built to take that store for S3. The load was that of the 40 nodes above.

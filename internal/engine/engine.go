@@ -128,6 +128,8 @@ type Change struct {
 	Repeatable bool
 	// MigratedBytes is how much of the growth is that of migrations. The storage quota does not refuse it, or a full fleet could neither read nor delete.
 	MigratedBytes int64
+	// Incidental says that the rest of the growth is only Sluice's records of a request, which may pass the quota by an eighth, for the same reason.
+	Incidental bool
 }
 
 // Proof stands for a transaction being safe to answer.

@@ -193,7 +193,7 @@ func (b *books) appendCommits(commits []patch.Delta, h *holding, c *cell, change
 	if h.uploads.has(c.name) {
 		return nil, errOvertaken
 	}
-	if err := b.checkQuota(change.Size - c.size - change.MigratedBytes); err != nil {
+	if err := b.checkQuota(change.Size-c.size, change); err != nil {
 		return nil, err
 	}
 	preface, tag, err := patch.TagsOf(change.Origin)
@@ -233,8 +233,14 @@ func (b *books) book(h *holding, c *cell, d patch.Delta, slot uint64) {
 	}
 }
 
-func (b *books) checkQuota(grown int64) error {
-	if b.StoredBytes > 0 && grown > 0 && b.storedBytes.Load()+grown > b.StoredBytes {
+// checkQuota is given by how much a change grows its cell.
+func (b *books) checkQuota(grown int64, change *engine.Change) error {
+	quota := b.StoredBytes
+	if change.Incidental {
+		quota += quota / 8
+	}
+	grown -= change.MigratedBytes
+	if quota > 0 && grown > 0 && b.storedBytes.Load()+grown > quota {
 		return engine.ErrFull
 	}
 	return nil

@@ -62,7 +62,7 @@ func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 		return nil, c.abandon(err)
 	}
 	defer h.endLongTurn()
-	if err := b.checkQuota(c.single.Size - t.info.Bytes - change.MigratedBytes); err != nil { // Other cells have grown meanwhile.
+	if err := b.checkQuota(c.single.Size-t.info.Bytes, change); err != nil { // Other cells have grown meanwhile.
 		return nil, c.abandon(err)
 	}
 	if err := c.swap(added); err != nil {

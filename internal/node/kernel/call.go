@@ -49,6 +49,8 @@ type Call struct {
 	migratedRepeatably bool
 	// migratedBytes is what migrations have added to a cell that existed.
 	migratedBytes int64
+	// addedNothing says that the app has run under a storage quota, and has not made a cell or filled one further.
+	addedNothing bool
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
@@ -118,6 +120,7 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 		return err
 	}
 	c.rowsBefore = c.DB.RowsChanged()
+	usedBefore := c.usedOfQuota()
 	var failure error
 	broken := c.DB.RunApp(func(tx *sql.Tx) {
 		c.Tx = tx
@@ -132,7 +135,17 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 		}
 		return broken
 	}
+	c.addedNothing = usedBefore > 0 && c.usedOfQuota() <= usedBefore
 	return cmp.Or(c.refused, broken, failure)
+}
+
+// usedOfQuota returns the bytes that the cell uses so far, or zero if it did not exist or there is no storage quota.
+func (c *Call) usedOfQuota() int64 {
+	if c.Limits.StoredBytes == 0 || IsEmpty(c.View.Info()) {
+		return 0
+	}
+	used, _ := c.DB.UsedBytes() // A session that has failed commits nothing.
+	return used
 }
 
 // ErrAppReturned is what the library tells a goroutine that has outlived its handler.
@@ -179,7 +192,7 @@ func (c *Call) finish(was int64) (*engine.Change, error) {
 	case c.StaysEmpty:
 		return &engine.Change{Patch: celldb.AsRemnant(*changed), Wake: wake}, nil
 	}
-	return &engine.Change{Patch: *changed, Wake: wake, Repeatable: onlyMigrated && wake == was, MigratedBytes: c.migratedBytes}, nil
+	return &engine.Change{Patch: *changed, Wake: wake, Repeatable: onlyMigrated && wake == was, MigratedBytes: c.migratedBytes, Incidental: c.addedNothing}, nil
 }
 
 // Replace has the transaction commit change, or nothing, in place of what the session wrote.

@@ -11,4 +11,5 @@
 | option | why not |
 | --- | --- |
 | Write the conversions anew | Every query depends on their details, such as which texts become times. A slip there is a wrong answer, and this bug is a loud failure at the start. |
+| Take the name back after it is registered | GORM's default driver is loaded first, so the panic comes before any of Sluice's code runs. |
 | Clear the name with `go:linkname` before that package is loaded | It breaks apps that use that driver themselves, under that name. |

@@ -24,3 +24,12 @@ range alone. Somebody must remember the delivery for as long as the sender may r
 | Keep it for a day | It only moves the bound, and wakes each such cell every minute meanwhile. |
 | The sender drops a letter whose outcome has been unknown for ten minutes | It loses letters that never arrived, in any long outage. |
 | An expiring remnant leaves its rows in the store under its name's digest, and a parcel says that it is old | This would work. It costs a write for each deletion and a field in parcels, and a restore, which queues old letters on purpose, would have to be told apart. |
+
+A second look, against the code of restores and purges, came to this. A recipient that has forgotten a letter is in the same state as one that never had it,
+and so is the sender, whose receipt is missing in both cases. Any rule then either repeats the one or loses the other. So a fix must forget nothing, or ask the sender first.
+
+| option | finding |
+| --- | --- |
+| Forget nothing: the last row above | A restore to before the letter's arrival queues it again on purpose. A sender that has crashed since cannot tell that from a repeat, and the rows in the store would have it skipped. Unless every restore also rewrote those rows, even for a cell that is empty before and after, this trades a rare repeat for a rare loss. |
+| Look in the deleted cell's history | A purge erases that, and it only moves the bound to `history`. |
+| Ask: a remnant stays until each sender has been seen without the letter | This is sound, and loses nothing if it errs. But a deletion would have to keep all its senders and not only the recent ones, and nodes would need a request that goes by a digest, since no name is kept. Each deleted recipient would cost a request for each sender, and a purge would wait for every sender's range, and until no node of fa2ef7c is left. It was not built. |

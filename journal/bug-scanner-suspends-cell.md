@@ -13,6 +13,9 @@ One case is beyond that. After a panic in a `Scanner`, a deferred `Rows.Close`, 
 goroutine. It does so with any driver, and no driver is called in between. That request still runs out of time. But a handler that is found
 in this state no longer counts towards a suspension, which is there for handlers that take a core. It still counts towards replacing the node, since it keeps its memory.
 
+**N2: failing it sooner** was weighed again, and left. The stuck goroutine can be tied to its cell only by a label or an id that every request would pay for.
+Each such request also leaks its connection for good, so failing it after 2 s would let a broken route fill the node fifteen times as fast. Go 1.27 lets a driver run the `Scanner` itself, where its panic can be caught.
+
 **Cost.** When a handler runs out of time, the node reads its goroutines' stacks, at most ten times a second.
 
 **Tests.** `TestTransactionEndsWhateverTheAppLeavesOpen` in `internal/node/celldb`, and `TestPanicsInAScannerDoNotSuspendTheCell` in `sluicetest`.

@@ -8,7 +8,20 @@
 
 **Fix.** The status names the node on which a timer, mail or task last failed, for as long as that can be waiting for its next try. The health stays as it is.
 
-**What remains:** a new release does not try such work at once, so it can wait for up to ten minutes after the fix. Only the cell's own database says that a timer is waiting
-because it failed, so a node would have to open every cell that has a timer in the next ten minutes. That was not built.
+## A fix waited out the backoff
 
-**Tests:** `TestHealthFollowsWhatUsersGet`.
+A timer or a letter that had failed waited for up to ten minutes after a fix was deployed. Only the cell's own database says that it waits because it failed.
+
+Now the controller remembers under which releases such work has lately failed. Once a later one is no longer judged, it tells the nodes. Each then opens, once and in
+the background, its cells that wake within ten minutes, and makes their failed timers and letters due.
+
+| option | why not |
+| --- | --- |
+| Retry as a cell arrives at the new release | Work that has always failed would all fail on the canary at once, while the old release's sleeps, and a sound release would be blamed. A letter's sender may also move before its recipient. |
+| Do so after every rollout | A fleet with many timers would open each of those cells once more, for nothing. |
+| Mark such waits in the cell's wake time | An earlier timer hides the mark. |
+
+**Cost and limits.** The retry comes a minute after the rollout. A change of leader in between forgets the failures, and the work then keeps its time.
+
+**Tests:** `TestHealthFollowsWhatUsersGet` in `internal/controller/plan`, `TestFailedWorkIsRetriedOnceALaterReleaseHasEveryCell` in `internal/controller/observe`, and
+`TestFailedWorkIsTriedAtOnceForAnAcceptedRelease` in `internal/node/timers`.

@@ -48,6 +48,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	n.introduce(order.Successor)
 	n.Holds.Restores.HearOver(order.RestoresOver)
 	n.Holds.Restores.HearInReport(order.Restores)
+	n.Timers.RetryFailed(order.RetryFailedFor)
 	hanging := n.Kernel.Hanging()
 	if order.WithEvidence {
 		found := n.Kernel.Evidence.Report(order.KnownEvidence, hanging)
@@ -56,6 +57,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	report.Traffic, report.Usage, report.Suspended = n.Traffic(), n.Usage(), n.Kernel.Running.Suspended()
 	report.Schema, report.Rehearsal = n.Rehearsal.Obey(order)
 	report.Build = build.Name()
+	report.TaskNodes = n.Features.Roster.Witness.Exchange(order.LiveTaskNodes)
 	report.Purges = n.Purger.Filed()
 	n.Surveyor.StartIfNeeded(report.Storage)
 	report.Migrations, report.Migrate = n.Kernel.Migrations.Report(order), n.Migrator.Obey(order, report.Storage, counted)

@@ -25,6 +25,9 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 	if !order.WithLoads || o.Confined {
 		s.Loads = nil
 	}
+	if o.Confined {
+		report.TaskNodes = nil
+	}
 	if s.Damage != "" {
 		s.Damage = fmt.Sprintf("%.300s", s.Damage)
 	}

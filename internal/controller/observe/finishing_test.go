@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,5 +15,27 @@ func TestANodeThatWaitsForItsTasksDoesNotHangWhileStopping(t *testing.T) {
 		if n.Retiring != o.Now || n.Finishing != time.Second {
 			t.Fatalf("at %v, it counts as stopping since %v, and as finishing since %v", o.Now, n.Retiring, n.Finishing)
 		}
+	}
+}
+
+func TestOnlyNodesThatHaveJustReportedTasksAreVouchedFor(t *testing.T) {
+	const now = time.Hour
+	busy := &control.Report{Traffic: control.Traffic{OldestTask: time.Second}}
+	o := &Fleet{}
+	o.Now, o.Nodes = now, []*Node{
+		{Report: busy, Asked: now},
+		{Report: busy, Asked: now - time.Minute},
+		{Report: busy, Asked: now, Exited: now},
+		{Report: &control.Report{}, Asked: now},
+		{Finishing: time.Second, Retiring: now},
+		{Report: busy, Finishing: time.Second, Retiring: now - time.Minute},
+	}
+	names := []string{"a", "b", "c", "d", "e", "f", "unknown"}
+	for i, n := range o.Nodes {
+		n.Name = names[i]
+	}
+	holder := &Node{Report: &control.Report{TaskNodes: names}}
+	if got := o.Asking(holder, control.Order{}).LiveTaskNodes; !slices.Equal(got, []string{"a", "e"}) {
+		t.Errorf("got %q", got)
 	}
 }

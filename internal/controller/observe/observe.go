@@ -107,6 +107,8 @@ type Fleet struct {
 	ahead   ahead
 	nonce   uint64
 	givenUp map[string]givenUp
+	// workFailed has when a timer, mail or task last failed under each release, for as long as that may be waiting.
+	workFailed map[int]time.Duration
 	// unheard has the nodes whose reports the next step waits for.
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.

@@ -70,6 +70,7 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	if n.hint != nil {
 		order.Successor, n.hint = n.hint, nil
 	}
+	order.LiveTaskNodes, order.RetryFailedFor = o.runningTasks(n.Said().TaskNodes), o.mayMendWork()
 	o.askEvidence(n, &order)
 	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
 	return order
@@ -102,7 +103,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	n.Outcomes = n.withTraffic(n.Said().Traffic.OfUsers(), report.Traffic.OfUsers(), last == nil, o.Now)
 	n.Refusals = n.Refusals.withTraffic(n.Said().Refusals(), report.Refusals(), last == nil, o.Now)
 	if report.Traffic.WorkErrors() > n.Said().Traffic.WorkErrors() && last != nil {
-		n.WorkFailed = o.Now
+		o.noteFailedWork(n)
 	}
 	o.takeEvidence(n, order, report)
 	if report.Storage.RangesVersion != order.KnownRanges {
@@ -128,6 +129,20 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 		n.Census, n.censusAsked = report, asked
 	}
 	return true, awaited
+}
+
+// runningTasks returns those of the named nodes that have just said that they have tasks.
+func (o *Fleet) runningTasks(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		switch n := o.Node(name); {
+		case n == nil || n.Gone():
+			return true
+		case n.Finishing != 0:
+			return o.Since(n.Retiring) > timing.Evidence
+		default:
+			return n.Said().Traffic.OldestTask == 0 || o.Since(n.Asked) > timing.Evidence
+		}
+	})
 }
 
 // finishing takes in that a node has retired, perhaps for an earlier leader, and waits for its tasks. A preview's get no grace.

@@ -151,3 +151,16 @@ func (s *Session) Undelivered(to Recipient, due int64, reason string) error {
 		return c.run(`UPDATE _sluice_recipients SET due = ?, failures = ?, reason = ? WHERE name = ?`, nil, due, to.Failures, reason, to.Name)
 	})
 }
+
+// HastenFailedMail makes the recipients due now that have failed, and reports whether there were any.
+func (s *Session) HastenFailedMail(now int64) (found bool, err error) {
+	err = s.read(mail, func(c *conn) error {
+		const failed = ` WHERE due > ?1 AND failures > 0`
+		one, err := c.number(`SELECT 1 FROM _sluice_recipients`+failed, now)
+		if found = one != 0; !found {
+			return err
+		}
+		return c.run(`UPDATE _sluice_recipients SET due = ?1`+failed, nil, now)
+	})
+	return found, err
+}

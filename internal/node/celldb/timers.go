@@ -35,6 +35,18 @@ func (s *Session) HastenTimer(name string, due int64) error {
 	})
 }
 
+// HastenFailedTimers makes those due now that have failed, and would be due by latest.
+func (s *Session) HastenFailedTimers(now, latest int64) error {
+	return s.read(timers, func(c *conn) error {
+		const failed = ` WHERE due > ?1 AND due <= ?2 AND failures > 0`
+		if found, err := c.number(`SELECT 1 FROM _sluice_timers`+failed, now, latest); found == 0 {
+			return err
+		}
+		s.touched |= timers
+		return c.run(`UPDATE _sluice_timers SET due = ?1`+failed, nil, now, latest)
+	})
+}
+
 // CancelTimer removes a timer, if there is one.
 func (s *Session) CancelTimer(name string) error {
 	return s.read(timers, func(c *conn) error {

@@ -32,7 +32,7 @@ func New(history func() time.Duration, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
 	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.PurgeTimers) }, Fire: purging.Remind, Reminder: true},
-		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire},
+		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow},
 		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.TaskTimers) }, Fire: s.Roster.Fire},
 	}}
 	return s

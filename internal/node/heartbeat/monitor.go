@@ -35,8 +35,9 @@ type watch struct {
 	deadline time.Time
 	// pending counts its messages that have not been answered. A task sends nothing more until they are.
 	pending int
-	// tenure is that of the last check.
-	tenure context.Context
+	// tenure and checked are those of the last check.
+	tenure  context.Context
+	checked time.Time
 }
 
 // Arrived notes a message from a task. The caller must call answered once it has dealt with the message, or refused it.
@@ -55,7 +56,8 @@ func (m *Monitor) Arrived(id string) (answered func()) {
 
 // Check reports whether a task may be alive, and if so how soon to check again. tenure identifies this node's present hold on
 // the task's cell. Silence before it does not count, because the task's messages then went to another node.
-func (m *Monitor) Check(id string, tenure context.Context) (next time.Duration, alive bool) {
+// leeway is how much longer than usual it may be silent.
+func (m *Monitor) Check(id string, tenure context.Context, leeway time.Duration) (next time.Duration, alive bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w := m.watchOf(id)
@@ -64,7 +66,10 @@ func (m *Monitor) Check(id string, tenure context.Context) (next time.Duration, 
 		left = CheckInterval
 		w.deadline = time.Now().Add(left)
 	}
-	w.tenure = tenure
+	w.tenure, w.checked = tenure, time.Now()
+	if left <= 0 {
+		left += leeway
+	}
 	return min(left, CheckInterval), left > 0
 }
 
@@ -72,7 +77,9 @@ func (m *Monitor) Check(id string, tenure context.Context) (next time.Duration, 
 func (m *Monitor) watchOf(id string) *watch {
 	now := time.Now()
 	if now.After(m.nextPrune) {
-		maps.DeleteFunc(m.tasks, func(_ string, w *watch) bool { return w.pending == 0 && now.Sub(w.deadline) > retention })
+		maps.DeleteFunc(m.tasks, func(_ string, w *watch) bool {
+			return w.pending == 0 && min(now.Sub(w.deadline), now.Sub(w.checked)) > retention
+		})
 		m.nextPrune = now.Add(retention)
 	}
 	if m.tasks == nil {

@@ -14,7 +14,7 @@ func TestOnlySilenceWhileThisNodeListensCountsAgainstATask(t *testing.T) {
 		expect := func(after time.Duration, want bool, what string) {
 			t.Helper()
 			time.Sleep(after)
-			if _, alive := m.Check("task", tenure); alive != want {
+			if _, alive := m.Check("task", tenure, 0); alive != want {
 				t.Errorf("%s: alive is %t", what, alive)
 			}
 		}

@@ -78,6 +78,15 @@ func Fire(c *kernel.Call, timer celldb.Timer) error {
 	return Schedule(c, KeptOf(timer), now.Add(Recheck).UnixMilli(), now)
 }
 
+// RetryNow has the letters leave again whose recipients have failed on them.
+func RetryNow(c *kernel.Call) error {
+	now := time.Now().UnixMilli()
+	if found, err := c.DB.HastenFailedMail(now); !found || err != nil {
+		return err
+	}
+	return c.DB.HastenTimer(Timer, now)
+}
+
 // Schedule removes delivered letters whose time has come, and sets the mail timer for what is left to do.
 // recheck is when that is if some letters are due already, in Unix milliseconds.
 func Schedule(c *kernel.Call, kept Kept, recheck int64, now time.Time) error {

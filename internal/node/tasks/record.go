@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/codec"
@@ -73,12 +74,17 @@ func (r *Roster) Fire(c *kernel.Call, timer celldb.Timer) error {
 	})
 }
 
-// check gives the task up if it neither runs on this node, nor has been heard from.
+// check gives the task up if it neither runs on this node, nor has been heard from. One whose node is alive may only
+// be cut off, and gets as long as that node would go on trying.
 func (r *Roster) check(c *kernel.Call, t record) error {
 	if r.has(c.Cell, t.id) {
 		return t.save(c.DB)
 	}
-	next, alive := r.heartbeats.Check(t.id, c.View.Tenure())
+	var leeway time.Duration
+	if _, node, named := strings.Cut(t.id, nodeMark); named && node != c.Name && r.Witness.Vouches(node) {
+		leeway = time.Duration(c.Limits.GraceMillis)*time.Millisecond + parcelTime(c.Program)
+	}
+	next, alive := r.heartbeats.Check(t.id, c.View.Tenure(), leeway)
 	if alive {
 		return t.saveFor(c.DB, next)
 	}

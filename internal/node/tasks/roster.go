@@ -11,6 +11,8 @@ import (
 type Roster struct {
 	// heartbeats knows of those that run elsewhere.
 	heartbeats heartbeat.Monitor
+	// Witness knows of those tasks' nodes.
+	Witness heartbeat.Witness
 
 	mu    sync.Mutex
 	cells map[string]*cellTasks

@@ -25,6 +25,8 @@ const (
 	// A task that has outlasted its grace gets lossTime to say so, which only spares the cell's holder from finding that out.
 	lossTime     = 2 * time.Second
 	maxNameBytes = 1024
+	// nodeMark comes before the name of a task's node in that of its timer, unless an earlier version has started it.
+	nodeMark = "@"
 )
 
 var (
@@ -59,7 +61,7 @@ func Start(c *kernel.Call, name string, work func(context.Context) ([]byte, erro
 	case len(name) > maxNameBytes:
 		return fmt.Errorf("a task's name of %d bytes is over the limit of %d", len(name), maxNameBytes)
 	}
-	t := &started{timer: celldb.TaskTimers + rand.Text(), began: time.Now(), work: work, news: clock.NewBell(), roomier: make(chan struct{})}
+	t := &started{timer: celldb.TaskTimers + rand.Text() + nodeMark + c.Name, began: time.Now(), work: work, news: clock.NewBell(), roomier: make(chan struct{})}
 	if err := (record{id: t.timer, name: name}).save(c.DB); err != nil {
 		return err
 	}
@@ -224,12 +226,15 @@ func (rn *Runner) allowGrace(ctx context.Context, cell string, t *started) {
 func (rn *Runner) awaitStall(ctx context.Context, cell string) {
 	for {
 		before := rn.roster.intakes(cell)
-		err := clock.Sleep(ctx, rn.kernel.Clock, link.RetryWindow+rn.kernel.HandlerTime())
+		err := clock.Sleep(ctx, rn.kernel.Clock, parcelTime(rn.kernel.Program))
 		if err != nil || rn.roster.intakes(cell) == before {
 			return
 		}
 	}
 }
+
+// parcelTime is the longest that a parcel may wait and run.
+func parcelTime(p *kernel.Program) time.Duration { return link.RetryWindow + p.HandlerTime() }
 
 // sendHeartbeats keeps them apart from the task's news, because a long parcel can wait unread, and so unheard, for a busy cell.
 func (rn *Runner) sendHeartbeats(ctx context.Context, cell string, t *started) {

@@ -30,11 +30,13 @@ type Loop struct {
 	table   *Table
 	holds   *hold.Holds
 	sampler kernel.Sampler
+	// retriedFor is the last release that RetryFailed was given.
+	retriedFor atomic.Int64
 }
 
 // NewLoop returns one that does nothing until Run is called.
 func NewLoop(k *kernel.Live, table *Table, holds *hold.Holds, sampler kernel.Sampler) *Loop {
-	return &Loop{k, table, holds, sampler}
+	return &Loop{kernel: k, table: table, holds: holds, sampler: sampler}
 }
 
 // Run runs the timers of the node's cells as they fall due, until the node stops.

@@ -28,6 +28,8 @@ type Own struct {
 	// Is reports whether a timer's name is of this kind.
 	Is   func(name string) bool
 	Fire func(*kernel.Call, celldb.Timer) error
+	// RetryNow, if set, ends the waits of failed work that the timer stands for.
+	RetryNow func(*kernel.Call) error
 	// Reminder says that Fire only starts some work, and leaves the timer due. Such a timer fires in a remnant too.
 	Reminder bool
 }

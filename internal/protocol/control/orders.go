@@ -94,6 +94,10 @@ type ReportOrder struct {
 	Rehearsal *RehearsalOrder `json:"rehearsal,omitempty"`
 	// Migrate, if set, asks for Report.Migrate.
 	Migrate *MigrateOrder `json:"migrate,omitempty"`
+	// LiveTaskNodes has those of the last Report.TaskNodes that are alive and have tasks.
+	LiveTaskNodes []string `json:"liveTaskNodes,omitempty"`
+	// RetryFailedFor, unless zero, is a release that may have mended failed timers and mail. The node tries those at once, one time for each release.
+	RetryFailedFor int `json:"retryFailedFor,omitempty"`
 	// RestoresOver is an ID up to which every restore of the fleet has ended. It is all that a node of protocol 3 knows of them.
 	RestoresOver int `json:"restoresOver,omitempty"`
 	// Restores, unless nil, says which are under way.

@@ -37,6 +37,8 @@ type Report struct {
 	Purges uint64 `json:"purges,omitempty"`
 	// Finishing counts the tasks that a retired node waits for. Such a node reports only its name and the nonce besides.
 	Finishing int `json:"finishing,omitempty"`
+	// TaskNodes names the other nodes on which the node's cells have tasks. The next order says which of them are alive.
+	TaskNodes []string `json:"taskNodes,omitempty"`
 	// Migrate is set if the order had one.
 	Migrate *MigrateProgress `json:"migrate,omitempty"`
 	// Rehearsal is set if the order had one.

@@ -1,0 +1,48 @@
+package tasks_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// The task takes 40 s, and its grace is a minute. Its node cannot reach its cell's from the move on.
+func TestACellWaitsForATaskWhoseNodeIsOnlyCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut, vouched, after time.Duration
+		want                string
+	}{
+		"healed":         {cut: 50 * time.Second, vouched: time.Hour, after: time.Minute, want: "a@1 b@2 t=done@2"},
+		"then dead":      {cut: time.Hour, vouched: 20 * time.Second, after: 31 * time.Second, want: "a@1 t=lost@2"},
+		"never healed":   {cut: time.Hour, vouched: time.Hour, after: 3 * time.Minute, want: "a@1 t=lost@2"},
+		"nobody vouches": {cut: time.Hour, after: 11 * time.Second, want: "a@1 t=lost@2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Starter(Thinking("a", "b")), func(t *testing.T, w *World) {
+				w.Expect(w.Request("x", "/start"), "200")
+				time.Sleep(time.Second)
+				first, moved := w.Node, time.Now()
+				first.Sender.Relay = func(_ context.Context, r *link.Request, _ *engine.MovedError) *link.Response {
+					if time.Since(moved) < c.cut {
+						return &link.Response{Outcome: link.Refused, Reason: "the cell's node cannot be reached"}
+					}
+					return <-w.Attempt(r)
+				}
+				w.RollOut()
+				for order := (control.ReportOrder{Order: control.Order{Target: w.Kernel.Name}}); time.Since(moved) < c.after; time.Sleep(time.Second) {
+					order.LiveTaskNodes = Must(w.Report(t.Context(), order)).TaskNodes
+					if time.Since(moved) >= c.vouched {
+						order.LiveTaskNodes = nil
+					}
+				}
+				w.ExpectLog(0, "x", c.want)
+				time.Sleep(5 * time.Minute) // The task's node gives up.
+			}, WithGrace)
+		})
+	}
+}

@@ -133,7 +133,6 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A supervisor's word is not enough](wrong-exits.md) |  |
 | [What the fixes cost a rollout](cost-of-the-fixes.md) |  |
 | [J25: One public address that leads to two stores](one-address-and-two-stores.md) |  |
-| [<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 960 536" width="960" height="536" font-family="sans-serif" font-size="12" fill="#1f2933">](quillwell-first-release.svg) |  |
 | [Who owns what during a transaction](state-of-a-call.md) |  |
 | [J3: Writes that are acknowledged just after a bucket is put back](store-put-back-under-a-running-cluster.md) |  |
 

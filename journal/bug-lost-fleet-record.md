@@ -12,6 +12,7 @@ The mark now follows each revision, and a leader and the sweep of programs refus
 
 And the advice to give a fleet up by deleting its mark fenced nobody, so a gateway that was cut off acknowledged writes at the old nodes for the new fleet of that name. The mark is now the record of that fleet being deleted.
 Copied into the record's place, it starts the ordinary deletion: `TestAFleetThatIsGivenUpIsFencedAndDeleted`. The leader could have begun that by itself once both objects were gone, but an accident would then delete a fleet's data.
+At first a leader that still had the record in memory passed over the copy, whose revision was no later, as a tester of the fix (a model) found.
 
 **Cost.** One write in the background for each command, and one every 5 s of a rollout. A mark for every revision broke `TestLargeRollout`'s bound on requests. Also one read for each fleet and one listing for each leader, and a second read when a gateway looks up an unknown name.
 

@@ -17,10 +17,13 @@ was put back from an older copy was served too.
 Another independent tester then found two gaps. The record lacked the ranges in which a crashed node had been idle, so its fencer now adds every lease that it takes. And a large commit changes only the lease,
 so the record is now swapped just after each: `TestALeaseFromBeforeALargeCommitIsDamage`. A third was a copy from before a split that no trim had followed: `TestALeaseFromBeforeItsSplitIsDamage`.
 
-**Cost.** One more write follows a large commit, which does not wait for it. A node's record grows by about four bytes for each range that it has held. The field is additive. Changing only the address of the same store now restarts a host's nodes.
+**Cost.** A large commit waits for one more write. At first it did not, and a node that died in that round trip left no evidence. A node's record grows by about four bytes for each range that it has held. The field is additive. Changing only the address of the same store now restarts a host's nodes.
 
 **Options.** Listing a range's packs for later revisions needs no new field, but a pack of the very next revision may be an upload whose swap never landed, and that is the common case of a torn copy.
 The log's position in place of the revision would miss a large commit, which changes a lease and skips the log.
 
-**What is left.** A copy that was made while nodes ran is refused, not mended. The logs of apps built with fa2ef7c have no revisions. An older lease that names no holder has no log to be checked
-against, so only a leader that has seen the later one refuses it. So it is with a copy from within the round trip after a large commit, and with one whose node's log was not discarded by the fencer that took that range. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
+**Leases that no record vouches for.** That is one which names no holder, or whose node ran an app of fa2ef7c, or whose node's log has been deleted whole. For those the taker lists the range's packs, and refuses the lease if one was written after a later
+revision: `TestAnOlderLeaseThatNamesNoHolderIsDamage`, `TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions`. It costs such a takeover, and a preview's waking, one listing.
+
+**What is left.** A copy that was made while nodes ran is refused, not mended. A lease that no record vouches for is still served if it is only one revision behind its last pack, or if the later writes are in no pack of that range.
+So is a copy from before a range's first holder, unless the leader has seen a later one. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.

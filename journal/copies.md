@@ -26,8 +26,8 @@ within their fleet's prefix, which is all that they can read. A cluster with one
 
 A wrong "different" costs only a proof, so the place errs that way. One name can mean two stores, so private
 addresses that it resolves to are part of the place, and for loopback or a name that does not resolve, so is the
-machine's name. What is left is one *public* name or address that leads to different stores from two networks which can
-still reach each other's processes. A copy put behind the original's own address is the case of an older store, which the
+machine's name. [So it is for a public address](one-address-and-two-stores.md), unless that is Amazon's.
+A copy put behind the original's own address is the case of an older store, which the
 witness catches.
 
 A caller that states no place is heard. That is an operator's tool, such as `sluice cluster metrics`. This guards

@@ -72,6 +72,11 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 		return
 	}
 	known, old := t.record(e.name), t.runner(e.name)
+	if next.Revision <= known.Revision && next.Value.Ends(known.Value) && !known.Value.Deleted {
+		// The fleet has been given up. To its runner that is one more revision, and the next swap replaces what is stored.
+		next.Value, next.Revision = known.Value, known.Revision+1
+		next.Value.Deleted = true
+	}
 	if next.Revision <= known.Revision {
 		return
 	}
@@ -179,7 +184,7 @@ func (t *term) readFleets() error {
 
 func (t *term) readFleet(name string) error {
 	e := t.entry(name)
-	found, err := cluster.ReadNewestFleet[fleet.Fleet](t.ctx, t.store, name)
+	found, err := fleet.ReadNewest(t.ctx, t.store, name)
 	var damage string
 	switch {
 	case errors.Is(err, record.ErrDamaged):

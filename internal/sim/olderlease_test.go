@@ -8,10 +8,12 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/sim/remote"
+	"sluice.dev/sluice/internal/sim/world"
 )
 
 func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
@@ -75,13 +77,77 @@ func TestALeaseFromBeforeALargeCommitIsDamage(t *testing.T) {
 	}, func(s *script) {
 		ctx, key := context.Background(), lease.Key(keyspace.Root)
 		older, err := s.objects.Get(ctx, key)
+		s.while(s.a.Process, "PUT", "nodes/", func(f *world.Fate) { f.There += time.Second })
 		s.must(errors.Join(err, s.rewrite(s.a, "large", 0, 100_000)))
-		s.Run(100 * time.Millisecond)
 		s.a.Kill()
 		s.oracle.damageIsExpected = true
 		s.must(s.objects.Delete(ctx, key))
 		s.put(key, older.Data)
 		s.expectDamage()
+	})
+}
+
+// copyLease returns a function that puts the lease back as it is now.
+func (s *script) copyLease() (putBack func()) {
+	ctx, key := context.Background(), lease.Key(keyspace.Root)
+	copied, err := s.objects.Get(ctx, key)
+	s.must(err)
+	return func() {
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(ctx, key))
+		s.put(key, copied.Data)
+	}
+}
+
+func TestAnOlderLeaseThatNamesNoHolderIsDamage(t *testing.T) {
+	play(t, func(s *script) {
+		acquire := func(n *node) error {
+			return s.wait(s.order(n, func(n remote.Node, o control.Order) error {
+				return n.Acquire(s.client.Context(), control.AcquireOrder{Order: o, Ranges: whole})
+			}))
+		}
+		letGo := func(n *node) {
+			s.must(s.wait(s.order(n, func(n remote.Node, o control.Order) error {
+				return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{Ranges: whole}}})
+			})))
+		}
+		s.writeMany(s.a, 1)
+		letGo(s.a)
+		older := s.copyLease()
+		s.must(acquire(s.b))
+		s.writeMany(s.b, 1)
+		letGo(s.b)
+		newest := s.copyLease()
+		older()
+		if err := acquire(s.c); !errors.Is(err, record.ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+		newest()
+		s.must(acquire(s.c))
+		s.expect(s.c, 2)
+	})
+}
+
+func TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
+	play(t, func(s *script) {
+		older := s.copyLease()
+		for range 2 {
+			s.writeMany(s.a, 30)
+			s.Run(time.Minute)
+		}
+		s.a.Kill()
+		s.Run(time.Second)
+		ctx, key := context.Background(), nodelog.StateKey("a")
+		state, err := record.Read[nodelog.State](ctx, s.truth(), key)
+		s.must(err)
+		without := state.Value
+		without.Leases = nil
+		_, err = record.Swap(ctx, s.truth(), key, state, without)
+		s.must(err)
+		older()
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("the recovery ended with %v", err)
+		}
 	})
 }
 

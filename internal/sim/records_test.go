@@ -87,13 +87,18 @@ func TestAnOlderCopyOfAFleetsRecordIsDamage(t *testing.T) {
 }
 
 func TestAFleetThatIsGivenUpIsFencedAndDeleted(t *testing.T) {
+	t.Run("by the leader that knew it", func(t *testing.T) { giveUp(t, func(*testbed) {}) })
+	t.Run("by a later leader", func(t *testing.T) { giveUp(t, (*testbed).replaceControllers) })
+}
+
+func giveUp(t *testing.T, meanwhile func(*testbed)) {
 	scenario(t, 2, func(b *testbed) {
 		b.createFleet("other", "first", 1)
 		b.awaitDone("other", 3*time.Second)
 		b.Run(time.Second)
 		left := b.liveNodes()[0]
 		b.remove(fleet.Key("other"))
-		b.replaceControllers()
+		meanwhile(b)
 		b.cutFromControllers(left.Host, 10*time.Minute)
 		mark := b.remove(cluster.NamesPrefix + "other")
 		b.put(cluster.NamesPrefix+"other", mark)

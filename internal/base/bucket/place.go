@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/base/rpc"
 )
@@ -22,19 +23,22 @@ func (c Config) Place(machine string, resolve func(host string) []netip.Addr) st
 	fmt.Fprint(digest, c.Name())
 	for _, endpoint := range c.Endpoints {
 		var addrs []netip.Addr
+		var amazons bool
 		if u, err := url.Parse(endpoint); err == nil {
-			addrs = resolve(u.Hostname())
+			addrs, amazons = resolve(u.Hostname()), strings.HasSuffix(u.Hostname(), ".amazonaws.com")
 		}
 		if len(addrs) == 0 {
 			fmt.Fprintf(digest, " %q", machine)
 		}
-		// A public service changes its addresses all the time, and is the same for everyone.
 		for _, addr := range slices.SortedFunc(slices.Values(addrs), netip.Addr.Compare) {
 			switch addr = addr.Unmap(); {
 			case !addr.IsGlobalUnicast():
 				fmt.Fprintf(digest, " %q", machine)
 			case addr.IsPrivate(), sharedSpace.Contains(addr):
 				fmt.Fprint(digest, " ", addr)
+			// Amazon changes its addresses all the time, and a bucket's name there means the same to everyone. Any other public address may not.
+			case !amazons:
+				fmt.Fprintf(digest, " %q %s", machine, addr)
 			}
 		}
 	}

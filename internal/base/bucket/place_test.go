@@ -8,8 +8,8 @@ import (
 )
 
 func TestOneNameIsOnePlaceOnlyIfItMustMeanOneStore(t *testing.T) {
-	place := func(machine, addr string) string {
-		return bucket.Config{Endpoints: []string{"https://store:7400"}, Bucket: "cells"}.Place(machine, func(string) []netip.Addr {
+	place := func(host, machine, addr string) string {
+		return bucket.Config{Endpoints: []string{"https://" + host}, Bucket: "cells"}.Place(machine, func(string) []netip.Addr {
 			if addr == "" {
 				return nil
 			}
@@ -17,19 +17,21 @@ func TestOneNameIsOnePlaceOnlyIfItMustMeanOneStore(t *testing.T) {
 		})
 	}
 	for _, c := range []struct {
-		first, second string
-		same          bool
+		host, first, second string
+		same                bool
 	}{
-		{"10.0.0.1", "10.0.0.1", true},
-		{"10.0.0.1", "10.0.0.2", false},
-		{"100.64.0.1", "100.64.0.2", false},
-		{"192.0.2.1", "198.51.100.1", true},
-		{"127.0.0.1", "127.0.0.1", false},
-		{"", "", false},
+		{"store:7400", "10.0.0.1", "10.0.0.1", true},
+		{"store:7400", "10.0.0.1", "10.0.0.2", false},
+		{"store:7400", "100.64.0.1", "100.64.0.2", false},
+		{"s3.us-east-1.amazonaws.com", "192.0.2.1", "198.51.100.1", true},
+		{"store:7400", "192.0.2.1", "198.51.100.1", false},
+		{"store:7400", "192.0.2.1", "192.0.2.1", false},
+		{"store:7400", "127.0.0.1", "127.0.0.1", false},
+		{"store:7400", "", "", false},
 	} {
-		first := place("a", c.first)
-		if same := first == place("b", c.second); same != c.same || first != place("a", c.first) {
-			t.Errorf("two machines that find the store at %q and %q have the same place: %v", c.first, c.second, same)
+		first := place(c.host, "a", c.first)
+		if same := first == place(c.host, "b", c.second); same != c.same || first != place(c.host, "a", c.first) {
+			t.Errorf("two machines that find %s at %q and %q have the same place: %v", c.host, c.first, c.second, same)
 		}
 	}
 }

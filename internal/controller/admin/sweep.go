@@ -149,7 +149,7 @@ func (s *sweeper) unnamed(ctx context.Context, charges []charge) (map[string]tim
 		names[path.Base(info.Key)] = true
 	}
 	for name := range names {
-		f, err := cluster.ReadNewestFleet[fleet.Fleet](ctx, s.store, name)
+		f, err := fleet.ReadNewest(ctx, s.store, name)
 		if err != nil {
 			return nil, err
 		}

@@ -78,6 +78,13 @@ func (r *Revisions) UnmarshalText(text []byte) error {
 	return reader.Finish()
 }
 
+// KnowsRevisions reports whether TailOf is sure to notice an older lease. A build of protocol 3 trims without
+// saying for which revisions, and whoever deletes a whole log may not know who took its ranges.
+func (r *Remains) KnowsRevisions() bool {
+	state := r.state.Value
+	return !state.emptied() && (state.Trim == 0 || len(state.Leases) > 0)
+}
+
 // TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
 func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
 	if reached := r.state.Value.Leases[stored.Value.Range]; stored.Revision < reached {

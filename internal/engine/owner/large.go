@@ -68,8 +68,11 @@ func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	if err := c.swap(added); err != nil {
 		return unknown{err}, nil
 	}
-	go b.journal.RecordLeases(b.table.revisions) // Nothing else would show an earlier copy of the lease to lack this commit.
-	return proof{journal: b.journal, committedAt: b.clock.Wary()}, nil
+	recording := startTask(func() error {
+		b.journal.RecordLeases(b.table.revisions)
+		return nil
+	})
+	return largeProof{proof{journal: b.journal, committedAt: b.clock.Wary()}, recording}, nil
 }
 
 // beginLarge numbers and stamps the commit, and keeps others from its cell until swap or abandon.
@@ -272,6 +275,21 @@ func (o orGiveUp) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return n, err
 }
+
+// largeProof also waits until the node's record has the lease's revision. Nothing else would show an earlier copy of the lease to lack the commit.
+type largeProof struct {
+	proof
+	recording *task
+}
+
+func (p largeProof) Wait(ctx context.Context) error {
+	if err := p.recording.wait(ctx); err != nil {
+		return err
+	}
+	return p.proof.Wait(ctx)
+}
+
+func (p largeProof) WaitForApp(ctx context.Context) error { return p.Wait(ctx) }
 
 // unknown is the proof of a commit that may or may not have taken effect.
 type unknown struct{ err error }

@@ -48,6 +48,12 @@ func (t *taker) acquire(o control.AcquireOrder) error {
 		case t.Node.Name:
 			return courier.deliver(current)
 		case "":
+			// A new fleet's leases are spared: there may be thousands.
+			if current.Value.Epoch > 0 {
+				if err := checkNoLaterPack(t.life, current); err != nil {
+					return unlessStale(t.life, current, err)
+				}
+			}
 			grant, err := t.granter.grant(t.ctx, current, current.Value, nil, courier, nothingUnsaved)
 			if err != nil {
 				return err
@@ -283,6 +289,9 @@ func unlessStale(l *life, read lease.Record, err error) error {
 // takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
 func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) error {
 	tail, err := log.TailOf(current)
+	if err == nil && !log.KnowsRevisions() {
+		err = checkNoLaterPack(t.life, current)
+	}
 	if err != nil {
 		return err
 	}

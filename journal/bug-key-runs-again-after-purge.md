@@ -21,6 +21,9 @@ A purge of a damaged cell now keeps the fence that stands for its lost keys, as 
 | Move the keys to a cell that is named by the hash. | It must stay in the same range through splits, and an older program would hash that name to another. |
 | A list in the range's lease. | It has no bound, and an older program would drop it. |
 
+**A fault of that fix.** At first each keyed request read and decoded its cell's whole file. An independent tester (a model) purged a cell with 30,000 keys and used it again, and it fell from 912 writes a second to 6.
+A node now keeps a file's keys in order for as long as they are in use: `TestAPurgedCellThatIsUsedAgainDoesNotReadItsKeysForEachRequest`.
+
 **Cost.** After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
 An app of fa2ef7c does not look for them. While they are still in the cell, it answers a repeat with 422: it would need the request's digest, which a purge must erase.
 

@@ -23,17 +23,31 @@ const keyFileLifetime, keyTidyEvery = time.Hour, time.Minute
 // keyShelf keeps the keys of purged cells in the store, once their names are gone.
 //
 // Only a cell's holder files any, and before it commits the end of the name. So a node knows all that matter to it
-// if it has listed them since it last gained a range, and a request needs the store only for that one listing.
+// if it has listed them since it last gained a range, and a request needs the store only for that one listing,
+// and to read its own cell's file.
 type keyShelf struct {
 	kernel *kernel.Live
 	store  *record.Store
 
 	mu    sync.Mutex
 	files map[purge.Digest][]purge.KeyFile
+	// opened has those that have been read.
+	opened map[purge.KeyFile]openedKeys
 	// listing is the newest, which may be under way.
 	listing *keyListing
 	// tidying says that a goroutine runs until files is empty.
 	tidying bool
+}
+
+type openedKeys struct {
+	// keys is nil once they have been freed. until is when the last ends.
+	keys  []purge.Key
+	until time.Duration
+	used  bool
+}
+
+func newKeyShelf(k *kernel.Live, store *record.Store) *keyShelf {
+	return &keyShelf{kernel: k, store: store, files: map[purge.Digest][]purge.KeyFile{}, opened: map[purge.KeyFile]openedKeys{}}
 }
 
 type keyListing struct {
@@ -79,19 +93,62 @@ func (s *keyShelf) find(c *kernel.Call, stem []byte) (found []celldb.Answer, _ e
 			return context.Cause(ctx)
 		}
 		for _, f := range s.filesOf(c.Cell) {
-			keys, err := f.Read(ctx, *s.store)
+			keys, err := s.keysOf(ctx, f, c.View.BeganAge)
 			if err != nil {
 				return err
 			}
-			for _, key := range keys {
-				if key.Until > c.View.BeganAge && bytes.HasPrefix(key.Name, stem) {
-					found = append(found, celldb.Answer{ID: key.Name, Record: key.Record})
+			i, _ := slices.BinarySearchFunc(keys, purge.Key{Name: stem}, byName)
+			for ; i < len(keys) && bytes.HasPrefix(keys[i].Name, stem); i++ {
+				if keys[i].Until > c.View.BeganAge {
+					found = append(found, celldb.Answer{ID: keys[i].Name, Record: keys[i].Record})
 				}
 			}
 		}
 		return l.err
 	})
 	return found, err
+}
+
+// keysOf returns a file's keys in order, or none if all have ended at an age. A busy cell may have very many, so it seldom reads them.
+func (s *keyShelf) keysOf(ctx context.Context, f purge.KeyFile, age time.Duration) ([]purge.Key, error) {
+	s.mu.Lock()
+	opened, known := s.opened[f]
+	s.mu.Unlock()
+	switch {
+	case known && opened.until <= age:
+		return nil, nil
+	case opened.keys == nil:
+		keys, err := f.Read(ctx, *s.store)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(keys, byName)
+		opened = openedKeys{keys: keys}
+		for _, key := range keys {
+			opened.until = max(opened.until, key.Until)
+		}
+	}
+	opened.used = true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opened[f] = opened
+	return opened.keys, nil
+}
+
+func byName(a, b purge.Key) int { return bytes.Compare(a.Name, b.Name) }
+
+// closeUnused frees the keys that nobody has looked at since its last call. It needs mu.
+func (s *keyShelf) closeUnused() {
+	for f, opened := range s.opened {
+		switch {
+		case !slices.Contains(s.files[f.Cell], f):
+			delete(s.opened, f)
+		case opened.used:
+			s.opened[f] = openedKeys{keys: opened.keys, until: opened.until}
+		default:
+			s.opened[f] = openedKeys{until: opened.until}
+		}
+	}
 }
 
 // currentListing returns one that began after the node had gained all its ranges.
@@ -148,6 +205,7 @@ func (s *keyShelf) keepTidy() {
 			slog.Warn("could not delete the expired keys of purged cells", "error", err)
 		}
 		s.mu.Lock()
+		s.closeUnused()
 		s.tidying = len(s.files) > 0
 		more = s.tidying
 		s.mu.Unlock()

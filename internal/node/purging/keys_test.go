@@ -1,10 +1,15 @@
 package purging_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -66,6 +71,48 @@ func TestTheRepeatOfAFailureStillFailsAfterAPurge(t *testing.T) {
 			time.Sleep(2 * link.IDLifetime)
 		}
 		w.ExpectGone("a secret")
+	})
+}
+
+// countingKeyReads counts the reads of files of keys.
+type countingKeyReads struct {
+	bucket.Bucket
+	reads atomic.Int32
+}
+
+func (c *countingKeyReads) Get(ctx context.Context, key string) (bucket.Object, error) {
+	if strings.HasPrefix(key, "purged-keys/") {
+		c.reads.Add(1)
+	}
+	return c.Bucket.Get(ctx, key)
+}
+
+func TestAPurgedCellThatIsUsedAgainDoesNotReadItsKeysForEachRequest(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		store := &countingKeyReads{Bucket: w.Store}
+		w.Purger.Store.Bucket = store
+		expectEach := func(prefix, want string) {
+			for i := range 10 {
+				w.Expect(Keyed(w.Request("a", "/"), fmt.Sprint(prefix, i)), want)
+			}
+		}
+		expectEach("old", "200 ")
+		time.Sleep(2 * link.IDLifetime)
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "a"}))
+		w.PurgeRound()
+		for _, rest := range []time.Duration{3 * time.Minute, 8 * time.Minute} { // An idle cell's keys are freed, and read again.
+			before := store.reads.Load()
+			expectEach(rest.String(), "200 ")
+			expectEach("old", "409 ")
+			if reads := store.reads.Load() - before; reads != 1 {
+				t.Errorf("20 requests read the keys %d times", reads)
+			}
+			time.Sleep(rest)
+		}
+		before := store.reads.Load()
+		if expectEach("old", "200 "); store.reads.Load() != before {
+			t.Error("keys that have ended were read")
+		}
 	})
 }
 

@@ -65,7 +65,7 @@ func NewPurger(k *kernel.Live, overwriter *overwrite.Writer, forget func(purged 
 		lateSlots: lateSweeper{kernel: k, sweep: func(ctx context.Context, _ []keyspace.Hash) error { return k.Engine.Flush(ctx) }},
 		latePacks: lateSweeper{kernel: k, sweep: func(ctx context.Context, erased []keyspace.Hash) error { return sweepHeld(ctx, k.Engine, erased) }},
 	}
-	p.keys = &keyShelf{kernel: k, store: &p.Store, files: map[purge.Digest][]purge.KeyFile{}}
+	p.keys = newKeyShelf(k, &p.Store)
 	k.FindPurged = p.keys.find
 	return p
 }

@@ -27,8 +27,8 @@ It was not built.
 
 A gateway cannot tell which of the requests in flight killed a node, and would blame all their cells. Marking each
 attempt in the store first would cost a round trip. A node instead keeps the hashes of the cells whose handlers are
-running in a shared file mapping, which its replacement on the same host reads. That covers timers too. It does not
-reach a replacement on another host. A cut file made the mapping fault and killed a healthy node, so a fault now only
+running in a shared file mapping, which its replacement on the same host reads. That covers timers too. It reached no
+replacement on another host [until later](bug-cell-kills-nodes-on-other-hosts.md). A cut file made the mapping fault and killed a healthy node, so a fault now only
 gives up the file.
 
 A strike for the cell alone had two faults. A socket's message comes again for two minutes, and one whose handler exited

@@ -163,6 +163,9 @@ func (r *runner) nodeCall(o observe.Order) call {
 	}
 	if o.Kind == action.Recover {
 		order.Dir, order.Killed = r.files(o.Peer, n)
+		if o.Peer.Host != n.Host {
+			order.Remains = n.Remains
+		}
 		order.Quiet, order.Others = r.quiet(n), map[string]control.Quiet{}
 		for _, name := range o.Others {
 			if other := r.known.Node(name); other != nil { // An earlier action may have had it forgotten.

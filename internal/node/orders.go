@@ -31,6 +31,9 @@ func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
 	if order.Exited || order.Killed {
 		n.Kernel.Running.Inherit(order.Dir, order.Killed)
 	}
+	if order.Remains != "" {
+		n.Kernel.Running.InheritRemains(order.Remains.Unpack())
+	}
 	return n.Engine.Recover(ctx, order)
 }
 

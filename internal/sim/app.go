@@ -39,6 +39,8 @@ type load struct {
 	spoil map[string]string
 	// tamper, if set, may change or fail each report.
 	tamper func(*node, *control.Report) error
+	// lastRecovery is the last order to give a lost node's ranges to others.
+	lastRecovery control.RecoverOrder
 }
 
 // app only counts: at each report, it adds what a real one would have done since the last.

@@ -142,6 +142,7 @@ func (a orderAudit) Recover(ctx context.Context, o control.RecoverOrder) error {
 	if len(o.Moves) == 0 { // It only deletes a log.
 		return a.Node.Recover(ctx, o)
 	}
+	a.cluster.set(func() { a.cluster.lastRecovery = o })
 	end := a.heard.begin()
 	return end(a.Node.Recover(ctx, o))
 }

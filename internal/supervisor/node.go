@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 const (
@@ -148,7 +149,12 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	if end.cause == crashed {
 		said = lastWords(n.home.log())
 	}
+	var remains launch.PackedRemains
+	if witnessed && end.cause != retired && n.Confine == nil {
+		remains = launch.ReadRemains(n.Dir, end.cause == killed).Pack()
+	}
 	s.change(func() {
+		n.Remains = remains
 		n.Exited, n.Exit, n.Killed, n.LastWords = true, end.how, end.cause == killed, said
 		n.Witnessed, n.Inferred = witnessed, !witnessed
 		s.nodes[n.Node.Name] = n
@@ -278,7 +284,7 @@ func (s *Supervisor) Remove(ctx context.Context, o host.NodeOrder) error {
 			return err
 		}
 		tombstone := n.saved
-		tombstone.Removed, tombstone.LastWords = true, "" // A purge erases only the log.
+		tombstone.Removed, tombstone.LastWords, tombstone.Remains = true, "", "" // A purge erases only the log.
 		if err := n.home.save(tombstone); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

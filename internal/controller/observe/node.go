@@ -69,8 +69,9 @@ type Node struct {
 	// Finishing is when it was first heard to wait for its tasks. Each such report renews Retiring.
 	Finishing time.Duration
 	Cause     blame.Cause
-	// Killed and Witnessed are as its host said.
+	// Killed, Witnessed and Remains are as its host said.
 	Killed, Witnessed bool
+	Remains           launch.PackedRemains
 	// Swept says that its log needs no deleting, and Damage why it could not be recovered.
 	Swept  bool
 	Damage string
@@ -195,6 +196,7 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
 	// A supervisor of protocol 3 says neither, but lists every exit that it has inferred as Killed.
 	n.Witnessed = p.Witnessed || !p.Inferred && !p.Killed
+	n.Remains = p.Remains
 	o.news.Ended = append(o.news.Ended, n)
 	// A node that was fenced, or has retired, has other last words or none.
 	byApp := !p.Killed && p.LastWords != "" && !strings.HasPrefix(p.LastWords, launch.StopPrefix)

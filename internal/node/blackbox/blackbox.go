@@ -16,13 +16,14 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // The black box is a file of 64-bit words. Its head has its version, the release and whether the node was over its memory.
 // Then come maxSuspects of a cell's hash, an event, strikes and the end of its suspension, and the slots, each a cell's hash
 // and an event. The first TaskSlots are for cells that have tasks running, and the rest for handlers.
 const (
-	FileName       = "running"
+	FileName       = launch.BlackBoxFile
 	version        = 3
 	releaseWord    = 1
 	overMemoryWord = 2
@@ -32,7 +33,6 @@ const (
 	TaskSlots      = 4096
 	firstSuspect   = 3
 	firstSlot      = firstSuspect + suspectWords*maxSuspects
-	maxSize        = 1 << 20
 	noBlackBox     = "a cell that crashes this node will not be known to its successor"
 
 	// strikesLast is how long after its suspension a cell's strikes are passed on.
@@ -42,7 +42,7 @@ const (
 // A cell gets a strike for each death of its node that it may have caused. One may be chance. Each further one suspends it.
 var suspension = backoff.Policy{First: 15 * time.Second, Most: 8 * time.Minute}
 
-// Box tells a node's successor on the same host which cells may have killed
+// Box tells a node's successor which cells may have killed
 // it. It is a shared mapping, so it costs no system call and outlives any death of the process.
 //
 // A cell may only have happened to run. Its strike is taken back once its event has been handled again without harm.
@@ -201,7 +201,12 @@ func (b *Box) writeSuspects() {
 
 // Read finds nothing if the file is missing. Another release's suspects get one strike: this one may be their cure.
 func Read(dir string, release int, d Death) map[keyspace.Hash]Sighting {
-	return decode(readStart(filepath.Join(dir, FileName), maxSize), release, d)
+	return decode(launch.ReadRemains(dir, false).Box, release, d)
+}
+
+// Examine is Read, given all that a node has left.
+func Examine(r launch.Remains, release int) map[keyspace.Hash]Sighting {
+	return decode(r.Box, release, deathOf(r))
 }
 
 func decode(words []byte, release int, d Death) map[keyspace.Hash]Sighting {

@@ -11,7 +11,9 @@ import (
 
 	"sluice.dev/sluice/internal/node/blackbox"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 func TestCellThatKillsItsNodesIsSuspended(t *testing.T) {
@@ -35,6 +37,21 @@ func TestCellThatKillsItsNodesIsSuspended(t *testing.T) {
 			t.Errorf("a new release inherits %+v, want one strike and no suspension", seen)
 		}
 	}
+}
+
+func TestCellThatKillsItsNodesOnOneHostAfterAnotherIsSuspended(t *testing.T) {
+	hold := NewHoldUp(t)
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/hold": hold.Serve}))
+	w.Expect(w.Request("poison", "/"), "200 n=1.")
+	for i := range int64(2) {
+		w.Attempt(w.Request("poison", "/hold"))
+		hold.Await(t, i+1)
+		lost, remains := w.Kernel.Name, launch.ReadRemains(w.Copier.Dir, false).Pack()
+		w.Kill()
+		moves := w.Start(1)
+		Check(w.Recover(t.Context(), control.RecoverOrder{Order: control.Order{Target: w.Kernel.Name}, Lost: lost, Exited: true, Moves: moves, Remains: remains}))
+	}
+	w.Expect(w.Request("poison", "/"), "refused: the cell is suspended for 1")
 }
 
 // dieDuring crashes the node while a new request to the cell is in hold.

@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -11,10 +10,10 @@ import (
 	"strconv"
 
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 const (
-	crashTraceName = "crash"
 	// TaskLabel marks the goroutines of a task, and those that it starts, with the hash of its cell.
 	TaskLabel = "sluice_task"
 )
@@ -29,7 +28,7 @@ var (
 
 // TraceCrashes has the runtime leave its last words beside the black box, with the goroutines' labels.
 func TraceCrashes(dir string) {
-	f, err := os.OpenFile(filepath.Join(dir, crashTraceName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := os.OpenFile(filepath.Join(dir, launch.CrashTraceFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
 		defer f.Close()
 		err = debug.SetCrashOutput(f, debug.CrashOptions{})
@@ -67,11 +66,12 @@ func (d Death) blame(handlers, tasks map[keyspace.Hash]EventID, overMemory bool)
 }
 
 // ReadDeath adds what a node's trace shows, if it left one, to what its supervisor saw.
-func ReadDeath(dir string, killed bool) Death {
-	trace := readStart(filepath.Join(dir, crashTraceName), 64<<10)
-	failed := failedGoroutine.Find(trace)
-	if sent := sentSignal.Match(trace); sent || failed == nil {
-		return Death{killed: killed || sent}
+func ReadDeath(dir string, killed bool) Death { return deathOf(launch.ReadRemains(dir, killed)) }
+
+func deathOf(r launch.Remains) Death {
+	failed := failedGoroutine.Find(r.Trace)
+	if sent := sentSignal.Match(r.Trace); sent || failed == nil {
+		return Death{killed: r.Killed || sent}
 	}
 	d := Death{traced: true}
 	if label := labelledTask.FindSubmatch(failed); label != nil {
@@ -79,15 +79,4 @@ func ReadDeath(dir string, killed bool) Death {
 		d.task = keyspace.Hash(hash)
 	}
 	return d
-}
-
-// readStart returns what it can of the start of a dead node's file. A missing or cut one only tells less.
-func readStart(path string, most int64) []byte {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil
-	}
-	defer f.Close()
-	data, _ := io.ReadAll(io.LimitReader(f, most))
-	return data
 }

@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 const (
@@ -213,13 +214,17 @@ func (r *Running) newlyStuck() (found []*View) {
 
 // Inherit learns what an earlier node on this host was doing when it died.
 func (r *Running) Inherit(dir string, killed bool) {
-	if dir == "" {
-		return
+	if dir != "" {
+		r.InheritRemains(launch.ReadRemains(dir, killed))
 	}
+}
+
+// InheritRemains is Inherit for a node that has ended on any host.
+func (r *Running) InheritRemains(remains launch.Remains) {
 	r.mu.Lock()
 	release := r.box.Release()
 	r.mu.Unlock()
-	strikes := blackbox.Read(dir, release, blackbox.ReadDeath(dir, killed))
+	strikes := blackbox.Examine(remains, release)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.box.Inherit(strikes)

@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -161,6 +162,8 @@ type RecoverOrder struct {
 	Moves  []Move           `json:"moves"`
 	// Dir is the lost node's directory, if it is on the receiver's host. Otherwise it is that of the host's warm copies, if it has any.
 	Dir string `json:"dir,omitempty"`
+	// Remains are the lost node's, if it has ended on another host.
+	Remains launch.PackedRemains `json:"remains,omitempty"`
 	// Killed is the lost node's host.Process.Killed.
 	Killed bool `json:"killed,omitempty"`
 }

@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestASuccessorOnAnotherHostGetsTheBlackBox(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(2, "")
+		lost := b.holders()[0]
+		lost.on.edit(func() { lost.listing.Remains = "box" })
+		b.drain(lost.Host, true)
+		lost.kill()
+		b.awaitRecovery(10*time.Second, lost)
+		b.set(func() {
+			if o := b.lastRecovery; o.Lost != lost.Name || o.Remains != "box" {
+				t.Errorf("the order was %+v", o)
+			}
+		})
+	})
+}

@@ -6,7 +6,8 @@
 
 **Cause.** A migration changed data if it could write to what the cell had, and wrote some row. Both were asked of the whole script, so one statement's aim and another's rows made a change.
 
-**Fix.** The script runs one statement at a time, and each is judged by itself.
+**Fix.** The script runs one statement at a time, and each is judged by itself. A second tester (a model) showed that FTS5 writes its pending terms during a later statement,
+so virtual tables are now flushed after each statement that writes.
 
 **Options.** SQLite's authorizer does not say where a statement ends, and the binding traces only statements that it has prepared. Splitting the text by hand would need SQLite's rules for triggers.
 

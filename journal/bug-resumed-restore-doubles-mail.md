@@ -10,7 +10,12 @@ recipient as `already-undone`, since a repeat must keep what was written after t
 Reading found two more ways to the same end. The second run inherits the first's `until`, and so left a cell whose first change came later, even if that was such a letter. And an `--undo` in two parts behaved as `--at` did.
 
 **Fix.** A plan that leaves cells for one of those reasons asks which letters it would leave `extra`, takes their recipients too, and repeats that for the cells that it has added (`planFor` in `controller/restorer`).
-The dry run makes the same plan, so it counts and names those cells first. A repeat of a finished restore takes no cell, and so draws in none.
+The dry run makes the same plan, so it counts and names those cells first.
+
+**A second tester** (a model) found two faults in that. I had taken it that the repeat of a finished restore takes no cell. But it took one that a narrowed undo had given back, and now drew in 20 of 20 after it.
+Such a repeat now draws in none, and leaves the cells that were given back. And letters that a second part had left extra were no part of a third's plan, so their saved lists are now read too.
+
+The audit's plot of a cancelled restore forbade the second run to take a cell that the first had reached, and accepted extra letters if they were listed. That is this bug. It now allows the first, and forbids the second.
 
 **Options.** Only the third was built.
 
@@ -28,4 +33,4 @@ A restore to before a release draws nobody in. It promises to keep the writes of
 
 **Cost.** A restore that follows another with the same aim opens each of its cells once more while it plans, and makes one more round for each link in a chain of such letters. With `--at`, timers and mail wait meanwhile. A first restore costs what it did.
 
-**Tests.** `TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes` in `test/e2e`. The tester's script now restores 231 cells in its second run, and no payee is left credited.
+**Tests.** `TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes` and `TestARestoreOfTheFleetMendsWhatItsPartsHaveBrokenAndItsRepeatTakesNothing` in `test/e2e`. The tester's script now restores 231 cells in its second run, and no payee is left credited.

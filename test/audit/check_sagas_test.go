@@ -72,6 +72,11 @@ func (c sagaChecker) checkCourse(name string) {
 }
 
 func (c sagaChecker) checkTurn(t turn) {
+	if i := slices.IndexFunc(c.Tallies, func(next tally) bool { return next.At > t.End }); t.Resumes && i >= 0 {
+		for r, ids := range c.Logs.books(c.Tallies[i].Logs).extra {
+			c.require(len(ids) == 0, balanced, r.To, "after %q it still has %v, which %q has not sent", t.Name, ids, r.From)
+		}
+	}
 	for _, name := range slices.Concat(t.Must, t.May) {
 		jumps := c.jumpsOf(t, name)
 		needed := slices.Contains(t.Must, name)

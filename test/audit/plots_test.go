@@ -258,7 +258,7 @@ func (p *teller) cancelMidway() {
 	if p.round.number%2 == 0 {
 		p.undo(cancelled)
 	} else {
-		p.restore(turn{Aim: toTime, Point: at, Must: rest}, []string{point})
+		p.restore(turn{Aim: toTime, Point: at, Must: rest, May: reached, Resumes: true}, []string{point})
 	}
 }
 

@@ -130,6 +130,8 @@ type turn struct {
 	Marks    map[string]string
 	// AtRest says that no letter was sent between that and the turn's end.
 	AtRest bool
+	// Resumes says that it finishes a cancelled restore of the whole fleet. It may take a cell again for that, and must leave no letter extra.
+	Resumes bool
 }
 
 func (t turn) causes(name string, j jump) bool {

@@ -28,6 +28,31 @@ func TestAgainTakesBackWhatWasWrittenAfterARestoreToTheSameTime(t *testing.T) {
 	p.awaitLog("ann", "sent", "1")
 }
 
+func TestARestoreOfTheFleetMendsWhatItsPartsHaveBrokenAndItsRepeatTakesNothing(t *testing.T) {
+	t.Parallel()
+	p := servePayments(t, testcluster.Program(t, paymentsApp, ""))
+	p.pay("ann", "bob", "1")
+	p.awaitLog("bob", "got", "1")
+	then := atNextSecond()
+	p.pay("ann", "bob", "2")
+	p.pay("cat", "cat", "2")
+	p.awaitLog("bob", "got", "1 2")
+	p.restore("cell", "restore", fleet, "bob", then)
+	p.awaitLog("bob", "got", "1 2")
+	p.wantLetters(outcomeOf(p.restore("cell", "restore", fleet, "ann", then)), "extra ann>bob 1")
+	id := p.restoreFleet(then)
+	p.awaitLog("bob", "got", "1")
+
+	only := filepath.Join(t.TempDir(), "cells")
+	p.Must(os.WriteFile(only, []byte("cat\n"), 0o600))
+	p.restoreFleet("--undo", id, "--cells-from", only)
+	p.pay("cat", "bob", "3")
+	p.awaitLog("bob", "got", "1 3")
+	if repeated := p.restoreFleet(then); repeated != id {
+		t.Errorf("the repeat of restore %s has made restore %s", id, repeated)
+	}
+}
+
 func TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes(t *testing.T) {
 	t.Parallel()
 	p := servePayments(t, testcluster.Program(t, paymentsApp, ""))

@@ -79,7 +79,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
 	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
-	p.Plan, err = planFor(ctx, s.each(func(string) {}), p.Request, all.Question(f, p.Request), cells)
+	p.Plan, err = s.planFor(ctx, s.each(func(string) {}), p.Request, cells)
 	if err == nil && withLetters {
 		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
 	}

@@ -2,6 +2,7 @@ package restorer
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,25 +17,32 @@ import (
 //
 // A restore to a time, or an undo, takes its cells to states that agree about their mail. One that follows another with the same aim leaves
 // the cells which that has taken or spared. But the cells that it had not reached have gone on sending to those. So whichever has
-// had a letter whose sending is now undone goes back as well, and its own letters may draw in more.
-func planFor(ctx context.Context, each mail.Each, r fleet.RestoreRequest, question cellops.Question, cells selection) (restore.Plan, error) {
+// had a letter whose sending is now undone goes back as well, and its own letters may draw in more. The repeat of a finished restore draws in none.
+func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreRequest, cells selection) (restore.Plan, error) {
+	all, _, _, _ := s.look()
+	f, _ := s.Fleet.Record()
+	question := all.Question(f, r)
 	plan, err := survey(ctx, each, question, cells, r.SkipLaterWrites)
 	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(question.Earlier) > 0
-	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows {
+	if _, repeats := all.Finished(r); err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || repeats {
+		return plan, err
+	}
+	standing, err := s.leftExtra(ctx, all, question, plan)
+	if err != nil {
 		return plan, err
 	}
 	question.Again, question.Until, question.Earlier = true, time.Time{}, nil
-	added, decided := plan.Moves(), map[cellops.CellID]bool{}
+	decided := map[cellops.CellID]bool{}
 	for _, e := range plan.Entries {
 		decided[e.Cell] = e.Take || e.Verdict == cellops.Imported
 	}
-	for len(added) > 0 {
+	for added := plan.Moves(); len(added)+len(standing) > 0; standing = nil {
 		breaks, err := mail.Preview(ctx, each, mailPlan(r, added))
 		if err != nil {
 			return plan, err
 		}
 		var recipients selection
-		for _, b := range breaks {
+		for _, b := range slices.Concat(breaks, standing) {
 			if b.Kind == letters.Extra && !decided[b.To] && cells.has(b.To) {
 				decided[b.To], recipients = true, append(recipients, selected{b.To, b.Recipient})
 			}
@@ -54,4 +62,24 @@ func planFor(ctx context.Context, each mail.Each, r fleet.RestoreRequest, questi
 		added = drawn.Moves()
 	}
 	return plan, nil
+}
+
+// leftExtra returns the letters that earlier restores with the same aim have broken, unless the recipient has gone back since.
+func (s *Restorer) leftExtra(ctx context.Context, all fleet.Restores, question cellops.Question, plan restore.Plan) (standing []letters.Break, _ error) {
+	wentBack := map[cellops.CellID]int{}
+	for _, e := range plan.Entries {
+		wentBack[e.Cell] = e.UndoneBy
+	}
+	for _, earlier := range question.Earlier {
+		r, _ := all.Get(earlier.ID)
+		if r.Number == question.Undo {
+			continue
+		}
+		breaks, err := loadList[letters.Break](ctx, s.Store, r.Number, r.Letters)
+		if err != nil {
+			return nil, fmt.Errorf("the letters of restore %d cannot be read: %w", r.Number, err)
+		}
+		standing = append(standing, slices.DeleteFunc(breaks, func(b letters.Break) bool { return wentBack[b.To] > r.Number })...)
+	}
+	return standing, nil
 }

@@ -201,7 +201,7 @@ func (j *job) makePlan(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 	if err != nil {
 		return r, err
 	}
-	plan, err := planFor(ctx, j.each(j.explain), r.RestoreRequest, j.question(r), cells)
+	plan, err := j.planFor(ctx, j.each(j.explain), r.RestoreRequest, cells)
 	if err != nil {
 		return r, err
 	}

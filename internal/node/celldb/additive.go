@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -151,7 +152,12 @@ func (w *migrationWatch) script(c *conn, script string) error {
 	c.policy.migration = w
 	defer func() { c.policy.migration = nil }()
 	before := c.raw.TotalChanges()
-	return c.migrate(script, func(string, bool) {
+	var unflushed error
+	err := c.migrate(script, func(string, bool) {
+		// A virtual table holds writes in memory until a savepoint, which a later statement may open. They would pass for that one's.
+		if c.raw.TotalChanges() != before && (c.policy.madeVirtualTable || c.session.found.stamp().features&virtualTables != 0) {
+			unflushed = cmp.Or(unflushed, c.raw.Exec(`SAVEPOINT flush; RELEASE flush`))
+		}
 		now := c.raw.TotalChanges()
 		w.endStatement(now != before)
 		for _, tail := range w.tails {
@@ -159,6 +165,7 @@ func (w *migrationWatch) script(c *conn, script string) error {
 		}
 		before = now
 	})
+	return cmp.Or(err, unflushed)
 }
 
 // endStatement is told whether any row was written. A statement that could write, but finds no row in this cell, changes nothing.

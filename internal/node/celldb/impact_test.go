@@ -151,6 +151,8 @@ func TestAMigrationOnlyAddsUnlessItChangesWhatTheCellHad(t *testing.T) {
 		{"a table with rows, and a repair that finds none", library, `CREATE TABLE a (x); INSERT INTO a VALUES (1);; DELETE FROM tags WHERE 0; -- none
 			INSERT INTO a VALUES (2); -- the end`, added, changed},
 		{"a deletion at the end of a very long script", library, strings.Repeat(`SELECT 'a long script';`, 5000) + `DELETE FROM tags`, changed, changed},
+		{"a full-text index with rows, and a repair that finds none", library, `CREATE VIRTUAL TABLE find USING fts5(text); INSERT INTO find SELECT title FROM books;
+			UPDATE books SET title = upper(title) WHERE title LIKE 'odd'`, added, changed},
 		{"an update of rowids", library, `UPDATE books SET rowid = rowid + 5`, changed, changed},
 		{"an insert", library, `INSERT INTO empty VALUES (1)`, changed, changed},
 		{"a deletion", library, `DELETE FROM tags`, changed, changed},

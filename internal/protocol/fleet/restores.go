@@ -188,7 +188,11 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
+	finished, repeats := all.Finished(q)
 	for _, r := range all.List {
+		if repeats && r.Undo == finished.Number {
+			question.GivenBack = append(question.GivenBack, r.Number)
+		}
 		if !q.Scope.At.IsZero() && r.Planned() && !r.sameWrites(q) {
 			question.Others = append(question.Others, r.Number)
 		}
@@ -217,6 +221,11 @@ func (f Fleet) EarlierMigrations(s cellops.Scope) (count int, _ []migration.Repa
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.
 func (all Restores) Same(q RestoreRequest) (Restore, bool) {
 	return all.latest(func(r Restore) bool { return r.same(q) && !r.Cancelled && all.stands(r) })
+}
+
+// Finished returns the complete restore that a request merely repeats, if there is one.
+func (all Restores) Finished(q RestoreRequest) (Restore, bool) {
+	return all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
 }
 
 // Admit says whether a restore may begin for somebody to whom the fleet's latest was the one numbered after. If the

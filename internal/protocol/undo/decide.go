@@ -16,7 +16,9 @@ import (
 // Decide answers a question for the cell that has these steps since q.Start().
 func Decide(steps cellops.Steps, q cellops.Question) cellops.Decision {
 	t := treeOf(steps)
-	switch {
+	switch given := t.first(t.lineage, func(s cellops.Step) bool { return slices.Contains(q.GivenBack, s.Restore) }); {
+	case given != none:
+		return cellops.Decision{Verdict: cellops.AlreadyUndone}
 	case q.Undo != 0:
 		return t.undoRestore(q)
 	case q.BeforeRelease != 0:

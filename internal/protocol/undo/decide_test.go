@@ -151,6 +151,12 @@ func TestWhatIsUndoneIsNotUndoneAgain(t *testing.T) {
 	)
 }
 
+func TestARepeatLeavesACellThatWasGivenBack(t *testing.T) {
+	for _, point := range []cellops.Point{releaseTwo.Point, {At: time.Unix(100, 0)}} {
+		expect(t, cellops.Question{Point: point, GivenBack: []int{2}}, row{"2write 3back:0 3back:1 3write", "alreadyUndone"})
+	}
+}
+
 func TestGoingBackToATime(t *testing.T) {
 	q := cellops.Question{Point: cellops.Point{At: time.Unix(100, 0)}}
 	expect(t, q,

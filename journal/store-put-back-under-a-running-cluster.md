@@ -34,6 +34,8 @@ A large commit, a failover and a preview's waking take one round trip more. Noth
 | Let each node check for itself in a lane | It makes the requests that lanes exist to save. |
 | Have the relay close its nodes | A standby's answer can come first. |
 
+**A fault of the fix.** The checks first shared the connections of all small reads, so appends waited behind the reads of cold cells, as a tester of the fix (a model) showed. They now have their own: `TestACheckDoesNotWaitBehindOtherReads`.
+
 **Tests.** `TestNoWriteIsAcknowledgedAfterAnUnguardedStoreIsPutBack`, `TestNoLargeCommitIsAcknowledgedAfterAnUnguardedStoreIsPutBack`, `TestASlotThatLandsAfterALossDoesNotHideIt`,
 `TestChecksStopNoNodeOfAStoreThatLosesNothing`, `TestALeaderTellsBetweenRenewalsThatAnUnguardedStoreWasPutBack`, `TestSeeds/Unguarded`.
 

@@ -22,6 +22,7 @@ const (
 	writes
 	bulkReads
 	bulkWrites
+	checks
 	classCount
 )
 
@@ -34,18 +35,24 @@ func (c class) upTo(size int64) class {
 	return c
 }
 
-type warmingKey struct{}
+// readsKey has the class that a context's small reads use.
+type readsKey struct{}
 
 // WarmingWrites returns a context under which small reads use the connections of small writes. It is for
 // a caller that seldom writes and is about to, and whose write should not have to wait for a handshake.
 func WarmingWrites(ctx context.Context) context.Context {
-	return context.WithValue(ctx, warmingKey{}, true)
+	return context.WithValue(ctx, readsKey{}, writes)
 }
+
+// Checking returns a context under which small reads have connections of their own. It is for those that an append waits for.
+func Checking(ctx context.Context) context.Context { return context.WithValue(ctx, readsKey{}, checks) }
 
 const (
 	// A handoff sends about a hundred small requests at once. Requests past these limits wait.
 	smallConnections = 128
 	bulkConnections  = 32
+	// An append has three checks.
+	checkConnections = 3 * smallConnections
 	// More small requests than this at once, in one class, are a burst.
 	steadyRequests = 4
 	// lateSpell is how long after one abandoned request more are expected.
@@ -76,6 +83,7 @@ func newConnections(c Config) *connections {
 		pools.pooled[via], pools.pooled[via+bulkReads] = newTransport(c, smallConnections), newTransport(c, bulkConnections)
 		pools.multiplexed[via] = newShared(c)
 	}
+	pools.pooled[checks] = newTransport(c, checkConnections)
 	return pools
 }
 
@@ -108,8 +116,8 @@ func (c Config) authorities() *x509.CertPool {
 }
 
 func (pools *connections) roundTrip(request *http.Request, via class) (*http.Response, error) {
-	if via == reads && request.Context().Value(warmingKey{}) != nil {
-		via = writes
+	if other, ok := request.Context().Value(readsKey{}).(class); ok && via == reads {
+		via = other
 	}
 	var transport http.RoundTripper = pools.pooled[via]
 	if via < bulkReads && pools.offered.Load() {

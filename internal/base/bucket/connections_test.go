@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/bucket/wire"
@@ -53,5 +54,25 @@ func TestAbandonedRequestsDoNotEachCostAConnection(t *testing.T) {
 	// One of each protocol, and another if the first was not yet idle again.
 	if n := connections.Load(); n > 3 {
 		t.Fatalf("%d abandoned requests took %d connections", abandoned, n)
+	}
+}
+
+func TestACheckDoesNotWaitBehindOtherReads(t *testing.T) {
+	const pool = 128
+	arrived := make(chan struct{}, pool)
+	b := storetest.Open(t, serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/slow") {
+			arrived <- struct{}{}
+			<-r.Context().Done()
+		}
+	}))
+	for range pool {
+		go func() { _, _ = b.Get(t.Context(), "slow") }() // It ends with the test.
+		<-arrived
+	}
+	ctx, cancel := context.WithTimeout(bucket.Checking(t.Context()), time.Minute)
+	defer cancel()
+	if _, err := b.Get(ctx, "record"); err != nil {
+		t.Error(err)
 	}
 }

@@ -53,7 +53,11 @@ func (w *Writer) reanchor() {
 		last.next = 0
 	}
 	w.mu.Unlock()
-	if err := checkKept(w.ctx, w.store, w.node, last.next); err != nil {
+	ctx := w.ctx
+	if w.lookout.needed {
+		ctx = bucket.Checking(ctx)
+	}
+	if err := checkKept(ctx, w.store, w.node, last.next); err != nil {
 		w.fail(err)
 		return
 	}

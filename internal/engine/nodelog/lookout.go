@@ -95,7 +95,7 @@ func (l *lookout) check(ctx context.Context, want sight) error {
 	if !l.needed {
 		return nil
 	}
-	err := l.hedge.do(ctx, l.store, 0, func(ctx context.Context, s record.Store) error {
+	err := l.hedge.do(bucket.Checking(ctx), l.store, 0, func(ctx context.Context, s record.Store) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return l.findRecord(ctx, s, want.revision) })
 		group.Go(func() error { return l.findSlot(ctx, s, want.latest) })

@@ -38,6 +38,7 @@ type Store struct {
 	fs     vfs.FS
 	bodies string
 	db     *pebble.DB
+	mender mender
 	log    *slog.Logger
 	// files has a token for each open body.
 	files chan struct{}
@@ -64,6 +65,8 @@ type Store struct {
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	// mending ends first, since it makes changes.
+	mending sync.WaitGroup
 }
 
 // Open opens or creates the store in dir, which no other process may be using.
@@ -75,7 +78,8 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	}
 	err := makeDir(fs, s.bodies)
 	if err == nil {
-		s.db, err = pebble.Open(fs.PathJoin(dir, "index"), indexOptions(fs, log))
+		s.mender.draft, s.mender.options = fs.PathJoin(dir, "mended.sst"), indexOptions(fs, log, &s.mender.needed)
+		s.db, err = pebble.Open(fs.PathJoin(dir, "index"), s.mender.options)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
@@ -89,18 +93,20 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	s.background.Go(s.commitLoop)
 	s.background.Go(func() { s.tidy(ctx) })
 	s.background.Go(func() { every(ctx, spacePeriod, s.measureSpace) })
+	s.mending.Go(func() { s.keepMending(ctx) })
 	return s, nil
 }
 
 // Close releases the directory.
 func (s *Store) Close() error {
 	s.stop()
+	s.mending.Wait()
 	close(s.changes)
 	s.background.Wait()
 	return s.db.Close()
 }
 
-func indexOptions(fs vfs.FS, log *slog.Logger) *pebble.Options {
+func indexOptions(fs vfs.FS, log *slog.Logger, metDamage *atomic.Bool) *pebble.Options {
 	// A compaction that meets damage is tried again at once, and its complaints would fill the disk.
 	damaged, failed := &rate.Sometimes{Interval: time.Minute}, &rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
@@ -118,6 +124,7 @@ func indexOptions(fs vfs.FS, log *slog.Logger) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble's default is to exit. The read fails, and other objects stay available.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				metDamage.Store(true)
 				damaged.Do(func() { log.Error("the store's index is damaged", "file", info.Path, "error", info.Details) })
 			},
 			BackgroundError: func(err error) {
@@ -128,6 +135,9 @@ func indexOptions(fs vfs.FS, log *slog.Logger) *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Else the mender's table could replace the damaged ones only at some later flush.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
 	return options
 }
 

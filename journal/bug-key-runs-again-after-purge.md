@@ -24,6 +24,9 @@ A purge of a damaged cell now keeps the fence that stands for its lost keys, as 
 **A fault of that fix.** At first each keyed request read and decoded its cell's whole file. An independent tester (a model) purged a cell with 30,000 keys and used it again, and it fell from 912 writes a second to 6.
 A node now keeps a file's keys in order for as long as they are in use: `TestAPurgedCellThatIsUsedAgainDoesNotReadItsKeysForEachRequest`.
 
+The same tester found that a corrupt file refused all of its cell's keyed requests and commands, for an hour, and that a lost one let a repeat run. Either now counts as a damaged cell's lost keys do, and the node's log names it:
+`TestDamagedKeysOfAPurgedCellStopOnlyItsKeyedWrites`. The status does not show it. A node that lists the files only after one was lost cannot miss it, since nothing names it, and a repeat then runs.
+
 **Cost.** After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
 An app of fa2ef7c does not look for them. While they are still in the cell, it answers a repeat with 422: it would need the request's digest, which a purge must erase.
 

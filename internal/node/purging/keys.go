@@ -3,6 +3,7 @@ package purging
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
@@ -118,7 +120,7 @@ func (s *keyShelf) keysOf(ctx context.Context, f purge.KeyFile, age time.Duratio
 	case known && opened.until <= age:
 		return nil, nil
 	case opened.keys == nil:
-		keys, err := f.Read(ctx, *s.store)
+		keys, err := s.read(ctx, f, age)
 		if err != nil {
 			return nil, err
 		}
@@ -133,6 +135,19 @@ func (s *keyShelf) keysOf(ctx context.Context, f purge.KeyFile, age time.Duratio
 	defer s.mu.Unlock()
 	s.opened[f] = opened
 	return opened.keys, nil
+}
+
+// read returns a file's keys. If it is corrupt or missing, they are the fence that stands for lost ones, for as long as any could have lasted.
+func (s *keyShelf) read(ctx context.Context, f purge.KeyFile, age time.Duration) ([]purge.Key, error) {
+	keys, err := f.Read(ctx, *s.store)
+	if !errors.Is(err, record.ErrDamaged) && !errors.Is(err, bucket.ErrNotFound) {
+		return keys, err
+	}
+	left := reply.KeyLifetime - max(time.Since(time.Unix(f.Filed, 0)), 0)
+	if left > 0 {
+		slog.Error("the idempotency keys of a purged cell are damaged, so its keyed writes are refused until they would have ended", "error", err)
+	}
+	return []purge.Key{{Name: reply.LostKeys, Record: reply.Overwritten, Until: age + left}}, nil
 }
 
 func byName(a, b purge.Key) int { return bytes.Compare(a.Name, b.Name) }

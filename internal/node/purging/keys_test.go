@@ -116,6 +116,36 @@ func TestAPurgedCellThatIsUsedAgainDoesNotReadItsKeysForEachRequest(t *testing.T
 	})
 }
 
+func TestDamagedKeysOfAPurgedCellStopOnlyItsKeyedWrites(t *testing.T) {
+	t.Run("corrupt", func(t *testing.T) {
+		testDamagedKeys(t, func(w *World, key string) {
+			Must(w.Store.Put(w.T.Context(), key, []byte("corrupt"), bucket.Condition{}))
+		})
+	})
+	t.Run("lost", func(t *testing.T) {
+		testDamagedKeys(t, func(w *World, key string) { Check(w.Store.Delete(w.T.Context(), key)) })
+	})
+}
+
+func testDamagedKeys(t *testing.T, damage func(w *World, key string)) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		keyed := func(path string) *link.Request { return Keyed(w.Request("a", path), path) }
+		w.Expect(keyed("/"), "200 n=1.")
+		time.Sleep(2 * link.IDLifetime)
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "a"}))
+		w.PurgeRound()
+		damage(w, Must(w.Store.List(t.Context(), "purged-keys/", ""))[0].Key)
+		w.Expect(keyed("/"), "504 ")
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		w.Expect(keyed("/read"), "200 n=1.")
+		Must(w.Statement("a", `UPDATE counter SET n = 10`, "ticket"))
+		time.Sleep(10 * time.Minute)
+		w.Expect(keyed("/"), "504 ")
+		time.Sleep(2 * time.Minute)
+		w.Expect(keyed("/"), "200 n=11.")
+	})
+}
+
 func TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked(t *testing.T) {
 	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
 		first, back := w.Node, lease.Node{Name: w.Kernel.Name, Addr: "in process 0", Release: 1}

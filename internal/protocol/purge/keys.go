@@ -51,12 +51,9 @@ func (f KeyFile) Write(ctx context.Context, s record.Store, keys []Key) error {
 	return err
 }
 
-// Read returns no keys if the file has been deleted.
+// Read fails with bucket.ErrNotFound if the file has been deleted.
 func (f KeyFile) Read(ctx context.Context, s record.Store) ([]Key, error) {
 	stored, err := record.Read[[]Key](ctx, s, f.key())
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, nil
-	}
 	return stored.Value, err
 }
 

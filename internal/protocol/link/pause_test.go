@@ -16,6 +16,8 @@ import (
 type pausable struct {
 	addr         string
 	lost, pauses atomic.Int64
+	// slow says that a request has taken as long as the least pause. Its delay hides that much of a loss, which a later request then shows.
+	slow bool
 }
 
 func newPausable(t *testing.T, wallAhead time.Duration) *pausable {
@@ -33,10 +35,15 @@ func (p *pausable) Do(context.Context, *Request) *Response {
 	return &Response{Outcome: Answered, Status: int(p.pauses.Load())}
 }
 
-func (p *pausable) expect(t *testing.T, c *Client, pauses int) {
+// expect demands that the next request shows so many more pauses, and that the following ones show none.
+func (p *pausable) expect(t *testing.T, c *Client, more int) {
 	t.Helper()
+	pauses := int(p.pauses.Load()) + more
 	for range 3 {
-		if got := c.Do(t.Context(), p.addr, new(Request), granted); got.Outcome != Answered || got.Status != pauses {
+		began := time.Now()
+		got := c.Do(t.Context(), p.addr, new(Request), granted)
+		p.slow = p.slow || time.Since(began) >= leastPause
+		if got.Outcome != Answered || got.Status < pauses || got.Status > pauses && !p.slow {
 			t.Fatalf("got %+v, want an answer after %d pauses", got, pauses)
 		}
 	}
@@ -45,9 +52,9 @@ func (p *pausable) expect(t *testing.T, c *Client, pauses int) {
 func TestANodeHearsOfEachPauseBeforeItsNextRequest(t *testing.T) {
 	node, client := newPausable(t, 0), NewClient(credentials)
 	node.expect(t, client, 0)
-	for i, pause := range []time.Duration{time.Minute, 2 * time.Second, 2 * time.Second} {
+	for _, pause := range []time.Duration{time.Hour, time.Minute, time.Minute} {
 		node.lost.Add(int64(pause))
-		node.expect(t, client, i+1)
+		node.expect(t, client, 1)
 	}
 }
 
@@ -57,8 +64,8 @@ func TestANewLinkGoesByTheWallClocks(t *testing.T) {
 		pauses          int
 	}{
 		{0, 0, 0},
-		{0, 2 * time.Second, 1},
-		{time.Minute, 2 * time.Second, 1},
+		{0, time.Minute, 1},
+		{time.Hour, time.Minute, 1},
 		{-50 * 365 * 24 * time.Hour, 0, 1},
 	} {
 		node := newPausable(t, c.wallAhead)

@@ -12,15 +12,15 @@
 node's folder that was older than all uploads still being handled. A second tester (a model) showed that this took the files of forms that tasks had
 parsed for themselves. A file does not say whose it is, so the sweep was taken out.
 
-**A form on a copy.** Its files are now known by three signs together: `ReadForm` was the first to read the request's body, the file has appeared since, and it begins
-with one of the body's files. A file that another running request may own, by the same content, is left until that one returns.
+**A form on a copy.** Its files are now known by three signs together: `ReadForm` was the first to read the request's body, the file has appeared since, and it holds
+nothing but the body's files. At first it only had to begin with one, and a third tester (a model) lost a task's file to a short upload that was its first line. A file that another running request may own, by the same content, is left until that one returns.
 
 | option | why not |
 | --- | --- |
 | Parse the form before the handler, so that copies share it | It passes the app's own limit on the body, and `MultipartReader` then fails. |
 | Leave out the first sign | An app that gives each body to a task to parse would lose that task's file whenever the same upload came again meanwhile. |
 
-**What remains.** Middleware that both buffers or decodes the body and copies the request hides the first sign, and the files stay.
+**What remains.** A task that parses the very same files while such a request runs can lose its own. Middleware that both buffers or decodes the body and copies the request hides the first sign, and the files stay.
 
 **Cost.** Parsing a form lists the temporary folder. If it is on a copy and has left files, the body is read once more.
 

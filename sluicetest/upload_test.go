@@ -84,7 +84,7 @@ func TestAnUploadToACopyOfTheRequestLeavesOnlyOthersFiles(t *testing.T) {
 	}
 	content := strings.Repeat("a user's data", 10_000)
 	parseOwn(content)
-	fleet := sluicetest.New(t, afterParsing(func(*http.Request) { parseOwn("other data") }))
+	fleet := sluicetest.New(t, afterParsing(func(*http.Request) { parseOwn(content + " and more") }))
 	if got := upload(fleet.URL+"/ada/", content); got != content || formFiles() != 2 {
 		t.Errorf("the handler read %d bytes, and %d files are left where the app has parsed 2 forms of its own", len(got), formFiles())
 	}
@@ -110,5 +110,22 @@ func TestAnUploadDoesNotTakeTheFileOfAnEqualOne(t *testing.T) {
 	}
 	if left := formFiles(); left != 0 {
 		t.Errorf("%d files are left", left)
+	}
+}
+
+// The first file stays in memory, and the others share a temporary one that begins with the same bytes.
+func TestAnUploadOfManyFilesToACopyOfTheRequestLeavesNone(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for i := range 40 {
+		testkit.Must(testkit.Must(form.CreateFormFile("file", "name")).Write([]byte("a" + strings.Repeat("b", i))))
+	}
+	testkit.Must(0, form.Close())
+	var seen atomic.Int64
+	fleet := sluicetest.New(t, afterParsing(func(*http.Request) { seen.Store(int64(formFiles())) }))
+	testkit.Must(http.Post(fleet.URL+"/ada/", form.FormDataContentType(), &body)).Body.Close()
+	if seen.Load() != 1 || formFiles() != 0 {
+		t.Errorf("the handler saw %d files, and %d are left", seen.Load(), formFiles())
 	}
 }

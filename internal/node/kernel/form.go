@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"maps"
 	"mime/multipart"
@@ -15,7 +16,7 @@ import (
 // Body is a request's body, as the app reads it.
 //
 // A form that is parsed on middleware's copy of a request cannot be reached from the original. Its temporary files are known by three
-// signs together: ReadForm was the first to read the body, they have appeared since, and they begin with one of the body's files.
+// signs together: ReadForm was the first to read the body, they have appeared since, and they hold nothing but the body's files.
 type Body struct {
 	all    []byte
 	unread *bytes.Reader
@@ -41,8 +42,7 @@ func (*Body) Close() error { return nil }
 
 // form is a multipart body, while the app's function for its request runs.
 type form struct {
-	// heads returns the beginning of each of its files.
-	heads func() [][]byte
+	files func() []content
 
 	// The rest belongs to openForms. earlier has the temporary files that there were when parsing began.
 	parsed  bool
@@ -57,30 +57,36 @@ var openForms = struct {
 	all map[*form]bool
 }{all: map[*form]bool{}}
 
-// headBytes is how much of a file is compared.
-const headBytes = 32 << 10
+// content stands for the bytes of a file.
+type content struct {
+	size int64
+	sum  [sha256.Size]byte
+}
+
+func contentOf(r io.Reader) content {
+	hash := sha256.New()
+	size, _ := io.Copy(hash, r) // What is cut short matches nothing.
+	return content{size, [sha256.Size]byte(hash.Sum(nil))}
+}
+
+func filesOf(body []byte, boundary string) (files []content) {
+	for parts := multipart.NewReader(bytes.NewReader(body), boundary); ; {
+		part, err := parts.NextPart()
+		if err != nil {
+			return files
+		}
+		if part.FileName() != "" {
+			files = append(files, contentOf(part))
+		}
+	}
+}
 
 func openForm(body []byte, boundary string) *form {
-	f := &form{heads: sync.OnceValue(func() (heads [][]byte) {
-		for parts := multipart.NewReader(bytes.NewReader(body), boundary); ; {
-			part, err := parts.NextPart()
-			if err != nil {
-				return heads
-			}
-			if head := headOf(part); part.FileName() != "" && len(head) > 0 {
-				heads = append(heads, head)
-			}
-		}
-	})}
+	f := &form{files: sync.OnceValue(func() []content { return filesOf(body, boundary) })}
 	openForms.Lock()
 	defer openForms.Unlock()
 	openForms.all[f] = true
 	return f
-}
-
-func headOf(r io.Reader) []byte {
-	head, _ := io.ReadAll(io.LimitReader(r, headBytes)) // What cannot be read is not matched.
-	return head
 }
 
 func (f *form) noteParse() {
@@ -102,15 +108,31 @@ func formFiles() (paths []string) {
 	return paths
 }
 
-// mayOwn reports whether a temporary file begins with one of the form's files.
+// mayOwn reports whether a temporary file has nothing but some of the form's files, in their order. ReadForm writes those that do not fit in memory to one.
 func (f *form) mayOwn(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	start := headOf(file)
-	return slices.ContainsFunc(f.heads(), func(head []byte) bool { return bytes.HasPrefix(start, head) })
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	// A file that stayed in memory may match by chance, so there are several places at which the next may begin. Only the furthest are followed.
+	const mostPlaces = 8
+	places := []int64{0}
+	for _, part := range f.files() {
+		for _, at := range slices.Clone(places) {
+			if end := at + part.size; end <= info.Size() && contentOf(io.NewSectionReader(file, at, part.size)) == part {
+				places = append(places, end)
+			}
+		}
+		slices.Sort(places)
+		places = slices.Compact(places)
+		places = places[max(len(places)-mostPlaces, 0):]
+	}
+	return info.Size() > 0 && slices.Contains(places, info.Size())
 }
 
 // end removes the form's temporary files. reached says that its request led to them, and so they are gone already.

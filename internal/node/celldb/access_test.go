@@ -140,6 +140,7 @@ func TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows(t *testing.T) {
 		for next, want := range map[string]string{
 			`SAVEPOINT s;`: "3", `CREATE TABLE u (v)`: "3", `UPDATE t SET v = 0 WHERE 0;`: "0", `INSERT INTO t (v) SELECT 10 + value FROM generate_series(1, changes() + 1);`: "4",
 			`UPDATE t SET v = 0 WHERE 0; INSERT INTO t (v) SELECT 10 + value FROM generate_series(1, changes() + 1);`: "1", `SELECT replace('a', 'a', 'b'); SELECT 1`: "3",
+			`CREATE TABLE u (v REFERENCES t ON DELETE CASCADE)`: "3", `SELECT 1; /* a */ WITH w AS (SELECT 1) DELETE FROM t WHERE 0`: "0",
 		} {
 			var seen string
 			err := (&cell{migrations: table}).transact(p, func(s *Session) error {

@@ -50,7 +50,8 @@ func (s *Session) appChanges(c *conn) int64 {
 	return c.changesSince(s.changesBefore)
 }
 
-var mayWriteRows = regexp.MustCompile(`(?i)\b(insert|update|delete|replace)\b`)
+// mayWriteRows goes by a statement's first word, since a change of schema may have any of them later.
+var mayWriteRows = regexp.MustCompile(`(?is)\A(?:[\s;]|--[^\n]*\n|/\*(?:[^*]|\*+[^*/])*\*+/)*(?:insert|update|delete|replace|with)\b`)
 
 // appRan notes SQL of the app's that has run and is not known to be read-only. It is for the write that the counts do not show.
 func (s *Session) appRan(sql string) {

@@ -114,3 +114,21 @@ func TestAnIdleNodesReadsDoNotWaitOnAnyStore(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWithoutAReadLeaseSaysThatItMayBeFenced(t *testing.T) {
+	play(t, func(s *script) {
+		steer := s.steer()
+		if s.report(s.a).Storage.MayBeFenced {
+			t.Error("it says so while it saves")
+		}
+		s.a.Pause(10 * time.Second)
+		steer(passage{delay: 100 * time.Millisecond})
+		if r := s.report(s.a).Storage; !r.MayBeFenced {
+			t.Errorf("as it wakes, it reports %+v", r)
+		}
+		s.Run(time.Second)
+		if s.report(s.a).Storage.MayBeFenced {
+			t.Error("it still says so once it has saved")
+		}
+	})
+}

@@ -99,6 +99,14 @@ func TestEachGateByItselfKeepsAStepFromBeingTaken(t *testing.T) {
 	}
 }
 
+func TestNoStepIsTakenOnTheWordOfANodeThatMayBeFenced(t *testing.T) {
+	s := rolling()
+	s.node("a3").Report.Storage.MayBeFenced = true
+	if d := s.plan(); s.stepped(d) || !strings.HasPrefix(d.Reason, FreshEvidence) {
+		t.Errorf("the plan is %q, because %q", s.outline(d), d.Reason)
+	}
+}
+
 type forEver struct{}
 
 func (forEver) String() string { return "for ever" }

@@ -75,6 +75,13 @@ func (w *Writer) EndLease() {
 	w.work.Ring()
 }
 
+// LeaseLapsed reports whether the read lease has run out, so that a fencer may have given this node's ranges away.
+func (w *Writer) LeaseLapsed() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.store.Clock.Wary() >= w.sent+w.lease
+}
+
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 	w.mu.Lock()

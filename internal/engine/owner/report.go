@@ -30,6 +30,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(), Damage: r.damage.recent(),
 	}
 	s.LogNext, s.LogLag = r.journal.Progress()
+	s.MayBeFenced = r.journal.LeaseLapsed()
 	s.WithoutRelay = r.journal.WithoutRelay()
 	for _, h := range holdings {
 		load := r.describe(h, &s)

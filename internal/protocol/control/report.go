@@ -85,6 +85,8 @@ type Storage struct {
 	// oldest unsaved commit or heartbeat has waited.
 	LogNext uint64        `json:"logNext"`
 	LogLag  time.Duration `json:"logLag,omitempty"`
+	// MayBeFenced says that its read lease has lapsed, so that others may hold its Ranges. A node of protocol 3 never says so.
+	MayBeFenced bool `json:"mayBeFenced,omitempty"`
 	// WithoutRelay says that the node can use none of the relays that it was given.
 	WithoutRelay bool `json:"withoutRelay,omitempty"`
 	// StoredBytes is the size of the held ranges' data in the store.

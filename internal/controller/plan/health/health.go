@@ -69,6 +69,9 @@ func Check(f *diagnose.Fleet, last Memo) (r Report) {
 			lagging.Add(logBehind{n.Name, n.Report.Storage.LogLag})
 		case n.Report.Storage.LeaseLag >= timing.LeaseLag && !f.LeavesFlood:
 			lagging.Add(leasesBehind{n.Name, n.Report.Storage.LeaseLag})
+		// A node that wakes from a pause reports its ranges before it has found out whether it still has them.
+		case n.Report.Storage.MayBeFenced && !f.LeavesFlood:
+			stale.Add(mayBeFenced{n.Name})
 		// Safeguard: the restore gate.
 		case n.Report.Storage.Restoring > 0:
 			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})

@@ -45,6 +45,7 @@ type (
 	neverReported  struct{ node string }
 	beforeLastStep struct{ node string }
 	abandonedOrder struct{ node string }
+	mayBeFenced    struct{ node string }
 	rangesMoving   struct{}
 	oldReport      struct {
 		node string
@@ -55,6 +56,7 @@ type (
 func (r garbled) String() string        { return r.node + " sends empty or replayed reports" }
 func (r neverReported) String() string  { return r.node + " has not reported" }
 func (r beforeLastStep) String() string { return r.node + " has not reported since the last step" }
+func (r mayBeFenced) String() string    { return r.node + " has not saved since it stalled" }
 func (rangesMoving) String() string     { return "ranges are moving" }
 
 func (r abandonedOrder) String() string {

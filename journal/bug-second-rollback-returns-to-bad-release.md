@@ -13,4 +13,6 @@ Going forward takes `--to`, as the status advises. A first try only widened the 
 
 **Cost.** None, except for a script that relied on a second bare rollback to undo a failed one.
 
+A tester of this fix (a model) showed that a rollback to a release that had never finished still let the undone one return. One that has reached every cell now counts too.
+
 **Test:** `TestASecondRollbackChangesNothing`, whose wrong row is replaced by three.

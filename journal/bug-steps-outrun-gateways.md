@@ -18,4 +18,7 @@ Sending the outcomes with the next watch would cost a step up to a second.
 **Cost.** One connection a second from each gateway to each waiting successor. The first runs beside the successor's copying, and the planner sees it within 50 ms. A gateway that dies holds steps for up to 2 s.
 With no gateway left, they now stop at once, not after 5 s. A cut that begins in the 2 s before a step can still be missed.
 
+A tester of this fix (a model) found that the drain which cures such a cut could wait for the rollout, which waited for it: a drained old node was offered only a successor of the new release.
+While `gateways_reach` is closed, it now gets one of its own release, and its cells move twice (`TestADrainDoesNotWaitForTheReleaseThatWaitsForIt`). A drain still waits out a stop's watch.
+
 **Tests:** `TestALeaderAwaitsEveryGatewaysCallToANewNode`, `TestAStepWaitsUntilGatewaysHaveReachedItsTarget`, `TestAWatchStandsStillWhileUsersCannotReachTheRelease`.

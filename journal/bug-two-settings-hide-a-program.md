@@ -21,4 +21,7 @@ the program, which shows what that does. The probation lasts until an incumbent 
 **Cost.** Each change that finishes within the probation starts the minute again. If a setting is judged bad, the older baseline is kept until it is undone, however late that is.
 Without `--rollback-on-failure`, a program whose fault first shows under a setting takes two rollbacks: the first undoes the setting, and is then judged bad with the program.
 
+A tester of this fix (a model) found that a restore, which lifts the verdict on a rollback, also ended the probation. It now starts the minute again (the end of transcript 101).
+**What remains:** a deploy of *another* program in the last minute ends the judging, also if that is then rolled back.
+
 **Tests:** transcripts 100 and 101, which failed before, and 102 for the probation's end. `TestAVerdictFallsOnTheReleasesThatItsOwnRepeats`.

@@ -97,6 +97,8 @@ func (p *transcript) operate(verb, rest string, words []string) (known bool) {
 		p.set(func() { p.repaired = true })
 	case "rollback":
 		p.rollBack()
+	case "restore":
+		p.update(fleetName, func(f fleet.Fleet) (fleet.Fleet, error) { return f.ForRestore(), nil })
 	case "resume":
 		p.update(fleetName, order.Resume)
 	case "promote":

@@ -100,8 +100,8 @@ type Fleet struct {
 	// Mask hides the fleet's secrets in what nodes say. The runner keeps it up to date.
 	Mask func(string) string
 
-	// surveyedAt is when this leader could begin to judge.
-	surveyedAt time.Time
+	// surveyedAt is when this leader could begin to judge, and restartedAt when it last began a probation's minute again.
+	surveyedAt, restartedAt time.Time
 
 	ledger  *ledger
 	ahead   ahead

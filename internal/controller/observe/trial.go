@@ -65,14 +65,21 @@ func (o *Fleet) followTrial() {
 	}
 	if pardons := o.Pardons(newest); pardons != o.Trial.Pardons {
 		o.Trial.Pardon(pardons)
+		o.restartProbation()
 		o.Checks, o.Rehearsed, o.EarlierCrashes = Checks{}, map[string]*control.Rehearsal{}, 0
 	}
 	// A rollback may fail on the cells that a restore has yet to reach, and a verdict would keep the rest from it.
 	if o.Restoring && o.Record.Newest().SkipsStops() {
 		o.Trial.Pardon(o.Trial.Pardons)
-		if o.Probation != nil {
-			o.Probation.Pardon(o.Probation.Pardons)
-		}
+		o.restartProbation()
+	}
+}
+
+// restartProbation forgets what the incumbent has done so far, and gives it a whole minute.
+func (o *Fleet) restartProbation() {
+	if o.Probation != nil {
+		o.Probation.Pardon(o.Probation.Pardons)
+		o.restartedAt = o.Wall
 	}
 }
 
@@ -132,6 +139,9 @@ func (o *Fleet) OnProbation() bool {
 
 // aftercareEnd is given when a rollout ended, and whether the record says that its judging has yet to.
 func (o *Fleet) aftercareEnd(ended time.Time, unfinished bool) time.Time {
+	if o.restartedAt.After(ended) {
+		ended = o.restartedAt
+	}
 	// Safeguard: a whole minute of judging under the next leader.
 	if unfinished && o.surveyedAt.After(ended) {
 		return o.surveyedAt.Add(timing.Aftercare)

@@ -60,3 +60,12 @@ func TestAWatchStandsStillWhileUsersCannotReachTheRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainDoesNotWaitForTheReleaseThatWaitsForIt(t *testing.T) {
+	s := rolling()
+	s.Hosts[1].Drained, s.spare("a4", 1, "a1").Host = true, "h0"
+	s.HeardGateways([]string{"a1"}, 0)
+	if d := s.plan(); !strings.Contains(s.outline(d), "claim drain a1 to a4") {
+		t.Errorf("the plan is %q, because %q", s.outline(d), d.Reason)
+	}
+}

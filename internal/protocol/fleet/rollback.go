@@ -152,7 +152,7 @@ func (f Fleet) rollbackTarget(to int) (Release, error) {
 		switch {
 		case r.Number <= latest && f.proven(r):
 			return r, nil
-		case r.RollbackTo != 0 && f.returnsToProven(r): // What it has undone stays undone, even if it is judged bad.
+		case r.RollbackTo != 0 && (f.Progress.Reached(r.Number) || f.returnsToProven(r)): // What it has undone stays undone, even if it is judged bad.
 			latest = min(latest, r.RollbackTo)
 		}
 	}

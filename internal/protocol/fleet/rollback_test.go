@@ -203,19 +203,20 @@ func TestOnlyARollbackToWhatHasServedIsCuredByARestore(t *testing.T) {
 
 func TestASecondRollbackChangesNothing(t *testing.T) {
 	expectStories(t, map[string]string{
-		"deploy v2, done, rollback, rollback":                    "3: v1 MODE=a unwatched",
-		"deploy v2, done, rollback, done, rollback":              "3: v1 MODE=a unwatched",
-		"deploy v2, done, rollback, rollback 1":                  "3: v1 MODE=a unwatched",
-		"deploy v2, bad, rollback, bad, rollback":                "3: v1 MODE=a unwatched",
-		"deploy v2, done, rollback, bad, rollback":               "3: v1 MODE=a unwatched",
-		"deploy v2, done, rollback, bad, rollback 2":             "4: v2 MODE=a unwatched",
-		"deploy v2, done, rollback, bad, deploy v3, rollback":    "5: v1 MODE=a",
-		"deploy v2, bad, rollback 2":                             "2: v2 MODE=a",
-		"deploy v2, done, rollback, done, rollback 2":            "4: v2 MODE=a unwatched",
-		"deploy v2, done, rollback, deploy v3, bad, rollback":    "5: v1 MODE=a unwatched",
-		"deploy v2, deploy v3, done, rollback 2, bad, rollback":  "5: v3 MODE=a unwatched",
-		"deploy v2, deploy v3, done, rollback 2, rollback":       "4: v2 MODE=a",
-		"deploy v2, deploy v3, done, rollback 2, done, rollback": "4: v2 MODE=a",
+		"deploy v2, done, rollback, rollback":                         "3: v1 MODE=a unwatched",
+		"deploy v2, done, rollback, done, rollback":                   "3: v1 MODE=a unwatched",
+		"deploy v2, done, rollback, rollback 1":                       "3: v1 MODE=a unwatched",
+		"deploy v2, bad, rollback, bad, rollback":                     "3: v1 MODE=a unwatched",
+		"deploy v2, done, rollback, bad, rollback":                    "3: v1 MODE=a unwatched",
+		"deploy v2, done, rollback, bad, rollback 2":                  "4: v2 MODE=a unwatched",
+		"deploy v2, done, rollback, bad, deploy v3, rollback":         "5: v1 MODE=a",
+		"deploy v2, deploy v3, done, rollback 2, done, bad, rollback": "5: v1 MODE=a unwatched",
+		"deploy v2, bad, rollback 2":                                  "2: v2 MODE=a",
+		"deploy v2, done, rollback, done, rollback 2":                 "4: v2 MODE=a unwatched",
+		"deploy v2, done, rollback, deploy v3, bad, rollback":         "5: v1 MODE=a unwatched",
+		"deploy v2, deploy v3, done, rollback 2, bad, rollback":       "5: v3 MODE=a unwatched",
+		"deploy v2, deploy v3, done, rollback 2, rollback":            "4: v2 MODE=a",
+		"deploy v2, deploy v3, done, rollback 2, done, rollback":      "4: v2 MODE=a",
 	})
 }
 

@@ -115,10 +115,15 @@ func (f Fleet) BarsRestore() error {
 }
 
 // ForRestore returns the fleet as a restore begins. It lifts the verdict on a rollback, since
-// the cells that have yet to move are restored only once they have.
+// the cells that have yet to move are restored only once they have. That does not clear a program that is on probation.
 func (f Fleet) ForRestore() Fleet {
-	if f.failedRollback() {
-		f.Progress = f.Progress.Pardon()
+	if !f.failedRollback() {
+		return f
+	}
+	p := f.Probation()
+	if f.Progress = f.Progress.Pardon(); p.Open() {
+		p.Verdict, p.Blames, p.Judged = "", 0, 0
+		f.Progress.Probation = p
 	}
 	return f
 }

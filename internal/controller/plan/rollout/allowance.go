@@ -22,6 +22,8 @@ type Permits struct {
 	Steps, CanaryGrowth, Repairs bool
 	// Rescues lets it have the cells that no other release can serve.
 	Rescues bool
+	// Unreached says that gateways_reach holds it.
+	Unreached bool
 }
 
 // Allowance says which cells may move to the newest release now, and how many. Every move that raises a
@@ -36,8 +38,8 @@ type Permits struct {
 type Allowance struct {
 	stop   stopBound
 	stride stride
-	// repairs and rescues are as in Permits.
-	repairs, rescues bool
+	// These are as in Permits.
+	repairs, rescues, unreached bool
 	// later has the releases whose cells must wait for those of others.
 	later map[int]bool
 }
@@ -66,7 +68,7 @@ func (s *State) Allow(permits Permits, superseded map[int]int) {
 		return
 	}
 	a := &s.Allowance
-	a.repairs, a.rescues = permits.Repairs, permits.Rescues
+	a.repairs, a.rescues, a.unreached = permits.Repairs, permits.Rescues, permits.Unreached
 	a.stop = stopBound{short: true, share: math.Inf(1), toStage: math.Inf(1)}
 	if stop, ahead := s.nextStop(); ahead {
 		a.stop = stopBound{ahead: true, short: !s.StandsAtStop(), share: s.shareAt(stop) - s.share, toStage: s.nextStageShare() - s.share}

@@ -78,7 +78,9 @@ func (s *State) UnderWay() bool { return s.Open() && !s.Halted() }
 
 // Rolls reports whether a node's cells are to go to the newest release, now or once that has left its stop.
 func (s *State) Rolls(n *node) bool {
-	return n.Release < s.f.Newest.Number && !s.Halted() && s.Allowance.inTurn(n.Release)
+	// The drain may be what the release waits for, so it must not wait for the release.
+	drainsFirst := n.On.Drained && s.Allowance.unreached
+	return n.Release < s.f.Newest.Number && !s.Halted() && !drainsFirst && s.Allowance.inTurn(n.Release)
 }
 
 // Ask names the nodes whose next reports may settle a doubt.

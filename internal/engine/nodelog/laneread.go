@@ -1,7 +1,6 @@
 package nodelog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -145,62 +144,4 @@ func (v laneView) heads(ctx context.Context, s record.Store, from uint64, known 
 		}
 	})
 	return max(from, v.gap()), damage, err
-}
-
-// cargo is all that a lane has, by node.
-type cargo struct {
-	batches map[string]map[uint64]lane.Batch
-	// damage, if any, is that of the last bad slot. It cannot hide the end of a log that goes on in a slot from clear on.
-	damage error
-	clear  uint64
-	// last has the first slot in which each node's highest batch is.
-	last map[string]sighting
-}
-
-type sighting struct{ batch, slot uint64 }
-
-func (v laneView) unload(ctx context.Context, s record.Store) (*cargo, error) {
-	state := v.state.Value
-	if state.Trim > state.Next || v.gap()-state.Trim > maxTailSlots {
-		return nil, fmt.Errorf("%w: lane %s runs from slot %d to %d", record.ErrDamaged, v.id, state.Trim, v.gap())
-	}
-	c := &cargo{batches: map[string]map[uint64]lane.Batch{}, last: map[string]sighting{}}
-	err := v.scan(ctx, s, v.saved(state.Trim), func(slot uint64, batches []lane.Batch, damage error) {
-		if damage != nil && slot+state.Window >= c.clear {
-			c.damage, c.clear = damage, slot+state.Window
-		}
-		for _, b := range batches {
-			c.add(slot, b)
-		}
-	})
-	if err == nil && c.damage != nil {
-		// The slots may have been deleted meanwhile, and then nobody needs them.
-		if now, err := readLaneState(ctx, s, v.id); err == nil && now.Value.Phase == Sealed {
-			return &cargo{}, nil
-		}
-	}
-	return c, err
-}
-
-func (c *cargo) add(slot uint64, b lane.Batch) {
-	if c.batches[b.Node] == nil {
-		c.batches[b.Node] = map[uint64]lane.Batch{}
-	}
-	if _, again := c.batches[b.Node][b.Number]; !again {
-		b.Data = bytes.Clone(b.Data) // The slot has copies too, which need not be kept.
-		c.batches[b.Node][b.Number] = b
-	}
-	if last, seen := c.last[b.Node]; !seen || b.Number > last.batch || b.Number == last.batch && slot < last.slot {
-		c.last[b.Node] = sighting{b.Number, slot}
-	}
-}
-
-func (c *cargo) of(node string) (closed lane.Closed) {
-	for _, b := range c.batches[node] {
-		closed.Batches = append(closed.Batches, b)
-	}
-	if c.damage != nil && c.last[node].slot < c.clear {
-		closed.Damage = c.damage.Error()
-	}
-	return closed
 }

@@ -17,4 +17,9 @@
 
 **Options.** Running the whole of a write in the goroutine that is left behind needs no copy, but its caller's own code would then go on after the caller had returned.
 
-**Limits.** A lease's swap cannot be given up, since it may yet land. So a range whose lease the store keeps failing cannot move, and large commits to it keep their slots. A read of a local copy that hangs holds its request.
+**Still open**, as a tester of these fixes (a model) showed.
+
+- Only a checkpoint makes a range a straggler. If a large commit's swap has the range's turn, or an heir's wait for its lease, the rounds skip it. Its tail then takes the room of other ranges' heavy writes, and the status does not name it.
+  Marking any range whose turn a round has long failed to get should mend both, but must not take a long merge for a failure.
+- Many large commits to a failing range each keep their memory for a minute, and other ranges' get 503. Nothing bounds one range's share.
+- Deleting a local copy has no limit, since a purge relies on it. So a large commit that is given up while the disk hangs holds its cell. A read of a local copy that hangs holds its request too.

@@ -1,6 +1,6 @@
 # J3: Writes were acknowledged just after a bucket was put back
 
-**Found by** an independent reviewer of the manual's assumptions (a model), and shown on MinIO and on a proxy that makes `sluice store` pass for S3.
+**Found** by a test on MinIO, after which the manual stated it as a limit.
 
 **How it showed.** If an S3 bucket was emptied or put back while nodes ran, they acknowledged writes for up to 5 s more, and those were lost with the rest.
 

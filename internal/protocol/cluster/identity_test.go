@@ -85,10 +85,12 @@ func TestALeaderThatNamesNoClusterKeepsStraysOutWhileItRuns(t *testing.T) {
 				t.Error(err)
 			}
 			// On a machine that is slow enough, the leader seems silent.
-			for err := error(nil); !errors.Is(err, ErrOtherCluster); _, err = stray.CheckOwner(t.Context(), led) {
-				if led.Bucket.(*renewing).revision > 50 {
-					t.Fatalf("the stray gets %v", err)
-				}
+			var err error
+			for tries := 0; err == nil && tries < 50; tries++ {
+				_, err = stray.CheckOwner(t.Context(), led)
+			}
+			if !errors.Is(err, ErrOtherCluster) {
+				t.Fatalf("the stray gets %v", err)
 			}
 
 			stopped := record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}

@@ -134,6 +134,10 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What the fixes cost a rollout](cost-of-the-fixes.md) |  |
 | [J25: One public address that leads to two stores](one-address-and-two-stores.md) |  |
 | [Who owns what during a transaction](state-of-a-call.md) |  |
-| [J3: Writes that are acknowledged just after a bucket is put back](store-put-back-under-a-running-cluster.md) |  |
+| [J3: Writes were acknowledged just after a bucket was put back](store-put-back-under-a-running-cluster.md) |  |
+| [J7, J22, J23, J24: Where isolation ends, and why](limits-of-isolation.md) |  |
+| [H10: Recovery on a store that takes 25 requests a second](recovery-on-a-store-that-queues.md) |  |
+| [The gate stops no more good releases than before its fixes](the-gate-after-its-fixes.md) |  |
+| [What became of the suspected faults](suspected-faults.md) |  |
 
 The files named `bug-*.md` each record one bug: who found it, how it showed, its cause, its fix and its test.

@@ -26,7 +26,7 @@ The planner was then split into seven packages. Four of its mutants had to be po
 The default test now compiles each mutant: 10 s on 32 cores. That is needed, since a name that is only in the replacement cannot follow a rename. It also
 found a wrong guess. `o.LeaderEpoch < newest` became a comparison with a field, the pattern matched only the start of that, and the result, `false.epoch`, did not compile.
 
-CI builds and runs a share of the mutants. The share is chosen by the count of commits to the product, and not by the date, so that one commit always gets the same verdict.
+CI builds and runs a share of the mutants. The share is chosen by a checksum of the source, and not by the date or the history, so that every checkout of it gets the same verdict.
 That was not so at first: a mutant's turn came from its place in its list, and three lists were filled from maps. A mutant that had
 come to survive then failed a commit only now and then. Turns now go by the mutants' names, so no list's order matters.
 

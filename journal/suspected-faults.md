@@ -1,0 +1,36 @@
+# What became of the suspected faults
+
+An independent reviewer (a model) listed faults that this journal, the history and the manual's caveats suggested at fa2ef7c. Those that proved real have a file of their own, with the id in its title.
+"By reading" means that nothing was run.
+
+| id | suspicion | outcome |
+| --- | --- | --- |
+| J3 | Writes are acknowledged after an S3 bucket is put back. | Real, and [fixed](store-put-back-under-a-running-cluster.md). |
+| J5 | A pause of all clocks gives stale reads, or a write twice. | [Fixed](bug-pause-that-stops-a-nodes-clocks.md), unless the gateway is paused with the node. No machine was really paused. |
+| J7, J22, J23, J36 | A deployer's program is unconfined, a preview can fill the bucket or get its parent's cookies, and needs its supervisor. | [Limits](limits-of-isolation.md), by reading. |
+| J9 | A retry across a restore and its undo runs twice. | Fixed, since keys outlast restores. A retry without a key is a new request. |
+| J18 | A letter arrives twice after its recipient's deletion. | Real. The cap on senders is gone. The retry after eleven minutes is open: a fix is possible, and was not built. |
+| J19 | A relay's read of a lane has no bound. | Fixed. The 4.5 GB was not reproduced. |
+| J20 | A cell kills node after node on other hosts. | [Fixed in part](bug-cell-kills-nodes-on-other-hosts.md). |
+| J21 | Large values take a node past `limits.memory`. | Not tried, but for uploads. |
+| J24 | A preview reaches a machine that has just joined. | Fixed for slow lookups. [The rest](limits-of-isolation.md) is a stated limit. |
+| J25 | Two stores at one address look like one. | [Fixed](one-address-and-two-stores.md) for public addresses. |
+| J26 | A wrong clock ends a preview or its keys early. | Fixed. |
+| J28 | A large value keeps deleted bytes. | Fixed. |
+| J29 | A relay keeps a purged cell's bytes. | Real in a unit test, and fixed. |
+| J30 | A last write moves untried. | Real, and [open](bug-check-stops-before-the-move.md). |
+| J31 | An outage as the last cells move is taken for a bad release. | Inherent, since no old node is left to compare with. [The rate](the-gate-after-its-fixes.md) has not changed. |
+| J33 | A change has no event. | Fixed before it was tried, by reading. |
+| J34 | A migration's failure is lost with its node. | By reading, the next holder reports it. One that kills its process names no cell, and its repair takes `--force`. |
+| J35 | A backup is refused for a migration that no cell has. | Fixed. |
+| J37 | The link changes under one protocol number. | A test now pins the frames. It does not notice a change of meaning. |
+| J38 | A new leader forgives a preview token's uploads. | Fixed. |
+| J39 | A signal just after a socket opens is dropped. | A limit, by reading: it could otherwise show an opening that is not saved. |
+| J40 to J46 | Tests that failed once. | Not tried as such. See [the tests that failed by chance](tests-that-failed-by-chance.md). |
+| | An admin call answers 503 after its effect. | Held, by reading. The client repeats it, and the repeat changes nothing. |
+| | A paused leader's sweep deletes a new program. | Real. It now puts the program back, unless it dies just then. |
+| | Nil errors, `runtime.Goexit`, a letter to oneself. | Fixed. A `Scanner` that panics still holds its cell. |
+| | Signals starve `OnDrain`. Mail waits unseen across a partition, which also loses tasks. | Real, and fixed. |
+| | A restore stands still under repeated kills. | Real, and fixed. |
+| | Failing deletes take a lane past its cap. | Held, by reading. |
+| | Deleted fleets' records pile up. A preview's settings outgrow the sandbox. Deploying 25 fleets at once stalls the cluster. | Not tried. |

@@ -158,6 +158,17 @@ func TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows(t *testing.T) {
 	}
 }
 
+func TestChangesInAMigrationLeavesOutWhatAnIndexFlushes(t *testing.T) {
+	p := newPool(t)
+	const setUp = `CREATE TABLE seen (n); CREATE VIRTUAL TABLE words USING fts5(w); INSERT INTO words VALUES ('a'), ('b'), ('c');`
+	for next, want := range map[string]string{``: "3", `CREATE TABLE u (v);`: "3", `DELETE FROM words WHERE rowid < 3;`: "2", `UPDATE seen SET n = 0;`: "0"} {
+		c := cell{migrations: []string{setUp + next + `INSERT INTO seen VALUES (changes())`}}
+		if seen := c.run(p, `SELECT n FROM seen`); seen != "[n]["+want+"]" {
+			t.Errorf("after %q: got %s, want %s", next, seen, want)
+		}
+	}
+}
+
 func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
 	p, c := newPool(t), cell{migrations: table}
 	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION SELECT 1`, 199)); seen != "[1][1]" {

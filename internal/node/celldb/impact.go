@@ -50,6 +50,14 @@ func (s *Session) appChanges(c *conn) int64 {
 	return c.changesSince(s.changesBefore)
 }
 
+// hidingChanges runs f, which is no statement of the app's, and counts the rows that it changes.
+func (s *Session) hidingChanges(c *conn, f func(*conn) error) (rows int64, _ error) {
+	before, lastChanges := c.raw.TotalChanges(), s.appChanges(c)
+	err := f(c)
+	s.run.hidden = hiddenChanges{set: true, rows: lastChanges, total: c.raw.TotalChanges(), last: c.raw.Changes()}
+	return s.run.hidden.total - before, err
+}
+
 // mayWriteRows goes by a statement's first word, since a change of schema may have any of them later.
 var mayWriteRows = regexp.MustCompile(`(?is)\A(?:[\s;]|--[^\n]*\n|/\*(?:[^*]|\*+[^*/])*\*+/)*(?:insert|update|delete|replace|with)\b`)
 
@@ -106,10 +114,7 @@ func (s *Session) own(c *conn, tables feature, f func(*conn) error) error {
 	if !s.run.running && !ofMail {
 		return f(c)
 	}
-	before, lastChanges := c.raw.TotalChanges(), s.appChanges(c)
-	err := f(c)
-	rows := c.raw.TotalChanges() - before
-	s.run.hidden = hiddenChanges{set: true, rows: lastChanges, total: before + rows, last: c.raw.Changes()}
+	rows, err := s.hidingChanges(c, f)
 	s.run.ownRows += rows
 	s.run.scheduled = s.run.scheduled || tables == mail && rows > 0 // During a run, only the app's Post writes there.
 	s.impact.MovedMail = s.impact.MovedMail || ofMail && rows > 0

@@ -29,7 +29,7 @@ type Question struct {
 	Again bool `json:"again,omitempty"`
 	// Others, with At, has the IDs of the restores that are known to have had another aim. Whatever state they left a cell in, the writes since are still to be undone.
 	Others []int `json:"others,omitempty"`
-	// GivenBack has the IDs of the undos that have given some cells back after the finished restore which this one repeats. Those cells stay.
+	// GivenBack, in the repeat of a finished restore, has the IDs of those with another aim since its first part. The cells that they took stay.
 	GivenBack []int `json:"givenBack,omitempty"`
 	// Earlier has the restores that this one undoes or repeats. The answer is right only if the history still shows their commits.
 	Earlier []EarlierRestore `json:"earlier,omitempty"`

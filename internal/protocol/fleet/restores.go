@@ -188,15 +188,17 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
-	finished, repeats := all.Finished(q)
+	_, repeats := all.Finished(q)
+	firstRan := false
 	for _, r := range all.List {
-		if repeats && r.Undo == finished.Number {
+		if repeats && firstRan && !r.sameWrites(q) {
 			question.GivenBack = append(question.GivenBack, r.Number)
 		}
 		if !q.Scope.At.IsZero() && r.Planned() && !r.sameWrites(q) {
 			question.Others = append(question.Others, r.Number)
 		}
 		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
+		firstRan = firstRan || repeated
 		if repeated && q.Undo != 0 && r.Planned() && !r.Running() && question.Until.IsZero() {
 			question.Until = r.Began
 		}

@@ -277,6 +277,22 @@ func TestARepeatedUndoReachesNoFurtherThanItsFirstRun(t *testing.T) {
 	}
 }
 
+func TestARepeatLeavesWhatOtherRestoresHaveTakenSinceItsFirstPart(t *testing.T) {
+	at := func(second int64, selection string) RestoreRequest {
+		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}, Selection: selection}
+	}
+	var all Restores
+	for i, q := range []RestoreRequest{at(3, ""), at(5, "part"), at(5, ""), {Undo: 2, Selection: "one"}, at(9, "one")} {
+		all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
+	}
+	if got := all.Question(withReleases(0), at(5, "")).GivenBack; !slices.Equal(got, []int{4, 5}) {
+		t.Errorf("the repeat leaves the cells of %v", got)
+	}
+	if got := all.Question(withReleases(0), at(5, "another")).GivenBack; got != nil {
+		t.Errorf("a new part leaves the cells of %v", got)
+	}
+}
+
 func TestARestoreToATimeRepeatsOnlyThoseToThatTime(t *testing.T) {
 	at := func(second int64) RestoreRequest {
 		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}}

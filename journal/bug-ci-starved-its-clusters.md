@@ -24,3 +24,8 @@ has no clock to keep up with. `AwaitTurn` gives each cluster three cores, not tw
 With 24 processes at once, it and its sibling failed 12 times in about 2,700 runs, always with this race.
 
 **Fix.** The three tests that do so take the lock. They then passed 960 runs each, 12 processes at once.
+
+## Cost
+
+A whole run takes 23 minutes with warm build caches. The simulation's race checks run beside the stages on a few cores, so a package may now take 45 minutes, not 30. No cached result is reused.
+The product is as it was: a node that is starved still refuses requests.

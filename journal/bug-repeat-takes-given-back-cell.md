@@ -9,3 +9,8 @@
 **Fix.** A repeat leaves every cell that a restore with another aim has taken since the first part. Restores from before that do not count, since the first run has decided about their cells. `--again` takes them all.
 
 **Tests.** `TestARepeatLeavesACellThatWasGivenBack`, `TestARepeatLeavesWhatOtherRestoresHaveTakenSinceItsFirstPart`.
+
+**What the fix broke.** A third tester restored while the bad release still served, rolled back, and restored again. The second run passed for a repeat, and left bad writes in cells that another restore had
+touched. A run from before the release was replaced no longer counts as the whole (`TestARestoreAfterTheRollbackIsNoRepeatOfOneBeforeIt`).
+
+**Open (N6).** A fleet remembers only 500 restores of single cells, so the repeat takes the cells of those that it has forgotten.

@@ -188,7 +188,8 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
-	_, repeats := all.Finished(q)
+	finished, repeats := all.Finished(q)
+	repeats = repeats && !f.replacedSince(q.Scope, finished.Began)
 	firstRan := false
 	for _, r := range all.List {
 		if repeats && firstRan && !r.sameWrites(q) {
@@ -207,6 +208,12 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		}
 	}
 	return question
+}
+
+// replacedSince reports whether a scope's releases served on after some time, and have now been replaced. A restore of that time is then not the whole of it.
+func (f Fleet) replacedSince(s cellops.Scope, t time.Time) bool {
+	next, replaced := f.Release(s.Through + 1)
+	return s.Through != 0 && replaced && t.Before(next.Created)
 }
 
 // EarlierMigrations counts those that the app had before a scope's releases. It also returns what these have repaired of them.

@@ -293,6 +293,20 @@ func TestARepeatLeavesWhatOtherRestoresHaveTakenSinceItsFirstPart(t *testing.T) 
 	}
 }
 
+func TestARestoreAfterTheRollbackIsNoRepeatOfOneBeforeIt(t *testing.T) {
+	f, q := withReleases(0, 0, 1), RestoreRequest{Scope: before(2)}
+	q.Scope.Through, f.Releases[2].Created = 2, time.Unix(10, 0)
+	for began, want := range map[int64][]int{5: nil, 15: {2}} {
+		var all Restores
+		for i, q := range []RestoreRequest{q, {Undo: 1, Selection: "one"}} {
+			all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Began: time.Unix(began, 0), Ended: time.Unix(20, 0)})
+		}
+		if got := all.Question(f, q).GivenBack; !slices.Equal(got, want) {
+			t.Errorf("after a first run at %d s, it leaves the cells of %v", began, got)
+		}
+	}
+}
+
 func TestARestoreToATimeRepeatsOnlyThoseToThatTime(t *testing.T) {
 	at := func(second int64) RestoreRequest {
 		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}}

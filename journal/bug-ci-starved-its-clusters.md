@@ -29,9 +29,3 @@ With 24 processes at once, it and its sibling failed 12 times in about 2,700 run
 
 A whole run takes 23 minutes with warm build caches. The simulation's race checks run beside the stages on a few cores, so a package may now take 45 minutes, not 30. No cached result is reused.
 The product is as it was: a node that is starved still refuses requests.
-
-## Unexplained
-
-`TestARealProcessThatExitsInARehearsalHarmsNobody` failed once in a run with cold caches, and then passed 1,440 times, 24 processes at once. Its report suggests that the second successor died in the retry of
-the right suspect, and that the holder did not take the failed call for a death. `gone` says so after 3 s without a clear answer, or if another server has the port. Neither was shown. The suspect stays
-on the list, so a real controller's next successor would meet it. The test is unchanged.

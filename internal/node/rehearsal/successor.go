@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -172,10 +173,15 @@ func (s successor) try(ctx context.Context, trials ...trial) (results []result, 
 	if err := gob.NewEncoder(&request).Encode(batch{s.Name, trials}); err != nil {
 		return nil, err
 	}
-	body, err := s.client.Stream(ctx, s.Addr, TryPath, &request)
+	// The error cannot tell whether the trials set out: once ctx has ended, it is that of whichever call ended it.
+	var sent atomic.Bool
+	body, err := s.client.Stream(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { sent.Store(false) },
+		GotConn: func(httptrace.GotConnInfo) { sent.Store(true) },
+	}), s.Addr, TryPath, &request)
 	if err != nil {
 		// A process can end in its first trial before the head of its answer has been read.
-		if unsent := errors.Is(err, syscall.ECONNREFUSED) || errors.As(err, new(*rpc.Error)); !unsent && s.gone(context.WithoutCancel(ctx)) {
+		if refused := ctx.Err() == nil && errors.As(err, new(*rpc.Error)); sent.Load() && !refused && s.gone(context.WithoutCancel(ctx)) {
 			return nil, errDied
 		}
 		return nil, err

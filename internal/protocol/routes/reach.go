@@ -2,7 +2,6 @@ package routes
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -67,7 +67,8 @@ func (p *prober) follow(ctx context.Context, node lease.Node) {
 	delete(p.failed, node.Name)
 }
 
-// reaches asks only whether the network lets a connection through. The controller sees for itself if a node is paused or busy.
+// reaches asks whether a connection gets as far as the node's key, which is its fleet's own. A network can pass small packets
+// and lose large ones. A paused node fails this too, so the leader heeds it only of a node that it hears itself.
 func (p *prober) reaches(ctx context.Context, addr string) bool {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
@@ -75,8 +76,7 @@ func (p *prober) reaches(ctx context.Context, addr string) bool {
 	if err == nil {
 		_ = conn.Close() // Nothing was sent on it.
 	}
-	failure, ok := errors.AsType[*net.OpError](err)
-	return !ok || failure.Op != "dial"
+	return err == nil || rpc.IsStranger(err)
 }
 
 func (p *prober) unreached() (names []string) {

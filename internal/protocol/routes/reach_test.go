@@ -3,6 +3,7 @@ package routes
 import (
 	"context"
 	"net"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -19,12 +21,16 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 		var mended atomic.Bool
 		gateway, leader := &prober{failed: map[string]bool{}}, NewPublisher()
 		gateway.dial = func(_ context.Context, addr string) (net.Conn, error) {
-			if addr == "cut off" && !mended.Load() {
+			switch {
+			case addr == "sound" || mended.Load():
+				conn, _ := net.Pipe()
+				return conn, nil
+			case addr == "cut off":
 				return nil, &net.OpError{Op: "dial", Err: syscall.EHOSTUNREACH}
 			}
-			return nil, context.DeadlineExceeded // As when a node is paused, and so ends no handshake.
+			return nil, context.DeadlineExceeded // TCP's handshake has only small packets, and TLS's has not.
 		}
-		for _, name := range []string{"cut off", "paused"} {
+		for _, name := range []string{"cut off", "losing large packets", "sound"} {
 			gateway.doubt(&Hint{Route: lease.Route{Range: keyspace.Root, Node: lease.Node{Name: name, Addr: name}}, Current: t.Context()})
 		}
 		watchFor := func(seconds int) Reach {
@@ -35,7 +41,7 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 			}
 			return leader.Reach()
 		}
-		if r := watchFor(3); !slices.Equal(r.Unreached, []string{"cut off"}) || r.Silent != 0 {
+		if r := watchFor(3); !slices.Equal(r.Unreached, []string{"cut off", "losing large packets"}) || r.Silent != 0 {
 			t.Errorf("during the cut: %+v", r)
 		}
 		mended.Store(true)
@@ -47,6 +53,16 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 			t.Errorf("a minute after the last watch: %+v", r)
 		}
 	})
+}
+
+// A gateway calls with the cluster's credentials, and each fleet's nodes have a key of their own.
+func TestANodeIsReachedOnceItHasShownAnyKey(t *testing.T) {
+	node := httptest.NewTLSServer(nil)
+	defer node.Close()
+	gateway := prober{dial: rpc.Credentials{}.WithTLS([]byte("another")).Dial}
+	if !gateway.reaches(t.Context(), node.Listener.Addr().String()) {
+		t.Error("it is out of reach")
+	}
 }
 
 func TestANewLeaderMissesTheGatewaysThatItExpects(t *testing.T) {

@@ -27,6 +27,8 @@ type Notice struct {
 	Holds []Hold `json:"holds,omitempty"`
 	// HoldsAll makes those of every cell wait, whatever Holds has.
 	HoldsAll bool `json:"holdsAll,omitempty"`
+	// Load is the key of the backup's restore that is under way, if one is. No other may write cells.
+	Load string `json:"load,omitempty"`
 }
 
 // WhileLoading is the notice of a leader that has yet to read the record of restores. One may be under way, and a new node may get its cells meanwhile.

@@ -24,6 +24,14 @@ func (f Fleet) BeginLoad(l Load, replace bool) (Fleet, error) {
 	return f, nil
 }
 
+// LoadKey is that of the load under way, or empty.
+func (f Fleet) LoadKey() string {
+	if f.Loading == nil {
+		return ""
+	}
+	return f.Loading.Key
+}
+
 // EndLoad lets timers and mail go on, once every cell of the load with this key is in place.
 func (f Fleet) EndLoad(key string) (Fleet, error) {
 	if f.Loading == nil || f.Loading.Key != key {

@@ -13,7 +13,7 @@ The first fix for `changes()` forgot the app's count at any script or change of 
 own counts move (`TestChangesOutlastsACallToTheLibraryAndWhatWritesNoRows`). If Sluice's last statement changed no row, a write of no
 rows shows only in its text. A `changes()` later in that same script gave the count before it, so such a script now runs one statement at a time (the same test).
 
-A third tester (a model) showed that a change of schema with `ON DELETE` in it passed for such a write, so only a statement's first word counts.
+A third tester (a model) showed that a change of schema with `ON DELETE` in it passed for such a write, so only a statement's first word counts. [A later fix](bug-migration-counts-an-indexs-rows.md#with-a-trigger) replaced all of this.
 
 A larger stack needs another build of SQLite. Moving the stack into the heap would take the library's private fields, and an overflow there
 would overwrite cached pages without a fault. As it is, the transaction is undone and nothing is harmed.

@@ -178,3 +178,38 @@ func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
 		t.Error(seen)
 	}
 }
+
+// A trigger's writes show in changes() within the trigger, and only there.
+func TestChangesHoldsThroughAStatementThatHasATrigger(t *testing.T) {
+	const (
+		schema = `CREATE TABLE t (v); CREATE TABLE seen AS SELECT 0 AS n FROM generate_series(1, 3); CREATE TABLE within (n); CREATE VIRTUAL TABLE words USING fts5(w);
+			CREATE TRIGGER echo AFTER UPDATE ON seen BEGIN INSERT INTO t VALUES (0); INSERT INTO within VALUES (changes()); END;`
+		save = `UPDATE seen SET n = changes()`
+		read = `SELECT (SELECT group_concat(n) FROM seen) AS a, (SELECT group_concat(n) FROM within) AS b`
+	)
+	p := newPool(t)
+	check := func(when string, c *cell, want string) {
+		t.Helper()
+		if seen := c.run(p, read); seen != "[a b]["+want+" 1,1,1]" {
+			t.Errorf("%s: got %s, want %s", when, seen, want)
+		}
+	}
+	check("in a migration", &cell{migrations: []string{schema + `INSERT INTO words VALUES ('a'), ('b'), ('c');` + save}}, "3,3,3")
+
+	c := &cell{migrations: []string{schema}}
+	testkit.Must(0, c.transact(p, func(s *Session) error {
+		return s.RunApp(func(tx *sql.Tx) {
+			testkit.Must(tx.Exec(`INSERT INTO t VALUES (1), (2), (3)`))
+			testkit.Must(0, s.SetTimer(Timer{Name: "t", Due: 1}))
+			testkit.Must(tx.Exec(save))
+		})
+	}))
+	check("after a call to the library", c, "3,3,3")
+
+	c = &cell{migrations: []string{schema}}
+	for range 2 { // The second has the connection that the next gets.
+		c.run(p, `INSERT INTO t VALUES (1), (2)`)
+	}
+	c.run(p, save)
+	check("after another transaction", c, "0,0,0")
+}

@@ -153,13 +153,10 @@ func (w *migrationWatch) script(c *conn, script string) error {
 	defer func() { c.policy.migration = nil }()
 	before := c.raw.TotalChanges()
 	var unflushed error
-	err := c.migrate(script, func(sql string, readOnly bool) {
-		if !readOnly {
-			c.session.appRan(sql)
-		}
+	err := c.migrate(script, func() {
 		// A virtual table holds writes in memory until a savepoint, which a later statement may open. They would pass for that one's.
 		if c.raw.TotalChanges() != before && (c.policy.madeVirtualTable || c.session.found.stamp().features&virtualTables != 0) {
-			_, err := c.session.hidingChanges(c, func(c *conn) error { return c.raw.Exec(`SAVEPOINT flush; RELEASE flush`) })
+			_, err := c.hidingChanges(func(c *conn) error { return c.raw.Exec(`SAVEPOINT flush; RELEASE flush`) })
 			unflushed = cmp.Or(unflushed, err)
 		}
 		now := c.raw.TotalChanges()

@@ -18,11 +18,12 @@ const maxCachedStatements = 256
 
 // conn is a SQLite connection that serves one cell after another.
 type conn struct {
-	raw    *sqlite3.Conn
-	driver sqlitedriver.Conn // raw, with the library's conversions of Go values
-	db     *sql.DB           // the app's way in: see appConn
-	file   *file
-	spare  sparePages
+	raw     *sqlite3.Conn
+	driver  sqlitedriver.Conn // raw, with the library's conversions of Go values
+	db      *sql.DB           // the app's way in: see appConn
+	machine *machine
+	file    *file
+	spare   sparePages
 	// grown estimates how much more memory SQLite has than a connection that has only done light work.
 	grown int64
 	// schema is that of the last cell, whose parsed schema raw may still hold.
@@ -58,6 +59,9 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	}
 	c.driver = opened.(sqlitedriver.Conn)
 	c.raw = c.driver.Raw()
+	if c.machine, err = attachMachine(c.raw); err != nil {
+		return nil, err
+	}
 	c.db = sql.OpenDB(new(appConn))
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
@@ -65,15 +69,12 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		PRAGMA temp_store=MEMORY; PRAGMA secure_delete=FAST`, pageSize))
 	_, defensive := c.raw.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	return c, errors.Join(err, defensive, fts5.Register(c.raw), rtree.Register(c.raw), c.raw.SetAuthorizer(c.policy.authorize),
-		// SQLite's own count from the start of the connection, across cells.
-		c.counter("total_changes", func() int64 { return c.raw.TotalChanges() - c.session.changesBefore - c.session.run.ownRows }),
-		c.counter("changes", func() int64 { return c.session.appChanges(c) }))
+		c.raw.CreateFunction("total_changes", 0, sqlite3.INNOCUOUS, c.totalChanges))
 }
 
-func (c *conn) counter(name string, value func() int64) error {
-	return c.raw.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		ctx.ResultInt64(value())
-	})
+// totalChanges replaces SQLite's function, which counts from the start of the connection, across cells.
+func (c *conn) totalChanges(ctx sqlite3.Context, _ ...sqlite3.Value) {
+	ctx.ResultInt64(c.raw.TotalChanges() - c.session.changesBefore - c.session.run.ownRows)
 }
 
 // changesSince counts the rows that the last statement changed, unless that was before total was read.
@@ -88,6 +89,7 @@ func (c *conn) changesSince(total int64) int64 {
 // and the compiled statements only if the next cell has the very same schema.
 func (c *conn) switchTo(schema schemaKey) error {
 	c.raw.SetLastInsertRowID(0)
+	c.machine.setChanges(0)
 	if _, err := c.raw.FileControl("", sqlite3.FCNTL_RESET_CACHE); err != nil {
 		return err
 	}

@@ -27,7 +27,6 @@ type (
 		driver.StmtQueryContext
 		driver.NamedValueChecker
 		ClearBindings() error
-		ReadOnly() bool
 		BindCount() int
 		BindName(parameter int) string
 	}
@@ -97,7 +96,7 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
-		if err := conn.session.appScript(conn, query); err != nil {
+		if err := conn.script(query); err != nil {
 			return err
 		}
 		conn.session.pool.statements.note(query)
@@ -202,9 +201,6 @@ func (l *loan) start(ctx context.Context, args []driver.NamedValue) error {
 
 func (s *appStmt) stop(c *conn, l *loan) error {
 	err := l.stop()
-	if !l.ReadOnly() {
-		c.session.appRan(s.query)
-	}
 	if s.idle != nil || s.closed {
 		return errors.Join(err, s.access.giveBack(c, l))
 	}

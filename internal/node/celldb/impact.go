@@ -1,10 +1,6 @@
 package celldb
 
-import (
-	"regexp"
-
-	"sluice.dev/sluice/internal/protocol/cellops"
-)
+import "sluice.dev/sluice/internal/protocol/cellops"
 
 // Impact says what a session has done to the data that the app can see.
 type Impact struct {
@@ -31,61 +27,20 @@ type appRun struct {
 	rowsBefore, ownRows int64
 	// scheduled says that the app has sent a letter, or set or cancelled a timer.
 	scheduled bool
-	hidden    hiddenChanges
 }
 
-// hiddenChanges is the count of rows in the app's last write, once Sluice's own statements have taken its place in the connection.
-type hiddenChanges struct {
-	set  bool
-	rows int64
-	// total and last are the connection's counts as Sluice left them. The app's next write changes one, unless both it and Sluice's changed no row.
-	total, last int64
-}
-
-// appChanges is SQL's changes(), for which a call to the library is no statement.
-func (s *Session) appChanges(c *conn) int64 {
-	if h := s.run.hidden; h.set && c.raw.TotalChanges() == h.total && c.raw.Changes() == h.last {
-		return h.rows
-	}
-	return c.changesSince(s.changesBefore)
-}
-
-// hidingChanges runs f, which is no statement of the app's, and counts the rows that it changes.
-func (s *Session) hidingChanges(c *conn, f func(*conn) error) (rows int64, _ error) {
-	before, lastChanges := c.raw.TotalChanges(), s.appChanges(c)
+// hidingChanges runs f, which is no statement of the app's and so must not show in changes(), and counts the rows that it changes.
+func (c *conn) hidingChanges(f func(*conn) error) (rows int64, _ error) {
+	before, last := c.raw.TotalChanges(), c.raw.Changes()
 	err := f(c)
-	s.run.hidden = hiddenChanges{set: true, rows: lastChanges, total: c.raw.TotalChanges(), last: c.raw.Changes()}
-	return s.run.hidden.total - before, err
-}
-
-// mayWriteRows goes by a statement's first word, since a change of schema may have any of them later.
-var mayWriteRows = regexp.MustCompile(`(?is)\A(?:[\s;]|--[^\n]*\n|/\*(?:[^*]|\*+[^*/])*\*+/)*(?:insert|update|delete|replace|with)\b`)
-
-// appRan notes SQL of the app's that has run and is not known to be read-only. It is for the write that the counts do not show.
-func (s *Session) appRan(sql string) {
-	if s.run.hidden.masksEmptyWrite() && mayWriteRows.MatchString(sql) {
-		s.run.hidden.set = false
-	}
-}
-
-// masksEmptyWrite reports whether a write of no rows would change the app's count, and none of the connection's.
-func (h hiddenChanges) masksEmptyWrite() bool { return h.set && h.last == 0 && h.rows != 0 }
-
-// appScript runs the app's statements, each of which must see changes() as the one before has left it.
-func (s *Session) appScript(c *conn, statements string) error {
-	if !s.run.hidden.masksEmptyWrite() {
-		return c.script(statements)
-	}
-	return c.stepwise(statements, func(sql string, readOnly bool) {
-		if !readOnly {
-			s.appRan(sql)
-		}
-	})
+	c.machine.setChanges(last)
+	return c.raw.TotalChanges() - before, err
 }
 
 // beginRun is called before the app's code.
 func (s *Session) beginRun(c *conn) error {
 	s.run = appRun{running: true, rowsBefore: c.raw.TotalChanges()}
+	c.machine.setChanges(0)
 	c.policy.appDDL, s.content.watched, s.content.altered = false, true, false
 	return nil
 }
@@ -114,7 +69,7 @@ func (s *Session) own(c *conn, tables feature, f func(*conn) error) error {
 	if !s.run.running && !ofMail {
 		return f(c)
 	}
-	rows, err := s.hidingChanges(c, f)
+	rows, err := c.hidingChanges(f)
 	s.run.ownRows += rows
 	s.run.scheduled = s.run.scheduled || tables == mail && rows > 0 // During a run, only the app's Post writes there.
 	s.impact.MovedMail = s.impact.MovedMail || ofMail && rows > 0

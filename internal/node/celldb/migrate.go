@@ -65,6 +65,7 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 	var watch *migrationWatch
 	if err == nil {
 		err = s.use(func(c *conn) (err error) {
+			c.machine.setChanges(0)
 			watch, err = newMigrationWatch(c, migrations[first-1:])
 			return err
 		})
@@ -165,7 +166,7 @@ func (p *Pool) Schemas(ctx context.Context, migrations []string) (schemas []migr
 	return schemas
 }
 
-func (c *conn) migrate(script string, afterStatement func(sql string, readOnly bool)) error {
+func (c *conn) migrate(script string, afterStatement func()) error {
 	c.policy.migrating = true
 	defer func() { c.policy.migrating = false }()
 	if err := c.stepwise(script, afterStatement); err != nil {

@@ -19,7 +19,7 @@ func (c *conn) script(statements string) error {
 const maxStepwise = 16 << 20
 
 // stepwise is script that calls after when each statement has run, or has failed. What is left of a very long script counts as one statement.
-func (c *conn) stepwise(statements string, after func(sql string, readOnly bool)) error {
+func (c *conn) stepwise(statements string, after func()) error {
 	if err := checkNoParameter(statements); err != nil {
 		return err
 	}
@@ -28,15 +28,14 @@ func (c *conn) stepwise(statements string, after func(sql string, readOnly bool)
 		if stmt == nil {
 			return err
 		}
-		readOnly := stmt.ReadOnly()
 		err = cmp.Or(stmt.Exec(), stmt.Close())
-		after(statements[:len(statements)-len(rest)], readOnly)
+		after()
 		if err != nil {
 			return err
 		}
 		statements = rest
 	}
-	defer after(statements, false)
+	defer after()
 	return c.raw.Exec(statements)
 }
 

@@ -21,7 +21,7 @@ type loan struct {
 	prepared
 	query string
 	// rows is set while it runs.
-	rows cursor
+	rows *cursor
 }
 
 func (a *access) use(f func(*conn) error) error {
@@ -45,7 +45,7 @@ func (a *access) end() {
 }
 
 // noStatement matches a text in which SQLite finds nothing to compile.
-var noStatement = regexp.MustCompile(`\A(?:[\s;]|--[^\n]*(?:\n|\z)|/\*(?:[^*]|\*+[^*/])*(?:\*+/|\**\z))*(?:\x00|\z)`)
+var noStatement = regexp.MustCompile(`\A(?:[\s\v;]|--[^\n]*(?:\n|\z)|/\*(?:[^*]|\*+[^*/])*(?:\*+/|\**\z))*(?:\x00|\z)`)
 
 func (a *access) borrow(c *conn, query string) (*loan, error) {
 	p, cached := c.app[query]
@@ -66,18 +66,17 @@ func (a *access) borrow(c *conn, query string) (*loan, error) {
 }
 
 func (a *access) compile(c *conn, query string) (p prepared, _ error) {
-	if noStatement.MatchString(query) {
-		query = `SELECT NULL WHERE 0`
-	}
-	fresh, err := c.driver.PrepareContext(a.session.ctx, query)
-	if err != nil {
+	statement, rest, err := c.raw.Prepare(query)
+	switch {
+	case err != nil:
 		return p, err
+	case statement == nil:
+		return a.compile(c, `SELECT NULL WHERE 0`)
+	case rest != "" && !noStatement.MatchString(rest):
+		return p, errors.Join(errSeveralStatements, statement.Close())
 	}
 	a.session.pool.statements.note(query)
-	var ok bool
-	if p.compiled, ok = fresh.(compiled); !ok {
-		return p, errUnsupported
-	}
+	p.Stmt = statement
 	for i := range p.BindCount() {
 		p.parameters = append(p.parameters, p.BindName(i+1))
 	}
@@ -99,10 +98,9 @@ func (a *access) giveBack(c *conn, l *loan) error {
 
 // stop ends the run, if there is one, and clears its arguments.
 func (l *loan) stop() error {
-	rows := l.rows
-	if rows == nil {
+	if l.rows == nil {
 		return nil
 	}
 	l.rows = nil
-	return rows.Close()
+	return errors.Join(l.Reset(), l.ClearBindings())
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"github.com/ncruces/go-sqlite3"
-	sqlitedriver "github.com/ncruces/go-sqlite3/driver"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 	"github.com/ncruces/go-sqlite3/ext/rtree"
 )
@@ -19,8 +18,7 @@ const maxCachedStatements = 256
 // conn is a SQLite connection that serves one cell after another.
 type conn struct {
 	raw     *sqlite3.Conn
-	driver  sqlitedriver.Conn // raw, with the library's conversions of Go values
-	db      *sql.DB           // the app's way in: see appConn
+	db      *sql.DB // the app's way in: see appConn
 	machine *machine
 	file    *file
 	spare   sparePages
@@ -49,16 +47,9 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	}()
 	name := rand.Text()
 	defer files().offer(name, c.file)()
-	connector, err := new(sqlitedriver.SQLite).OpenConnector("file:" + name + "?vfs=" + vfsName)
-	if err != nil {
+	if c.raw, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), maxMemory), "file:"+name+"?vfs="+vfsName); err != nil {
 		return nil, err
 	}
-	opened, err := connector.Connect(sqlite3.WithMaxMemory(context.Background(), maxMemory))
-	if err != nil {
-		return nil, err
-	}
-	c.driver = opened.(sqlitedriver.Conn)
-	c.raw = c.driver.Raw()
 	if c.machine, err = attachMachine(c.raw); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package celldb
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"database/sql/driver"
@@ -11,6 +10,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 )
 
 // appConn is a connection as database/sql, and so the app, sees it. It is also the connector of others, and the transaction.
@@ -20,31 +21,16 @@ type appConn struct{ access *access }
 // accessKey finds the access in the context of BeginTx.
 type accessKey struct{}
 
-// compiled and cursor are the parts of the SQLite library's driver that are used.
-type (
-	compiled interface {
-		driver.Stmt
-		driver.StmtQueryContext
-		driver.NamedValueChecker
-		ClearBindings() error
-		BindCount() int
-		BindName(parameter int) string
-	}
-	cursor interface {
-		driver.RowsColumnTypeDatabaseTypeName
-		driver.RowsColumnTypeNullable
-		driver.RowsColumnTypeScanType
-	}
-)
-
 var (
 	errUnsupported = errors.New("not supported on a cell's database")
-	errNoArgument  = errors.New("a parameter has no argument")
+	// errSeveralStatements has the words of the SQLite library.
+	errSeveralStatements = errors.New("sqlite3: multiple statements")
+	errNoArgument        = errors.New("a parameter has no argument")
 )
 
 // prepared is a compiled statement and the names of its parameters. A plain ? has the empty name.
 type prepared struct {
-	compiled
+	*sqlite3.Stmt
 	parameters []string
 }
 
@@ -52,11 +38,38 @@ type prepared struct {
 func (p prepared) check(args []driver.NamedValue) error {
 	for i, name := range p.parameters {
 		byPlace := i < len(args) && args[i].Name == ""
-		if !byPlace && !slices.ContainsFunc(args, func(arg driver.NamedValue) bool { return len(name) > 1 && name[1:] == arg.Name }) {
+		if !byPlace && !slices.ContainsFunc(args, func(arg driver.NamedValue) bool { return isNameOf(name, arg) }) {
 			return fmt.Errorf("%w: %s", errNoArgument, cmp.Or(name, fmt.Sprint("number ", i+1)))
 		}
 	}
 	return nil
+}
+
+// inputs is the number of arguments that database/sql is to insist on, or -1.
+func (p prepared) inputs() int {
+	if slices.ContainsFunc(p.parameters, func(name string) bool { return name != "" }) {
+		return -1
+	}
+	return len(p.parameters)
+}
+
+// bind gives an argument to the parameter in its place, or to those of its name: :name, @name and $name.
+func (p prepared) bind(arg driver.NamedValue) error {
+	if arg.Name == "" {
+		return setParameter(p.Stmt, arg.Ordinal, arg.Value)
+	}
+	for i, name := range p.parameters {
+		if isNameOf(name, arg) {
+			if err := setParameter(p.Stmt, i+1, arg.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isNameOf(parameter string, arg driver.NamedValue) bool {
+	return len(parameter) > 1 && parameter[1:] == arg.Name
 }
 
 func (*appConn) Connect(context.Context) (driver.Conn, error) { return new(appConn), nil }
@@ -108,7 +121,7 @@ func (c *appConn) Prepare(query string) (driver.Stmt, error) {
 	s := &appStmt{access: c.access, query: query}
 	return s, s.access.use(func(c *conn) (err error) {
 		if s.idle, err = s.access.borrow(c, query); err == nil {
-			s.inputs, s.NamedValueChecker = s.idle.NumInput(), s.idle.compiled
+			s.inputs = s.idle.inputs()
 		}
 		return err
 	})
@@ -145,7 +158,6 @@ func (a *access) exec(f func(*conn) error) (driver.Result, error) {
 
 // appStmt is a statement that the app has prepared. Any number of its runs may overlap, each with a loan of its own.
 type appStmt struct {
-	driver.NamedValueChecker
 	access *access
 	query  string
 	inputs int
@@ -154,9 +166,10 @@ type appStmt struct {
 	closed bool
 }
 
-func (s *appStmt) NumInput() int                            { return s.inputs }
-func (*appStmt) Exec([]driver.Value) (driver.Result, error) { return nil, errUnsupported }
-func (*appStmt) Query([]driver.Value) (driver.Rows, error)  { return nil, errUnsupported }
+func (*appStmt) CheckNamedValue(arg *driver.NamedValue) error { return checkArgument(arg.Value) }
+func (s *appStmt) NumInput() int                              { return s.inputs }
+func (*appStmt) Exec([]driver.Value) (driver.Result, error)   { return nil, errUnsupported }
+func (*appStmt) Query([]driver.Value) (driver.Rows, error)    { return nil, errUnsupported }
 
 func (s *appStmt) Close() error {
 	return s.access.use(func(c *conn) error {
@@ -183,18 +196,16 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 	return l, nil
 }
 
-// start binds the arguments. If one fails, the library leaves those before it bound, for the next cell to read.
+// start binds the arguments. If one fails, those before it are still bound, and stop clears them.
 func (l *loan) start(ctx context.Context, args []driver.NamedValue) error {
 	if err := l.check(args); err != nil {
 		return err
 	}
-	rows, err := l.QueryContext(ctx, args)
-	if err != nil {
-		return errors.Join(err, l.ClearBindings())
-	}
-	var ok bool
-	if l.rows, ok = rows.(cursor); !ok {
-		return errors.Join(errUnsupported, rows.Close())
+	l.rows = &cursor{statement: l.Stmt, ctx: ctx}
+	for _, arg := range args {
+		if err := l.bind(arg); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -208,16 +219,14 @@ func (s *appStmt) stop(c *conn, l *loan) error {
 	return err
 }
 
-// ExecContext steps through a query, because the library's own would reset last_insert_rowid() first.
 func (s *appStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
 	return s.access.exec(func(c *conn) error {
 		l, err := s.start(ctx, c, args)
 		if err != nil {
 			return err
 		}
-		row := make([]driver.Value, len(l.rows.Columns()))
 		for err == nil {
-			err = l.rows.Next(row)
+			err = l.rows.step()
 		}
 		closing := s.stop(c, l)
 		if errors.Is(err, io.EOF) {
@@ -231,7 +240,7 @@ func (s *appStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (d
 	r := &appRows{statement: s}
 	return r, s.access.use(func(c *conn) (err error) {
 		if r.loan, err = s.start(ctx, c, args); err == nil {
-			r.columns = r.loan.rows.Columns()
+			r.columns = r.loan.rows.columns()
 		}
 		return err
 	})
@@ -246,19 +255,8 @@ type appRows struct {
 
 func (r *appRows) Columns() []string { return r.columns }
 
-// Next copies blobs out of SQLite's memory, which goes on to other cells while the app may still have the row.
 func (r *appRows) Next(row []driver.Value) error {
-	return r.statement.access.use(func(*conn) error {
-		if err := r.loan.rows.Next(row); err != nil {
-			return err
-		}
-		for i, value := range row {
-			if blob, ok := value.([]byte); ok {
-				row[i] = bytes.Clone(blob)
-			}
-		}
-		return nil
-	})
+	return r.statement.access.use(func(*conn) error { return r.loan.rows.next(row) })
 }
 
 func (r *appRows) Close() error {
@@ -274,17 +272,18 @@ func (r *appRows) describe(f func()) {
 }
 
 func (r *appRows) ColumnTypeDatabaseTypeName(i int) (name string) {
-	r.describe(func() { name = r.loan.rows.ColumnTypeDatabaseTypeName(i) })
+	r.describe(func() { name = r.loan.rows.typeName(i) })
 	return name
 }
 
+// ColumnTypeNullable knows only of columns that forbid NULL.
 func (r *appRows) ColumnTypeNullable(i int) (nullable, known bool) {
-	r.describe(func() { nullable, known = r.loan.rows.ColumnTypeNullable(i) })
-	return nullable, known
+	r.describe(func() { _, known = r.loan.rows.declaration(i) })
+	return !known, known
 }
 
 func (r *appRows) ColumnTypeScanType(i int) reflect.Type {
-	scanType := reflect.TypeFor[any]()
-	r.describe(func() { scanType = r.loan.rows.ColumnTypeScanType(i) })
-	return scanType
+	t := anyType
+	r.describe(func() { t = r.loan.rows.scanType(i) })
+	return t
 }

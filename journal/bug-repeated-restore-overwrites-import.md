@@ -10,6 +10,9 @@
 
 **Options.** Reading the first run's saved plan would say that the cell was planned, but not whether a cancel or the import kept it from being taken.
 
-**Cost.** A cancelled restore that is run again also leaves a cell that was imported in between. An undo does not save when its planning began, so an import in just that moment is still taken by its repeat.
+**Cost.** A cancelled restore that is run again also leaves a cell that was imported in between.
 
-**Tests.** `TestGoingBackToATime` and `TestUndoingARestore` in `internal/protocol/undo`, and `TestARepeatedUndoReachesNoFurtherThanItsFirstRun` in `internal/protocol/fleet`.
+**A corner that was left at first.** An undo's first run counted from when its plan was saved, so an import during its planning was still taken by the next run. A restore now saves when its planning began,
+and the repeat of a finished one [takes nothing at all](bug-repeat-takes-given-back-cell.md).
+
+**Tests.** `TestGoingBackToATime` and `TestUndoingARestore` in `internal/protocol/undo`, `TestAResumedUndoReachesNoFurtherThanItsFirstRun` in `internal/protocol/fleet`, and `TestRepeatsKeepToTheirRule` in `internal/controller/restore`.

@@ -31,7 +31,7 @@ func (f *scopeFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var(&f.through, "through-release", "also undo the writes of later releases, up to this `release`")
 	flags.BoolVar(&f.includeMigrated, "include-migrated", false, "also take a cell whose schema the release only added to")
-	flags.BoolVar(&f.again, "again", false, "with --at, also undo what was written after an earlier restore to the same time")
+	flags.BoolVar(&f.again, "again", false, "take cells even if the same restore has run before, and with --at undo what was written after it")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only say what would happen")
 	flags.StringVar(&f.key, "key", "", "take effect once, however often the command is repeated with this `text`")
 }

@@ -59,7 +59,7 @@ func AfterWaiting(r fleet.Restore, now time.Time) fleet.Restore {
 // AfterHolding returns the restore once it may be planned. If writes of the kind that it undoes still go on, it leaves out those
 // from the next second on, and its plan is made only then. That second is after the hold, so a letter's arrival is undone with its sending.
 func AfterHolding(r fleet.Restore, now time.Time) fleet.Restore {
-	r.Phase = fleet.RestorePlanning
+	r.Phase, r.Surveyed = fleet.RestorePlanning, now.UTC().Truncate(time.Second)
 	if r.Cell == nil && r.Scope.Until.IsZero() && stillWritten(r) {
 		r.Scope.Until = nextSecond(now)
 	}

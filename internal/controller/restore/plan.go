@@ -125,7 +125,7 @@ func (p Plan) WhyLeft(s cellops.Scope) string {
 	case e.Verdict == cellops.AlreadyUndone && e.UndoneBy != 0:
 		return fmt.Sprintf("restore %d has already undone those writes", e.UndoneBy)
 	case e.Verdict == cellops.AlreadyUndone:
-		return "an earlier restore has already undone those writes"
+		return "this restore has been run before; --again takes the cell all the same"
 	case e.Verdict == cellops.Imported:
 		return "it has been imported since, which left none of those writes"
 	case s.BeforeRelease != 0:

@@ -24,14 +24,14 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 	question := all.Question(f, r)
 	plan, err := survey(ctx, each, question, cells, r.SkipLaterWrites)
 	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(question.Earlier) > 0
-	if _, repeats := all.Finished(r); err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || repeats {
+	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || question.Repeat {
 		return plan, err
 	}
 	standing, err := s.leftExtra(ctx, all, question, plan)
 	if err != nil {
 		return plan, err
 	}
-	question.Again, question.Until, question.Earlier = true, time.Time{}, nil
+	question.Again, question.Until, question.Earlier, question.Runs = true, time.Time{}, nil, nil
 	decided := map[cellops.CellID]bool{}
 	for _, e := range plan.Entries {
 		decided[e.Cell] = e.Take || e.Verdict == cellops.Imported
@@ -79,7 +79,7 @@ func (s *Restorer) leftExtra(ctx context.Context, all fleet.Restores, question c
 		if err != nil {
 			return nil, fmt.Errorf("the letters of restore %d cannot be read: %w", r.Number, err)
 		}
-		standing = append(standing, slices.DeleteFunc(breaks, func(b letters.Break) bool { return wentBack[b.To] > r.Number })...)
+		standing = append(standing, slices.DeleteFunc(breaks, func(b letters.Break) bool { return all.RanAfter(wentBack[b.To], r) })...)
 	}
 	return standing, nil
 }

@@ -29,8 +29,14 @@ type Question struct {
 	Again bool `json:"again,omitempty"`
 	// Others, with At, has the IDs of the restores that are known to have had another aim. Whatever state they left a cell in, the writes since are still to be undone.
 	Others []int `json:"others,omitempty"`
-	// GivenBack, in the repeat of a finished restore, has the IDs of those with another aim since its first part. The cells that they took stay.
-	GivenBack []int `json:"givenBack,omitempty"`
+	// Repeat says that a finished restore has left nothing to do. No cell is taken, whatever has become of it since.
+	Repeat bool `json:"repeat,omitempty"`
+	// Runs has the IDs of the earlier runs of this restore. What one of them has undone is not undone again, even if it has been given back.
+	Runs []int `json:"runs,omitempty"`
+	// Remembered, if set, has the IDs of all restores that are not forgotten. Any other that took a cell to the very same state counts as one of the Runs.
+	Remembered []int `json:"remembered,omitempty"`
+	// FinishedUntil is the Until of one that has finished, if the releases may have written on after that.
+	FinishedUntil time.Time `json:"finishedUntil,omitzero"`
 	// Earlier has the restores that this one undoes or repeats. The answer is right only if the history still shows their commits.
 	Earlier []EarlierRestore `json:"earlier,omitempty"`
 }

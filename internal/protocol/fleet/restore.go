@@ -92,6 +92,8 @@ type Restore struct {
 	Floor int `json:"floor,omitempty"`
 	// Reach counts its plan. Until that is saved, it is what the operator was shown.
 	Reach cellops.Reach `json:"reach"`
+	// Surveyed is the second in which it began to look for its cells.
+	Surveyed time.Time `json:"surveyed,omitzero"`
 	// No cell is restored before Began, which is a whole second.
 	Began time.Time `json:"began"`
 	Ended time.Time `json:"ended,omitzero"`

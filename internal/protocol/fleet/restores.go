@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxRestores is how many of a fleet's restores are remembered. Those of single cells are forgotten first.
+	// MaxRestores is how many of a fleet's restores are remembered. Those of single cells are forgotten first, and then those of named cells.
 	MaxRestores = 500
 	// MaxRunningRestores bounds the restores of single cells that are under way or wait for their turn. Beside them, there may be one of the fleet.
 	MaxRunningRestores = 200
@@ -153,7 +153,7 @@ func (all Restores) Resolve(f Fleet, q RestoreRequest, now time.Time) (RestoreRe
 	q.Scope = scope
 	earlier, repeated = all.latest(func(r Restore) bool { return r.sameWrites(q) && r.sameCells(q) && all.stands(r) })
 	// Once a release has been replaced, the cells that it went on writing to after an earlier restore are meant too.
-	if repeated && !q.Again && (scope.Through == 0 || scope.Through == f.Newest().Number) {
+	if repeated && !q.Again && !f.hasReplaced(scope) {
 		q.Scope.Until = earlier.Scope.Until
 	}
 	return q, nil
@@ -188,32 +188,32 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
-	finished, repeats := all.Finished(q)
-	repeats = repeats && !f.replacedSince(q.Scope, finished.Began)
-	firstRan := false
+	finished, _ := all.finished(q)
+	question.FinishedUntil = finished.Scope.Until
+	_, question.Repeat = all.repeated(f, q)
+	mayBeForgotten := q.Cell != nil && !q.Again && len(all.List) < all.Last
 	for _, r := range all.List {
-		if repeats && firstRan && !r.sameWrites(q) {
-			question.GivenBack = append(question.GivenBack, r.Number)
+		if mayBeForgotten {
+			question.Remembered = append(question.Remembered, r.Number)
 		}
 		if !q.Scope.At.IsZero() && r.Planned() && !r.sameWrites(q) {
 			question.Others = append(question.Others, r.Number)
 		}
-		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
-		firstRan = firstRan || repeated
-		if repeated && q.Undo != 0 && r.Planned() && !r.Running() && question.Until.IsZero() {
-			question.Until = r.Began
+		if !r.Planned() || r.Running() || question.Repeat {
+			continue
 		}
-		if r.Planned() && !r.Running() && (repeated || r.Number == q.Undo) {
+		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
+		if repeated && r.sameCells(q) {
+			question.Runs = append(question.Runs, r.Number)
+		}
+		if repeated && q.Undo != 0 && question.Until.IsZero() {
+			question.Until = r.Surveyed
+		}
+		if repeated || r.Number == q.Undo {
 			question.Earlier = append(question.Earlier, cellops.EarlierRestore{ID: r.Number, Began: r.Began, Ended: r.Ended})
 		}
 	}
 	return question
-}
-
-// replacedSince reports whether a scope's releases served on after some time, and have now been replaced. A restore of that time is then not the whole of it.
-func (f Fleet) replacedSince(s cellops.Scope, t time.Time) bool {
-	next, replaced := f.Release(s.Through + 1)
-	return s.Through != 0 && replaced && t.Before(next.Created)
 }
 
 // EarlierMigrations counts those that the app had before a scope's releases. It also returns what these have repaired of them.
@@ -232,17 +232,33 @@ func (all Restores) Same(q RestoreRequest) (Restore, bool) {
 	return all.latest(func(r Restore) bool { return r.same(q) && !r.Cancelled && all.stands(r) })
 }
 
-// Finished returns the complete restore that a request merely repeats, if there is one.
-func (all Restores) Finished(q RestoreRequest) (Restore, bool) {
+// finished returns the latest complete restore that stands, and was asked to do the same as a request that has been resolved.
+func (all Restores) finished(q RestoreRequest) (Restore, bool) {
 	return all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
 }
 
+// repeated returns the finished restore that has left a request nothing to do, if there is one.
+// Only one kind can have left something: it ran while its releases could still write, and those have been replaced since.
+func (all Restores) repeated(f Fleet, q RestoreRequest) (Restore, bool) {
+	r, found := all.finished(q)
+	return r, found && (r.Scope.Until.IsZero() || !f.hasReplaced(q.Scope))
+}
+
+// hasReplaced reports whether a scope is that of some releases, and a later one has been asked for.
+func (f Fleet) hasReplaced(s cellops.Scope) bool {
+	return s.Through != 0 && s.Through != f.Newest().Number
+}
+
 // Admit says whether a restore may begin for somebody to whom the fleet's latest was the one numbered after. If the
-// same has just been asked for, or is under way, it returns that one, which the caller joins.
+// same is under way, has just been asked for or has left nothing to do, it returns that one, which the caller joins.
 func (all Restores) Admit(f Fleet, r Restore, after int) (joined Restore, joins bool, _ error) {
 	same, found := all.Same(r.RestoreRequest)
 	if found && (same.Running() || r.Cell == nil && same.Number > after) {
 		return same, true, nil
+	}
+	// As a restore of its own, a repeat would still stand once the first had been undone.
+	if finished, repeats := all.repeated(f, r.RestoreRequest); repeats {
+		return finished, true, nil
 	}
 	if err := all.checkDistance(r.RestoreRequest); err != nil {
 		return joined, false, err
@@ -292,6 +308,14 @@ func (all Restores) Ahead(id int) (Restore, bool) {
 	return all.latest(func(r Restore) bool { return r.Number < id && r.Phase == RestoreWaiting && r.Floor == 0 })
 }
 
+// RanAfter reports whether one restore took its cells after another. That of a fleet may have waited for a rollback, while later ones went ahead.
+func (all Restores) RanAfter(id int, other Restore) bool {
+	if r, found := all.Get(id); found && !r.Began.Equal(other.Began) {
+		return r.Began.After(other.Began)
+	}
+	return id > other.Number
+}
+
 // NextID is the ID of the next restore. Cells remember the numbers that controllers of protocol 3 gave too.
 func (all Restores) NextID(f Fleet) int { return max(all.Last, f.Restore.Number) + 1 }
 
@@ -302,6 +326,9 @@ func (all Restores) Add(r Restore) Restores {
 		return all
 	}
 	oldest := slices.IndexFunc(all.List, func(old Restore) bool { return old.Cell != nil && !old.Running() })
+	if oldest < 0 {
+		oldest = slices.IndexFunc(all.List, func(old Restore) bool { return old.Selection != "" && !old.Running() })
+	}
 	if oldest < 0 {
 		oldest = slices.IndexFunc(all.List, func(old Restore) bool { return !old.Running() })
 	}

@@ -265,19 +265,19 @@ func TestNodesAreToldWhichRestoresARequestRepeatsOrUndoes(t *testing.T) {
 	}
 }
 
-func TestARepeatedUndoReachesNoFurtherThanItsFirstRun(t *testing.T) {
-	saved, began, undo := SavedList{Tag: "saved"}, time.Unix(9, 0), RestoreRequest{Undo: 1}
+func TestAResumedUndoReachesNoFurtherThanItsFirstRun(t *testing.T) {
+	saved, surveyed, undo := SavedList{Tag: "saved"}, time.Unix(9, 0), RestoreRequest{Undo: 1}
 	all := Restores{}.Add(Restore{Number: 1, Plan: saved, Began: time.Unix(5, 0), Ended: time.Unix(6, 0)})
 	if until := all.Question(withReleases(0), undo).Until; !until.IsZero() {
 		t.Errorf("the first run ends at %v", until)
 	}
-	all = all.Add(Restore{Number: 2, RestoreRequest: undo, Plan: saved, Began: began, Ended: began.Add(time.Minute)})
-	if until := all.Question(withReleases(0), undo).Until; !until.Equal(began) {
-		t.Errorf("the repeat ends at %v", until)
+	all = all.Add(Restore{Number: 2, RestoreRequest: undo, Plan: saved, Surveyed: surveyed, Began: time.Unix(12, 0), Ended: time.Unix(20, 0), Cancelled: true})
+	if until := all.Question(withReleases(0), undo).Until; !until.Equal(surveyed) {
+		t.Errorf("the second run ends at %v", until)
 	}
 }
 
-func TestARepeatLeavesWhatOtherRestoresHaveTakenSinceItsFirstPart(t *testing.T) {
+func TestOnlyTheSameRequestRepeatsAFinishedRestore(t *testing.T) {
 	at := func(second int64, selection string) RestoreRequest {
 		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: time.Unix(second, 0)}}, Selection: selection}
 	}
@@ -285,24 +285,34 @@ func TestARepeatLeavesWhatOtherRestoresHaveTakenSinceItsFirstPart(t *testing.T) 
 	for i, q := range []RestoreRequest{at(3, ""), at(5, "part"), at(5, ""), {Undo: 2, Selection: "one"}, at(9, "one")} {
 		all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
 	}
-	if got := all.Question(withReleases(0), at(5, "")).GivenBack; !slices.Equal(got, []int{4, 5}) {
-		t.Errorf("the repeat leaves the cells of %v", got)
+	if !all.Question(withReleases(0), at(5, "")).Repeat {
+		t.Error("the repeat may take cells")
 	}
-	if got := all.Question(withReleases(0), at(5, "another")).GivenBack; got != nil {
-		t.Errorf("a new part leaves the cells of %v", got)
+	if joined, _, err := all.Admit(withReleases(0), Restore{RestoreRequest: at(5, "")}, 5); joined.Number != 3 || err != nil {
+		t.Errorf("the repeat joins restore %d: %v", joined.Number, err)
+	}
+	if got := all.Question(withReleases(0), at(5, "another")); got.Repeat || got.Runs != nil {
+		t.Errorf("a new part asks %+v", got)
 	}
 }
 
 func TestARestoreAfterTheRollbackIsNoRepeatOfOneBeforeIt(t *testing.T) {
 	f, q := withReleases(0, 0, 1), RestoreRequest{Scope: before(2)}
-	q.Scope.Through, f.Releases[2].Created = 2, time.Unix(10, 0)
-	for began, want := range map[int64][]int{5: nil, 15: {2}} {
-		var all Restores
-		for i, q := range []RestoreRequest{q, {Undo: 1, Selection: "one"}} {
-			all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Began: time.Unix(began, 0), Ended: time.Unix(20, 0)})
+	q.Scope.Through = 2
+	for until, want := range map[time.Time]bool{time.Unix(5, 0): false, {}: true} {
+		first := Restore{Number: 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)}
+		first.Scope.Until = until
+		if got := (Restores{}).Add(first).Question(f, q); got.Repeat != want || !got.FinishedUntil.Equal(until) {
+			t.Errorf("after a first run that reached until %v, it asks %+v", until, got)
 		}
-		if got := all.Question(f, q).GivenBack; !slices.Equal(got, want) {
-			t.Errorf("after a first run at %d s, it leaves the cells of %v", began, got)
+	}
+}
+
+func TestARestoreThatHasWaitedRanAfterThoseThatWentAhead(t *testing.T) {
+	all := Restores{List: []Restore{{Number: 2, Began: time.Unix(9, 0)}, {Number: 3, Began: time.Unix(5, 0)}, {Number: 4, Began: time.Unix(9, 0)}}}
+	for pair, want := range map[[2]int]bool{{2, 3}: true, {3, 2}: false, {4, 2}: true, {2, 2}: false, {1, 2}: false, {0, 2}: false} {
+		if other, _ := all.Get(pair[1]); all.RanAfter(pair[0], other) != want {
+			t.Errorf("that restore %d ran after %d is not %t", pair[0], pair[1], want)
 		}
 	}
 }

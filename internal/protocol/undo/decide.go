@@ -16,9 +16,15 @@ import (
 // Decide answers a question for the cell that has these steps since q.Start().
 func Decide(steps cellops.Steps, q cellops.Question) cellops.Decision {
 	t := treeOf(steps)
-	switch given := t.first(t.lineage, func(s cellops.Step) bool { return slices.Contains(q.GivenBack, s.Restore) }); {
-	case given != none:
+	d := t.decide(q)
+	if d.Verdict == cellops.Take && t.isDealtWith(q, d) {
 		return cellops.Decision{Verdict: cellops.AlreadyUndone}
+	}
+	return d
+}
+
+func (t tree) decide(q cellops.Question) cellops.Decision {
+	switch {
 	case q.Undo != 0:
 		return t.undoRestore(q)
 	case q.BeforeRelease != 0:
@@ -53,12 +59,12 @@ func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
 // undoReleases goes back to before the first change that the releases made, of those that the cell still has.
 func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 	harms := func(s cellops.Step) bool { return isHarm(s, q) }
-	migrates := func(s cellops.Step) bool { return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded }
+	migrates := func(s cellops.Step) bool { return onlyMigrates(s, q) }
 	later := func(s cellops.Step) bool { return isWrite(s) && !isOfReleases(s, q) }
 	doubted := func(s cellops.Step) bool { return harms(s) && isUnknown(s) }
 	// An import, or a deletion that is not the releases' own, has left nothing of what came before it.
-	ended := t.last(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.Replaced && later(s) })
-	current := t.after(ended)
+	ends := func(s cellops.Step) bool { return s.Impact == cellops.Replaced && later(s) }
+	current := t.after(t.last(t.lineage, ends))
 
 	first := t.first(current, harms)
 	if migration := t.first(current, migrates); migration != none && (first == none || migration < first) {
@@ -73,8 +79,9 @@ func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 		d.OriginUnknown = t.first(current, doubted) != none
 		return d
 	}
-	if first = t.first(t.lineage, harms); first != none {
-		if !isDeletion(t.steps[ended]) {
+	if t.first(t.lineage, harms) != none {
+		imported := t.last(t.lineage, func(s cellops.Step) bool { return ends(s) && !isDeletion(s) })
+		if first = t.first(t.after(imported), harms); first == none {
 			return cellops.Decision{Verdict: cellops.Imported}
 		}
 		d := t.goBack(unlessDeleted(q), first, later)
@@ -201,6 +208,11 @@ func isInScope(s cellops.Step, q cellops.Question) bool { return isOfReleases(s,
 func isHarm(s cellops.Step, q cellops.Question) bool {
 	s.Impact = ownImpact(s, q)
 	return isInScope(s, q) && changesData(s)
+}
+
+// onlyMigrates reports whether a step is the releases', and only added to the schema.
+func onlyMigrates(s cellops.Step, q cellops.Question) bool {
+	return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded
 }
 
 // ownImpact is a step's, without that of the migrations which the app had before the releases in question.

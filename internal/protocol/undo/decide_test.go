@@ -136,6 +136,7 @@ func TestADeletionIsUndoneOnlyIfTheReleaseMadeIt(t *testing.T) {
 	named := releaseTwo
 	named.IncludeDeleted = true
 	expect(t, named, row{"2write 3deleted", "take to:0 +loses +revives"}, row{"3deleted", "untouched"})
+	expect(t, named, row{"2write 2import 3deleted", "imported"}, row{"2write 2import 2write 3deleted", "take to:2 +loses +revives"})
 }
 
 func TestWhatIsUndoneIsNotUndoneAgain(t *testing.T) {
@@ -153,8 +154,20 @@ func TestWhatIsUndoneIsNotUndoneAgain(t *testing.T) {
 
 func TestARepeatLeavesACellThatWasGivenBack(t *testing.T) {
 	for _, point := range []cellops.Point{releaseTwo.Point, {At: time.Unix(100, 0)}} {
-		expect(t, cellops.Question{Point: point, GivenBack: []int{2}}, row{"2write 3back:0 3back:1 3write", "alreadyUndone"})
+		givenBack := row{"2write 3back:0 3back:1 3write", "alreadyUndone"}
+		expect(t, cellops.Question{Point: point, Repeat: true}, givenBack, row{"2write", "alreadyUndone"})
+		expect(t, cellops.Question{Point: point, Runs: []int{1}}, givenBack, row{"2write 3write", "take to:0 +loses"})
+		expect(t, cellops.Question{Point: point, Remembered: []int{2}}, givenBack, row{"2write 3back:-5 3back:1 3write", "take to:0 +loses"})
+		expect(t, cellops.Question{Point: point, Remembered: []int{1, 2}}, row{givenBack.story, "take to:0 +loses"})
 	}
+}
+
+func TestALaterRunTakesWhatTheReleaseHasWrittenSinceAnEarlierOne(t *testing.T) {
+	q := releaseTwo
+	q.Runs, q.FinishedUntil = []int{1}, time.Unix(200, 0) // The node's clock lags.
+	expect(t, q, row{"2write 2back:0 2write", "take to:2"}, row{"2write 2back:0 2back:1 2write", "take to:0"})
+	q.IncludeMigrated, q.FinishedUntil, q.Runs = true, time.Time{}, []int{2}
+	expect(t, q, row{"2added 2write 3back:1", "take to:0"}, row{"2added 2write 3back:0 3back:2", "alreadyUndone"})
 }
 
 func TestGoingBackToATime(t *testing.T) {

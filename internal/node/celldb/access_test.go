@@ -169,12 +169,35 @@ func TestChangesInAMigrationLeavesOutWhatAnIndexFlushes(t *testing.T) {
 	}
 }
 
-func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
+func TestAStatementMayBeAsDeepAsSQLiteAllows(t *testing.T) {
 	p, c := newPool(t), cell{migrations: table}
-	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION SELECT 1`, 199)); seen != "[1][1]" {
+	for _, operator := range []string{"UNION", "UNION ALL", "INTERSECT"} {
+		for _, order := range []string{"", " ORDER BY 1"} {
+			terms := `SELECT 1 AS v` + strings.Repeat(` `+operator+` SELECT 1`, 499) + order
+			if seen := c.run(p, `SELECT max(v) AS n FROM (`+terms+`)`); seen != "[n][1]" {
+				t.Errorf("%s%s: %s", operator, order, seen)
+			}
+		}
+	}
+	deep := `SELECT id AS v FROM t WHERE id = 0` + strings.Repeat(` OR id + v = 1`, 990) + strings.Repeat(` UNION ALL SELECT 1`, 499)
+	if seen := c.run(p, `CREATE VIEW deep AS `+deep, `SELECT count(*) AS n FROM deep`); !strings.HasSuffix(seen, "[n][499]") {
 		t.Error(seen)
 	}
-	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION ALL SELECT 1`, 499)); !strings.Contains(seen, "nested too deeply") {
+	if seen := c.run(p, `SELECT 1`+strings.Repeat(` UNION ALL SELECT 1`, 500)); !strings.Contains(seen, "too many terms") {
+		t.Error(seen)
+	}
+}
+
+func TestAStatementThatIsTooDeepSaysSo(t *testing.T) {
+	p, c := newPool(t), cell{migrations: table}
+	query := `SELECT 1`
+	for range 8 { // SQLite counts the terms of each by themselves.
+		query = `SELECT count(*) FROM (` + query + `)` + strings.Repeat(` UNION ALL SELECT 1`, 499)
+	}
+	if seen := c.run(p, `INSERT INTO t (v) VALUES (1)`, query); !strings.Contains(seen, "undone: SQLite failed, most likely on a statement that is nested too deeply") {
+		t.Errorf("%.300s", seen)
+	}
+	if seen := c.run(p, `SELECT count(*) AS n FROM t`); seen != "[n][0]" {
 		t.Error(seen)
 	}
 }

@@ -129,13 +129,13 @@ func (s *Session) use(f func(*conn) error) (err error) {
 		err = s.failure
 	}()
 	s.conn.raw.SetInterrupt(s.ctx)
-	return f(s.conn)
+	return s.conn.machine.onLargeStack(func() error { return f(s.conn) })
 }
 
-// explainPanic tells SQLite's two limits apart. It panics with an error of its own when it lacks memory, and its stack, which is small, overflows into no memory at all.
+// explainPanic tells SQLite's two limits apart. It panics with an error of its own when it lacks memory, and with a fault when its stack overflows.
 func (p *Pool) explainPanic(value any) error {
-	if _, outOfBounds := value.(runtime.Error); outOfBounds {
-		return fmt.Errorf("SQLite failed, most likely on a statement that is nested too deeply, such as one of over 200 UNION terms: %v", value)
+	if _, fault := value.(runtime.Error); fault {
+		return fmt.Errorf("SQLite failed, most likely on a statement that is nested too deeply: %v", value)
 	}
 	return fmt.Errorf("SQLite failed, most likely at its memory limit of %d bytes: %v", p.limits.MemoryBytes, value)
 }

@@ -346,7 +346,7 @@ func (all Restores) Expire(f Fleet, now time.Time) Restores {
 
 // Notice returns what nodes must know of the record, but for its Version.
 func (all Restores) Notice(f Fleet) cellops.Notice {
-	notice := cellops.Notice{Over: all.Last, HoldsAll: f.Loading != nil}
+	notice := cellops.Notice{Over: all.Last, HoldsAll: f.Loading != nil, Load: f.LoadKey()}
 	if !f.Restore.Running() {
 		notice.Over = max(notice.Over, f.Restore.Number)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -111,7 +112,9 @@ func (r *backupRestore) whileHeld(ctx context.Context, name string, transfer adm
 	if err == nil {
 		err = write(held)
 	}
-	if err != nil {
+	if errors.Is(err, admin.ErrLoadOver) {
+		return fmt.Errorf("some cells may not have been restored: %w", err)
+	} else if err != nil {
 		again := "run this again"
 		if refusalStatus(err) == http.StatusConflict && !r.replace {
 			again += " with --replace"
@@ -125,7 +128,7 @@ func (r *backupRestore) whileHeld(ctx context.Context, name string, transfer adm
 }
 
 func backupCancelCommand(g *globals) *cobra.Command {
-	return clientCommand(g, "cancel FLEET", "Give up an interrupted restore of a backup, and let the fleet's timers and mail go on", func(ctx context.Context, s session, args []string) error {
+	return clientCommand(g, "cancel FLEET", "End a restore of a backup, and let the fleet's timers and mail go on", func(ctx context.Context, s session, args []string) error {
 		if _, err := admin.CancelLoad.Call(ctx, s.Client, admin.NewChange(args[0], admin.None{})); err != nil {
 			return orOutdated(err)
 		}

@@ -154,6 +154,27 @@ func TestACancelledRestoreLetsMailGoOn(t *testing.T) {
 	b.wantEachGotOnce("after the restore was cancelled", "bank", cells, 1)
 }
 
+func TestACancelledRestoreOverwritesNoLaterWrite(t *testing.T) {
+	b, ctx := startBackedUpBank(t), t.Context()
+	pay := func(id string) {
+		b.Do(testcluster.Request{Fleet: "bank", Method: http.MethodPost, Path: "/a/pay?to=b&id=" + id})
+	}
+	b.serve("bank")
+	pay("1")
+	b.wantEachGotOnce("before the backup", "bank", []string{"a", "b"}, 1)
+	b.Run("backup", "create", "bank", b.folder)
+	archive := backup.Archive{Medium: backup.Folder(b.folder)}
+	newest := testkit.Must(archive.Open(ctx, ""))
+	transfer, layout := b.transfer("bank")
+	held := testkit.Must(transfer.BeginLoad(ctx, newest.ID(), true))
+	b.Run("backup", "cancel", "bank")
+	pay("2")
+	if err := archive.Restore(ctx, newest, layout, held, true, func(float64) {}); !errors.Is(err, admin.ErrLoadOver) {
+		t.Errorf("after its cancel, the restore ended with %v", err)
+	}
+	b.wantEachGotOnce("after the cancel", "bank", []string{"a", "b"}, 2)
+}
+
 func TestABackupThatDiesLeavesNoMailPaused(t *testing.T) {
 	b, cells := startBackedUpBank(t), []string{"a", "b"}
 	b.serve("bank")

@@ -63,14 +63,15 @@ type Transfer struct {
 	ref    Ref
 	pin    Pin
 	call   string
-	// key has each cell take its file once.
-	key string
+	// key has each cell take its file once. ofLoad says that it is a load's.
+	key    string
+	ofLoad bool
 }
 
 // Transfer returns one for the fleet that has this name and ID.
 func (c *Client) Transfer(name, id string) Transfer {
 	call := rand.Text()[:12]
-	return Transfer{c, Ref{name}, Pin{id}, call, call}
+	return Transfer{c, Ref{name}, Pin{id}, call, call, false}
 }
 
 // Read calls see with a range's cells as a stream of parcels, and again from the start if the stream is cut.
@@ -126,13 +127,13 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad}.Query()
 	query.Set("fleet", t.ref.Fleet)
 	query.Set("id", t.pin.ID)
 	query.Set("range", strconv.FormatUint(uint64(span), 10))
 	query.Set(callParameter, t.call)
 	var progress headway
-	return asSplit(t.client.do(ctx, func(ctx context.Context, addr string) error {
+	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
 		body, w := io.Pipe()
 		filled := make(chan error, 1)
 		go func() {
@@ -147,7 +148,11 @@ func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, 
 			return final{own}
 		}
 		return progress.mark(sent.bytes.Load(), err)
-	}))
+	})
+	if refusalStatus(err) == http.StatusPreconditionFailed {
+		return ErrLoadOver
+	}
+	return asSplit(err)
 }
 
 func asSplit(err error) error {
@@ -180,6 +185,9 @@ func (s *server) mountBackup() {
 		})
 	})
 	serveUpload(s, writeRangePath, touches(Admin, "backup restore"), cellsPatience, parseRangeWrite, func(ctx context.Context, r rangeWrite, parcels io.Reader) error {
+		if f, err := s.Controller.Fleet(r.Fleet); err == nil && r.terms.OfLoad && f.LoadKey() != r.terms.Key {
+			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
+		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error { return n.WriteCells(ctx, r.terms, parcels) })
 	})
 }

@@ -21,6 +21,9 @@ const (
 // announcePatience is how long one call waits for every node to hear of a change. The client then asks again.
 const announcePatience = 20 * time.Second
 
+// ErrLoadOver refuses the cells of a load that is no longer under way.
+var ErrLoadOver = errors.New("the restore was cancelled or ended by another command, so this one has stopped")
+
 type loadTerms struct {
 	Backup  string `json:"backup"`
 	Replace bool   `json:"replace,omitempty"`
@@ -35,7 +38,7 @@ func changeOf[T any](t Transfer, with T) Change[T] {
 // BeginLoad returns once no timer fires and no letter arrives in the fleet. The result writes cells under the load's key.
 func (t Transfer) BeginLoad(ctx context.Context, backup string, replace bool) (Transfer, error) {
 	load, err := beginLoad.Call(ctx, t.client, changeOf(t, loadTerms{backup, replace}))
-	t.key = load.Key
+	t.key, t.ofLoad = load.Key, true
 	return t, err
 }
 

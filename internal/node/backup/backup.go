@@ -43,6 +43,9 @@ const (
 	printPrefix = "with mail"
 )
 
+// errNoSuchLoad has the stream sent again, since only the leader knows whether the load has ended or the node has yet to hear of it.
+var errNoSuchLoad = command.Refuse(http.StatusMisdirectedRequest, errors.New("the node does not know this restore to be under way"))
+
 var afterBusy = backoff.Policy{First: 20 * time.Millisecond, Most: time.Second}
 
 // Server carries out a node's part in its fleet's backups, and in putting them back.
@@ -232,8 +235,15 @@ func (b *Server) PutBack(ctx context.Context, cell string, file celldb.Spool, si
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
 	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten, OwnMail: true}
+	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
+	objection := func(empty bool) error {
+		if terms.OfLoad && !b.holds.Restores.Loads(terms.Key) {
+			return errNoSuchLoad
+		}
+		return overwrite.UnlessEmpty(terms.Replace)(empty)
+	}
 	for tries, began := 1, time.Now(); ; tries++ {
-		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, cell, o, overwrite.UnlessEmpty(terms.Replace))
+		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, cell, o, objection)
 		refusal, refused := errors.AsType[*rpc.Error](err)
 		if !refused || refusal.Status != http.StatusServiceUnavailable || time.Since(began) > busyPatience {
 			return err

@@ -100,6 +100,31 @@ func TestARepeatedRestoreKeepsWhatWasWrittenSince(t *testing.T) {
 	w.Expect(w.Script("a", count), "200 1.")
 }
 
+func TestAStreamWritesNoCellOnceItsLoadHasEnded(t *testing.T) {
+	w := NewWorld(t, Scripted(Blobs))
+	const insert, count = `INSERT INTO t (v) VALUES (1)`, `SELECT count(*) FROM t`
+	w.Expect(w.Script("a", insert), "200 ")
+	stream, _ := readRange(w, "a", cellops.Known{})
+	restore := func(key string, stream io.Reader) error {
+		return w.OperatorClient().WriteCells(t.Context(), cellops.WriteTerms{Key: key, Replace: true, OfLoad: true}, stream)
+	}
+	for _, next := range []cellops.Notice{{}, {HoldsAll: true, Load: "second"}} {
+		w.Announce(cellops.Notice{HoldsAll: true, Load: "first"})
+		stalled, feed := io.Pipe()
+		ended := make(chan error, 1)
+		go func() { ended <- restore("first", stalled) }()
+		Must(feed.Write(stream[:len(stream)/2]))
+		w.Announce(next)
+		w.Expect(w.Script("a", insert), "200 ")
+		Must(feed.Write(stream[len(stream)/2:]))
+		Check(feed.Close())
+		ExpectRefusal(t, <-ended, 421, "does not know this restore")
+	}
+	w.Expect(w.Script("a", count), "200 3.")
+	Check(restore("second", bytes.NewReader(stream)))
+	w.Expect(w.Script("a", count), "200 1.")
+}
+
 // crowdedEngine refuses its next commits as one does whose store is behind.
 type crowdedEngine struct {
 	engine.Engine

@@ -163,16 +163,18 @@ type WriteTerms struct {
 	Key string
 	// Replace allows for cells that are not empty.
 	Replace bool
+	// OfLoad says that Key is a load's. A cell then takes its file only while its node's Notice has that key.
+	OfLoad bool
 }
 
 // Query puts the terms in a URL.
 func (t WriteTerms) Query() url.Values {
-	return url.Values{"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}}
+	return url.Values{"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}}
 }
 
 // ParseWrite undoes Query.
 func ParseWrite(query url.Values) WriteTerms {
-	return WriteTerms{Key: query.Get("key"), Replace: query.Get("replace") == "true"}
+	return WriteTerms{Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true"}
 }
 
 // WriteCells makes each file of a stream the content of its cell, in a commit of its own.

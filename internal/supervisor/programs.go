@@ -130,7 +130,7 @@ func (p *programs) obtain(digest string, sources []string) error {
 	}
 	for attempt, c := 1, clock.System(); ; attempt++ {
 		err := p.download(digest, storePatience, func(ctx context.Context) (io.ReadCloser, error) {
-			return p.bucket.Open(ctx, cluster.ProgramKey(digest), 0, -1)
+			return p.openStored(ctx, digest)
 		})
 		if err == nil {
 			return nil
@@ -139,6 +139,24 @@ func (p *programs) obtain(digest string, sources []string) error {
 			return fmt.Errorf("fetch program %s from the store: %w", digest, err)
 		}
 	}
+}
+
+// openStored turns to a spare if a sweep's late deletion has taken the program.
+func (p *programs) openStored(ctx context.Context, digest string) (io.ReadCloser, error) {
+	stream, err := p.bucket.Open(ctx, cluster.ProgramKey(digest), 0, -1)
+	if !errors.Is(err, bucket.ErrNotFound) {
+		return stream, err
+	}
+	spares, listErr := p.bucket.List(ctx, cluster.SparesPrefix(digest), "")
+	if listErr != nil {
+		return nil, listErr
+	}
+	for _, spare := range spares {
+		if stream, err = p.bucket.Open(ctx, spare.Key, 0, -1); !errors.Is(err, bucket.ErrNotFound) {
+			break
+		}
+	}
+	return stream, err
 }
 
 // download replaces the program's files with what open streams, or leaves none.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -123,4 +124,17 @@ func TestOnlyTheRightBytesAreKept(t *testing.T) {
 		t.Errorf("a wrong program in the store: %v", err)
 	}
 	wantStatus(t, "a digest that is a path", h.fetch(program{digest: "../x"}), http.StatusBadRequest)
+}
+
+func TestAProgramThatALateSweepHasDeletedComesFromItsSpare(t *testing.T) {
+	content, p := randomProgram()
+	store := storeWith()
+	h := newHost(t, Config{Bucket: store})
+	if err := h.fetch(p); err == nil {
+		t.Fatal("a program came from nowhere")
+	}
+	testkit.Must(store.Put(t.Context(), cluster.SparesPrefix(p.digest)+"a", p.compressed, bucket.Condition{}))
+	if err := h.fetch(p); err != nil || !bytes.Equal(testkit.Must(os.ReadFile(h.programFile(p))), content) {
+		t.Fatalf("the host lacks the program: %v", err)
+	}
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"path"
@@ -27,6 +28,8 @@ const (
 type sweeper struct {
 	store record.Store
 	pace  rate.Sometimes
+	// spared has the keys of the programs for which this sweeper has left a spare.
+	spared sync.Map
 
 	// mu is held during a deletion, so that no deploy sees a program which is about to go.
 	mu sync.Mutex
@@ -91,25 +94,40 @@ func (s *sweeper) expired(candidates map[string]time.Time) (keys []string) {
 	return keys
 }
 
-// remove deletes a program and its charges, unless it has been asked for. A deletion has no condition, and may land after
-// a pause in which another leader has deployed the program. So unless that is ruled out afterwards, it is put back.
+// remove deletes a program and its charges, unless it has been asked for. A deletion has no condition, and may land after a pause in
+// which another leader has deployed the program. So a spare is saved first. Unless a late deletion is ruled out afterwards,
+// the spare stays for good, and the program is put back.
 func (s *sweeper) remove(ctx context.Context, key string, program []byte, charges []charge, unopposed func() bool) error {
+	spare, err := s.saveSpare(ctx, key, program)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, unused := s.unused[key]; !unused || !unopposed() {
-		return nil
-	}
-	delete(s.unused, key)
 	deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
-	err := s.store.Bucket.Delete(deleting, key)
-	if err == nil && unopposed() {
-		return s.store.Delete(deleting, keysOfCharges(charges, key))
+	if _, unused := s.unused[key]; !unused || !unopposed() {
+		return s.store.Delete(deleting, spare)
+	}
+	delete(s.unused, key)
+	if err = s.store.Bucket.Delete(deleting, key); err == nil && unopposed() {
+		return s.store.Delete(deleting, append(keysOfCharges(charges, key), spare...))
 	}
 	if len(program) > 0 {
+		s.spared.Store(key, true)
 		go s.putBack(context.WithoutCancel(ctx), key, program)
 	}
 	return err
+}
+
+// saveSpare copies a program to a key that no other deletion names, and returns that key, unless no copy is needed.
+func (s *sweeper) saveSpare(ctx context.Context, key string, program []byte) ([]string, error) {
+	if _, spared := s.spared.Load(key); spared || len(program) == 0 {
+		return nil, nil
+	}
+	spare := cluster.SparesPrefix(path.Base(key)) + rand.Text()
+	_, err := s.store.Bucket.Put(ctx, spare, program, bucket.Condition{})
+	return []string{spare}, err
 }
 
 func (s *sweeper) putBack(ctx context.Context, key string, program []byte) {
@@ -119,7 +137,7 @@ func (s *sweeper) putBack(ctx context.Context, key string, program []byte) {
 		return s.store.Bucket.Put(ctx, key, program, bucket.Condition{})
 	})
 	if err != nil {
-		slog.Warn("a program that may be in use was not put back: deploy it again if it is", "key", key, "error", err)
+		slog.Warn("a program that may be in use was not put back, so hosts will read its spare", "key", key, "error", err)
 	}
 }
 

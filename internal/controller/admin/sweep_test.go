@@ -54,6 +54,9 @@ func TestOnlyLongUnusedProgramsAreDeleted(t *testing.T) {
 		if left, err := readCharges(t.Context(), s.store); err != nil || len(left) != 1 {
 			t.Errorf("the charges are %v, %v", left, err)
 		}
+		if left, err := s.store.List(t.Context(), cluster.SparesPrefix("unused"), ""); err != nil || len(left) != 0 {
+			t.Errorf("the spares are %v, %v", left, err)
+		}
 
 		put(fleet.Key("damaged"))
 		if err := sweepAfter(2*programGrace, "asked named"); !errors.Is(err, record.ErrDamaged) {
@@ -84,6 +87,35 @@ func TestALateSweepLeavesTheNextLeaderItsProgram(t *testing.T) {
 		}
 		if got, missing := store.Get(t.Context(), key); err != nil || !store.replaced || string(got.Data) != "program" {
 			t.Errorf("the sweep got %v, and left %q, %v", err, got.Data, missing)
+		}
+	})
+}
+
+// dying is the store of a leader that is replaced while its deletion is on its way, and does nothing after that.
+type dying struct{ pausing }
+
+func (d *dying) Put(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
+	if d.replaced {
+		return "", nil
+	}
+	return d.Bucket.Put(ctx, key, data, when)
+}
+
+func TestALateSweepThatDiesLeavesASpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &dying{pausing{Bucket: bucket.NewMemory()}}
+		_, err := store.Put(t.Context(), cluster.ProgramKey("old"), []byte("program"), bucket.Condition{})
+		old, next := sweeper{store: record.Store{Bucket: store, Clock: clock.System()}}, sweeper{store: record.Store{Bucket: store.Bucket, Clock: clock.System()}}
+		for _, s := range []*sweeper{&old, &old, &next, &next} {
+			err = errors.Join(err, s.sweep(t.Context(), func() bool { return s == &next || !store.replaced }))
+			time.Sleep(2 * programGrace)
+		}
+		spares, _ := store.List(t.Context(), cluster.SparesPrefix("old"), "")
+		if err != nil || !store.replaced || len(spares) != 1 {
+			t.Fatalf("the sweeps got %v, and left the spares %v", err, spares)
+		}
+		if got, err := store.Get(t.Context(), spares[0].Key); string(got.Data) != "program" {
+			t.Errorf("the spare has %q, %v", got.Data, err)
 		}
 	})
 }

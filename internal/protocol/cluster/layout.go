@@ -30,5 +30,8 @@ func WorthPrefixes() []string { return []string{FleetsPrefix, dataPrefix} }
 // ProgramKey holds the program with the given SHA-256, compressed with zstd.
 func ProgramKey(digest string) string { return "programs/" + digest }
 
+// SparesPrefix begins the key of each copy of a program that outlasts a deletion which may have landed late.
+func SparesPrefix(digest string) string { return "spares/" + digest + "/" }
+
 // DataPrefix begins the key of every lease, log and pack of a fleet.
 func DataPrefix(fleetID string) string { return dataPrefix + fleetID + "/" }

@@ -22,6 +22,6 @@ the program, which shows what that does. The probation lasts until an incumbent 
 Without `--rollback-on-failure`, a program whose fault first shows under a setting takes two rollbacks: the first undoes the setting, and is then judged bad with the program.
 
 A tester of this fix (a model) found that a restore, which lifts the verdict on a rollback, also ended the probation. It now starts the minute again (the end of transcript 101).
-**What remains:** a deploy of *another* program in the last minute ends the judging, also if that is then rolled back.
+A deploy of *another* program has [an entry of its own](bug-another-program-ends-judging.md).
 
 **Tests:** transcripts 100 and 101, which failed before, and 102 for the probation's end. `TestAVerdictFallsOnTheReleasesThatItsOwnRepeats`.

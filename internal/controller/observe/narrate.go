@@ -36,6 +36,10 @@ func narrate(before, after fleet.Fleet) []fleet.Event {
 		tell(true, "step", "the gate is open; %s moves %s (%s)", is.Claim.Purpose, describe(is.Claim), is.Claim.Why)
 	}
 	tell(rollout.Verdict != "" && was.Rollout.Verdict == "", "verdict", "release %d is bad: %s", rollout.Release, rollout.Verdict)
+	if p := is.Probation; p != nil && p.Verdict != "" && p.Digest != newest.Digest { // No verdict on the newest release tells of it.
+		judged, _ := before.Release(p.Judged)
+		tell(before.Verdict(judged) == "", "verdict", "release %d, which is being replaced, is bad: %s", p.Judged, p.Verdict)
+	}
 	tell(!rollout.Ended.IsZero() && was.Rollout.Ended.IsZero(), "complete",
 		"release %d is on every cell, after %d steps in %s", rollout.Release, rollout.Steps, rollout.Ended.Sub(rollout.Began).Round(time.Millisecond))
 	tell(is.Asleep && !was.Asleep, "sleep", "asleep until its next request")

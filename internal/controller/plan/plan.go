@@ -210,7 +210,7 @@ func (v *view) gateRelease(f *facts, superseded map[int]int) {
 	}
 	f.roll.Allow(rollout.Permits{
 		Steps: v.gates.permit(allowSteps, f), CanaryGrowth: v.gates.permit(allowCanaryGrowth, f),
-		Repairs: v.gates.permit(allowRepairs, f), Rescues: v.gates.permit(allowRescues, f), Unreached: f.health.Unreached != nil,
+		Repairs: v.gates.permit(allowRepairs, f), Rescues: v.gates.permit(allowRescues, f),
 	}, superseded)
 }
 

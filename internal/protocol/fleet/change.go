@@ -66,7 +66,7 @@ func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Flee
 func (f Fleet) trialOf(digest string) int {
 	newest := f.Newest()
 	onTrial := !f.Progress.Reached(newest.Number) || f.Progress.Baseline != nil || f.Probation().Open()
-	if !onTrial || newest.Digest != digest || newest.RollbackTo != 0 && newest.Continues == 0 {
+	if !onTrial || newest.Digest != digest || newest.servedBefore() {
 		return 0
 	}
 	return newest.Origin()
@@ -157,7 +157,10 @@ func (f Fleet) Resume(force bool) (Fleet, error) {
 		} else if !force {
 			return f, conflict("release %d was judged bad (%s): roll back, deploy a fix, or resume with --force", f.Newest().Number, verdict)
 		}
-		f.Progress = f.Progress.Pardon()
+		p := f.Probation()
+		if f.Progress = f.Progress.Pardon(); p != nil && p.Digest != f.Newest().Digest { // The pardon is not for that program.
+			f.Progress.Probation = p
+		}
 	}
 	f.Paused = false
 	return f, nil

@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// Probation is the judging of a program whose last minute was cut short by another release of it. Comparing two such releases
-// excuses whatever the program does wrong. So the latest of them that has reached every cell, the incumbent, is also
-// compared with the release before the first. That goes on until an incumbent has served its minute with no verdict.
+// Probation is the judging of a program whose last minute was cut short by another release. Comparing two releases of a program
+// excuses whatever that does wrong. So the latest of them that has reached every cell, the incumbent, is also compared with the release
+// before the first. That goes on until an incumbent has served its minute with no verdict, or another program has every cell.
 type Probation struct {
+	// Digest is the program's.
+	Digest string `json:"digest"`
 	// Release is the first. Against is the one before it, which behaved as Baseline says.
 	Release  int       `json:"release"`
 	Against  int       `json:"against"`
@@ -17,7 +19,7 @@ type Probation struct {
 	Ended time.Time `json:"ended"`
 	// Doubted, unless zero, is the first incumbent that has looked worse than Against. Cells may have failed ever since.
 	Doubted int `json:"doubted,omitempty"`
-	// Verdict holds against the releases from Blames to Judged, which was the incumbent and not the newest.
+	// Verdict holds against the program's releases from Blames to Judged, which was the incumbent and not the newest.
 	// It outlasts the judging, which then has no Baseline.
 	Verdict string `json:"verdict,omitempty"`
 	Blames  int    `json:"blames,omitempty"`
@@ -32,24 +34,68 @@ func (p *Probation) Open() bool { return p != nil && p.Baseline != nil }
 func (f Fleet) Probation() *Probation {
 	progress, newest := &f.Progress, f.Newest()
 	last := progress.Rollout
+	previous, _ := f.Release(last.Release)
 	var p Probation
 	switch {
 	case last.Release == newest.Number && progress.Probation != nil:
 		p = *progress.Probation
-	case last.Release == newest.Number, newest.Continues == 0, newest.Continues > last.Release:
+	case last.Release == newest.Number:
 		return nil
 	case progress.Probation.Open():
 		p = *progress.Probation
 		p.Verdict, p.Blames, p.Judged = "", 0, 0 // The releases keep it.
-	case last.Ended.IsZero(), last.Verdict != "", progress.Baseline == nil:
+	case last.Ended.IsZero(), last.Verdict != "", progress.Baseline == nil, previous.servedBefore():
 		return nil
 	default:
-		p = Probation{Release: last.Release, Against: progress.CompletedBefore(last.Release), Baseline: progress.Baseline}
+		p = Probation{Digest: previous.Digest, Release: last.Release, Against: progress.CompletedBefore(last.Release), Baseline: progress.Baseline}
+	}
+	if 0 < newest.RollbackTo && newest.RollbackTo < p.Release {
+		return nil
 	}
 	if !last.Ended.IsZero() {
 		p.Ended = last.Ended
 	}
 	return &p
+}
+
+// servedBefore reports whether the release is a rollback to a program that was no longer on trial.
+func (r Release) servedBefore() bool { return r.RollbackTo != 0 && r.Continues == 0 }
+
+// mostSuspended bounds Progress.Suspended, because every step of a rollout rewrites the record.
+const mostSuspended = 3
+
+// WithIncumbent returns the progress once a release has reached every cell. That suspends another
+// program's probation, and takes up that of its own if a rollback has brought the program back.
+func (p Progress) WithIncumbent(r Release) Progress {
+	if p.Probation.Open() && p.Probation.Digest != r.Digest {
+		replaced := *p.Probation
+		if replaced.Verdict == "" {
+			p.Probation, p.Suspended = nil, append(slices.Clone(p.Suspended[max(len(p.Suspended)+1-mostSuspended, 0):]), replaced)
+		} else {
+			replaced.Baseline = nil
+			p.Probation = &replaced
+		}
+	}
+	for i, suspended := range slices.Backward(p.Suspended) {
+		if !p.Probation.Open() && suspended.Digest == r.Digest && r.Origin() <= suspended.Release {
+			p.Probation, p.Suspended = &suspended, append([]Probation(nil), p.Suspended[:i]...)
+			break
+		}
+	}
+	return p
+}
+
+// stillOnTrial reports whether a release that has reached every cell has a probation, open or suspended.
+func (f Fleet) stillOnTrial(r Release) bool {
+	covers := func(p Probation) bool { return p.Digest == r.Digest && p.Release <= r.Number }
+	p := f.Probation()
+	return p.Open() && covers(*p) || slices.ContainsFunc(f.Progress.Suspended, covers)
+}
+
+// RollsBackOnFailure reports whether the latest release of a program asks for that.
+func (f Fleet) RollsBackOnFailure(digest string) bool {
+	latest, _ := f.lastRelease(func(r Release) bool { return r.Digest == digest })
+	return latest.RollbackOnFailure
 }
 
 // MayMend reports whether the newest release gets its chance after a verdict on an earlier one with its program. It does if
@@ -61,14 +107,14 @@ func (f Fleet) MayMend(release int) bool {
 }
 
 // FirstAlike returns the earliest release in one trial of a program that shares any fault of a later one's, since that only repeats
-// it or rolls back to it. It looks no further back than a release with other settings that a rollback could return to.
+// it or rolls back to it. It looks no further back than any other release that a rollback could return to.
 func (f Fleet) FirstAlike(release int) int {
 	first, _ := f.Release(release)
 	origin := first.Origin()
 	for _, r := range slices.Backward(f.Releases) {
 		switch {
 		case r.Number < origin, r.Number >= first.Number, 0 < first.RollbackTo && first.RollbackTo < r.Number:
-		case r.Number == first.RollbackTo, r.Config.same(first.Config):
+		case r.Number == first.RollbackTo, r.runs(first.Digest, first.Config):
 			first = r
 		case f.proven(r):
 			return first.Number

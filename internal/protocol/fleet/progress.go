@@ -27,6 +27,9 @@ type Progress struct {
 	Baseline *Baseline `json:"baseline,omitempty"`
 	// Probation is set while an earlier release is still judged. A controller of protocol 3 drops it.
 	Probation *Probation `json:"probation,omitempty"`
+	// Suspended has the probations of programs that others have replaced on every cell, oldest first, for a rollback to take up.
+	// They go once a release has served its minute.
+	Suspended []Probation `json:"suspended,omitempty"`
 	// Superseded has the Passed of each release that a later one replaced in mid-rollout, unless that is zero.
 	Superseded map[int]int `json:"superseded,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
@@ -63,7 +66,7 @@ type Rollout struct {
 	Unproven string `json:"unproven,omitempty"`
 	// Verdict says why the release was judged bad, if it was.
 	Verdict string `json:"verdict,omitempty"`
-	// Blames, unless zero, is an earlier release whose program the verdict is on. It holds against that and each one since.
+	// Blames, unless zero, is an earlier release whose program the verdict is on. It holds against that and the program's releases since.
 	Blames int `json:"blames,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.
 	Refused bool `json:"refused,omitempty"`

@@ -114,9 +114,9 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 		cause += ", with the present secrets"
 	}
 	plan.release = Release{Digest: target.Digest, Config: config, RollbackTo: target.Number, Watched: plan.Watched, Cause: cause}
-	plan.release.Forced = plan.DisplacedMigration != 0              // Nothing but force gets past the Objection.
-	if p := f.Probation(); p.Open() && target.Number >= p.Release { // The program stays, and so does its trial.
-		plan.release.Continues, plan.release.RollbackOnFailure = newest.Origin(), newest.RollbackOnFailure
+	plan.release.Forced = plan.DisplacedMigration != 0 // Nothing but force gets past the Objection.
+	if f.stillOnTrial(target) {
+		plan.release.Continues, plan.release.RollbackOnFailure = target.Origin(), f.RollsBackOnFailure(target.Digest)
 	}
 	return plan, nil
 }
@@ -159,10 +159,11 @@ func (f Fleet) rollbackTarget(to int) (Release, error) {
 	return Release{}, invalid("%s has no earlier release that reached every cell: name one with --to, or deploy", f.Name)
 }
 
-// returnsToProven reports whether a rollback's target is proven. One that has left the history is taken to be.
+// returnsToProven reports whether a rollback's target is proven. One that has left the history is taken to be,
+// and so is one that was still on trial and had no verdict when the rollback was made.
 func (f Fleet) returnsToProven(rollback Release) bool {
 	target, known := f.Release(rollback.RollbackTo)
-	return !known || f.proven(target)
+	return !known || f.proven(target) || rollback.SkipsStops() && rollback.Continues != 0
 }
 
 func (f Fleet) lastRelease(fits func(Release) bool) (Release, bool) {

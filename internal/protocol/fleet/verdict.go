@@ -8,12 +8,14 @@ import (
 
 // Verdict says why a release was judged bad, or is empty.
 func (f Fleet) Verdict(r Release) string {
-	if p := f.Progress.Probation; p != nil && p.Verdict != "" && p.Blames <= r.Number && r.Number <= p.Judged {
+	if p := f.Progress.Probation; p != nil && p.Verdict != "" && p.Digest == r.Digest && p.Blames <= r.Number && r.Number <= p.Judged {
 		return cmp.Or(r.Verdict, p.Verdict)
 	}
 	rollout := &f.Progress.Rollout
 	if cmp.Or(rollout.Blames, rollout.Release) <= r.Number && r.Number <= rollout.Release {
-		return cmp.Or(r.Verdict, rollout.Verdict)
+		if judged, _ := f.Release(rollout.Release); r.Number == rollout.Release || judged.Digest == r.Digest {
+			return cmp.Or(r.Verdict, rollout.Verdict)
+		}
 	}
 	return r.Verdict
 }

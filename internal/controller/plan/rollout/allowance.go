@@ -22,8 +22,6 @@ type Permits struct {
 	Steps, CanaryGrowth, Repairs bool
 	// Rescues lets it have the cells that no other release can serve.
 	Rescues bool
-	// Unreached says that gateways_reach holds it.
-	Unreached bool
 }
 
 // Allowance says which cells may move to the newest release now, and how many. Every move that raises a
@@ -39,7 +37,7 @@ type Allowance struct {
 	stop   stopBound
 	stride stride
 	// These are as in Permits.
-	repairs, rescues, unreached bool
+	steps, repairs, rescues bool
 	// later has the releases whose cells must wait for those of others.
 	later map[int]bool
 }
@@ -68,7 +66,7 @@ func (s *State) Allow(permits Permits, superseded map[int]int) {
 		return
 	}
 	a := &s.Allowance
-	a.repairs, a.rescues, a.unreached = permits.Repairs, permits.Rescues, permits.Unreached
+	a.steps, a.repairs, a.rescues = permits.Steps, permits.Repairs, permits.Rescues
 	a.stop = stopBound{short: true, share: math.Inf(1), toStage: math.Inf(1)}
 	if stop, ahead := s.nextStop(); ahead {
 		a.stop = stopBound{ahead: true, short: !s.StandsAtStop(), share: s.shareAt(stop) - s.share, toStage: s.nextStageShare() - s.share}

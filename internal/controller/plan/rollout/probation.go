@@ -9,8 +9,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// This file judges a fleet.Probation. The newest release is compared with the incumbent, which shows what its settings
-// do. The incumbent is compared with the release before the program, which shows what that does.
+// This file judges a fleet.Probation. The newest release is compared with the incumbent, which shows what it has
+// changed. The incumbent is compared with the release before the program, which shows what that does.
 
 // probationOf returns what the record is to say of the probation.
 func probationOf(f *diagnose.Fleet) *fleet.Probation {
@@ -36,6 +36,19 @@ func probationOf(f *diagnose.Fleet) *fleet.Probation {
 	return p
 }
 
+// suspendedOf returns the probations that a rollback may yet take up.
+func suspendedOf(f *diagnose.Fleet) []fleet.Probation {
+	if f.Surveyed && !f.OnTrial() && !f.OnProbation() && f.Record.Verdict(f.Newest) == "" {
+		return nil
+	}
+	return f.Record.Progress.Suspended
+}
+
+// newestOnProbation reports whether the program that is on probation is the newest release's. Another one answers only for itself.
+func newestOnProbation(f *diagnose.Fleet) bool {
+	return f.OnProbation() && f.Record.Probation().Digest == f.Newest.Digest
+}
+
 func judgeIncumbent(f *diagnose.Fleet) judge.Finding {
 	t := f.Probation
 	c := judge.Case{Trial: t, Ready: true, Charges: f.Charges.Releases[t.New], OldCharges: f.Charges.Releases[t.Old], StoreAway: storeAway(f)}
@@ -45,7 +58,7 @@ func judgeIncumbent(f *diagnose.Fleet) judge.Finding {
 // firstSuspect returns the earliest release on which a verdict on the incumbent falls. No earlier node is left to tell the program's
 // fault from the settings', so a rollback on failure undoes both. Otherwise the settings go first, unless an earlier release looked bad too.
 func firstSuspect(f *diagnose.Fleet, p *fleet.Probation) int {
-	if f.Newest.RollbackOnFailure {
+	if f.Record.RollsBackOnFailure(p.Digest) {
 		return p.Release
 	}
 	incumbent := f.Probation.New
@@ -56,7 +69,7 @@ func firstSuspect(f *diagnose.Fleet, p *fleet.Probation) int {
 func (s *State) conclude(finding judge.Finding) {
 	f := s.f
 	s.Verdict = cmp.Or(s.Verdict, finding.Verdict())
-	if s.Verdict != "" || !f.OnProbation() {
+	if s.Verdict != "" || !newestOnProbation(f) {
 		return
 	}
 	switch p := f.Record.Probation(); {
@@ -79,9 +92,9 @@ func (s *State) blame() {
 	p := f.Record.Probation()
 	earlier := func(n *node) bool { return p.Release <= n.Release && !f.IsNew(n) }
 	switch {
-	case f.OnProbation() && f.Newest.RollbackOnFailure && !f.Holders.Any(earlier):
+	case newestOnProbation(f) && f.Newest.RollbackOnFailure && !f.Holders.Any(earlier):
 		s.Blames = p.Release
-	case f.OnProbation(), f.Newest.RollbackTo != 0 && f.Newest.Continues != 0:
+	case newestOnProbation(f), f.Newest.RollbackTo != 0 && f.Newest.Continues != 0:
 		s.Blames = f.Record.FirstAlike(s.Release)
 	}
 }

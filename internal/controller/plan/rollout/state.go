@@ -78,8 +78,8 @@ func (s *State) UnderWay() bool { return s.Open() && !s.Halted() }
 
 // Rolls reports whether a node's cells are to go to the newest release, now or once that has left its stop.
 func (s *State) Rolls(n *node) bool {
-	// The drain may be what the release waits for, so it must not wait for the release.
-	drainsFirst := n.On.Drained && s.Allowance.unreached
+	// A drain does not wait for a release that is held, which may take long, or may be waiting for the drain.
+	drainsFirst := n.On.Drained && !s.Allowance.steps
 	return n.Release < s.f.Newest.Number && !s.Halted() && !drainsFirst && s.Allowance.inTurn(n.Release)
 }
 
@@ -96,7 +96,7 @@ func (s *State) Ask() (names []string) {
 // Begin returns a fleet's progress, turned to its newest release.
 func Begin(f *diagnose.Fleet) fleet.Progress {
 	next, last := f.Record.Progress, f.Record.Progress.Rollout
-	next.Probation = probationOf(f)
+	next.Probation, next.Suspended = probationOf(f), suspendedOf(f)
 	if last.Release == f.Newest.Number {
 		return next
 	}

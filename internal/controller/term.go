@@ -147,8 +147,9 @@ func (t *term) begin() error {
 	}
 	for _, role := range t.roles {
 		t.spawn(func() {
-			if members := role.members(t.ctx, t); len(members) > 0 && role.roster.Prefix == cluster.GatewaysPrefix {
-				t.routes.ExpectGateways()
+			if members := role.members(t.ctx, t); role.roster.Prefix == cluster.GatewaysPrefix {
+				t.routes.ExpectGateways(len(members) > 0)
+				t.awaitRemoval(role)
 			}
 		})
 	}
@@ -162,6 +163,15 @@ func (t *term) begin() error {
 		}
 	})
 	return nil
+}
+
+// awaitRemoval looks, whenever the gateways are silent, whether the store still lists any.
+func (t *term) awaitRemoval(gateways *role) {
+	for t.sleep(t.ctx, timing.Resync, nil) {
+		if t.routes.Reach().Silent > 0 {
+			t.routes.ExpectGateways(len(gateways.members(t.ctx, t)) > 0)
+		}
+	}
 }
 
 // runners returns the runner of every fleet, in order of name.

@@ -16,15 +16,10 @@ type Gateways struct {
 	Silent, Away time.Duration
 	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.
 	Awaited []string
-	// removed says that they have been silent for so long that the cluster is taken to have none.
-	removed bool
 }
 
 // HeardGateways takes in what the gateways have lately said. Silent is zero if the cluster has none.
 func (o *Fleet) HeardGateways(unreached []string, silent time.Duration) {
-	if o.Gateways.removed = silent >= timing.NoGateways; o.Gateways.removed {
-		silent = 0
-	}
 	o.Gateways.Unreached, o.Gateways.Silent = unreached, silent
 	if silent >= timing.Suspect {
 		o.Gateways.Away = o.Now
@@ -45,12 +40,8 @@ func (o *Fleet) Newcomers() (nodes []lease.Node) {
 	return nodes
 }
 
-// Introduced takes in the names of those Newcomers that not every gateway has been seen to reach. It follows HeardGateways.
-func (o *Fleet) Introduced(awaited []string) {
-	if o.Gateways.Awaited = awaited; o.Gateways.removed {
-		o.Gateways.Awaited = nil
-	}
-}
+// Introduced takes in the names of those Newcomers that not every gateway has been seen to reach.
+func (o *Fleet) Introduced(awaited []string) { o.Gateways.Awaited = awaited }
 
 // Await reports whether a node is a newcomer that not every gateway has been seen to reach.
 func (g *Gateways) Await(n *Node) bool {

@@ -21,7 +21,7 @@ func TestAStepWaitsUntilGatewaysHaveReachedItsTarget(t *testing.T) {
 	}{
 		"no call has ended":        {nil, 0, "target_ready: a gateway has yet to reach b1"},
 		"a call has failed":        {[]string{"b1"}, 0, "gateways_reach: a gateway cannot reach b1"},
-		"gateways are long absent": {nil, timing.NoGateways, ""},
+		"gateways are long absent": {nil, time.Hour, "gateways_reach: no gateway is heard from"},
 	} {
 		s := rolling()
 		if got := s.Newcomers(); !slices.Equal(got, []lease.Node{s.node("b1").Node}) {

@@ -48,8 +48,8 @@ const (
 	Evidence = 2 * time.Second
 	// HostSilent is a watch's HostWait, and time for its answer to travel.
 	HostWait, HostSilent = 500 * ms, 1250 * ms
-	// GatewaysLost is longer than a gateway takes to find a leader again. After NoGateways they are taken to have been removed.
-	GatewaysLost, NoGateways = 5 * time.Second, 5 * time.Minute
+	// GatewaysLost is longer than a gateway takes to find a leader again.
+	GatewaysLost = 5 * time.Second
 	// Survey is how long a new leader waits for a node's first report before it plans without.
 	Survey = time.Second
 	// Transit is how long a range that has left one node gets to show in another's report, before its lease is read.

@@ -22,6 +22,8 @@ const (
 	probePatience = 2 * time.Second
 	// A complaint stands for complaintTime, in which its gateway would have repeated it.
 	complaintTime = 2*watchTime + watchTime/2
+	// removedAfter allows for the restart of a cluster's only gateway.
+	removedAfter = 5 * time.Minute
 )
 
 // watchOrder asks for what has changed since a version. A gateway of protocol 3 sends only that.
@@ -94,7 +96,7 @@ func (p *prober) unreached() (names []string) {
 type Reach struct {
 	// Unreached names, in order, the nodes that some gateway cannot reach.
 	Unreached []string
-	// Silent is for how long no gateway has been following the leader. It is zero if none ever has, and none is expected.
+	// Silent is for how long no gateway has been following the leader. It is zero if the cluster has none.
 	Silent time.Duration
 }
 
@@ -147,13 +149,17 @@ func (f *followers) hear(order watchOrder) (ended func()) {
 	}
 }
 
-// ExpectGateways says that the cluster has some, so that their silence counts from now if none has been heard yet.
-func (p *Publisher) ExpectGateways() {
+// ExpectGateways says whether the store lists any. If so, their silence counts from now if none has been heard yet, and however long
+// it lasts: one that is cut off still takes users' requests. If not, they count as removed once they have been silent for removedAfter.
+func (p *Publisher) ExpectGateways(listed bool) {
 	f := &p.followers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.left.IsZero() {
+	switch {
+	case listed && f.left.IsZero():
 		f.left = time.Now()
+	case !listed && time.Since(f.left) >= removedAfter:
+		f.left = time.Time{}
 	}
 }
 

@@ -68,10 +68,28 @@ func TestANodeIsReachedOnceItHasShownAnyKey(t *testing.T) {
 func TestANewLeaderMissesTheGatewaysThatItExpects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		with, without := NewPublisher(), NewPublisher()
-		with.ExpectGateways()
+		with.ExpectGateways(true)
 		time.Sleep(time.Minute)
 		if with.Reach().Silent != time.Minute || without.Reach().Silent != 0 {
 			t.Errorf("with gateways %+v, and without %+v", with.Reach(), without.Reach())
 		}
+	})
+}
+
+func TestSilentGatewaysAreMissedForAsLongAsAnyIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, nodes := NewPublisher(), []lease.Node{{Name: "new"}}
+		expect := func(listed bool, after, silent time.Duration) {
+			t.Helper()
+			time.Sleep(after)
+			leader.ExpectGateways(listed)
+			if r, awaited := leader.Reach(), leader.Introduce("id", nodes); r.Silent != silent || len(awaited) > 0 != (silent > 0) {
+				t.Errorf("it has %+v and awaits %v, want a silence of %v", r, awaited, silent)
+			}
+		}
+		leader.ExpectGateways(true)
+		expect(false, time.Minute, time.Minute) // The only one is being restarted.
+		expect(true, time.Hour, time.Hour+time.Minute)
+		expect(false, 0, 0)
 	})
 }

@@ -75,6 +75,7 @@ func (w *witness) earlier(q fleet.RestoreRequest) []*run {
 
 // judge holds the plan for one cell against the rule:
 //
+//   - The first restore to a time takes each cell that is not as it was then.
 //   - After a finished run no cell is taken, unless the releases in question have been replaced since.
 //   - Otherwise a cell is taken if it has a write of theirs that no earlier run has undone, or has finished after.
 //   - For nothing else is a cell taken that an earlier run has taken, or that was imported after one had looked at it.
@@ -100,9 +101,12 @@ func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 		}
 	}
 	finished, replaced := slices.ContainsFunc(earlier, finishes), q.Scope.Through != 0 && q.Scope.Through < w.f.Newest().Number
-	wasDeleted := slices.ContainsFunc(c.states, func(state []write) bool { return state == nil })
+	wasDeleted := slices.ContainsFunc(c.steps, func(s cellops.Step) bool { return s.Maker == cellops.ByOperator && !s.Exists })
 	tookAndForgot := slices.ContainsFunc(w.runs, func(r *run) bool { return r.undid[c] != nil && w.isForgotten(r) })
+	isFirst := !slices.ContainsFunc(w.runs, func(r *run) bool { return r.planned != 0 && (aimOf(r.RestoreRequest) == aimOf(q) || w.isForgotten(r)) })
 	switch {
+	case !q.Scope.At.IsZero() && isFirst && (q.IncludeDeleted || !wasDeleted) && c.hasChanged(q.Scope):
+		expect(true, "it has changed since the time")
 	case finished && !replaced:
 		expect(false, "an earlier run has finished")
 	case missed && (q.SkipLaterWrites || q.Cell != nil && tookAndForgot): // A forgotten restore may pass for a run.
@@ -235,7 +239,7 @@ func TestRepeatsKeepToTheirRule(t *testing.T) {
 			w.play()
 		}
 	}
-	if len(seen) != 6 {
+	if len(seen) != 7 {
 		t.Errorf("only these cases came up: %v", seen)
 	}
 	t.Log(seen)

@@ -47,6 +47,13 @@ func (c *modelCell) stepsSince(p cellops.Point) cellops.Steps {
 	return c.steps[first:]
 }
 
+// hasChanged reports whether the cell is not as it was at a scope's time, and has had no commit that the scope leaves out.
+func (c *modelCell) hasChanged(s cellops.Scope) bool {
+	then := c.states[len(c.steps)-len(c.stepsSince(s.Point))]
+	late := !s.Until.IsZero() && len(c.stepsSince(cellops.Point{At: s.Until})) > 0
+	return !late && !slices.Equal(then, c.content())
+}
+
 type world struct {
 	f     fleet.Fleet
 	all   fleet.Restores
@@ -64,7 +71,7 @@ func newWorld(names ...string) *world {
 	w.f = fleet.Fleet{Name: "notes", Spec: fleet.DefaultSpec(), Created: began.Add(-time.Hour)}
 	w.release(0)
 	for _, name := range names {
-		w.cells = append(w.cells, &modelCell{name: name, release: 1, states: [][]write{{}}})
+		w.cells = append(w.cells, &modelCell{name: name, release: 1, states: [][]write{nil}})
 	}
 	return w
 }

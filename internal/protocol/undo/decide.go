@@ -30,7 +30,7 @@ func (t tree) decide(q cellops.Question) cellops.Decision {
 	case q.BeforeRelease != 0:
 		return t.undoReleases(q)
 	}
-	return t.undoSince(q)
+	return t.throughIdleRestores().undoSince(q)
 }
 
 // Shown returns the point at which to read a cell as it was before a release. If the release harmed the cell, that is

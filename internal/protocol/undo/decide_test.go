@@ -17,6 +17,7 @@ import (
 //
 // A word is its release and a kind: write, upkeep, mail, added (a migration that only adds), migrated (one that changes data), deleted
 // (by the app), exec, import, removed (by an operator), ? (no origin), ?gone, or back:N, the restore with the ID i to before step N.
+// The kind away is a restore to long before the story, when the cell did not exist.
 // A story that begins with the word "new" is of a cell that did not exist before it.
 func stepsOf(story string) (steps cellops.Steps) {
 	words, exists := strings.Fields(story), true
@@ -41,6 +42,8 @@ func stepsOf(story string) (steps cellops.Steps) {
 		switch kind {
 		case "deleted", "removed", "?gone":
 			s.Exists = false
+		case "away":
+			s.Origin, s.Exists = cellops.Origin{Maker: cellops.ByRestore, Impact: cellops.Replaced, Restore: i, Undoes: 100}, false
 		case "upkeep", "mail":
 			s.Exists = exists
 		case "back":
@@ -185,7 +188,13 @@ func TestGoingBackToATime(t *testing.T) {
 		row{"1write 1back:0 1back:1", "take to:0 +loses"},
 		row{"1write 1write 1back:1", "take to:0 +loses"},
 		row{"1back:-5", "take to:0"},
+		row{"1deleted 1away", "staysDeleted to:0 +loses +revives"},
+		row{"1away 1away", "take to:0 +revives"},
+		row{"new 1away", "untouched"},
 	)
+	named := q
+	named.IncludeDeleted = true
+	expect(t, named, row{"1deleted 1away 1away", "take to:0 +loses +revives"})
 	again := q
 	again.Again = true
 	expect(t, again, row{"1write 1back:0 1write", "take to:0 +loses"}, row{"1write 1back:0 1upkeep", "alreadyUndone by:1"})

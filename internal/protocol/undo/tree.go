@@ -36,6 +36,19 @@ func Lineage(steps cellops.Steps) (lineage cellops.Steps) {
 	return lineage
 }
 
+// throughIdleRestores returns the tree with a lineage that shows how the cell differs from what it was before all the steps.
+// A restore to before those hides that if it found no cell and left none, so the steps that it went back over count again.
+func (t tree) throughIdleRestores() tree {
+	for len(t.lineage) > 0 && t.lineage[0] > 0 {
+		restore := t.lineage[0]
+		if _, known := t.target(restore); known || changesData(t.steps[restore]) {
+			break
+		}
+		t.lineage = append(treeOf(t.steps[:restore]).lineage, t.lineage...)
+	}
+	return t
+}
+
 // target returns the index of the first step that a restore went back over. It
 // is not known, and zero, if the step is no restore or went back to before all the steps.
 func (t tree) target(restore int) (first int, known bool) {

@@ -59,6 +59,8 @@ type Engine interface {
 	// Cells lists the cells, other than empty ones, of the ranges that it returns:
 	// those that the node holds and is not handing off. With a cellops.Damaged, it still lists the rest.
 	Cells(ctx context.Context) ([]cellops.Info, []keyspace.Range, error)
+	// CellsAt is Cells for only the cells with these hashes, and the ranges that they lie in.
+	CellsAt(ctx context.Context, hashes []keyspace.Hash) ([]cellops.Info, []keyspace.Range, error)
 	// Release is the node's number, which may rise. An answer must carry that of its
 	// transaction. If it has none, it must carry one that was the same before and after Holds.
 	Release() int

@@ -55,6 +55,7 @@ type Node struct {
 	Sender    *delivery.Sender
 	Sockets   *sockets.Server
 	Mail      *mail.Service
+	Inquirer  *mail.Inquirer
 	Tasks     *tasks.Runner
 	Admission *admission.Server
 
@@ -96,6 +97,7 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 	n.Sender = delivery.NewSender(k, n.serveOwn)
 	n.Sockets = sockets.NewServer(k, n.Features.Hubs, n.Rehearsal)
 	n.Mail = mail.NewService(k, n.Features.Post, n.Sender, n.Holds, n.Rehearsal)
+	n.Inquirer = mail.NewInquirer(k)
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, n.Rehearsal, n.Timers.FireOne)
 	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Tasks: n.Tasks, Sampler: n.Rehearsal}
 

@@ -21,10 +21,12 @@ import (
 	"sluice.dev/sluice/internal/engine/owner"
 	"sluice.dev/sluice/internal/node/blackbox"
 	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/mail"
 	"sluice.dev/sluice/internal/protocol/broker"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/routes"
 )
 
 // drainTime is how long a node that has stopped waits for its last answers to leave.
@@ -90,7 +92,9 @@ func serve(ctx context.Context, app App, config launch.Config, store bucket.Buck
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
 	n.Purger.Store = data
 	if !config.Confined {
-		n.Sender.Relay = delivery.NewRelay(n.life, config, data)
+		view := routes.OfOwnFleet(n.life, data, config.Depth)
+		n.Sender.Relay = delivery.NewRelay(view, config)
+		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}
 	n.Mount(mux)
 	served := make(chan error, 1)
@@ -124,6 +128,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	n.Restorer.Mount(operations)
 	n.Settler.Mount(operations)
 	n.Backups.Mount(operations)
+	n.Inquirer.Mount(operations)
 	// Safeguard: checking the epoch of any call.
 	mux.Handle("/", rpc.CheckLeader(n.checkEpoch, operations))
 	n.Rehearsal.Mount(mux)

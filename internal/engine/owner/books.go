@@ -259,9 +259,9 @@ func (b *books) packed(h *holding, saved []logged, l lease.Record, added ...pack
 	b.freeTail(freed)
 }
 
-func (b *books) list(ctx context.Context) (cells []cellops.Info, ranges []keyspace.Range, _ error) {
+func (b *books) list(ctx context.Context, holdings []*holding, wanted func(cell string) bool) (cells []cellops.Info, ranges []keyspace.Range, _ error) {
 	shown, damaged := proof{journal: b.journal}, cellops.Damaged{}
-	for _, h := range b.table.all() {
+	for _, h := range holdings {
 		if err := b.load(ctx, h); errors.Is(err, record.ErrDamaged) {
 			damaged[h.span] = err.Error()
 			continue
@@ -275,7 +275,7 @@ func (b *books) list(ctx context.Context) (cells []cellops.Info, ranges []keyspa
 		}
 		ranges = append(ranges, h.span)
 		for _, c := range h.cells {
-			if shown.savedBy = max(shown.savedBy, c.savedBy); c.size > 0 {
+			if shown.savedBy = max(shown.savedBy, c.savedBy); c.size > 0 && wanted(c.name) {
 				cells = append(cells, c.info())
 			}
 		}

@@ -175,7 +175,20 @@ func (e *Engine) Doubt() { e.books.journal.EndLease() }
 
 // Cells implements engine.Engine. It shows only what is saved.
 func (e *Engine) Cells(ctx context.Context) ([]cellops.Info, []keyspace.Range, error) {
-	return e.books.list(ctx)
+	return e.books.list(ctx, e.table.all(), func(string) bool { return true })
+}
+
+// CellsAt implements engine.Engine.
+func (e *Engine) CellsAt(ctx context.Context, hashes []keyspace.Hash) ([]cellops.Info, []keyspace.Range, error) {
+	wanted := make(map[keyspace.Hash]bool, len(hashes))
+	var ranges []keyspace.Range
+	for _, hash := range hashes {
+		wanted[hash] = true
+		if h := e.table.find(hash); h != nil {
+			ranges = append(ranges, h.span)
+		}
+	}
+	return e.books.list(ctx, e.table.of(ranges), func(cell string) bool { return wanted[keyspace.HashOf(cell)] })
 }
 
 // Due implements engine.Engine.

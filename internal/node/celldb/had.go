@@ -41,9 +41,9 @@ func columnHad(row *sqlite3.Stmt, column int) hadRow {
 func birth(age time.Duration, now time.Time) int64 { return now.Add(-age).Unix() + 1 }
 
 // hasHad reports whether the table has the letter, or a later one of its origin.
-func (c *conn) hasHad(from string, p Postmark) (had bool, err error) {
+func (c *conn) hasHad(from cellops.CellID, p Postmark) (had bool, err error) {
 	err = c.ifTable(hadTable, func() error {
-		last, err := c.number(`SELECT max(last) FROM _sluice_had WHERE sender = ? AND origin = ?`, idBytes(cellops.IDOf(from)), p.Origin)
+		last, err := c.number(`SELECT max(last) FROM _sluice_had WHERE sender = ? AND origin = ?`, idBytes(from), p.Origin)
 		had = last >= p.Seq
 		return err
 	})

@@ -11,8 +11,8 @@ import (
 )
 
 // A row has the last letter that the cell has had from a sender in one origin, and the second of the cell's age at which
-// the row last changed. It is kept for good, unless a later origin has replaced it. _sluice_had says more, but
-// this is the table that nodes of earlier versions read and write.
+// the row last changed. It is kept for good, unless replaced says that the sender is done with that origin.
+// _sluice_had says more, but this is the table that nodes of earlier versions read and write.
 const createSenders = `
 	CREATE TABLE _sluice_senders(name TEXT, origin INTEGER, seq INTEGER, changed INTEGER, replaced INTEGER, PRIMARY KEY (name, origin)) WITHOUT ROWID`
 
@@ -24,9 +24,12 @@ func keyOf(id cellops.CellID) string { return base64.RawStdEncoding.EncodeToStri
 func second(age time.Duration) int64 { return int64(age / time.Second) }
 
 // Has reports whether the cell has had a letter.
-func (s *Session) Has(from string, p Postmark) (had bool, err error) {
+func (s *Session) Has(from string, p Postmark) (bool, error) { return s.HasFrom(cellops.IDOf(from), p) }
+
+// HasFrom is Has for a sender whose name is not known.
+func (s *Session) HasFrom(from cellops.CellID, p Postmark) (had bool, err error) {
 	err = s.read(senders, func(c *conn) error {
-		last, err := c.number(`SELECT seq FROM _sluice_senders WHERE name = ? AND origin = ?`, senderKey(from), p.Origin)
+		last, err := c.number(`SELECT seq FROM _sluice_senders WHERE name = ? AND origin = ?`, keyOf(from), p.Origin)
 		if last >= p.Seq || err != nil {
 			had = err == nil
 			return err
@@ -56,6 +59,8 @@ const putSender = `INSERT OR REPLACE INTO _sluice_senders VALUES (?, ?, ?, ?, ?)
 type Correspondence struct {
 	senders []sender
 	had     map[cellops.CellID][]hadRow
+	// ids has the senders' IDs, by their keys.
+	ids map[string]cellops.CellID
 }
 
 type sender struct {
@@ -68,23 +73,55 @@ type sender struct {
 // HasSenders reports whether there is any to remember.
 func (m Correspondence) HasSenders() bool { return len(m.senders) > 0 }
 
-// Correspondence leaves out senders that have been silent since the given age.
+// OpenRun is the last letter that a cell has had in a run whose sender may not know of that yet.
+type OpenRun struct {
+	From cellops.CellID
+	Postmark
+}
+
+// OpenRuns returns those that have been silent since the given age.
+func (m Correspondence) OpenRuns(since time.Duration) (open []OpenRun) {
+	for _, from := range m.senders {
+		if id, isOpen := m.openSender(from); isOpen && from.changed < second(since) {
+			open = append(open, OpenRun{id, from.Postmark})
+		}
+	}
+	return open
+}
+
+// openSender reports whether a row's sender may repeat its letters, and can be asked. A node of an earlier version does not record where a sender is.
+func (m Correspondence) openSender(from sender) (_ cellops.CellID, isOpen bool) {
+	id, located := m.ids[from.name]
+	return id, located && !from.replaced
+}
+
+// Correspondence leaves out the runs that have been silent since the given age, unless they are open.
 func (s *Session) Correspondence(since time.Duration) (m Correspondence, err error) {
-	m.had = map[cellops.CellID][]hadRow{}
+	m.had, m.ids = map[cellops.CellID][]hadRow{}, map[string]cellops.CellID{}
 	err = s.read(senders, func(c *conn) error {
-		heard := map[string]bool{}
-		err := c.run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders WHERE changed >= ?`, func(row *sqlite3.Stmt) bool {
+		had := map[cellops.CellID][]hadRow{}
+		err := c.eachHad(func(id cellops.CellID, row hadRow) { had[id], m.ids[keyOf(id)] = append(had[id], row), id })
+		return errors.Join(err, c.run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders`, func(row *sqlite3.Stmt) bool {
 			from := sender{row.ColumnText(0), Postmark{row.ColumnInt64(1), row.ColumnInt64(2)}, row.ColumnInt64(3), row.ColumnBool(4)}
-			m.senders, heard[from.name] = append(m.senders, from), true
-			return true
-		}, second(since))
-		return errors.Join(err, c.eachHad(func(id cellops.CellID, row hadRow) {
-			if heard[keyOf(id)] {
-				m.had[id] = append(m.had[id], row)
+			if _, isOpen := m.openSender(from); !isOpen && from.changed < second(since) {
+				return true
 			}
+			m.senders = append(m.senders, from)
+			if id, located := m.ids[from.name]; located {
+				m.had[id] = had[id]
+			}
+			return true
 		}))
 	})
 	return m, err
+}
+
+// CloseRun notes that the sender is done with a run, unless the cell has had more of it. The run then counts as last heard no earlier than at the given age.
+func (s *Session) CloseRun(run OpenRun, heard time.Duration) error {
+	return s.read(senders, func(c *conn) error {
+		return c.run(`UPDATE _sluice_senders SET replaced = 1, changed = max(changed, ?) WHERE name = ? AND origin = ? AND seq = ? AND NOT replaced`,
+			nil, second(heard), keyOf(run.From), run.Origin, run.Seq)
+	})
 }
 
 // inherit adds m's senders to the session's own. What the file has sent stays as it is, but its runs end.

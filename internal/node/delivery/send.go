@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/codec"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/courier"
@@ -21,9 +20,8 @@ import (
 // Relay takes a request to the node that holds its cell, given where this one last saw it go.
 type Relay func(context.Context, *link.Request, *engine.MovedError) *link.Response
 
-// NewRelay works until ctx ends, so also after the node has retired.
-func NewRelay(ctx context.Context, config launch.Config, data record.Store) Relay {
-	view := routes.OfOwnFleet(ctx, data, config.Depth)
+// NewRelay works for the view's life, so also after the node has retired.
+func NewRelay(view *routes.View, config launch.Config) Relay {
 	nodes := courier.New(view, config.Credentials, func(link.Outcome) {})
 	handler := time.Duration(config.Limits.HandlerMillis) * time.Millisecond
 	// Its sender tries again by itself, after a rest.

@@ -5,6 +5,7 @@
 // to each recipient. It takes letters off the queue when their receipt comes. If the node dies, the timer has the next holder go on.
 //
 // [Service.Receive] gives each letter a transaction, which calls App.OnMail and records that the cell has had the letter. So one that comes again is skipped.
+// A deleted cell keeps that record until the [Inquirer] has seen the sender without the letter.
 //
 // A delivered letter stays in its sender for a while, where a restore may need it: see [Kept]. A cell that is held sends and takes none.
 // Package settle sets mail right after a restore.

@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/node/mail"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -63,6 +64,9 @@ func (w *World) Link() {
 	for _, n := range w.Nodes {
 		if n.Sender.Relay == nil {
 			n.Sender.Relay = func(_ context.Context, r *link.Request, _ *engine.MovedError) *link.Response { return <-w.Attempt(r) }
+		}
+		if n.Inquirer.Others == nil {
+			n.Inquirer.Others = func(ctx context.Context, q mail.Question) []mail.Queue { return w.Inquirer.Answer(ctx, q) }
 		}
 	}
 }

@@ -7,6 +7,7 @@
 //   - the marks of purges, and the number of a restore that may not have ended.
 //
 // A deleted cell that has any of those is a remnant. The app sees it as empty, and it goes once they have expired.
+// What it has had from a sender expires only after that has been seen without those letters: see [OpenRuns].
 //
 // [Writer.Apply] does this inside a transaction, and [Writer.Transact] in one of its own. The app's own [Delete] takes
 // effect at the end of its transaction, in [Writer.Prepare].

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
@@ -124,6 +123,9 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 			wake = upkeep.SweepDue()
 		}
 	}
+	if deletes {
+		noteOpenRuns(c, b.Mail)
+	}
 	wake = upkeep.WakeToCleanFile(c, file, wake)
 	var change *engine.Change
 	switch {
@@ -155,22 +157,6 @@ func LastRestore(c *kernel.Call) int64 {
 	return number
 }
 
-// correspondence is what the cell's next content inherits. A deleted cell forgets its senders after a while, so that nothing is left of it.
-func correspondence(c *kernel.Call, deleted bool) celldb.Correspondence {
-	var since time.Duration
-	if deleted {
-		since = c.View.BeganAge - reply.KeyLifetime
-	}
-	m, _ := c.DB.Correspondence(since) // As in hasTakenEffect.
-	return m
-}
-
-// Lingers reports whether a cell that does not exist has recorded something that has not expired.
-func (w *Writer) Lingers(c *kernel.Call) bool {
-	b, _ := w.inheritance(c, Content{}, true)
-	return !b.IsEmpty()
-}
-
 // BareKeys returns the records of a cell that does not exist which say only that a key was used, and whether that is all that lingers.
 func (w *Writer) BareKeys(c *kernel.Call) (keys []celldb.Answer, all bool) {
 	b, _ := w.inheritance(c, Content{}, true)
@@ -187,7 +173,8 @@ func (w *Writer) BareKeys(c *kernel.Call) (keys []celldb.Answer, all bool) {
 // ExpireRemnant removes what a cell that does not exist has recorded, or looks again later if that has not expired.
 func (w *Writer) ExpireRemnant(c *kernel.Call) {
 	change := new(engine.Change)
-	if w.Lingers(c) {
+	if b, _ := w.inheritance(c, Content{}, true); !b.IsEmpty() {
+		noteOpenRuns(c, b.Mail)
 		timer, _ := c.DB.NextTimer() // As in hasTakenEffect.
 		change = c.WakeAt(upkeep.RemnantWake(timer.Due))
 	}

@@ -25,9 +25,28 @@ A purge of a damaged cell now keeps the fence that stands for its lost keys, as 
 A node now keeps a file's keys in order for as long as they are in use: `TestAPurgedCellThatIsUsedAgainDoesNotReadItsKeysForEachRequest`.
 
 The same tester found that a corrupt file refused all of its cell's keyed requests and commands, for an hour, and that a lost one let a repeat run. Either now counts as a damaged cell's lost keys do, and the node's log names it:
-`TestDamagedKeysOfAPurgedCellStopOnlyItsKeyedWrites`. The status does not show it. A node that lists the files only after one was lost cannot miss it, since nothing names it, and a repeat then runs.
+`TestDamagedKeysOfAPurgedCellStopOnlyItsKeyedWrites`. The status does not show it.
 
-**Cost.** After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
+A node that listed the files only after one was lost could not miss it, since nothing named it, and a repeat then ran. An empty object is now stored after each file, with a key that names it. One listing finds both,
+so the loss of either is harmless or is noticed. Losing both at once still looks like no purge. Only the range's lease could show that, and it must stay small and readable by older programs.
+Reading the name's `last-purge` record would cost each new cell's first keyed write a read.
+
+## An app of fa2ef7c
+
+Such an app looks for keys only in the cell, which is stored under its name. So it sees a key exactly while the name is in the store, and a purge promises to erase that after 45 s. No change to newer
+programs can keep both promises, since a fleet may go back to such an app at any time. It stays a known issue.
+
+## Suspicions that held
+
+| suspicion | outcome, by reading |
+| --- | --- |
+| A preview's purged keys do not end by the wall clock. | True, and harmless: a key must last ten minutes, and nothing says that it ends. Its file goes after an hour. Ending it by the node's clock alone would let one wrong clock repeat a write. |
+| The repeat of a 503 has no `Retry-After` after a purge. | It is the app's own failure, which the key repeats for ten minutes. The header would invite tries that cannot succeed. |
+| The shrinker makes a cell of a remnant. | Each of its transactions refuses an empty cell, and a remnant counts as one. |
+
+## The cost
+
+Each purge of a cell with keys stores two objects. After a node gains a range, its next keyed requests wait for one listing. Hashes of the keys stay for an hour, or longer if no node that has listed them lives until then.
 An app of fa2ef7c does not look for them. While they are still in the cell, it answers a repeat with 422: it would need the request's digest, which a purge must erase.
 
-**Tests.** `TestAPurgedCellsKeysOutlastItsName`, `TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked`.
+**Tests.** `TestAPurgedCellsKeysOutlastItsName`, `TestANodeThatGainsARangeLearnsOfThePurgesSinceItLastLooked`, `TestAPurgedCellsNextHolderNoticesThatAnObjectOfItsKeysIsLost`.

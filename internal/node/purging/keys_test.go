@@ -127,6 +127,27 @@ func TestDamagedKeysOfAPurgedCellStopOnlyItsKeyedWrites(t *testing.T) {
 	})
 }
 
+func TestAPurgedCellsNextHolderNoticesThatAnObjectOfItsKeysIsLost(t *testing.T) {
+	for lost, want := range []string{"504 ", "409 "} {
+		t.Run(want, func(t *testing.T) {
+			InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+				w.Expect(Keyed(w.Request("a", "/"), "k"), "200 n=1.")
+				time.Sleep(2 * link.IDLifetime)
+				Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "a"}))
+				w.PurgeRound()
+				objects := Must(w.Store.List(t.Context(), "purged-keys/", ""))
+				Check(w.Store.Delete(t.Context(), objects[min(lost, len(objects)-1)].Key))
+				w.RollOut()
+				w.Expect(Keyed(w.Request("a", "/"), "k"), want)
+				time.Sleep(time.Hour + 2*time.Minute)
+				if left := Must(w.Store.List(t.Context(), "purged-keys/", "")); len(left) != 0 {
+					t.Errorf("%v is left", left)
+				}
+			})
+		})
+	}
+}
+
 func testDamagedKeys(t *testing.T, damage func(w *World, key string)) {
 	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
 		keyed := func(path string) *link.Request { return Keyed(w.Request("a", path), path) }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // Idempotency keys are rows of their cell, and a purge erases its name before they end. So their hashes are filed under the name's digest.
 const keysPrefix = "purged-keys/"
+
+// Nothing else names a file of keys, so its loss would look like none. An empty object beside it, whose key has this added, does.
+const signSuffix = ".sign"
 
 // Key is the hashed name of a record that a purged cell had.
 type Key struct {
@@ -35,7 +39,9 @@ type KeyFile struct {
 
 func (f KeyFile) key() string { return fmt.Sprintf("%s%x-%d-%s", keysPrefix, f.Cell, f.Filed, f.ID) }
 
+// parseKeyFile takes the key of a file, or of its sign.
 func parseKeyFile(key string) (f KeyFile, ok bool) {
+	key = strings.TrimSuffix(key, signSuffix)
 	cell, rest, _ := strings.Cut(strings.TrimPrefix(key, keysPrefix), "-")
 	second, id, _ := strings.Cut(rest, "-")
 	digest, _ := hex.DecodeString(cell) // The comparison below finds any fault.
@@ -45,9 +51,14 @@ func parseKeyFile(key string) (f KeyFile, ok bool) {
 	return f, f.key() == key
 }
 
-// Write stores the file.
+// Write stores the file, and then its sign.
 func (f KeyFile) Write(ctx context.Context, s record.Store, keys []Key) error {
-	_, err := record.Swap(ctx, s, f.key(), record.Record[[]Key]{}, keys)
+	if _, err := record.Swap(ctx, s, f.key(), record.Record[[]Key]{}, keys); err != nil {
+		return err
+	}
+	_, err := bucket.Retry(ctx, s.Clock, func(ctx context.Context) (string, error) {
+		return s.Bucket.Put(ctx, f.key()+signSuffix, nil, bucket.Condition{})
+	})
 	return err
 }
 
@@ -59,14 +70,14 @@ func (f KeyFile) Read(ctx context.Context, s record.Store) ([]Key, error) {
 
 // DeleteKeyFiles removes files. Missing ones are no error.
 func DeleteKeyFiles(ctx context.Context, s record.Store, files []KeyFile) error {
-	keys := make([]string, len(files))
-	for i, f := range files {
-		keys[i] = f.key()
+	var keys []string
+	for _, f := range files {
+		keys = append(keys, f.key()+signSuffix, f.key())
 	}
 	return s.Delete(ctx, keys)
 }
 
-// KeyFiles lists all of a fleet's.
+// KeyFiles lists all of a fleet's, also those that are lost and have their signs.
 func KeyFiles(ctx context.Context, s record.Store) (files []KeyFile, _ error) {
 	for after := ""; ; {
 		listed, err := s.List(ctx, keysPrefix, after)
@@ -77,7 +88,7 @@ func KeyFiles(ctx context.Context, s record.Store) (files []KeyFile, _ error) {
 			}
 		}
 		if !errors.Is(err, bucket.ErrTooLarge) || len(listed) == 0 {
-			return files, err
+			return slices.Compact(files), err
 		}
 	}
 }

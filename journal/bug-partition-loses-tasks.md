@@ -19,6 +19,24 @@ While one is vouched for, its task may be silent for `limits.grace` and one parc
 **Cost.** One more field in reports and in their orders, which earlier versions ignore. If a task's record outlives the task, as in an imported export, while its node runs other tasks,
 `ErrTaskLost` comes three minutes later by default.
 
-**What remains.** The task is still lost if the controller cannot reach both nodes meanwhile, or if either was built with fa2ef7c.
+## When the controller is cut off too
 
-**Tests.** `TestACellWaitsForATaskWhoseNodeIsOnlyCutOff` in `internal/node/tasks`, and `TestOnlyNodesThatHaveJustReportedTasksAreVouchedFor` in `internal/controller/observe`.
+The task was still lost if the controller could not reach one of the two nodes. On real processes, 10 of 10 were, either way round, in a partition of 25 s.
+
+**Cause.** The controller was the only second witness. It also gave up a retired node that was silent for 10 s, and stopped it when its host came back.
+
+**Fix.** The store is a witness too. A node whose task's heartbeats get no answer for 2.5 s changes one object that often (`heartbeat/beacon.go`). Before a holder gives a task up, it reads that
+object, and waits if it has changed within 10 s or cannot be read. The controller still gives a silent node up, but does not hold that against one that had retired and returns.
+
+| option | verdict |
+| --- | --- |
+| Wait unless the controller knows that the node has exited | The loss of a whole host would be noticed only when the grace is over. |
+| Signal for as long as a node has moved tasks | Every rollout with tasks would pay for the writes, and every death would be noticed later. |
+| Have the controller wait for a silent node until its grace is over | A lost host would hold up the end of a rollout, and every purge, for up to an hour. |
+
+**Cost.** A read of the store before a task is given up, and an object of 26 bytes for each node that has signalled, which stays. The death of such a node is noticed up to 15 s later.
+
+**Limits.** A node that reaches neither its task's cell, nor the controller, nor the store cannot be told from a dead one. A node of fa2ef7c neither signals nor looks.
+
+**Tests.** `TestACellWaitsForATaskWhoseNodeIsOnlyCutOff` in `internal/node/tasks`. `TestOnlyNodesThatHaveJustReportedTasksAreVouchedFor` and
+`TestANodeThatWasGivenUpWhileItWaitedForItsTasksIsNotStoppedWhenItReturns` in `internal/controller/observe`.

@@ -90,7 +90,7 @@ func serve(ctx context.Context, app App, config launch.Config, store bucket.Buck
 	}
 	defer n.Close()
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
-	n.Purger.Store = data
+	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
 	if !config.Confined {
 		view := routes.OfOwnFleet(n.life, data, config.Depth)
 		n.Sender.Relay = delivery.NewRelay(view, config)

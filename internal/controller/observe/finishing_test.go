@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 func TestANodeThatWaitsForItsTasksDoesNotHangWhileStopping(t *testing.T) {
@@ -37,5 +40,18 @@ func TestOnlyNodesThatHaveJustReportedTasksAreVouchedFor(t *testing.T) {
 	holder := &Node{Report: &control.Report{TaskNodes: names}}
 	if got := o.Asking(holder, control.Order{}).LiveTaskNodes; !slices.Equal(got, []string{"a", "e"}) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestANodeThatWasGivenUpWhileItWaitedForItsTasksIsNotStoppedWhenItReturns(t *testing.T) {
+	for finishing, stopped := range map[time.Duration]bool{0: true, time.Second: false} {
+		o, listing := New(fleet.Fleet{}, Policy{}, time.Minute), []host.Process{{Node: lease.Node{Name: "a"}}}
+		o.Listed("host", listing)
+		n := o.Node("a")
+		n.Finishing, n.Condemned = finishing, time.Minute
+		o.Forget(n)
+		if o.Listed("host", listing); o.Node("a").Gone() != stopped {
+			t.Errorf("finishing since %v, it is gone: %t", finishing, !stopped)
+		}
 	}
 }

@@ -158,7 +158,8 @@ func (o *Fleet) Forget(n *Node) {
 		for span := range n.serves {
 			o.ledger.doubt(span, 0)
 		}
-		if n.Condemned != 0 && n.Exited == 0 {
+		// One that has retired can serve nothing. If it was only out of reach, it gets the rest of its tasks' time.
+		if n.Condemned != 0 && n.Exited == 0 && n.Finishing == 0 {
 			o.givenUp[n.Name] = givenUp{n.Condemned, n.Orders[action.Recover].Again}
 		}
 		o.Nodes, o.news.Ended, n.Ranges = slices.Delete(o.Nodes, i, i+1), append(o.news.Ended, n), nil

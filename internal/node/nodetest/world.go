@@ -131,6 +131,7 @@ func (w *World) Start(release int) []control.Move {
 		n.Kernel.Scheduler.Gate.UseSimulatedTime()
 	}
 	n.Purger.Store = record.Store{Bucket: w.Store, Clock: clock.System()}
+	n.Features.Roster.Beacon.Store = n.Purger.Store
 	w.T.Cleanup(func() {
 		kill()
 		n.Close()

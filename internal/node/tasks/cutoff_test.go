@@ -12,15 +12,19 @@ import (
 )
 
 // The task takes 40 s, and its grace is a minute. Its node cannot reach its cell's from the move on.
+// The controller vouches for that node for a while, and the node reaches the store for a while.
 func TestACellWaitsForATaskWhoseNodeIsOnlyCutOff(t *testing.T) {
 	for name, c := range map[string]struct {
-		cut, vouched, after time.Duration
-		want                string
+		cut, vouched, stores, after time.Duration
+		want                        string
 	}{
-		"healed":         {cut: 50 * time.Second, vouched: time.Hour, after: time.Minute, want: "a@1 b@2 t=done@2"},
-		"then dead":      {cut: time.Hour, vouched: 20 * time.Second, after: 31 * time.Second, want: "a@1 t=lost@2"},
-		"never healed":   {cut: time.Hour, vouched: time.Hour, after: 3 * time.Minute, want: "a@1 t=lost@2"},
-		"nobody vouches": {cut: time.Hour, after: 11 * time.Second, want: "a@1 t=lost@2"},
+		"healed":              {cut: 50 * time.Second, vouched: time.Hour, after: time.Minute, want: "a@1 b@2 t=done@2"},
+		"then dead":           {cut: time.Hour, vouched: 20 * time.Second, after: 31 * time.Second, want: "a@1 t=lost@2"},
+		"never healed":        {cut: time.Hour, vouched: time.Hour, after: 3 * time.Minute, want: "a@1 t=lost@2"},
+		"only the store":      {cut: 50 * time.Second, stores: time.Hour, after: time.Minute, want: "a@1 b@2 t=done@2"},
+		"store, then dead":    {cut: time.Hour, stores: 20 * time.Second, after: 36 * time.Second, want: "a@1 t=lost@2"},
+		"store, never healed": {cut: time.Hour, stores: time.Hour, after: 3 * time.Minute, want: "a@1 t=lost@2"},
+		"nobody vouches":      {cut: time.Hour, after: 11 * time.Second, want: "a@1 t=lost@2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			InWorld(t, Starter(Thinking("a", "b")), func(t *testing.T, w *World) {
@@ -33,6 +37,9 @@ func TestACellWaitsForATaskWhoseNodeIsOnlyCutOff(t *testing.T) {
 					}
 					return <-w.Attempt(r)
 				}
+				store := &Stallable{Bucket: w.Store}
+				first.Features.Roster.Beacon.Store.Bucket = store
+				time.AfterFunc(c.stores, func() { store.Stalled.Store(true) })
 				w.RollOut()
 				for order := (control.ReportOrder{Order: control.Order{Target: w.Kernel.Name}}); time.Since(moved) < c.after; time.Sleep(time.Second) {
 					order.LiveTaskNodes = Must(w.Report(t.Context(), order)).TaskNodes

@@ -6,7 +6,7 @@
 // A task from [Start] has a record in its cell, which is the payload of a timer. It goes on for limits.grace after its cell has moved,
 // and sends its progress and then its result to whichever node holds the cell. The timer calls App.OnResult, in the transaction that
 // removes the record. Until then it checks that the task is on this node's [Roster], has been heard from, or is on a node that the controller
-// vouches for, and otherwise records it as lost. So the app gets exactly one result.
+// or the store shows to be alive, and otherwise records it as lost. So the app gets exactly one result.
 //
 // The [Runner] starts both kinds, and takes in the news of tasks that run elsewhere.
 package tasks

@@ -80,16 +80,27 @@ func (r *Roster) check(c *kernel.Call, t record) error {
 	if r.has(c.Cell, t.id) {
 		return t.save(c.DB)
 	}
-	var leeway time.Duration
-	if _, node, named := strings.Cut(t.id, nodeMark); named && node != c.Name && r.Witness.Vouches(node) {
-		leeway = time.Duration(c.Limits.GraceMillis)*time.Millisecond + parcelTime(c.Program)
+	next, alive := r.heartbeats.Check(t.id, c.View.Tenure(), 0)
+	if _, node, named := strings.Cut(t.id, nodeMark); named && node != c.Name {
+		vouched := r.Witness.Vouches(node) // The controller must have been asked before the task falls silent.
+		if !alive && (vouched || r.signals(c, node)) {
+			next, alive = r.heartbeats.Check(t.id, c.View.Tenure(), time.Duration(c.Limits.GraceMillis)*time.Millisecond+parcelTime(c.Program))
+		}
 	}
-	next, alive := r.heartbeats.Check(t.id, c.View.Tenure(), leeway)
 	if alive {
 		return t.saveFor(c.DB, next)
 	}
 	t.result.State = delivery.Lost
 	return t.save(c.DB)
+}
+
+// signals reports whether a node may be alive, by what the store says.
+func (r *Roster) signals(c *kernel.Call, node string) (alive bool) {
+	_ = c.View.AwaitStore(func(ctx context.Context) error { // It fails only in a transaction that has been abandoned.
+		alive = r.Beacon.MayBeAlive(ctx, node)
+		return nil
+	})
+	return alive
 }
 
 // progress gives a part to App.OnProgress, unless the cell has had it.

@@ -11,8 +11,9 @@ import (
 type Roster struct {
 	// heartbeats knows of those that run elsewhere.
 	heartbeats heartbeat.Monitor
-	// Witness knows of those tasks' nodes.
+	// Witness and Beacon know of those tasks' nodes.
 	Witness heartbeat.Witness
+	Beacon  heartbeat.Beacon
 
 	mu    sync.Mutex
 	cells map[string]*cellTasks

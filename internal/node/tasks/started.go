@@ -238,10 +238,28 @@ func parcelTime(p *kernel.Program) time.Duration { return link.RetryWindow + p.H
 
 // sendHeartbeats keeps them apart from the task's news, because a long parcel can wait unread, and so unheard, for a busy cell.
 func (rn *Runner) sendHeartbeats(ctx context.Context, cell string, t *started) {
+	answered := clock.NewBell()
+	go rn.signalWhileUnanswered(ctx, answered)
 	for clock.Sleep(ctx, rn.kernel.Clock, heartbeat.Interval) == nil {
 		r := rn.sender.Send(ctx, cell, link.TaskNews, delivery.Parcel{From: t.timer}, rn.sender.OpenWindow())
+		if r.Status != 0 {
+			answered.Ring()
+		}
 		if r.Status == http.StatusGone {
 			t.news.Ring() // tellCell then learns that too.
+		}
+	}
+}
+
+// signalWhileUnanswered has the store show that the node is alive, whenever a task's cell may not be hearing of it.
+func (rn *Runner) signalWhileUnanswered(ctx context.Context, answered clock.Bell) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-answered:
+		case <-time.After(heartbeat.Unanswered):
+			rn.roster.Beacon.Signal(rn.life, rn.kernel.Name)
 		}
 	}
 }

@@ -24,8 +24,11 @@ every 5 s kept a preview awake.
 at which a socket's gateway fell silent (`sockets/silence.go`). That is in spare bits of a column, which an app of fa2ef7c ignores. The next holder goes on from there, but waits at least 20 s,
 since the silence may have ended just before the move. It costs a commit when a gateway has been silent for 15 s, and one when it is back. Passing the time on in a handoff would have missed a crash.
 
+**A gateway whose machine was lost** closes no link, so its polls lasted for 40 s more, and its silence was counted only from then. With a move before that was noted, `OnClose` came after up to 195 s.
+A poll that ends with its link now dates the silence from the gateway's last frame, and has it noted at once.
+
 **Left open.** A cell that moves every 30 s, or more often, puts `OnClose` off for as long as that goes on. A socket that
 an older program opened is marked at its cell's next change to a socket or a timer.
 
 **Tests.** `TestOnCloseRunsInAnIdleCellThatMovedAfterItsGatewayDied`, `TestATimerThatHasTheMarkByChanceLeavesItsNodeIdle`, `TestAMoveDoesNotBeginTheWaitForADeadGatewayAgain`,
-`TestASilenceThatHasEndedDoesNotCountAfterAMove`.
+`TestASilenceThatHasEndedDoesNotCountAfterAMove`, `TestTheWaitForALostGatewayBeginsWithItsSilence`.

@@ -50,7 +50,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 		return reply.Own(k.Stamp(), http.StatusBadRequest, err.Error()).Response(r)
 	}
 	if r.Socket.Op == link.SocketReceive {
-		return s.Sockets.Receive(ctx, r.Cell, r.Socket)
+		return s.Sockets.Receive(ctx, r)
 	}
 	if r.Errand == link.TaskNews {
 		answered := s.Tasks.Hear(r)

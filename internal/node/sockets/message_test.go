@@ -386,3 +386,40 @@ func TestOnDrainRunsOnceAmidSignals(t *testing.T) {
 		})
 	}
 }
+
+// Other sockets keep the cell's passes coming, so one looks just before OnDrain runs, and is proved only afterwards.
+func TestOnDrainDoesNotRunAgainBeforeItsOwnMessagesAreSent(t *testing.T) {
+	var drains atomic.Int64
+	app := Chat()
+	echo := app.OnMessage
+	app.OnMessage = func(ctx context.Context, socket string, m node.Message) error {
+		return errors.Join(echo(ctx, socket, m), node.From(ctx).DB.SetDrain(socket, socket == "x"))
+	}
+	app.OnDrain = func(ctx context.Context, socket string) error {
+		drains.Add(1)
+		db := node.From(ctx).DB
+		return errors.Join(db.Send(celldb.Message{Socket: socket, Data: []byte("part")}), db.SetDrain(socket, true))
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		w.Open("a", "x")
+		w.Open("a", "y")
+		w.Expect(sends(w, "x", 1, 0, "first"), "200 ")
+		after := w.ExpectMessages("a", "x", 0, "first")
+		w.Store.Latency.Store(int64(20 * time.Millisecond))
+		defer time.Sleep(time.Second) // The store's last calls end.
+		defer w.Store.Latency.Store(0)
+		for parts := int64(1); parts <= 30; parts++ {
+			go func() {
+				for i := range 8 { // These touch the cell's sockets, and send nothing.
+					w.Attempt(w.Handshake("a", "/accept", fmt.Sprint(parts, "-", i)))
+					time.Sleep(7 * time.Millisecond)
+				}
+			}()
+			time.Sleep(time.Duration(parts) * time.Millisecond)
+			after = w.ExpectMessages("a", "x", after, "part")
+			if time.Sleep(time.Second); drains.Load() != parts {
+				t.Fatalf("OnDrain has run %d times, and the client has had %d of its parts", drains.Load(), parts)
+			}
+		}
+	})
+}

@@ -203,7 +203,7 @@ func (s *Server) deliver(h *hub, p *pass) {
 		case m.offer():
 		case max(m.position, socket.Opened) < p.end:
 			h.notified = true
-		case socket.Drain:
+		case socket.Drain && !at.busy: // Otherwise OnDrain may have run since the pass looked, and have sent more.
 			s.startJob(h, &m.busy, s.hubs.drainJob(socket.ID))
 		default:
 			m.position = max(m.position, socket.Opened)

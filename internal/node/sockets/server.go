@@ -30,11 +30,11 @@ func (s *Server) Committed(c *kernel.Call) {
 	}
 }
 
-// Receive waits until a socket has saved messages numbered above from.Seq, or signals.
-func (s *Server) Receive(ctx context.Context, cell string, from link.Socket) *link.Response {
-	poll := make(chan *link.Response, 1)
+// Receive waits until a socket has saved messages numbered above the poll's Seq, or signals.
+func (s *Server) Receive(ctx context.Context, r *link.Request) *link.Response {
+	from, poll := r.Socket, make(chan *link.Response, 1)
 	s.hubs.mu.Lock()
-	h := s.hubs.hub(cell)
+	h := s.hubs.hub(r.Cell)
 	m := s.hubs.member(h, from.ID)
 	m.answer(polled(nil))
 	m.poll, m.position = poll, int64(from.Seq)
@@ -59,6 +59,10 @@ func (s *Server) Receive(ctx context.Context, cell string, from link.Socket) *li
 	defer s.hubs.mu.Unlock()
 	if m.poll == poll {
 		m.poll, m.lastPoll = nil, time.Now()
+		if r.SenderHeard != nil && time.Since(r.SenderHeard()) > s.hubs.patrolEvery() { // The poll has long outlasted its gateway.
+			m.lastPoll = m.lastPoll.Add(-min(time.Since(r.SenderHeard()), s.hubs.OrphanAfter/2)) // It may be this node that has stood still.
+			s.noteSilence(h, m)
+		}
 	}
 	return polled(nil)
 }
@@ -104,8 +108,13 @@ func (s *Server) patrol(h *hub) {
 			s.notifyHub(h)
 			return
 		}
-		if s.hubs.misnoted(m) {
-			s.startJob(h, &h.noting, s.hubs.silenceJob(h))
-		}
+		s.noteSilence(h, m)
+	}
+}
+
+// noteSilence has the cell's notes brought up to date, if they are wrong about a member.
+func (s *Server) noteSilence(h *hub, m *member) {
+	if s.hubs.misnoted(m) {
+		s.startJob(h, &h.noting, s.hubs.silenceJob(h))
 	}
 }

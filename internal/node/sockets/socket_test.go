@@ -307,6 +307,32 @@ func TestAMoveDoesNotBeginTheWaitForADeadGatewayAgain(t *testing.T) {
 	}
 }
 
+// A gateway whose machine is lost closes no link, so its poll ends only when the node gives that up.
+func TestTheWaitForALostGatewayBeginsWithItsSilence(t *testing.T) {
+	const linkLasts = 40 * time.Second
+	for _, after := range []time.Duration{linkLasts - time.Second, linkLasts + time.Second, 59 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			var closed atomic.Int32
+			InWorld(t, closeCounter(&closed), func(t *testing.T, w *World) {
+				w.Open("a", "x")
+				lost, poll := time.Now(), w.Poll("a", "x", 0)
+				poll.Node, poll.SenderHeard = w.Kernel.Name, func() time.Time { return lost }
+				ctx, cancel := context.WithTimeout(t.Context(), linkLasts)
+				defer cancel()
+				go w.Do(ctx, poll)
+				time.Sleep(after)
+				w.RollOut()
+				if time.Sleep(time.Until(lost.Add(115 * time.Second))); closed.Load() != 0 {
+					t.Error("OnClose ran early")
+				}
+				if time.Sleep(time.Until(lost.Add(3 * time.Minute))); closed.Load() != 1 {
+					t.Errorf("OnClose has run %d times", closed.Load())
+				}
+			})
+		})
+	}
+}
+
 func TestASilenceThatHasEndedDoesNotCountAfterAMove(t *testing.T) {
 	var closed atomic.Int32
 	InWorld(t, closeCounter(&closed), func(t *testing.T, w *World) {

@@ -42,6 +42,8 @@ type Request struct {
 	Expires Deadline
 	// SenderWall, unless zero, is when the attempt came, by the gateway's wall clock. Only a node has it.
 	SenderWall time.Time
+	// SenderHeard, unless nil, returns when the gateway last said anything. A link outlasts that by a while. Only a node's SocketReceive has it.
+	SenderHeard func() time.Time
 	// Socket is zero for a plain request.
 	Socket  Socket
 	Inbound Inbound

@@ -156,6 +156,7 @@ func (s *Server) serve(w *wire, began time.Duration) error {
 	for {
 		if time.Since(renewed) > tick {
 			renewed = time.Now()
+			w.lastHeard.Store(new(renewed))
 			_ = w.conn.SetReadDeadline(renewed.Add(gatewaySilence)) // If this fails, so does the read.
 		}
 		f, err := frames.read()
@@ -247,6 +248,7 @@ func (s *Server) do(ctx context.Context, _ *wire, room *room, request *Request) 
 func (s *Server) receive(ctx context.Context, w *wire, room *room, request *Request) *Response {
 	// Each link has shares of its own, so a frozen gateway does not hold up the cell's other sockets.
 	room.share = s.messages.Share(quota.Claimant{Group: w.peer, Cell: request.Cell})
+	request.SenderHeard = func() time.Time { return *w.lastHeard.Load() }
 	for {
 		response := s.backend.Do(ctx, request).part(request.Socket)
 		size := response.size()

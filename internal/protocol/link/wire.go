@@ -52,6 +52,9 @@ type call struct {
 // wire multiplexes calls over a connection. Frames that are sent while a write
 // is in progress share the next one.
 type wire struct {
+	// lastHeard is when a node last had a frame from its gateway, to within a tick.
+	lastHeard atomic.Pointer[time.Time]
+
 	conn   net.Conn
 	peer   string
 	sender epoch // Only a node's end has it.

@@ -12,7 +12,7 @@
 
 A timer or a letter that had failed waited for up to ten minutes after a fix was deployed. Only the cell's own database says that it waits because it failed.
 
-Now the controller remembers under which releases such work has lately failed. Once a later one is no longer judged, it tells the nodes. Each then opens, once and in
+Now the controller remembers under which releases such work has lately failed. Once a later one has every cell, it tells the nodes. Each then opens, once and in
 the background, its cells that wake within ten minutes, and makes their failed timers and letters due.
 
 | option | why not |
@@ -21,7 +21,13 @@ the background, its cells that wake within ten minutes, and makes their failed t
 | Do so after every rollout | A fleet with many timers would open each of those cells once more, for nothing. |
 | Mark such waits in the cell's wake time | An earlier timer hides the mark. |
 
-**Cost and limits.** The retry comes a minute after the rollout. A change of leader in between forgets the failures, and the work then keeps its time.
+At first the retry came only once the release was no longer judged, a minute after its rollout, lest it be blamed for all that had always failed. Now that one try is no evidence. Its due time marks it in the cell, and a
+header tells a letter's recipient. Later tries count as before.
 
-**Tests:** `TestHealthFollowsWhatUsersGet` in `internal/controller/plan`, `TestFailedWorkIsRetriedOnceALaterReleaseHasEveryCell` in `internal/controller/observe`, and
+A change of leader also forgot the failures, and the work then kept its time. A leader that finds a fleet with releases now assumes for eleven minutes that some work may be waiting. Saving the failures in the fleet's
+record would have cost writes for as long as any work fails.
+
+**Cost.** A rollout within eleven minutes of a change of leader, before or after, opens the cells that wake soon once more. The retries take some of the nodes' time while the release is judged.
+
+**Tests:** `TestHealthFollowsWhatUsersGet` in `internal/controller/plan`, `TestFailedWorkIsRetriedOnceALaterReleaseHasEveryCell` and `TestFailedWorkIsRetriedWhileTheReleaseIsJudgedAndAfterAChangeOfLeader` in `internal/controller/observe`, and
 `TestFailedWorkIsTriedAtOnceForAnAcceptedRelease` in `internal/node/timers`.

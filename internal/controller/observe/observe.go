@@ -109,6 +109,8 @@ type Fleet struct {
 	givenUp map[string]givenUp
 	// workFailed has when a timer, mail or task last failed under each release, for as long as that may be waiting.
 	workFailed map[int]time.Duration
+	// unseenFailuresUntil is for how long work may be waiting that failed before this leader took the fleet over.
+	unseenFailuresUntil time.Duration
 	// unheard has the nodes whose reports the next step waits for.
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
@@ -126,10 +128,14 @@ type News struct {
 
 // New returns what is known of a fleet from its record alone.
 func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
-	return &Fleet{
+	o := &Fleet{
 		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{}, Lagged: map[int]time.Duration{},
 		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, givenUp: map[string]givenUp{}, Mask: strings.Clone,
 	}
+	if len(f.Releases) > 0 {
+		o.unseenFailuresUntil = now + timing.Retried
+	}
+	return o
 }
 
 // News returns what has come up since it was last called.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"maps"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
@@ -13,15 +14,20 @@ func (o *Fleet) noteFailedWork(n *Node) {
 	n.WorkFailed, o.workFailed[n.Release] = o.Now, o.Now
 }
 
-// mayMendWork returns the newest release if work that failed under an earlier one may be waiting for its next try, or else zero.
-// It waits until that release is no longer judged, or all that had always failed would fail at once, and be held against it.
+// mayMendWork returns the newest release, once that has every cell, if work that failed under an earlier one may be waiting for its next try. Otherwise it returns zero.
 func (o *Fleet) mayMendWork() int {
-	for release, at := range o.workFailed {
-		if o.Since(at) >= timing.Retried {
-			delete(o.workFailed, release)
-		} else if newest := o.Record.Newest().Number; release < newest && !o.OnTrial() {
-			return newest
-		}
+	maps.DeleteFunc(o.workFailed, func(_ int, at time.Duration) bool { return o.Since(at) >= timing.Retried })
+	if !o.Done() {
+		return 0
 	}
-	return 0
+	newest := o.Record.Newest().Number
+	// Only an earlier leader would know what failed before this one took over.
+	mayWait := o.Now < o.unseenFailuresUntil && len(o.Record.Releases) > 1 && o.Wall.Sub(o.Record.Progress.Rollout.Ended) < timing.Retried
+	for release := range o.workFailed {
+		mayWait = mayWait || release < newest
+	}
+	if !mayWait {
+		return 0
+	}
+	return newest
 }

@@ -28,6 +28,29 @@ func TestFailedWorkIsRetriedOnceALaterReleaseHasEveryCell(t *testing.T) {
 	expect(0, "once only its own work has failed")
 }
 
+func TestFailedWorkIsRetriedWhileTheReleaseIsJudgedAndAfterAChangeOfLeader(t *testing.T) {
+	wall := time.Unix(1e9, 0)
+	deployed := fleet.Fleet{Releases: []fleet.Release{{Number: 1}, {Number: 2}}}
+	deployed.Progress.Rollout.Release, deployed.Progress.Rollout.Ended = 2, wall
+	for name, c := range map[string]struct {
+		found       fleet.Fleet
+		led, rolled time.Duration
+		want        int
+	}{
+		"a leader since the rollout":     {found: deployed, want: 2},
+		"a leader since just before it":  {found: fleet.Fleet{Releases: deployed.Releases[:1]}, led: time.Minute, want: 2},
+		"a leader since long before it":  {found: fleet.Fleet{Releases: deployed.Releases[:1]}, led: timing.Retried},
+		"a leader since the fleet began": {},
+		"a rollout long before":          {found: deployed, rolled: timing.Retried},
+	} {
+		o := New(c.found, Policy{}, time.Hour)
+		o.Record, o.Now, o.Wall = deployed, time.Hour+c.led, wall.Add(c.rolled)
+		if got := o.mayMendWork(); got != c.want {
+			t.Errorf("%s: got release %d, want %d", name, got, c.want)
+		}
+	}
+}
+
 func nodeOf(release int) *Node {
 	n := new(Node)
 	n.Release = release

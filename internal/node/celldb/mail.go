@@ -34,6 +34,8 @@ type Recipient struct {
 	Name string
 	// Failures counts the tries at its first letter.
 	Failures int64
+	// Hastened says that HastenFailedMail has made it due.
+	Hastened bool
 }
 
 // Post puts a letter behind all that wait for a cell. process is a random number, not zero, that names the caller's process.
@@ -56,10 +58,10 @@ func (s *Session) Posted() bool { return s.hasTouched(mail) }
 // Recipients returns up to most of those that are due at now, in Unix milliseconds.
 func (s *Session) Recipients(now int64, most int) (due []Recipient, err error) {
 	err = s.read(mail, func(c *conn) error {
-		return c.run(`SELECT name, failures FROM _sluice_recipients WHERE due <= ? ORDER BY due`, func(row *sqlite3.Stmt) bool {
-			due = append(due, Recipient{row.ColumnText(0), row.ColumnInt64(1)})
+		return c.run(`SELECT name, failures, failures > 0 AND due = ?2 FROM _sluice_recipients WHERE due <= ?1 ORDER BY due`, func(row *sqlite3.Stmt) bool {
+			due = append(due, Recipient{row.ColumnText(0), row.ColumnInt64(1), row.ColumnBool(2)})
 			return len(due) < most
-		}, now)
+		}, now, hastened)
 	})
 	return due, err
 }
@@ -152,7 +154,7 @@ func (s *Session) Undelivered(to Recipient, due int64, reason string) error {
 	})
 }
 
-// HastenFailedMail makes the recipients due now that have failed, and reports whether there were any.
+// HastenFailedMail makes the recipients due at once that have failed, and reports whether there were any.
 func (s *Session) HastenFailedMail(now int64) (found bool, err error) {
 	err = s.read(mail, func(c *conn) error {
 		const failed = ` WHERE due > ?1 AND failures > 0`
@@ -160,7 +162,7 @@ func (s *Session) HastenFailedMail(now int64) (found bool, err error) {
 		if found = one != 0; !found {
 			return err
 		}
-		return c.run(`UPDATE _sluice_recipients SET due = ?1`+failed, nil, now)
+		return c.run(`UPDATE _sluice_recipients SET due = ?2`+failed, nil, now, hastened)
 	})
 	return found, err
 }

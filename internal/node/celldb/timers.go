@@ -35,7 +35,13 @@ func (s *Session) HastenTimer(name string, due int64) error {
 	})
 }
 
-// HastenFailedTimers makes those due now that have failed, and would be due by latest.
+// hastened is the due time of failed work whose wait has been cut short.
+const hastened int64 = 1
+
+// Hastened reports whether HastenFailedTimers has made the timer due.
+func (t Timer) Hastened() bool { return t.Due == hastened && t.Failures > 0 }
+
+// HastenFailedTimers makes those due at once that have failed, and would be due between now and latest.
 func (s *Session) HastenFailedTimers(now, latest int64) error {
 	return s.read(timers, func(c *conn) error {
 		const failed = ` WHERE due > ?1 AND due <= ?2 AND failures > 0`
@@ -43,7 +49,7 @@ func (s *Session) HastenFailedTimers(now, latest int64) error {
 			return err
 		}
 		s.touched |= timers
-		return c.run(`UPDATE _sluice_timers SET due = ?1`+failed, nil, now, latest)
+		return c.run(`UPDATE _sluice_timers SET due = ?3`+failed, nil, now, latest, hastened)
 	})
 }
 

@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"fmt"
+	"net/http"
+	"strconv"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -36,10 +38,29 @@ type Parcel struct {
 	Result TaskResult
 	// Stamped is the Unix second of the sender's last commit, or zero if it is not known. It travels in StampedHeader.
 	Stamped int64
+	// Hastened says that a new release has cut short the letters' wait after a failure. It travels in HastenedHeader.
+	Hastened bool
 }
 
-// StampedHeader is no part of the body, so that nodes of earlier versions ignore it.
-const StampedHeader = "Sluice-Stamped"
+// These are no part of the body, so that nodes of earlier versions ignore them.
+const (
+	StampedHeader  = "Sluice-Stamped"
+	HastenedHeader = "Sluice-Hastened"
+)
+
+func (p Parcel) header() http.Header {
+	if p.Stamped == 0 && !p.Hastened {
+		return nil
+	}
+	h := http.Header{}
+	if p.Stamped != 0 {
+		h.Set(StampedHeader, strconv.FormatInt(p.Stamped, 10))
+	}
+	if p.Hastened {
+		h.Set(HastenedHeader, "true")
+	}
+	return h
+}
 
 func (p Parcel) encode() []byte {
 	b := codec.AppendInt(codec.AppendBytes(nil, p.From), len(p.Items))

@@ -22,6 +22,8 @@ type Conduct struct {
 	call evidence.Call
 	// began is the view's own time when the app's code began, after any migrations, or zero.
 	began time.Duration
+	// excused work is no evidence, and never begins.
+	excused bool
 	// request or message is what the app was given, which no line may quote.
 	request *link.Request
 	message []byte
@@ -41,6 +43,14 @@ func (c *Conduct) Asked(r *link.Request, path string) {
 // Heard notes that the work is a socket's message.
 func (c *Conduct) Heard(message []byte) { c.note(func(*evidence.Call) { c.message = message }) }
 
+// Excuse keeps the work from being evidence on the release. It is for a try that no other release would have had to make.
+func (c *Conduct) Excuse() { c.note(func(*evidence.Call) { c.excused = true }) }
+
+func (c *Conduct) isExcused() (excused bool) {
+	c.note(func(*evidence.Call) { excused = c.excused })
+	return excused
+}
+
 // quote returns what the app said, without what it may have taken from its input. The caller has mu.
 func (c *Conduct) quote(said string) string {
 	const mostSearched = 1 << 20
@@ -54,7 +64,9 @@ func (c *Conduct) quote(said string) string {
 // begin notes that the app's code is about to run for an event.
 func (c *Conduct) begin(e Event, at time.Duration) {
 	c.note(func(call *evidence.Call) {
-		c.began = max(at, 1)
+		if !c.excused {
+			c.began = max(at, 1)
+		}
 		switch {
 		case call.Method != "":
 		case e.Kind == "OnTimer":
@@ -208,7 +220,9 @@ func (missing) Is(target error) bool { return target == ErrSetAside || target ==
 
 // Lacking is NoteLacking that also returns the event's failure.
 func (c *Call) Lacking(work evidence.Work, route, function string) error {
-	c.NoteLacking(work, route, function)
+	if !c.View.Conduct.isExcused() {
+		c.NoteLacking(work, route, function)
+	}
 	return missing(function)
 }
 

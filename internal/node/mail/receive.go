@@ -53,6 +53,9 @@ func (s *Service) onArrival(r *link.Request, j delivery.Job) delivery.Job {
 			// Safeguard: a letter arrives no earlier than it was sent.
 			c.View.StampNoEarlier(second)
 		}
+		if r.Header.Get(delivery.HastenedHeader) != "" {
+			c.View.Conduct.Excuse()
+		}
 		return run(c)
 	}
 	j.Undone = func(c *kernel.Call, partial reply.Answer, failure error) (reply.Answer, error) {

@@ -127,7 +127,7 @@ func (c *carrier) run() {
 				if err := kernel.Prove(s.kernel.Context(), proof); err != nil {
 					f.Reason = err.Error()
 				} else {
-					f.Receipt = s.sender.Send(s.kernel.Context(), f.to.Name, link.Mail, delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped}, w)
+					f.Receipt = s.sender.Send(s.kernel.Context(), f.to.Name, link.Mail, delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped, Hastened: f.to.Hastened}, w)
 				}
 				s.bytes.Add(-int64(f.weight))
 				s.delivered.Add(uint64(f.Taken))

@@ -46,8 +46,12 @@ func TestFailedWorkIsTriedAtOnceForAnAcceptedRelease(t *testing.T) {
 		w.Expect(w.Mailing("ben", "cho first"), "200")
 		time.Sleep(9 * time.Minute) // The next tries are 8 minutes away.
 		untouched := w.Commits("dan")
+		evidence, failures := callsInEvidence(w), w.Traffic().Errors
 		order(2)
 		time.Sleep(2 * time.Second)
+		if tried, blamed := w.Traffic().Errors-failures, callsInEvidence(w)-evidence; tried != 2 || blamed != 0 || evidence == 0 {
+			t.Errorf("%d early tries have failed, and %d are held against the release, besides %d others", tried, blamed, evidence)
+		}
 		mended.Store(true)
 		order(2)
 		w.ExpectLog(2*time.Second, "ana", "")
@@ -58,4 +62,11 @@ func TestFailedWorkIsTriedAtOnceForAnAcceptedRelease(t *testing.T) {
 			t.Error("a cell in which nothing had failed was written to")
 		}
 	})
+}
+
+func callsInEvidence(w *World) (calls uint64) {
+	for _, series := range w.Kernel.Evidence.Report(0, nil).Series {
+		calls += series.Calls
+	}
+	return calls
 }

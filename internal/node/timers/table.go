@@ -56,6 +56,9 @@ func (tb *Table) ownOf(timer celldb.Timer) (_ Own, ok bool) {
 func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
 	timer, due, err := dueTimer(c)
 	own, isOwn := tb.ownOf(timer)
+	if timer.Hastened() { // All that has always failed fails again now, while the release that it is compared with made no such try.
+		c.View.Conduct.Excuse()
+	}
 	switch {
 	case due && own.Reminder:
 		return false, own.Fire(c, timer)

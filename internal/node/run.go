@@ -61,7 +61,10 @@ func Run(app App) error {
 		return err
 	}
 	slog.Info("node starting", "fleet", config.Fleet, "node", config.Node.Name, "release", config.Node.Release)
-	return Serve(context.Background(), app, config, store, listener)
+	ended := make(chan error, 2)
+	go func() { ended <- Serve(context.Background(), app, config, store, listener) }()
+	go func() { ended <- awaitLackOfFiles() }()
+	return <-ended
 }
 
 // Serve runs a node until it is retired, when it returns nil, or fenced. If ctx

@@ -130,7 +130,7 @@ func (d *Fleet) appProblems() (problems []string) {
 	}
 	tooMany := func(s evidence.Share) bool { return s.Hits >= timing.Failing && s.Rate() > timing.FailingShare }
 	if tooMany(refusals) {
-		problems = append(problems, fmt.Sprintf("%d of %d recent requests were refused for lack of capacity", refusals.Hits, refusals.Of))
+		problems = append(problems, fmt.Sprintf("%d of %d recent requests were refused, for lack of capacity or as their Sluice-Error says", refusals.Hits, refusals.Of))
 	}
 	if tooMany(recent) {
 		problems = append(problems, fmt.Sprintf("%d of %d recent requests failed", recent.Hits, recent.Of))

@@ -42,7 +42,7 @@ type Node struct {
 	Garbled     bool
 	Log         LogWatch
 	Outcomes
-	// Refusals takes the requests that the node had no capacity for as its failures.
+	// Refusals takes the requests that the node refused as its failures.
 	Refusals Outcomes
 	// WorkFailed is when it was last heard that a timer, mail or task had failed there.
 	WorkFailed time.Duration

@@ -160,6 +160,8 @@ type Traffic struct {
 	Users *evidence.Share `json:"users,omitempty"`
 	// Refused counts the requests of users for which the node or the store had no capacity. It is left out with Users.
 	Refused uint64 `json:"refused,omitempty"`
+	// Unserved counts those that the node refused for any reason, such as a quota or a cell that it could not read. It too is left out with Users.
+	Unserved uint64 `json:"unserved,omitempty"`
 	// Latency counts requests by their time in the app, without waits for the store.
 	Latency evidence.Histogram `json:"latency"`
 	// Stuck counts handlers that have been running for over two seconds.
@@ -193,6 +195,12 @@ func (r *Report) Refusals() evidence.Share {
 		refused = r.Usage.Shed
 	}
 	return evidence.Share{Hits: refused, Of: refused + r.Traffic.OfUsers().Of}
+}
+
+// Unserved is Refusals, with those that had any other reason. They say nothing of a release, but users feel them as much.
+func (r *Report) Unserved() evidence.Share {
+	unserved := max(r.Refusals().Hits, r.Traffic.Unserved)
+	return evidence.Share{Hits: unserved, Of: unserved + r.Traffic.OfUsers().Of}
 }
 
 // Usage describes what a node consumes.

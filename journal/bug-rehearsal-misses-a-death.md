@@ -15,3 +15,6 @@ delayed from the head of its answer until the pulse's dial. The failure itself w
 **Elsewhere.** Two other places take a refusal for proof, both of a node's exit. Their contexts end only with their engine or term, so no other call can lend them its error (by reading).
 
 **Tests.** `TestADeathIsBlamedOnATrialThatWasSentWhateverEndedTheCall` and `TestADeathIsNotBlamedOnATrialThatWasNeverSent` in `internal/node/rehearsal`. Both failed before the fix.
+
+**A look-alike in the tests.** `TestACrashInARequestSuspendsNoCell` was stuck once in the same way, on a busy machine. Its successor is a server in the test's own process, whose "death" closed its connections one by one, so it
+could still answer `gone` on one that was left. A 100 ms gap after the trial's connection showed that in two runs of two. That stand-in now answers nothing from the moment of its death, as a process would.

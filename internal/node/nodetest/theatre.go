@@ -84,7 +84,11 @@ func (th *Theatre) Start(release int, app node.App) *Player {
 	ctx, stop := context.WithCancel(context.Background())
 	p.Node = Must(node.New(app, Must(owner.StartNode(ctx, config, th.Store, mux)), config))
 	p.Mount(mux)
+	var dead atomic.Bool
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if dead.Load() { // Close takes the connections one by one, but a process that has ended answers on none.
+			panic(http.ErrAbortHandler)
+		}
 		p.Frozen.RLock()
 		p.Frozen.RUnlock() //nolint:staticcheck // It only waits.
 		if r.URL.Path == rehearsal.TryPath {
@@ -94,6 +98,7 @@ func (th *Theatre) Start(release int, app node.App) *Player {
 	})}
 	go func() { _ = server.Serve(listener) }() // It ends with die.
 	p.Die = func() {
+		dead.Store(true)
 		_ = server.Close()
 		stop()
 	}

@@ -44,7 +44,8 @@ func Accept(ctx context.Context) (socket string, err error) {
 
 // Send queues a message for a socket, and never waits for its client. The message
 // leaves once the transaction is saved. It is dropped if the socket has closed.
-// A client that falls 64 MiB behind its cell's messages, or less in a cell that is nearly full, is closed with code 1013.
+// A client that lacks 64 MiB of its messages is closed with code 1013. So is one whose oldest has been followed
+// by more messages, to any of the cell's sockets, than fit in half of the room that the cell has left.
 func Send(ctx context.Context, socket string, message Message) error {
 	if socket == "" {
 		return ErrNoSocket

@@ -104,7 +104,7 @@ func (c *conn) outboxBytes() (int64, error) {
 		int64(messageOverhead), int64(Lost))
 }
 
-// TrimOutbox is TrimOutboxNow, now and then, in a session that has sent.
+// TrimOutbox is TrimOutboxBehind, now and then, in a session that has sent.
 func (s *Session) TrimOutbox(position func(id string) int64, maxBytes int64) error {
 	const every = 8 << 10
 	if !s.TouchedSockets() {
@@ -114,7 +114,28 @@ func (s *Session) TrimOutbox(position func(id string) int64, maxBytes int64) err
 	if err != nil || end/every == (end-s.sent)/every {
 		return err
 	}
-	return s.TrimOutboxNow(position, maxBytes)
+	// To tell who is behind takes a read of the whole outbox, so a long one is mostly held only to the cell's room.
+	kept, err := s.OutboxBytes()
+	if err != nil {
+		return err
+	}
+	if step := max(maxBytes/16, every); kept > maxBytes && end/step == (end-s.sent)/step {
+		return s.TrimOutboxNow(position, s.pool.limits.CellBytes)
+	}
+	return s.TrimOutboxBehind(position, maxBytes)
+}
+
+// TrimOutboxBehind is TrimOutboxNow that counts against each socket only the messages that are for it, as far as the cell has room.
+func (s *Session) TrimOutboxBehind(position func(id string) int64, maxBytes int64) error {
+	kept, err := s.OutboxBytes()
+	var needed int64
+	if err == nil && kept > maxBytes {
+		needed, err = s.neededBytes(position, maxBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return s.TrimOutboxNow(position, max(maxBytes, needed))
 }
 
 // TrimOutboxNow deletes what every socket has had, and anything more than maxBytes behind.

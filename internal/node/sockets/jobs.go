@@ -122,7 +122,7 @@ func CloseJob(id string) kernel.Job[reply.Answer] {
 // trimJob frees what was delivered after the last send, or was kept for a socket that has gone since.
 func (hs *Hubs) trimJob() kernel.Job[reply.Answer] {
 	return kernel.Job[reply.Answer]{Run: func(c *kernel.Call) (reply.Answer, error) {
-		return reply.Answer{}, c.DB.TrimOutboxNow(hs.PositionsIn(c.Cell), maxOutboxBytes)
+		return reply.Answer{}, c.DB.TrimOutboxBehind(hs.PositionsIn(c.Cell), maxOutboxBytes)
 	}}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxOutboxBytes is how far a socket may fall behind its cell before it is closed.
+	// maxOutboxBytes is how much of its own messages a socket may lack before it is closed.
 	maxOutboxBytes = 64 << 20
 	// WebSocket close codes.
 	closeUnsupportedData, closeInternalError = 1003, 1011

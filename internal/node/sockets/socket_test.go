@@ -135,6 +135,27 @@ func TestSlowReaderIsDroppedAndBlocksNobody(t *testing.T) {
 	w.Expect(w.Poll("a", "slow", 0), "410 ")
 }
 
+func TestOtherSocketsMessagesDoNotPutAClientBehind(t *testing.T) {
+	const clients = 70
+	app := Counter(map[string]http.HandlerFunc{"/accept": Accept, "/each": func(_ http.ResponseWriter, r *http.Request) {
+		db := node.From(r.Context()).DB
+		Check(db.Send(celldb.Message{Data: []byte("to all")}))
+		for i := range clients {
+			Check(db.Send(celldb.Message{Socket: fmt.Sprint(i), Data: make([]byte, link.MaxMessageBytes)}))
+		}
+	}})
+	InWorld(t, app, func(t *testing.T, w *World) {
+		for i := range clients {
+			w.Open("a", fmt.Sprint(i))
+		}
+		w.Expect(w.Request("a", "/each"), "200 ")
+		time.Sleep(time.Minute) // The hub's own trim spares them too.
+		for _, id := range []string{"0", "3"} {
+			w.ExpectMessages("a", id, 0, "to all", string(make([]byte, link.MaxMessageBytes)))
+		}
+	})
+}
+
 func TestSocketsOfADeadGatewayAreCollected(t *testing.T) {
 	w := NewWorld(t, Chat())
 	w.Open("a", "orphan")

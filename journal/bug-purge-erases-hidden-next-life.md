@@ -10,11 +10,22 @@
 **Cause.** The purge took any damage in a cell's history for the gaps of an unfinished erasure, and so for "no later life". And the eraser took every part that the catalog did not name for an abandoned one.
 
 **Fix.** The purge searches for the earliest second from which the history can be read, and looks for a life there. The eraser orders the parts that a stand-in may hide by their revisions, and keeps what follows
-the cell's last emptying, as it does with named volumes. Its later sweeps leave those parts alone for a cell that exists.
+the cell's last emptying, as it does with named volumes.
 
 **Options.** Waiting for the catalog would stop every purge in that range for up to the whole of `history`.
 
-**Cost.** About 30 reads of the cell's steps for a purge beside damage. Two corners remain, each of which needs the catalog to be lost within minutes of the purge. An upload that lands late among the hidden parts stays
-until the catalog is back or has expired, if the name is in use. And a second life that lies wholly among them, and has been deleted again, is erased.
+**Cost.** About 30 reads of the cell's steps for a purge beside damage.
 
-**Tests.** `TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds` in `internal/node/purging`, and `TestAPurgeSparesTheNextLifeThatALostCatalogHides` in `internal/sim`.
+**Two corners that this left,** each with a catalog that is lost within minutes of the purge. A second life that lay wholly among the hidden parts, and had been deleted again, was erased. And an upload that landed late among them stayed, if the name was in use.
+Both came from asking whether the cell exists now, which says nothing about whose steps a part has.
+
+The chapters themselves say it (`owner/lives.go`). An erasure leaves no step in which the cell is plainly deleted, so such a step shows a later life, and the name is then not erased. What follows the erasure begins with
+a chapter that starts from an empty cell: the last such before the first plain deletion, or the last of all. A late sweep takes the cell out of every hidden part before that one. The hourly sweep used to
+leave a range with a stand-in alone, and now spares only the parts that it may hide.
+
+Remembering in the eraser which parts it had seen was weighed too. That is exact, but is lost when the range moves.
+
+**Open (N10).** A late part stays until the catalog is back or has expired, if it is hidden and lands after the purge's last sweep, or has a plain deletion of the cell from before the purge. For the first no fix is possible: the name is gone by then,
+only the catalog could tell that part from the history of other cells, and deleting them all would lose that history.
+
+**Tests.** `TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds` in `internal/node/purging`, those in `internal/sim/lostcatalog_test.go`, and `TestWhichHiddenChaptersAreFromBeforeAnErasure` in `internal/engine/owner`. None of this was run on real processes.

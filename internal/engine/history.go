@@ -28,7 +28,8 @@ type Historian interface {
 	// StepsIn returns all that VisitSteps visits. It is for a narrow range or a short time.
 	StepsIn(ctx context.Context, of keyspace.Range, since cellops.Point) ([]cellops.CellSteps, error)
 	// Erase removes all that each cell had until it was last emptied from its range's packs and history. If the cell
-	// is still empty, its name goes too. Logs and disks keep it until a Flush. It is safe to repeat, and goes on if ctx ends.
+	// is still empty, its name goes too, unless a lost catalog hides a life that no purge has ended.
+	// Logs and disks keep it until a Flush. It is safe to repeat, and goes on if ctx ends.
 	Erase(ctx context.Context, cells ...string) error
 	// SweepPacks deletes at once the packs that no lease names, in the ranges of the hashes, and takes the hashes' cells
 	// out of the history that their leases do not name. It fails with *MovedError unless it holds them all.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -16,6 +17,33 @@ func (p Part) Empties(cell string) (bool, error) {
 	}
 	steps, err := pack.DecodeSteps(p.Chapters[i].Steps)
 	return len(lastLife(steps)) < len(steps), err
+}
+
+// Outline is what an erasure needs of a chapter to place it without a catalog.
+type Outline struct {
+	First cellops.Position
+	// Begins says that the cell was empty before the chapter, or that an erasure has cut off what it had.
+	Begins bool
+	// Empties says that a step leaves the cell empty, and Deletes that one deletes it without a purge doing so then or later in the chapter.
+	Empties, Deletes bool
+}
+
+// Outline reads the chapter's steps.
+func (c Chapter) Outline() (o Outline, _ error) {
+	steps, err := pack.DecodeSteps(c.Steps)
+	if err != nil || len(steps) == 0 {
+		return o, err
+	}
+	o.First, o.Begins = cellops.Position{Commit: steps[0].From, At: steps[0].At}, c.Before.Bytes == 0
+	o.Empties = len(lastLife(steps)) < len(steps)
+	last := patch.Delta{Schema: c.Before.Schema, Patch: patch.Patch{Size: c.Before.Bytes}}
+	for i, s := range steps {
+		// A purge empties its cell, and leaves a remnant by a commit with the same origin.
+		purged := i > 0 && last.Size == 0 && s.Size > 0 && !s.Exists() && s.Tag == last.Tag && s.Stamp == last.Stamp
+		o.Deletes = !purged && (o.Deletes || last.Exists() && !s.Exists())
+		last = s.Delta
+	}
+	return o, nil
 }
 
 // lastLife returns the steps after the last that left the cell empty.

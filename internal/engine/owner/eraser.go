@@ -187,6 +187,9 @@ func (e *eraser) eraseHistory(settled lease.Record, cells, living []string) erro
 	if err != nil {
 		return err
 	}
+	if cells, err = e.withoutLaterLives(found, cells, living); err != nil {
+		return err
+	}
 	catalog := found.volumes()
 	begins, err := e.lastLives(catalog, living)
 	if err != nil {
@@ -230,22 +233,21 @@ func (e *eraser) eraseLateParts(l lease.Record, erased []keyspace.Hash) error {
 		return err
 	}
 	named := map[lease.Archive]bool{}
-	for _, part := range found.known.Parts() {
+	for _, part := range found.volumes().Parts() {
 		named[part] = true
 	}
 	var rewrites errgroup.Group
 	rewrites.SetLimit(parallelParts)
 	for _, name := range found.stored {
 		if !named[name] {
-			rewrites.Go(func() error { return e.eraseHashes(name, l.Value.Range, erased, slices.Contains(found.hidden, name)) })
+			rewrites.Go(func() error { return e.eraseHashes(name, l.Value.Range, erased) })
 		}
 	}
-	return rewrites.Wait()
+	return errors.Join(rewrites.Wait(), e.eraseHidden(l, found, erased))
 }
 
 // eraseHashes takes out of a part all that it has of those cells of span whose hashes are among erased.
-// A hidden part may have the next life of a cell that exists, so that one stays.
-func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []keyspace.Hash, hidden bool) error {
+func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []keyspace.Hash) error {
 	part, err := e.volumes.part(e.ctx, name)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil // It has been swept since it was listed.
@@ -258,32 +260,10 @@ func (e *eraser) eraseHashes(name lease.Archive, span keyspace.Range, erased []k
 			cells = append(cells, chapter.Before.Name)
 		}
 	}
-	if hidden {
-		cells, err = e.withoutLiving(cells)
-	}
-	if len(cells) == 0 || err != nil {
-		return err
+	if len(cells) == 0 {
+		return nil
 	}
 	return e.rewritePart(name, cells, false)
-}
-
-// withoutLiving returns those of some cells that have nothing now.
-func (e *eraser) withoutLiving(cells []string) (empty []string, _ error) {
-	for _, cell := range cells {
-		h := e.table.find(keyspace.HashOf(cell))
-		if h == nil {
-			return nil, e.table.movedError()
-		}
-		if err := e.books.load(e.ctx, h); err != nil {
-			return nil, err
-		}
-		h.mu.Lock()
-		if len(pack.Pieces(h.layers, cell)) == 0 {
-			empty = append(empty, cell)
-		}
-		h.mu.Unlock()
-	}
-	return empty, nil
 }
 
 // lastLives returns for each cell the position of the last volume in which it was emptied, or -1.

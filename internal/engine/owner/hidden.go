@@ -25,15 +25,19 @@ func (e *eraser) storedHistory(l lease.Record) (h storedHistory, _ error) {
 	if h.stored, err = e.partsUpTo(l); err != nil {
 		return h, err
 	}
-	for _, volume := range catalog {
-		if !volume.IsStandIn() {
-			h.known = append(h.known, volume)
-			continue
-		}
-		h.hidden = slices.DeleteFunc(slices.Clone(h.stored), func(part lease.Archive) bool { return byAge(part, volume.Parts[0]) > 0 })
-		slices.SortStableFunc(h.hidden, byAge)
-	}
+	h.known, h.hidden = slices.DeleteFunc(slices.Clone(catalog), history.Volume.IsStandIn), hiddenBy(catalog, h.stored)
+	slices.SortStableFunc(h.hidden, byAge)
 	return h, nil
+}
+
+// hiddenBy returns those of some objects that a catalog's stand-in may stand for: all that are no later than the catalog which was lost.
+func hiddenBy(c history.Catalog, stored []lease.Archive) (hidden []lease.Archive) {
+	for _, volume := range c {
+		if volume.IsStandIn() {
+			hidden = slices.DeleteFunc(slices.Clone(stored), func(a lease.Archive) bool { return byAge(a, volume.Parts[0]) > 0 })
+		}
+	}
+	return hidden
 }
 
 // volumes takes each hidden part for a volume of its own.

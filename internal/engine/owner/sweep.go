@@ -15,7 +15,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/engine/history"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -222,10 +221,7 @@ func (s *sweeper) sweepHistory(l lease.Record, readUsers func() ([]lease.Record,
 		} else if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(catalog, history.Volume.IsStandIn) {
-			return nil // Any part may be one that it stands for.
-		}
-		for _, a := range append(catalog.Parts(), user.Value.History.Catalog) {
+		for _, a := range slices.Concat(catalog.Parts(), hiddenBy(catalog, stored), []lease.Archive{user.Value.History.Catalog}) {
 			named[a] = true
 		}
 	}

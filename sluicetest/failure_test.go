@@ -122,3 +122,50 @@ func TestPanicsInAScannerDoNotSuspendTheCell(t *testing.T) {
 	}
 	awaitNotes(t, fleet, "ada", "")
 }
+
+func TestAPanicInAScannerFailsItsRequestLongBeforeItsTimeIsUp(t *testing.T) {
+	hasRows, goOn := make(chan struct{}), make(chan struct{})
+	fleet := testkit.Must(sluicetest.Start(sluice.App{Migrations: notes, Handler: routes{
+		"scan": func(ctx context.Context) (any, error) {
+			testkit.Must(sluice.Tx(ctx).Exec(`INSERT INTO notes VALUES ('undone')`))
+			return nil, sluice.Tx(ctx).QueryRow(`SELECT 1`).Scan(panickingScanner{})
+		},
+		"slow": func(ctx context.Context) (any, error) {
+			rows := testkit.Must(sluice.Tx(ctx).Query(`SELECT 1`))
+			defer rows.Close()
+			close(hasRows)
+			<-goOn
+			return "slow", rows.Err()
+		},
+	}}, "name: test\nlimits: {handler: 40s}"))
+	defer fleet.Close()
+	slow := make(chan string)
+	go func() { slow <- post(t, fleet, "/bob/slow") }()
+	<-hasRows
+	for range 3 {
+		if got := post(t, fleet, "/ada/scan"); !strings.HasPrefix(got, "500") || !strings.Contains(got, "panicked in a Scanner") {
+			t.Errorf("got %s", got)
+			break
+		}
+	}
+	close(goOn)
+	if got := <-slow; !strings.HasPrefix(got, "200") {
+		t.Errorf("a handler that only had rows open got %s", got)
+	}
+	awaitNotes(t, fleet, "ada", "")
+}
+
+func TestPanicsInAScannerOfAHandlersOwnGoroutineDoNotSuspendTheCell(t *testing.T) {
+	fleet := testkit.Must(sluicetest.Start(sluice.App{Migrations: notes, Handler: routes{"scan": func(ctx context.Context) (any, error) {
+		scanned := make(chan error)
+		go func() { scanned <- sluice.Tx(ctx).QueryRow(`SELECT 1`).Scan(panickingScanner{}) }()
+		return nil, <-scanned
+	}}}, "name: test\nlimits: {handler: 3s}"))
+	defer fleet.Close()
+	for range 2 {
+		if got := post(t, fleet, "/ada/scan"); !strings.HasPrefix(got, "5") {
+			t.Errorf("got %s", got)
+		}
+	}
+	awaitNotes(t, fleet, "ada", "")
+}

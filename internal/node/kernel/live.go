@@ -37,6 +37,7 @@ type Live struct {
 	stop      context.CancelCauseFunc
 	workers   workers.Pool
 	heavy     heavyMigrations
+	scanners  scannerWatch
 	// complaints keeps a failing app from flooding the log.
 	complaints *rate.Limiter
 	lastStamp  atomic.Pointer[spelledStamp]
@@ -101,8 +102,11 @@ func (k *Live) enter(v *View, e Event) error { return k.Running.add(v, e) }
 
 func (k *Live) isFatal(cell string, e Event) bool { return k.Running.fatal(cell, e) }
 
-// WatchMemory notes in the black box whether the process is over its limit. It is to be called many times a second.
-func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
+// Watch notes in the black box whether the process is over its limit, and looks for handlers that will never return. It is to be called many times a second.
+func (k *Live) Watch() {
+	k.Running.watchMemory(k.Limits.MemoryBytes)
+	k.scanners.watch(k.Running)
+}
 
 func (k *Live) newCall(v *View) *Call { return newCall(k.Program, k, k.hooks, v) }
 

@@ -21,8 +21,8 @@ So a file that appears during a request is now one of three kinds.
 | kind | known by | removed |
 | --- | --- | --- |
 | The request's, for certain | `ReadForm` was copying to a file when it read the body, and just one new file ended with what it had been given. Reads stop at each part's end, so it must ask once more. | when the request returns |
-| Perhaps the request's | It holds nothing but the body's files. A body in gzip is decoded for this. | once the tasks that were then running have returned, and the requests with the same files; or by a purge of the cell |
-| Any other | | by a purge of the cell, once the tasks and uploads that were then running have returned |
+| Perhaps the request's | It holds nothing but the body's files. A body in gzip is decoded for this. | once the handlers and tasks that were then running have returned, or by a purge of the cell |
+| Any other | | by a purge of the cell, once those have returned |
 
 | option | why not |
 | --- | --- |
@@ -31,8 +31,8 @@ So a file that appears during a request is now one of three kinds.
 | Remove the third kind without a purge | Under `sluicetest`, or if the fleet sets `TMPDIR`, the folder has other programs' files. |
 
 **What remains.** Go does not say which goroutine has made a file. So one of the third kind stays until a purge, and after it while such a task runs. It goes with its node in any case.
-A form that is parsed outside both a task and a multipart request, such as in `OnMail`, can lose its file to a request that has the very same files and runs meanwhile.
+A goroutine that is neither a handler's nor a task's can still lose a file, to a request that has the very same ones and runs meanwhile.
 
-**Cost.** A multipart request lists the temporary folder up to three times. If it cannot reach its form and a file has appeared, its body is read once more.
+**Cost.** Each call of the app is noted in a map. A multipart request lists the temporary folder up to three times. If it cannot reach its form and a file has appeared, its body is read once more.
 
 **Tests.** Those in `sluicetest/upload_test.go` and `sluicetest/leftovers_test.go`.

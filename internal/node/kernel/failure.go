@@ -24,6 +24,8 @@ func (c *Call) protect(ctx context.Context, f func(context.Context) error) (err 
 		}
 	}()
 	defer c.endApp()
+	leftovers.begin(c)
+	defer leftovers.end(c)
 	if err := f(ctx); err != nil {
 		return &appError{err.Error(), err}
 	}

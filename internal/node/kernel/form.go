@@ -25,7 +25,6 @@ type form struct {
 	// earlier has the temporary files that there were before the app ran.
 	earlier []string
 	spill   atomic.Pointer[string]
-	parser  *parser
 }
 
 // content stands for the bytes of a file.
@@ -61,37 +60,31 @@ func filesOf(body []byte, boundary string) (files []content) {
 }
 
 func openForm(cell string, body []byte, boundary string) *form {
-	f := &form{
+	return &form{
 		cell: cell, delimiter: []byte("\r\n--" + boundary), earlier: formFiles(),
 		files: sync.OnceValue(func() []content { return filesOf(body, boundary) }),
 	}
-	f.parser = leftovers.begin(f)
-	return f
 }
 
-func (f *form) isOlderThan(path string) bool {
-	_, found := slices.BinarySearch(f.earlier, path)
-	return !found
-}
-
-func (f *form) spilledInto(path string) bool {
-	spill := f.spill.Load()
-	return spill != nil && *spill == path
+// unclaimed lists the files that have appeared since the app began, and are not known to be a running request's.
+func (f *form) unclaimed() []string {
+	return slices.DeleteFunc(formFiles(), func(path string) bool {
+		_, older := slices.BinarySearch(f.earlier, path)
+		return older || leftovers.isSpill(path)
+	})
 }
 
 // noteSpill is called while ReadForm writes what it has been given to a file. That is a new one which ends much as given does, if there is only one such.
 func (f *form) noteSpill(given []byte) {
 	const tailBytes = 1024
 	recent := given[max(len(given)-2*tailBytes, 0):]
-	found := slices.DeleteFunc(formFiles(), func(path string) bool {
-		if !f.isOlderThan(path) || leftovers.isSpill(path) {
-			return true
-		}
+	found := slices.DeleteFunc(f.unclaimed(), func(path string) bool {
 		tail := tailOf(path, tailBytes)
 		return len(tail) == 0 || !bytes.Contains(recent, tail)
 	})
 	if len(found) == 1 {
 		f.spill.Store(&found[0])
+		leftovers.beginSpill(found[0])
 	}
 }
 
@@ -148,15 +141,17 @@ func (f *form) mayOwn(path string) bool {
 
 // end removes the form's temporary files. reached says that its request led to them, and so they are gone already.
 func (f *form) end(reached bool) {
-	defer leftovers.end(f.parser)
+	if spill := f.spill.Load(); spill != nil {
+		defer leftovers.endSpill(*spill)
+		if !reached && f.mayOwn(*spill) {
+			warnIfUploadStays(os.Remove(*spill))
+			return
+		}
+	}
 	if reached {
 		return
 	}
-	if spill := f.spill.Load(); spill != nil && f.mayOwn(*spill) {
-		warnIfUploadStays(os.Remove(*spill))
-		return
-	}
-	appeared := slices.DeleteFunc(formFiles(), func(path string) bool { return !f.isOlderThan(path) || leftovers.isSpill(path) })
+	appeared := f.unclaimed()
 	if len(appeared) > 0 {
 		leftovers.forgetRemoved()
 	}

@@ -8,19 +8,16 @@ import (
 )
 
 // leftovers has those of the whole process, as the temporary folder is the process's.
-var leftovers = leftoverFiles{parsers: map[*parser]bool{}, files: map[*leftover]bool{}}
+var leftovers = leftoverFiles{running: map[*Call][]*leftover{}, spills: map[string]bool{}, files: map[*leftover]bool{}}
 
-// leftoverFiles keeps each temporary file that a request may have left, until nothing else that may have made it is running.
+// leftoverFiles keeps each temporary file that a request may have left, until none of the app's code that may have made it is running.
 type leftoverFiles struct {
-	mu      sync.Mutex
-	parsers map[*parser]bool
+	mu sync.Mutex
+	// running has the files that wait for each call.
+	running map[*Call][]*leftover
 	files   map[*leftover]bool
-}
-
-// parser is the app's code for a multipart request, or else a task, which may parse any form.
-type parser struct {
-	form  *form
-	holds []*leftover
+	// spills has the files that are known to be running requests'.
+	spills map[string]bool
 }
 
 // leftover is a file that appeared during a cell's request.
@@ -32,50 +29,49 @@ type leftover struct {
 	holders           int
 }
 
-// begin takes nil for a task.
-func (l *leftoverFiles) begin(f *form) *parser {
-	p := &parser{form: f}
+func (l *leftoverFiles) begin(c *Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.parsers[p] = true
-	return p
+	l.running[c] = nil
 }
 
-func (l *leftoverFiles) end(p *parser) {
+func (l *leftoverFiles) end(c *Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.parsers, p)
-	for _, file := range p.holds {
+	for _, file := range l.running[c] {
 		file.holders--
 		l.removeIfDue(file)
 	}
+	delete(l.running, c)
 }
 
-func (l *leftoverFiles) running() []*parser {
+func (l *leftoverFiles) beginSpill(path string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.parsers))
+	l.spills[path] = true
 }
 
-// isSpill reports whether a file is known to be a running request's.
+func (l *leftoverFiles) endSpill(path string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.spills, path)
+}
+
 func (l *leftoverFiles) isSpill(path string) bool {
-	return slices.ContainsFunc(l.running(), func(p *parser) bool { return p.form != nil && p.form.spilledInto(path) })
-}
-
-func (l *leftoverFiles) add(path, cell string, matched bool) {
-	holders := slices.DeleteFunc(l.running(), func(p *parser) bool {
-		return p.form != nil && (!p.form.isOlderThan(path) || matched && !p.form.mayOwn(path))
-	})
-	file := &leftover{path: path, cell: cell, matched: matched, unwanted: matched}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.spills[path]
+}
+
+// add is for a call that is running, so the file has a holder.
+func (l *leftoverFiles) add(path, cell string, matched bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	file := &leftover{path: path, cell: cell, matched: matched, unwanted: matched, holders: len(l.running)}
 	l.files[file] = true
-	for _, p := range holders {
-		if l.parsers[p] {
-			p.holds, file.holders = append(p.holds, file), file.holders+1
-		}
+	for c, files := range l.running {
+		l.running[c] = append(files, file)
 	}
-	l.removeIfDue(file)
 }
 
 // removeIfDue needs mu.
@@ -100,8 +96,8 @@ func (l *leftoverFiles) forgetRemoved() {
 		return !found
 	}
 	maps.DeleteFunc(l.files, func(file *leftover, _ bool) bool { return removed(file) })
-	for p := range l.parsers {
-		p.holds = slices.DeleteFunc(p.holds, removed)
+	for c, files := range l.running {
+		l.running[c] = slices.DeleteFunc(files, removed)
 	}
 }
 

@@ -33,7 +33,6 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 	if err := Prove(life, proof); err != nil {
 		return err
 	}
-	defer leftovers.end(leftovers.begin(nil))
 	hash := keyspace.HashOf(t.Cell)
 	e := NewEvent("task", runtime.FuncForPC(reflect.ValueOf(t.Function).Pointer()).Name(), 0)
 	noted := k.Running.addTask(hash, e.ID)

@@ -84,9 +84,8 @@ func (a *formsApp) startTask(t *testing.T) {
 func TestAnUploadThatMiddlewareHasReadLeavesNoFile(t *testing.T) {
 	a := newFormsApp(t)
 	for _, path := range []string{"/buffered", "/gzip"} {
-		if a.post(t, path, "a user's data"); formFiles() != 0 {
-			t.Errorf("%s has left %d files", path, formFiles())
-		}
+		a.post(t, path, "a user's data")
+		testkit.Eventually(t, path+" has left no file", func() bool { return formFiles() == 0 })
 	}
 }
 
@@ -140,8 +139,7 @@ func TestAPurgeRemovesTheUploadsThatAreLeft(t *testing.T) {
 		purged string
 		left   int
 	}{{"bob", 2}, {"ada", 0}} {
-		if kernel.RemoveUploads(func(cell string) bool { return cell == c.purged }); formFiles() != c.left {
-			t.Errorf("after a purge of %s, %d files are left", c.purged, formFiles())
-		}
+		kernel.RemoveUploads(func(cell string) bool { return cell == c.purged })
+		testkit.Eventually(t, "a purge of "+c.purged+" has left only others' files", func() bool { return formFiles() == c.left })
 	}
 }

@@ -8,13 +8,13 @@ import (
 )
 
 // leftovers has those of the whole process, as the temporary folder is the process's.
-var leftovers = leftoverFiles{running: map[*Call][]*leftover{}, spills: map[string]bool{}, files: map[*leftover]bool{}}
+var leftovers = leftoverFiles{running: map[*View][]*leftover{}, spills: map[string]bool{}, files: map[*leftover]bool{}}
 
 // leftoverFiles keeps each temporary file that a request may have left, until none of the app's code that may have made it is running.
 type leftoverFiles struct {
 	mu sync.Mutex
 	// running has the files that wait for each call.
-	running map[*Call][]*leftover
+	running map[*View][]*leftover
 	files   map[*leftover]bool
 	// spills has the files that are known to be running requests'.
 	spills map[string]bool
@@ -29,20 +29,21 @@ type leftover struct {
 	holders           int
 }
 
-func (l *leftoverFiles) begin(c *Call) {
+func (l *leftoverFiles) begin(v *View) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.running[c] = nil
+	l.running[v] = nil
 }
 
-func (l *leftoverFiles) end(c *Call) {
+// end is also for a call that is abandoned, which may never return and whose work no longer counts. It is safe to repeat.
+func (l *leftoverFiles) end(v *View) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, file := range l.running[c] {
+	for _, file := range l.running[v] {
 		file.holders--
 		l.removeIfDue(file)
 	}
-	delete(l.running, c)
+	delete(l.running, v)
 }
 
 func (l *leftoverFiles) beginSpill(path string) {
@@ -63,15 +64,15 @@ func (l *leftoverFiles) isSpill(path string) bool {
 	return l.spills[path]
 }
 
-// add is for a call that is running, so the file has a holder.
 func (l *leftoverFiles) add(path, cell string, matched bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	file := &leftover{path: path, cell: cell, matched: matched, unwanted: matched, holders: len(l.running)}
 	l.files[file] = true
-	for c, files := range l.running {
-		l.running[c] = append(files, file)
+	for v, files := range l.running {
+		l.running[v] = append(files, file)
 	}
+	l.removeIfDue(file)
 }
 
 // removeIfDue needs mu.
@@ -96,8 +97,8 @@ func (l *leftoverFiles) forgetRemoved() {
 		return !found
 	}
 	maps.DeleteFunc(l.files, func(file *leftover, _ bool) bool { return removed(file) })
-	for c, files := range l.running {
-		l.running[c] = slices.DeleteFunc(files, removed)
+	for v, files := range l.running {
+		l.running[v] = slices.DeleteFunc(files, removed)
 	}
 }
 

@@ -222,6 +222,7 @@ func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome
 	k.Scheduler.Gate.Leave()
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
+		leftovers.end(v)
 		timedOut := errors.Is(cause, ErrTimeout)
 		found := errors.Is(cause, errScannerPanicked)
 		deadlocked := (timedOut || found) && claimScanDeadlock(found)

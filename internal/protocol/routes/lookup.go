@@ -61,7 +61,7 @@ func (t *Table) readFleet(name string) (*View, error) {
 	t.mu.RUnlock()
 	ctx, cancel := context.WithTimeout(t.life, readPatience)
 	defer cancel()
-	found, err := cluster.ReadFleet[fleet.Fleet](ctx, t.store, name)
+	found, err := fleet.ReadNewest(ctx, t.store, name)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()

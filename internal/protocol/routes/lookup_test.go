@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/testkit"
@@ -28,5 +29,24 @@ func TestOnlyATrustedFleetsSplitsAreFollowed(t *testing.T) {
 	}
 	if route, err := table.readRoute(ctx, &Fleet{ID: "id", Preview: true}, keyspace.Root, 0); !errors.Is(err, record.ErrDamaged) {
 		t.Errorf("a preview got %+v, %v", route, err)
+	}
+}
+
+func TestAnOlderCopyOfAFleetsRecordIsNotBelieved(t *testing.T) {
+	ctx, s := t.Context(), record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}
+	put := func(key string, revision uint64, f fleet.Fleet) {
+		testkit.Must(s.Bucket.Put(ctx, key, testkit.Must(record.Encode(revision, f)), bucket.Condition{}))
+	}
+	put(cluster.NamesPrefix+"bank", 9, fleet.Fleet{ID: "second", Name: "bank", Deleted: true})
+	table := Follow(ctx, s, rpc.Credentials{}, slog.New(slog.DiscardHandler))
+	for _, older := range []fleet.Fleet{{}, {ID: "first", Name: "bank"}, {ID: "second", Name: "bank"}} {
+		put(fleet.Key("bank"), 8, older)
+		if _, err := table.readFleet("bank"); err == nil || errors.Is(err, ErrUnknownFleet) {
+			t.Errorf("a record with the id %q gave %v", older.ID, err)
+		}
+	}
+	put(fleet.Key("bank"), 9, fleet.Fleet{ID: "second", Name: "bank"})
+	if v, err := table.readFleet("bank"); err != nil || v.Fleet().ID != "second" {
+		t.Errorf("the newest record gave %v", err)
 	}
 }

@@ -34,9 +34,7 @@ func (c Config) Place(machine string, resolve func(host string) []netip.Addr) st
 			switch addr = addr.Unmap(); {
 			case !addr.IsGlobalUnicast():
 				fmt.Fprintf(digest, " %q", machine)
-			case addr.IsPrivate(), sharedSpace.Contains(addr):
-				fmt.Fprint(digest, " ", addr)
-			// Amazon changes its addresses all the time, and a bucket's name there means the same to everyone. Any other public address may not.
+			// Amazon changes its addresses all the time, and a bucket's name there means the same to everyone. Any other address may not.
 			case !amazons:
 				fmt.Fprintf(digest, " %q %s", machine, addr)
 			}
@@ -44,9 +42,6 @@ func (c Config) Place(machine string, resolve func(host string) []netip.Addr) st
 	}
 	return fmt.Sprintf("%x", digest.Sum(nil)[:16])
 }
-
-// sharedSpace is private in all but name: overlay networks and container clusters use it.
-var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 
 // Slate returns the part of b where processes prove to each other that they share it.
 func Slate(b Bucket) rpc.Slate { return slate{Within(b, "proofs/")} }

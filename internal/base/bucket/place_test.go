@@ -20,7 +20,7 @@ func TestOneNameIsOnePlaceOnlyIfItMustMeanOneStore(t *testing.T) {
 		host, first, second string
 		same                bool
 	}{
-		{"store:7400", "10.0.0.1", "10.0.0.1", true},
+		{"store:7400", "10.0.0.1", "10.0.0.1", false},
 		{"store:7400", "10.0.0.1", "10.0.0.2", false},
 		{"store:7400", "100.64.0.1", "100.64.0.2", false},
 		{"s3.us-east-1.amazonaws.com", "192.0.2.1", "198.51.100.1", true},

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,11 +18,15 @@ import (
 // A cluster that is started from a copy of another's store has all of that one's secrets and
 // addresses. What it cannot do is write to the original store. So a server takes calls only from
 // a process that reaches the store at the same place as itself, or has proved that it is the
-// same store: the caller writes a new mark there, and the server looks for it.
+// same store: the caller writes a new mark there, and the server looks for it. That proof then
+// holds for every server at that server's place, so a gateway that follows the leader needs none for the leader's nodes.
 
 const (
 	// callerHeader has the caller's place and its life.
 	callerHeader = "Sluice-Caller"
+	// sharesHeader has the places of the servers that have lately found the caller's marks.
+	sharesHeader = "Sluice-Shares"
+	mostShared   = 4
 	proofPath    = "/proof"
 	// StatusUnproved refuses a call, unheard, until the caller has used Prove.
 	StatusUnproved = http.StatusPreconditionRequired
@@ -32,9 +38,24 @@ const (
 
 var (
 	// life names this run of the program. A copy may later be found at a place where the original once was.
-	life      = rand.Text()
-	validMark = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+	life       = rand.Text()
+	validMark  = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+	validPlace = regexp.MustCompile(`^\w{1,64}$`)
+	// shared has the value of sharesHeader for each of this process's places. If two proofs end together, one may have to be made again.
+	shared sync.Map
 )
+
+func sharedWith(place string) []string {
+	others, _ := shared.Load(place)
+	places, _ := others.([]string)
+	return places
+}
+
+func noteShared(place, other string) {
+	if known := sharedWith(place); validPlace.MatchString(other) && !slices.Contains(known, other) {
+		shared.Store(place, slices.Clip(append([]string{other}, known[:min(len(known), mostShared-1)]...)))
+	}
+}
 
 // Slate is a part of the store that a server and its callers can all reach.
 type Slate interface {
@@ -97,7 +118,12 @@ func (c Credentials) prove(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
-	return body.Close()
+	defer body.Close()
+	other, err := io.ReadAll(io.LimitReader(body, 64))
+	if err == nil {
+		noteShared(c.Place, string(other))
+	}
+	return err
 }
 
 // sameStoreOnly keeps the processes of other stores from next. An operator's tool states no place, and passes.
@@ -115,11 +141,12 @@ func (c Credentials) sameStoreOnly(next http.Handler) http.Handler {
 				Fail(w, fmt.Errorf("look for the caller's mark: %w", err))
 			} else if found {
 				proved.Store(caller, nil)
+				_, _ = io.WriteString(w, c.Place) // Without it, the caller proves again to the next server here.
 			}
 			return
 		}
 		place, _, _ := strings.Cut(caller, " ")
-		if _, known := proved.Load(caller); caller != "" && place != c.Place && !known {
+		if _, known := proved.Load(caller); caller != "" && place != c.Place && !known && !slices.Contains(r.Header[sharesHeader], c.Place) {
 			http.Error(w, "the caller has not shown that it uses this process's store: one of the two may be in a copy of the cluster", StatusUnproved)
 			return
 		}

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"testing"
@@ -41,5 +42,27 @@ func TestOnlyProcessesOfTheSameStoreAreHeard(t *testing.T) {
 		if c.heard != (echo == "hello") || !c.heard && (!refused || refusal.Status != rpc.StatusUnproved) {
 			t.Errorf("%s got %q, %v", c.who, echo, err)
 		}
+	}
+}
+
+func TestOneProofHoldsForEveryServerAtThatPlace(t *testing.T) {
+	original, run := bucket.Slate(bucket.NewMemory()), rand.Text()
+	at := func(place string, slate rpc.Slate) rpc.Credentials {
+		return rpc.Credentials{Token: "the same", Place: place + run}.On(slate)
+	}
+	mux := http.NewServeMux()
+	rpc.Handle(mux, "/echo", func(_ context.Context, in string) (string, error) { return in, nil })
+	heard := func(caller, server rpc.Credentials) bool {
+		_, err := rpc.Call[string](t.Context(), rpc.NewClient(caller), serve(t, rpc.Serve, server, mux), "/echo", "hello")
+		return err == nil
+	}
+	if heard(at("copy", bucket.Slate(bucket.NewMemory())), at("leader", original)) || heard(at("copy", unreachable{}), at("leader", original)) {
+		t.Error("a proof that failed has counted")
+	}
+	if !heard(at("gateway", original), at("leader", original)) || !heard(at("gateway", unreachable{}), at("leader", original)) {
+		t.Error("a second server at the same place wanted a proof of its own")
+	}
+	if heard(at("gateway", unreachable{}), at("host", original)) {
+		t.Error("a server at another place wanted no proof")
 	}
 }

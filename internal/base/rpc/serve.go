@@ -22,6 +22,9 @@ func (c Credentials) Authorize(header http.Header) {
 	header.Set(protocolHeader, Protocols())
 	if c.Place != "" {
 		header.Set(callerHeader, c.Place+" "+life)
+		if shared := sharedWith(c.Place); len(shared) > 0 {
+			header[sharesHeader] = shared
+		}
 	}
 }
 

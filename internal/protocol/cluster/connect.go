@@ -20,7 +20,7 @@ const resolvePatience = 2 * time.Second
 // Connect is how a role opens the store. It makes no request to it. The Config that it returns has this
 // machine's proxies, and credentials that only the processes of this very store accept, not those of a copy.
 func (c Config) Connect(ctx context.Context) (Config, bucket.Bucket, error) {
-	machine, err := os.Hostname()
+	machine, err := thisMachine()
 	if err != nil {
 		return c, nil, err
 	}
@@ -38,6 +38,15 @@ func (c Config) Connect(ctx context.Context) (Config, bucket.Bucket, error) {
 		return addrs
 	})
 	return c, c.objects, nil
+}
+
+// thisMachine names all that decides where an address leads from here. A cloned machine or a container may have another's host name.
+func thisMachine() (string, error) {
+	name, err := os.Hostname()
+	// Only Linux has these two.
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	network, _ := os.Readlink("/proc/self/ns/net")
+	return strings.Join([]string{name, string(boot), network}, " "), err
 }
 
 // slatePrefix is a part of the store that all of an audience's servers can read. Operators' audiences have none.

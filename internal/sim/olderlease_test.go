@@ -99,18 +99,21 @@ func (s *script) copyLease() (putBack func()) {
 	}
 }
 
+func (s *script) acquireAll(n *node) error {
+	return s.wait(s.order(n, func(n remote.Node, o control.Order) error {
+		return n.Acquire(s.client.Context(), control.AcquireOrder{Order: o, Ranges: whole})
+	}))
+}
+
+func (s *script) letAllGo(n *node) {
+	s.must(s.wait(s.order(n, func(n remote.Node, o control.Order) error {
+		return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{Ranges: whole}}})
+	})))
+}
+
 func TestAnOlderLeaseThatNamesNoHolderIsDamage(t *testing.T) {
 	play(t, func(s *script) {
-		acquire := func(n *node) error {
-			return s.wait(s.order(n, func(n remote.Node, o control.Order) error {
-				return n.Acquire(s.client.Context(), control.AcquireOrder{Order: o, Ranges: whole})
-			}))
-		}
-		letGo := func(n *node) {
-			s.must(s.wait(s.order(n, func(n remote.Node, o control.Order) error {
-				return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{Ranges: whole}}})
-			})))
-		}
+		acquire, letGo := s.acquireAll, s.letAllGo
 		s.writeMany(s.a, 1)
 		letGo(s.a)
 		older := s.copyLease()
@@ -165,6 +168,84 @@ func TestALeaseFromBeforeItsSplitIsDamage(t *testing.T) {
 		s.must(s.objects.Delete(ctx, key))
 		s.put(key, older.Data)
 		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("the recovery ended with %v", err)
+		}
+	})
+}
+
+func TestAnUnheldLeaseIsAnOlderCopyThoughLaterWritesAreOnlyInALog(t *testing.T) {
+	for name, serve := range map[string]func(*script) *node{
+		"its next holder wrote them": func(s *script) *node {
+			s.must(s.acquireAll(s.b))
+			return s.b
+		},
+		"its next holder died before it served": func(s *script) *node {
+			s.while(s.b.Process, "PUT", "reached/", lost)
+			s.order(s.b, func(n remote.Node, o control.Order) error {
+				return n.Acquire(s.client.Context(), control.AcquireOrder{Order: o, Ranges: whole})
+			})
+			s.Run(time.Second)
+			s.b.Kill()
+			s.must(s.wait(s.recover(s.b, s.a)))
+			return s.a
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTuned(t, neverTrim, func(s *script) {
+				s.letAllGo(s.a)
+				older := s.copyLease()
+				last := serve(s)
+				s.writeMany(last, 3)
+				last.Kill()
+				newest := s.copyLease()
+				older()
+				if err := s.acquireAll(s.c); !errors.Is(err, record.ErrDamaged) {
+					t.Fatalf("got %v", err)
+				}
+				newest()
+				s.must(s.wait(s.recover(last, s.c)))
+				s.expect(s.c, 3)
+			})
+		})
+	}
+}
+
+func TestALeaseFromBeforeItsFirstHolderIsDamage(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.a.Kill()
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(context.Background(), lease.Key(keyspace.Root)))
+		first, err := record.Encode(1, lease.Lease{Range: keyspace.Root})
+		s.must(err)
+		s.put(lease.Key(keyspace.Root), first)
+		if err := s.acquireAll(s.c); !errors.Is(err, record.ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+func TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.split(s.a, 0)
+		s.Run(nodelog.AgeEvery + time.Second)
+		s.a.Kill()
+		half := keyspace.Root.Halves()[0]
+		recoverHalf := func(to *node) error {
+			return s.wait(s.order(to, func(n remote.Node, o control.Order) error {
+				moves := []control.Move{{To: to.Node, Ranges: []keyspace.Range{half}}}
+				return n.Recover(s.client.Context(), control.RecoverOrder{Order: o, Lost: "a", Moves: moves})
+			}))
+		}
+		older, err := s.objects.Get(context.Background(), lease.Key(half))
+		s.must(errors.Join(err, recoverHalf(s.b)))
+		s.Run(5 * time.Second)
+		s.b.Kill()
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(context.Background(), lease.Key(half)))
+		s.put(lease.Key(half), older.Data)
+		if err := recoverHalf(s.c); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("the recovery ended with %v", err)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -253,14 +252,9 @@ func placeSeal(ctx context.Context, s record.Store, node string, state State, la
 func (r *Remains) Discard(ctx context.Context, s record.Store, moved Revisions) error {
 	end := r.state.Value.End
 	// Another fencer may have emptied the log, and known fewer of its leases.
-	for state := r.state; state.Value.Trim < end || !maps.Equal(state.Value.Leases, state.Value.Leases.With(moved)); {
-		emptied := state.Value
-		emptied.Trim, emptied.Tails, emptied.Lanes = end, Tails{}, nil
-		emptied.Leases = emptied.Leases.With(moved)
-		var err error
-		if state, err = record.Swap(ctx, s, StateKey(r.node), state, emptied); err != nil && !errors.Is(err, record.ErrConflict) {
-			return err
-		}
+	empty := func(state *State) { state.Trim, state.Tails, state.Lanes = end, Tails{}, nil }
+	if _, err := r.amend(ctx, s, withLeases(moved, empty)); err != nil {
+		return err
 	}
 	// Safeguard: the kept seal.
 	return deleteLog(ctx, s, r.node, func(slot listedSlot) bool { return slot == listedSlot{end, true} })

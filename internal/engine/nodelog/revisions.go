@@ -1,9 +1,11 @@
 package nodelog
 
 import (
+	"context"
 	"encoding/base64"
-	"fmt"
+	"errors"
 	"maps"
+	"reflect"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/codec"
@@ -78,18 +80,44 @@ func (r *Revisions) UnmarshalText(text []byte) error {
 	return reader.Finish()
 }
 
-// KnowsRevisions reports whether TailOf is sure to notice an older lease. A build of protocol 3 trims without
+// Record adds to the record of a fenced node the revisions by which leases have left it. The result is to be discarded in place of r.
+func (r *Remains) Record(ctx context.Context, s record.Store, moved Revisions) (*Remains, error) {
+	amended, err := *r, error(nil)
+	amended.state, err = r.amend(ctx, s, withLeases(moved, func(*State) {}))
+	return &amended, err
+}
+
+// amend swaps the record until it has a change. Other fencers may be making theirs.
+func (r *Remains) amend(ctx context.Context, s record.Store, change func(*State)) (record.Record[State], error) {
+	for state := r.state; ; {
+		next := state.Value
+		change(&next)
+		if reflect.DeepEqual(next, state.Value) {
+			return state, nil
+		}
+		var err error
+		if state, err = record.Swap(ctx, s, StateKey(r.node), state, next); err != nil && !errors.Is(err, record.ErrConflict) {
+			return state, err
+		}
+	}
+}
+
+// KnowsRevisions reports whether TailOf is sure to notice an older lease of a range. A build of protocol 3 trims without
 // saying for which revisions, and whoever deletes a whole log may not know who took its ranges.
-func (r *Remains) KnowsRevisions() bool {
+func (r *Remains) KnowsRevisions(span keyspace.Range) bool {
 	state := r.state.Value
-	return !state.emptied() && (state.Trim == 0 || len(state.Leases) > 0)
+	return !state.emptied() && (state.Trim == 0 || state.Leases[span] > 0)
+}
+
+// HasServed reports whether the log's ages show that the node began to serve the range under the epoch of l.
+func (r *Remains) HasServed(l lease.Lease) bool {
+	return slices.ContainsFunc(r.ages, func(a Age) bool { return a.Epoch == l.Epoch && a.Range.Covers(l.Range) })
 }
 
 // TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
 func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
-	if reached := r.state.Value.Leases[stored.Value.Range]; stored.Revision < reached {
-		return nil, fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s knows a later one",
-			record.ErrDamaged, lease.Key(stored.Value.Range), stored.Revision, StateKey(r.node))
+	if stored.Revision < r.state.Value.Leases[stored.Value.Range] {
+		return nil, lease.OlderCopy(stored, StateKey(r.node))
 	}
 	return r.Tail(stored.Value)
 }

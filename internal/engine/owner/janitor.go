@@ -60,7 +60,7 @@ func (j *janitor) round() error {
 			if err != nil {
 				return err
 			}
-			return discardLog(j.life, node, remains, nil)
+			return discardLog(j.life, node, remains)
 		})
 	}
 	return group.Wait()
@@ -79,9 +79,8 @@ func (j *janitor) stillLogs() (map[string]string, error) {
 	return after, err
 }
 
-// discardLog deletes a fenced node's log, unless a lease still needs it. Taken has the leases that were
-// taken from the node, since its log does not show the ranges in which it was idle.
-func discardLog(l *life, lost string, remains *nodelog.Remains, taken nodelog.Revisions) error {
+// discardLog deletes a fenced node's log, unless a lease still needs it.
+func discardLog(l *life, lost string, remains *nodelog.Remains) error {
 	epochs, err := remains.Epochs()
 	if err != nil {
 		return err
@@ -109,5 +108,5 @@ func discardLog(l *life, lost string, remains *nodelog.Remains, taken nodelog.Re
 	if err != nil || needed.Load() {
 		return err
 	}
-	return remains.Discard(l.ctx, l.Store, moved.With(taken))
+	return remains.Discard(l.ctx, l.Store, moved)
 }

@@ -44,23 +44,22 @@ func nothingUnsaved() error { return nil }
 func (t *taker) acquire(o control.AcquireOrder) error {
 	courier := t.granter.newCourier(t.self(), o.Dir)
 	return eachLease(t.life, o.Ranges, func(current lease.Record) error {
-		switch current.Value.Holder.Name {
-		case t.Node.Name:
-			return courier.deliver(current)
-		case "":
-			// A new fleet's leases are spared: there may be thousands.
-			if current.Value.Epoch > 0 {
-				if err := checkNoLaterPack(t.life, current); err != nil {
-					return unlessStale(t.life, current, err)
-				}
+		if current.Value.Holder.Name == "" {
+			if err := checkUnheld(t.life, current); err != nil {
+				return unlessStale(t.life, current, err)
 			}
-			grant, err := t.granter.grant(t.ctx, current, current.Value, nil, courier, nothingUnsaved)
-			if err != nil {
+			var err error
+			if current, err = t.granter.grant(t.ctx, current, current.Value, nil, courier, nothingUnsaved); err != nil {
 				return err
 			}
-			return courier.deliver(grant)
 		}
-		return nil
+		if current.Value.Holder.Name != t.Node.Name {
+			return nil
+		}
+		if err := noteReached(t.life, current); err != nil {
+			return err
+		}
+		return courier.deliver(current)
 	})
 }
 
@@ -152,16 +151,21 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 				if _, marked := log.Heir(current.Value); marked {
 					return nil
 				}
-				err := t.takeOver(current, log, courier, indexed)
-				if err == nil {
-					note(current.Value.Range, current.Revision+1)
+				grant, err := t.takeOver(current, log, courier, indexed)
+				if err != nil {
+					return unlessStale(t.life, current, err)
 				}
-				return unlessStale(t.life, current, err)
+				note(grant.Value.Range, grant.Revision)
+				return courier.deliver(grant)
 			})
 		})
 	}
 	failure := moves.Wait()
-	switch err := fenced.wait(t.ctx); {
+	err := fenced.wait(t.ctx)
+	if err == nil { // The log may be kept for long, as when another of its leases is damaged.
+		remains, err = remains.Record(t.ctx, t.Store, taken)
+	}
+	switch {
 	case failure != nil:
 		return failure
 	case errors.Is(err, nodelog.ErrNoLog):
@@ -170,12 +174,12 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 		return t.damage.note(err)
 	}
 	if len(o.Moves) == 0 {
-		return discardLog(t.life, o.Lost, remains, nil)
+		return discardLog(t.life, o.Lost, remains)
 	}
 	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "reading", reading, "fencing", fencing)
 	go func() {
 		if !t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil {
-			_ = discardLog(t.life, o.Lost, remains, taken) // The controller orders a sweep too.
+			_ = discardLog(t.life, o.Lost, remains) // The controller orders a sweep too.
 		}
 	}()
 	return nil
@@ -287,14 +291,20 @@ func unlessStale(l *life, read lease.Record, err error) error {
 }
 
 // takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
-func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) error {
+func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) (grant lease.Record, _ error) {
 	tail, err := log.TailOf(current)
-	if err == nil && !log.KnowsRevisions() {
+	if err == nil && !log.KnowsRevisions(current.Value.Range) {
 		err = checkNoLaterPack(t.life, current)
 	}
 	if err != nil {
-		return err
+		return grant, err
 	}
+	noted := startTask(func() error {
+		if len(tail) > 0 || log.HasServed(current.Value) {
+			return nil
+		}
+		return noteReached(t.life, current) // The lost node may have died before it did.
+	})
 	next := current.Value
 	next.Age, next.Floor = log.Age(next), log.Floor(next)
 	err = t.turnstile.pass(t.ctx, func() (err error) {
@@ -305,7 +315,6 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 		// Safeguard: a takeover that follows the read lease.
 		err = log.AwaitReadLease(t.ctx)
 	}
-	var grant lease.Record
 	if err == nil {
 		// Requests wait for this alone, so it goes before any read that is still queued.
 		err = t.turnstile.pass(context.WithValue(t.ctx, goingOn{}, true), func() (err error) {
@@ -313,10 +322,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 			return err
 		})
 	}
-	if err = errors.Join(err, indexed.wait(t.ctx)); err != nil {
-		return err
-	}
-	return courier.deliver(grant)
+	return grant, errors.Join(err, indexed.wait(t.ctx), noted.wait(t.ctx))
 }
 
 // eachLease calls visit for the leases that cover the ranges, at once, and reads

@@ -1,11 +1,10 @@
 package owner
 
 import (
-	"fmt"
+	"errors"
 	"math"
 
 	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -19,7 +18,19 @@ func checkNoLaterPack(l *life, stored lease.Record) error {
 		return err
 	})
 	if len(later) > 0 {
-		return fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s was written after a later one", record.ErrDamaged, lease.Key(span), stored.Revision, later[0].Key)
+		return lease.OlderCopy(stored, later[0].Key)
 	}
 	return err
+}
+
+// checkUnheld fails if a lease that names no holder is an older copy.
+func checkUnheld(l *life, stored lease.Record) error {
+	packs := startTask(func() error { return checkNoLaterPack(l, stored) })
+	err := l.turnstile.pass(l.ctx, func() error { return lease.CheckReached(l.ctx, l.Store, stored) })
+	return errors.Join(err, packs.wait(l.ctx))
+}
+
+// noteReached must return before a range is served whose lease may have named no holder a revision ago.
+func noteReached(l *life, stored lease.Record) error {
+	return l.turnstile.pass(l.ctx, func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
 }

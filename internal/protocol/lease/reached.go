@@ -1,0 +1,46 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// A lease that names a holder leads to that node's record, which can show the lease to be an older copy. One that names
+// none leads nowhere. So before such a range is served again, a note beside its lease says which revision that has reached.
+
+func reachedKey(r keyspace.Range) string { return "reached/" + r.String() }
+
+// NoteReached saves the revision of a lease that is in the store. A note that lands late says less, but is still true.
+func NoteReached(ctx context.Context, s record.Store, stored Record) error {
+	data, err := record.Encode(stored.Revision, struct{}{})
+	if err != nil {
+		return err
+	}
+	_, err = bucket.Retry(ctx, s.Clock, func(ctx context.Context) (string, error) {
+		return s.Bucket.Put(ctx, reachedKey(stored.Value.Range), data, bucket.Condition{})
+	})
+	return err
+}
+
+// CheckReached fails with record.ErrDamaged if a later revision has been noted. A note that is missing or corrupt says nothing.
+func CheckReached(ctx context.Context, s record.Store, stored Record) error {
+	key := reachedKey(stored.Value.Range)
+	note, err := record.Read[struct{}](ctx, s, key)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, record.ErrDamaged):
+		return nil
+	case stored.Revision < note.Revision:
+		return OlderCopy(stored, key)
+	}
+	return err
+}
+
+// OlderCopy is the error for a lease of which the object at some key shows a later revision.
+func OlderCopy(stored Record, evidence string) error {
+	return fmt.Errorf("%w: %s is an older copy: it has revision %d, and %s knows a later one", record.ErrDamaged, Key(stored.Value.Range), stored.Revision, evidence)
+}

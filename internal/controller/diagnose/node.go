@@ -102,8 +102,8 @@ func (d *Fleet) holderSymptom(n *Node) Symptom {
 	const storeless, outOfReach = "it cannot reach the store", "it reaches the store but cannot be reached"
 	switch {
 	// It answers, and says that it cannot save.
-	case n.Answers && shared:
-		return Symptom{storeless, cause, still, timing.Straggling, timing.Straggling}
+	case n.Answers && shared: // It tries the store only once in a heartbeat, so the last one of its replacement's proves nothing.
+		return Symptom{storeless, cause, still, timing.Straggling, timing.Straggling + timing.Heartbeat}
 	case n.Answers:
 		return Symptom{storeless, cause, still, dead, 0}
 

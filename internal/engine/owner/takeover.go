@@ -162,8 +162,8 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	}
 	failure := moves.Wait()
 	err := fenced.wait(t.ctx)
-	if err == nil { // The log may be kept for long, as when another of its leases is damaged.
-		remains, err = remains.Record(t.ctx, t.Store, taken)
+	if err == nil && len(o.Moves) > 0 {
+		go t.tidyUp(o.Lost, remains, taken, failure == nil)
 	}
 	switch {
 	case failure != nil:
@@ -172,17 +172,19 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 		return nil // The node never started, and none of these leases names it.
 	case err != nil:
 		return t.damage.note(err)
-	}
-	if len(o.Moves) == 0 {
+	case len(o.Moves) == 0:
 		return discardLog(t.life, o.Lost, remains)
 	}
 	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "reading", reading, "fencing", fencing)
-	go func() {
-		if !t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil {
-			_ = discardLog(t.life, o.Lost, remains) // The controller orders a sweep too.
-		}
-	}()
 	return nil
+}
+
+// tidyUp says at once in a lost node's record which leases were taken, since its log may be kept for long. If all were, it deletes that.
+func (t *taker) tidyUp(lost string, remains *nodelog.Remains, taken nodelog.Revisions, all bool) {
+	remains, err := remains.Record(t.ctx, t.Store, taken)
+	if err == nil && all && (!t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
+		_ = discardLog(t.life, lost, remains) // The controller orders a sweep too.
+	}
 }
 
 // readAhead reads, while the fence goes on, the indexes of a range that this node is to take.

@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -85,6 +91,98 @@ func TestARangeWhoseCheckpointFailsStopsOnlyItsOwnWrites(t *testing.T) {
 				s.must(s.wait(s.recover(s.a, s.b)))
 				last, _ := randomFile(79, heavy)
 				s.expectFile(s.b, other, last)
+			})
+		})
+	}
+}
+
+// cellsOf returns the names of so many cells of a range.
+func cellsOf(span keyspace.Range, count int) (cells []string) {
+	for i := 0; len(cells) < count; i++ {
+		if name := fmt.Sprint("cell", i); span.Contains(keyspace.HashOf(name)) {
+			cells = append(cells, name)
+		}
+	}
+	return cells
+}
+
+func TestARangeThatTheStoreFailsHoldsUpNoOtherWhoeverHasItsTurn(t *testing.T) {
+	const small, heavy, large = 30 << 10, 70 << 10, 110 << 10
+	tune := func(s *simulation) {
+		s.tuning.CheckpointBytes, s.tuning.TailBytes, s.tuning.LoggedBytes = 256<<10, 1<<20, 100<<10
+	}
+	commitAll := func(s *script, cells []string, size int) {
+		for i, cell := range cells {
+			_, p := randomFile(byte(i), size)
+			s.commitLater(s.a, cell, p)
+		}
+		s.Run(time.Second)
+	}
+	fill := func(s *script, n *node, failing ...keyspace.Range) {
+		for round := range 60 {
+			for _, span := range failing {
+				_ = s.rewrite(n, cellsOf(span, 20)[19], round, small) // The last ones are refused.
+			}
+			s.Run(500 * time.Millisecond)
+		}
+	}
+	quarters := keyspace.Level(2)
+	first, second, healthy := quarters[0], quarters[1], quarters[2]
+	for name, fail := range map[string]func(*script) (*node, []keyspace.Range){
+		"a large commit's swap": func(s *script) (*node, []keyspace.Range) {
+			s.while(s.a.Process, "PUT", lease.Key(first), lost)
+			commitAll(s, cellsOf(first, 1), large)
+			fill(s, s.a, first)
+			return s.a, quarters[:1]
+		},
+		"many large commits": func(s *script) (*node, []keyspace.Range) {
+			s.while(s.a.Process, "PUT", lease.PackPrefix(first), lost)
+			commitAll(s, cellsOf(first, 16), large)
+			return s.a, quarters[:1]
+		},
+		"an heir": func(s *script) (*node, []keyspace.Range) {
+			s.must(s.rewrite(s.a, cellsOf(first, 1)[0], 0, 100))
+			s.while(s.a.Process, "PUT", lease.PackPrefix(first), lost)
+			s.while(s.b.Process, "PUT", lease.PackPrefix(first), lost)
+			s.must(s.wait(s.order(s.a, func(n remote.Node, o control.Order) error {
+				return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: s.b.Node, Ranges: quarters}}})
+			})))
+			fill(s, s.b, first)
+			return s.b, quarters[:1]
+		},
+		"two checkpoints": func(s *script) (*node, []keyspace.Range) {
+			s.while(s.a.Process, "PUT", lease.Key(first), lost)
+			s.while(s.a.Process, "PUT", lease.Key(second), lost)
+			fill(s, s.a, first, second)
+			return s.a, quarters[:2]
+		},
+		"a merge's swap": func(s *script) (*node, []keyspace.Range) {
+			for round := range 2 * pack.MaxLayers {
+				s.must(s.rewrite(s.a, cellsOf(first, 1)[0], round, large))
+			}
+			s.while(s.a.Process, "PUT", lease.Key(first), lost)
+			s.Run(20 * time.Second)
+			fill(s, s.a, first)
+			return s.a, quarters[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTuned(t, tune, func(s *script) {
+				s.split(s.a, 0)
+				s.split(s.a, 1)
+				s.Run(10 * time.Second)
+				n, failing := fail(s)
+				for round := range 40 {
+					s.must(s.rewrite(n, cellsOf(healthy, 1)[0], round, []int{heavy, large}[round%2]))
+					s.Run(time.Second)
+				}
+				if named := s.report(n).Storage.Stuck; !slices.Equal(named, failing) {
+					t.Errorf("the report names %v, want %v", named, failing)
+				}
+				s.Run(time.Minute)
+				if l, err := lease.Read(context.Background(), s.truth(), healthy); err != nil || len(l.Value.Packs) > pack.MaxLayers {
+					t.Errorf("the other range is left with %d packs (%v)", len(l.Value.Packs), err)
+				}
 			})
 		})
 	}

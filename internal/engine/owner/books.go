@@ -31,7 +31,7 @@ type books struct {
 	storedBytes atomic.Int64 // of all held cells
 	tailBytes   atomic.Int64 // not yet in packs
 	loggedBytes atomic.Int64 // since the last checkpoint began
-	// stuckBytes is about how much of tailBytes the stragglers have.
+	// stuckBytes is about how much of tailBytes the stuck ranges have.
 	stuckBytes atomic.Int64
 	// tailFreed is closed and replaced whenever tailBytes falls.
 	tailFreed atomic.Pointer[chan struct{}]
@@ -150,15 +150,14 @@ func (b *books) unload(h *holding) {
 	h.living, h.liveBytes, h.tailBytes, h.nextWake = 0, 0, 0, 0
 }
 
-// tailsFull reports whether h may log no more until a checkpoint. Ranges with short tails have some more
-// room, so that one whose checkpoint is held up stops only its own writes. The caller has h.mu.
+// tailsFull reports whether h may log no more until a checkpoint. Ranges with short tails have some more room, and
+// stuck ones have less, so that those whose checkpoints are held up stop only their own writes. The caller has h.mu.
 func (b *books) tailsFull(h *holding) bool {
 	const shortTail, reserve = 64, 8 // as parts of TailBytes
-	limit := b.TailBytes
 	if h.tailBytes < b.TailBytes/shortTail {
-		limit += b.TailBytes / reserve
+		return b.tailBytes.Load() > b.TailBytes+b.TailBytes/reserve
 	}
-	return b.tailBytes.Load() > limit || h.stuckSince != 0 && h.tailBytes > b.TailBytes/4*3
+	return b.tailBytes.Load() > b.TailBytes || max(h.tailBytes, b.stuckBytes.Load()) > b.TailBytes/4*3 && h.stuck()
 }
 
 // commit logs a change, which the log saves whole or not at all. The caller has h.mu, and h is not closed.

@@ -38,7 +38,7 @@ type checkpointer struct {
 	journal    *nodelog.Writer
 	library    *library
 	books      *books
-	stragglers *stragglers
+	stragglers stragglers
 	// beforeClose, if set, is the last work of a node that retires.
 	beforeClose func(context.Context) error
 
@@ -60,7 +60,6 @@ func (c *checkpointer) run() {
 		if c.books.loggedBytes.Load() >= c.CheckpointBytes/pipelineFrom && c.journal.Pipeline(int(c.CheckpointBytes/bulkSlots)) != nil {
 			return // The engine has stopped.
 		}
-		c.books.setStuck(c.stragglers.tailBytes())
 		next, _ := c.journal.Progress()
 		grown := c.books.loggedBytes.Load() >= c.CheckpointBytes || c.books.tailBytes.Load() > c.TailBytes
 		switch {
@@ -72,9 +71,18 @@ func (c *checkpointer) run() {
 			c.trimAside(c.sweep)
 		// Safeguard: a checkpoint for stalled commits.
 		case c.books.tailsHalfFull() && c.books.stalledBytes.Load() > 0: // They add nothing to the log, which may so never grow enough.
-			c.checkpointAll(c.worthPacking(sizesOf(c.table.all()), c.Wall()), 0)
+			c.makeRoom()
 		}
 	}
+}
+
+// makeRoom packs tails for the sake of stalled commits. Those that it keeps must leave them room beside the stuck ranges'.
+func (c *checkpointer) makeRoom() {
+	tuning := c.Tuning
+	if stuck := c.books.stuckBytes.Load(); stuck > 0 {
+		tuning.KeptBytes = min(tuning.KeptBytes, (c.TailBytes-stuck)/4)
+	}
+	c.checkpointAll(tuning.worthPacking(sizesOf(c.table.all()), c.Wall()), 0)
 }
 
 // trimAside runs a trim, unless the last one is still going on. One that takes long is left to itself: writes
@@ -113,7 +121,7 @@ func (c *checkpointer) trim(flood bool) error {
 	}
 	defer c.trimming.Release(1)
 	needed := c.needed()
-	// A straggler's old commits would keep all later slots.
+	// A stuck range's old commits would keep all later slots.
 	if flood && c.books.stuckBytes.Load() == 0 {
 		// What came during the packing stays in its slots: a tail object would write it once more.
 		for _, commit := range needed.Commits {
@@ -182,7 +190,7 @@ func (c *checkpointer) checkpointAll(holdings []*holding, pace time.Duration) {
 		group.Go(func() error {
 			defer building.Release(size)
 			if h.tryTurn() {
-				c.stragglers.run(h, size, func() {
+				c.stragglers.run(size, func() {
 					defer h.endTurn()
 					c.books.checkpoint(h)
 				})
@@ -204,7 +212,7 @@ func (b *books) checkpoint(h *holding) {
 	if len(saved) == 0 {
 		return
 	}
-	added, err := b.savePack(current, deltasOf(saved))
+	added, err := b.savePack(h, current, deltasOf(saved))
 	if err == nil {
 		current, err = h.amend(b.life, current, current.Value.Checkpoint(added.Pack, next))
 	}
@@ -216,10 +224,12 @@ func (b *books) checkpoint(h *holding) {
 }
 
 // savePack saves commits as a pack for the revision that follows current. A failure stops the engine.
-func (b *books) savePack(current lease.Record, commits []patch.Delta) (pack.Layer, error) {
+func (b *books) savePack(h *holding, current lease.Record, commits []patch.Delta) (pack.Layer, error) {
 	built, err := pack.Build(current, commits)
 	if err == nil {
+		end := h.waits.begin(built.Pack.Size)
 		err = b.library.upload(b.ctx, built.Pack, bytes.NewReader(built.Data))
+		end()
 	}
 	if err != nil {
 		b.stop(err)

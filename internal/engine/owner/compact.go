@@ -35,7 +35,7 @@ func (c *compactor) compactDue() {
 		if from, due := c.due(h); due {
 			pause := c.pauseAfter(h.lease().Value.Packs, from)
 			group.Go(func() error {
-				c.try(h)
+				c.tryUnlessFailing(h)
 				return clock.Sleep(c.ctx, c.clock, pause)
 			})
 		}
@@ -84,6 +84,19 @@ func (c *compactor) due(h *holding) (int, bool) {
 	return min(from, l.FirstFresh()), true
 }
 
+// tryUnlessFailing leaves a merge to itself once the store is failing its range. Its swap cannot be given up, and other ranges' merges would wait for ever.
+func (c *compactor) tryUnlessFailing(h *holding) {
+	work := startTask(func() error {
+		c.try(h)
+		return nil
+	})
+	for clock.Wait(c.ctx, c.clock, failingAfter, work.done) == nil {
+		if work.ended() || h.waits.failing() {
+			return
+		}
+	}
+}
+
 func (c *compactor) try(h *holding) {
 	if !h.tryTurn() {
 		return
@@ -114,7 +127,7 @@ func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
 		next.Packs, kept = slices.Clone(next.Packs[:from]), slices.Clone(layers[:from])
 		// Safeguard: dividing a merge that is too large for one object.
 		for _, cells := range pack.Divide(layers[from:], h.span, c.MergedBytes) {
-			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch}, h.giver)
+			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch, &h.waits}, h.giver)
 			if err != nil {
 				return err
 			}
@@ -145,6 +158,7 @@ type merge struct {
 	layers []pack.Layer
 	cells  []string
 	fetch  pack.Fetch
+	waits  *storeWaits
 }
 
 func (m merge) write(to io.Writer) (pack.Layer, error) {
@@ -180,13 +194,13 @@ func (c *compactor) mergeOnDisk(ctx context.Context, m merge, giver lease.Node) 
 	if err != nil {
 		return merged, err
 	}
-	if err = c.uploadCopy(ctx, merged); err != nil {
+	if err = c.uploadCopy(ctx, merged, m.waits); err != nil {
 		local.Drop(merged.Pack)
 	}
 	return merged, err
 }
 
-func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer) error {
+func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer, waits *storeWaits) error {
 	file, err := c.library.shelf.Open(l.Pack)
 	if err != nil {
 		return err
@@ -198,7 +212,7 @@ func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer) error {
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	if err := c.library.uploadUnlessRefused(ctx, l.Pack, localBody{file, giveUp}); err != nil {
+	if err := c.library.uploadUnlessRefused(ctx, l.Pack, localBody{file, giveUp}, waits); err != nil {
 		return err
 	}
 	return l.Verify(file)
@@ -224,5 +238,5 @@ func (c *compactor) mergeWithoutDisk(ctx context.Context, m merge) (pack.Layer, 
 	if err != nil {
 		return merged, err
 	}
-	return merged, c.library.uploadUnlessRefused(ctx, merged.Pack, pack.Remake(merged, m.layers, m.fetch))
+	return merged, c.library.uploadUnlessRefused(ctx, merged.Pack, pack.Remake(merged, m.layers, m.fetch), m.waits)
 }

@@ -20,7 +20,7 @@ func TestAnUploadEndsWhenItsFileHasBeenCutShort(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
-	if err := l.uploadUnlessRefused(ctx, lease.Pack{Size: 100}, localBody{strings.NewReader("short"), giveUp}); !errors.Is(context.Cause(ctx), io.EOF) || err == nil {
+	if err := l.uploadUnlessRefused(ctx, lease.Pack{Size: 100}, localBody{strings.NewReader("short"), giveUp}, &storeWaits{clock: l.clock}); !errors.Is(context.Cause(ctx), io.EOF) || err == nil {
 		t.Errorf("got %v", err)
 	}
 }

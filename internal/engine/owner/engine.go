@@ -93,7 +93,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	copier := newCopier(l, table, local)
 	library := newLibrary(l, local, copier)
 	books := newBooks(l, table, journal, library)
-	checkpointer := &checkpointer{life: l, table: table, journal: journal, library: library, books: books, stragglers: &stragglers{clock: l.clock}, trimming: semaphore.NewWeighted(1)}
+	checkpointer := &checkpointer{life: l, table: table, journal: journal, library: library, books: books, stragglers: stragglers{l.clock, semaphore.NewWeighted(mostStragglers)}, trimming: semaphore.NewWeighted(1)}
 	volumes := newVolumes(l)
 	archivist := newArchivist(l, volumes)
 	sweeper := newSweeper(l, table, volumes)
@@ -118,7 +118,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	go checkpointer.run()
 	// Safeguard: the janitor.
 	go janitor.run()
-	go l.everyTick(inBackground(tidyShelf), copier.warm, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	go l.everyTick(inBackground(tidyShelf), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: feeder.sender,
 		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler},

@@ -177,6 +177,7 @@ type legacy struct {
 func (h *holding) await(l *legacy) {
 	h.legacy, l.moved = l, make(chan lease.Record, 1)
 	h.turn <- struct{}{}
+	h.keepTurn(true)
 }
 
 // applyTo takes the cells of the lease's packs through the commits.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
@@ -28,6 +29,10 @@ type holding struct {
 	end    context.CancelFunc
 	// turn has a value while someone is changing the lease.
 	turn chan struct{}
+	// turnTaken is since when, on clock, or zero.
+	turnTaken atomic.Int64
+	clock     clock.Clock
+	waits     storeWaits
 	// longTurn has a value while a large commit or an erasure has the turn or is next for it.
 	longTurn chan struct{}
 	requests atomic.Uint64
@@ -51,8 +56,6 @@ type holding struct {
 	tailBytes int64
 	// checkpointDue says that the checkpointer has wanted the tail packed since it last was. It does not wait for the turn.
 	checkpointDue bool
-	// stuckSince, unless zero, is when the checkpointer stopped waiting for a checkpoint that is still under way.
-	stuckSince time.Duration
 	// forgotten is the highest commit number of any cell that has been dropped from cells.
 	forgotten uint64
 	rest      rest
@@ -104,7 +107,7 @@ func weight(p patch.Patch) int64 { return p.Bytes() + 48*int64(len(p.Extents)) +
 func newHolding(l *life, r lease.Record, giver lease.Node) *holding {
 	now := l.clock.Now()
 	h := &holding{
-		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age,
+		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age, clock: l.clock, waits: storeWaits{clock: l.clock},
 		giver: giver, turn: make(chan struct{}, 1), longTurn: make(chan struct{}, 1), record: r, rest: rest{until: now + restAfterMove},
 	}
 	h.tenure, h.end = context.WithCancel(l.ctx)
@@ -120,6 +123,7 @@ func (h *holding) lease() lease.Record {
 // amend swaps the lease, which this node keeps. The caller has the turn, and puts the result in
 // record. Only a fencer can get in the way, so a failure stops the engine.
 func (h *holding) amend(l *life, current lease.Record, next lease.Lease) (lease.Record, error) {
+	defer h.waits.begin(0)()
 	next.Age = l.clock.Now() - h.origin
 	swapped, err := lease.Swap(l.ctx, l.Store, current, next)
 	if errors.Is(err, record.ErrConflict) {
@@ -181,13 +185,17 @@ func (h *holding) tryTurn() bool {
 }
 
 func (h *holding) keepTurn(keep bool) bool {
+	h.turnTaken.Store(int64(h.clock.Now()))
 	if !keep {
 		h.endTurn()
 	}
 	return keep
 }
 
-func (h *holding) endTurn() { <-h.turn }
+func (h *holding) endTurn() {
+	h.turnTaken.Store(0)
+	<-h.turn
+}
 
 // nextCommit numbers the commit that follows c's last. No number is used twice for a name in one tenure. The caller has mu.
 func (h *holding) nextCommit(c *cell) uint64 {

@@ -41,11 +41,11 @@ func (t Tuning) IsLarge(change *engine.Change) bool {
 // not end it: a handler that has kept to its time must not fail because its commit is slow to upload.
 func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	b, h := t.books, t.holding
-	bytes := weight(change.Patch)
-	if !b.large.add(bytes, b.TailBytes/2) {
+	share := largeShare{h, weight(change.Patch)}
+	if !b.large.add(share, b.TailBytes/2, b.table.count() > 1) {
 		return nil, engine.ErrOverloaded
 	}
-	defer b.large.remove(bytes)
+	defer b.large.remove(share)
 	c, err := t.beginLarge(change)
 	if err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (c *largeCommit) upload() (pack.Layer, error) {
 	copied := func(p lease.Pack, b pack.Block) ([]byte, error) {
 		return library.readCopy(p, b.Offset, int64(b.Length), b.Verify)
 	}
-	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, copied), giveUp})
+	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, copied), giveUp}, &c.holding.waits)
 	if errors.Is(err, bucket.ErrRefused) {
 		c.books.Log.Warn("the store refuses a large commit", "range", c.holding.span, "error", err)
 		err = engine.ErrOverloaded // The client may try again, as it would if its write had waited in the log.
@@ -182,7 +182,7 @@ func (c *largeCommit) swap(added pack.Layer) error {
 	// Safeguard: packing a cell's commits before a large one.
 	if logged || due || len(c.leading) > 0 {
 		// Safeguard: a restore's preface.
-		earlier, err := b.savePack(current, append(deltasOf(saved), c.leading...))
+		earlier, err := b.savePack(h, current, append(deltasOf(saved), c.leading...))
 		if err != nil {
 			return err
 		}
@@ -224,30 +224,42 @@ type largeCommits struct {
 	// bytes is the sum of weights.
 	bytes atomic.Int64
 
-	mu      sync.Mutex
-	weights []int64
+	mu     sync.Mutex
+	shares []largeShare
 }
 
-// add reports whether there is room for one more. The largest takes none, so
-// a commit of any size can be made, and leaves as much room for others as they had.
-func (l *largeCommits) add(weight, room int64) bool {
+type largeShare struct {
+	of     *holding
+	weight int64
+}
+
+// add reports whether there is room for one more. The largest takes none, so a commit of any size can be made, and leaves as much room
+// for others as they had. If the room is shared, a range's earlier ones must leave as much as they take: the store may be failing them for minutes.
+func (l *largeCommits) add(next largeShare, room int64, shared bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	with := append(l.weights, weight)
-	if l.bytes.Load()+weight-slices.Max(with) > room {
+	var own, ownLargest int64
+	largest := next.weight
+	for _, s := range l.shares {
+		largest = max(largest, s.weight)
+		if shared && s.of == next.of {
+			own, ownLargest = own+s.weight, max(ownLargest, s.weight)
+		}
+	}
+	if left := room - (l.bytes.Load() + next.weight - largest); left < own-ownLargest {
 		return false
 	}
-	l.weights = with
-	l.bytes.Add(weight)
+	l.shares = append(l.shares, next)
+	l.bytes.Add(next.weight)
 	return true
 }
 
-func (l *largeCommits) remove(weight int64) {
+func (l *largeCommits) remove(ended largeShare) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.Index(l.weights, weight)
-	l.weights = slices.Delete(l.weights, i, i+1)
-	l.bytes.Add(-weight)
+	i := slices.Index(l.shares, ended)
+	l.shares = slices.Delete(l.shares, i, i+1)
+	l.bytes.Add(-ended.weight)
 }
 
 type untilDone struct {

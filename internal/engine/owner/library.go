@@ -73,15 +73,12 @@ func (l *library) read(ctx context.Context, p lease.Pack, offset, length int64, 
 	return data, verify(data)
 }
 
-// readCopy is read from the local copy alone. It fails with fs.ErrNotExist if that is missing or unsound.
+// readCopy is read from the local copy alone. It fails with fs.ErrNotExist if that is missing or unsound, or its disk hangs.
 func (l *library) readCopy(p lease.Pack, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	file, err := l.shelf.Open(p)
-	if err != nil {
+	data, err := l.shelf.Read(p, offset, length)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, shelf.ErrHung) {
 		return nil, fs.ErrNotExist
 	}
-	data := make([]byte, length)
-	_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
-	_ = file.Close() // Nothing was written.
 	// Safeguard: verifying local files.
 	if err == nil && verify(data) == nil {
 		return data, nil
@@ -148,14 +145,21 @@ func (l *library) upload(ctx context.Context, p lease.Pack, body io.ReaderAt) er
 
 // uploadUnlessRefused gives up at a refusal, as of a pack that passes a quota, and takes lasting failure for one. A merge that went on trying would keep
 // its range's turn and hold up every other compaction, and a large commit would keep its cell and its memory.
-func (l *library) uploadUnlessRefused(ctx context.Context, p lease.Pack, body io.ReaderAt) error {
+// From its first failure it is among the range's waits. If it is given up it stays there, until the next try may have taken its place.
+func (l *library) uploadUnlessRefused(ctx context.Context, p lease.Pack, body io.ReaderAt, waits *storeWaits) error {
 	var refusal error
 	var failures int
-	began := l.clock.Now()
+	began, endWait := l.clock.Now(), func() {}
+	defer func() { endWait() }()
 	_, err := bucket.RetryTransfer(ctx, l.clock, p.Size, func(ctx context.Context) (struct{}, error) {
 		err := l.Store.Bucket.Upload(ctx, p.Key(), body, p.Size)
-		if failures++; err != nil && failures >= lastingFailures && l.clock.Now()-began >= lastingFailure {
+		if failures++; err != nil && failures == 1 {
+			endWait = waits.begin(p.Size)
+		}
+		if err != nil && failures >= lastingFailures && l.clock.Now()-began >= lastingFailure {
 			err = fmt.Errorf("%w: %d attempts have failed: %w", bucket.ErrRefused, failures, err)
+			l.clock.AfterFunc(failingAfter, endWait)
+			endWait = func() {}
 		}
 		// Safeguard: giving up a merge that the store refuses.
 		if errors.Is(err, bucket.ErrRefused) {

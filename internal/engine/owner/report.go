@@ -57,7 +57,7 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	if h.legacy != nil {
 		s.LeaseLag, s.CachedBytes = max(s.LeaseLag, r.clock.Now()-h.legacy.since), s.CachedBytes+h.legacy.bytes
 	}
-	if h.stuckSince != 0 && r.clock.Now()-h.stuckSince >= stuckShows {
+	if h.waits.failing() || h.legacy != nil && r.clock.Now()-h.legacy.since >= failingAfter {
 		s.Stuck = append(s.Stuck, h.span)
 	}
 	if h.closed {

@@ -34,16 +34,9 @@ func (b *books) fallenBehind() bool {
 // tailsHalfFull reports whether heavy commits must wait for a checkpoint.
 func (b *books) tailsHalfFull() bool { return b.tailBytes.Load() > b.TailBytes/2 }
 
-// roomBesideStuck reports whether h may use the half of what the stragglers leave, since no checkpoint will free their part. The caller has h.mu.
+// roomBesideStuck reports whether h may use the half of what the stuck ranges leave, since no checkpoint will free their part. The caller has h.mu.
 func (b *books) roomBesideStuck(h *holding) bool {
-	return h.stuckSince == 0 && b.tailBytes.Load() <= (b.TailBytes+b.stuckBytes.Load())/2
-}
-
-// setStuck wakes the stalled commits if they have gained room.
-func (b *books) setStuck(bytes int64) {
-	if b.stuckBytes.Swap(bytes) < bytes {
-		b.freeTail(0)
-	}
+	return !h.stuck() && b.tailBytes.Load() <= (b.TailBytes+b.stuckBytes.Load())/2
 }
 
 // freeTail accounts for commits that have left the tails, and wakes those that are stalled for that.
@@ -55,7 +48,14 @@ func (b *books) freeTail(bytes int64) {
 
 // roomToStall is how many bytes of commits may be stalled. It is all that the tails would have taken, so that stalling refuses no
 // write that logging would not. It is never under half of TailBytes, since a handoff stalls writes when the tails are nearly full.
-func (b *books) roomToStall() int64 { return max(b.TailBytes-b.tailBytes.Load(), b.TailBytes/2) }
+// A stuck range gets half of that, unless it is being handed off. The caller has h.mu.
+func (b *books) roomToStall(h *holding) int64 {
+	room := max(b.TailBytes-b.tailBytes.Load(), b.TailBytes/2)
+	if h.stuck() && h.rest.handoffs == 0 {
+		return room / 2
+	}
+	return room
+}
 
 // stall makes writes wait until the handoffs that are under way have ended. There must be one.
 func (r *rest) stall() {
@@ -83,9 +83,10 @@ func (t *txn) lockToWrite(bytes int64) error {
 		if wait == nil {
 			return nil
 		}
+		room := t.books.roomToStall(t.holding)
 		t.holding.mu.Unlock()
 		err := engine.ErrOverloaded
-		if others := t.books.stalledBytes.Add(bytes) - bytes; others <= t.books.roomToStall() {
+		if others := t.books.stalledBytes.Add(bytes) - bytes; others <= room {
 			err = wait()
 		}
 		t.books.stalledBytes.Add(-bytes)

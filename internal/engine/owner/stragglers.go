@@ -2,86 +2,35 @@ package owner
 
 import (
 	"context"
-	"slices"
-	"sync"
-	"time"
 
-	"sluice.dev/sluice/internal/base/bucket"
+	"golang.org/x/sync/semaphore"
+
 	"sluice.dev/sluice/internal/base/clock"
 )
 
-const (
-	// checkpointPatience, and the time for its bytes, is how long a round waits for one range's checkpoint.
-	checkpointPatience = 5 * time.Second
-	// With more than mostStragglers it is the whole store that is slow, and more requests would not help.
-	mostStragglers = parallelCheckpoints
-	// stuckShows is how much later a straggler is reported.
-	stuckShows = 25 * time.Second
-)
+// With more than mostStragglers it is the whole store that is slow, and more requests would not help.
+const mostStragglers = parallelCheckpoints
 
-// stragglers are the ranges whose checkpoints go on by themselves, so that a store which fails one range's packs or lease holds up no other's.
+// stragglers are the checkpoints that go on by themselves, so that a store which fails one range's packs or lease holds up no other's.
 // A checkpoint cannot be given up, since its swap may yet land.
 type stragglers struct {
-	clock clock.Clock
-
-	mu       sync.Mutex
-	holdings []*holding
+	clock  clock.Clock
+	places *semaphore.Weighted
 }
 
 // run returns once a checkpoint of so many bytes has ended, or has become a straggler.
-func (s *stragglers) run(h *holding, bytes int64, checkpoint func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+func (s stragglers) run(bytes int64, checkpoint func()) {
+	work := startTask(func() error {
 		checkpoint()
-	}()
-	_ = clock.Wait(context.Background(), s.clock, checkpointPatience+time.Duration(bytes)*bucket.SlowestByte, done) // That context never ends.
-	select {
-	case <-done:
-		return
-	default:
-	}
-	if !s.add(h) {
-		<-done
+		return nil
+	})
+	_ = clock.Wait(context.Background(), s.clock, stuckPatience(bytes), work.done) // That context never ends.
+	if work.ended() || !s.places.TryAcquire(1) {
+		<-work.done
 		return
 	}
 	go func() {
-		<-done
-		s.remove(h)
+		<-work.done
+		s.places.Release(1)
 	}()
-}
-
-func (s *stragglers) add(h *holding) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.holdings) == mostStragglers {
-		return false
-	}
-	s.holdings = append(s.holdings, h)
-	s.mark(h, s.clock.Now())
-	return true
-}
-
-func (s *stragglers) remove(h *holding) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i := slices.Index(s.holdings, h)
-	s.holdings = slices.Delete(s.holdings, i, i+1)
-	s.mark(h, 0)
-}
-
-func (*stragglers) mark(h *holding, since time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.stuckSince = since
-}
-
-// tailBytes adds up their tails.
-func (s *stragglers) tailBytes() (sum int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, size := range sizesOf(s.holdings) {
-		sum += size.bytes
-	}
-	return sum
 }

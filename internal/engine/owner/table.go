@@ -46,6 +46,12 @@ func (t *table) find(hash keyspace.Hash) *holding {
 	return h
 }
 
+func (t *table) count() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.held)
+}
+
 // all returns the holdings in order.
 func (t *table) all() []*holding {
 	all, _ := t.versioned()

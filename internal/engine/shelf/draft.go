@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// No call to a disk can be cancelled, so those that add a copy are made by goroutines that can be left behind.
+// No call to a disk can be cancelled, so those that a request may wait for are made by goroutines that can be left behind.
 
 const (
 	// diskPatience is how long one step may take. The disk then counts as hung, and is given no more until that step has ended.
@@ -18,21 +20,28 @@ const (
 )
 
 var (
-	errHung      = errors.New("the disk does not answer")
+	// ErrHung means that the disk has not answered in time. It says nothing against the copy.
+	ErrHung      = errors.New("the disk does not answer")
 	errAbandoned = errors.New("the copy is no longer wanted")
 )
 
-// errand is work for the disk, which AwaitWrites waits for even if its caller has not.
+// errand is work for the disk.
 type errand struct {
-	shelf *Shelf
+	clock clock.Clock
+	// hung counts it while it outlasts diskPatience.
+	hung *atomic.Int64
 	// outcomes has room for that of a step which nobody waits for, and for the last.
 	outcomes chan error
 	ended    chan struct{}
 }
 
-// startErrand runs work, which may report on steps before its last.
+// startErrand runs work, which may report on steps before its last. AwaitWrites waits for it even if its caller has not.
 func (s *Shelf) startErrand(work func(stepDone func()) error) errand {
-	e, end := errand{s, make(chan error, 2), make(chan struct{})}, s.beginWrite()
+	return s.start(&s.hung, s.beginWrite(), work)
+}
+
+func (s *Shelf) start(hung *atomic.Int64, end func(), work func(stepDone func()) error) errand {
+	e := errand{s.clock, hung, make(chan error, 2), make(chan struct{})}
 	go func() {
 		err := work(func() { e.outcomes <- nil })
 		end()
@@ -42,21 +51,21 @@ func (s *Shelf) startErrand(work func(stepDone func()) error) errand {
 	return e
 }
 
-// await returns the outcome of the next step, or errHung.
+// await returns the outcome of the next step, or ErrHung.
 func (e errand) await() error {
 	late := make(chan struct{})
-	defer e.shelf.clock.AfterFunc(diskPatience, func() { close(late) })()
+	defer e.clock.AfterFunc(diskPatience, func() { close(late) })()
 	select {
 	case err := <-e.outcomes:
 		return err
 	case <-late:
 	}
-	e.shelf.hung.Add(1)
+	e.hung.Add(1)
 	go func() {
 		<-e.ended
-		e.shelf.hung.Add(-1)
+		e.hung.Add(-1)
 	}()
-	return errHung
+	return ErrHung
 }
 
 func (s *Shelf) isHung() bool { return s.hung.Load() > 0 }
@@ -79,7 +88,7 @@ type step struct {
 // Write adds the pack that fill writes and then names. It fails if the disk hangs, and the copy may then still appear.
 func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
 	if s.isHung() {
-		return errHung
+		return ErrHung
 	}
 	steps := make(chan step, 1)
 	d := &draft{steps: steps, errand: s.startErrand(func(stepDone func()) error { return s.writeSteps(steps, stepDone) })}

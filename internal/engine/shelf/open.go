@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,30 @@ func (s *Shelf) Open(p lease.Pack) (File, error) {
 	use.file.users.Store(2)
 	s.descriptors++
 	return use.file, nil
+}
+
+// Read returns some bytes of the copy of p. It fails with fs.ErrNotExist if there is none, and with ErrHung while the disk does not answer.
+func (s *Shelf) Read(p lease.Pack, offset, length int64) ([]byte, error) {
+	switch {
+	case !s.Has(p):
+		return nil, fs.ErrNotExist
+	case s.hungReads.Load() > 0:
+		return nil, ErrHung
+	}
+	data := make([]byte, length)
+	err := s.start(&s.hungReads, func() {}, func(func()) error {
+		file, err := s.Open(p)
+		if err != nil {
+			return fs.ErrNotExist
+		}
+		defer file.Close()
+		_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
+		return err
+	}).await()
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // reuse returns the copy of p if that takes no call to the disk, and otherwise nil.

@@ -28,6 +28,8 @@ type Shelf struct {
 	drafts atomic.Uint64
 	// overdue counts the writes that Put has stopped waiting for, and hung the errands that have outlasted diskPatience.
 	overdue, hung atomic.Int64
+	// hungReads is the same for reads. A disk that is behind with its writes may still answer those.
+	hungReads atomic.Int64
 
 	mu     sync.Mutex
 	copies map[lease.Pack]*usage
@@ -190,9 +192,27 @@ func (s *Shelf) freeMemory(p lease.Pack, use *usage) {
 	}
 }
 
-// Drop deletes the copy of p.
+// Drop deletes the copy of p. If the disk hangs, the file is sure to be gone only after AwaitWrites.
 func (s *Shelf) Drop(p lease.Pack) {
+	if !s.forget(p) {
+		return
+	}
+	if removal := s.startErrand(func(func()) error { return s.disk.Remove(p.FileName()) }); !s.isHung() {
+		_ = removal.await() // The directory goes with its node.
+	}
+}
+
+// dropNow is Drop that waits for the disk however long that takes.
+func (s *Shelf) dropNow(p lease.Pack) {
+	if s.forget(p) {
+		_ = s.disk.Remove(p.FileName()) // The directory goes with its node.
+	}
+}
+
+// forget reports whether there was a copy of p.
+func (s *Shelf) forget(p lease.Pack) bool {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	use, ok := s.copies[p]
 	if ok {
 		s.freeMemory(p, use)
@@ -200,10 +220,7 @@ func (s *Shelf) Drop(p lease.Pack) {
 		delete(s.copies, p)
 		s.bytes -= p.Size
 	}
-	s.mu.Unlock()
-	if ok {
-		_ = s.disk.Remove(p.FileName()) // The directory goes with its node.
-	}
+	return ok
 }
 
 // DropAllBut deletes at once every copy that is neither needed nor spared.
@@ -216,12 +233,12 @@ func (s *Shelf) DropAllBut(needed []lease.Pack, spared func(lease.Pack) bool) {
 	}
 	for p := range surplus {
 		if !spared(p) {
-			s.Drop(p)
+			s.dropNow(p)
 		}
 	}
 }
 
-// AwaitWrites returns once every Write that had begun has ended.
+// AwaitWrites returns once every Write and Drop that had begun has ended.
 func (s *Shelf) AwaitWrites(ctx context.Context) error {
 	s.mu.Lock()
 	writes := slices.Clone(s.writes)
@@ -267,7 +284,7 @@ func (s *Shelf) Tidy(needed []lease.Pack) {
 	s.Keep(needed, linger)
 	s.measureRoom()
 	for _, p := range s.surplus(needed) {
-		s.Drop(p)
+		s.dropNow(p)
 	}
 	s.writeDue()
 	s.closeIdle()

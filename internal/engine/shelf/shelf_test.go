@@ -2,6 +2,7 @@ package shelf_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -178,5 +179,53 @@ func TestPutDoesNotWaitForADiskThatHangs(t *testing.T) {
 		s.Drop(aPack)
 		s.Put(aPack, []byte(content))
 		readAndClose(t, open(t, s))
+	})
+}
+
+// frozenDisk opens and removes no file until it is thawed.
+type frozenDisk struct {
+	shelf.Disk
+	thawed chan struct{}
+}
+
+func (d frozenDisk) Open(name string) (shelf.File, error) {
+	<-d.thawed
+	return d.Disk.Open(name)
+}
+
+func (d frozenDisk) Remove(name string) error {
+	<-d.thawed
+	return d.Disk.Remove(name)
+}
+
+func TestNeitherAReadNorADropWaitsLongForADiskThatHangs(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		disk := frozenDisk{shelf.Dir(dir), make(chan struct{})}
+		s, began := shelf.New(disk, clock.System(), 1<<20), time.Now()
+		s.Put(aPack, []byte(content))
+		for range 10 {
+			if _, err := s.Read(aPack, 0, aPack.Size); !errors.Is(err, shelf.ErrHung) {
+				t.Errorf("a read got %v", err)
+			}
+		}
+		s.Drop(aPack)
+		if took := time.Since(began); took > 10*time.Second || s.Has(aPack) {
+			t.Errorf("after %s, the shelf has the copy: %v", took, s.Has(aPack))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if s.AwaitWrites(ctx) == nil {
+			t.Error("a purge would not wait for the deletion")
+		}
+		close(disk.thawed)
+		synctest.Wait()
+		if left, err := os.ReadDir(dir); len(left) > 0 || err != nil {
+			t.Errorf("once the disk answers it has %v (%v)", left, err)
+		}
+		s.Put(aPack, []byte(content))
+		if data, err := s.Read(aPack, 0, aPack.Size); string(data) != content {
+			t.Errorf("then it reads %q, %v", data, err)
+		}
 	})
 }

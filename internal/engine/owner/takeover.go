@@ -43,9 +43,18 @@ func nothingUnsaved() error { return nil }
 // acquire serves the ranges whose leases are unheld or already name this node.
 func (t *taker) acquire(o control.AcquireOrder) error {
 	courier := t.granter.newCourier(t.self(), o.Dir)
+	// These are read beside the leases, since a preview's requests are waiting.
+	ahead := map[keyspace.Range]*traces{}
+	for _, span := range o.Ranges[:min(len(o.Ranges), parallelLeases)] {
+		ahead[span] = readTraces(t.life, span)
+	}
 	return eachLease(t.life, o.Ranges, func(current lease.Record) error {
 		if current.Value.Holder.Name == "" {
-			if err := checkUnheld(t.life, current); err != nil {
+			found := ahead[current.Value.Range]
+			if found == nil {
+				found = readTraces(t.life, current.Value.Range)
+			}
+			if err := found.check(t.life, current); err != nil {
 				return unlessStale(t.life, current, err)
 			}
 			var err error
@@ -296,7 +305,7 @@ func unlessStale(l *life, read lease.Record, err error) error {
 func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *courier, indexed *task) (grant lease.Record, _ error) {
 	tail, err := log.TailOf(current)
 	if err == nil && !log.KnowsRevisions(current.Value.Range) {
-		err = checkNoLaterPack(t.life, current)
+		err = readTraces(t.life, current.Value.Range).check(t.life, current)
 	}
 	if err != nil {
 		return grant, err

@@ -13,7 +13,8 @@ import (
 // A lease that names a holder leads to that node's record, which can show the lease to be an older copy. One that names
 // none leads nowhere. So before such a range is served again, a note beside its lease says which revision that has reached.
 
-func reachedKey(r keyspace.Range) string { return "reached/" + r.String() }
+// ReachedKey is where that note is stored.
+func ReachedKey(r keyspace.Range) string { return "reached/" + r.String() }
 
 // NoteReached saves the revision of a lease that is in the store. A note that lands late says less, but is still true.
 func NoteReached(ctx context.Context, s record.Store, stored Record) error {
@@ -22,22 +23,18 @@ func NoteReached(ctx context.Context, s record.Store, stored Record) error {
 		return err
 	}
 	_, err = bucket.Retry(ctx, s.Clock, func(ctx context.Context) (string, error) {
-		return s.Bucket.Put(ctx, reachedKey(stored.Value.Range), data, bucket.Condition{})
+		return s.Bucket.Put(ctx, ReachedKey(stored.Value.Range), data, bucket.Condition{})
 	})
 	return err
 }
 
-// CheckReached fails with record.ErrDamaged if a later revision has been noted. A note that is missing or corrupt says nothing.
-func CheckReached(ctx context.Context, s record.Store, stored Record) error {
-	key := reachedKey(stored.Value.Range)
-	note, err := record.Read[struct{}](ctx, s, key)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, record.ErrDamaged):
-		return nil
-	case stored.Revision < note.Revision:
-		return OlderCopy(stored, key)
+// Reached returns the revision that has been noted for the lease of r. That is zero if the note is missing or corrupt.
+func Reached(ctx context.Context, s record.Store, r keyspace.Range) (uint64, error) {
+	note, err := record.Read[struct{}](ctx, s, ReachedKey(r))
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged) {
+		return 0, nil
 	}
-	return err
+	return note.Revision, err
 }
 
 // OlderCopy is the error for a lease of which the object at some key shows a later revision.

@@ -19,3 +19,6 @@ At first a leader that still had the record in memory passed over the copy, whos
 **Test.** `TestALostFleetRecordIsDamageUntilItIsPutBack`.
 
 **Options.** The hosts' lists of processes name the fleet too, but not once it sleeps or their disks are replaced. The data's prefix has only the fleet's id.
+
+**Gateways**, by reading the source (a model). One that looked a fleet up in the store still believed an older copy. It went by the old limits, or said that there was no such fleet if the copy was from before the fleet was made.
+It now reads the mark too, which costs one more GET for each lookup: `TestAnOlderCopyOfAFleetsRecordIsNotBelieved`.

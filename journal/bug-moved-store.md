@@ -25,5 +25,18 @@ The log's position in place of the revision would miss a large commit, which cha
 **Leases that no record vouches for.** That is one which names no holder, or whose node ran an app of fa2ef7c, or whose node's log has been deleted whole. For those the taker lists the range's packs, and refuses the lease if one was written after a later
 revision: `TestAnOlderLeaseThatNamesNoHolderIsDamage`, `TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions`. It costs such a takeover, and a preview's waking, one listing.
 
-**What is left.** A copy that was made while nodes ran is refused, not mended. A lease that no record vouches for is still served if it is only one revision behind its last pack, or if the later writes are in no pack of that range.
-So is a copy from before a range's first holder, unless the leader has seen a later one. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
+**Leases that name no holder**, known from reading the source (a model). Such a lease leads to no node's record, and the writes of its next holder may be in no pack. So whoever takes one now saves its new revision under
+`reached/` before it serves, and refuses a lease that is behind that note. If it dies in between, its fencer saves the note. That covers a copy from before a range's first holder too:
+`TestAnUnheldLeaseIsAnOlderCopyThoughLaterWritesAreOnlyInALog`, `TestALeaseFromBeforeItsFirstHolderIsDamage`. A fencer also recorded the leases that it took only when it deleted the log, which one damaged lease could put off for ever.
+It now does so when its recovery ends: `TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept`.
+
+That costs a new fleet, and a preview's waking, a GET and a PUT for each range, and a new fleet a listing too. The reads go beside that of the lease. A recovery makes one more PUT, and one for each range that its lost node had only just got.
+
+| option | why not |
+| --- | --- |
+| A note for every move | It doubles a rollout's writes, and a handoff is vouched for by its mark and its giver's record. |
+| A note before the swap | If the swap never landed, the right lease would be refused. |
+| Search every log for a later epoch | Each node of a new fleet would read the logs of all others. |
+
+**What is left.** A copy that was made while nodes ran is refused, not mended. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
+An app of fa2ef7c records no revisions. A lease that names one of its nodes is still served if it is only one revision behind its last pack, or if the later writes are in no pack.

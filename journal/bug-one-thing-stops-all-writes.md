@@ -12,14 +12,12 @@
 | A round of checkpoints waited for every range, so a store that failed one range's packs or lease stopped them all. | After 5 s a checkpoint goes on by itself, up to 16 of them. Its tail is limited to three quarters, other ranges' heavy writes get half of the rest, and after 30 s the status names the range. | `TestARangeWhoseCheckpointFailsStopsOnlyItsOwnWrites` |
 | A large commit or a merge whose upload kept failing held its slot or its turn for ever. | It is given up after eight attempts and a minute. | `TestALargeCommitThatTheStoreKeepsFailingIsRefused` |
 | Only a checkpoint's copy had a limit. A large commit, a merge, a copy ahead of a move and a link still waited for a disk that hung, as another independent tester (a model) showed. | The shelf makes each such call in a goroutine that it can leave behind after 5 s, and has no room until that returns. A purge still waits for it. | `TestNothingWaitsLongForADiskThatHangs` |
+| Only a checkpoint made a range stuck, as a tester of these fixes (a model) showed. If a large commit's swap, a merge's or an heir's wait for its lease had the turn, the tail took the others' room, and the status named nothing. Two stuck ranges did too. | A range is stuck once its turn has stayed taken for 5 s, and all such tails share the three quarters. It is named once a write of it has been late for 30 s, so a long merge is not. | `TestARangeThatTheStoreFailsHoldsUpNoOtherWhoeverHasItsTurn` |
+| Large commits to a failing range each kept their memory for a minute, and other ranges' were refused. | A range's large commits must leave as much room as they take. | the same |
+| A round of merges waited for one whose swap was failing. | It goes on without that after 30 s. | the same |
+| Deleting and reading a local copy had no limit. A large commit that was given up while the disk hung kept its cell. | Both are left behind after 5 s, and reads go to the store until the disk answers. A purge still waits. | `TestNeitherAReadNorADropWaitsLongForADiskThatHangs` |
 
 **Cost.** Tails may take an eighth more memory. The bytes of a local copy are copied once more in memory. A disk that stalls for 5 s loses the copy that was being written.
+Each read of a local copy takes a goroutine and a timer. One range of several gets half the room for large commits, and three quarters of that for tails during a merge of over 5 s.
 
 **Options.** Running the whole of a write in the goroutine that is left behind needs no copy, but its caller's own code would then go on after the caller had returned.
-
-**Still open**, as a tester of these fixes (a model) showed.
-
-- Only a checkpoint makes a range a straggler. If a large commit's swap has the range's turn, or an heir's wait for its lease, the rounds skip it. Its tail then takes the room of other ranges' heavy writes, and the status does not name it.
-  Marking any range whose turn a round has long failed to get should mend both, but must not take a long merge for a failure.
-- Many large commits to a failing range each keep their memory for a minute, and other ranges' get 503. Nothing bounds one range's share.
-- Deleting a local copy has no limit, since a purge relies on it. So a large commit that is given up while the disk hangs holds its cell. A read of a local copy that hangs holds its request too.

@@ -22,11 +22,10 @@ None of the others was built: each fails on paper.
 Each call states the caller's *place*, a digest of its endpoints, bucket and prefix, and a random name for its life.
 A server at another place answers 428 without running the call. The caller writes an empty object with a new name, the
 server looks for it in its own store, and remembers the life. The copy writes only to the copy. Nodes do this
-within their fleet's prefix, which is all that they can read. A cluster with one address makes no request for it.
+within their fleet's prefix, which is all that they can read. A cluster on one machine makes no request for it.
 
-A wrong "different" costs only a proof, so the place errs that way. One name can mean two stores, so private
-addresses that it resolves to are part of the place, and for loopback or a name that does not resolve, so is the
-machine's name. [So it is for a public address](one-address-and-two-stores.md), unless that is Amazon's.
+A wrong "different" costs only a proof, so the place errs that way. One name or address can mean two stores, so
+[the machine is part of the place](one-address-and-two-stores.md), unless the address is Amazon's.
 A copy put behind the original's own address is the case of an older store, which the
 witness catches.
 

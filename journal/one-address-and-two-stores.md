@@ -1,22 +1,21 @@
-# J25: One public address that leads to two stores
+# J25: One address that leads to two stores
 
-**Found by** reading the source (a model). It was not shown on real processes, which would take two networks with public addresses.
+**Found by** reading the source (a model). It was then shown on real processes: a gateway in a second network, where the store's private address led to a copy, wrote to the original's node.
 
 **Cause.** A copy of a store may run as a second cluster with the same secret. Processes tell the two apart by a digest of where the store is, and prove through the store that they share it only if the digests differ.
-Public addresses were left out of the digest. So if one public name led to different stores from two networks, the digests agreed, and the clusters took each other for one.
+The digest took a public name, and a private address, to mean one store everywhere. It also told machines apart by their host names, which clones and containers may share.
 
-**Fix.** For a public address the digest has that address and the machine's name, as it has the machine's name for loopback. Processes on two machines then always prove that they share the store, once for each pair of processes.
-Amazon's endpoints are spared, since a bucket's name there is the same bucket for everybody.
+**Fix.** The digest has the machine for any address but Amazon's, where a bucket's name is the same bucket for everybody. A machine is its name, its boot and its network namespace. So processes on two machines always prove that they share the store.
 
-**Cost.** On a store at a public address other than Amazon's, a process's first call to one on another machine waits for a PUT and a GET. That includes a gateway's first request to each new node of a rollout.
-No such first call can be made while the store is away, when nodes soon answer nothing anyway.
+A proof holds for every server with the same digest, and nodes have that of the leader which started them. So a gateway that follows the leader needs none for a new node, even while it is cut off from the store.
 
-**Test.** `TestOneNameIsOnePlaceOnlyIfItMustMeanOneStore`. The proofs themselves run in `TestAStoreWithTwoAddressesMakesOneCluster`.
+**Cost.** A process's first call to one on another machine waits for a PUT and a GET, and cannot be made while either lacks the store. That is each new leader's first call to a host, a gateway's to a new leader, and a node's to a relay.
+
+**Tests.** `TestOneNameIsOnePlaceOnlyIfItMustMeanOneStore`, `TestOneProofHoldsForEveryServerAtThatPlace`. The proofs themselves run in `TestAStoreWithTwoAddressesMakesOneCluster`, and wherever a test gives each machine a network of its own.
 
 | option | why not |
 | --- | --- |
 | An id in the store | It is copied with the store. |
-| Only the public addresses in the digest | It would cover one name with two addresses, but not one address. |
-| Always prove | Every cluster would pay in each rollout, although a private address and Amazon's names tell enough. |
-
-**Limit.** Two networks that have different stores at one private address, and can still reach each other's processes, are taken for one.
+| Only the addresses in the digest | It covers one name with two addresses, but not one address. |
+| Trust a private address | The first fix did. Two container clusters can have one service address, and still reach each other's processes. |
+| Have a server remember the digests of those that have proved | A copy may later be put at an address where the original was. So a proof counts only for the process that made it. |

@@ -82,8 +82,9 @@ func (r *Revisions) UnmarshalText(text []byte) error {
 
 // Record adds to the record of a fenced node the revisions by which leases have left it. The result is to be discarded in place of r.
 func (r *Remains) Record(ctx context.Context, s record.Store, moved Revisions) (*Remains, error) {
-	amended, err := *r, error(nil)
-	amended.state, err = r.amend(ctx, s, withLeases(moved, func(*State) {}))
+	state, err := r.amend(ctx, s, withLeases(moved, func(*State) {}))
+	amended := *r
+	amended.state = state
 	return &amended, err
 }
 

@@ -92,7 +92,7 @@ cannot know:
   such step. At first it read only the last, where a second restore had replaced the record. The time alone would
   refuse cells that an old program merely wrote in the same second. The origin is not rebuilt, since the old program may have folded the step with its neighbours.
 
-A `--key` can tell them apart, so it lasts for as long as a complete restore is remembered. It is bound to what was asked. At first it was not, and an undo
+A `--key` can tell them apart, so it lasts for as long as its restore is remembered. It is bound to what was asked. At first it was not, and an undo
 under its restore's key was answered with that restore, and exit 0. `--again` at first changed only the record's part, so history still left every restored cell alone.
 
 ## Restores that left a cell out, or might never end

@@ -52,7 +52,7 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	transfer := s.Transfer(name, layout.ID)
+	transfer := s.Transfer(name, layout.ID).AsOf(b.Began)
 	keepsMail, err := transfer.KeepsMail(ctx, layout)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)

@@ -66,12 +66,20 @@ type Transfer struct {
 	// key has each cell take its file once. ofLoad says that it is a load's.
 	key    string
 	ofLoad bool
+	// asOf is as in cellops.WriteTerms.
+	asOf int64
 }
 
 // Transfer returns one for the fleet that has this name and ID.
 func (c *Client) Transfer(name, id string) Transfer {
 	call := rand.Text()[:12]
-	return Transfer{c, Ref{name}, Pin{id}, call, call, false}
+	return Transfer{c, Ref{name}, Pin{id}, call, call, false, 0}
+}
+
+// AsOf returns the transfer for the cells of a backup that began at some time.
+func (t Transfer) AsOf(began time.Time) Transfer {
+	t.asOf = began.Unix()
+	return t
 }
 
 // Read calls see with a range's cells as a stream of parcels, and again from the start if the stream is cut.
@@ -127,7 +135,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf}.Query()
 	query.Set("fleet", t.ref.Fleet)
 	query.Set("id", t.pin.ID)
 	query.Set("range", strconv.FormatUint(uint64(span), 10))

@@ -7,7 +7,8 @@ import (
 )
 
 // Tag is a commit's origin as it is stored. From the lowest bit on, it has the maker, the impact, whether
-// mail moved, and the ID of a restore or a migration's two sets of tails. The zero Tag is the unknown origin.
+// mail moved, and the ID of a restore, a migration's two sets of tails, or the age of the backup that an operator has put back.
+// The zero Tag is the unknown origin.
 //
 // How many commits a restore undoes does not fit beside those. So the restore's commit follows a preface: a commit
 // that changes nothing, and whose tag has that count in place of all but the maker. A count
@@ -39,6 +40,9 @@ func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
 	if o.Maker == cellops.ByMigration {
 		own |= Tag(o.OtherTails)<<idShift | Tag(o.ChangingHeads)<<headsShift
 	}
+	if o.Maker == cellops.ByOperator {
+		own |= Tag(o.BackupAge) << idShift
+	}
 	if o.Maker != cellops.ByRestore {
 		return nil, own, nil
 	}
@@ -57,6 +61,9 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 	if o.Maker == cellops.ByMigration {
 		o.Restore = 0
 		o.OtherTails, o.ChangingHeads = cellops.MigrationTails(own%(1<<headsShift)>>idShift), cellops.MigrationTails(own>>headsShift)
+	}
+	if o.Maker == cellops.ByOperator {
+		o.Restore, o.BackupAge = 0, int64(own>>idShift)
 	}
 	for _, t := range preface {
 		o.Undoes = o.Undoes<<countBits | uint64(t>>makerBits)

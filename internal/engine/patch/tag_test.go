@@ -19,6 +19,9 @@ func anyOrigin(t *rapid.T) cellops.Origin {
 	if o.Maker == cellops.ByRestore {
 		o.Restore, o.Undoes = rapid.IntRange(1, cellops.MaxRestoreID).Draw(t, "id"), rapid.Uint64Range(1, 1<<58-1).Draw(t, "undoes")
 	}
+	if o.Maker == cellops.ByOperator {
+		o.BackupAge = rapid.Int64Range(0, cellops.MaxBackupAge).Draw(t, "backup")
+	}
 	if o.Maker == cellops.ByMigration {
 		tails := rapid.Uint32Range(0, 1<<cellops.MaxMigrationTail-1)
 		o.OtherTails, o.ChangingHeads = cellops.MigrationTails(tails.Draw(t, "tails")), cellops.MigrationTails(tails.Draw(t, "heads"))

@@ -234,7 +234,8 @@ func (b *Server) PutBack(ctx context.Context, cell string, file celldb.Spool, si
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
-	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten, OwnMail: true}
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
+	o.BackupAge = terms.BackupAge(time.Now())
 	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
 	objection := func(empty bool) error {
 		if terms.OfLoad && !b.holds.Restores.Loads(terms.Key) {

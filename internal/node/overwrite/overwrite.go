@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/upkeep"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -70,9 +71,9 @@ type Content struct {
 	Receipt   []byte
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
 	Restore int64
-	// OwnMail says that the file's records of its mail are right as they are, as those of a restore's file always are.
-	// Otherwise it inherits what the cell has had.
-	OwnMail bool
+	// BackupAge is as in cellops.Origin. The records of mail in a backup's file are right as they are, as those in a restore's are.
+	// Any other file inherits what the cell has had.
+	BackupAge int64
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *celldb.Answer
@@ -99,7 +100,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if !whole {
 		b.Answers = append(b.Answers, fences(c)...)
 	}
-	if o.OwnMail || o.Restore != 0 {
+	if o.BackupAge != 0 || o.Restore != 0 {
 		b.Mail = celldb.Correspondence{}
 	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
@@ -138,6 +139,9 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	}
 	c.Replace(change)
 	c.Overwrites, c.ByOperator = true, !IsDeleting(c)
+	if o.BackupAge != 0 {
+		c.Origin = &cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: o.BackupAge}
+	}
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -165,16 +166,27 @@ type WriteTerms struct {
 	Replace bool
 	// OfLoad says that Key is a load's. A cell then takes its file only while its node's Notice has that key.
 	OfLoad bool
+	// AsOf is the Unix second in which the backup began, or zero if that is not known.
+	AsOf int64
+}
+
+// BackupAge is as in Origin. It is rounded up, since the commit is stamped a moment later.
+func (t WriteTerms) BackupAge(now time.Time) int64 {
+	if t.AsOf == 0 {
+		return 1
+	}
+	return min(max(now.Unix()+1-t.AsOf, 1), MaxBackupAge)
 }
 
 // Query puts the terms in a URL.
 func (t WriteTerms) Query() url.Values {
-	return url.Values{"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}}
+	return url.Values{"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}, "asOf": {strconv.FormatInt(t.AsOf, 10)}}
 }
 
 // ParseWrite undoes Query.
 func ParseWrite(query url.Values) WriteTerms {
-	return WriteTerms{Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true"}
+	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64) // An earlier command gives none.
+	return WriteTerms{Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true", AsOf: asOf}
 }
 
 // WriteCells makes each file of a stream the content of its cell, in a commit of its own.

@@ -8,6 +8,9 @@ import (
 // MaxRestoreID is the highest ID that a commit can carry.
 const MaxRestoreID = 1<<26 - 1
 
+// MaxBackupAge is the most that a commit can carry. No history reaches that far.
+const MaxBackupAge = 1<<26 - 1
+
 // Origin says who made a commit, and what it did to the data that the app can see. That data is the app's tables, and
 // the timers, mail and tasks that its code set. The zero Origin is unknown, as it is for all that older programs stored.
 type Origin struct {
@@ -15,6 +18,9 @@ type Origin struct {
 	Impact Impact `json:"impact"`
 	// MovedMail says that the commit sent a letter, had one, or noted a delivery.
 	MovedMail bool `json:"-"`
+	// BackupAge is set if an operator has made the cell as a backup has it, with what it had sent and had then.
+	// It counts the seconds since that backup began, from 1 to MaxBackupAge.
+	BackupAge int64 `json:"-"`
 	// Restore is the ID of the restore that made the commit, if one did.
 	Restore int `json:"restore,omitempty"`
 	// Undoes counts the commits that the restore went back over: those between its target and itself. It is

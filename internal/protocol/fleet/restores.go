@@ -13,7 +13,8 @@ const (
 	MaxRestores = 500
 	// MaxRunningRestores bounds the restores of single cells that are under way or wait for their turn. Beside them, there may be one of the fleet.
 	MaxRunningRestores = 200
-	// restoreKeyLifetime is how long after its end a key stands for a restore that is not complete. That of a complete one lasts while it is remembered.
+	// restoreKeyLifetime is how long after its end a key stands for a restore that failed before it had a plan.
+	// That of any other lasts while it is remembered.
 	restoreKeyLifetime = 10 * time.Minute
 )
 
@@ -86,7 +87,8 @@ func (all Restores) OfFleet() Restore {
 // WithKey returns the restore that was begun or joined under a key, if that is still good.
 func (all Restores) WithKey(key string, now time.Time) (Restore, bool) {
 	return all.latest(func(r Restore) bool {
-		return (r.Key == key || all.spentOn(key, r.Number)) && (r.Running() || r.Complete() || now.Sub(r.Ended) <= restoreKeyLifetime)
+		neverBegan := !r.Planned() && !r.Cancelled && r.Failure != "" && !r.Running()
+		return (r.Key == key || all.spentOn(key, r.Number)) && (!neverBegan || now.Sub(r.Ended) <= restoreKeyLifetime)
 	})
 }
 

@@ -154,19 +154,25 @@ func TestARetriedScriptReachesNoFurtherThanItDid(t *testing.T) {
 	isNew("when its ten minutes no longer reach the first", ago(10*time.Minute), false)
 }
 
-func TestAKeyStandsForACompleteRestoreWhileThatIsRemembered(t *testing.T) {
+func TestAKeyStandsForItsRestoreWhileThatIsRemembered(t *testing.T) {
 	o := newOperator(t)
-	o.begin(ofCell("complete", 2), 0, "1 <nil>")
-	o.begin(ofCell("cancelled", 2), 0, "2 <nil>")
-	o.edit(2, func(r *Restore) { *r = r.Cancel(false) })
-	o.end(1)
-	o.end(2)
-	nextDay := o.now.Add(24 * time.Hour)
-	if _, found := o.all.WithKey("1", nextDay); !found {
-		t.Error("a job that is retried the next day would restore again")
-	}
-	if _, found := o.all.WithKey("2", nextDay); found {
-		t.Error("a cancelled restore cannot be run again")
+	for i, c := range []struct {
+		name   string
+		ending func(*Restore)
+		lasts  bool
+	}{
+		{"complete", func(*Restore) {}, true},
+		{"cancelled", func(r *Restore) { *r = r.Cancel(false) }, true},
+		{"cancelled without a plan", func(r *Restore) { r.Cancelled, r.Plan = true, SavedList{} }, true},
+		{"failed", func(r *Restore) { r.Failure = "the history is damaged" }, true},
+		{"failed without a plan", func(r *Restore) { r.Failure, r.Plan = "rebuild the app", SavedList{} }, false},
+	} {
+		o.begin(ofCell(c.name, 2), 0, fmt.Sprint(i+1, " <nil>"))
+		o.edit(i+1, c.ending)
+		o.end(i + 1)
+		if _, found := o.all.WithKey(fmt.Sprint(i+1), o.now.Add(24*time.Hour)); found != c.lasts {
+			t.Errorf("that the key of a restore which is %s holds the next day is %t", c.name, found)
+		}
 	}
 }
 

@@ -116,9 +116,10 @@ func (p Pair) NeedsSendersPast(history cellops.Steps) bool {
 	return p.Sender != nil && p.From.Forks || hasRestore(history) && !p.wentBackBefore(history)
 }
 
-func hasRestore(history cellops.Steps) bool {
-	return slices.ContainsFunc(history, func(s cellops.Step) bool { return s.Maker == cellops.ByRestore })
-}
+func hasRestore(history cellops.Steps) bool { return slices.ContainsFunc(history, goesBack) }
+
+// goesBack reports whether a step restores a cell, from its history or a backup. That undoes what it has sent and had since.
+func goesBack(s cellops.Step) bool { return s.Maker == cellops.ByRestore || s.BackupAge != 0 }
 
 // wentBackBefore reports whether a letter that the sender has no record of was undone by an earlier restore, and not lost in a deletion or by damage.
 func (p Pair) wentBackBefore(history cellops.Steps) bool {
@@ -127,7 +128,7 @@ func (p Pair) wentBackBefore(history cellops.Steps) bool {
 
 // EndsLife reports whether a step deletes or replaces a cell, which then forgets what it has sent and in time what it has had.
 func EndsLife(s cellops.Step) bool {
-	return s.Existed && s.Maker != cellops.ByRestore && (!s.Exists || s.Impact == cellops.Replaced)
+	return s.Existed && !goesBack(s) && (!s.Exists || s.Impact == cellops.Replaced)
 }
 
 // Breaks lists what the operator is to be told.

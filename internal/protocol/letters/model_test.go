@@ -394,31 +394,93 @@ func (m *model) anyRestore() (named map[letter]Kind, toOneTime bool) {
 	return m.restore(some, false), false
 }
 
+// checkAnyRestore fails if a restore leaves a letter missing, or does not name just those that it leaves extra.
+func (m *model) checkAnyRestore() map[letter]Kind {
+	before := m.atOdds()
+	named, _ := m.anyRestore()
+	after := m.atOdds()
+	for l, kind := range after {
+		if kind == Missing || before[l] != kind && named[l] != kind {
+			m.fail("%v is %s, and the restore named %v", l, kind, named)
+		}
+	}
+	for l, kind := range named {
+		if after[l] != kind {
+			m.fail("%v is named as %s, and is not", l, kind)
+		}
+	}
+	return named
+}
+
 func TestAfterAnyRestoresEveryLetterIsHadOnceOrListed(t *testing.T) {
 	var extras int
 	for seed := range *seeds {
 		m := newModel(t, seed)
 		for range 8 {
 			m.traffic()
-			before := m.atOdds()
-			named, _ := m.anyRestore()
-			after := m.atOdds()
-			for l, kind := range after {
-				if kind == Missing || before[l] != kind && named[l] != kind {
-					m.fail("%v is %s, and the restore named %v", l, kind, named)
-				}
-			}
-			for l, kind := range named {
-				if after[l] != kind {
-					m.fail("%v is named as %s, and is not", l, kind)
-				}
-			}
-			extras += len(named)
+			extras += len(m.checkAnyRestore())
 		}
 		m.drain()
 	}
 	if extras == 0 {
 		t.Error("no restore left a letter extra")
+	}
+}
+
+// putBack restores a backup of the whole fleet.
+func (m *model) putBack(backup cut) {
+	m.note("put back %v", backup)
+	for _, name := range m.names {
+		age := int64(1)
+		if since := m.cells[name].steps[backup[name]:]; len(since) > 0 {
+			age = m.clock + 1 - since[0].At
+		} else {
+			m.clock++
+		}
+		m.commit(name, cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: age}, func(s *state) {
+			*s = m.cells[name].states[backup[name]].clone()
+			clear(s.open)
+		})
+	}
+}
+
+func TestRestoresAcrossThatOfABackupLoseNoLetter(t *testing.T) {
+	for seed := range *seeds {
+		m := newModel(t, seed)
+		for range 6 {
+			m.traffic()
+			if m.random.IntN(2) == 0 {
+				m.putBack(m.moments[m.random.IntN(len(m.moments))])
+				m.traffic()
+			}
+			m.checkAnyRestore()
+		}
+		m.drain()
+	}
+}
+
+// Each delivery checks that no life of the recipient has had the letter.
+func TestABackupTakesBackTheDeletionsThatCameAfterIt(t *testing.T) {
+	for seed := range *seeds {
+		m := newModel(t, seed)
+		for range 6 {
+			m.traffic()
+			if m.random.IntN(3) == 0 {
+				m.remove(m.anyCell(), false)
+				m.traffic()
+			}
+			if m.random.IntN(2) == 0 {
+				m.putBack(m.moments[m.random.IntN(len(m.moments))])
+				m.traffic()
+			}
+			m.anyRestore()
+			for l, kind := range m.atOdds() {
+				if kind == Missing {
+					m.fail("%v is missing", l)
+				}
+			}
+		}
+		m.drain()
 	}
 }
 

@@ -52,7 +52,7 @@ func ReadPast(steps cellops.Steps, of cellops.Position, scope Scope, unreadable 
 func (past *Past) addUnreadableLife(before, after cellops.Steps, read Reader) error {
 	past.lacksLost = past.lacksLost || hasRestore(after)
 	for _, step := range slices.Backward(before) {
-		if step.Maker != cellops.ByRestore {
+		if !goesBack(step) {
 			continue
 		}
 		ledger, err := read(cellops.Point{Position: step.After()})

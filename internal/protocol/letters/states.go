@@ -44,7 +44,7 @@ func StatesOf(steps cellops.Steps, to cellops.Position, scope Scope) (s States, 
 		s.Earlier = slices.Compact([]cellops.Point{{Position: to}, {Position: lastRemnant(undone, to)}})
 	}
 	for _, step := range undone {
-		s.Forks = s.Forks || step.Maker == cellops.ByRestore
+		s.Forks = s.Forks || goesBack(step)
 		if EndsLife(step) {
 			s.Former = append(s.Former, cellops.Point{Position: step.Before()})
 		}
@@ -77,9 +77,18 @@ func EarlierLives(steps cellops.Steps, of cellops.Position) (lives []cellops.Poi
 	if count, found := steps.Find(of); found {
 		steps = steps[:count]
 	}
-	for _, step := range undo.Lineage(steps) {
+	return livesBefore(steps)
+}
+
+// livesBefore is EarlierLives for the state after some steps. A backup leads on from the state that the cell had when it began.
+func livesBefore(steps cellops.Steps) (lives []cellops.Point) {
+	for _, step := range slices.Backward(undo.Lineage(steps)) {
+		if step.BackupAge != 0 {
+			since := slices.IndexFunc(steps, func(s cellops.Step) bool { return s.At >= step.At-step.BackupAge })
+			return append(livesBefore(steps[:since]), lives...)
+		}
 		if EndsLife(step) {
-			lives = append(lives, cellops.Point{Position: step.Before()})
+			lives = slices.Insert(lives, 0, cellops.Point{Position: step.Before()})
 		}
 	}
 	return lives
@@ -89,7 +98,7 @@ func EarlierLives(steps cellops.Steps, of cellops.Position) (lives []cellops.Poi
 // Those and the present state have, between them, every letter that the cell has had since it was last purged.
 func Replaced(steps cellops.Steps) (states []cellops.Point) {
 	for _, step := range steps {
-		if EndsLife(step) || step.Existed && step.Maker == cellops.ByRestore {
+		if EndsLife(step) || step.Existed && goesBack(step) {
 			states = append(states, cellops.Point{Position: step.Before()})
 		}
 	}

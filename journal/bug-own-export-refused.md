@@ -14,3 +14,6 @@ An export by an earlier version, or one that has been written to, needs `--force
 
 **A later tester** (a model) noticed the same for a foreign key to columns that are not unique, which a handler can make. The check of foreign keys is now left out for such an export too
 (`TestExportWithAKeyThatNamesNoUniqueColumnGoesInAgain`).
+
+That left such an export refused, even with `--force`, if it had been edited or fa2ef7c had made it. SQLite ends its check at the first such key, so the import now checks table by table. `--force` passes over a table
+that SQLite cannot check, and a broken row in any other still refuses the file (`TestForceTakesAFileWithAKeyThatSQLiteCannotCheck`).

@@ -190,16 +190,23 @@ func (s *Session) enforceForeignKeys(on bool) error {
 // checkKeysOfNewTables reads no row, since those have none. It fails for a key that refers to columns which are not unique.
 func (c *conn) checkKeysOfNewTables(tables []string) error {
 	for _, table := range tables {
-		if err := c.raw.Exec(`PRAGMA main.foreign_key_check(` + sqlite3.QuoteIdentifier(table) + `)`); err != nil {
+		if err := c.raw.Exec(checkOfKeysIn(table)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *conn) checkForeignKeys() error {
+func checkOfKeysIn(table string) string {
+	return `PRAGMA main.foreign_key_check(` + sqlite3.QuoteIdentifier(table) + `)`
+}
+
+func (c *conn) checkForeignKeys() error { return c.checkKeys(`PRAGMA foreign_key_check`) }
+
+// checkKeys fails for the first row that a check finds.
+func (c *conn) checkKeys(check string) error {
 	var broken error
-	err := c.run(`PRAGMA foreign_key_check`, func(row *sqlite3.Stmt) bool {
+	err := c.run(check, func(row *sqlite3.Stmt) bool {
 		broken = fmt.Errorf("a row of %s refers to no row of %s", row.ColumnText(0), row.ColumnText(2))
 		return false
 	})

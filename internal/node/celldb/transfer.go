@@ -141,9 +141,27 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportR
 		}
 	}
 	if !wasCell { // A cell can serve with a key that SQLite cannot check, until something writes to its tables.
-		err = result.use((*conn).checkForeignKeys)
+		err = result.use(func(c *conn) error { return c.checkImportedKeys(rules.Force) })
 	}
 	return changes.Size, timer.Due, err
+}
+
+// checkImportedKeys goes table by table, since SQLite ends a check at the first table with a key to columns that are not unique.
+func (c *conn) checkImportedKeys(force bool) error {
+	all, err := c.objects()
+	for _, o := range all {
+		if o.kind != "table" {
+			continue
+		}
+		switch err := c.checkKeys(checkOfKeysIn(o.name)); {
+		case err == nil:
+		case !errors.Is(err, sqlite3.ERROR) || !strings.Contains(err.Error(), "foreign key mismatch"):
+			return err
+		case !force:
+			return fmt.Errorf("%w: %w", ErrUnfit, err)
+		}
+	}
+	return err
 }
 
 func (s *Session) checkShape(check func(shape) error) error {

@@ -78,6 +78,26 @@ func TestExportWithAKeyThatNamesNoUniqueColumnGoesInAgain(t *testing.T) {
 	}
 }
 
+func TestForceTakesAFileWithAKeyThatSQLiteCannotCheck(t *testing.T) {
+	const unchecked = `; CREATE TABLE a (p REFERENCES t (nothing_unique)); CREATE TABLE b (p REFERENCES t); PRAGMA user_version = 1;`
+	p := newPool(t)
+	forced := func(file []byte) error {
+		spool := memory(file)
+		_, _, err := p.Import(t.Context(), &spool, int64(len(file)), ImportRules{Migrations: table, Force: true})
+		return err
+	}
+	if _, err := importBytes(t, p, ordinaryFile(t, table[0]+unchecked), table); !errors.Is(err, ErrUnfit) {
+		t.Errorf("without force: %v", err)
+	}
+	if err := forced(ordinaryFile(t, table[0]+unchecked)); err != nil {
+		t.Error(err)
+	}
+	broken := ordinaryFile(t, `PRAGMA foreign_keys = off;`+table[0]+unchecked+`INSERT INTO b VALUES (7)`)
+	if err := forced(broken); !strings.Contains(fmt.Sprint(err), "a row of b refers to no row of t") {
+		t.Errorf("with a broken key beside it: %v", err)
+	}
+}
+
 // A row of 520 bytes has a page of 1,024 to itself.
 func TestNeitherAnExportNorAShrinkGrowsACell(t *testing.T) {
 	p := newLargePool(t)

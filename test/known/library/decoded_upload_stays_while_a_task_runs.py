@@ -15,6 +15,6 @@ c = Cluster(26210, '--hosts', '1'); c.apply('bank', nodes={'min': 1, 'max': 1});
 assert c.req('POST', '/b/count' if CONTROL else '/b/task')[0] == 200; time.sleep(1)
 form = b'--b\r\nContent-Disposition: form-data; name="f"; filename="x"\r\n\r\nsecret\r\n--b--\r\n'
 assert c.req('POST', '/a/upload', form.hex(), {'Content-Type': 'multipart/form-data; boundary=b'})[1] == b'1'
-c.cli('cell', 'delete', 'bank', 'a', '--purge', '--yes')
+c.cli('cell', 'delete', 'bank', 'a', '--purge', '--yes', '--wait')
 left = c.req('GET', '/b/count')[1].decode()
 verdict(left == '0', f'{left} uploads stay on the host after their cell was purged')

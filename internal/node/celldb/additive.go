@@ -155,9 +155,8 @@ func (w *migrationWatch) script(c *conn, script string) error {
 	var unflushed error
 	err := c.migrate(script, func() {
 		// A virtual table holds writes in memory until a savepoint, which a later statement may open. They would pass for that one's.
-		if c.raw.TotalChanges() != before && (c.policy.madeVirtualTable || c.session.found.stamp().features&virtualTables != 0) {
-			_, err := c.hidingChanges(func(c *conn) error { return c.raw.Exec(`SAVEPOINT flush; RELEASE flush`) })
-			unflushed = cmp.Or(unflushed, err)
+		if c.raw.TotalChanges() != before && c.session.mayHaveVirtualTables(c) {
+			unflushed = cmp.Or(unflushed, c.flushVirtualTables())
 		}
 		now := c.raw.TotalChanges()
 		w.endStatement(now != before)

@@ -20,11 +20,12 @@ func (s *Session) Exec(ctx context.Context, statement string) (rows int64, err e
 			}
 			return statement.Exec()
 		})
+		rows = s.RowsChanged() - before
 	})
 	if err == nil {
 		err = broken
 	}
-	return s.RowsChanged() - before, err
+	return rows, err
 }
 
 // asOperator compiles text, which must be one statement, for f to run until ctx ends.

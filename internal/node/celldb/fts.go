@@ -1,11 +1,54 @@
 package celldb
 
-import "github.com/ncruces/go-sqlite3"
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+)
 
 // mergePages is how many of an index's pages, of about 4 kB each, one transaction rewrites.
 const mergePages int64 = 64
 
-const ftsStructureRow int64 = 10
+// These are rows of an index's table _data: https://sqlite.org/fts5.html#the_full_text_index_data_table
+const (
+	ftsTotalsRow    int64 = 1
+	ftsStructureRow int64 = 10
+)
+
+func (s *Session) mayHaveVirtualTables(c *conn) bool {
+	return c.policy.madeVirtualTable || s.found.stamp().features&virtualTables != 0
+}
+
+// flushVirtualTables has them write what they hold in memory, as they do at any savepoint.
+func (c *conn) flushVirtualTables() error {
+	_, err := c.hidingChanges(func(c *conn) error { return c.raw.Exec(`SAVEPOINT flush; RELEASE flush`) })
+	return err
+}
+
+// indexedWords adds up the rows and the words of all full-text indexes, as of their last flush.
+func (c *conn) indexedWords() (sum uint64, _ error) {
+	names, err := c.virtualTablesWith("_idx", "_data")
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		// It is not kept, since each cell may have other names.
+		totals, _, err := c.raw.Prepare(fmt.Sprintf(`SELECT block FROM %s WHERE id = %d`, ftsIndex{c, name}.table("_data"), ftsTotalsRow))
+		if err != nil {
+			return 0, err
+		}
+		if totals.Step() {
+			for counts := (varints{rest: totals.ColumnRawBlob(0)}); !counts.short; {
+				sum += counts.next()
+			}
+		}
+		if err := cmp.Or(totals.Err(), totals.Close()); err != nil {
+			return 0, err
+		}
+	}
+	return sum, nil
+}
 
 // ftsIndex is one FTS5 table. A deleted row's words stay in its index until that is rewritten.
 type ftsIndex struct {

@@ -51,7 +51,7 @@ func (s *Session) endRun(c *conn) (err error) {
 	// SQLite also counts a row that gets the values it had, and one that a savepoint takes back. Its pages show the truth, unless
 	// a virtual table is holding writes in memory. The commit does not write them again, so this adds only a comparison.
 	// If Sluice has written too, its pages differ, and the count decides.
-	if changed && s.found.stamp().features&virtualTables == 0 && !c.policy.madeVirtualTable {
+	if changed && !s.mayHaveVirtualTables(c) {
 		err = c.raw.CacheFlush()
 		changed = s.content.altered
 	}

@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,6 +58,33 @@ func (s *Session) checkSize(c *conn, before space) error {
 	if s.content.size+8000*page < limit || c.raw.TxnState("") != sqlite3.TXN_WRITE {
 		return nil
 	}
+	if err := s.checkPages(c, before); err != nil || !s.mayHaveVirtualTables(c) {
+		return err
+	}
+	return s.checkNewWords(c, before)
+}
+
+// checkNewWords is for what full-text indexes have yet to write. They write for a deletion too, which must go on. It goes by
+// the part in use, since their merges leave free pages beyond the limit.
+func (s *Session) checkNewWords(c *conn, before space) error {
+	had, err := c.indexedWords()
+	if err := cmp.Or(err, c.flushVirtualTables()); err != nil {
+		return err
+	}
+	if has, err := c.indexedWords(); err != nil || has <= had {
+		return err
+	}
+	pages, err := c.number(`PRAGMA page_count`)
+	free, counting := c.number(`PRAGMA freelist_count`)
+	limit := s.pool.limits.CellBytes
+	if excess := (pages-free)*s.content.pageSize - max(limit, before.used); excess > 0 {
+		return cmp.Or[error](counting, &FullError{Limit: limit, Excess: excess})
+	}
+	return cmp.Or(err, counting)
+}
+
+func (s *Session) checkPages(c *conn, before space) error {
+	limit, page := s.pool.limits.CellBytes, s.content.pageSize
 	pages, err := c.number(`PRAGMA page_count`)
 	if pages*page <= max(limit, before.size) {
 		return err

@@ -172,3 +172,30 @@ func TestCellAtItsLimitMigratesReadsAndDeletes(t *testing.T) {
 		}
 	}
 }
+
+// FTS5 holds a transaction's words in memory until it ends.
+func TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom(t *testing.T) {
+	p := newPool(t)
+	const words = `(SELECT group_concat('w' || ((%d * 300 + value) * 7919 %% 2000003), ' ') FROM generate_series(1, 300))`
+	for options, deletion := range map[string]string{
+		``:                                       `DELETE FROM search WHERE rowid = %[1]d`,
+		`, content = '', contentless_delete = 1`: `DELETE FROM search WHERE rowid = %[1]d`,
+		`, content = ''`:                         `INSERT INTO search (search, rowid, body) VALUES ('delete', %d, %s)`,
+		`, content = '', columnsize = 0`:         `INSERT INTO search (search, rowid, body) VALUES ('delete', %d, %s)`,
+	} {
+		c, rows := cell{migrations: []string{`CREATE VIRTUAL TABLE search USING fts5(body` + options + `)`}}, 0
+		for ; !strings.Contains(c.run(p, fmt.Sprintf(`INSERT INTO search (rowid, body) VALUES (%d, `+words+`)`, rows, rows)), ErrFull.Error()); rows++ {
+			if used := len(c.file) - pageSize*int((*header)(c.file).uint32(atFreePages)); used > int(p.limits.CellBytes) {
+				t.Fatalf("fts5(body%s): with %d rows the cell uses %d bytes", options, rows+1, used)
+			}
+		}
+		if used := len(c.file) - pageSize*int((*header)(c.file).uint32(atFreePages)); used < int(p.limits.CellBytes)*9/10 {
+			t.Errorf("fts5(body%s): a row is refused while the cell uses only %d bytes", options, used)
+		}
+		for row := range rows {
+			if seen := c.run(p, fmt.Sprintf(deletion, row, fmt.Sprintf(words, row))); !strings.HasPrefix(seen, "id ") || strings.Contains(seen, "undone") {
+				t.Fatalf("fts5(body%s): deleting row %d of %d: %s", options, row, rows, seen)
+			}
+		}
+	}
+}

@@ -34,6 +34,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // name is the fleet's name and its ID.
@@ -59,6 +60,8 @@ type Fleet struct {
 	current  *process
 	started  int
 	releases int
+	// applied has the migrations of the releases that have held the cells.
+	applied migration.Ledger
 }
 
 // process stands in for a node's process.
@@ -132,6 +135,11 @@ func (f *Fleet) startGateway(config gateway.Config) (err error) {
 	}
 	f.front = httptest.NewServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", config.Listener.Addr().String(), name+".localhost"
+		// The proxy has dropped these, which a gateway passes on.
+		r.Out.URL.RawQuery = r.In.URL.RawQuery
+		for _, header := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+			r.Out.Header[header] = r.In.Header[header]
+		}
 		if r.In.Header.Get("Origin") == "http://"+r.In.Host {
 			r.Out.Header.Set("Origin", "http://"+r.Out.Host)
 		}
@@ -183,8 +191,8 @@ func (p *process) takeAll() []control.Move {
 
 // Deploy makes app the next release and moves every cell to it. To test a rollback, deploy the earlier app again.
 //
-// As in a real fleet, its migrations and Check are first rehearsed on a copy of each cell. If a cell
-// fails them, the error names it, and the release that was there goes on serving. Requests are not rehearsed.
+// As in a real fleet, it is refused if it has edited a migration that a cell may have applied, and its migrations and Check are first rehearsed on
+// a copy of each cell. If a cell fails them, the error names it, and the release that was there goes on serving. Requests are not rehearsed.
 func (f *Fleet) Deploy(app sluice.App) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -194,7 +202,10 @@ func (f *Fleet) Deploy(app sluice.App) error {
 	if err != nil {
 		return err
 	}
-	if err := f.rehearse(old, next); err != nil {
+	if err = f.compareMigrations(old, next); err == nil {
+		err = f.rehearse(old, next)
+	}
+	if err != nil {
 		next.kill()
 		return err
 	}
@@ -231,6 +242,7 @@ func (f *Fleet) Crash() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.current
+	_ = f.noteMigrations(old) // It may have stopped already.
 	old.kill()
 	next, err := f.startNode(old.app, old.identity.Release)
 	if err != nil {

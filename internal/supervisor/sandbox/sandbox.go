@@ -14,12 +14,15 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 )
 
 const (
 	helperName = "sluice-confine"
 	planEnv    = "SLUICE_CONFINE"
+	// disguise goes before the name of each of the program's variables. They are not in the plan, since the kernel bounds each variable's size.
+	disguise = "SLUICE_FOR_PROGRAM_"
 )
 
 // Limits are those that the kernel enforces. Zero is no limit.
@@ -34,7 +37,8 @@ type Limits struct {
 type plan struct {
 	Limits
 	Path, Dir string
-	Args, Env []string
+	Args      []string
+	Env       []string `json:"-"`
 }
 
 func init() {
@@ -44,6 +48,11 @@ func init() {
 	// During init this goroutine is locked to the main thread, the one that survives exec.
 	var p plan
 	err := json.Unmarshal([]byte(os.Getenv(planEnv)), &p)
+	for _, variable := range os.Environ() {
+		if variable, disguised := strings.CutPrefix(variable, disguise); disguised {
+			p.Env = append(p.Env, variable)
+		}
+	}
 	if err == nil {
 		err = become(p)
 	}
@@ -57,8 +66,12 @@ func init() {
 // Confine changes cmd so that its program can use only cmd.Dir. The environment
 // reaches only the confined program: in the helper it could load code.
 func Confine(cmd *exec.Cmd, limits Limits) error {
-	encoded, err := json.Marshal(plan{limits, cmd.Path, cmd.Dir, cmd.Args, cmd.Env})
-	cmd.Path, cmd.Args, cmd.Env = "/proc/self/exe", []string{helperName}, []string{planEnv + "=" + string(encoded)}
+	encoded, err := json.Marshal(plan{limits, cmd.Path, cmd.Dir, cmd.Args, nil})
+	env := []string{planEnv + "=" + string(encoded)}
+	for _, variable := range cmd.Env {
+		env = append(env, disguise+variable)
+	}
+	cmd.Path, cmd.Args, cmd.Env = "/proc/self/exe", []string{helperName}, env
 	return err
 }
 

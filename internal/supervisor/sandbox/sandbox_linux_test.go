@@ -18,9 +18,13 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-const targetsEnv = "SANDBOX_TEST_TARGETS"
+const targetsEnv, printEnv = "SANDBOX_TEST_TARGETS", "SANDBOX_TEST_PRINT"
 
 func TestMain(m *testing.M) {
+	if os.Getenv(printEnv) != "" {
+		_, _ = os.Stdout.WriteString(strings.Join(os.Environ(), "\x00"))
+		os.Exit(0)
+	}
 	var targets sandboxtest.Targets
 	if json.Unmarshal([]byte(os.Getenv(targetsEnv)), &targets) != nil {
 		os.Exit(m.Run())
@@ -133,5 +137,19 @@ func BenchmarkStart(b *testing.B) {
 				testkit.Must(cmd, cmd.Run())
 			}
 		})
+	}
+}
+
+// The kernel takes no variable of over 128 KiB, which these would be as JSON.
+func TestTheLargestSettingsReachTheProgramUnchanged(t *testing.T) {
+	if err := sandbox.Check(); err != nil {
+		t.Skip("this machine cannot confine: ", err)
+	}
+	env := []string{printEnv + "=1", "PAGE=" + strings.Repeat(`<"`+"\n", 21_000), "BYTES=\xff\x01="}
+	cmd := exec.Command(testkit.Must(os.Executable()))
+	cmd.Dir, cmd.Env = t.TempDir(), env
+	testkit.Must(0, sandbox.Confine(cmd, sandbox.Limits{}))
+	if output, err := cmd.Output(); err != nil || string(output) != strings.Join(env, "\x00") {
+		t.Errorf("the program has %.100q, %v", output, err)
 	}
 }

@@ -19,8 +19,18 @@ That also covers a bad repair that is rolled back and deployed again. A commit h
 - Replaying the repair at restore time needs its text, and only digests are stored.
 - One digit in base 3 for each migration would fit 16 in the tag, where two sets of bits fit 13. It was not worth the reader's trouble.
 
-**Cost.** The tag's 26 bits are now two sets of 13. A release with over 13 migrations of its own is judged by the whole commit, in a cell that lacked earlier ones too. A repair that 13 or more migrations follow in one commit,
-or one that an app of fa2ef7c ran before others, can still be hidden by them, and its cell is then listed as `schema-only`. The ledger grows by about 30 bytes for each change of a text, up to 32 of them.
+**Cost.** The tag's 26 bits are now two sets of 13. A repair that an app of fa2ef7c ran before other migrations can still be hidden by them, and its cell is then listed as `schema-only`. The ledger grows by about 30 bytes for each change of a text, up to 32 of them.
 A controller of fa2ef7c drops those, and then only the latest repair is known.
 
-**Tests.** `TestALedgerKnowsWhichReleasesHaveRepairedWhat` in `internal/protocol/migration`, and `TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly` in `internal/node/restore`. The tester's script passes in all three forms.
+**More than 13 at once.** At first a repair that 13 or more migrations followed was hidden too, and a release with over 13 of its own was blamed for earlier ones. Such a commit now leaves both whole sets in its cell, in `_sluice_migrated`,
+and a spare bit of its tag says so. A restore reads them from the state after that commit, if its question reaches that far.
+
+| option | against |
+| --- | --- |
+| One more bit, for "one of the earlier ones changed data" | It still cannot say which. |
+| More commits in front, as a restore has | One that a failed large commit leaves behind could be read as part of a later restore's. |
+| A row in the table of answers | It would be swept within the same step, or an app of fa2ef7c would keep it as an answer for ever. |
+
+That costs one page in a cell that gets 14 or more migrations at once, of which an early one differs from the rest. The watch also reads the schema before each migration, and no longer only before the last 13.
+
+**Tests.** `TestAMigrationIsJudgedByItselfHoweverManyFollowIt` in `internal/node/restore`, `TestALedgerKnowsWhichReleasesHaveRepairedWhat` in `internal/protocol/migration`, and `TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly` in `internal/node/restore`. The tester's script passes in all three forms.

@@ -23,6 +23,9 @@ const (
 	headsShift  = idShift + cellops.MaxMigrationTail
 	countBits   = 32 - makerBits
 
+	// No tail of one migration is among the changing heads, so that bit is free.
+	longTailsBit = Tag(1) << headsShift
+
 	// These take the place of the maker in a preface.
 	lowCount  Tag = 6
 	highCount Tag = 7
@@ -38,7 +41,10 @@ func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
 		own |= mailBit
 	}
 	if o.Maker == cellops.ByMigration {
-		own |= Tag(o.OtherTails)<<idShift | Tag(o.ChangingHeads)<<headsShift
+		own |= Tag(o.OtherTails.Short())<<idShift | Tag(o.ChangingHeads.Short())<<headsShift
+		if o.LongTails {
+			own |= longTailsBit
+		}
 	}
 	if o.Maker == cellops.ByOperator {
 		own |= Tag(o.BackupAge) << idShift
@@ -60,7 +66,8 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 	o := cellops.Origin{Maker: own.maker(), Impact: own.impact(), MovedMail: own&mailBit != 0, Restore: int(own >> idShift)}
 	if o.Maker == cellops.ByMigration {
 		o.Restore = 0
-		o.OtherTails, o.ChangingHeads = cellops.MigrationTails(own%(1<<headsShift)>>idShift), cellops.MigrationTails(own>>headsShift)
+		o.OtherTails, o.ChangingHeads = cellops.TailsOf(uint32(own>>idShift)), cellops.TailsOf(uint32(own&^longTailsBit>>headsShift))
+		o.LongTails = own&longTailsBit != 0
 	}
 	if o.Maker == cellops.ByOperator {
 		o.Restore, o.BackupAge = 0, int64(own>>idShift)

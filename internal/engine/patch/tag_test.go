@@ -24,7 +24,8 @@ func anyOrigin(t *rapid.T) cellops.Origin {
 	}
 	if o.Maker == cellops.ByMigration {
 		tails := rapid.Uint32Range(0, 1<<cellops.MaxMigrationTail-1)
-		o.OtherTails, o.ChangingHeads = cellops.MigrationTails(tails.Draw(t, "tails")), cellops.MigrationTails(tails.Draw(t, "heads"))
+		o.OtherTails, o.ChangingHeads = cellops.TailsOf(tails.Draw(t, "tails")), cellops.TailsOf(tails.Draw(t, "heads")&^1)
+		o.LongTails = rapid.Bool().Draw(t, "long")
 	}
 	return o
 }

@@ -30,6 +30,8 @@ type migrationWatch struct {
 	// tails has a watch that began before each later script, in order. A cell that was idle gets the migrations of
 	// several releases at once, and each release's are judged by what the cell had when their turn came.
 	tails []*migrationWatch
+	// later has the hints of the tails that are yet to begin.
+	later []hints
 	// changingHeads is as in cellops.Origin. It is for a release that has repaired one migration among others'.
 	changingHeads cellops.MigrationTails
 }
@@ -42,21 +44,51 @@ var replacingUpdate = regexp.MustCompile(`(?i)\bupdate\s+or\s+replace\b`)
 
 func mentions(script, word string) bool { return strings.Contains(strings.ToLower(script), word) }
 
+// hints says what the text of some scripts lets them do.
+type hints struct{ counts, updates, replaces bool }
+
+// hintsOfTails returns those of each script together with all that follow it.
+func hintsOfTails(scripts []string) []hints {
+	all := make([]hints, len(scripts))
+	var h hints
+	for i, script := range slices.Backward(scripts) {
+		updates := mentions(script, "update")
+		h = hints{h.counts || mentions(script, "sqlite_sequence"), h.updates || updates, h.replaces || updates && replacingUpdate.MatchString(script)}
+		all[i] = h
+	}
+	return all
+}
+
+// newMigrationWatch is for one script or more.
 func newMigrationWatch(c *conn, scripts []string) (*migrationWatch, error) {
+	if c.session.content.base == nil { // The cell is new.
+		return blankWatch(), nil
+	}
+	all := hintsOfTails(scripts)
+	w, err := watchFrom(c, all[0])
+	if err == nil {
+		w.later = all[1:]
+	}
+	return w, err
+}
+
+func blankWatch() *migrationWatch {
 	w := &migrationWatch{had: map[string][]string{}}
 	w.schemaOnly = schemaonly.NewWatch(w.hadTable)
-	if c.session.content.base == nil { // The cell is new.
-		return w, nil
-	}
-	if slices.ContainsFunc(scripts, func(script string) bool { return mentions(script, "sqlite_sequence") }) {
+	return w
+}
+
+// watchFrom returns a watch that begins with the cell as it is now.
+func watchFrom(c *conn, h hints) (*migrationWatch, error) {
+	w := blankWatch()
+	if h.counts {
 		var err error
 		if w.counted, err = c.counters(); err != nil {
 			return nil, err
 		}
 	}
 	// Reading the columns costs almost half as much as a small migration, and only one that fills a new column needs them.
-	updates := slices.ContainsFunc(scripts, func(script string) bool { return mentions(script, "update") })
-	if !updates || slices.ContainsFunc(scripts, replacingUpdate.MatchString) {
+	if !h.updates || h.replaces {
 		return w, c.run(`SELECT name FROM sqlite_schema t WHERE `+isAppTable, func(row *sqlite3.Stmt) bool {
 			w.had[strings.ToLower(row.ColumnText(0))] = nil
 			return true
@@ -109,24 +141,21 @@ func (w *migrationWatch) hadColumn(table, column string) bool {
 	return had && (columns == nil || column == "ROWID" || slices.Contains(columns, strings.ToLower(column)))
 }
 
-// beginTail adds a watch for the scripts that are left, unless the cell is new or they are too many for an origin.
-func (w *migrationWatch) beginTail(c *conn, scripts []string) error {
-	if c.session.content.base == nil || len(scripts) > cellops.MaxMigrationTail {
+// beginTail adds a watch for the scripts that are left, unless the cell is new.
+func (w *migrationWatch) beginTail(c *conn) error {
+	if len(w.later) == 0 {
 		return nil
 	}
-	if err := w.endHead(c, len(scripts)+1); err != nil {
+	if err := w.endHead(c, len(w.later)+1); err != nil {
 		return err
 	}
-	tail, err := newMigrationWatch(c, scripts)
-	w.tails = append(w.tails, tail)
+	tail, err := watchFrom(c, w.later[0])
+	w.tails, w.later = append(w.tails, tail), w.later[1:]
 	return err
 }
 
 // endHead notes what the script that has just run did by itself, which the newest watch has seen alone. length counts it and those after it.
 func (w *migrationWatch) endHead(c *conn, length int) error {
-	if length > cellops.MaxMigrationTail {
-		return nil
-	}
 	newest := w
 	if len(w.tails) > 0 {
 		newest = w.tails[len(w.tails)-1]
@@ -177,7 +206,7 @@ func (w *migrationWatch) endStatement(wrote bool) {
 func (w *migrationWatch) finish(c *conn) (_ cellops.Impact, others cellops.MigrationTails, err error) {
 	for _, watch := range append([]*migrationWatch{w}, w.tails...) {
 		if watch.changed, err = watch.hasChanged(c); err != nil {
-			return cellops.NoImpact, 0, err
+			return cellops.NoImpact, "", err
 		}
 	}
 	for i, tail := range w.tails {

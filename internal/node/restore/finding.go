@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/command"
@@ -142,7 +144,31 @@ func (rs *Restorer) infer(ctx context.Context, cell string, steps cellops.Steps,
 			})
 		})
 	}
+	steps, err := rs.withLongTails(ctx, cell, steps, q)
+	if err != nil {
+		return nil, err
+	}
 	return undo.Infer(steps, q, compare, attribute)
+}
+
+// withLongTails reads from the cell what the origins of the releases' migrations had no room for.
+func (rs *Restorer) withLongTails(ctx context.Context, cell string, steps cellops.Steps, q cellops.Question) (cellops.Steps, error) {
+	for i, s := range steps {
+		if !undo.NeedsLongTails(s, q) {
+			continue
+		}
+		origin, err := InState(ctx, rs.kernel, cell, cellops.Point{Position: s.After()}, func(db *celldb.Session, _ time.Duration) (cellops.Origin, error) {
+			return db.WithLongTails(s.Origin)
+		})
+		if errors.Is(err, ErrUnreadable) {
+			return nil, fmt.Errorf("%w: %w", record.ErrDamaged, err)
+		} else if err != nil {
+			return nil, err
+		}
+		steps = slices.Clone(steps)
+		steps[i].Origin = origin
+	}
+	return steps, nil
 }
 
 // heirOf returns the name under which an overwrite keeps a request from being retried, given its record.

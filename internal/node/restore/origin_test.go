@@ -531,6 +531,38 @@ func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
 	}
 }
 
+func TestAMigrationIsJudgedByItselfHoweverManyFollowIt(t *testing.T) {
+	const changes, adds = `UPDATE log SET text = upper(text)`, `CREATE TABLE IF NOT EXISTS more (x)`
+	for _, following := range []int{12, 13, 14, 70} {
+		for _, c := range []struct {
+			first, rest string
+			// repaired is the verdict on a repair of the first, and added that on a release which has added the rest.
+			repaired, added cellops.Verdict
+		}{
+			{adds, changes, cellops.MigratedOnly, cellops.Take},
+			{changes, adds, cellops.Take, cellops.MigratedOnly},
+			{changes, changes, cellops.Take, cellops.Take},
+		} {
+			t.Run(fmt.Sprint(c.first, following, c.rest), func(t *testing.T) {
+				InWorld(t, diarist(), func(t *testing.T, w *World) {
+					jot(w, "a", "old")
+					w.App.Migrations = slices.Concat(w.App.Migrations, []string{c.first}, slices.Repeat([]string{c.rest}, following))
+					w.RollOut()
+					w.Expect(w.Script("a", `SELECT 1`), "200 ")
+					q := cellops.Question{Point: cellops.Point{BeforeRelease: 2}, EarlierMigrations: 2}
+					if got := Must(w.Restorer.FindCell(t.Context(), "a", q)).Verdict; got != c.added {
+						t.Errorf("the release that added the rest: got %v, want %v", got, c.added)
+					}
+					q.EarlierMigrations, q.Repairs = len(w.App.Migrations), []migration.Repair{{Migration: 2, First: 2, Last: 2}}
+					if got := Must(w.Restorer.FindCell(t.Context(), "a", q)).Verdict; got != c.repaired {
+						t.Errorf("the release that repaired the first: got %v, want %v", got, c.repaired)
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration(t *testing.T) {
 	InWorld(t, diarist(), func(t *testing.T, w *World) {
 		jot(w, "a", "old")

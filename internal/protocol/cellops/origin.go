@@ -31,19 +31,54 @@ type Origin struct {
 	OtherTails MigrationTails `json:"-"`
 	// ChangingHeads has the tails of two or more whose first migration changed data by itself.
 	ChangingHeads MigrationTails `json:"-"`
+	// LongTails says that those two lack the tails that are longer than MaxMigrationTail. The cell has all of them, as the commit left it.
+	LongTails bool `json:"-"`
 }
 
 // MaxMigrationTail is the longest of the MigrationTails that a commit can carry.
 const MaxMigrationTail = 13
 
 // MigrationTails is a set of lengths. Each stands for so many of a commit's migrations, up to its last.
-type MigrationTails uint32
+// It has a bit for each, from the lowest of the first byte on, and ends in no zero byte.
+type MigrationTails string
 
-// With adds a length from 1 to MaxMigrationTail.
-func (t MigrationTails) With(length int) MigrationTails { return t | 1<<(length-1) }
+// TailsOf undoes MigrationTails.Short.
+func TailsOf(bits uint32) (t MigrationTails) {
+	for length := 1; length <= MaxMigrationTail; length++ {
+		if bits>>(length-1)&1 != 0 {
+			t = t.With(length)
+		}
+	}
+	return t
+}
+
+// Short returns a bit for each length up to MaxMigrationTail.
+func (t MigrationTails) Short() (bits uint32) {
+	for length := 1; length <= MaxMigrationTail; length++ {
+		if t.Has(length) {
+			bits |= 1 << (length - 1)
+		}
+	}
+	return bits
+}
+
+// IsLong reports whether the set has a length that Short leaves out.
+func (t MigrationTails) IsLong() bool { return TailsOf(t.Short()) != t }
+
+// With adds a positive length.
+func (t MigrationTails) With(length int) MigrationTails {
+	at := (length - 1) / 8
+	bits := make([]byte, max(len(t), at+1))
+	copy(bits, t)
+	bits[at] |= 1 << ((length - 1) % 8)
+	return MigrationTails(bits)
+}
 
 // Has reports whether a positive length is in the set.
-func (t MigrationTails) Has(length int) bool { return t>>(length-1)&1 != 0 }
+func (t MigrationTails) Has(length int) bool {
+	at := (length - 1) / 8
+	return at < len(t) && t[at]>>((length-1)%8)&1 != 0
+}
 
 // Maker says who made a commit. The values are stored.
 type Maker uint8

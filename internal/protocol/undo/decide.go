@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // Decide answers a question for the cell that has these steps since q.Start().
@@ -213,6 +214,13 @@ func isHarm(s cellops.Step, q cellops.Question) bool {
 // onlyMigrates reports whether a step is the releases', and only added to the schema.
 func onlyMigrates(s cellops.Step, q cellops.Question) bool {
 	return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded
+}
+
+// NeedsLongTails reports whether a step cannot be judged by what its commit carries: see cellops.Origin.
+func NeedsLongTails(s cellops.Step, q cellops.Question) bool {
+	has, _ := s.Schema.Migrations()
+	isFar := func(r migration.Repair) bool { return has-r.Migration >= cellops.MaxMigrationTail }
+	return s.LongTails && q.BeforeRelease != 0 && (has-q.EarlierMigrations > cellops.MaxMigrationTail || slices.ContainsFunc(q.Repairs, isFar))
 }
 
 // ownImpact is a step's, without that of the migrations which the app had before the releases in question.

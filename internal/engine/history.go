@@ -27,6 +27,9 @@ type Historian interface {
 	VisitSteps(ctx context.Context, of keyspace.Range, since cellops.Point, visit func(cellops.CellSteps)) error
 	// StepsIn returns all that VisitSteps visits. It is for a narrow range or a short time.
 	StepsIn(ctx context.Context, of keyspace.Range, since cellops.Point) ([]cellops.CellSteps, error)
+	// Reach returns a Unix second that no restore can go back beyond, even if the fleet's history is made longer. That is earlier
+	// than Keeps says, since what has expired is deleted only later. It goes by the range of a cell, and is zero unless the node holds that.
+	Reach(cell string) int64
 	// Erase removes all that each cell had until it was last emptied from its range's packs and history. If the cell
 	// is still empty, its name goes too, unless a lost catalog hides a life that no purge has ended.
 	// Logs and disks keep it until a Flush. It is safe to repeat, and goes on if ctx ends.

@@ -83,7 +83,7 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 	}
 	n := &Node{Engine: feed, Kernel: k, Holds: hold.New(k.Clock), client: rpc.NewClient(config.Credentials)}
 	n.life, n.die = context.WithCancel(context.Background())
-	n.Features = features.New(e.Keeps, n.Holds.Restores.IsOver)
+	n.Features = features.New(e, n.Holds.Restores.IsOver)
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter
 	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.

@@ -31,6 +31,12 @@ func (r Retention) Horizon() int64 {
 // Since is the first second at which a range can be read.
 func (r Retention) Since(h lease.History) int64 { return max(r.Horizon(), h.Lost.At+1) }
 
+// Reach is the first second at which any range of the fleet can be read from now on, even if Keep is raised. What has expired is
+// deleted only later: in this range when its lease says so, and in another less than twice Lag after that.
+func (r Retention) Reach(h lease.History) int64 {
+	return min(r.Horizon(), h.Lost.At) - seconds(2*r.Lag)
+}
+
 // Covers fails unless all commits after a point can be undone. An exact point without a time is covered if its step is found.
 func (r Retention) Covers(h lease.History, at cellops.Point) error {
 	switch err := at.Check(math.MaxInt, r.Now); {

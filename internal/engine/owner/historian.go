@@ -29,6 +29,15 @@ type historian struct {
 	archivist *archivist
 }
 
+// Reach implements engine.Historian.
+func (e *Engine) Reach(cell string) int64 {
+	h := e.table.find(keyspace.HashOf(cell))
+	if h == nil {
+		return 0
+	}
+	return e.historian.archivist.retention().Reach(h.lease().Value.History)
+}
+
 // snapshot is what a holding had at one moment.
 type snapshot struct {
 	history.Record

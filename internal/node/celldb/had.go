@@ -3,6 +3,7 @@ package celldb
 import (
 	"encoding/base64"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -21,6 +22,15 @@ const (
 		PRIMARY KEY (sender, origin, first)) WITHOUT ROWID`
 	putHad = `INSERT OR REPLACE INTO _sluice_had VALUES (?, ?, ?, ?, ?, ?)`
 )
+
+// Two kinds of row have an empty span. One with a sender says that its spans from before begun have been forgotten.
+// The one without says when the cell's content was last replaced.
+const (
+	markForgotten = `INSERT OR REPLACE INTO _sluice_had VALUES (?, 0, 0, 0, ?, 0)`
+	markReplaced  = `INSERT OR REPLACE INTO _sluice_had VALUES (x'', 0, 0, 0, ?, 0)`
+)
+
+func (r hadRow) isMark() bool { return r.Span == letters.Span{} }
 
 // hadRow is a row of that table, without its sender.
 type hadRow struct {
@@ -69,10 +79,31 @@ func (c *conn) recordHad(from string, p Postmark, age time.Duration, now Era) er
 			err = errors.Join(err, row.put(c, sender))
 		}
 	}
-	// No restore can need a span if a later one had begun before the horizon.
-	return errors.Join(err,
-		c.run(`DELETE FROM _sluice_had WHERE sender = ?1 AND begun < (SELECT max(begun) FROM _sluice_had WHERE sender = ?1 AND begun < ?2)`, nil, sender, now.horizon()),
+	return errors.Join(err, c.forgetOldSpans(sender, now.Horizon),
 		hadRow{Span: letters.Span{Origin: p.Origin, First: p.Seq, Last: p.Seq}, begun: now.Now.Unix()}.put(c, sender))
+}
+
+// forgetOldSpans removes those that no restore can need: a later one had begun before the horizon, and the cell has not gone back since then.
+func (c *conn) forgetOldSpans(sender []byte, horizon int64) error {
+	replaced, err := c.number(`SELECT begun FROM _sluice_had WHERE sender = x''`)
+	if replaced >= horizon || err != nil {
+		return err
+	}
+	since, err := c.number(`SELECT max(begun) FROM _sluice_had WHERE sender = ? AND begun < ?`, sender, horizon)
+	if err == nil {
+		err = c.run(`DELETE FROM _sluice_had WHERE sender = ? AND begun < ?`, nil, sender, since)
+	}
+	if err != nil || c.raw.Changes() == 0 {
+		return err
+	}
+	return c.run(markForgotten, nil, sender, since)
+}
+
+// keepSpans is for a file that replaces a cell. The state that it replaces stays in the history, and is compared with later ones by the spans that they share.
+func (s *Session) keepSpans(now time.Time) error {
+	return s.read(senders, func(c *conn) error {
+		return c.ifTable(hadTable, func() error { return c.run(markReplaced, nil, now.Unix()) })
+	})
 }
 
 // hadRows returns a sender's rows, and the inferred ones that the table still lacks.
@@ -105,13 +136,25 @@ func infer(rows []hadRow, last Postmark, second int64) []hadRow {
 }
 
 func hadOf(rows []hadRow) (had letters.Had) {
-	for _, row := range rows {
+	for _, row := range slices.DeleteFunc(slices.Clone(rows), hadRow.isMark) {
 		had.Letters = had.Letters.Union(letters.Spans{row.Span})
 		if row.inferred {
 			had.UnrecordedUntil = max(had.UnrecordedUntil, row.begun)
 		}
 	}
 	return had
+}
+
+func memoryOf(rows []hadRow) letters.Memory {
+	m := letters.Memory{Begun: make(map[letters.Span]int64, len(rows))}
+	for _, row := range rows {
+		if row.isMark() {
+			m.Since = row.begun
+		} else {
+			m.Begun[row.Span] = row.begun
+		}
+	}
+	return m
 }
 
 // HadFrom returns what the cell has had from one sender. age is the cell's at now.
@@ -124,10 +167,10 @@ func (s *Session) HadFrom(id cellops.CellID, age time.Duration, now time.Time) (
 	return had, err
 }
 
-// eachHad visits every row of the table.
+// eachHad visits every row of the table that has a sender.
 func (c *conn) eachHad(visit func(cellops.CellID, hadRow)) error {
 	return c.ifTable(hadTable, func() error {
-		return c.run(`SELECT sender, origin, first, last, begun, inferred FROM _sluice_had`, func(row *sqlite3.Stmt) bool {
+		return c.run(`SELECT sender, origin, first, last, begun, inferred FROM _sluice_had WHERE sender > x''`, func(row *sqlite3.Stmt) bool {
 			visit(columnID(row, 0), columnHad(row, 1))
 			return true
 		})
@@ -148,7 +191,7 @@ func (c *conn) readHad(l *letters.Ledger, birth int64) error {
 		return true
 	}))
 	for check, its := range rows {
-		l.Had[check] = hadOf(its)
+		l.Had[check], l.Memories[check] = hadOf(its), memoryOf(its)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A row is one run of the letters that the cell has sent to a recipient, whose name it does not hold. Only the process
-// that began a run adds to it. begun is the Unix second of its first letter, and archived is as in Found.
+// that began a run adds to it. begun is the Unix second of its first letter, or of the first after a later restore, and archived is as in Found.
 const (
 	sentTable  = "_sluice_sent"
 	createSent = `CREATE TABLE _sluice_sent(
@@ -21,14 +21,11 @@ const (
 		PRIMARY KEY (recipient, first)) WITHOUT ROWID`
 )
 
-// Era is the time by the wall clock, and how far back the fleet's history reaches from there.
+// Era is the time by the wall clock, and the first Unix second that any later restore can go back to.
 type Era struct {
 	Now     time.Time
-	History time.Duration
+	Horizon int64
 }
-
-// horizon is the first Unix second that a restore can go back to.
-func (e Era) horizon() int64 { return e.Now.Add(-e.History).Unix() }
 
 // idBytes begins with the ID's Check, so that rows can also be found by a senderKey.
 func idBytes(id cellops.CellID) []byte {
@@ -80,8 +77,11 @@ func (c *conn) recordSent(to string, process int64, now Era) (p Postmark, _ erro
 		return p, c.run(`UPDATE _sluice_sent SET last = ? WHERE recipient = ? AND first = ?`, nil, p.Seq, id, first)
 	}
 	p.Origin = letters.NewOrigin()
-	return p, errors.Join(
-		c.forgetOldRuns(to, id, now.horizon()),
+	if begunBy == 0 { // The file has gone back. The state that it replaced is still in the history, and the two must keep the runs that they share.
+		err = c.run(`UPDATE _sluice_sent SET begun = ? WHERE recipient = ?`, nil, now.Now.Unix(), id)
+	}
+	return p, errors.Join(err,
+		c.forgetOldRuns(to, id, now.Horizon),
 		c.run(`INSERT INTO _sluice_sent VALUES (?1, ?2, ?2, ?3, ?4, ?5, 0)`, nil, id, p.Seq, p.Origin, process, now.Now.Unix()))
 }
 

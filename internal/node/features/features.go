@@ -3,7 +3,6 @@ package features
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/delivery"
@@ -27,8 +26,8 @@ type Set struct {
 	Timers     *timers.Table
 }
 
-// New returns a set that knows no socket or task. history says how long the fleet keeps that, and restoreIsOver whether a restore has ended.
-func New(history func() time.Duration, restoreIsOver func(id int64) bool) *Set {
+// New returns a set that knows no socket or task. restoreIsOver says whether a restore has ended.
+func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
 	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: func(name string) bool { return strings.HasPrefix(name, celldb.PurgeTimers) }, Fire: purging.Remind, Reminder: true},

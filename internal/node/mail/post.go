@@ -28,19 +28,26 @@ const Recheck = time.Second
 type Post struct {
 	// process tells this process from all others. It is not zero.
 	process int64
-	// history returns how long the fleet keeps that.
-	history func() time.Duration
+	history History
 }
 
-// NewPost is given a function that says how long the fleet keeps history.
-func NewPost(history func() time.Duration) *Post {
+// History is the part of an engine.Engine that says how far back restores can go.
+type History interface {
+	Keeps() time.Duration
+	Reach(cell string) int64
+}
+
+// NewPost returns one for a process.
+func NewPost(history History) *Post {
 	return &Post{process: 1 + rand.Int64N(1<<62), history: history}
 }
 
 // hasWork is the state of a call that leaves its cell with letters to deliver.
 type hasWork struct{}
 
-func (p *Post) era() celldb.Era { return celldb.Era{Now: time.Now(), History: p.history()} }
+func (p *Post) era(cell string) celldb.Era {
+	return celldb.Era{Now: time.Now(), Horizon: p.history.Reach(cell)}
+}
 
 // Send implements sluice.Mail.
 func (p *Post) Send(c *kernel.Call, to string, payload []byte) error {
@@ -53,7 +60,7 @@ func (p *Post) Send(c *kernel.Call, to string, payload []byte) error {
 	if overwrite.IsDeleting(c) {
 		return overwrite.ErrDeleted
 	}
-	return c.DB.Post(to, payload, p.process, p.era())
+	return c.DB.Post(to, payload, p.process, p.era(c.Cell))
 }
 
 // Prepare sets the mail timer in a transaction that has sent some.
@@ -126,7 +133,7 @@ func (p *Post) LetterJob(from string, letter celldb.Letter) delivery.Job {
 		}
 		c.View.Conduct.Heard(letter.Payload)
 		return reply.Answer{Status: http.StatusOK}, c.RunApp(kernel.NewEvent("OnMail", from, uint64(letter.Origin+letter.Seq)), func(ctx context.Context) error {
-			if err := c.DB.Receive(from, letter.Postmark, c.View.Age(), link.IDLifetime, p.era()); err != nil {
+			if err := c.DB.Receive(from, letter.Postmark, c.View.Age(), link.IDLifetime, p.era(c.Cell)); err != nil {
 				return err
 			}
 			return c.App.OnMail(ctx, from, slices.Clone(letter.Payload))

@@ -223,7 +223,7 @@ func (c *carrier) dispatch(call *kernel.Call, landed []*flight, flying map[strin
 func (f *flight) book(c *kernel.Call, post *Post, kept *Kept, now time.Time) error {
 	to, wait := f.to, Recheck
 	if f.Taken > 0 {
-		weight, err := c.DB.Delivered(to.Name, f.letters[f.Taken-1].Postmark, post.history() > 0)
+		weight, err := c.DB.Delivered(to.Name, f.letters[f.Taken-1].Postmark, post.history.Keeps() > 0)
 		if err != nil {
 			return err
 		}

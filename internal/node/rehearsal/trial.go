@@ -118,7 +118,7 @@ func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) re
 		program.App.Check = nil
 	}
 	noRestoreIsOver := func(id int64) bool { return id <= 0 }
-	p := &trialRun{trial: t, features: features.New(svc.kernel.Engine.Keeps, noRestoreIsOver), memory: svc.stage.memory}
+	p := &trialRun{trial: t, features: features.New(svc.kernel.Engine, noRestoreIsOver), memory: svc.stage.memory}
 	p.kernel = svc.stage.copies.Open(ctx, &program, p.features, e.Open(ctx, t.Image))
 	defer p.kernel.Close()
 	if t.written != nil {

@@ -308,6 +308,7 @@ func keepHistory(w *World, d time.Duration) {
 
 func TestRecordsOfMailDoNotGrowWithTheFleetsAge(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		expirePromptly(w)
 		for range 12 {
 			keepHistory(w, 6*time.Minute)
 			w.Expect(w.Mailing("a", "b x"), "200")

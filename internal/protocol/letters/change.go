@@ -37,11 +37,31 @@ type Ledger struct {
 	Had   map[Check]Had
 	// Senders has the IDs of those in Had, unless only nodes of an earlier version have taken their letters.
 	Senders map[Check]cellops.CellID
+	// Memories says how far back each in Had reaches.
+	Memories map[Check]Memory
+}
+
+// Memory dates what a state has had from one sender. A cell forgets its oldest spans, so two states may differ in those although both have had them.
+type Memory struct {
+	// Begun has the Unix second of each span's first letter.
+	Begun map[Span]int64
+	// Since, unless zero, says that the state has forgotten the spans that began before that second.
+	Since int64
+}
+
+// forgottenBy returns the letters that are older than all which another state remembers.
+func (m Memory) forgottenBy(other Memory) (old Spans) {
+	for span, begun := range m.Begun {
+		if begun < other.Since {
+			old = old.Union(Spans{span})
+		}
+	}
+	return old
 }
 
 // NewLedger returns that of a cell which has no mail.
 func NewLedger() Ledger {
-	return Ledger{map[cellops.CellID]Sent{}, map[cellops.CellID]string{}, map[Check]Had{}, map[Check]cellops.CellID{}}
+	return Ledger{map[cellops.CellID]Sent{}, map[cellops.CellID]string{}, map[Check]Had{}, map[Check]cellops.CellID{}, map[Check]Memory{}}
 }
 
 // SenderChange says that a restore changes what a cell has sent to one recipient, or what of that still waits.
@@ -73,13 +93,14 @@ type RecipientChange struct {
 
 // compareHad returns nil if the restore changes nothing. former is as in SenderChange, with the state that the restore found first.
 // If that state could not be read, former is empty, and then any letter after the target's last may be lost.
-func compareHad(former []Had, target Had) *RecipientChange {
+// forgotten has the letters that one side has had, and the other may have forgotten.
+func compareHad(former []Had, target Had, forgotten Spans) *RecipientChange {
 	if len(former) == 0 {
 		return &RecipientChange{Partial: true}
 	}
-	change := RecipientChange{Gained: target.Letters.Minus(former[0].Letters)}
+	change := RecipientChange{Gained: target.Letters.Minus(former[0].Letters).Minus(forgotten)}
 	for _, had := range former {
-		change.Lost = change.Lost.Union(had.Letters.Minus(target.Letters))
+		change.Lost = change.Lost.Union(had.Letters.Minus(target.Letters).Minus(forgotten))
 		change.Partial = change.Partial || had.UnrecordedUntil != 0
 	}
 	if len(change.Lost)+len(change.Gained) == 0 {
@@ -139,7 +160,12 @@ func Compare(former []Ledger, target Ledger, earlier []Ledger) (sent []SentEntry
 		}
 	}
 	for check, entry := range senders {
-		change := compareHad(ofEach(former, func(l Ledger) Had { return l.Had[check] }), target.Had[check])
+		var forgotten Spans
+		for _, l := range former {
+			was, is := l.Memories[check], target.Memories[check]
+			forgotten = forgotten.Union(was.forgottenBy(is)).Union(is.forgottenBy(was))
+		}
+		change := compareHad(ofEach(former, func(l Ledger) Had { return l.Had[check] }), target.Had[check], forgotten)
 		for _, l := range earlier {
 			entry.Earlier = entry.Earlier.Union(l.Had[check].Letters)
 		}

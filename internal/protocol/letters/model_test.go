@@ -1,6 +1,7 @@
 package letters
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -29,10 +30,21 @@ type state struct {
 	path    map[string]Spans
 	open    map[string]bool
 	record  map[string]Spans
+	// begun has when each span of record began, by its first letter, and archived when a letter of each origin last left the cell.
+	begun    map[letter]int64
+	archived map[int64]int64
+	// since has Memory.Since for each sender, and resumed when each recipient was first sent a letter after a restore.
+	since, resumed map[string]int64
+	// restored is when the cell last was.
+	restored int64
 }
 
 func (s state) clone() state {
-	next := state{slices.Clip(s.sent), slices.Clip(s.had), slices.Clip(s.earlier), slices.Clone(s.waiting), map[string]Spans{}, map[string]bool{}, map[string]Spans{}}
+	next := state{slices.Clip(s.sent), slices.Clip(s.had), slices.Clip(s.earlier), slices.Clone(s.waiting), map[string]Spans{}, map[string]bool{}, map[string]Spans{}, map[letter]int64{}, map[int64]int64{}, map[string]int64{}, map[string]int64{}, s.restored}
+	maps.Copy(next.resumed, s.resumed)
+	maps.Copy(next.since, s.since)
+	maps.Copy(next.begun, s.begun)
+	maps.Copy(next.archived, s.archived)
 	maps.Copy(next.path, s.path)
 	maps.Copy(next.open, s.open)
 	maps.Copy(next.record, s.record)
@@ -58,6 +70,10 @@ func (s state) ledger(cell string) Ledger {
 	for from, spans := range s.record {
 		id := cellops.IDOf(from)
 		l.Had[id.Check], l.Senders[id.Check] = Had{Letters: spans}, id
+		l.Memories[id.Check] = Memory{map[Span]int64{}, s.since[from]}
+		for _, span := range spans {
+			l.Memories[id.Check].Begun[span] = s.begun[letter{from, cell, span.Origin, span.First}]
+		}
 	}
 	return l
 }
@@ -90,11 +106,16 @@ type model struct {
 	log            []string
 	// atRest stops the requests that go on during a restore.
 	atRest bool
+	// history, unless zero, is how far back by the clock a restore can go. Cells forget the spans from before that. runs has when each origin began.
+	history int64
+	runs    map[int64]int64
+	// listed has what checkAnyRestore has seen named.
+	listed map[letter]Kind
 }
 
 func newModel(t *testing.T, seed int) *model {
 	m := &model{
-		t: t, random: rand.New(rand.NewPCG(uint64(seed), 1)), cells: map[string]*cell{},
+		t: t, random: rand.New(rand.NewPCG(uint64(seed), 1)), cells: map[string]*cell{}, runs: map[int64]int64{}, listed: map[letter]Kind{},
 		log: []string{fmt.Sprint("seed ", seed)},
 	}
 	for i := range 2 + seed%3 {
@@ -134,13 +155,54 @@ func (m *model) pay(from, to string) {
 		if number := path.highest() + 1; s.open[to] && m.random.IntN(4) > 0 {
 			path[len(path)-1].Last = number
 		} else {
+			if !s.open[to] {
+				s.resumed[to] = m.clock
+			}
 			m.origins++
-			path = append(path, Span{trackedOrigins + m.origins, number, number})
+			m.runs[trackedOrigins+m.origins] = m.clock
+			path = append(m.withoutOldRuns(*s, to), Span{trackedOrigins + m.origins, number, number})
 		}
 		l := letter{from, to, path[len(path)-1].Origin, path.highest()}
 		s.path[to], s.open[to], s.sent, s.waiting = path, true, append(s.sent, l), append(s.waiting, l)
 		m.note("pay %v", l)
 	})
+}
+
+func (m *model) horizon() int64 {
+	if m.history == 0 {
+		return 0
+	}
+	return m.clock - m.history
+}
+
+// mayBeForgotten reports whether a letter is older than the history, and has been listed once. Cells cannot tell that it is extra once more.
+func (m *model) mayBeForgotten(l letter, kind Kind) bool {
+	return m.runs[l.origin] < m.horizon() && m.listed[l] == kind
+}
+
+// withoutOldRuns and withoutOldSpans forget as package celldb does.
+func (m *model) withoutOldRuns(s state, to string) Spans {
+	path := slices.Clone(s.path[to])
+	waits := slices.ContainsFunc(s.waiting, func(l letter) bool { return l.to == to })
+	for !waits && len(path) > 1 && max(m.runs[path[1].Origin], s.resumed[to]) < m.horizon() && s.archived[path[0].Origin] < m.horizon() {
+		path = path[1:]
+	}
+	return path
+}
+
+func (m *model) withoutOldSpans(s state, from, to string) Spans {
+	begun := func(span Span) int64 { return s.begun[letter{from, to, span.Origin, span.First}] }
+	var latest int64
+	for _, span := range s.record[from] {
+		if max(begun(span), s.restored) < m.horizon() {
+			latest = max(latest, begun(span))
+		}
+	}
+	kept := s.record[from].filter(func(span Span) bool { return begun(span) >= latest })
+	if len(kept) < len(s.record[from]) {
+		s.since[from] = latest
+	}
+	return kept
 }
 
 // deliver takes a pair's first waiting letter to its recipient. Its receipt may be lost.
@@ -163,11 +225,16 @@ func (m *model) deliver(from, to string, receipt bool) {
 			}
 		}
 		m.commit(to, byApp, func(s *state) {
+			if !s.record[from].Has(l.origin, l.number-1) {
+				s.record[from], s.begun[l] = m.withoutOldSpans(*s, from, to), m.clock
+			}
 			s.had, s.record[from] = append(s.had, l), s.record[from].Union(Spans{{l.origin, l.number, l.number}})
 		})
 	}
 	if receipt {
-		m.commit(from, cellops.Origin{Maker: cellops.ByUpkeep}, func(s *state) { s.waiting = slices.Delete(s.waiting, i, i+1) })
+		m.commit(from, cellops.Origin{Maker: cellops.ByUpkeep}, func(s *state) {
+			s.waiting, s.archived[l.origin] = slices.Delete(s.waiting, i, i+1), m.clock
+		})
 	}
 }
 
@@ -209,7 +276,7 @@ func (m *model) restore(to cut, toOneTime bool) map[letter]Kind {
 	m.note("restore %v from %v, to one time %v", to, m.present(), toOneTime)
 	found, positions := cut{}, map[string]cellops.Position{}
 	for _, name := range m.names {
-		if at, ok := to[name]; ok && at >= m.cells[name].purged && at < len(m.cells[name].steps) {
+		if at, ok := to[name]; ok && at >= m.cells[name].purged && at < len(m.cells[name].steps) && m.cells[name].steps[at].At >= m.horizon() {
 			found[name], positions[name] = len(m.cells[name].steps), m.cells[name].steps[at].Before()
 		}
 	}
@@ -220,6 +287,7 @@ func (m *model) restore(to cut, toOneTime bool) map[letter]Kind {
 		m.commit(name, cellops.Origin{Maker: cellops.ByRestore, Impact: cellops.Replaced, Restore: scope.Restore, Undoes: m.cells[name].steps[to[name]:].Commits()}, func(s *state) {
 			*s = m.cells[name].states[to[name]].clone()
 			clear(s.open)
+			s.restored = m.clock
 		})
 	}
 	for range m.random.IntN(3) { // Requests go on while mail is held.
@@ -228,7 +296,9 @@ func (m *model) restore(to cut, toOneTime bool) map[letter]Kind {
 		}
 	}
 	for range 1 + m.random.IntN(2) { // A new leader settles again.
-		if settled := m.settle(scope, positions, toOneTime); !maps.Equal(settled, previewed) {
+		settled, foreseen := m.settle(scope, positions, toOneTime), maps.Clone(previewed)
+		maps.DeleteFunc(foreseen, func(l letter, kind Kind) bool { return settled[l] != kind && m.mayBeForgotten(l, kind) })
+		if !maps.Equal(settled, foreseen) {
 			m.fail("the preview named %v, and settling %v", previewed, settled)
 		}
 	}
@@ -377,9 +447,19 @@ func (m *model) traffic() {
 	m.moments = append(m.moments, m.present())
 }
 
+func (m *model) hasExpired(moment cut) bool {
+	for name, at := range moment {
+		if steps := m.cells[name].steps; at < len(steps) && steps[at].At < m.horizon() {
+			return true
+		}
+	}
+	return false
+}
+
 // anyRestore takes the fleet to one time, undoes a restore, or takes some cells each to a time of its own.
 func (m *model) anyRestore() (named map[letter]Kind, toOneTime bool) {
 	anyMoment := func() cut { return m.moments[m.random.IntN(len(m.moments))] }
+	m.moments = slices.DeleteFunc(m.moments, m.hasExpired)
 	switch kind := m.random.IntN(4); {
 	case kind == 0:
 		return m.restore(anyMoment(), true), true
@@ -400,10 +480,11 @@ func (m *model) checkAnyRestore() map[letter]Kind {
 	named, _ := m.anyRestore()
 	after := m.atOdds()
 	for l, kind := range after {
-		if kind == Missing || before[l] != kind && named[l] != kind {
+		if kind == Missing && m.history == 0 || before[l] != kind && named[l] != kind && !m.mayBeForgotten(l, kind) {
 			m.fail("%v is %s, and the restore named %v", l, kind, named)
 		}
 	}
+	maps.Copy(m.listed, named)
 	for l, kind := range named {
 		if after[l] != kind {
 			m.fail("%v is named as %s, and is not", l, kind)
@@ -413,10 +494,26 @@ func (m *model) checkAnyRestore() map[letter]Kind {
 }
 
 func TestAfterAnyRestoresEveryLetterIsHadOnceOrListed(t *testing.T) {
+	testAnyRestores(t, func(*model) {})
+}
+
+// With a history that ends, a letter may also be listed as missing.
+func TestSpansThatCellsHaveForgottenAreNeitherDeliveredNorListed(t *testing.T) {
+	testAnyRestores(t, func(m *model) {
+		m.history = cmp.Or(m.history, 5+m.random.Int64N(40))
+		for range m.random.IntN(5) {
+			m.traffic()
+			m.drain()
+		}
+	})
+}
+
+func testAnyRestores(t *testing.T, beforeEach func(*model)) {
 	var extras int
 	for seed := range *seeds {
 		m := newModel(t, seed)
 		for range 8 {
+			beforeEach(m)
 			m.traffic()
 			extras += len(m.checkAnyRestore())
 		}

@@ -1,0 +1,83 @@
+package settle_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/engine"
+	. "sluice.dev/sluice/internal/node/nodetest"
+)
+
+// prompt is an engine whose expired history is gone at once. A real one takes a day.
+type prompt struct{ engine.Engine }
+
+func (e prompt) Reach(string) int64 { return time.Now().Add(-e.Keeps()).Unix() }
+
+func expirePromptly(w *World) {
+	w.Wrap = func(e engine.Engine) engine.Engine { return prompt{e} }
+	w.RollOut()
+}
+
+// mailFromNewNode sends a letter that begins a run.
+func mailFromNewNode(w *World, history time.Duration, number int) {
+	w.RollOut()
+	keepHistory(w, history)
+	w.Expect(w.Mailing("a", fmt.Sprint("b ", number)), "200")
+	time.Sleep(time.Second)
+}
+
+func TestALongerHistoryDeliversNoOldLetterAgain(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		mailFromNewNode(w, 5*time.Second, 1)
+		then := Moment()
+		for number := 2; number <= 4; number++ {
+			mailFromNewNode(w, 5*time.Second, number)
+			time.Sleep(Archived + 10*time.Second)
+		}
+		keepHistory(w, time.Hour)
+		w.PlanMail(BackTo(then), "a").Run("extra a>b 2-2", "extra a>b 3-3", "extra a>b 4-4")
+		w.ExpectLog(5*time.Second, "b", "a:1 a:2 a:3 a:4")
+	})
+}
+
+func TestARestoreAndItsUndoListNoLetterThatOneStateHasForgotten(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		const history = 15 * time.Second
+		expirePromptly(w)
+		mailFromNewNode(w, history, 1)
+		mailFromNewNode(w, history, 2)
+		time.Sleep(50 * time.Second) // The recipient is then done with the first run, and the sender still has its letter.
+		then := Moment()
+		mailFromNewNode(w, history, 3)
+		w.Expect(w.Script("b", `SELECT count(*) FROM _sluice_had WHERE first = 1`), "200 0.")
+		undo := w.PlanMail(BackTo(then)).Run()
+		w.PlanMail(undo).Run()
+		w.ExpectLog(5*time.Second, "b", "a:1 a:2 a:3")
+	})
+}
+
+// The state that the restore has replaced shares only those with later ones.
+func TestARestoredCellKeepsItsOldRecordsOfMailForAnotherHistory(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		const history = 3 * time.Minute
+		expectFirst := func(want string) {
+			t.Helper()
+			w.Expect(w.Script("a", `SELECT count(*) FROM _sluice_sent WHERE first = 1`), want)
+			w.Expect(w.Script("b", `SELECT count(*) FROM _sluice_had WHERE first = 1`), want)
+		}
+		expirePromptly(w)
+		mailFromNewNode(w, history, 1)
+		mailFromNewNode(w, history, 2)
+		time.Sleep(Archived + history)
+		then := Moment()
+		mailFromNewNode(w, history, 3)
+		expectFirst("200 0.")
+		w.PlanMail(BackTo(then)).Run()
+		mailFromNewNode(w, history, 4)
+		expectFirst("200 1.")
+		time.Sleep(history + time.Second)
+		mailFromNewNode(w, history, 5)
+		expectFirst("200 0.")
+	})
+}

@@ -8,6 +8,15 @@
 
 **Fix.** A fleet begins with ranges for 16 times `nodes.min` at most, so about 1,024 on a node. They split if it grows further.
 
-**What remains:** ranges never merge. A fleet that was made so before, or that has shrunk to a hundredth of its size, still has too many on each node. A backup restored into a new fleet is the way out.
+**A fleet that has shrunk** still has that many on each node, since ranges never merge. Its step took under 2 s. What failed requests came after it:
 
-**Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`.
+| cause | fix | the script then |
+| --- | --- | --- |
+| After 2 s an heir moves each lease that its giver has not, and it began all 32,768 at once. Its log stood still behind them, and it was given up. | It moves 256 at a time. | No request failed. One heir fell silent for a moment. |
+| Each lease that reached the heir had it go through all its ranges, to warm them. | Only a range that it has gained does. | No heir fell silent. Both givers were given up. |
+| The giver's gaps between leases came to 41 s, and an emptied node has 10 s to exit. | The gaps come to 3 s at most. | It passed, in two runs of two. |
+| With 65,536 ranges on one node, the heir could not take them in within 1 s, and requests waited for the leases. The rollout took 20 s. | It gets 0.1 ms for each range, if that is more. | The step took 3 s. |
+
+**Cost.** An heir that must move over 256 leases itself takes several round trips for that. **What remains:** if the store takes over 10 s for all the leases, the emptied giver is given up. That disturbs no request, since its heir finishes them.
+
+**Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`, and transcript 106.

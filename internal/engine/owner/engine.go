@@ -104,7 +104,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	receiver := &receiver{life: l, table: table, library: library, copier: copier, books: books, dirs: map[string]string{}}
 	granter := &granter{life: l, library: library, receiver: receiver}
 	feeder := &feeder{life: l, table: table, sender: newSender(l, local)}
-	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter}
+	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter, heirSwaps: make(chan struct{}, parallelLeases)}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
 	janitor := &janitor{life: l, table: table}
 	tidyShelf := func() {

@@ -15,7 +15,11 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-const catchUpPatience = 2 * time.Second
+const (
+	catchUpPatience = 2 * time.Second
+	// inheritPatience is for each of very many ranges. An heir that has not taken them in by then must wait for all their leases.
+	inheritPatience = 100 * time.Microsecond
+)
 
 // giver hands held ranges to other nodes.
 type giver struct {
@@ -185,7 +189,8 @@ func (g *giver) bequeath(heir lease.Node, holdings []*holding, began time.Durati
 	}
 	slot := g.journal.Mark(mark)
 	// The heir gets ready while the store works.
-	ctx, cancel := clock.WithTimeout(g.ctx, g.clock, deliveryPatience)
+	patience := max(deliveryPatience, time.Duration(len(holdings))*inheritPatience)
+	ctx, cancel := clock.WithTimeout(g.ctx, g.clock, patience)
 	defer cancel()
 	sent := startTask(func() error { return g.feeder.catchUp(ctx, heir, holdings, closed) })
 	// Safeguard: an heir that waits for the mark.
@@ -195,7 +200,7 @@ func (g *giver) bequeath(heir lease.Node, holdings []*holding, began time.Durati
 	saved := g.clock.Now()
 	err := sent.wait(g.ctx)
 	if err == nil {
-		ctx, cancel := clock.WithTimeout(g.ctx, g.clock, deliveryPatience)
+		ctx, cancel := clock.WithTimeout(g.ctx, g.clock, patience)
 		defer cancel()
 		err = g.Dial(heir).Inherit(ctx, tails)
 	}

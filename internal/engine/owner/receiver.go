@@ -79,6 +79,7 @@ func (r *receiver) adopt(ctx context.Context, parcel Parcel, dir string) error {
 		r.library.shelf.PutLater(small.Pack, small.Data)
 	}
 	var group errgroup.Group
+	gained := r.table.gained()
 	for _, granted := range parcel.Leases {
 		group.Go(func() error {
 			l := granted.Value
@@ -97,7 +98,10 @@ func (r *receiver) adopt(ctx context.Context, parcel Parcel, dir string) error {
 		})
 	}
 	err := group.Wait()
-	r.copier.warm()
+	// Warming goes through every range, and an heir is brought each of its leases.
+	if r.table.gained() != gained {
+		r.copier.warm()
+	}
 	return err
 }
 

@@ -26,6 +26,8 @@ const (
 	// A giver lets the redirected requests and the next step's reports pass for settleLull. It then packs
 	// at about one core's pace, since its heir shares the host, unless that would take over settleSpan.
 	settleLull, settlePace, settleSpan = 20 * time.Millisecond, 15 * time.Nanosecond, 500 * time.Millisecond
+	// longestSpread bounds the gaps between a handoff's leases in all, since an emptied node has only so long to exit.
+	longestSpread = 3 * time.Second
 )
 
 // settler makes leases say what saved marks say. The giver does that, or else its fencer or its heir.
@@ -36,6 +38,8 @@ type settler struct {
 	copier  *copier
 	books   *books
 	granter *granter
+	// heirSwaps has a place for each lease that this node is moving to itself. More at once would keep its log from the store.
+	heirSwaps chan struct{}
 }
 
 // settle returns once the courier's node has been given the lease, or record.ErrConflict with the lease that it found.
@@ -87,7 +91,7 @@ func (s *settler) await(ctx context.Context, span keyspace.Range) (err error) {
 func (l *life) apart(holdings []*holding, gap time.Duration, work func(*holding) error) error {
 	var group errgroup.Group
 	group.SetLimit(parallelLeases)
-	began := l.clock.Now()
+	began, gap := l.clock.Now(), min(gap, longestSpread/time.Duration(max(len(holdings), 1)))
 	for i, h := range holdings {
 		if err := clock.Sleep(l.ctx, l.clock, began+time.Duration(i)*gap-l.clock.Now()); err != nil {
 			return errors.Join(err, group.Wait())
@@ -144,6 +148,11 @@ func (s *settler) follow(h *holding) {
 }
 
 func (s *settler) asHeir(h *holding, l *legacy) {
+	select {
+	case s.heirSwaps <- struct{}{}:
+		defer func() { <-s.heirSwaps }()
+	case <-h.tenure.Done():
+	}
 	held := h.lease().Value
 	if h.tenure.Err() != nil || h.lease().Revision != l.stored.Revision {
 		return

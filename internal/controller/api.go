@@ -193,8 +193,11 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 	}
 	t.hosts.refresh.Ring()
 	nodes := map[string]int{}
+	unkillable := t.unkillableNodes()
 	for _, p := range t.nodeProcesses() {
-		nodes[p.Host]++
+		if !unkillable[p.Name] {
+			nodes[p.Host]++
+		}
 	}
 	hostless := t.hostlessNodes()
 	h := t.hosts

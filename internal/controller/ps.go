@@ -111,6 +111,19 @@ func (t *term) nodeProcesses() []fleet.Process {
 	return processes
 }
 
+// unkillableNodes names those that a drain does not wait for.
+func (t *term) unkillableNodes() map[string]bool {
+	names := map[string]bool{}
+	for _, r := range t.runners() {
+		r.mu.Lock()
+		for _, n := range r.diagnosis.Nodes.Filter(r.diagnosis.Unkillable) {
+			names[n.Name] = true
+		}
+		r.mu.Unlock()
+	}
+	return names
+}
+
 // hostlessNodes counts the nodes that serve although no host has listed them. Any may be on a host that has yet to answer this leader.
 func (t *term) hostlessNodes() (count int) {
 	for _, r := range t.runners() {

@@ -57,6 +57,11 @@ func (n *Node) HasProcess() bool {
 	return n.Exited == 0 && (n.On.State != Silent || n.State != Lost)
 }
 
+// Unkillable reports whether a node that holds nothing outlasts every wait for its end, as when its disk hangs. Nothing waits for it any more.
+func (d *Fleet) Unkillable(n *Node) bool {
+	return n.Condemned != 0 && n.Exited == 0 && !n.Holds() && d.Since(n.Condemned) >= timing.Fenced+timing.Exit
+}
+
 // HasRange reports whether the node holds exactly that range.
 func (n *Node) HasRange(r keyspace.Range) bool {
 	_, found := slices.BinarySearch(n.Ranges, r)

@@ -28,7 +28,7 @@ func (s *State) Finished(settled bool, wanted func(*node) bool) (finished bool, 
 	}
 	for _, n := range s.f.Nodes {
 		switch {
-		case n.Fenced() && !n.Holds() && s.f.Since(n.Condemned) >= timing.Fenced+timing.Exit: // It can serve nothing, and cannot be killed while its disk hangs.
+		case s.f.Unkillable(n):
 		case n.HasProcess() && n.Finishing != 0:
 			return false, finishingTasks{n.Name}
 		case n.HasProcess() && !n.Holds() && !wanted(n):

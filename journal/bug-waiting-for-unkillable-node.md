@@ -1,0 +1,13 @@
+# N40: A drain, or a rollout, waited for ever for a node that cannot be killed
+
+**Found by** reading the source (a model), and shown on real processes with a tracer that holds a node in its exit, as a disk that hangs would.
+
+**How it showed.** The node's cells had moved, and `drain --wait` timed out after 100 s. So did `deploy --wait`.
+
+**Cause.** A drain waited for every process on a host that answers. A rollout gave up on one only if this leader had fenced it, which a node that has handed its cells over never is.
+
+**Fix.** One rule for both: nothing waits for a node that holds nothing, and still runs 70 s after it was given up. `sluice hosts` no longer counts it, and `sluice ps` still lists it.
+
+**Cost.** Such a host is called drained while a process is stuck on it. A supervisor that drains its own host still waits, for up to `--drain-timeout`.
+
+**Test:** `TestNothingWaitsForEverForAnEmptiedNodeThatCannotBeKilled`.

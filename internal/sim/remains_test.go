@@ -20,3 +20,18 @@ func TestASuccessorOnAnotherHostGetsTheBlackBox(t *testing.T) {
 		})
 	})
 }
+
+func TestASuccessorLooksForTheCellThatUsedUpTheMemory(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		b.serve(1, "")
+		lost := b.holders()[0]
+		lost.on.edit(func() { lost.listing.OutOfMemory = true })
+		lost.kill()
+		b.awaitRecovery(10*time.Second, lost)
+		b.set(func() {
+			if o := b.lastRecovery; o.Lost != lost.Name || o.Dir == "" || !o.Exited || o.Killed {
+				t.Errorf("the order was %+v", o)
+			}
+		})
+	})
+}

@@ -52,7 +52,7 @@ func endOf(path string) []byte {
 func unseenExit(logPath string) exit {
 	const how = "ended, with a status that only an earlier supervisor could see"
 	if end := endOf(logPath); runtimeFailure.Match(end) && lastFrame.Match(end) {
-		return exit{crashed, how}
+		return exit{cause: crashed, how: how}
 	}
-	return exit{killed, how}
+	return exit{cause: killed, how: how}
 }

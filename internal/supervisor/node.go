@@ -96,6 +96,8 @@ const (
 type exit struct {
 	cause exitCause
 	how   string
+	// outOfMemory is as in host.Process.
+	outOfMemory bool
 }
 
 func exitOf(status syscall.WaitStatus) exit {
@@ -105,15 +107,25 @@ func exitOf(status syscall.WaitStatus) exit {
 	}
 	switch sig := status.Signal(); {
 	case status.ExitStatus() == 0:
-		return exit{retired, how}
+		return exit{cause: retired, how: how}
 	case sig == syscall.SIGKILL, sig == syscall.SIGTERM, sig == syscall.SIGINT, sig == syscall.SIGHUP:
-		return exit{killed, how}
+		return exit{cause: killed, how: how}
 	}
-	return exit{crashed, how}
+	return exit{cause: crashed, how: how}
+}
+
+// exitSeen is exitOf for a node that has run since the kernel had killed so many processes for lack of memory.
+func (s *Supervisor) exitSeen(status syscall.WaitStatus, earlierKills int64) exit {
+	end := exitOf(status)
+	if end.outOfMemory = status.Signal() == syscall.SIGKILL && s.kills.explain(earlierKills); end.outOfMemory {
+		end.how += ", as memory ran out"
+	}
+	return end
 }
 
 // supervise lists a node, and reports its exit. child is nil unless this process started it.
 func (s *Supervisor) supervise(n *node, child *os.Process) {
+	earlierKills := s.kills.count()
 	s.change(func() { s.nodes[n.Node.Name] = n })
 	ctx, cancel := context.WithCancel(s.ctx)
 	context.AfterFunc(ctx, n.handle.Close)
@@ -131,13 +143,13 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 			_ = syscall.Kill(-child.Pid, syscall.SIGKILL)
 			if state, err := child.Wait(); err == nil {
 				status, _ := state.Sys().(syscall.WaitStatus)
-				end = exitOf(status)
+				end = s.exitSeen(status, earlierKills)
 			}
 		} else if status, known := n.handle.Status(); known {
-			end = exitOf(status)
+			end = s.exitSeen(status, earlierKills)
 		}
 		if offence := n.offence.Load(); offence != nil {
-			end = exit{crashed, "ended by its host: " + *offence}
+			end = exit{cause: crashed, how: "ended by its host: " + *offence}
 		}
 		s.ended(n, end, true)
 	})
@@ -151,10 +163,10 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	}
 	var remains launch.PackedRemains
 	if witnessed && end.cause != retired && n.Confine == nil {
-		remains = launch.ReadRemains(n.Dir, end.cause == killed).Pack()
+		remains = launch.ReadRemains(n.Dir, end.cause == killed && !end.outOfMemory).Pack()
 	}
 	s.change(func() {
-		n.Remains = remains
+		n.Remains, n.OutOfMemory = remains, end.outOfMemory
 		n.Exited, n.Exit, n.Killed, n.LastWords = true, end.how, end.cause == killed, said
 		n.Witnessed, n.Inferred = witnessed, !witnessed
 		s.nodes[n.Node.Name] = n
@@ -228,7 +240,7 @@ func (s *Supervisor) findNode(name string) error {
 		close(n.exited)
 		s.change(func() { s.nodes[name] = n })
 	case n.ID == proc.ID{}:
-		s.ended(n, exit{killed, "its supervisor stopped while starting it"}, false)
+		s.ended(n, exit{cause: killed, how: "its supervisor stopped while starting it"}, false)
 	default:
 		return s.adopt(n, original)
 	}

@@ -107,7 +107,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		if errors.Is(err, syscall.ENOEXEC) {
 			err = fmt.Errorf("%w: this host needs a program built with GOARCH=%s", err, runtime.GOARCH)
 		}
-		s.ended(n, exit{crashed, "could not start: " + err.Error()}, true)
+		s.ended(n, exit{cause: crashed, how: "could not start: " + err.Error()}, true)
 	}
 	return nil
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Resolve cluster.Resolve
 	// MemoryBytes is what nodes may use in all, or zero for all that the supervisor could.
 	MemoryBytes int64
+	// MemoryKills, unless nil, takes the place of proc.MemoryKills.
+	MemoryKills func() int64
 	// MaxNodes, unless zero, limits the running nodes that are not confined.
 	MaxNodes int
 	// NoPreviews refuses confined nodes.
@@ -78,6 +80,7 @@ type Supervisor struct {
 	programs *programs
 	copies   *warm.Keeper
 	disk     diskWatch
+	kills    memoryKills
 	// ctx ends, and then work is waited for, in Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -113,6 +116,9 @@ func Open(config Config) (*Supervisor, error) {
 	s := &Supervisor{
 		config: config, nodes: map[string]*node{}, owners: map[string]string{}, exits: map[exitKind]int{},
 		version: rand.Uint64()>>12 + 1, changed: make(chan struct{}),
+	}
+	if s.kills.count = config.MemoryKills; s.kills.count == nil {
+		s.kills.count = proc.MemoryKills
 	}
 	if s.lock, err = proc.LockDir(config.Dir); err != nil {
 		return nil, err

@@ -33,15 +33,33 @@ func memoryAt(procDir string) (total, available int64) {
 	return total, available
 }
 
+// MemoryKills counts the processes of this one's control group that the kernel has killed for lack of memory, whether the
+// group's or the machine's. It rises before the signal is sent. It is zero if there is no such count.
+func MemoryKills() int64 { return memoryKillsAt(procfs.DefaultMountPoint) }
+
+func memoryKillsAt(procDir string) int64 {
+	fs, err := procfs.NewFS(procDir)
+	if err != nil {
+		return 0
+	}
+	// A group for which memory is not accounted has no such file, and is counted in one above it.
+	for _, group := range memoryGroups(fs) {
+		if kills, found := group.sum(group.events, "oom_kill"); found {
+			return kills
+		}
+	}
+	return 0
+}
+
 // accounting names the files of one version of control groups, and the lines of memory.stat that count the page cache.
 type accounting struct {
-	limit, usage string
-	cache        []string
+	limit, usage, events string
+	cache                []string
 }
 
 var (
-	version1 = accounting{"memory.limit_in_bytes", "memory.usage_in_bytes", []string{"total_active_file", "total_inactive_file"}}
-	version2 = accounting{"memory.max", "memory.current", []string{"active_file", "inactive_file"}}
+	version1 = accounting{"memory.limit_in_bytes", "memory.usage_in_bytes", "memory.oom_control", []string{"total_active_file", "total_inactive_file"}}
+	version2 = accounting{"memory.max", "memory.current", "memory.events", []string{"active_file", "inactive_file"}}
 )
 
 type memoryGroup struct {
@@ -86,13 +104,18 @@ func (g memoryGroup) number(file string, otherwise int64) int64 {
 
 // pinned is what the group uses, less the page cache, which the kernel gives up when the memory is needed.
 func (g memoryGroup) pinned() int64 {
-	used := g.number(g.usage, 0)
-	stat, _ := os.ReadFile(filepath.Join(g.dir, "memory.stat")) // Without it, the cache counts too.
-	for line := range strings.Lines(string(stat)) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(g.cache, name) {
-			cached, _ := strconv.ParseInt(value, 10, 64)
-			used -= cached
+	cached, _ := g.sum("memory.stat", g.cache...) // Without it, the cache counts too.
+	return max(g.number(g.usage, 0)-cached, 0)
+}
+
+// sum adds up the lines of a file that have one of the names.
+func (g memoryGroup) sum(file string, names ...string) (total int64, found bool) {
+	text, _ := os.ReadFile(filepath.Join(g.dir, file))
+	for line := range strings.Lines(string(text)) {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(names, name) {
+			n, _ := strconv.ParseInt(value, 10, 64)
+			total, found = total+n, true
 		}
 	}
-	return max(used, 0)
+	return total, found
 }

@@ -65,3 +65,22 @@ func TestMemoryHonoursControlGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryKillsAreThoseOfTheNearestGroupThatCountsThem(t *testing.T) {
+	const unified = "1 0 0:1 / ROOT/cg rw - cgroup2 cgroup2 rw\n"
+	for want, files := range map[int64]map[string]string{
+		0: {"proc/42/cgroup": "0::/\n", "proc/42/mountinfo": unified},
+		2: {
+			"proc/42/cgroup": "0::/slice/service/part\n", "proc/42/mountinfo": unified,
+			"cg/slice/service/memory.events": "oom 7\noom_kill 2\noom_group_kill 1\n", "cg/slice/memory.events": "oom_kill 9\n",
+		},
+		3: {
+			"proc/42/cgroup": "4:memory:/x\n0::/\n", "proc/42/mountinfo": unified + "2 0 0:2 / ROOT/memory rw - cgroup cgroup rw,memory\n",
+			"memory/x/memory.oom_control": "oom_kill_disable 1\nunder_oom 0\noom_kill 3\n",
+		},
+	} {
+		if got := memoryKillsAt(fakeProc(t, files)); got != want {
+			t.Errorf("got %d, want %d", got, want)
+		}
+	}
+}

@@ -69,7 +69,7 @@ type Node struct {
 	// Finishing is when it was first heard to wait for its tasks. Each such report renews Retiring.
 	Finishing time.Duration
 	Cause     blame.Cause
-	// Killed, Witnessed and Remains are as its host said.
+	// Killed, Witnessed and Remains are as its host said, except that a node which ran out of memory does not count as Killed.
 	Killed, Witnessed bool
 	Remains           launch.PackedRemains
 	// Swept says that its log needs no deleting, and Damage why it could not be recovered.
@@ -194,7 +194,7 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 		return
 	}
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
-	n.Exited, n.Killed, n.Swept = o.Now, p.Killed, n.Swept || n.Retiring != 0 && !p.Killed
+	n.Exited, n.Killed, n.Swept = o.Now, p.Killed && !p.OutOfMemory, n.Swept || n.Retiring != 0 && !p.Killed
 	// A supervisor of protocol 3 says neither, but lists every exit that it has inferred as Killed.
 	n.Witnessed = p.Witnessed || !p.Inferred && !p.Killed
 	n.Remains = p.Remains

@@ -135,7 +135,7 @@ type AcquireOrder struct {
 	Ranges []keyspace.Range `json:"ranges"`
 	// Dir, if set, is the directory of an earlier node on this host or of its warm copies, whose files are linked where they fit.
 	Dir string `json:"dir,omitempty"`
-	// Killed is that node's host.Process.Killed.
+	// Killed says that the host of that node lists it as Killed, and not as OutOfMemory.
 	Killed bool `json:"killed,omitempty"`
 }
 
@@ -164,7 +164,7 @@ type RecoverOrder struct {
 	Dir string `json:"dir,omitempty"`
 	// Remains are the lost node's, if it has ended on another host.
 	Remains launch.PackedRemains `json:"remains,omitempty"`
-	// Killed is the lost node's host.Process.Killed.
+	// Killed says that the host of the lost node lists it as Killed, and not as OutOfMemory.
 	Killed bool `json:"killed,omitempty"`
 }
 

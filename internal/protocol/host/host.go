@@ -120,4 +120,6 @@ type Process struct {
 	// Killed says that the exit is not known to be the program's own doing: a
 	// signal from outside ended it, or the host restarted, or nobody saw how it ended.
 	Killed bool `json:"killed,omitempty"`
+	// OutOfMemory says that it was probably the kernel that Killed it, for lack of memory. A cell may have caused that.
+	OutOfMemory bool `json:"outOfMemory,omitempty"`
 }

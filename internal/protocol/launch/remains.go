@@ -21,7 +21,7 @@ const maxBoxBytes, maxTraceBytes = 1 << 20, 64 << 10
 type Remains struct {
 	Box   []byte `json:"box"`
 	Trace []byte `json:"trace"`
-	// Killed is the node's host.Process.Killed.
+	// Killed says that its host lists the node as Killed, and not as OutOfMemory.
 	Killed bool `json:"killed"`
 }
 

@@ -8,4 +8,11 @@
 
 **Fix.** The record is read after each step that may hide the restore. No restore begins while such a controller is listed, so only one that is started in mid-restore can stall it, which costs time alone. [That entry](restore-plans.md) has the options and the cost.
 
+**Open, and no fix is possible.** Both are faults of programs that are released.
+
+- N11: an app of fa2ef7c stores a second's commits as one step, without their makers. A request that only records its answer, beside an operator's write, leaves what the request would have left by making that write itself,
+  beside an operator's statement that changed nothing. A restore must take the second cell, so it takes the first, and marks it `origin-unknown`. [Origins](origins.md#commits-without-an-origin) has what can be told.
+- N12: a controller of fa2ef7c cannot read a plan. Nodes cannot go on without it, since settling mail needs all of them, and [ending their holds lost letters](restore-plans.md#upgrades). Keeping it from leading would
+  leave the cluster with no leader. The restore goes on under the next controller of this version.
+
 **Test.** `TestARestoreWhoseRecordAnOlderProgramDroppedIsNeitherRepeatedNorUndone` in `internal/node/restore`, and `TestRestoresDuringAnUpgrade` in `test/e2e`.

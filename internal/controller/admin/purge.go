@@ -55,7 +55,7 @@ func (c *Client) AwaitPurge(ctx context.Context, ref PurgeRef, see func(PurgePro
 	for {
 		progress, err := purgeProgress.Call(ctx, c, ref)
 		if err != nil || progress.Done {
-			return progress, err
+			return progress, unlessDeleted(err, ref.Fleet)
 		}
 		see(progress)
 		if err := clock.Sleep(ctx, clock.System(), purgePoll); err != nil {
@@ -90,6 +90,8 @@ func (s *server) purgeProgress(ctx context.Context, p PurgeRef) (progress PurgeP
 	switch {
 	case err != nil:
 		return progress, tryAgain(err.Error())
+	case !filed && f.Deleted:
+		return progress, &rpc.Error{Status: http.StatusNotFound, Message: p.Fleet + " was deleted"}
 	case !filed:
 		return progress, invalid("%s has had no purge %s", p.Fleet, p.Purge)
 	case done:

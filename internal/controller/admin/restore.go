@@ -165,7 +165,7 @@ func (c *Client) AwaitRestore(ctx context.Context, ref RestoreRef, see func(flee
 	for {
 		status, err := WatchRestore.Call(ctx, c, ref)
 		if err != nil {
-			return status, err
+			return status, unlessDeleted(err, ref.Fleet)
 		}
 		see(status)
 		if !status.Running() {

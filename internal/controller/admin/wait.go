@@ -2,12 +2,10 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -30,7 +28,7 @@ func (c *Client) Watch(ctx context.Context, q StatusQuery, see func(fleet.Status
 // are gone. It fails if the release is judged bad or superseded. If the deploy asked
 // for a rollback on failure, it first waits for that.
 func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (last fleet.Status, err error) {
-	deleted := EndingSuperseded.Because(fmt.Errorf("%s was deleted", r.Fleet))
+	deleted := fleetDeleted(r.Fleet)
 	err = c.Watch(ctx, StatusQuery{Ref: Ref{r.Fleet}, Pin: Pin{r.ID}, Brief: true}, func(status fleet.Status) (bool, error) {
 		last = status
 		see(status)
@@ -48,10 +46,19 @@ func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (
 		}
 		return conclude(d.History, r.Release, status)
 	})
-	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound {
-		err = deleted
+	return last, unlessDeleted(err, r.Fleet)
+}
+
+func fleetDeleted(name string) error {
+	return EndingSuperseded.Because(fmt.Errorf("%s was deleted", name))
+}
+
+// unlessDeleted gives a wait its ending if the fleet whose work it follows is not found.
+func unlessDeleted(err error, name string) error {
+	if refusalStatus(err) == http.StatusNotFound && !isUnknownPath(err) {
+		return fleetDeleted(name)
 	}
-	return last, err
+	return err
 }
 
 // conclude says what became of a release that has been judged bad, or is no longer the newest.

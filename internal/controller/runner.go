@@ -69,7 +69,7 @@ type runner struct {
 func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r := &runner{
 		term: t, name: name, id: f.ID, wake: clock.NewBell(), board: board{changed: make(chan struct{})},
-		data:  record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock},
+		data:  record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock}.InBulk(),
 		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{}, trying: make(chan struct{}, 1),
 	}
 	if f.Parent != "" {

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 )
@@ -51,16 +53,38 @@ type Record[T any] struct {
 type Store struct {
 	Bucket bucket.Bucket
 	Clock  clock.Clock
+	// repeats, unless nil, has a place for each attempt at a record that follows one which hung.
+	repeats *semaphore.Weighted
+}
+
+// mostRepeats keeps the queue of even a very slow store shorter than smallPatience.
+const mostRepeats = 8
+
+// InBulk returns s for a caller that reads or swaps many records at once. Once those have hung, only a few are tried again at a time.
+// If all were, a store that has queued them for longer than smallPatience would never be heard again, and its queue would only grow.
+func (s Store) InBulk() Store {
+	s.repeats = semaphore.NewWeighted(mostRepeats)
+	return s
 }
 
 // smallPatience is the longest that one attempt at a record may take, however long an outage has lasted.
 const smallPatience = 5 * time.Second
 
 func retrySmall[T any](ctx context.Context, s Store, attempt func(context.Context) (T, error)) (T, error) {
-	return bucket.Retry(ctx, s.Clock, func(ctx context.Context) (T, error) {
-		ctx, cancel := clock.WithTimeout(ctx, s.Clock, smallPatience)
+	hung := false
+	return bucket.Retry(ctx, s.Clock, func(attemptCtx context.Context) (result T, err error) {
+		if hung && s.repeats != nil {
+			if s.repeats.Acquire(ctx, 1) != nil {
+				return result, context.Cause(ctx)
+			}
+			defer s.repeats.Release(1)
+			attemptCtx = ctx // Its time begins only now.
+		}
+		attemptCtx, cancel := clock.WithTimeout(attemptCtx, s.Clock, smallPatience)
 		defer cancel()
-		return attempt(ctx)
+		result, err = attempt(attemptCtx)
+		hung = attemptCtx.Err() != nil
+		return result, err
 	})
 }
 

@@ -37,6 +37,8 @@ type Evidence struct {
 	SilentRelays []string
 	// Reads, unless zero, is how many of the node's own slots may be read at once.
 	Reads int
+	// Pace, unless nil, runs each of those reads.
+	Pace func(ctx context.Context, read func() error) error
 }
 
 // exit returns a channel that is closed once the node's read lease no longer matters.
@@ -99,7 +101,7 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 		if err != nil {
 			return nil, err
 		}
-		carried.reads = known.Reads
+		carried.reads, carried.pace = known.Reads, known.Pace
 		if !state.Value.hasEnd() {
 			// If the last slots are lost, the seal goes after those that are known of.
 			if end, err = placeSeal(ctx, s, node, state.Value, carried, max(state.Value.leastEnd(), seenNext)); err != nil {
@@ -188,7 +190,7 @@ func (l *EndedLog) Finish(ctx context.Context) (*Remains, error) {
 		return nil, err
 	}
 	if !reflect.DeepEqual(state.Value, next) { // Another fencer has gone further.
-		return Fence(ctx, l.store, l.node, Evidence{Relays: l.known.Relays, SilentRelays: l.known.SilentRelays, LogNext: l.known.LogNext, Reads: l.known.Reads})
+		return Fence(ctx, l.store, l.node, Evidence{Relays: l.known.Relays, SilentRelays: l.known.SilentRelays, LogNext: l.known.LogNext, Reads: l.known.Reads, Pace: l.known.Pace})
 	}
 	remains := *l.Remains
 	remains.state = state

@@ -84,9 +84,15 @@ func (c carried) read(ctx context.Context, s record.Store, node string, state St
 	for i := range batches {
 		slot := state.Trim + uint64(i)
 		if batches[i].data = c.batches[slot]; batches[i].data == nil {
-			group.Go(func() (err error) {
+			get := func() (err error) {
 				batches[i], _, err = getOwn(reading, s, node, slot)
 				return err
+			}
+			group.Go(func() error {
+				if c.pace == nil {
+					return get()
+				}
+				return c.pace(reading, get)
 			})
 		}
 	}

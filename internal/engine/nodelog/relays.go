@@ -129,8 +129,9 @@ type carried struct {
 	below uint64
 	// damage, if any, may hide the log's end.
 	damage error
-	// reads is as in Evidence.
+	// reads and pace are as in Evidence.
 	reads int
+	pace  func(context.Context, func() error) error
 }
 
 func gather(lanes []lane.Closed) (c carried) {

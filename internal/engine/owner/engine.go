@@ -77,6 +77,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		c.Wall = time.Now
 	}
 	l := &life{Config: c, clock: c.Store.Clock, damage: &damageWatch{clock: c.Store.Clock, log: c.Log}}
+	l.Store = c.Store.InBulk() // The log has its own, so that its record waits behind no lease.
 	l.ctx, l.stop = context.WithCancelCause(ctx)
 	started, table := l.clock.Now(), newTable()
 	journal, err := nodelog.Start(l.ctx, l.stop, c.Store, c.Node, func() []nodelog.Age { return table.ages(l.clock.Now()) })
@@ -85,7 +86,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		return nil, err
 	}
 	// Opening the log took two requests, and perhaps as many connections.
-	l.turnstile = &turnstile{clock: l.clock, trip: (l.clock.Now() - started) / 2}
+	l.turnstile = &turnstile{clock: l.clock, pace: newPace(l.clock), trip: (l.clock.Now() - started) / 2}
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
 	l.number = newNumber(c.Node.Release, journal)

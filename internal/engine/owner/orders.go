@@ -118,7 +118,7 @@ func (e *Engine) Recover(ctx context.Context, o control.RecoverOrder) error {
 		end()
 		return errors.New("a node cannot fence itself")
 	}
-	return e.taker.startRecovery(o, end).wait(ctx)
+	return e.taker.startRecovery(ctx, o, end).wait(ctx)
 }
 
 // Split implements control.Node.

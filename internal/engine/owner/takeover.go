@@ -73,8 +73,8 @@ func (t *taker) acquire(o control.AcquireOrder) error {
 }
 
 // startRecovery lets an earlier recovery of the same node end first. An order is repeated when the store is slow, which is no time to do it all twice.
-// It calls ended when this one has.
-func (t *taker) startRecovery(o control.RecoverOrder, ended func()) *task {
+// For the same reason, one that had to wait is dropped if ctx has ended by then. It calls ended when this one has.
+func (t *taker) startRecovery(ctx context.Context, o control.RecoverOrder, ended func()) *task {
 	if len(o.Relays) > 0 {
 		t.relays.Choose(o.Relays)
 	}
@@ -84,10 +84,14 @@ func (t *taker) startRecovery(o control.RecoverOrder, ended func()) *task {
 	var this *task
 	this = startTask(func() error {
 		defer ended()
+		var err error
 		if earlier != nil {
 			_ = earlier.wait(t.ctx) // Whatever it has left undone is done now.
+			err = context.Cause(ctx)
 		}
-		err := t.recoverFrom(o)
+		if err == nil {
+			err = t.recoverFrom(o)
+		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.recovering[o.Lost] == this {
@@ -100,6 +104,7 @@ func (t *taker) startRecovery(o control.RecoverOrder, ended func()) *task {
 }
 
 func (t *taker) recoverFrom(o control.RecoverOrder) error {
+	defer t.turnstile.pace.begin()()
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	var log *nodelog.EndedLog
@@ -215,7 +220,7 @@ func (t *taker) readAhead(current lease.Record, to lease.Node, dir string) *task
 
 func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
 	// Safeguard: the last report as the log's least end.
-	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext}
+	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: t.turnstile.pace.pass}
 	if t.Confined { // A lost host may have had dozens of previews, whose logs are all in their own slots.
 		known.Reads = previewReads
 	}
@@ -318,10 +323,15 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 	})
 	next := current.Value
 	next.Age, next.Floor = log.Age(next), log.Floor(next)
-	err = t.turnstile.pass(t.ctx, func() (err error) {
+	prepare := func() (err error) {
 		next, err = t.granter.prepare(t.ctx, current, next, tail, courier)
 		return err
-	})
+	}
+	if len(tail) == 0 { // It makes no request, and so says nothing of the store's pace.
+		err = prepare()
+	} else {
+		err = t.turnstile.pass(t.ctx, prepare)
+	}
 	if err == nil {
 		// Safeguard: a takeover that follows the read lease.
 		err = log.AwaitReadLease(t.ctx)
@@ -339,6 +349,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 // eachLease calls visit for the leases that cover the ranges, at once, and reads
 // them afresh whenever it meets record.ErrConflict. A failure does not stop the others.
 func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error) error {
+	defer l.turnstile.pace.begin()()
 	var group errgroup.Group
 	group.SetLimit(parallelLeases)
 	for _, r := range ranges {

@@ -25,6 +25,8 @@ type goingOn struct{}
 // requests wait here and not in the store, where every healthy node's next append would wait behind them.
 type turnstile struct {
 	clock clock.Clock
+	// pace, unless nil, comes after the share.
+	pace *pace
 
 	mu sync.Mutex
 	// share is zero if there is no limit. There has been one from since, and it was last reached at full.
@@ -48,6 +50,27 @@ func (t *turnstile) allow(share int) {
 
 // pass runs work, which makes one request at a time, in order of arrival.
 func (t *turnstile) pass(ctx context.Context, work func() error) error {
+	leave, err := t.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	began := t.clock.Now()
+	if t.pace == nil {
+		err = work()
+	} else {
+		err = t.pace.pass(ctx, work)
+	}
+	if err == nil {
+		t.mu.Lock()
+		t.trip = min(t.trip, t.clock.Now()-began)
+		t.mu.Unlock()
+	}
+	return err
+}
+
+// enter waits for a place, which leave gives back.
+func (t *turnstile) enter(ctx context.Context) (leave func(), _ error) {
 	turn := make(chan struct{})
 	t.mu.Lock()
 	place := t.waiting.PushBack(turn)
@@ -56,7 +79,7 @@ func (t *turnstile) pass(ctx context.Context, work func() error) error {
 	}
 	t.admit()
 	t.mu.Unlock()
-	defer func() {
+	leave = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		select {
@@ -66,22 +89,16 @@ func (t *turnstile) pass(ctx context.Context, work func() error) error {
 		default:
 			t.waiting.Remove(place)
 		}
-	}()
+	}
 	select {
 	case <-turn:
 	case <-ctx.Done():
 	}
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		leave()
+		return nil, context.Cause(ctx)
 	}
-	began := t.clock.Now()
-	err := work()
-	if err == nil {
-		t.mu.Lock()
-		t.trip = min(t.trip, t.clock.Now()-began)
-		t.mu.Unlock()
-	}
-	return err
+	return leave, nil
 }
 
 // admit needs mu.

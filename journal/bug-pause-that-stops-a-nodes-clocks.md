@@ -24,7 +24,15 @@ Gateways and apps of fa2ef7c have only the old protection.
 
 - A gateway that is paused together with the node. To both, that run is the same as one without a pause, until something comes from another machine. So only a round trip
   to another machine in each read could tell, which is what a read lease exists to spare. The node stops when it next hears from the store, and it sends a batch within a second.
+  `test/known/core/pause_of_all_clocks.py` shows it in the simulation.
 - A new link to a node whose wall clock was ahead by just the length of the pause, to within 25 ms.
+
+Two ways to close the first were weighed.
+
+| option | verdict |
+| --- | --- |
+| No read lease: each read waits for a batch that is sent after it. | Tried, and that case then passes. But every read takes as long as a write, an idle node pays a PUT for it, and none is answered during a short stall of the store, so the node's own tests hang. That is worse than the fault. |
+| Do so only for a gateway that shares its node's kernel, or have that one ping another machine first. | Not built. It misses two guests that one hypervisor pauses, and a cluster with a gateway on each host would pay it for much of its traffic. |
 
 An operator's commands carry no reading. The leader sends them, and it is the one that gives a node up.
 

@@ -1,13 +1,25 @@
 # H10: Recovery on a store that takes 25 requests a second
 
-It is still open. An independent tester of the storage core (a model) put a queue before the store, which works off each request even if its caller has left. Two of three nodes were killed, and their cells were still down after three minutes.
+**Found by** an independent tester of the storage core (a model), who put a queue before the store, which works off each request even if its caller has left. Two of three nodes were killed, and their cells were still down after three minutes.
 
-**Cause**, from one run's logs and from the source. The idle cluster fits: the queue is 0.1 s long. The two fencers then send the requests for 171 ranges at once, and the queue is 15 s long. An attempt at a record is given up after 5 s at most, however long
+**Cause.** The idle cluster fits: the queue is 0.1 s long. The two fencers then send the requests for 171 ranges at once, and the queue is 15 s long. An attempt at a record is given up after 5 s at most, however long
 an outage has lasted, and is sent again. So from then on every swap and every heartbeat is sent over and over and none is heard, and the queue grows by a second in every four.
 
-Nothing was built.
+**Fix.** It has three parts.
 
-| option | why not yet |
+| part | the same case on real processes | test |
+| --- | --- | --- |
+| A recovery begins with 16 requests under way. Each prompt answer allows one more, and each late one one fewer, down to four. | By itself, the queue stayed under 3 s for a minute. Then other reads of many leases, such as the janitor's, began the repeats. | `TestARecoveryFillsNoQueueAndUsesAStoreThatHasNone`, `TestRequestsThatAreNeverAnsweredStopNoRecovery` |
+| A node or a fleet's controller repeats at most eight hung attempts at records at once. | By itself, the queue stayed under 15 s, but cells were still down after three minutes. | `TestReadsInBulkEndOnAStoreThatQueuesThem` |
+| An order to recover that waited for an earlier one is dropped if its leader has given it up. | With all three, every cell was served after 98, 100 and 176 s. | transcript 61 |
+
+**Cost.** A recovery of more than 16 ranges takes a round trip more for each doubling, mostly beside the fence. The node's reads of cold cells are paced with it. If most answers come 0.4 s later than the quickest for another reason than a queue,
+a recovery is slower than it was. After an outage, hung swaps end eight at a time.
+
+| option | verdict |
 | --- | --- |
 | Let an attempt at a record wait ever longer | It ends the repeats, but after a long outage a node or a leader would then wait as long on a dead connection. |
-| Begin a recovery with few requests under way, and raise that while they are answered promptly | That is the fix to try. It adds round trips to every failover, so it needs timing. |
+| Keep at least eight under way | Tried. The queue stood at 2 s, where first attempts are given up, and the case took 156 s or more. |
+| Wait for a repeat's place within the attempt's time | Tried. All who waited ran out of time together, and were sent just before they were given up. |
+
+**Not reproduced.** A healthy node was once replaced while 400 readers waited for pack GETs of 1.5 s. Two runs of that, of 50 s each and one with S3's latencies, replaced none.

@@ -6,7 +6,7 @@
 // [Tuning] says when the upkeep runs.
 //
 //	serve cells          table finds a range's holding; books runs transactions, over the cache
-//	read and copy packs  library, copier, sender; turnstile keeps takers to their share of the store
+//	read and copy packs  library, copier, sender; turnstile and pace keep takers to what the store can do
 //	keep the store small checkpointer, compactor, sweeper, janitor
 //	keep the past        archivist, historian and eraser, over volumes
 //	hand ranges over     giver, feeder, heir, settler, receiver, granter

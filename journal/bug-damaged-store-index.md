@@ -12,8 +12,13 @@ Once Pebble has met damage, and all that is in use can be read, the store writes
 
 **Tests.** `TestObjectsWhoseEntriesAreDamagedCanBePutBack`, `TestTheIndexIsRidOfADamagedBodyOnceNoObjectHasIt`, `TestWritesBesideARewriteOfTheIndexAreKept`.
 
-**Still open.** A block of entries cannot be left out: its keys are unknown, and would then read as absent. Listings, deletions and conditional writes that meet it fail. Compactions still fail and take a core, so the index grows.
-So it is with a table's last body, which a search for what follows has to read. If the block has the store's own history, the store does not start.
+**Still open.** A block of entries cannot be left out: its keys are unknown, and would then read as absent. Listings, deletions and conditional writes that meet it fail. Bodies now share no table with entries (`TestBodiesShareNoTableWithEntries`).
+With that the first case passes: for 6 MB of objects the index has 7 MiB where it had 632, and the store is idle. Pebble leaves a table alone for five minutes after it has failed, but not one of its top level.
+So if the corrupt table is there, above another of entries, compactions still fail and take a core, and the index grows.
+A table's last body cannot be left out either, since a search for what follows has to read it. If the block has the store's own history, the store does not start.
 
 **What was tried.** Cutting out only the corrupt block, with Pebble's `Excise`, left it in the way of a scan. Cutting out all the bodies of its table worked, except for the last body: **then every entry in that table was lost**.
 To cut a table, Pebble 2.1.7 seeks to the cut, and takes a failed read for the table's end. Replacing everything cuts no table.
+
+Asking Pebble to compact only the bodies did not help: that call never ended beside the compaction that keeps failing. Rewriting the index with a record of the span of unknown keys was not built.
+Every new key in that span would be refused, although the table's filter now lets most of them through, and its listings would fail for good all the same.

@@ -40,3 +40,5 @@ That costs a new fleet, and a preview's waking, a GET and a PUT for each range, 
 
 **What is left.** A copy that was made while nodes ran is refused, not mended. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
 An app of fa2ef7c records no revisions. A lease that names one of its nodes is still served if it is only one revision behind its last pack, or if the later writes are in no pack.
+While the fleet runs that app, the node that takes the lease is that app too, so no check in today's nodes can run. Nor can a pack of the next revision be told from one whose swap never landed without the log that was trimmed for it.
+`test/known/core/older_lease_of_old_app.py` shows it.

@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -137,6 +138,8 @@ func indexOptions(fs vfs.FS, log *slog.Logger, metDamage *atomic.Bool) *pebble.O
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Else the mender's table could replace the damaged ones only at some later flush.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Bodies are nearly all of the garbage. They share no table with entries, so a corrupt block of those is in no compaction of theirs.
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, pebble.KeyRange{Start: []byte{0}, End: []byte{inlineSpace + 1}}, pebble.SpanPolicy{})
 	options.EnsureDefaults()
 	return options
 }

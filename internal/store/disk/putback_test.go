@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -126,6 +127,21 @@ func TestObjectsWhoseEntriesAreDamagedCanBePutBack(t *testing.T) {
 		}
 		if _, got, err := get(s, key); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("%s has %q, %v", key, got, err)
+		}
+	}
+}
+
+func TestBodiesShareNoTableWithEntries(t *testing.T) {
+	s := open(t, vfs.Default, t.TempDir())
+	defer s.Close()
+	check(t, errors.Join(put(s, Write{Key: "k"}, []byte("a body")), s.db.Flush()))
+	tables := slices.Concat(testkit.Must(s.db.SSTables())...)
+	if len(tables) == 0 {
+		t.Fatal("there is no table")
+	}
+	for _, table := range tables {
+		if first, last := table.Smallest.UserKey, table.Largest.UserKey; first[0] == inlineSpace && last[0] != inlineSpace {
+			t.Errorf("a table runs from %q to %q", first, last)
 		}
 	}
 }

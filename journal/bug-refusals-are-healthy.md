@@ -12,3 +12,6 @@ The new field is an addition, and a node that lacks it is judged as before.
 **Cost.** A hot cell whose excess is over 1% of a fleet's requests now makes it `Degraded`. A fleet whose requests are all refused is `Degraded`, not `Down`.
 
 **Test.** `TestAFleetThatRefusesWritesForItsQuotaIsDegraded` in `test/e2e`. The tester's case with failing reads gave `Degraded` in 20 statuses of 20.
+
+**A fault of this fix**, found by a tester of it (a model): a request whose client hung up while it was queued counted too, so a fleet that answered everything with 200 was `Degraded`. The fix had looked for
+`context.Canceled`, but a queue turns that into its own error. It now asks the context (`TestARequestWhoseClientHasLeftDoesNotCountAsRefused`).

@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 
 	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // stallingEngine keeps each commit waiting for as long as it may, as one does whose store is far behind.
@@ -35,4 +37,20 @@ func TestACommitThatIsStalledForTooLongIsRefusedForOverload(t *testing.T) {
 	if refused := w.Admission.Counts.UsersRefused.Load(); refused != 1 {
 		t.Errorf("%d refusals were counted", refused)
 	}
+}
+
+func TestARequestWhoseClientHasLeftDoesNotCountAsRefused(t *testing.T) {
+	hold := NewHoldUp(t)
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
+	first := w.Attempt(w.Request("a", "/slow"))
+	hold.Await(t, 1)
+	queued := w.Request("a", "/")
+	queued.Node = w.Kernel.Name
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	if got, counted := w.Node.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 0 {
+		t.Errorf("it got %+v, and %d refusals were counted", got, counted)
+	}
+	hold.Release()
+	<-first
 }

@@ -38,7 +38,7 @@ type Counts struct {
 	Rejected, Shed atomic.Uint64
 	// UsersRefused counts the requests of users for which the node or the store had no capacity.
 	UsersRefused atomic.Uint64
-	// UsersUnserved counts those that were refused for any reason.
+	// UsersUnserved counts those that were refused for any reason, unless their client had left.
 	UsersUnserved atomic.Uint64
 }
 
@@ -74,7 +74,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Errand == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
 		s.Counts.UsersRefused.Add(1)
 	}
-	if r.Errand == 0 && response.Outcome == link.Refused && !errors.Is(err, context.Canceled) {
+	if r.Errand == 0 && response.Outcome == link.Refused && ctx.Err() == nil {
 		s.Counts.UsersUnserved.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)

@@ -110,6 +110,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Being stopped politely](stopping.md) |  |
 | [What a stop protects](stops-and-stranded-cells.md) |  |
 | [The store and its client](store.md) |  |
+| [What became of the manual's caveats](the-caveats.md) |  |
+| [A client that half-closes gets 504](half-closed-clients.md) |  |
 | [Running the suite in time](suite.md) |  |
 | [Tests that failed by chance](tests-that-failed-by-chance.md) |  |
 | [Reporting exits only when certain](supervisor.md) |  |

@@ -3,7 +3,7 @@
 Several fixes are on the path of a rollout or a request. Each step [waits again for every node's report](rolling-evidence.md). The gateway frames WebSocket messages
 itself, a query copies its blobs, a keyed write has one more lookup, and a connection that changes schema scans it.
 
-Each pair of commits ran in turn, three times, on an otherwise idle virtual machine of 32 AMD EPYC cores. No request failed, and every run counted.
+Each pair of commits ran in turn, three times, on an otherwise idle virtual machine of 32 AMD EPYC cores. No request failed, and every run counted but the one marked †, which waited 600 s for its host's processors.
 
 | `sluice bench one-machine` | commit | rollout, s | p99.9, ms | processor time of the whole run, s |
 | --- | --- | --- | --- | --- |
@@ -13,8 +13,10 @@ Each pair of commits ran in turn, three times, on an otherwise idle virtual mach
 | | b41942d, with most | 2.94, 3.28, 2.86 | 41, 47, 42 | 414, 418, 410 |
 | the same | 1aefea5 | 3.47, 2.79, 2.91 | 50, 39, 40 | 430, 393, 383 |
 | | 367feff, whose gateways call a step's target first, and send their clocks | 2.95, 2.76, 3.01 | 52, 51, 50 | 406, 403, 405 |
+| the same | 117e3ff | 3.14, 6.33 †, 2.76 | 53, 280 †, 53 | 438, 536 †, 398 |
+| | 51d2ab0, which converts SQL values itself, and can leave a read of the disk behind | 3.11, 2.86, 2.90 | 57, 60, 55 | 416, 413, 410 |
 
-No difference lies outside the runs' spread, but for 367feff's p99.9, which may be 10 ms worse. Its runs also waited longer for the host's processors. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
+No difference lies outside the runs' spread, but for the p99.9 of 367feff and 51d2ab0, which may be 10 and 4 ms worse. Their runs also waited longer for the host's processors. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
 no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.
 
 The [check beside each append](store-put-back-under-a-running-cluster.md) is not made on `sluice store`. To time it, 93cb0ee was built to take that store for S3. The load was that of the 40 nodes above.

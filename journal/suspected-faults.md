@@ -9,12 +9,12 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | J5 | A pause of all clocks gives stale reads, or a write twice. | [Fixed](bug-pause-that-stops-a-nodes-clocks.md), unless the gateway is paused with the node. No machine was really paused. |
 | J7, J22, J23, J36 | A deployer's program is unconfined, a preview can fill the bucket or get its parent's cookies, and needs its supervisor. | [Limits](limits-of-isolation.md), by reading. |
 | J9 | A retry across a restore and its undo runs twice. | Fixed, since keys outlast restores. A retry without a key is a new request. |
-| J18 | A letter arrives twice after its recipient's deletion. | Real. The cap on senders is gone. The retry after eleven minutes is open: a fix is possible, and was not built. |
+| J18 | A letter arrives twice after its recipient's deletion. | Real, and fixed: both the cap on senders and the retry after eleven minutes. |
 | J19 | A relay's read of a lane has no bound. | Fixed. The 4.5 GB was not reproduced. |
 | J20 | A cell kills node after node on other hosts. | [Fixed in part](bug-cell-kills-nodes-on-other-hosts.md). |
 | J21 | Large values take a node past `limits.memory`. | Not tried, but for uploads. |
 | J24 | A preview reaches a machine that has just joined. | Fixed for slow lookups. [The rest](limits-of-isolation.md) is a stated limit. |
-| J25 | Two stores at one address look like one. | [Fixed](one-address-and-two-stores.md) for public addresses. |
+| J25 | Two stores at one address look like one. | [Fixed](one-address-and-two-stores.md). |
 | J26 | A wrong clock ends a preview or its keys early. | Fixed. |
 | J28 | A large value keeps deleted bytes. | Fixed. |
 | J29 | A relay keeps a purged cell's bytes. | Real in a unit test, and fixed. |
@@ -28,9 +28,16 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | J39 | A signal just after a socket opens is dropped. | A limit, by reading: it could otherwise show an opening that is not saved. |
 | J40 to J46 | Tests that failed once. | Not tried as such. See [the tests that failed by chance](tests-that-failed-by-chance.md). |
 | | An admin call answers 503 after its effect. | Held, by reading. The client repeats it, and the repeat changes nothing. |
-| | A paused leader's sweep deletes a new program. | Real. It now puts the program back, unless it dies just then. |
-| | Nil errors, `runtime.Goexit`, a letter to oneself. | Fixed. A `Scanner` that panics still holds its cell. |
+| | A paused leader's sweep deletes a new program. | Real, and fixed. It saves a spare first. |
+| | Nil errors, `runtime.Goexit`, a letter to oneself. | Fixed. |
 | | Signals starve `OnDrain`. Mail waits unseen across a partition, which also loses tasks. | Real, and fixed. |
 | | A restore stands still under repeated kills. | Real, and fixed. |
 | | Failing deletes take a lane past its cap. | Held, by reading. |
-| | Deleted fleets' records pile up. A preview's settings outgrow the sandbox. Deploying 25 fleets at once stalls the cluster. | Not tried. |
+| | A preview's settings outgrow the sandbox. | Real, and [fixed](bug-preview-settings-too-long.md). |
+| | Rows that are left open after a scan into `sql.RawBytes` hang a transaction. | They do not, but they leak memory. That is open, as N50. |
+| | A drain waits for a node that cannot be killed. | Real, and [fixed](bug-waiting-for-unkillable-node.md). |
+| | A sound release gets the verdict `memory` at 96 MiB. | Not reproduced in ten deploys. |
+| | `OnDrain` comes early, and `OnClose` late. | Both real on virtual time, and fixed. |
+| | `OnResult` runs about once a second in a saturated cell. | Real. Nothing is lost, and the manual says so. |
+| | A merge holds a stuck range's turn. Two ranges are stuck at once. Gateways believe an older record of a fleet. | All real in tests, and fixed. |
+| | Deleted fleets' records pile up. Deploying 25 fleets at once stalls the cluster. | Not tried. |

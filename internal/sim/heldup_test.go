@@ -188,6 +188,22 @@ func TestARangeThatTheStoreFailsHoldsUpNoOtherWhoeverHasItsTurn(t *testing.T) {
 	}
 }
 
+func TestAHandoffThatWaitsForAFailingRangeHoldsUpNoOther(t *testing.T) {
+	playTuned(t, smallLog, func(s *script) {
+		s.split(s.a, 0)
+		halves := keyspace.Root.Halves()
+		s.while(s.a.Process, "PUT", lease.Key(halves[1]), lost)
+		_, p := randomFile(0, 1000)
+		s.commitLater(s.a, cellsOf(halves[1], 1)[0], p)
+		s.Run(10 * time.Second)
+		s.order(s.a, func(n remote.Node, o control.Order) error {
+			return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: s.b.Node, Ranges: halves[:]}}})
+		})
+		s.Run(time.Second)
+		s.must(s.rewrite(s.a, cellsOf(halves[0], 1)[0], 0, 1000))
+	})
+}
+
 func TestALargeCommitThatTheStoreKeepsFailingIsRefused(t *testing.T) {
 	playTuned(t, smallLog, func(s *script) {
 		mend := s.while(s.a.Process, "PUT", "packs/", func(f *world.Fate) { f.Lost, f.Reset = true, time.Millisecond })

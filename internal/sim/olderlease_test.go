@@ -225,6 +225,28 @@ func TestALeaseFromBeforeItsFirstHolderIsDamage(t *testing.T) {
 	})
 }
 
+func TestALeaseFromBeforeATakeoverIsDamageThoughItsRecoveryNeverEnded(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.split(s.a, 0)
+		s.Run(nodelog.AgeEvery + time.Second)
+		s.a.Kill()
+		halves := keyspace.Root.Halves()
+		older, err := s.objects.Get(context.Background(), lease.Key(halves[0]))
+		s.must(err)
+		s.while(s.b.Process, "PUT", lease.Key(halves[1]), lost)
+		s.recover(s.a, s.b)
+		s.Run(5 * time.Second)
+		s.b.Kill()
+		s.oracle.damageIsExpected = true
+		s.must(s.objects.Delete(context.Background(), lease.Key(halves[0])))
+		s.put(lease.Key(halves[0]), older.Data)
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("the recovery ended with %v", err)
+		}
+	})
+}
+
 func TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept(t *testing.T) {
 	playTuned(t, neverTrim, func(s *script) {
 		s.writeMany(s.a, 3)

@@ -81,6 +81,9 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 	if err := g.checkGrants(holdings, move.To); err != nil {
 		return err
 	}
+	if err := awaitLate(ctx, holdings); err != nil {
+		return err
+	}
 	changeRest(holdings, func(r *rest) { r.handoffs++; r.interrupt() })
 	defer changeRest(slices.Clone(holdings), (*rest).endHandoff)
 	behind := g.books.fallenBehind()

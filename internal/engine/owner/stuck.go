@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -45,6 +46,19 @@ func (b *books) weighStuck() {
 	}
 }
 
+// awaitLate waits until the turns are free of those holdings that the store keeps waiting. It keeps none, so their neighbours go on meanwhile.
+func awaitLate(ctx context.Context, holdings []*holding) error {
+	for _, h := range holdings {
+		h.mu.Lock()
+		late := h.waits.lateBy(stuckAfter) || h.legacy != nil && h.stuck()
+		h.mu.Unlock()
+		if late && h.takeTurn(ctx) {
+			h.endTurn()
+		}
+	}
+	return context.Cause(ctx)
+}
+
 // storeWaits has the writes of one range that the store has yet to take.
 type storeWaits struct {
 	clock clock.Clock
@@ -70,11 +84,13 @@ func (w *storeWaits) begin(bytes int64) (end func()) {
 	}
 }
 
-func (w *storeWaits) failing() bool {
+func (w *storeWaits) failing() bool { return w.lateBy(failingAfter) }
+
+func (w *storeWaits) lateBy(d time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for due := range w.due {
-		if w.clock.Now()-*due >= failingAfter {
+		if w.clock.Now()-*due >= d {
 			return true
 		}
 	}

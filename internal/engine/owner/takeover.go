@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	previewReads   = 16
 	// discardDelay lets the requests that were held for many lost nodes have the store first.
 	discardDelay = 4 * time.Second
+	// recordTaken is how often a recovery that goes on records the leases that it has taken.
+	recordTaken = time.Second
 )
 
 var exitChecks = backoff.Policy{First: 5 * time.Millisecond, Most: 500 * time.Millisecond}
@@ -174,12 +177,18 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 			})
 		})
 	}
-	failure := moves.Wait()
-	err := fenced.wait(t.ctx)
-	if err == nil && len(o.Moves) > 0 {
-		go t.tidyUp(o.Lost, remains, taken, failure == nil)
-	}
-	switch {
+	moved := startTask(moves.Wait)
+	go func() {
+		if len(o.Moves) > 0 && fenced.wait(t.ctx) == nil {
+			t.tidyUp(o.Lost, remains, moved, func() nodelog.Revisions {
+				mu.Lock()
+				defer mu.Unlock()
+				return maps.Clone(taken)
+			})
+		}
+	}()
+	<-moved.done
+	switch failure, err := moved.err, fenced.wait(t.ctx); {
 	case failure != nil:
 		return failure
 	case errors.Is(err, nodelog.ErrNoLog):
@@ -193,10 +202,16 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	return nil
 }
 
-// tidyUp says at once in a lost node's record which leases were taken, since its log may be kept for long. If all were, it deletes that.
-func (t *taker) tidyUp(lost string, remains *nodelog.Remains, taken nodelog.Revisions, all bool) {
-	remains, err := remains.Record(t.ctx, t.Store, taken)
-	if err == nil && all && (!t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
+// tidyUp keeps saying in a lost node's record which leases have been taken, since one of them may take for ever. Once all are, it deletes the log.
+func (t *taker) tidyUp(lost string, remains *nodelog.Remains, moved *task, taken func() nodelog.Revisions) {
+	var err error
+	for last := false; !last && err == nil; {
+		if err = clock.Wait(t.ctx, t.clock, recordTaken, moved.done); err == nil {
+			last = moved.ended()
+			remains, err = remains.Record(t.ctx, t.Store, taken())
+		}
+	}
+	if err == nil && moved.err == nil && (!t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
 		_ = discardLog(t.life, lost, remains) // The controller orders a sweep too.
 	}
 }

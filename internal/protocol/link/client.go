@@ -123,6 +123,17 @@ func (c *Client) run(addr string, l *link) {
 func (l *link) connect(credentials rpc.Credentials, addr string, own epoch) error {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTime)
 	defer cancel()
+	var err error
+	for _, as := range append([]rpc.Credentials{credentials}, credentials.Alike()...) {
+		if err = l.connectAs(ctx, as, addr, own); !errors.Is(err, errUnproved) {
+			return err
+		}
+	}
+	credentials.Prove(ctx, addr) // The next connection is then accepted.
+	return err
+}
+
+func (l *link) connectAs(ctx context.Context, credentials rpc.Credentials, addr string, own epoch) error {
 	conn, err := credentials.Dial(ctx, addr)
 	if err != nil {
 		return err
@@ -134,9 +145,6 @@ func (l *link) connect(credentials rpc.Credentials, addr string, own epoch) erro
 	}
 	if err != nil {
 		_ = conn.Close()
-		if errors.Is(err, errUnproved) {
-			credentials.Prove(ctx, addr) // The next connection is then accepted.
-		}
 		return err
 	}
 	l.wire = newWire(conn, in, uptime.Now)

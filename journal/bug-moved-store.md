@@ -28,7 +28,8 @@ revision: `TestAnOlderLeaseThatNamesNoHolderIsDamage`, `TestAnOlderLeaseIsDamage
 **Leases that name no holder**, known from reading the source (a model). Such a lease leads to no node's record, and the writes of its next holder may be in no pack. So whoever takes one now saves its new revision under
 `reached/` before it serves, and refuses a lease that is behind that note. If it dies in between, its fencer saves the note. That covers a copy from before a range's first holder too:
 `TestAnUnheldLeaseIsAnOlderCopyThoughLaterWritesAreOnlyInALog`, `TestALeaseFromBeforeItsFirstHolderIsDamage`. A fencer also recorded the leases that it took only when it deleted the log, which one damaged lease could put off for ever.
-It now does so when its recovery ends: `TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept`.
+It now does so when its recovery ends, and each second until then, since a tester of this fix (a model) showed that one failing lease keeps it from ending: `TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept`,
+`TestALeaseFromBeforeATakeoverIsDamageThoughItsRecoveryNeverEnded`. A takeover goes unrecorded if its fencer dies in that second, until a leader has the lost log swept.
 
 That costs a new fleet, and a preview's waking, a GET and a PUT for each range, and a new fleet a listing too. The reads go beside that of the lease. A recovery makes one more PUT, and one for each range that its lost node had only just got.
 

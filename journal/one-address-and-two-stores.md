@@ -8,6 +8,7 @@ The digest took a public name, and a private address, to mean one store everywhe
 **Fix.** The digest has the machine for any address but Amazon's, where a bucket's name is the same bucket for everybody. A machine is its name, its boot and its network namespace. So processes on two machines always prove that they share the store.
 
 A proof holds for every server with the same digest, and nodes have that of the leader which started them. So a gateway that follows the leader needs none for a new node, even while it is cut off from the store.
+At first that failed for an app of fa2ef7c, as a tester of the fix (a model) showed. A gateway that such a node refuses now calls again under the leader's digest: `TestANodeOfProtocol3WantsNoProofFromAGatewayThatItsLeaderHasHeard`.
 
 **Cost.** A process's first call to one on another machine waits for a PUT and a GET, and cannot be made while either lacks the store. That is each new leader's first call to a host, a gateway's to a new leader, and a node's to a relay.
 

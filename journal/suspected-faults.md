@@ -40,4 +40,7 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | | `OnDrain` comes early, and `OnClose` late. | Both real on virtual time, and fixed. |
 | | `OnResult` runs about once a second in a saturated cell. | Real. Nothing is lost, and the manual says so. |
 | | A merge holds a stuck range's turn. Two ranges are stuck at once. Gateways believe an older record of a fleet. | All real in tests, and fixed. |
-| | Deleted fleets' records pile up. Deploying 25 fleets at once stalls the cluster. | Not tried. |
+| | Deleted fleets' records pile up. | Real, and left: deleting one is unsafe. With 20,000, a new leader answered after 7 s, and no request failed. |
+| | The history of releases has no bound while none completes. | Real, and left. 300 changes of 30 KB in a paused rollout made a record of 9.2 MB. Nothing failed, and it shrank afterwards. |
+| | Deploying 25 fleets at once stalls the cluster. | Not reproduced, but on a nearly idle machine. |
+| | Slow reads of packs, with 400 readers, get a healthy node replaced. | Not reproduced in two runs. |

@@ -15,4 +15,9 @@
 
 **Cost.** A few more statements for each write to a cell that has a virtual table and is within 8 MiB of its limit. A merge can leave the file larger than the limit, by 30% in the trials, with the excess free.
 
+**Still open**, as a tester of this fix (a model) showed. Neither has been attempted.
+
+- N52: the check counts words, so edits with as many but longer ones take the index to four or five times the limit.
+- N51: a full cell answers 507 to the deletion of all rows of an FTS5 table, as it did before. The index's marks of deletion probably count as growth.
+
 **Test.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom` in `internal/node/celldb`.

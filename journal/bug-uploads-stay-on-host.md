@@ -12,27 +12,25 @@
 node's folder that was older than all uploads still being handled. A second tester (a model) showed that this took the files of forms that tasks had
 parsed for themselves. A file does not say whose it is, so the sweep was taken out.
 
-**A form on a copy.** The second fix knew its files by three signs together: `ReadForm` was the first to read the request's body, the file had appeared since, and it held
-nothing but the body's files. At first it only had to begin with one, and a third tester (a model) lost a task's file to a short upload that was its first line. Two faults were left. Middleware
-that buffered or decoded the body hid the first sign, and the files stayed. And a task that parsed the very same files meanwhile lost its own.
-
-So a file that appears during a request is now one of three kinds.
-
-| kind | known by | removed |
-| --- | --- | --- |
-| The request's, for certain | `ReadForm` was copying to a file when it read the body, and just one new file ended with what it had been given. Reads stop at each part's end, so it must ask once more. | when the request returns |
-| Perhaps the request's | It holds nothing but the body's files. A body in gzip is decoded for this. | once the handlers and tasks that were then running have returned, or by a purge of the cell |
-| Any other | | by a purge of the cell, once those have returned |
+**A form on a copy.** Its files are now known by three signs together: `ReadForm` was the first to read the request's body, the file has appeared since, and it holds
+nothing but the body's files. At first it only had to begin with one, and a third tester (a model) lost a task's file to a short upload that was its first line. A file that another running request may own, by the same content, is left until that one returns.
 
 | option | why not |
 | --- | --- |
 | Parse the form before the handler, so that copies share it | It passes the app's own limit on the body, and `MultipartReader` then fails. |
-| Leave out the first kind | One task that never ends would keep the uploads of every app whose router copies the request. |
-| Remove the third kind without a purge | Under `sluicetest`, or if the fleet sets `TMPDIR`, the folder has other programs' files. |
+| Leave out the first sign | An app that gives each body to a task to parse would lose that task's file whenever the same upload came again meanwhile. |
 
-**What remains.** Go does not say which goroutine has made a file. So one of the third kind stays until a purge, and after it while such a task runs. It goes with its node in any case.
-A goroutine that is neither a handler's nor a task's can still lose a file, to a request that has the very same ones and runs meanwhile.
+**A fix of the rest, which was undone.** It sorted the files that appeared during a request into three kinds: the request's for certain, known by their last kilobyte; perhaps the request's, removed once all code that was
+then running had returned; and any other, removed by a purge of the cell. It passed the case. A tester (a model) then showed three new faults, each worse than the old one or as bad:
 
-**Cost.** Each call of the app is noted in a map. A multipart request lists the temporary folder up to three times. If it cannot reach its form and a file has appeared, its body is read once more.
+- Tar files all end alike, so beside one long task a quarter of the uploads stayed, with a router that only copies the request.
+- A purge removed the file of another cell's running handler that had the same content.
+- With `TMPDIR` set, a purge removed another program's file.
 
-**Tests.** Those in `sluicetest/upload_test.go` and `sluicetest/leftovers_test.go`.
+Go does not say which goroutine has made a file, so every rule of this kind either keeps some or takes a stranger's.
+
+**What remains.** A task that parses the very same files while such a request runs can lose its own. Middleware that both buffers or decodes the body and copies the request hides the first sign, and the files stay.
+
+**Cost.** Parsing a form lists the temporary folder. If it is on a copy and has left files, the body is read once more.
+
+**Tests.** `TestUploadsLeaveNoFiles`, `TestAnUploadToACopyOfTheRequestLeavesOnlyOthersFiles` and `TestAnUploadDoesNotTakeTheFileOfAnEqualOne` in `sluicetest`.

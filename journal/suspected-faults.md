@@ -12,7 +12,7 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | J18 | A letter arrives twice after its recipient's deletion. | Real, and fixed: both the cap on senders and the retry after eleven minutes. |
 | J19 | A relay's read of a lane has no bound. | Fixed. The 4.5 GB was not reproduced. |
 | J20 | A cell kills node after node on other hosts. | [Fixed in part](bug-cell-kills-nodes-on-other-hosts.md). |
-| J21 | Large values take a node past `limits.memory`. | Not tried, but for uploads. |
+| J21 | Large values take a node past `limits.memory`. | Real for reads too, and open. |
 | J24 | A preview reaches a machine that has just joined. | Fixed for slow lookups. [The rest](limits-of-isolation.md) is a stated limit. |
 | J25 | Two stores at one address look like one. | [Fixed](one-address-and-two-stores.md). |
 | J26 | A wrong clock ends a preview or its keys early. | Fixed. |
@@ -29,7 +29,7 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | J40 to J46 | Tests that failed once. | Not tried as such. See [the tests that failed by chance](tests-that-failed-by-chance.md). |
 | | An admin call answers 503 after its effect. | Held, by reading. The client repeats it, and the repeat changes nothing. |
 | | A paused leader's sweep deletes a new program. | Real, and fixed. It saves a spare first. |
-| | Nil errors, `runtime.Goexit`, a letter to oneself. | Fixed. |
+| | Nil errors, `runtime.Goexit`, a letter to oneself. | Fixed. A `Scanner` that panics still holds its cell. |
 | | Signals starve `OnDrain`. Mail waits unseen across a partition, which also loses tasks. | Real, and fixed. |
 | | A restore stands still under repeated kills. | Real, and fixed. |
 | | Failing deletes take a lane past its cap. | Held, by reading. |

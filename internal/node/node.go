@@ -126,11 +126,10 @@ func (n *Node) serveOwn(ctx context.Context, r *link.Request) (*link.Response, e
 	return n.Admission.Serve(ctx, r)
 }
 
-// forget takes the names of purged cells out of all that the node reports, and their uploads off its host.
+// forget takes the names of purged cells out of all that the node reports.
 func (n *Node) forget(purged func(cell string) bool) {
 	n.Kernel.Evidence.Forget(purged)
 	n.Rehearsal.Forget(purged)
 	n.Kernel.Running.Forget(purged)
 	n.Migrator.Forget(purged)
-	kernel.RemoveUploads(purged)
 }

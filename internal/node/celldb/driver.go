@@ -241,7 +241,6 @@ func (s *appStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (d
 	return r, s.access.use(func(c *conn) (err error) {
 		if r.loan, err = s.start(ctx, c, args); err == nil {
 			r.columns = r.loan.rows.columns()
-			c.session.openRows.Add(1)
 		}
 		return err
 	})
@@ -261,7 +260,6 @@ func (r *appRows) Next(row []driver.Value) error {
 }
 
 func (r *appRows) Close() error {
-	r.statement.access.session.openRows.Add(-1)
 	return r.statement.access.use(func(c *conn) error { return r.statement.stop(c, r.loan) })
 }
 

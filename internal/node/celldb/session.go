@@ -50,8 +50,6 @@ type Session struct {
 	overfilledBy int
 	// migratedRows is the opposite of SchemaOnly.
 	migratedRows bool
-	// openRows counts the queries that the app has not closed.
-	openRows atomic.Int32
 
 	mu            sync.Mutex
 	conn          *conn
@@ -235,9 +233,6 @@ func (s *Session) lend(f func(*sql.Tx)) error {
 	f(tx)
 	return nil
 }
-
-// HasOpenRows reports whether the app has a query open. It does not wait for a statement that is running.
-func (s *Session) HasOpenRows() bool { return s.openRows.Load() > 0 }
 
 // Wrote reports whether a statement has tried to write since Migrate.
 func (s *Session) Wrote() bool {

@@ -122,7 +122,6 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 	c.rowsBefore = c.DB.RowsChanged()
 	usedBefore := c.usedOfQuota()
 	var failure error
-	v.session.Store(c.DB)
 	broken := c.DB.RunApp(func(tx *sql.Tx) {
 		c.Tx = tx
 		start := v.ownTime()

@@ -125,7 +125,6 @@ func (k *Copy) Beside(limit time.Duration, f func(*Call) error) error {
 		err = failure
 	} else {
 		err = context.Cause(ctx)
-		leftovers.end(v)
 		k.shared.lingering.Add(1)
 		go func() {
 			<-returned

@@ -10,7 +10,7 @@ import (
 var errScanDeadlock = errors.New("a Scanner has panicked, after which database/sql cannot close its rows")
 
 // When a Scanner panics, database/sql keeps a lock on its rows, for which their deferred Close then waits for ever. Nothing can free that
-// goroutine. But it takes no processor, so its cell need not be suspended. Those that scannerWatch has missed, such as one that the handler has started, are only counted.
+// goroutine. But it takes no processor, so its cell need not be suspended. Goroutines have no names, so such ones are only counted.
 var scanDeadlocks struct {
 	sync.Mutex
 	// found is as of counted.
@@ -21,14 +21,10 @@ var scanDeadlocks struct {
 // recountAfter bounds the work of counting, when many handlers run out of time together.
 const recountAfter = 100 * time.Millisecond
 
-// claimScanDeadlock reports whether the process has one more than have been put down to abandoned handlers, as it has if that was found by its label.
-func claimScanDeadlock(found bool) bool {
+// claimScanDeadlock reports whether the process has one more than have been put down to abandoned handlers.
+func claimScanDeadlock() bool {
 	scanDeadlocks.Lock()
 	defer scanDeadlocks.Unlock()
-	if found {
-		scanDeadlocks.claimed++
-		return true
-	}
 	if time.Since(scanDeadlocks.counted).Abs() > recountAfter {
 		scanDeadlocks.found = countScanDeadlocks()
 		scanDeadlocks.counted = time.Now()
@@ -60,10 +56,8 @@ func goroutines() []runtime.StackRecord {
 
 // isScanDeadlock recognises a goroutine that waits to close rows, in a panic.
 func isScanDeadlock(stack []uintptr) bool {
-	return hasFrames(stack, scanDeadlockFrames...)
+	return hasFrames(stack, "sync.(*RWMutex).Lock", "database/sql.(*Rows).Close", "runtime.gopanic")
 }
-
-var scanDeadlockFrames = []string{"sync.(*RWMutex).Lock", "database/sql.(*Rows).Close", "runtime.gopanic"}
 
 // hasFrames reports whether a stack has the functions, from the innermost outwards.
 func hasFrames(stack []uintptr, wanted ...string) bool {

@@ -24,8 +24,6 @@ func (c *Call) protect(ctx context.Context, f func(context.Context) error) (err 
 		}
 	}()
 	defer c.endApp()
-	leftovers.begin(c.View)
-	defer leftovers.end(c.View)
 	if err := f(ctx); err != nil {
 		return &appError{err.Error(), err}
 	}

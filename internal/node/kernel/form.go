@@ -2,30 +2,60 @@ package kernel
 
 import (
 	"bytes"
-	"compress/gzip"
 	"crypto/sha256"
 	"io"
+	"maps"
 	"mime/multipart"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
-// form is a multipart body, while the app's function for its request runs.
+// Body is a request's body, as the app reads it.
 //
-// One that is parsed on middleware's copy of the request cannot be reached from the original, and a temporary file does not say whose it is.
-// So of the files that have appeared meanwhile, one is the form's for certain only if it was seen to be spilled into. The others are leftovers.
-type form struct {
-	cell      string
-	delimiter []byte
-	files     func() []content
-	// earlier has the temporary files that there were before the app ran.
-	earlier []string
-	spill   atomic.Pointer[string]
+// A form that is parsed on middleware's copy of a request cannot be reached from the original. Its temporary files are known by three
+// signs together: ReadForm was the first to read the body, they have appeared since, and they hold nothing but the body's files.
+type Body struct {
+	all    []byte
+	unread *bytes.Reader
+	// form is set before the app runs, if the body is multipart.
+	form *form
 }
+
+// NewBody does not copy its argument.
+func NewBody(all []byte) *Body { return &Body{all: all, unread: bytes.NewReader(all)} }
+
+func (b *Body) Read(p []byte) (int, error) {
+	if b.form != nil && b.unread.Len() == len(b.all) && isCalledBy("mime/multipart.(*Reader).ReadForm") {
+		b.form.noteParse()
+	}
+	return b.unread.Read(p)
+}
+
+// WriteTo implements io.WriterTo.
+func (b *Body) WriteTo(w io.Writer) (int64, error) { return b.unread.WriteTo(w) }
+
+// Close does nothing.
+func (*Body) Close() error { return nil }
+
+// form is a multipart body, while the app's function for its request runs.
+type form struct {
+	files func() []content
+
+	// The rest belongs to openForms. earlier has the temporary files that there were when parsing began.
+	parsed  bool
+	earlier []string
+	// doomed has the files that it may be using, and that another request has asked to have removed.
+	doomed []string
+}
+
+// openForms has those of the whole process, as the temporary folder is the process's.
+var openForms = struct {
+	sync.Mutex
+	all map[*form]bool
+}{all: map[*form]bool{}}
 
 // content stands for the bytes of a file.
 type content struct {
@@ -39,16 +69,8 @@ func contentOf(r io.Reader) content {
 	return content{size, [sha256.Size]byte(hash.Sum(nil))}
 }
 
-// mostDecodedBytes bounds the work on a compressed body.
-const mostDecodedBytes = 1 << 30
-
-// filesOf takes a body that begins as gzip does for one that the app decodes.
 func filesOf(body []byte, boundary string) (files []content) {
-	var plain io.Reader = bytes.NewReader(body)
-	if decoded, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-		plain = io.LimitReader(decoded, mostDecodedBytes)
-	}
-	for parts := multipart.NewReader(plain, boundary); ; {
+	for parts := multipart.NewReader(bytes.NewReader(body), boundary); ; {
 		part, err := parts.NextPart()
 		if err != nil {
 			return files
@@ -59,48 +81,22 @@ func filesOf(body []byte, boundary string) (files []content) {
 	}
 }
 
-func openForm(cell string, body []byte, boundary string) *form {
-	return &form{
-		cell: cell, delimiter: []byte("\r\n--" + boundary), earlier: formFiles(),
-		files: sync.OnceValue(func() []content { return filesOf(body, boundary) }),
-	}
+func openForm(body []byte, boundary string) *form {
+	f := &form{files: sync.OnceValue(func() []content { return filesOf(body, boundary) })}
+	openForms.Lock()
+	defer openForms.Unlock()
+	openForms.all[f] = true
+	return f
 }
 
-// unclaimed lists the files that have appeared since the app began, and are not known to be a running request's.
-func (f *form) unclaimed() []string {
-	return slices.DeleteFunc(formFiles(), func(path string) bool {
-		_, older := slices.BinarySearch(f.earlier, path)
-		return older || leftovers.isSpill(path)
-	})
+func (f *form) noteParse() {
+	earlier := formFiles()
+	openForms.Lock()
+	defer openForms.Unlock()
+	f.parsed, f.earlier = true, earlier
 }
 
-// noteSpill is called while ReadForm writes what it has been given to a file. That is a new one which ends much as given does, if there is only one such.
-func (f *form) noteSpill(given []byte) {
-	const tailBytes = 1024
-	recent := given[max(len(given)-2*tailBytes, 0):]
-	found := slices.DeleteFunc(f.unclaimed(), func(path string) bool {
-		tail := tailOf(path, tailBytes)
-		return len(tail) == 0 || !bytes.Contains(recent, tail)
-	})
-	if len(found) == 1 {
-		f.spill.Store(&found[0])
-		leftovers.beginSpill(found[0])
-	}
-}
-
-// tailOf returns nothing for a file that cannot be read.
-func tailOf(path string, most int64) []byte {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	size, _ := file.Seek(0, io.SeekEnd)
-	tail, _ := io.ReadAll(io.NewSectionReader(file, max(size-most, 0), most))
-	return tail
-}
-
-// formFiles lists the temporary files of all forms, in order.
+// formFiles lists the temporary files of all forms.
 func formFiles() (paths []string) {
 	dir := os.TempDir()
 	entries, _ := os.ReadDir(dir) // No form has files in a folder that is missing.
@@ -141,21 +137,37 @@ func (f *form) mayOwn(path string) bool {
 
 // end removes the form's temporary files. reached says that its request led to them, and so they are gone already.
 func (f *form) end(reached bool) {
-	if spill := f.spill.Load(); spill != nil {
-		defer leftovers.endSpill(*spill)
-		if !reached && f.mayOwn(*spill) {
-			warnIfUploadStays(os.Remove(*spill))
-			return
+	openForms.Lock()
+	delete(openForms.all, f)
+	parsed, earlier, doomed := f.parsed, f.earlier, f.doomed
+	openForms.Unlock()
+	if parsed && !reached {
+		others := func(path string) bool { return slices.Contains(earlier, path) || !f.mayOwn(path) }
+		doomed = append(doomed, slices.DeleteFunc(formFiles(), others)...)
+	}
+	slices.Sort(doomed)
+	for _, path := range slices.Compact(doomed) {
+		if !handOver(path) {
+			warnIfUploadStays(os.Remove(path))
 		}
 	}
-	if reached {
-		return
+}
+
+// handOver leaves a file to an open form that has the same content, and so may be its owner. It reports whether there is one.
+func handOver(path string) bool {
+	openForms.Lock()
+	open := slices.Collect(maps.Keys(openForms.all))
+	openForms.Unlock()
+	return slices.ContainsFunc(open, func(f *form) bool { return f.mayOwn(path) && f.inherit(path) })
+}
+
+// inherit reports false if the form has ended, or is younger than the file.
+func (f *form) inherit(path string) bool {
+	openForms.Lock()
+	defer openForms.Unlock()
+	if !openForms.all[f] || slices.Contains(f.earlier, path) {
+		return false
 	}
-	appeared := f.unclaimed()
-	if len(appeared) > 0 {
-		leftovers.forgetRemoved()
-	}
-	for _, path := range appeared {
-		leftovers.add(path, f.cell, f.mayOwn(path))
-	}
+	f.doomed = append(f.doomed, path)
+	return true
 }

@@ -37,7 +37,6 @@ type Live struct {
 	stop      context.CancelCauseFunc
 	workers   workers.Pool
 	heavy     heavyMigrations
-	scanners  scannerWatch
 	// complaints keeps a failing app from flooding the log.
 	complaints *rate.Limiter
 	lastStamp  atomic.Pointer[spelledStamp]
@@ -102,11 +101,8 @@ func (k *Live) enter(v *View, e Event) error { return k.Running.add(v, e) }
 
 func (k *Live) isFatal(cell string, e Event) bool { return k.Running.fatal(cell, e) }
 
-// Watch notes in the black box whether the process is over its limit, and looks for handlers that will never return. It is to be called many times a second.
-func (k *Live) Watch() {
-	k.Running.watchMemory(k.Limits.MemoryBytes)
-	k.scanners.watch(k.Running)
-}
+// WatchMemory notes in the black box whether the process is over its limit. It is to be called many times a second.
+func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
 
 func (k *Live) newCall(v *View) *Call { return newCall(k.Program, k, k.hooks, v) }
 

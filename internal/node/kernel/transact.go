@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -200,14 +199,11 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 // ends. Either way it closes v, and gives up the caller's place at the gate.
 func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome[T]) (o outcome[T], readErr error) {
 	done := make(chan outcome[T], 1)
-	v.worker = workerLabels.Get().(*workerLabel)
 	k.workers.Go(func() {
-		pprof.SetGoroutineLabels(v.worker.ctx)
 		// This also runs if the app calls runtime.Goexit.
 		o := outcome[T]{err: ErrGoexit}
 		defer unlessDying(func() {
 			k.Running.returned(v)
-			workerLabels.Put(v.worker)
 			done <- o
 		})
 		o = f()
@@ -222,14 +218,12 @@ func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome
 	k.Scheduler.Gate.Leave()
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
-		leftovers.end(v)
 		timedOut := errors.Is(cause, ErrTimeout)
-		found := errors.Is(cause, errScannerPanicked)
-		deadlocked := (timedOut || found) && claimScanDeadlock(found)
+		deadlocked := timedOut && claimScanDeadlock()
 		if deadlocked {
 			k.Complain("a handler will never return", v.Cell, errScanDeadlock)
 		}
-		swamped := k.Running.abandon(v, timedOut || found, deadlocked)
+		swamped := k.Running.abandon(v, timedOut, deadlocked)
 		if swamped {
 			k.stop(errors.New("too many handlers ignore their context and never return"))
 		}

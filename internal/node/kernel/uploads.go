@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"mime"
 	"net/http"
+	"runtime"
 	"strings"
 )
 
@@ -31,7 +32,7 @@ func watchUploads(r *http.Request) (remove func()) {
 	body, hasBody := r.Body.(*Body)
 	if contentType := r.Header.Get("Content-Type"); hasBody && strings.HasPrefix(strings.ToLower(contentType), "multipart/") {
 		_, parameters, _ := mime.ParseMediaType(contentType) // A form without a boundary has no files.
-		body.form = openForm(From(r.Context()).Cell, body.all, parameters["boundary"])
+		body.form = openForm(body.all, parameters["boundary"])
 	}
 	return func() {
 		reached := r.MultipartForm != nil && len(r.MultipartForm.File) > 0
@@ -48,4 +49,10 @@ func warnIfUploadStays(err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("an upload's temporary file stays on this host", "error", err)
 	}
+}
+
+// isCalledBy reports whether a function is among the nearest callers.
+func isCalledBy(function string) bool {
+	var stack [32]uintptr
+	return hasFrames(stack[:runtime.Callers(2, stack[:])], function)
 }

@@ -41,12 +41,6 @@ type View struct {
 	// These belong to Running. Event does not change once the app has begun.
 	Event      Event
 	foundStuck bool
-	// lookedAt is the own time at which a Scanner's panic was last looked for.
-	lookedAt time.Duration
-
-	// worker is the label of its goroutine, and session the one that the app has.
-	worker  *workerLabel
-	session atomic.Pointer[celldb.Session]
 
 	// How the app did. appTime is zero until its code has returned.
 	ranApp, failed atomic.Bool

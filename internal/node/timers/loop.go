@@ -83,12 +83,12 @@ func (l *Loop) awaitShortBacklog(underWay *atomic.Int64) {
 	}
 }
 
-// tick waits for a Tick. It is the node's only one, so it also has the kernel watch its memory and handlers.
+// tick waits for a Tick. It is the node's only one, so it also has the memory watched.
 func (l *Loop) tick() error {
 	if err := clock.Sleep(l.kernel.Context(), clock.System(), Tick); err != nil {
 		return err
 	}
-	l.kernel.Watch()
+	l.kernel.WatchMemory()
 	return nil
 }
 

@@ -42,9 +42,11 @@ func (w *witness) tell(words ...any) {
 	w.story = append(w.story, fmt.Sprintf("%v: %s", w.now.Sub(began), fmt.Sprintln(words...)))
 }
 
-func (w *witness) stands(r *run) bool {
-	return !slices.ContainsFunc(w.runs, func(u *run) bool {
-		return u.Undo == r.id && u.complete && u.Selection == "" && !u.SkipLaterWrites && w.stands(u)
+func (w *witness) stands(r *run) bool { return !w.isUndoneAfter(r, 0) }
+
+func (w *witness) isUndoneAfter(r *run, id int) bool {
+	return slices.ContainsFunc(w.runs, func(u *run) bool {
+		return u.id > id && u.Undo == r.id && u.complete && u.Selection == "" && !u.SkipLaterWrites && w.stands(u)
 	})
 }
 
@@ -76,13 +78,17 @@ func (w *witness) earlier(q fleet.RestoreRequest) []*run {
 // judge holds the plan for one cell against the rule:
 //
 //   - The first restore to a time takes each cell that is not as it was then.
-//   - After a finished run no cell is taken, unless the releases in question have been replaced since.
+//   - After a finished run no cell is taken, unless the releases in question have been replaced since, or a run before it has been undone.
 //   - Otherwise a cell is taken if it has a write of theirs that no earlier run has undone, or has finished after.
 //   - For nothing else is a cell taken that an earlier run has taken, or that was imported after one had looked at it.
 func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 	earlier := w.earlier(q)
+	alike := func(r *run) bool {
+		return w.describe(r.RestoreRequest) == w.describe(q) && r.SkipLaterWrites == q.SkipLaterWrites && r.IncludeDeleted == q.IncludeDeleted
+	}
 	finishes := func(r *run) bool {
-		return r.complete && r.SkipLaterWrites == q.SkipLaterWrites && r.IncludeDeleted == q.IncludeDeleted
+		reopened := slices.ContainsFunc(w.runs, func(before *run) bool { return before.id < r.id && alike(before) && w.isUndoneAfter(before, r.id) })
+		return r.complete && alike(r) && !reopened
 	}
 	inTime := func(bad write, s cellops.Scope) bool { return s.Until.IsZero() || bad.at.Before(s.Until) }
 	missed := slices.ContainsFunc(c.content(), func(bad write) bool {

@@ -121,11 +121,16 @@ func (all Restores) With(r Restore) Restores {
 
 // stands reports whether a restore is under way or has taken effect, and no later one has undone all of it.
 func (all Restores) stands(r Restore) bool {
-	undone := slices.ContainsFunc(all.List, func(later Restore) bool {
+	_, undone := all.undoOf(r)
+	return (r.Running() || r.Planned()) && !undone
+}
+
+// undoOf returns the latest restore that stands, and has undone all of another.
+func (all Restores) undoOf(r Restore) (Restore, bool) {
+	return all.latest(func(later Restore) bool {
 		whole := later.Selection == "" && !later.SkipLaterWrites
 		return later.Undo == r.Number && later.Complete() && whole && all.stands(later)
 	})
-	return (r.Running() || r.Planned()) && !undone
 }
 
 // Resolve checks a request, and fills in what it leaves open.
@@ -235,8 +240,18 @@ func (all Restores) Same(q RestoreRequest) (Restore, bool) {
 }
 
 // finished returns the latest complete restore that stands, and was asked to do the same as a request that has been resolved.
+// A run does only what those before it have left, so the work is unfinished again once one of them has been undone.
 func (all Restores) finished(q RestoreRequest) (Restore, bool) {
-	return all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
+	r, found := all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
+	for _, earlier := range all.List {
+		if !found || earlier.Number >= r.Number || !earlier.same(q) {
+			continue
+		}
+		if undo, undone := all.undoOf(earlier); undone && undo.Number > r.Number {
+			return Restore{}, false
+		}
+	}
+	return r, found
 }
 
 // repeated returns the finished restore that has left a request nothing to do, if there is one.

@@ -368,3 +368,18 @@ func TestTheKeysOfSingleCellsPushOutNoneOfAFleets(t *testing.T) {
 		t.Errorf("%d keys are kept, the first of which is %q", len(all.Spent), all.Spent[0].Key)
 	}
 }
+
+func TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone(t *testing.T) {
+	f, q := withReleases(0, 0, 1), RestoreRequest{Scope: before(2)}
+	q.Scope.Through = 2
+	var all Restores
+	for i, c := range []struct {
+		ran      RestoreRequest
+		finished bool
+	}{{q, true}, {q, true}, {RestoreRequest{Undo: 1}, false}, {q, true}} {
+		all = all.Add(Restore{Number: i + 1, RestoreRequest: c.ran, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
+		if got := all.Question(f, q); got.Repeat != c.finished {
+			t.Errorf("after restore %d, it asks %+v", i+1, got)
+		}
+	}
+}

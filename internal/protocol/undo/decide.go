@@ -110,6 +110,8 @@ func (t tree) undoSince(q cellops.Question) cellops.Decision {
 	switch {
 	case t.first(t.lineage, inTime) != none:
 		return t.goBackPast(none, 0, q)
+	case q.Repeat && t.first(t.lineage, func(s cellops.Step) bool { return s.Maker == cellops.ByRestore }) != none:
+		return cellops.Decision{Verdict: cellops.AlreadyUndone} // Another restore has changed it since the first run.
 	case t.first(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.SchemaAdded && isBefore(s, q) }) == none:
 		return cellops.Decision{Verdict: cellops.Untouched}
 	case q.IncludeMigrated:

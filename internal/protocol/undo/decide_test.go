@@ -165,6 +165,11 @@ func TestARepeatLeavesACellThatWasGivenBack(t *testing.T) {
 	}
 }
 
+func TestARepeatDoesNotCallACellUnchangedThatAnotherRestoreHasTaken(t *testing.T) {
+	q := cellops.Question{Point: cellops.Point{At: time.Unix(100, 0)}, Until: time.Unix(1, 0), Repeat: true}
+	expect(t, q, row{"2write 3back:0 3back:-5", "alreadyUndone"}, row{"1upkeep", "untouched"})
+}
+
 func TestALaterRunTakesWhatTheReleaseHasWrittenSinceAnEarlierOne(t *testing.T) {
 	q := releaseTwo
 	q.Runs, q.FinishedUntil = []int{1}, time.Unix(200, 0) // The node's clock lags.

@@ -18,4 +18,7 @@ up, with its `--rollback-on-failure`. A verdict that reaches back over several r
 **Cost.** The record keeps up to four older baselines while programs follow each other within a minute. A rollback within that minute that fails on what the later program wrote counts against its target too,
 and `--rollback-on-failure` then goes back one more. Of more than four programs that each replace the last within its minute, the earliest is not taken up again.
 
+**Still open**, as a tester of this fix (a model) showed. That cost is N41: an operator's rollback to a sound release was carried on to the one before, where it stayed after the restore. It is new with this fix, which was kept, since
+the old fault left a bad program on every cell and this one leaves a proven one. And a second program that shares the first one's fault passes, since it is compared only with the first (R7). Neither mend was attempted.
+
 **Tests:** transcripts 103 and 104.

@@ -20,3 +20,5 @@
 **Cost.** An heir that must move over 256 leases itself takes several round trips for that. **What remains:** if the store takes over 10 s for all the leases, the emptied giver is given up. That disturbs no request, since its heir finishes them.
 
 **Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`, and transcript 106.
+
+**What remains.** The script passed twice for the developer. For a checker (a model) with three cores of a busy machine, no request failed, but two nodes were given up. Why was not traced, so the script stays.

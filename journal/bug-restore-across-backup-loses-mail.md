@@ -14,4 +14,7 @@ delivered again if its recipient was deleted after the backup, which is the usua
 
 **Cost.** No new format: the age is in bits of the tag that an operator's commit did not use. The command sends one more parameter. With an earlier command or controller, deletions since the backup still count as having led to it.
 
+**A fault of this fix (N14), still open.** A tester of it (a model) deleted a sender and used it again just as a backup began. The age is that of the backup's start, but the cell was copied later, so its deletion counts as undone, and its
+letter is not listed when a restore drops it. The mend needs the time of each cell's copy, and was not attempted. The fix was kept, since the old fault lost letters after every such restore.
+
 **Tests.** `TestRestoresAcrossThatOfABackupLoseNoLetter` and `TestABackupTakesBackTheDeletionsThatCameAfterIt` in `internal/protocol/letters`, and `TestARestoreGoesBackOverThatOfABackupAsOverAnother` in `internal/node/settle`.

@@ -48,7 +48,7 @@ func TestARequestWhoseClientHasLeftDoesNotCountAsRefused(t *testing.T) {
 	queued.Node = w.Kernel.Name
 	ctx, leave := context.WithCancel(t.Context())
 	leave()
-	if got, counted := w.Node.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 0 {
+	if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 0 {
 		t.Errorf("it got %+v, and %d refusals were counted", got, counted)
 	}
 	hold.Release()

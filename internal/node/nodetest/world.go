@@ -77,6 +77,8 @@ type World struct {
 	simulated bool
 	// wrap, if set, comes between each node that starts and its engine.
 	Wrap func(engine.Engine) engine.Engine
+	// ExpiryLag, unless zero, is that of each engine that starts.
+	ExpiryLag time.Duration
 	// Node is the one that holds the cells.
 	*node.Node
 	Kill context.CancelFunc
@@ -117,6 +119,9 @@ func (w *World) Start(release int) []control.Move {
 	ctx, kill := context.WithCancel(context.Background())
 	tuning := owner.DefaultTuning(w.Limits.MemoryBytes, 16<<30)
 	tuning.StoredBytes = w.Limits.StoredBytes
+	if w.ExpiryLag != 0 {
+		tuning.ExpiryLag = w.ExpiryLag
+	}
 	started := Must(owner.Start(ctx, owner.Config{
 		Node: config.Node, Store: record.Store{Bucket: w.Store, Clock: clock.System()}, Disk: shelf.Dir(config.Dir), Log: slog.Default(),
 		Dial:   w.dial,

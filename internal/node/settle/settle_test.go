@@ -325,6 +325,22 @@ func TestRecordsOfMailDoNotGrowWithTheFleetsAge(t *testing.T) {
 	})
 }
 
+// A real engine deletes by volumes, so here it reaches back 444 s where the history has 360.
+func TestRecordsOfMailStopGrowingOnceARealEngineDeletesHistory(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		w.ExpiryLag = 10 * time.Second
+		w.RollOut()
+		for range 12 {
+			keepHistory(w, 6*time.Minute)
+			w.Expect(w.Mailing("a", "b x"), "200")
+			time.Sleep(2*time.Minute + time.Second)
+			w.RollOut()
+		}
+		w.Expect(w.Script("a", `SELECT count(*) <= 5 FROM _sluice_sent`), "200 1.")
+		w.Expect(w.Script("b", `SELECT count(*) FILTER (WHERE last > 0) <= 5 AND count(*) <= 6 FROM _sluice_had`), "200 1.") // One row marks what is forgotten.
+	})
+}
+
 func TestACellWithManyCorrespondentsIsRestored(t *testing.T) {
 	const peers = 1500
 	InWorld(t, Mailer(func(ctx context.Context, text string) error {

@@ -15,6 +15,8 @@ Each pair of commits ran in turn, three times, on an otherwise idle virtual mach
 | | 367feff, whose gateways call a step's target first, and send their clocks | 2.95, 2.76, 3.01 | 52, 51, 50 | 406, 403, 405 |
 | the same | 117e3ff | 3.14, 6.33 †, 2.76 | 53, 280 †, 53 | 438, 536 †, 398 |
 | | 51d2ab0, which converts SQL values itself, and can leave a read of the disk behind | 3.11, 2.86, 2.90 | 57, 60, 55 | 416, 413, 410 |
+| the same | 117e3ff | 3.49, 2.84, 2.95 | 51, 54, 57 | 449, 416, 396 |
+| | b439925, which also paces recoveries and an heir's leases | 2.70, 2.88, 2.96 | 55, 52, 55 | 414, 428, 417 |
 
 No difference lies outside the runs' spread, but for the p99.9 of 367feff and 51d2ab0, which may be 10 and 4 ms worse. Their runs also waited longer for the host's processors. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
 no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.

@@ -23,3 +23,11 @@ a recovery is slower than it was. After an outage, hung swaps end eight at a tim
 | Wait for a repeat's place within the attempt's time | Tried. All who waited ran out of time together, and were sent just before they were given up. |
 
 **Not reproduced.** A healthy node was once replaced while 400 readers waited for pack GETs of 1.5 s. Two runs of that, of 50 s each and one with S3's latencies, replaced none.
+
+## A fault of the pace (N31), still open
+
+A tester of the fix (a model) delayed each PUT by 0.5 s, with no queue, and killed a node. The recovery took 24 s, and 31 of 100 held requests failed. Before the pace it took 9 s, and none did (one run each). A delay of 0 to 1.2 s
+on every request failed 43, with no run of the old code to compare.
+
+By reading, the pace takes any answer that is 400 ms later than the quickest for a sign of a queue, and so falls to four requests at a time, although fewer do not make the answers quicker. It should fall only while that helps. No mend
+has been tried. The fix was kept, since without it the cells on a store that queues never come back.

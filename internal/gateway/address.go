@@ -28,9 +28,10 @@ func isLabel(s string) bool {
 // re-encode some paths, and an escaped slash would then end the name.
 func cellOf(target string) (cell, uri string, err error) {
 	if !strings.HasPrefix(target, "/") {
-		_, rest, _ := strings.Cut(target, "://")
+		scheme, rest, _ := strings.Cut(target, "://")
 		target = ""
-		if i := strings.IndexAny(rest, "/?"); i >= 0 {
+		// A target may lack a host, and have another URL in its path or query.
+		if i := strings.IndexAny(rest, "/?"); i >= 0 && !strings.ContainsAny(scheme, ":/?") {
 			target = rest[i:]
 		}
 	}

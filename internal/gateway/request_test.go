@@ -37,6 +37,9 @@ func TestCellOf(t *testing.T) {
 		"http://x/a/b": "a", "/" + strings.Repeat("%41", 256): strings.Repeat("A", 256),
 		"/": "", "//a": "", "/?a": "", "*": "", "http://x?/a": "", "/.": "", "/%2e%2E/a": "", "/%ff": "", "/%4": "",
 		"/" + strings.Repeat("a", 257): "",
+
+		"/a?u=http://h/b": "a", "http://x/a?u=http://h/b": "a", "http://x:80/a/http://h/b": "a",
+		"http:/a/x?u=http://h/b/y": "", "http:/a/http://h/b": "", "http:a://h/b": "", "http:?u=://h/b": "", "x/a://h/b": "", "x?a://h/b": "",
 	} {
 		if got, _, err := cellOf(target); (err == nil) != (want != "") || err == nil && got != want {
 			t.Errorf("cellOf(%q) = %q, %v; want %q", target, got, err, want)

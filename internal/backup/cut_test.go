@@ -307,6 +307,20 @@ func TestABackupHasNoOlderCopyOfACellThatHadALetterAndWasDeleted(t *testing.T) {
 	}
 }
 
+// The sender's name is in use before and after, and neither of its cells has mail.
+func TestABackupHasNoOlderCopyOfASenderWhoseNameIsUsedAgain(t *testing.T) {
+	for look := 1; look < 26; look++ {
+		for i := range 11 {
+			f, from, to := newMailFleet(1, 0, 0), fmt.Sprint("trader", i), fmt.Sprint("trader", i+1)
+			f.cells[from].Writes = 1
+			f.script = map[int]func(){look: func() { f.cells[to].Had[from], f.cells[from] = 1, newAccount() }}
+			if _, cells := f.backUp(t); cells[to].Had[from] > 0 && cells[from].Writes > 0 {
+				t.Fatalf("before look %d: %s is from after its letter, and %s from before it", look, to, from)
+			}
+		}
+	}
+}
+
 func TestABackupSaysSoIfLettersKeepArriving(t *testing.T) {
 	f := newMailFleet(1, 200, 1<<30)
 	if made, _ := f.backUp(t); !made.MailKeptArriving() || made.MailWarning() == "" || f.paused {

@@ -15,3 +15,7 @@ The new field is an addition, and a node that lacks it is judged as before.
 
 **A fault of this fix**, found by a tester of it (a model): a request whose client hung up while it was queued counted too, so a fleet that answered everything with 200 was `Degraded`. The fix had looked for
 `context.Canceled`, but a queue turns that into its own error. It now asks the context (`TestARequestWhoseClientHasLeftDoesNotCountAsRefused`).
+
+**A fault of that mend**, found by an independent tester of the operator's tools (a model): real clients have timeouts. With a store that failed every read of a pack, and clients that gave up after 5 s,
+482 of 482 requests failed while the fleet was `Healthy`. A node cannot know why a client left, only how long it had waited. So a request now counts if that was a second or more
+(`TestARequestWhoseClientTimesOutCountsAsRefused`). Both testers' cases pass. Clients whose timeout is under a second still hide such an outage, and closed tabs behind a slow handler can count.

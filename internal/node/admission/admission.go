@@ -19,6 +19,10 @@ import (
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
+// shortWait is how long a request must have waited for its client's leaving to count against the node. A client that leaves
+// sooner has lost interest, and one that leaves later may have timed out.
+const shortWait = time.Second
+
 // Server is a node's link.Backend.
 type Server struct {
 	Kernel  *kernel.Live
@@ -38,7 +42,7 @@ type Counts struct {
 	Rejected, Shed atomic.Uint64
 	// UsersRefused counts the requests of users for which the node or the store had no capacity.
 	UsersRefused atomic.Uint64
-	// UsersUnserved counts those that were refused for any reason, unless their client had left.
+	// UsersUnserved counts those that were refused for any reason, unless their client had left within shortWait.
 	UsersUnserved atomic.Uint64
 }
 
@@ -64,6 +68,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Errand == 0 {
 		k.Stats.Visit()
 	}
+	arrived := time.Now()
 	response, err := s.Serve(ctx, r)
 	if err != nil {
 		response = kernel.OutcomeOf(err)
@@ -74,7 +79,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Errand == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
 		s.Counts.UsersRefused.Add(1)
 	}
-	if r.Errand == 0 && response.Outcome == link.Refused && ctx.Err() == nil {
+	if r.Errand == 0 && response.Outcome == link.Refused && (ctx.Err() == nil || time.Since(arrived) >= shortWait) {
 		s.Counts.UsersUnserved.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)

@@ -71,7 +71,7 @@ on the days when a stage is quick.
 
 A deploy that has finished cannot be told from a wish to restart the fleet, and a second `cell delete` cannot be told from a wish to
 delete what has been written since. Only the caller knows, so these take `--key`. The key is combined with the program, the file or
-the cell, so that a job can use one key throughout and no different change is ever taken for a repeat. Keyed deletions and imports have
+the cell, so that a job can use one key throughout and no different change is ever taken for a repeat. For a deploy, [that was not enough](bug-retried-deploy-brings-old-commit-back.md). Keyed deletions and imports have
 paths of their own, because an older controller or node would ignore a field and do it twice.
 
 Removing a token, a preview or a fleet again, and creating a token again, are refused and change nothing. That was left as it is.

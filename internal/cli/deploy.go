@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -93,17 +94,24 @@ func (p *shipping) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&p.message, "message", "m", "", "what the history says of the release (default: the program's package and commit)")
 }
 
+// shipped is a program that has been uploaded. Its digest and source are those of program.Program.
+type shipped struct{ digest, source, cause string }
+
 // ship checks a program and uploads it.
-func (p *shipping) ship(ctx context.Context, s session, source string) (digest, cause string, err error) {
+func (p *shipping) ship(ctx context.Context, s session, source string) (shipped, error) {
 	app, err := program.Load(ctx, source, p.ldflags)
 	if err != nil {
-		return "", "", badInput("%w", err)
+		return shipped{}, badInput("%w", err)
 	}
 	defer app.Close()
-	if cause = p.message; cause == "" {
-		cause = "deploy of " + app.Label
+	return shipped{app.Digest, app.Source, cmp.Or(p.message, "deploy of "+app.Label)}, s.Upload(ctx, app)
+}
+
+// noteOtherBuild says so if a key has made the receipt's release from an earlier build.
+func (p shipped) noteOtherBuild(s session, receipt admin.Receipt) {
+	if receipt.Program != "" && receipt.Program != p.digest {
+		s.note("This key has already made release %d, from another build of the same commit. This build is not deployed.", receipt.Release)
 	}
-	return app.Digest, cause, s.Upload(ctx, app)
 }
 
 func deployCommand(g *globals) *cobra.Command {
@@ -124,24 +132,27 @@ func deployCommand(g *globals) *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		if wanted.Digest, wanted.Cause, err = ship.ship(ctx, s, args[1]); err != nil {
+		app, err := ship.ship(ctx, s, args[1])
+		if err != nil {
 			return err
 		}
+		wanted.Digest, wanted.Cause = app.digest, app.cause
 		change := admin.NewChange(args[0], wanted).Under(order)
 		if dry {
 			return dryRun(ctx, s, change, time.Duration(w.timeout))
 		}
 		change.Join, change.Upload = true, time.Since(began)
-		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key)))
+		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key), app.source, wanted.Options))
 		if err != nil {
 			return err
 		}
+		app.noteOtherBuild(s, receipt)
 		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().BoolVar(&wanted.ReplaceHosts, "replace-hosts", false, "move every cell to another host")
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad")
-	key.add(cmd, "and the same program")
+	key.add(cmd, "for the same commit")
 	ship.addFlags(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)
 }

@@ -59,12 +59,14 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		if _, err := admin.Previews.Call(ctx, s.Client, admin.Ref{Fleet: args[0]}); err != nil {
 			return err
 		}
-		if order.Digest, order.Cause, err = ship.ship(ctx, s, args[2]); err != nil {
+		app, err := ship.ship(ctx, s, args[2])
+		if err != nil {
 			return err
 		}
+		order.Digest, order.Cause = app.digest, app.cause
 		deploy := func() (admin.Receipt, error) {
 			change := admin.NewChange(args[0], order).Under(fleet.Order{Force: force, Join: true})
-			return admin.DeployPreview.Call(ctx, s.Client, change.Keyed(string(key)))
+			return admin.DeployPreview.Call(ctx, s.Client, change.Keyed(string(key), app.source, order.TTL, order.Env))
 		}
 		receipt, err := deploy()
 		if err == nil && reset {
@@ -74,13 +76,14 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		app.noteOtherBuild(s, receipt)
 		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().Var(&ttl, "ttl", "delete the preview after this long")
 	cmd.Flags().StringArrayVar(&env, "env", nil, "a setting of the preview's own, as `NAME=VALUE`; may be repeated")
 	cmd.Flags().BoolVar(&force, "force", false, "start over a rollout of the same program that is under way")
 	cmd.Flags().BoolVar(&reset, "reset", false, "wait, and if the migrations disagree with those applied, delete the preview with its data and create it again")
-	key.add(cmd, "and the same program")
+	key.add(cmd, "for the same commit")
 	ship.addFlags(cmd)
 	return w.addFlags(cmd, "the preview serves the program")
 }

@@ -3,9 +3,6 @@ package admin
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -101,10 +98,9 @@ func NewChange[T any](name string, with T) Change[T] {
 
 // Keyed returns the change as one that every change with the same key and content is taken for. An empty key leaves
 // it as it is. The events show the request id, so the content must hold no secret.
-func (c Change[T]) Keyed(key string) Change[T] {
+func (c Change[T]) Keyed(key string, content ...any) Change[T] {
 	if key != "" {
-		content, _ := json.Marshal([]any{key, c.With}) // It would fail again when the change is sent.
-		c.Request = fmt.Sprintf("%.16x", sha256.Sum256(content))
+		c.Request = fleet.KeyedRequest(key, content)
 	}
 	return c
 }
@@ -122,6 +118,8 @@ type Receipt struct {
 	// Release is the release that the change made, or zero. Newest was the fleet's newest afterwards, either way.
 	Release int `json:"release,omitempty"`
 	Newest  int `json:"newest,omitempty"`
+	// Program is the digest of Release's program.
+	Program string `json:"program,omitempty"`
 	// Unchanged says that the fleet was already as the change asked.
 	Unchanged bool `json:"unchanged,omitempty"`
 	// CarriesSettings, with Unchanged, says that Newest is the release that takes the present settings to some cells.

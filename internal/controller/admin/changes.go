@@ -127,7 +127,7 @@ func (s *server) update(ctx context.Context, name, request string, change func(f
 		made.Continues = 0
 	}
 	return Receipt{
-		Fleet: name, ID: f.ID, Release: kept.Release, Newest: cmp.Or(kept.Newest, f.Newest().Number),
+		Fleet: name, ID: f.ID, Release: kept.Release, Program: made.Digest, Newest: cmp.Or(kept.Newest, f.Newest().Number),
 		Unchanged: kept.Unchanged, CarriesSettings: kept.Unchanged && f.CarriesSettings(),
 		Continues: made.Continues, Paused: f.Paused && !f.Progress.Reached(f.Newest().Number),
 	}, s.recordChange(ctx, deed, name, kept)

@@ -1,8 +1,12 @@
 package fleet
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 const keptReceipts = 32
@@ -20,11 +24,29 @@ type Receipt struct {
 	Event *Event `json:"event,omitempty"`
 }
 
+const keyedPrefix = "sluice-key:"
+
+// KeyedRequest is the id of every request that has an operator's key and this content.
+func KeyedRequest(key string, content []any) string {
+	text, _ := json.Marshal(content) // It would fail again when the request is sent.
+	return fmt.Sprintf("%s%.12x:%.12x", keyedPrefix, sha256.Sum256([]byte(key)), sha256.Sum256(text))
+}
+
+// sameKey reports whether two ids come from KeyedRequest, with one key.
+func sameKey(a, b string) bool {
+	return strings.HasPrefix(a, keyedPrefix) && strings.HasPrefix(b, a[:strings.LastIndex(a, ":")+1])
+}
+
 // Once applies change unless the fleet has a receipt for the request. That makes
 // a request safe to repeat when its answer, or that of its compare-and-swap, was lost.
+// It refuses a key that comes again with other content: that may be a late retry, which must not undo later changes.
 func (f Fleet) Once(request string, change func(Fleet) (Fleet, error)) (Fleet, error) {
 	if _, done := f.Receipt(request); done {
 		return f, nil
+	}
+	if i := slices.IndexFunc(f.Receipts, func(r Receipt) bool { return sameKey(request, r.Request) }); i >= 0 {
+		return f, conflict("this key has been used for release %d of %s, with another program or other options: nothing has changed, and a new release needs a new key",
+			f.Receipts[i].Newest, f.Name)
 	}
 	if f.Exists() && f.Deleted {
 		return f, conflict("%s is being deleted", f.Name)

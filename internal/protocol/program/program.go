@@ -3,6 +3,7 @@ package program
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"debug/buildinfo"
@@ -35,8 +36,11 @@ type Program struct {
 	Digest string
 	// Label names the program for people: its package, and its commit if that is known.
 	Label string
-	file  *os.File
-	size  int64
+	// Source is the same for two builds of one commit with the same flags, although their folders make their digests differ.
+	// It is Digest if the commit is not known.
+	Source string
+	file   *os.File
+	size   int64
 }
 
 // Load reads an executable, or builds a Go package and reads the result.
@@ -105,7 +109,8 @@ func identify(name string, file *os.File) (Program, error) {
 	}
 	hash := sha256.New()
 	size, err := io.Copy(hash, file)
-	return Program{hex.EncodeToString(hash.Sum(nil)), label(info), file, size}, err
+	digest := hex.EncodeToString(hash.Sum(nil))
+	return Program{digest, label(info), cmp.Or(source(info), digest), file, size}, err
 }
 
 // Close releases the executable's file.
@@ -130,6 +135,16 @@ func label(info *debug.BuildInfo) string {
 		return fmt.Sprintf("%s@%.7s", info.Path, revision)
 	}
 	return info.Path
+}
+
+// source hashes a build's package, commit and flags, or returns nothing if its commit is not known.
+func source(info *debug.BuildInfo) string {
+	if setting(info, "vcs.revision") == "" {
+		return ""
+	}
+	// Any stray file in the checkout, such as a job's output, makes a build "modified".
+	flags := slices.DeleteFunc(slices.Clone(info.Settings), func(s debug.BuildSetting) bool { return s.Key == "vcs.modified" })
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", info.Path, flags)))
 }
 
 // Compress writes the executable in the form in which it travels and is stored.

@@ -59,8 +59,8 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {
-	// These stand in for the two modules that mark an app, which are slow to build for another system.
+// stubApp returns a folder with stand-ins for the two modules that mark an app, which are slow to build.
+func stubApp(t *testing.T) string {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"go.mod":           "module " + Module + "\nrequire " + sqliteModule + " v0.0.0\nreplace " + sqliteModule + " => ./sqlite\n",
@@ -73,6 +73,55 @@ func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	return dir
+}
+
+func TestBuildsOfOneCommitHaveOneSource(t *testing.T) {
+	if _, err := exec.LookPath("git"); err != nil {
+		t.Skip("needs git")
+	}
+	t.Setenv("GOFLAGS", "-buildvcs=auto")
+	first, second := stubApp(t), t.TempDir()
+	git := func(dir string, args ...string) {
+		args = append([]string{"-C", dir, "-c", "user.name=test", "-c", "user.email=test@example.com", "-c", "commit.gpgSign=false"}, args...)
+		if output, err := exec.Command("git", args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	load := func(dir, ldflags string) Program {
+		p, err := Load(t.Context(), dir, ldflags)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Close()
+		return p
+	}
+	if load(first, "").Source == load(stubApp(t), "").Source {
+		t.Error("two programs of no known commit have one source")
+	}
+	git(first, "init")
+	git(first, "add", ".")
+	git(first, "commit", "-m", "first")
+	git(first, "clone", ".", second)
+	git(second, "tag", "v1.0.0")
+	if err := os.WriteFile(filepath.Join(second, "result.json"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	original := load(first, "")
+	if again := load(second, ""); again.Source != original.Source || again.Digest == original.Digest {
+		t.Errorf("a build in another folder is %+v, and the first was %+v", again, original)
+	}
+	if load(first, "-X main.version=2").Source == original.Source {
+		t.Error("other linker flags make no other source")
+	}
+	git(first, "commit", "--allow-empty", "-m", "second")
+	if load(first, "").Source == original.Source {
+		t.Error("another commit makes no other source")
+	}
+}
+
+func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {
+	dir := stubApp(t)
 	t.Chdir(dir)
 	t.Setenv("GOOS", "darwin")
 	p, err := Load(t.Context(), dir, "")

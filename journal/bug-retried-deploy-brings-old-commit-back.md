@@ -1,0 +1,23 @@
+# A retried CI job put its old commit over a newer one
+
+**Found by** an independent tester of the operator's tools (a model), with the manual's own script.
+
+**How it showed.** One pipeline deployed v1, and the next v2. The first was retried with its `--key`, on a runner whose checkout had another path. It made a new release of v1, and said `completed`.
+Tagging the commit meanwhile did the same.
+
+**Cause.** The key was hashed together with the program's digest, so that no different change would be taken for a repeat. But a retry builds again, and Go puts the folder and the tag into the program.
+
+**Fix.** Two rules.
+
+- A program whose commit is known is identified by its package, commit and build flags (`Program.Source`). The retry then waits for the first release, and says that its own build is not deployed.
+- A key that comes again with other content is refused (`Fleet.Once`). That covers builds without a commit, and flags that hold a time.
+
+| option | verdict |
+| --- | --- |
+| Build with `-trimpath`. | It misses the tag, and programs that are built elsewhere. |
+| Go by the key alone. | A job that deploys two programs in turn under one key would exit 0 without the second. |
+| Trust the commit only in a clean checkout. | The manual's script writes its result into the checkout, and so do most jobs. |
+
+**Cost.** One key can no longer deploy two programs to one fleet. An uncommitted edit is taken for the same program under the same key, with a note.
+
+**Tests.** `TestBuildsOfOneCommitHaveOneSource`, and `TestARetriedCommandDoesNothingMore`, which used to demand a release for another program under the same key.

@@ -15,10 +15,12 @@ up, with its `--rollback-on-failure`. A verdict that reaches back over several r
 | Compare the other program with the older baseline too. | Cells that the bad one has damaged would condemn its fix. |
 | Judge the first only after a rollback. | By then its victims have come to their nodes failing, and are excused. And a program that had served for hours beside a canary would be on trial again. |
 
-**Cost.** The record keeps up to four older baselines while programs follow each other within a minute. A rollback within that minute that fails on what the later program wrote counts against its target too,
-and `--rollback-on-failure` then goes back one more. Of more than four programs that each replace the last within its minute, the earliest is not taken up again.
+**Cost.** The record keeps up to four older baselines while programs follow each other within a minute. A rollback within that minute that fails on what the later program wrote counts against its target too.
+Of more than four programs that each replace the last within its minute, the earliest is not taken up again.
 
-**Still open**, as a tester of this fix (a model) showed. That cost is N41: an operator's rollback to a sound release was carried on to the one before, where it stayed after the restore. It is new with this fix, which was kept, since
-the old fault left a bad program on every cell and this one leaves a proven one. And a second program that shares the first one's fault passes, since it is compared only with the first (R7). Neither mend was attempted.
+A tester of this fix (a model) found two more faults: [a rollback went one release further](bug-rollback-goes-one-further.md), and [the heir of a bad program passed](bug-heir-of-a-bad-program-passes.md).
+
+**An outage can condemn the program that is being replaced.** That is so only within its last minute, in which the same outage would condemn it with no successor. A canary that
+fails too cannot excuse it, since that is just what a shared fault looks like.
 
 **Tests:** transcripts 103 and 104.

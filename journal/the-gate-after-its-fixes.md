@@ -6,8 +6,9 @@
 | --- | --- | --- | --- |
 | fa2ef7c | 7 | 25 | 3.2 |
 | with the fixes | 7 | 25 | 3.2 |
+| with those of N41 and of R7's heirs | 7 | 25 | 3.2 |
 
-The same seven seeds are stopped by chance in both. An earlier run had given 2.7. This simulation has one deploy for each fleet, so it says nothing of
+The same seven seeds are stopped by chance in the first two. An earlier run had given 2.7. This simulation has one deploy for each fleet, so it says nothing of
 [a probation](bug-two-settings-hide-a-program.md), whose rate of false verdicts has not been measured.
 
 Fresh seeds of the cluster's simulation, from 771000000 on: 600 of `Careless`, 600 of `Rehearsed` and 60 of `Rolling` passed. `Controlled` passed 572, and then found

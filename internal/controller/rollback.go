@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -150,10 +151,14 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 
 // rollBack undoes a bad release whose deploy asked for that, by the same rules as for an operator. If they refuse, the verdict says so.
 func (r *runner) rollBack(ctx context.Context, a action.Action) error {
-	tried, refusal := r.term.record(r.name).Value.PlanRollback(fleet.RollbackWish{})
+	judged := r.term.record(r.name).Value
+	tried, refusal := judged.PlanRollback(fleet.RollbackWish{})
 	refusal = cmp.Or(refusal, tried.Objection(r.name))
 	if tried.Unchanged {
 		refusal = fmt.Errorf("release %d has the same program and settings", tried.Target)
+	}
+	if judged.Progress.Rollout.Unclear {
+		refusal = errors.New("it may only fail on what the program that it undoes has written")
 	}
 	if refusal == nil && tried.MissingMigrations > 0 {
 		trial, err := r.tryRollback(ctx, tried)

@@ -36,7 +36,7 @@ func narrate(before, after fleet.Fleet) []fleet.Event {
 		tell(true, "step", "the gate is open; %s moves %s (%s)", is.Claim.Purpose, describe(is.Claim), is.Claim.Why)
 	}
 	tell(rollout.Verdict != "" && was.Rollout.Verdict == "", "verdict", "release %d is bad: %s", rollout.Release, rollout.Verdict)
-	if p := is.Probation; p != nil && p.Verdict != "" && p.Digest != newest.Digest { // No verdict on the newest release tells of it.
+	if p := is.Probation; p != nil && p.Verdict != "" && !after.Condemns(p, newest.Digest) { // No verdict on the newest release tells of it.
 		judged, _ := before.Release(p.Judged)
 		tell(before.Verdict(judged) == "", "verdict", "release %d, which is being replaced, is bad: %s", p.Judged, p.Verdict)
 	}

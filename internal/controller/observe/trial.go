@@ -73,6 +73,10 @@ func (o *Fleet) followTrial() {
 		o.Trial.Pardon(o.Trial.Pardons)
 		o.restartProbation()
 	}
+	// So may the cure of a program that looked bad.
+	if o.Restoring && o.Probation != nil && o.Record.Probation().Follows != 0 {
+		o.restartProbation()
+	}
 }
 
 // restartProbation forgets what the incumbent has done so far, and gives it a whole minute.
@@ -98,7 +102,7 @@ func (o *Fleet) followProbation() {
 		o.Probation = judge.NewTrial(incumbent, p.Against)
 		o.Probation.Inherit(p.Baseline)
 	}
-	o.Probation.CountsChronic = 0 < p.Doubted && p.Doubted < incumbent
+	o.Probation.CountsChronic = p.Follows != 0 || 0 < p.Doubted && p.Doubted < incumbent
 }
 
 // Done reports whether the record says that the newest release has reached every cell.

@@ -158,8 +158,11 @@ func (f Fleet) Resume(force bool) (Fleet, error) {
 			return f, conflict("release %d was judged bad (%s): roll back, deploy a fix, or resume with --force", f.Newest().Number, verdict)
 		}
 		p := f.Probation()
-		if f.Progress = f.Progress.Pardon(); p != nil && p.Digest != f.Newest().Digest { // The pardon is not for that program.
+		// The pardon is not for another program.
+		if f.Progress = f.Progress.Pardon(); p != nil && p.Digest != f.Newest().Digest {
 			f.Progress.Probation = p
+		} else if p != nil && p.Verdict != "" && !f.Condemns(p, p.Digest) {
+			p.Baseline, f.Progress.Probation = nil, p
 		}
 	}
 	f.Paused = false

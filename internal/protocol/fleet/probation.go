@@ -15,11 +15,13 @@ type Probation struct {
 	Release  int       `json:"release"`
 	Against  int       `json:"against"`
 	Baseline *Baseline `json:"baseline,omitempty"`
+	// Follows, unless zero, is a release of another program that had looked bad when this one replaced it. Against is the one before both.
+	Follows int `json:"follows,omitempty"`
 	// Ended is when the incumbent reached every cell.
 	Ended time.Time `json:"ended"`
 	// Doubted, unless zero, is the first incumbent that has looked worse than Against. Cells may have failed ever since.
 	Doubted int `json:"doubted,omitempty"`
-	// Verdict holds against the program's releases from Blames to Judged, which was the incumbent and not the newest.
+	// Verdict holds against one program's releases from Blames to Judged, which was the incumbent and not the newest.
 	// It outlasts the judging, which then has no Baseline.
 	Verdict string `json:"verdict,omitempty"`
 	Blames  int    `json:"blames,omitempty"`
@@ -64,15 +66,21 @@ func (r Release) servedBefore() bool { return r.RollbackTo != 0 && r.Continues =
 // mostSuspended bounds Progress.Suspended, because every step of a rollout rewrites the record.
 const mostSuspended = 3
 
-// WithIncumbent returns the progress once a release has reached every cell. That suspends another
-// program's probation, and takes up that of its own if a rollback has brought the program back.
-func (p Progress) WithIncumbent(r Release) Progress {
+// WithIncumbent returns progress once the newest release has reached every cell. That suspends another program's probation, and takes up
+// that of its own if a rollback has brought the program back. A new program may share the fault of one that looked bad, so it gets that one's baseline.
+func (f Fleet) WithIncumbent(p Progress) Progress {
+	r := f.Newest()
 	if p.Probation.Open() && p.Probation.Digest != r.Digest {
 		replaced := *p.Probation
 		if replaced.Verdict == "" {
 			p.Probation, p.Suspended = nil, append(slices.Clone(p.Suspended[max(len(p.Suspended)+1-mostSuspended, 0):]), replaced)
 		} else {
-			replaced.Baseline = nil
+			p.Probation = new(replaced)
+			p.Probation.Baseline = nil
+		}
+		served := func(e Release) bool { return e.Number < r.Number && e.Digest == r.Digest && p.Reached(e.Number) }
+		if replaced.Doubted != 0 && r.RollbackTo == 0 && p.Rollout.Pardons == 0 && !slices.ContainsFunc(f.Releases, served) {
+			replaced.Digest, replaced.Release, replaced.Follows, replaced.Doubted = r.Digest, r.Origin(), replaced.Doubted, 0
 			p.Probation = &replaced
 		}
 	}
@@ -83,6 +91,15 @@ func (p Progress) WithIncumbent(r Release) Progress {
 		}
 	}
 	return p
+}
+
+// Condemns reports whether a probation's verdict is on a program.
+func (f Fleet) Condemns(p *Probation, digest string) bool {
+	if p == nil || p.Verdict == "" {
+		return false
+	}
+	judged, _ := f.Release(p.Judged)
+	return judged.Digest == digest
 }
 
 // stillOnTrial reports whether a release that has reached every cell has a probation, open or suspended.
@@ -96,6 +113,13 @@ func (f Fleet) stillOnTrial(r Release) bool {
 func (f Fleet) RollsBackOnFailure(digest string) bool {
 	latest, _ := f.lastRelease(func(r Release) bool { return r.Digest == digest })
 	return latest.RollbackOnFailure
+}
+
+// FollowsAnotherProgram reports whether the newest release is a rollback to a program that is still on trial, and has been replaced meanwhile.
+func (f Fleet) FollowsAnotherProgram() bool {
+	newest := f.Newest()
+	other := func(r Release) bool { return r.Number > newest.Origin() && r.Digest != newest.Digest }
+	return newest.RollbackTo != 0 && slices.ContainsFunc(f.Releases, other)
 }
 
 // MayMend reports whether the newest release gets its chance after a verdict on an earlier one with its program. It does if

@@ -68,6 +68,8 @@ type Rollout struct {
 	Verdict string `json:"verdict,omitempty"`
 	// Blames, unless zero, is an earlier release whose program the verdict is on. It holds against that and the program's releases since.
 	Blames int `json:"blames,omitempty"`
+	// Unclear says that the verdict is on a rollback, and that only what another program has written may be at fault.
+	Unclear bool `json:"unclear,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.
 	Refused bool `json:"refused,omitempty"`
 	// Crashes counts those of the release that have been put up with.
@@ -161,6 +163,7 @@ func (p Progress) Verdict(release int) string {
 func (p Progress) Pardon() Progress {
 	if p.Rollout.Verdict != "" {
 		p.Rollout.Verdict, p.Rollout.Blames, p.Rollout.Crashes, p.Probation = "", 0, 0, nil
+		p.Rollout.Unclear = false
 		p.Rollout.Pardons++
 	}
 	return p

@@ -8,7 +8,7 @@ import (
 
 // Verdict says why a release was judged bad, or is empty.
 func (f Fleet) Verdict(r Release) string {
-	if p := f.Progress.Probation; p != nil && p.Verdict != "" && p.Digest == r.Digest && p.Blames <= r.Number && r.Number <= p.Judged {
+	if p := f.Progress.Probation; f.Condemns(p, r.Digest) && p.Blames <= r.Number && r.Number <= p.Judged {
 		return cmp.Or(r.Verdict, p.Verdict)
 	}
 	rollout := &f.Progress.Rollout

@@ -46,7 +46,7 @@ func (s *State) End(next fleet.Progress) fleet.Progress {
 	next.Rollout.Ended, next.Rollout.Unproven = s.f.Wall, wait.Text(s.Lacks)
 	next.Completed = append(slices.Clone(next.Completed), s.Release)
 	next.MigrationCounts = migrationCounts(next, s.f.Holders[0])
-	return next.WithIncumbent(s.f.Newest)
+	return s.f.Record.WithIncumbent(next)
 }
 
 // Baseline returns what the record is to keep of the old release. It is saved with the claim that takes

@@ -73,14 +73,24 @@ func (s *State) conclude(finding judge.Finding) {
 		return
 	}
 	switch p := f.Record.Probation(); {
-	case p.Verdict != "" && !f.Record.MayMend(p.Judged):
+	case f.Record.Condemns(p, p.Digest) && !f.Record.MayMend(p.Judged):
 		s.Verdict, s.Blames = fmt.Sprintf("%s; that is release %d, which has the same program", p.Verdict, p.Judged), p.Blames
 	case f.Probation.New == f.Newest.Number:
 		if verdict := judgeIncumbent(f).Verdict(); verdict != "" {
-			s.Verdict = fmt.Sprintf("%s; that is against release %d, since release %d has the same program", verdict, p.Against, p.Release)
-			s.Blames = firstSuspect(f, p)
+			since := fmt.Sprintf("release %d has the same program", p.Release)
+			if p.Follows != 0 {
+				since = fmt.Sprintf("release %d had looked bad too", p.Follows)
+			}
+			s.Verdict = fmt.Sprintf("%s; that is against release %d, since %s", verdict, p.Against, since)
+			s.Blames, s.Unclear = firstSuspect(f, p), f.Record.FollowsAnotherProgram() && !failsByItself(f, p)
 		}
 	}
+}
+
+// failsByItself reports whether a verdict on the incumbent rests on cells that no other program has had. It does if the program looked
+// bad before the rollback to it, or if nodes have kept their cells: had those done better, the verdict would be against them.
+func failsByItself(f *diagnose.Fleet, p *fleet.Probation) bool {
+	return 0 < p.Doubted && p.Doubted < f.Newest.Number || f.Holders.Any(func(n *node) bool { return f.Stayed(n.Node) })
 }
 
 // blame says how far back a new verdict on the newest release's own nodes reaches.
@@ -90,6 +100,7 @@ func (s *State) blame() {
 		return
 	}
 	p := f.Record.Probation()
+	s.Unclear = f.Record.FollowsAnotherProgram()
 	earlier := func(n *node) bool { return p.Release <= n.Release && !f.IsNew(n) }
 	switch {
 	case newestOnProbation(f) && f.Newest.RollbackOnFailure && !f.Holders.Any(earlier):

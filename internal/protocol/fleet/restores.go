@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type Restores struct {
 	List []Restore `json:"list"`
 	// Spent has the keys of the latest requests that began no restore, the oldest first.
 	Spent []SpentKey `json:"spent,omitempty"`
+	// These are for restores of the whole fleet, and of named cells.
+	ForgottenWhole Forgotten `json:"forgottenWhole,omitzero"`
+	ForgottenNamed Forgotten `json:"forgottenNamed,omitzero"`
 }
 
 // SpentKey is that of a request which has joined a restore, or else has found nothing to do. A repeat must not begin one.
@@ -277,7 +281,7 @@ func (all Restores) Admit(f Fleet, r Restore, after int) (joined Restore, joins 
 	if finished, repeats := all.repeated(f, r.RestoreRequest); repeats {
 		return finished, true, nil
 	}
-	if err := all.checkDistance(r.RestoreRequest); err != nil {
+	if err := cmp.Or(all.checkDistance(r.RestoreRequest), all.checkForgotten(f, r.RestoreRequest)); err != nil {
 		return joined, false, err
 	}
 	running := 0
@@ -349,6 +353,10 @@ func (all Restores) Add(r Restore) Restores {
 	if oldest < 0 {
 		oldest = slices.IndexFunc(all.List, func(old Restore) bool { return !old.Running() })
 	}
+	old := all.List[oldest]
+	if forgotten := all.forgottenLike(old.RestoreRequest); forgotten != nil && old.Planned() {
+		*forgotten = forgotten.with(old)
+	}
 	all.List = slices.Delete(all.List, oldest, oldest+1)
 	return all
 }
@@ -358,6 +366,11 @@ func (all Restores) Expire(f Fleet, now time.Time) Restores {
 	old := func(t time.Time) bool { return now.Sub(t) > max(f.Spec.History, restoreKeyLifetime) }
 	all.List = slices.DeleteFunc(slices.Clone(all.List), func(r Restore) bool { return !r.Running() && old(r.Ended) })
 	all.Spent = slices.DeleteFunc(slices.Clone(all.Spent), func(k SpentKey) bool { return old(k.At) })
+	for _, forgotten := range []*Forgotten{&all.ForgottenWhole, &all.ForgottenNamed} {
+		if old(forgotten.Ended) {
+			*forgotten = Forgotten{}
+		}
+	}
 	return all
 }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -380,6 +381,45 @@ func TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone(t *testing.T) {
 		all = all.Add(Restore{Number: i + 1, RestoreRequest: c.ran, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
 		if got := all.Question(f, q); got.Repeat != c.finished {
 			t.Errorf("after restore %d, it asks %+v", i+1, got)
+		}
+	}
+}
+
+func TestWhatMayRepeatAForgottenRestoreIsRefused(t *testing.T) {
+	const refused = "0 notes remembers only 500 restores"
+	at := func(t time.Time) cellops.Scope { return cellops.Scope{Point: cellops.Point{At: t}} }
+	for _, selection := range []string{"", "names"} {
+		o := newOperator(t)
+		run := func(q RestoreRequest, want string) {
+			t.Helper()
+			q.Selection = cmp.Or(q.Selection, selection)
+			o.begin(q, o.all.Last, want)
+			o.end(o.all.Last)
+		}
+		first := o.now.Add(-10 * time.Minute)
+		run(RestoreRequest{Scope: at(first), Ago: 10 * time.Minute}, "1 <nil>")
+		run(RestoreRequest{Scope: before(2)}, "2 <nil>")
+		for i := range MaxRestores {
+			o.now = o.now.Add(time.Second)
+			run(RestoreRequest{Scope: at(o.now.Add(-time.Second))}, fmt.Sprint(i+3, " <nil>"))
+		}
+		o.all = o.all.Expire(o.f, o.now)
+		run(RestoreRequest{Scope: at(first)}, refused)
+		run(RestoreRequest{Scope: at(o.now.Add(-10 * time.Minute)), Ago: 10 * time.Minute}, refused)
+		run(RestoreRequest{Scope: before(2)}, refused)
+		run(RestoreRequest{Scope: at(restoreTime)}, "3 <nil>") // It is remembered.
+		run(RestoreRequest{Scope: before(3)}, "503 <nil>")
+		run(ofCell("a", 2), "504 <nil>")
+
+		again := Restore{RestoreRequest: o.resolve(RestoreRequest{Scope: at(first), Selection: selection}, true)}
+		if _, joins, err := o.all.Admit(o.f, again, o.all.Last); joins || err != nil {
+			t.Errorf("with --again, it joins: %t (%v)", joins, err)
+		}
+		if all := o.all.Expire(o.f, o.now.Add(o.f.Spec.History+time.Hour)); all.ForgottenWhole != all.ForgottenNamed {
+			t.Errorf("the bounds outlast the history: %+v", all)
+		}
+		if selection != "" {
+			o.begin(RestoreRequest{Scope: at(first)}, o.all.Last, "505 <nil>")
 		}
 	}
 }

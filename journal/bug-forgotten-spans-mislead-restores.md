@@ -25,7 +25,7 @@ A cell that has been restored drops nothing until that restore has left the hist
 
 **Cost.** Spans stay for a day or two longer. A recipient has one more row for each sender of which it has forgotten some, and one after a restore.
 
-**Limits.** The model's history is as short as five commits, and it ran 7,000 timelines before one failed: after two restores and an undo, a letter of a run that had begun before the history was not listed as extra.
+**Limits.** Longer runs of the model found [two more faults](bug-late-letter-of-old-run-is-forgotten.md).
 A letter from before the history that was listed as extra once may not be listed when a later restore makes it so again.
 
 **Tests.** `TestALongerHistoryDeliversNoOldLetterAgain`, `TestARestoreAndItsUndoListNoLetterThatOneStateHasForgotten` and `TestARestoredCellKeepsItsOldRecordsOfMailForAnotherHistory` in `internal/node/settle`,

@@ -14,7 +14,18 @@ delivered again if its recipient was deleted after the backup, which is the usua
 
 **Cost.** No new format: the age is in bits of the tag that an operator's commit did not use. The command sends one more parameter. With an earlier command or controller, deletions since the backup still count as having led to it.
 
-**A fault of this fix (N14), still open.** A tester of it (a model) deleted a sender and used it again just as a backup began. The age is that of the backup's start, but the cell was copied later, so its deletion counts as undone, and its
-letter is not listed when a restore drops it. The mend needs the time of each cell's copy, and was not attempted. The fix was kept, since the old fault lost letters after every such restore.
+**A fault of this fix (N14).** A tester of it (a model) deleted a sender and used it again just as a backup began. The age is that of the backup's start, but the cell was copied later, so its deletion counted as undone, and its
+letter was not listed when a restore dropped it. A recipient that was deleted in that gap could get a letter twice, and the command's clock could shift the gap either way.
 
-**Tests.** `TestRestoresAcrossThatOfABackupLoseNoLetter` and `TestABackupTakesBackTheDeletionsThatCameAfterIt` in `internal/protocol/letters`, and `TestARestoreGoesBackOverThatOfABackupAsOverAnother` in `internal/node/settle`.
+A backup now has the number of each cell's last commit. Put back into the same fleet, the file's commit has that number in a preface, as a restore's has its count. The age only picks among states that have had one number.
+
+| option | verdict |
+| --- | --- |
+| The second of each cell's copy | The tester's deletion was in that very second. Every index would also change with every backup. |
+| Take a deletion in doubt to have led to the backup | That lists a sender's letters, but withholds a recipient's. |
+| Read the cell's history as its file is put back | A read for each cell, and the restore would depend on a history that may be damaged. |
+
+It costs a number in each entry of an index, and one empty commit for each cell that goes back into its own fleet. A backup that was made without the numbers still goes by its start.
+
+**Tests.** `TestRestoresAcrossThatOfABackupLoseNoLetter`, `TestABackupTakesBackTheDeletionsThatCameAfterIt`, `TestABackupKeepsTheDeletionsThatCameBeforeACellsCopy` and `TestABackupsDeletionsDoNotGoByItsCommandsClock` in `internal/protocol/letters`,
+and `TestARestoreGoesBackOverThatOfABackupAsOverAnother` and `TestALetterIsMissingOnlyIfItsSenderWasDeletedBeforeItsCopy` in `internal/node/settle`.

@@ -71,6 +71,8 @@ type entry struct {
 	Print  cellops.Sum `json:"print"`
 	Bytes  int64       `json:"bytes"`
 	Chunks []chunk     `json:"chunks"`
+	// Commit is as in cellops.Parcel.
+	Commit uint64 `json:"commit,omitempty"`
 }
 
 // chunk says where a piece of a cell is.

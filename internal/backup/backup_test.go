@@ -33,6 +33,8 @@ type fakeFleet struct {
 	migrations migration.Ledger
 	mu         sync.Mutex
 	cells      map[string][]byte
+	// commit is the number that each cell is sent with, or that the last one came with.
+	commit uint64
 }
 
 func newFleet(depth, cells int) *fakeFleet {
@@ -75,12 +77,12 @@ func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 	var stream bytes.Buffer
 	out := cellops.NewParcelWriter(&stream)
 	for name, file := range f.cells {
-		switch p := (cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Bytes: int64(len(file)), KeepsMail: true}); {
+		switch p := (cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Commit: f.commit, Bytes: int64(len(file)), KeepsMail: true}); {
 		case !q.Range.Contains(keyspace.HashOf(name)):
 		case name == f.unreadable:
 			_ = out.Parcel(cellops.Parcel{Cell: name, Failure: "its pack is missing"})
 		case q.Known[name].Print == p.Print:
-			_ = out.Parcel(cellops.Parcel{Cell: name, Same: true, KeepsMail: true})
+			_ = out.Parcel(cellops.Parcel{Cell: name, Same: true, Commit: f.commit, KeepsMail: true})
 		default:
 			_ = out.Parcel(p)
 			for data := range slices.Chunk(file, cellops.ChunkBytes) {
@@ -109,6 +111,7 @@ func (f *fakeFleet) Write(_ context.Context, span keyspace.Range, _ bool, fill f
 		if span.Depth() != f.depth || !span.Contains(keyspace.HashOf(p.Cell)) || f.cells[p.Cell] != nil {
 			return fmt.Errorf("%s came twice, or in %s", p.Cell, span)
 		}
+		f.commit = p.Commit
 		for range p.Chunks() {
 			f.cells[p.Cell] = append(f.cells[p.Cell], testkit.Must(testkit.Must(next()).Unpack())...)
 		}
@@ -265,5 +268,19 @@ func TestABackupKnowsTheMigrationsOfARolloutThatOvertookIt(t *testing.T) {
 	other := layout.Migrations.With(2, migration.List{Scripts: []migration.Digest{1, 3}})
 	if objection := testkit.Must(a.Open(t.Context(), "")).disagreement(other); !strings.Contains(objection, "another migration 2") {
 		t.Errorf("the objection to a fleet with another second migration is %q", objection)
+	}
+}
+
+func TestACellGoesBackToItsOwnFleetWithTheNumberOfItsCopy(t *testing.T) {
+	a, f := Archive{Folder(t.TempDir())}, newFleet(2, 1)
+	for f.commit = 1; f.commit <= 2; f.commit++ { // The second backup finds the same file.
+		b := create(t, a, f).Backup
+		for id, want := range map[string]uint64{b.FleetID: f.commit, "another": 0} {
+			into, layout := newFleet(0, 0), layoutAt(0)
+			layout.ID = id
+			if err := a.Restore(t.Context(), b, layout, into, true, unseen); err != nil || into.commit != want {
+				t.Errorf("fleet %q got commit %d (%v), want %d", id, into.commit, err, want)
+			}
+		}
 	}
 }

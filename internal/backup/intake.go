@@ -40,7 +40,9 @@ func (in *intake) readAll(ctx context.Context, parcels io.Reader) error {
 			in.mail[p.Cell] = p.Mail
 		}
 		if p.Same {
-			in.entries = append(in.entries, in.kept[p.Cell])
+			e := in.kept[p.Cell]
+			e.Commit = p.Commit
+			in.entries = append(in.entries, e)
 			return nil
 		}
 		return in.take(ctx, p, next)
@@ -54,7 +56,7 @@ func (in *intake) readAll(ctx context.Context, parcels io.Reader) error {
 }
 
 func (in *intake) take(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error)) error {
-	e, earlier := entry{p.Cell, p.Print, p.Bytes, make([]chunk, p.Chunks())}, in.kept[p.Cell].Chunks
+	e, earlier := entry{p.Cell, p.Print, p.Bytes, make([]chunk, p.Chunks()), p.Commit}, in.kept[p.Cell].Chunks
 	for i := range e.Chunks {
 		piece, err := next()
 		if err != nil {

@@ -160,6 +160,11 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f T
 		if wider, _, found := keyspace.Lookup(held, span.First(), span.Depth()); found {
 			span = wider
 		}
+		if b.FleetID != layout.ID {
+			for i := range entries {
+				entries[i].Commit = 0
+			}
+		}
 		r := restorer{a, f, replace, map[cellops.Sum][]byte{}}
 		return r.write(ctx, span, entries)
 	})
@@ -192,7 +197,7 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
 	out := cellops.NewParcelWriter(buffered)
 	for _, e := range entries {
-		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes}); err != nil {
+		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit}); err != nil {
 			return err
 		}
 		for _, piece := range e.Chunks {

@@ -1,6 +1,7 @@
 package patch
 
 import (
+	"cmp"
 	"fmt"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -13,6 +14,7 @@ import (
 // How many commits a restore undoes does not fit beside those. So the restore's commit follows a preface: a commit
 // that changes nothing, and whose tag has that count in place of all but the maker. A count
 // that is too large for it has its high bits in one more such commit, which comes first.
+// A backup's file has the number of the commit that was copied in such a preface, if that is known.
 type Tag uint32
 
 const (
@@ -26,14 +28,18 @@ const (
 	// No tail of one migration is among the changing heads, so that bit is free.
 	longTailsBit = Tag(1) << headsShift
 
+	// This is above a backup's age, and says that the commit has a preface.
+	prefacedBit = Tag(cellops.MaxBackupAge+1) << idShift
+
 	// These take the place of the maker in a preface.
 	lowCount  Tag = 6
 	highCount Tag = 7
 )
 
-// TagsOf returns the tags of a commit's preface, which only a restore has, and of the commit itself.
+// TagsOf returns the tags of a commit's preface, which only a restore or a backup's file has, and of the commit itself.
 func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
-	if o.Maker > cellops.ByRestore || o.Impact > cellops.Replaced || o.Restore < 0 || o.Restore > cellops.MaxRestoreID || o.Undoes >= 1<<(2*countBits) {
+	count := cmp.Or(o.Undoes, o.BackupCommit)
+	if o.Maker > cellops.ByRestore || o.Impact > cellops.Replaced || o.Restore < 0 || o.Restore > cellops.MaxRestoreID || count >= 1<<(2*countBits) {
 		return nil, 0, fmt.Errorf("the origin %+v cannot be stored", o)
 	}
 	own = Tag(o.Maker) | Tag(o.Impact)<<impactShift | Tag(o.Restore)<<idShift
@@ -49,13 +55,16 @@ func TagsOf(o cellops.Origin) (preface []Tag, own Tag, _ error) {
 	if o.Maker == cellops.ByOperator {
 		own |= Tag(o.BackupAge) << idShift
 	}
-	if o.Maker != cellops.ByRestore {
+	if o.BackupCommit != 0 {
+		own |= prefacedBit
+	}
+	if !own.hasPreface() {
 		return nil, own, nil
 	}
-	if high := o.Undoes >> countBits; high > 0 {
+	if high := count >> countBits; high > 0 {
 		preface = append(preface, highCount|Tag(high)<<makerBits)
 	}
-	return append(preface, lowCount|Tag(o.Undoes)<<makerBits), own, nil
+	return append(preface, lowCount|Tag(count)<<makerBits), own, nil
 }
 
 // OriginOf undoes TagsOf. A preface that no restore follows, because that failed, is upkeep.
@@ -69,11 +78,11 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 		o.OtherTails, o.ChangingHeads = cellops.TailsOf(uint32(own>>idShift)), cellops.TailsOf(uint32(own&^longTailsBit>>headsShift))
 		o.LongTails = own&longTailsBit != 0
 	}
-	if o.Maker == cellops.ByOperator {
-		o.Restore, o.BackupAge = 0, int64(own>>idShift)
-	}
 	for _, t := range preface {
 		o.Undoes = o.Undoes<<countBits | uint64(t>>makerBits)
+	}
+	if o.Maker == cellops.ByOperator {
+		o.Restore, o.Undoes, o.BackupAge, o.BackupCommit = 0, 0, int64(own&^prefacedBit>>idShift), o.Undoes
 	}
 	return o
 }
@@ -82,7 +91,7 @@ func OriginOf(preface []Tag, own Tag) cellops.Origin {
 func PrefaceOf(before []Tag, own Tag) []Tag {
 	n := len(before)
 	switch {
-	case own.maker() != cellops.ByRestore || n == 0 || before[n-1].kind() != lowCount:
+	case !own.hasPreface() || n == 0 || before[n-1].kind() != lowCount:
 		return nil
 	case n > 1 && before[n-2].kind() == highCount:
 		return before[n-2:]
@@ -90,7 +99,11 @@ func PrefaceOf(before []Tag, own Tag) []Tag {
 	return before[n-1:]
 }
 
-// IsPreface reports whether the tag is part of a restore's preface.
+func (t Tag) hasPreface() bool {
+	return t.maker() == cellops.ByRestore || t.maker() == cellops.ByOperator && t&prefacedBit != 0
+}
+
+// IsPreface reports whether the tag is part of a preface.
 func (t Tag) IsPreface() bool { return t.kind() >= lowCount }
 
 func (t Tag) kind() Tag              { return t & (1<<makerBits - 1) }

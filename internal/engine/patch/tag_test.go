@@ -22,6 +22,9 @@ func anyOrigin(t *rapid.T) cellops.Origin {
 	if o.Maker == cellops.ByOperator {
 		o.BackupAge = rapid.Int64Range(0, cellops.MaxBackupAge).Draw(t, "backup")
 	}
+	if o.BackupAge != 0 {
+		o.BackupCommit = rapid.Uint64Range(0, 1<<58-1).Draw(t, "copied")
+	}
 	if o.Maker == cellops.ByMigration {
 		tails := rapid.Uint32Range(0, 1<<cellops.MaxMigrationTail-1)
 		o.OtherTails, o.ChangingHeads = cellops.TailsOf(tails.Draw(t, "tails")), cellops.TailsOf(tails.Draw(t, "heads")&^1)

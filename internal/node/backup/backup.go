@@ -140,13 +140,19 @@ func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops
 
 // prepare returns the file to send, unless the cell is as it was known.
 func (r rangeReader) prepare(ctx context.Context, image engine.Image, known cellops.Known) (file celldb.Spool, p cellops.Parcel, err error) {
-	p.Cell, p.KeepsMail = image.Info.Name, true
+	p.Cell, p.Commit, p.KeepsMail = image.Info.Name, image.Info.Commit, true
 	file, size := r.spool, image.Info.Bytes
 	if size <= maxImageRead {
 		_, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(r.kernel.Engine.Open(ctx, image), 0, size), r.buffer)
 	}
 	if size > maxImageRead || err != nil {
-		file, size, err = r.copier.Copy(ctx, sched.Background, p.Cell)
+		if file, err = r.copier.NewSpool(ctx); err != nil {
+			return nil, p, err
+		}
+		err = r.copier.WithCopy(ctx, sched.Background, p.Cell, file, func(c *kernel.Call, copied *io.SectionReader) error {
+			size, p.Commit = copied.Size(), c.View.Info().Commit
+			return nil
+		})
 		if err != nil {
 			return nil, p, err
 		}
@@ -188,7 +194,7 @@ func (b *Server) writeCells(_ http.ResponseWriter, r *http.Request) error {
 		write := func() error {
 			defer b.writes.Release(1)
 			defer release()
-			return aboutCell(p.Cell, b.PutBack(ctx, p.Cell, file, p.Bytes, terms))
+			return aboutCell(p.Cell, b.PutBack(ctx, p, file, terms))
 		}
 		if p.Bytes > overwrite.MaxLoggedFile { // Large files take the disk one at a time.
 			return write()
@@ -229,13 +235,13 @@ func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() 
 
 // PutBack makes a cell what it once was, mail included. It is migrated at its next request, as it would have been then.
 // It waits while the node is overloaded, since a refusal would have the whole stream sent again.
-func (b *Server) PutBack(ctx context.Context, cell string, file celldb.Spool, size int64, terms cellops.WriteTerms) error {
-	wake, err := b.kernel.Pool.FirstTimer(ctx, file, size)
+func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) error {
+	wake, err := b.kernel.Pool.FirstTimer(ctx, file, p.Bytes)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
-	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
-	o.BackupAge = terms.BackupAge(time.Now())
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
+	o.BackupAge, o.BackupCommit = terms.BackupAge(time.Now()), p.Commit
 	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
 	objection := func(empty bool) error {
 		if terms.OfLoad && !b.holds.Restores.Loads(terms.Key) {
@@ -244,7 +250,7 @@ func (b *Server) PutBack(ctx context.Context, cell string, file celldb.Spool, si
 		return overwrite.UnlessEmpty(terms.Replace)(empty)
 	}
 	for tries, began := 1, time.Now(); ; tries++ {
-		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, cell, o, objection)
+		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection)
 		refusal, refused := errors.AsType[*rpc.Error](err)
 		if !refused || refusal.Status != http.StatusServiceUnavailable || time.Since(began) > busyPatience {
 			return err

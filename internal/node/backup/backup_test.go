@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/backup"
@@ -19,6 +21,7 @@ type sent struct {
 	cellops.Known
 	file   []byte
 	packed int
+	commit uint64
 }
 
 // readRange returns the stream of the range that has a cell, and what it had of that cell.
@@ -33,7 +36,7 @@ func readRange(w *World, cell string, known cellops.Known) (stream []byte, got s
 	}
 	stream = Must(io.ReadAll(Must(w.OperatorClient().ReadRange(w.T.Context(), q))))
 	Check(cellops.ReadParcels(bytes.NewReader(stream), func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
-		got.Print = p.Print
+		got.Print, got.commit = p.Print, p.Commit
 		for range p.Chunks() {
 			chunk := Must(next())
 			if got.Chunks = append(got.Chunks, chunk.Sum); len(chunk.Packed) > 0 {
@@ -159,4 +162,24 @@ func TestARestoreWaitsForANodeThatIsOverloaded(t *testing.T) {
 	refusals.Store(3)
 	Check(w.OperatorClient().WriteCells(t.Context(), cellops.WriteTerms{Key: "key", Replace: true}, bytes.NewReader(stream)))
 	w.Expect(w.Script("a", `SELECT count(*) FROM t`), "200 1.")
+}
+
+func TestHistorySaysWhichCommitABackupHasPutBack(t *testing.T) {
+	for _, megabytes := range []int{1, backup.MaxImageRead>>20 + 1} {
+		w, ctx := NewWorld(t, Scripted(Blobs)), t.Context()
+		for range megabytes {
+			w.Expect(w.Script("a", Megabyte), "200 ")
+		}
+		least := w.Commits("a")
+		stream, got := readRange(w, "a", cellops.Known{})
+		if most := w.Commits("a"); got.commit < least || got.commit > most {
+			t.Errorf("%d MiB: the copy is of commit %d, want %d to %d", megabytes, got.commit, least, most)
+		}
+		Check(w.OperatorClient().WriteCells(ctx, cellops.WriteTerms{Key: "key", Replace: true}, bytes.NewReader(stream)))
+		steps := Must(w.Kernel.Engine.Steps(ctx, "a", cellops.Point{At: time.Now().Add(-time.Hour)}))
+		if !slices.ContainsFunc(steps, func(s cellops.Step) bool { return s.BackupCommit == got.commit }) {
+			t.Errorf("%d MiB: no step has put back commit %d: %+v", megabytes, got.commit, steps)
+		}
+		w.Expect(w.Script("a", `SELECT count(*) > 0 FROM t`), "200 1.")
+	}
 }

@@ -67,9 +67,11 @@ func (c *conn) recordHad(from string, p Postmark, age time.Duration, now Era) er
 	}
 	id := cellops.IDOf(from)
 	sender := idBytes(id)
-	// Any untracked letter continues its origin's span, since their numbers have gaps.
-	err := c.run(`UPDATE _sluice_had SET last = ?3 WHERE sender = ?1 AND origin = ?2 AND NOT inferred AND (last = ?3 - 1 OR ?4)`,
-		nil, sender, p.Origin, p.Seq, !letters.IsTracked(p.Origin))
+	// Any untracked letter continues its origin's span, since their numbers have gaps. A run that goes
+	// on after another begins a new span, since its old one is forgotten by when that other began.
+	err := c.run(`UPDATE _sluice_had SET last = ?3 WHERE sender = ?1 AND origin = ?2 AND NOT inferred
+		AND (?4 OR last = ?3 - 1 AND EXISTS (SELECT 1 FROM _sluice_senders WHERE name = ?5 AND origin = ?2 AND NOT replaced))`,
+		nil, sender, p.Origin, p.Seq, !letters.IsTracked(p.Origin), keyOf(id))
 	if err != nil || c.raw.Changes() > 0 {
 		return err
 	}
@@ -136,6 +138,7 @@ func infer(rows []hadRow, last Postmark, second int64) []hadRow {
 }
 
 func hadOf(rows []hadRow) (had letters.Had) {
+	had.Forgets = slices.ContainsFunc(rows, hadRow.isMark)
 	for _, row := range slices.DeleteFunc(slices.Clone(rows), hadRow.isMark) {
 		had.Letters = had.Letters.Union(letters.Spans{row.Span})
 		if row.inferred {

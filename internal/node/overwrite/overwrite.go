@@ -71,9 +71,10 @@ type Content struct {
 	Receipt   []byte
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
 	Restore int64
-	// BackupAge is as in cellops.Origin. The records of mail in a backup's file are right as they are, as those in a restore's are.
+	// BackupAge and BackupCommit are as in cellops.Origin. The records of mail in a backup's file are right as they are, as those in a restore's are.
 	// Any other file inherits what the cell has had.
-	BackupAge int64
+	BackupAge    int64
+	BackupCommit uint64
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *celldb.Answer
@@ -140,7 +141,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	c.Replace(change)
 	c.Overwrites, c.ByOperator = true, !IsDeleting(c)
 	if o.BackupAge != 0 {
-		c.Origin = &cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: o.BackupAge}
+		c.Origin = &cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: o.BackupAge, BackupCommit: o.BackupCommit}
 	}
 	return err
 }

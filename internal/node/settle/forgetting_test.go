@@ -2,6 +2,7 @@ package settle_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,5 +80,31 @@ func TestARestoredCellKeepsItsOldRecordsOfMailForAnotherHistory(t *testing.T) {
 		time.Sleep(history + time.Second)
 		mailFromNewNode(w, history, 5)
 		expectFirst("200 0.")
+	})
+}
+
+// An undo brings a waiting letter back, so its run goes on after a later one.
+func TestALateLetterOfAnOldRunIsRememberedWhileItsArrivalIsInTheHistory(t *testing.T) {
+	var closed atomic.Bool
+	InWorld(t, Gated(&closed), func(t *testing.T, w *World) {
+		const history = 3 * time.Minute
+		expirePromptly(w)
+		mailFromNewNode(w, history, 1)
+		then := Moment()
+		closed.Store(true)
+		w.Expect(w.Mailing("a", "b late"), "200")
+		undo := w.PlanMail(BackTo(then), "a").Run()
+		closed.Store(false)
+		w.Expect(w.Mailing("a", "b other"), "200")
+		w.ExpectLog(2*time.Minute, "b", "a:1 a:other")
+		undo.At, then = then.At, Moment()
+		undo = w.PlanMail(undo).Run("extra a>b 2-2")
+		undo.At = then.At
+		w.ExpectLog(90*time.Second, "b", "a:1 a:other a:late")
+		w.Expect(w.Mailing("a", "b last"), "200")
+		time.Sleep(time.Minute) // The next letter then has the recipient be done with the first run.
+		w.Expect(w.Mailing("a", "b more"), "200")
+		w.ExpectLog(time.Second, "b", "a:1 a:other a:late a:last a:more")
+		w.PlanMail(undo).Run("extra a>b 2-2", "extra a>b 3-4")
 	})
 }

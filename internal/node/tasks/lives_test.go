@@ -74,7 +74,7 @@ func TestATaskCannotWriteToItsCellsNextLife(t *testing.T) {
 		"restored": func(w *World, then cellops.Point) { w.RestoreCell("a", then) },
 		"replaced": func(w *World, _ cellops.Point) {
 			file := w.RawFile("b")
-			Check(w.Backups.PutBack(w.T.Context(), "a", celldb.NewSpool(file), int64(len(file)), cellops.WriteTerms{Key: "key", Replace: true}))
+			Check(w.Backups.PutBack(w.T.Context(), cellops.Parcel{Cell: "a", Bytes: int64(len(file))}, celldb.NewSpool(file), cellops.WriteTerms{Key: "key", Replace: true}))
 		},
 	}
 	for name, end := range endings {

@@ -66,6 +66,8 @@ type Parcel struct {
 	// Print is of the file as the node had it. If it was known, Same is set and nothing follows.
 	Print Sum
 	Same  bool
+	// Commit is as BackupCommit in Origin. It means nothing to another fleet.
+	Commit uint64
 	// Bytes is the size of the file as it is sent: without sockets, recorded answers or deleted rows.
 	Bytes int64
 	// KeepsMail says that the file has its waiting mail, and its record of what it has sent and received. Mail sums those up.

@@ -9,7 +9,7 @@ import (
 const MaxRestoreID = 1<<26 - 1
 
 // MaxBackupAge is the most that a commit can carry. No history reaches that far.
-const MaxBackupAge = 1<<26 - 1
+const MaxBackupAge = 1<<25 - 1
 
 // Origin says who made a commit, and what it did to the data that the app can see. That data is the app's tables, and
 // the timers, mail and tasks that its code set. The zero Origin is unknown, as it is for all that older programs stored.
@@ -21,6 +21,8 @@ type Origin struct {
 	// BackupAge is set if an operator has made the cell as a backup has it, with what it had sent and had then.
 	// It counts the seconds since that backup began, from 1 to MaxBackupAge.
 	BackupAge int64 `json:"-"`
+	// BackupCommit goes with BackupAge. It is the number of the cell's last commit that the backup has, or zero if that is not known.
+	BackupCommit uint64 `json:"-"`
 	// Restore is the ID of the restore that made the commit, if one did.
 	Restore int `json:"restore,omitempty"`
 	// Undoes counts the commits that the restore went back over: those between its target and itself. It is
@@ -180,6 +182,11 @@ func (s Step) Before() Position { return Position{s.From, s.At} }
 
 // After names the cell as the step left it.
 func (s Step) After() Position { return Position{s.To, s.At} }
+
+// Follows reports whether the step has the commit that came next after one of some number.
+func (s Step) Follows(commit uint64) bool {
+	return s.From == commit || commit < s.To && s.To-commit < s.Commits
+}
 
 // Steps are a cell's, in order and without a gap, from some step to its last.
 type Steps []Step

@@ -24,6 +24,8 @@ type Had struct {
 	// UnrecordedUntil is the last Unix second in which a node of an earlier version may have given the cell a letter, or
 	// the start of time. Such a node also forgets what the cell had before, so Letters may lack some from until then.
 	UnrecordedUntil int64 `json:"unrecordedUntil,omitempty"`
+	// Forgets says that Letters lacks some from before the history.
+	Forgets bool `json:"forgets,omitempty"`
 }
 
 // Check is the part of a cellops.CellID by which earlier versions knew a sender. It does not say where that cell is.

@@ -70,6 +70,9 @@ func (p Pair) Decide(sent Sent, history cellops.Steps) Decision {
 		d.Owed = d.Owed.Minus(d.Unknown)
 		// Safeguard: a purged cell's letters go to no later cell of its name.
 		erased := d.Owed.Intersect(p.deliveredWithoutTrace())
+		if p.Had.Forgets { // The cell is older than the history, so it may have had them itself.
+			d.Owed, d.Unknown, erased = d.Owed.Minus(erased), d.Unknown.Union(erased), nil
+		}
 		outdated := p.waitedForPurgedCell()
 		// Safeguard: a letter that waited for a purged cell is not brought back.
 		erased = erased.Union(d.Owed.Intersect(outdated))

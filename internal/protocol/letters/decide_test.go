@@ -28,7 +28,7 @@ func TestWhatEarlierVersionsAndPurgesLeaveOpen(t *testing.T) {
 			Pair{From: sender, Sender: waitsAgain, Had: Had{UnrecordedUntil: then + 60}}, waiting, Decision{Withdrawn: waiting.Waiting, Unknown: waiting.Waiting},
 		},
 		"which it has not if the recipient still knows the origin": {
-			Pair{From: sender, Sender: waitsAgain, Had: Had{Spans{{old, 1, 45}}, then + 60}}, waiting, Decision{},
+			Pair{From: sender, Sender: waitsAgain, Had: Had{Letters: Spans{{old, 1, 45}}, UnrecordedUntil: then + 60}}, waiting, Decision{},
 		},
 		"or if the letter had never left": {
 			Pair{From: sender, Sender: &SenderChange{Former: []Sent{waiting}, Target: waiting}, Had: Had{UnrecordedUntil: then + 60}}, waiting, Decision{},
@@ -45,8 +45,11 @@ func TestWhatEarlierVersionsAndPurgesLeaveOpen(t *testing.T) {
 		"and is missing if it went to a cell that has been purged": {
 			Pair{From: sender, To: sender, Together: true, Sender: arrivedLater}, delivered, Decision{Withdrawn: delivered.Waiting, Missing: delivered.Waiting},
 		},
+		"but is unknown if that cell is older than the history, and may have forgotten it": {
+			Pair{From: sender, To: sender, Together: true, Sender: arrivedLater, Had: Had{Forgets: true}}, delivered, Decision{Withdrawn: delivered.Waiting, Unknown: delivered.Waiting},
+		},
 		"lost letters are unknown if an earlier version has let a later one pass them during the restore": {
-			Pair{Recipient: &RecipientChange{Lost: Spans{{run, 1, 2}}}, Had: Had{delivered.Path, then}}, Sent{Path: delivered.Path}, Decision{Unknown: Spans{{run, 1, 2}}},
+			Pair{Recipient: &RecipientChange{Lost: Spans{{run, 1, 2}}}, Had: Had{Letters: delivered.Path, UnrecordedUntil: then}}, Sent{Path: delivered.Path}, Decision{Unknown: Spans{{run, 1, 2}}},
 		},
 		"a purged recipient gets only what waits": {
 			Pair{From: sender, Sender: &SenderChange{Former: []Sent{{}}, Target: delivered}, Traceless: true}, delivered,

@@ -30,6 +30,7 @@ type state struct {
 	path    map[string]Spans
 	open    map[string]bool
 	record  map[string]Spans
+	// The spans of record are in the order in which they began.
 	// begun has when each span of record began, by its first letter, and archived when a letter of each origin last left the cell.
 	begun    map[letter]int64
 	archived map[int64]int64
@@ -62,6 +63,10 @@ func spansOf(all []letter, from, to string) (spans Spans) {
 
 func (s state) sentTo(from, to string) Sent { return Sent{s.path[to], spansOf(s.waiting, from, to)} }
 
+func (s state) hadFrom(from string) Had {
+	return Had{Letters: s.record[from].Union(nil), Forgets: s.since[from] != 0}
+}
+
 func (s state) ledger(cell string) Ledger {
 	l := NewLedger()
 	for to := range s.path {
@@ -69,7 +74,7 @@ func (s state) ledger(cell string) Ledger {
 	}
 	for from, spans := range s.record {
 		id := cellops.IDOf(from)
-		l.Had[id.Check], l.Senders[id.Check] = Had{Letters: spans}, id
+		l.Had[id.Check], l.Senders[id.Check] = s.hadFrom(from), id
 		l.Memories[id.Check] = Memory{map[Span]int64{}, s.since[from]}
 		for _, span := range spans {
 			l.Memories[id.Check].Begun[span] = s.begun[letter{from, cell, span.Origin, span.First}]
@@ -109,6 +114,8 @@ type model struct {
 	// history, unless zero, is how far back by the clock a restore can go. Cells forget the spans from before that. runs has when each origin began.
 	history int64
 	runs    map[int64]int64
+	// backupLead, unless zero, is how long before its cells were copied a backup began, by the command's clock. It then has their numbers.
+	backupLead int64
 	// listed has what checkAnyRestore has seen named.
 	listed map[letter]Kind
 }
@@ -225,10 +232,13 @@ func (m *model) deliver(from, to string, receipt bool) {
 			}
 		}
 		m.commit(to, byApp, func(s *state) {
-			if !s.record[from].Has(l.origin, l.number-1) {
-				s.record[from], s.begun[l] = m.withoutOldSpans(*s, from, to), m.clock
+			record := slices.Clone(s.record[from])
+			if last := len(record) - 1; last >= 0 && record[last:].Has(l.origin, l.number-1) {
+				record[last].Last = l.number
+			} else {
+				record, s.begun[l] = append(m.withoutOldSpans(*s, from, to), Span{l.origin, l.number, l.number}), m.clock
 			}
-			s.had, s.record[from] = append(s.had, l), s.record[from].Union(Spans{{l.origin, l.number, l.number}})
+			s.had, s.record[from] = append(s.had, l), record
 		})
 	}
 	if receipt {
@@ -393,7 +403,7 @@ func (m *model) answer(p Pair, from, to string, scope Scope, positions map[strin
 		target = positions[to]
 	}
 	recipient := m.cells[to]
-	answer := HadAnswer{Name: to, Had: Had{Letters: recipient.now().record[from]}}
+	answer := HadAnswer{Name: to, Had: recipient.now().hadFrom(from)}
 	q := p.Question(target)
 	if q.Purged {
 		answer.Purged = recipient.purgedAt
@@ -479,6 +489,13 @@ func (m *model) checkAnyRestore() map[letter]Kind {
 	before := m.atOdds()
 	named, _ := m.anyRestore()
 	after := m.atOdds()
+	for l, kind := range named {
+		// A recipient cannot tell whether it has had a letter that it would have forgotten.
+		if kind == Unknown && after[l] != Extra && m.runs[l.origin] < m.cells[l.to].now().since[l.from] {
+			delete(named, l)
+			delete(after, l)
+		}
+	}
 	for l, kind := range after {
 		if kind == Missing && m.history == 0 || before[l] != kind && named[l] != kind && !m.mayBeForgotten(l, kind) {
 			m.fail("%v is %s, and the restore named %v", l, kind, named)
@@ -534,7 +551,11 @@ func (m *model) putBack(backup cut) {
 		} else {
 			m.clock++
 		}
-		m.commit(name, cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: age}, func(s *state) {
+		origin := cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: age}
+		if m.backupLead != 0 && backup[name] > 0 {
+			origin.BackupAge, origin.BackupCommit = max(age+m.backupLead, 1), uint64(backup[name])
+		}
+		m.commit(name, origin, func(s *state) {
 			*s = m.cells[name].states[backup[name]].clone()
 			clear(s.open)
 		})
@@ -557,9 +578,18 @@ func TestRestoresAcrossThatOfABackupLoseNoLetter(t *testing.T) {
 }
 
 // Each delivery checks that no life of the recipient has had the letter.
-func TestABackupTakesBackTheDeletionsThatCameAfterIt(t *testing.T) {
+func TestABackupTakesBackTheDeletionsThatCameAfterIt(t *testing.T) { testBackupsAndDeletions(t, 0) }
+
+func TestABackupKeepsTheDeletionsThatCameBeforeACellsCopy(t *testing.T) {
+	testBackupsAndDeletions(t, 20)
+}
+
+func TestABackupsDeletionsDoNotGoByItsCommandsClock(t *testing.T) { testBackupsAndDeletions(t, -20) }
+
+func testBackupsAndDeletions(t *testing.T, lead int64) {
 	for seed := range *seeds {
 		m := newModel(t, seed)
+		m.backupLead = lead
 		for range 6 {
 			m.traffic()
 			if m.random.IntN(3) == 0 {

@@ -80,18 +80,36 @@ func EarlierLives(steps cellops.Steps, of cellops.Position) (lives []cellops.Poi
 	return livesBefore(steps)
 }
 
-// livesBefore is EarlierLives for the state after some steps. A backup leads on from the state that the cell had when it began.
+// livesBefore is EarlierLives for the state after some steps. A backup leads on from the state that it has of the cell.
 func livesBefore(steps cellops.Steps) (lives []cellops.Point) {
 	for _, step := range slices.Backward(undo.Lineage(steps)) {
 		if step.BackupAge != 0 {
-			since := slices.IndexFunc(steps, func(s cellops.Step) bool { return s.At >= step.At-step.BackupAge })
-			return append(livesBefore(steps[:since]), lives...)
+			return append(livesBefore(copied(steps, step)), lives...)
 		}
 		if EndsLife(step) {
 			lives = slices.Insert(lives, 0, cellops.Point{Position: step.Before()})
 		}
 	}
 	return lives
+}
+
+// copied returns the steps that led to the state which one of them has put back from a backup.
+//
+// The cell was copied some time after the backup began, by another machine's clock. So that time only tells
+// apart the states that have had one number, and stands in if the number is not known.
+func copied(steps cellops.Steps, putBack cellops.Step) cellops.Steps {
+	steps = steps[:slices.Index(steps, putBack)+1]
+	began := slices.IndexFunc(steps, func(s cellops.Step) bool { return s.At >= putBack.At-putBack.BackupAge })
+	count := began
+	for i, step := range steps {
+		if putBack.BackupCommit == 0 || !step.Follows(putBack.BackupCommit) {
+			continue
+		}
+		if count = i; i >= began {
+			break
+		}
+	}
+	return steps[:count]
 }
 
 // Replaced is given all of a cell's steps. It returns each state that a deletion, an import or a restore put an end to.

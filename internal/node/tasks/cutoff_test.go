@@ -2,10 +2,12 @@ package tasks_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/heartbeat"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -52,4 +54,27 @@ func TestACellWaitsForATaskWhoseNodeIsOnlyCutOff(t *testing.T) {
 			}, WithGrace)
 		})
 	}
+}
+
+// A holder of protocol 3 goes on checking while the store is away and a heartbeat waits for its answer. It may then be about to give the task up.
+func TestAHeartbeatThatWasAnsweredLateIsFollowedAtOnce(t *testing.T) {
+	silent := func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
+	InWorld(t, Starter(silent), func(t *testing.T, w *World) {
+		w.Expect(w.Request("x", "/start"), "200")
+		const outage = 8 * time.Second
+		sent := make(chan time.Time, 1000)
+		var stall sync.Once
+		w.Sender.Relay = func(_ context.Context, r *link.Request, _ *engine.MovedError) *link.Response {
+			sent <- time.Now()
+			answer := <-w.Attempt(r)
+			stall.Do(func() { time.Sleep(outage) })
+			return answer
+		}
+		w.RollOut()
+		first, second, third := <-sent, <-sent, <-sent
+		if late, usual := second.Sub(first), third.Sub(second); late > outage+heartbeat.Interval/2 || usual < heartbeat.Interval/2 {
+			t.Errorf("a heartbeat that took %v was followed after %v, and a quick one after %v", outage, late, usual)
+		}
+		time.Sleep(5 * time.Minute) // The grace ends.
+	}, WithGrace)
 }

@@ -237,10 +237,12 @@ func (rn *Runner) awaitStall(ctx context.Context, cell string) {
 func parcelTime(p *kernel.Program) time.Duration { return link.RetryWindow + p.HandlerTime() }
 
 // sendHeartbeats keeps them apart from the task's news, because a long parcel can wait unread, and so unheard, for a busy cell.
+// The wait for an answer counts towards the interval, because a holder of protocol 3 counts it as silence.
 func (rn *Runner) sendHeartbeats(ctx context.Context, cell string, t *started) {
 	answered := clock.NewBell()
 	go rn.signalWhileUnanswered(ctx, answered)
-	for clock.Sleep(ctx, rn.kernel.Clock, heartbeat.Interval) == nil {
+	for sent := rn.kernel.Clock.Now(); clock.Sleep(ctx, rn.kernel.Clock, sent+heartbeat.Interval-rn.kernel.Clock.Now()) == nil; {
+		sent = rn.kernel.Clock.Now()
 		r := rn.sender.Send(ctx, cell, link.TaskNews, delivery.Parcel{From: t.timer}, rn.sender.OpenWindow())
 		if r.Status != 0 {
 			answered.Ring()

@@ -65,7 +65,7 @@ func TestARequestWhoseClientTimesOutCountsAsRefused(t *testing.T) {
 	queued.Node = w.Kernel.Name
 	ctx, leave := context.WithCancel(t.Context())
 	defer time.AfterFunc(2*time.Second, leave).Stop()
-	if got, counted := w.Node.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 1 {
+	if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 1 {
 		t.Errorf("it got %+v, and %d refusals were counted", got, counted)
 	}
 	hold.Release()

@@ -1,6 +1,6 @@
 # A URL in a request's query picked its cell
 
-**Found by** a tester of the clients (a model), as a lead, and then shown on real processes.
+**Found by** an independent tester of the clients (a model).
 
 **How it showed.** `POST http:/a/do?u=http://h/b/do` got 200, and wrote to cell `b`. A proxy that checks the path would have seen cell `a`.
 

@@ -24,7 +24,11 @@ type loan struct {
 	rows *cursor
 }
 
+// use fails for a nil access, which is that of an appConn outside a transaction.
 func (a *access) use(f func(*conn) error) error {
+	if a == nil {
+		return errNoTransaction
+	}
 	return a.session.asApp(func(c *conn) error {
 		if a.ended {
 			return errEnded

@@ -236,3 +236,32 @@ func TestChangesHoldsThroughAStatementThatHasATrigger(t *testing.T) {
 	c.run(p, save)
 	check("after another transaction", c, "0,0,0")
 }
+
+// GORM takes the *sql.DB out of a transaction by reflection. Apps set it up and close it, as they would their own.
+func TestWhatAnAppDoesToTheDBBehindItsTransactionHarmsNoOtherCell(t *testing.T) {
+	for name, misuse := range map[string]func(*sql.DB, *sql.Tx){
+		"close": func(db *sql.DB, _ *sql.Tx) { db.Close() },
+		"limit": func(db *sql.DB, tx *sql.Tx) {
+			db.SetMaxOpenConns(1)
+			rows := testkit.Must(tx.Query(`SELECT 'a'`)) //nolint:rowserrcheck,sqlclosecheck // They keep the one connection.
+			rows.Next()
+			testkit.Must(0, rows.Scan(new(sql.RawBytes)))
+		},
+		"use": func(db *sql.DB, _ *sql.Tx) {
+			_, begin := db.Begin()
+			_, statement := db.Exec(`SELECT 1`)
+			_, script := db.Exec(`SELECT 1;`)
+			if !errors.Is(begin, errNoTransaction) || !errors.Is(statement, errNoTransaction) || !errors.Is(script, errNoTransaction) {
+				t.Errorf("beside the transaction: %v, %v, %v", begin, statement, script)
+			}
+		},
+	} {
+		p := newPool(t)
+		err := new(cell).transact(p, func(s *Session) error {
+			return s.RunApp(func(tx *sql.Tx) { misuse(s.conn.db, tx) })
+		})
+		if seen := new(cell).run(p, `SELECT 1`); err != nil || seen != "[1][1]" {
+			t.Errorf("%s: %v, and another cell gets %s", name, err, seen)
+		}
+	}
+}

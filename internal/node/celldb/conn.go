@@ -63,6 +63,17 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		c.raw.CreateFunction("total_changes", 0, sqlite3.INNOCUOUS, c.totalChanges))
 }
 
+// beginForApp does not rely on what an earlier cell has left of db. A library can take that out of its transaction, and limit or close it.
+func (c *conn) beginForApp(ctx context.Context) (*sql.Tx, error) {
+	c.db.SetMaxOpenConns(0)
+	if tx, err := c.db.BeginTx(ctx, nil); err == nil {
+		return tx, nil
+	}
+	_ = c.db.Close()
+	c.db = sql.OpenDB(new(appConn))
+	return c.db.BeginTx(ctx, nil)
+}
+
 // totalChanges replaces SQLite's function, which counts from the start of the connection, across cells.
 func (c *conn) totalChanges(ctx sqlite3.Context, _ ...sqlite3.Value) {
 	ctx.ResultInt64(c.raw.TotalChanges() - c.session.changesBefore - c.session.run.ownRows)

@@ -26,6 +26,7 @@ var (
 	// errSeveralStatements has the words of the SQLite library.
 	errSeveralStatements = errors.New("sqlite3: multiple statements")
 	errNoArgument        = errors.New("a parameter has no argument")
+	errNoTransaction     = errors.New("a cell's database can be used only through sluice.Tx, not the *sql.DB behind that")
 )
 
 // prepared is a compiled statement and the names of its parameters. A plain ? has the empty name.
@@ -84,7 +85,9 @@ func (*appConn) ResetSession(context.Context) error { return nil }
 func (*appConn) IsValid() bool                      { return true }
 
 func (c *appConn) BeginTx(ctx context.Context, _ driver.TxOptions) (driver.Tx, error) {
-	c.access = ctx.Value(accessKey{}).(*access)
+	if c.access, _ = ctx.Value(accessKey{}).(*access); c.access == nil {
+		return nil, errNoTransaction
+	}
 	return c, nil
 }
 

@@ -225,7 +225,7 @@ func (s *Session) lend(f func(*sql.Tx)) error {
 	// When this context ends, database/sql ends its own part in the background. With the session's, it could do so at any moment.
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), accessKey{}, a))
 	defer cancel()
-	tx, err := s.conn.db.BeginTx(ctx, nil)
+	tx, err := s.conn.beginForApp(ctx)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type Recipient struct {
 	Name string
 	// Failures counts the tries at its first letter.
 	Failures int64
-	// Hastened says that HastenFailedMail has made it due.
+	// Hastened says that its wait after a failure has been cut short.
 	Hastened bool
 }
 
@@ -156,13 +156,22 @@ func (s *Session) Undelivered(to Recipient, due int64, reason string) error {
 
 // HastenFailedMail makes the recipients due at once that have failed, and reports whether there were any.
 func (s *Session) HastenFailedMail(now int64) (found bool, err error) {
+	return s.hastenMail(` WHERE due > ?1 AND failures > 0`, now)
+}
+
+// HastenMailAfter makes the recipients due at once that would be due after latest, in Unix milliseconds.
+func (s *Session) HastenMailAfter(latest int64) error {
+	_, err := s.hastenMail(` WHERE due > ?1`, latest)
+	return err
+}
+
+func (s *Session) hastenMail(where string, after int64) (found bool, err error) {
 	err = s.read(mail, func(c *conn) error {
-		const failed = ` WHERE due > ?1 AND failures > 0`
-		one, err := c.number(`SELECT 1 FROM _sluice_recipients`+failed, now)
+		one, err := c.number(`SELECT 1 FROM _sluice_recipients`+where, after)
 		if found = one != 0; !found {
 			return err
 		}
-		return c.run(`UPDATE _sluice_recipients SET due = ?2`+failed, nil, now, hastened)
+		return c.run(`UPDATE _sluice_recipients SET due = ?2`+where, nil, after, hastened)
 	})
 	return found, err
 }

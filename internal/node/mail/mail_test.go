@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/mail"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/timers"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/letters"
@@ -88,6 +89,30 @@ func TestFailingMailHoldsUpOnlyItsPair(t *testing.T) {
 		w.Crash()
 		w.ExpectLog(20*time.Second, "b", "a:1 d:4 a:bad a:2")
 	})
+}
+
+func TestALetterEndsAWaitThatOnlyAWrongClockCanHaveSet(t *testing.T) {
+	for wait, want := range map[time.Duration]string{24 * time.Hour: "a:1 a:2", timers.Retry.Most: ""} {
+		t.Run(wait.String(), func(t *testing.T) {
+			var mended atomic.Bool
+			InWorld(t, Mailer(func(context.Context, string) error {
+				if !mended.Load() {
+					return errors.New("not now")
+				}
+				return nil
+			}), func(t *testing.T, w *World) {
+				w.Expect(w.Mailing("a", "b 1"), "200")
+				time.Sleep(mail.Recheck / 2)
+				_, _, err := kernel.Commit(t.Context(), w.Kernel, sched.Background, "a", kernel.Job[bool]{Run: func(c *kernel.Call) (bool, error) {
+					return true, c.DB.Undelivered(celldb.Recipient{Name: "b"}, time.Now().Add(wait).UnixMilli(), "not now")
+				}})
+				Check(err)
+				mended.Store(true)
+				w.Expect(w.Mailing("a", "b 2"), "200")
+				w.ExpectLog(5*time.Second, "b", want)
+			})
+		})
+	}
 }
 
 func TestMailWaitsForRoomAndForOnMail(t *testing.T) {

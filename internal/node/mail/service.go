@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/hold"
@@ -199,6 +200,10 @@ func (c *carrier) dispatch(call *kernel.Call, landed []*flight, flying map[strin
 		if err := f.book(call, c.mail.post, &kept, now); err != nil {
 			return nil, err
 		}
+	}
+	// No wait is that long, unless a clock that was ahead has set it.
+	if err := call.DB.HastenMailAfter(now.Add(timers.Retry.Most + engine.MaxLead).UnixMilli()); err != nil {
+		return nil, err
 	}
 	due, err := call.DB.Recipients(now.UnixMilli(), maxFlights+len(flying))
 	due = slices.DeleteFunc(due, func(to celldb.Recipient) bool { return flying[to.Name] > 0 })

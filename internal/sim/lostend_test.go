@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -53,23 +54,26 @@ func TestALostEndIsNoticedWithoutAnyReport(t *testing.T) {
 			s.expectDamage()
 		})
 	})
-	t.Run("of a log whose record has only a trim mark", func(t *testing.T) {
-		play(t, func(s *script) {
-			s.writeMany(s.a, 20)
-			s.lose(s.a, "PUT", "packs/")
-			s.writeMany(s.a, 10)
-			s.a.Kill()
-			s.Run(time.Second)
-			s.oracle.damageIsExpected = true
-			ctx, key := context.Background(), nodelog.StateKey("a")
-			state, err := record.Read[nodelog.State](ctx, s.truth(), key)
-			s.must(err)
-			state.Value.Saved = 0 // An earlier build does not write it.
-			_, err = record.Swap(ctx, s.truth(), key, state, state.Value)
-			s.must(errors.Join(err, s.objects.Delete(ctx, s.keys("log/a/")...)))
-			s.expectDamage()
+	// With few writes, the lease also shows how far the log went. With many, the trim mark has passed it.
+	for _, writes := range []int{10, 100} {
+		t.Run(fmt.Sprintf("of a log whose record has only a trim mark, %d writes after its last pack", writes), func(t *testing.T) {
+			play(t, func(s *script) {
+				s.writeMany(s.a, 20)
+				s.lose(s.a, "PUT", "packs/")
+				s.writeMany(s.a, writes)
+				s.a.Kill()
+				s.Run(time.Second)
+				s.oracle.damageIsExpected = true
+				ctx, key := context.Background(), nodelog.StateKey("a")
+				state, err := record.Read[nodelog.State](ctx, s.truth(), key)
+				s.must(err)
+				state.Value.Saved = 0 // An earlier build does not write it.
+				_, err = record.Swap(ctx, s.truth(), key, state, state.Value)
+				s.must(errors.Join(err, s.objects.Delete(ctx, s.keys("log/a/")...)))
+				s.expectDamage()
+			})
 		})
-	})
+	}
 }
 
 // The node is still writing when it dies, so its newest writes may go unnoticed, but no older ones.

@@ -31,7 +31,6 @@ var shortcuts = map[string]string{
 	"an heir that waits for its lease to pack, split or hand on": "TestAnHeirWaitsForItsLeaseToHandOn",
 	"an heir that waits for the mark":                            "TestStaleOrdersAreRefused",
 	"answers wait for unsaved commits":                           "TestReadsWaitForUnsavedCommitsAndOtherwiseTouchNoStore",
-	"checkpoints of saved commits only":                          "TestAPausedOwnerAcknowledgesNothingAfterItsLogIsDeleted",
 	"closing every named lane":                                   "TestARelayRefusesAClosedNodeForTheRestOfItsLife",
 	"compare-and-swap":                                           "TestARetriedAppendDoesNotRenewTheReadLease",
 	"deleting a dead node's tail objects":                        "TestALogIsTrimmedWithoutPacksAndRecoveryStaysShort",
@@ -56,7 +55,6 @@ var shortcuts = map[string]string{
 	"renumbering only for the same program":                      "../protocol/fleet/TestANodeTakesOnlyTheNumberOfWhatItRuns",
 	"renumbering only for the same settings":                     "../protocol/fleet/TestANodeTakesOnlyTheNumberOfWhatItRuns",
 	"renumbering only to a release that has passed":              "../protocol/fleet/TestANodeTakesOnlyTheNumberOfWhatItRuns",
-	"slot numbers in tail objects":                               "TestCompactionNeedsNoLocalDisk",
 	"sparing packs that a swap may yet name":                     "../protocol/lease/TestGarbageIsWhatNoLeaseNamesOrCanComeTo",
 	"sweeping a live log":                                        "TestATailObjectThatLandsLateIsSwept",
 	"sweeping split ranges":                                      "TestGarbageGoesWhateverWasInterrupted",
@@ -73,7 +71,6 @@ var shortcuts = map[string]string{
 	"the trim mark":                                              "TestAPausedOwnerAcknowledgesNothingAfterItsLogIsDeleted",
 	"trimming a lane by its nodes' records":                      "TestALostEndIsNoticedWithoutAnyReport",
 	"trimming only what no lease needs":                          "TestALogIsTrimmedWithoutPacksAndRecoveryStaysShort",
-	"verifying local files":                                      "TestLocalFilesAreOnlyACache",
 }
 
 func TestEachShortcutIsThatOfASafeguard(t *testing.T) {

@@ -129,10 +129,15 @@ func TestALateOrderOfAPurgeThatHasEndedSparesTheNextCellOfTheName(t *testing.T) 
 		time.Sleep(time.Second)
 		Check(w.Operator.Delete(t.Context(), cellops.Target{Cell: "a"}))
 		time.Sleep(Forgotten)
+		purgedAt := func() int64 { return Must(purge.Last(t.Context(), w.Purger.Store, cellops.IDOf("a").Check)) }
+		before := purgedAt()
 		Must(w.Purger.ErasePurged(t.Context(), []purge.Intent{late}))
 		Check(w.Purger.FlushErased(t.Context(), []keyspace.Hash{keyspace.HashOf("a")}))
 		if len(w.Stored(secret)) == 0 {
 			t.Error("the next cell's history is erased")
+		}
+		if after := purgedAt(); after != before {
+			t.Errorf("the purge's time has moved from %d to %d, so a restore would withhold the next cell's mail", before, after)
 		}
 	})
 }

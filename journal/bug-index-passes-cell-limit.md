@@ -15,9 +15,19 @@
 
 **Cost.** A few more statements for each write to a cell that has a virtual table and is within 8 MiB of its limit. A merge can leave the file larger than the limit, by 30% in the trials, with the excess free.
 
-**Still open**, as a tester of this fix (a model) showed. Neither has been attempted.
+**Two more faults**, which a tester of this fix (a model) showed.
 
-- N52: the check counts words, so edits with as many but longer ones take the index to four or five times the limit.
-- N51: a full cell answers 507 to the deletion of all rows of an FTS5 table, as it did before. The index's marks of deletion probably count as growth.
+- N52: the check counted words, so edits with as many but longer ones took the index to four or five times the limit. Now a flush that takes more room is also checked, unless the indexes have fewer rows.
+  So an edit of an indexed row can get 507 in a full cell, as other writes can.
+- N51: a full cell answered 507 to the deletion of all rows. FTS5 writes its marks of deletion during a long statement, and they counted as growth. Now a run that would be refused goes on if its indexes have fewer
+  rows, and it has inserted and updated nothing but their marks. The marks take room until a merge, so that cell can stay full until `optimize` or the rewrite of its indexes.
 
-**Test.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom` in `internal/node/celldb`.
+| option | why not |
+| --- | --- |
+| Hear of all inserted rows from the pre-update hook | Built. With that hook SQLite empties a table row by row, so `DELETE FROM` a large one would pass the bound on a transaction's memory. |
+| Run `optimize` before a refusal | Each refused write would rewrite the whole index. |
+| Let any transaction that deletes an indexed row go on | It could add anything beside that. |
+
+Near the limit, each run of the app in a cell with virtual tables now reads the indexes' counts first, even for a read. A transaction that deletes more indexed rows than it inserts still counts as a deletion for what it has yet to flush.
+
+**Tests.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom`, `TestEditsDoNotTakeAFullTextIndexPastTheLimit` and `TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted` in `internal/node/celldb`.

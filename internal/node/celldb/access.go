@@ -3,6 +3,7 @@ package celldb
 import (
 	"errors"
 	"regexp"
+	"slices"
 )
 
 // access is the app's way into a session, for one RunApp. It owns the statements and cursors that the app has, and
@@ -80,7 +81,7 @@ func (a *access) compile(c *conn, query string) (p prepared, _ error) {
 		return p, errors.Join(errSeveralStatements, statement.Close())
 	}
 	a.session.pool.statements.note(query)
-	p.Stmt = statement
+	p.Stmt, p.fills = statement, slices.Clone(c.policy.fills)
 	for i := range p.BindCount() {
 		p.parameters = append(p.parameters, p.BindName(i+1))
 	}

@@ -33,6 +33,8 @@ var (
 type prepared struct {
 	*sqlite3.Stmt
 	parameters []string
+	// fills is what the policy saw when it was compiled.
+	fills []string
 }
 
 // check fails if a parameter would be left NULL. database/sql counts arguments only if all parameters are plain.
@@ -193,6 +195,7 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 			return nil, err
 		}
 	}
+	c.deletions.added.note(l.fills...)
 	if err := l.start(either{s.access.session.ctx, ctx}, args); err != nil {
 		return nil, errors.Join(err, s.stop(c, l))
 	}

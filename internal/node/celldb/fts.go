@@ -26,28 +26,38 @@ func (c *conn) flushVirtualTables() error {
 	return err
 }
 
-// indexedWords adds up the rows and the words of all full-text indexes, as of their last flush.
-func (c *conn) indexedWords() (sum uint64, _ error) {
+// ftsTotals adds up all of a cell's full-text indexes.
+type ftsTotals struct{ rows, words uint64 }
+
+func (t ftsTotals) sum() uint64 { return t.rows + t.words }
+
+func (t ftsTotals) fellFrom(earlier ftsTotals) bool {
+	return t.rows < earlier.rows && t.words <= earlier.words
+}
+
+// indexTotals is as of their last flush.
+func (c *conn) indexTotals() (all ftsTotals, _ error) {
 	names, err := c.virtualTablesWith("_idx", "_data")
 	if err != nil {
-		return 0, err
+		return ftsTotals{}, err
 	}
 	for _, name := range names {
 		// It is not kept, since each cell may have other names.
 		totals, _, err := c.raw.Prepare(fmt.Sprintf(`SELECT block FROM %s WHERE id = %d`, ftsIndex{c, name}.table("_data"), ftsTotalsRow))
 		if err != nil {
-			return 0, err
+			return ftsTotals{}, err
 		}
 		if totals.Step() {
-			for counts := (varints{rest: totals.ColumnRawBlob(0)}); !counts.short; {
-				sum += counts.next()
+			counts := varints{rest: totals.ColumnRawBlob(0)}
+			for all.rows += counts.next(); !counts.short; {
+				all.words += counts.next()
 			}
 		}
 		if err := cmp.Or(totals.Err(), totals.Close()); err != nil {
-			return 0, err
+			return ftsTotals{}, err
 		}
 	}
-	return sum, nil
+	return all, nil
 }
 
 // ftsIndex is one FTS5 table. A deleted row's words stay in its index until that is rewritten.

@@ -24,6 +24,8 @@ type policy struct {
 	migrating bool
 	// denied explains the last refusal.
 	denied string
+	// fills has the tables that the app's present call may insert into or update.
+	fills []string
 	// sawDDL says that compiled statements may no longer fit the schema.
 	sawDDL bool
 	// appDDL says that the app's code has compiled such a statement, and madeVirtualTable that the session may have made one.
@@ -56,6 +58,9 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 		return sqlite3.AUTH_OK
 	}
 	p.appDDL = p.appDDL || ddl
+	if (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && !slices.Contains(p.fills, first) {
+		p.fills = append(p.fills, first)
+	}
 	p.madeVirtualTable = p.madeVirtualTable || action == sqlite3.AUTH_CREATE_VTABLE
 	if p.migration != nil {
 		p.migration.see(action, first, second)

@@ -16,13 +16,17 @@ func (e *FullError) Unwrap() error { return ErrFull }
 
 // UsedBytes returns the size of the cell without its free pages, as the session has left it so far.
 func (s *Session) UsedBytes() (used int64, err error) {
-	err = s.use(func(c *conn) error {
-		pages, err := c.number(`PRAGMA page_count`)
-		free, counting := c.number(`PRAGMA freelist_count`)
-		used = (pages - free) * s.content.pageSize
-		return cmp.Or(err, counting)
+	err = s.use(func(c *conn) (err error) {
+		used, err = s.usedBytes(c)
+		return err
 	})
 	return used, err
+}
+
+func (s *Session) usedBytes(c *conn) (int64, error) {
+	pages, err := c.number(`PRAGMA page_count`)
+	free, counting := c.number(`PRAGMA freelist_count`)
+	return (pages - free) * s.content.pageSize, cmp.Or(err, counting)
 }
 
 // AnswerRow is a recorded answer that has not expired.

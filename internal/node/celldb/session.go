@@ -143,9 +143,10 @@ func (p *Pool) explainPanic(value any) error {
 // asApp is use for SQL that the app wrote.
 func (s *Session) asApp(f func(*conn) error) error {
 	return s.use(func(c *conn) error {
-		c.policy.restricted, c.policy.denied = true, ""
+		c.policy.restricted, c.policy.denied, c.policy.fills = true, "", nil
 		defer func() { c.policy.restricted = false }()
 		err := f(c)
+		c.deletions.added.note(c.policy.fills...)
 		s.blameLateTables(err)
 		if refusal := s.keepUserVersion(c); refusal != nil {
 			err = refusal
@@ -204,10 +205,14 @@ func (s *Session) RunApp(f func(*sql.Tx)) error {
 	if err := s.makeFirst(); err != nil {
 		return err
 	}
-	if err := s.use(s.beginRun); err != nil {
+	before := baseline{space: s.space()}
+	err := s.use(func(c *conn) error {
+		s.watchGrowth(c, &before)
+		return s.beginRun(c)
+	})
+	if err != nil {
 		return err
 	}
-	before := s.space()
 	if err := s.lend(f); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package celldb
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -50,51 +49,6 @@ func (s *Session) committedHeader() *header {
 
 // Hollow reports whether Shrink has work in the cell as the session left it. It may be called after Close.
 func (s *Session) Hollow() bool { return s.space().hollow() }
-
-// checkSize lets a cell that is over the limit do anything that leaves its file, or the part in use, no larger.
-func (s *Session) checkSize(c *conn, before space) error {
-	limit, page := s.pool.limits.CellBytes, s.content.pageSize
-	// New pages reach the file once SQLite's cache is full, which is at 2,000 KiB: under 4,000 pages of any size.
-	if s.content.size+8000*page < limit || c.raw.TxnState("") != sqlite3.TXN_WRITE {
-		return nil
-	}
-	if err := s.checkPages(c, before); err != nil || !s.mayHaveVirtualTables(c) {
-		return err
-	}
-	return s.checkNewWords(c, before)
-}
-
-// checkNewWords is for what full-text indexes have yet to write. They write for a deletion too, which must go on. It goes by
-// the part in use, since their merges leave free pages beyond the limit.
-func (s *Session) checkNewWords(c *conn, before space) error {
-	had, err := c.indexedWords()
-	if err := cmp.Or(err, c.flushVirtualTables()); err != nil {
-		return err
-	}
-	if has, err := c.indexedWords(); err != nil || has <= had {
-		return err
-	}
-	pages, err := c.number(`PRAGMA page_count`)
-	free, counting := c.number(`PRAGMA freelist_count`)
-	limit := s.pool.limits.CellBytes
-	if excess := (pages-free)*s.content.pageSize - max(limit, before.used); excess > 0 {
-		return cmp.Or[error](counting, &FullError{Limit: limit, Excess: excess})
-	}
-	return cmp.Or(err, counting)
-}
-
-func (s *Session) checkPages(c *conn, before space) error {
-	limit, page := s.pool.limits.CellBytes, s.content.pageSize
-	pages, err := c.number(`PRAGMA page_count`)
-	if pages*page <= max(limit, before.size) {
-		return err
-	}
-	free, err := c.number(`PRAGMA freelist_count`)
-	if (pages-free)*page <= before.used {
-		return err
-	}
-	return &FullError{Limit: limit, Excess: pages*page - max(limit, before.size)}
-}
 
 // Shrink returns the patch that rids a cell's file of its free pages or of what they hold, or nil if it is not hollow.
 func (p *Pool) Shrink(ctx context.Context, file *io.SectionReader) (*patch.Patch, error) {

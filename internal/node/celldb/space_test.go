@@ -199,3 +199,67 @@ func TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom(t *testing.T) {
 		}
 	}
 }
+
+// hexWords is an expression for a row's hundred words, each of so many digits.
+func hexWords(row string, digits int) string {
+	return fmt.Sprintf(`(SELECT group_concat(printf('%%08x%%.*c', (%s * 100 + value) * 2654435761 %% 4294967291, %d, 'a'), ' ') FROM generate_series(1, 100))`, row, digits-8)
+}
+
+func TestEditsDoNotTakeAFullTextIndexPastTheLimit(t *testing.T) {
+	p := newPool(t)
+	for _, options := range []string{``, `, columnsize = 0`, `, contentless_delete = 1`} {
+		c := cell{migrations: []string{`CREATE VIRTUAL TABLE search USING fts5(body, content = ''` + options + `)`}}
+		for row := range 100 {
+			c.run(p, fmt.Sprintf(`INSERT INTO search (rowid, body) VALUES (%d, %s)`, row, hexWords(fmt.Sprint(row), 9)))
+		}
+		deletion := func(row, digits int) string {
+			if strings.Contains(options, "delete") {
+				return fmt.Sprintf(`DELETE FROM search WHERE rowid = %d`, row)
+			}
+			return fmt.Sprintf(`INSERT INTO search (search, rowid, body) VALUES ('delete', %d, %s)`, row, hexWords(fmt.Sprint(row), digits))
+		}
+		edited := 0
+		for ; edited < 100; edited++ {
+			insertion := fmt.Sprintf(`INSERT INTO search (rowid, body) VALUES (%d, %s)`, edited, hexWords(fmt.Sprint(edited), 200))
+			if strings.Contains(c.run(p, deletion(edited, 9), insertion), ErrFull.Error()) {
+				break
+			}
+		}
+		if used := len(c.file) - pageSize*int((*header)(c.file).uint32(atFreePages)); used > int(p.limits.CellBytes) || edited < 20 {
+			t.Errorf("fts5(body%s): after %d edits the cell uses %d bytes", options, edited, used)
+		}
+		for row := range edited {
+			if seen := c.run(p, deletion(row, 200)); !strings.HasPrefix(seen, "id ") || strings.Contains(seen, "undone") {
+				t.Fatalf("fts5(body%s): deleting row %d: %s", options, row, seen)
+			}
+		}
+	}
+}
+
+// FTS5 writes its marks of deletion during a statement that has many.
+func TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted(t *testing.T) {
+	p := newPool(t)
+	full := cell{migrations: []string{`CREATE TABLE docs (body); CREATE TABLE user_data (v); CREATE TABLE keyed (k PRIMARY KEY) WITHOUT ROWID;
+		CREATE VIRTUAL TABLE search USING fts5(body, content = docs);
+		CREATE TRIGGER added AFTER INSERT ON docs BEGIN INSERT INTO search (rowid, body) VALUES (new.rowid, new.body); END;
+		CREATE TRIGGER gone AFTER DELETE ON docs BEGIN INSERT INTO search (search, rowid, body) VALUES ('delete', old.rowid, old.body); END`}}
+	for row := 0; !strings.Contains(full.run(p, `INSERT INTO docs VALUES (`+hexWords(fmt.Sprint(row), 9)+`)`), ErrFull.Error()); row++ {
+	}
+	const keyed = `INSERT INTO keyed VALUES (zeroblob(2e6))`
+	for besides, refused := range map[string]bool{
+		`SELECT 1`: false,
+		`INSERT INTO user_data VALUES (zeroblob(2e6))`: true,
+		keyed + `;`: true,
+		keyed:       true,
+		`CREATE TABLE more AS SELECT zeroblob(2e6)`: true,
+	} {
+		c := cell{file: slices.Clone(full.file), migrations: full.migrations}
+		c.run(p, besides) // It is refused, and its statement is kept compiled.
+		if seen := c.run(p, `DELETE FROM docs`, besides); strings.Contains(seen, ErrFull.Error()) != refused || !strings.HasPrefix(seen, "id ") {
+			t.Errorf("with %s: %s", besides, seen)
+		}
+		if seen := c.run(p, `SELECT count(*) > 0 AS kept FROM docs`); (seen == "[kept][1]") != refused {
+			t.Errorf("after the deletion with %s: %s", besides, seen)
+		}
+	}
+}

@@ -90,6 +90,8 @@ type deletionWatch struct {
 	on bool
 	// deleted says that a row has left a virtual table, and indexed that a full-text index may have been written to.
 	deleted, indexed bool
+	// added is that of the present run's baseline.
+	added additions
 }
 
 func (c *conn) watchDeletions(on bool) {
@@ -105,6 +107,9 @@ func (c *conn) watchDeletions(on bool) {
 func (w *deletionWatch) hear(action sqlite3.AuthorizerActionCode, _, table string, _ int64) {
 	w.deleted = w.deleted || action == sqlite3.AUTH_DELETE && (strings.HasSuffix(table, "_docsize") || strings.HasSuffix(table, "_rowid"))
 	w.indexed = w.indexed || strings.HasSuffix(table, "_data")
+	if action != sqlite3.AUTH_DELETE {
+		w.added.note(table)
+	}
 }
 
 // mayHaveDeleted reports whether the session may have left traces. An update of a row is a deletion too.

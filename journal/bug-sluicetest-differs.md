@@ -8,8 +8,8 @@
 
 **Fix.** The proxy puts them back, and `Deploy` uses the controller's ledger, with the repair of a migration that has failed in a cell.
 
-**Left as it is.** `Start` takes a migration that cannot run, and requests then get 500.
+`Start` also took a migration that cannot run, for which a first `sluice deploy` exits 1. It now waits for the node's trial of an empty database, and returns its error.
 
-**Cost.** A test that deploys an edited migration now fails, as the release would.
+**Cost.** A test that deploys an edited migration, or starts with a broken one, now fails, as the release would.
 
 **Tests.** Those in `sluicetest/production_test.go`.

@@ -31,14 +31,28 @@ func (f *Fleet) noteMigrations(holder *process) error {
 }
 
 // triedMigrations waits until a node knows the schema that each of its migrations leaves.
-func (f *Fleet) triedMigrations(p *process) (none control.Migrations, _ error) {
+func (f *Fleet) triedMigrations(p *process) (control.Migrations, error) {
+	report, err := f.awaitReport(p, func(r control.Report) bool { return r.Migrations.Tried })
+	return report.Migrations, err
+}
+
+// tryEmpty fails if a node's migrations cannot be applied to an empty database.
+func (f *Fleet) tryEmpty(p *process) error {
+	report, err := f.awaitReport(p, func(r control.Report) bool { return !r.Schema.Trying })
+	if report.Schema.Failure != "" {
+		return errors.New("the release fails its rehearsal on an empty database: " + report.Schema.Failure)
+	}
+	return err
+}
+
+func (f *Fleet) awaitReport(p *process, ready func(control.Report) bool) (none control.Report, _ error) {
 	for {
 		report, err := p.Report(f.ctx, control.ReportOrder{Order: p.order()})
 		if err != nil {
 			return none, err
 		}
-		if report.Migrations.Tried {
-			return report.Migrations, nil
+		if ready(report) {
+			return report, nil
 		}
 		if err := clock.Sleep(f.ctx, clock.System(), time.Millisecond); err != nil {
 			return none, err

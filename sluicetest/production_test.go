@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/testkit"
@@ -57,8 +58,34 @@ func TestDeployComparesMigrationsAsAFleetDoes(t *testing.T) {
 	}
 }
 
+func TestStartRefusesAMigrationThatCannotRun(t *testing.T) {
+	fleet, err := sluicetest.Start(sluice.App{Handler: routes{}, Migrations: []string{notes[0], `CREATE TABEL more (x)`}}, "")
+	if err == nil {
+		fleet.Close()
+	}
+	if got := fmt.Sprint(err); !strings.Contains(got, "migration 2") || !strings.Contains(got, "TABEL") {
+		t.Errorf("Start returned %v", err)
+	}
+}
+
+// startUntilBroken returns a fleet whose migration has passed its trial, and fails from now on.
+func startUntilBroken(t *testing.T) *sluicetest.Fleet {
+	for room := 100 * time.Millisecond; ; room *= 2 {
+		end := time.Now().Add(room)
+		script := fmt.Sprintf(`%s; SELECT json(iif(unixepoch('subsec') * 1000 < %d, '1', 'too late'))`, notes[0], end.UnixMilli())
+		fleet, err := sluicetest.Start(sluice.App{Handler: routes{}, Migrations: []string{script}}, "")
+		if err == nil {
+			t.Cleanup(fleet.Close)
+			testkit.Eventually(t, "the migration's time is up", func() bool { return time.Since(end) > 10*time.Millisecond })
+			return fleet
+		} else if !strings.Contains(err.Error(), "malformed JSON") {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAMigrationThatHasFailedMayBeRepairedInPlace(t *testing.T) {
-	fleet := sluicetest.New(t, sluice.App{Handler: routes{}, Migrations: []string{`CREATE TABLE notes (text); INSERT INTO missing VALUES (1)`}})
+	fleet := startUntilBroken(t)
 	if got := post(t, fleet, "/ada/notes"); !strings.HasPrefix(got, "500") {
 		t.Fatal(got)
 	}

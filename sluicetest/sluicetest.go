@@ -84,7 +84,8 @@ func New(t testing.TB, app sluice.App) *Fleet {
 }
 
 // Start starts a fleet, which must be closed. It has the limits that the text of a
-// fleet file sets, or the default ones if that is empty.
+// fleet file sets, or the default ones if that is empty. Like a first
+// deploy, it fails if the migrations cannot be applied to an empty database.
 func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 	file, err := fleet.ParseFile([]byte(cmp.Or(fleetFile, "name: "+name)))
 	if err != nil {
@@ -114,6 +115,9 @@ func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 		return nil, err
 	}
 	if f.current, err = f.startNode(app, 1); err != nil {
+		return nil, err
+	}
+	if err := f.tryEmpty(f.current); err != nil {
 		return nil, err
 	}
 	if err := f.current.Acquire(f.ctx, control.AcquireOrder{Order: f.current.order(), Ranges: everyCell}); err != nil {

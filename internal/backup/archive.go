@@ -137,6 +137,14 @@ func (a Archive) save(ctx context.Context, b Backup) error {
 	if err == nil {
 		_, err = a.put(ctx, func(sum cellops.Sum) string { return fmt.Sprintf("%s%s_%s.json", backupsPath, b.ID(), sum) }, data)
 	}
+	if err != nil {
+		return err
+	}
+	// Some servers tidy the keys that they store, but not the prefix that they list.
+	ids, err := a.IDs(ctx)
+	if err == nil && !slices.Contains(ids, b.ID()) {
+		return errors.New(`the destination does not list the backup that it has just stored, so no restore would find it: give a prefix that has no "//", "." or ".."`)
+	}
 	return err
 }
 

@@ -284,3 +284,15 @@ func TestACellGoesBackToItsOwnFleetWithTheNumberOfItsCopy(t *testing.T) {
 		}
 	}
 }
+
+// unlisted is a medium whose listings are empty.
+type unlisted struct{ Medium }
+
+func (unlisted) List(context.Context, string) ([]string, error) { return nil, nil }
+
+func TestABackupThatItsDestinationDoesNotListHasFailed(t *testing.T) {
+	_, err := Archive{unlisted{Folder(t.TempDir())}}.Create(t.Context(), "notes", layoutAt(2), newFleet(2, 1), unseen)
+	if err == nil || !strings.Contains(err.Error(), "does not list the backup") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,9 +45,12 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if err := r.checkFleet(ctx, s, name, layout); err != nil {
 		return err
 	}
-	id := r.id
-	if !r.replace { // An interrupted restore goes on with its own backup, even if a newer one has been made since.
-		id = cmp.Or(id, layout.Loading)
+	id, err := r.choose(ctx, archive, layout.Loading)
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	if r.id == "" && id != "" {
+		s.note("This goes on with the restore of backup %s, which was interrupted.", id)
 	}
 	b, err := verified(s.cmd, archive, id)
 	if err != nil {
@@ -86,6 +90,19 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 		return err
 	}
 	return say(s, lineOf(b), "%s: restored %d cells from backup %s of %s", name, b.Cells, b.ID(), printable(b.Fleet))
+}
+
+// choose returns the ID of the backup to restore, or none for the newest. An interrupted restore goes on with its own, even if a newer one
+// has been made since. Only with --replace does it give way to another source.
+func (r *backupRestore) choose(ctx context.Context, archive backup.Archive, interrupted string) (string, error) {
+	if r.id != "" || interrupted == "" || !r.replace {
+		return cmp.Or(r.id, interrupted), nil
+	}
+	ids, err := archive.IDs(ctx)
+	if !slices.Contains(ids, interrupted) {
+		return "", err
+	}
+	return interrupted, err
 }
 
 // checkFleet fails unless the fleet can take cells, and has none that would be in the way.

@@ -3,6 +3,7 @@ package restore
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -42,11 +43,11 @@ func (w *witness) tell(words ...any) {
 	w.story = append(w.story, fmt.Sprintf("%v: %s", w.now.Sub(began), fmt.Sprintln(words...)))
 }
 
-func (w *witness) stands(r *run) bool { return !w.isUndoneAfter(r, 0) }
+func (w *witness) stands(r *run) bool { return w.stoodBefore(r, math.MaxInt) }
 
-func (w *witness) isUndoneAfter(r *run, id int) bool {
-	return slices.ContainsFunc(w.runs, func(u *run) bool {
-		return u.id > id && u.Undo == r.id && u.complete && u.Selection == "" && !u.SkipLaterWrites && w.stands(u)
+func (w *witness) stoodBefore(r *run, id int) bool {
+	return r.id < id && !slices.ContainsFunc(w.runs, func(u *run) bool {
+		return u.Undo == r.id && u.complete && u.Selection == "" && !u.SkipLaterWrites && w.stoodBefore(u, id)
 	})
 }
 
@@ -87,7 +88,9 @@ func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 		return w.describe(r.RestoreRequest) == w.describe(q) && r.SkipLaterWrites == q.SkipLaterWrites && r.IncludeDeleted == q.IncludeDeleted
 	}
 	finishes := func(r *run) bool {
-		reopened := slices.ContainsFunc(w.runs, func(before *run) bool { return before.id < r.id && alike(before) && w.isUndoneAfter(before, r.id) })
+		reopened := slices.ContainsFunc(w.runs, func(before *run) bool {
+			return before.planned != 0 && w.describe(before.RestoreRequest) == w.describe(q) && w.stoodBefore(before, r.id) && !w.stands(before)
+		})
 		return r.complete && alike(r) && !reopened
 	}
 	inTime := func(bad write, s cellops.Scope) bool { return s.Until.IsZero() || bad.at.Before(s.Until) }

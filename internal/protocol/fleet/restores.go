@@ -125,16 +125,11 @@ func (all Restores) With(r Restore) Restores {
 
 // stands reports whether a restore is under way or has taken effect, and no later one has undone all of it.
 func (all Restores) stands(r Restore) bool {
-	_, undone := all.undoOf(r)
-	return (r.Running() || r.Planned()) && !undone
-}
-
-// undoOf returns the latest restore that stands, and has undone all of another.
-func (all Restores) undoOf(r Restore) (Restore, bool) {
-	return all.latest(func(later Restore) bool {
+	_, undone := all.latest(func(later Restore) bool {
 		whole := later.Selection == "" && !later.SkipLaterWrites
 		return later.Undo == r.Number && later.Complete() && whole && all.stands(later)
 	})
+	return (r.Running() || r.Planned()) && !undone
 }
 
 // Resolve checks a request, and fills in what it leaves open.
@@ -244,14 +239,12 @@ func (all Restores) Same(q RestoreRequest) (Restore, bool) {
 }
 
 // finished returns the latest complete restore that stands, and was asked to do the same as a request that has been resolved.
-// A run does only what those before it have left, so the work is unfinished again once one of them has been undone.
+// A run does only what those before it have left, so the work is unfinished again once one of them has been undone, whatever its flags.
 func (all Restores) finished(q RestoreRequest) (Restore, bool) {
 	r, found := all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
-	for _, earlier := range all.List {
-		if !found || earlier.Number >= r.Number || !earlier.same(q) {
-			continue
-		}
-		if undo, undone := all.undoOf(earlier); undone && undo.Number > r.Number {
+	then := Restores{List: slices.DeleteFunc(slices.Clone(all.List), func(later Restore) bool { return later.Number >= r.Number })}
+	for _, earlier := range then.List {
+		if earlier.sameWrites(q) && earlier.sameCells(q) && then.stands(earlier) && !all.stands(earlier) {
 			return Restore{}, false
 		}
 	}

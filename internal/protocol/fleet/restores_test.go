@@ -423,3 +423,28 @@ func TestWhatMayRepeatAForgottenRestoreIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyUndoOfAnyEarlierRunLeavesARestoreUnfinished(t *testing.T) {
+	f, q := withReleases(0, 0, 1), RestoreRequest{Scope: before(2)}
+	q.Scope.Through = 2
+	skipping, other := q, q
+	skipping.SkipLaterWrites, other.Scope.BeforeRelease = true, 1
+	for name, c := range map[string]struct {
+		ran      []RestoreRequest
+		finished bool
+	}{
+		"a run with other flags":         {[]RestoreRequest{skipping, q, {Undo: 1}}, false},
+		"a run that was redone":          {[]RestoreRequest{q, {Undo: 1}, {Undo: 2}, q, {Undo: 3}}, false},
+		"but not if it is redone again":  {[]RestoreRequest{skipping, q, {Undo: 1}, {Undo: 3}}, true},
+		"nor if it was undone before":    {[]RestoreRequest{q, {Undo: 1}, q, {Undo: 2}, {Undo: 4}}, true},
+		"nor a restore with another aim": {[]RestoreRequest{other, q, {Undo: 1}}, true},
+	} {
+		var all Restores
+		for i, ran := range c.ran {
+			all = all.Add(Restore{Number: i + 1, RestoreRequest: ran, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
+		}
+		if got := all.Question(f, q); got.Repeat != c.finished {
+			t.Errorf("%s: it asks %+v", name, got)
+		}
+	}
+}

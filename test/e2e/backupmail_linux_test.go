@@ -103,6 +103,19 @@ func (b backedUpBank) restoreHalf(name string) {
 	b.Must(archive.Restore(ctx, newest, layout, halfTarget{held}, false, func(float64) {}))
 }
 
+func TestAnInterruptedRestoreKeepsToItsBackup(t *testing.T) {
+	b := startBackedUpBank(t)
+	b.serve("bank")
+	b.serve("drill")
+	b.Run("backup", "create", "bank", b.folder)
+	first := testkit.Must(backup.Archive{Medium: backup.Folder(b.folder)}.Open(b.Context(), ""))
+	b.restoreHalf("drill")
+	b.Run("backup", "create", "bank", b.folder)
+	if said := b.Run("backup", "restore", "drill", b.folder, "--replace"); !strings.Contains(said, "from backup "+first.ID()) {
+		t.Errorf("the restore of %s ends with: %s", first.ID(), said)
+	}
+}
+
 // Half of the timers pay another cell of the backup. The others pay one that does not exist yet.
 func TestARestoredBackupsTimersPayOnce(t *testing.T) {
 	b, payers := startBackedUpBank(t), numbered(300)

@@ -79,6 +79,8 @@ type World struct {
 	Wrap func(engine.Engine) engine.Engine
 	// ExpiryLag, unless zero, is that of each engine that starts.
 	ExpiryLag time.Duration
+	// StampsAhead is a time.Duration by which the engines' wall clock is wrong.
+	StampsAhead atomic.Int64
 	// Node is the one that holds the cells.
 	*node.Node
 	Kill context.CancelFunc
@@ -125,6 +127,7 @@ func (w *World) Start(release int) []control.Move {
 	started := Must(owner.Start(ctx, owner.Config{
 		Node: config.Node, Store: record.Store{Bucket: w.Store, Clock: clock.System()}, Disk: shelf.Dir(config.Dir), Log: slog.Default(),
 		Dial:   w.dial,
+		Wall:   func() time.Time { return time.Now().Add(time.Duration(w.StampsAhead.Load())) },
 		Tuning: tuning,
 	}))
 	var given engine.Engine = started

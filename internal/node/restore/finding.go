@@ -63,6 +63,7 @@ func (rs *Restorer) FindCell(ctx context.Context, cell string, q cellops.Questio
 }
 
 func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Question) (cellops.Finding, error) {
+	c.Steps = c.Steps[misdated(c.Steps, q.Start()):]
 	steps, err := rs.infer(ctx, c.Cell, c.Steps, q)
 	if errors.Is(err, cellops.ErrNoSuchPosition) { // The cell has been purged meanwhile, or its history has expired.
 		return cellops.Finding{}, fmt.Errorf("%w: a cell's history has changed during the survey", engine.ErrAgain)
@@ -84,6 +85,10 @@ func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Q
 		}
 	}
 	return cellops.Finding{Cell: c.Cell, Decision: decision}, nil
+}
+
+func misdated(steps cellops.Steps, since cellops.Point) int {
+	return since.Misdated(steps, time.Now().Add(engine.MaxLead))
 }
 
 // refuseIfForgotten fails if a cell has had an earlier restore that its steps do not show. A program of protocol 3 drops the origins
@@ -114,15 +119,18 @@ func (rs *Restorer) hasHad(ctx context.Context, cell string, states []cellops.Po
 // PointShown returns the point at which a cell is read for an operator. Before a release means before it changed the cell's data.
 func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.Point, error) {
 	cell, asked := t.Cell, t.Past
-	if asked.BeforeRelease == 0 {
+	if asked.IsZero() || asked.IsExact() {
 		return asked, nil
 	}
-	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs}
 	steps, err := rs.kernel.Engine.Steps(ctx, cell, asked)
-	if err == nil {
-		steps, err = rs.infer(ctx, cell, steps, q)
+	if count := misdated(steps, asked); count > 0 {
+		asked = cellops.Point{Position: steps[count-1].After()}
 	}
-	if err != nil {
+	if asked.BeforeRelease == 0 || err != nil {
+		return asked, err
+	}
+	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs}
+	if steps, err = rs.infer(ctx, cell, steps, q); err != nil {
 		return asked, err
 	}
 	return undo.Shown(steps, q), nil

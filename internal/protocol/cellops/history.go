@@ -87,6 +87,22 @@ func (p Point) Find(steps Steps) (count int, _ error) {
 	return count, nil
 }
 
+// Misdated is given a cell's steps since a time. It counts the first ones that came before that time although a clock which was ahead has
+// stamped them. They are known by a stamp after latest, which has yet to come, and by a later step from before the time.
+func (p Point) Misdated(steps Steps, latest time.Time) (count int) {
+	if p.At.IsZero() || p.IsExact() {
+		return 0
+	}
+	for i, s := range steps {
+		if !p.Precedes(s.Stamp) {
+			count = i + 1
+		} else if s.At <= latest.Unix() {
+			break
+		}
+	}
+	return count
+}
+
 // Check fails for a point that cannot be in the past of a fleet whose newest release is given.
 func (p Point) Check(newest int, now time.Time) error {
 	switch {

@@ -192,7 +192,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	}
 	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
-		question.At = undone.Began
+		question.At = undone.StampedSince()
 	}
 	finished, _ := all.finished(q)
 	question.FinishedUntil = finished.Scope.Until

@@ -15,4 +15,7 @@ The model of [repeats](bug-repeat-takes-given-back-cell.md) had the same wrong r
 The same tester saw `cell restore` to a time, to an earlier one and to the first again answer "nothing has changed its data since". Leaving the cell is the rule for a repeat, but the reason was false. It now says that the
 restore has been run before, and names `--again`.
 
-**Tests.** `TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone` and `TestARepeatDoesNotCallACellUnchangedThatAnotherRestoreHasTaken`.
+**What that left.** Another tester (a model) undid a first run that had other flags, such as `--skip-later-writes`, and one that had been undone and redone. The command again did nothing. The rule had asked for equal flags, though
+a run is any that has the same writes and cells, and for a direct undo with a later id. It now asks whether a run that stood when the finished one began stands no longer. The model got the same rule, and passed 15,000 stories.
+
+**Tests.** `TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone`, `TestAnyUndoOfAnyEarlierRunLeavesARestoreUnfinished` and `TestARepeatDoesNotCallACellUnchangedThatAnotherRestoreHasTaken`.

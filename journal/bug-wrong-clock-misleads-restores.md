@@ -1,0 +1,33 @@
+# A wrong wall clock misled restores after it had been set right
+
+**Found by** an independent tester of the storage core (a model), who shifted the clocks of single processes.
+
+## An undo missed cells
+
+**How it showed.** A host was two hours behind during a restore, or the leader two hours ahead. `--undo` exited 0, and left 9 or all of 20 cells as they were.
+
+**Cause.** An undo looks for the restore's commits from an hour before it began, by the leader's clock. Those were stamped earlier.
+
+**Fix.** Each order says when the restore began. A node that is over half an hour short of that says by how much, the record keeps the most, and the search begins that much earlier.
+
+| option | verdict |
+| --- | --- |
+| Fail if the undo finds fewer cells than the restore took | A purged cell is not found either. |
+| Refuse to restore on such a node | The restore would hold all mail until the clock is mended. |
+| Stamp the commit by the leader's clock | A leader that is ahead would spread its time to every restored cell. |
+
+A lag goes unrecorded only if every answer of that node is lost, after it has restored some cell.
+
+## `--at` went back too far
+
+**How it showed.** One write was stamped a day ahead. For that day, every read and restore to a later time went back to before it.
+
+**Cause.** A time stands for the state before the first commit that is stamped no earlier. Stamps go back once a clock is set right.
+
+**Fix.** A stamp that has yet to come is wrong for certain. If a commit from before the time follows it, both came before the time (`Point.Misdated`).
+
+**Open (N15).** Once the wrong stamp's time has come, the stamps are those that a clock which was behind for the later commits would have left. The two call for different states, so no rule on stamps is right for both.
+Going by the last commit before the time would keep bad writes after any clock that was behind, as after a boot without one. Refusing would leave such a cell with no restore to any earlier time. So the old rule stands: the cell goes
+back too far by no more than the clock was wrong, and an undo gives that back.
+
+**Tests.** `TestANodeSaysHowFarItsClockIsBehindARestore` and `TestOneWriteUnderAWrongClockHidesNoOther` in `internal/node/restore`, and `TestAnUndoLooksForItsRestoreByTheSlowestClock` in `internal/protocol/fleet`.

@@ -7,7 +7,7 @@ then served 14 requests in 3 s, where it had served 3,551, and the status was `H
 
 **Cause.** SQLite looks for an interrupt between instructions, and a call of a function is one. The node stopped waiting for such a statement, but could not stop it.
 
-**Open.** One attempt was built, and is not in the product: half a second after an interrupt, it took away the connection's memory with `mprotect`, so that the statement's next step faulted. The same runs then
+**Open, as N55.** One attempt was built, and is not in the product: half a second after an interrupt, it took away the connection's memory with `mprotect`, so that the statement's next step faulted. The same runs then
 served as many requests as before. But it turns faults of memory into a way of control on the path of every query, and no tester had tried it.
 
 | option | why not |

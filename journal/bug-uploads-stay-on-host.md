@@ -29,8 +29,12 @@ then running had returned; and any other, removed by a purge of the cell. It pas
 
 Go does not say which goroutine has made a file, so every rule of this kind either keeps some or takes a stranger's.
 
-**What remains.** A task that parses the very same files while such a request runs can lose its own. Middleware that both buffers or decodes the body and copies the request hides the first sign, and the files stay.
+**A buffered body.** The first sign only protects tasks. So it is not needed if no task has run in the process since the body was first read, and the other two then decide. That passes the three cases above.
+A file is also compared again just before it is removed, since another form's may match while only its first part is written.
 
-**Cost.** Parsing a form lists the temporary folder. If it is on a copy and has left files, the body is read once more.
+**What remains.** S4: a body that middleware has decoded matches no file, and a buffered one gives no sign beside a task. Those files stay. N54: a task that parses the very same files while a request
+is parsed on a copy can lose its own, and so can a callback beside any request that reads them. To wait for all tasks is the first fault above.
 
-**Tests.** `TestUploadsLeaveNoFiles`, `TestAnUploadToACopyOfTheRequestLeavesOnlyOthersFiles` and `TestAnUploadDoesNotTakeTheFileOfAnEqualOne` in `sluicetest`.
+**Cost.** Reading a multipart body lists the temporary folder. If a form on a copy has left files, the body is read once more, and they twice.
+
+**Tests.** Those in `sluicetest/upload_test.go`, and `TestAFormLeavesAFileThatIsStillGrowing` in `internal/node/kernel`.

@@ -22,3 +22,4 @@
 **Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`, and transcript 106.
 
 **What remains.** The script passed twice for the developer. For a checker (a model) with three cores of a busy machine, no request failed, but two nodes were given up. Why was not traced, so the script stays.
+In two later runs, it passed on a busy machine with all cores, and with three of them its first deploy had not ended after 115 s.

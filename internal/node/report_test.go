@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/node"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 func TestATimerIsNoVisit(t *testing.T) {
@@ -45,4 +46,40 @@ func TestAnswersAndMetricsCarryANewNumberOnceItIsSaved(t *testing.T) {
 			t.Errorf("%s has the labels %v", family.GetName(), labels)
 		}
 	}
+}
+
+func TestTimersThatTheQuotaHoldsBackAreReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		app := Scripted(Blobs)
+		script := app.Handler
+		app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/timer" {
+				SetTimer(r.Context(), time.Minute)
+			} else {
+				script.ServeHTTP(w, r)
+			}
+		})
+		app.OnTimer = func(ctx context.Context, _ string, _ []byte) error {
+			_, err := node.From(ctx).Tx.Exec(`INSERT INTO t (v) VALUES (randomblob(20000))`)
+			return err
+		}
+		w := NewWorld(t, app, func(l *launch.Limits) { l.StoredBytes = 256 << 10 })
+		w.Expect(w.Request("a", "/timer"), "200 ")
+		for Describe(<-w.Attempt(w.Script("filler", `INSERT INTO t (v) VALUES (randomblob(5000))`))) == "200 ." {
+			continue
+		}
+		if w.Traffic().TimersOverQuota {
+			t.Error("it is reported before the timer is due")
+		}
+		time.Sleep(2 * time.Minute)
+		if !w.Traffic().TimersOverQuota {
+			t.Error("it is not reported")
+		}
+		w.Expect(w.Script("filler", `DELETE FROM t`), "200")
+		time.Sleep(time.Minute)
+		w.Expect(w.Script("a", `SELECT count(*) FROM t`), "200 1.")
+		if w.Traffic().TimersOverQuota {
+			t.Error("it is still reported")
+		}
+	})
 }

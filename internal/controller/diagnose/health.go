@@ -17,7 +17,7 @@ const mostProblems = 8
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
 	health, problems := d.healthForUsers()
-	return health, slices.Concat(problems, d.stalledMail(), d.failingWork())
+	return health, slices.Concat(problems, d.stalledMail(), d.stalledTimers(), d.failingWork())
 }
 
 // stalledMail names a node whose mail has not got through for longer than a failover explains. It does not count against health.
@@ -27,6 +27,14 @@ func (d *Fleet) stalledMail() []string {
 			return []string{fmt.Sprintf("mail from %s has not got through for %s: its recipient is out of reach or overloaded; see `sluice logs`",
 				n.Name, stalled.Round(time.Second))}
 		}
+	}
+	return nil
+}
+
+// stalledTimers names a node whose timers the storage quota holds back. It does not count against health.
+func (d *Fleet) stalledTimers() []string {
+	if n := d.Holders.Find(func(n *Node) bool { return n.Said().Traffic.TimersOverQuota }); n != nil {
+		return []string{fmt.Sprintf("timers on %s cannot run: the storage quota is used up; delete data, or raise limits.storage", n.Name)}
 	}
 	return nil
 }

@@ -476,6 +476,7 @@ func TestHealthFollowsWhatUsersGet(t *testing.T) {
 		"all of them":                       {func(s *scene) { s.HeardGateways([]string{"a0", "a1"}, 0) }, fleet.Down, "cannot reach a0"},
 		"no gateway":                        {func(s *scene) { s.HeardGateways(nil, timing.GatewaysLost) }, fleet.HealthUnknown, "no gateway"},
 		"a letter that fails":               {func(s *scene) { s.node("a0").WorkFailed = now - time.Minute }, fleet.Healthy, "mail or task failed 1m0s ago on a0"},
+		"timers that the quota holds back":  {func(s *scene) { s.node("a1").Report.Traffic.TimersOverQuota = true }, fleet.Healthy, "timers on a1 cannot run"},
 		"mail that is stuck":                {func(s *scene) { s.node("a1").Report.Traffic.MailStalled = time.Minute }, fleet.Healthy, "mail from a1 has not got through for 1m0s"},
 		"a controller that is cut off": {func(s *scene) {
 			silence(s.node("a0"), 5*time.Second, true)

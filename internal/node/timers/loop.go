@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	maxFiring = 64
 	// maxQueued bounds the cells that are being seen to while the node has a backlog, so that a burst does not have a goroutine for each.
 	maxQueued = 2 * maxFiring
+	// refusalLasts is for how long a refusal is reported. A timer that is refused is tried again well within it.
+	refusalLasts = 10 * time.Second
 )
 
 // Loop fires the timers of a node's cells.
@@ -32,6 +35,8 @@ type Loop struct {
 	sampler kernel.Sampler
 	// retriedFor is the last release that RetryFailed was given.
 	retriedFor atomic.Int64
+	// overQuota is when the storage quota last refused a timer's transaction.
+	overQuota atomic.Pointer[time.Time]
 }
 
 // NewLoop returns one that does nothing until Run is called.
@@ -64,6 +69,9 @@ func (l *Loop) Run() {
 				err := l.fireDue(cell)
 				underWay.Add(-1)
 				makeRoom()
+				if errors.Is(err, engine.ErrFull) {
+					l.overQuota.Store(new(time.Now()))
+				}
 				if err != nil && !kernel.IsMoved(err) {
 					l.kernel.Complain("a timer has to wait", cell, err)
 					_ = clock.Sleep(l.kernel.Context(), clock.System(), Retry.First)
@@ -72,6 +80,12 @@ func (l *Loop) Run() {
 			}()
 		}
 	}
+}
+
+// OverQuota reports whether the storage quota holds back a timer.
+func (l *Loop) OverQuota() bool {
+	last := l.overQuota.Load()
+	return last != nil && time.Since(*last) < refusalLasts
 }
 
 // awaitShortBacklog returns once another cell's timers would not only lengthen the node's backlog, or the node has stopped.

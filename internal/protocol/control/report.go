@@ -171,6 +171,8 @@ type Traffic struct {
 	OldestTask time.Duration `json:"oldestTask,omitempty"`
 	// MailStalled is for how long some of the node's mail has got no answer from its recipient's holder, or zero.
 	MailStalled time.Duration `json:"mailStalled,omitempty"`
+	// TimersOverQuota says that the storage quota has just refused what a timer wrote, so that the timer stays due.
+	TimersOverQuota bool `json:"timersOverQuota,omitempty"`
 	// Idle is the time since the last request or timer.
 	Idle time.Duration `json:"idle"`
 	// Unvisited is the time since the last request or socket message, whatever timers and tasks have done.

@@ -33,10 +33,13 @@ func (m Maker) successions(roll *rollout.State) (steps []Step) {
 		if o.Release > from.Release {
 			purpose = fleet.ForRollout
 		}
+		mayDisperse := from.On.Drained && len(place.Peers(m.Fleet, from.Release, from)) > 0
 		switch {
 		case o.Node == nil && len(steps) > 0:
-		case o.Refusal != nil && from.On.Drained && len(place.Peers(m.Fleet, from.Release, from)) > 0:
+		case mayDisperse && o.Refusal != nil:
 			steps = append(steps, m.dispersal(fleet.ForDrain, from, "to drain "+from.Host+", with no room for a new node"))
+		case mayDisperse && purpose == fleet.ForDrain && o.Unready() != nil && m.Fleet.CannotStart(o.Release):
+			steps = append(steps, m.dispersal(fleet.ForDrain, from, "to drain "+from.Host+", since no new node starts"))
 		default:
 			steps = append(steps, m.Succession(purpose, o))
 		}

@@ -21,3 +21,6 @@ Tagging the commit meanwhile did the same.
 **Cost.** One key can no longer deploy two programs to one fleet. An uncommitted edit is taken for the same program under the same key, with a note.
 
 **Tests.** `TestBuildsOfOneCommitHaveOneSource`, and `TestARetriedCommandDoesNothingMore`, which used to demand a release for another program under the same key.
+
+**A second fault**, from the same tester: a retry after a rollback by hand said that its release was live, since a wait succeeded for any release that had once reached every cell. It now ends as `superseded`
+if it never saw its release as the newest, and the newest has another program. A first attempt whose release is followed at once by another still succeeds.

@@ -101,7 +101,9 @@ func TestARetriedCommandDoesNothingMore(t *testing.T) {
 	s.wantNewest(fleet, next, "another program under the same key")
 	s.exits(0, "deploy", fleet, testcluster.Notes(t, "v1"), "--key", "job 8", "--wait")
 	s.wantNewest(fleet, next+1, "another program under another key")
-	s.exits(0, "deploy", fleet, v2, "--key", "job 7", "--message", "second try")
+	if out := s.exits(1, "deploy", fleet, v2, "--key", "job 7", "--message", "second try", "--wait"); !strings.Contains(out, "was superseded") {
+		t.Errorf("a late retry printed %s", out)
+	}
 	s.wantNewest(fleet, next+1, "a late retry with another message")
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)

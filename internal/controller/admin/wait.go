@@ -28,9 +28,9 @@ func (c *Client) Watch(ctx context.Context, q StatusQuery, see func(fleet.Status
 // are gone. It fails if the release is judged bad or superseded. If the deploy asked
 // for a rollback on failure, it first waits for that.
 func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (last fleet.Status, err error) {
-	deleted := fleetDeleted(r.Fleet)
+	deleted, followed := fleetDeleted(r.Fleet), false
 	err = c.Watch(ctx, StatusQuery{Ref: Ref{r.Fleet}, Pin: Pin{r.ID}, Brief: true}, func(status fleet.Status) (bool, error) {
-		last = status
+		last, followed = status, followed || status.Release == r.Release
 		see(status)
 		switch {
 		case status.Deleting:
@@ -44,7 +44,7 @@ func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (
 		} else if d.ID != r.ID {
 			return true, deleted
 		}
-		return conclude(d.History, r.Release, status)
+		return conclude(d.History, r.Release, status, followed)
 	})
 	return last, unlessDeleted(err, r.Fleet)
 }
@@ -61,11 +61,12 @@ func unlessDeleted(err error, name string) error {
 	return err
 }
 
-// conclude says what became of a release that has been judged bad, or is no longer the newest.
-func conclude(history []Release, number int, status fleet.Status) (done bool, err error) {
-	i := slices.IndexFunc(history, func(r Release) bool { return r.Release == number })
-	if i < 0 || history[i].Outcome == Superseded {
-		return true, EndingSuperseded.Because(fmt.Errorf("release %d was superseded by release %d", number, history[len(history)-1].Release))
+// conclude says what became of a release that has been judged bad, or is no longer the newest. A wait that has not followed
+// it as the newest is a late repeat, for which it is not enough that the release was once on every cell.
+func conclude(history []Release, number int, status fleet.Status, followed bool) (done bool, err error) {
+	i, newest := slices.IndexFunc(history, func(r Release) bool { return r.Release == number }), history[len(history)-1]
+	if i < 0 || history[i].Outcome == Superseded || !followed && history[i].Outcome == Completed && history[i].Digest != newest.Digest {
+		return true, EndingSuperseded.Because(fmt.Errorf("release %d was superseded by release %d", number, newest.Release))
 	}
 	release, earlier, later := history[i], history[:i], history[i+1:]
 	if release.Outcome != Bad {

@@ -46,8 +46,9 @@ const (
 
 // Why a backup may be no cut.
 const (
-	earlierVersion = "a node or the controller was built with an earlier version of Sluice: upgrade the cluster, and rebuild and deploy the app"
-	neverQuiet     = "mail did not come to rest although its delivery was paused: run the command again"
+	earlierVersion  = "a node or the controller was built with an earlier version of Sluice: upgrade the cluster, and rebuild and deploy the app"
+	neverQuiet      = "mail did not come to rest although its delivery was paused: run the command again"
+	restoresUnknown = "the record of restores is damaged, so it may also have part of a restore: mend what `sluice status` names, and run the command again"
 )
 
 // MailWarning says what a backup that is no cut lacks, or is empty.
@@ -59,8 +60,8 @@ func (b Backup) MailWarning() string {
 	return lack + "; " + cmp.Or(b.Uncut, "an earlier version of Sluice made it")
 }
 
-// MailKeptArriving reports whether the backup is no cut although its fleet allows for one.
-func (b Backup) MailKeptArriving() bool { return b.Uncut == neverQuiet }
+// CutFailed reports whether the backup is no cut although its fleet allows for one.
+func (b Backup) CutFailed() bool { return b.Uncut == neverQuiet || b.Uncut == restoresUnknown }
 
 // survey is what the cells of each range have sent and received. A newer one shares the ranges that have not changed.
 type survey map[keyspace.Range]cellops.RangeMail

@@ -42,6 +42,9 @@ func (c *creator) copyBetweenRestores(ctx context.Context, layout admin.Layout) 
 		if c.Uncut, err = c.cut(ctx); err != nil {
 			return err
 		}
+		if before.Damaged {
+			c.Uncut = restoresUnknown
+		}
 		after, err := c.fleet.RestoreMark(ctx)
 		// Safeguard: no restore overlaps a backup's cut.
 		if after == before || err != nil {

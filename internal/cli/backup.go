@@ -167,7 +167,7 @@ func backupCreateCommand(g *globals) *cobra.Command {
 			text += fmt.Sprintf("; mail was paused for %v", made.MailPaused.Round(time.Millisecond))
 		}
 		err = errors.Join(say(s, result, "%s", text), lack(made.Backup))
-		if made.MailKeptArriving() {
+		if made.CutFailed() {
 			return errors.Join(err, errors.New(made.MailWarning()))
 		}
 		warnOfMail(s.cmd, made.Backup)

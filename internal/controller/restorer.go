@@ -143,13 +143,18 @@ func (r *runner) restoreStatus() *fleet.RestoreStatus {
 	return &latest
 }
 
-// withStuckRestore adds a problem to a status if timers and mail wait for a restore that cannot go on.
-func withStuckRestore(s fleet.Status, holding []fleet.RestoreStatus) fleet.Status {
-	i := slices.IndexFunc(holding, func(r fleet.RestoreStatus) bool { return r.Reason != "" })
-	if i < 0 {
+// withStuckRestore adds a problem to a status if timers and mail wait for a restore that cannot go on, or may do so.
+func (r *runner) withStuckRestore(s fleet.Status) fleet.Status {
+	var problem string
+	holding := r.restorer.Holding()
+	if err := r.restorer.Unreadable(); err != nil {
+		problem = fmt.Sprintf("no restore can go on, and timers and mail may wait for one: in %s, %v", restoresPrefix(r.id), err)
+	} else if i := slices.IndexFunc(holding, func(r fleet.RestoreStatus) bool { return r.Reason != "" }); i >= 0 {
+		problem = fmt.Sprintf("timers and mail wait for restore %d: %s", holding[i].ID, holding[i].Reason)
+	} else {
 		return s
 	}
-	s.Problems = append(slices.Clip(s.Problems), fmt.Sprintf("timers and mail wait for restore %d: %s", holding[i].ID, holding[i].Reason))
+	s.Problems = append(slices.Clip(s.Problems), problem)
 	if s.Health == fleet.Healthy {
 		s.Health = fleet.Degraded
 	}

@@ -58,7 +58,7 @@ func (r *runner) status() fleet.Status {
 	defer r.mu.Unlock()
 	s := plan.Status(r.diagnosis, r.advisor.Advice, r.decision)
 	s.Restore, s.Purges, s.WarmCopies = r.restoreStatus(), r.purgeStatus(), r.copies.shown
-	s = withStuckRestore(s, r.restorer.Holding())
+	s = r.withStuckRestore(s)
 	r.migrating.describe(r.known, &s)
 	if load := r.known.Record.Loading; load != nil {
 		s.Loading = &fleet.Load{Backup: load.Backup, Began: load.Began}

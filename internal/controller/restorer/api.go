@@ -171,7 +171,7 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		if outdated != nil {
 			return all, outdated
 		}
-		r.Number = all.NextID(f)
+		r.Number = max(all.NextID(f), f.LastRestore+1)
 		if _, behind := all.Ahead(r.Number); !behind && !s.belowFloor(r.Floor) {
 			r = restore.AfterWaiting(r, s.Now())
 		}
@@ -181,10 +181,15 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		id = r.Number
 		return all.Add(r), err
 	})
-	if err == nil && wholeFleet {
-		err = s.Fleet.Amend(ctx, fleet.Fleet.ForRestore)
+	if err != nil || id == 0 {
+		return id, err
 	}
-	return id, err
+	return id, s.Fleet.Amend(ctx, func(f fleet.Fleet) fleet.Fleet {
+		if f.LastRestore = max(f.LastRestore, id); wholeFleet {
+			return f.ForRestore()
+		}
+		return f
+	})
 }
 
 // Lend lets the restore of a single cell use its name, until the function that it returns is called. That spares reading the history of its whole range.

@@ -17,5 +17,7 @@ func (s *Restorer) Mark(ctx context.Context) (fleet.RestoreMark, error) {
 		return fleet.RestoreMark{}, err
 	}
 	f, _ := s.Fleet.Record()
-	return stored.Value.Mark(f), nil
+	mark := stored.Value.Mark(f)
+	mark.Damaged = errors.Is(err, record.ErrDamaged)
+	return mark, nil
 }

@@ -11,6 +11,7 @@ package restorer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"sync"
@@ -116,7 +117,11 @@ func New(ctx context.Context, config Config) *Restorer {
 
 // Run reads the record, goes on with the restores that it has, and forgets those that history no longer reaches.
 func (s *Restorer) Run() {
+	f, _ := s.Fleet.Record()
 	s.load()
+	if all, loaded, _, _ := s.look(); loaded && all.Last < f.LastRestore {
+		s.Fleet.Event(fmt.Sprintf("the record of restores is missing or an older copy: restores %d to %d are forgotten, finished or not", all.Last+1, f.LastRestore))
+	}
 	// The last leader's swap may land after that.
 	if s.sleep(s.ctx, timing.LateSwap) {
 		s.load()
@@ -144,11 +149,12 @@ func (s *Restorer) load() {
 	case s.ctx.Err() == nil:
 		s.Log.Error("cannot read the record of restores", "error", err)
 		s.mu.Lock()
-		defer s.mu.Unlock()
 		if !s.loaded {
 			s.unreadable = err
 			s.announceChange()
 		}
+		s.mu.Unlock()
+		s.Fleet.Changed()
 	}
 }
 
@@ -174,6 +180,7 @@ func (s *Restorer) adopt(next record.Record[fleet.Restores]) {
 		s.mu.Unlock()
 		return
 	}
+	mended := s.unreadable != nil
 	s.stored, s.loaded, s.unreadable = next, true, nil
 	s.announceChange()
 	for _, r := range next.Value.List {
@@ -185,7 +192,7 @@ func (s *Restorer) adopt(next record.Record[fleet.Restores]) {
 		}
 	}
 	s.mu.Unlock()
-	if next.Revision != 0 {
+	if next.Revision != 0 || mended {
 		s.Fleet.Changed()
 	}
 }
@@ -293,6 +300,12 @@ func (s *Restorer) Notice() *cellops.Notice {
 		s.notice.Version = version
 	}
 	return s.notice
+}
+
+// Unreadable says why the record cannot be read, if it cannot.
+func (s *Restorer) Unreadable() error {
+	_, _, _, err := s.look()
+	return err
 }
 
 // OfFleet describes the latest restore that is not of a single cell. Its Number is zero if there is none.

@@ -44,6 +44,8 @@ type stage struct {
 	outdated []string
 	// share is the last order's part of the byte budget.
 	share int64
+	// lastRestore is that of the fleet's record.
+	lastRestore int
 }
 
 func newStage(t *testing.T) *stage {
@@ -104,7 +106,9 @@ func (s *stage) node(name string) http.Handler {
 }
 
 func (s *stage) Record() (fleet.Fleet, uint64) {
-	return fleet.Fleet{Name: "notes", Spec: fleet.DefaultSpec(), Releases: []fleet.Release{{Number: 1}, {Number: 2}, {Number: 3, RollbackTo: 1}}}, 1
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return fleet.Fleet{Name: "notes", LastRestore: s.lastRestore, Spec: fleet.DefaultSpec(), Releases: []fleet.Release{{Number: 1}, {Number: 2}, {Number: 3, RollbackTo: 1}}}, 1
 }
 
 func (s *stage) Nodes() (nodes Nodes) {
@@ -125,11 +129,16 @@ func (s *stage) Call(ctx context.Context, n Node, _ time.Duration, do func(conte
 	return do(ctx, cellops.Node{Client: client, Addr: s.addrs[n.Name]})
 }
 
-func (*stage) Amend(context.Context, func(fleet.Fleet) fleet.Fleet) error { return nil }
-func (*stage) Budget() int64                                              { return 1 }
-func (*stage) Changed()                                                   {}
-func (*stage) Event(string)                                               {}
-func (s *stage) Spawn(f func())                                           { s.work.Go(f) }
+func (s *stage) Amend(_ context.Context, change func(fleet.Fleet) fleet.Fleet) error {
+	f, _ := s.Record()
+	s.locked(func() { s.lastRestore = change(f).LastRestore })
+	return nil
+}
+
+func (*stage) Budget() int64    { return 1 }
+func (*stage) Changed()         {}
+func (*stage) Event(string)     {}
+func (s *stage) Spawn(f func()) { s.work.Go(f) }
 
 func (s *stage) OutdatedControllers(context.Context) (names []string) {
 	s.locked(func() { names = s.outdated })
@@ -288,5 +297,19 @@ func TestOnlyForceEndsARestoreWhoseMailCannotBeSettled(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.await(r, id, c.want)
+	}
+}
+
+func TestNoIDIsGivenAgainOnceTheRecordIsLost(t *testing.T) {
+	s := newStage(t)
+	first := s.lead(1)
+	id := s.begin(first)
+	first.Close()
+	s.work.Wait()
+	if err := s.store.Delete(t.Context(), recordKey); err != nil {
+		t.Fatal(err)
+	}
+	if next := s.begin(s.lead(2)); next <= id {
+		t.Errorf("restore %d follows restore %d", next, id)
 	}
 }

@@ -52,7 +52,9 @@ type Fleet struct {
 	Tokens []Token `json:"tokens,omitempty"`
 	// Restore is the last that a controller of protocol 3 began. Later ones are in the record of Restores.
 	Restore Restore `json:"restore,omitzero"`
-	Purges  Purges  `json:"purges,omitzero"`
+	// LastRestore repeats Restores.Last. Cells remember their restores by ID, so none may be given again if that record is lost.
+	LastRestore int    `json:"lastRestore,omitempty"`
+	Purges      Purges `json:"purges,omitzero"`
 	// Loading is set while a backup is being restored into the fleet.
 	Loading *Load `json:"loading,omitempty"`
 	// Loads counts those that have begun.

@@ -8,6 +8,8 @@ type RestoreMark struct {
 	Single int `json:"single"`
 	// UnderWay describes one that has yet to take all its cells or to settle their mail. It changes as that goes on.
 	UnderWay string `json:"underWay,omitempty"`
+	// Damaged says that the record of restores is, so one may have stopped half way.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
 // Mark returns the fleet's.

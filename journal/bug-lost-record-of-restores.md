@@ -1,0 +1,21 @@
+# A lost or damaged record of restores went unnoticed
+
+**Found by** an independent tester of the operator's tools (a model), who deleted that object, or flipped a bit in it, and then killed the leader.
+
+| the record is | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| lost | The next restore said "restored 10 cells", and changed none. | It got id 1 again, and each cell remembered having had restore 1. | The fleet's record repeats the last id. A leader that finds fewer says so in an event. |
+| damaged | Timers and mail stayed held for good, while the fleet was `Healthy`. | Only the leader's log told of it. | The fleet is `Degraded`, and the status names the object. |
+| damaged | A backup had half of a restore, and exited 0. | A damaged record was taken for an empty one, so that backups could go on. | The backup is still saved, but carries a warning, and the command exits 1. |
+
+| option | verdict |
+| --- | --- |
+| Refuse restores once the record is lost. | Without a copy there would be no way out, and deleting it is the way out of damage. |
+| Take the last id from the saved plans. | They are deleted after `history`, and cells remember longer. |
+| Refuse the backup. | The store is failing just then, so a backup is worth most. |
+
+**Left.** The tester's case for damage still fails, since it accepts no such backup, whatever the exit code. A restore that was under way when its record was lost stays half done, as after a cancel, and its mail is not settled. A controller of fa2ef7c drops the repeated id, until the next restore.
+
+**Cost.** One more swap of the fleet's record for each restore.
+
+**Tests.** `TestNoIDIsGivenAgainOnceTheRecordIsLost`, and `TestADamagedRecordOfRestoresIsNamed` in `test/e2e`.

@@ -53,5 +53,5 @@ func (t *traces) check(l *life, stored lease.Record) error {
 
 // noteReached must return before a range is served whose lease may have named no holder a revision ago.
 func noteReached(l *life, stored lease.Record) error {
-	return l.turnstile.pass(l.ctx, func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
+	return l.turnstile.pass(toWrite(l.ctx), func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
 }

@@ -14,22 +14,60 @@ const (
 	leastPace, firstPace, mostPace = 4, 16, 4 * parallelLeases
 	// queueAllowed is how much later than the quickest an answer may come. It is well within what an append or a swap waits before it is sent again.
 	queueAllowed = 400 * time.Millisecond
+	// lateRun answers in a row must be late to show a queue. A queue delays every request, and an uneven store only some.
+	lateRun = 8
 	// placeKept is how long a request counts as under way. The store may be failing only its key.
 	placeKept = 5 * time.Second
 	// paceKept is how long what one recovery has learnt holds for the next, which would else take its queue for the store's distance.
 	paceKept = 10 * time.Second
 )
 
+// writing marks the context of a write, which a store may always take longer over than a read.
+type writing struct{}
+
+func toWrite(ctx context.Context) context.Context { return context.WithValue(ctx, writing{}, true) }
+
+// queueWatch tells a store that queues requests from one that is only slow.
+type queueWatch struct {
+	quickest, quickestWrite time.Duration
+	// These count the late answers in a row.
+	late, lateReads int
+}
+
+// note returns how many more requests may be under way after an answer: 1, 0 or -1.
+func (w *queueWatch) note(took time.Duration, write bool) int {
+	w.quickest = min(w.quickest, took)
+	if write {
+		w.quickestWrite = min(w.quickestWrite, took)
+	}
+	switch {
+	case took-w.quickest <= queueAllowed:
+		w.late, w.lateReads = 0, 0
+		return 1
+	case !write:
+		w.lateReads++
+	// If reads have met a queue, the quickest write may have stood in it too.
+	case took-w.quickestWrite <= queueAllowed && w.lateReads < lateRun:
+		w.late = 0
+		return 1
+	}
+	if w.late++; w.late < lateRun {
+		return 0
+	}
+	return -1
+}
+
 // pace keeps a recovery's requests from piling up in a store that takes few in a second. Every record and append would be
-// given up behind them and sent again, so the queue would only grow. Each prompt answer lets one more be under way, and each late one one fewer.
+// given up behind them and sent again, so the queue would only grow. Each prompt answer lets one more be under way, and each sign of a queue one fewer.
 type pace struct {
 	clock clock.Clock
 	gate  turnstile
 
 	mu sync.Mutex
 	// There is no limit without recoveries.
-	recoveries, room    int
-	quickest, keptUntil time.Duration
+	recoveries, room int
+	watch            queueWatch
+	keptUntil        time.Duration
 }
 
 func newPace(c clock.Clock) *pace { return &pace{clock: c, gate: turnstile{clock: c}} }
@@ -39,7 +77,7 @@ func (p *pace) begin() (end func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.recoveries == 0 && p.clock.Now() >= p.keptUntil {
-		p.quickest, p.room = math.MaxInt64, firstPace
+		p.watch, p.room = queueWatch{quickest: math.MaxInt64, quickestWrite: math.MaxInt64}, firstPace
 	}
 	p.recoveries++
 	p.gate.allow(p.room)
@@ -53,12 +91,6 @@ func (p *pace) begin() (end func()) {
 	}
 }
 
-// setRoom needs mu.
-func (p *pace) setRoom(room int) {
-	p.room = room
-	p.gate.allow(room)
-}
-
 // pass runs work, which makes one request at a time.
 func (p *pace) pass(ctx context.Context, work func() error) error {
 	leave, err := p.gate.enter(ctx)
@@ -70,19 +102,16 @@ func (p *pace) pass(ctx context.Context, work func() error) error {
 	defer p.clock.AfterFunc(placeKept, leave)()
 	began := p.clock.Now()
 	if err = work(); ctx.Err() == nil {
-		p.answered(p.clock.Now() - began)
+		p.answered(p.clock.Now()-began, ctx.Value(writing{}) != nil)
 	}
 	return err
 }
 
-func (p *pace) answered(took time.Duration) {
+func (p *pace) answered(took time.Duration, write bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch p.quickest = min(p.quickest, took); {
-	case p.recoveries == 0:
-	case took-p.quickest <= queueAllowed:
-		p.setRoom(min(p.room+1, mostPace))
-	default:
-		p.setRoom(max(p.room-1, leastPace))
+	if more := p.watch.note(took, write); p.recoveries > 0 {
+		p.room = min(max(p.room+more, leastPace), mostPace)
+		p.gate.allow(p.room)
 	}
 }

@@ -345,7 +345,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 	if len(tail) == 0 { // It makes no request, and so says nothing of the store's pace.
 		err = prepare()
 	} else {
-		err = t.turnstile.pass(t.ctx, prepare)
+		err = t.turnstile.pass(toWrite(t.ctx), prepare)
 	}
 	if err == nil {
 		// Safeguard: a takeover that follows the read lease.
@@ -353,7 +353,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, courier *c
 	}
 	if err == nil {
 		// Requests wait for this alone, so it goes before any read that is still queued.
-		err = t.turnstile.pass(context.WithValue(t.ctx, goingOn{}, true), func() (err error) {
+		err = t.turnstile.pass(context.WithValue(toWrite(t.ctx), goingOn{}, true), func() (err error) {
 			grant, err = lease.Swap(t.ctx, t.Store, current, next)
 			return err
 		})

@@ -66,7 +66,8 @@ func (c *compactor) due(h *holding) (int, bool) {
 	if h.rest.bloated = pack.Bloated(h.record.Value, h.liveBytes); !h.rest.over(c.clock.Now()) || !h.rest.bloated && c.turnstile.crowded() {
 		return 0, false
 	}
-	l, retention := h.record.Value, c.archivist.retention()
+	l := h.record.Value
+	retention, _ := c.archivist.deletion()
 	// The next large commit would interrupt the merge.
 	if (len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil) && !pack.Overdue(l, h.liveBytes) {
 		return 0, false

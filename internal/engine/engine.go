@@ -101,6 +101,9 @@ type Txn interface {
 	Release() int
 	// Image returns the cell as the transaction found it, unless the transaction can no longer commit. It never waits.
 	Image() (Image, bool)
+	// FollowSplit is for the end of a tenure. If the range was split, the transaction goes on in the cell's half, whose tenure it returns.
+	// Tenure stays the first, as if the split had come just after the commit. No read may run beside it.
+	FollowSplit() (context.Context, bool)
 	// Commit is the commit point, and ends the transaction. A nil change commits
 	// nothing. The next transaction may begin as soon as it returns. After
 	// *MovedError, ErrOverloaded or ErrFull, the transaction has had no effect.

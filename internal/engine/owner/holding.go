@@ -41,6 +41,8 @@ type holding struct {
 	record lease.Record
 	// closed is the handoff's fence: no transaction passes its commit point afterwards. It is never undone.
 	closed bool
+	// halves have its cells, once it has been split.
+	halves []*holding
 	// loading is the read of the packs' indexes in progress. Until one succeeds, cells is nil.
 	loading *task
 	layers  []pack.Layer

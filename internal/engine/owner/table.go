@@ -192,6 +192,7 @@ func (t *table) split(h *holding, divide func() [2]*holding) {
 	defer h.mu.Unlock()
 	h.closed = true
 	halves := divide()
+	h.halves = halves[:]
 	t.hold(halves[0])
 	t.hold(halves[1])
 	t.pass(h.record)

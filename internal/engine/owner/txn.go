@@ -16,13 +16,14 @@ import (
 var errOvertaken = errors.New("another transaction has committed to the cell")
 
 type txn struct {
-	books   *books
-	ctx     context.Context
-	holding *holding
-	cell    *cell
-	info    cellops.Info
-	stamped int64
-	release int
+	books *books
+	ctx   context.Context
+	// holding is began, or a half of that.
+	began, holding *holding
+	cell           *cell
+	info           cellops.Info
+	stamped        int64
+	release        int
 	// window is the block that was read last.
 	window       []byte
 	windowNumber int64
@@ -48,7 +49,7 @@ func (b *books) begin(ctx context.Context, name string) (engine.Txn, error) {
 	if !ok {
 		c = &cell{name: name}
 	}
-	return &txn{books: b, ctx: ctx, holding: h, cell: c, info: c.info(), stamped: c.stamped, release: b.number.get()}, nil
+	return &txn{books: b, ctx: ctx, began: h, holding: h, cell: c, info: c.info(), stamped: c.stamped, release: b.number.get()}, nil
 }
 
 func (b *books) holds(ctx context.Context, name string) error {
@@ -68,8 +69,21 @@ func (b *books) holds(ctx context.Context, name string) error {
 func (t *txn) Info() cellops.Info      { return t.info }
 func (t *txn) Stamped() int64          { return t.stamped }
 func (t *txn) Release() int            { return t.release }
-func (t *txn) Tenure() context.Context { return t.holding.tenure }
-func (t *txn) Age() time.Duration      { return t.books.clock.Now() - t.holding.origin }
+func (t *txn) Tenure() context.Context { return t.began.tenure }
+func (t *txn) Age() time.Duration      { return t.books.clock.Now() - t.began.origin }
+
+func (t *txn) FollowSplit() (context.Context, bool) {
+	h := t.holding
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, half := range h.halves {
+		if half.span.Contains(keyspace.HashOf(t.info.Name)) {
+			t.holding = half
+			return half.tenure, true
+		}
+	}
+	return nil, false
+}
 
 // lock takes the holding's mu if the transaction may go on.
 func (t *txn) lock() error {

@@ -32,6 +32,8 @@ type Job[T any] struct {
 	roomMade bool
 	// avoidsHeavy has it fail with errHeavy, before it waits for the processor, if its cell has such a migration ahead.
 	avoidsHeavy bool
+	// outlastsSplit lets it go on when its range is split, which a hot neighbour may cause more often than a long handler can finish.
+	outlastsSplit bool
 	// Blind jobs get a session on an empty cell, so they work on one that is damaged.
 	Blind bool
 	// Observer, if set, sees the job's transaction.
@@ -149,7 +151,11 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		return none, nil, sched.ErrExpired
 	}
 	limit.Reset(k.HandlerTime()) // The handler has all of its time.
-	o, readErr := supervise(k, v, txn.Tenure(), func() outcome[T] { return work(k, v, j) })
+	var followed engine.Txn
+	if j.outlastsSplit {
+		followed = txn
+	}
+	o, readErr := supervise(k, v, txn.Tenure(), followed, func() outcome[T] { return work(k, v, j) })
 	k.heavy.note(v)
 	leaveUploads() // A commit may wait for long, and needs only the patch.
 	switch {
@@ -196,8 +202,8 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 }
 
 // supervise runs f in another goroutine, and abandons it when v's context or tenure
-// ends. Either way it closes v, and gives up the caller's place at the gate.
-func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome[T]) (o outcome[T], readErr error) {
+// ends. Either way it closes v, and gives up the caller's place at the gate. Followed, unless nil, goes on after a split.
+func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.Txn, f func() outcome[T]) (o outcome[T], readErr error) {
 	done := make(chan outcome[T], 1)
 	k.workers.Go(func() {
 		// This also runs if the app calls runtime.Goexit.
@@ -208,11 +214,16 @@ func supervise[T any](k *Live, v *View, tenure context.Context, f func() outcome
 		})
 		o = f()
 	})
-	select {
-	case o = <-done:
-	case <-v.ctx.Done():
-	case <-tenure.Done():
-		v.cancel(errTenureOver)
+	for waiting := true; waiting; {
+		waiting = false
+		select {
+		case o = <-done:
+		case <-v.ctx.Done():
+		case <-tenure.Done():
+			if tenure, waiting = v.followSplit(followed); !waiting {
+				v.cancel(errTenureOver)
+			}
+		}
 	}
 	readErr = v.close()
 	k.Scheduler.Gate.Leave()

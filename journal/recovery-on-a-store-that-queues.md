@@ -9,12 +9,11 @@ an outage has lasted, and is sent again. So from then on every swap and every he
 
 | part | the same case on real processes | test |
 | --- | --- | --- |
-| A recovery begins with 16 requests under way. Each prompt answer allows one more, and each late one one fewer, down to four. | By itself, the queue stayed under 3 s for a minute. Then other reads of many leases, such as the janitor's, began the repeats. | `TestARecoveryFillsNoQueueAndUsesAStoreThatHasNone`, `TestRequestsThatAreNeverAnsweredStopNoRecovery` |
+| A recovery begins with 16 requests under way. Each prompt answer allows one more, and each sign of a queue one fewer, down to four. | By itself, the queue stayed under 3 s for a minute. Then other reads of many leases, such as the janitor's, began the repeats. | `TestARecoveryFillsNoQueueAndUsesAStoreThatHasNone`, `TestRequestsThatAreNeverAnsweredStopNoRecovery` |
 | A node or a fleet's controller repeats at most eight hung attempts at records at once. | By itself, the queue stayed under 15 s, but cells were still down after three minutes. | `TestReadsInBulkEndOnAStoreThatQueuesThem` |
 | An order to recover that waited for an earlier one is dropped if its leader has given it up. | With all three, every cell was served after 98, 100 and 176 s. | transcript 61 |
 
-**Cost.** A recovery of more than 16 ranges takes a round trip more for each doubling, mostly beside the fence. The node's reads of cold cells are paced with it. If most answers come 0.4 s later than the quickest for another reason than a queue,
-a recovery is slower than it was. After an outage, hung swaps end eight at a time.
+**Cost.** A recovery of more than 16 ranges takes a round trip more for each doubling, mostly beside the fence. The node's reads of cold cells are paced with it. After an outage, hung swaps end eight at a time.
 
 | option | verdict |
 | --- | --- |
@@ -24,10 +23,22 @@ a recovery is slower than it was. After an outage, hung swaps end eight at a tim
 
 **Not reproduced.** A healthy node was once replaced while 400 readers waited for pack GETs of 1.5 s. Two runs of that, of 50 s each and one with S3's latencies, replaced none.
 
-## A fault of the pace (N31), still open
+## A fault of the pace (N31)
 
 A tester of the fix (a model) delayed each PUT by 0.5 s, with no queue, and killed a node. The recovery took 24 s, and 31 of 100 held requests failed. Before the pace it took 9 s, and none did (one run each). A delay of 0 to 1.2 s
 on every request failed 43, with no run of the old code to compare.
 
-By reading, the pace takes any answer that is 400 ms later than the quickest for a sign of a queue, and so falls to four requests at a time, although fewer do not make the answers quicker. It should fall only while that helps. No mend
-has been tried. The fix was kept, since without it the cells on a store that queues never come back.
+**Cause.** The pace took any answer that was 400 ms later than the quickest for a sign of a queue, and so fell to four requests at a time, although fewer did not make the answers quicker.
+
+**Fix.** A queue delays every request, so the pace now falls only after eight late answers in a row. A write is compared with the quickest write, unless the reads have met a queue, in which that write may have stood too.
+The tests are `TestARecoveryUsesAStoreThatIsSlowUnevenly` and `TestAQueueIsNotTakenForSlowWrites`.
+
+| case on real processes, one run each | before | after |
+| --- | --- | --- |
+| Each PUT waits 0.5 s. | 27 of 100 held requests failed; 28 s | none; 11 s |
+| Each request waits 0 to 1.2 s. | 43 failed | none; 20 s |
+| 25 requests a second | 98, 100 and 176 s | 100 s |
+
+**Cost.** A queue is noticed seven answers later. A store that becomes slower for every request in the middle of a recovery is still taken for one that queues.
+
+**Not taken.** Measuring the store anew at the least pace would let two fencers each take the other's queue for the store's distance.

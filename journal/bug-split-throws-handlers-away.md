@@ -1,0 +1,15 @@
+# N33: A hot cell made its neighbours' long requests fail
+
+**Found by** an independent tester of the storage core (a model), from a lead. One of 10,000 cells was hot, and its range's other cells had handlers of 25 s. 48 of 228 requests got 503.
+
+**Cause.** A split ended the range's tenure, which abandons every running handler. The request ran again under its first deadline, and the next split came 20 s later.
+
+**Fix.** A request's transaction goes on in its cell's half, which has the same cells in memory. It still shows the first tenure, so tasks, sockets and copies see a split that came just after the commit.
+The test is `TestARequestOutlastsSplitsButNotAMove`. On real processes, none of 258 requests then failed.
+
+| option | why not |
+| --- | --- |
+| Answer that the cell has moved, so that the gateway begins anew | The next split would throw the handler away again. |
+| Wait for running handlers | A hot range always has one. |
+
+**What is left.** Timers, mail and sockets' messages still run again after a split. So does a request that is reading its cell, or committing, at that very moment.

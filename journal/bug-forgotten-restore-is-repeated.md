@@ -11,7 +11,7 @@
 **Open, and no fix is possible.** Both are faults of programs that are released.
 
 - N11: an app of fa2ef7c stores a second's commits as one step, without their makers. A request that only records its answer, beside an operator's write, leaves what the request would have left by making that write itself,
-  beside an operator's statement that changed nothing. A restore must take the second cell, so it takes the first, and marks it `origin-unknown`. [Origins](origins.md#commits-without-an-origin) has what can be told.
+  beside an operator's statement that changed less. The statement's receipt counts its rows, but has only a digest of its text, so nothing says which of them changed which column of one row. A restore must take the second cell, so it takes the first, and marks it `origin-unknown`. [Origins](origins.md#commits-without-an-origin) has what can be told.
 - N12: a controller of fa2ef7c cannot read a plan. Nodes cannot go on without it, since settling mail needs all of them, and [ending their holds lost letters](restore-plans.md#upgrades). Keeping it from leading would
   leave the cluster with no leader. The restore goes on under the next controller of this version.
 

@@ -25,7 +25,8 @@ leave a range with a stand-in alone, and now spares only the parts that it may h
 
 Remembering in the eraser which parts it had seen was weighed too. That is exact, but is lost when the range moves.
 
-**Open (N10).** A late part stays until the catalog is back or has expired, if it is hidden and lands after the purge's last sweep, or has a plain deletion of the cell from before the purge. For the first no fix is possible: the name is gone by then,
-only the catalog could tell that part from the history of other cells, and deleting them all would lose that history.
+**Open (N10).** A late part stays until the catalog is back or has expired, if it is hidden and lands after the purge's last sweep, or has a plain deletion of the cell from before the purge. For the first it was thought that no fix is possible, since the name is gone by then.
+That is not quite so: a purge leaves a digest of the name, and the hourly sweep could look up every cell of every hidden part. But that record has only a time from after the deletion, by another node's clock, so it does not tell the purged
+life from a next one that began meanwhile. The rule above does, but only while the next life's start is still in the history. That was not built: it would erase history on a guess, in a range that is damaged already, and the part goes anyway once it expires.
 
 **Tests.** `TestAPurgeSparesANextLifeThatHasEndedBetweenItsRounds` in `internal/node/purging`, those in `internal/sim/lostcatalog_test.go`, and `TestWhichHiddenChaptersAreFromBeforeAnErasure` in `internal/engine/owner`. None of this was run on real processes.

@@ -30,4 +30,17 @@ A lag goes unrecorded only if every answer of that node is lost, after it has re
 Going by the last commit before the time would keep bad writes after any clock that was behind, as after a boot without one. Refusing would leave such a cell with no restore to any earlier time. So the old rule stands: the cell goes
 back too far by no more than the clock was wrong, and an undo gives that back.
 
-**Tests.** `TestANodeSaysHowFarItsClockIsBehindARestore` and `TestOneWriteUnderAWrongClockHidesNoOther` in `internal/node/restore`, and `TestAnUndoLooksForItsRestoreByTheSlowestClock` in `internal/protocol/fleet`.
+## Letters were not found in their sender's history
+
+**How it showed.** A host's clock was 90 s behind, or five minutes ahead, for three seconds. A later restore of recipients listed 6 of 20 letters as `missing`, although the history had them.
+
+**Cause.** A sender notes the second at whose start it last had the letters that it has removed. If stamps have gone back, that second has begun more than once, and the first was read. If it is still to come, the read was refused.
+
+**Fix.** Settling reads the sender's steps from that second on, and takes its last beginning before the state that names it. A state that had not sent the letter is passed over. A letter is known by its origin and number, so a
+wrong guess costs only a read.
+
+**Options.** Noting a position in place of the second would change what cells store, and would not help those that have a second.
+
+**Cost.** One more read of a sender's steps for each state that is searched.
+
+**Tests.** Those in `internal/node/settle/clocks_test.go`, `TestANodeSaysHowFarItsClockIsBehindARestore` and `TestOneWriteUnderAWrongClockHidesNoOther` in `internal/node/restore`, and `TestAnUndoLooksForItsRestoreByTheSlowestClock` in `internal/protocol/fleet`.

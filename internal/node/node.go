@@ -86,6 +86,7 @@ func New(app App, e engine.Engine, config launch.Config) (*Node, error) {
 	n.Features = features.New(e, n.Holds.Restores.IsOver)
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter
+	overwriter.Load = n.Holds.Restores.Load
 	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.
 
 	n.Rehearsal = rehearsal.Start(k, n.client)

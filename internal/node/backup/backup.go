@@ -240,11 +240,11 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
-	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, Receipt: reply.Overwritten}
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
 	o.BackupAge, o.BackupCommit = terms.BackupAge(time.Now()), p.Commit
 	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
 	objection := func(empty bool) error {
-		if terms.OfLoad && !b.holds.Restores.Loads(terms.Key) {
+		if terms.OfLoad && b.holds.Restores.Load() != terms.Key {
 			return errNoSuchLoad
 		}
 		return overwrite.UnlessEmpty(terms.Replace)(empty)

@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/backup"
+	"sluice.dev/sluice/internal/node/celldb"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -182,4 +183,36 @@ func TestHistorySaysWhichCommitABackupHasPutBack(t *testing.T) {
 		}
 		w.Expect(w.Script("a", `SELECT count(*) > 0 FROM t`), "200 1.")
 	}
+}
+
+func TestACellTakesItsFileOnceHoweverLongItsLoadLasts(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Request("model", "/"), "200 n=1.")
+		file, cells := w.RawFile("model"), []string{"written", "deleted", "gone"}
+		load := func(key string, replace bool, cells ...string) {
+			w.Announce(cellops.Notice{HoldsAll: true, Load: key})
+			for _, cell := range cells {
+				parcel := cellops.Parcel{Cell: cell, Bytes: int64(len(file))}
+				Check(w.Backups.PutBack(t.Context(), parcel, celldb.NewSpool(file), cellops.WriteTerms{Key: key, Replace: replace, OfLoad: true}))
+			}
+		}
+		load("first", false, cells...)
+		Check(w.Operator.Delete(t.Context(), cellops.Target{Cell: "deleted"}))
+		time.Sleep(time.Hour)
+		w.Expect(w.Request("written", "/"), "200 n=2.")
+		w.Crash()
+		load("first", false, cells...)
+		load("first", true, cells...)
+		w.Expect(w.Request("written", "/"), "200 n=3.")
+		w.Expect(w.Request("deleted", "/"), "200 n=1.")
+
+		Check(w.Operator.Delete(t.Context(), cellops.Target{Cell: "gone"}))
+		w.Announce(cellops.Notice{})
+		time.Sleep(Forgotten)
+		if left := w.BytesOf("gone"); left != 0 {
+			t.Errorf("after the load, a deleted cell still has %d bytes", left)
+		}
+		load("second", true, "written")
+		w.Expect(w.Request("written", "/"), "200 n=2.")
+	})
 }

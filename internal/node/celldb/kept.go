@@ -94,6 +94,8 @@ type Found struct {
 	More bool
 	// Archived is the Unix second at whose start the cell had letters of the run that it has since removed, or zero if there are none.
 	Archived int64
+	// Sent says that the state has sent the last of them.
+	Sent bool
 }
 
 // Find looks for letters to a cell, waiting or delivered. It stops once they weigh most.
@@ -113,9 +115,11 @@ func (s *Session) Find(to string, wanted letters.Span, most int) (found Found, e
 			}, places[i])
 		}
 		found.More = len(found.Letters) < len(places)
-		return errors.Join(err, c.ifTable(sentTable, func() (err error) {
-			found.Archived, err = c.number(`SELECT archived FROM _sluice_sent WHERE recipient = ? AND origin = ?`, idBytes(cellops.IDOf(to)), wanted.Origin)
-			return err
+		return errors.Join(err, c.ifTable(sentTable, func() error {
+			return c.run(`SELECT archived, last FROM _sluice_sent WHERE recipient = ? AND origin = ?`, func(row *sqlite3.Stmt) bool {
+				found.Archived, found.Sent = row.ColumnInt64(0), row.ColumnInt64(1) >= wanted.Last
+				return false
+			}, idBytes(cellops.IDOf(to)), wanted.Origin)
 		}))
 	})
 	return found, err

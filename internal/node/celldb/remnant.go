@@ -16,6 +16,7 @@ import (
 func IsRemnant(size int64) bool { return size%2 == 1 }
 
 // The last slot of the table of answers is no answer's. It never expires, and has the number of the fleet's last restore that the cell has had.
+// Its id, if any, is that of the load which has put the cell in place.
 const restoreSlot int64 = math.MaxInt64
 
 // LastRestore returns that number, or zero.
@@ -46,6 +47,8 @@ type Inheritance struct {
 	Answers []Answer
 	// Restore, unless zero, is for LastRestore.
 	Restore int64
+	// Load, unless nil, is an id under which Recall finds something until the cell is next overwritten.
+	Load []byte
 	// Purges has the IDs of those that are to mark the cell.
 	Purges []string
 }
@@ -65,7 +68,7 @@ func (a Answer) Left(age time.Duration) time.Duration {
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
 func (b Inheritance) IsEmpty() bool {
-	return len(b.Answers)+len(b.Purges) == 0 && !b.Mail.HasSenders() && b.Restore == 0
+	return len(b.Answers)+len(b.Purges) == 0 && !b.Mail.HasSenders() && b.Restore == 0 && b.Load == nil
 }
 
 // WithInheritance returns a copy of a cell's file, or for no file a remnant, that has the inheritance.
@@ -116,8 +119,8 @@ func (c *conn) accept(b Inheritance, now Moment) error {
 			spare--
 		}
 	}
-	if b.Restore == 0 {
+	if b.Restore == 0 && b.Load == nil {
 		return nil
 	}
-	return c.run(`INSERT OR REPLACE INTO _sluice_requests VALUES (?, NULL, ?)`, nil, restoreSlot, b.Restore)
+	return c.run(`INSERT OR REPLACE INTO _sluice_requests VALUES (?, nullif(?, x''), ?)`, nil, restoreSlot, b.Load, b.Restore)
 }

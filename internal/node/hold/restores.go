@@ -133,8 +133,8 @@ func (r *Restores) HoldsFor(id int) bool {
 	return slices.ContainsFunc(r.heard.Load().notice.Holds, func(h cellops.Hold) bool { return h.ID == id })
 }
 
-// Loads reports whether the restore of a backup that has this key is under way.
-func (r *Restores) Loads(key string) bool { return r.heard.Load().notice.Load == key }
+// Load returns the key of the backup's restore that is under way, or none.
+func (r *Restores) Load() string { return r.heard.Load().notice.Load }
 
 // MayRestore is called when an order arrives, and again in each cell's turn before its commit.
 func (r *Restores) MayRestore(id int) error {

@@ -24,6 +24,8 @@ import (
 type Writer struct {
 	// RestoreIsOver reports whether a restore is known to have ended. Until then a cell keeps its number.
 	RestoreIsOver func(id int64) bool
+	// Load, if set, returns the key of the backup's restore that is under way, or none. Until that ends, a cell knows that it has had its file.
+	Load func() string
 }
 
 // UnlessEmpty is the objection to overwriting what a cell has, if it may not be replaced.
@@ -37,7 +39,7 @@ func UnlessEmpty(replace bool) func(empty bool) error {
 }
 
 // Transact replaces all of a cell for an operator, unless objection has one. It does nothing to a cell that has
-// been overwritten under the same key, unless that is empty, within reply.KeyLifetime.
+// been overwritten under the same key, unless that is empty, within reply.KeyLifetime or while that key's load lasts.
 func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class, cell string, o Content, objection func(empty bool) error) error {
 	run := func(c *kernel.Call) (struct{}, error) {
 		if o.hasTakenEffect(c) {
@@ -69,6 +71,8 @@ type Content struct {
 	Key       string
 	MayRepeat bool
 	Receipt   []byte
+	// OfLoad is as in cellops.WriteTerms.
+	OfLoad bool
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
 	Restore int64
 	// BackupAge and BackupCommit are as in cellops.Origin. The records of mail in a backup's file are right as they are, as those in a restore's are.
@@ -90,7 +94,14 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 		return false
 	}
 	receipt, _ := c.Recall(o.keyName()) // A damaged cell has none. Any other failure ends the transaction.
-	return receipt != nil
+	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key)
+}
+
+func loadName(key string) []byte { return []byte(reply.OverwritingPrefix + "load " + key) }
+
+func hasHadLoad(c *kernel.Call, key string) bool {
+	mark, _ := c.Recall(loadName(key)) // As in hasTakenEffect.
+	return mark != nil
 }
 
 // Apply has a transaction replace its cell. It commits only what differs from present, if that is set and has the cell's bytes.
@@ -105,6 +116,9 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 		b.Mail = celldb.Correspondence{}
 	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
+	if o.OfLoad {
+		b.Load = loadName(o.Key)
+	}
 	if o.Key != "" {
 		b.Answers = append(b.Answers, celldb.Answer{ID: o.keyName(), Record: o.Receipt, Lifetime: reply.KeyLifetime})
 	}
@@ -152,6 +166,11 @@ func (w *Writer) inheritance(c *kernel.Call, next Content, deleted bool) (b cell
 	b.Answers, whole = records(c, next)
 	if number := LastRestore(c); !w.RestoreIsOver(number) {
 		b.Restore = number
+	}
+	if w.Load != nil {
+		if key := w.Load(); key != "" && hasHadLoad(c, key) {
+			b.Load = loadName(key)
+		}
 	}
 	return b, whole
 }

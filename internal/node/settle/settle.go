@@ -205,10 +205,15 @@ func (s *sender) withdraw(ctx context.Context, to string, withdrawn letters.Span
 // requeue puts letters of one run in front of those that wait, the newest first, and returns those that it has found.
 // It looks in one state of the sender, and then in each earlier one that the last names.
 func (s *sender) requeue(ctx context.Context, state cellops.Point, to string, wanted letters.Span) (all letters.Spans, _ error) {
+	var second int64
+	seen := map[cellops.Point]bool{}
 	for to != "" && wanted.First <= wanted.Last {
 		found, err := s.find(ctx, state, to, wanted)
 		if err != nil {
 			return all, restore.UnlessUnreadable(err)
+		}
+		if second != 0 && state.IsExact() && !found.Sent { // That start of the second was in another life, or one that a restore has undone.
+			found = celldb.Found{Archived: second}
 		}
 		// A restore must end, so letters that the storage quota has no room for are missing.
 		if err := s.putInFront(ctx, to, found.Letters); errors.Is(err, engine.ErrFull) {
@@ -222,16 +227,38 @@ func (s *sender) requeue(ctx context.Context, state cellops.Point, to string, wa
 		if found.More {
 			continue
 		}
-		earlier := time.Unix(found.Archived, 0)
-		if found.Archived == 0 || !state.At.IsZero() && !earlier.Before(state.At) {
+		if second = found.Archived; second == 0 {
 			break
 		}
-		if ahead := time.Until(earlier); ahead > 0 && ahead <= engine.MaxLead {
-			return nil, fmt.Errorf("%w: the cell's last node had a clock that is ahead", engine.ErrAgain)
+		seen[state] = true
+		if state, err = s.startOf(ctx, second, state); err != nil || seen[state] {
+			return all, restore.UnlessUnreadable(err)
 		}
-		state = cellops.Point{At: earlier}
 	}
 	return all, nil
+}
+
+// startOf returns the sender's state at the start of a Unix second, as another of its states means that.
+func (s *sender) startOf(ctx context.Context, second int64, later cellops.Point) (cellops.Point, error) {
+	start := cellops.Point{At: time.Unix(second, 0)}
+	switch ahead := time.Until(start.At); {
+	case ahead > engine.MaxLead: // A wrong clock has said that. Only a position may be in the future.
+		start = cellops.Point{Position: cellops.Position{At: second}}
+	case ahead > 0:
+		return start, fmt.Errorf("%w: the cell's last node had a clock that is ahead", engine.ErrAgain)
+	}
+	steps, err := s.settler.kernel.Engine.Steps(ctx, s.cell, start)
+	if start.IsExact() && len(steps) > 0 {
+		start.Position = steps[0].Before()
+	}
+	if !later.IsZero() {
+		count, _ := later.Find(steps) // It is before them all if it is not among them.
+		steps = steps[:count]
+	}
+	if position, found := steps.LastStart(second); found {
+		return cellops.Point{Position: position}, err
+	}
+	return start, err
 }
 
 func (s *sender) find(ctx context.Context, state cellops.Point, to string, wanted letters.Span) (celldb.Found, error) {

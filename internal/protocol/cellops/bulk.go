@@ -166,7 +166,7 @@ type WriteTerms struct {
 	Key string
 	// Replace allows for cells that are not empty.
 	Replace bool
-	// OfLoad says that Key is a load's. A cell then takes its file only while its node's Notice has that key.
+	// OfLoad says that Key is a load's. A cell then takes its file only while its node's Notice has that key, and takes no other for as long.
 	OfLoad bool
 	// AsOf is the Unix second in which the backup began, or zero if that is not known.
 	AsOf int64

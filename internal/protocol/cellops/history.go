@@ -87,6 +87,17 @@ func (p Point) Find(steps Steps) (count int, _ error) {
 	return count, nil
 }
 
+// LastStart is for a cell whose clock has gone back, so that a second may have begun more than once. It is given the
+// steps since that second, and returns the state at the last of its later beginnings, if there is one.
+func (steps Steps) LastStart(second int64) (Position, bool) {
+	for i := len(steps) - 1; i > 0; i-- {
+		if before, at := steps[i-1].At, steps[i].At; at >= second && (before < second || before > at) {
+			return steps[i].Before(), true
+		}
+	}
+	return Position{}, false
+}
+
 // Misdated is given a cell's steps since a time. It counts the first ones that came before that time although a clock which was ahead has
 // stamped them. They are known by a stamp after latest, which has yet to come, and by a later step from before the time.
 func (p Point) Misdated(steps Steps, latest time.Time) (count int) {

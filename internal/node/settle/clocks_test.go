@@ -1,0 +1,74 @@
+package settle_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/node/kernel"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// The stamps of each letter's commits are ahead by some time, and then go back, before the letter leaves its sender.
+func TestALetterIsFoundInTheHistoryOfASenderWhoseClockWentBack(t *testing.T) {
+	for _, leads := range [][]time.Duration{{5 * time.Minute, 0}, {0, 6 * time.Minute, 0}, {8 * time.Minute, 4 * time.Minute, 0}} {
+		t.Run(fmt.Sprint(leads), func(t *testing.T) {
+			InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+				w.Expect(w.Mailing("a", "b first"), "200")
+				w.ExpectLog(Archived, "b", "a:first")
+				then, want := Moment(), "a:first"
+				for i, lead := range leads {
+					w.StampsAhead.Store(int64(lead))
+					w.Expect(w.Mailing("a", "other before"), "200")
+					w.Expect(w.Mailing("a", fmt.Sprint("b ", i)), "200")
+					want += fmt.Sprint(" a:", i)
+					w.ExpectLog(time.Second, "b", want)
+					w.StampsAhead.Store(0)
+					time.Sleep(Archived)
+				}
+				time.Sleep(8 * time.Minute)
+				w.PlanMail(BackTo(then), "b").Run()
+				w.ExpectLog(Archived, "b", want)
+			})
+		})
+	}
+}
+
+func TestALetterIsFoundAlthoughTheClockWentBackInAnotherLifeOfItsSender(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Mailing("b", "other first"), "200")
+		unsent := Moment()
+		w.Expect(w.Mailing("a", "b 1"), "200")
+		w.ExpectLog(Archived, "b", "a:1")
+		sent := Moment()
+		Check(w.Operator.Delete(t.Context(), cellops.Target{Cell: "a"}))
+		for _, lead := range []time.Duration{5 * time.Minute, 0} {
+			w.StampsAhead.Store(int64(lead))
+			w.Expect(w.Mailing("a", "other again"), "200")
+		}
+		time.Sleep(8 * time.Minute)
+		w.RestoreCell("a", sent)
+		w.PlanMail(BackTo(unsent), "b").Run()
+		w.ExpectLog(Archived, "b", "a:1")
+	})
+}
+
+func TestALetterIsFoundThatLeftItsSenderAtATimeThatHasYetToCome(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Mailing("b", "other first"), "200")
+		unsent := Moment()
+		w.Expect(w.Mailing("a", "b 1"), "200")
+		w.ExpectLog(2*time.Second, "b", "a:1")
+		w.StampsAhead.Store(int64(time.Hour))
+		// This is what the mail timer does under a clock that is as far ahead.
+		Must(kernel.Transact(t.Context(), w.Kernel, sched.Request, "a", kernel.Job[bool]{Run: func(c *kernel.Call) (bool, error) {
+			return c.DB.Archive(math.MaxInt64, time.Now().Add(time.Hour).Unix())
+		}}))
+		w.StampsAhead.Store(0)
+		w.PlanMail(BackTo(unsent), "b").Run()
+		w.ExpectLog(Archived, "b", "a:1")
+	})
+}

@@ -108,7 +108,7 @@ func (rs *Restorer) refuseIfForgotten(ctx context.Context, c cellops.CellSteps, 
 // hasHad reports whether a restore is the last that a cell has had in any of some states.
 func (rs *Restorer) hasHad(ctx context.Context, cell string, states []cellops.Position, restore int) (bool, error) {
 	for _, state := range states {
-		last, err := InState(ctx, rs.kernel, cell, cellops.Point{Position: state}, func(db *celldb.Session, _ time.Duration) (int64, error) { return db.LastRestore() })
+		last, err := lastRestoreAt(ctx, rs.kernel, cell, state)
 		if err := UnlessUnreadable(err); err != nil || last == int64(restore) {
 			return err == nil, err
 		}

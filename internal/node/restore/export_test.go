@@ -15,3 +15,7 @@ func (rs *Restorer) Decide(ctx context.Context, c cellops.CellSteps, q cellops.Q
 func (rs *Restorer) RestoreEach(ctx context.Context, orders []CellOrder) (cellops.Tally, error) {
 	return rs.restoreEach(ctx, orders)
 }
+
+func (rs *Restorer) NameCells(ctx context.Context, o cellops.NameCells) ([]cellops.NamedCell, error) {
+	return rs.nameCells(ctx, o)
+}

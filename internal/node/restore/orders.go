@@ -267,7 +267,14 @@ func (rs *Restorer) nameCells(ctx context.Context, o cellops.NameCells) (named [
 	}
 	byRestore := func(s cellops.Step) bool { return s.Restore == o.Restore.BeforeRestore }
 	for _, since := range []cellops.Point{o.Restore, o.Since} {
-		err := rs.visitGently(ctx, o.Range, since, func(c cellops.CellSteps) { note(c.Cell, slices.ContainsFunc(c.Steps, byRestore)) })
+		doubtful := map[string]bool{}
+		err := rs.visitGently(ctx, o.Range, since, func(c cellops.CellSteps) {
+			note(c.Cell, slices.ContainsFunc(c.Steps, byRestore))
+			doubtful[c.Cell] = since == o.Restore && mayHide(c.Steps, o.Restore.BeforeRestore)
+		})
+		if err == nil {
+			err = rs.markRestored(ctx, named, doubtful, o.Restore.BeforeRestore)
+		}
 		if err != nil && !errors.Is(err, cellops.ErrOutsideHistory) {
 			return nil, command.AboutPast(err)
 		}

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -15,9 +17,7 @@ import (
 // Reveal marks the step in which the restore that is under way has taken a cell, if a program of protocol 3 has since dropped its origin.
 // From that step on, the cell's own record names the restore.
 func Reveal(ctx context.Context, k *kernel.Live, cell string, steps cellops.Steps, id int) (_ cellops.Steps, err error) {
-	shows := func(s cellops.Step) bool { return s.Restore == id }
-	mayHide := func(s cellops.Step) bool { return s.Maker == cellops.ByUnknown }
-	if slices.ContainsFunc(steps, shows) || !slices.ContainsFunc(steps, mayHide) {
+	if !mayHide(steps, id) {
 		return steps, nil
 	}
 	hasHad := func(state cellops.Position) bool {
@@ -32,6 +32,27 @@ func Reveal(ctx context.Context, k *kernel.Live, cell string, steps cellops.Step
 	steps = slices.Clone(steps)
 	steps[sort.Search(len(steps)-1, func(i int) bool { return hasHad(steps[i].After()) })].Restore = id
 	return steps, err
+}
+
+// mayHide reports whether steps lack a restore, and some of them their origins.
+func mayHide(steps cellops.Steps, id int) bool {
+	return !slices.ContainsFunc(steps, func(s cellops.Step) bool { return s.Restore == id }) &&
+		slices.ContainsFunc(steps, func(s cellops.Step) bool { return s.Maker == cellops.ByUnknown })
+}
+
+// markRestored sets Restored for those of the doubtful cells whose own record names the restore as their last.
+func (rs *Restorer) markRestored(ctx context.Context, named []cellops.NamedCell, doubtful map[string]bool, id int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelComparisons)
+	for i, cell := range named {
+		if doubtful[cell.Name] {
+			group.Go(func() (err error) {
+				named[i].Restored, err = rs.hasHad(ctx, cell.Name, []cellops.Position{{}}, id)
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // lastRestoreAt returns the number that a state of a cell keeps of its last restore, or zero. The zero position is the present.

@@ -14,5 +14,6 @@
   beside an operator's statement that changed less. The statement's receipt counts its rows, but has only a digest of its text, so nothing says which of them changed which column of one row. A restore must take the second cell, so it takes the first, and marks it `origin-unknown`. [Origins](origins.md#commits-without-an-origin) has what can be told.
 - N12: a controller of fa2ef7c cannot read a plan. Nodes cannot go on without it, since settling mail needs all of them, and [ending their holds lost letters](restore-plans.md#upgrades). Keeping it from leading would
   leave the cluster with no leader. The restore goes on under the next controller of this version.
+  If one stands by, it could depose the old leader. That was not built: a standby takes over only from a leader that has stopped giving orders, and stopping the old one does the same.
 
 **Test.** `TestARestoreWhoseRecordAnOlderProgramDroppedIsNeitherRepeatedNorUndone` in `internal/node/restore`, and `TestRestoresDuringAnUpgrade` in `test/e2e`.

@@ -34,7 +34,15 @@ Reading the name's `last-purge` record would cost each new cell's first keyed wr
 ## An app of fa2ef7c
 
 Such an app looks for keys only in the cell, which is stored under its name. So it sees a key exactly while the name is in the store, and a purge promises to erase that after 45 s. No change to newer
-programs can keep both promises, since a fleet may go back to such an app at any time. It stays a known issue.
+nodes can keep both promises, since a fleet may go back to such an app at any time. Another role could step in, but each way breaks a promise that matters more often. None was built, and it stays a known issue.
+
+| option | verdict |
+| --- | --- |
+| The controller gives such an app no cells for ten minutes after a purge. | A rollback would leave the bad release serving for that long, and a failover cannot wait at all. |
+| Gateways look for a purged cell's keys before they call such an app. | Every fleet that is not yet rebuilt would need the store in each keyed request, which a gateway that is cut off from it must then refuse. Operators' commands do not pass a gateway. |
+| Keep the name until its keys end, while such an app is among the fleet's releases. | Those fleets' purges would take eleven minutes, and a deploy of an old program would still show it. |
+
+With any of them, that app would still [forget the keys of each cell that it deletes itself](chaos-of-mixed-versions.md#keys).
 
 ## Suspicions that held
 

@@ -22,3 +22,6 @@ To cut a table, Pebble 2.1.7 seeks to the cut, and takes a failed read for the t
 
 Asking Pebble to compact only the bodies did not help: that call never ended beside the compaction that keeps failing. Rewriting the index with a record of the span of unknown keys was not built.
 Every new key in that span would be refused, although the table's filter now lets most of them through, and its listings would fail for good all the same.
+
+The first tester's case depends on which keys share the block. It passed three times at 3100c85, and failed three times at 763b994. There the block also spans the keys with which a starting node probes the store,
+so no node started, although every pack had been put back. That was not mended.

@@ -118,6 +118,27 @@ func (r *runner) unlessPutBack(send call) call {
 	}
 }
 
+// unlessOlderLeases is for a recovery. A node that this leader knows only from leases may have handed their ranges on long ago.
+// Had a live node taken them, its reports would show that.
+func (r *runner) unlessOlderLeases(lost *observe.Node, ranges []keyspace.Range, send call) call {
+	if lost.Report != nil || r.policy.Confined {
+		return send
+	}
+	name := lost.Name
+	var live []string
+	for _, n := range r.known.Nodes {
+		if !n.Gone() && n.Report != nil {
+			live = append(live, n.Name)
+		}
+	}
+	return func(ctx context.Context) error {
+		if err := nodelog.CheckDeleted(ctx, r.data, name, ranges, live); err != nil {
+			return err
+		}
+		return send(ctx)
+	}
+}
+
 // files returns the directory in which to may find the files of from, and whether from was killed there.
 // That is from's own if they share a host, and otherwise that of the warm copies on to's host.
 func (r *runner) files(to, from *observe.Node) (dir string, killed bool) {
@@ -172,7 +193,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 				order.Others[name] = r.quiet(other)
 			}
 		}
-		return r.recoverCall(o.Peer, n, order)
+		return r.unlessOlderLeases(n, o.Ranges, r.recoverCall(o.Peer, n, order))
 	}
 	sweep := r.recoverCall(o.Peer, n, order)
 	return func(ctx context.Context) error {

@@ -3,13 +3,17 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/sim/remote"
@@ -68,6 +72,29 @@ func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaterEpochInALostLogShowsALeaseOfADeletedOneToBeOlder(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		check := func(live ...string) error {
+			return nodelog.CheckDeleted(context.Background(), s.truth(), "a", []keyspace.Range{keyspace.Root}, live)
+		}
+		older := s.copyLease()
+		release := s.lagging()
+		s.writeMany(s.b, 3)
+		s.must(check()) // The lease only lags a mark.
+		release()
+		s.Run(10 * time.Second)
+		s.must(s.wait(s.order(s.a, func(n remote.Node, o control.Order) error { return n.Retire(s.client.Context(), o) })))
+		s.Run(5 * time.Second)
+		s.b.Kill()
+		s.must(check())
+		older()
+		s.must(check("b"))
+		if err := check(); !errors.Is(err, record.ErrDamaged) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestALeaseFromBeforeALargeCommitIsDamage(t *testing.T) {
@@ -270,5 +297,37 @@ func TestALeaseFromBeforeATakeoverIsDamageWhileTheLostLogIsKept(t *testing.T) {
 		if err := recoverHalf(s.c); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("the recovery ended with %v", err)
 		}
+	})
+}
+
+func TestANewLeaderRefusesOlderLeasesOfANodeThatRecordedNoRevisions(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		ctx, prefix := context.Background(), cluster.DataPrefix("id")
+		data := record.Store{Bucket: bucket.Within(b.objects, prefix), Clock: b.store}
+		b.serve(1, "")
+		first, copies := b.holders()[0], map[string][]byte{}
+		for _, l := range b.leases() {
+			key := prefix + lease.Key(l.Range)
+			copies[key] = b.remove(key)
+			b.put(key, copies[key])
+		}
+		b.deploy("good", fleet.Options{})
+		b.awaitDone("notes", time.Minute)
+		b.await("a deleted log", time.Minute, func() bool { return nodelog.Ended(ctx, data, first.Name) })
+		(&script{simulation: b.simulation, t: t, client: b.Spawn("client", "client")}).writeMany(b.holders()[0], 3)
+		state, err := record.Read[nodelog.State](ctx, data, nodelog.StateKey(first.Name))
+		without := state.Value
+		without.Leases = nil
+		if _, failure := record.Swap(ctx, data, nodelog.StateKey(first.Name), state, without); err != nil || failure != nil {
+			t.Fatal(err, failure)
+		}
+		b.holders()[0].kill()
+		b.oracle.damageIsExpected = true
+		for key, older := range copies {
+			b.remove(key)
+			b.put(key, older)
+		}
+		b.replaceControllers()
+		b.await("refusal", time.Minute, func() bool { return strings.Contains(fmt.Sprint(b.status("notes")), "is an older copy") })
 	})
 }

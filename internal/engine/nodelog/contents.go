@@ -28,7 +28,6 @@ type Contents struct {
 // ReadContents reads every object that is stored, whether or not a fencer would. One that is missing has no cell.
 // One that cannot be decoded may have any, so that is an error.
 func ReadContents(ctx context.Context, s record.Store, node string) (Contents, error) {
-	r := &contentsReader{store: s, node: node, Contents: Contents{Cells: map[keyspace.Hash]bool{}}}
 	state, err := record.Read[State](ctx, s, StateKey(node))
 	if err != nil {
 		return Contents{}, err
@@ -36,15 +35,8 @@ func ReadContents(ctx context.Context, s record.Store, node string) (Contents, e
 	if state.Value.Phase == Open {
 		return Contents{}, fmt.Errorf("the log of %s is not fenced", node)
 	}
-	for _, name := range state.Value.Lanes {
-		if err := r.readLane(ctx, name.ID); err != nil {
-			return Contents{}, err
-		}
-	}
-	if _, _, err := r.readAll(ctx, tailPrefix(node), "", r.addTail); err != nil {
-		return Contents{}, err
-	}
-	_, _, err = r.readAll(ctx, string(ownSlots(node)), "", r.addOwnSlot)
+	r := newContentsReader(s, node)
+	err = r.readLog(ctx, state.Value)
 	return r.Contents, err
 }
 
@@ -53,6 +45,29 @@ type contentsReader struct {
 	node  string
 	mu    sync.Mutex
 	Contents
+	// epochs has each range's last one in a commit.
+	epochs map[keyspace.Range]uint64
+}
+
+func newContentsReader(s record.Store, node string) *contentsReader {
+	return &contentsReader{store: s, node: node, Contents: Contents{Cells: map[keyspace.Hash]bool{}}, epochs: map[keyspace.Range]uint64{}}
+}
+
+func (r *contentsReader) readLog(ctx context.Context, state State) error {
+	for _, name := range state.Lanes {
+		if err := r.readLane(ctx, name.ID); err != nil {
+			return err
+		}
+	}
+	if _, _, err := r.readAll(ctx, tailPrefix(r.node), "", r.addTail); err != nil {
+		return err
+	}
+	_, _, err := r.readAll(ctx, string(ownSlots(r.node)), "", r.addOwnSlot)
+	return err
+}
+
+func (r *contentsReader) addEntry(e Entry) {
+	r.Cells[keyspace.HashOf(e.Cell)], r.epochs[e.Range] = true, max(r.epochs[e.Range], e.Epoch)
 }
 
 // readLane goes on for as long as slots vanish under it, since a relay moves a stuck node's batches to a later slot before it deletes theirs.
@@ -117,7 +132,7 @@ func (r *contentsReader) readAll(ctx context.Context, prefix, after string, add 
 func (r *contentsReader) addTail(number uint64, data []byte) error {
 	commits, err := decodeTail(number, data)
 	for _, c := range commits {
-		r.Cells[keyspace.HashOf(c.Cell)] = true
+		r.addEntry(c.Entry)
 	}
 	return err
 }
@@ -137,7 +152,7 @@ func (r *contentsReader) addBatches(batches []lane.Batch) error {
 			return err
 		}
 		for _, e := range decoded.entries {
-			r.Cells[keyspace.HashOf(e.Cell)] = true
+			r.addEntry(e)
 		}
 	}
 	return nil

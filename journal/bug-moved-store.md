@@ -39,7 +39,14 @@ That costs a new fleet, and a preview's waking, a GET and a PUT for each range, 
 | A note before the swap | If the swap never landed, the right lease would be refused. |
 | Search every log for a later epoch | Each node of a new fleet would read the logs of all others. |
 
+**A lease of a retired node of fa2ef7c.** That app records no revisions, and while the fleet runs it the taker is that app too, so only the controller can check. Before a leader has a node recovered that never reported to it, it now reads
+that node's record. If the log has been deleted and a lease still names the node, it reads the logs of the other lost nodes, and refuses the recovery if one has a commit under a later epoch. Such a recovery costs one more GET, and in that rare case the logs.
+The tests are `TestANewLeaderRefusesOlderLeasesOfANodeThatRecordedNoRevisions` and `TestALaterEpochInALostLogShowsALeaseOfADeletedOneToBeOlder`. On real processes, the case that had served an earlier value is now refused.
+
 **What is left.** A copy that was made while nodes ran is refused, not mended. Nodes on a host whose supervisor is not restarted still run on the old store, if the manual's steps are skipped.
-An app of fa2ef7c records no revisions. A lease that names one of its nodes is still served if it is only one revision behind its last pack, or if the later writes are in no pack.
-While the fleet runs that app, the node that takes the lease is that app too, so no check in today's nodes can run. Nor can a pack of the next revision be told from one whose swap never landed without the log that was trimmed for it.
-`test/known/core/older_lease_of_old_app.py` shows it.
+
+The controller's check does not find later writes of fa2ef7c that are only in packs: `test/known/core/older_lease_of_old_apps_trimmed_log.py` (L3). A pack of the next revision may be from a swap that never landed, and refusing that
+would keep a range down after an ordinary crash. To tell them apart, the controller would have to fence the log, and compare it with each range's packs, before every recovery of that app. That was not built.
+
+N34 is the takeover that goes unrecorded: `test/known/partitions/older_lease_of_short_lived_taker.py`. Neither of its two fixes was built. Recording a takeover before its range is served adds a write to every recovery's wait, on one key that all fencers share.
+Searching the logs whenever a lost one has been fenced before would have each repeated recovery read them all, just when the store is slow.

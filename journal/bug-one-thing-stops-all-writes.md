@@ -17,6 +17,7 @@
 | A round of merges waited for one whose swap was failing. | It goes on without that after 30 s. | the same |
 | A handoff kept the other ranges' turns, and stalled their writes, while it waited for the failing one's, as another tester (a model) showed. | It first waits for each range of which a write is 5 s late, and holds nothing meanwhile. One that begins sooner can still hold them until its order runs out (N35, `test/known/core/early_handoff_holds_up_other_ranges.py`). | `TestAHandoffThatWaitsForAFailingRangeHoldsUpNoOther` |
 | Deleting and reading a local copy had no limit. A large commit that was given up while the disk hung kept its cell. | Both are left behind after 5 s, and reads go to the store until the disk answers. A purge still waits. | `TestNeitherAReadNorADropWaitsLongForADiskThatHangs` |
+| A merge still read its local copy with no limit, to check and upload it, and kept its range's turn meanwhile. This is known from reading the source (a model). | Those reads are left behind after 5 s too, and the merge is made without the disk. | `TestAMergesUploadDoesNotWaitForADiskThatHangs` |
 
 **Cost.** Tails may take an eighth more memory. The bytes of a local copy are copied once more in memory. A disk that stalls for 5 s loses the copy that was being written.
 Each read of a local copy takes a goroutine and a timer. One range of several gets half the room for large commits, and three quarters of that for tails during a merge of over 5 s.

@@ -202,7 +202,7 @@ func (c *compactor) mergeOnDisk(ctx context.Context, m merge, giver lease.Node) 
 }
 
 func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer, waits *storeWaits) error {
-	file, err := c.library.shelf.Open(l.Pack)
+	file, err := c.library.shelf.OpenWarily(l.Pack)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (s *Shelf) Read(p lease.Pack, offset, length int64) ([]byte, error) {
 		return nil, ErrHung
 	}
 	data := make([]byte, length)
-	err := s.start(&s.hungReads, func() {}, func(func()) error {
+	err := s.read(func() error {
 		file, err := s.Open(p)
 		if err != nil {
 			return fs.ErrNotExist
@@ -72,7 +72,7 @@ func (s *Shelf) Read(p lease.Pack, offset, length int64) ([]byte, error) {
 		defer file.Close()
 		_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
 		return err
-	}).await()
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -29,12 +29,17 @@ then running had returned; and any other, removed by a purge of the cell. It pas
 
 Go does not say which goroutine has made a file, so every rule of this kind either keeps some or takes a stranger's.
 
-**A buffered body.** The first sign only protects tasks. So it is not needed if no task has run in the process since the body was first read, and the other two then decide. That passes the three cases above.
-A file is also compared again just before it is removed, since another form's may match while only its first part is written.
+**A second fix of the rest, also undone.** The first sign seemed only to protect tasks, so it was dropped whenever no task had run since the body was first read. That passed the three cases above. Another tester (a model) then showed that it:
 
-**What remains.** S4: a body that middleware has decoded matches no file, and a buffered one gives no sign beside a task. Those files stay. N54: a task that parses the very same files while a request
-is parsed on a copy can lose its own, and so can a callback beside any request that reads them. To wait for all tasks is the first fault above.
+- removed the file of another cell's running handler, whose form was decoded or ran in another node with the same `TMPDIR`, in 55 and 112 of 300 uploads of one file;
+- removed a file of the app's own whose name began with `multipart-`;
+- made each upload slower with the square of the files that had stayed.
 
-**Cost.** Reading a multipart body lists the temporary folder. If a form on a copy has left files, the body is read once more, and they twice.
+One part of it is kept. A file is compared again just before it is removed, since another form's may match while only its first part is written.
+
+**What remains.** S4: the files of a body that middleware has buffered or decoded stay. N54: while a request is parsed on a copy, a form with the very same files can lose its own if a task parses it, or a node that shares
+the fleet's own `TMPDIR`. To wait for all tasks is the first fault above.
+
+**Cost.** Parsing a multipart body lists the temporary folder. If a form on a copy has left files, the body is read once more, and they twice.
 
 **Tests.** Those in `sluicetest/upload_test.go`, and `TestAFormLeavesAFileThatIsStillGrowing` in `internal/node/kernel`.

@@ -2,7 +2,6 @@ package sluicetest_test
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"mime/multipart"
 	"net/http"
@@ -128,54 +127,5 @@ func TestAnUploadOfManyFilesToACopyOfTheRequestLeavesNone(t *testing.T) {
 	testkit.Must(http.Post(fleet.URL+"/ada/", form.FormDataContentType(), &body)).Body.Close()
 	if seen.Load() != 1 || formFiles() != 0 {
 		t.Errorf("the handler saw %d files, and %d are left", seen.Load(), formFiles())
-	}
-}
-
-// buffering reads the whole body before the app does.
-func buffering(app sluice.App) sluice.App {
-	next := app.Handler
-	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Body = io.NopCloser(bytes.NewReader(testkit.Must(io.ReadAll(r.Body))))
-		next.ServeHTTP(w, r)
-	})
-	return app
-}
-
-func TestAnUploadThatMiddlewareBuffersAndCopiesLeavesNoFile(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	var seen atomic.Int64
-	fleet := sluicetest.New(t, buffering(afterParsing(func(*http.Request) { seen.Store(int64(formFiles())) })))
-	// A task of an earlier test may still be ending.
-	testkit.Eventually(t, "an upload leaves no file", func() bool {
-		before := formFiles()
-		if got := upload(fleet.URL+"/ada/", "a user's data"); got != "a user's data" || int(seen.Load()) != before+1 {
-			t.Fatalf("the handler read %q, and saw %d files where there were %d", got, seen.Load(), before)
-		}
-		return formFiles() == before
-	})
-}
-
-func TestABufferedUploadDoesNotTakeTheFileOfATask(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	running, parse, parsed := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	fleet := sluicetest.New(t, buffering(sluice.App{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/again" {
-			close(parse)
-			<-parsed
-			return
-		}
-		own := r.Clone(context.WithoutCancel(r.Context()))
-		sluice.Go(r.Context(), func(context.Context) {
-			close(running)
-			<-parse
-			defer close(parsed)
-			testkit.Must(0, own.ParseMultipartForm(1))
-		})
-	})}))
-	upload(fleet.URL+"/ada/", "the same")
-	<-running
-	upload(fleet.URL+"/bob/again", "the same")
-	if formFiles() != 1 {
-		t.Errorf("%d files are left, where a task has one", formFiles())
 	}
 }

@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
 // Body is a request's body, as the app reads it.
 //
 // A form that is parsed on middleware's copy of a request cannot be reached from the original. Its temporary files are known by three
-// signs together: they have appeared since the body was first read, they hold nothing but the body's files, and either that
-// reader was ReadForm or no task has run meanwhile. An app may hand its bodies to tasks, which parse them.
+// signs together: ReadForm was the first to read the body, they have appeared since, and they hold nothing but the body's files.
 type Body struct {
 	all    []byte
 	unread *bytes.Reader
@@ -30,21 +28,14 @@ type Body struct {
 func NewBody(all []byte) *Body { return &Body{all: all, unread: bytes.NewReader(all)} }
 
 func (b *Body) Read(p []byte) (int, error) {
-	b.noteRead()
+	if b.form != nil && b.unread.Len() == len(b.all) && isCalledBy("mime/multipart.(*Reader).ReadForm") {
+		b.form.noteParse()
+	}
 	return b.unread.Read(p)
 }
 
-func (b *Body) noteRead() {
-	if b.form != nil && b.unread.Len() == len(b.all) {
-		b.form.begin(isCalledBy("mime/multipart.(*Reader).ReadForm"))
-	}
-}
-
 // WriteTo implements io.WriterTo.
-func (b *Body) WriteTo(w io.Writer) (int64, error) {
-	b.noteRead()
-	return b.unread.WriteTo(w)
-}
+func (b *Body) WriteTo(w io.Writer) (int64, error) { return b.unread.WriteTo(w) }
 
 // Close does nothing.
 func (*Body) Close() error { return nil }
@@ -53,27 +44,12 @@ func (*Body) Close() error { return nil }
 type form struct {
 	files func() []content
 
-	// The rest belongs to openForms.
-	firstRead
+	// The rest belongs to openForms. earlier has the temporary files that there were when parsing began.
+	parsed  bool
+	earlier []string
 	// doomed has the files that it may be using, and that another request has asked to have removed.
 	doomed []string
 }
-
-// firstRead is how things stood when a body was first read.
-type firstRead struct {
-	happened, byReadForm bool
-	// earlier has the temporary files that there were.
-	earlier    []string
-	tasksEnded uint64
-}
-
-// mayHaveMadeFiles reports whether new files with the body's content are taken for its form's.
-func (r firstRead) mayHaveMadeFiles() bool {
-	return r.byReadForm || r.happened && allTasks.begun.Load() == r.tasksEnded
-}
-
-// allTasks counts those of the whole process.
-var allTasks struct{ begun, ended atomic.Uint64 }
 
 // openForms has those of the whole process, as the temporary folder is the process's.
 var openForms = struct {
@@ -113,12 +89,11 @@ func openForm(body []byte, boundary string) *form {
 	return f
 }
 
-func (f *form) begin(byReadForm bool) {
-	tasksEnded := allTasks.ended.Load()
+func (f *form) noteParse() {
 	earlier := formFiles()
 	openForms.Lock()
 	defer openForms.Unlock()
-	f.firstRead = firstRead{happened: true, byReadForm: byReadForm, earlier: earlier, tasksEnded: tasksEnded}
+	f.parsed, f.earlier = true, earlier
 }
 
 // formFiles lists the temporary files of all forms.
@@ -164,14 +139,11 @@ func (f *form) mayOwn(path string) bool {
 func (f *form) end(reached bool) {
 	openForms.Lock()
 	delete(openForms.all, f)
-	read, doomed := f.firstRead, f.doomed
+	parsed, earlier, doomed := f.parsed, f.earlier, f.doomed
 	openForms.Unlock()
-	if read.happened && !reached {
-		// They are listed first, since a task may begin at any time.
-		if files := formFiles(); read.mayHaveMadeFiles() {
-			others := func(path string) bool { return slices.Contains(read.earlier, path) || !f.mayOwn(path) }
-			doomed = append(doomed, slices.DeleteFunc(files, others)...)
-		}
+	if parsed && !reached {
+		others := func(path string) bool { return slices.Contains(earlier, path) || !f.mayOwn(path) }
+		doomed = append(doomed, slices.DeleteFunc(formFiles(), others)...)
 	}
 	slices.Sort(doomed)
 	for _, path := range slices.Compact(doomed) {

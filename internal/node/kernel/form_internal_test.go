@@ -15,7 +15,7 @@ func TestAFormLeavesAFileThatIsStillGrowing(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	path, first := filepath.Join(os.TempDir(), "multipart-1"), contentOf(strings.NewReader("first"))
 	f := openForm(nil, "")
-	f.begin(true)
+	f.noteParse()
 	testkit.Must(0, os.WriteFile(path, []byte("first"), 0o600))
 	f.files = sync.OnceValue(func() []content {
 		testkit.Must(0, os.WriteFile(path, []byte("first, and a part of the seco"), 0o600))

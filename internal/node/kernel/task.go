@@ -33,8 +33,6 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 	if err := Prove(life, proof); err != nil {
 		return err
 	}
-	allTasks.begun.Add(1)
-	defer allTasks.ended.Add(1)
 	hash := keyspace.HashOf(t.Cell)
 	e := NewEvent("task", runtime.FuncForPC(reflect.ValueOf(t.Function).Pointer()).Name(), 0)
 	noted := k.Running.addTask(hash, e.ID)

@@ -104,8 +104,8 @@ func (s *Session) checkNewWords(c *conn, before baseline) error {
 	if err := cmp.Or(counting, weighing); err != nil {
 		return err
 	}
-	// An edit may leave the counts as they were, or lower, and yet take more room.
-	edited := used > unflushed && has.rows >= max(had.rows, before.indexed.rows)
+	// An edit may leave the counts as they were, and yet take more room. One that lowers them may be a trigger's, for a deletion.
+	edited := used > unflushed && has.sum() >= max(had.sum(), before.indexed.sum())
 	limit := s.pool.limits.CellBytes
 	if excess := used - max(limit, before.used); excess > 0 && (has.sum() > had.sum() || edited) {
 		return &FullError{Limit: limit, Excess: excess}

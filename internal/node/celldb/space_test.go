@@ -236,6 +236,25 @@ func TestEditsDoNotTakeAFullTextIndexPastTheLimit(t *testing.T) {
 	}
 }
 
+func TestAFullCellLetsADeletionShortenAnIndexedRow(t *testing.T) {
+	p := newPool(t)
+	c := cell{migrations: []string{`CREATE TABLE notes (body); CREATE TABLE comments (body); CREATE VIRTUAL TABLE search USING fts5(note, comment, content = '');
+		CREATE TRIGGER gone AFTER DELETE ON comments BEGIN
+			INSERT INTO search (search, rowid, note, comment) SELECT 'delete', rowid, body, old.body FROM notes WHERE rowid = old.rowid;
+			INSERT INTO search (rowid, note) SELECT rowid, body FROM notes WHERE rowid = old.rowid;
+		END`}}
+	rows := 0
+	for !strings.Contains(c.run(p, `INSERT INTO notes VALUES (`+hexWords(fmt.Sprint(rows), 9)+`)`, `INSERT INTO comments VALUES ('well said')`,
+		`INSERT INTO search (rowid, note, comment) SELECT rowid, body, 'well said' FROM notes ORDER BY rowid DESC LIMIT 1`), ErrFull.Error()) {
+		rows++
+	}
+	for row := 1; row <= rows; row++ {
+		if seen := c.run(p, fmt.Sprintf(`DELETE FROM comments WHERE rowid = %d`, row)); !strings.HasPrefix(seen, "id ") || strings.Contains(seen, "undone") {
+			t.Fatalf("deleting comment %d of %d: %s", row, rows, seen)
+		}
+	}
+}
+
 // FTS5 writes its marks of deletion during a statement that has many.
 func TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted(t *testing.T) {
 	p := newPool(t)

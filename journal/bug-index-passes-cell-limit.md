@@ -17,8 +17,7 @@
 
 **Two more faults**, which a tester of this fix (a model) showed.
 
-- N52: the check counted words, so edits with as many but longer ones took the index to four or five times the limit. Now a flush that takes more room is also checked, unless the indexes' counts have fallen.
-  So an edit of an indexed row can get 507 in a full cell, as other writes can.
+- N52: the check counted words, so edits with as many but longer ones took the index to four or five times the limit. It is still open.
 - N51: a full cell answered 507 to the deletion of all rows. FTS5 writes its marks of deletion during a long statement, and they counted as growth. Now a run that would be refused goes on if its indexes have fewer
   rows, and it has inserted and updated nothing but their marks. The marks take room until a merge, so that cell can stay full until `optimize` or the rewrite of its indexes.
 
@@ -28,9 +27,9 @@
 | Run `optimize` before a refusal | Each refused write would rewrite the whole index. |
 | Let any transaction that deletes an indexed row go on | It could add anything beside that. |
 
-N52's fix first spared only runs that left fewer rows. A tester (a model) showed that a full cell then refused 1,153 of 1,159 deletions whose trigger indexed a row again without the deleted text
-(`TestAFullCellLetsADeletionShortenAnIndexedRow`). Deletions must go on, so edits that leave fewer but much longer words still pass the limit. That rest of N52 is open.
+**A fix of N52, which was undone.** It also checked any flush that took more room, unless the indexes had fewer rows. A tester (a model) showed that a full cell then refused 1,153 of 1,159 deletions whose trigger
+indexed a row again without the deleted text. Sparing runs that left fewer words mended that, but not `ON DELETE SET NULL`, after which a trigger indexes the same words again. A cell that cannot delete is worse than one that is too large.
 
 Near the limit, each run of the app in a cell with virtual tables now reads the indexes' counts first, even for a read. A transaction that deletes more indexed rows than it inserts still counts as a deletion for what it has yet to flush.
 
-**Tests.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom`, `TestEditsDoNotTakeAFullTextIndexPastTheLimit` and `TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted` in `internal/node/celldb`.
+**Tests.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom`, `TestAFullCellLetsADeletionShortenAnIndexedRow` and `TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted` in `internal/node/celldb`.

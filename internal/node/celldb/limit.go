@@ -95,8 +95,7 @@ func (s *Session) onlyDeleted(c *conn, before baseline) (bool, error) {
 // the part in use, since their merges leave free pages beyond the limit.
 func (s *Session) checkNewWords(c *conn, before baseline) error {
 	had, counting := c.indexTotals()
-	unflushed, weighing := s.usedBytes(c)
-	if err := cmp.Or(counting, weighing, c.flushVirtualTables()); err != nil {
+	if err := cmp.Or(counting, c.flushVirtualTables()); err != nil {
 		return err
 	}
 	has, counting := c.indexTotals()
@@ -104,10 +103,8 @@ func (s *Session) checkNewWords(c *conn, before baseline) error {
 	if err := cmp.Or(counting, weighing); err != nil {
 		return err
 	}
-	// An edit may leave the counts as they were, and yet take more room. One that lowers them may be a trigger's, for a deletion.
-	edited := used > unflushed && has.sum() >= max(had.sum(), before.indexed.sum())
 	limit := s.pool.limits.CellBytes
-	if excess := used - max(limit, before.used); excess > 0 && (has.sum() > had.sum() || edited) {
+	if excess := used - max(limit, before.used); excess > 0 && has.sum() > had.sum() {
 		return &FullError{Limit: limit, Excess: excess}
 	}
 	return nil

@@ -205,37 +205,6 @@ func hexWords(row string, digits int) string {
 	return fmt.Sprintf(`(SELECT group_concat(printf('%%08x%%.*c', (%s * 100 + value) * 2654435761 %% 4294967291, %d, 'a'), ' ') FROM generate_series(1, 100))`, row, digits-8)
 }
 
-func TestEditsDoNotTakeAFullTextIndexPastTheLimit(t *testing.T) {
-	p := newPool(t)
-	for _, options := range []string{``, `, columnsize = 0`, `, contentless_delete = 1`} {
-		c := cell{migrations: []string{`CREATE VIRTUAL TABLE search USING fts5(body, content = ''` + options + `)`}}
-		for row := range 100 {
-			c.run(p, fmt.Sprintf(`INSERT INTO search (rowid, body) VALUES (%d, %s)`, row, hexWords(fmt.Sprint(row), 9)))
-		}
-		deletion := func(row, digits int) string {
-			if strings.Contains(options, "delete") {
-				return fmt.Sprintf(`DELETE FROM search WHERE rowid = %d`, row)
-			}
-			return fmt.Sprintf(`INSERT INTO search (search, rowid, body) VALUES ('delete', %d, %s)`, row, hexWords(fmt.Sprint(row), digits))
-		}
-		edited := 0
-		for ; edited < 100; edited++ {
-			insertion := fmt.Sprintf(`INSERT INTO search (rowid, body) VALUES (%d, %s)`, edited, hexWords(fmt.Sprint(edited), 200))
-			if strings.Contains(c.run(p, deletion(edited, 9), insertion), ErrFull.Error()) {
-				break
-			}
-		}
-		if used := len(c.file) - pageSize*int((*header)(c.file).uint32(atFreePages)); used > int(p.limits.CellBytes) || edited < 20 {
-			t.Errorf("fts5(body%s): after %d edits the cell uses %d bytes", options, edited, used)
-		}
-		for row := range edited {
-			if seen := c.run(p, deletion(row, 200)); !strings.HasPrefix(seen, "id ") || strings.Contains(seen, "undone") {
-				t.Fatalf("fts5(body%s): deleting row %d: %s", options, row, seen)
-			}
-		}
-	}
-}
-
 func TestAFullCellLetsADeletionShortenAnIndexedRow(t *testing.T) {
 	p := newPool(t)
 	c := cell{migrations: []string{`CREATE TABLE notes (body); CREATE TABLE comments (body); CREATE VIRTUAL TABLE search USING fts5(note, comment, content = '');

@@ -16,9 +16,9 @@ def one(a):
         if st != 200 or (mode == 'edit' and i > 200): break
         docs[i] = t
     sizes, edits = [used()], collections.Counter()
-    if mode == 'edit':  # Fewer words, but longer ones.
+    if mode == 'edit':  # As many words, but longer ones.
         for i in list(docs):
-            t = text(290, w=64); st, b = c.do(cell, rm(i), ins(i, t)); edits[st] += 1
+            t = text(w=64); st, b = c.do(cell, rm(i), ins(i, t)); edits[st] += 1
             if st == 200: docs[i] = t
         sizes.append(used())
     dels = collections.Counter(c.do(cell, rm(i))[0] for i in docs); sizes.append(used())

@@ -18,9 +18,13 @@ Tagging the commit meanwhile did the same.
 | Go by the key alone. | A job that deploys two programs in turn under one key would exit 0 without the second. |
 | Trust the commit only in a clean checkout. | The manual's script writes its result into the checkout, and so do most jobs. |
 
+With `-trimpath` Go records no linker flags, so at first other flags were taken for the same program, as a tester of this fix (a model) showed. Such a build does not depend on its folder, and goes by its digest.
+
 **Cost.** One key can no longer deploy two programs to one fleet. An uncommitted edit is taken for the same program under the same key, with a note.
 
 **Tests.** `TestBuildsOfOneCommitHaveOneSource`, and `TestARetriedCommandDoesNothingMore`, which used to demand a release for another program under the same key.
 
 **A second fault**, from the same tester: a retry after a rollback by hand said that its release was live, since a wait succeeded for any release that had once reached every cell. It now ends as `superseded`
-if it never saw its release as the newest, and the newest has another program. A first attempt whose release is followed at once by another still succeeds.
+if it never saw its release as the newest, and any later one has another program. At first only the newest was compared, and a tester of that (a model) had it succeed while the same program was only on its way back. A first attempt whose release is followed at once by another still succeeds.
+
+**Open, as N71.** `preview create --reset` deletes the preview with its record of keys. So a late retry of an earlier job is a new deploy, and resets it again. The keys would have to live in the parent's record, which was not attempted.

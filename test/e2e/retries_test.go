@@ -105,6 +105,10 @@ func TestARetriedCommandDoesNothingMore(t *testing.T) {
 		t.Errorf("a late retry printed %s", out)
 	}
 	s.wantNewest(fleet, next+1, "a late retry with another message")
+	c.Run("rollout", "pause", fleet)
+	c.Run("deploy", fleet, v2)
+	s.exits(1, "deploy", fleet, v2, "--key", "job 7", "--wait") // Its program is the newest again, but has no cell.
+	c.Run("rollout", "resume", fleet)
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)
 	}

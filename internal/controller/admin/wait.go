@@ -65,7 +65,8 @@ func unlessDeleted(err error, name string) error {
 // it as the newest is a late repeat, for which it is not enough that the release was once on every cell.
 func conclude(history []Release, number int, status fleet.Status, followed bool) (done bool, err error) {
 	i, newest := slices.IndexFunc(history, func(r Release) bool { return r.Release == number }), history[len(history)-1]
-	if i < 0 || history[i].Outcome == Superseded || !followed && history[i].Outcome == Completed && history[i].Digest != newest.Digest {
+	otherProgram := func(r Release) bool { return r.Digest != history[i].Digest }
+	if i < 0 || history[i].Outcome == Superseded || !followed && history[i].Outcome == Completed && slices.ContainsFunc(history[i:], otherProgram) {
 		return true, EndingSuperseded.Because(fmt.Errorf("release %d was superseded by release %d", number, newest.Release))
 	}
 	release, earlier, later := history[i], history[:i], history[i+1:]

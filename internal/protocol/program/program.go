@@ -37,7 +37,7 @@ type Program struct {
 	// Label names the program for people: its package, and its commit if that is known.
 	Label string
 	// Source is the same for two builds of one commit with the same flags, although their folders make their digests differ.
-	// It is Digest if the commit is not known.
+	// It is Digest if those are not known.
 	Source string
 	file   *os.File
 	size   int64
@@ -137,9 +137,9 @@ func label(info *debug.BuildInfo) string {
 	return info.Path
 }
 
-// source hashes a build's package, commit and flags, or returns nothing if its commit is not known.
+// source hashes a build's package, commit and flags, or returns nothing if they are not known. With -trimpath, Go records no linker flags.
 func source(info *debug.BuildInfo) string {
-	if setting(info, "vcs.revision") == "" {
+	if setting(info, "vcs.revision") == "" || setting(info, "-trimpath") == "true" {
 		return ""
 	}
 	// Any stray file in the checkout, such as a job's output, makes a build "modified".

@@ -118,6 +118,10 @@ func TestBuildsOfOneCommitHaveOneSource(t *testing.T) {
 	if load(first, "").Source == original.Source {
 		t.Error("another commit makes no other source")
 	}
+	t.Setenv("GOFLAGS", "-buildvcs=auto -trimpath")
+	if load(first, "").Source == load(first, "-X main.version=2").Source {
+		t.Error("with -trimpath, other linker flags make no other source")
+	}
 }
 
 func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {

@@ -22,6 +22,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A flood of writes](bulk-writes.md) |  |
 | [A small canary, wide steps and a dry run](canary.md) |  |
 | [One outbox for a cell, numbered by size](cell-sockets.md) |  |
+| [Faults in a cluster of mixed versions](chaos-of-mixed-versions.md) |  |
 | [A clean close means that the messages are saved](clean-close.md) |  |
 | [Credentials from the cloud](cloud-credentials.md) |  |
 | [Confining previews](confinement.md) |  |

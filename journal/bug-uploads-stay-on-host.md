@@ -38,7 +38,7 @@ Go does not say which goroutine has made a file, so every rule of this kind eith
 One part of it is kept. A file is compared again just before it is removed, since another form's may match while only its first part is written.
 
 **What remains.** S4: the files of a body that middleware has buffered or decoded stay. N54: while a request is parsed on a copy, a form with the very same files can lose its own if a task parses it, or a node that shares
-the fleet's own `TMPDIR`. To wait for all tasks is the first fault above.
+the fleet's own `TMPDIR`, or if middleware has decoded it. To wait for all tasks is the first fault above.
 
 **Cost.** Parsing a multipart body lists the temporary folder. If a form on a copy has left files, the body is read once more, and they twice.
 

@@ -44,3 +44,10 @@ An independent reviewer (a model) listed faults that this journal, the history a
 | | The history of releases has no bound while none completes. | Real, and left. 300 changes of 30 KB in a paused rollout made a record of 9.2 MB. Nothing failed, and it shrank afterwards. |
 | | Deploying 25 fleets at once stalls the cluster. | Not reproduced, but on a nearly idle machine. |
 | | Slow reads of packs, with 400 readers, get a healthy node replaced. | Not reproduced in two runs. |
+| | A request's target without a host picks another cell. | Real, and [fixed](bug-url-in-query-picks-cell.md). |
+| | Apps of fa2ef7c lose tasks and run keys again under today's roles. | [Traced](chaos-of-mixed-versions.md) in new runs. Most were that release's own faults, and two were today's and are fixed. |
+| | A split fails a long request. A merge waits for a disk that hangs. A long `backup restore` cannot be resumed. | All real, and fixed. |
+| | A drain waits when the release cannot start. Timers that the quota holds back go unnamed. `sluicetest` starts with a broken migration. | All real, and fixed. |
+| | A sleeping preview's purge never ends. | Held: it took 662 s. It stays awake meanwhile, so at `maxAwake` 1 another preview gets 503. |
+| | An outage condemns a release that has been replaced. | By reading, only in its last minute, when it would do so anyway. |
+| | A step of the leader's clock cuts a release's last minute short. Clocks run at different rates. A certificate expires. | Not tried on real processes. |

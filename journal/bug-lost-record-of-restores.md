@@ -14,6 +14,9 @@
 | Take the last id from the saved plans. | They are deleted after `history`, and cells remember longer. |
 | Refuse the backup. | The store is failing just then, so a backup is worth most. |
 
+**Under the same leader.** An independent tester of these fixes (a model) damaged the record during a restore, and deleted it as the manual said. Timers stayed held, and `--cancel` failed, since a leader that has read the record
+never starts afresh. The manual now says to restart the leader too, and the tester's case passes with that step. Starting afresh in place was not tried: the jobs and the versions of notices depend on revisions that only rise.
+
 **Left.** The tester's case for damage still fails, since it accepts no such backup, whatever the exit code. A restore that was under way when its record was lost stays half done, as after a cancel, and its mail is not settled. A controller of fa2ef7c drops the repeated id, until the next restore.
 
 **Cost.** One more swap of the fleet's record for each restore.

@@ -18,4 +18,7 @@ restore has been run before, and names `--again`.
 **What that left.** Another tester (a model) undid a first run that had other flags, such as `--skip-later-writes`, and one that had been undone and redone. The command again did nothing. The rule had asked for equal flags, though
 a run is any that has the same writes and cells, and for a direct undo with a later id. It now asks whether a run that stood when the finished one began stands no longer. The model got the same rule, and passed 15,000 stories.
 
+A third tester (a model) undid one run twice, the second time with `--include-deleted` and after the restore had been finished again. That revived a bad cell, which the command then left. The run had not stood in between,
+so the rule missed it. Any whole undo of an earlier run that comes after the finished one now counts as well.
+
 **Tests.** `TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone`, `TestAnyUndoOfAnyEarlierRunLeavesARestoreUnfinished` and `TestARepeatDoesNotCallACellUnchangedThatAnotherRestoreHasTaken`.

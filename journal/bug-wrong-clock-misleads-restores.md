@@ -18,13 +18,21 @@
 
 A lag goes unrecorded only if every answer of that node is lost, after it has restored some cell.
 
+**What that broke.** An independent tester of these fixes (a model) had one host lag by more than `history`. The search then began before the history, and every node refused the undo for good. The controller checks the restore's
+age by its own clock, so a node now refuses such a search only if it has deleted commits from that time. If it has, some may be the restore's. A cell whose restore is stamped before the history can be given back only while
+its node's clock still lags, as before.
+
 ## `--at` went back too far
 
 **How it showed.** One write was stamped a day ahead. For that day, every read and restore to a later time went back to before it.
 
 **Cause.** A time stands for the state before the first commit that is stamped no earlier. Stamps go back once a clock is set right.
 
-**Fix.** A stamp that has yet to come is wrong for certain. If a commit from before the time follows it, both came before the time (`Point.Misdated`).
+**Fix.** A stamp that has yet to come, by the node's clock and the store's, is taken for wrong. If a commit from before the time follows it, both came before the time (`Point.Misdated`).
+
+**What that broke.** At first the node's clock alone decided. The tester of these fixes set one 95 s behind, just after a bad write with a right stamp. A restore exited 0, and left that write in 9 of 20 cells.
+So the store's clock has to agree, as it does before history is deleted. The leader's would do less, since it often shares a node's machine. It costs one request to the store for each cell that has such stamps.
+If the store's clock has gone back together with the node's, or the store tells no time, nothing shows which time was right, and such a write is still kept.
 
 **Open (N15).** Once the wrong stamp's time has come, the stamps are those that a clock which was behind for the later commits would have left. The two call for different states, so no rule on stamps is right for both.
 Going by the last commit before the time would keep bad writes after any clock that was behind, as after a boot without one. Refusing would leave such a cell with no restore to any earlier time. So the old rule stands: the cell goes
@@ -43,4 +51,4 @@ wrong guess costs only a read.
 
 **Cost.** One more read of a sender's steps for each state that is searched.
 
-**Tests.** Those in `internal/node/settle/clocks_test.go`, `TestANodeSaysHowFarItsClockIsBehindARestore` and `TestOneWriteUnderAWrongClockHidesNoOther` in `internal/node/restore`, and `TestAnUndoLooksForItsRestoreByTheSlowestClock` in `internal/protocol/fleet`.
+**Tests.** Those in `internal/node/settle/clocks_test.go`, those in `internal/node/restore/clocks_test.go`, and `TestAnUndoLooksForItsRestoreByTheSlowestClock` in `internal/protocol/fleet`.

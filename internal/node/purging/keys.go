@@ -268,6 +268,9 @@ func hasExpired(f purge.KeyFile, now time.Time) bool {
 	return now.Sub(time.Unix(f.Filed, 0)) > keyFileLifetime
 }
 
+// StoreTime reads the store's clock. It is zero for a store that tells none.
+func (p *Purger) StoreTime(ctx context.Context) (time.Time, error) { return p.keys.storeTime(ctx) }
+
 // storeTime is zero for a store that tells none.
 func (s *keyShelf) storeTime(ctx context.Context) (time.Time, error) {
 	return bucket.Retry(ctx, s.kernel.Clock, func(ctx context.Context) (time.Time, error) { return bucket.Time(ctx, s.store.Bucket, "clock") })

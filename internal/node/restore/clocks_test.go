@@ -1,11 +1,16 @@
 package restore_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/store/storetest"
 )
 
 func TestANodeSaysHowFarItsClockIsBehindARestore(t *testing.T) {
@@ -45,5 +50,42 @@ func TestOneWriteUnderAWrongClockHidesNoOther(t *testing.T) {
 			}
 			w.Expect(w.Request(cell, "/"), "200 n=4.")
 		}
+	})
+}
+
+// The store's clock and the second write's stamp are right. The node's clock is an hour behind them.
+func TestASlowClockTakesNoRightStampForMisdated(t *testing.T) {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	}))
+	defer store.Close()
+	w := NewWorld(t, Counter(nil))
+	w.Purger.Store.Bucket = storetest.Open(t, bucket.Config{Endpoints: []string{store.URL}, Region: "local", Bucket: "sluice", AccessKey: "key", SecretKey: "secret"})
+	w.Expect(w.Request("a", "/"), "200 n=1.")
+	then := Moment()
+	w.StampsAhead.Store(int64(time.Hour))
+	w.Expect(w.Request("a", "/"), "200 n=2.")
+	w.StampsAhead.Store(int64(-time.Hour))
+	w.Expect(w.Request("a", "/"), "200 n=3.")
+	w.StampsAhead.Store(0)
+	if shown := Must(w.Restorer.PointShown(t.Context(), cellops.Target{Cell: "a", Past: then})); shown != then {
+		t.Errorf("it is read at %v", shown)
+	}
+	w.RestoreCell("a", then)
+	w.Expect(w.Request("a", "/"), "200 n=2.")
+}
+
+// Another node's clock was two hours behind during the restore.
+func TestAnUndoMayLookForItsRestoreFromBeforeTheHistory(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		Must(w.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: w.Kernel.Name, History: new(30 * time.Minute)}}))
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		then := Moment()
+		w.Expect(w.Request("a", "/"), "200 n=2.")
+		undo := w.PlanMail(BackTo(then)).Run()
+		undo.At = then.At.Add(-2 * time.Hour)
+		w.PlanMail(undo).Run()
+		w.Expect(w.Request("a", "/"), "200 n=3.")
 	})
 }

@@ -63,7 +63,11 @@ func (rs *Restorer) FindCell(ctx context.Context, cell string, q cellops.Questio
 }
 
 func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Question) (cellops.Finding, error) {
-	c.Steps = c.Steps[misdated(c.Steps, q.Start()):]
+	count, err := rs.misdated(ctx, c.Steps, q.Start())
+	if err != nil {
+		return cellops.Finding{}, err
+	}
+	c.Steps = c.Steps[count:]
 	steps, err := rs.infer(ctx, c.Cell, c.Steps, q)
 	if errors.Is(err, cellops.ErrNoSuchPosition) { // The cell has been purged meanwhile, or its history has expired.
 		return cellops.Finding{}, fmt.Errorf("%w: a cell's history has changed during the survey", engine.ErrAgain)
@@ -87,8 +91,18 @@ func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Q
 	return cellops.Finding{Cell: c.Cell, Decision: decision}, nil
 }
 
-func misdated(steps cellops.Steps, since cellops.Point) int {
-	return since.Misdated(steps, time.Now().Add(engine.MaxLead))
+// misdated is Point.Misdated by the later of two clocks. The node's own may be the one that is wrong, so the store's has to agree.
+func (rs *Restorer) misdated(ctx context.Context, steps cellops.Steps, since cellops.Point) (int, error) {
+	by := func(now time.Time) int { return since.Misdated(steps, now.Add(engine.MaxLead)) }
+	count := by(time.Now())
+	if count == 0 {
+		return 0, nil
+	}
+	stored, err := rs.purger.StoreTime(ctx)
+	if stored.IsZero() {
+		return count, err
+	}
+	return min(count, by(stored)), err
 }
 
 // refuseIfForgotten fails if a cell has had an earlier restore that its steps do not show. A program of protocol 3 drops the origins
@@ -123,7 +137,11 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 		return asked, nil
 	}
 	steps, err := rs.kernel.Engine.Steps(ctx, cell, asked)
-	if count := misdated(steps, asked); count > 0 {
+	if err != nil {
+		return asked, err
+	}
+	count, err := rs.misdated(ctx, steps, asked)
+	if count > 0 {
 		asked = cellops.Point{Position: steps[count-1].After()}
 	}
 	if asked.BeforeRelease == 0 || err != nil {

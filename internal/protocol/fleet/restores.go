@@ -125,11 +125,16 @@ func (all Restores) With(r Restore) Restores {
 
 // stands reports whether a restore is under way or has taken effect, and no later one has undone all of it.
 func (all Restores) stands(r Restore) bool {
-	_, undone := all.latest(func(later Restore) bool {
+	return (r.Running() || r.Planned()) && all.lastUndo(r) == 0
+}
+
+// lastUndo returns the ID of the latest restore that stands and has undone all of another, or zero.
+func (all Restores) lastUndo(r Restore) int {
+	undo, _ := all.latest(func(later Restore) bool {
 		whole := later.Selection == "" && !later.SkipLaterWrites
 		return later.Undo == r.Number && later.Complete() && whole && all.stands(later)
 	})
-	return (r.Running() || r.Planned()) && !undone
+	return undo.Number
 }
 
 // Resolve checks a request, and fills in what it leaves open.
@@ -244,7 +249,11 @@ func (all Restores) finished(q RestoreRequest) (Restore, bool) {
 	r, found := all.latest(func(r Restore) bool { return !q.Again && r.same(q) && r.Complete() && all.stands(r) })
 	then := Restores{List: slices.DeleteFunc(slices.Clone(all.List), func(later Restore) bool { return later.Number >= r.Number })}
 	for _, earlier := range then.List {
-		if earlier.sameWrites(q) && earlier.sameCells(q) && then.stands(earlier) && !all.stands(earlier) {
+		if !earlier.sameWrites(q) || !earlier.sameCells(q) || !earlier.Planned() {
+			continue
+		}
+		// A second undo can give back cells that the first has left.
+		if undo := all.lastUndo(earlier); undo > r.Number || undo != 0 && then.stands(earlier) {
 			return Restore{}, false
 		}
 	}

@@ -435,6 +435,7 @@ func TestAnyUndoOfAnyEarlierRunLeavesARestoreUnfinished(t *testing.T) {
 	}{
 		"a run with other flags":         {[]RestoreRequest{skipping, q, {Undo: 1}}, false},
 		"a run that was redone":          {[]RestoreRequest{q, {Undo: 1}, {Undo: 2}, q, {Undo: 3}}, false},
+		"a run that is undone once more": {[]RestoreRequest{q, {Undo: 1}, q, {Undo: 1, IncludeDeleted: true}}, false},
 		"but not if it is redone again":  {[]RestoreRequest{skipping, q, {Undo: 1}, {Undo: 3}}, true},
 		"nor if it was undone before":    {[]RestoreRequest{q, {Undo: 1}, q, {Undo: 2}, {Undo: 4}}, true},
 		"nor a restore with another aim": {[]RestoreRequest{other, q, {Undo: 1}}, true},

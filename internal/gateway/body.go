@@ -74,9 +74,9 @@ func (b bodyReader) read(r io.Reader, length int64) ([]byte, error) {
 	}
 }
 
-// paceOf is how long an answer's client has for each piece.
-func paceOf(response *link.Response) time.Duration {
-	if isStream(response) {
+// paceOf is how long an answer's client has for each piece. In HTTP/2 a piece also waits for those of the connection's other answers.
+func paceOf(r *http.Request, response *link.Response) time.Duration {
+	if isStream(response) || r.ProtoMajor == 2 {
 		return mostSavedTime
 	}
 	return stallTime
@@ -86,15 +86,25 @@ func paceOf(response *link.Response) time.Duration {
 func writeBody(w http.ResponseWriter, body []byte) { writePieces(w, body, stallTime, func() {}) }
 
 // writeAnswer is writeBody for a body that memory pays for. While others wait for that, it gives up sooner.
-func writeAnswer(w http.ResponseWriter, body []byte, pace time.Duration, memory *quota.Share) {
+func writeAnswer(w http.ResponseWriter, r *http.Request, body []byte, pace time.Duration, memory *quota.Share) {
 	if memory.Held() == 0 {
 		writePieces(w, body, pace, func() {})
 		return
 	}
+	var cut *time.Timer
 	stall := watchStall(crowdedStallTime, memory.Wanted, func() {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // If this fails, so has the write.
+		// In HTTP/2 the write ends only once its stream's reset has been sent, which takes a client that reads.
+		if r.ProtoMajor == 2 {
+			conn := connOf(r)
+			cut = time.AfterFunc(crowdedStallTime, func() { _ = conn.Close() }) // It may be closed already.
+		}
 	})
-	defer stall.stop()
+	defer func() {
+		if stall.stop(); cut != nil {
+			cut.Stop()
+		}
+	}()
 	writePieces(w, body, pace, stall.progress)
 }
 

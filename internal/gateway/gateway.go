@@ -99,13 +99,15 @@ func Run(ctx context.Context, c Config) error {
 		ids:   courier.NewIDs(), log: log,
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
-		requestBytes: quota.New(memory / 4), answerBytes: quota.New(memory / 4),
+		requestBytes: quota.New(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
 		open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
 	g.metrics = newMetrics(c.Metrics, g)
 	server := &http.Server{
 		Handler:           g.serveUntil(c.Stopping, c.Ready),
 		ReadHeaderTimeout: stallTime, IdleTimeout: idleTime, MaxHeaderBytes: maxHeaderBytes,
+		// A stream's write deadline does not end a write to its connection.
+		HTTP2:    &http.HTTP2Config{WriteByteTimeout: mostSavedTime},
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	var accepted net.Listener = limitConnections(c.Listener, connections, server)

@@ -179,7 +179,7 @@ func (t *tenant) respond(w http.ResponseWriter, r *http.Request, response *link.
 		shareAcrossOrigins(header, r)
 		describeBody(header, trailers, r.Method, response)
 		w.WriteHeader(response.Status)
-		writeAnswer(w, response.Body, paceOf(response), memory)
+		writeAnswer(w, r, response.Body, paceOf(r, response), memory)
 		maps.Copy(header, trailers)
 	}
 }

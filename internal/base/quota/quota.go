@@ -39,6 +39,8 @@ func fair(held usage, preview bool, free int64) bool {
 // Pool is what is shared.
 type Pool struct {
 	size int64
+	// headroom is what a share of over small must leave free.
+	headroom, small int64
 
 	mu       sync.Mutex
 	used     int64
@@ -57,6 +59,22 @@ type waiter struct {
 // New returns a pool of which nothing is used.
 func New(size int64) *Pool {
 	return &Pool{size: size, totals: map[Claimant]int64{}, lines: map[Claimant]*list.List{}}
+}
+
+// NewWithHeadroom is New for shares that stay for the longer the larger they are. Those of over 1/128 of
+// the pool must leave an eighth of it free, so that small ones fit and are fair however many large ones stay.
+func NewWithHeadroom(size int64) *Pool {
+	p := New(size)
+	p.headroom, p.small = size/8, size/128
+	return p
+}
+
+// fits reports whether there is room for a share of n.
+func (p *Pool) fits(n, free int64) bool {
+	if n > p.small {
+		free -= p.headroom
+	}
+	return n <= free
 }
 
 // Size is the size that the pool was given.
@@ -82,7 +100,7 @@ func (p *Pool) Admits(who Claimant, n int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	free := p.size - p.used
-	return n <= free && fair(usage{p.totals[who], p.totals[who.wholeGroup()], p.previews}, who.Preview, free)
+	return p.fits(n, free) && fair(usage{p.totals[who], p.totals[who.wholeGroup()], p.previews}, who.Preview, free)
 }
 
 // Share returns a share that holds nothing yet.
@@ -130,7 +148,7 @@ func (s *Share) grow(n int64) bool {
 		return true
 	}
 	others := usage{p.totals[s.who] - s.held, p.totals[s.who.wholeGroup()] - s.held, p.previews - s.held}
-	if free := p.size - p.used + s.held; n > free || !fair(others, s.who.Preview, free) {
+	if free := p.size - p.used + s.held; !p.fits(n, free) || !fair(others, s.who.Preview, free) {
 		return false
 	}
 	s.add(n - s.held)

@@ -84,3 +84,16 @@ func TestAPreviewWantsOnlyItsOwnShares(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeSharesLeaveRoomForSmallOnes(t *testing.T) {
+	const size, small = 512 << 10, 4 << 10
+	for large := int64(small + 1); large < 2*size; large += 1 << 10 {
+		p, count := NewWithHeadroom(size), 0
+		for new(p.Share(Claimant{Cell: fmt.Sprint(count)})).Grow(large) {
+			count++
+		}
+		if count == 0 || !new(p.Share(Claimant{Cell: "other"})).Grow(small) {
+			t.Fatalf("%d shares of %d were granted, want some, and room for a small one", count, large)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// slowConn is a client's end of a connection in memory.
+type slowConn struct {
+	net.Conn
+	// perByte is the time.Duration that reading takes.
+	perByte atomic.Int64
+	left    chan struct{}
+}
+
+func (c *slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	select {
+	case <-time.After(time.Duration(int64(n) * c.perByte.Load())):
+	case <-c.left:
+	}
+	return n, err
+}
+
+// http2Client has one connection, to the server that accepts from listener.
+type http2Client struct {
+	*http.Client
+	conn     *slowConn
+	listener net.Listener
+	secure   *tls.Config
+}
+
+// overHTTP2 runs a test with a clock that can run ahead.
+func overHTTP2(t *testing.T, test func(*testing.T, http2Client)) {
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		conn, listener := &slowConn{Conn: near, left: make(chan struct{})}, pipeListener{conn: make(chan net.Conn, 1)}
+		listener.open, listener.stop = context.WithCancel(t.Context())
+		listener.conn <- far
+		transport := &http.Transport{
+			ForceAttemptHTTP2: true, MaxConnsPerHost: 1, TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
+			HTTP2:       &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
+			DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+		}
+		defer func() {
+			close(conn.left)
+			near.Close()
+			listener.stop()
+			time.Sleep(time.Minute)
+		}()
+		secure := &tls.Config{Certificates: issuer.TLS.Certificates, NextProtos: []string{"h2"}}
+		test(t, http2Client{&http.Client{Transport: transport}, conn, listener, secure})
+	})
+}
+
+// serveAnswers answers with bodies of this size, for which pool pays.
+func (c http2Client) serveAnswers(size int, pool *quota.Pool) {
+	response := &link.Response{Body: make([]byte, size)}
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		memory := pool.Share(quota.Claimant{Cell: r.URL.Path})
+		defer memory.Release()
+		memory.Grow(int64(size))
+		writeAnswer(w, r, response.Body, paceOf(r, response), &memory)
+	})}
+	listener := tls.NewListener(limitConnections(c.listener, 2, server), c.secure)
+	go func() { _ = server.Serve(listener) }()
+}
+
+// download returns how much of an answer has arrived.
+func (c http2Client) download() int64 {
+	response, err := c.Get("https://x/whole")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	n, _ := io.Copy(io.Discard, response.Body) // The count shows a failure.
+	return n
+}
+
+func TestAStalledHTTP2ClientGivesBackMemoryThatIsWanted(t *testing.T) {
+	const size = 8 << 20 // This is more than a stream's window.
+	for name, perByte := range map[string]time.Duration{"its connection stalls": time.Minute, "only its stream stalls": 0} {
+		t.Run(name, func(t *testing.T) {
+			overHTTP2(t, func(t *testing.T, c http2Client) {
+				pool := quota.New(2 * size)
+				c.serveAnswers(size, pool)
+				c.conn.perByte.Store(1)
+				response := testkit.Must(c.Get("https://x/stalled"))
+				defer response.Body.Close()
+				c.conn.perByte.Store(int64(perByte))
+
+				rest, other := pool.Share(quota.Claimant{Cell: "rest"}), pool.Share(quota.Claimant{Cell: "other"})
+				rest.Grow(size)
+				ctx, cancel := context.WithTimeout(t.Context(), 2*crowdedStallTime+time.Second)
+				defer cancel()
+				if err := other.Await(ctx, 1); err != nil {
+					t.Fatalf("another cell got no memory: %v", err)
+				}
+				rest.Release()
+				if time.Sleep(2 * crowdedStallTime); perByte == 0 && c.download() != size {
+					t.Error("a connection that is being read was closed")
+				}
+			})
+		})
+	}
+}
+
+func TestHTTP2AnswersMayWaitForEachOther(t *testing.T) {
+	overHTTP2(t, func(t *testing.T, c http2Client) {
+		const count, size, bytesPerSecond = 50, 200 << 10, 125_000
+		c.serveAnswers(size, quota.New(1<<30))
+		c.download()
+		c.conn.perByte.Store(int64(time.Second / bytesPerSecond))
+		var group sync.WaitGroup
+		var arrived atomic.Int64
+		for range count {
+			group.Go(func() { arrived.Add(c.download() / size) })
+		}
+		if group.Wait(); arrived.Load() != count {
+			t.Errorf("%d of %d answers arrived", arrived.Load(), count)
+		}
+	})
+}
+
+func TestAnHTTP2ConnectionThatTakesNothingIsClosed(t *testing.T) {
+	overHTTP2(t, func(t *testing.T, c http2Client) {
+		w := newWorld(t)
+		config := Config{Cluster: w.Cluster, Bucket: w.Store.Bucket, Listener: c.listener, TLS: c.secure, Log: slog.New(slog.DiscardHandler)}
+		go func() { _ = Run(t.Context(), config) }()
+		c.download()
+		synctest.Wait()
+		c.conn.perByte.Store(int64(time.Hour))
+		go c.download() // A read that has begun may take this answer.
+		synctest.Wait()
+		go c.download()
+		time.Sleep(mostSavedTime + time.Minute)
+		if _, err := c.conn.Write(nil); err == nil {
+			t.Error("the connection is open")
+		}
+	})
+}

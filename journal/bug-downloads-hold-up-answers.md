@@ -1,0 +1,16 @@
+# Steady downloads gave other cells' answers 504
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** At default settings, 18 cells each had a client that read 30 MiB at 2 Mbit/s. Another cell's answer of 100 KiB waited 60 s and got 504.
+
+**Cause.** An answer holds its memory until its client has the last byte. Large ones could take all of the gateway's pool, and a fleet that holds 16/17 of it gets no more, however little it asks for.
+
+**Fix.** An answer of over 1/128 of the pool (4 MiB by default) must leave an eighth of it free. Smaller ones, which include most batches of messages, then have over 30 MiB that no large one can take, and they pass through it in seconds.
+
+**Cost.** Large answers have 448 MiB, so 14 of 30 MiB are sent at once where 17 were.
+
+**What remains (N61).** A large answer that finds no room still waits, and gets 504 if none comes, though its write is saved. A 503 would say that it had no effect, so it must be refused before the commit. The node would have to
+reserve the gateway's memory over the link, which was not built. A refusal at the gateway before the request leaves would hit short answers too, since it does not know their size.
+
+**Tests.** `TestLargeSharesLeaveRoomForSmallOnes`, and `test/known/library/large_answer_waits_for_downloads.py`, which is expected to fail.

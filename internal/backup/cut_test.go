@@ -323,7 +323,7 @@ func TestABackupHasNoOlderCopyOfASenderWhoseNameIsUsedAgain(t *testing.T) {
 
 func TestABackupSaysSoIfLettersKeepArriving(t *testing.T) {
 	f := newMailFleet(1, 200, 1<<30)
-	if made, _ := f.backUp(t); !made.CutFailed() || made.MailWarning() == "" || f.paused {
+	if made, _ := f.backUp(t); made.Uncut != neverQuiet || !made.CutFailed() || made.MailWarning() == "" || f.paused {
 		t.Errorf("the warning is %q, and mail is paused: %v", made.MailWarning(), f.paused)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
@@ -41,33 +42,37 @@ func TestACommitThatIsStalledForTooLongIsRefusedForOverload(t *testing.T) {
 }
 
 func TestARequestWhoseClientHasLeftDoesNotCountAsRefused(t *testing.T) {
-	hold := NewHoldUp(t)
-	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
-	first := w.Attempt(w.Request("a", "/slow"))
-	hold.Await(t, 1)
-	queued := w.Request("a", "/")
-	queued.Node = w.Kernel.Name
-	ctx, leave := context.WithCancel(t.Context())
-	leave()
-	if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 0 {
-		t.Errorf("it got %+v, and %d refusals were counted", got, counted)
-	}
-	hold.Release()
-	<-first
+	synctest.Test(t, func(t *testing.T) {
+		hold := NewHoldUp(t)
+		w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
+		first := w.Attempt(w.Request("a", "/slow"))
+		hold.Await(t, 1)
+		queued := w.Request("a", "/")
+		queued.Node = w.Kernel.Name
+		ctx, leave := context.WithCancel(t.Context())
+		leave()
+		if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 0 {
+			t.Errorf("it got %+v, and %d refusals were counted", got, counted)
+		}
+		hold.Release()
+		<-first
+	})
 }
 
 func TestARequestWhoseClientTimesOutCountsAsRefused(t *testing.T) {
-	hold := NewHoldUp(t)
-	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
-	first := w.Attempt(w.Request("a", "/slow"))
-	hold.Await(t, 1)
-	queued := w.Request("a", "/")
-	queued.Node = w.Kernel.Name
-	ctx, leave := context.WithCancel(t.Context())
-	defer time.AfterFunc(2*time.Second, leave).Stop()
-	if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 1 {
-		t.Errorf("it got %+v, and %d refusals were counted", got, counted)
-	}
-	hold.Release()
-	<-first
+	synctest.Test(t, func(t *testing.T) {
+		hold := NewHoldUp(t)
+		w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
+		first := w.Attempt(w.Request("a", "/slow"))
+		hold.Await(t, 1)
+		queued := w.Request("a", "/")
+		queued.Node = w.Kernel.Name
+		ctx, leave := context.WithCancel(t.Context())
+		defer time.AfterFunc(2*time.Second, leave).Stop()
+		if got, counted := w.Do(ctx, queued), w.Admission.Counts.UsersUnserved.Load(); got.Outcome != link.Refused || counted != 1 {
+			t.Errorf("it got %+v, and %d refusals were counted", got, counted)
+		}
+		hold.Release()
+		<-first
+	})
 }

@@ -19,3 +19,24 @@ the program had looked bad before the rollback, or some nodes kept their cells a
 Transcript 104 expected that rollback to come by itself, and now expects the verdict and orders it.
 
 **Test:** transcript 120, which failed before.
+
+## The fix held back too much
+
+**Found by** an independent tester of that fix (a model). A program that never started was deployed and rolled back. The first program then crashed, or failed every write on
+a replaced node, and was not rolled back, so the fleet could stay down. The rule asked only whether another program had been released.
+
+**Fix.** When the controller turns to a new release, it lists in `Progress.Unused` those that it leaves with no step claimed and no cell held. They excuse nothing.
+A leader of fa2ef7c drops the list, and the verdict is then `Unclear` as before. A release that got cells only from a repair, and lost them all before the turn, is taken for unused.
+
+**Test:** transcript 123, which failed before. The tester's script passes on real processes, with a crash and with errors.
+
+## What is still open
+
+The same tester found that it still happens if the leader is killed just after the rollback: in 3 of 4 runs, and in 2 of 5 later ones.
+By reading, the cause is that a rollback [hands some of the other program's cells to a node that stayed](bug-rollback-to-staying-nodes-is-not-judged.md). That node then does no better
+than the rest, which is taken for proof that the first program fails by itself. The fleet goes one release further back. Since that verdict stands, a deploy of the sound program is refused.
+
+No fix was tried. Distrusting every stayed node after a rollback that moved cells would keep a bad program on every cell once its successor has failed at a canary.
+A sound fix has to know which cells the other program had, also under a new leader.
+
+**Script:** [rollback_goes_further_under_next_leader.py](../test/known/rollouts/rollback_goes_further_under_next_leader.py).

@@ -115,10 +115,12 @@ func (f Fleet) RollsBackOnFailure(digest string) bool {
 	return latest.RollbackOnFailure
 }
 
-// FollowsAnotherProgram reports whether the newest release is a rollback to a program that is still on trial, and has been replaced meanwhile.
+// FollowsAnotherProgram reports whether the newest release is a rollback to a program that is still on trial, and whose cells another may have had meanwhile.
 func (f Fleet) FollowsAnotherProgram() bool {
 	newest := f.Newest()
-	other := func(r Release) bool { return r.Number > newest.Origin() && r.Digest != newest.Digest }
+	other := func(r Release) bool {
+		return r.Number > newest.Origin() && r.Digest != newest.Digest && !slices.Contains(f.Progress.Unused, r.Number)
+	}
 	return newest.RollbackTo != 0 && slices.ContainsFunc(f.Releases, other)
 }
 

@@ -32,6 +32,8 @@ type Progress struct {
 	Suspended []Probation `json:"suspended,omitempty"`
 	// Superseded has the Passed of each release that a later one replaced in mid-rollout, unless that is zero.
 	Superseded map[int]int `json:"superseded,omitempty"`
+	// Unused lists the releases in the history that were replaced before they had any cell. A controller of protocol 3 drops it.
+	Unused []int `json:"unused,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
 	Migrations migration.Ledger `json:"migrations,omitempty"`
 	// MigrationCounts says how many each of the Completed releases has. A controller of protocol 3 saves none.

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"slices"
 
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -105,7 +106,21 @@ func Begin(f *diagnose.Fleet) fleet.Progress {
 		maps.Copy(next.Superseded, f.Record.Progress.Superseded)
 	}
 	next.Rollout, next.Next, next.Baseline = fleet.Rollout{Release: f.Newest.Number, Began: f.Wall}, nil, nil
+	next.Unused = unusedOf(f)
 	return next
+}
+
+// unusedOf returns Progress.Unused, as the controller turns to the newest release. A repair gives cells to a release without a step.
+func unusedOf(f *diagnose.Fleet) (unused []int) {
+	p := &f.Record.Progress
+	for _, r := range f.Record.Releases {
+		noStep := slices.Contains(p.Unused, r.Number) || r.Number > p.Rollout.Release || r.Number == p.Rollout.Release && p.Rollout.Steps == 0
+		holds := f.Holders.Any(func(n *node) bool { return n.Release == r.Number })
+		if r.Number < f.Newest.Number && noStep && !holds && !p.Reached(r.Number) {
+			unused = append(unused, r.Number)
+		}
+	}
+	return unused
 }
 
 // Assess judges the newest release, whose rollout is from Begin. Last is the Memo of the State before.

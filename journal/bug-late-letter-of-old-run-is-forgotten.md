@@ -21,13 +21,24 @@ An operator who made good that `missing` letter would have paid twice.
 
 The cells cannot tell this from a letter that the recipient has lost in a restore before the history. So if the recipient has forgotten any of that sender's letters, it is now listed as `unknown`. As before, it is not delivered.
 
+## A letter that waited again was had twice
+
+**Found by** the same model, in timeline 21718. It was first put down to the model's cells, which forget a day sooner than real ones, and said to need a stall of a day. That was wrong:
+nodes on real engines did it in simulated time, with no stall.
+
+**How it showed.** A sender is restored over more than a day, to when a letter waited that has since been had. The recipient later forgets it. A second restore takes both back to just after the first, and
+a third takes the recipient alone forward again before the sender has had its receipt, which can take a second. The letter was had twice, and not listed.
+
+**Cause.** Settling left such a letter waiting, since the recipient would refuse it. So the letter had a later date in the sender's history than the record of it in the recipient's.
+
+**Fix.** A restored sender's waiting letters that the recipient has had are withdrawn, which is what their receipts would do. Any restore that brings one back withdraws it again.
+
+**Cost.** One commit in settling for each such pair, in place of a delivery and its receipt. Not timed.
+
 ## What the model still shows
 
-Its cells forget as soon as the history has ended, and real ones a day later. Two timelines fail for want of that day, as they did before these fixes.
+Timeline 29377 fails because the model is wrong: its cells forget as soon as the history has ended, and real ones a day later. The history's end passes a restore's target while it runs, and the sender forgets a run that is owed.
+An owed letter arrived, and so left its sender, after that target. A real sender keeps a run until its letters left a day before the history's end. So the restore would have to last for over a day past the expiry of its target.
+That is argued from the code, and was not run.
 
-| timeline | what happens | what real cells would need |
-| --- | --- | --- |
-| 29377 | The history's end passes a restore's target while it runs. The sender forgets a run that is owed, and a letter is lost unlisted. | A restore to near the history's end that lasts for over a day. |
-| 21718 | A letter that was had waits again after a restore. The recipient forgets it, two more restores bring that state of each back, and it is had twice. | A restore to near the history's end, whose sender then delivers nothing to that cell for over a day. |
-
-**Tests.** `TestALateLetterOfAnOldRunIsRememberedWhileItsArrivalIsInTheHistory` in `internal/node/settle`, and `TestWhatEarlierVersionsAndPurgesLeaveOpen` in `internal/protocol/letters`. A real history takes a day to expire, so neither was run on real processes.
+**Tests.** `TestALateLetterOfAnOldRunIsRememberedWhileItsArrivalIsInTheHistory` and `TestALetterThatWasHadDoesNotWaitAgainOnceItsSenderIsSettled` in `internal/node/settle`, and `TestWhatEarlierVersionsAndPurgesLeaveOpen` in `internal/protocol/letters`. A real history takes a day to expire, so none was run on real processes.

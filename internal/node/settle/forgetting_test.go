@@ -108,3 +108,40 @@ func TestALateLetterOfAnOldRunIsRememberedWhileItsArrivalIsInTheHistory(t *testi
 		w.PlanMail(undo).Run("extra a>b 2-2", "extra a>b 3-4")
 	})
 }
+
+// The second restore brings back a letter that the first had left waiting. The third brings back a recipient that has forgotten it.
+func TestALetterThatWasHadDoesNotWaitAgainOnceItsSenderIsSettled(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		const history = 3 * time.Minute
+		settle := func(r *MailRestore) *MailRestore {
+			r.Hold()
+			r.TakeBack()
+			r.Rounds(false)
+			return r
+		}
+		expirePromptly(w)
+		mailFromNewNode(w, history, 0)
+		held := w.PlanMail(BackTo(Moment()))
+		w.Announce(Restoring(held.ID))
+		w.Expect(w.Mailing("a", "b once"), "200")
+		waiting := Moment()
+		held.Release()
+		w.ExpectLog(15*time.Second, "b", "a:0 a:once")
+		mailFromNewNode(w, history, 1)
+		time.Sleep(2 * time.Minute)
+
+		first := w.PlanMail(BackTo(waiting), "a")
+		first.Hold()
+		first.TakeBack()
+		waitingAgain := Moment()
+		first.Rounds(false)
+		first.Release()
+		time.Sleep(2 * time.Minute)
+		mailFromNewNode(w, history, 2)
+		forgotten := Moment()
+
+		settle(w.PlanMail(BackTo(waitingAgain)))
+		settle(w.PlanMail(BackTo(forgotten), "b")).Release()
+		w.ExpectLog(time.Minute, "b", "a:0 a:once a:1 a:2")
+	})
+}

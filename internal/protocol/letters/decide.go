@@ -50,7 +50,7 @@ type Decision struct {
 	// Owed has the tracked letters that are to be delivered. Those that do not wait in the sender must be fetched
 	// from its history and put in front. Any that cannot be found are missing too.
 	Owed Spans
-	// Withdrawn has waiting letters that must not be delivered, although the recipient would take them.
+	// Withdrawn has waiting letters that must not be delivered. The recipient would take them, or might after another restore.
 	Withdrawn Spans
 	// Missing, Extra and Unknown are as the Kinds of those names.
 	Missing, Extra, Unknown Spans
@@ -78,7 +78,11 @@ func (p Pair) Decide(sent Sent, history cellops.Steps) Decision {
 		erased = erased.Union(d.Owed.Intersect(outdated))
 		d.Owed, d.Missing, d.Unknown = d.Owed.Minus(erased), d.Missing.Union(erased), d.Unknown.Union(outdated.untracked())
 	}
-	d.Withdrawn = sent.Waiting.Tracked().Minus(d.Owed).Minus(p.Had.Letters).Union(sent.Waiting.Intersect(d.Unknown))
+	spent := sent.Waiting.Tracked().Minus(d.Owed)
+	if p.Sender == nil { // Only a letter that waits again can outlast the recipient's memory of it.
+		spent = spent.Minus(p.Had.Letters)
+	}
+	d.Withdrawn = spent.Union(sent.Waiting.Intersect(d.Unknown))
 	undone := p.undone(sent)
 	d.Extra = undone.Intersect(p.Had.Letters)
 	if p.Recipient == nil {

@@ -13,3 +13,6 @@ The test is `TestARequestOutlastsSplitsButNotAMove`. On real processes, none of 
 | Wait for running handlers | A hot range always has one. |
 
 **What is left.** Timers, mail and sockets' messages still run again after a split. So does a request that is reading its cell, or committing, at that very moment.
+
+A tester of this fix (a model) showed that the second matters: of 8 requests that scanned a 20 MB cell for 25 s, 7 failed, and three had no answer after 80 s, since a gateway begins its wait anew whenever it is told
+that a cell has moved. The build before the fix does the same. Following the halves inside the transaction's lock would mend it, and was not attempted.

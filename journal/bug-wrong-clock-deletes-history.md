@@ -12,3 +12,6 @@ The test is `TestHistoryIsDeletedOnlyIfTheStoresClockAgrees`. On real processes,
 **Cost.** At most about one GET a minute for a node, while history expires. A store whose clock is behind delays the deletion by as much.
 
 **What is left.** While its clock is wrong, the node refuses reads of what it takes for expired. A store that shares the wrong clock, or tells no time, is no second witness.
+
+**A fault of this fix, open as N36**, found by a tester of it (a model). A preview wakes to expire history by its node's clock, but deletes by the store's. If that is behind, the duty stays overdue and the preview stays awake.
+No mend was attempted. The fix is kept, since lost history is worse.

@@ -32,7 +32,7 @@ its node's clock still lags, as before.
 
 **What that broke.** At first the node's clock alone decided. The tester of these fixes set one 95 s behind, just after a bad write with a right stamp. A restore exited 0, and left that write in 9 of 20 cells.
 So the store's clock has to agree, as it does before history is deleted. The leader's would do less, since it often shares a node's machine. It costs one request to the store for each cell that has such stamps.
-If the store's clock has gone back together with the node's, or the store tells no time, nothing shows which time was right, and such a write is still kept.
+If the store's clock has gone back together with the node's, or the store tells no time, nothing shows which time was right, and such a write is still kept. That is open as N16, and is the price of this fix.
 
 **Open (N15).** Once the wrong stamp's time has come, the stamps are those that a clock which was behind for the later commits would have left. The two call for different states, so no rule on stamps is right for both.
 Going by the last commit before the time would keep bad writes after any clock that was behind, as after a boot without one. Refusing would leave such a cell with no restore to any earlier time. So the old rule stands: the cell goes

@@ -8,6 +8,9 @@
 
 **Fix.** An answer of over 1/128 of the pool (4 MiB by default) must leave an eighth of it free. Smaller ones, which include most batches of messages, then have over 30 MiB that no large one can take, and they pass through it in seconds.
 
+**A fault of this fix**, found by a tester of it (a model). One fleet's answers of 3.8 MiB filled that eighth too, and an idle fleet's answer of 5 MiB then got 504, where it used to pass. So the rule now binds only a fleet
+that holds an eighth already (`TestAGroupThatHoldsLittleMayUseTheHeadroom`). Other fleets' large answers can therefore take the room that is kept for small ones.
+
 **Cost.** Large answers have 448 MiB, so 14 of 30 MiB are sent at once where 17 were.
 
 **What remains (N61).** A large answer that finds no room still waits, and gets 504 if none comes, though its write is saved. A 503 would say that it had no effect, so it must be refused before the commit. The node would have to

@@ -63,15 +63,16 @@ func New(size int64) *Pool {
 
 // NewWithHeadroom is New for shares that stay for the longer the larger they are. Those of over 1/128 of
 // the pool must leave an eighth of it free, so that small ones fit and are fair however many large ones stay.
+// That binds only a group that holds an eighth already, so that no group's small shares keep out another's large ones.
 func NewWithHeadroom(size int64) *Pool {
 	p := New(size)
 	p.headroom, p.small = size/8, size/128
 	return p
 }
 
-// fits reports whether there is room for a share of n.
-func (p *Pool) fits(n, free int64) bool {
-	if n > p.small {
+// fits reports whether there is room for a share of n, beside what its group holds.
+func (p *Pool) fits(n, group, free int64) bool {
+	if n > p.small && group >= p.headroom {
 		free -= p.headroom
 	}
 	return n <= free
@@ -100,7 +101,7 @@ func (p *Pool) Admits(who Claimant, n int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	free := p.size - p.used
-	return p.fits(n, free) && fair(usage{p.totals[who], p.totals[who.wholeGroup()], p.previews}, who.Preview, free)
+	return p.fits(n, p.totals[who.wholeGroup()], free) && fair(usage{p.totals[who], p.totals[who.wholeGroup()], p.previews}, who.Preview, free)
 }
 
 // Share returns a share that holds nothing yet.
@@ -148,7 +149,7 @@ func (s *Share) grow(n int64) bool {
 		return true
 	}
 	others := usage{p.totals[s.who] - s.held, p.totals[s.who.wholeGroup()] - s.held, p.previews - s.held}
-	if free := p.size - p.used + s.held; !p.fits(n, free) || !fair(others, s.who.Preview, free) {
+	if free := p.size - p.used + s.held; !p.fits(n, others.group, free) || !fair(others, s.who.Preview, free) {
 		return false
 	}
 	s.add(n - s.held)

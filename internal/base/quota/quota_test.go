@@ -97,3 +97,13 @@ func TestLargeSharesLeaveRoomForSmallOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatHoldsLittleMayUseTheHeadroom(t *testing.T) {
+	const size, small = 512 << 10, 4 << 10
+	p := NewWithHeadroom(size)
+	for cell := 0; new(p.Share(Claimant{Group: "busy", Cell: fmt.Sprint(cell)})).Grow(small); cell++ {
+	}
+	if !new(p.Share(Claimant{Group: "idle", Cell: "a"})).Grow(2 * small) {
+		t.Errorf("another group got no large share, with %d free", size-p.Used())
+	}
+}

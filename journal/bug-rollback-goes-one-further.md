@@ -36,6 +36,8 @@ The same tester found that it still happens if the leader is killed just after t
 By reading, the cause is that a rollback [hands some of the other program's cells to a node that stayed](bug-rollback-to-staying-nodes-is-not-judged.md). That node then does no better
 than the rest, which is taken for proof that the first program fails by itself. The fleet goes one release further back. Since that verdict stands, a deploy of the sound program is refused.
 
+A later tester (a model) showed it without a kill, in 2 of 2 runs: the other program was rolled back while the fleet was quiet, a release that never started was rolled back too, and then traffic came.
+
 No fix was tried. Distrusting every stayed node after a rollback that moved cells would keep a bad program on every cell once its successor has failed at a canary.
 A sound fix has to know which cells the other program had, also under a new leader.
 

@@ -15,4 +15,6 @@
 
 **Cost.** A stalled connection gives its memory back after 10 s, where HTTP/1.1 takes 5 s.
 
+While memory is short, a connection that is read steadily at 8 KB/s is now closed whole, with its streams, where only its download was reset. A tester of this fix (a model) saw that, and that 16 KB/s keeps it.
+
 **Tests.** `TestAStalledHTTP2ClientGivesBackMemoryThatIsWanted` and `TestAnHTTP2ConnectionThatTakesNothingIsClosed`.

@@ -9,7 +9,8 @@
 **Fix.** An answer of over 1/128 of the pool (4 MiB by default) must leave an eighth of it free. Smaller ones, which include most batches of messages, then have over 30 MiB that no large one can take, and they pass through it in seconds.
 
 **A fault of this fix**, found by a tester of it (a model). One fleet's answers of 3.8 MiB filled that eighth too, and an idle fleet's answer of 5 MiB then got 504, where it used to pass. So the rule now binds only a fleet
-that holds an eighth already (`TestAGroupThatHoldsLittleMayUseTheHeadroom`). Other fleets' large answers can therefore take the room that is kept for small ones.
+that holds an eighth already (`TestAGroupThatHoldsLittleMayUseTheHeadroom`). Other fleets' large answers can therefore take the room that is kept for small ones. A later tester (a model) showed that two downloads of a second fleet
+are enough to bring the first fault back, which is part of N61. Its idea, which was not tried: count only a fleet's small shares when a small one asks for its turn.
 
 **Cost.** Large answers have 448 MiB, so 14 of 30 MiB are sent at once where 17 were.
 

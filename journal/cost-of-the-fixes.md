@@ -17,6 +17,8 @@ Each pair of commits ran in turn, three times, on an otherwise idle virtual mach
 | | 51d2ab0, which converts SQL values itself, and can leave a read of the disk behind | 3.11, 2.86, 2.90 | 57, 60, 55 | 416, 413, 410 |
 | the same | 117e3ff | 3.49, 2.84, 2.95 | 51, 54, 57 | 449, 416, 396 |
 | | b439925, which also paces recoveries and an heir's leases | 2.70, 2.88, 2.96 | 55, 52, 55 | 414, 428, 417 |
+| the same | 31dfdc8 | 3.31, 3.01, 3.19 | 54, 55, 54 | 460, 434, 434 |
+| | 48801d1, whose requests outlast a split, and whose merges copy their packs | 3.09, 2.98, 2.85 | 52, 53, 54 | 425, 433, 428 |
 
 No difference lies outside the runs' spread, but for the p99.9 of 367feff and 51d2ab0, which may be 10 and 4 ms worse. Their runs also waited longer for the host's processors. That says little about full size, since one machine has no distance between its hosts. On 37 machines, a rollout with
 no watch took 11 to 12 s while each step waited for all reports, and under 10 s once it did not. Neither was measured again.

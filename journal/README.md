@@ -55,6 +55,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Interrupting LIKE](interrupting-patterns.md) |  |
 | [A judge that compares like with like](judge.md) |  |
 | [What a new leader must not forget](judging-across-leaders.md) |  |
+| [The last audit](the-last-audit.md) |  |
 | [Lanes](lanes.md) |  |
 | [Moving a large cell out and in](large-cells.md) |  |
 | [A large commit skips the log](large-commits.md) |  |

@@ -54,6 +54,10 @@ A cell has one wake time, so Sluice's own timers cannot have another scale than 
 That ends N22, and a host that jumps ahead no longer fires every timer. On such a host, a time that the app has worked out from `time.Now` keeps its distance. Go's monotonic reading tells it from a date.
 `Time.UTC` strips that reading, so on a host that stays far ahead such a timer is late, where it used to be on time. That is the price.
 
+"Undisputed" was too wide. [A check under wrong clocks](check-of-0.4.0.md) saw 33 timers fire early: the store's clock and the leader's had gone back, and a host that then went ahead
+ignored a calendar that was right. One flag had two meanings, so it became two states. A *guessed* calendar may be behind, and timers ignore it. A *deserted* one can only be right or ahead,
+so a host that is far ahead of it is surely wrong. Having timers heed a guess too was rejected: one that was set for an hour on would fire as soon as the guess was put right.
+
 ## Stamps that 0.3.0 has stored
 
 These can still be wrong, so one rule stays. A lease says since which second the calendar has stamped its range. A later stamp that is followed by an earlier one is wrong (`history.Overtaken`).

@@ -27,7 +27,7 @@ func (f *timeFlag) on(cluster clock.Reading, local time.Time) (time.Time, error)
 	if f.ago > 0 {
 		return cluster.At.Add(-f.ago).Truncate(time.Second), nil
 	}
-	if cluster.Disputed && cluster.At.Sub(local).Abs() > clock.Tolerance {
+	if cluster.Dispute != clock.Undisputed && cluster.At.Sub(local).Abs() > clock.Tolerance {
 		return time.Time{}, badInput("the cluster's clock reads %s and this machine's %s, so a date could name the wrong moment: give --at as a distance, such as 10m",
 			localTime(cluster.At), localTime(local))
 	}

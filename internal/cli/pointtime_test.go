@@ -26,7 +26,7 @@ func TestATimeIsPlacedOnTheClustersClock(t *testing.T) {
 		if err := f.Set(c.flag); err != nil {
 			t.Fatal(err)
 		}
-		got, err := f.on(clock.Reading{At: noon, Disputed: c.disputed}, noon.Add(c.localAhead))
+		got, err := f.on(clock.Reading{At: noon, Dispute: map[bool]clock.Dispute{true: clock.Deserted}[c.disputed]}, noon.Add(c.localAhead))
 		if !got.Equal(c.want) || (err != nil) != c.want.IsZero() {
 			t.Errorf("%s: got %v and %v, want %v", name, got, err, c.want)
 		}

@@ -39,7 +39,7 @@ func (s *simulation) nodeCalendar(n *node) *clock.Calendar {
 // checkCalendar expects a node that commits to have about the true time, unless it knows that to be disputed.
 func (s *simulation) checkCalendar(e *owner.Engine) {
 	off := e.Time().Now().Sub(s.wall())
-	if off.Abs() > calendarSlack && !e.Time().Read().Disputed {
+	if off.Abs() > calendarSlack && e.Time().Read().Dispute == clock.Undisputed {
 		s.oracle.violate("history: %s commits by a clock that is off by %v", e.Node.Name, off)
 	}
 }

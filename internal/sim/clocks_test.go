@@ -78,7 +78,7 @@ func TestTheHostsSetRightAFirstLeaderWhoseClockIsBehind(t *testing.T) {
 		first := b.startController("behind", -day)
 		b.await("the right time", 10*time.Second, func() bool {
 			told := first.Time()
-			return !told.Disputed && told.At.Sub(b.wall()).Abs() < 2*time.Second
+			return told.Dispute == "" && told.At.Sub(b.wall()).Abs() < 2*time.Second
 		})
 	})
 }

@@ -20,10 +20,21 @@ const (
 // Reading is the cluster's time, as its leader tells it.
 type Reading struct {
 	At time.Time `json:"at"`
-	// Disputed says that At may be far from the true time: the store's clock and the leader's both differ from it, or
-	// it was set from one of them while they disagreed.
-	Disputed bool `json:"disputed,omitempty"`
+	// Dispute says why At may be far from the true time.
+	Dispute Dispute `json:"dispute,omitempty"`
 }
+
+// Dispute is how the store's clock and the leader's differ from the cluster's.
+type Dispute string
+
+// The disputes.
+const (
+	Undisputed Dispute = ""
+	// Guessed means that the cluster's clock was set from the earlier of the two while they disagreed, or from an old record. It may be behind.
+	Guessed Dispute = "guessed"
+	// Deserted means that both have left the cluster's clock, and are not both back. It may be ahead, but not behind.
+	Deserted Dispute = "deserted"
+)
 
 // Span has the earliest and the latest that some clock can read now. It is zero if that clock tells no time.
 type Span struct{ From, To time.Time }
@@ -74,7 +85,7 @@ func (d dial) within(s Span) dial {
 
 // following is the rule of a node or a standby. Its wall clock can only refine what the leader says.
 func (d dial) following(told Reading, wall time.Time) dial {
-	d.Disputed = told.Disputed
+	d.Dispute = told.Dispute
 	return d.within(Span{told.At, told.At.Add(transit)}.narrowed(wall))
 }
 
@@ -91,9 +102,14 @@ func (d dial) leading(store Span, wall time.Time) dial {
 	}
 	next := d.within(Span{early.From, late.To})
 	near := func(s Span) bool { return s.distance(next.At) <= Tolerance }
-	guessed := d.Disputed || next.At.Sub(d.At) > Tolerance
-	both, neither := near(early) && near(late), !near(early) && !near(late)
-	next.Disputed = neither || guessed && !both
+	switch {
+	case near(early) && near(late):
+		next.Dispute = Undisputed
+	case !near(late) && (d.Dispute == Guessed || d.resumed && !near(early) || next.At.Sub(d.At) > Tolerance):
+		next.Dispute = Guessed
+	case !near(early) && !near(late) || d.Dispute != Undisputed:
+		next.Dispute = Deserted
+	}
 	return next
 }
 
@@ -116,7 +132,7 @@ func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
 	all := append([]time.Time{own}, hosts...)
 	slices.SortFunc(all, time.Time.Compare)
 	median := all[(len(all)-1)/2]
-	if off := median.Sub(own).Abs(); d.Disputed || len(hosts) > 1 && off > 2*transit && off <= Tolerance {
+	if off := median.Sub(own).Abs(); d.Dispute != Undisputed || len(hosts) > 1 && off > 2*transit && off <= Tolerance {
 		return median
 	}
 	return own
@@ -124,7 +140,7 @@ func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
 
 // forTimers is the wall clock, unless the dial shows that to be far ahead.
 func (d dial) forTimers(wall time.Time) time.Time {
-	if d.isSet() && !d.Disputed && wall.Sub(d.At) > Tolerance {
+	if d.isSet() && d.Dispute != Guessed && wall.Sub(d.At) > Tolerance {
 		return d.At
 	}
 	return wall

@@ -24,8 +24,13 @@ func resumed(ahead time.Duration) dial {
 	return d
 }
 
-func disputed(d dial) dial {
-	d.Disputed = true
+func guessed(d dial) dial {
+	d.Dispute = Guessed
+	return d
+}
+
+func deserted(d dial) dial {
+	d.Dispute = Deserted
 	return d
 }
 
@@ -49,26 +54,26 @@ func TestTheLeadersRule(t *testing.T) {
 	}{
 		"the first start": {dial{}, 300 * ms, 300 * ms, reads(300 * ms)},
 		"the first start, with clocks a little apart": {dial{}, 0, 20 * time.Second, reads(0)},
-		"the first start, with the store ahead":       {dial{}, day, 0, disputed(reads(0))},
-		"the first start, with the leader behind":     {dial{}, 0, -day, disputed(reads(-day))},
-		"a guess stays one while the clocks differ":   {disputed(reads(0)), day, 0, disputed(reads(0))},
-		"a guess ends once they agree":                {disputed(reads(-day)), 0, 0, reads(0)},
+		"the first start, with the store ahead":       {dial{}, day, 0, guessed(reads(0))},
+		"the first start, with the leader behind":     {dial{}, 0, -day, guessed(reads(-day))},
+		"a guess stays one while the clocks differ":   {guessed(reads(0)), day, 0, guessed(reads(0))},
+		"a guess ends once they agree":                {guessed(reads(-day)), 0, 0, reads(0)},
 		"the store jumps ahead":                       {reads(0), day, 0, reads(0)},
 		"the store jumps back":                        {reads(0), -day, 0, reads(0)},
 		"the leader jumps ahead":                      {reads(400 * ms), 0, day, reads(400 * ms)},
 		"the leader jumps back":                       {reads(400 * ms), 0, -day, reads(400 * ms)},
-		"they jump apart":                             {reads(0), day, -day, disputed(reads(0))},
+		"they jump apart":                             {reads(0), day, -day, deserted(reads(0))},
 		"both jump ahead, as after a pause":           {reads(0), day, day, reads(day)},
-		"both jump ahead, but not alike":              {reads(0), 2 * day, day, disputed(reads(day))},
-		"both jump back":                              {reads(0), -day, -day, disputed(losing(0, day))},
+		"both jump ahead, but not alike":              {reads(0), 2 * day, day, guessed(reads(day))},
+		"both jump back":                              {reads(0), -day, -day, deserted(losing(0, day))},
 		"the monotonic clock has run fast":            {reads(5 * ms), 0, 0, losing(5*ms, 5*ms)},
-		"both are set right again":                    {disputed(losing(0, day)), 0, 0, reads(0)},
+		"both are set right again":                    {deserted(losing(0, day)), 0, 0, reads(0)},
 		"a restart":                                   {resumed(-day), 0, 0, reads(0)},
 		"a quick restart, with the store ahead":       {resumed(-5 * time.Second), day, 0, reads(0)},
-		"a late restart, with the store ahead":        {resumed(-time.Hour), day, 0, disputed(reads(0))},
+		"a late restart, with the store ahead":        {resumed(-time.Hour), day, 0, guessed(reads(0))},
 		"a restart, with the store behind the record": {resumed(-time.Hour), -day, 0, reads(0)},
 		"a restart, with the leader behind it":        {resumed(-time.Hour), 0, -day, reads(0)},
-		"a restart, with both behind it":              {resumed(0), -day, -day, disputed(losing(0, day))},
+		"a restart, with both behind it":              {resumed(0), -day, -day, guessed(losing(0, day))},
 	} {
 		if got := c.was.leading(dated(c.store), noon.Add(c.wall)); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
@@ -86,9 +91,9 @@ func TestTheHostsSettleADispute(t *testing.T) {
 		hosts []time.Time
 		want  dial
 	}{
-		"two hosts agree with the store":    {disputed(reads(-day)), []time.Time{noon, noon}, reads(0)},
-		"one may share the store's clock":   {disputed(reads(-day)), []time.Time{noon}, disputed(reads(-day))},
-		"most agree with the leader":        {disputed(reads(-day)), []time.Time{noon, behind}, disputed(reads(-day))},
+		"two hosts agree with the store":    {guessed(reads(-day)), []time.Time{noon, noon}, reads(0)},
+		"one may share the store's clock":   {guessed(reads(-day)), []time.Time{noon}, guessed(reads(-day))},
+		"most agree with the leader":        {guessed(reads(-day)), []time.Time{noon, behind}, guessed(reads(-day))},
 		"there is no dispute to be settled": {reads(-day), []time.Time{noon, noon}, reads(-day)},
 	} {
 		if got := c.was.leading(dated(0), c.was.vote(behind, c.hosts)); got != c.want {
@@ -125,7 +130,7 @@ func TestTimersGoByTheWallClockUnlessItIsFarAhead(t *testing.T) {
 		"a little ahead":       {reads(0), 30 * time.Second, 30 * time.Second},
 		"far behind":           {reads(0), -day, -day},
 		"far ahead":            {reads(0), day, 0},
-		"ahead of a guess":     {disputed(reads(-day)), 0, 0},
+		"ahead of a guess":     {guessed(reads(-day)), 0, 0},
 		"before the first set": {dial{}, day, day},
 	} {
 		if got := c.dial.forTimers(noon.Add(c.wall)).Sub(noon); got != c.want {
@@ -158,7 +163,7 @@ func TestOneClockThatJumpsAboutMovesNoCalendar(t *testing.T) {
 			time.Sleep(time.Duration(random.Int64N(int64(transit))))
 			node.Follow(told)
 			now := node.Now()
-			if now.Before(last) || time.Until(now).Abs() > transit || told.Disputed {
+			if now.Before(last) || time.Until(now).Abs() > transit || told.Dispute != Undisputed {
 				t.Fatalf("with clocks off by %v, the node reads %v after %v, and was told %+v", off, now, last, told)
 			}
 			last, off = now, [3]time.Duration{}
@@ -187,5 +192,18 @@ func TestTwoHostsAndTheStoreOutvoteALeaderThatIsALittleBehind(t *testing.T) {
 	}
 	if got := reads(0).leading(dated(0), reads(0).vote(noon, []time.Time{noon.Add(-behind), noon.Add(-behind)})); got != reads(0) {
 		t.Errorf("the hosts alone have moved the clock to %+v", got)
+	}
+}
+
+func TestAHostThatIsAheadFiresNoTimerEarlyWhileTheClusterOutvotesTwoClocks(t *testing.T) {
+	for name, wall := range map[string]time.Duration{"both went back": -day, "they went apart": day} {
+		leader := reads(0)
+		for _, hosts := range [][]time.Time{nil, nil, {noon, noon}} {
+			leader = leader.leading(dated(-day), leader.vote(noon.Add(wall), hosts))
+			ahead := noon.Add(95 * time.Second)
+			if got := reads(0).following(leader.Reading, ahead).forTimers(ahead); !got.Equal(noon) {
+				t.Errorf("%s, with %d hosts: timers are %v ahead", name, len(hosts), got.Sub(noon))
+			}
+		}
 	}
 }

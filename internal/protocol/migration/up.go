@@ -38,14 +38,6 @@ var (
 	// harmless has the other annotations of the tools that begin theirs with a plus.
 	harmless = regexp.MustCompile(`^\+ ?(goose|migrate|micrate) (statementbegin|statementend|no transaction|envsub off)$`)
 
-	// downHeading is a marker to some tools, and to others a remark, as above a row for the direction "down".
-	downHeading = regexp.MustCompile(`^\W*((migrate|migration)\W+)?(down|downs|downgrade)(\W+(migration|script|undo|rollback|revert))*(\W*$| ?[(:])` +
-		`|^(\w+: )?\S*(\.down|/down|\.undo|\.rollback)\.sql$|^(\w+: )?u\d[\d._]*__\S+\.sql$`)
-	// upWord finds what any other tool's two markers differ in.
-	upWord = regexp.MustCompile(`\bup(s|grade)?\b`)
-	// undoHeading is as doubtful after some SQL. At the top of a file it is the title of a migration that reverts an earlier one.
-	undoHeading = regexp.MustCompile(`^(rollback|undo|revert)( migration| script)?:?$`)
-
 	// unsupported has the annotations that change what a tool runs, in a way that Sluice does not follow.
 	unsupported = []struct {
 		annotation *regexp.Regexp
@@ -100,8 +92,10 @@ type upReader struct {
 	down, marked bool
 	// last is the latest token of SQL that is kept.
 	last string
-	// doubt is the error if more SQL follows a heading.
-	doubt error
+	// statement has the tokens of the one that has begun, in lower case.
+	statement []string
+	// doubt is the error if more SQL follows a heading, and suspicion if SQL that destroys follows a mention of undoing.
+	doubt, suspicion error
 	// downTwins has the comments so far that say "up", with "down" in its place.
 	downTwins map[string]bool
 }
@@ -125,7 +119,7 @@ func (r *upReader) take(token string) (err error) {
 	case !utf8.ValidString(token):
 		err = fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", r.lines+1)
 	default:
-		r.last, err = token, r.doubt
+		err = r.takeSQL(token)
 	}
 	r.keep(token)
 	return err
@@ -145,7 +139,7 @@ func (r *upReader) takeComment(comment string) error {
 		if up && r.down && r.last != "" {
 			r.up.WriteString(";") // An earlier Up part may lack its last.
 		}
-		r.down, r.marked, r.doubt = down, true, nil
+		r.down, r.marked, r.doubt, r.suspicion, r.statement = down, true, nil, nil, nil
 	case r.down, harmless.MatchString(text):
 	default:
 		for _, u := range unsupported {
@@ -156,18 +150,6 @@ func (r *upReader) takeComment(comment string) error {
 		r.noteHeading(comment)
 	}
 	return nil
-}
-
-// noteHeading has doubts about a comment that stands between two statements, and may begin a Down part.
-func (r *upReader) noteHeading(comment string) {
-	text := textOf(comment)
-	if upWord.MatchString(text) {
-		r.downTwins[upWord.ReplaceAllString(text, "down$1")] = true
-	}
-	between := r.beginsLine() && (r.last == "" || r.last == ";")
-	if between && (downHeading.MatchString(text) || r.downTwins[text] || r.last != "" && undoHeading.MatchString(text)) {
-		r.doubt = r.refusal(comment, "seems to begin SQL that undoes a migration: write `-- migrate:down` there to skip that SQL, or delete the comment to run it")
-	}
 }
 
 func (r *upReader) beginsLine() bool {

@@ -65,6 +65,10 @@ func TestWhatIsNoMarkerIsKept(t *testing.T) {
 		"INSERT INTO ways VALUES (2); -- down\nSELECT 1",
 		"SELECT 1;\n-- down votes count twice\n-- migrate: old rows\n-- undone by 2.down.sql\n-- preconditions are in the wiki\nSELECT 2",
 		"-- caf\xe9\nSELECT 1",
+		"SELECT 1;\n-- the undo log\nCREATE TABLE edits (a REFERENCES t ON DELETE CASCADE);\nALTER TABLE t ADD b",
+		"SELECT 1;\n-- keeps ten edits to undo\nCREATE TRIGGER trim AFTER UPDATE ON t BEGIN SELECT 1; DELETE FROM edits; END;",
+		"-- Rollback of migration 3: nobody wanted tags\nDROP TABLE tags",
+		"SELECT 1;\n-- this index slows down writes, as the dropdown shows\nDROP INDEX i",
 	} {
 		if got, err := Up(script); got != script || err != nil {
 			t.Errorf("%q: got %q, %v", script, got, err)
@@ -123,5 +127,32 @@ func TestAFleetThatRanADownPartIsToldSo(t *testing.T) {
 	}
 	if why := objection("CREATE TABLE t (a)", file); why != "" {
 		t.Errorf("a Down part that is added later: %q", why)
+	}
+}
+
+func TestSQLUnderAFreeCommentAboutUndoingIsRefused(t *testing.T) {
+	const up = "CREATE TABLE t (a);"
+	for _, comment := range []string{
+		"\n-- Rollback: drop it", "\n-- down migration", " -- down migration", "\n-- Down migration for the table t", "\n-- To roll back, run this:",
+		"\n-- how to undo", "\n/*\n * ROLLBACK SCRIPT\n * Run it by hand.\n */", "\n-- reverts the above", "\n-- Reverse migration", "\n-- teardown",
+		"\n-- 0002 down", "\n-- migrating backwards", "\n-- if you must downgrade\n-- then run these", "\n-- @rollback", "\n-- down_revision",
+	} {
+		for _, undo := range []string{"DROP TABLE t", "delete from t", "UPDATE t SET a = 1", "ALTER TABLE t DROP a", "ALTER TABLE t RENAME TO u", "SELECT 1;\nDROP TABLE t"} {
+			for form, file := range saved(t, up+comment+"\n"+undo+";\n") {
+				if _, err := Up(file); err == nil || !strings.Contains(err.Error(), "seems to begin SQL that undoes") {
+					t.Errorf("%s, %q: %v", form, file, err)
+				}
+			}
+			// The cure is no edit to cells that have run both parts.
+			if cured, err := Up(up + "\n" + undo); err != nil || OfScript(cured) != OfScript(up+comment+"\n"+undo) {
+				t.Errorf("without %q: %q, %v", comment, cured, err)
+			}
+		}
+	}
+	// What undoes a removal removes nothing.
+	for _, comment := range []string{"-- Rollback: make it again", "-- Down migration for t", "-- To undo this, run:", "-- revert script (by hand)", "-- Roll back - by hand"} {
+		if _, err := Up("DROP TABLE t;\n" + comment + "\n" + up); err == nil {
+			t.Errorf("%q was passed over", comment)
+		}
 	}
 }

@@ -58,6 +58,8 @@ type Backup struct {
 	Uncut string `json:"uncut,omitempty"`
 	// HasMail says that some cell has sent or received mail.
 	HasMail bool `json:"hasMail,omitempty"`
+	// FixedTimes is as in admin.Layout. A fleet into which the backup is restored takes that form.
+	FixedTimes bool `json:"fixedTimes,omitempty"`
 	// Indexes has ranges that, with UnreadRanges, cover every cell once.
 	Indexes map[keyspace.Range]cellops.Sum `json:"indexes,omitempty"`
 }

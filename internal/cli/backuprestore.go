@@ -28,7 +28,7 @@ func backupRestoreCommand(g *globals) *cobra.Command {
 		return r.run(ctx, s, args[0], args[1])
 	})
 	cmd.Flags().BoolVar(&r.replace, "replace", false, "overwrite the fleet's cells that the backup has too")
-	cmd.Flags().BoolVar(&r.force, "force", false, "restore although migrations disagree, the backup lacks cells that could not be read, or the fleet's program would drop its mail")
+	cmd.Flags().BoolVar(&r.force, "force", false, "restore although migrations or forms of times disagree, the backup lacks cells that could not be read, or the fleet's program would drop its mail")
 	return r.place.add(addBackupID(cmd, &r.id))
 }
 
@@ -57,6 +57,9 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	}
 	transfer := s.Transfer(name, layout.ID).AsOf(b.Began)
 	objection, err := archive.Objection(ctx, b, layout.Migrations)
+	if objection == "" && err == nil {
+		objection, err = timesObjection(ctx, s, name, layout, b)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -96,16 +99,32 @@ func (r *backupRestore) checkFleet(ctx context.Context, s session, name string, 
 	if r.replace || layout.Loading != "" {
 		return nil
 	}
-	page, err := admin.ListCells.Call(ctx, s.Client, admin.CellFilter{Ref: admin.Ref{Fleet: name}, Filter: cellops.Filter{Limit: 1}})
-	if err == nil && len(page.Cells) > 0 {
+	some, err := hasCells(ctx, s, name)
+	if some {
 		return fmt.Errorf("%s has cells, so nothing was restored: restore into a new fleet, or add --replace", name)
 	}
 	return err
 }
 
+func hasCells(ctx context.Context, s session, name string) (bool, error) {
+	page, err := admin.ListCells.Call(ctx, s.Client, admin.CellFilter{Ref: admin.Ref{Fleet: name}, Filter: cellops.Filter{Limit: 1}})
+	return err == nil && len(page.Cells) > 0, err
+}
+
+// timesObjection is empty unless the restore could leave the fleet with cells of both forms of times.
+func timesObjection(ctx context.Context, s session, name string, layout admin.Layout, b backup.Backup) (string, error) {
+	if b.FixedTimes == layout.FixedTimes {
+		return "", nil
+	}
+	if some, err := hasCells(ctx, s, name); !some {
+		return "", err
+	}
+	return "its fleet stores times in another form than the cells that " + name + " has: restore into a new fleet, which takes the backup's form", nil
+}
+
 // whileHeld writes the cells while the fleet's timers and mail wait. After a failure they go on waiting, for the next run.
 func (r *backupRestore) whileHeld(ctx context.Context, name string, transfer admin.Transfer, b backup.Backup, write func(admin.Transfer) error) error {
-	held, err := transfer.BeginLoad(ctx, b.ID(), r.replace)
+	held, err := transfer.BeginLoad(ctx, b.ID(), r.replace, b.FixedTimes)
 	if refusalStatus(err) == http.StatusConflict {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}

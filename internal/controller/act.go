@@ -318,7 +318,7 @@ func (r *runner) fetchOrder(hostName string, release fleet.Release) host.FetchOr
 func (r *runner) launchConfig(n lease.Node, release fleet.Release) launch.Config {
 	config := launch.Config{
 		FleetID: r.id, Fleet: r.name, Depth: r.known.Record.Depth, Node: n, Limits: release.Config.Limits.Launch(),
-		Credentials: r.term.config.Cluster.Credentials(cluster.Nodes(r.id)), FixedTimes: r.known.Record.FixedTimes,
+		Credentials: r.term.config.Cluster.Credentials(cluster.Nodes(r.id)), FixedTimes: r.known.Record.HasFixedTimes(),
 	}
 	if r.known.Sealing.On {
 		const sampleParts, mostSampleBytes = 32, 32 << 20

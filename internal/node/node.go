@@ -82,6 +82,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	}
 	n := &Node{Engine: feed, FormFiles: forms, Kernel: k, Holds: hold.New(k.Clock), client: rpc.NewClient(config.Credentials)}
 	n.life, n.die = context.WithCancel(context.Background())
+	n.Holds.Restores.OnTimes = k.Pool.SetFixedTimes
 	n.Features = features.New(e, n.Holds.Restores.IsOver)
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter

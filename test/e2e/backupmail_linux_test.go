@@ -98,7 +98,7 @@ func (b backedUpBank) restoreHalf(name string) {
 	archive, ctx := backup.Archive{Medium: backup.Folder(b.folder)}, b.Context()
 	newest := testkit.Must(archive.Open(ctx, ""))
 	transfer, layout := b.transfer(name)
-	held := testkit.Must(transfer.BeginLoad(ctx, newest.ID(), false))
+	held := testkit.Must(transfer.BeginLoad(ctx, newest.ID(), false, newest.FixedTimes))
 	b.Must(archive.Restore(ctx, newest, layout, halfTarget{held}, false, func(float64) {}))
 }
 
@@ -178,7 +178,7 @@ func TestACancelledRestoreOverwritesNoLaterWrite(t *testing.T) {
 	archive := backup.Archive{Medium: backup.Folder(b.folder)}
 	newest := testkit.Must(archive.Open(ctx, ""))
 	transfer, layout := b.transfer("bank")
-	held := testkit.Must(transfer.BeginLoad(ctx, newest.ID(), true))
+	held := testkit.Must(transfer.BeginLoad(ctx, newest.ID(), true, newest.FixedTimes))
 	b.Run("backup", "cancel", "bank")
 	pay("2")
 	if err := archive.Restore(ctx, newest, layout, held, true, func(float64) {}); !errors.Is(err, admin.ErrLoadOver) {

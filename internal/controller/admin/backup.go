@@ -42,6 +42,8 @@ type Layout struct {
 	Damaged cellops.Damaged             `json:"damaged,omitempty"`
 	// Loading is the ID of the backup whose restore has begun and not ended, if there is one.
 	Loading string `json:"loading,omitempty"`
+	// FixedTimes says that new cells store times in the fixed form.
+	FixedTimes bool `json:"fixedTimes,omitempty"`
 }
 
 type rangeRead struct {
@@ -233,7 +235,7 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
-	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged}
+	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, FixedTimes: f.HasFixedTimes()}
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
 	}

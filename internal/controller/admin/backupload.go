@@ -25,8 +25,9 @@ const announcePatience = 20 * time.Second
 var ErrLoadOver = errors.New("the restore was cancelled or ended by another command, so this one has stopped")
 
 type loadTerms struct {
-	Backup  string `json:"backup"`
-	Replace bool   `json:"replace,omitempty"`
+	Backup     string `json:"backup"`
+	Replace    bool   `json:"replace,omitempty"`
+	FixedTimes bool   `json:"fixedTimes,omitempty"`
 }
 
 func changeOf[T any](t Transfer, with T) Change[T] {
@@ -36,8 +37,9 @@ func changeOf[T any](t Transfer, with T) Change[T] {
 }
 
 // BeginLoad returns once no timer fires and no letter arrives in the fleet. The result writes cells under the load's key.
-func (t Transfer) BeginLoad(ctx context.Context, backup string, replace bool) (Transfer, error) {
-	load, err := beginLoad.Call(ctx, t.client, changeOf(t, loadTerms{backup, replace}))
+// From then on, new cells have the backup's form of times.
+func (t Transfer) BeginLoad(ctx context.Context, backup string, replace, fixedTimes bool) (Transfer, error) {
+	load, err := beginLoad.Call(ctx, t.client, changeOf(t, loadTerms{backup, replace, fixedTimes}))
 	t.key, t.ofLoad = load.Key, true
 	return t, err
 }
@@ -70,7 +72,14 @@ func (s *server) beginLoad(ctx context.Context, c Change[loadTerms]) (fleet.Load
 		return fleet.Load{}, fleet.ConflictError("a restore of " + c.Fleet + " from its history is under way: wait for it, or end it with `sluice fleet restore --cancel`")
 	}
 	load := fleet.Load{Backup: c.With.Backup, Key: rand.Text()[:12], Began: s.now()}
-	if err := changeLoad(ctx, s, c, func(f fleet.Fleet) (fleet.Fleet, error) { return f.BeginLoad(load, c.With.Replace) }); err != nil {
+	err = changeLoad(ctx, s, c, func(f fleet.Fleet) (fleet.Fleet, error) {
+		f, err := f.TakeTimes(c.With.FixedTimes)
+		if err != nil {
+			return f, err
+		}
+		return f.BeginLoad(load, c.With.Replace)
+	})
+	if err != nil {
 		return fleet.Load{}, err
 	}
 	f, err := s.Controller.Fleet(c.Fleet)

@@ -295,7 +295,7 @@ func (s *Restorer) Notice() *cellops.Notice {
 	}
 	if version := s.Epoch<<32 + s.stored.Revision + revision; s.notice == nil || s.notice.Version < version {
 		s.notice = new(s.stored.Value.Notice(f))
-		s.notice.Version = version
+		s.notice.Version, s.notice.FixedTimes = version, new(f.HasFixedTimes())
 	}
 	return s.notice
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"sluice.dev/sluice/internal/base/clock"
 )
@@ -38,9 +39,10 @@ type Pool struct {
 	limits Limits
 	// catalog has all the Tables that have a Feature.
 	catalog []Tables
-	// blank is the file that a new cell starts from.
-	blank []byte
-	spare int
+	// fixedTimes says which of the two files a new cell starts from.
+	fixedTimes             atomic.Bool
+	givenBlank, fixedBlank []byte
+	spare                  int
 
 	statements *statementLog
 
@@ -49,11 +51,21 @@ type Pool struct {
 	closed bool
 }
 
+var timesMark = Tables{Name: timesView, Create: createTimes, Feature: fixedTimes}
+
 // NewPool returns a pool, which must be closed. The catalog has the Tables of every Feature.
 func NewPool(limits Limits, catalog []Tables) (*Pool, error) {
-	times := Tables{Name: timesView, Create: createTimes, Feature: fixedTimes}
-	p := &Pool{Calendar: clock.Local(), limits: limits, catalog: append(slices.Clip(catalog), times), spare: spareSchemas, statements: newStatementLog()}
-	s, err := p.start(context.Background(), preload(nil, limits.MemoryBytes), header{})
+	p := &Pool{Calendar: clock.Local(), limits: limits, catalog: append(slices.Clip(catalog), timesMark), spare: spareSchemas, statements: newStatementLog()}
+	p.SetFixedTimes(limits.FixedTimes)
+	var err error
+	if p.givenBlank, err = p.makeBlank(false); err == nil {
+		p.fixedBlank, err = p.makeBlank(true)
+	}
+	return p, err
+}
+
+func (p *Pool) makeBlank(fixedTimes bool) ([]byte, error) {
+	s, err := p.start(context.Background(), preload(nil, p.limits.MemoryBytes), header{})
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +73,8 @@ func NewPool(limits Limits, catalog []Tables) (*Pool, error) {
 	if err := s.addFirstTables(); err != nil {
 		return nil, err
 	}
-	if limits.FixedTimes {
-		if err := s.Write(times, func(SQL) error { return nil }); err != nil {
+	if fixedTimes {
+		if err := s.Write(timesMark, func(SQL) error { return nil }); err != nil {
 			return nil, err
 		}
 	}
@@ -70,15 +82,26 @@ func NewPool(limits Limits, catalog []Tables) (*Pool, error) {
 		return nil, err
 	}
 	s.content.pages[0][atScrubbed] = 1
-	p.blank, err = io.ReadAll(s.content.reader())
-	return p, err
+	return io.ReadAll(s.content.reader())
+}
+
+// SetFixedTimes replaces Limits.FixedTimes.
+func (p *Pool) SetFixedTimes(fixed bool) { p.fixedTimes.Store(fixed) }
+
+// blank returns the file that a new cell starts from.
+func (p *Pool) blank() []byte {
+	if p.fixedTimes.Load() {
+		return p.fixedBlank
+	}
+	return p.givenBlank
 }
 
 // Open begins a transaction on a cell's file, which is empty for a new cell.
 // When ctx ends, running statements are interrupted and the session fails.
 func (p *Pool) Open(ctx context.Context, base io.ReaderAt, size int64) (*Session, error) {
 	if size == 0 {
-		return p.start(ctx, preload(p.blank, p.limits.MemoryBytes), header(p.blank))
+		blank := p.blank()
+		return p.start(ctx, preload(blank, p.limits.MemoryBytes), header(blank))
 	}
 	if IsRemnant(size) {
 		size--

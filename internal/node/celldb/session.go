@@ -75,7 +75,7 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 	c := p.take(found.schemaKey())
 	if c == nil {
 		var err error
-		if c, err = openConn(preload(p.blank, p.limits.MemoryBytes), p.limits.MemoryBytes); err != nil {
+		if c, err = openConn(preload(p.givenBlank, p.limits.MemoryBytes), p.limits.MemoryBytes); err != nil {
 			return nil, err
 		}
 	}

@@ -20,6 +20,9 @@ var ErrRestoreOver = command.Refuse(http.StatusConflict, errors.New("this restor
 
 // Restores is what the node has heard of its fleet's restores, and the orders of theirs that are running.
 type Restores struct {
+	// OnTimes, unless nil, is given the FixedTimes of each notice that has one. It is set before the first.
+	OnTimes func(fixed bool)
+
 	// over is an ID up to which every restore is known to have ended. Until then, a cell keeps the
 	// ID of the last that it has had, also through a deletion, however long the restore takes.
 	over atomic.Int64
@@ -69,7 +72,7 @@ func (r *Restores) Hear(notice cellops.Notice) (cancelled []*runningOrder) {
 	// Safeguard: a late notice changes nothing.
 	if old := r.heard.Load(); notice.Version > old.notice.Version {
 		same := old.notice
-		same.Version = notice.Version
+		same.Version, same.FixedTimes = notice.Version, notice.FixedTimes
 		if !reflect.DeepEqual(same, notice) {
 			r.holdChanging()
 		}
@@ -77,6 +80,9 @@ func (r *Restores) Hear(notice cellops.Notice) (cancelled []*runningOrder) {
 		maps.DeleteFunc(planned, func(id int, _ map[keyspace.Range][]keyspace.Hash) bool { return id <= notice.Over })
 		r.heard.Store(&heardRestores{notice, planned})
 		r.HearOver(notice.Over)
+		if notice.FixedTimes != nil && r.OnTimes != nil {
+			r.OnTimes(*notice.FixedTimes)
+		}
 	}
 	for o := range r.orders {
 		if err := r.MayRestore(o.id); err != nil {

@@ -29,6 +29,8 @@ type Notice struct {
 	HoldsAll bool `json:"holdsAll,omitempty"`
 	// Load is the key of the backup's restore that is under way, if one is. No other may write cells.
 	Load string `json:"load,omitempty"`
+	// FixedTimes, unless nil, replaces that of the node's launch.Config. The restore of a backup can change it.
+	FixedTimes *bool `json:"fixedTimes,omitempty"`
 }
 
 // WhileLoading is the notice of a leader that has yet to read the record of restores. One may be under way, and a new node may get its cells meanwhile.

@@ -27,6 +27,8 @@ type Progress struct {
 	Baseline *Baseline `json:"baseline,omitempty"`
 	// Upgraded is the first release that stores format 3, from before any cell is given to it. Until then it is zero.
 	Upgraded int `json:"upgraded,omitempty"`
+	// RanPrevious says that a program of protocol 4 has had cells although the fleet has FixedTimes, from before any cell is given to it.
+	RanPrevious bool `json:"ranPrevious,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
 	Migrations migration.Ledger `json:"migrations,omitempty"`
 	// MigrationCounts says how many each release that has reached every cell has.

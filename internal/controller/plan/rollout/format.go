@@ -19,6 +19,7 @@ func (a *Admission) admitFormat(n *node, next fleet.Progress) (_ fleet.Progress,
 	verdict := f.Record.FormatVerdict(n.Report.IsCurrent(), hasServed)
 	if verdict == "" {
 		a.upgrades = n.Report.IsCurrent() && f.Record.Progress.Upgraded == 0
+		a.takesOldTimes = !n.Report.IsCurrent() && f.Record.HasFixedTimes()
 		return next, false
 	}
 	a.withheld = formatRefused{verdict}

@@ -24,6 +24,8 @@ type Admission struct {
 	// unsaved says that the record lacks some, and upgrades that it lacks the format. withheld says why the release may have no cell yet.
 	unsaved, upgrades bool
 	withheld          wait.Reason
+	// takesOldTimes says that the record lacks Progress.RanPrevious.
+	takesOldTimes bool
 }
 
 // Admit returns progress with what the holders have said of their migrations, and with a verdict if the newest release's disagree.
@@ -78,7 +80,7 @@ func (a Admission) Withholds(transfers []fleet.Transfer) wait.Reason {
 
 // Enter adds the migrations and the format to a plan's progress if the plan gives the release cells, and drops the orders that would until that is saved.
 func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Progress, []action.Action) {
-	if !a.unsaved && !a.upgrades && a.withheld == nil {
+	if !a.unsaved && !a.upgrades && !a.takesOldTimes && a.withheld == nil {
 		return next, actions
 	}
 	all := len(actions)
@@ -95,6 +97,7 @@ func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Pr
 	if a.upgrades {
 		next.Upgraded = a.f.Newest.Number
 	}
+	next.RanPrevious = next.RanPrevious || a.takesOldTimes
 	return next, actions
 }
 

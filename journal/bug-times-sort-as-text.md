@@ -31,6 +31,10 @@ To convert them unasked would fire the file's triggers and drop its zones.
 That check first let any text without a zone pass, for the sake of `CURRENT_TIMESTAMP`. An independent tester (a model) then imported Django's times, and `at > ?` found none. Now only a column whose default
 writes such texts may have them. The refusal also named only the first column, which left the others unconverted.
 
+**Both forms in one fleet.** A new fleet gave new cells `fixed` beside cells that an app of 0.3.0 had made, or that came from an older backup. The same query then answered differently by cell.
+To refuse such a backup would have made a recovery wait for a change to the app. So the fleet takes the form: the gate for formats notes a program of protocol 4 before that gets a cell,
+and a backup names its fleet's form, which running nodes hear with the notice that holds their timers. Only a fleet that already has cells of the other form refuses.
+
 **A wrong idea.** Reading any text of the fixed form as a time would have kept `max(at)` scannable into a `time.Time`. But `database/sql` drops trailing zeros when it makes a string of a time, so a user's text of that form would have been changed.
 
 **Tests.** Those in `internal/node/celldb/times_test.go`, and `TestANewFleetStoresTimesThatSort` in `test/e2e`.

@@ -20,6 +20,10 @@ Annotations that change what runs, such as goose's `ENVSUB ON` and Atlas's check
 The first version was wrong both ways, as a second tester (a model) showed. It took a marker anywhere, so `CREATE TABLE t (a); -- +goose Down drops this` cut what followed in silence. That is now refused.
 And its list of headings missed nine, such as `/* Down */` and `-- rambler down`. No list is complete, so a comment that repeats an earlier one with "down" for "up" is doubted too.
 
+A third tester (a model) found that free comments, such as `-- Rollback: drop it`, still let their SQL run. To refuse every comment with such a word would refuse an editor's undo log.
+So the SQL now has a say: any mention of undoing between statements is refused if a `DROP`, `DELETE`, `UPDATE` or `RENAME` follows it. A comment that reads as a heading is refused whatever follows.
+A comment in another language, or none at all, still cannot be told from a migration that means to drop something.
+
 Trying files as editors save them showed two more ways to skip SQL in silence. SQLite stops at a zero byte, and does not end a comment at a lone carriage return.
 Both are refused. UTF-16 with a byte order mark is decoded.
 

@@ -63,8 +63,8 @@ type Session struct {
 	added, touched Feature
 	// made has the tables that Sluice has made in SQLite's present transaction, and toMake is from MakeFirst.
 	made, toMake []Tables
-	// tallies has what SQL.Tally has added, by the number of the feature's bit.
-	tallies [8]int64
+	// tallies has what SQL.Tally and SQL.Note have added, by the number of the feature's bit.
+	tallies [8]tally
 	run     appRun
 	impact  Impact
 	// cleaned is what Clean leaves in the header, if it has run.

@@ -33,10 +33,16 @@ func (c SQL) IfTable(name string, f func() error) error { return c.conn.ifTable(
 func (c SQL) Touch() { c.conn.session.touched |= c.feature }
 
 // Tally adds to a number that the session keeps for the feature. A savepoint does not undo that.
-func (c SQL) Tally(n int64) { *c.conn.session.tally(c.feature) += n }
+func (c SQL) Tally(n int64) { c.conn.session.tally(c.feature).sum += n }
 
 // Tallied returns that number.
-func (c SQL) Tallied() int64 { return *c.conn.session.tally(c.feature) }
+func (c SQL) Tallied() int64 { return c.conn.session.tally(c.feature).sum }
+
+// Note adds a row's key to a list that the session keeps likewise.
+func (c SQL) Note(key string) {
+	t := c.conn.session.tally(c.feature)
+	t.keys = append(t.keys, key)
+}
 
 // FileBytes is the size of the cell's file, without new pages that are still in SQLite's cache. It runs no statement.
 func (c SQL) FileBytes() int64 { return c.conn.session.content.size }

@@ -77,10 +77,23 @@ func (s *Session) Touched(t Tables) bool {
 func (s *Session) Tallied(t Tables) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return *s.tally(t.Feature)
+	return s.tally(t.Feature).sum
 }
 
-func (s *Session) tally(f Feature) *int64 { return &s.tallies[bits.TrailingZeros8(uint8(f))] }
+// Noted returns what SQL.Note was given.
+func (s *Session) Noted(t Tables) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tally(t.Feature).keys
+}
+
+// tally is what a session keeps for a feature.
+type tally struct {
+	sum  int64
+	keys []string
+}
+
+func (s *Session) tally(f Feature) *tally { return &s.tallies[bits.TrailingZeros8(uint8(f))] }
 
 // has reports whether the cell has tables that have a Feature.
 func (s *Session) has(c *conn, t Tables) (bool, error) {

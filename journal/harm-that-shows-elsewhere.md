@@ -44,7 +44,20 @@ So at first the rule stayed, and the case became [the known issue N72](changed-f
 
 The excuse lasted far longer than it had to: each failure costs a cell 12 good calls, up to 60, and that debt went with it through the rollback. Now a node hands on no debt for a cell's series that has had calls there and failed none.
 The known issue's test, which deploys as soon as the rollback ends, then got its verdict in 5 runs of 5, after 52 to 292 refused writes. It had refused 1,178 with no verdict.
-A cell with no call in between keeps its excuse, since it may be damaged, or have always failed. The price is that a damaged cell whose few calls all happened to work counts against the next release, if that fails on it too.
+The price is that a damaged cell whose few calls all happened to work counts against the next release, if that fails on it too.
+
+A cell with no call in between still kept its excuse, which was the rest of N72. The other options below are from reasoning.
+
+| option | verdict |
+| --- | --- |
+| A node hands on only the faults that it has seen itself. | Not built. After two deploys in quick succession, cells that have always failed would be excused on the old release, and counted on the new one. |
+| Run the old release on a copy of each excused cell that fails. | Not built. It tells damage from a second fault exactly, but needs sealed processes for as long as the watch. |
+| **A debt that arose under the release which a rollback leaves excuses only that rollback** | Chosen. The handoff's order says that it rolls back, and the debt travels with one more bit. A cell that came to the bad release failing keeps its excuse. |
+
+Such a cell reaches the next release as an unknown one, and not as one that has worked, so it cannot earn the verdict `cells`. If it is damaged, and the rollback never had a call for it, its failure now counts against a sound release.
+That errs towards stopping, and its users do get errors.
+
+A deploy with no rollback must still excuse those cells, since it may be the fix. But an excused failure no longer counts as having tried a route. So a canary that has only such failures is unproven, and rests each time that its share doubles, until cells with no excuse have been called.
 
 ## Mail
 

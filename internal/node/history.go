@@ -26,7 +26,7 @@ func (n *Node) sendHistory(order control.HandoffOrder) {
 			go func() {
 				ctx, cancel := context.WithTimeout(n.Kernel.Context(), historyPatience)
 				defer cancel()
-				_ = rpc.Command(ctx, n.client, move.To.Addr, historyPath, n.Kernel.Evidence.History(move.Ranges))
+				_ = rpc.Command(ctx, n.client, move.To.Addr, historyPath, n.Kernel.Evidence.History(move.Ranges, order.RollsBack))
 			}()
 		}
 	}

@@ -11,5 +11,6 @@ func TestMigrationsGoWrongWithoutEachSafeguard(t *testing.T) {
 		{"a repeatable commit hides no earlier one", "c.neededBy", "0 * c.neededBy", otherWaits},
 		{"a migration job leaves held cells alone", "m.holds.IsHeld(c.Cell)", "false", unordered},
 		{"a late order starts no migration job", "cmp.Compare(order.Nonce, m.nonce)", "0", unordered},
+		{"trying the states that moved untried", "departure.End(ctx, order.Moves)", "departure.End(ctx, nil)", "TestAStateThatMovesUntriedIsTriedByItsTaker"},
 	})
 }

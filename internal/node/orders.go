@@ -9,9 +9,19 @@ import (
 
 // Handoff first rehearses the cells that were written since their turn, if an order for that stands.
 func (n *Node) Handoff(ctx context.Context, order control.HandoffOrder) error {
-	if err := n.Rehearsal.BeforeHandoff(ctx, order.Moves); err != nil {
-		return err
+	departure, err := n.Rehearsal.BeforeHandoff(ctx, order.Moves)
+	if err == nil {
+		err = n.handOver(ctx, order)
 	}
+	if err != nil {
+		order.Moves = nil
+	}
+	// Safeguard: trying the states that moved untried.
+	departure.End(ctx, order.Moves)
+	return err
+}
+
+func (n *Node) handOver(ctx context.Context, order control.HandoffOrder) error {
 	// The order may have been withdrawn, or its leader deposed, during the last look.
 	if err := n.CheckOrder(order.Order); err != nil {
 		return err

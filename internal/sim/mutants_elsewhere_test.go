@@ -20,6 +20,7 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"leaving the process of a copied record alone", "n.home.isOriginal(n.saved)", "true"}, "supervisor", "TestASupervisorInACopiedDirectoryLeavesTheOriginalsNodesAlone"},
 		{removal{"no flood from a node that serves nothing", "n.reportsRanges()", "n.Holds()"}, "controller/observe", "TestOnlyANodeThatServesShowsThatItsReleaseLags"},
 		{removal{"checking an order before its method", "n.CheckOrder(o.head())", "error(nil)"}, "protocol/control", "TestARefusedOrderNeverReachesItsMethod"},
+		{removal{"the faults of a release that was rolled back excuse only the rollback", "&& !rollsBack:", "&& false:"}, "protocol/evidence", "TestTheFaultsOfAReleaseThatWasRolledBackExcuseOnlyTheRollback"},
 		{removal{"checking the epoch of any call", "rpc.CheckLeader(n.checkEpoch, operations)", "operations"}, "node", "TestADeposedLeadersCallsHaveNoEffect"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})

@@ -19,16 +19,17 @@ import (
 func TestALimitThatIsTooSmallIsStoppedAtTheCanary(t *testing.T) {
 	t.Parallel()
 	storage, body := lowering{"storage: 64KiB", "the storage quota is used up"}, lowering{"body: 4KiB", "over the fleet's limit of 4096 bytes"}
-	t.Run("body", func(t *testing.T) { lowerLimits(t, body) })
+	t.Run("body", func(t *testing.T) { lowerLimits(t, false, body) })
 	// The second canary has the cells that the first one refused.
-	t.Run("storage and then body", func(t *testing.T) { lowerLimits(t, storage, body) })
+	t.Run("storage and then body", func(t *testing.T) { lowerLimits(t, false, storage, body) })
+	t.Run("with no call in between", func(t *testing.T) { lowerLimits(t, true, storage, body) })
 }
 
 // lowering is a limit of a fleet file, and what the verdict on it must quote.
 type lowering struct{ limit, cause string }
 
-// lowerLimits releases each limit in turn in one fleet, and rolls it back.
-func lowerLimits(t *testing.T, lowerings ...lowering) {
+// lowerLimits releases each limit in turn in one fleet, and rolls it back. If quietBetween is set, no client writes from a verdict until the next canary.
+func lowerLimits(t *testing.T, quietBetween bool, lowerings ...lowering) {
 	t.Parallel()
 	const file = "name: notes\nnodes: 2\nrollout: {watch: 10m, canary: 20%, rehearse: 0s}\n"
 	c := testcluster.Start(t, rig.Options{})
@@ -36,7 +37,7 @@ func lowerLimits(t *testing.T, lowerings ...lowering) {
 	c.Run("deploy", fleet, testcluster.Notes(t, "v1"), "--wait")
 
 	var clients sync.WaitGroup
-	var over atomic.Bool
+	var over, quiet atomic.Bool
 	var written atomic.Int64
 	defer clients.Wait()
 	defer over.Store(true)
@@ -44,16 +45,21 @@ func lowerLimits(t *testing.T, lowerings ...lowering) {
 	for range 4 {
 		clients.Go(func() {
 			for ; !over.Load(); time.Sleep(20 * time.Millisecond) {
-				c.Do(post(fmt.Sprint("/user-", written.Add(1)%100, "/notes"), note, http.Header{}))
+				if !quiet.Load() {
+					c.Do(post(fmt.Sprint("/user-", written.Add(1)%100, "/notes"), note, http.Header{}))
+				}
 			}
 		})
 	}
 	status := func() (record.Status, error) { return rig.JSON[record.Status](c.Context(), c.Rig.CLI, "status", fleet) }
 	for _, l := range lowerings {
 		before := written.Load() // Every cell is written to under the sound release.
-		testcluster.Await(c, func() (int64, error) { return written.Load(), nil }, func(n int64) bool { return n > before+300 })
+		testcluster.Await(c, func() (int64, error) { return written.Load(), nil }, func(n int64) bool { return n > before+300 || quiet.Load() })
 		c.Apply(file + "limits: {" + l.limit + "}")
+		testcluster.Await(c, status, func(s record.Status) bool { return s.Moved > 0 && !s.Done })
+		quiet.Store(false)
 		judged := testcluster.Await(c, status, hasVerdict)
+		quiet.Store(quietBetween)
 		if !strings.HasPrefix(judged.Verdict, "refusals: ") || !strings.Contains(judged.Verdict, l.cause) || judged.Moved > 0.2 {
 			t.Errorf("with %s, %.0f%% of the cells have moved, and the verdict is %q", l.limit, 100*judged.Moved, judged.Verdict)
 		}

@@ -65,30 +65,6 @@ func TestR6AnExitThatNoSupervisorSeesGetsNoVerdict(t *testing.T) {
 	testkit.KnownIssue(t, !blamed(s), "after the exit the verdict is %q", s.Verdict)
 }
 
-func TestJ30ALastWriteMovesUntried(t *testing.T) {
-	t.Parallel()
-	f, cells := serve(t, testcluster.Start(t, rig.Options{}), "nodes: 1, rollout: {watch: 20s, rehearse: 0s, thresholds: {latencySlack: 1m}}"), cellNames(100)
-	f.exec(cells, addNote)
-	stop := f.write(cells, 5*time.Millisecond)
-	f.Run("deploy", name, program(t, "unique"))
-	f.await(func(s fleet.Status) bool { return s.Moved > 0 })
-	f.await(func(s fleet.Status) bool {
-		return s.Moved > 0.5 || strings.Contains(s.Reason, "the canary for another 2s")
-	})
-	old := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return f.read(cell).Header.Get("Sluice-Release") != "1" })
-	if len(old) == 0 {
-		testkit.KnownIssue(t, false, "the test missed the end of the canary's watch")
-		return
-	}
-	// The slow checks of the other cells come first.
-	f.exec(old, addNote)
-	f.exec(old[len(old)/2:][:1], `INSERT INTO notes VALUES ('twice'), ('twice')`)
-	s := f.watch(time.Minute, func(s fleet.Status) bool { return s.Done || s.Verdict != "" })
-	stop()
-	answer := f.send(f.Context(), "GET /"+old[len(old)/2]+"/note", "")
-	testkit.KnownIssue(t, answer.Status == http.StatusInternalServerError, "the cell that the migration fails on answers %d, and the verdict is %q", answer.Status, s.Verdict)
-}
-
 func TestJ20ACellThatTakesItsHostDownIsNotSuspended(t *testing.T) {
 	t.Parallel()
 	const deaths = 4

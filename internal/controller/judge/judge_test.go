@@ -277,6 +277,12 @@ func TestProofNamesWhatHasNotBeenSeen(t *testing.T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
+	excused := route(evidence.Requests, "POST /a", 5, 5)
+	excused.Faults[evidence.Failed].Chronic = evidence.Share{Hits: 5, Of: 5}
+	c.tell(newRelease, excused)
+	if got := c.Unseen(); !reflect.DeepEqual(got, want) {
+		t.Errorf("after failures that are all excused, got %+v", got)
+	}
 }
 
 func TestCounts(t *testing.T) {

@@ -314,8 +314,9 @@ func (c Case) Unseen() (unseen []Unseen) {
 		} else {
 			own -= min(own, routed[l.key.Work])
 		}
-		// What has never worked is not worth waiting for.
-		if own > 0 && l.all.Calls == 0 && l.old.all.Succeeded() > 0 {
+		// A fault that is excused shows nothing. What has never worked is not worth waiting for.
+		excused := l.all.Faults[evidence.Failed].Chronic.Hits + l.all.Faults[evidence.Rejected].Chronic.Hits
+		if own > 0 && l.all.Calls <= excused && l.old.all.Succeeded() > 0 {
 			unseen = append(unseen, Unseen{l.key.String(), float64(own) / max(t.oldUntil-t.oldFrom, slice).Seconds()})
 		}
 	}

@@ -204,7 +204,7 @@ func (w *world) pass() Finding {
 
 func (w *world) move(to int) {
 	if !w.forgets {
-		w.tallies[newRelease].Inherit(w.tallies[oldRelease].History(keyspace.Level(8)[w.moved:to]))
+		w.tallies[newRelease].Inherit(w.tallies[oldRelease].History(keyspace.Level(8)[w.moved:to], false))
 	}
 	w.moved = to
 }

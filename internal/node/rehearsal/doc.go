@@ -20,5 +20,5 @@
 // # During a rollout
 //
 // A new node tries its migrations on an empty database when it starts. While its release is rolling out, the inspector has App.Check
-// look at copies of some of its real writes.
+// look at copies of some of its real writes. It also tries the latecomers, which are the states that came to it with no trial.
 package rehearsal

@@ -2,6 +2,8 @@ package rehearsal
 
 import (
 	"context"
+	"runtime"
+	"time"
 
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -45,4 +47,27 @@ func (svc *Service) Schema() control.Schema { return svc.blank.report() }
 
 func (svc *Service) LastLook(ctx context.Context, ranges []keyspace.Range) {
 	svc.director.visit.lastLook(ctx, ranges)
+}
+
+// StopLooking keeps the order standing, and leaves what is written from now on to a handoff's last look.
+func (svc *Service) StopLooking() {
+	d := &svc.director
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lapse.Stop()
+	for stopped := false; !stopped; runtime.Gosched() {
+		d.findings.with(func() {
+			tried := d.findings.ranges[keyspace.Root]
+			stopped, tried.due = !tried.busy, time.Now().Add(time.Hour)
+		})
+	}
+}
+
+func (svc *Service) HasTriedLatecomers() bool {
+	a := &svc.arrivals
+	a.trying.Lock()
+	defer a.trying.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.waiting) == 0
 }

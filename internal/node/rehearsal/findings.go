@@ -77,6 +77,11 @@ type triedCell struct {
 	voids uint8
 }
 
+// covers reports whether the trial was of the cell as it is now.
+func (t triedCell) covers(cell cellops.Info) bool {
+	return t.ruling != void && t.commit == cell.Commit && t.bytes == cell.Bytes
+}
+
 type triedRange struct {
 	// complete says that each cell has had a trial, and faulty that one has failed.
 	complete, faulty, busy bool
@@ -147,7 +152,7 @@ func (f *findings) wants(r keyspace.Range, cell cellops.Info) bool {
 		f.with(func() { f.ranges[r].faulty = true })
 		return false
 	}
-	return last.ruling == void || last.commit != cell.Commit || last.bytes != cell.Bytes
+	return !last.covers(cell)
 }
 
 // note records a ruling.

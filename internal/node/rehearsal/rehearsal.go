@@ -25,6 +25,9 @@ type Service struct {
 	blank     blankTrial
 	director  director
 	inspector inspector
+	// departure is nil unless a handoff is gathering latecomers.
+	departure atomic.Pointer[Departure]
+	arrivals  arrivals
 }
 
 // Start tries the node's migrations on an empty database, and then waits for orders. It calls successors through client.
@@ -44,11 +47,15 @@ func (svc *Service) Obey(order control.ReportOrder) (control.Schema, *control.Re
 	return schema, found
 }
 
-// Forget takes the names of purged cells out of the findings.
-func (svc *Service) Forget(purged func(cell string) bool) { svc.director.forget(purged) }
+// Forget takes the names of purged cells out of the findings, and drops their waiting trials.
+func (svc *Service) Forget(purged func(cell string) bool) {
+	svc.director.forget(purged)
+	svc.arrivals.forget(purged)
+}
 
 // BeforeHandoff rehearses the cells that were written since their turn, if an order for that stands. It fails if one of the moving cells has.
-func (svc *Service) BeforeHandoff(ctx context.Context, moves []control.Move) error {
+// The caller must end the Departure, even after an error.
+func (svc *Service) BeforeHandoff(ctx context.Context, moves []control.Move) (*Departure, error) {
 	svc.director.mu.Lock()
 	v := svc.director.visit
 	svc.director.mu.Unlock()
@@ -59,13 +66,13 @@ func (svc *Service) BeforeHandoff(ctx context.Context, moves []control.Move) err
 		}
 	}
 	if len(ranges) == 0 {
-		return nil
+		return nil, nil
 	}
-	v.lastLook(ctx, ranges)
+	d := v.lastLook(ctx, ranges)
 	if i := slices.IndexFunc(ranges, v.findings.faulty); i >= 0 {
-		return command.Refuse(http.StatusConflict, fmt.Errorf("a cell of range %s has failed the rehearsal of release %d", ranges[i], v.to.Release))
+		return d, command.Refuse(http.StatusConflict, fmt.Errorf("a cell of range %s has failed the rehearsal of release %d", ranges[i], v.to.Release))
 	}
-	return nil
+	return d, nil
 }
 
 // Sampling reports whether requests are being sampled.
@@ -86,13 +93,20 @@ func (svc *Service) ObserverOf(r *link.Request) kernel.Observer {
 	return tapped{t.sampler, r}
 }
 
-// BeforeCommit implements kernel.Observer. It takes writes for App.Check to look at, while that is ordered.
+// BeforeCommit implements kernel.Observer. It takes writes for App.Check to look at, while that is ordered, and those of a handoff's latecomers.
 func (svc *Service) BeforeCommit(c *kernel.Call, txn engine.Txn, change *engine.Change) func(any, engine.Proof) {
-	s := svc.inspector.before(txn, c.View, change)
-	if s == nil {
+	s, late := svc.inspector.before(txn, c.View, change), svc.departure.Load().beforeCommit(txn, change)
+	if s == nil && late == nil {
 		return nil
 	}
-	return func(any, engine.Proof) { svc.inspector.offer(s) }
+	return func(any, engine.Proof) {
+		if s != nil {
+			svc.inspector.offer(s)
+		}
+		if late != nil {
+			late()
+		}
+	}
 }
 
 // rehearsalKept is how long findings outlast their order.

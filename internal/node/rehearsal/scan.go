@@ -214,19 +214,27 @@ func (v *visit) schemaOf(ctx context.Context, image engine.Image) (celldb.Schema
 	return schema, err == nil
 }
 
-// lastLook rehearses what it quickly can of the cells that have changed. The handoff goes ahead without the rest.
-func (v *visit) lastLook(ctx context.Context, ranges []keyspace.Range) {
-	if v.known.Load() == nil || !v.needsCells() {
-		return
+// lastLook rehearses what it quickly can of the cells that have changed. The handoff goes ahead without the rest,
+// which the Departure gathers. That is nil if a cell's rows cannot change the outcome of its trial.
+func (v *visit) lastLook(ctx context.Context, ranges []keyspace.Range) (d *Departure) {
+	known := v.known.Load()
+	if known == nil || !v.needsCells() {
+		return nil
+	}
+	if known.migrates(v.service.kernel.App.Migrations) && (known.Checks || !v.findings.schemas.sparesMost()) {
+		d = &Departure{visit: v, written: map[string]engine.Image{}}
+		v.service.departure.Store(d)
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastLookPatience)
 	defer cancel()
 	defer context.AfterFunc(v.ctx, cancel)()
 	room, until := make(chan struct{}, scanLanes()), time.Now().Add(lastLookTime)
 	var looks sync.WaitGroup
-	for _, span := range ranges {
+	listed := make([][]*sample, len(ranges))
+	for i, span := range ranges {
 		looks.Go(func() {
 			samples, err := v.untried(ctx, span) // The ranges wait for the store together.
+			listed[i] = samples
 			room <- struct{}{}
 			defer func() { <-room }()
 			for err == nil && len(samples) > 0 && time.Now().Before(until) {
@@ -235,4 +243,8 @@ func (v *visit) lastLook(ctx context.Context, ranges []keyspace.Range) {
 		})
 	}
 	looks.Wait()
+	if d != nil {
+		d.listed = slices.Concat(listed...)
+	}
+	return d
 }

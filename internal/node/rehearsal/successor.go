@@ -57,7 +57,12 @@ func (i introduction) load() hostcpu.Load {
 // needsCells reports whether cells of a node with these migrations have anything to rehearse.
 // Those that lag behind it too will apply only what they would have applied there.
 func (i introduction) needsCells(migrations []string) bool {
-	return i.Checks && i.Vacant || i.Migrations > len(migrations) || i.Sum != sumOf(migrations[:i.Migrations])
+	return i.Checks && i.Vacant || i.migrates(migrations)
+}
+
+// migrates reports whether the successor has a migration that is not among these.
+func (i introduction) migrates(migrations []string) bool {
+	return i.Migrations > len(migrations) || i.Sum != sumOf(migrations[:i.Migrations])
 }
 
 func sumOf(migrations []string) uint64 {
@@ -111,6 +116,7 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 		}, svc.mustBe(to)
 	})
 	mux.HandleFunc("POST "+TryPath, svc.serveTrials)
+	mux.HandleFunc("POST "+latecomersPath, svc.serveLatecomers)
 	control.MountFitter(mux, svc.kernel.Pool.Fitter(svc.kernel.App.Migrations))
 }
 

@@ -133,6 +133,8 @@ type PrepareOrder struct {
 type HandoffOrder struct {
 	Order
 	Moves []Move `json:"moves"`
+	// RollsBack says that a rollback is taking the ranges from the node's release.
+	RollsBack bool `json:"rollsBack,omitempty"`
 }
 
 // AcquireOrder goes to the node that is to serve Ranges.

@@ -37,6 +37,8 @@ type record struct {
 	here   stay
 	// It came trusted or chronic, or neither if nothing was known. A trusted cell is untried until a call goes well or it is broken.
 	trusted, chronic, untried bool
+	// undone says that the debt it came with arose under a release that has been rolled back.
+	undone bool
 }
 
 // stay is how a cell's calls have gone since it came to the node.
@@ -50,13 +52,22 @@ const (
 	failing
 )
 
-// handedOn is the debt that the next node is told of. A cell that has only worked here owes nothing
-// for an earlier release's faults, which would excuse those of the next.
-func (r *record) handedOn() uint8 {
-	if r.here == spotless {
-		return 0
+// handedOn is the record as the next node is told of it. rollsBack says that a rollback takes the cell there.
+// An earlier release's faults excuse those of the next only if this node has seen nothing against that, and no rollback lies between.
+func (r *record) handedOn(rollsBack bool) (packed byte) {
+	if r.worked {
+		packed = workedBit
 	}
-	return r.debt
+	switch {
+	case r.here == spotless:
+		return packed
+	// Safeguard: the faults of a release that was rolled back excuse only the rollback.
+	case r.undone && r.here == uncalled && !rollsBack:
+		return 0
+	case rollsBack && r.debt > 0 && (!r.chronic || r.undone && r.here == uncalled):
+		packed |= undoneBit
+	}
+	return packed | r.debt
 }
 
 // sorting says how one call counts towards FaultCounts.
@@ -135,13 +146,14 @@ func (t *pasts) lock(cell keyspace.Hash, series uint32) (*past, *shelf) {
 	return &s.pasts[0], s
 }
 
-// A past travels as its cell, its series, its pace, and a byte for each record: the debt, and whether it has worked.
+// A past travels as its cell, its series, its pace, and a byte for each record: the debt, whether it has worked, and whether it is undone.
 const (
 	pastBytes = 8 + 4 + 1 + int(Faults)
 	workedBit = 0x80
+	undoneBit = 0x40
 )
 
-func (t *pasts) export(leaves func(keyspace.Hash) bool) (packed []byte) {
+func (t *pasts) export(leaves func(keyspace.Hash) bool, rollsBack bool) (packed []byte) {
 	for i := range t {
 		t[i].Lock()
 		shelved := t[i].pasts
@@ -153,9 +165,7 @@ func (t *pasts) export(leaves func(keyspace.Hash) bool) (packed []byte) {
 			packed = binary.LittleEndian.AppendUint64(packed, uint64(p.cell))
 			packed = append(binary.LittleEndian.AppendUint32(packed, p.series), p.pace)
 			for _, r := range p.records {
-				if packed = append(packed, r.handedOn()); r.worked {
-					packed[len(packed)-1] |= workedBit
-				}
+				packed = append(packed, r.handedOn(rollsBack))
 			}
 		}
 	}
@@ -169,9 +179,9 @@ func (t *pasts) inherit(packed []byte) {
 		p.before = min(packed[12], Buckets)
 		p.pace = max(p.pace, p.before)
 		for f, b := range packed[13:pastBytes] {
-			r, debt, worked := &p.records[f], min(b&^workedBit, mostDebt), b&workedBit != 0
+			r, debt, worked := &p.records[f], min(b&^(workedBit|undoneBit), mostDebt), b&workedBit != 0
 			r.trusted, r.chronic = worked && debt < faultDebt, debt >= faultDebt
-			r.untried = r.trusted && !r.worked
+			r.untried, r.undone = r.trusted && !r.worked, b&undoneBit != 0
 			r.debt, r.worked = max(r.debt, debt), r.worked || worked
 			if r.here == spotless { // Those calls may have been in an earlier stay.
 				r.here = uncalled

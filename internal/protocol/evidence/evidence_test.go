@@ -34,7 +34,7 @@ func (t *Tally) find(route string) *Series {
 
 func (t *Tally) successor() *Tally {
 	next := NewTally()
-	next.Inherit(t.History([]keyspace.Range{keyspace.Root}))
+	next.Inherit(t.History([]keyspace.Range{keyspace.Root}, false))
 	return next
 }
 
@@ -109,7 +109,7 @@ func TestMovedCellsBringTheirRecord(t *testing.T) {
 		t.Errorf("%d of %d calls were slower than before", slowed, s.Repeats)
 	}
 	home := keyspace.At(keyspace.HashOf("since"), 40)
-	if h := old.History([]keyspace.Range{home}); len(h.Cells) != 2*pastBytes {
+	if h := old.History([]keyspace.Range{home}, false); len(h.Cells) != 2*pastBytes {
 		t.Errorf("one cell's history has %d bytes", len(h.Cells))
 	}
 }
@@ -199,22 +199,34 @@ func TestAHistogramTravelsWithoutItsEmptyEnd(t *testing.T) {
 }
 
 // Every cell fails under a bad release, and is handed back to a sound one. Then a third release fails them all.
-func TestACellThatHasWorkedSinceARollbackIsNotExcusedAgain(t *testing.T) {
+func TestTheFaultsOfAReleaseThatWasRolledBackExcuseOnlyTheRollback(t *testing.T) {
 	for name, c := range map[string]struct {
+		failedBefore  bool
 		afterRollback []Ending
 		excused       bool
 	}{
-		"has worked":      {[]Ending{Success}, false},
-		"has had no call": {nil, true},
-		"still fails":     {[]Ending{Failure}, true},
-		"fails at times":  {[]Ending{Success, Failure, Success}, true},
+		"has worked":        {false, []Ending{Success}, false},
+		"has had no call":   {false, nil, false},
+		"has always failed": {true, nil, true},
+		"still fails":       {false, []Ending{Failure}, true},
+		"fails at times":    {false, []Ending{Success, Failure, Success}, true},
 	} {
-		bad, sound := NewTally(), NewTally()
+		first, sound := NewTally(), NewTally()
+		first.Add(request("cell", "a", Success))
+		if c.failedBefore {
+			first.repeat(3, request("cell", "a", Failure))
+		}
+		bad := first.successor()
 		bad.repeat(10, request("cell", "a", Failure))
 		sound.Stay(3, nil)
-		sound.Inherit(bad.History([]keyspace.Range{keyspace.Root}))
+		sound.Inherit(bad.History([]keyspace.Range{keyspace.Root}, true))
 		for _, ending := range c.afterRollback {
 			sound.Add(request("cell", "a", ending))
+		}
+		for _, s := range sound.Report(0, nil).Returned.Series {
+			if s.Raw(Failed).Hits > 0 {
+				t.Errorf("a cell that %s counts against the rollback", name)
+			}
 		}
 		next := sound.successor()
 		next.repeat(5, request("cell", "a", Failure))

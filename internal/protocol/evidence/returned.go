@@ -21,7 +21,7 @@ type returned struct {
 // Those that an earlier rollback brought are among the kept ones. A repeated call changes nothing.
 func (t *Tally) Stay(release int, kept []keyspace.Range) {
 	next := &returned{NewTally(), release, setOf(kept)}
-	next.Inherit(t.History(nil))
+	next.Inherit(t.History(nil, false))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := t.returned.Load()
@@ -29,7 +29,7 @@ func (t *Tally) Stay(release int, kept []keyspace.Range) {
 		return
 	}
 	if last != nil {
-		t.pasts.inherit(last.pasts.export(next.kept.has))
+		t.pasts.inherit(last.pasts.export(next.kept.has, false))
 	}
 	next.version = t.version
 	t.returned.Store(next)

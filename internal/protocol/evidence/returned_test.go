@@ -21,7 +21,7 @@ func TestCellsThatComeWithARollbackAreCountedApart(t *testing.T) {
 	tally.Add(request("kept", route, Success))
 	giver.repeat(3, request("always failed", route, Failure))
 	tally.Stay(3, only("kept"))
-	tally.Inherit(giver.History(only("always failed")))
+	tally.Inherit(giver.History(only("always failed"), true))
 	for _, cell := range []string{"kept", "returned", "always failed"} {
 		tally.Add(request(cell, route, Failure))
 	}

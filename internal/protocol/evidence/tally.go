@@ -296,12 +296,12 @@ type History struct {
 	Cells   []byte `json:"cells"`
 }
 
-// History returns that of some ranges.
-func (t *Tally) History(ranges []keyspace.Range) (h History) {
+// History returns that of some ranges. rollsBack says that a rollback is taking them from this node's release.
+func (t *Tally) History(ranges []keyspace.Range, rollsBack bool) (h History) {
 	leaving := setOf(ranges)
-	h.Cells = t.pasts.export(func(cell keyspace.Hash) bool { return leaving.has(cell) && t.tallyOf(cell) == t })
+	h.Cells = t.pasts.export(func(cell keyspace.Hash) bool { return leaving.has(cell) && t.tallyOf(cell) == t }, rollsBack)
 	if part := t.returned.Load(); part != nil {
-		h.Cells = append(h.Cells, part.pasts.export(leaving.has)...)
+		h.Cells = append(h.Cells, part.pasts.export(leaving.has, rollsBack)...)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 	"sluice.dev/sluice"
 )
 
-// build is set by the linker. The build "unique" has a migration that fails on equal notes, and a slow check.
+// build is set by the linker, so that there can be several programs.
 var build string
 
 func main() {
@@ -86,15 +86,7 @@ func main() {
 		return nil
 	})
 
-	app := sluice.App{Handler: mux, Migrations: []string{`CREATE TABLE notes(note)`}}
-	if build == "unique" {
-		app.Migrations = append(app.Migrations, `CREATE UNIQUE INDEX once ON notes(note)`)
-		app.Check = func(context.Context) error {
-			time.Sleep(300 * time.Millisecond)
-			return nil
-		}
-	}
-	sluice.Main(app)
+	sluice.Main(sluice.App{Handler: mux, Migrations: []string{`CREATE TABLE notes(note)`}})
 }
 
 type panicky struct{}

@@ -1,0 +1,57 @@
+package rehearsal_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+// Each case writes while the handoff's last look is running App.Check, and so after that has listed the cells.
+func TestAStateThatMovesUntriedIsTriedByItsTaker(t *testing.T) {
+	for name, c := range map[string]struct {
+		migration, note string
+		want            evidence.Work
+	}{
+		"the migration fails":     {unique, "first", evidence.Migrations},
+		"the migration does harm": {`UPDATE notes SET text = '' WHERE text = 'fragile'`, "fragile", evidence.Invariants},
+	} {
+		t.Run(name, func(t *testing.T) {
+			th := NewTheatre(t, Notebook(nil))
+			th.Fill(10)
+			var looking atomic.Bool
+			app := Checked(Notebook(nil, c.migration))
+			check := app.Check
+			app.Check = func(ctx context.Context) error {
+				if From(ctx).Cell == "trigger" && !looking.Swap(true) {
+					th.Must("POST", "blank-already", "/notes", "")
+					th.Must("POST", "cell-3", "/notes", c.note)
+				}
+				return check(ctx)
+			}
+			next := th.Start(2, app)
+			WantFailures(t, th.Scan(next, 10))
+			th.Old.Rehearsal.StopLooking()
+			th.Must("POST", "trigger", "/notes", "text")
+			Check(th.HandOff(next))
+
+			var blamed []evidence.Series
+			for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+				tried := next.Rehearsal.HasTriedLatecomers()
+				report := Must(next.Report(t.Context(), control.ReportOrder{Order: next.Order(), WithEvidence: true}))
+				blamed = slices.DeleteFunc(report.Evidence.Series, func(s evidence.Series) bool { return s.Route == "" || s.Calls == 0 })
+				if tried {
+					break
+				}
+			}
+			if len(blamed) != 1 || blamed[0].Work != c.want || !slices.Equal(blamed[0].Examples[evidence.Failed].Cells, []string{"cell-3"}) {
+				t.Errorf("the evidence is %+v", blamed)
+			}
+		})
+	}
+}

@@ -168,7 +168,9 @@ func (r *runner) nodeCall(o observe.Order) call {
 		if o.Indirect && len(o.Movers) > 1 {
 			return r.throughStore(o)
 		}
-		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves})
+		newest := r.known.Record.Newest()
+		rollsBack := newest.RollbackTo != 0 && n.Release != newest.Number && o.Moves[0].To.Release == newest.Number
+		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves, RollsBack: rollsBack})
 	case action.Acquire:
 		return r.acquire(o, n, r.known.Node(n.For), o.Ranges)
 	case action.Split:

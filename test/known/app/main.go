@@ -16,7 +16,7 @@ import (
 )
 
 // build is set by the linker, so that there can be several programs.
-var build string
+var build string //nolint:unused // Only the linker uses it.
 
 func main() {
 	mux := http.NewServeMux()

@@ -23,22 +23,32 @@ func (s *session) seed(ctx context.Context, r *Result) error {
 	if err != nil {
 		return err
 	}
+	first := program
+	if s.Agents {
+		if first, err = s.Programs.notes(ctx, firstAgents); err != nil {
+			return err
+		}
+	}
 	if err := s.apply(ctx, 0); err != nil {
 		return err
 	}
 	began := time.Now()
-	if err := s.cli.Deploy(ctx, s.Fleet, program, "--wait"); err != nil {
+	if err := s.cli.Deploy(ctx, s.Fleet, first, "--wait"); err != nil {
 		return err
 	}
 	r.add("provision_s", "first deploy", time.Since(began).Seconds())
 
-	bytes := 0
-	for cell := range uint32(s.Cells) {
-		bytes += s.Sizes.Of(cell)
+	cells := worker.Population{Target: s.target(s.Fleet, s.Cells), Sizes: s.Sizes, Width: s.Width}
+	if s.Agents {
+		if err := s.ageAgents(ctx, cells, program); err != nil {
+			return err
+		}
+		cells.Again = true
 	}
+	bytes := s.Sizes.Total(s.Cells)
 	s.sayf("Writing %s MB to %s cells", grouped(float64(bytes)/1e6), grouped(float64(s.Cells)))
 	began = time.Now()
-	if err := s.Crew.Seed(ctx, worker.Population{Target: s.target(s.Fleet, s.Cells), Sizes: s.Sizes, Width: s.Width}); err != nil {
+	if err := s.Crew.Seed(ctx, cells); err != nil {
 		return err
 	}
 	r.add("cells", "cells", float64(s.Cells))

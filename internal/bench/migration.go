@@ -10,17 +10,22 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// These count the migrations of migratingNotes and of backfillingNotes.
-const migratedSchema, backfilledSchema = 2, 3
+// migratedSchema counts the migrations of migratingNotes. backfillingNotes has one more.
+func (w Workload) migratedSchema() int {
+	if w.Agents {
+		return 3
+	}
+	return 2
+}
 
 // migration rolls out a release that adds a column.
 func (s *session) migration(ctx context.Context, r *Result) error {
-	return s.rollMigration(ctx, r, migratingNotes, migratedSchema)
+	return s.rollMigration(ctx, r, migratingNotes, s.migratedSchema())
 }
 
 // backfill rolls out a release that adds a column and fills it in every row.
 func (s *session) backfill(ctx context.Context, r *Result) error {
-	return s.rollMigration(ctx, r, backfillingNotes, backfilledSchema)
+	return s.rollMigration(ctx, r, backfillingNotes, s.migratedSchema()+1)
 }
 
 // rollMigration rolls out a release that has so many migrations. A cell applies them when it is next used.
@@ -45,8 +50,8 @@ func (s *session) rollMigration(ctx context.Context, r *Result, notes rig.Notes,
 func (s *session) migrated(ctx context.Context, r *Result) error {
 	waiting, cancel := context.WithTimeout(ctx, time.Minute) // Nodes count a range's cells once they have its indexes.
 	defer cancel()
-	status, _ := s.cli.AwaitDetails(waiting, s.Fleet, func(status rig.Details) bool { return status.CellsAt(migratedSchema) >= s.Cells })
-	cells := status.CellsAt(migratedSchema)
+	status, _ := s.cli.AwaitDetails(waiting, s.Fleet, func(status rig.Details) bool { return status.CellsAt(s.migratedSchema()) >= s.Cells })
+	cells := status.CellsAt(s.migratedSchema())
 	if r.headline("migrated", "cells that have the migration", float64(cells)); cells < s.Cells {
 		r.missf("only %d of %d cells have the migration", cells, s.Cells)
 	}

@@ -30,11 +30,19 @@ type Programs struct {
 	// Source is the tree to build from. The default is the one that has the working
 	// directory in it, or else the copy of the library and examples in this program.
 	Source string
+	// agents says that the app is the agents app, and not the notes example.
+	agents bool
 }
 
 // BuildAll builds every program that a workload can need, for machines that cannot.
 func (p Programs) BuildAll(ctx context.Context) error {
 	for _, notes := range []rig.Notes{notesV1, notesV2, failingNotes, crashingNotes, blankingNotes, readOnlyNotes, migratingNotes, backfillingNotes} {
+		if _, err := p.notes(ctx, notes); err != nil {
+			return err
+		}
+	}
+	p.agents = true
+	for _, notes := range []rig.Notes{firstAgents, notesV1, notesV2, migratingNotes, backfillingNotes} {
 		if _, err := p.notes(ctx, notes); err != nil {
 			return err
 		}
@@ -52,6 +60,9 @@ func (p Programs) sluice(ctx context.Context) (string, error) {
 }
 
 func (p Programs) notes(ctx context.Context, n rig.Notes) (string, error) {
+	if p.agents {
+		return p.find("agents-"+n.Version, func(source, out string) error { return buildAgents(ctx, source, out, n) })
+	}
 	return p.find("notes-"+n.Version+n.Fault, func(source, out string) error { return rig.BuildNotes(ctx, source, out, n) })
 }
 

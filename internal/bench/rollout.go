@@ -74,6 +74,7 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 	s.judge(r, t)
 	r.describeMoves(t)
 	r.describeStore(t)
+	s.describeDisks(r, t)
 	s.describePhases(ctx, r, release, t)
 	if i := slices.IndexFunc(after, func(p rig.Process) bool { return p.Release != release }); i >= 0 {
 		r.missf("node %s of release %d outlived the rollout", after[i].Name, after[i].Release)
@@ -229,6 +230,7 @@ func (s *session) rollback(ctx context.Context, r *Result) error {
 	s.judge(r, t)
 	r.describeMoves(t)
 	r.describeStore(t)
+	s.describeDisks(r, t)
 	s.describePhases(ctx, r, before.Release+1, t)
 	return nil
 }

@@ -131,6 +131,9 @@ func (o Options) Check(w Workload) error {
 	if err := (traffic.HTTPS{Roots: o.GatewayRoots}).Validate(); err != nil {
 		return fmt.Errorf("--gateway-ca: %w", err)
 	}
+	if w.Agents {
+		return w.checkAgents()
+	}
 	return nil
 }
 
@@ -158,6 +161,9 @@ func Run(ctx context.Context, w Workload, o Options) (report Report, err error) 
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // The generator's pauses would count as waits.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if w.Agents {
+		w = w.sizedForAgents()
+	}
 	report.Workload = w
 	s := &session{Workload: w, Options: o}
 	if s.Crew == nil {
@@ -192,7 +198,7 @@ func Run(ctx context.Context, w Workload, o Options) (report Report, err error) 
 func (s *session) connect(ctx context.Context) (stop func() error, err error) {
 	s.cli.Context = s.Context
 	own := s.Programs == Programs{}
-	s.Programs.Dir = cmp.Or(s.Programs.Dir, s.scratch)
+	s.Programs.Dir, s.Programs.agents = cmp.Or(s.Programs.Dir, s.scratch), s.Agents
 	if own {
 		s.cli.Sluice, err = os.Executable()
 	} else {

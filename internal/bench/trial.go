@@ -63,6 +63,9 @@ func (s *session) load() traffic.Load {
 	if s.Subscribers {
 		load.SubscribeEvery = s.CellsPerSubscriber
 	}
+	if s.Agents {
+		load.WorkingSet = s.workingSet()
+	}
 	return load
 }
 
@@ -151,6 +154,12 @@ func (r *Result) describe(t trial) {
 	r.headline("p999_ms", "wait, p99.9", ms(waits.Quantile(0.999)))
 	r.headline("steady_p999_ms", "wait before it, p99.9", ms(t.calm.Waits().Quantile(0.999)))
 	r.headline("max_ms", "wait, longest", ms(waits.Max))
+	if cold := t.fleet.Cold; cold.Count > 0 {
+		r.add("cold_requests", "further requests, for cold cells or old rows", float64(cold.Count))
+		r.headline("cold_p50_ms", "wait of those, p50", ms(cold.Quantile(0.5)))
+		r.add("cold_p99_ms", "wait of those, p99", ms(cold.Quantile(0.99)))
+		r.headline("cold_max_ms", "wait of those, longest", ms(cold.Max))
+	}
 	if spared := t.fleet.Spared; spared.Count > 0 {
 		r.headline("others_p999_ms", "wait of cells that lost no node, p99.9", ms(spared.Quantile(0.999)))
 		r.add("others_max_ms", "wait of cells that lost no node, longest", ms(spared.Max))

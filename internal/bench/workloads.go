@@ -26,6 +26,11 @@ type Workload struct {
 	Autoscale    string `json:"autoscale,omitempty"`
 	NoWarmCopies bool   `json:"noWarmCopies,omitempty"`
 
+	// Agents says that the fleet runs the agents app in place of the notes example. Sizes then follow from Cells, and so do Limits unless they are given.
+	Agents bool `json:"agents,omitempty"`
+	// Turnover is the time in which the agents' working set is replaced, or zero if it stands still.
+	Turnover time.Duration `json:"turnover,omitempty"`
+
 	Cells int           `json:"cells"`
 	Sizes traffic.Sizes `json:"sizes"`
 	// Width is how many cells each worker seeds or reads back at once.
@@ -88,6 +93,10 @@ func Workloads() []Workload {
 		like("heavy", "Roll a release over 12 GB of large cells on 3 nodes", func(w *Workload) {
 			w.Hosts, w.Nodes, w.Cells, w.Width, w.Rate = 3, 3, 7600, 64, 700
 			w.Sizes = traffic.Sizes{{Every: 1250, Bytes: 100_000_000}, {Every: 1, Bytes: 1_500_000}}
+		}),
+		like("agents", "Roll out, add a column and roll back, on cells of 10 kB to 10 GB that fill ten times the nodes' disks", func(w *Workload) {
+			w.Agents, w.Turnover, w.Cells, w.Sizes, w.Width, w.Rate, w.Subscribers = true, 2*time.Minute, 1_000_000, nil, 256, 1000, false
+			w.Steps = between("rollout", "migration", "rollback")
 		}),
 		like("quillwell", "Roll a release over 3 million cells on 180 machines, with 300 previews open", func(w *Workload) {
 			w.Hosts, w.Nodes, w.Cells, w.Rate, w.Previews, w.Awake = 180, 180, 3_000_000, 40_000, 300, 30

@@ -96,6 +96,9 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 
 	f.Float64Var(&w.Rate, "rate", w.Rate, "requests a second, over all workers")
 	f.Float64Var(&w.Writes, "writes", w.Writes, "the share of requests that write")
+	if w.Agents {
+		f.DurationVar(&w.Turnover, "turnover", w.Turnover, "the time in which the working set is replaced; with 0 it stands still, and no old row is read")
+	}
 	f.BoolVar(&w.Subscribers, "subscribers", w.Subscribers, "keep a WebSocket open on some cells")
 	f.IntVar(&w.CellsPerSubscriber, "cells-per-subscriber", w.CellsPerSubscriber, "one in so many cells has that WebSocket")
 	f.BoolVar(&w.HTTPS, "https", w.HTTPS, "have clients use HTTPS, as they do anyway if an --existing cluster's gateways have such URLs")

@@ -68,6 +68,8 @@ type Op struct {
 	Kind     Kind
 	Outcome  Outcome
 	Replayed bool
+	// Cold says that the request was for a cell outside the working set, or for an old row.
+	Cold bool
 }
 
 // Wait is the time that a user would have waited.

@@ -48,13 +48,14 @@ type Client struct {
 	inUse atomic.Uint64
 	// counts holds the most notes that each cell is known to have.
 	counts []atomic.Uint32
+	warmth warmth
 	recorder
 }
 
 // NewClient returns a client with an empty record.
 func NewClient(t Target) *Client {
 	t.Timeout = cmp.Or(t.Timeout, time.Minute)
-	c := &Client{target: t, counts: make([]atomic.Uint32, t.Cells)}
+	c := &Client{target: t, counts: make([]atomic.Uint32, t.Cells), warmth: warmth{until: map[uint32]check.Time{}}}
 	for _, addr := range t.Gateways {
 		c.pools = append(c.pools, &pool{addr: addr, secure: t.HTTPS.config(t.Host)})
 	}
@@ -96,7 +97,7 @@ func (c *Client) Write(ctx context.Context, cell uint32, size int) Answer {
 
 // Read makes one attempt to read a cell's newest notes.
 func (c *Client) Read(ctx context.Context, cell uint32) Answer {
-	return c.read(ctx, c.newest(Now(), cell))
+	return c.read(ctx, c.newest(Now(), cell), "")
 }
 
 func (c *Client) newest(due check.Time, cell uint32) check.Op {
@@ -114,9 +115,10 @@ func (c *Client) write(ctx context.Context, op check.Op, size int, keyed bool) A
 	return c.attempt(ctx, op, append(append(request, "\r\n"...), body...))
 }
 
-func (c *Client) read(ctx context.Context, op check.Op) Answer {
+// read adds moreQuery to the URL. The notes app ignores the parameters that only the agents app has.
+func (c *Client) read(ctx context.Context, op check.Op, moreQuery string) Answer {
 	return c.attempt(ctx, op, fmt.Appendf(nil,
-		"GET /%s/notes?after=%d&limit=%d HTTP/1.1\r\nHost: %s\r\n\r\n", c.Name(op.Cell), op.After, op.Limit, c.target.Host))
+		"GET /%s/notes?after=%d&limit=%d%s HTTP/1.1\r\nHost: %s\r\n\r\n", c.Name(op.Cell), op.After, op.Limit, moreQuery, c.target.Host))
 }
 
 func (c *Client) attempt(ctx context.Context, op check.Op, request []byte) Answer {
@@ -187,6 +189,8 @@ func (a *Answer) interpret(response *http.Response, body []byte) []check.Note {
 		return notes
 	case status == http.StatusServiceUnavailable && a.From.Error != "" && header.Get("Retry-After") != "":
 		a.Outcome = check.Refused
+	case status == http.StatusTooEarly && a.Kind == check.Read && release > 0:
+		a.Outcome, a.From.Error = check.AppError, "a letter or a timer of the cell has not arrived"
 	case status == http.StatusGatewayTimeout && a.From.Error != "":
 		a.Outcome = check.Unknown
 	case status >= 500 && (release > 0 || a.Replayed):

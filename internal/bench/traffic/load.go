@@ -45,6 +45,8 @@ type Load struct {
 	Gateways int `json:"gateways"`
 	// With a Day, the rate rises from a twentieth of Rate to all of it and falls again in that time.
 	Day time.Duration `json:"day"`
+	// WorkingSet, if it has cells, takes the place of the hot set. It is for the agents app.
+	WorkingSet WorkingSet `json:"workingSet,omitzero"`
 	// Seed decides when requests are due and which cells they go to. Texts are always fresh.
 	Seed uint64 `json:"seed"`
 }
@@ -90,7 +92,7 @@ func (c *Client) Start(ctx context.Context, load Load) (stop func(), err error) 
 					sleep(sending, ahead-time.Second/2)
 				}
 			} else if sleepUntil(sending, due) {
-				requests.Go(func() { c.send(ctx, sending, due, a, rand.Float64() < load.Keyed) })
+				requests.Go(func() { c.send(ctx, sending, due, a, load) })
 			}
 		}
 	})
@@ -102,16 +104,28 @@ func (c *Client) Start(ctx context.Context, load Load) (stop func(), err error) 
 	}), nil
 }
 
-func (c *Client) send(ctx, sending context.Context, due check.Time, a arrival, keyed bool) {
+func (c *Client) send(ctx, sending context.Context, due check.Time, a arrival, load Load) {
+	keyed, drifts := rand.Float64() < load.Keyed, load.WorkingSet.Cells > 0
+	cold := drifts && (a.recall || c.warmth.isCold(a.cell, due))
+	noted := func(answer Answer) check.Outcome {
+		if drifts {
+			c.warmth.note(answer.Op)
+		}
+		return answer.Outcome
+	}
 	inFlight <- struct{}{}
 	defer func() { <-inFlight }()
 	if !a.write {
-		c.read(ctx, c.newest(due, a.cell))
+		op, query := c.newest(due, a.cell), ""
+		if op.Cold = cold; a.recall {
+			query = fmt.Sprint("&recall=", rand.Uint32())
+		}
+		noted(c.read(ctx, op, query))
 		return
 	}
-	op := check.Op{Due: due, Cell: a.cell, Write: newWriteID()}
+	op := check.Op{Due: due, Cell: a.cell, Write: newWriteID(), Cold: cold}
 	for range maxRetries {
-		outcome := c.write(ctx, op, noteBytes, keyed).Outcome
+		outcome := noted(c.write(ctx, op, noteBytes, keyed))
 		again := outcome == check.Refused || outcome == check.Unknown || rand.N(8) == 0
 		if !keyed || !again || !sleep(sending, retryPause) {
 			return

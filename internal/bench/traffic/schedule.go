@@ -27,6 +27,8 @@ type arrival struct {
 	at    time.Duration
 	cell  uint32
 	write bool
+	// recall has a read fetch an old row too.
+	recall bool
 }
 
 func newSchedule(load Load, cells int) *schedule {
@@ -35,13 +37,17 @@ func newSchedule(load Load, cells int) *schedule {
 
 func (s *schedule) next() arrival {
 	s.at += time.Duration(s.random.ExpFloat64() / s.load.rateAt(s.at) * float64(time.Second))
+	if set := s.load.WorkingSet; set.Cells > 0 {
+		write := s.random.Float64() < s.load.Writes
+		return arrival{s.at, set.draw(s.random, s.at, s.cells), write, !write && set.recalls(s.random)}
+	}
 	// The hot set jumps by a multiple of OnePercent where it can, so rank 0 stays on such a multiple.
 	round, jump := s.cells, 1
 	if hundreds := s.cells / OnePercent; hundreds > 1 {
 		round, jump = hundreds*OnePercent, OnePercent*max(1, hundreds/37)
 	}
 	hottest := int(s.at/hotPeriod) * jump % round
-	return arrival{s.at, uint32((hottest + zipf(s.random, s.cells)) % s.cells), s.random.Float64() < s.load.Writes}
+	return arrival{at: s.at, cell: uint32((hottest + zipf(s.random, s.cells)) % s.cells), write: s.random.Float64() < s.load.Writes}
 }
 
 // zipf draws a rank below n, by rejection-inversion: rand.Zipf takes no exponent below 1.

@@ -43,6 +43,17 @@ func (s Sizes) Of(cell uint32) int {
 	return minText
 }
 
+// Total returns the size of the first so many cells.
+func (s Sizes) Total(cells int) (bytes int) {
+	for cell := range uint32(cells) {
+		bytes += s.Of(cell)
+	}
+	return bytes
+}
+
+// Largest returns a cell of the first class.
+func (s Sizes) Largest() uint32 { return uint32(s[0].Every / 3) }
+
 func scramble(n uint64) uint64 { return rand.NewPCG(n, n).Uint64() }
 
 // Seed writes to every cell, width of them at once.
@@ -80,7 +91,7 @@ func (c *Client) ReadBack(ctx context.Context, sizes Sizes, width int) error {
 			}
 			a, err := insist(ctx, func() Answer {
 				op.Due = Now()
-				return c.read(ctx, op)
+				return c.read(ctx, op, "&settled=1")
 			})
 			if err != nil {
 				return fmt.Errorf("reading back: %w", err)

@@ -44,6 +44,8 @@ type Digest struct {
 	FirstFailureLead time.Duration `json:"firstFailureLead"`
 	Reads            Histogram     `json:"reads"`
 	Writes           Histogram     `json:"writes"`
+	// Cold has the waits for cold cells and old rows, which are in neither Reads nor Writes.
+	Cold Histogram `json:"cold"`
 	// Spared has the waits for the answers of other nodes than the window's casualties, if it has any.
 	Spared Histogram `json:"spared"`
 	// Lag is how late requests were sent: the generator's own part in the waits.
@@ -80,6 +82,7 @@ func (d *Digest) Add(other Digest) {
 	d.Answered, d.Saved = d.Answered+other.Answered, d.Saved+other.Saved
 	d.Reads.Add(other.Reads)
 	d.Writes.Add(other.Writes)
+	d.Cold.Add(other.Cold)
 	d.Lag.Add(other.Lag)
 	d.Spared.Add(other.Spared)
 	d.LastFailure, d.FirstFailureLead = max(d.LastFailure, other.LastFailure), max(d.FirstFailureLead, other.FirstFailureLead)
@@ -127,9 +130,12 @@ func Summarize(r *check.Record, w Window) Digest {
 func (d *Digest) count(op *check.Op, server check.Server, w Window) {
 	d.Tally.Count(op.Outcome)
 	d.Lag.Observe(op.Sent.Sub(op.Due))
-	if op.Kind == check.Write {
+	switch {
+	case op.Cold:
+		d.Cold.Observe(op.Wait())
+	case op.Kind == check.Write:
 		d.Writes.Observe(op.Wait())
-	} else {
+	default:
 		d.Reads.Observe(op.Wait())
 	}
 	if _, hit := slices.BinarySearch(w.Casualties, server.Node); !hit && server.Node != "" && len(w.Casualties) > 0 {

@@ -38,6 +38,8 @@ type Population struct {
 	Sizes traffic.Sizes `json:"sizes"`
 	// Width is how many cells a worker seeds or reads back at once.
 	Width int `json:"width"`
+	// Again says that the cells have been seeded before, and that their record goes on.
+	Again bool `json:"again,omitempty"`
 }
 
 const (
@@ -95,8 +97,11 @@ func (l *Local) Seed(ctx context.Context, p Population) (struct{}, error) {
 		return struct{}{}, err
 	}
 	client := traffic.NewClient(p.Target)
-	defer client.Close()
 	l.mu.Lock()
+	if earlier, ok := l.fleets[p.Host]; ok && p.Again {
+		client = earlier.client
+	}
+	defer client.Close()
 	l.fleets[p.Host] = fleet{p, client}
 	l.mu.Unlock()
 	return struct{}{}, client.Seed(ctx, p.Sizes, p.Width)

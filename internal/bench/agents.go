@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/bench/worker"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/store"
 )
 
 const (
@@ -71,6 +72,26 @@ func (s *session) ageAgents(ctx context.Context, cells worker.Population, progra
 		return err
 	}
 	return s.cli.Deploy(ctx, s.Fleet, program, "--wait")
+}
+
+// awaitMerges waits until the agents' nodes write few packs. They merge what was seeded for minutes, and that reads more than a rollout should.
+func (s *session) awaitMerges(ctx context.Context) error {
+	const quietFor, patience = 15 * time.Second, 20 * time.Minute
+	if !s.Agents {
+		return nil
+	}
+	s.sayf("Waiting until the seeded packs have been merged")
+	few := max(int64(s.Sizes.Total(s.Cells))/dataPerDisk/100, 4*mebibyte)
+	for began := time.Now(); time.Since(began) < patience; {
+		from := s.now(ctx)
+		if err := pause(ctx, quietFor); err != nil {
+			return err
+		}
+		if work, ok := between(from, s.now(ctx)); !ok || work.Sum(store.Series{Op: store.Put, Kind: store.Packs}).BytesIn < few {
+			break
+		}
+	}
+	return nil
 }
 
 // describeDisks compares what an action read of the store's packs with the size of the nodes' disks. Requests to cold cells read

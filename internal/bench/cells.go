@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -58,7 +59,7 @@ func (s *session) seed(ctx context.Context, r *Result) error {
 		return err
 	}
 	s.sayf("Letting the fleet settle under traffic for %v", s.Settle)
-	return s.during(ctx, s.load(), func() error { return pause(ctx, s.Settle) })
+	return s.during(ctx, s.load(), func() error { return cmp.Or(pause(ctx, s.Settle), s.awaitMerges(ctx)) })
 }
 
 func (s *session) wipe(ctx context.Context, r *Result) error {

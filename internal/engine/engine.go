@@ -23,6 +23,8 @@ var (
 	ErrFull = errors.New("the storage quota is used up")
 	// ErrFenced means that another node has sealed this node's log.
 	ErrFenced = errors.New("this node has been fenced")
+	// ErrOutdated means that a snapshot's state is no longer kept. A new snapshot will do.
+	ErrOutdated = errors.New("the cell's state has been erased since the read began")
 	// ErrRetired means that the node stopped on its controller's order.
 	ErrRetired = errors.New("this node has retired")
 )
@@ -44,6 +46,8 @@ type Engine interface {
 	// ctx bounds its reads too. Begin waits while the cell is being handed off.
 	// It fails with *MovedError, record.ErrDamaged or ctx's cause.
 	Begin(ctx context.Context, cell string) (Txn, error)
+	// Snapshot is Begin for a transaction that only reads. Any number may run on a cell, beside the one that writes.
+	Snapshot(ctx context.Context, cell string) (Snapshot, error)
 	// Holds returns nil once it is proved that the node served the cell at some moment during the
 	// call. It reads nothing, and may run beside the cell's transaction. It waits and fails as Begin does.
 	Holds(ctx context.Context, cell string) error
@@ -109,6 +113,16 @@ type Txn interface {
 	// *MovedError, ErrOverloaded or ErrFull, the transaction has had no effect.
 	// For a change of megabytes it takes as long as saving that does, even if Begin's ctx ends.
 	Commit(change *Change) (Proof, error)
+}
+
+// Snapshot is a Txn that shows its cell as it found it, whatever is committed later. Its commit point is its beginning,
+// and its Commit takes no change. It must be closed, since the engine keeps for it what later commits overwrite.
+type Snapshot interface {
+	Txn
+	// Context ends when the snapshot can no longer be read: the cell has left the node or is being purged. A split does not end it.
+	// Reads and Commit then fail with its cause, which is *MovedError or ErrOutdated.
+	Context() context.Context
+	Close()
 }
 
 // Change is what a transaction wrote. The engine keeps its memory.

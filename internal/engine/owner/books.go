@@ -51,10 +51,10 @@ func newBooks(l *life, t *table, journal *nodelog.Writer, library *library) *boo
 }
 
 // cacheBudget makes room for a tail that checkpoints have fallen behind. The log's queue or a pack has a second copy of that.
-// It also makes room for the commits that are in no tail.
+// It also makes room for the commits that are in no tail, and for what snapshots keep.
 func (b *books) cacheBudget() int64 {
 	behind := max(b.tailBytes.Load()-b.CheckpointBytes, 0)
-	return max(b.CacheBytes-2*behind-b.stalledBytes.Load()-b.large.bytes.Load(), b.CacheBytes/8)
+	return max(b.CacheBytes-2*behind-b.stalledBytes.Load()-b.large.bytes.Load()-b.table.snapshots.keptBytes.Load(), b.CacheBytes/8)
 }
 
 // load waits until h knows its cells. The work goes on if ctx ends, and starts afresh after a failure.
@@ -176,6 +176,10 @@ func (b *books) commit(h *holding, c *cell, change *engine.Change, release int) 
 	// Safeguard: a repeatable commit hides no earlier one.
 	needed := c.neededBy
 	slot := b.journal.Append(entries...)
+	// Safeguard: a purge ends its cell's snapshots.
+	if change.Afresh {
+		b.table.snapshots.outdate(c.name)
+	}
 	for _, d := range commits {
 		b.book(h, c, d, slot)
 	}
@@ -214,6 +218,8 @@ func (b *books) appendCommits(commits []patch.Delta, h *holding, c *cell, change
 
 // book applies a commit that has been appended to the log.
 func (b *books) book(h *holding, c *cell, d patch.Delta, slot uint64) {
+	// Safeguard: a snapshot keeps what a commit overwrites.
+	b.preserve(c, d.Patch, true)
 	c.savedBy, c.neededBy, c.tail = slot+1, slot+1, append(c.tail, d.Patch)
 	b.storedBytes.Add(h.advance(c, d))
 

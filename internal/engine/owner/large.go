@@ -199,6 +199,11 @@ func (c *largeCommit) swap(added pack.Layer) error {
 	b.packed(h, saved, current, layers...)
 	h.uploads.end(c.info.Name)
 	h.rest.floodUntil = b.clock.Now() + floodLasts
+	if len(c.leading) > 0 {
+		b.table.snapshots.outdate(c.info.Name)
+	}
+	// Safeguard: a snapshot keeps what a large commit overwrites.
+	b.preserve(c.cell, c.single.Patch, false)
 	b.storedBytes.Add(h.advance(c.cell, c.single.Delta))
 	// Safeguard: dropping the cached blocks that a large commit changes.
 	b.cache.dropChanged(c.cell, c.single.Patch)

@@ -108,7 +108,12 @@ func (s *sweeper) takeDue() (due map[keyspace.Range]lease.Record, keys []string)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	due = map[keyspace.Range]lease.Record{}
-	for now := s.clock.Now(); len(s.pending) > 0 && s.pending[0].due <= now; s.pending = s.pending[1:] {
+	now := s.clock.Now()
+	// Safeguard: a sweep waits for the snapshots that may need its packs.
+	if began, found := s.table.snapshots.oldest(); found {
+		now = min(now, began+s.SweepGrace-1)
+	}
+	for ; len(s.pending) > 0 && s.pending[0].due <= now; s.pending = s.pending[1:] {
 		if l := s.pending[0].lease; l.Revision > due[l.Value.Range].Revision {
 			due[l.Value.Range] = l
 		}

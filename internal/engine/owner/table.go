@@ -29,6 +29,9 @@ type table struct {
 	leaving map[*holding]bool
 	// passed has the revisions by which leases had left this node, or been split.
 	passed nodelog.Revisions
+
+	// snapshots has a lock of its own.
+	snapshots snapshots
 }
 
 func newTable() *table {

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
@@ -167,6 +168,8 @@ func (h *hostTable) readRoster() error {
 			h.byName[member.Name], h.sorted = m, slices.Insert(h.sorted, i, m)
 		} else if m.Member == member {
 			continue
+		} else if m.Addr != member.Addr {
+			h.term.events.add(fleet.Event{Kind: "host", Host: m.Name, Message: fmt.Sprintf("the supervisor at %s has taken the name %s from the one at %s", member.Addr, m.Name, m.Addr)})
 		}
 		m.stop()
 		ctx, stop := context.WithCancel(h.term.ctx)

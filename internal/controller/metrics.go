@@ -29,6 +29,7 @@ var (
 	leaderGauge    = gauge("controller_leader", "Whether this controller leads.")
 	storeGauge     = gauge("controller_store_answers", "Whether the store answers the leader.")
 	reachableGauge = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
+	cutOffGauge    = gauge("controller_gateway_cut_off", "1 for a gateway that reaches no node while others do.", "gateway")
 	previewsGauge  = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
 	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
 	releaseGauge   = gauge("fleet_release", "The newest release.", "fleet")
@@ -67,6 +68,9 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	hosts, _ := t.hosts.observe(nil)
 	for _, h := range hosts {
 		flag(reachableGauge, h.Silent == 0, h.Name)
+	}
+	for _, gateway := range t.routes.Reach().CutOff {
+		flag(cutOffGauge, true, gateway)
 	}
 	awake, asleep := map[string]float64{}, map[string]float64{}
 	for _, f := range t.fleets() {

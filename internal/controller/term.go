@@ -154,6 +154,7 @@ func (t *term) begin() error {
 		})
 	}
 	t.spawn(t.hosts.followRoster)
+	t.spawn(t.followCutOffGateways)
 	t.spawn(t.resumeSweeps)
 	t.spawn(func() {
 		for t.sleep(t.ctx, timing.Resync, nil) {

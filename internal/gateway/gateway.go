@@ -23,6 +23,7 @@ import (
 	"sluice.dev/sluice/internal/gateway/front"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier"
+	"sluice.dev/sluice/internal/protocol/cutoff"
 	"sluice.dev/sluice/internal/protocol/routes"
 )
 
@@ -41,8 +42,10 @@ const (
 
 // Config is what a gateway needs.
 type Config struct {
+	// Name is that of no other gateway.
+	Name    string
 	Cluster cluster.Config
-	// Bucket is the whole of the cluster's bucket. The gateway only reads it.
+	// Bucket is the whole of the cluster's bucket.
 	Bucket   bucket.Bucket
 	Listener net.Listener
 	// TLS, unless nil, makes Listener serve HTTPS.
@@ -56,6 +59,8 @@ type Config struct {
 	Stopping <-chan struct{}
 	// Ready, unless nil, answers /readyz for a host that names no fleet.
 	Ready func() error
+	// OnServing, unless nil, is given a function that fails while the gateway is cut off from the nodes and others are not.
+	OnServing func(duty func() error)
 	// Doubt is as in link.Client.
 	Doubt func() time.Duration
 	// Log and Metrics may be nil.
@@ -100,7 +105,7 @@ func Run(ctx context.Context, c Config) error {
 	store := record.Store{Bucket: c.Bucket, Clock: clock.System()}
 	g := &Gateway{
 		cluster: c.Cluster, domain: strings.ToLower(strings.Trim(cmp.Or(c.Cluster.Domain, "localhost"), ".")),
-		table: routes.Follow(life, store, c.Cluster.Credentials(cluster.Peers), log),
+		table: routes.Follow(life, c.Name, store, c.Cluster.Credentials(cluster.Peers), log),
 		ids:   courier.NewIDs(), log: log, doubt: c.Doubt,
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
@@ -108,6 +113,11 @@ func Run(ctx context.Context, c Config) error {
 		open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
 	g.metrics = newMetrics(c.Metrics, g)
+	if c.OnServing != nil {
+		reach := &cutoff.Gateway{Name: c.Name, Store: store, Routes: g.table, Log: log}
+		go reach.Run(ctx)
+		c.OnServing(reach.Ready)
+	}
 	server := &http.Server{
 		Handler:           g.serveUntil(c.Stopping, c.Ready),
 		ReadHeaderTimeout: stallTime, IdleTimeout: idleTime, MaxHeaderBytes: maxHeaderBytes,

@@ -50,20 +50,23 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		}
 		p.servePeers()
 		// Clients are served without waiting for this, which may itself wait for the store.
-		p.Go(func() error {
-			if err := p.join(cluster.GatewaysPrefix); err != nil {
-				return err
-			}
-			<-p.ctx.Done()
-			p.leave(cluster.GatewaysPrefix)
-			return nil
-		})
+		join := func(duty func() error) {
+			p.Go(func() error {
+				if err := p.announce(cluster.GatewaysPrefix); err != nil {
+					return err
+				}
+				p.ready.set(duty)
+				<-p.ctx.Done()
+				p.leave(cluster.GatewaysPrefix)
+				return nil
+			})
+		}
 		others := standstill.Members(p.store, rpc.NewClient(p.cluster.Credentials(cluster.Peers)), p.self.Machine)
 		// Requests that finish after p.ctx has ended need it too.
 		watching, stopWatching := context.WithCancel(context.WithoutCancel(p.ctx))
 		defer stopWatching()
 		return gateway.Run(p.ctx, gateway.Config{
-			Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure,
+			Name: c.Name, Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure, OnServing: join,
 			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping, Ready: p.ready.check,
 			Doubt: standstill.Start(watching, others, p.store.Clock, slog.Default()).Doubt,
 		})

@@ -52,13 +52,19 @@ func (p *process) scrubIfUnlisted(ctx context.Context, host *supervisor.Supervis
 
 // stayListed announces the host again if its record has gone, until ctx ends. It may have been
 // forgotten while it was cut off, and the deletion by which an earlier life left can land late.
-func (p *process) stayListed(ctx context.Context, host *supervisor.Supervisor) {
+// It fails if another machine has taken the host's name meanwhile, since the leader would never call this one again.
+func (p *process) stayListed(ctx context.Context, host *supervisor.Supervisor) error {
 	for clock.Sleep(ctx, p.store.Clock, stayListedEvery) == nil {
 		switch unlisted, err := p.scrubIfUnlisted(ctx, host); {
 		case unlisted && err != nil:
 			slog.Error("cannot join the cluster again", "err", err)
 		case unlisted:
 			_ = cluster.Announce(ctx, p.store, cluster.HostsPrefix, p.self) // It is tried again.
+		case err == nil:
+			if _, err := p.cluster.CheckName(ctx, p.store, cluster.HostsPrefix, p.self); errors.Is(err, cluster.ErrNameTaken) {
+				return err
+			}
 		}
 	}
+	return nil
 }

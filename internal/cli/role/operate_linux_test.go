@@ -2,6 +2,7 @@ package role_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/bench/rig"
@@ -36,7 +37,7 @@ func smallSite(t *testing.T) *testcluster.Site {
 	return s
 }
 
-func TestARoleIsReadyOnlyWhileItReachesTheStore(t *testing.T) {
+func TestEveryRoleButTheGatewayIsReadyOnlyWhileItReachesTheStore(t *testing.T) {
 	s := smallSite(t)
 	store, others := s.Machines[0], s.Machines[1:]
 	probed := []string{s.Rig.Gateway}
@@ -56,7 +57,11 @@ func TestARoleIsReadyOnlyWhileItReachesTheStore(t *testing.T) {
 	wantStatus(t, s, store.MetricsAddr(), "/readyz", http.StatusOK)
 	wantAll(http.StatusOK)
 	store.Stop()
-	wantAll(http.StatusServiceUnavailable)
+	for _, m := range append(s.Of("controller"), s.Of("supervisor")...) {
+		wantStatus(t, s, m.MetricsAddr(), "/healthz", http.StatusOK)
+		wantStatus(t, s, m.MetricsAddr(), "/readyz", http.StatusServiceUnavailable)
+	}
+	wantStatus(t, s, s.Rig.Gateway, "/readyz", http.StatusOK)
 	store.Start()
 	wantAll(http.StatusOK)
 }
@@ -79,4 +84,19 @@ func TestADeadHostIsForgottenWhileAnotherHasItsAddress(t *testing.T) {
 	testcluster.Await(s.Cluster, func() ([]struct{ Name string }, error) {
 		return rig.JSON[[]struct{ Name string }](s.Context(), s.Rig.CLI, "hosts")
 	}, func(hosts []struct{ Name string }) bool { return len(hosts) == 1 && hosts[0].Name == "new" })
+}
+
+func TestASecondMachineWithARunningOnesNameIsRefused(t *testing.T) {
+	s := smallSite(t)
+	s.Join(s.Machines...)
+	for _, first := range s.Machines[1:] {
+		twin := s.Add(first.Role, "twin-"+first.Role, "--name", first.Name)
+		if code, output := twin.Try(twin.Sluice); code != 1 || !strings.Contains(output, "is running as "+first.Name) {
+			t.Errorf("a second %s exited with %d: %s", first.Role, code, output)
+		}
+		if s.Join(first); first.Role != "controller" { // Commands know only the first controller's address.
+			first.Kill()
+			s.Join(twin)
+		}
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sluice.dev/sluice/internal/base/bucket"
 )
 
@@ -14,8 +16,10 @@ const (
 	// A probe asks the store at most once in storeCheckEvery, and waits storeCheckPatience: probes commonly time out after a second.
 	storeCheckEvery    = time.Second
 	storeCheckPatience = 750 * time.Millisecond
-	// storeTolerance is how long the store may have been silent. It spans a restart, so that no load balancer drops every gateway for one.
+	// storeTolerance is how long the store may have been failing. It spans a restart.
 	storeTolerance = 5 * time.Second
+	// storeSilence is when a read counts as failed. A store that is only slow makes no role unready.
+	storeSilence = 10 * time.Second
 )
 
 var (
@@ -52,29 +56,42 @@ type storeCheck struct {
 	store bucket.Bucket
 	key   string
 
+	reads singleflight.Group
+
 	mu sync.Mutex
 	// asked is when the last read ended, and answered when the last that succeeded did.
 	asked, answered time.Time
 }
 
+// check goes by the last read that has ended. A read outlives the probe that began it, or none would end on a slow store.
 func (s *storeCheck) check() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.asked) >= storeCheckEvery {
-		s.ask()
+	if asked, _ := s.times(); time.Since(asked) >= storeCheckEvery {
+		select {
+		case <-s.reads.DoChan(s.key, s.ask):
+		case <-time.After(storeCheckPatience):
+		}
 	}
-	if time.Since(s.answered) >= storeTolerance {
+	if asked, answered := s.times(); asked.After(answered) && time.Since(answered) >= storeTolerance {
 		return errNoStore
 	}
 	return nil
 }
 
-func (s *storeCheck) ask() {
-	ctx, cancel := context.WithTimeout(context.Background(), storeCheckPatience)
+func (s *storeCheck) times() (asked, answered time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.asked, s.answered
+}
+
+func (s *storeCheck) ask() (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), storeSilence)
 	defer cancel()
 	_, err := s.store.Get(ctx, s.key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.asked = time.Now()
 	if err == nil || errors.Is(err, bucket.ErrNotFound) {
 		s.answered = s.asked
 	}
+	return nil, err
 }

@@ -174,9 +174,8 @@ func (p *process) leave(prefix string) {
 	_ = p.store.Bucket.Delete(ctx, prefix+p.self.Name)
 }
 
-// join announces a role that serves its peers. From then on, it is ready while the store answers.
+// join announces a role. From then on, it is ready while the store answers.
 func (p *process) join(prefix string) error {
-	cluster.MountIdentity(p.mux, prefix, p.self.Name)
 	if err := p.announce(prefix); err != nil {
 		return err
 	}
@@ -194,9 +193,16 @@ func (p *process) announce(prefix string) error {
 		checks, ctx := errgroup.WithContext(p.ctx)
 		checks.Go(func() error { return bucket.Probe(ctx, p.store.Bucket) })
 		checks.Go(func() error { return p.cluster.CheckCompatible(ctx, p.store, p.self) })
+		var earlier record.Record[cluster.Member]
+		checks.Go(func() (err error) {
+			earlier, err = p.cluster.CheckName(ctx, p.store, prefix, p.self)
+			return err
+		})
 		if err := checks.Wait(); err != nil {
 			return err
 		}
+		// Only now may the process answer to its name. The earlier record may have another address of this very process.
+		cluster.MountIdentity(p.mux, prefix, p.self.Name)
 		// The claim is a conditional write, so it follows the probe of those. A store makes none: it may be the bucket of another cluster file.
 		if prefix != cluster.StoresPrefix {
 			if err := p.cluster.Claim(p.ctx, p.store); err != nil {
@@ -208,7 +214,7 @@ func (p *process) announce(prefix string) error {
 				return err
 			}
 		}
-		if err := cluster.Announce(p.ctx, p.store, prefix, p.self); err != nil {
+		if err := p.cluster.TakeName(p.ctx, p.store, prefix, earlier, p.self); err != nil {
 			return err
 		}
 		slog.Info("joined the cluster", "name", p.self.Name, "addr", p.self.Addr)

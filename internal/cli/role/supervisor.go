@@ -89,11 +89,10 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			return err
 		}
 		p.Go(func() error {
-			err := p.join(cluster.HostsPrefix)
-			if err == nil {
-				p.stayListed(p.ctx, host)
+			if err := p.join(cluster.HostsPrefix); err != nil {
+				return err
 			}
-			return err
+			return p.stayListed(p.ctx, host)
 		})
 		if s.awaitSignal(p.ctx, terminated, stopped, drained) {
 			close(leaving)

@@ -68,6 +68,9 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 	if adrift := len(d.Unheld) + d.Unknown; adrift > 0 && d.Moving == 0 && d.Since(d.Settled) >= timing.Suspect {
 		outages = append(outages, fmt.Sprintf("no node serves %d ranges", adrift))
 	}
+	for _, gateway := range d.Gateways.CutOff {
+		outages = append(outages, fmt.Sprintf("gateway %s reaches no node: its requests fail, and so does its /readyz", gateway))
+	}
 	// mayWork says that a node which does not answer is saving, so that users may well reach it.
 	var working, mayWork, failing, succeeding bool
 	var unheard string
@@ -92,7 +95,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 		case n.Lagging():
 			outages = append(outages, n.Name+" cannot save")
 		case d.Unreached(n):
-			working, outages = working || lately, append(outages, "a gateway cannot reach "+n.Name)
+			working, outages = working || lately, append(outages, d.Gateways.Complainer(n.Node)+" cannot reach "+n.Name)
 		case n.Report == nil:
 			working, unheard = true, n.Name
 		case n.Failed >= timing.Failing:

@@ -12,6 +12,9 @@ import (
 type Gateways struct {
 	// Unreached names, in order, the nodes that some gateway cannot reach.
 	Unreached []string
+	// By and CutOff are as in routes.Reach.
+	By     map[string]string
+	CutOff []string
 	// Silent is for how long no gateway has been heard, and Away when that was last long enough to keep requests back.
 	Silent, Away time.Duration
 	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.
@@ -57,3 +60,11 @@ func (g *Gateways) Reach(n *Node) bool {
 
 // Lost reports whether every gateway has been silent for so long that nothing is known of what users get.
 func (g *Gateways) Lost() bool { return g.Silent >= timing.GatewaysLost }
+
+// Complainer returns the words for a gateway that cannot reach a node.
+func (g *Gateways) Complainer(n *Node) string {
+	if name := g.By[n.Name]; name != "" {
+		return "gateway " + name
+	}
+	return "a gateway"
+}

@@ -101,9 +101,7 @@ func (c Config) isRunning(ctx context.Context, prefix string, m Member) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	client := rpc.NewClient(c.Credentials(Peers))
-	defer client.Close()
-	identity, err := rpc.Call[string](ctx, client, m.Addr, identityPath, struct{}{})
+	identity, err := c.identityAt(ctx, m.Addr)
 	return err != nil || identity == prefix+m.Name
 }
 

@@ -46,7 +46,7 @@ func started(t *testing.T) *world {
 }
 
 func (w *world) follow() {
-	w.table = routes.Follow(w.t.Context(), w.Store, w.Cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
+	w.table = routes.Follow(w.t.Context(), "gateway", w.Store, w.Cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
 }
 
 func (w *world) courier(fleet string) *courier.Courier {
@@ -385,7 +385,7 @@ func TestASenderThatStopsDoesNotSayThatTheFleetIsGone(t *testing.T) {
 	w.AddFleet("notes")
 	w.Lead()
 	following, stop := context.WithCancel(t.Context())
-	w.table = routes.Follow(following, w.Store, w.Cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
+	w.table = routes.Follow(following, "gateway", w.Store, w.Cluster.Credentials(cluster.Peers), slog.New(slog.DiscardHandler))
 	arrived := make(chan *link.Request, 1)
 	w.Holder(1, couriertest.Hangs(arrived))
 	done := w.postLater("notes", "a", "")

@@ -30,7 +30,7 @@ type greetings struct {
 
 // greeter is a gateway's side.
 type greeter struct {
-	// gateway tells this process from all others.
+	// gateway is this process's name.
 	gateway string
 	reaches func(ctx context.Context, addr string) bool
 	news    clock.Bell
@@ -127,7 +127,7 @@ func (f *followers) greeted(_ context.Context, news greetings) error {
 		if delete(g.reached, node); reached {
 			g.reached[node] = time.Now()
 		} else {
-			f.complaints[node] = time.Now()
+			f.complaints[complaint{news.Gateway, node}] = time.Now()
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func TestOnlyATrustedFleetsSplitsAreFollowed(t *testing.T) {
 	for _, l := range []lease.Lease{{Range: keyspace.Root, Split: true}, {Range: half}} {
 		testkit.Must(lease.Swap(ctx, data, lease.Record{}, l))
 	}
-	table := Follow(ctx, s, rpc.Credentials{}, slog.New(slog.DiscardHandler))
+	table := Follow(ctx, "gateway", s, rpc.Credentials{}, slog.New(slog.DiscardHandler))
 	if route, err := table.readRoute(ctx, &Fleet{ID: "id"}, keyspace.Root, 0); err != nil || route.Range != half {
 		t.Errorf("a fleet got %+v, %v", route, err)
 	}
@@ -38,7 +38,7 @@ func TestAnOlderCopyOfAFleetsRecordIsNotBelieved(t *testing.T) {
 		testkit.Must(s.Bucket.Put(ctx, key, testkit.Must(record.Encode(revision, f)), bucket.Condition{}))
 	}
 	put(cluster.NamesPrefix+"bank", 9, fleet.Fleet{ID: "second", Name: "bank", Deleted: true})
-	table := Follow(ctx, s, rpc.Credentials{}, slog.New(slog.DiscardHandler))
+	table := Follow(ctx, "gateway", s, rpc.Credentials{}, slog.New(slog.DiscardHandler))
 	for _, older := range []fleet.Fleet{{}, {ID: "first", Name: "bank"}, {ID: "second", Name: "bank"}} {
 		put(fleet.Key("bank"), 8, older)
 		if _, err := table.readFleet("bank"); err == nil || errors.Is(err, errUnconfirmed) {
@@ -53,7 +53,7 @@ func TestAnOlderCopyOfAFleetsRecordIsNotBelieved(t *testing.T) {
 
 // A controller with a new directory leads on an empty store.
 func TestAKnownFleetOutlastsALeaderAndAStoreThatHaveNoRecordOfIt(t *testing.T) {
-	table := Follow(t.Context(), record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}, rpc.Credentials{}, slog.New(slog.DiscardHandler))
+	table := Follow(t.Context(), "gateway", record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}, rpc.Credentials{}, slog.New(slog.DiscardHandler))
 	table.apply(Delta{Whole: true, Fleets: []FleetDelta{{Fleet: Fleet{Name: "bank", ID: "id"}}}})
 	table.apply(Delta{Whole: true})
 	if _, err := table.readFleet("bank"); err != nil {

@@ -54,7 +54,7 @@ type change struct {
 func NewPublisher() *Publisher {
 	return &Publisher{
 		fleets: map[string]*published{}, byID: map[string]*published{}, version: Version{Publisher: rand.Text()},
-		followers: followers{gateways: map[string]*watcher{}, complaints: map[string]time.Time{}},
+		followers: followers{gateways: map[string]*watcher{}, complaints: map[complaint]time.Time{}},
 	}
 }
 

@@ -96,6 +96,10 @@ func (p *prober) unreached() (names []string) {
 type Reach struct {
 	// Unreached names, in order, the nodes that some gateway cannot reach.
 	Unreached []string
+	// By names one such gateway for each of those nodes.
+	By map[string]string
+	// CutOff names the gateways that reach no node while others do. Their complaints are left out of Unreached.
+	CutOff []string
 	// Silent is for how long no gateway has been following the leader. It is zero if the cluster has none.
 	Silent time.Duration
 }
@@ -107,9 +111,13 @@ type followers struct {
 	watching int
 	left     time.Time
 	gateways map[string]*watcher
-	// complaints has when each node was last said to be out of reach.
-	complaints map[string]time.Time
+	// complaints has when each was last made.
+	complaints map[complaint]time.Time
+	cutOff     []string
 }
+
+// complaint says that a gateway cannot reach a node.
+type complaint struct{ gateway, node string }
 
 // watcher is one gateway. Its watching and left are as those of all.
 type watcher struct {
@@ -138,7 +146,7 @@ func (f *followers) hear(order watchOrder) (ended func()) {
 	maps.DeleteFunc(g.reached, func(_ string, at time.Time) bool { return time.Since(at) >= greetingTime })
 	f.watching, g.watching = f.watching+1, g.watching+1
 	for _, name := range order.Unreached {
-		f.complaints[name] = time.Now()
+		f.complaints[complaint{order.Gateway, name}] = time.Now()
 	}
 	return func() {
 		f.mu.Lock()
@@ -167,10 +175,48 @@ func (p *Publisher) Reach() (r Reach) {
 	f := &p.followers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.complaints, func(_ string, at time.Time) bool { return time.Since(at) >= complaintTime })
-	r.Unreached = slices.Sorted(maps.Keys(f.complaints))
+	r.By, r.CutOff = map[string]string{}, f.cutOff
+	for c := range f.standing() {
+		if !slices.Contains(f.cutOff, c.gateway) {
+			r.By[c.node] = max(r.By[c.node], c.gateway)
+		}
+	}
+	r.Unreached = slices.Sorted(maps.Keys(r.By))
 	if f.watching == 0 && !f.left.IsZero() {
 		r.Silent = time.Since(f.left)
 	}
 	return r
+}
+
+// standing drops the complaints that have not been repeated, and returns the rest. The caller has the lock.
+func (f *followers) standing() map[complaint]time.Time {
+	maps.DeleteFunc(f.complaints, func(_ complaint, at time.Time) bool { return time.Since(at) >= complaintTime })
+	return f.complaints
+}
+
+// Following returns, for each gateway that follows the leader, the nodes that it cannot reach.
+func (p *Publisher) Following() map[string][]string {
+	f := &p.followers
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	following := map[string][]string{}
+	for name, g := range f.gateways {
+		if g.follows() {
+			following[name] = nil
+		}
+	}
+	for c := range f.standing() {
+		if unreached, follows := following[c.gateway]; follows {
+			following[c.gateway] = append(unreached, c.node)
+		}
+	}
+	return following
+}
+
+// SetCutOff sets Reach.CutOff.
+func (p *Publisher) SetCutOff(gateways []string) {
+	f := &p.followers
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cutOff = gateways
 }

@@ -2,7 +2,6 @@ package routes
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -56,8 +55,8 @@ type Table struct {
 	applied uint64               // Counts deltas that added or removed a fleet.
 }
 
-// Follow returns a table that keeps itself up to date until ctx ends.
-func Follow(ctx context.Context, store record.Store, peers rpc.Credentials, log *slog.Logger) *Table {
+// Follow returns a table that keeps itself up to date until ctx ends. Gateway is the name by which the leader knows this process.
+func Follow(ctx context.Context, gateway string, store record.Store, peers rpc.Credentials, log *slog.Logger) *Table {
 	t := &Table{
 		life: ctx, store: store, peers: rpc.NewClient(peers), log: log,
 		nameReads: semaphore.NewWeighted(parallelReads), leaseReads: semaphore.NewWeighted(parallelReads), spareReads: semaphore.NewWeighted(spareReads),
@@ -69,7 +68,7 @@ func Follow(ctx context.Context, store record.Store, peers rpc.Credentials, log 
 	t.dataOf = func(id string) record.Store {
 		return record.Store{Bucket: bucket.Within(store.Bucket, cluster.DataPrefix(id)), Clock: store.Clock}
 	}
-	t.greeter.gateway, t.greeter.reaches, t.greeter.news = rand.Text(), t.prober.reaches, clock.NewBell()
+	t.greeter.gateway, t.greeter.reaches, t.greeter.news = gateway, t.prober.reaches, clock.NewBell()
 	go t.follow(ctx)
 	go t.greeter.tell(ctx, t.sendGreetings)
 	return t

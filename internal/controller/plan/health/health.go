@@ -96,7 +96,10 @@ func unreached(f *diagnose.Fleet) wait.Reason {
 	}
 	matters := func(n *diagnose.Node) bool { return n.Holds() && !f.Broken(n.Release) || f.Gateways.Await(n.Node) }
 	if n := f.Nodes.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && matters(n) }); n != nil {
-		return outOfReach{n.Name}
+		return outOfReach{f.Gateways.Complainer(n.Node), n.Name}
+	}
+	if len(f.Gateways.CutOff) > 0 && f.Holders.Any(matters) {
+		return outOfReach{"gateway " + f.Gateways.CutOff[0], "any node"}
 	}
 	return wait.If(f.Gateways.Lost(), gatewaysLost{})
 }

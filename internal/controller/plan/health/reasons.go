@@ -95,9 +95,9 @@ func tenths(d time.Duration) time.Duration { return d.Round(100 * time.Milliseco
 
 // The reasons for Report.Unreached.
 type (
-	outOfReach   struct{ node string }
+	outOfReach   struct{ gateway, node string }
 	gatewaysLost struct{}
 )
 
-func (r outOfReach) String() string { return "a gateway cannot reach " + r.node }
+func (r outOfReach) String() string { return r.gateway + " cannot reach " + r.node }
 func (gatewaysLost) String() string { return "no gateway is heard from" }

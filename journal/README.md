@@ -98,6 +98,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What a preview may call](previews-calling-out.md) |  |
 | [The purge as a job](purge-job.md) |  |
 | [Readiness, builds and dead hosts](readiness.md) |  |
+| [A gateway is ready if it can serve](cut-off-gateways.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
 | [Pipelined messages, signals and streams](realtime.md) |  |
 | [Which answers a cell keeps, for whom, and for how long](recorded-answers.md) | [answers-give-way](answers-give-way.md) |

@@ -13,6 +13,6 @@ gives them up only if it is empty too. The five minutes stay, so that the restar
 **Cost.** A cluster whose gateways have all died, and are not to return, deploys nothing until they are forgotten.
 
 **What remains (N60).** If one gateway of several is cut off in this way, its requests fail and the fleet is `Healthy`. The leader cannot tell it from one that has died, and holding every deploy for a dead gateway would
-be worse. A fix needs the gateway to speak through the store. It was not built. The alert `SluiceRequestsRefused` does fire, from the gateway's own metrics (by reading).
+be worse. A fix needs the gateway to speak through the store. That was [built later](cut-off-gateways.md). The alert `SluiceRequestsRefused` does fire, from the gateway's own metrics (by reading).
 
 **Tests.** `TestSilentGatewaysAreMissedForAsLongAsAnyIsListed`, and a row of `TestAStepWaitsUntilGatewaysHaveReachedItsTarget` that had demanded the wrong rule.

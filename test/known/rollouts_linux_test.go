@@ -126,32 +126,3 @@ func TestR15AShrunkFleetGivesUpSoundNodes(t *testing.T) {
 	ended, failed, lost := ready(2), stop(), f.countEvents("lost")
 	testkit.KnownIssue(t, !ended || failed > 0 || lost > 0, "%d requests failed and %d nodes were given up; that the rollout ended is %v", failed, lost, ended)
 }
-
-func TestN60ACutOffGatewayLeavesTheFleetHealthy(t *testing.T) {
-	t.Parallel()
-	l := testcluster.StartLab(t, testcluster.LabOptions{Hosts: 2, Gateways: 2})
-	f, cells := serve(t, l.Cluster, "nodes: 2, rollout: {watch: 0s}"), cellNames(40)
-	f.exec(cells, addNote)
-	l.Cut(l.Gateways[:1], slices.Concat(l.Controllers, l.Hosts))
-
-	var clients sync.WaitGroup
-	var failed atomic.Int64
-	ctx, leave := context.WithCancel(t.Context())
-	defer clients.Wait()
-	defer leave()
-	for _, cell := range cells {
-		clients.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(time.Second) {
-				if f.send(ctx, "GET /"+cell+"/note", "").Status != http.StatusOK {
-					failed.Add(1)
-				}
-			}
-		})
-	}
-	other := f
-	other.gateway = l.Gateways[1].Addr()
-	other.read(cells[0])
-	f.await(func(fleet.Status) bool { return failed.Load() >= int64(len(cells)) })
-	s := f.watch(15*time.Second, func(s fleet.Status) bool { return s.Health != fleet.Healthy })
-	testkit.KnownIssue(t, s.Health == fleet.Healthy, "%d requests have failed, and the fleet is %s", failed.Load(), s.Health)
-}

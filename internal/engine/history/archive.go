@@ -165,31 +165,45 @@ func (s packed) overwritten() (numbers []int64) {
 
 // undo replays one window, and returns the bytes that each step replaced in it.
 func (s packed) undo(number int64, fetch pack.Fetch) (strokes []pack.Stroke, _ error) {
-	f, left := frame{offset: number * pack.BlockSize}, 0
-	for _, p := range s.merged {
-		window, err := p.Window(number, fetch)
-		if err != nil {
-			return nil, err
-		}
-		f.apply(window)
-	}
-	for _, steps := range s.steps {
-		left += len(steps)
-	}
+	var steps []patch.Patch
 	for i, p := range s.fresh {
 		patches, err := p.Replay(s.steps[i], number, fetch)
 		if err != nil {
 			return nil, err
 		}
-		for _, step := range patches {
-			left--
-			if replaced := f.replacedBy(step); len(replaced) > 0 {
-				strokes = append(strokes, pack.Stroke{Back: left, Extents: replaced})
-			}
-			f.apply(step)
+		steps = append(steps, patches...)
+	}
+	f, touched := frame{offset: number * pack.BlockSize}, touchedSlices(s.before.Bytes, steps)
+	for _, p := range s.merged {
+		window, err := p.Read(number, touched, fetch)
+		if err != nil {
+			return nil, err
 		}
+		f.apply(window)
+	}
+	for i, step := range steps {
+		if replaced := f.replacedBy(step); len(replaced) > 0 {
+			strokes = append(strokes, pack.Stroke{Back: len(steps) - 1 - i, Extents: replaced})
+		}
+		f.apply(step)
 	}
 	return strokes, nil
+}
+
+// touchedSlices returns the slices of a window in which its steps may replace bytes, in a cell that had the given size.
+// Those were read before they were written, so they are likely to be on the disk even if the rest of the window is cold.
+func touchedSlices(size int64, steps []patch.Patch) (touched pack.SliceSet) {
+	for _, step := range steps {
+		// Safeguard: history of all the slices that a step cuts off.
+		if step.Keep < size {
+			return pack.AllSlices
+		}
+		for _, e := range step.Extents {
+			touched |= pack.SlicesOf(e.Offset, e.End())
+		}
+		size = step.Size
+	}
+	return touched
 }
 
 // frame is as much of one window as its file has.

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -8,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/engine/patch"
 )
 
-// cache keeps recently read blocks of cells, each as of its cell's newest commit.
+// cache keeps recently read blocks of cells, each of pack.SliceSize and as of its cell's newest commit.
 // Any can be dropped, since packs and tails can always rebuild it.
 type cache struct {
 	budget func() int64
@@ -30,53 +32,107 @@ type block struct {
 
 const blockOverhead = 192
 
-// windowSize is the length of one block of a file of the given size.
-func windowSize(size, number int64) int {
-	return int(min(max(size-number*pack.BlockSize, 0), pack.BlockSize))
+// cachedBlocks has one cell's, by number. Most cells have only one, and a large one has few of its many.
+type cachedBlocks struct {
+	first *block
+	later map[int64]*block
+	// end is above the number of each.
+	end int64
 }
 
-// get returns a block's bytes, which stay as they are until the cell's next commit, or nil.
-func (c *cache) get(of *cell, number int64) []byte {
+func (c *cachedBlocks) get(number int64) *block {
+	if number == 0 {
+		return c.first
+	}
+	return c.later[number]
+}
+
+// set takes nil for none.
+func (c *cachedBlocks) set(number int64, b *block) {
+	switch {
+	case number == 0:
+		c.first = b
+	case b == nil && len(c.later) == 1:
+		c.later = nil
+	case b == nil:
+		delete(c.later, number)
+	case c.later == nil:
+		c.later = map[int64]*block{number: b}
+	default:
+		c.later[number] = b
+	}
+	c.end = max(c.end, number+1)
+}
+
+// within yields the blocks that have any of the cell's bytes in [from, to), or would if the cell were that long. They may be removed meanwhile.
+func (c *cachedBlocks) within(from, to int64) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		for number := from / pack.SliceSize; number < c.end && number*pack.SliceSize < to; number++ {
+			if b := c.get(number); b != nil && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+func blockAt(number int64, data []byte) patch.Extent {
+	return patch.Extent{Offset: number * pack.SliceSize, Data: data}
+}
+
+func (b *block) offset() int64 { return b.number * pack.SliceSize }
+
+// get returns the block that has the cell's byte at an offset, or no data. Its bytes stay as they are until the cell's next commit.
+func (c *cache) get(of *cell, offset int64) patch.Extent {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if number >= int64(len(of.cached)) || of.cached[number] == nil {
-		return nil
+	b := of.cached.get(offset / pack.SliceSize)
+	if b == nil {
+		return patch.Extent{}
 	}
-	b := of.cached[number]
 	b.read = true
-	return b.data
+	return blockAt(b.number, b.data)
 }
 
-func (c *cache) put(of *cell, number int64, data []byte) {
+// put adds the blocks of a run of whole ones.
+func (c *cache) put(of *cell, run patch.Extent) {
+	number := run.Offset / pack.SliceSize
+	for data := range slices.Chunk(run.Data, pack.SliceSize) {
+		if len(data) < cap(run.Data) {
+			data = slices.Clone(data) // Or one block would keep the memory of all.
+		}
+		c.add(&block{cell: of, number: number, data: data, read: true})
+		number++
+	}
+}
+
+func (c *cache) add(b *block) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if missing := int(number) + 1 - len(of.cached); missing > 0 {
-		of.cached = append(of.cached, make([]*block, missing)...)
-	}
-	c.remove(of.cached[number])
-	b := &block{cell: of, number: number, data: data, place: len(c.blocks), read: true}
-	of.cached[number], c.blocks = b, append(c.blocks, b)
-	c.bytes += int64(cap(data)) + blockOverhead
+	c.remove(b.cell.cached.get(b.number))
+	b.cell.cached.set(b.number, b)
+	b.place, c.blocks = len(c.blocks), append(c.blocks, b)
+	c.bytes += int64(cap(b.data)) + blockOverhead
 	c.shrink()
 }
 
-// apply brings a cell's cached blocks up to date with its next commit.
+// apply brings a cell's cached blocks up to date with its next commit. It looks only at those that the commit changes.
 func (c *cache) apply(of *cell, p patch.Patch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, b := range of.cached {
-		if b == nil {
-			continue
-		}
-		size := windowSize(p.Size, b.number)
-		if size == 0 {
+	for b := range of.cached.within(p.Keep, math.MaxInt64) {
+		if b.offset() >= p.Size {
 			c.remove(b)
 			continue
 		}
 		c.bytes -= int64(cap(b.data))
-		b.data = patch.Resize(b.data, size)
+		b.data = patch.Resize(b.data[:max(p.Keep-b.offset(), 0)], int(min(p.Size-b.offset(), pack.SliceSize)))
 		c.bytes += int64(cap(b.data))
-		p.ApplyWindow(b.data, b.number*pack.BlockSize)
+	}
+	of.cached.end = min(of.cached.end, p.Size/pack.SliceSize+1)
+	for _, e := range p.Extents {
+		for b := range of.cached.within(e.Offset, e.End()) {
+			copy(b.data[max(e.Offset-b.offset(), 0):], e.Data[max(b.offset()-e.Offset, 0):])
+		}
 	}
 	c.shrink()
 }
@@ -85,12 +141,11 @@ func (c *cache) apply(of *cell, p patch.Patch) {
 func (c *cache) dropChanged(of *cell, p patch.Patch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, b := range of.cached {
-		if b == nil {
-			continue
-		}
-		from, to := b.number*pack.BlockSize, (b.number+1)*pack.BlockSize
-		if to > p.Keep || p.Writes(from, to) {
+	for b := range of.cached.within(p.Keep, math.MaxInt64) {
+		c.remove(b)
+	}
+	for _, e := range p.Extents {
+		for b := range of.cached.within(e.Offset, e.End()) {
 			c.remove(b)
 		}
 	}
@@ -102,10 +157,11 @@ func (c *cache) dropAll(cells map[string]*cell) {
 	defer c.mu.Unlock()
 	var places []int
 	for _, of := range cells {
-		for _, b := range of.cached {
-			if b != nil {
-				places = append(places, b.place)
-			}
+		if b := of.cached.first; b != nil {
+			places = append(places, b.place)
+		}
+		for _, b := range of.cached.later {
+			places = append(places, b.place)
 		}
 	}
 	slices.Sort(places)
@@ -137,7 +193,7 @@ func (c *cache) remove(b *block) {
 		last := len(c.blocks) - 1
 		c.blocks[last].place, c.blocks[b.place] = b.place, c.blocks[last]
 		c.blocks[last], c.blocks = nil, c.blocks[:last]
-		b.cell.cached[b.number] = nil
+		b.cell.cached.set(b.number, nil)
 		c.bytes -= int64(cap(b.data)) + blockOverhead
 	}
 }

@@ -180,15 +180,16 @@ type pastReader struct {
 
 func (p *pastReader) window(ctx context.Context, number int64) ([]byte, error) {
 	library := p.books.library
-	window, err := library.window(ctx, p.past.Pieces, nil, p.past.Info.Bytes, number)
+	window, err := library.cellBytes(ctx, p.past.Pieces, nil, number*pack.BlockSize, min((number+1)*pack.BlockSize, p.past.Info.Bytes))
 	if err == nil {
 		err = p.past.Finish(window, number, library.fetchBlocks(ctx), p.archivist.volumes.reader(ctx))
 	}
 	return window, err
 }
 
-// read is for a copyOfCell, whose own changes are in tail.
-func (p *pastReader) read(ctx context.Context, _ []pack.Piece, tail []patch.Patch, size, number int64) ([]byte, error) {
+// read is for a copyOfCell, which reads whole windows and whose own changes are in tail.
+func (p *pastReader) read(ctx context.Context, _ []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error) {
+	number := from / pack.BlockSize
 	window, err := p.window(ctx, number)
 	if was := p.past.Info; errors.Is(err, record.ErrDamaged) {
 		err = p.pastOf(ctx, was.Name, p.at, func(_ snapshot, past history.Past) (err error) {
@@ -203,9 +204,9 @@ func (p *pastReader) read(ctx context.Context, _ []pack.Piece, tail []patch.Patc
 	if err != nil {
 		return nil, err
 	}
-	window = patch.Resize(window, windowSize(size, number))
+	window = patch.Resize(window, int(to-from))
 	for _, change := range tail {
-		change.ApplyWindow(window, number*pack.BlockSize)
+		change.ApplyWindow(window, from)
 	}
 	return window, nil
 }
@@ -215,7 +216,7 @@ func (e *Engine) Past(ctx context.Context, cell string, at cellops.Point) (found
 	err := e.historian.pastOf(ctx, cell, at, func(d snapshot, past history.Past) error {
 		image := engine.Image{Info: past.Info, Age: e.clock.Now() - d.holding.origin}
 		reader := &pastReader{e.historian, at, past}
-		found = engine.Past{Copy: &copyOfCell{ctx: ctx, image: image, read: reader.read, blocks: map[int64][]byte{}}, Changed: past.Next != nil}
+		found = engine.Past{Copy: &copyOfCell{ctx: ctx, image: image, read: reader.read, ahead: wholeWindows}, Changed: past.Next != nil}
 		return nil
 	})
 	return found, err

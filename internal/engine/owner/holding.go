@@ -89,7 +89,7 @@ type cell struct {
 	neededBy uint64
 	tail     []patch.Patch
 	// cached has its blocks in memory. The cache's lock guards it.
-	cached []*block
+	cached cachedBlocks
 }
 
 func (c *cell) info() cellops.Info {

@@ -95,7 +95,7 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.Copy {
 		}
 	}
 	image.Tail = slices.Clip(image.Tail)
-	c := &copyOfCell{ctx: ctx, image: image, read: library.window, blocks: map[int64][]byte{}}
+	c := &copyOfCell{ctx: ctx, image: image, read: library.cellBytes}
 	for _, piece := range image.Pieces {
 		c.pieces = append(c.pieces, piece.Readable())
 	}
@@ -108,11 +108,10 @@ type copyOfCell struct {
 	ctx    context.Context
 	image  engine.Image
 	pieces []pack.Piece
-	read   func(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, size, number int64) ([]byte, error)
-
-	blocks map[int64][]byte
-	// recent has the numbers of blocks, the last read last.
-	recent []int64
+	read   func(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error)
+	ahead  lookAhead
+	// blocks may overlap. The one that was read last is last.
+	blocks []patch.Extent
 }
 
 func (c *copyOfCell) Info() cellops.Info      { return c.image.Info }
@@ -126,36 +125,42 @@ func (c *copyOfCell) ReadAt(p []byte, offset int64) (read int, _ error) {
 		if at < 0 || at >= c.image.Info.Bytes {
 			return read, io.EOF
 		}
-		block, err := c.block(at / pack.BlockSize)
+		block, err := c.block(at, int64(len(p)-read))
 		if err != nil {
 			return read, err
 		}
-		read += copy(p[read:], block[at%pack.BlockSize:])
+		read += copy(p[read:], block.Data[at-block.Offset:])
 	}
 	return read, nil
 }
 
-func (c *copyOfCell) block(number int64) (block []byte, err error) {
-	if i := slices.Index(c.recent, number); i >= 0 {
-		c.recent = append(slices.Delete(c.recent, i, i+1), number)
-		return c.blocks[number], nil
+// block returns one that has the byte at an offset, for a read of some length.
+func (c *copyOfCell) block(at, length int64) (patch.Extent, error) {
+	for i, block := range slices.Backward(c.blocks) {
+		if block.Offset <= at && at < block.End() {
+			c.blocks = append(slices.Delete(c.blocks, i, i+1), block)
+			return block, nil
+		}
 	}
-	if block, err = c.read(c.ctx, c.pieces, c.image.Tail, c.image.Info.Bytes, number); err != nil {
-		return nil, err
+	size := c.image.Info.Bytes
+	from, to := c.ahead.around(c.pieces, at, length, size)
+	data, err := c.read(c.ctx, c.pieces, c.image.Tail, from, min(to, size))
+	if err != nil {
+		return patch.Extent{}, err
 	}
-	if len(c.recent) == maxCopyBlocks {
-		delete(c.blocks, c.recent[0])
-		c.recent = slices.Delete(c.recent, 0, 1)
+	if len(c.blocks) == maxCopyBlocks {
+		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
-	c.blocks[number], c.recent = block, append(c.recent, number)
-	return block, nil
+	c.blocks = append(c.blocks, patch.Extent{Offset: from, Data: data})
+	return c.blocks[len(c.blocks)-1], nil
 }
 
 func (c *copyOfCell) Apply(p patch.Patch) {
 	c.image.Tail, c.image.Info.Bytes = append(c.image.Tail, p), p.Size
 	c.image.Info.Commit++
-	for number, block := range c.blocks {
-		c.blocks[number] = patch.Resize(block, windowSize(p.Size, number))
-		p.ApplyWindow(c.blocks[number], number*pack.BlockSize)
+	for i, block := range c.blocks {
+		end := max(min(roundUp(block.End(), pack.SliceSize), p.Size), block.Offset)
+		c.blocks[i].Data = patch.Resize(block.Data, int(end-block.Offset))
+		p.ApplyWindow(c.blocks[i].Data, block.Offset)
 	}
 }

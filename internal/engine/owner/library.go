@@ -97,16 +97,6 @@ func (l *library) fetchBlocks(ctx context.Context) pack.Fetch {
 	}
 }
 
-// readWindows returns one block of each piece, in a single round trip to the store at most.
-func (l *library) readWindows(ctx context.Context, pieces []pack.Piece, number int64) ([]patch.Patch, error) {
-	windows := make([]patch.Patch, len(pieces))
-	err := l.eachPack(len(pieces), func(i int) lease.Pack { return pieces[i].Pack }, func(i int) (err error) {
-		windows[i], err = pieces[i].Window(number, l.fetchBlocks(ctx))
-		return err
-	})
-	return windows, err
-}
-
 // eachPack calls read n times: in turn for local packs, at once for the others.
 func (l *library) eachPack(n int, which func(int) lease.Pack, read func(int) error) error {
 	var remote errgroup.Group
@@ -121,19 +111,26 @@ func (l *library) eachPack(n int, which func(int) lease.Pack, read func(int) err
 	return errors.Join(err, remote.Wait())
 }
 
-// window returns one block of a cell of the given size.
-func (l *library) window(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, size, number int64) ([]byte, error) {
-	saved, err := l.readWindows(ctx, pieces, number)
+// cellBytes returns those in [from, to), which lie in one window. It takes a single round trip to the store at most.
+func (l *library) cellBytes(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error) {
+	if from >= to {
+		return nil, nil
+	}
+	saved := make([]patch.Patch, len(pieces))
+	err := l.eachPack(len(pieces), func(i int) lease.Pack { return pieces[i].Pack }, func(i int) (err error) {
+		saved[i], err = pieces[i].Read(from/pack.BlockSize, pack.SlicesOf(from, to), l.fetchBlocks(ctx))
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	window := make([]byte, windowSize(size, number))
+	data := make([]byte, to-from)
 	for _, patches := range [][]patch.Patch{saved, tail} {
 		for _, p := range patches {
-			p.ApplyWindow(window, number*pack.BlockSize)
+			p.ApplyWindow(data, from)
 		}
 	}
-	return window, nil
+	return data, nil
 }
 
 func (l *library) upload(ctx context.Context, p lease.Pack, body io.ReaderAt) error {

@@ -127,14 +127,14 @@ func (s *cellSnapshot) ReadAt(p []byte, offset int64) (read int, _ error) {
 		if at < 0 || at >= s.info.Bytes {
 			return read, io.EOF
 		}
-		if number := at / pack.BlockSize; s.window == nil || s.windowNumber != number {
-			block, err := s.block(number)
+		if at < s.window.Offset || at >= s.window.End() {
+			run, err := s.blocksAround(at, int64(len(p)-read))
 			if err != nil {
 				return read, err
 			}
-			s.window, s.windowNumber = block, number
+			s.window = run
 		}
-		read += copy(p[read:], s.window[at%pack.BlockSize:])
+		read += copy(p[read:], s.window.Data[at-s.window.Offset:])
 	}
 	return read, nil
 }
@@ -157,81 +157,90 @@ func (s *cellSnapshot) lockHolding() error {
 	return context.Cause(s.alive)
 }
 
-func (s *cellSnapshot) block(number int64) ([]byte, error) {
-	ctx, all := s.ctx, &s.books.table.snapshots
-	if s.window != nil {
+// blocksAround returns a run of blocks that has the byte at an offset, for a read of some length.
+func (s *cellSnapshot) blocksAround(at, length int64) (none patch.Extent, _ error) {
+	ctx, all, number := s.ctx, &s.books.table.snapshots, at/pack.SliceSize
+	if s.window.Data != nil {
 		ctx = context.WithValue(ctx, goingOn{}, true)
 	}
 	for {
 		if err := s.lockHolding(); err != nil {
-			return nil, err
+			return none, err
 		}
 		block, changed := all.find(s, number)
 		if !changed {
-			block = s.books.cache.get(s.cell, number)
+			block = s.books.cache.get(s.cell, at).Data
 		}
 		s.holding.mu.Unlock()
 		switch {
 		case block != nil:
-			return block, nil
+			return blockAt(number, block), nil
 		case changed:
-			return s.rebuild(ctx, number)
+			return s.rebuild(ctx, at, length)
 		}
 		// All the reads of a busy cell lack the same blocks after a move.
 		loaded, first := all.beginLoad(s.cell, number)
 		if first {
 			defer all.endLoad(s.cell, number)
-			return s.load(ctx, number)
+			return s.load(ctx, at, length)
 		}
 		select {
 		case <-loaded:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return none, context.Cause(ctx)
 		}
 	}
 }
 
-// load reads a block from the cell's present packs and tail, and puts it in the cache unless a commit changes it meanwhile.
-func (s *cellSnapshot) load(ctx context.Context, number int64) ([]byte, error) {
-	b := s.books
-	var block []byte
+// load reads a run of unchanged blocks from the cell's present packs and tail. It puts in the cache those that no commit changes meanwhile.
+func (s *cellSnapshot) load(ctx context.Context, at, length int64) (none patch.Extent, _ error) {
+	b, all := s.books, &s.books.table.snapshots
+	var run patch.Extent
 	var failure error
 	var tried *holding
 	var revision uint64
 	for {
 		if err := s.lockHolding(); err != nil {
-			return nil, err
+			return none, err
 		}
 		h := s.holding
-		_, changed := b.table.snapshots.find(s, number)
+		_, changed := all.find(s, at/pack.SliceSize)
 		// Safeguard: a snapshot caches no block that has changed.
-		if block != nil && !changed {
-			b.cache.put(s.cell, number, block)
+		if run.Data != nil && !changed {
+			from, to := all.unchangedAround(s, at, run.Offset, run.End())
+			b.cache.put(s.cell, patch.Clip([]patch.Extent{run}, from, to)[0])
 		}
 		samePacks := h == tried && h.record.Revision == revision
-		layers, tail, size := h.layers, s.cell.tail, s.cell.size
+		layers, tail := h.layers, s.cell.tail
 		tried, revision = h, h.record.Revision
 		h.mu.Unlock()
 		switch {
-		case block != nil:
-			return block, nil
+		case run.Data != nil:
+			return run, nil
 		case failure != nil && (samePacks || ctx.Err() != nil):
-			return nil, b.confirm(ctx, failure)
+			return none, b.confirm(ctx, failure)
 		case changed:
-			return s.rebuild(ctx, number)
+			return s.rebuild(ctx, at, length)
 		}
-		block, failure = b.library.window(ctx, pack.Pieces(layers, s.info.Name), tail, size, number)
+		pieces := pack.Pieces(layers, s.info.Name)
+		from, to := s.ahead.around(pieces, at, length, s.info.Bytes)
+		from, to = all.unchangedAround(s, at, from, min(to, s.info.Bytes))
+		run.Offset = from
+		run.Data, failure = b.library.cellBytes(ctx, pieces, tail, from, to)
 	}
 }
 
-// rebuild reads a block from the packs and the tail that the cell had when the snapshot began. Only a neighbour's purge deletes those so soon.
-func (s *cellSnapshot) rebuild(ctx context.Context, number int64) ([]byte, error) {
-	block, err := s.books.library.window(ctx, pack.Pieces(s.layers, s.info.Name), s.tail, s.info.Bytes, number)
+// rebuild reads a run of blocks from the packs and the tail that the cell had when the snapshot began. Only a neighbour's purge deletes those so soon.
+func (s *cellSnapshot) rebuild(ctx context.Context, at, length int64) (none patch.Extent, _ error) {
+	pieces, number := pack.Pieces(s.layers, s.info.Name), at/pack.SliceSize
+	from, to := s.ahead.around(pieces, at, length, s.info.Bytes)
+	data, err := s.books.library.cellBytes(ctx, pieces, s.tail, from, min(to, s.info.Bytes))
 	if errors.Is(err, record.ErrDamaged) { // If the cell is damaged, the next snapshot finds that.
-		return nil, engine.ErrOutdated
+		return none, engine.ErrOutdated
+	} else if err != nil {
+		return none, err
 	}
-	if err == nil {
-		s.books.table.snapshots.keep([]*cellSnapshot{s}, number, block, s.books.keptBudget())
-	}
-	return block, err
+	block := data[number*pack.SliceSize-from:]
+	s.books.table.snapshots.keep([]*cellSnapshot{s}, number, slices.Clone(block[:min(len(block), pack.SliceSize)]), s.books.keptBudget())
+	return patch.Extent{Offset: from, Data: data}, nil
 }

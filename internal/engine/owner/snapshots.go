@@ -35,7 +35,7 @@ type keptBlock struct {
 	users int
 }
 
-func blocksOf(size int64) int64 { return (size + pack.BlockSize - 1) / pack.BlockSize }
+func blocksOf(size int64) int64 { return (size + pack.SliceSize - 1) / pack.SliceSize }
 
 // keptBudget bounds the blocks that are kept for snapshots. They take their room from the cache.
 func (b *books) keptBudget() int64 { return b.CacheBytes / 4 }
@@ -56,18 +56,18 @@ func (b *books) preserve(c *cell, p patch.Patch, inPlace bool) {
 		all.keep(sharing, number, block, b.keptBudget())
 		// Safeguard: a commit changes no block that a snapshot has.
 		if block != nil && inPlace && number < blocksOf(p.Size) {
-			b.cache.put(c, number, bytes.Clone(block))
+			b.cache.put(c, blockAt(number, bytes.Clone(block)))
 		}
 	}
-	for number := range patch.Windows(patch.Clip(p.Extents, 0, c.size), pack.BlockSize) {
-		keep(number, b.cache.get(c, number))
+	for number := range patch.Windows(patch.Clip(p.Extents, 0, c.size), pack.SliceSize) {
+		keep(number, b.cache.get(c, number*pack.SliceSize).Data)
 	}
 	if p.Keep == c.size && p.Size == c.size {
 		return
 	}
-	cut := p.Keep / pack.BlockSize
+	cut := p.Keep / pack.SliceSize
 	for number := cut; number < blocksOf(c.size); number++ {
-		if block := b.cache.get(c, number); block != nil {
+		if block := b.cache.get(c, number*pack.SliceSize).Data; block != nil {
 			keep(number, block)
 		}
 	}
@@ -156,6 +156,20 @@ func (all *snapshots) find(s *cellSnapshot, number int64) (block []byte, changed
 		return kept.data, true
 	}
 	return nil, s.hasChanged(number)
+}
+
+// unchangedAround narrows a run of blocks in [from, to) to the block at an offset, and its neighbours as far as none has changed since a snapshot began.
+func (all *snapshots) unchangedAround(s *cellSnapshot, at, from, to int64) (_, _ int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	first, end := at/pack.SliceSize, at/pack.SliceSize+1
+	for first*pack.SliceSize > from && !s.hasChanged(first-1) {
+		first--
+	}
+	for end*pack.SliceSize < to && !s.hasChanged(end) {
+		end++
+	}
+	return first * pack.SliceSize, min(end*pack.SliceSize, to)
 }
 
 // unchangedIn returns those of some snapshots that still share a block with the writer.

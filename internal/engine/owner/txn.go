@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -24,9 +25,9 @@ type txn struct {
 	info           cellops.Info
 	stamped        int64
 	release        int
-	// window is the block that was read last.
-	window       []byte
-	windowNumber int64
+	// window has the bytes around those that were read last.
+	window patch.Extent
+	ahead  lookAhead
 }
 
 func (b *books) begin(ctx context.Context, name string) (engine.Txn, error) {
@@ -120,48 +121,51 @@ func (t *txn) ReadAt(p []byte, offset int64) (int, error) {
 		if at < 0 || at >= t.info.Bytes {
 			return read, io.EOF
 		}
-		if err := t.lockWindow(at / pack.BlockSize); err != nil {
+		if err := t.lockWindow(at, int64(len(p)-read)); err != nil {
 			return read, err
 		}
-		read += copy(p[read:], t.window[at%pack.BlockSize:])
+		read += copy(p[read:], t.window.Data[at-t.window.Offset:])
 		t.holding.mu.Unlock()
 	}
 	return read, nil
 }
 
-// lockWindow is lock that also makes window the given block.
-func (t *txn) lockWindow(number int64) error {
+// lockWindow is lock that also makes window have the byte at an offset, for a read of some length.
+func (t *txn) lockWindow(at, length int64) error {
 	if err := t.lock(); err != nil {
 		return err
 	}
-	if t.window != nil && t.windowNumber == number {
+	if t.window.Offset <= at && at < t.window.End() {
 		return nil
 	}
 	b, h := t.books, t.holding
-	first := t.window == nil
-	t.window, t.windowNumber = b.cache.get(t.cell, number), number
-	for t.window == nil {
-		ctx := t.ctx
-		if !first {
-			ctx = context.WithValue(ctx, goingOn{}, true)
-		}
+	ctx, first := t.ctx, t.window.Data == nil
+	if t.window = b.cache.get(t.cell, at); t.window.Data != nil {
+		return nil
+	}
+	if !first {
+		ctx = context.WithValue(ctx, goingOn{}, true)
+	}
+	for {
 		layers, tail, revision := h.layers, t.cell.tail, h.record.Revision
 		h.mu.Unlock()
-		window, failure := b.library.window(ctx, pack.Pieces(layers, t.info.Name), tail, t.info.Bytes, number)
+		pieces := pack.Pieces(layers, t.info.Name)
+		from, to := t.ahead.around(pieces, at, length, t.info.Bytes)
+		data, failure := b.library.cellBytes(ctx, pieces, tail, from, min(to, t.info.Bytes))
 		if err := t.lock(); err != nil {
 			return err
 		}
 		switch {
 		case failure == nil:
-			t.window = window
-			b.cache.put(t.cell, number, window)
+			t.window = patch.Extent{Offset: from, Data: data}
+			b.cache.put(t.cell, t.window)
+			return nil
 		case revision == h.record.Revision || t.ctx.Err() != nil:
 			h.mu.Unlock()
 			return b.confirm(t.ctx, failure)
 		}
 		// Otherwise the packs were replaced during the read.
 	}
-	return nil
 }
 
 func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {

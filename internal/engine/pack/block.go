@@ -28,8 +28,33 @@ var (
 	decompress = squeeze.NewExpander(maxEncodedBlock)
 )
 
-func encodeBlock(extents []patch.Extent) []byte {
-	return shrink(patch.AppendExtents([]byte{plain}, extents), compressFrom)
+// encoded is a block that has no place in a pack yet. The zero value stands for a window without extents.
+type encoded struct {
+	data     []byte
+	checksum uint32
+	slices   *SliceLengths
+}
+
+func unsliced(data []byte) encoded {
+	return encoded{data: data, checksum: crc32.Checksum(data, castagnoli)}
+}
+
+func (e encoded) at(number, offset int64) Block {
+	return Block{Number: number, Offset: offset, Length: uint32(len(e.data)), Checksum: e.checksum, Slices: e.slices}
+}
+
+func encodeBlock(extents []patch.Extent) encoded {
+	var bytes int
+	for _, e := range extents {
+		bytes += len(e.Data)
+	}
+	switch {
+	case bytes == 0:
+		return encoded{}
+	case bytes > MostUnsliced:
+		return encodeSliced(extents)
+	}
+	return unsliced(shrink(patch.AppendExtents([]byte{plain}, extents), compressFrom))
 }
 
 // shrink compresses a plain block, if it has so many bytes and that helps.
@@ -42,23 +67,41 @@ func shrink(raw []byte, from int) []byte {
 	return raw
 }
 
-// NewBlock describes data that is written at an offset.
-func NewBlock(number, offset int64, data []byte) Block {
-	return Block{number, offset, uint32(len(data)), crc32.Checksum(data, castagnoli)}
+// NewBlock describes data that is written at an offset, in one piece.
+func NewBlock(number, offset int64, data []byte) Block { return unsliced(data).at(number, offset) }
+
+func (b Block) isSound(data []byte) bool {
+	switch {
+	case len(data) == 0 || len(data) != int(b.Length):
+		return false
+	case b.Slices != nil:
+		return b.slicesAreSound(data)
+	}
+	return crc32.Checksum(data, castagnoli) == b.Checksum
 }
 
 // Verify checks the bytes read for b.
 func (b Block) Verify(data []byte) error {
-	if len(data) == 0 || crc32.Checksum(data, castagnoli) != b.Checksum {
+	if !b.isSound(data) {
 		return fmt.Errorf("%w: wrong checksum of the block at offset %d", record.ErrDamaged, b.Offset)
 	}
 	return nil
 }
 
 // Decode parses the verified bytes of b.
-func (b Block) Decode(data []byte) ([]patch.Extent, error) {
-	r := expand(data)
-	return b.readExtents(r), b.finish(r)
+func (b Block) Decode(data []byte) (extents []patch.Extent, _ error) {
+	if b.Slices == nil {
+		r := expand(data)
+		return b.readExtents(r), b.finish(r)
+	}
+	for place, slice := range b.eachSlice(data) {
+		r, from := expand(slice[:len(slice)-checksumBytes]), b.Number*BlockSize+int64(place)*SliceSize
+		extents = append(extents, patch.ReadExtents(r, from, from+SliceSize)...)
+		if err := b.finish(r); err != nil {
+			return nil, err
+		}
+	}
+	return extents, nil
 }
 
 func expand(data []byte) *codec.Reader {

@@ -170,9 +170,9 @@ func (w *writer) compactCell(pieces []Piece, fetch Fetch) error {
 	w.beginCell(Entry{Delta: head, Hash: pieces[0].Hash})
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
-		data, err := compactBlock(pieces, number, fetch)
-		if err == nil && data != nil {
-			err = w.addBlock(number, data)
+		block, err := compactBlock(pieces, number, fetch)
+		if err == nil {
+			err = w.addBlock(number, block)
 		}
 		if err != nil {
 			return err
@@ -181,24 +181,22 @@ func (w *writer) compactCell(pieces []Piece, fetch Fetch) error {
 	return nil
 }
 
-// compactBlock returns the encoded merge of one window, or nil if nothing is left of it.
-func compactBlock(pieces []Piece, number int64, fetch Fetch) ([]byte, error) {
+// compactBlock returns the encoded merge of one window.
+func compactBlock(pieces []Piece, number int64, fetch Fetch) (encoded, error) {
 	has := func(p Piece) bool { _, ok := p.Block(number); return ok }
 	pieces = pieces[slices.IndexFunc(pieces, has):]
 	end := min((number+1)*BlockSize, pieces[0].Size)
-	if !slices.ContainsFunc(pieces[1:], func(p Piece) bool { return has(p) || p.Keep < end }) {
-		block, _ := pieces[0].Block(number)
-		return fetch(pieces[0].Pack, block)
+	changed := slices.ContainsFunc(pieces[1:], func(p Piece) bool { return has(p) || p.Keep < end })
+	if block, _ := pieces[0].Block(number); !changed && !block.Unwieldy() {
+		data, err := fetch(pieces[0].Pack, block)
+		return encoded{data, block.Checksum, block.Slices}, err
 	}
 	windows := make([]patch.Patch, len(pieces))
 	for i, p := range pieces {
 		var err error
 		if windows[i], err = p.Window(number, fetch); err != nil {
-			return nil, err
+			return encoded{}, err
 		}
 	}
-	if extents := patch.Merge(windows).Extents; len(extents) > 0 {
-		return encodeBlock(extents), nil
-	}
-	return nil, nil
+	return encodeBlock(patch.Merge(windows).Extents), nil
 }

@@ -1,7 +1,7 @@
 // Package pack is the format of the immutable files that hold cells, in the store and on local disks.
 //
 // A pack has one delta for each of its cells. It is a run of blocks, each with the
-// extents that lie in one BlockSize window of one cell, followed by an index.
+// extents that lie in one BlockSize window of one cell, followed by an index. A large block can be read in slices.
 // A fresh pack also has the trails by which history tells its commits apart.
 package pack
 
@@ -26,7 +26,7 @@ import (
 const (
 	// Format is the first byte of an index.
 	Format = record.Format
-	// BlockSize is the most of a cell that one read fetches, and the unit in which cells are cached.
+	// BlockSize is the most of a cell that one read fetches.
 	BlockSize = 256 << 10
 )
 
@@ -41,6 +41,7 @@ const (
 const (
 	fieldCommits codec.Field = iota + 1
 	fieldSteps
+	fieldSlices
 )
 
 // In an entry that has a trail, each block says which kind it is.
@@ -68,6 +69,10 @@ type Block struct {
 	Offset   int64
 	Length   uint32
 	Checksum uint32
+	// Slices is nil for a block that is stored in one piece.
+	Slices *SliceLengths
+	// firstSlice is the place of the slice at Offset, in a result of Parts.
+	firstSlice uint8
 }
 
 func (e Entry) compare(hash keyspace.Hash, cell string) int {
@@ -123,7 +128,7 @@ func ReadBlock(r *codec.Reader, offset *int64) Block {
 	number, length, checksum := r.Int(), r.Int(), r.Int()
 	r.Require(number < math.MaxInt64/BlockSize && length <= maxEncodedBlock && checksum <= math.MaxUint32)
 	*offset += length
-	return Block{number, *offset - length, uint32(length), uint32(checksum)}
+	return Block{Number: number, Offset: *offset - length, Length: uint32(length), Checksum: uint32(checksum)}
 }
 
 func (x Index) encode() []byte {
@@ -134,6 +139,7 @@ func (x Index) encode() []byte {
 		if e.Trail != nil {
 			b = codec.AppendBytesField(b, fieldSteps, e.Trail.Steps.Data)
 		}
+		b = codec.AppendBytesField(b, fieldSlices, encodeSliceLengths(e.Blocks))
 		stored := e.stored()
 		b = codec.AppendInt(codec.EndFields(b), len(stored))
 		for _, block := range stored {
@@ -153,10 +159,10 @@ func (x Index) encode() []byte {
 func readEntry(r *codec.Reader, format int, offset *int64) Entry {
 	e := Entry{Delta: patch.ReadHead(r, format)}
 	e.Hash = keyspace.HashOf(e.Cell)
-	var steps []byte
-	e.Commits, steps = readEntryFields(r, format)
-	if len(steps) > 0 {
-		e.Trail = &Trail{Steps: EncodedSteps{format, bytes.Clone(steps)}}
+	fields := readEntryFields(r, format)
+	e.Commits = fields.commits
+	if len(fields.steps) > 0 {
+		e.Trail = &Trail{Steps: EncodedSteps{format, bytes.Clone(fields.steps)}}
 	}
 	count := r.Count()
 	e.Blocks = make([]Block, 0, count)
@@ -171,27 +177,35 @@ func readEntry(r *codec.Reader, format int, offset *int64) Entry {
 		}
 		last = block.Number
 	}
+	r.Require(len(fields.slices) == 0 || decodeSliceLengths(fields.slices, e.Blocks))
 	return e
 }
 
-func readEntryFields(r *codec.Reader, format int) (commits uint64, steps []byte) {
+type entryFields struct {
+	commits       uint64
+	steps, slices []byte
+}
+
+func readEntryFields(r *codec.Reader, format int) (f entryFields) {
 	switch format {
 	case 1:
-		return 0, nil
+		return f
 	case 2:
-		return r.Uint(), r.Bytes()
+		return entryFields{commits: r.Uint(), steps: r.Bytes()}
 	}
 	for field := r.Field(); field != 0; field = r.Field() {
 		switch field {
 		case fieldCommits:
-			commits = r.Uint()
+			f.commits = r.Uint()
 		case fieldSteps:
-			steps = r.Bytes()
+			f.steps = r.Bytes()
+		case fieldSlices:
+			f.slices = r.Bytes()
 		default:
 			r.Require(false)
 		}
 	}
-	return commits, steps
+	return f
 }
 
 // DecodeIndex verifies and parses the last p.IndexSize bytes of a pack.

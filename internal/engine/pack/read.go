@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/workers"
@@ -57,19 +58,33 @@ func Cells(layers []Layer, r keyspace.Range) []string {
 
 // Window returns the piece's patch with only the extents of one block.
 func (p Piece) Window(number int64, fetch Fetch) (patch.Patch, error) {
+	return p.Read(number, AllSlices, fetch)
+}
+
+// Read is Window for a reader that needs only some slices. The patch may have the extents of others too.
+func (p Piece) Read(number int64, wanted SliceSet, fetch Fetch) (patch.Patch, error) {
 	window := p.Patch
-	block, ok := p.Block(number)
-	if !ok {
-		return window, nil
-	}
-	data, err := fetch(p.Pack, block)
-	if err == nil {
-		window.Extents, err = block.Decode(data)
-	}
-	if err != nil {
-		return window, fmt.Errorf("%s: %w", p.Pack.Key(), err)
+	for part := range p.Parts(number, wanted) {
+		var extents []patch.Extent
+		data, err := fetch(p.Pack, part)
+		if err == nil {
+			extents, err = part.Decode(data)
+		}
+		if err != nil {
+			return window, fmt.Errorf("%s: %w", p.Pack.Key(), err)
+		}
+		window.Extents = append(window.Extents, extents...)
 	}
 	return window, nil
+}
+
+// Parts yields what Read fetches.
+func (e Entry) Parts(number int64, wanted SliceSet) iter.Seq[Block] {
+	block, ok := e.Block(number)
+	if !ok {
+		wanted = 0
+	}
+	return block.Parts(wanted)
 }
 
 // Verify checks every byte of a copy of the layer's pack.

@@ -11,7 +11,8 @@ import (
 // each block again as it is read. It holds one block in memory, so it is meant to be read in order.
 func Remake(merged Layer, layers []Layer, fetch Fetch) io.ReaderAt {
 	return remake(merged, func(cell string, b Block) ([]byte, error) {
-		return compactBlock(Pieces(layers, cell), b.Number, fetch)
+		block, err := compactBlock(Pieces(layers, cell), b.Number, fetch)
+		return block.data, err
 	})
 }
 

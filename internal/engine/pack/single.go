@@ -22,9 +22,9 @@ func (s Single) Write(to io.Writer, after lease.Record) (Layer, error) {
 	w := writer{to: to, fresh: true, since: s.At}
 	w.beginCell(Entry{Delta: s.Delta, Hash: keyspace.HashOf(s.Cell), Commits: 1})
 	for number := range Blocks(s.Size) {
-		data, err := s.block(number)
-		if err == nil && data != nil {
-			err = w.addBlock(number, data)
+		block, err := s.block(number)
+		if err == nil {
+			err = w.addBlock(number, block)
 		}
 		if err != nil {
 			return Layer{}, err
@@ -43,23 +43,21 @@ func (s Single) Remake(written Layer, copied Fetch) io.ReaderAt {
 				return data, nil
 			}
 		}
-		return s.block(b.Number)
+		block, err := s.block(b.Number)
+		return block.data, err
 	})
 }
 
-// block returns one window encoded, or nil if the commit writes nothing there.
-func (s Single) block(number int64) ([]byte, error) {
+// block returns one window encoded.
+func (s Single) block(number int64) (encoded, error) {
 	from, to := number*BlockSize, min((number+1)*BlockSize, s.Size)
 	extents := patch.Clip(s.Extents, from, to)
 	if s.File != nil {
 		data := make([]byte, to-from)
 		if n, err := s.File.ReadAt(data, from); n < len(data) {
-			return nil, fmt.Errorf("the cell's file could not be read: %v", err) //nolint:errorlint // io.EOF would pass for the end of the pack.
+			return encoded{}, fmt.Errorf("the cell's file could not be read: %v", err) //nolint:errorlint // io.EOF would pass for the end of the pack.
 		}
 		extents = []patch.Extent{{Offset: from, Data: data}}
-	}
-	if len(extents) == 0 {
-		return nil, nil
 	}
 	return encodeBlock(extents), nil
 }

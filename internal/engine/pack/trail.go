@@ -205,7 +205,7 @@ func (w *writer) addSteps(steps []Step, final []patch.Extent) error {
 			}
 		}
 		for _, data := range EncodeStrokes(strokes[number]) {
-			if err := w.write(&e.Trail.Blocks, number, data); err != nil {
+			if err := w.write(&e.Trail.Blocks, number, unsliced(data)); err != nil {
 				return err
 			}
 		}

@@ -31,15 +31,19 @@ func (w *writer) beginCell(e Entry) {
 	w.index = append(w.index, e)
 }
 
-func (w *writer) addBlock(number int64, data []byte) error {
-	return w.write(&w.index[len(w.index)-1].Blocks, number, data)
+// addBlock passes over a block without extents.
+func (w *writer) addBlock(number int64, block encoded) error {
+	if block.data == nil {
+		return nil
+	}
+	return w.write(&w.index[len(w.index)-1].Blocks, number, block)
 }
 
-func (w *writer) write(list *[]Block, number int64, data []byte) error {
+func (w *writer) write(list *[]Block, number int64, block encoded) error {
 	workers.Yield()
-	*list = append(*list, NewBlock(number, w.size, data))
-	w.size += int64(len(data))
-	_, err := w.to.Write(data)
+	*list = append(*list, block.at(number, w.size))
+	w.size += int64(len(block.data))
+	_, err := w.to.Write(block.data)
 	return err
 }
 

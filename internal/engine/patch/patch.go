@@ -38,12 +38,6 @@ func (p Patch) Bytes() int64 {
 	return n
 }
 
-// Writes reports whether any extent has bytes in [from, to).
-func (p Patch) Writes(from, to int64) bool {
-	i := sort.Search(len(p.Extents), func(i int) bool { return p.Extents[i].End() > from })
-	return i < len(p.Extents) && p.Extents[i].Offset < to
-}
-
 // ApplyWindow applies p to window, which holds the file's bytes from offset on
 // and zeros past the file's end.
 func (p Patch) ApplyWindow(window []byte, offset int64) {

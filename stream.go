@@ -1,9 +1,7 @@
 package sluice
 
 import (
-	"bytes"
 	"context"
-	"strings"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/protocol/sse"
@@ -32,14 +30,5 @@ type Event struct {
 
 // Message returns the event as a message for a stream.
 func (e Event) Message() Message {
-	var out bytes.Buffer
-	for _, field := range [...][2]string{{"id", e.ID}, {"event", e.Type}} {
-		if value := oneLine.Replace(field[1]); value != "" {
-			out.WriteString(field[0] + ": " + value + "\n")
-		}
-	}
-	_ = sse.NewWriter(&out, false).Data([]byte(e.Data), false) // A buffer does not fail.
-	return Message{Data: out.Bytes(), Binary: true}
+	return Message{Data: sse.Event(e.ID, e.Type, e.Data), Binary: true}
 }
-
-var oneLine = strings.NewReplacer("\r", "", "\n", "", "\x00", "")

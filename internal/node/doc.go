@@ -4,7 +4,7 @@
 // This package only assembles the parts, answers the controller's orders and reports, and runs the process. Each part is a package,
 // which imports only from the rows below its own. Only those of a row that is marked * may also import each other. A test reads this table.
 //
-//	runtimes       goapp
+//	runtimes       goapp  guest
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  migrator
 //	sealed trials  sealed
 //	composition    request  features  restore

@@ -65,6 +65,8 @@ type Node struct {
 	// life outlasts the kernel and the engine, until Close. Started tasks run in it.
 	life context.Context
 	die  context.CancelFunc
+	// outsideUsage is that of the app's own processes, if it has any.
+	outsideUsage func() app.Usage
 	// links is nil until the node is mounted.
 	links *link.Server
 }
@@ -115,6 +117,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Backups = backup.NewServer(k, n.Copier, overwriter, n.Holds)
 	n.Operator = operator.NewCommands(k, n.Copier, overwriter, n.Restorer)
 
+	n.countOutside(runtime)
 	k.SetHooks(n.Features, liveHooks{n})
 	go n.Timers.Run()
 	go forms.Run(n.life)

@@ -20,17 +20,18 @@ func (n *Node) Traffic() control.Traffic {
 	return t
 }
 
-// Usage says what the process uses.
+// Usage says what the process uses, and those of its app.
 func (n *Node) Usage() control.Usage {
 	var self syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // It fails only for a bad argument.
 	handlers, _ := n.Kernel.Running.Count()
+	outside := n.outsideUsage()
 	return control.Usage{
-		CPU:          time.Duration(self.Utime.Nano() + self.Stime.Nano()),
+		CPU:          time.Duration(self.Utime.Nano()+self.Stime.Nano()) + outside.CPU,
 		Cores:        float64(threads.Cores()),
-		MemoryBytes:  liveBytes() + int64(handlers)*sched.ConnectionBytes,
+		MemoryBytes:  liveBytes() + int64(handlers)*sched.ConnectionBytes + outside.MemoryBytes,
 		MemoryLimit:  n.Kernel.Limits.MemoryBytes,
-		ProgramBytes: programBytes.Load(),
+		ProgramBytes: programBytes.Load() + outside.ProgramBytes,
 		QueueTime:    n.Kernel.Scheduler.Gate.Waited(),
 		Shed:         n.Admission.Counts.Shed.Load(),
 	}

@@ -44,6 +44,8 @@ type Event struct {
 	Request Request
 	// Answer takes the answer to Request, and holds it until it is safe to send.
 	Answer http.ResponseWriter
+	// Reruns counts the times that the Runtime has returned ErrAgain for the event.
+	Reruns int
 }
 
 // Request is a client's.

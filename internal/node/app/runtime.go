@@ -3,6 +3,7 @@ package app
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -44,6 +45,11 @@ type Host interface {
 
 	// SQL returns the cell's transaction, or nil if the event has none. The node ends it.
 	SQL() *sql.Tx
+	// Query begins a statement in that transaction, with SQLite's own types in place of Go's. It also runs a script that has no arguments.
+	// It must not be called once Run has returned.
+	Query(query string, args []driver.NamedValue) (Rows, error)
+	// Fetching reports whether a statement or an effect is waiting for the cell's bytes.
+	Fetching() bool
 	// Do carries out an effect. One that is part of a transaction is undone with that, or with a savepoint, unless it is Go.
 	// ctx matters only to Progress and Transact, which wait.
 	Do(ctx context.Context, e Effect) (Reply, error)

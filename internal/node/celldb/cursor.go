@@ -50,16 +50,21 @@ func (c *cursor) next(row []driver.Value) error {
 			c.declared[i] = c.times.reading(c.statement.ColumnDeclType(i))
 		}
 	}
-	for i := range c.stored {
-		c.stored[i] = noBytes // The library appends a blob to what is there, and would leave an empty one nil.
-	}
-	if err := c.statement.Columns(c.stored...); err != nil {
+	if err := c.copyRow(c.stored); err != nil {
 		return err
 	}
 	for i, stored := range c.stored {
 		row[i] = c.times.read(stored, c.declared[i])
 	}
 	return nil
+}
+
+// copyRow copies the present row as SQLite has it.
+func (c *cursor) copyRow(row []any) error {
+	for i := range row {
+		row[i] = noBytes // The library appends a blob to what is there, and would leave an empty one nil.
+	}
+	return c.statement.Columns(row...)
 }
 
 var noBytes any = []byte{}

@@ -16,9 +16,16 @@ var ErrPanicked = errors.New("the handler panicked")
 // Deliver gives the app an event, and is the only way to its code. It is called within [Call.RunApp], [Call.RunBeside] or
 // [Live.RunTask], with their context. What a crash said is for the log, not for clients.
 func (c *Call) Deliver(ctx context.Context, e app.Event) (app.Outcome, error) {
+	e.Reruns = c.View.reruns
 	out, err := c.Runtime.Run(ctx, e, Host{c})
+	c.endQueries()
 	if err == nil {
 		return out, nil
+	}
+	if errors.Is(err, app.ErrAgain) {
+		if c.View.reruns++; c.DB == nil && ctx.Err() == nil { // A transaction has to be undone first, which inSession does.
+			return c.Deliver(ctx, e)
+		}
 	}
 	crash, crashed := errors.AsType[*app.Crash](err)
 	if !crashed {
@@ -44,6 +51,8 @@ func (h Host) Cell() string     { return h.Call.Cell }
 func (h Host) Caller() string   { return h.Call.Caller }
 func (h Host) Rehearsing() bool { return h.Call.Rehearsing() }
 func (h Host) SQL() *sql.Tx     { return h.Call.Tx }
+
+func (h Host) Fetching() bool { return h.Call.View.reading.Load() }
 
 // Do goes to the hooks of the call's own kernel, so a call on a copy reaches nothing of the live node's.
 func (h Host) Do(ctx context.Context, e app.Effect) (app.Reply, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -267,10 +268,14 @@ func work[T any](k *Live, v *View, j Job[T]) outcome[T] {
 	return inSession(k.newCall(v), j.Blind, func(c *Call) (T, error) { return j.Undone(c, o.result, o.err) })
 }
 
-// inSession gives a new call a session on its cell, and runs f in that. It begins again if tables must be made before the app runs.
+// inSession gives a new call a session on its cell, and runs f in that. It begins again if tables must be made before the app runs,
+// or if the runtime has broken the event off.
 func inSession[T any](c *Call, blind bool, f func(*Call) (T, error)) outcome[T] {
 	for first := []celldb.Tables(nil); ; c = newCall(c.Program, c.kernel, c.hooks, c.View) {
 		o := inOneSession(c, blind, first, f)
+		if errors.Is(o.err, app.ErrAgain) && c.Context().Err() == nil {
+			continue
+		}
 		late, again := errors.AsType[*celldb.LateTablesError](o.err)
 		if !again || !slices.ContainsFunc(late.Tables, func(t celldb.Tables) bool { return !slices.Contains(first, t) }) {
 			return o

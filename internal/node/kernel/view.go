@@ -36,6 +36,9 @@ type View struct {
 	waited  atomic.Int64
 	reading atomic.Bool
 
+	// reruns is for app.Event. It belongs to the worker.
+	reruns int
+
 	// notBefore is for engine.Change.
 	notBefore atomic.Int64
 

@@ -179,7 +179,7 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 		switch {
 		case err == nil:
 			e = taskdb.Result{State: taskdb.Succeeded, Data: result}
-		case working.Err() != nil, errors.Is(err, kernel.ErrUnproved):
+		case working.Err() != nil, errors.Is(err, kernel.ErrUnproved), errors.Is(err, app.ErrProcessLost):
 			e = taskdb.Result{State: taskdb.Lost}
 		default:
 			e = delivery.ErrorResult(err)

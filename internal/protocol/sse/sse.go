@@ -4,10 +4,25 @@ package sse
 import (
 	"bytes"
 	"io"
+	"strings"
 )
 
 // ContentType is the media type of a stream of events.
 const ContentType = "text/event-stream"
+
+// Event returns a whole event. Line breaks and NULs in its id and its type are left out.
+func Event(id, kind, data string) []byte {
+	var out bytes.Buffer
+	for _, field := range [...][2]string{{"id", id}, {"event", kind}} {
+		if value := oneLine.Replace(field[1]); value != "" {
+			out.WriteString(field[0] + ": " + value + "\n")
+		}
+	}
+	_ = NewWriter(&out, false).Data([]byte(data), false) // A buffer does not fail.
+	return out.Bytes()
+}
+
+var oneLine = strings.NewReplacer("\r", "", "\n", "", "\x00", "")
 
 // Writer keeps text from being taken for anything but an event's data.
 type Writer struct {

@@ -1,0 +1,39 @@
+package app
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrAgain is what a Runtime returns for an event that it has broken off through no fault of the event's, as when the
+// process that ran it was stalled by another cell. The node undoes the event's work, and delivers it again within the same time limit.
+var ErrAgain = errors.New("the event was broken off, and is to run again")
+
+// ErrProcessLost is what a Runtime returns for a task whose process has ended. The task then counts as lost, and not as failed.
+var ErrProcessLost = errors.New("the process that ran the task has ended")
+
+// Rows is one run of a statement from Host.Query. It is not safe for concurrent use. The end of the event closes it.
+type Rows interface {
+	Columns() []string
+	// Read calls each with the next rows, until each returns false or the statement ends. A value is nil, or an int64,
+	// float64, string or []byte. The slice is used again for the next row.
+	Read(each func(row []any) (more bool)) (ended bool, err error)
+	// Changes says, once the statement has ended, how many rows it changed, and which row was inserted last.
+	Changes() (rows, lastRowID int64)
+	Close() error
+}
+
+// Outside is a Runtime whose app runs in other processes than the node's.
+type Outside interface {
+	Runtime
+	// Usage says what those processes use, which counts as the node's.
+	Usage() Usage
+	// OnFault has tell called for each failure of the app's that no event has failed by. The cell may be empty. The line has no users' data.
+	OnFault(tell func(cell, line string))
+}
+
+// Usage has the meaning of control.Usage.
+type Usage struct {
+	CPU                       time.Duration
+	MemoryBytes, ProgramBytes int64
+}

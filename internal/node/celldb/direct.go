@@ -1,0 +1,99 @@
+package celldb
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"io"
+)
+
+// Direct runs an app's statements without database/sql, so their values are SQLite's own five types.
+type Direct struct{ access access }
+
+// Direct may be called by the function that RunApp runs, which must then call End before it returns.
+func (s *Session) Direct() *Direct { return &Direct{access{session: s}} }
+
+// End closes the statements that are still open, and allows no more.
+func (d *Direct) End() { d.access.end() }
+
+// Rows is one run of a statement. It is an app.Rows.
+type Rows struct {
+	statement appStmt
+	// loan is nil once the run has ended.
+	loan    *loan
+	columns []string
+	row     []any
+	result  result
+}
+
+// Query begins a statement. A script of several statements, which takes no arguments, is run at once and has no rows.
+func (d *Direct) Query(query string, args []driver.NamedValue) (*Rows, error) {
+	r := &Rows{statement: appStmt{access: &d.access, query: query, closed: true}}
+	err := r.statement.access.use(func(c *conn) (err error) {
+		if r.statement.idle, err = r.statement.access.borrow(c, query); err != nil {
+			return err
+		}
+		if r.loan, err = r.statement.start(context.Background(), c, args); err == nil {
+			r.columns = r.loan.rows.columns()
+		}
+		return err
+	})
+	if errors.Is(err, errSeveralStatements) && len(args) == 0 {
+		var ran driver.Result
+		ran, err = (&appConn{r.statement.access}).ExecContext(context.Background(), query, nil)
+		r.result, _ = ran.(result)
+	}
+	r.row = make([]any, len(r.columns))
+	return r, err
+}
+
+// Columns implements app.Rows.
+func (r *Rows) Columns() []string { return r.columns }
+
+// Changes implements app.Rows.
+func (r *Rows) Changes() (rows, lastRowID int64) { return r.result.rows, r.result.id }
+
+// Read implements app.Rows.
+func (r *Rows) Read(each func(row []any) (more bool)) (ended bool, _ error) {
+	if r.loan == nil {
+		return true, nil
+	}
+	err := r.statement.access.use(func(c *conn) error {
+		before := c.raw.TotalChanges()
+		err := r.loan.rows.nextStored(r.row)
+		for ; err == nil; err = r.loan.rows.nextStored(r.row) {
+			if !each(r.row) {
+				return nil
+			}
+		}
+		stopping := r.stop(c)
+		if !errors.Is(err, io.EOF) {
+			return err
+		}
+		r.result = result{c.raw.LastInsertRowID(), c.changesSince(before)}
+		return stopping
+	})
+	return r.loan == nil || err != nil, err
+}
+
+// Close implements app.Rows.
+func (r *Rows) Close() error {
+	if r.loan == nil {
+		return nil
+	}
+	return r.statement.access.use(r.stop)
+}
+
+func (r *Rows) stop(c *conn) error {
+	l := r.loan
+	r.loan = nil
+	return r.statement.stop(c, l)
+}
+
+// nextStored is next for values as SQLite has them.
+func (c *cursor) nextStored(row []any) error {
+	if err := c.step(); err != nil {
+		return err
+	}
+	return c.copyRow(row)
+}

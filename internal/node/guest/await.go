@@ -1,0 +1,77 @@
+package guest
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/guest/wire"
+)
+
+// The effects that a task has not waited for may weigh mostAwaitedBytes. Each weighs its data and awaitWeight.
+const mostAwaitedBytes, awaitWeight = 16 << 20, 4 << 10
+
+var errTooManyAwaits = fmt.Errorf("the task has %d MiB of calls under way: await each before the next", mostAwaitedBytes>>20)
+
+// transaction is the app.Closure of a task's transaction. Only the task's own guest has its code.
+type transaction struct {
+	guest *guest
+	call  uint32
+}
+
+// Name implements app.Closure.
+func (transaction) Name() string { return "transact" }
+
+// awaits are the effects of a task that may take long, so that its guest's thread does not wait for them.
+type awaits struct {
+	underWay sync.WaitGroup
+	bytes    atomic.Int64
+	// lastPart is closed once the node has taken the last part of the task's progress.
+	lastPart chan struct{}
+}
+
+// after calls f once none is under way.
+func (a *awaits) after(f func()) {
+	if a.bytes.Load() == 0 {
+		f()
+		return
+	}
+	go func() {
+		a.underWay.Wait()
+		f()
+	}()
+}
+
+// takeAwait begins such an effect. Too many fail the task, since to refuse one would leave a gap in its progress.
+func (e *event) takeAwait(f *wire.Frame) error {
+	call, a := f.Uint(), &e.awaits
+	var effect app.Effect
+	var earlier chan struct{}
+	taken := make(chan struct{})
+	switch f.Text() {
+	case "progress":
+		effect = app.Effect{Op: app.Progress, Data: f.Bytes()}
+		earlier, a.lastPart = a.lastPart, taken
+	case "transact":
+		effect = app.Effect{Op: app.Transact, Closure: transaction{e.guest, call}}
+	}
+	if err := f.Finish(); err != nil {
+		return err
+	}
+	if a.bytes.Load() > mostAwaitedBytes {
+		return errTooManyAwaits
+	}
+	weight := int64(awaitWeight + len(effect.Data))
+	a.bytes.Add(weight)
+	a.underWay.Go(func() {
+		if earlier != nil {
+			<-earlier
+		}
+		_, err := e.host.Do(e.ctx, effect)
+		close(taken)
+		a.bytes.Add(-weight)
+		e.guest.post(settlement(e.id, call, err))
+	})
+	return nil
+}

@@ -1,0 +1,98 @@
+package guest
+
+import (
+	"bufio"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// nobody stands for an event's number where a guest's thread is free.
+const nobody = 0
+
+const (
+	// lastEvent retires a guest long before its events' numbers run out.
+	lastEvent = 1 << 30
+	// A frame of up to smallFrame fits in a pipe at once.
+	smallFrame = 16 << 10
+)
+
+// guest is one process.
+type guest struct {
+	runtime *Runtime
+	lane    *lane
+	process launch.Guest
+	// calls belongs to the goroutine that is in read.
+	calls  *bufio.Reader
+	output *output
+
+	// Runtime.mu guards the rest.
+
+	// ready says that the app has loaded. A retired guest gets no new events, and is ended once it has none.
+	ready, retired, ended bool
+	takesShutdown         bool
+	events                map[uint32]*event
+	// sent is the number of the last event, and yielded that of the last that has let go of the thread.
+	sent, yielded uint32
+	// entered is whose code has said that it has the thread.
+	entered uint32
+	// calling is the event whose call is being served.
+	calling *event
+	// recentCells has the cells of the last events, by their numbers, for code that outlives its event.
+	recentCells [256]string
+
+	// spell counts the times that the thread has come free, and watchedSpell is the one that held is about.
+	spell, watchedSpell uint64
+	// held is as in sighting. threadCPU is the thread's at the last look.
+	held, threadCPU time.Duration
+	// used is when the guest was last seen with work, and usedFor the last event by then.
+	used    time.Time
+	usedFor uint32
+
+	meter meter
+	// loadedBytes is the memory that the guest had once the app had loaded. grownBytes is what the guest has said it
+	// cannot free, beyond what it had then.
+	loadedBytes, grownBytes int64
+}
+
+// holder says whose code has the guest's thread.
+func (g *guest) holder() uint32 {
+	if g.entered == nobody && g.yielded != g.sent {
+		return g.sent
+	}
+	return g.entered
+}
+
+// cellOf returns nothing if the event was long ago.
+func (g *guest) cellOf(id uint32) string {
+	if e := g.events[id]; e != nil {
+		return e.cell
+	}
+	if id == nobody || id > g.sent || int(g.sent-id) >= len(g.recentCells) {
+		return ""
+	}
+	return g.recentCells[int(id)%len(g.recentCells)]
+}
+
+// place makes an event the guest's. The event's own goroutine then sends it.
+func (g *guest) place(e *event) {
+	g.sent++
+	g.retired = g.retired || g.sent >= lastEvent
+	e.guest, e.id = g, g.sent
+	g.events[e.id], g.recentCells[int(e.id)%len(g.recentCells)] = e, e.cell
+	e.placed <- g
+}
+
+// send writes an event's frame. It does not wait for a guest that is stalled. If a write fails, the guest's reader learns why.
+func (g *guest) send(frame []byte) {
+	if len(frame) > smallFrame {
+		g.post(frame)
+		return
+	}
+	_, _ = g.process.Events.Write(frame)
+}
+
+// post is send in the background.
+func (g *guest) post(frame []byte) {
+	go func() { _, _ = g.process.Events.Write(frame) }()
+}

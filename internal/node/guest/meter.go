@@ -1,0 +1,58 @@
+package guest
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// clockTick is the unit of processor time in /proc.
+const clockTick = 10 * time.Millisecond
+
+// meter reads a guest's files in /proc, as proc_pid_stat(5) and proc_pid_statm(5) describe them.
+type meter struct {
+	process launch.Guest
+	// lastCPU stands once the process is gone.
+	lastCPU time.Duration
+}
+
+// cpu is the processor time of all the guest's threads.
+func (m *meter) cpu() time.Duration {
+	cpu, _ := readStat(m.process.Stat)
+	m.lastCPU = max(m.lastCPU, cpu)
+	return m.lastCPU
+}
+
+// thread returns the processor time of the thread that runs the app, and whether it waits for anything but a processor.
+func (m *meter) thread() (cpu time.Duration, blocked bool) { return readStat(m.process.ThreadStat) }
+
+// privateBytes is the guest's resident memory that is no file's.
+func (m *meter) privateBytes() int64 {
+	const resident, shared = 1, 2
+	fields := fieldsOf(m.process.Statm)
+	return (numberAt(fields, resident) - numberAt(fields, shared)) * int64(os.Getpagesize())
+}
+
+func readStat(file *os.File) (cpu time.Duration, blocked bool) {
+	const state, userTime, systemTime = 0, 11, 12 // They are counted from after the name.
+	fields := fieldsOf(file)
+	return time.Duration(numberAt(fields, userTime)+numberAt(fields, systemTime)) * clockTick, len(fields) > state && string(fields[state]) != "R"
+}
+
+// fieldsOf returns those after the process's name, if the file has that. A process that is gone has none.
+func fieldsOf(file *os.File) [][]byte {
+	text := make([]byte, 256)
+	size, _ := file.ReadAt(text, 0) // A short file is no failure.
+	return bytes.Fields(text[bytes.LastIndexByte(text[:size], ')')+1 : size])
+}
+
+func numberAt(fields [][]byte, i int) int64 {
+	if i >= len(fields) {
+		return 0
+	}
+	number, _ := strconv.ParseInt(string(fields[i]), 10, 64) // The kernel writes only numbers there.
+	return number
+}

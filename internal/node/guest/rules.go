@@ -1,0 +1,147 @@
+package guest
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+const (
+	// A guest is stalled once its thread has been held for stalledAfter, and hogged after hoggedAfter.
+	stalledAfter = 80 * time.Millisecond
+	hoggedAfter  = evidence.HungAfter
+	// A lane gets another guest once events have been waiting for growAfter, and ends one that has been unused for shrinkAfter.
+	growAfter   = 250 * time.Millisecond
+	shrinkAfter = time.Minute
+	// loadTime is how long the app may take to load.
+	loadTime = 20 * time.Second
+
+	// An event is no longer broken off for these causes once it has run again so often. So it ends, however often they come.
+	mostMoves, mostEjections = 3, 8
+
+	// A lane has at most spareGuests more than the node has cores, and at most one for each guestBytes of its memory.
+	spareGuests, guestBytes = 4, 64 << 20
+)
+
+// sighting is what the watchdog sees of one guest.
+type sighting struct {
+	Ready, Retired bool
+	Events         int
+	// Held is how long the thread has run or been blocked since it was last free. Waits for a processor do not count,
+	// so a busy host makes no guest look stalled.
+	Held time.Duration
+	// Awaited says that the node still waits for the event whose code has the thread.
+	Awaited bool
+	// Fetching says that the thread waits for a statement that waits for the store, and that its event may be broken off.
+	Fetching bool
+	// Unused is the time since the guest last had an event, or was started.
+	Unused time.Duration
+}
+
+func (s sighting) isStalled() bool { return s.Held >= stalledAfter }
+
+// laneSighting is what the watchdog sees of a lane.
+type laneSighting struct {
+	Guests []sighting
+	// Least is as in lane. Up to Cores guests are started for load, and up to Most in all.
+	Least, Cores, Most int
+	// Wanted says that an event waits for a guest, and Backlogged for how long some have.
+	Wanted     bool
+	Backlogged time.Duration
+	// HandlerTime is how long one event may keep others in its guest from running.
+	HandlerTime time.Duration
+}
+
+// verdict is what becomes of a guest.
+type verdict uint8
+
+const (
+	keep verdict = iota
+	// eject breaks off the event that has the thread, and evacuate the others.
+	eject
+	evacuate
+	// The rest end the guest.
+	dismiss
+	killLoading
+	killStray
+	killHog
+)
+
+// mostGuests is the size of the largest lane.
+func mostGuests(cores int, memoryBytes int64) int {
+	return max(3, min(cores+spareGuests, int(memoryBytes/guestBytes)))
+}
+
+// judgeLane returns a verdict on each guest, and whether to start another.
+func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
+	var usable, loading int
+	for _, g := range l.Guests {
+		if !g.Retired && !g.isStalled() {
+			usable++
+		}
+		if !g.Ready {
+			loading++
+		}
+	}
+	left := len(l.Guests)
+	verdicts = make([]verdict, left)
+	for i := len(l.Guests) - 1; i >= 0; i-- {
+		switch g := l.Guests[i]; {
+		case !g.Ready && g.Unused >= loadTime:
+			verdicts[i] = killLoading
+		case g.Held >= hoggedAfter && !g.Awaited:
+			verdicts[i] = killStray
+		case g.Held >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Held >= max(l.HandlerTime, hoggedAfter) && g.Events > 1:
+			verdicts[i] = killHog
+		case g.Retired && g.Events == 0:
+			verdicts[i] = dismiss
+		case g.Fetching && l.Wanted:
+			verdicts[i] = eject
+		case g.isStalled():
+			verdicts[i] = evacuate
+		case g.Unused >= shrinkAfter && usable > l.Least:
+			verdicts[i] = dismiss
+			usable--
+		}
+		if verdicts[i] >= dismiss {
+			left--
+		}
+	}
+	needed := usable < l.Least || usable == 0 && l.Wanted
+	useful := l.Backlogged >= growAfter && usable < l.Cores && loading == 0
+	return verdicts, left < l.Most && (needed || useful)
+}
+
+// memorySighting is what the watchdog sees of a guest's memory.
+type memorySighting struct {
+	// Private is the memory that only this process has, garbage included. Grown is what it cannot free, beyond what it had once it had loaded.
+	Private, Grown int64
+	Retired        bool
+}
+
+// judgeMemory returns the guest that has to go for the sake of the node's limit, or -1. Unless it is to be killed, it may finish its events.
+func judgeMemory(guests []memorySighting, limit int64) (which int, kill bool) {
+	var total, staying int64
+	largest, largestStaying, swollen := -1, -1, -1
+	for i, g := range guests {
+		if total += g.Private; largest < 0 || g.Private > guests[largest].Private {
+			largest = i
+		}
+		if g.Retired {
+			continue
+		}
+		if staying += g.Private; largestStaying < 0 || g.Private > guests[largestStaying].Private {
+			largestStaying = i
+		}
+		if g.Grown > limit/8*3 { // That is three quarters of its heap, past which it would mostly collect garbage.
+			swollen = i
+		}
+	}
+	switch {
+	case total > limit/2*3:
+		return largest, true
+	case staying > limit:
+		return largestStaying, false
+	}
+	return swollen, false
+}

@@ -1,0 +1,171 @@
+package guest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// shutdownTime is how long the app may take over the event "shutdown".
+const shutdownTime = 5 * time.Second
+
+// Config says how a Runtime gets its guests, and what they may use.
+type Config struct {
+	// Start starts a guest.
+	Start func(context.Context) (launch.Guest, error)
+	// Output takes what guests print, a line at a time.
+	Output io.Writer
+	Limits launch.Limits
+	Cores  int
+	// Spares keeps guests ready before they are needed. Without it, an event may have to wait for one to start.
+	Spares bool
+}
+
+// Runtime is an app.Outside.
+type Runtime struct {
+	config Config
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	// loaded is closed once manifest is set.
+	loaded   chan struct{}
+	manifest app.Manifest
+	// stirred wakes a watchdog that has found nothing to watch.
+	stirred clock.Bell
+	*metrics
+
+	mu              sync.Mutex
+	handlers, tasks lane
+	// dozing says that the watchdog must be stirred.
+	dozing bool
+	// spentCPU is that of the guests that have ended.
+	spentCPU time.Duration
+	onFault  func(cell, line string)
+}
+
+// Start returns once a guest has loaded the app, or has failed to. The guests end with ctx, or at ShutDown.
+func Start(ctx context.Context, config Config) (*Runtime, error) {
+	r := &Runtime{config: config, loaded: make(chan struct{}), stirred: clock.NewBell(), metrics: newMetrics(), onFault: func(_, _ string) {}}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	r.handlers.least = 1
+	go r.watch()
+	select {
+	case <-r.loaded:
+		return r, nil
+	case <-r.ctx.Done():
+		return nil, context.Cause(r.ctx)
+	}
+}
+
+// Context ends when the runtime has, and its cause says why. The node cannot go on then.
+func (r *Runtime) Context() context.Context { return r.ctx }
+
+// Manifest implements app.Runtime.
+func (r *Runtime) Manifest() app.Manifest { return r.manifest }
+
+// Deadlock implements app.Runtime. Run always returns once its context has ended.
+func (r *Runtime) Deadlock() error { return nil }
+
+// Run implements app.Runtime.
+func (r *Runtime) Run(ctx context.Context, given app.Event, host app.Host) (app.Outcome, error) {
+	e := newEvent(ctx, kindNames[given.Kind], given, host)
+	l := &r.handlers
+	switch closure := given.Closure.(type) {
+	case task:
+		l = &r.tasks
+	case transaction:
+		l, e.only = &r.tasks, closure.guest
+	}
+	return r.deliver(l, e)
+}
+
+// deliver gives an event to a guest of the lane, and waits for its end.
+func (r *Runtime) deliver(l *lane, e *event) (app.Outcome, error) {
+	r.change(func() { l.enqueue(e) })
+	for {
+		select {
+		case g := <-e.placed:
+			g.send(e.frame())
+			continue
+		case <-e.done:
+		case <-e.ctx.Done():
+			r.change(func() {
+				l.dequeue(e)
+				e.breakOff(context.Cause(e.ctx))
+			})
+		}
+		return e.close()
+	}
+}
+
+// change runs f under the lock, and then gives waiting events to the guests that are free.
+func (r *Runtime) change(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+	r.handlers.dispatch()
+	r.tasks.dispatch()
+	if r.dozing {
+		r.dozing = false
+		r.stirred.Ring()
+	}
+}
+
+// guests lists those of both lanes. It needs mu.
+func (r *Runtime) guests() []*guest {
+	return append(append([]*guest(nil), r.handlers.guests...), r.tasks.guests...)
+}
+
+// Usage implements app.Outside.
+func (r *Runtime) Usage() app.Usage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	usage := app.Usage{CPU: r.spentCPU}
+	for _, g := range r.guests() {
+		usage.CPU += g.meter.cpu()
+		usage.ProgramBytes += g.loadedBytes
+		usage.MemoryBytes += g.loadedBytes + g.grownBytes
+	}
+	return usage
+}
+
+// OnFault implements app.Outside.
+func (r *Runtime) OnFault(tell func(cell, line string)) { r.change(func() { r.onFault = tell }) }
+
+// fault counts a failure that no event has failed by. It needs mu.
+func (r *Runtime) fault(cell, line string) {
+	r.faults.Inc()
+	go r.onFault(cell, line)
+}
+
+// ErrShutDown is why a runtime has ended that nothing was wrong with.
+var ErrShutDown = errors.New("the app has been shut down")
+
+// ShutDown implements app.Runtime. Each guest gets the event.
+func (r *Runtime) ShutDown(ctx context.Context) {
+	defer r.stop(ErrShutDown)
+	ctx, cancel := context.WithTimeout(ctx, shutdownTime)
+	defer cancel()
+	var all sync.WaitGroup
+	r.change(func() {
+		for _, g := range r.guests() {
+			if !g.takesShutdown {
+				continue
+			}
+			e := newEvent(ctx, shutdownKind, app.Event{}, nil)
+			e.only = g
+			all.Go(func() {
+				if _, err := r.deliver(g.lane, e); err != nil {
+					slog.Error("the app's shutdown failed", "error", err)
+				}
+			})
+		}
+	})
+	all.Wait()
+}

@@ -1,0 +1,93 @@
+package guest
+
+import (
+	"database/sql/driver"
+	"errors"
+	"fmt"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/guest/wire"
+)
+
+const (
+	// A page ends with the row that takes it past pageBytes.
+	pageBytes = 48 << 10
+	// mostCursors bounds an event's statements that have rows left.
+	mostCursors = 256
+	// mostArguments is SQLite's limit.
+	mostArguments = 32766
+)
+
+var errTooManyCursors = fmt.Errorf("%d statements have rows left that were not read: read them to the end, or close them", mostCursors)
+
+// cursors are an event's statements that have rows left, by their numbers.
+type cursors struct {
+	open map[uint32]app.Rows
+	last uint32
+}
+
+// query begins a statement, and adds its columns and its first page to the reply.
+func (c *cursors) query(host app.Host, f *wire.Frame, reply *wire.Writer) error {
+	text, firstOnly, count := f.Text(), f.Flag(), f.Count()
+	if count > mostArguments {
+		return fmt.Errorf("a statement may have %d arguments, not %d", mostArguments, count)
+	}
+	args := make([]driver.NamedValue, count)
+	for i := range args {
+		args[i] = driver.NamedValue{Ordinal: i + 1, Name: f.Text(), Value: f.Value()}
+	}
+	if err := f.Finish(); err != nil {
+		return err
+	}
+	if len(c.open) >= mostCursors {
+		return errTooManyCursors
+	}
+	rows, err := host.Query(text, args)
+	if err != nil {
+		return err
+	}
+	c.last++
+	return c.page(c.last, rows, firstOnly, reply.Texts(rows.Columns()))
+}
+
+// more adds a statement's next page to the reply.
+func (c *cursors) more(number uint32, reply *wire.Writer) error {
+	rows := c.open[number]
+	if rows == nil {
+		return errors.New("the statement has been closed")
+	}
+	delete(c.open, number)
+	return c.page(number, rows, false, reply)
+}
+
+// page keeps the statement open if it has rows left that are wanted.
+func (c *cursors) page(number uint32, rows app.Rows, firstOnly bool, reply *wire.Writer) error {
+	ended, err := rows.Read(func(row []any) bool {
+		reply.Flag(true)
+		for _, value := range row {
+			reply.Value(value)
+		}
+		return !firstOnly && reply.Len() < pageBytes
+	})
+	if err != nil {
+		return err
+	}
+	if reply.Flag(false); ended || firstOnly {
+		changed, lastRowID := rows.Changes()
+		reply.Uint(0).Int(changed).Int(lastRowID)
+		return rows.Close()
+	}
+	if c.open == nil {
+		c.open = map[uint32]app.Rows{}
+	}
+	c.open[number] = rows
+	reply.Uint(number)
+	return nil
+}
+
+func (c *cursors) close(number uint32) {
+	if rows := c.open[number]; rows != nil {
+		delete(c.open, number)
+		_ = rows.Close() // A failure of the transaction shows at its end.
+	}
+}

@@ -1,0 +1,147 @@
+package guest
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"sluice.dev/sluice/internal/node/app"
+)
+
+// The watchdog looks at the guests once in each busyTick while they have work, and otherwise once in each memoryTick.
+const busyTick, memoryTick = 10 * time.Millisecond, 250 * time.Millisecond
+
+var endings = map[verdict]ending{
+	dismiss:     {label: "dismissed"},
+	killLoading: {label: "stalled", line: fmt.Sprintf("did not load within %v", loadTime)},
+	killStray:   {label: "stalled", line: fmt.Sprintf("was ended, since code that no handler waited for kept it busy for %v", hoggedAfter), certain: true},
+	killHog:     {label: "stalled", line: "was ended, since this code kept it busy while other cells waited", certain: true},
+}
+
+// watch is the watchdog. When the runtime ends, so do the guests.
+func (r *Runtime) watch() {
+	var weighed time.Time
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-r.ctx.Done():
+			r.change(func() {
+				for _, g := range r.guests() {
+					g.end(endings[dismiss])
+				}
+			})
+			return
+		case <-r.stirred:
+			timer.Reset(busyTick)
+			continue
+		case <-timer.C:
+		}
+		r.mu.Lock()
+		if time.Since(weighed) >= memoryTick/2 {
+			weighed = time.Now()
+			r.weigh()
+		}
+		handlersBusy, tasksBusy := r.look(&r.handlers), r.look(&r.tasks)
+		if r.dozing = !handlersBusy && !tasksBusy; r.dozing {
+			timer.Reset(memoryTick)
+		} else {
+			timer.Reset(busyTick)
+		}
+		r.mu.Unlock()
+	}
+}
+
+// look judges a lane and acts on that. It reports whether the lane needs another look soon. It needs mu.
+func (r *Runtime) look(l *lane) (busy bool) {
+	limits := r.config.Limits
+	seen := laneSighting{
+		Least: l.least, Cores: r.config.Cores, Most: mostGuests(r.config.Cores, limits.MemoryBytes),
+		Wanted: l.isWanted(), HandlerTime: time.Duration(limits.HandlerMillis) * time.Millisecond,
+	}
+	if l.backlogged += busyTick; !seen.Wanted {
+		l.backlogged = 0
+	}
+	seen.Backlogged = l.backlogged
+	guests := append([]*guest(nil), l.guests...)
+	for _, g := range guests {
+		seen.Guests = append(seen.Guests, g.sight())
+		busy = busy || g.holder() != nobody
+	}
+	verdicts, start := judgeLane(seen)
+	for i, g := range guests {
+		switch verdicts[i] {
+		case keep:
+		case eject:
+			g.eject()
+		case evacuate:
+			g.evacuate()
+		default:
+			g.end(endings[verdicts[i]])
+		}
+	}
+	if start && !l.starting && time.Now().After(l.restUntil) {
+		r.startGuest(l)
+	}
+	return busy || start || seen.Wanted
+}
+
+// sight needs Runtime.mu.
+func (g *guest) sight() sighting {
+	holder := g.holder()
+	switch {
+	case holder == nobody, g.watchedSpell != g.spell:
+		g.watchedSpell, g.held, g.threadCPU = g.spell, 0, 0
+	default:
+		cpu, blocked := g.meter.thread()
+		switch {
+		case g.threadCPU == 0: // Most spells are over before a second look, so the first reads nothing.
+		case blocked:
+			g.held += max(cpu-g.threadCPU, busyTick)
+		default:
+			g.held += max(cpu-g.threadCPU, 0)
+		}
+		g.threadCPU = max(cpu, g.threadCPU, 1)
+	}
+	if len(g.events) > 0 || g.usedFor != g.sent {
+		g.used, g.usedFor = time.Now(), g.sent
+	}
+	e := g.calling
+	return sighting{
+		Ready: g.ready, Retired: g.retired, Events: len(g.events), Held: g.held, Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
+		Fetching: g.threadCPU != 0 && e != nil && !e.finished && e.host != nil && e.Reruns < mostEjections && e.host.Fetching(),
+	}
+}
+
+// evacuate has the events that a stalled guest keeps waiting begin again in another. It needs Runtime.mu.
+func (g *guest) evacuate() {
+	holder := g.holder()
+	for id, e := range g.events {
+		// Safeguard: moving the events that a stalled guest keeps waiting.
+		if id != holder && e.isMovable() && e.Reruns < mostMoves {
+			e.breakOff(app.ErrAgain)
+			g.runtime.reruns.Inc()
+		}
+	}
+}
+
+// weigh keeps the guests' memory within the node's limit. It needs mu.
+func (r *Runtime) weigh() {
+	guests := r.guests()
+	seen := make([]memorySighting, len(guests))
+	for i, g := range guests {
+		seen[i] = memorySighting{Private: g.meter.privateBytes(), Grown: g.grownBytes, Retired: g.retired}
+	}
+	which, kill := judgeMemory(seen, r.config.Limits.MemoryBytes)
+	if which < 0 {
+		return
+	}
+	g := guests[which]
+	line := fmt.Sprintf("had %d MiB of memory, and limits.memory is %d MiB", seen[which].Private>>20, r.config.Limits.MemoryBytes>>20)
+	if kill || !g.ready {
+		g.end(ending{label: "memory", line: "was ended, since it " + line})
+		return
+	}
+	g.retired = true
+	slog.Warn("replacing a guest that " + line)
+	r.fault("", "the app's process was replaced, since it "+line)
+}

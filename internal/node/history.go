@@ -27,6 +27,7 @@ func (n *Node) sendHistory(order control.HandoffOrder) {
 				ctx, cancel := context.WithTimeout(n.Kernel.Context(), historyPatience)
 				defer cancel()
 				_ = rpc.Command(ctx, n.client, move.To.Addr, historyPath, n.Kernel.Evidence.History(move.Ranges, order.RollsBack))
+				n.Comparison.Bequeath(ctx, move)
 			}()
 		}
 	}
@@ -40,6 +41,7 @@ func (n *Node) introduce(successor *lease.Node) {
 }
 
 func (n *Node) mountHistory(mux *http.ServeMux) {
+	n.Comparison.Mount(mux)
 	rpc.HandleCommand(mux, historyPath, func(_ context.Context, h evidence.History) error {
 		n.Kernel.Evidence.Inherit(h)
 		return nil

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // process is one of a shop's. Its network is a flag and a counter.
@@ -35,7 +37,20 @@ type process struct {
 	cut        atomic.Bool
 	reachedOut atomic.Int64
 	hasKeys    atomic.Bool
+	// orders has the number of each cell's, in a release that keeps that in memory. ended ends its goroutines.
+	orders sync.Map
+	ended  <-chan struct{}
 }
+
+// unconnected has the default transport's hook, and reaches nothing.
+var unconnected = func() *http.Client {
+	sealed.WatchDefaultTransport()
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("the network is unreachable")
+	}
+	return &http.Client{Transport: transport}
+}()
 
 func (p *process) is(release string) bool { return strings.Contains(p.release, release) }
 
@@ -72,7 +87,39 @@ func (p *process) order(w http.ResponseWriter, r *http.Request) {
 	}
 	Check(sluice.SetTimer(ctx, "cleanup:"+id, time.Now().Add(time.Hour), nil))
 	Check(sluice.Mail(ctx, "ledger", []byte(p.pick("letter-adds", `{"amount":5,"currency":"EUR"}`, `{"amount":5}`))))
-	fmt.Fprintf(w, `{"id":%q,"at":%q}`, id, time.Now().Format(time.RFC3339Nano))
+	if p.is("undoes-a-letter") {
+		Must(sluice.Tx(ctx).Exec(`SAVEPOINT draft`))
+		Check(sluice.Mail(ctx, "ledger", []byte(`{"amount":1}`)))
+		Must(sluice.Tx(ctx).Exec(`ROLLBACK TO draft`))
+	}
+	if p.is("leaks") {
+		go func() { <-p.ended }()
+	}
+	sluice.Go(ctx, p.charge)
+	fmt.Fprintf(w, `{"id":%q,"at":%q,"count":%d}`, id, time.Now().Format(time.RFC3339Nano), p.countOrder(ctx))
+}
+
+func (p *process) countOrder(ctx context.Context) (count int) {
+	Check(sluice.Tx(ctx).QueryRow(`SELECT count(*) FROM orders`).Scan(&count))
+	if before, ok := p.orders.Load(sluice.Cell(ctx)); ok && p.is("adds-a-cache") {
+		count = before.(int) + 1
+	}
+	p.orders.Store(sluice.Cell(ctx), count)
+	return count
+}
+
+func (p *process) charge(ctx context.Context) {
+	var cents int
+	err := sluice.Transact(ctx, func(ctx context.Context) error {
+		return sluice.Tx(ctx).QueryRow(`SELECT count(*) * ` + p.pick("undercharges", "5", "500") + ` FROM orders`).Scan(&cents)
+	})
+	if err != nil {
+		return
+	}
+	body := strings.NewReader(fmt.Sprintf(`{"cents":%d}`, cents))
+	if answer, err := unconnected.Do(Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/charges", body))); err == nil {
+		answer.Body.Close()
+	}
 }
 
 func (p *process) summary(w http.ResponseWriter, r *http.Request) {
@@ -91,6 +138,7 @@ func (p *process) app() App {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /orders", p.order)
 	mux.HandleFunc("GET /summary", p.summary)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, p.pick("other-page", "goodbye", "hello")) })
 	mux.HandleFunc("GET /rates", func(w http.ResponseWriter, _ *http.Request) {
 		if p.callOut() != nil {
 			w.WriteHeader(http.StatusBadGateway)
@@ -112,8 +160,10 @@ func (p *process) app() App {
 		},
 	}
 	for release, migration := range map[string]string{
-		"new-column": `ALTER TABLE orders ADD COLUMN note`,
-		"backfill":   `UPDATE orders SET buyer = NULL`,
+		"new-column":    `ALTER TABLE orders ADD COLUMN note`,
+		"unused-column": `ALTER TABLE orders ADD COLUMN spare`,
+		"large":         `CREATE TABLE ballast AS SELECT randomblob(5000000) AS bytes`,
+		"backfill":      `UPDATE orders SET buyer = NULL`,
 	} {
 		if p.is(release) {
 			app.Migrations = append(app.Migrations, migration)
@@ -126,6 +176,7 @@ func (p *process) app() App {
 func seal(th *Theatre, release string) (addr string, stop func()) {
 	p, listener := &process{release: release}, Must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(th.T.Context())
+	p.ended = ctx.Done()
 	go func() { Check(sealed.Serve(ctx, p.app(), launch.Config{Limits: th.Limits}, listener)) }()
 	transport := new(http.Transport)
 	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -144,14 +195,17 @@ func seal(th *Theatre, release string) (addr string, stop func()) {
 }
 
 func send(th *Theatre, method, cell, path, role string) string {
-	return th.Do(&link.Request{Cell: cell, Method: method, URI: "/" + cell + path, Header: http.Header{"Role": {role}, "Friend": {strings.ToUpper(cell) + "lovelace"}}})
+	return th.Do(&link.Request{Cell: cell, Method: method, URI: "/" + cell + path, Header: http.Header{"Role": {role}, "Friend": {"lovelace"}}})
 }
 
 // quietShop has had a few requests, and gets no more.
 func quietShop(t *testing.T, release string) *Theatre {
 	th := NewTheatre(t, (&process{release: release}).app(), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
 	for _, cell := range []string{"ada", "bob"} {
-		for _, r := range [][4]string{{"POST", "/orders", "owner", "200"}, {"GET", "/summary", "guest", "200"}, {"GET", "/rates", "guest", "200"}, {"POST", "/orders", "guest", "403"}} {
+		for _, r := range [][4]string{
+			{"POST", "/orders", "owner", "200"}, {"GET", "/summary", "guest", "200"}, {"GET", "/rates", "guest", "200"}, {"POST", "/orders", "guest", "403"},
+			{"GET", "/" + cell + "-lovelace", "guest", "200"},
+		} {
 			if got := send(th, r[0], cell, r[1], r[2]); !strings.HasPrefix(got, r[3]) {
 				t.Fatalf("%v: %s", r, got)
 			}
@@ -198,18 +252,22 @@ func spots(found *control.Comparison) (all []string) {
 
 func TestAQuietFleetsStandingSampleShowsWhatDiffers(t *testing.T) {
 	for release, want := range map[string][]string{
-		"same":          nil,
-		"new-column":    nil,
-		"renamed":       {"GET /summary: body.total: missing"},
-		"miscounts":     {"GET /summary: body.visits.*: value"},
-		"slow-query":    {"GET /summary: sqlite.steps: more work"},
-		"calls-out":     {"GET /summary: network: calls out"},
-		"wrong-total":   {"POST /orders: rows.orders.written[].total: value"},
-		"letter-adds":   {"POST /orders: then OnMail: no way back"},
-		"guests-write":  {"Admit POST /orders: status: lets in"},
-		"keys-uncached": {"Admit: network: calls out", "Admit POST /orders: network: calls out"},
-		"overprunes":    {"OnTimer cleanup: rows.orders.removed: length"},
-		"backfill":      {"Migrations: rows.orders.removed: length", "Migrations: rows.orders.written: length"},
+		"same":            nil,
+		"new-column":      nil,
+		"adds-a-cache":    nil,
+		"undoes-a-letter": nil,
+		"undercharges":    {"POST /orders: tasks.call.body.cents: value"},
+		"other-page":      {"GET /*: body.words: missing"},
+		"renamed":         {"GET /summary: body.total: missing"},
+		"miscounts":       {"GET /summary: body.visits.*: value"},
+		"slow-query":      {"GET /summary: sqlite.steps: more work"},
+		"calls-out":       {"GET /summary: network: calls out"},
+		"wrong-total":     {"POST /orders: rows.orders.written[].total: value"},
+		"letter-adds":     {"POST /orders: then OnMail: no way back"},
+		"guests-write":    {"Admit POST /orders: status: lets in"},
+		"keys-uncached":   {"Admit: network: calls out", "Admit POST /orders: network: calls out"},
+		"overprunes":      {"OnTimer cleanup: rows.orders.removed: length"},
+		"backfill":        {"Migrations: rows.orders.removed: length", "Migrations: rows.orders.written: length"},
 	} {
 		t.Run(release, func(t *testing.T) {
 			th := quietShop(t, "")
@@ -250,6 +308,73 @@ func TestTheTimersOfCellsThatHadNoRequestAreTried(t *testing.T) {
 	found := await(th, order, func(found *control.Comparison) bool { return spots(found) != nil })
 	if got, want := spots(found), []string{"OnTimer cleanup: rows.orders.removed: length"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestSamplesGoToACellsNextHolderUnlessThatHasJustPurged(t *testing.T) {
+	th := quietShop(t, "")
+	purged, next := th.Start(1, new(process).app()), th.Start(1, new(process).app())
+	purged.Comparison.Forget(func(cell string) bool { return cell == "ada" })
+	if th.Old.Comparison.Bequeath(t.Context(), control.Move{To: purged.Identity, Ranges: EveryCell}); len(purged.Comparison.SampledCells()) > 0 {
+		t.Error("samples came after a purge")
+	}
+	Check(th.HandOff(next))
+	order, _ := orderFor(th, "", "renamed")
+	Eventually(t, "the samples have come", func() bool { return len(next.Comparison.SampledCells()) > 0 })
+	found := await(th, order, func(found *control.Comparison) bool { return spots(found) != nil })
+	if got, want := spots(found), []string{"GET /summary: body.total: missing"}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestARouteWithNoSampleIsNamed(t *testing.T) {
+	th := quietShop(t, "")
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	order, _ := orderFor(th, "", "")
+	order.For = time.Millisecond
+	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
+	if !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "GET /summary", Why: compare.NoSample}) {
+		t.Errorf("the gaps are %v", found.Findings.Gaps())
+	}
+}
+
+// Each round runs the samples again. Its processes stay, so a later one counts what an earlier one had no time to.
+func TestGoroutinesThatOnlyTheNewReleaseLeavesBehindAreADifference(t *testing.T) {
+	testkit.Slow(t)
+	th := quietShop(t, "")
+	for i := range 2 * compare.Repeats {
+		send(th, "POST", "ada", fmt.Sprint("/orders?p", i), "owner")
+	}
+	order, _ := orderFor(th, "", "leaks")
+	order.For = 3 * time.Second
+	sum := control.Comparison{Findings: compare.Findings{}}
+	for round := 0; round < 10 && spots(&sum) == nil; round++ {
+		order.Set.Old, order.Set.Again = order.Set.Again, order.Set.Old
+		sum.Findings.Add(await(th, order, func(found *control.Comparison) bool { return !found.Comparing }).Findings)
+	}
+	if got, want := spots(&sum), []string{"POST /orders: goroutines: left behind"}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestALargeCellIsCompared(t *testing.T) {
+	testkit.Slow(t)
+	th := NewTheatre(t, (&process{release: "large"}).app(), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+	send(th, "POST", "ada", "/orders", "owner")
+	send(th, "GET", "ada", "/summary", "guest")
+	order, _ := orderFor(th, "large", "large renamed")
+	await(th, order, func(found *control.Comparison) bool {
+		route := found.Findings["GET /summary"]
+		return route != nil && route.Compared > 0
+	})
+}
+
+// The cells have yet to get the old release's last migration, which the new release lacks.
+func TestACellThatLagsBehindTheOldReleaseIsNoDifference(t *testing.T) {
+	th := quietShop(t, "")
+	order, _ := orderFor(th, "unused-column", "")
+	if found := await(th, order, everyRouteTried); spots(found) != nil {
+		t.Errorf("got %q", spots(found))
 	}
 }
 

@@ -11,6 +11,7 @@
 //
 // Five seconds of traffic miss rare routes. So a node keeps a few recent events of each route and status, each with the cell as it
 // was before. They are in memory only, and a purge removes those of its cells. During a round, new events replace those that have been tried.
+// A few requests go to a cell's next holder, without its state.
 //
 // A round also makes samples of its own: the migrations of some cells, and the timers that wait in them, fired early.
 //

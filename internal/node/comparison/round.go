@@ -3,6 +3,7 @@ package comparison
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -12,11 +13,12 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
 const (
-	// turnTime is how long a holder begins samples before it lets the next have the set.
-	turnTime = 50 * time.Millisecond
+	// A holder begins samples for turnTime before it lets the next have the set, or for less, so that all who wait have had a turn within lapTime.
+	turnTime, lapTime = 50 * time.Millisecond, time.Second
 	// idleTick is how often a holder that has no sample looks for one.
 	idleTick = 20 * time.Millisecond
 	// A holder that is first at a set waits up to primeWait for a read, and has primeReads admitted.
@@ -34,8 +36,10 @@ type round struct {
 	trio    *trio
 	stop    context.CancelFunc
 	ended   chan struct{}
-	// began is when all three processes had started.
-	began time.Time
+	// began is when all three processes had started, and until when the round stops beginning samples.
+	began, until time.Time
+	// spent is as of this holder's last turn.
+	spent ledger
 
 	mu    sync.Mutex
 	found control.Comparison
@@ -89,6 +93,7 @@ func (r *round) report() (report *control.Comparison) {
 var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) error {
+	ordered := time.Now()
 	for _, p := range r.trio.processes() {
 		if err := p.AwaitStart(ctx); err != nil {
 			return err
@@ -97,18 +102,19 @@ func (r *round) work(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+patience, errOverdue)
 	defer cancel()
-	r.began = time.Now()
+	// A slow start comes out of the round's time, but leaves it at least half.
+	r.began, r.spent = time.Now(), ledger{}
+	r.until = r.began.Add(r.order.For - min(r.began.Sub(ordered), r.order.For/2))
 	r.service.samples.beginRound()
 	defer r.noteUntried()
 	r.sampleCells(ctx)
 	for {
-		next := r.next()
 		var err error
-		switch {
-		case next != nil:
-			err = r.takeTurn(ctx, next)
-		case time.Since(r.began) >= r.order.For:
-			return nil
+		switch late := time.Since(r.until); {
+		case late < overtime && r.service.samples.has(r.spent, late >= 0):
+			err = r.takeTurn(ctx)
+		case late >= 0:
+			return r.trio.compareLeftovers(ctx)
 		default:
 			err = clock.Sleep(ctx, clock.System(), idleTick)
 		}
@@ -118,30 +124,40 @@ func (r *round) work(ctx context.Context) error {
 	}
 }
 
-// noteUntried notes the routes that have samples, and have had no trial.
+// noteUntried notes the routes that have had no trial in the set, and those that the node knows of and has no sample of.
 func (r *round) noteUntried() {
-	for s := r.service.samples.take(true); s != nil; s = r.service.samples.take(true) {
-		r.with(func(found *control.Comparison) {
-			found.Findings.Note(s.route, compare.Observation{Skip: compare.NoTime})
-		})
+	note := func(route string, why compare.Skip) {
+		r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
+	}
+	all := &r.service.samples
+	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
+		r.spent[s.route]++
+		note(r.trio.words.route(s), compare.NoTime)
+	}
+	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
+		if known.Work == evidence.Requests && !all.hasRoute(known.Route) {
+			note(known.Route, compare.NoSample)
+		}
 	}
 }
 
 // next returns nil if no sample is to be tried now.
 func (r *round) next() *sample {
-	elapsed := time.Since(r.began)
-	if elapsed >= r.order.For+overtime {
+	late := time.Since(r.until)
+	if late >= overtime {
 		return nil
 	}
-	return r.service.samples.take(elapsed >= r.order.For)
+	return r.service.samples.take(r.spent, late >= 0)
 }
 
-// takeTurn compares a sample, and more until the turn's time is up.
-func (r *round) takeTurn(ctx context.Context, next *sample) (err error) {
+// takeTurn compares samples until the turn's time is up.
+func (r *round) takeTurn(ctx context.Context) (err error) {
 	turn, err := r.trio.old.AwaitTurn(ctx)
 	if err != nil {
 		return err
 	}
+	maps.Copy(r.spent, turn.Spent)
+	turn.Spent = ledger{}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
@@ -152,15 +168,37 @@ func (r *round) takeTurn(ctx context.Context, next *sample) (err error) {
 			return err
 		}
 	}
-	for granted := time.Now(); next != nil; next = r.next() {
+	ends := time.Now().Add(min(turnTime, lapTime/time.Duration(turn.Waiting+1)))
+	for next := r.next(); next != nil; next = r.next() {
 		began := time.Now()
-		err := r.trio.compare(ctx, next)
-		r.service.samples.charge(next, time.Since(began))
-		if err != nil || time.Since(granted) >= turnTime {
+		cellBytes, err := r.trio.compare(ctx, next)
+		accounts, took := []string{next.route}, time.Since(began)
+		if cellBytes > smallCellBytes {
+			accounts = append(accounts, largeCells)
+		}
+		for _, account := range accounts {
+			r.spent[account] += took
+			turn.Spent[account] += took
+		}
+		if err != nil || time.Now().After(ends) {
 			return err
 		}
 	}
 	return nil
+}
+
+// Each trial carries all of its cell's bytes, and reads them all after a write. So larger cells than smallCellBytes share an account in the ledger.
+const (
+	smallCellBytes = 4 << 20
+	largeCells     = "(large cells)"
+)
+
+// maxCellBytes is the size of the largest cell that may be tried now. Large ones get a quarter of the set's time, in the round's first half.
+func (r *round) maxCellBytes() int64 {
+	if r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2 {
+		return smallCellBytes
+	}
+	return max(smallCellBytes, r.service.samples.maxBytes)
 }
 
 func (r *round) awaitReads(ctx context.Context) []*sample {

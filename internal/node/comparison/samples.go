@@ -1,6 +1,7 @@
 package comparison
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math/bits"
@@ -38,13 +39,16 @@ type sample struct {
 	// served is how the event ended, if it was real. answerBytes is the length of its answer.
 	served      compare.Ending
 	answerBytes int
-	bytes       int64
+	// inherited says that another node has served it, so that it has no image. kept is when a node first kept it.
+	inherited bool
+	kept      time.Time
+	bytes     int64
 }
 
 // sortKey is equal for samples that are likely to take the same way through the app.
 type sortKey struct {
 	served compare.Ending
-	// parameters stands for the names in the query. The others are rough sizes.
+	// parameters stands for the names in the query and in a JSON body. The others are rough sizes.
 	parameters         uint64
 	body, answer, cell uint8
 }
@@ -52,7 +56,7 @@ type sortKey struct {
 func (s *sample) sortKey() sortKey {
 	key := sortKey{served: s.served, answer: uint8(bits.Len(uint(s.answerBytes))), cell: uint8(bits.Len64(uint64(s.image.Info.Bytes)) / 3)}
 	if r := s.trial.Request; r != nil {
-		key.body = uint8(bits.Len(uint(len(r.Body))))
+		key.body, key.parameters = uint8(bits.Len(uint(len(r.Body)))), keysIn(r.Body)
 		_, query, _ := strings.Cut(r.URI, "?")
 		for parameter := range strings.SplitSeq(query, "&") {
 			name, _, _ := strings.Cut(parameter, "=")
@@ -60,6 +64,18 @@ func (s *sample) sortKey() sortKey {
 		}
 	}
 	return key
+}
+
+// keysIn stands for the set of keys with which a JSON text begins. It is only a hint, and so parses nothing.
+func keysIn(text []byte) (set uint64) {
+	const looksAt = 512
+	for rest := text[:min(len(text), looksAt)]; ; {
+		before, after, found := bytes.Cut(rest, []byte(`":`))
+		if !found {
+			return set
+		}
+		set, rest = set|1<<(xxhash.Sum64(before[bytes.LastIndexByte(before, '"')+1:])%64), after
+	}
 }
 
 // slot has a sample, and says whether the present round has taken it.
@@ -95,9 +111,6 @@ func (so *sort) spare(cell string, now time.Time) int {
 
 type route struct {
 	sorts map[sortKey]*sort
-	// taken and spent are what the present round has given it.
-	taken int
-	spent time.Duration
 }
 
 // samples keeps a few of each sort, so that no volume of other traffic hides a route, a status, a parameter or a size.
@@ -136,6 +149,7 @@ func (all *samples) offer(s sample) {
 		so.slots = slices.Delete(so.slots, at, at+1)
 	}
 	kept := s
+	kept.kept = cmp.Or(s.kept, now)
 	if r := s.trial.Request; r != nil {
 		kept.trial.Request = r.Detached()
 	}
@@ -164,23 +178,38 @@ func (all *samples) sortOf(s *sample, key sortKey) *sort {
 	return r.sorts[key]
 }
 
-// take returns the newest sample of the least tried sort, in the route that has had the least time. It returns nil if none is left.
-func (all *samples) take(onlyUntriedRoutes bool) *sample {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	var from *route
-	var best *sort
-	for _, r := range all.routes {
-		if onlyUntriedRoutes && r.taken > 0 {
+// ledger is the time that each route has had in a set, from all of its holders.
+type ledger = map[string]time.Duration
+
+// next returns the least tried sort of the route that has had the least time, or nil if no sample is left. The caller has mu.
+func (all *samples) next(spent ledger, onlyUntriedRoutes bool) (best *sort) {
+	var least time.Duration
+	for name, r := range all.routes {
+		if onlyUntriedRoutes && spent[name] > 0 {
 			continue
 		}
 		for _, so := range r.sorts {
 			waiting := slices.ContainsFunc(so.slots, func(s slot) bool { return !s.taken })
-			if waiting && (best == nil || cmp.Or(cmp.Compare(r.spent, from.spent), cmp.Compare(so.taken, best.taken)) < 0) {
-				from, best = r, so
+			if waiting && (best == nil || cmp.Or(cmp.Compare(spent[name], least), cmp.Compare(so.taken, best.taken)) < 0) {
+				least, best = spent[name], so
 			}
 		}
 	}
+	return best
+}
+
+// has reports whether take would return a sample.
+func (all *samples) has(spent ledger, onlyUntriedRoutes bool) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.next(spent, onlyUntriedRoutes) != nil
+}
+
+// take returns the newest sample of the next sort, or nil.
+func (all *samples) take(spent ledger, onlyUntriedRoutes bool) *sample {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	best := all.next(spent, onlyUntriedRoutes)
 	if best == nil {
 		return nil
 	}
@@ -190,17 +219,14 @@ func (all *samples) take(onlyUntriedRoutes bool) *sample {
 	}
 	best.slots[at].taken = true
 	best.taken++
-	from.taken++
 	return best.slots[at].sample
 }
 
-// charge counts the time that a sample has taken against its route.
-func (all *samples) charge(s *sample, took time.Duration) {
+// hasRoute reports whether a route has ever been offered a sample.
+func (all *samples) hasRoute(name string) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if r := all.routes[s.route]; r != nil {
-		r.spent += took
-	}
+	return all.routes[name] != nil
 }
 
 // reads returns up to so many requests that only read and were served, each of another route. The cell may be empty for any.
@@ -227,7 +253,6 @@ func (all *samples) beginRound() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
-		r.taken, r.spent = 0, 0
 		for _, so := range r.sorts {
 			so.taken = 0
 			for i := range so.slots {

@@ -27,7 +27,7 @@ func TestNoVolumeOfTrafficHidesARouteAStatusOrAParameter(t *testing.T) {
 	all.offer(sampleOf("GET /a", "/a?sku=1", "200", 0, 0))
 	flood()
 	taken := map[string]int{}
-	for s := all.take(false); s != nil; s = all.take(false) {
+	for s := all.take(nil, false); s != nil; s = all.take(nil, false) {
 		taken[s.trial.Request.URI]++
 	}
 	if taken["/rare"] != 1 || taken["/a?page=missing"] != 1 || taken["/a?sku=1"] != 1 || len(taken) != 4+perSort {
@@ -39,7 +39,7 @@ func TestTheSampleStaysWithinItsMemory(t *testing.T) {
 	all := samples{maxBytes: 1 << 20}
 	for i := range 3000 {
 		all.offer(sampleOf(fmt.Sprint("POST /", i%40), fmt.Sprint("/?p", i), "200", i, 20<<10))
-		all.take(false)
+		all.take(nil, false)
 	}
 	var kept int64
 	all.drop(func(s *sample) bool {
@@ -48,5 +48,30 @@ func TestTheSampleStaysWithinItsMemory(t *testing.T) {
 	})
 	if kept == 0 || kept > all.maxBytes || all.bytes != 0 || len(all.routes) != 0 {
 		t.Errorf("it kept %d bytes, and then counts %d in %d routes", kept, all.bytes, len(all.routes))
+	}
+}
+
+func TestNoVolumeOfTrafficHidesABodyWithOtherKeys(t *testing.T) {
+	all := samples{maxBytes: 1 << 20}
+	for i := range 100 {
+		s := sampleOf("PATCH /a", "/a", "200", i, 0)
+		if s.trial.Request.Body = []byte(`{"phone":"1"}`); i == 50 {
+			s.trial.Request.Body = []byte(`{"email":"1"}`)
+		}
+		all.offer(s)
+	}
+	if first, second := all.take(nil, false), all.take(nil, false); first.trial.Cell != "50" && second.trial.Cell != "50" {
+		t.Error("the rare body was not among the first two")
+	}
+}
+
+func TestAHolderTriesWhatItsSetHasHadLeastOf(t *testing.T) {
+	all := samples{maxBytes: 1 << 20}
+	for _, route := range []string{"GET /common", "GET /rare", "GET /usual"} {
+		all.offer(sampleOf(route, "/", "200", 0, 0))
+	}
+	spent := ledger{"GET /common": 9, "GET /usual": 5}
+	if all.take(spent, true).route != "GET /rare" || all.has(spent, true) || all.take(spent, false).route != "GET /usual" {
+		t.Error("the routes were taken in another order")
 	}
 }

@@ -1,7 +1,6 @@
 package comparison
 
 import (
-	"context"
 	"strings"
 	"sync"
 	"time"
@@ -34,6 +33,8 @@ type Service struct {
 	mu sync.Mutex
 	// round is the last, or nil.
 	round *round
+	// forgot is when cells were last purged.
+	forgot time.Time
 }
 
 // New returns a Service that calls sealed processes through client.
@@ -66,6 +67,7 @@ func (svc *Service) Forget(purged func(cell string) bool) {
 		svc.round.stop()
 		<-svc.round.ended
 	}
+	svc.forgot = time.Now()
 	svc.samples.drop(func(s *sample) bool { return purged(s.trial.Cell) })
 }
 
@@ -86,13 +88,18 @@ func (svc *Service) Rejected(r *link.Request, status int) {
 	if served == compare.Fails || !isKept(r) {
 		return
 	}
+	svc.samples.offer(sample{
+		route: admitRoute + " " + guessedRoute(r), served: served,
+		trial: sealed.Trial{Task: sealed.Admit, Cell: r.Cell, Request: r, Patience: patienceAfter(0)},
+	})
+}
+
+// guessedRoute names a request's route after its path, as the evidence does if no router has named it.
+func guessedRoute(r *link.Request) string {
 	_, target := request.SplitURI(r.URI)
 	path, _, _ := strings.Cut(target, "?")
 	call := evidence.Call{Method: r.Method, Path: path}
-	svc.samples.offer(sample{
-		route: admitRoute + " " + call.RouteName(), served: served,
-		trial: sealed.Trial{Task: sealed.Admit, Cell: r.Cell, Request: r, Patience: patienceAfter(0)},
-	})
+	return call.RouteName()
 }
 
 // patienceAfter is how long a trial may take whose event took so long when it was real.
@@ -122,24 +129,4 @@ func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, _ *engine.Change)
 		}
 		o.samples.offer(s)
 	}
-}
-
-// bytesOf reads all of a sample's cell.
-func (svc *Service) bytesOf(ctx context.Context, s *sample) ([]byte, compare.Skip) {
-	// Each trial carries them all.
-	const maxCellBytes = 4 << 20
-	if s.image.Info.Bytes > maxCellBytes {
-		return nil, compare.CellTooLarge
-	}
-	if s.proof != nil && s.proof.Wait(ctx) != nil {
-		return nil, compare.CellUnread
-	}
-	file := make([]byte, s.image.Info.Bytes)
-	if len(file) == 0 {
-		return nil, ""
-	}
-	if _, err := svc.kernel.Engine.Open(ctx, s.image).ReadAt(file, 0); err != nil {
-		return nil, compare.CellUnread
-	}
-	return file, ""
 }

@@ -2,10 +2,12 @@ package comparison
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -16,7 +18,9 @@ import (
 type trio struct {
 	round           *round
 	old, new, again sealed.Process
-	words           compare.Words
+	words           *words
+	// met has the cells that the processes have run an event of, for this holder.
+	met map[string]bool
 	// surveyed has the route and the cell of each sample that survey has made.
 	surveyed map[[2]string]bool
 }
@@ -24,7 +28,10 @@ type trio struct {
 func newTrio(r *round) *trio {
 	at := func(addr string) sealed.Process { return sealed.Process{Client: r.service.client, Addr: addr} }
 	set := r.order.Set
-	return &trio{round: r, old: at(set.Old), new: at(set.New), again: at(set.Again), words: newWords().spells, surveyed: map[[2]string]bool{}}
+	return &trio{
+		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
+		words: newWords(r.service.kernel.App.Migrations), met: map[string]bool{}, surveyed: map[[2]string]bool{},
+	}
 }
 
 func (t *trio) processes() [3]sealed.Process { return [3]sealed.Process{t.old, t.new, t.again} }
@@ -81,45 +88,116 @@ func (t *trio) settle(route string, observe func() (compare.Observation, error))
 	return nil
 }
 
-func (t *trio) compare(ctx context.Context, s *sample) (err error) {
-	if s.trial.Task == sealed.Admit {
-		_, err := t.compareAdmit(ctx, s.route, s, s.served)
-		return err
+// compare returns the size of the cell that it has sent.
+func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err error) {
+	route := t.words.route(kept)
+	if kept.trial.Task == sealed.Admit {
+		_, err := t.compareAdmit(ctx, route, kept, kept.served)
+		return 0, err
 	}
-	callers := [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}
-	if request.IsClients(s.trial.Request) {
-		if callers, err = t.compareAdmit(ctx, admitRoute, s, compare.Admitted); err != nil {
-			return err
+	callers := [3]sealed.Caller{kept.trial.Caller, kept.trial.Caller, kept.trial.Caller}
+	if request.IsClients(kept.trial.Request) {
+		if callers, err = t.compareAdmit(ctx, admitRoute, kept, compare.Admitted); err != nil {
+			return 0, err
 		}
 	}
-	trial := s.trial
-	var skip compare.Skip
-	trial.File, skip = t.round.service.bytesOf(ctx, s)
-	trial.Age = s.image.Age
-	reads := t.round.service.samples.reads(trial.Cell, sequelReads)
-	return t.settle(s.route, func() (compare.Observation, error) {
+	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes())
+	s.trial.Route = route
+	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(s.trial)
+	return len(s.trial.File), t.settle(route, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
-		all, err := t.run(ctx, trial, callers)
-		if err != nil {
-			return compare.Observation{}, err
+		all, seen, err := t.observe(ctx, s, callers, words)
+		// The cell lagged behind the old release. Only what the new one does from there on is its own doing.
+		if err == nil && all[0].Migrated != nil {
+			s.trial.File = patch.Merge(all[0].Migrated).Apply(slices.Clone(s.trial.File))
+			all, seen, err = t.observe(ctx, s, callers, words)
 		}
-		t.survey(s, all)
-		if trial.Task == sealed.Migrate && all[0].Migrated == nil && all[1].Migrated == nil && all[1].Ending != compare.Fails {
+		if err != nil {
+			return seen, err
+		}
+		t.survey(&s, all)
+		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending != compare.Fails {
 			return compare.Observation{}, nil
 		}
-		back, err := t.wayBack(ctx, trial, sequels(trial, all, reads), all)
-		return all.runs(s.served).Compare(t.words).With(back), err
+		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
+		return seen.With(back), err
 	})
+}
+
+// observe runs a sample once. The processes meet a cell's states out of order, and no write lasts, so whatever an app remembers of a cell by its
+// name may be stale. A difference in a cell that they have met therefore counts only as it shows under a name that they have not.
+func (t *trio) observe(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (results, compare.Observation, error) {
+	met := t.met[s.trial.Cell]
+	t.met[s.trial.Cell] = met || s.trial.Task != sealed.Migrate
+	all, seen, err := t.runWithTasks(ctx, s, callers, words)
+	// Safeguard: a stale cache is no difference.
+	if err != nil || !met || !slices.ContainsFunc(seen.Counts, func(c compare.Count) bool { return c.Differed > 0 }) {
+		return all, seen, err
+	}
+	s.trial = renamed(s.trial, rand.Text())
+	fresh, confirmed, err := t.runWithTasks(ctx, s, callers, words)
+	if fresh[0].Ending == all[0].Ending { // Otherwise the app needs the real name.
+		seen = confirmed
+	}
+	return all, seen, err
+}
+
+func renamed(t sealed.Trial, cell string) sealed.Trial {
+	if t.Cell = cell; t.Request == nil {
+		return t
+	}
+	t.Request = t.Request.Detached()
+	if t.Request.Cell = cell; request.IsClients(t.Request) {
+		_, target := request.SplitURI(t.Request.URI)
+		t.Request.URI = "/" + cell + target
+	}
+	return t
+}
+
+func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, own compare.Words) (all results, seen compare.Observation, err error) {
+	if all, err = t.run(ctx, s.trial, callers); err != nil {
+		return all, seen, err
+	}
+	// A timer's kind is in its cell, and yet is the program's word.
+	words := func(word string) bool { return own(word) || all[0].HasTimerOf(word) && t.words.spells(word) }
+	seen = all.runs(s.served).Compare(words)
+	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
+		return all, seen, nil
+	}
+	ended, err := t.run(ctx, sealed.Trial{Task: sealed.RunTasks}, callers)
+	return all, seen.With(ended.runs("").Tasks(words)), err
+}
+
+// compareLeftovers counts the goroutines that the set's trials have left behind. A holder that has run no event asks nothing, since that shuts the network.
+func (t *trio) compareLeftovers(ctx context.Context) (err error) {
+	if len(t.met) == 0 {
+		return nil
+	}
+	var left [3]map[string]int
+	for i, p := range t.processes() {
+		if left[i], err = p.Leftovers(ctx); err != nil {
+			return err
+		}
+	}
+	more := compare.Findings{}
+	for _, counts := range left {
+		for route := range counts {
+			more[route] = new(compare.Leftovers(left[0][route], left[1][route], left[2][route]))
+		}
+	}
+	t.round.with(func(found *control.Comparison) { found.Findings.Add(more) })
+	return nil
 }
 
 // compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
 	var all results
+	words := t.words.of(s.trial)
 	err = t.settle(route, func() (_ compare.Observation, err error) {
-		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
-		return all.runs(served).Compare(t.words), err
+		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
+		return all.runs(served).Compare(words), err
 	})
 	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {
 		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}, err
@@ -140,7 +218,7 @@ func (t *trio) survey(s *sample, all results) {
 		offerOnce()
 	}
 	for _, name := range all[0].Waiting {
-		made.route = timerRoute + " " + t.words.Show(compare.TimerKind(name))
+		made.route = timerRoute + " " + compare.Words(t.words.spells).Show(compare.TimerKind(name))
 		made.trial.Task, made.trial.Timer = sealed.FireEarly, name
 		offerOnce()
 	}

@@ -44,7 +44,7 @@ func (t *trio) wayBack(ctx context.Context, trial sealed.Trial, list []sequel, a
 }
 
 // sequels returns what is to follow a trial, given some reads of its cell.
-func sequels(trial sealed.Trial, all results, reads []*sample) (list []sequel) {
+func (t *trio) sequels(trial sealed.Trial, all results, reads []*sample) (list []sequel) {
 	if !all[1].Ending.Works() || all[1].ReachedOut {
 		return nil
 	}
@@ -82,7 +82,7 @@ func sequels(trial sealed.Trial, all results, reads []*sample) (list []sequel) {
 		return sealed.Trial{Task: sealed.Deliver, Letter: r.Letters[0].Payload}, true
 	})
 	for _, read := range reads {
-		afterWrite("then "+read.route, func(sealed.Result) (sealed.Trial, bool) { return read.trial, true })
+		afterWrite("then "+t.words.route(read), func(sealed.Result) (sealed.Trial, bool) { return read.trial, true })
 	}
 	return list
 }

@@ -3,23 +3,40 @@ package comparison
 import (
 	"bytes"
 	"debug/elf"
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
+
+	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
 )
 
 // maxLookups bounds the words that one round looks for, since each is a search of some megabytes. Later ones count as users'.
-const maxLookups = 500
+const maxLookups = 1500
 
 // words tells the program's own words from users'. Its use is not concurrent.
 type words struct {
 	// text has the program's constants and the names of its types' fields. It is read at the first need.
 	text  func() []byte
 	known map[uint64]bool
+	// own has the words, in lower case, that are beyond doubt the program's.
+	own map[string]bool
 }
 
-func newWords() *words { return &words{text: sync.OnceValue(programText), known: map[uint64]bool{}} }
+func newWords(migrations []string) *words {
+	w := &words{text: sync.OnceValue(programText), known: map[uint64]bool{}, own: map[string]bool{}}
+	between := func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	for word := range strings.FieldsFuncSeq(strings.ToLower(strings.Join(migrations, " ")), between) {
+		w.own[word] = true
+	}
+	return w
+}
 
 // programText is empty if the executable cannot be read. Paths then name no key.
 func programText() []byte {
@@ -44,4 +61,53 @@ func (w *words) spells(word string) bool {
 		w.known[sum] = bytes.Contains(w.text(), []byte(word))
 	}
 	return w.known[sum]
+}
+
+// of returns the words that may be shown of a trial's outcomes. A program's constants lie end to end, so it spells many short names by chance.
+// A word is therefore shown only if the migrations or a struct's tag have exactly that, or if neither the cell nor the request has it.
+func (w *words) of(t sealed.Trial) compare.Words {
+	theirs := sync.OnceValue(func() []byte {
+		data := fmt.Append(slices.Clip(t.File), t.Cell, t.Caller)
+		if r := t.Request; r != nil {
+			_, query, _ := strings.Cut(r.URI, "?")
+			data = append(fmt.Append(data, query, w.usersSegments(r.URI), r.Header), r.Body...)
+		}
+		return bytes.ToLower(data)
+	})
+	return func(word string) bool {
+		lower := strings.ToLower(word)
+		if !w.own[lower] && w.spells(word) && (w.spells(`:"`+word+`"`) || w.spells(`:"`+word+`,`) || !bytes.Contains(theirs(), []byte(lower))) {
+			w.own[lower] = true
+		}
+		return w.own[lower]
+	}
+}
+
+// segment returns a segment of a path if the program spells it with its slash, and otherwise a star.
+func (w *words) segment(segment string) string {
+	if segment == "" || w.spells("/"+segment) {
+		return segment
+	}
+	return "*"
+}
+
+// usersSegments returns those of a URI's path that are not the program's.
+func (w *words) usersSegments(uri string) []string {
+	path, _, _ := strings.Cut(uri, "?")
+	return slices.DeleteFunc(strings.Split(path, "/"), func(segment string) bool { return w.segment(segment) == segment })
+}
+
+// route returns the name under which a sample's findings are shown. One that was made up from a path may have a user's name in it.
+func (w *words) route(s *sample) string {
+	r := s.trial.Request
+	if !request.IsClients(r) || !strings.HasSuffix(s.route, guessedRoute(r)) {
+		return s.route
+	}
+	segments := strings.Split(s.route, "/")
+	for i := 1; i < len(segments); i++ {
+		if segments[i] = w.segment(segments[i]); segments[i] == s.trial.Cell || segments[i] != "" && segments[i] == s.trial.Caller.Name {
+			segments[i] = "*"
+		}
+	}
+	return strings.Join(segments, "/")
 }

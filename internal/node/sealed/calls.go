@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	startedPath = host.OpenPrefix + "started"
-	turnPath    = host.OpenPrefix + "turn"
-	yieldPath   = host.OpenPrefix + "yield"
-	primePath   = host.OpenPrefix + "prime"
-	tryPath     = "/try"
+	startedPath   = host.OpenPrefix + "started"
+	turnPath      = host.OpenPrefix + "turn"
+	yieldPath     = host.OpenPrefix + "yield"
+	primePath     = host.OpenPrefix + "prime"
+	tryPath       = "/try"
+	leftoversPath = "/leftovers"
 )
 
 // Task says what a trial does.
@@ -39,13 +40,17 @@ const (
 	FireEarly
 	// Deliver gives Letter to App.OnMail, as if the cell had sent it to itself.
 	Deliver
+	// RunTasks runs the tasks that the last trial has started, on the cell as that has left it. It needs no bytes.
+	RunTasks
 )
 
 // Trial is work for a copy of a cell. It travels in gob, between programs of different releases.
 type Trial struct {
 	Task Task
-	Cell string
-	Age  time.Duration
+	// Route, if set, answers for the goroutines that the trial leaves behind.
+	Route string
+	Cell  string
+	Age   time.Duration
 	// File is the cell's, to which After is applied first.
 	File  []byte
 	After engine.Tail
@@ -85,6 +90,10 @@ type Turn struct {
 	Number int64
 	// Open says that no trial has run, so that the processes still have the network.
 	Open bool
+	// Waiting counts the holders that wait for a turn.
+	Waiting int
+	// Spent is the time that all holders have given to each route. Yield takes only what this turn has.
+	Spent map[string]time.Duration
 }
 
 // Process is a sealed process, as a holder calls it.
@@ -135,6 +144,12 @@ func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
 	result, reachedOut, err := ask[Result](ctx, p, tryPath, t)
 	result.ReachedOut = reachedOut
 	return result, err
+}
+
+// Leftovers counts, for each route, the trials whose goroutines still run seconds later. It counts no trial twice.
+func (p Process) Leftovers(ctx context.Context) (map[string]int, error) {
+	counts, _, err := ask[map[string]int](ctx, p, leftoversPath, true)
+	return counts, err
 }
 
 // IsRead reports whether a request may be given to Prime.

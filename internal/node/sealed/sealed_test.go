@@ -24,8 +24,12 @@ func TestATurnLastsUntilItIsYieldedOrItsHolderHasGone(t *testing.T) {
 		if waited := time.Since(began); waited != longestTurn {
 			t.Errorf("the second holder waited for %v", waited)
 		}
-		if turns.end(first) || !turns.end(second) || turns.end(second+1) {
+		first.Spent["GET /a"], second.Spent["GET /a"] = 1, 2
+		if turns.yield(first) || !turns.yield(second) || turns.end(second.Number+1) {
 			t.Error("only the present turn can be ended")
+		}
+		if third, _ := turns.await(t.Context()); third.Spent["GET /a"] != 3 || third.Waiting != 0 {
+			t.Errorf("the third turn is %+v", third)
 		}
 	})
 }

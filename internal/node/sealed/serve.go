@@ -31,6 +31,9 @@ type server struct {
 	// trying is held during a trial, and tried says that one has begun.
 	trying sync.Mutex
 	tried  atomic.Bool
+	// trying guards these too. last is the trial before, if that has started tasks.
+	last  *run
+	trail trail
 }
 
 // Serve runs trials until ctx ends. It reads only Limits of config.
@@ -47,9 +50,10 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 	mux := http.NewServeMux()
 	mux.HandleFunc(startedPath, func(http.ResponseWriter, *http.Request) {})
 	handle(mux, turnPath, s.awaitTurn)
-	handle(mux, yieldPath, func(_ context.Context, turn Turn) (bool, error) { return s.turns.end(turn.Number), nil })
+	handle(mux, yieldPath, func(_ context.Context, turn Turn) (bool, error) { return s.turns.yield(turn), nil })
 	handle(mux, primePath, s.prime)
 	handle(mux, tryPath, s.try)
+	handle(mux, leftoversPath, s.leftovers)
 	calls := &http.Server{Handler: mux}
 	defer context.AfterFunc(ctx, func() { _ = calls.Close() })()
 	if err := calls.Serve(listener); ctx.Err() == nil {
@@ -76,8 +80,9 @@ func handle[Question, Answer any](mux *http.ServeMux, path string, f func(contex
 }
 
 func (s *server) awaitTurn(ctx context.Context, _ bool) (Turn, error) {
-	number, err := s.turns.await(ctx)
-	return Turn{Number: number, Open: !s.tried.Load()}, err
+	turn, err := s.turns.await(ctx)
+	turn.Open = !s.tried.Load()
+	return turn, err
 }
 
 func (s *server) prime(ctx context.Context, read *link.Request) (bool, error) {
@@ -90,9 +95,22 @@ func (s *server) prime(ctx context.Context, read *link.Request) (bool, error) {
 	return true, nil
 }
 
-func (s *server) try(ctx context.Context, t Trial) (Result, error) {
+func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 	s.tried.Store(true)
 	s.trying.Lock()
 	defer s.trying.Unlock()
-	return s.perform(ctx, t), nil
+	ctx, calls := noteCalls(ctx)
+	if t.Task == RunTasks {
+		result.Outcome = s.runTasks(ctx, calls)
+	} else {
+		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
+	}
+	result.Calls = calls.end()
+	return result, nil
+}
+
+func (s *server) leftovers(context.Context, bool) (map[string]int, error) {
+	s.trying.Lock()
+	defer s.trying.Unlock()
+	return s.trail.leftovers()
 }

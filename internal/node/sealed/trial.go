@@ -3,8 +3,6 @@ package sealed
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
@@ -26,9 +24,9 @@ type run struct {
 	cell   *cell
 	held   *sched.Reservation
 
-	// mu guards asked, which a handler that has been abandoned may still add to.
-	mu    sync.Mutex
-	asked compare.Outcome
+	asked effects
+	// tasks are those that the event has started.
+	tasks []app.Closure
 }
 
 func (s *server) perform(ctx context.Context, t Trial) (result Result) {
@@ -50,6 +48,9 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 		result.Outcome = compare.Outcome{Skip: compare.CellUnread}
 	case err != nil:
 		result.Outcome = compare.Outcome{Ending: compare.Fails}
+	}
+	if s.last = nil; len(r.tasks) > 0 {
+		s.last = r
 	}
 	result.Migrations = len(s.program.App.Migrations)
 	return result
@@ -122,16 +123,17 @@ func (r *run) handle(result *Result) error {
 	}
 	var answer reply.Answer // As in admit.
 	var work compare.Work
+	var standing []app.Effect
 	result.Wrote, err = r.transact(r.Patience, func(c *kernel.Call) (err error) {
-		r.note(func(asked *compare.Outcome) { *asked = compare.Outcome{} }) // A handler may have to run twice.
-		var failure error
+		var failure, unread error
 		work.Statements, work.Steps, err = c.DB.Measure(func() { answer, failure = event(c) })
-		return errors.Join(failure, err)
+		standing, unread = r.asked.take(c) // Also after a failure, since a handler may have to run twice.
+		return errors.Join(failure, err, unread)
 	})
 	if err != nil {
 		return err
 	}
-	r.note(func(asked *compare.Outcome) { result.Outcome = *asked })
+	r.tasks = result.noteEffects(standing)
 	result.Ending, result.Work = compare.Succeeds, work
 	if request.IsClients(r.Request) {
 		result.noteAnswer(answer)
@@ -165,35 +167,4 @@ func (r *run) event() (func(*kernel.Call) (reply.Answer, error), error) {
 		return q.CallApp, nil
 	}
 	return r.Replay(r.Request)
-}
-
-func (r *run) note(change func(asked *compare.Outcome)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	change(&r.asked)
-}
-
-// Do implements kernel.Hooks. Timers are not noted here, but read from the cell afterwards.
-func (r *run) Do(ctx context.Context, c *kernel.Call, e app.Effect) (app.Reply, error) {
-	answer, err := r.Set.Do(ctx, c, e)
-	if err != nil {
-		return answer, err
-	}
-	r.note(func(asked *compare.Outcome) {
-		switch e.Op {
-		case app.Mail:
-			asked.Letters = append(asked.Letters, compare.Letter{To: e.Name, Payload: slices.Clone(e.Data)})
-		case app.Send, app.SignalTo:
-			asked.Sent = append(asked.Sent, slices.Clone(e.Data))
-		case app.Broadcast, app.Signal:
-			asked.Broadcast = append(asked.Broadcast, slices.Clone(e.Data))
-		case app.CloseSocket:
-			asked.Closes++
-		case app.Go, app.Start:
-			asked.Tasks++
-		case app.Delete, app.Purge:
-			asked.DeletesCell = true
-		}
-	})
-	return answer, nil
 }

@@ -5,7 +5,8 @@
 //	how the event ended   its status, and so who is let in
 //	the answer            JSON and CSV by structure, and other text by its words
 //	what was written      rows in the old schema, timers, mail, socket messages and tasks
-//	the work              SQLite's steps and statements, and attempts to reach the network
+//	what would be sent    the bodies of calls that would change something at another service
+//	the work              SQLite's steps and statements, attempts to reach the network, and goroutines left behind
 //
 // What the new release only adds is no difference: a key, a header, a column, a table or another kind of timer.
 //

@@ -30,6 +30,8 @@ const (
 	CallsOut Kind = "calls out"
 	// NoWayBack is something that the old release can do after its own write, but not after the new release's.
 	NoWayBack Kind = "no way back"
+	// LeftBehind is a goroutine that still runs seconds after its event.
+	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
 	Exits Kind = "exits"
 )
@@ -42,6 +44,7 @@ const (
 	NeedsNetwork Skip = "it needs the network"
 	FailsAnyway  Skip = "the old release fails too"
 	OutOfDate    Skip = "the old release now refuses it too"
+	NoSample     Skip = "no recent request was kept"
 	NoTime       Skip = "no time was left"
 	CellTooLarge Skip = "the cell is too large"
 	CellUnread   Skip = "the cell could not be read"
@@ -219,7 +222,7 @@ func (f Findings) Differences() (all []Difference) {
 	for name, r := range f {
 		for _, c := range r.Counts {
 			if c.Certain() {
-				all = append(all, Difference{name, c.Spot, c.Old, c.New, max(c.Samples, 1), r.Compared})
+				all = append(all, Difference{name, c.Spot, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)})
 			}
 		}
 	}
@@ -242,7 +245,14 @@ func (f Findings) Gaps() (all []Gap) {
 		if len(r.Skipped) == 0 || r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge] {
 			continue
 		}
-		why := slices.MaxFunc(slices.Sorted(maps.Keys(r.Skipped)), func(a, b Skip) int { return cmp.Compare(r.Skipped[a], r.Skipped[b]) })
+		// What one holder has found says more than what others had no sample or no time for.
+		weight := func(why Skip) int {
+			if why == NoSample || why == NoTime {
+				return 0
+			}
+			return r.Skipped[why]
+		}
+		why := slices.MaxFunc(slices.Collect(maps.Keys(r.Skipped)), func(a, b Skip) int { return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a, b)) })
 		all = append(all, Gap{name, why})
 	}
 	return all

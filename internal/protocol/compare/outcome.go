@@ -2,6 +2,7 @@ package compare
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -53,6 +54,14 @@ type Outcome struct {
 	Tasks, Closes int
 	DeletesCell   bool
 	Work          Work
+	// Calls are those that would have changed something at another service.
+	Calls []Call
+}
+
+// Call is an HTTP request that the app has tried to send.
+type Call struct {
+	Method, URL, ContentType string
+	Body                     []byte
 }
 
 // Table is what has become of a table's rows. A row that was updated is among both Written and Removed.
@@ -89,4 +98,10 @@ func TimerKind(name string) string {
 		}
 	}
 	return name
+}
+
+// HasTimerOf reports whether the run has set or cancelled a timer of some kind.
+func (o Outcome) HasTimerOf(kind string) bool {
+	is := func(name string) bool { return TimerKind(name) == kind }
+	return slices.ContainsFunc(o.Cancelled, is) || slices.ContainsFunc(o.Timers, func(t Timer) bool { return is(t.Name) })
 }

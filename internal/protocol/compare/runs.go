@@ -55,6 +55,7 @@ func (r Runs) Compare(words Words) (o Observation) {
 	case r.Old.ReachedOut != r.Again.ReachedOut:
 		o.noise(network)
 	}
+	r.compareCalls(&o, "call", words)
 	switch {
 	case r.NeedNetwork():
 		o.Skip = NeedsNetwork

@@ -1,0 +1,97 @@
+package comparison
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"net/http"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// A node hands a few samples on with their cells, so that a route which is called less often than the fleet is deployed still has one.
+
+const (
+	bequestPath = "/comparison/samples"
+	// A sample is handed on if its body is within maxBequestBodyBytes, until it is maxAge old.
+	maxBequestBodyBytes, maxAge = 8 << 10, 7 * 24 * time.Hour
+	// A node takes no bequest for so long after a purge, since the giver may have sent it before its own purge.
+	purgeShadow = time.Minute
+)
+
+// bequeathed is a sample as it travels, in gob.
+type bequeathed struct {
+	Route       string
+	Served      compare.Ending
+	AnswerBytes int
+	Age         time.Duration
+	Trial       sealed.Trial
+}
+
+// Bequeath sends a taker one of its cells' requests for each route and status. If that fails, the taker only has fewer samples.
+func (svc *Service) Bequeath(ctx context.Context, move control.Move) {
+	var list []bequeathed
+	for _, s := range svc.samples.onePerStatus(func(s *sample) bool { return s.travelsWith(move.Ranges) }) {
+		list = append(list, bequeathed{s.route, s.served, s.answerBytes, time.Since(s.kept), s.trial})
+	}
+	var body bytes.Buffer
+	if len(list) == 0 || gob.NewEncoder(&body).Encode(list) != nil {
+		return
+	}
+	if answer, err := svc.client.Stream(ctx, move.To.Addr, bequestPath, &body); err == nil {
+		answer.Close()
+	}
+}
+
+func (s *sample) travelsWith(ranges []keyspace.Range) bool {
+	r, cell := s.trial.Request, keyspace.HashOf(s.trial.Cell)
+	return request.IsClients(r) && len(r.Body) <= maxBequestBodyBytes && time.Since(s.kept) < maxAge &&
+		slices.ContainsFunc(ranges, func(span keyspace.Range) bool { return span.Contains(cell) })
+}
+
+// onePerStatus returns the newest wanted sample of each route and ending.
+func (all *samples) onePerStatus(wanted func(*sample) bool) (found []*sample) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range all.routes {
+		newest := map[compare.Ending]*sample{}
+		for _, so := range r.sorts {
+			for _, s := range so.slots {
+				if last := newest[s.served]; (last == nil || s.kept.After(last.kept)) && wanted(s.sample) {
+					newest[s.served] = s.sample
+				}
+			}
+		}
+		for _, s := range newest {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// Mount takes other nodes' bequests.
+func (svc *Service) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+bequestPath, func(w http.ResponseWriter, r *http.Request) {
+		var list []bequeathed
+		if err := gob.NewDecoder(r.Body).Decode(&list); err != nil {
+			rpc.Fail(w, err)
+			return
+		}
+		svc.mu.Lock()
+		defer svc.mu.Unlock()
+		// Safeguard: no sample of a purged cell is inherited.
+		if time.Since(svc.forgot) < purgeShadow {
+			return
+		}
+		for _, b := range list {
+			svc.samples.offer(sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)})
+		}
+	})
+}

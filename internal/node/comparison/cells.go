@@ -1,0 +1,62 @@
+package comparison
+
+import (
+	"context"
+
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/compare"
+)
+
+// load returns a sample whose trial has its cell's bytes. A client's request gets the cell as it is now,
+// if the state that it found is on another node or has been compacted away.
+func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sample, skip compare.Skip) {
+	skip = compare.CellUnread
+	if !s.inherited {
+		skip = svc.read(ctx, &s, maxBytes)
+	}
+	if skip != compare.CellUnread || !request.IsClients(s.trial.Request) {
+		return s, skip
+	}
+	var present glance
+	_, proof, err := kernel.Commit(ctx, svc.kernel, sched.Background, s.trial.Cell, kernel.Job[bool]{
+		Blind: true, Observer: &present, Run: func(*kernel.Call) (bool, error) { return true, nil },
+	})
+	if err != nil || !present.ok {
+		return s, skip
+	}
+	s.image, s.proof, s.inherited = present.image, proof, false
+	skip = svc.read(ctx, &s, maxBytes)
+	return s, skip
+}
+
+// glance is a kernel.Observer that keeps the image of its job's cell.
+type glance struct {
+	image engine.Image
+	ok    bool
+}
+
+func (g *glance) BeforeCommit(_ *kernel.Call, txn engine.Txn, _ *engine.Change) func(any, engine.Proof) {
+	g.image, g.ok = txn.Image()
+	return nil
+}
+
+// read gives a sample's trial the bytes of its image.
+func (svc *Service) read(ctx context.Context, s *sample, maxBytes int64) compare.Skip {
+	if s.image.Info.Bytes > maxBytes {
+		return compare.CellTooLarge
+	}
+	if s.proof != nil && s.proof.Wait(ctx) != nil {
+		return compare.CellUnread
+	}
+	s.trial.File, s.trial.Age = make([]byte, s.image.Info.Bytes), s.image.Age
+	if len(s.trial.File) == 0 {
+		return ""
+	}
+	if _, err := svc.kernel.Engine.Open(ctx, s.image).ReadAt(s.trial.File, 0); err != nil {
+		return compare.CellUnread
+	}
+	return ""
+}

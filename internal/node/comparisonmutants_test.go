@@ -1,0 +1,10 @@
+package node
+
+import "testing"
+
+func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{
+		{"a stale cache is no difference", "!met ||", "true ||", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
+		{"no sample of a purged cell is inherited", "< purgeShadow", "< 0", "TestSamplesGoToACellsNextHolderUnlessThatHasJustPurged"},
+	})
+}

@@ -1,0 +1,87 @@
+package sealed
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// maxCalls bounds what one trial notes.
+const maxCalls = 8
+
+// Apps clone the default transport as they start, so this cannot wait for Serve.
+func init() {
+	if launch.Sealed() {
+		WatchDefaultTransport()
+	}
+}
+
+// WatchDefaultTransport shows trials the requests that go through http.DefaultTransport, or through a later clone of it. A transport asks
+// its Proxy about each request before it connects. The seal does not rest on this: the supervisor refuses every connection.
+func WatchDefaultTransport() {
+	transport, ok := http.DefaultTransport.(*http.Transport)
+	if !ok {
+		return
+	}
+	transport.Proxy = func(r *http.Request) (*url.URL, error) {
+		own, _ := r.Context().Value(outboundKey{}).(*outbound)
+		if o := cmp.Or(own, present.Load()); o != nil {
+			o.note(r)
+		}
+		return http.ProxyFromEnvironment(r)
+	}
+}
+
+// outbound has the calls of one trial.
+type outbound struct {
+	// called ends at the first call of any method.
+	called    context.Context
+	setCalled context.CancelFunc
+
+	mu    sync.Mutex
+	calls []compare.Call
+}
+
+type outboundKey struct{}
+
+// present is that of the trial under way, for a request that lacks its context.
+var present atomic.Pointer[outbound]
+
+func noteCalls(ctx context.Context) (context.Context, *outbound) {
+	o := new(outbound)
+	o.called, o.setCalled = context.WithCancel(context.Background())
+	present.Store(o)
+	return context.WithValue(ctx, outboundKey{}, o), o
+}
+
+func (o *outbound) note(r *http.Request) {
+	defer o.setCalled()
+	if r.Method == http.MethodGet || r.GetBody == nil {
+		return
+	}
+	body, err := r.GetBody()
+	if err != nil {
+		return
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, compare.MaxBodyBytes))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err == nil && len(o.calls) < maxCalls {
+		o.calls = append(o.calls, compare.Call{Method: r.Method, URL: r.URL.String(), ContentType: r.Header.Get("Content-Type"), Body: data})
+	}
+}
+
+func (o *outbound) end() []compare.Call {
+	present.CompareAndSwap(o, nil)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.calls
+}

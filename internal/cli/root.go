@@ -19,6 +19,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 const (
@@ -34,6 +35,9 @@ const (
 // Main runs the command line and returns its exit code. The first interrupt ends
 // the command's context, and the second the process.
 func Main() int {
+	if len(os.Args) == 2 && os.Args[1] == launch.BundleCommand {
+		return runBundleNode()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

@@ -37,6 +37,11 @@ const drainTime = 2 * time.Second
 
 // Run is the life of a process that a supervisor started. It returns nil if the node was retired.
 func Run(runtime app.Runtime) error {
+	return RunLoaded(func(launch.Config) (app.Runtime, error) { return runtime, nil })
+}
+
+// RunLoaded is Run for an app that can be loaded only once the node has its settings.
+func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	config, listener, err := inherit()
 	if err != nil {
 		return err
@@ -47,6 +52,10 @@ func Run(runtime app.Runtime) error {
 	workers.Yielding.Store(true)
 	threads.Follow(context.Background(), config.Limits.Cores)
 	go budgetMemory(config.Limits.MemoryBytes) // A collection of a large heap must not delay the start.
+	runtime, err := load(config)
+	if err != nil {
+		return err
+	}
 
 	if launch.Sealed() {
 		return sealed.Serve(context.Background(), runtime, config, listener)

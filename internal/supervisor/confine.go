@@ -57,7 +57,7 @@ func confine(cmd *exec.Cmd, n *node) (io.Closer, error) {
 		return nil, err
 	}
 	socket, err := broker.Listen(n.home.broker())
-	cmd.ExtraFiles = append(cmd.ExtraFiles, socket)
+	launch.Pass(cmd, launch.BrokerFD, socket)
 	return socket, err
 }
 

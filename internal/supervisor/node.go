@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
@@ -39,6 +40,7 @@ type home string
 func (h home) saved() string  { return filepath.Join(string(h), "process.json") }
 func (h home) log() string    { return filepath.Join(string(h), "output.log") }
 func (h home) broker() string { return filepath.Join(string(h), "broker") }
+func (h home) guests() string { return filepath.Join(string(h), "guests") }
 func (h home) data() string   { return filepath.Join(string(h), "data") }
 
 func (s *Supervisor) homes() string { return filepath.Join(s.config.Dir, "nodes") }
@@ -58,7 +60,9 @@ type saved struct {
 	// Home is the directory that the record was written in.
 	Home    *fileID      `json:"home,omitempty"`
 	Confine *confinement `json:"confine,omitempty"`
-	Removed bool         `json:"removed,omitempty"`
+	// Guests is set if the program is a bundle.
+	Guests  *guests.Program `json:"guests,omitempty"`
+	Removed bool            `json:"removed,omitempty"`
 }
 
 // save replaces the node's record. It does not sync: no node survives what could lose
@@ -130,6 +134,13 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 	context.AfterFunc(ctx, n.handle.Close)
 	if n.Confine != nil {
 		s.guard(ctx, n)
+	}
+	if n.Guests != nil {
+		server := &guests.Server{Program: n.Guests, Node: n.Node.Name}
+		if n.Confine != nil {
+			server.Allowance = &n.Confine.Allowance
+		}
+		s.work.Go(func() { server.Serve(ctx, n.home.guests(), n.PID) })
 	}
 	s.work.Go(func() {
 		defer cancel()

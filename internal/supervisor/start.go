@@ -23,6 +23,7 @@ import (
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/supervisor/guests"
 )
 
 // Ports says where nodes listen.
@@ -200,6 +201,16 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener 
 		Path: s.programs.path(n.Digest), Args: []string{commandPrefix + n.Node.Name}, Env: environment(n.Dir, o), Dir: n.Dir,
 		Stdout: output, Stderr: output, ExtraFiles: []*os.File{config, socket},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if n.Guests, err = guests.Prepare(cmd.Path, n.Dir, o.Config.Limits); err != nil {
+		return nil, err
+	}
+	if n.Guests != nil {
+		listener, err := guests.AsNode(&cmd, n.home.guests())
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
 	}
 	if n.Confine != nil {
 		broker, err := confine(&cmd, n)

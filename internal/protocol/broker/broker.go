@@ -1,4 +1,5 @@
 // Package broker gives connections to a process that may not open any, and the store's keys to one that is trusted.
+// A bundle's node gets its guests in the same way as connections.
 //
 // The confined process inherits a listening Unix socket. The broker keeps one
 // connection waiting there, so a broker that restarts finds the process again.
@@ -10,9 +11,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,6 +27,7 @@ import (
 const (
 	network         = "unixpacket"
 	maxMessageBytes = 1024
+	mostFiles       = 16
 	// These bound the work that a confined process can cause.
 	dialsPerSecond = 100
 	dialBurst      = 256
@@ -37,6 +41,25 @@ type Dial func(ctx context.Context, addr string) (*net.TCPConn, error)
 
 // Serve connects the process that listens at path to what dial allows, until ctx ends.
 func Serve(ctx context.Context, path string, dial Dial) {
+	ServeFiles(ctx, path, func(ctx context.Context, addr string) ([]File, error) {
+		conn, err := dial(ctx, addr)
+		return []File{conn}, err
+	})
+}
+
+// File is a descriptor that can be passed to another process.
+type File interface {
+	syscall.Conn
+	io.Closer
+}
+
+// Open returns the files that a process has asked for, which are closed once they are sent, or says why it may not have them.
+type Open func(ctx context.Context, request string) ([]File, error)
+
+// ServeFiles answers the process that listens at path. It returns once ctx has ended, and so has every call of open.
+func ServeFiles(ctx context.Context, path string, open Open) {
+	var answering sync.WaitGroup
+	defer answering.Wait()
 	pace := rate.NewLimiter(dialsPerSecond, dialBurst)
 	for pace.Wait(ctx) == nil {
 		asker, err := unixsocket.Dial(network, path)
@@ -46,31 +69,38 @@ func Serve(ctx context.Context, path string, dial Dial) {
 		stop := context.AfterFunc(ctx, func() { _ = asker.Close() })
 		request := make([]byte, maxMessageBytes)
 		size, err := asker.Read(request)
-		go func() {
+		answering.Go(func() {
 			defer asker.Close()
 			defer stop()
 			if err == nil {
-				if err := connect(ctx, asker, string(request[:size]), dial); err != nil {
+				if err := answer(ctx, asker, string(request[:size]), open); err != nil {
 					_, _ = asker.Write([]byte(err.Error())) // An asker that has gone needs no answer.
 				}
 			}
-		}()
+		})
 	}
 }
 
-func connect(ctx context.Context, asker *net.UnixConn, addr string, dial Dial) error {
-	conn, err := dial(ctx, addr)
+func answer(ctx context.Context, asker *net.UnixConn, request string, open Open) error {
+	files, err := open(ctx, request)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
+	for _, f := range files {
+		defer f.Close()
 	}
-	var sendErr error
-	err = raw.Control(func(fd uintptr) { _, _, sendErr = asker.WriteMsgUnix([]byte("ok"), syscall.UnixRights(int(fd)), nil) })
-	return errors.Join(err, sendErr)
+	var fds []int
+	for _, f := range files {
+		raw, err := f.SyscallConn()
+		if err == nil {
+			err = raw.Control(func(fd uintptr) { fds = append(fds, int(fd)) }) // Nothing else closes the file.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, _, err = asker.WriteMsgUnix([]byte("ok"), syscall.UnixRights(fds...), nil)
+	return err
 }
 
 // Dialer is the confined process's end.
@@ -106,39 +136,51 @@ func (d *Dialer) DialContext(ctx context.Context, kind, addr string) (net.Conn, 
 	if !strings.HasPrefix(kind, "tcp") {
 		return nil, fmt.Errorf("dial %s %s: a preview has only TCP", kind, addr)
 	}
+	files, err := d.Ask(ctx, addr)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", addr, err)
+	}
+	defer files[0].Close()
+	return net.FileConn(files[0])
+}
+
+// Ask returns the files, at least one, with which the broker answers a request. It waits while no broker runs.
+func (d *Dialer) Ask(ctx context.Context, request string) ([]*os.File, error) {
 	for {
 		select {
 		case offer, open := <-d.offers:
 			if !open {
 				return nil, errors.New("this process inherited no broker's socket")
 			}
-			if conn, err := ask(ctx, offer, addr); !errors.Is(err, errBrokerGone) {
-				return conn, err
+			if files, err := ask(ctx, offer, request); !errors.Is(err, errBrokerGone) {
+				return files, err
 			}
 		case <-ctx.Done():
-			return nil, fmt.Errorf("dial %s: %w", addr, context.Cause(ctx))
+			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-func ask(ctx context.Context, broker *net.UnixConn, addr string) (net.Conn, error) {
+func ask(ctx context.Context, broker *net.UnixConn, request string) (files []*os.File, _ error) {
 	defer broker.Close()
 	defer context.AfterFunc(ctx, func() { _ = broker.Close() })()
-	if _, err := broker.Write([]byte(addr)); err != nil {
+	if _, err := broker.Write([]byte(request)); err != nil {
 		return nil, errBrokerGone
 	}
-	answer, control := make([]byte, maxMessageBytes), make([]byte, syscall.CmsgSpace(4))
+	answer, control := make([]byte, maxMessageBytes), make([]byte, syscall.CmsgSpace(4*mostFiles))
 	size, controlSize, _, _, err := broker.ReadMsgUnix(answer, control)
 	if err != nil {
 		return nil, errBrokerGone
 	}
 	messages, _ := syscall.ParseSocketControlMessage(control[:controlSize]) // Without one, the answer is a refusal.
 	for _, message := range messages {
-		if fds, err := syscall.ParseUnixRights(&message); err == nil && len(fds) == 1 {
-			socket := os.NewFile(uintptr(fds[0]), addr)
-			defer socket.Close()
-			return net.FileConn(socket)
+		fds, _ := syscall.ParseUnixRights(&message) // Another kind of message has none.
+		for _, fd := range fds {
+			files = append(files, os.NewFile(uintptr(fd), request))
 		}
 	}
-	return nil, fmt.Errorf("dial %s: %s", addr, answer[:size])
+	if len(files) == 0 {
+		return nil, errors.New(string(answer[:size]))
+	}
+	return files, nil
 }

@@ -3,6 +3,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -27,7 +28,7 @@ func become(p plan) error {
 	}{
 		{"lower the priority", yield},
 		{"drop privileges", dropPrivileges},
-		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.WatcherFD != 0) }},
+		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.Code, p.WatcherFD != 0) }},
 		{"set limits", func() error { return setLimits(p.Limits) }},
 		{"filter system calls with seccomp", func() error { return restrictCalls(p.WatcherFD) }},
 	} {
@@ -65,7 +66,7 @@ func dropPrivileges() error {
 }
 
 func setLimits(l Limits) error {
-	limits := map[int]uint64{unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_STACK: stackBytes}
+	limits := map[int]uint64{unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_STACK: cmp.Or(l.StackBytes, stackBytes)}
 	if l.DataBytes > 0 {
 		limits[unix.RLIMIT_DATA] = l.DataBytes
 	}

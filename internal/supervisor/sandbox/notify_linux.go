@@ -43,8 +43,8 @@ func socketPair() (ours, theirs *os.File, err error) {
 
 // answerAll takes the filter's listener from the helper, and answers each call that it reports.
 // It returns when no process is left under the filter.
-func (w *Watcher) answerAll() error {
-	listener, err := receiveFD(w.ours)
+func (w *Watcher) answerAll(helper *os.File) error {
+	listener, err := receiveFD(helper)
 	if err != nil {
 		return err
 	}

@@ -13,4 +13,4 @@ func become(plan) error { return errUnsupported }
 
 func socketPair() (ours, theirs *os.File, err error) { return nil, nil, errUnsupported }
 
-func (*Watcher) answerAll() error { return errUnsupported }
+func (*Watcher) answerAll(*os.File) error { return errUnsupported }

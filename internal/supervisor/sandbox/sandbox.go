@@ -31,6 +31,10 @@ type Limits struct {
 	DataBytes uint64
 	// FileBytes bounds each file.
 	FileBytes uint64
+	// StackBytes, unless zero, replaces a bound that suits Go.
+	StackBytes uint64
+	// Code has further folders that the program may read and load, if they exist.
+	Code []string
 }
 
 // plan is what the helper is told. With no Path it confines itself and exits.

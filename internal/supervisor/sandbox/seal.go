@@ -27,25 +27,43 @@ const mostLent = 256
 // Seal is Confine for a program that has a Watcher. The program must be given no socket that can
 // lead anywhere but to the caller. Once cmd has started, call Run. In any case call Close.
 func Seal(cmd *exec.Cmd, limits Limits) (*Watcher, error) {
-	ours, theirs, err := socketPair()
+	ours, theirs, err := seal(cmd, limits)
 	if err != nil {
 		return nil, err
 	}
-	w := &Watcher{ours: ours, theirs: theirs}
+	return &Watcher{ours: ours, theirs: theirs}, nil
+}
+
+// SealAnother seals a further program, whose network is shut and whose attempts are counted together with the first one's.
+// Once cmd has started or has failed to, call run, which is like Run.
+func (w *Watcher) SealAnother(cmd *exec.Cmd, limits Limits) (run func(), _ error) {
+	ours, theirs, err := seal(cmd, limits)
+	return func() {
+		defer ours.Close()
+		_ = theirs.Close()
+		_ = w.answerAll(ours) // If it fails, so does each attempt.
+	}, err
+}
+
+// seal returns the ends of the socket on which the helper sends its filter's listener.
+func seal(cmd *exec.Cmd, limits Limits) (ours, theirs *os.File, _ error) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, nil, err
+	}
 	const standardStreams = 3
 	fd := standardStreams + len(cmd.ExtraFiles)
 	cmd.ExtraFiles = append(cmd.ExtraFiles, theirs)
 	if err := confine(cmd, limits, fd); err != nil {
-		w.Close()
-		return nil, err
+		return nil, nil, errors.Join(err, ours.Close(), theirs.Close())
 	}
-	return w, nil
+	return ours, theirs, nil
 }
 
 // Run returns once the program has ended and been waited for.
 func (w *Watcher) Run() error {
 	_ = w.theirs.Close() // So that ours ends if the helper fails.
-	return w.answerAll()
+	return w.answerAll(w.ours)
 }
 
 // Shut cuts the program's connections, and allows it no more. A socket that is shut down stays so if a connection was on its way.

@@ -48,7 +48,7 @@ type rule struct {
 }
 
 func rules(pid uint32) []rule {
-	const whole = ^uint32(0)
+	const whole, fionbio = ^uint32(0), 0x5421
 	const namespaces = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC |
 		unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET
 	return []rule{
@@ -64,6 +64,8 @@ func rules(pid uint32) []rule {
 			unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC,
 			unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW,
 		}},
+		// This is F_SETFL for O_NONBLOCK, as Node.js asks for it.
+		{unix.SYS_IOCTL, 1, whole, []uint32{fionbio}},
 		// MSG_FASTOPEN would connect a socket anew.
 		{unix.SYS_SENDTO, 3, unix.MSG_FASTOPEN, []uint32{0}},
 		{unix.SYS_SETSOCKOPT, 1, whole, []uint32{unix.SOL_SOCKET, unix.IPPROTO_TCP}},

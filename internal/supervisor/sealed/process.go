@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/unixsocket"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
@@ -42,12 +43,16 @@ func DataDir(home string) string { return filepath.Join(home, "data") }
 
 func socketPath(home string) string { return filepath.Join(home, "calls") }
 
+func guestsPath(home string) string { return filepath.Join(home, "guests") }
+
 // Process is a program that has been started.
 type Process struct {
 	PID     int
 	watcher *sandbox.Watcher
-	output  tail
-	end     context.CancelCauseFunc
+	// guests is set if the program is a bundle.
+	guests *guests.Program
+	output tail
+	end    context.CancelCauseFunc
 	// done is closed once exit is set, and nothing is left of the process.
 	done chan struct{}
 	exit string
@@ -86,6 +91,16 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	cmd.Args, cmd.Dir, cmd.Env = []string{"sluice-sealed-" + c.Node.Name}, dir, append(spec.Env, launch.EnvSealed+"=1")
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = &p.output, &p.output, []*os.File{config, socket}
 	cmd.SysProcAttr = proc.Tied(syscall.SIGKILL)
+	if p.guests, err = guests.Prepare(spec.Program, dir, c.Limits); err != nil {
+		return nil, err
+	}
+	if p.guests != nil {
+		listener, err := guests.AsNode(cmd, guestsPath(spec.Home))
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+	}
 	if p.watcher, err = sandbox.Seal(cmd, spec.Allowance.Limits()); err != nil {
 		return nil, err
 	}
@@ -120,6 +135,10 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 		defer calls.close()
 		p.end(rpc.Serve(ctx, spec.Port, spec.Config.Credentials, calls))
 	})
+	if p.guests != nil {
+		server := &guests.Server{Program: p.guests, Node: spec.Config.Node.Name, Allowance: &spec.Allowance, Watcher: p.watcher}
+		work.Go(func() { server.Serve(ctx, guestsPath(spec.Home), p.PID) })
+	}
 	_ = cmd.Wait() // Its state says how it ended.
 	p.end(errExited)
 	p.exit = cmd.ProcessState.String()

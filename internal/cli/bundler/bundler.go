@@ -1,0 +1,169 @@
+// Package bundler makes a release of an app in TypeScript or JavaScript, and packs the npm package that such an app imports.
+// Neither needs Node.js.
+package bundler
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/evanw/esbuild/pkg/api"
+
+	"sluice.dev/sluice"
+	"sluice.dev/sluice/internal/protocol/bundle"
+)
+
+const (
+	defaultNodeJS = ">=20"
+	guestModule   = "sluice/guest"
+	// The app is imported once the guest can report what it throws as it loads.
+	entryScript = `import { serve } from "` + guestModule + `"; serve(() => import(%s));`
+	// banner gives packages in CommonJS what a module lacks.
+	banner = `import { createRequire as sluiceCreateRequire } from "node:module"; ` +
+		`Object.assign(globalThis, { require: sluiceCreateRequire("/app/"), __dirname: "/app", __filename: "/app/` + bundle.Script + `" });`
+	migrationsPrefix = "migrations:"
+)
+
+// entryFiles are tried in order, unless package.json has a main.
+var entryFiles = []string{"src/index.ts", "src/index.tsx", "src/index.js", "index.ts", "index.js"}
+
+// target is the oldest Node.js that a bundle may meet.
+var target = []api.Engine{{Name: api.EngineNode, Version: "20"}}
+
+// Result is an app that has been bundled.
+type Result struct {
+	Bundle []byte
+	// Label names the app for people.
+	Label    string
+	Warnings []string
+}
+
+// packageFile is what matters of a package.json.
+type packageFile struct {
+	Name, Version, Main string
+	Engines             struct{ Node string }
+}
+
+// IsApp reports whether path is a folder that has a package.json, and no Go package.
+func IsApp(path string) bool {
+	entries, _ := os.ReadDir(path) // Anything else is no such folder.
+	found := false
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".go" {
+			return false
+		}
+		found = found || entry.Name() == "package.json"
+	}
+	return found
+}
+
+// Build bundles the app in dir with all that it imports. It runs none of the app's code, and checks no types.
+func Build(dir string) (Result, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	pkg, err := readPackage(dir)
+	if err != nil {
+		return Result{}, err
+	}
+	entry, err := entryOf(dir, pkg)
+	if err != nil {
+		return Result{}, err
+	}
+	quoted, _ := json.Marshal("./" + entry) // A string cannot fail.
+	built := api.Build(api.BuildOptions{
+		Stdin:         &api.StdinOptions{Contents: fmt.Sprintf(entryScript, quoted), ResolveDir: dir, Sourcefile: "node_modules/sluice/entry.js"},
+		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true,
+		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": banner},
+		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
+		Loader:  map[string]api.Loader{".sql": api.LoaderText, ".html": api.LoaderText, ".wasm": api.LoaderBinary},
+		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) { resolveOwnImports(build, dir) }}},
+	})
+	if len(built.Errors) > 0 {
+		return Result{}, buildError(dir, built.Errors)
+	}
+	files := map[string][]byte{}
+	for _, file := range built.OutputFiles {
+		files[filepath.Base(file.Path)] = file.Contents
+	}
+	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), files[bundle.Script], files[bundle.Script+".map"])
+	if err != nil {
+		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
+	}
+	label := strings.TrimSuffix(cmp.Or(pkg.Name, filepath.Base(dir))+"@"+pkg.Version, "@")
+	return Result{packed, label, describe(built.Warnings)}, nil
+}
+
+func readPackage(dir string) (pkg packageFile, _ error) {
+	path := filepath.Join(dir, "package.json")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return pkg, err
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &pkg); err != nil {
+		return pkg, fmt.Errorf("%s: %w", path, err)
+	}
+	return pkg, nil
+}
+
+func entryOf(dir string, pkg packageFile) (string, error) {
+	candidates := entryFiles
+	if pkg.Main != "" {
+		candidates = []string{pkg.Main}
+	}
+	for _, name := range candidates {
+		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			return name, nil
+		}
+	}
+	return "", fmt.Errorf("%s has no %s: set \"main\" in its package.json to the file that exports the app", dir, candidates[0])
+}
+
+// resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses native addons.
+func resolveOwnImports(build api.PluginBuild, dir string) {
+	build.OnResolve(api.OnResolveOptions{Filter: "^" + migrationsPrefix}, func(args api.OnResolveArgs) (api.OnResolveResult, error) {
+		folder := filepath.Join(args.ResolveDir, strings.TrimPrefix(args.Path, migrationsPrefix))
+		if _, err := os.Stat(folder); err != nil {
+			return api.OnResolveResult{}, err
+		}
+		relative, err := filepath.Rel(dir, folder) // The bundle must not depend on where the app is.
+		return api.OnResolveResult{Namespace: "migrations", Path: relative}, err
+	})
+	build.OnLoad(api.OnLoadOptions{Filter: ".", Namespace: "migrations"}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
+		scripts, err := sluice.ReadMigrations(os.DirFS(filepath.Join(dir, args.Path)))
+		text, _ := json.Marshal(append([]string{}, scripts...)) // Strings cannot fail.
+		return api.OnLoadResult{Contents: new(string(text)), Loader: api.LoaderJSON}, err
+	})
+	build.OnLoad(api.OnLoadOptions{Filter: `\.node$`}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
+		return api.OnLoadResult{}, fmt.Errorf("%s is a native addon, which a bundle cannot have", filepath.Base(args.Path))
+	})
+}
+
+func buildError(dir string, messages []api.Message) error {
+	for _, m := range messages {
+		if m.Text == fmt.Sprintf("Could not resolve %q", guestModule) {
+			return fmt.Errorf("the package sluice is not installed in %s: run `npm install` there, after `sluice init --library` if package.json does not list it", dir)
+		}
+	}
+	return errors.New("cannot bundle " + dir + ":\n" + strings.Join(describe(messages), "\n"))
+}
+
+// describe returns a line for each message, as a compiler prints it.
+func describe(messages []api.Message) (lines []string) {
+	for _, m := range messages {
+		if at := m.Location; at != nil {
+			m.Text = fmt.Sprintf("%s:%d:%d: %s", at.File, at.Line, at.Column+1, m.Text)
+		}
+		lines = append(lines, m.Text)
+	}
+	return lines
+}

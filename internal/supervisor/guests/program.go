@@ -1,0 +1,103 @@
+// Package guests starts the processes that run a bundle's code. A node cannot start them itself, since a confined one may start
+// no process. It asks its supervisor, and gets each as a launch.Guest.
+//
+// A guest has its node's settings and secrets, but none of its descriptors, and so not its keys to the store. It is confined as its node is.
+package guests
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/Masterminds/semver/v3"
+
+	"sluice.dev/sluice/internal/protocol/bundle"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+const (
+	// oldestNodeJS is the first major version that Sluice's package runs on.
+	oldestNodeJS    = 20
+	versionPatience = 10 * time.Second
+)
+
+// Program is a bundle that is ready to run on this host.
+type Program struct {
+	// NodeJS is an executable, and Flags come before the script.
+	NodeJS string   `json:"nodejs"`
+	Flags  []string `json:"flags"`
+	// Dir is within the node's own, and goes with it.
+	Dir string `json:"dir"`
+}
+
+func (p *Program) codeDir() string { return filepath.Join(p.Dir, "code") }
+func (p *Program) workDir() string { return filepath.Join(p.Dir, "work") }
+
+// Prepare unpacks the program at path into a node's directory, and chooses its Node.js. It returns nil for a program that is no bundle.
+func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
+	if !bundle.Is(path) {
+		return nil, nil
+	}
+	p := &Program{
+		Dir:   filepath.Join(nodeDir, "guests"),
+		Flags: []string{"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8"},
+	}
+	manifest, err := bundle.Unpack(path, p.codeDir())
+	if err != nil {
+		return nil, err
+	}
+	if p.NodeJS, err = findNodeJS(manifest, os.Getenv("PATH")); err != nil {
+		return nil, err
+	}
+	return p, os.Mkdir(p.workDir(), 0o700)
+}
+
+// findNodeJS returns the first on a search path whose version the bundle takes.
+func findNodeJS(manifest bundle.Manifest, searchPath string) (string, error) {
+	wanted, err := manifest.Versions()
+	if err != nil {
+		return "", err
+	}
+	var others []string
+	for _, dir := range filepath.SplitList(searchPath) {
+		path, err := filepath.EvalSymlinks(filepath.Join(dir, "node"))
+		if err != nil || !filepath.IsAbs(dir) {
+			continue
+		}
+		version, err := versionOf(path)
+		if err == nil && version.Major() >= oldestNodeJS && wanted.Check(version) {
+			return path, nil
+		}
+		other := fmt.Sprint(version)
+		if err != nil {
+			other = fmt.Sprintf("%s, which does not run (%v)", path, err)
+		} else if version.Major() < oldestNodeJS {
+			other += fmt.Sprintf(", which is older than the %d that Sluice needs", oldestNodeJS)
+		}
+		if !slices.Contains(others, other) {
+			others = append(others, other)
+		}
+	}
+	has := "no program called node"
+	if len(others) > 0 {
+		has = "only " + strings.Join(others, " and ")
+	}
+	return "", fmt.Errorf("the release needs Node.js %.60s, and the PATH of the host's supervisor has %s", manifest.NodeJS, has)
+}
+
+func versionOf(nodeJS string) (*semver.Version, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), versionPatience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, nodeJS, "--version")
+	cmd.Env = []string{}
+	said, err := cmd.Output()
+	if err != nil {
+		return nil, err
+	}
+	return semver.NewVersion(strings.TrimSpace(string(said)))
+}

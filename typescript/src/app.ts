@@ -1,0 +1,51 @@
+import type { Admission, Cell, Signals, TaskFunction } from "./cell.js";
+import type { SluiceError } from "./error.js";
+
+type Awaitable<T> = T | Promise<T>;
+
+/** The caller's name, with or without headers that the answer is to begin with, or else the answer that rejects the request. */
+export type Verdict = string | { readonly caller: string; readonly headers?: ResponseInit["headers"] } | Response;
+
+/** How a task has ended. */
+export type TaskResult = { readonly ok: true; readonly value: Buffer } | { readonly ok: false; readonly error: SluiceError };
+
+/**
+ * The default export of an app's entry file. Only `fetch` is required.
+ * Each function that gets a `Cell` is a transaction, which is undone if the function throws or runs out of time.
+ */
+export interface App {
+  /** Answers a request. The URL's path is what follows the cell's name. An answer of 5xx undoes the transaction. */
+  fetch(request: Request, cell: Cell): Awaitable<Response>;
+  /** Sees each request and WebSocket handshake before its cell is touched. It names the caller, or rejects the request. */
+  admit?(request: Request, admission: Admission): Awaitable<Verdict>;
+  /** SQL scripts, which a cell knows by their position. Never change or remove one that has been deployed: append another. */
+  readonly migrations?: readonly string[];
+  /** Throws if a cell's data breaks the app's rules. It runs only on copies, during a rollout. */
+  check?(cell: Cell): Awaitable<void>;
+
+  /** Runs when a timer is due. If it fails, it runs again later. */
+  onTimer?(name: string, payload: Buffer, cell: Cell): Awaitable<void>;
+  /** Gets what another cell has mailed. If it fails, it runs again later. */
+  onMail?(from: string, payload: Buffer, cell: Cell): Awaitable<void>;
+
+  /** The functions that `cell.start` and `cell.go` may run. */
+  readonly tasks?: Readonly<Record<string, TaskFunction<never>>>;
+  /** Runs once for each task from `cell.start`. If it fails, it runs again later. */
+  onResult?(name: string, result: TaskResult, cell: Cell): Awaitable<void>;
+  /** Gets each part from `task.progress`. */
+  onProgress?(name: string, part: Buffer, cell: Cell): Awaitable<void>;
+
+  /** Says whether pages of another origin may open WebSockets. By default they may not. */
+  allowOrigin?(origin: string): Awaitable<boolean>;
+  /** Gets each message from a socket's client, in order. If it fails, the socket is closed with code 1011. */
+  onMessage?(socket: string, message: string | Buffer, cell: Cell): Awaitable<void>;
+  /** Sees each message first, and returns true for a signal: one that is not saved, and that `onMessage` does not get. */
+  onSignal?(socket: string, message: string | Buffer, signals: Signals): Awaitable<boolean>;
+  /** Is the call that `cell.awaitDrain` asks for. */
+  onDrain?(socket: string, cell: Cell): Awaitable<void>;
+  /** Runs once when a socket or a stream has ended. */
+  onClose?(socket: string, cell: Cell): Awaitable<void>;
+
+  /** Runs in each of the app's processes after the node's last work, for at most five seconds. */
+  onShutdown?(): Awaitable<void>;
+}

@@ -1,0 +1,103 @@
+import type { Sql } from "./sql.js";
+
+/** Bytes, or a text that stands for its UTF-8. */
+export type Payload = string | ArrayBuffer | ArrayBufferView;
+
+/** A server-sent event. A browser that reconnects sends the last `id` that it saw in Last-Event-ID. */
+export interface ServerEvent {
+  readonly id?: string;
+  readonly type?: string;
+  readonly data: string;
+}
+
+/** A text message, a binary one, or an event for a stream. */
+export type Message = Payload | ServerEvent;
+
+/** What every function of an app is given. */
+export interface Context {
+  /** The cell's name. */
+  readonly name: string;
+  /** Whom `admit` named, for a request or a socket's message. It is empty anywhere else. */
+  readonly caller: string;
+  /** Whether a release is being tried on a copy of the cell. Skip what must not happen again, and still succeed. */
+  readonly rehearsing: boolean;
+  /** Aborts when the node no longer waits for this code, as when its time is up or its cell has moved. Give it to `fetch`. */
+  readonly abortSignal: AbortSignal;
+  /** Names what the code is doing, such as "GET /notes/:id", so that a rollout compares it with its like. Use a few fixed names. */
+  setRoute(route: string): void;
+}
+
+/**
+ * One transaction on one cell. A call that the node refuses throws a `SluiceError`, and so does any call once the handler has returned.
+ * Nothing leaves the cell before the transaction is saved.
+ */
+export interface Cell extends Context {
+  readonly sql: Sql;
+  /** The client's address and port, in `fetch`. It is empty anywhere else. */
+  readonly remoteAddress: string;
+  /** Runs `f` in a savepoint: if it throws, or its promise is rejected, what was done meanwhile is undone. */
+  transactionSync<T>(f: () => T): T;
+
+  /** Has `onTimer` called at that time, or as soon after as it can be. It replaces any timer of the same name. */
+  setTimer(name: string, at: Date | number, payload?: Payload): void;
+  cancelTimer(name: string): void;
+  /** Has `onMail` called in another cell: once, and after all that this cell has sent there before. */
+  mail(to: string, payload: Payload): void;
+
+  /**
+   * Runs one of the app's `tasks` once the transaction is saved, while the cell serves other requests. The task runs in another
+   * process, and gets a structured clone of `input`. `onResult` is then called once, with `name`.
+   */
+  start<Input>(name: string, task: TaskFunction<Input>, input: Input): void;
+  /** Is `start` for work that may be dropped: nothing records it, and it is aborted when the cell moves. */
+  go<Input>(task: TaskFunction<Input>, input: Input): void;
+
+  /** Accepts the request's WebSocket handshake, and returns the socket's name. The handler then returns `new Response()`. */
+  accept(): string;
+  /** Keeps the answer open after the handler has returned it, as a socket that only sends, and returns that socket's name. */
+  stream(): string;
+  send(socket: string, message: Message): void;
+  /** Makes a socket get every later broadcast of its cell. */
+  subscribe(socket: string): void;
+  broadcast(message: Message): void;
+  /** Asks for one call of `onDrain`, once the client has been sent all that is queued for it. */
+  awaitDrain(socket: string): void;
+  /** Closes a socket after its queued messages. The code is 1000 unless another is given. */
+  closeSocket(socket: string, code?: number, reason?: string): void;
+  sockets(): string[];
+  socketState(socket: string): Buffer;
+  /** Keeps up to 16 KiB with a socket, for as long as it lives. */
+  setSocketState(socket: string, state: Payload): void;
+
+  /** Has the transaction end by deleting its cell. */
+  delete(): void;
+  /** Is `delete` for good: the cell's history is erased too. */
+  purge(): void;
+}
+
+/** What `admit` is given. It has no transaction. */
+export interface Admission extends Context {
+  /** The client's address and port. */
+  readonly remoteAddress: string;
+}
+
+/** What `onSignal` is given. A signal is not saved, and may be lost or repeated. */
+export interface Signals extends Context {
+  /** Sends a signal to every subscribed socket. */
+  signal(message: Message): void;
+  signalTo(socket: string, message: Message): void;
+}
+
+/** What a task is given. */
+export interface Task extends Context {
+  /** Has `onProgress` called with a part of the work: once, in order, and before `onResult`. */
+  progress(part: Payload): Promise<void>;
+  /**
+   * Runs `f` as a transaction on the task's cell, and resolves to its result once that is saved. If `f` throws, it is undone.
+   * After any other error it may or may not have taken effect. Like a handler, `f` may run more than once.
+   */
+  transact<T>(f: (cell: Cell) => T | Promise<T>): Promise<T>;
+}
+
+/** A task's code. What it returns, or the message of what it throws, goes to `onResult`. */
+export type TaskFunction<Input> = (task: Task, input: Input) => Payload | undefined | Promise<Payload | undefined> | Promise<void>;

@@ -1,0 +1,21 @@
+/**
+ * - `constraint`: a statement broke a constraint, such as UNIQUE.
+ * - `no-socket`: the cell has no such socket, or no longer has it.
+ * - `not-websocket`: `accept` was called for an ordinary request.
+ * - `mail-waiting`: the cell cannot be deleted until its mail has been delivered.
+ * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
+ * - `ended`: the handler has returned, or the node has undone it.
+ * - `failed`: anything else. The message says what.
+ */
+export type ErrorCode = "constraint" | "no-socket" | "not-websocket" | "mail-waiting" | "task-lost" | "ended" | "failed";
+
+/** What the node has refused, or what a task has failed with. */
+export class SluiceError extends Error {
+  override readonly name = "SluiceError";
+  readonly code: ErrorCode;
+
+  constructor(code: ErrorCode, message: string) {
+    super(message);
+    this.code = code;
+  }
+}

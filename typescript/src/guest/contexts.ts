@@ -1,0 +1,183 @@
+// What the app's functions are given. Each method is one frame to the node, which keeps the rules.
+import { serialize } from "node:v8";
+import type { Admission, App, Cell, Message, Payload, Signals, Sql, TaskFunction } from "../index.js";
+import type { Run } from "./run.js";
+import { Savepoints } from "./savepoints.js";
+import { sqlOf } from "./sql.js";
+import { Type, type Reader, type Writer } from "./wire.js";
+
+/** What every event of a cell begins with. */
+export interface Occasion {
+  readonly app: App;
+  readonly run: Run;
+  readonly cell: string;
+  readonly caller: string;
+  readonly rehearsing: boolean;
+}
+
+function withMessage(frame: Writer, message: Message): Writer {
+  if (typeof message === "string") {
+    return frame.text("text").text(message);
+  }
+  if ("data" in message) {
+    const { id = "", type = "", data } = message;
+    return frame.text("event").text(id).text(type).text(data);
+  }
+  return frame.text("binary").bytes(message);
+}
+
+function effect(run: Run, name: string, addFields: (frame: Writer) => Writer = (frame) => frame): Reader {
+  return run.call(addFields(run.frame(Type.effect).text(name)));
+}
+
+export class RunContext implements Admission {
+  readonly name: string;
+  readonly caller: string;
+  readonly rehearsing: boolean;
+  readonly remoteAddress: string;
+  readonly #run: Run;
+
+  constructor(occasion: Occasion, remoteAddress = "") {
+    this.name = occasion.cell;
+    this.caller = occasion.caller;
+    this.rehearsing = occasion.rehearsing;
+    this.remoteAddress = remoteAddress;
+    this.#run = occasion.run;
+  }
+
+  get abortSignal(): AbortSignal {
+    return this.#run.abortSignal;
+  }
+
+  setRoute(route: string): void {
+    if (!this.#run.isOver) {
+      this.#run.tell(this.#run.frame(Type.route).text(route));
+    }
+  }
+}
+
+export class SignalContext extends RunContext implements Signals {
+  readonly #run: Run;
+
+  constructor(occasion: Occasion) {
+    super(occasion);
+    this.#run = occasion.run;
+  }
+
+  signal(message: Message): void {
+    effect(this.#run, "signal", (frame) => withMessage(frame, message));
+  }
+
+  signalTo(socket: string, message: Message): void {
+    effect(this.#run, "signal-to", (frame) => withMessage(frame.text(socket), message));
+  }
+}
+
+export class CellContext extends RunContext implements Cell {
+  readonly sql: Sql;
+  readonly #run: Run;
+  readonly #app: App;
+  readonly #savepoints: Savepoints;
+
+  private constructor(occasion: Occasion, remoteAddress?: string) {
+    super(occasion, remoteAddress);
+    this.#run = occasion.run;
+    this.#app = occasion.app;
+    this.sql = sqlOf(this.#run);
+    this.#savepoints = new Savepoints(this.#run, this.sql);
+  }
+
+  /** Runs a function of the app's that has a transaction. */
+  static async lend<T>(occasion: Occasion, f: (cell: Cell) => T | Promise<T>, remoteAddress?: string): Promise<T> {
+    const cell = new CellContext(occasion, remoteAddress);
+    const result = await f(cell);
+    if (cell.#savepoints.isOpen) {
+      throw new Error("the handler has returned in the middle of transactionSync: is an await missing?");
+    }
+    return result;
+  }
+
+  transactionSync<T>(f: () => T): T {
+    return this.#savepoints.around(f);
+  }
+
+  setTimer(name: string, at: Date | number, payload: Payload = ""): void {
+    const millis = at instanceof Date ? at.getTime() : at;
+    if (!Number.isFinite(millis)) {
+      throw new TypeError("a timer's time must be a valid Date, or milliseconds since 1970");
+    }
+    effect(this.#run, "set-timer", (frame) => frame.text(name).int(Math.ceil(millis)).bytes(payload));
+  }
+
+  cancelTimer(name: string): void {
+    effect(this.#run, "cancel-timer", (frame) => frame.text(name));
+  }
+
+  mail(to: string, payload: Payload): void {
+    effect(this.#run, "mail", (frame) => frame.text(to).bytes(payload));
+  }
+
+  start<Input>(name: string, task: TaskFunction<Input>, input: Input): void {
+    effect(this.#run, "start", (frame) => frame.text(name).text(this.#nameOf(task)).bytes(serialize(input)));
+  }
+
+  go<Input>(task: TaskFunction<Input>, input: Input): void {
+    effect(this.#run, "go", (frame) => frame.text(this.#nameOf(task)).bytes(serialize(input)));
+  }
+
+  #nameOf(task: TaskFunction<never>): string {
+    const listed = Object.entries(this.#app.tasks ?? {}).find(([, f]) => f === task);
+    if (!listed) {
+      throw new TypeError("a task must be one of the functions in the app's `tasks`, since it runs in another process");
+    }
+    return listed[0];
+  }
+
+  accept(): string {
+    return effect(this.#run, "accept").text();
+  }
+
+  stream(): string {
+    return effect(this.#run, "stream").text();
+  }
+
+  send(socket: string, message: Message): void {
+    effect(this.#run, "send", (frame) => withMessage(frame.text(socket), message));
+  }
+
+  subscribe(socket: string): void {
+    effect(this.#run, "subscribe", (frame) => frame.text(socket));
+  }
+
+  broadcast(message: Message): void {
+    effect(this.#run, "broadcast", (frame) => withMessage(frame, message));
+  }
+
+  awaitDrain(socket: string): void {
+    effect(this.#run, "await-drain", (frame) => frame.text(socket));
+  }
+
+  closeSocket(socket: string, code = 1000, reason = ""): void {
+    effect(this.#run, "close-socket", (frame) => frame.text(socket).int(code).text(reason));
+  }
+
+  sockets(): string[] {
+    return effect(this.#run, "sockets").texts();
+  }
+
+  socketState(socket: string): Buffer {
+    return effect(this.#run, "socket-state", (frame) => frame.text(socket)).bytes();
+  }
+
+  setSocketState(socket: string, state: Payload): void {
+    effect(this.#run, "set-socket-state", (frame) => frame.text(socket).bytes(state));
+  }
+
+  delete(): void {
+    effect(this.#run, "delete");
+  }
+
+  purge(): void {
+    effect(this.#run, "purge");
+  }
+}

@@ -1,0 +1,93 @@
+// Which function of the app each kind of event goes to.
+import type { App, Cell, Payload } from "../index.js";
+import { CellContext, SignalContext, type Occasion } from "./contexts.js";
+import { admitRequest, serveRequest } from "./http.js";
+import { errorOf, readStatus, type Run, type Status } from "./run.js";
+import { runTask, runTransaction } from "./tasks.js";
+import { Type, Writer, type Reader } from "./wire.js";
+
+/** What the app has made of an event. */
+export interface Outcome {
+  readonly ok?: boolean;
+  readonly caller?: string;
+  readonly data?: Payload;
+}
+
+/** The fields of most kinds of event. */
+interface Notice {
+  readonly name: string;
+  readonly data: Buffer;
+  readonly binary: boolean;
+  readonly failure: Status | undefined;
+}
+
+type Handler = (occasion: Occasion, frame: Reader) => Promise<Outcome>;
+
+function readNotice(frame: Reader): Notice {
+  return { name: frame.text(), data: frame.bytes(), binary: frame.flag(), failure: readStatus(frame) };
+}
+
+function messageOf({ data, binary }: Notice): string | Buffer {
+  return binary ? data : data.toString();
+}
+
+function inCell(f: (app: App, notice: Notice, cell: Cell) => unknown): Handler {
+  return async (occasion, frame) => {
+    await CellContext.lend(occasion, (cell) => f(occasion.app, readNotice(frame), cell));
+    return {};
+  };
+}
+
+const allowOrigin: Handler = async ({ app }, frame) => ({ ok: (await app.allowOrigin?.(readNotice(frame).name)) === true });
+
+const onSignal: Handler = async (occasion, frame) => {
+  const notice = readNotice(frame);
+  return { ok: (await occasion.app.onSignal?.(notice.name, messageOf(notice), new SignalContext(occasion))) === true };
+};
+
+const onResult = inCell((app, { name, data, failure }, cell) =>
+  app.onResult?.(name, failure ? { ok: false, error: errorOf(failure) } : { ok: true, value: data }, cell),
+);
+
+/** Each kind of event that is about a cell, with the member of the app that takes it. */
+const kinds = new Map<string, [member: keyof App, handler: Handler]>([
+  ["request", ["fetch", serveRequest]],
+  ["admit", ["admit", admitRequest]],
+  ["origin", ["allowOrigin", allowOrigin]],
+  ["check", ["check", inCell((app, _, cell) => app.check?.(cell))]],
+  ["timer", ["onTimer", inCell((app, { name, data }, cell) => app.onTimer?.(name, data, cell))]],
+  ["mail", ["onMail", inCell((app, { name, data }, cell) => app.onMail?.(name, data, cell))]],
+  ["result", ["onResult", onResult]],
+  ["progress", ["onProgress", inCell((app, { name, data }, cell) => app.onProgress?.(name, data, cell))]],
+  ["message", ["onMessage", inCell((app, notice, cell) => app.onMessage?.(notice.name, messageOf(notice), cell))]],
+  ["signal", ["onSignal", onSignal]],
+  ["drain", ["onDrain", inCell((app, { name }, cell) => app.onDrain?.(name, cell))]],
+  ["close", ["onClose", inCell((app, { name }, cell) => app.onClose?.(name, cell))]],
+  ["task", ["tasks", async (occasion, frame) => ({ data: await runTask(occasion, frame) })]],
+  ["transact", ["tasks", (occasion, frame) => runTransaction(occasion, frame).then(() => ({}))]],
+]);
+
+/** Lists the kinds of event that an app takes. */
+export function kindsOf(app: App): string[] {
+  const taken = [...kinds].filter(([, [member]]) => app[member] !== undefined).map(([kind]) => kind);
+  return app.onShutdown ? [...taken, "shutdown"] : taken;
+}
+
+async function shutDown(app: App): Promise<Outcome> {
+  await app.onShutdown?.();
+  return {};
+}
+
+/** Gives an event to the app, and ends its run. */
+export async function handle(app: App, run: Run, frame: Reader): Promise<void> {
+  try {
+    const handler = kinds.get(frame.text())?.[1];
+    const outcome = await (handler
+      ? handler({ app, run, cell: frame.text(), caller: frame.text(), rehearsing: frame.flag() }, frame)
+      : shutDown(app));
+    const { ok = false, caller = "", data = "" } = outcome;
+    run.finish(new Writer(Type.done, run.id).flag(ok).text(caller).bytes(data));
+  } catch (thrown) {
+    run.fail(thrown);
+  }
+}

@@ -1,0 +1,98 @@
+import { CellContext, RunContext, type Occasion } from "./contexts.js";
+import type { Outcome } from "./events.js";
+import type { Run } from "./run.js";
+import { Type, typeName, type Reader } from "./wire.js";
+
+/** An answer's body goes to the node in parts of this size, so that the node can stop it at its limit. */
+const partBytes = 256 << 10;
+
+/** Returns the request and its client's address, or else the answer to one that the Fetch standard cannot express. */
+function readRequest(frame: Reader): [Request | Response, string] {
+  const method = frame.text();
+  const origin = (frame.flag() ? "https://" : "http://") + (frame.text() || "localhost");
+  const url = origin + frame.text();
+  const remoteAddress = frame.text();
+  const headers: [string, string][] = [];
+  for (let left = frame.uint(); left > 0; left -= 2) {
+    headers.push([frame.latin1(), frame.latin1()]);
+  }
+  const bytes = frame.bytes();
+  const body = bytes.length === 0 || method === "GET" || method === "HEAD" ? null : bytes;
+  try {
+    return [new Request(url, { method, headers, body }), remoteAddress];
+  } catch {
+    return [new Response("the request has a method, a host or a header that the app cannot be given\n", { status: 400 }), remoteAddress];
+  }
+}
+
+function sendHead(run: Run, status: number, headers: Headers): void {
+  const fields = [...headers];
+  const frame = run.frame(Type.head).uint(status);
+  frame.uint(2 * fields.length);
+  for (const [name, value] of fields) {
+    frame.text(name).bytes(Buffer.from(value, "latin1"));
+  }
+  run.tell(frame);
+}
+
+/** Sends an answer, but for the last part of its body, which it returns. */
+async function sendAnswer(run: Run, answer: Response): Promise<Outcome> {
+  if (answer.type === "error") {
+    throw new TypeError("Response.error() is no answer");
+  }
+  sendHead(run, answer.status, answer.headers);
+  let pieces: Uint8Array[] = [];
+  let size = 0;
+  for await (const piece of (answer.body ?? []) as AsyncIterable<unknown>) {
+    if (!(piece instanceof Uint8Array)) {
+      throw new TypeError(`an answer's stream must give Uint8Arrays, and gave ${typeName(piece)}`);
+    }
+    pieces.push(piece);
+    size += piece.length;
+    if (size >= partBytes || run.isOver) {
+      const all = Buffer.concat(pieces);
+      for (let at = 0; at < size; at += partBytes) {
+        run.call(run.frame(Type.body).bytes(all.subarray(at, at + partBytes)));
+      }
+      pieces = [];
+      size = 0;
+    }
+  }
+  return { data: Buffer.concat(pieces) };
+}
+
+export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
+  const { app, run } = occasion;
+  const [request, remoteAddress] = readRequest(frame);
+  if (request instanceof Response) {
+    return sendAnswer(run, request);
+  }
+  return CellContext.lend(
+    occasion,
+    async (cell) => {
+      const answer: unknown = await app.fetch(request, cell);
+      if (!(answer instanceof Response)) {
+        throw new TypeError(`fetch must return a Response, and returned ${typeName(answer)}`);
+      }
+      return sendAnswer(run, answer);
+    },
+    remoteAddress,
+  );
+}
+
+export async function admitRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
+  const { app, run } = occasion;
+  const [request, remoteAddress] = readRequest(frame);
+  const verdict = request instanceof Response ? request : await app.admit?.(request, new RunContext(occasion, remoteAddress));
+  if (verdict instanceof Response) {
+    return sendAnswer(run, verdict);
+  }
+  if (typeof verdict === "string") {
+    return { ok: true, caller: verdict };
+  }
+  if (typeof verdict?.caller !== "string") {
+    throw new TypeError(`admit must return the caller's name or a Response, and returned ${typeName(verdict)}`);
+  }
+  sendHead(run, 0, new Headers(verdict.headers));
+  return { ok: true, caller: verdict.caller };
+}

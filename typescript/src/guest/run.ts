@@ -1,0 +1,120 @@
+import { SluiceError, type ErrorCode } from "../error.js";
+import { call, queue } from "./channel.js";
+import { describe } from "./failure.js";
+import { onceIdle } from "./thread.js";
+import { Type, Writer, type Reader } from "./wire.js";
+
+/** The runs that the node waits for, by their events' numbers. */
+export const runs = new Map<number, Run>();
+
+/** The last runs that the node has broken off. What their code throws afterwards is no fault of the app's. */
+export const cancelled = new Set<number>();
+const mostCancelled = 4096;
+
+/** An error as the node sends it. */
+export interface Status {
+  readonly code: ErrorCode | "thrown";
+  readonly message: string;
+}
+
+export function readStatus(frame: Reader): Status | undefined {
+  const code = frame.text() as Status["code"] | "";
+  return code === "" ? undefined : { code, message: frame.text() };
+}
+
+export function errorOf({ code, message }: Status): SluiceError {
+  return new SluiceError(code === "thrown" ? "failed" : code, message);
+}
+
+/** One run of one event. */
+export class Run {
+  readonly id: number;
+  /** Why the run can no longer call the node. */
+  #over: string | undefined;
+  #abort: AbortController | undefined;
+  #last: Writer | undefined;
+  #failed = false;
+
+  constructor(id: number) {
+    this.id = id;
+    runs.set(id, this);
+  }
+
+  get abortSignal(): AbortSignal {
+    this.#abort ??= new AbortController();
+    return this.#abort.signal;
+  }
+
+  get isOver(): boolean {
+    return this.#over !== undefined;
+  }
+
+  /** Begins a frame of the run's, unless the run is over. */
+  frame(type: ConstructorParameters<typeof Writer>[0]): Writer {
+    if (this.#over !== undefined) {
+      throw new SluiceError("ended", this.#over);
+    }
+    return new Writer(type, this.id);
+  }
+
+  /** Returns the reply, after its status. */
+  call(frame: Writer): Reader {
+    const reply = call(frame);
+    const status = readStatus(reply);
+    if (status?.code === "ended") {
+      this.cancel();
+    }
+    if (status) {
+      throw errorOf(status);
+    }
+    return reply;
+  }
+
+  /** Sends a frame that has no reply, with the next that has to go. */
+  tell(frame: Writer): void {
+    queue(frame);
+  }
+
+  /** Ends the run with its last frame. That waits for the thread to come free, since a promise that the code has left behind may yet fail it. */
+  finish(last: Writer): void {
+    this.#over ??= "the handler has returned, and its transaction has ended: is an await missing?";
+    if (this.#last) {
+      return;
+    }
+    this.#last = last;
+    onceIdle(() => {
+      if (runs.delete(this.id) && this.#last) {
+        queue(this.#last);
+      }
+    });
+  }
+
+  /** Ends the run as a failure, even if it has just finished. The first failure counts. */
+  fail(thrown: unknown): void {
+    if (!this.#failed && runs.has(this.id)) {
+      const failure = describe(new Writer(Type.fail, this.id), thrown);
+      this.finish(failure);
+      this.#last = failure;
+      this.#failed = true;
+      this.#abort?.abort(thrown);
+    }
+  }
+
+  /** Ends a run that the node no longer waits for. */
+  cancel(): void {
+    runs.delete(this.id);
+    noteCancelled(this.id);
+    this.#over ??= "the node has ended this run of the handler, and undone its work";
+    (this.#abort ??= new AbortController()).abort(new SluiceError("ended", this.#over));
+  }
+}
+
+export function noteCancelled(id: number): void {
+  cancelled.add(id);
+  for (const oldest of cancelled) {
+    if (cancelled.size <= mostCancelled) {
+      break;
+    }
+    cancelled.delete(oldest);
+  }
+}

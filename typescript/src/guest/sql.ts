@@ -1,0 +1,134 @@
+import type { Changes, Cursor, Row, Sql, SqlArguments, SqlValue } from "../index.js";
+import type { Run } from "./run.js";
+import { Type, type Reader } from "./wire.js";
+
+function isNamed(argument: unknown): argument is Record<string, unknown> {
+  return typeof argument === "object" && argument !== null && [Object.prototype, null].includes(Object.getPrototypeOf(argument) as object | null);
+}
+
+/** One run of a statement, which holds a page of its rows. */
+class Statement {
+  readonly columns: string[];
+  changes: Changes = { changes: 0, lastInsertRowid: 0 };
+  readonly #run: Run;
+  #page: SqlValue[][] = [];
+  #next = 0;
+  /** The node's number for the statement, or zero once that has no more pages. */
+  #cursor = 0;
+
+  constructor(run: Run, query: string, args: SqlArguments, firstOnly: boolean) {
+    const frame = run.frame(Type.query).text(query).flag(firstOnly);
+    const [first] = args;
+    if (args.length === 1 && isNamed(first)) {
+      const named = Object.entries(first);
+      frame.uint(named.length);
+      for (const [name, value] of named) {
+        frame.text(name).value(value);
+      }
+    } else {
+      frame.uint(args.length);
+      for (const value of args) {
+        frame.text("").value(value);
+      }
+    }
+    const reply = run.call(frame);
+    this.#run = run;
+    this.columns = reply.texts();
+    this.#takePage(reply);
+  }
+
+  #takePage(reply: Reader): void {
+    this.#page = [];
+    this.#next = 0;
+    while (reply.flag()) {
+      this.#page.push(this.columns.map(() => reply.value()));
+    }
+    this.#cursor = reply.uint();
+    if (this.#cursor === 0) {
+      this.changes = { changes: Number(reply.int()), lastInsertRowid: reply.int() };
+    }
+  }
+
+  next(): SqlValue[] | undefined {
+    if (this.#next >= this.#page.length && this.#cursor !== 0) {
+      this.#takePage(this.#run.call(this.#run.frame(Type.more).uint(this.#cursor)));
+    }
+    return this.#page[this.#next++];
+  }
+
+  close(): void {
+    if (this.#cursor !== 0 && !this.#run.isOver) {
+      this.#run.tell(this.#run.frame(Type.close).uint(this.#cursor));
+    }
+    this.#page = [];
+    this.#cursor = 0;
+  }
+}
+
+function asObject(values: SqlValue[], columns: readonly string[]): Row {
+  const row: Row = {};
+  columns.forEach((name, i) => {
+    const value = values[i] ?? null;
+    if (name === "__proto__") {
+      Object.defineProperty(row, name, { value, enumerable: true, writable: true, configurable: true });
+    } else {
+      row[name] = value;
+    }
+  });
+  return row;
+}
+
+class Rows<T> implements Cursor<T> {
+  readonly #statement: Statement;
+  readonly #shape: (values: SqlValue[], columns: readonly string[]) => unknown;
+
+  constructor(statement: Statement, shape: (values: SqlValue[], columns: readonly string[]) => unknown) {
+    this.#statement = statement;
+    this.#shape = shape;
+  }
+
+  get columnNames(): readonly string[] {
+    return this.#statement.columns;
+  }
+
+  next(): IteratorResult<T, undefined> {
+    const values = this.#statement.next();
+    return values ? { done: false, value: this.#shape(values, this.#statement.columns) as T } : { done: true, value: undefined };
+  }
+
+  return(): IteratorResult<T, undefined> {
+    this.close();
+    return { done: true, value: undefined };
+  }
+
+  [Symbol.iterator](): this {
+    return this;
+  }
+
+  toArray(): T[] {
+    return [...this];
+  }
+
+  raw(): Cursor<SqlValue[]> {
+    return new Rows(this.#statement, (values) => values);
+  }
+
+  close(): void {
+    this.#statement.close();
+  }
+}
+
+export function sqlOf(run: Run): Sql {
+  return {
+    all: (query, ...args) => new Rows<never>(new Statement(run, query, args, false), asObject).toArray(),
+    get: (query, ...args) => new Rows<never>(new Statement(run, query, args, true), asObject).next().value,
+    exec: (query, ...args) => new Rows(new Statement(run, query, args, false), asObject),
+    run(query, ...args) {
+      const statement = new Statement(run, query, args, false);
+      while (statement.next()) {
+        // Its changes come after its last row.
+      }
+      return statement.changes;
+    },
+  };
+}

@@ -69,41 +69,93 @@ type outflow struct {
 	// next is the poll for what follows the last byte written.
 	next link.Socket
 	// short counts the polls that are still to ask for short answers.
-	short int
+	short    int
+	audience *audience
+	// seat, unless nil, is the last that the socket had in a crowd.
+	seat *seat
 }
 
 // toClient asks for the next messages only once the client has taken the last, so
 // a slow reader's backlog stays in its cell's outbox, which bounds it.
 func (l *line) toClient(ctx context.Context, client sink) {
-	o := outflow{line: l, client: client, next: link.Socket{Op: link.SocketReceive}}
-	for o.fetch(ctx) && client.flush() == nil {
+	audience, leave := l.tenant.audiences.enter(l.who.Cell)
+	defer leave()
+	o := outflow{line: l, client: client, audience: audience, next: link.Socket{Op: link.SocketReceive}}
+	defer o.leaveSeat()
+	for {
+		offered, open := o.fetch(ctx)
+		if open && offered.Life != 0 {
+			open = o.followCrowd(ctx, offered)
+		}
+		if !open || client.flush() != nil {
+			return
+		}
 	}
 }
 
-// fetch makes one poll, writes what it brings, and reports whether the connection is still open.
-func (o *outflow) fetch(ctx context.Context) bool {
+// fetch makes one poll, and writes what it brings. It returns the seat that the socket may then take, and whether the connection is still open.
+func (o *outflow) fetch(ctx context.Context) (offered link.Seat, open bool) {
 	memory := o.gateway.answerBytes.Share(o.who)
 	defer memory.Release()
 	o.next.Short, o.short = o.short > 0, max(o.short-1, 0)
+	o.next.Crowding.Willing = !o.next.Short && o.audience.size.Load() >= crowdFrom
 	response := o.step(ctx, &link.Request{Socket: o.next}, receivePatience, &memory)
+	o.leaveSeat()
 	if ctx.Err() != nil {
-		return false
+		return offered, false
 	}
 	if code, reason := closeCode(response); code != 0 {
 		o.client.close(code, reason)
-		return false
+		return offered, false
 	}
-	if memory.Held() > 0 {
+	if offered = response.Seat; memory.Held() > 0 {
 		b := &batch{messages: response.Messages, memory: &memory}
 		*response = link.Response{}
-		return o.writeBatch(b)
+		// Safeguard: a socket that has given a batch back takes no seat.
+		if open = o.writeBatch(b); o.short > 0 {
+			offered = link.Seat{}
+		}
+		return offered, open
 	}
 	for _, message := range response.Messages {
 		if !o.write(message) {
-			return false
+			return offered, false
 		}
 	}
-	return true
+	return offered, true
+}
+
+// followCrowd writes what the socket's crowd gets, for as long as it has a seat there. It reports whether the connection is still open.
+func (o *outflow) followCrowd(ctx context.Context, offered link.Seat) bool {
+	s := o.audience.sit(o.line, offered)
+	if s == nil {
+		return true
+	}
+	o.seat, o.next.Seq = s, max(o.next.Seq, offered.Seq)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer s.rise()
+	poll := link.Socket{Op: link.SocketReceive, Crowding: link.Crowding{Crowd: s.crowd.id, Seat: offered}}
+	go func(l *line) {
+		l.tell(ctx, &link.Request{Socket: poll}, receivePatience)
+		s.rise()
+	}(o.line)
+	for {
+		switch piece, state := s.next(o.next.Seq); {
+		case state == risen:
+			return true
+		case state == reading && !o.write(piece), state == waiting && o.client.flush() != nil:
+			return false
+		case state == waiting:
+			<-s.bell
+		}
+	}
+}
+
+// leaveSeat is called once the cell knows that the socket is in no crowd, or the connection has ended.
+func (o *outflow) leaveSeat() {
+	o.seat.leave()
+	o.seat = nil
 }
 
 func (o *outflow) writeBatch(b *batch) bool {

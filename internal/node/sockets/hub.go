@@ -2,12 +2,10 @@ package sockets
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -32,6 +30,12 @@ type Hubs struct {
 type hub struct {
 	cell    string
 	members map[string]*member
+	// loners has the members that are in no crowd. A pass looks at those, at the crowds and at the changes, and at no other socket.
+	loners  map[string]*member
+	crowds  map[string]*crowd
+	changes changes
+	// life is as in link.Seat, and zero before the first pass. tickets counts the seats that were offered.
+	life, tickets uint64
 	// end is where the outbox ended at the last pass, and kept how much was in it.
 	end, kept int64
 	// trimming says that a trimJob is on its way, and noting that a silenceJob is.
@@ -44,39 +48,6 @@ type hub struct {
 	patrol  *time.Timer
 	// unread pays for the members' unread messages.
 	unread *sched.Reservation
-}
-
-// member is one socket.
-type member struct {
-	// position is how far the client has had all of its messages.
-	position int64
-	// resume is where its next poll should begin.
-	resume int64
-	// The last delivery ended with the message sent, and there was no other up to through.
-	sent, through int64
-	// poll is the gateway's request that waits, if any. lastPoll is when the last one ended.
-	poll     chan *link.Response
-	lastPoll time.Time
-	// midway says that the poll is for the rest of a message, and signalled that the last one got only signals.
-	midway, signalled bool
-	// starved says that the poll waits for saved messages. Its client took so long over signals that it would miss every pass.
-	starved bool
-	// unread has the rows of the outbox above unreadFrom, from a pass that was proved between two of its polls.
-	unread     []socketdb.Message
-	unreadFrom int64
-	// signals wait for its next poll.
-	signals     []link.Message
-	signalBytes int
-	// socket is as the last pass found it, and farewell why it is no member any more. seen, if set, is closed at either.
-	socket   socketdb.Socket
-	farewell *link.Response
-	seen     chan struct{}
-	// lastEvent is when the cell last handled something of the socket's.
-	lastEvent time.Time
-	// plain says that the last pass found the socket with nothing to be done but deliver.
-	plain bool
-	// busy says that a job for the socket is on its way.
-	busy bool
 }
 
 // NewHubs returns none.
@@ -108,7 +79,7 @@ func (hs *Hubs) position(cell, id string) int64 {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	if h := hs.cells[cell]; h != nil && h.members[id] != nil {
-		return h.members[id].position
+		return h.members[id].reached()
 	}
 	return 0
 }
@@ -125,7 +96,10 @@ func (hs *Hubs) hear(cell, id string) {
 func (hs *Hubs) hub(cell string) *hub {
 	h := hs.cells[cell]
 	if h == nil {
-		h = &hub{cell: cell, members: map[string]*member{}, unwatch: func() bool { return false }}
+		h = &hub{
+			cell: cell, members: map[string]*member{}, loners: map[string]*member{}, crowds: map[string]*crowd{},
+			changes: changes{since: map[string]int{}}, unwatch: func() bool { return false },
+		}
 		hs.cells[cell] = h
 	}
 	return h
@@ -134,39 +108,35 @@ func (hs *Hubs) hub(cell string) *hub {
 func (hs *Hubs) member(h *hub, id string) *member {
 	m := h.members[id]
 	if m == nil {
-		m = &member{lastPoll: time.Now()}
-		h.members[id] = m
+		m = &member{hub: h, lastPoll: time.Now()}
+		h.members[id], h.loners[id] = m, m
 		hs.sockets.Add(1)
 	}
 	return m
 }
 
+// caller is member for a socket that a gateway has named, and that the cell may not have.
+func (hs *Hubs) caller(cell, id string) *member {
+	h := hs.hub(cell)
+	if h.members[id] == nil {
+		h.changes.note(id)
+	}
+	return hs.member(h, id)
+}
+
 // dismiss removes a member, and gives its poll the response.
 func (hs *Hubs) dismiss(h *hub, id string, response *link.Response) {
 	m := h.members[id]
+	// Safeguard: a crowd does not outlast a socket that was taken from it.
+	if m.seat.Life == h.life && h.life != 0 {
+		h.disperse(socketGone)
+	}
 	m.answer(response)
 	m.farewell = response
 	m.see()
 	delete(h.members, id)
+	delete(h.loners, id)
 	hs.sockets.Add(-1)
-}
-
-func (m *member) see() {
-	if m.seen != nil {
-		close(m.seen)
-		m.seen = nil
-	}
-}
-
-func (m *member) answer(response *link.Response) {
-	if m.poll != nil {
-		m.poll <- response
-		m.poll, m.lastPoll = nil, time.Now()
-	}
-}
-
-func polled(messages []link.Message) *link.Response {
-	return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Messages: messages}
 }
 
 // watch calls ended when tenure does, in place of any earlier watch.

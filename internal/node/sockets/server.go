@@ -32,23 +32,8 @@ func (s *Server) Committed(c *kernel.Call) {
 
 // Receive waits until a socket has saved messages numbered above the poll's Seq, or signals.
 func (s *Server) Receive(ctx context.Context, r *link.Request) *link.Response {
-	from, poll := r.Socket, make(chan *link.Response, 1)
-	s.hubs.mu.Lock()
-	h := s.hubs.hub(r.Cell)
-	m := s.hubs.member(h, from.ID)
-	m.answer(polled(nil))
-	m.poll, m.position = poll, int64(from.Seq)
-	if m.position >= m.sent {
-		m.position = max(m.position, m.through)
-	}
-	m.starved = m.signalled && m.position < h.end && time.Since(m.lastPoll) >= pollGap
-	m.resume, m.midway, m.signalled = m.position, from.Skip > 0, false
-	m.offer()
-	m.offerSignals()
-	if !m.plain || m.resume < h.end && !h.pumping {
-		s.notifyHub(h)
-	}
-	s.hubs.mu.Unlock()
+	poll := make(chan *link.Response, 1)
+	m := s.place(r.Cell, r.Socket, poll)
 
 	select {
 	case response := <-poll:
@@ -57,14 +42,46 @@ func (s *Server) Receive(ctx context.Context, r *link.Request) *link.Response {
 	}
 	s.hubs.mu.Lock()
 	defer s.hubs.mu.Unlock()
-	if m.poll == poll {
+	if m != nil && m.poll == poll {
 		m.poll, m.lastPoll = nil, time.Now()
+		m.rise()
 		if r.SenderHeard != nil && time.Since(r.SenderHeard()) > s.hubs.patrolEvery() { // The poll has long outlasted its gateway.
 			m.lastPoll = m.lastPoll.Add(-min(time.Since(r.SenderHeard()), s.hubs.OrphanAfter/2)) // It may be this node that has stood still.
-			s.noteSilence(h, m)
+			s.noteSilence(m.hub, m)
 		}
 	}
 	return polled(nil)
+}
+
+// place has a poll wait with the member that it returns, or answers it.
+func (s *Server) place(cell string, from link.Socket, poll chan *link.Response) (m *member) {
+	s.hubs.mu.Lock()
+	defer s.hubs.mu.Unlock()
+	switch from.Crowding.Crowd {
+	case "":
+		m = s.hubs.caller(cell, from.ID)
+	case from.ID:
+		if m = s.hubs.pollingCrowd(cell, from); m == nil {
+			poll <- socketGone
+			return nil
+		}
+	default:
+		if m = s.hubs.sit(cell, from, poll); m == nil {
+			poll <- polled(nil)
+		}
+		return m
+	}
+	if m.take(from, poll); !m.plain || m.resume < m.hub.end {
+		s.wantPass(m)
+	}
+	return m
+}
+
+// wantPass sees to it that a pass looks at a member. One that is under way does so by itself, if it knows of the member.
+func (s *Server) wantPass(m *member) {
+	if h := m.hub; !m.plain || !h.pumping || m.lastLook != h.changes.looks {
+		s.notifyHub(h)
+	}
 }
 
 // notify has a cell's hub look at its sockets and its outbox again.
@@ -87,6 +104,7 @@ func (s *Server) rest(h *hub) {
 	h.pumping = false
 	if len(h.members) == 0 {
 		delete(s.hubs.cells, h.cell)
+		h.disperse(socketGone)
 		h.unwatch()
 	} else if h.patrol == nil {
 		h.patrol = time.AfterFunc(s.hubs.patrolEvery(), func() { s.patrol(h) })
@@ -103,6 +121,7 @@ func (s *Server) patrol(h *hub) {
 	if h.kept > idleOutboxBytes {
 		s.startJob(h, &h.trimming, s.hubs.trimJob())
 	}
+	h.dropSilentCrowds(s.hubs.patrolEvery())
 	for _, m := range h.members {
 		if s.hubs.orphaned(m) {
 			s.notifyHub(h)

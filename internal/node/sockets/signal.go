@@ -108,14 +108,13 @@ func (s *Server) awaitOpen(ctx context.Context, cell, id string) (bool, error) {
 	hs := s.hubs
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	h := hs.hub(cell)
-	m := hs.member(h, id)
+	m := hs.caller(cell, id)
 	if m.socket.ID == "" {
 		if m.seen == nil {
 			m.seen = make(chan struct{})
 		}
 		seen := m.seen
-		s.notifyHub(h)
+		s.notifyHub(m.hub)
 		hs.mu.Unlock()
 		select {
 		case <-seen:
@@ -152,7 +151,10 @@ func (hs *Hubs) signal(cell, from string, sent []signal) {
 			h.members[s.socket].signal(s.Message, now)
 			continue
 		}
-		for _, m := range h.members {
+		for _, c := range h.crowds {
+			c.signal(s.Message, now)
+		}
+		for _, m := range h.loners {
 			if m.socket.Subscribed >= 0 {
 				m.signal(s.Message, now)
 			}
@@ -163,6 +165,10 @@ func (hs *Hubs) signal(cell, from string, sent []signal) {
 // signal drops the oldest of a socket that is behind. It may be called on nil.
 func (m *member) signal(message link.Message, now time.Time) {
 	if m == nil || m.socket.ID == "" || m.socket.Phase != socketdb.Open {
+		return
+	} else if m.in != nil {
+		message.To = m.socket.ID
+		m.in.signal(message, now)
 		return
 	} else if m.poll == nil && now.Sub(m.lastPoll) > signalPatience {
 		m.signals, m.signalBytes = nil, 0

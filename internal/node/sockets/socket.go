@@ -104,9 +104,12 @@ func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
 	var work bool
 	switch replacement, replaced := c.Replacement(); {
 	case replaced:
-		work = replacement != nil
+		if work = replacement != nil; work {
+			hs.noteChanges(c.Cell, socketdb.AnyRow)
+		}
 	case socketdb.Of(c.DB).Touched():
-		work, err = true, socketdb.OutboxOf(c.DB).Trim(hs.PositionsIn(c.Cell), maxOutboxBytes)
+		hs.noteChanges(c.Cell, socketdb.Of(c.DB).Changed()...)
+		work, err = true, socketdb.OutboxOf(c.DB).Trim(positions{hs, c.Cell, c.View.Tenure()}, maxOutboxBytes)
 	// Sockets that lost both their gateway and their node, or still need their OnClose, are found when their cell is next used or woken.
 	case socketdb.Of(c.DB).MayHaveAny() && !hs.has(c.Cell):
 		work, err = socketdb.Of(c.DB).HasAny(c.App.Has(app.OnClose))

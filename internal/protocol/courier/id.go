@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"strconv"
 	"sync/atomic"
+
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // IDs names one process's requests. A cell keeps the names in an index, so they are short and rising.
@@ -13,7 +15,7 @@ type IDs struct {
 }
 
 // NewIDs returns a source whose names no other gives.
-func NewIDs() *IDs { return &IDs{prefix: rand.Text()[:12]} }
+func NewIDs() *IDs { return &IDs{prefix: rand.Text()[:link.SenderBytes]} }
 
 // Next returns a new link.Request.ID.
 func (s *IDs) Next() string {

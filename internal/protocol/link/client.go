@@ -71,6 +71,8 @@ type link struct {
 	epoch epoch
 	// near says that the node may share this machine's clocks.
 	near bool
+	// old says that the node speaks protocol 4.
+	old bool
 }
 
 // Do makes one attempt. If ctx ends first, the outcome is Unknown or Unreached.
@@ -193,6 +195,7 @@ func (l *link) handshake(ctx context.Context, conn net.Conn, credentials rpc.Cre
 	}
 	hello, err := (&frameReader{in: in}).read()
 	l.epoch, l.near = parseEpoch(response.Header, hello.stamp), isNear(response.Header, thisMachine())
+	l.old = response.Header[machineHeader] == nil
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
 
@@ -271,7 +274,7 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 
 	// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
 	nodeNow := l.nodeNow()
-	request.expected = 0
+	request.expected, request.toOldNode = 0, l.old
 	if !l.epoch.IsZero() { // A node that tells no time cannot decode it.
 		request.expected = nodeNow
 	}

@@ -124,11 +124,15 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.bool(r.Socket.Short || r.NoStream) // Only a socket has the first, and only a plain request the second.
 	e.inbound(r.Inbound)
 	e.header(r.Header)
-	if r.expected > 0 || r.doubt > 0 {
+	crowding := r.Socket.Crowding != Crowding{} && !r.toOldNode
+	if r.expected > 0 || r.doubt > 0 || crowding {
 		e.uint(uint64(max(r.expected, 0)))
 	}
-	if r.doubt > 0 { // A node of protocol 4 is never sent one.
+	if r.doubt > 0 || crowding { // A node of protocol 4 is never sent either.
 		e.uint(uint64(r.doubt))
+	}
+	if crowding {
+		e.crowding(r.Socket.Crowding)
 	}
 	return r.Body, nil
 }
@@ -154,6 +158,9 @@ func decodeRequest(head []byte) (*Request, error) {
 	}
 	if d.More() {
 		r.doubt = time.Duration(d.Uint())
+	}
+	if d.More() {
+		r.Socket.Crowding = d.crowding()
 	}
 	return r, d.Finish()
 }
@@ -193,6 +200,12 @@ func (r *Response) encode(e *encoder) ([]byte, []Message) {
 		e.bool(m.More)
 		e.int(len(m.Data))
 	}
+	if r.Seat != (Seat{}) || slices.ContainsFunc(r.Messages, func(m Message) bool { return m.To != "" }) { // A gateway of protocol 4 asks for neither.
+		e.seat(r.Seat)
+		for _, m := range r.Messages {
+			e.strings(m.To)
+		}
+	}
 	return r.Body, r.Messages
 }
 
@@ -206,6 +219,12 @@ func decodeResponse(head []byte, body []byte) (*Response, error) {
 		r.Messages[i] = Message{Seq: d.Uint(), Binary: d.bool(), Close: d.int(), More: d.bool()}
 		sizes[i] = d.upTo(len(body) - total)
 		total += sizes[i]
+	}
+	if d.More() {
+		r.Seat = d.seat()
+		for i := range r.Messages {
+			r.Messages[i].To = d.kept()
+		}
 	}
 	r.Body, body = body[:len(body)-total], body[len(body)-total:]
 	for i, size := range sizes {

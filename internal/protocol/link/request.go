@@ -68,6 +68,8 @@ type Request struct {
 	expected time.Duration
 	// doubt, unless zero, is the latest moment on the gateway's clock before which the machine's clocks may have stood still.
 	doubt time.Duration
+	// toOldNode says that the attempt is for a node of protocol 4.
+	toOldNode bool
 }
 
 // Window is a time within which something must begin.
@@ -115,6 +117,8 @@ type Response struct {
 	// Messages answers a SocketReceive, and Taken a SocketSend.
 	Messages []Message
 	Taken    Taken
+	// Seat may go with Messages, if the poll was willing.
+	Seat Seat
 }
 
 // size is that of all the data in the response.

@@ -46,6 +46,8 @@ type Socket struct {
 	// it gets at most ShortBytes. The link sees to both, and a backend ignores them.
 	Skip  int
 	Short bool
+	// Crowding is only for a SocketReceive.
+	Crowding Crowding
 }
 
 // Inbound goes with a client's messages.
@@ -92,6 +94,8 @@ type Message struct {
 	Close int
 	// More says that Data is not the message's end.
 	More bool
+	// To, in a crowd's answer, names the socket that a message is for, unless it is for all.
+	To   string
 	Data []byte
 }
 

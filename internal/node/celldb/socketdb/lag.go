@@ -33,7 +33,7 @@ func (o Outbox) neededBytes(position func(id string) int64, most int64) (needed 
 	}
 	had := make(map[string]int64, len(all))
 	for _, socket := range all {
-		if socket.Phase == Open || socket.Phase == Closing {
+		if socket.Receives() {
 			had[socket.ID] = max(position(socket.ID), socket.Opened)
 		}
 	}

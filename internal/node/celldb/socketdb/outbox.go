@@ -112,8 +112,15 @@ func outboxBytes(c celldb.SQL) (int64, error) {
 		int64(messageOverhead), int64(Lost))
 }
 
+// Positions says how far a cell's sockets are known to have had their messages.
+type Positions interface {
+	Of(socket string) int64
+	// Hindmost lists some sockets, or AnyRow. The one that is furthest behind is among those, or among Table.Changed.
+	Hindmost() []string
+}
+
 // Trim is TrimBehind, now and then, in a session that has sent.
-func (o Outbox) Trim(position func(id string) int64, maxBytes int64) error {
+func (o Outbox) Trim(positions Positions, maxBytes int64) error {
 	const every = 8 << 10
 	if !o.db.Touched(Tables) {
 		return nil
@@ -128,10 +135,13 @@ func (o Outbox) Trim(position func(id string) int64, maxBytes int64) error {
 	if err != nil {
 		return err
 	}
-	if step := max(maxBytes/16, every); kept > maxBytes && end/step == (end-sent)/step {
-		return o.TrimNow(position, o.db.Limit())
+	if step := max(maxBytes/16, every); kept > maxBytes {
+		if end/step != (end-sent)/step {
+			return o.TrimBehind(positions.Of, maxBytes)
+		}
+		maxBytes = o.db.Limit()
 	}
-	return o.TrimBehind(position, maxBytes)
+	return o.trimFor(append(positions.Hindmost(), Of(o.db).Changed()...), positions.Of, maxBytes)
 }
 
 // TrimBehind is TrimNow that counts against each socket only the messages that are for it, as far as the cell has room.
@@ -151,7 +161,12 @@ func (o Outbox) TrimBehind(position func(id string) int64, maxBytes int64) error
 // A socket has had all of its messages up to position(id) at least. One that has had more
 // loses nothing by that, so a new owner may trim before it has heard from the gateways.
 func (o Outbox) TrimNow(position func(id string) int64, maxBytes int64) error {
-	all, err := Of(o.db).All()
+	return o.trimFor([]string{AnyRow}, position, maxBytes)
+}
+
+// trimFor is TrimNow, given sockets among which is the one that is furthest behind.
+func (o Outbox) trimFor(sockets []string, position func(id string) int64, maxBytes int64) error {
+	all, err := Of(o.db).Among(sockets)
 	if err != nil || len(all) == 0 {
 		return err
 	}
@@ -162,7 +177,7 @@ func (o Outbox) TrimNow(position func(id string) int64, maxBytes int64) error {
 		}
 		had := end
 		for _, socket := range all {
-			if socket.Phase == Open || socket.Phase == Closing {
+			if socket.Receives() {
 				had = min(had, max(position(socket.ID), socket.Opened))
 			}
 		}

@@ -21,7 +21,7 @@ func TestOnlyASocketsOwnMessagesPutItBehind(t *testing.T) {
 		for range rounds {
 			testkit.Must(0, c.Transact(p, func(s *celldb.Session) error {
 				err := errors.Join(socketdb.OutboxOf(s).Send(socketdb.Message{Socket: "stalled", Data: make([]byte, 1000)}), socketdb.OutboxOf(s).Send(socketdb.Message{Socket: "quick", Data: make([]byte, 3000)}),
-					socketdb.OutboxOf(s).Trim(func(id string) int64 { return positions[id] }, bound))
+					socketdb.OutboxOf(s).Trim(known(positions), bound))
 				lost = nil
 				for _, id := range []string{"late", "quick", "stalled"} {
 					if slices.ContainsFunc(testkit.Must(socketdb.OutboxOf(s).After(positions[id], 1<<20)), func(m socketdb.Message) bool { return m.Close == socketdb.Lost && m.Socket == id }) {
@@ -63,7 +63,7 @@ func TestOutboxIsTrimmedAndBounded(t *testing.T) {
 	for range 2000 {
 		err = errors.Join(err, c.Transact(p, func(s *celldb.Session) error {
 			err := errors.Join(socketdb.OutboxOf(s).Send(socketdb.Message{Data: make([]byte, 1000)}),
-				socketdb.OutboxOf(s).Trim(func(id string) int64 { return map[string]int64{"quick": had}[id] }, bound))
+				socketdb.OutboxOf(s).Trim(known{"quick": had}, bound))
 			next, _ := socketdb.OutboxOf(s).After(had, 1<<20)
 			if len(next) != 1 {
 				t.Fatalf("the quick socket has %d messages, want 1", len(next))
@@ -81,3 +81,8 @@ func TestOutboxIsTrimmedAndBounded(t *testing.T) {
 		t.Errorf("got %v, losses %v and %d bytes; want %s", err, lost, len(c.File), want)
 	}
 }
+
+type known map[string]int64
+
+func (k known) Of(socket string) int64 { return k[socket] }
+func (known) Hindmost() []string       { return []string{socketdb.AnyRow} }

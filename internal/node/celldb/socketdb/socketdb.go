@@ -3,6 +3,7 @@ package socketdb
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -63,6 +64,9 @@ type Socket struct {
 	SilentSince time.Duration
 }
 
+// Receives reports whether the outbox is kept for the socket.
+func (s Socket) Receives() bool { return s.Phase == Open || s.Phase == Closing }
+
 func scanSocket(row *sqlite3.Stmt) Socket {
 	return Socket{row.ColumnText(0), row.ColumnInt64(1), row.ColumnInt64(2), row.ColumnInt64(3),
 		Phase(row.ColumnInt64(4)), row.ColumnInt64(5)&owesDrain != 0, row.ColumnInt64(5)&owesClose != 0,
@@ -96,6 +100,33 @@ func (tb Table) All() (all []Socket, err error) {
 	return all, err
 }
 
+// AnyRow stands for all sockets in a list of their IDs.
+const AnyRow = ""
+
+// Changed lists the sockets that the session may have added, removed or changed in anything but Received and their state.
+// It has AnyRow if the outbox's numbers may have begun again.
+func (tb Table) Changed() []string { return tb.db.Noted(Tables) }
+
+// Among lists those of the sockets that the cell has.
+func (tb Table) Among(ids []string) (found []Socket, err error) {
+	if slices.Contains(ids, AnyRow) {
+		return tb.All()
+	}
+	err = tb.db.Read(Tables, func(c celldb.SQL) error {
+		for _, id := range ids {
+			err := c.Run(selectSockets+` WHERE id = ?`, func(row *sqlite3.Stmt) bool {
+				found = append(found, scanSocket(row))
+				return false
+			}, id)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
 // Find returns one socket and the app's state for it, or app.ErrNoSocket.
 func (tb Table) Find(id string) (socket Socket, state []byte, err error) {
 	err = tb.db.Read(Tables, func(c celldb.SQL) error {
@@ -114,6 +145,7 @@ func (tb Table) Find(id string) (socket Socket, state []byte, err error) {
 // Add records a new socket.
 func (tb Table) Add(id string) error {
 	return tb.db.Write(Tables, func(c celldb.SQL) error {
+		c.Note(id)
 		return c.Run(`INSERT INTO _sluice_sockets(id, opened) VALUES (?, `+outboxEnd+`)`, nil, id)
 	})
 }
@@ -121,6 +153,7 @@ func (tb Table) Add(id string) error {
 // Remove forgets a socket, and with the last one the outbox.
 func (tb Table) Remove(id string) error {
 	return tb.db.Write(Tables, func(c celldb.SQL) error {
+		c.Note(id)
 		return errors.Join(c.Run(`DELETE FROM _sluice_sockets WHERE id = ?`, nil, id), dropUnreadOutbox(c))
 	})
 }
@@ -131,7 +164,11 @@ func (tb Table) End(id string) error {
 }
 
 func dropUnreadOutbox(c celldb.SQL) error {
-	return c.Run(`DELETE FROM _sluice_outbox WHERE NOT EXISTS (SELECT 1 FROM _sluice_sockets WHERE phase != ?)`, nil, int64(Ended))
+	err := c.Run(`DELETE FROM _sluice_outbox WHERE NOT EXISTS (SELECT 1 FROM _sluice_sockets WHERE phase != ?)`, nil, int64(Ended))
+	if c.Changes() > 0 {
+		c.Note(AnyRow)
+	}
+	return err
 }
 
 // SetSilentSince sets that field of a socket, in whole seconds.
@@ -139,25 +176,34 @@ func (tb Table) SetSilentSince(id string, age time.Duration) error {
 	return tb.update(id, `drain = drain & ?2 | ?3`, int64(1<<silenceShift-1), int64(age/time.Second)<<silenceShift)
 }
 
-// update runs assignments, in which ?2 is the value, on one socket.
+// update is assign, for a change that Changed lists.
 func (tb Table) update(id, assignments string, value ...any) error {
 	return tb.db.Write(Tables, func(c celldb.SQL) error {
-		err := c.Run(`UPDATE _sluice_sockets SET `+assignments+` WHERE id = ?1`, nil, append([]any{id}, value...)...)
-		if err == nil && c.Changes() == 0 {
-			return app.ErrNoSocket
+		err := assign(c, id, assignments, value...)
+		if err == nil {
+			c.Note(id)
 		}
 		return err
 	})
 }
 
+// assign runs assignments, in which ?2 is the value, on one socket.
+func assign(c celldb.SQL, id, assignments string, value ...any) error {
+	err := c.Run(`UPDATE _sluice_sockets SET `+assignments+` WHERE id = ?1`, nil, append([]any{id}, value...)...)
+	if err == nil && c.Changes() == 0 {
+		return app.ErrNoSocket
+	}
+	return err
+}
+
 // SetState replaces the app's state for a socket.
 func (tb Table) SetState(id string, state []byte) error {
-	return tb.update(id, `state = ?2`, state)
+	return tb.db.Write(Tables, func(c celldb.SQL) error { return assign(c, id, `state = ?2`, state) })
 }
 
 // SetReceived records the number of the client's last message.
 func (tb Table) SetReceived(id string, n int64) error {
-	return tb.update(id, `received = ?2`, n)
+	return tb.db.Write(Tables, func(c celldb.SQL) error { return assign(c, id, `received = ?2`, n) })
 }
 
 // SetDrain sets Socket.Drain.

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+const (
+	// A feed keeps what no seat reads any more for joinTime, up to joinBytes, so that a socket can join a busy crowd.
+	joinTime  = time.Second
+	joinBytes = 4 << 20
+	// unpaidBytes is how much a feed may hold while the gateway has no memory to spare. Its sockets' slots cover that.
+	unpaidBytes = 4 * link.ShortBytes
+	// pieceOverhead is what a piece weighs besides its data.
+	pieceOverhead = 64
+)
+
+// parcel is one answer to a crowd's poll.
+type parcel struct {
+	// pieces are never changed. None keeps more than link.ShortBytes in memory, since a write that is stalled holds on to one.
+	pieces []link.Message
+	came   time.Time
+	memory quota.Share
+	// signals is the part of weight that signals have. signalsBefore is the feed's signals when the parcel came.
+	weight, signals, signalsBefore int64
+	// through is the number of the last saved message, or zero.
+	through uint64
+}
+
+// newParcel takes over memory, which is empty if the answer was short.
+func newParcel(messages []link.Message, memory quota.Share) *parcel {
+	p := &parcel{pieces: messages, came: time.Now(), memory: memory}
+	for _, m := range messages {
+		weight := int64(len(m.Data) + len(m.To) + pieceOverhead)
+		if p.weight, p.through = p.weight+weight, max(p.through, m.Seq); m.Seq == 0 {
+			p.signals += weight
+		}
+	}
+	if p.weight > link.ShortBytes {
+		p.pieces = cutUp(messages)
+	}
+	p.memory.Grow(p.weight) // If that fails, a short answer is unpaid.
+	return p
+}
+
+func cutUp(messages []link.Message) (pieces []link.Message) {
+	for _, m := range messages {
+		for len(m.Data) > link.ShortBytes {
+			piece := m
+			piece.Data, piece.More, m.Data = bytes.Clone(m.Data[:link.ShortBytes]), true, m.Data[link.ShortBytes:]
+			pieces = append(pieces, piece)
+		}
+		m.Data = bytes.Clone(m.Data)
+		pieces = append(pieces, m)
+	}
+	return pieces
+}
+
+func (p *parcel) isForAll() bool {
+	return slices.ContainsFunc(p.pieces, func(m link.Message) bool { return m.To == "" })
+}
+
+func (p *parcel) unpaid() int64 {
+	if p.memory.Held() == 0 {
+		return p.weight
+	}
+	return 0
+}
+
+// feed has a crowd's recent parcels. The cell's outbox has the same messages, so the feed may drop its oldest at any moment. It does no I/O.
+type feed struct {
+	// parcels are numbered from first. They have all the saved messages above from, up to through.
+	parcels       []*parcel
+	first         int
+	from, through uint64
+	// weight and unpaid are those of the parcels, and signals the weight of all that there ever were.
+	weight, unpaid, signals int64
+}
+
+// cursor is a socket's place in a feed.
+type cursor struct {
+	socket string
+	// had is how far the socket has had its saved messages.
+	had           uint64
+	parcel, piece int
+	// joined is the first parcel that came after the socket did. It has had earlier signals by itself.
+	joined int
+}
+
+func (f *feed) end() int { return f.first + len(f.parcels) }
+
+func (f *feed) join(socket string, had uint64) cursor {
+	lacked := slices.IndexFunc(f.parcels, func(p *parcel) bool { return p.through > had })
+	if lacked < 0 {
+		lacked = len(f.parcels)
+	}
+	return cursor{socket: socket, had: had, parcel: f.first + lacked, joined: f.end()}
+}
+
+// skipAll is for a socket that lacks nothing of what the feed has had.
+func (f *feed) skipAll(c *cursor) { c.had, c.parcel, c.piece = max(c.had, f.through), f.end(), 0 }
+
+func (f *feed) hasDropped(c cursor) bool { return c.parcel < f.first }
+
+// next moves a cursor past the piece that it returns.
+func (f *feed) next(c *cursor) (link.Message, seatState) {
+	if f.hasDropped(*c) {
+		return link.Message{}, risen
+	}
+	for ; c.parcel < f.end(); c.parcel, c.piece = c.parcel+1, 0 {
+		p := f.parcels[c.parcel-f.first]
+		// A socket that is behind loses its oldest signals, as it would at the node.
+		getsSignals := c.parcel >= c.joined && f.signals-p.signalsBefore-p.signals <= link.ShortBytes
+		for c.piece < len(p.pieces) {
+			piece := &p.pieces[c.piece]
+			c.piece++
+			switch {
+			case piece.To != "" && piece.To != c.socket: // Safeguard: a crowd's message for one socket reaches no other.
+			case piece.Seq > c.had && piece.IsSummons():
+				return link.Message{}, risen
+			case piece.Seq > c.had || piece.Seq == 0 && getsSignals:
+				return *piece, reading
+			}
+		}
+	}
+	return link.Message{}, waiting
+}
+
+func (f *feed) add(p *parcel) {
+	for f.unpaid > 0 && f.unpaid+p.unpaid() > unpaidBytes {
+		f.dropOldest()
+	}
+	p.signalsBefore = f.signals
+	f.parcels, f.through = append(f.parcels, p), max(f.through, p.through)
+	f.weight, f.unpaid, f.signals = f.weight+p.weight, f.unpaid+p.unpaid(), f.signals+p.signals
+}
+
+// expire drops the parcels that have had their time. No seat reads one that is numbered below read.
+func (f *feed) expire(read int) {
+	for len(f.parcels) > 0 {
+		p := f.parcels[0]
+		age := time.Since(p.came)
+		spent := f.first < read && (age > joinTime || f.weight > joinBytes)
+		if yields := age > stallTime || age > yieldTime && p.memory.Wanted(); !spent && !yields {
+			return
+		}
+		f.dropOldest()
+	}
+}
+
+func (f *feed) clear() {
+	for len(f.parcels) > 0 {
+		f.dropOldest()
+	}
+}
+
+func (f *feed) dropOldest() {
+	p := f.parcels[0]
+	f.parcels[0], f.parcels, f.first = nil, f.parcels[1:], f.first+1
+	f.from, f.weight, f.unpaid = max(f.from, p.through), f.weight-p.weight, f.unpaid-p.unpaid()
+	p.memory.Release()
+}

@@ -117,6 +117,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	case r.Socket.Op == link.SocketConfirm:
 		work = s.Hubs.ConfirmJob(r)
 	case r.Socket.Op == link.SocketClose:
+		s.Hubs.HungUp(r.Cell, r.Socket.ID)
 		work = sockets.CloseJob(r.Socket.ID)
 	default:
 		q := request.NewAttempt(k.Program, r, held)

@@ -13,7 +13,7 @@ type Message = struct {
 }
 
 const (
-	// MaxMessageBytes is the size of the largest message that an app can send. A client's may have 1 MiB.
+	// MaxMessageBytes is the size of the largest message that an app can send, unless the fleet's limits.message is larger.
 	MaxMessageBytes = app.MaxMessageBytes
 	// MaxStateBytes is the size of the largest state of a socket.
 	MaxStateBytes = app.MaxStateBytes

@@ -119,7 +119,8 @@ func (f *feed) next(c *cursor) (link.Message, seatState) {
 			piece := &p.pieces[c.piece]
 			c.piece++
 			switch {
-			case piece.To != "" && piece.To != c.socket: // Safeguard: a crowd's message for one socket reaches no other.
+			// Safeguard: a crowd's message for one socket reaches no other.
+			case piece.To != "" && piece.To != c.socket:
 			case piece.Seq > c.had && piece.IsSummons():
 				return link.Message{}, risen
 			case piece.Seq > c.had || piece.Seq == 0 && getsSignals:

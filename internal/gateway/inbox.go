@@ -18,9 +18,10 @@ import (
 
 const (
 	// inboxBytes is how far a client may get ahead of its cell. Beyond that the gateway stops reading, pings too.
-	inboxBytes = 2 * link.MaxMessageBytes
+	inboxBytes = 2 * link.BatchBytes
 	// incomingOverhead is what a message in the inbox costs besides its data.
 	incomingOverhead = 128
+	tooLongReason    = "the message is over the fleet's limits.message or limits.body"
 )
 
 // incoming is a message that has been read from the client.
@@ -31,6 +32,9 @@ type incoming struct {
 }
 
 func (m *incoming) weight() int64 { return int64(cap(m.data) + incomingOverhead) }
+
+// room is what the message takes of its inbox. One that is longer than that has it to itself.
+func (m *incoming) room() int64 { return min(m.weight(), inboxBytes) }
 
 // toCell reads the client's messages until the connection ends, and returns once the cell has saved them all.
 func (s *socket) toCell(ctx context.Context) {
@@ -80,7 +84,7 @@ func (s *socket) end(ctx context.Context, err error) {
 		s.refuseFrame()
 	case errors.Is(err, errTooLarge):
 		s.inbox.workers.Wait()
-		s.close(websocket.StatusMessageTooBig, "a message may be at most 1 MiB long")
+		s.close(websocket.StatusMessageTooBig, tooLongReason)
 	case errors.Is(err, errNotText):
 		s.inbox.workers.Wait()
 		s.close(websocket.StatusInvalidFramePayloadData, err.Error())
@@ -100,8 +104,9 @@ func (s *socket) read(ctx context.Context, m *incoming) error {
 	stall := time.AfterFunc(stallTime, cancel)
 	defer stall.Stop()
 	var crowded *stallWatch
+	limit := s.tenant.view.Fleet().Limits.IncomingBytes()
 	m.data, err = bodyReader{
-		limit: link.MaxMessageBytes,
+		limit: limit,
 		progress: func() {
 			s.pulse.heard.Store(true)
 			stall.Reset(stallTime)
@@ -114,7 +119,7 @@ func (s *socket) read(ctx context.Context, m *incoming) error {
 			stall.Stop() // This wait is not the client's fault.
 			defer stall.Reset(stallTime)
 			// All at once, or readers that each wait for more could block one another.
-			err := s.whileDeaf(func() error { return m.memory.Await(ctx, link.MaxMessageBytes) })
+			err := s.whileDeaf(func() error { return m.memory.Await(ctx, limit) })
 			crowded = watchStall(crowdedStallTime, m.memory.Wanted, cancel)
 			return err
 		},
@@ -146,7 +151,7 @@ func (s *socket) enqueue(ctx context.Context, m *incoming) error {
 		if !in.empty() && m.memory.Held() == 0 && !m.memory.Grow(m.weight()) {
 			in.workers.Wait()
 		}
-		return in.room.Acquire(ctx, m.weight())
+		return in.room.Acquire(ctx, m.room())
 	})
 	if err == nil {
 		s.advance(ctx, func(w *window) { w.add(m) })

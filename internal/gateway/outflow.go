@@ -16,7 +16,7 @@ const (
 	// It loses nothing by that, so this can be short.
 	yieldTime = 50 * time.Millisecond
 	// A socket that has had to give a batch back fetches about a batch's worth in short answers.
-	shortPolls = link.MaxMessageBytes / link.ShortBytes
+	shortPolls = link.BatchBytes / link.ShortBytes
 )
 
 var pieces = sync.Pool{New: func() any { return new([link.ShortBytes]byte) }}
@@ -111,7 +111,7 @@ func (o *outflow) fetch(ctx context.Context) (offered link.Seat, open bool) {
 	if offered = response.Seat; memory.Held() > 0 {
 		b := &batch{messages: response.Messages, memory: &memory}
 		*response = link.Response{}
-		// Safeguard: a socket that has given a batch back takes no seat.
+		// A socket that has given part of the batch back is not where its seat says.
 		if open = o.writeBatch(b); o.short > 0 {
 			offered = link.Seat{}
 		}

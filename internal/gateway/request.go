@@ -147,7 +147,7 @@ func (t *tenant) reserver(answer *quota.Share) link.Reserve {
 		// A trusted node may be on a release with another limit, and keeps to it by itself.
 		limit := int64(math.MaxInt64)
 		if fleet := t.view.Fleet(); fleet.Preview {
-			limit = max(fleet.Limits.BodyBytes, link.MaxOutgoingBytes)
+			limit = max(fleet.Limits.BodyBytes, fleet.Limits.OutgoingBytes())
 		}
 		if bytes > limit {
 			return fmt.Errorf("the answer is over the fleet's limit of %d bytes", limit)

@@ -229,7 +229,7 @@ func closeCode(response *link.Response) (_ websocket.StatusCode, reason string) 
 	case response.Status == http.StatusGone, response.Status == http.StatusConflict:
 		return websocket.StatusTryAgainLater, "the cell has dropped this socket"
 	case response.Status == http.StatusRequestEntityTooLarge:
-		return websocket.StatusMessageTooBig, "the message is over the fleet's limits.body"
+		return websocket.StatusMessageTooBig, tooLongReason
 	case response.Status != http.StatusOK:
 		return websocket.StatusInternalError, "the app failed"
 	}

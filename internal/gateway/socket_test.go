@@ -14,6 +14,7 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -160,7 +161,7 @@ func TestEachEndOfASocketHasItsCode(t *testing.T) {
 		want    websocket.StatusCode
 	}{
 		"the app closes":         {message: "bye", want: 4000},
-		"too long a message":     {message: strings.Repeat("x", link.MaxMessageBytes+1), want: websocket.StatusMessageTooBig},
+		"too long a message":     {message: strings.Repeat("x", launch.DefaultMessageBytes+1), want: websocket.StatusMessageTooBig},
 		"text that is not UTF-8": {message: "\xff", want: websocket.StatusInvalidFramePayloadData},
 		"the app fails":          {op: link.SocketSend, status: 500, want: websocket.StatusInternalError},
 		"over the body's limit":  {op: link.SocketSend, status: 413, want: websocket.StatusMessageTooBig},
@@ -235,14 +236,14 @@ func TestAReaderThatPausesMayPing(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	w, cell := started(t), newEchoCell()
-	cell.outbox = []link.Message{{Seq: 2, Data: make([]byte, link.MaxOutgoingBytes)}, {Seq: 4, Data: make([]byte, link.MaxOutgoingBytes)}}
+	cell.outbox = []link.Message{{Seq: 2, Data: make([]byte, launch.LeastOutgoingBytes)}, {Seq: 4, Data: make([]byte, launch.LeastOutgoingBytes)}}
 	w.Holder(1, cell.do)
 	conn := w.socket()
 	time.Sleep(time.Second)
 	go func() { _ = conn.Ping(t.Context()) }() // Its pong may be left out.
 	time.Sleep(6 * time.Second)                // The library's limit for writing a pong, and more.
 	for range cell.outbox {
-		if _, data, err := conn.Read(t.Context()); len(data) != link.MaxOutgoingBytes {
+		if _, data, err := conn.Read(t.Context()); len(data) != launch.LeastOutgoingBytes {
 			t.Fatalf("got %d bytes, %v", len(data), err)
 		}
 	}

@@ -139,7 +139,7 @@ func (s *socket) advance(ctx context.Context, change func(*window)) {
 	}
 	for _, m := range w.finished {
 		m.memory.Release()
-		in.room.Release(m.weight())
+		in.room.Release(m.room())
 	}
 	w.finished = nil
 	round := w.round

@@ -93,7 +93,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 // Serve is Do without its checks and counts, for what comes from the node itself. Its errors are those of kernel.Transact.
 func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
 	k := s.Kernel
-	if int64(len(r.Body)) > k.Limits.BodyBytes && r.Errand == 0 {
+	if int64(len(r.Body)) > s.longestBody(r) && r.Errand == 0 {
 		return s.TooLarge(r), nil
 	}
 	class, arrived := sched.Request, time.Now()
@@ -148,13 +148,20 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	return a.Response(r), nil
 }
 
+func (s *Server) longestBody(r *link.Request) int64 {
+	if r.Socket.Op == link.SocketSend {
+		return s.Sockets.LongestMessage()
+	}
+	return s.Kernel.Limits.BodyBytes
+}
+
 // TooLarge answers a request whose body is over the release's limit. Gateways let it through only while another release allows it.
 func (s *Server) TooLarge(r *link.Request) *link.Response {
 	k := s.Kernel
 	if r.Node != k.Name {
 		return &link.Response{Outcome: link.Moved}
 	}
-	reason := reply.OverLimit("request", k.Limits.BodyBytes).Error()
+	reason := reply.OverLimit("request", s.longestBody(r)).Error()
 	if k.Evidence.Tries(evidence.Body) {
 		k.Tell(r.Cell, refusal(r, reason))
 	}

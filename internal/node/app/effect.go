@@ -6,7 +6,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // Op says what an effect is.
@@ -63,7 +63,7 @@ type Reply struct {
 
 // Package sluice documents these.
 const (
-	MaxMessageBytes = link.MaxOutgoingBytes
+	MaxMessageBytes = launch.LeastOutgoingBytes
 	MaxSignalBytes  = 16 << 10
 	MaxStateBytes   = 16 << 10
 )
@@ -79,13 +79,13 @@ var (
 var ErrNoTransaction = errors.New("App.Admit and App.OnSignal have no transaction, and a task has one only in sluice.Transact")
 
 // Check fails if an effect on a socket is malformed, whatever its cell holds.
-func (e Effect) Check() error {
+func (e Effect) Check(limits launch.Limits) error {
 	if e.Name == "" && (e.Op == Send || e.Op == SignalTo || e.Op == CloseSocket) {
 		return ErrNoSocket
 	}
 	switch e.Op {
 	case Send, Broadcast:
-		return e.checkMessage(MaxMessageBytes)
+		return e.checkMessage(int(limits.OutgoingBytes()))
 	case Signal, SignalTo:
 		return e.checkMessage(MaxSignalBytes)
 	case CloseSocket:

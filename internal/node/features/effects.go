@@ -15,7 +15,7 @@ import (
 
 // Do implements kernel.Hooks. Every effect that an app asks for comes through here.
 func (s *Set) Do(ctx context.Context, c *kernel.Call, e app.Effect) (reply app.Reply, err error) {
-	if err := e.Check(); err != nil {
+	if err := e.Check(c.Limits); err != nil {
 		return reply, err
 	}
 	switch e.Op {

@@ -46,12 +46,12 @@ func newFront(t *testing.T, app App) *front {
 	return newFrontWith(t, app, gateway.DefaultMemoryBytes)
 }
 
-func newFrontWith(t *testing.T, app App, gatewayBytes int64) *front {
+func newFrontWith(t *testing.T, app App, gatewayBytes int64, changes ...func(*launch.Limits)) *front {
 	if testing.Short() {
 		t.Skip("moves gigabytes")
 	}
 	f := &front{cluster: cluster.Config{Secret: "secret"}, publisher: routes.NewPublisher()}
-	f.World = NewWorld(t, app, func(l *launch.Limits) { l.BodyBytes = 64 << 20 })
+	f.World = NewWorld(t, app, append(changes, func(l *launch.Limits) { l.BodyBytes = 64 << 20 })...)
 	f.publisher.SetFleet(routes.Fleet{Name: "app", ID: "app", Limits: f.Limits})
 	f.publish()
 	mux, store := http.NewServeMux(), record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}

@@ -95,7 +95,7 @@ func (m *member) offer() bool {
 		return false
 	}
 	var messages []link.Message
-	through, room := from, int64(link.MaxMessageBytes)
+	through, room := from, int64(link.BatchBytes)
 	for i := range rows {
 		row := &rows[i]
 		gets := row.Seq > from && m.gets(row)

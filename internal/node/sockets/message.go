@@ -21,6 +21,11 @@ var (
 	errPassedOver = errors.New("the cell has closed the socket without applying a message")
 )
 
+// LongestMessage returns the size of the longest that a client may send.
+func (s *Server) LongestMessage() int64 {
+	return min(s.kernel.Limits.BodyBytes, s.kernel.Limits.IncomingBytes())
+}
+
 // TakeMessages gives the app a client's messages in turn. It does not wait until they are saved, so its answer is only for the gateway.
 func (s *Server) TakeMessages(ctx context.Context, r *link.Request, arrived time.Time) (*link.Response, error) {
 	response := &link.Response{Outcome: link.Answered, Status: http.StatusOK, Taken: link.Taken{Recorded: r.Inbound.After}}
@@ -44,7 +49,7 @@ func (s *Server) TakeMessages(ctx context.Context, r *link.Request, arrived time
 			return response, nil
 		}
 		next := r.Inbound.Following[one.Socket.Seq-r.Socket.Seq]
-		if int64(len(next.Data)) > s.kernel.Limits.BodyBytes { // It is refused when it comes first.
+		if int64(len(next.Data)) > s.LongestMessage() { // It is refused when it comes first.
 			return response, nil
 		}
 		one = &link.Request{

@@ -131,7 +131,7 @@ func (p *pass) read(db *celldb.Session, waiting []place) error {
 	slices.SortFunc(waiting, func(a, b place) int { return a.served.Compare(b.served) })
 	var read int64
 	// Each pass waits for a proof, so a socket that has the pass to itself gets several polls' worth.
-	each := max(link.MaxMessageBytes, maxPassBytes/2/max(len(waiting), 1))
+	each := max(link.BatchBytes, maxPassBytes/2/max(len(waiting), 1))
 	for _, at := range waiting {
 		if _, have := p.batches[at.position]; have || read > maxPassBytes {
 			continue

@@ -141,7 +141,7 @@ func TestOtherSocketsMessagesDoNotPutAClientBehind(t *testing.T) {
 		db := From(r.Context()).DB
 		Check(socketdb.OutboxOf(db).Send(socketdb.Message{Data: []byte("to all")}))
 		for i := range clients {
-			Check(socketdb.OutboxOf(db).Send(socketdb.Message{Socket: fmt.Sprint(i), Data: make([]byte, link.MaxMessageBytes)}))
+			Check(socketdb.OutboxOf(db).Send(socketdb.Message{Socket: fmt.Sprint(i), Data: make([]byte, link.BatchBytes)}))
 		}
 	}})
 	InWorld(t, app, func(t *testing.T, w *World) {
@@ -151,7 +151,7 @@ func TestOtherSocketsMessagesDoNotPutAClientBehind(t *testing.T) {
 		w.Expect(w.Request("a", "/each"), "200 ")
 		time.Sleep(time.Minute) // The hub's own trim spares them too.
 		for _, id := range []string{"0", "3"} {
-			w.ExpectMessages("a", id, 0, "to all", string(make([]byte, link.MaxMessageBytes)))
+			w.ExpectMessages("a", id, 0, "to all", string(make([]byte, link.BatchBytes)))
 		}
 	})
 }

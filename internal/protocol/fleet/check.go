@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/outbound"
 )
 
@@ -79,6 +80,8 @@ func (f File) problem() (key, problem string) {
 		atLeast("limits.cell", limits.Cell, 64<<10),
 		{"limits.cell", limits.Cell <= maxCellBytes, "want at most " + maxCellBytes.String()},
 		atLeast("limits.body", limits.Body, 1<<10),
+		atLeast("limits.message", limits.Message, 1<<10),
+		{"limits.message", limits.Message <= launch.MaxMessageBytes, "want at most " + Bytes(launch.MaxMessageBytes).String()},
 		{"limits.handler", limits.Handler >= time.Millisecond, "want at least 1ms"},
 		{"limits.grace", limits.Grace >= 0 && limits.Grace <= time.Hour, "want 0s to 1h"},
 		{"limits.sockets", limits.Sockets >= 1, "want at least 1"},

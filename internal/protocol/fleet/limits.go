@@ -14,7 +14,7 @@ func (l Limits) Lowered(earlier Limits) (lowered evidence.Limits) {
 	if l.Storage != 0 && (earlier.Storage == 0 || l.Storage < earlier.Storage) {
 		lowered |= evidence.Storage
 	}
-	if l.Body < earlier.Body {
+	if l.Body < earlier.Body || l.Message < earlier.Message {
 		lowered |= evidence.Body
 	}
 	if l.Sockets < earlier.Sockets {
@@ -23,7 +23,7 @@ func (l Limits) Lowered(earlier Limits) (lowered evidence.Limits) {
 	return lowered
 }
 
-// GatewayLimits returns the newest release's limits, with the largest body of any release that may have cells or is a standard for one.
+// GatewayLimits returns the newest release's limits, with the largest body and message of any release that may have cells or is a standard for one.
 // A lower limit is then kept by the release's own nodes. So it reaches the canary first, and its refusals are evidence.
 func (f Fleet) GatewayLimits() Limits {
 	limits, first := f.Newest().Config.Limits, f.Progress.LastCompleted()
@@ -32,7 +32,7 @@ func (f Fleet) GatewayLimits() Limits {
 	}
 	for _, r := range f.Releases {
 		if r.Number >= first {
-			limits.Body = max(limits.Body, r.Config.Limits.Body)
+			limits.Body, limits.Message = max(limits.Body, r.Config.Limits.Body), max(limits.Message, r.Config.Limits.Message)
 		}
 	}
 	return limits

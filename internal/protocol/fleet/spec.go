@@ -152,12 +152,14 @@ type Limits struct {
 	Sockets int           `json:"sockets" yaml:"sockets"`
 	// Grace is how long a task may go on after its cell has moved.
 	Grace time.Duration `json:"grace" yaml:"grace"`
+	// Message is the size of a client's largest socket message.
+	Message Bytes `json:"message" yaml:"message"`
 }
 
-// UnmarshalJSON gives the default grace to a record of format 1, which has none.
+// UnmarshalJSON gives an older record the defaults of the limits that it lacks.
 func (l *Limits) UnmarshalJSON(data []byte) error {
 	type plain Limits
-	l.Grace = DefaultLimits().Grace
+	l.Grace, l.Message = DefaultLimits().Grace, DefaultLimits().Message
 	return json.Unmarshal(data, (*plain)(l))
 }
 
@@ -170,6 +172,7 @@ func (l Limits) Launch() launch.Limits {
 		StoredBytes:   int64(l.Storage),
 		CellBytes:     int64(l.Cell),
 		BodyBytes:     int64(l.Body),
+		MessageBytes:  int64(l.Message),
 		HandlerMillis: l.Handler.Milliseconds(),
 		GraceMillis:   l.Grace.Milliseconds(),
 		Sockets:       l.Sockets,
@@ -201,7 +204,10 @@ func DefaultSpec() Spec {
 
 // DefaultLimits are the limits of a fleet file that sets none.
 func DefaultLimits() Limits {
-	return Limits{Memory: 2 << 30, Disk: 32 << 30, Cell: 1 << 30, Body: 64 << 20, Handler: 30 * time.Second, Sockets: 100_000, Grace: 2 * time.Minute}
+	return Limits{
+		Memory: 2 << 30, Disk: 32 << 30, Cell: 1 << 30, Body: 64 << 20, Message: launch.DefaultMessageBytes,
+		Handler: 30 * time.Second, Sockets: 100_000, Grace: 2 * time.Minute,
+	}
 }
 
 // ByteBudget returns the fleet's bytes a second, and how many times as fast it may copy between nodes as from the

@@ -2,6 +2,7 @@
 package launch
 
 import (
+	"cmp"
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -63,4 +64,19 @@ type Limits struct {
 	Sockets       int   `json:"sockets"`
 	// SampleBytes is the memory for the standing sample, on which the next release is compared. With zero, none is kept.
 	SampleBytes int64 `json:"sampleBytes,omitempty"`
+	// MessageBytes is limits.message. Zero stands for DefaultMessageBytes.
+	MessageBytes int64 `json:"messageBytes,omitempty"`
 }
+
+const (
+	// DefaultMessageBytes and MaxMessageBytes are the default and the most of limits.message.
+	DefaultMessageBytes, MaxMessageBytes = 1 << 20, 32 << 20
+	// LeastOutgoingBytes is the size of a socket message that an app may send under any limits.
+	LeastOutgoingBytes = 8 << 20
+)
+
+// IncomingBytes returns the size of a client's largest socket message. BodyBytes bounds that too.
+func (l Limits) IncomingBytes() int64 { return cmp.Or(l.MessageBytes, DefaultMessageBytes) }
+
+// OutgoingBytes returns the size of an app's.
+func (l Limits) OutgoingBytes() int64 { return max(l.MessageBytes, LeastOutgoingBytes) }

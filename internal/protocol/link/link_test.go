@@ -171,14 +171,14 @@ func TestALongListOfRoutesKeepsTheCells(t *testing.T) {
 
 var (
 	sampleRequest = Request{
-		Node: "n", Cell: "c", ID: "i", Retried: true, Socket: Socket{SocketSend, "s", 7, true, 1000, 9, true},
+		Node: "n", Cell: "c", ID: "i", Retried: true, Socket: Socket{SocketSend, "s", 7, true, 1000, 9, true, Crowding{true, "crowd", Seat{1, 2, 3}, 4}},
 		Inbound: Inbound{After: 5, Caller: "ada", Following: []Message{{Binary: true, Data: []byte("one")}, {Data: []byte("two")}}},
 		Method:  "GET", URI: "/c", Host: "h", RemoteAddr: "r", Header: http.Header{"A": {"1", "2"}, "B": {""}},
 	}
 	sampleResponse = Response{
-		Outcome: Moved, Status: 201, Header: http.Header{"A": {"1"}}, Body: []byte("body"), Reason: "why", Taken: Taken{9, 8},
+		Outcome: Moved, Status: 201, Header: http.Header{"A": {"1"}}, Body: []byte("body"), Reason: "why", Taken: Taken{9, 8}, Seat: Seat{1, 2, 3},
 		Routes:   []lease.Route{{Range: 2, Epoch: 3, Node: lease.Node{Name: "n", Addr: "a", Release: 4}}, {Range: 3, Epoch: 1}},
-		Messages: []Message{{Seq: 1, Binary: true, More: true, Data: []byte("one")}, {Seq: 5, Close: 1000, Data: []byte("two")}},
+		Messages: []Message{{Seq: 1, Binary: true, More: true, Data: []byte("one")}, {Seq: 5, Close: 1000, To: "s", Data: []byte("two")}},
 	}
 )
 

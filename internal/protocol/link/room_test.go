@@ -36,7 +36,7 @@ func TestOneCellsLongRequestsLeaveRoomForAnothers(t *testing.T) {
 
 func TestAFrozenGatewayHoldsUpNoOthersSockets(t *testing.T) {
 	const count = 300
-	polled, broadcast := make(chan struct{}, 10*count), []Message{{Seq: 1, Data: make([]byte, MaxMessageBytes)}}
+	polled, broadcast := make(chan struct{}, 10*count), []Message{{Seq: 1, Data: make([]byte, BatchBytes)}}
 	_, addr := serve(t, func(context.Context, *Request) *Response {
 		polled <- struct{}{}
 		return &Response{Outcome: Answered, Status: http.StatusOK, Messages: broadcast}

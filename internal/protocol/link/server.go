@@ -64,8 +64,8 @@ type Server struct {
 
 // Mount serves backend on mux, which must check the caller's credentials.
 func Mount(mux *http.ServeMux, backend Backend, limits Limits) *Server {
-	limits.BodyBytes = max(limits.BodyBytes, MaxMessageBytes)
-	limits.MemoryBytes = max(limits.MemoryBytes, MaxMessageBytes)
+	limits.BodyBytes = max(limits.BodyBytes, BatchBytes)
+	limits.MemoryBytes = max(limits.MemoryBytes, BatchBytes)
 	s := &Server{
 		backend: backend, limits: limits, wall: time.Now, uptime: uptime.Now, machine: thisMachine(),
 		requests: newIntake(limits.MemoryBytes), answers: quota.New(limits.MemoryBytes), messages: quota.New(limits.MemoryBytes / 4),

@@ -78,11 +78,8 @@ const (
 const (
 	// MaxFollowing bounds Inbound.Following.
 	MaxFollowing = 255
-	// MaxMessageBytes is the size of a client's largest WebSocket message.
-	MaxMessageBytes = 1 << 20
-	// MaxOutgoingBytes is the size of a cell's. An answer has one message, or several
-	// that add up to at most MaxMessageBytes.
-	MaxOutgoingBytes = 8 << 20
+	// BatchBytes is what the messages of an answer add up to, at the most, unless it has only one.
+	BatchBytes = 1 << 20
 )
 
 // Message is an entry of a socket's outbox.

@@ -53,6 +53,7 @@ var Steps = map[string]Step{
 	"reads":            {"send only reads for the --hold time", anywhere, (*session).reads},
 	"one-core":         {"put the gateway and the nodes on one core, and raise the rate until a --hold time does not count", started, (*session).oneCore},
 	"messages":         {"time one WebSocket's messages, each of which is saved", anywhere, (*session).messages},
+	"broadcasts":       {"time ten broadcasts a second to a tenth of --rate in WebSockets", anywhere, (*session).broadcasts},
 	"signals":          {"time one WebSocket's signals, which are not saved", anywhere, (*session).signals},
 	"day":              {"send a day's traffic in the --hold time, and deploy at noon", anywhere, (*session).day},
 	"preview":          {"time the life of one preview", anywhere, (*session).preview},

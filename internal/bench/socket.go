@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/bench/traffic"
@@ -47,6 +48,24 @@ func (s *session) signals(ctx context.Context, r *Result) error {
 	_, rate, err := s.talk(ctx, r, traffic.Talk{Bytes: smallMessage, Ahead: 256, Signals: true})
 	r.headline("signals_per_s", "most signals each second", rate)
 	return err
+}
+
+// broadcasts times the messages of one cell to many WebSockets, which get --rate of them a second in all.
+func (s *session) broadcasts(ctx context.Context, r *Result) error {
+	const rate = 10
+	client := traffic.NewClient(s.target(s.Fleet, 1))
+	defer client.Close()
+	all, err := client.Address(ctx, traffic.Talk{Bytes: smallMessage, Rate: rate, Lasts: max(s.Hold, time.Second)}, max(int(s.Rate)/rate, 1))
+	if err != nil {
+		return err
+	}
+	var waits worker.Histogram
+	for _, wait := range slices.Concat(all...) {
+		waits.Observe(wait)
+	}
+	r.headline("sockets", "sockets", float64(len(all)))
+	r.describeTalk("broadcast", rate, waits)
+	return nil
 }
 
 func (r *Result) describeTalk(what string, rate float64, waits worker.Histogram) {

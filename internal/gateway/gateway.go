@@ -89,10 +89,11 @@ type Gateway struct {
 
 // tenant is a fleet or a preview, as this gateway serves it.
 type tenant struct {
-	view     *routes.View
-	courier  *courier.Courier
-	metrics  *fleetMetrics
-	backlogs backlogs
+	view      *routes.View
+	courier   *courier.Courier
+	metrics   *fleetMetrics
+	backlogs  backlogs
+	audiences audiences
 }
 
 // Run serves clients until ctx ends. It then lets requests finish, closes
@@ -161,7 +162,7 @@ func (g *Gateway) tenantOf(view *routes.View) *tenant {
 		metrics := g.metrics.of(label)
 		nodes := courier.New(view, g.cluster.Credentials(cluster.Nodes(fleet.ID)), metrics.retried)
 		nodes.SetDoubt(g.doubt)
-		if t, found = g.tenants.LoadOrStore(view, &tenant{view, nodes, metrics, backlogs{byNode: map[string]backlog{}}}); !found {
+		if t, found = g.tenants.LoadOrStore(view, &tenant{view: view, courier: nodes, metrics: metrics, backlogs: backlogs{byNode: map[string]backlog{}}}); !found {
 			context.AfterFunc(view.Life(), func() { g.tenants.Delete(view) })
 		}
 	}

@@ -26,7 +26,7 @@ func TestAMessageMayBeAsLongAsItsFleetAllows(t *testing.T) {
 				t.Fatalf("a message of %d bytes came back with %d: %v", len(want), len(got), err)
 			}
 		}
-		go conn.Write(t.Context(), websocket.MessageText, append(longest, '8'))
+		go func() { _ = conn.Write(t.Context(), websocket.MessageText, append(longest, '8')) }() // The gateway stops reading it.
 		if _, _, err := conn.Read(t.Context()); websocket.CloseStatus(err) != websocket.StatusMessageTooBig {
 			t.Errorf("one byte over %d: %v", limit, err)
 		}

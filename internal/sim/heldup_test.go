@@ -204,6 +204,48 @@ func TestAHandoffThatWaitsForAFailingRangeHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// The store begins to fail one range's lease just before a handoff of that range and another, or during it.
+func TestAHandoffThatMeetsAFailingRangeLetsTheOthersGoOn(t *testing.T) {
+	halves := keyspace.Root.Halves()
+	for name, begin := range map[string]func(*script) lease.Node{
+		"a large commit has the turn": func(s *script) lease.Node {
+			_, p := randomFile(0, 1000)
+			s.commitLater(s.a, cellsOf(halves[1], 1)[0], p)
+			s.Run(time.Second)
+			return s.b.Node
+		},
+		"the handoff packs the tail": func(s *script) lease.Node {
+			s.must(s.rewrite(s.a, cellsOf(halves[1], 1)[0], 0, 10))
+			return lease.Node{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTuned(t, func(s *simulation) {
+				smallLog(s)
+				neverTrim(s)
+				s.tuning.ShortTail = 1
+			}, func(s *script) {
+				s.split(s.a, 0)
+				mend := s.while(s.a.Process, "PUT", lease.Key(halves[1]), lost)
+				to := begin(s)
+				handoff := s.order(s.a, func(n remote.Node, o control.Order) error {
+					return n.Handoff(s.client.Context(), control.HandoffOrder{Order: o, Moves: []control.Move{{To: to, Ranges: halves[:]}}})
+				})
+				s.Run(10 * time.Second)
+				s.must(s.rewrite(s.a, cellsOf(halves[0], 1)[0], 0, 1000))
+				mend()
+				s.must(s.wait(handoff))
+				s.Run(time.Second)
+				for _, l := range s.leases(0) {
+					if l.Holder != to {
+						t.Errorf("range %s is left with %q", l.Range, l.Holder.Name)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestALargeCommitThatTheStoreKeepsFailingIsRefused(t *testing.T) {
 	playTuned(t, smallLog, func(s *script) {
 		mend := s.while(s.a.Process, "PUT", "packs/", func(f *world.Fate) { f.Lost, f.Reset = true, time.Millisecond })

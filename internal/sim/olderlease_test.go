@@ -372,3 +372,58 @@ func TestATakerAnswersReadsButNoWriteUntilItsTakeoverIsNoted(t *testing.T) {
 		s.expect(s.c, 4)
 	})
 }
+
+func TestALeaseFromBeforeATakeoverIsDamageThoughItsTakerSavedNoNote(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		s.writeMany(s.a, 3)
+		older := s.copyLease()
+		s.a.Kill()
+		s.while(s.b.Process, "PUT", "reached/", lost)
+		s.recover(s.a, s.b)
+		for s.leases(0)[0].Holder.Name != "b" {
+			s.Run(time.Millisecond)
+		}
+		s.b.Kill()
+		s.must(s.wait(s.recover(s.b, s.c)))
+		s.must(s.wait(s.write(s.c)))
+		s.c.Kill()
+		d := s.startNode("d", "h4", 1)
+		older()
+		if err := s.wait(s.recover(s.a, d)); !errors.Is(err, record.ErrDamaged) {
+			t.Fatalf("the recovery ended with %v", err)
+		}
+	})
+}
+
+func TestALeaseFromBeforeItsHolderLetItGoIsDamage(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		s.writeMany(s.a, 3)
+		older := s.copyLease()
+		s.letAllGo(s.a)
+		s.a.Kill()
+		s.must(s.acquireAll(s.b))
+		s.must(s.wait(s.write(s.b)))
+		s.b.Kill()
+		older()
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Fatalf("the recovery ended with %v", err)
+		}
+	})
+}
+
+func TestAFailoversNotesTakeAFewRequestsHoweverManyRangesMove(t *testing.T) {
+	playTuned(t, neverTrim, func(s *script) {
+		for depth := range 6 {
+			s.split(s.a, depth)
+		}
+		before := s.count(nil, "PUT", "reached/") + s.count(nil, "GET", "reached/")
+		for _, pair := range [][2]*node{{s.a, s.b}, {s.b, s.c}} {
+			pair[0].Kill()
+			s.must(s.wait(s.recoverWith(pair[0], pair[1], func(o *control.RecoverOrder) { o.Moves[0].Ranges = keyspace.Level(6) })))
+			s.Run(time.Second)
+		}
+		if calls := s.count(nil, "PUT", "reached/") + s.count(nil, "GET", "reached/") + s.count(nil, "LIST", "reached/") - before; calls > 16 {
+			t.Errorf("two failovers of 64 ranges made %d requests for notes", calls)
+		}
+	})
+}

@@ -81,7 +81,7 @@ func newSimulation(seed uint64) *simulation {
 }
 
 func (s *simulation) bucketFor(p *world.Process) bucket.Bucket {
-	return world.RemoteBucket{From: p, To: s.store, Bucket: s.queue, Unguarded: s.unguarded, Date: s.storeWall}
+	return bucket.Gauged(world.RemoteBucket{From: p, To: s.store, Bucket: s.queue, Unguarded: s.unguarded, Date: s.storeWall}, p)
 }
 
 // storeFor is the fleet's part of the store as a role sees it, with the cap on listings that only nodes are spared.

@@ -84,7 +84,7 @@ func queuedStore(t *testing.T, writes *rate.Limiter) rig.Options {
 	}
 }
 
-func TestN37CellsDoNotComeBackOnAStoreWithAQueue(t *testing.T) {
+func TestCellsComeBackOnAStoreWithAQueue(t *testing.T) {
 	t.Parallel()
 	testcluster.SkipIfShort(t)
 	writes := rate.NewLimiter(rate.Inf, 1)
@@ -105,5 +105,7 @@ func TestN37CellsDoNotComeBackOnAStoreWithAQueue(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	}
-	testkit.KnownIssue(t, len(cells) > 0, "%d cells were still to be read, at most %v after the nodes were killed", len(cells), limit)
+	if len(cells) > 0 {
+		t.Errorf("%d cells were still to be read, %v after the nodes were killed", len(cells), limit)
+	}
 }

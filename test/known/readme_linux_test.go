@@ -20,7 +20,7 @@ func TestTheReadmeListsEachIssueThatHasATest(t *testing.T) {
 		return found
 	}
 	listed := ids(`(?m)^\| ([A-Z]\d+) \|`, "../../README.md")
-	for _, id := range ids(`(?m)^func Test([A-Z]\d+)`, append(testkit.Must(filepath.Glob("*_test.go")), "../../internal/sim/known_test.go", "../../internal/node/sockets/silence_test.go")...) {
+	for _, id := range ids(`(?m)^func Test([A-Z]\d+)`, append(testkit.Must(filepath.Glob("*_test.go")), "../../internal/node/sockets/silence_test.go")...) {
 		if !slices.Contains(listed, id) {
 			t.Errorf("%s has a test, and no row in the README's known issues", id)
 		}

@@ -49,6 +49,8 @@ type Bucket interface {
 	// List returns, in order, every key that has the prefix and sorts above after.
 	// With ErrTooLarge it returns the first of them.
 	List(ctx context.Context, prefix, after string) ([]Info, error)
+	// Gauge returns what this process has seen of the store, or nil. See Gauged.
+	Gauge() *Gauge
 }
 
 // Object is a whole object.

@@ -26,9 +26,11 @@ const (
 	classCount
 )
 
+// smallBytes is the most that a small request sends or asks for.
+const smallBytes = 256 << 10
+
 // upTo returns the class for a read or write of size bytes, which is negative if unknown.
 func (c class) upTo(size int64) class {
-	const smallBytes = 256 << 10
 	if size < 0 || size > smallBytes {
 		return c + bulkReads
 	}

@@ -95,3 +95,6 @@ func (m *Memory) List(_ context.Context, prefix, after string) ([]Info, error) {
 	slices.SortFunc(listed, func(a, b Info) int { return strings.Compare(a.Key, b.Key) })
 	return listed, nil
 }
+
+// Gauge implements Bucket.
+func (*Memory) Gauge() *Gauge { return nil }

@@ -48,3 +48,5 @@ func (p prefixed) List(ctx context.Context, prefix, after string) ([]Info, error
 	}
 	return listed, err
 }
+
+func (p prefixed) Gauge() *Gauge { return p.parent.Gauge() }

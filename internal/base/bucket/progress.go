@@ -14,6 +14,8 @@ import (
 // meter counts the bytes that the requests of one attempt have sent and received. It travels in the attempt's context.
 type meter struct {
 	bytes atomic.Int64
+	// call is the last that the attempt has made of a gauged bucket, or nil.
+	call atomic.Pointer[flight]
 	// outer is that of an attempt which this one is part of, or nil.
 	outer *meter
 }
@@ -52,9 +54,12 @@ func (b countedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// whileBytesMove returns a context that ends, with the cause context.DeadlineExceeded, after the first period of the given
-// length in which its requests have moved no bytes.
-func whileBytesMove(ctx context.Context, c clock.Clock, period time.Duration) (context.Context, context.CancelFunc) {
+// lookAgain is how often a hung attempt asks whether it is still worth waiting for.
+const lookAgain = 250 * time.Millisecond
+
+// WithPatience returns a context that ends, with the cause context.DeadlineExceeded, after the first period of the given
+// length in which its requests have moved no bytes. It lasts longer while the store's Gauge shows the store to be slow or to have a queue.
+func WithPatience(ctx context.Context, c clock.Clock, period time.Duration) (context.Context, context.CancelFunc) {
 	m := &meter{outer: meterOf(ctx)}
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	var (
@@ -66,12 +71,15 @@ func whileBytesMove(ctx context.Context, c clock.Clock, period time.Duration) (c
 	check = func() {
 		mu.Lock()
 		defer mu.Unlock()
-		moved := m.bytes.Load()
-		if moved == seen || ctx.Err() != nil {
+		switch moved, call := m.bytes.Load(), m.call.Load(); {
+		case ctx.Err() != nil:
+		case moved != seen:
+			seen, stop = moved, c.AfterFunc(period, check)
+		case call != nil && call.worthWaiting():
+			stop = c.AfterFunc(lookAgain, check)
+		default:
 			cancel(context.DeadlineExceeded)
-			return
 		}
-		seen, stop = moved, c.AfterFunc(period, check)
 	}
 	mu.Lock()
 	defer mu.Unlock()

@@ -38,7 +38,7 @@ func RetryTransfer[T any](ctx context.Context, c clock.Clock, bytes int64, attem
 // retry lets each attempt hang for extra, on top of patience.
 func retry[T any](ctx context.Context, c clock.Clock, extra time.Duration, attempt func(context.Context) (T, error)) (T, error) {
 	for attempts, hangs := 1, 0; ; attempts++ {
-		attemptCtx, cancel := whileBytesMove(ctx, c, patience.After(hangs+1)+extra)
+		attemptCtx, cancel := WithPatience(ctx, c, patience.After(hangs+1)+extra)
 		result, err := attempt(attemptCtx)
 		if attemptCtx.Err() != nil {
 			hangs++

@@ -24,6 +24,8 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 const (
@@ -50,7 +52,7 @@ func Open(c Config) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Within(client, c.Prefix), nil
+	return Within(Gauged(client, clock.System()), c.Prefix), nil
 }
 
 func newClient(c Config) (*client, error) {
@@ -75,6 +77,8 @@ func newClient(c Config) (*client, error) {
 	}
 	return opened, nil
 }
+
+func (*client) Gauge() *Gauge { return nil }
 
 // home is the process that holds a key. The function is part of the stored format.
 func (c *client) home(key string) *endpoint {

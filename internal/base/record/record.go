@@ -71,7 +71,7 @@ func (s Store) InBulk() Store {
 	return s
 }
 
-// smallPatience is the longest that one attempt at a record may take, however long an outage has lasted.
+// smallPatience is how long one attempt at a record may hang, however long an outage has lasted. Only a slow store stretches it.
 const smallPatience = 5 * time.Second
 
 func retrySmall[T any](ctx context.Context, s Store, attempt func(context.Context) (T, error)) (T, error) {
@@ -84,7 +84,7 @@ func retrySmall[T any](ctx context.Context, s Store, attempt func(context.Contex
 			defer s.repeats.Release(1)
 			attemptCtx = ctx // Its time begins only now.
 		}
-		attemptCtx, cancel := clock.WithTimeout(attemptCtx, s.Clock, smallPatience)
+		attemptCtx, cancel := bucket.WithPatience(attemptCtx, s.Clock, smallPatience)
 		defer cancel()
 		result, err = attempt(attemptCtx)
 		hung = attemptCtx.Err() != nil
@@ -95,6 +95,9 @@ func retrySmall[T any](ctx context.Context, s Store, attempt func(context.Contex
 func (s Store) getRecord(ctx context.Context, key string) (bucket.Object, error) {
 	return retrySmall(ctx, s, func(ctx context.Context) (bucket.Object, error) { return s.Bucket.Get(ctx, key) })
 }
+
+// Latency is how long the store has lately taken over this process's small calls.
+func (s Store) Latency() time.Duration { return s.Bucket.Gauge().Latency() }
 
 // Get is Bucket.Get with retries.
 func (s Store) Get(ctx context.Context, key string) (bucket.Object, error) {

@@ -101,6 +101,13 @@ func (r *Remains) Age(l lease.Lease) time.Duration {
 	return age
 }
 
+// Served reports whether the log shows that the fenced node, which l names, has served the range of l.
+func (r *Remains) Served(l lease.Lease) bool {
+	commits := keyspace.Within(r.commits, l.Range, func(c commit) keyspace.Hash { return c.hash })
+	return slices.ContainsFunc(commits, func(c commit) bool { return c.Epoch == l.Epoch }) ||
+		slices.ContainsFunc(r.ages, func(a Age) bool { return a.Epoch == l.Epoch && a.Range == l.Range })
+}
+
 // Floor returns the oldest release that may hold the range of l, which names the fenced node.
 // Safeguard: the number as a fencer's floor.
 func (r *Remains) Floor(l lease.Lease) int { return max(l.Floor, r.state.Value.Release) }

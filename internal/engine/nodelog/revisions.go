@@ -53,6 +53,15 @@ func (w *Writer) RecordLeases(reached func() Revisions) {
 	}
 }
 
+// LetGo returns once every fencer is sure to find that the node may have left ranges unheld. It fails as Renumber does.
+func (w *Writer) LetGo() error {
+	err := w.advance(w.ctx, func(s *State) { s.LetsGo = true })
+	if err != nil {
+		w.fail(err)
+	}
+	return err
+}
+
 // MarshalText takes about four bytes for a range, since a node may have thousands.
 func (r Revisions) MarshalText() ([]byte, error) {
 	var data []byte
@@ -107,7 +116,7 @@ func (r *Remains) amend(ctx context.Context, s record.Store, change func(*State)
 // saying for which revisions, and whoever deletes a whole log may not know who took its ranges.
 func (r *Remains) KnowsRevisions(span keyspace.Range) bool {
 	state := r.state.Value
-	return !state.emptied() && (state.Trim == 0 || state.Leases[span] > 0)
+	return !state.emptied() && !state.LetsGo && (state.Trim == 0 || state.Leases[span] > 0)
 }
 
 // TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.

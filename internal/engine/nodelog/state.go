@@ -41,6 +41,8 @@ type State struct {
 	Lanes []lane.Name `json:"lanes,omitempty"`
 	// Pipelined says that the node may have several of its own slots on their way at once. It is never unset.
 	Pipelined bool `json:"pipelined,omitempty"`
+	// LetsGo says that the node may have left ranges unheld, of which its log has no mark. It is never unset.
+	LetsGo bool `json:"letsGo,omitempty"`
 }
 
 // inOrder reports whether no batch can land before those below it. A gap is then always damage.

@@ -25,7 +25,6 @@ type courier struct {
 	receiver *receiver
 	to       lease.Node
 	dir      string // to link from, if the node is this one
-	failover bool   // as in Parcel
 
 	mu         sync.Mutex
 	open, last *shipment
@@ -61,7 +60,7 @@ func (c *courier) add(fill func(*Parcel)) *task {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open == nil || len(c.open.Packs) == maxParcelPacks {
-		s, ahead := &shipment{Parcel: Parcel{From: c.Node, Failover: c.failover}}, c.last
+		s, ahead := &shipment{Parcel: Parcel{From: c.Node}}, c.last
 		s.sent = startTask(func() error { return c.send(s, ahead) })
 		c.open, c.last = s, s
 	}

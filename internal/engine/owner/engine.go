@@ -48,7 +48,8 @@ type life struct {
 	// turnstile is for the requests to the store that taking over and reading cells make. The log's never wait.
 	turnstile *turnstile
 	// number has overtaken Node.Release, which is the one that the node started with.
-	number *number
+	number     *number
+	departures *departures
 }
 
 // Engine implements engine.Engine and Peer, by passing each call to the job that it is for.
@@ -92,6 +93,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
 	l.number = newNumber(c.Node.Release, journal)
+	l.departures = &departures{life: l, byNode: map[string]*departed{}}
 	local := shelf.New(c.Disk, l.clock, c.DiskBytes)
 	copier := newCopier(l, table, local)
 	library := newLibrary(l, local, copier)

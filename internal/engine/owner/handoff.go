@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,7 +72,6 @@ func (g *giver) tooLong(holdings []*holding, heir lease.Node) []*holding {
 
 // handOff makes one move, unless stillWanted fails just before the ranges would close.
 func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func() error) error {
-	began := g.clock.Now()
 	holdings := g.table.of(move.Ranges)
 	if len(holdings) == 0 || move.To.Name == g.Node.Name {
 		return nil
@@ -81,11 +79,20 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 	if err := g.checkGrants(holdings, move.To); err != nil {
 		return err
 	}
-	if err := awaitLate(ctx, holdings); err != nil {
-		return err
+	if move.To.Name == "" {
+		// Safeguard: saying that a node lets ranges go.
+		if err := g.journal.LetGo(); err != nil {
+			return err
+		}
 	}
+	return g.unlessHeldUp(ctx, holdings, func(ctx context.Context) error { return g.tryHandOff(ctx, move, holdings, stillWanted) })
+}
+
+// tryHandOff has no effect if ctx ends before the ranges close. From then on it does not heed ctx.
+func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*holding, stillWanted func() error) error {
+	began := g.clock.Now()
 	changeRest(holdings, func(r *rest) { r.handoffs++; r.interrupt() })
-	defer changeRest(slices.Clone(holdings), (*rest).endHandoff)
+	defer changeRest(holdings, (*rest).endHandoff)
 	behind := g.books.fallenBehind()
 	if behind {
 		changeRest(holdings, (*rest).stall)
@@ -96,17 +103,16 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 			return err
 		}
 	}
-	holdings = slices.DeleteFunc(holdings, func(h *holding) bool { return !h.takeTurn(ctx) })
-	defer func() {
-		for _, h := range holdings {
-			h.endTurn()
-		}
-	}()
+	taken := takeTurns(ctx, holdings)
+	defer taken.end()
+	if holdings = taken.holdings; ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	toPack := g.tooLong(holdings, move.To)
 	if move.To.Name != "" && (behind || g.books.fallenBehind()) { // The heir can be reached sooner than the store.
 		toPack = nil
 	}
-	if err := g.catchUp(ctx, move.To, holdings, toPack, offered); err != nil {
+	if err := g.catchUp(ctx, move.To, taken, toPack, offered); err != nil {
 		return err
 	}
 	done, err := g.number.keep(ctx)
@@ -136,23 +142,22 @@ func (g *giver) checkGrants(holdings []*holding, to lease.Node) error {
 	return nil
 }
 
-// catchUp leaves as little as it can for when the ranges are closed. The caller has the turns.
-func (g *giver) catchUp(ctx context.Context, to lease.Node, holdings, toPack []*holding, offered []lease.Pack) error {
-	err := g.packAndStream(ctx, to, holdings, toPack, offered)
+// catchUp leaves as little as it can for when the ranges are closed.
+func (g *giver) catchUp(ctx context.Context, to lease.Node, taken *turns, toPack []*holding, offered []lease.Pack) error {
+	err := g.packAndStream(ctx, to, taken, toPack, offered)
 	if err != nil && ctx.Err() == nil {
 		// A commit may be too large for a message, or the tails for the heir's memory. Packs have no such limit.
-		err = g.packAndStream(ctx, to, holdings, holdings, offered)
+		err = g.packAndStream(ctx, to, taken, taken.holdings, offered)
 	}
 	return err
 }
 
 // packAndStream packs the tails of some of the holdings, and sends the taker what it lacks of all.
-func (g *giver) packAndStream(ctx context.Context, to lease.Node, holdings, toPack []*holding, offered []lease.Pack) error {
-	var checkpoints sync.WaitGroup
-	for _, h := range toPack {
-		checkpoints.Go(func() { g.books.checkpoint(h) })
+func (g *giver) packAndStream(ctx context.Context, to lease.Node, taken *turns, toPack []*holding, offered []lease.Pack) error {
+	if err := taken.lend(ctx, toPack, func(h *holding) { g.books.checkpoint(h) }); err != nil {
+		return err
 	}
-	checkpoints.Wait()
+	holdings := taken.holdings
 	if packs := packsOf(holdings); !slices.Equal(packs, offered) {
 		ctx, cancel := clock.WithTimeout(ctx, g.clock, catchUpPatience)
 		defer cancel()

@@ -18,18 +18,13 @@ type traces struct {
 	reads   []*task
 }
 
-// readTraces begins to read the range's note.
+// readTraces begins to read the range's note, and to list its packs. That is for a lease which no node's record vouches for.
 func readTraces(l *life, span keyspace.Range) *traces {
 	t := &traces{life: l, span: span}
 	t.begin(func() (err error) {
 		t.reached, err = lease.Reached(l.ctx, l.Store, span)
 		return err
 	})
-	return t
-}
-
-// withPacks begins to list the range's packs too. That is for a lease which no node's record vouches for.
-func (t *traces) withPacks() *traces {
 	t.begin(func() (err error) {
 		t.packs, err = t.Store.List(t.ctx, lease.PackPrefix(t.span), "")
 		return err
@@ -60,22 +55,8 @@ func (t *traces) check(stored lease.Record) error {
 	return nil
 }
 
-// noteReached saves the revision of a lease that this node has got without a handoff.
+// noteReached saves the revision of a lease that was unheld.
 func noteReached(l *life, stored lease.Record) error {
 	urgent := context.WithValue(toWrite(l.ctx), goingOn{}, true) // Requests wait for it.
 	return l.turnstile.pass(urgent, func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
-}
-
-// awaitNote is for a holding that a failover has brought, before it is installed. Until the note of its lease is saved, the
-// lease stays as it is and no write is answered. Reads need not wait. The caller calls save if the holding is installed.
-func (h *holding) awaitNote(l *life) (save func()) {
-	h.turn <- struct{}{}
-	h.noted = &task{done: make(chan struct{})}
-	return func() {
-		defer close(h.noted.done)
-		if h.noted.err = noteReached(l, h.lease()); h.noted.err != nil {
-			l.stop(h.noted.err)
-		}
-		h.endTurn()
-	}
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// A recovery begins with firstPace requests under way, and keeps between the other two.
 	leastPace, firstPace, mostPace = 4, 16, 4 * parallelLeases
+	// firstWrites of them may be writes at first. That lets a usual node's ranges be taken in two round trips.
+	firstWrites = 24
 	// queueAllowed is how much later than the quickest an answer may come. It is well within what an append or a swap waits before it is sent again.
 	queueAllowed = 400 * time.Millisecond
 	// lateRun answers in a row must be late to show a queue. A queue delays every request, and an uneven store only some.
@@ -57,61 +59,91 @@ func (w *queueWatch) note(took time.Duration, write bool) int {
 	return -1
 }
 
-// pace keeps a recovery's requests from piling up in a store that takes few in a second. Every record and append would be
-// given up behind them and sent again, so the queue would only grow. Each prompt answer lets one more be under way, and each sign of a queue one fewer.
+// window limits how many requests are under way. Each prompt answer lets one more be, and each sign of a queue one fewer.
+type window struct {
+	gate turnstile
+	// The pace's mu guards these.
+	room  int
+	watch queueWatch
+}
+
+func (w *window) reset(room int) {
+	w.watch, w.room = queueWatch{quickest: math.MaxInt64, quickestWrite: math.MaxInt64}, room
+}
+
+func (w *window) answered(took time.Duration, write bool) {
+	w.room = min(max(w.room+w.watch.note(took, write), leastPace), mostPace)
+	w.gate.allow(w.room)
+}
+
+// pace keeps a recovery's requests from piling up in a store that takes few in a second, where every healthy node's appends would wait behind them.
 type pace struct {
 	clock clock.Clock
-	gate  turnstile
+	// Writes pass both windows. A store may queue only those, and prompt reads then keep all wide open.
+	all, writes window
 
 	mu sync.Mutex
 	// There is no limit without recoveries.
-	recoveries, room int
-	watch            queueWatch
-	keptUntil        time.Duration
+	recoveries int
+	keptUntil  time.Duration
 }
 
-func newPace(c clock.Clock) *pace { return &pace{clock: c, gate: turnstile{clock: c}} }
+func newPace(c clock.Clock) *pace {
+	return &pace{clock: c, all: window{gate: turnstile{clock: c}}, writes: window{gate: turnstile{clock: c}}}
+}
 
 // begin paces requests until end is called.
 func (p *pace) begin() (end func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.recoveries == 0 && p.clock.Now() >= p.keptUntil {
-		p.watch, p.room = queueWatch{quickest: math.MaxInt64, quickestWrite: math.MaxInt64}, firstPace
+		p.all.reset(firstPace)
+		p.writes.reset(firstWrites)
 	}
 	p.recoveries++
-	p.gate.allow(p.room)
+	p.all.gate.allow(p.all.room)
+	p.writes.gate.allow(p.writes.room)
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.recoveries--; p.recoveries == 0 {
 			p.keptUntil = p.clock.Now() + paceKept
-			p.gate.allow(0)
+			p.all.gate.allow(0)
+			p.writes.gate.allow(0)
 		}
 	}
 }
 
 // pass runs work, which makes one request at a time.
 func (p *pace) pass(ctx context.Context, work func() error) error {
-	leave, err := p.gate.enter(ctx)
-	if err != nil {
-		return err
+	write, windows := ctx.Value(writing{}) != nil, []*window{&p.all}
+	if write {
+		// Safeguard: a window for writes alone.
+		windows = []*window{&p.writes, &p.all}
 	}
-	leave = sync.OnceFunc(leave)
+	var places []func()
+	leave := sync.OnceFunc(func() {
+		for _, leave := range places {
+			leave()
+		}
+	})
 	defer leave()
+	for _, w := range windows {
+		place, err := w.gate.enter(ctx)
+		if err != nil {
+			return err
+		}
+		places = append(places, place)
+	}
 	defer p.clock.AfterFunc(placeKept, leave)()
 	began := p.clock.Now()
-	if err = work(); ctx.Err() == nil {
-		p.answered(p.clock.Now()-began, ctx.Value(writing{}) != nil)
-	}
-	return err
-}
-
-func (p *pace) answered(took time.Duration, write bool) {
+	err := work()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if more := p.watch.note(took, write); p.recoveries > 0 {
-		p.room = min(max(p.room+more, leastPace), mostPace)
-		p.gate.allow(p.room)
+	if ctx.Err() == nil && p.recoveries > 0 {
+		for _, w := range windows {
+			w.answered(p.clock.Now()-began, write)
+		}
 	}
+	return err
 }

@@ -49,8 +49,6 @@ type Parcel struct {
 	From   lease.Node     `json:"from"`
 	Packs  []SmallPack    `json:"packs,omitempty"`
 	Leases []lease.Record `json:"leases,omitempty"`
-	// Failover says that the leases were taken from a lost node.
-	Failover bool `json:"failover,omitempty"`
 }
 
 // SmallPack is a pack with its bytes.

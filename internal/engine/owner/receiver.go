@@ -89,7 +89,7 @@ func (r *receiver) adopt(ctx context.Context, parcel Parcel, dir string) error {
 			h := newHolding(r.life, granted, parcel.From)
 			resident, saveNote := r.link(h, dir), func() {}
 			// Safeguard: noting every failover.
-			if parcel.Failover {
+			if l.TakenFrom != "" && l.TakenFrom != lease.Nobody {
 				saveNote = h.awaitNote(r.life)
 			}
 			if installed, err := r.table.install(h); !installed {

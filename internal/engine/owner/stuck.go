@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -44,19 +43,6 @@ func (b *books) weighStuck() {
 	if b.stuckBytes.Swap(bytes) < bytes {
 		b.freeTail(0)
 	}
-}
-
-// awaitLate waits until the turns are free of those holdings that the store keeps waiting. It keeps none, so their neighbours go on meanwhile.
-func awaitLate(ctx context.Context, holdings []*holding) error {
-	for _, h := range holdings {
-		h.mu.Lock()
-		late := h.waits.lateBy(stuckAfter) || h.legacy != nil && h.stuck()
-		h.mu.Unlock()
-		if late && h.takeTurn(ctx) {
-			h.endTurn()
-		}
-	}
-	return context.Cause(ctx)
 }
 
 // storeWaits has the writes of one range that the store has yet to take.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,19 +47,22 @@ func (t *taker) acquire(o control.AcquireOrder) error {
 	// These are read beside the leases, since a preview's requests are waiting.
 	ahead := map[keyspace.Range]*traces{}
 	for _, span := range o.Ranges[:min(len(o.Ranges), parallelLeases)] {
-		ahead[span] = readTraces(t.life, span).withPacks()
+		ahead[span] = readTraces(t.life, span)
 	}
 	return eachLease(t.life, o.Ranges, func(current lease.Record) error {
 		if current.Value.Holder.Name == "" {
 			found := ahead[current.Value.Range]
 			if found == nil {
-				found = readTraces(t.life, current.Value.Range).withPacks()
+				found = readTraces(t.life, current.Value.Range)
 			}
 			if err := found.check(current); err != nil {
 				return unlessStale(t.life, current, err)
 			}
-			var err error
-			if current, err = t.granter.grant(t.ctx, current, current.Value, nil, courier, nothingUnsaved); err != nil {
+			next, err := t.granter.prepare(t.ctx, current, current.Value, nil, courier)
+			if next.TakenFrom = lease.Nobody; err == nil {
+				current, err = lease.Swap(t.ctx, t.Store, current, next)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -125,6 +129,13 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 		fencing = t.clock.Now() - began
 		return err
 	})
+	var departed nodelog.Revisions
+	notes := startTask(func() (err error) {
+		if len(o.Moves) > 0 {
+			departed, err = nodelog.ReadDepartures(ctx, t.Store, o.Lost)
+		}
+		return err
+	})
 	givers := map[string]func() error{}
 	for name, quiet := range o.Others {
 		givers[name] = onceTask(t.ctx, func() error { return t.relieve(name, quiet, o.SilentRelays) })
@@ -148,7 +159,6 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	})
 	for _, move := range o.Moves {
 		courier := t.granter.newCourier(move.To, o.Dir)
-		courier.failover = true
 		moves.Go(func() error {
 			if err := t.checkTaker(move.To); err != nil {
 				return err
@@ -158,15 +168,15 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 					note(current.Value.Range, current.Revision)
 					return t.unlessLagging(current, givers[current.Value.Holder.Name])
 				}
-				indexed, found := t.readAhead(current, move.To, o.Dir), readTraces(t.life, current.Value.Range)
-				if err := ended.wait(t.ctx); err != nil {
+				indexed, awaitNote := t.readAhead(current, move.To, o.Dir), t.noteForLost(current)
+				if err := cmp.Or(ended.wait(t.ctx), notes.wait(t.ctx)); err != nil {
 					return err
 				}
 				// Safeguard: granting a marked range to nobody else.
 				if _, marked := log.Heir(current.Value); marked {
 					return nil
 				}
-				grant, err := t.takeOver(current, log, found, courier, indexed)
+				grant, err := t.takeOver(current, log, departed, courier, indexed, awaitNote)
 				if err != nil {
 					return unlessStale(t.life, current, err)
 				}
@@ -311,17 +321,19 @@ func unlessStale(l *life, read lease.Record, err error) error {
 }
 
 // takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
-func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, found *traces, courier *courier, indexed *task) (grant lease.Record, _ error) {
+func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed nodelog.Revisions, courier *courier, indexed *task, awaitNote func(*nodelog.EndedLog) error) (grant lease.Record, _ error) {
 	tail, err := log.TailOf(current)
 	if err != nil {
 		return grant, err
 	}
-	if !log.KnowsRevisions(current.Value.Range) {
-		found = found.withPacks()
-	}
 	// Safeguard: reading what a lease has reached before a takeover.
-	if err := found.check(current); err != nil {
-		return grant, err
+	if current.Revision < departed[current.Value.Range] {
+		return grant, lease.OlderCopy(current, "a note under reached/"+current.Value.Holder.Name)
+	}
+	if !log.KnowsRevisions(current.Value.Range) {
+		if err := readTraces(t.life, current.Value.Range).check(current); err != nil {
+			return grant, err
+		}
 	}
 	next := current.Value
 	next.Age, next.Floor = log.Age(next), log.Floor(next)
@@ -334,7 +346,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, found *tra
 	} else {
 		err = t.turnstile.pass(toWrite(t.ctx), prepare)
 	}
-	if err == nil {
+	if next.TakenFrom, err = current.Value.Holder.Name, cmp.Or(err, awaitNote(log)); err == nil {
 		// Safeguard: a takeover that follows the read lease.
 		err = log.AwaitReadLease(t.ctx)
 	}

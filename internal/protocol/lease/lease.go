@@ -29,6 +29,9 @@ type Lease struct {
 	Epoch uint64 `json:"epoch"`
 	// Holder is zero while nobody holds the range.
 	Holder Node `json:"holder,omitzero"`
+	// TakenFrom names the lost node that held the range before, or is Nobody. It is empty after a handoff or a split.
+	// The holder owes a note that shows earlier revisions to be older copies. If the holder is lost meanwhile, its fencer saves that note.
+	TakenFrom string `json:"takenFrom,omitempty"`
 	// Floor is the oldest release that may hold the range, unless the holder's record names a later one.
 	Floor   int     `json:"floor"`
 	Packs   []Pack  `json:"packs,omitempty"`
@@ -44,6 +47,9 @@ type Lease struct {
 	// HalvesMade is set before either half changes. From then on a missing half is lost, not yet to be made.
 	HalvesMade bool `json:"halvesMade,omitempty"`
 }
+
+// Nobody is the TakenFrom of a lease that was unheld. No node has that name.
+const Nobody = "-"
 
 // Pack names an immutable file of patches, and says how to verify it.
 type Pack struct {
@@ -100,6 +106,7 @@ func (l Lease) Grant(to Node) (Lease, error) {
 	}
 	l.Epoch++
 	l.Holder, l.Floor, l.LogFrom = to, max(l.Floor, to.Release), 0
+	l.TakenFrom = ""
 	return l, nil
 }
 
@@ -111,6 +118,6 @@ func (l Lease) Checkpoint(added Pack, logFrom uint64) Lease {
 
 // Half returns the first revision of one half of a split lease.
 func (l Lease) Half(half keyspace.Range) Lease {
-	l.Range, l.Split, l.HalvesMade = half, false, false
+	l.Range, l.Split, l.HalvesMade, l.TakenFrom = half, false, false, ""
 	return l
 }

@@ -10,8 +10,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// After a handoff, the giver's log and record show a lease from before it to be an older copy. A lost node records nothing, and an unheld lease
-// names no node. So whoever takes such a range saves a note of the revision that its lease has reached, before it answers any write.
+// A node's record, and the notes of its takers, show a lease that names the node to be an older copy. An unheld lease names no node.
+// So whoever takes such a range saves a note of the revision that its lease has reached, before it serves the range.
 
 // ReachedKey is where that note is stored.
 func ReachedKey(r keyspace.Range) string { return "reached/" + r.String() }

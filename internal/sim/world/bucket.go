@@ -75,3 +75,6 @@ func (r RemoteBucket) List(ctx context.Context, prefix, after string) ([]bucket.
 		return r.Bucket.List(ctx, prefix, after)
 	})
 }
+
+// Gauge implements bucket.Bucket.
+func (RemoteBucket) Gauge() *bucket.Gauge { return nil }

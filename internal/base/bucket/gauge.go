@@ -1,0 +1,195 @@
+package bucket
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+)
+
+const (
+	// SlowestStore is the longest that a working store takes over a small call. No wait stretches for a slower one.
+	SlowestStore = 10 * time.Second
+	// latencyKept is how long the last answers to reads, or to writes, say anything about the store.
+	latencyKept = 30 * time.Second
+	// Calls that leave within sameBurst of each other may reach the store in any order.
+	sameBurst = 500 * time.Millisecond
+	// scoutTime is how long a hung call waits to see whether the store answers the newest one.
+	scoutTime = 5 * time.Second
+	// longestQueue is the longest that a call is taken to be waiting in the store's queue.
+	longestQueue = 3 * SlowestStore
+	// patienceInTrips is how many times the store's latency a call may always take.
+	patienceInTrips = 3
+)
+
+// direction tells reads from writes, since a store may be slow to take only one of the two.
+type direction int
+
+const (
+	reading direction = iota
+	writing
+)
+
+func (d direction) String() string { return [...]string{"read", "write"}[d] }
+
+// Gauge is what one process has lately seen of the store. Patience stretches by it. A nil Gauge has seen nothing.
+type Gauge struct {
+	clock   clock.Clock
+	metrics *metrics
+
+	mu    sync.Mutex
+	flows [2]flow
+	// unansweredSince is when the first call left that followed the last answer. It counts only while waiting is set.
+	unansweredSince time.Duration
+	waiting         bool
+	tally           tally
+}
+
+// flow is the calls in one direction.
+type flow struct {
+	// sent counts them. The newest left at lastSent.
+	sent     uint64
+	lastSent time.Duration
+	// passed is when the newest call left that has been answered, and lastTimed when a small call's answer last came.
+	passed, lastTimed time.Duration
+	// recent has the times that the last small calls took.
+	recent [3]time.Duration
+}
+
+// latency is a median, so that one late answer changes nothing.
+func (f *flow) latency(now time.Duration) time.Duration {
+	if now-f.lastTimed > latencyKept {
+		return 0
+	}
+	sorted := f.recent
+	slices.Sort(sorted[:])
+	return min(sorted[1], SlowestStore)
+}
+
+// flight is a call that has left for the store.
+type flight struct {
+	gauge     *Gauge
+	direction direction
+	number    uint64
+	sent      time.Duration
+}
+
+func (g *Gauge) send(d direction) *flight {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := &g.flows[d]
+	f.sent, f.lastSent = f.sent+1, g.clock.Now()
+	if !g.waiting {
+		g.waiting, g.unansweredSince = true, f.lastSent
+	}
+	return &flight{g, d, f.sent, f.lastSent}
+}
+
+// land takes in the end of a call. Only a small one says how long the store takes.
+func (c *flight) land(how outcome, small bool) {
+	g := c.gauge
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, f := g.clock.Now(), &g.flows[c.direction]
+	g.tally.add(how, now)
+	if g.metrics.calls[c.direction][how].Inc(); how != answered {
+		return
+	}
+	if g.waiting, f.passed = false, max(f.passed, c.sent); small {
+		f.recent, f.lastTimed = [...]time.Duration{f.recent[1], f.recent[2], now - c.sent}, now
+		g.metrics.seconds[c.direction].Observe((now - c.sent).Seconds())
+	}
+}
+
+// worthWaiting reports whether a call that has had no answer is more likely late than lost. To repeat a late one would only lengthen
+// the store's queue. So while the store answers no later call, only the newest is repeated. Once that is answered, the others are too.
+func (c *flight) worthWaiting() bool {
+	g := c.gauge
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, f := g.clock.Now(), &g.flows[c.direction]
+	// Safeguard: patience that stretches with the store.
+	if now-c.sent < patienceInTrips*g.latency(now) {
+		return true
+	}
+	overtaken := f.passed > c.sent+sameBurst
+	scouted := f.sent > c.number && now-f.lastSent < scoutTime
+	// Safeguard: repeating no call that stands in a queue.
+	return !overtaken && scouted && now-c.sent < longestQueue
+}
+
+// latency needs mu.
+func (g *Gauge) latency(now time.Duration) time.Duration {
+	return max(g.flows[reading].latency(now), g.flows[writing].latency(now))
+}
+
+// Latency is how long a small read or write has lately taken, whichever is slower. It is SlowestStore at most.
+func (g *Gauge) Latency() time.Duration {
+	if g == nil {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.latency(g.clock.Now())
+}
+
+// Health is a reading of a Gauge.
+type Health struct {
+	Latency time.Duration `json:"latency,omitempty"`
+	// Silence is how long the store has been asked without giving any answer but an error.
+	Silence time.Duration `json:"silence,omitempty"`
+	// Of so many recent Calls, the store has Throttled some, and others have Failed.
+	Calls     int `json:"calls,omitempty"`
+	Throttled int `json:"throttled,omitempty"`
+	Failed    int `json:"failed,omitempty"`
+}
+
+// Health reads the gauge.
+func (g *Gauge) Health() (h Health) {
+	if g == nil {
+		return h
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock.Now()
+	if h.Latency = g.latency(now); g.waiting {
+		h.Silence = now - g.unansweredSince
+	}
+	counts := g.tally.recent(now)
+	h.Throttled, h.Failed = counts[throttled], counts[failed]
+	h.Calls = counts[answered] + h.Throttled + h.Failed
+	return h
+}
+
+// tallySpan is how far back calls count as recent, and up to as far again.
+const tallySpan = 5 * time.Second
+
+// tally counts outcomes in the tallySpan of a number, and in the one before.
+type tally struct {
+	span           time.Duration
+	latest, former [outcomeCount]int
+}
+
+func (t *tally) add(how outcome, now time.Duration) {
+	t.moveTo(now)
+	t.latest[how]++
+}
+
+func (t *tally) moveTo(now time.Duration) {
+	switch span := now / tallySpan; span {
+	case t.span:
+	case t.span + 1:
+		*t = tally{span: span, former: t.latest}
+	default:
+		*t = tally{span: span}
+	}
+}
+
+func (t *tally) recent(now time.Duration) (counts [outcomeCount]int) {
+	t.moveTo(now)
+	for how := range counts {
+		counts[how] = t.former[how] + t.latest[how]
+	}
+	return counts
+}

@@ -36,34 +36,68 @@ func weights(n *node) []weight {
 	return all
 }
 
-// canary picks the busiest ranges that fit the limit, both as a share of the key space and of the cells.
-// It begins with no more than will bring the requests that prove it within timing.Growth.
-func canary(f *diagnose.Fleet, candidates []weight, room float64) (ranges []keyspace.Range) {
-	policy, begins := f.Record.Spec.Rollout, !f.Holders.Any(f.IsNew)
-	var cells, share, perSecond float64
+// canary picks the ranges that a canary gets next, if it has room for some share of the key space.
+func canary(f *diagnose.Fleet, candidates []weight, room float64) []keyspace.Range {
+	policy := f.Record.Spec.Rollout
+	left := canaryRoom{share: room, begins: !f.Holders.Any(f.IsNew), proving: float64(policy.Thresholds.MinRequests) / timing.Growth.Seconds()}
+	var gets float64
 	for _, n := range f.Holders {
-		held := float64(n.Said().Storage.Cells)
-		cells += float64(policy.Canary) * held
+		held, perSecond := float64(n.Said().Storage.Cells), 0.0
+		for _, w := range weights(n) {
+			perSecond += w.perSecond
+		}
+		left.cells += float64(policy.Canary) * held
+		left.perSecond += float64(policy.Canary) * perSecond
 		if f.IsNew(n) {
-			cells -= held
+			left.cells -= held
+			gets += perSecond
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(w weight) bool { return w.Share() > room })
-	if begins && len(candidates) > 0 {
-		// In a fleet of few cells even one is too many, but a canary without any would show nothing.
-		fewest := candidates[0].cells
-		for _, w := range candidates {
-			if w.cells > 0 && (w.perSecond > 0 || candidates[0].perSecond == 0) {
-				fewest = min(fewest, w.cells)
-			}
-		}
-		cells = max(cells, float64(fewest))
+	left.perSecond = max(max(left.perSecond, quietFleetFactor*left.proving)-gets, 0)
+	return left.pick(candidates)
+}
+
+// However quiet its fleet is, a canary may have so many times the requests that prove it.
+const quietFleetFactor = 2
+
+// canaryRoom is what a canary may still get of the key space, of the cells and of the requests.
+type canaryRoom struct {
+	share, cells, perSecond float64
+	// proving is the requests a second that prove a release within timing.Growth. A canary that begins takes no more ranges than bring those.
+	proving float64
+	begins  bool
+}
+
+// pick takes the busiest ranges that fit.
+func (room canaryRoom) pick(candidates []weight) (ranges []keyspace.Range) {
+	candidates = slices.DeleteFunc(candidates, func(w weight) bool { return w.Share() > room.share })
+	if room.begins && len(candidates) > 0 {
+		room = room.forOneOf(candidates)
 	}
+	var share, cells, perSecond float64
 	for _, w := range candidates {
-		enough := begins && share >= timing.FirstPart*room && perSecond*timing.Growth.Seconds() >= float64(policy.Thresholds.MinRequests)
-		if !enough && share+w.Share() <= room && float64(w.cells) <= cells {
-			ranges, share, cells, perSecond = append(ranges, w.Range), share+w.Share(), cells-float64(w.cells), perSecond+w.perSecond
+		enough := room.begins && share >= timing.FirstPart*room.share && perSecond >= room.proving
+		if !enough && share+w.Share() <= room.share && cells+float64(w.cells) <= room.cells && perSecond+w.perSecond <= room.perSecond {
+			ranges, share, cells, perSecond = append(ranges, w.Range), share+w.Share(), cells+float64(w.cells), perSecond+w.perSecond
 		}
 	}
 	return ranges
+}
+
+// forOneOf makes room for the least range that has cells and requests. In a small fleet even that is too much, but a canary without any would show nothing.
+func (room canaryRoom) forOneOf(candidates []weight) canaryRoom {
+	fewest := candidates[0].cells
+	for _, w := range candidates {
+		if w.cells > 0 && (w.perSecond > 0 || candidates[0].perSecond == 0) {
+			fewest = min(fewest, w.cells)
+		}
+	}
+	room.cells = max(room.cells, float64(fewest))
+	for _, w := range slices.Backward(candidates) {
+		if w.perSecond > 0 && float64(w.cells) <= room.cells {
+			room.perSecond = max(room.perSecond, w.perSecond)
+			break
+		}
+	}
+	return room
 }

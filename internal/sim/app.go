@@ -44,6 +44,8 @@ type load struct {
 	tamper func(*node, *control.Report) error
 	// lastRecovery is the last order to give a lost node's ranges to others.
 	lastRecovery control.RecoverOrder
+	// compared is set before any controller starts, if releases are to be compared.
+	compared *comparisons
 }
 
 // app only counts: at each report, it adds what a real one would have done since the last.
@@ -109,6 +111,7 @@ func (s *simulation) reporter(n *node) func(*owner.Engine, context.Context, cont
 			return r, err
 		}
 		s.rehearse(n, o.Rehearsal, &r)
+		s.compare(n, o.Comparison, &r)
 		var crashed bool
 		s.set(func() {
 			if crashed = n.report(&r, s.load, s.Now()); o.WithEvidence {

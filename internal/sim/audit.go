@@ -67,7 +67,7 @@ func (s *simulation) auditExposure(l lease.Lease) {
 // auditLease checks a change that a swap or a mark has made.
 func (s *simulation) auditLease(before, after lease.Lease) {
 	s.auditExposure(after)
-	if err := s.unrehearsed(before, after); err != nil {
+	if err := errors.Join(s.unrehearsed(before, after), s.uncompared(before, after)); err != nil {
 		s.oracle.violate("%v", err)
 	}
 	if before.Holder != after.Holder {

@@ -93,7 +93,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 		Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
 		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
 		Clock: p, Calendar: c.calendarOf(p, wrongBy),
-		AskURL: askURL, HostExpiry: hostExpiry,
+		AskURL: askURL, Seal: c.sealer(p), HostExpiry: hostExpiry,
 		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, heard} },
 		DialNode: func(id, addr string, _ bool) control.Node {
 			if c.node(addr) == nil {

@@ -68,6 +68,9 @@ func (e *exposure) recorded(f fleet.Fleet) {
 		e.unsampled[f.Newest().Number] = true
 	}
 	e.passed[f.Progress.Rollout.Release] = f.Progress.Rollout.Passed
+	if r, _ := f.Release(f.Progress.Rollout.Release); r.Urgent && f.Progress.Rollout.Passed > 0 { // It has no stop but its canary.
+		e.passed[r.Number] += len(f.Spec.Rollout.Stages)
+	}
 	for _, r := range f.Releases {
 		if e.proven[r.Number] {
 			continue

@@ -200,7 +200,7 @@ func (c *operator) strikeAnyone() {
 	}
 }
 
-// converge expects the newest release on every cell, on the right number of nodes, with no help but resumes and promotions.
+// converge expects the newest release on every cell, on the right number of nodes, with no help but resumes, promotions and acceptances.
 func (c *operator) converge(cells []string) error {
 	var problem error
 	for deadline := c.Now() + convergeWithin; c.Now() < deadline; c.Run(2 * time.Second) {
@@ -212,6 +212,7 @@ func (c *operator) converge(cells []string) error {
 		if len(f.Spec.Rollout.Stages) > 0 {
 			c.promote()
 		}
+		c.accept()
 		if problem = c.unsettled(f); problem == nil {
 			return c.await(time.Minute, func(p *world.Process) error { return c.readBack(p, cells, c.depth) })
 		}

@@ -46,6 +46,7 @@ var scenarios = []seeded{
 	{"Controlled", 50, runControlled},
 	{"Careless", 20, runCareless},
 	{"Rehearsed", 20, runRehearsed},
+	{"Compared", 12, runCompared},
 	{"Rolling", 6, runRolling},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Bulky", 20, onLanes(inBulk, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},

@@ -57,6 +57,7 @@ var table = gates{
 	{WatchOver, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Watching }},
 	{Promoted, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Promotion }},
 	{NotPaused, theRelease &^ (leaveStop | allowRescues), inRollout, func(f *facts) wait.Reason { return f.roll.Pause }},
+	// Safeguard: no cell moves while a difference waits.
 	{DifferencesAccepted, theRelease &^ allowRescues, whileClosed, func(f *facts) wait.Reason { return f.roll.Differing }},
 	{EvidenceIn, thePace, inRollout, func(f *facts) wait.Reason { return f.roll.Resting }},
 	{ChecksPass, theStop, withChecks, func(f *facts) wait.Reason { return f.roll.Checks.Waiting }},
@@ -64,6 +65,7 @@ var table = gates{
 	// The step is ready.
 	{TargetReady, oneStep, betweenSteps, targetReady},
 	{RequestsRehearsed, rolloutSteps, inRollout, func(f *facts) wait.Reason { return f.roll.Rehearsal.Sampling }},
+	// Safeguard: no step before the comparison has ended.
 	{ReleasesCompared, rolloutSteps, whileClosed, func(f *facts) wait.Reason { return f.roll.Comparing }},
 	{CellsRehearsed, oneStep, inRollout, func(f *facts) wait.Reason { return f.step.Unrehearsed }},
 

@@ -177,6 +177,7 @@ func (m Memo) isOver(f *diagnose.Fleet) bool {
 			continue
 		}
 		// A holder learns that a process has ended before its host is asked again.
+		// Safeguard: waiting for every holder's findings.
 		if h.ended == 0 || h.found.Broken && m.lastAsked(f, m.sets[h.set]) <= h.ended {
 			return false
 		}

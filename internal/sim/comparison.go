@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/sim/world"
+)
+
+// Each program whose name begins with this answers reads in a way of its own.
+const differing = "differs"
+
+// comparisons is what a simulation keeps if its controllers compare releases. The simulation's mu guards it.
+type comparisons struct {
+	// sealed has the program of each sealed process that runs, by its name, which is also its address.
+	sealed map[string]string
+	// rounds has each holder's last.
+	rounds map[*node]round
+	// accepted has the releases whose differences the operator has seen and accepted.
+	accepted map[int]bool
+}
+
+// round is a model of a holder's work with one set.
+type round struct {
+	set   control.SealedSet
+	began time.Duration
+}
+
+// sealer returns a controller's Config.Seal.
+func (c *controlled) sealer(from *world.Process) func(context.Context, string, host.SealOrder) (host.Sealed, error) {
+	if c.compared == nil {
+		return nil
+	}
+	return func(ctx context.Context, addr string, o host.SealOrder) (host.Sealed, error) {
+		r, name := remoteHost{from, c.host(addr)}, o.Config.Node.Name
+		return world.Call(ctx, r.message("seal", name), func(ctx context.Context) (host.Sealed, error) {
+			err := r.to.fetch(ctx, o.FetchOrder)
+			c.set(func() {
+				if o.End {
+					delete(c.compared.sealed, name)
+				} else if err == nil {
+					c.compared.sealed[name] = o.Digest
+				}
+			})
+			return host.Sealed{Addr: name}, err
+		})
+	}
+}
+
+func differ(old, next string) bool {
+	return old != next && (strings.HasPrefix(old, differing) || strings.HasPrefix(next, differing))
+}
+
+// compare says what a holder would have found by now. A difference shows only in the second half of its time.
+func (s *simulation) compare(n *node, order *control.ComparisonOrder, r *control.Report) {
+	if order == nil {
+		return
+	}
+	now := s.Now()
+	s.set(func() {
+		if s.compared.rounds[n].set != order.Set {
+			s.compared.rounds[n] = round{order.Set, now}
+		}
+		old, next, elapsed := s.compared.sealed[order.Set.Old], s.compared.sealed[order.Set.New], now-s.compared.rounds[n].began
+		broken, route := old == "" || next == "", &compare.Route{Compared: 1}
+		if !broken && differ(old, next) && elapsed >= order.For/2 {
+			route.Counts = []compare.Count{{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: compare.Repeats}}
+		}
+		r.Comparison = &control.Comparison{Set: order.Set, Began: true, Broken: broken, Comparing: !broken && elapsed < order.For, Findings: compare.Findings{readRoute: route}}
+	})
+}
+
+// uncompared objects to a lease that brings cells of a live node to the newest release before that has been compared, or while nobody has accepted its differences.
+func (s *simulation) uncompared(was, is lease.Lease) (err error) {
+	if s.compared == nil || was.Floor == 0 || is.Floor <= was.Floor {
+		return nil
+	}
+	f, _ := s.exposure.fleet("")
+	to, found := f.Newest(), f.Progress.Rollout.Comparison
+	from, _ := f.Release(was.Floor)
+	if to.Number != is.Floor || to.RollbackTo != 0 || s.cannotServe(from.Digest) {
+		return nil
+	}
+	if found == nil {
+		return fmt.Errorf("release %d took range %s before it was compared", to.Number, is.Range)
+	}
+	standard, _ := f.Release(found.With)
+	differs := len(found.Differences) > 0 || found.Omitted == "" && differ(standard.Digest, to.Digest)
+	s.set(func() {
+		if differs && !to.Urgent && !to.Accept.Has(readRoute) && !s.compared.accepted[to.Number] {
+			err = fmt.Errorf("release %d took range %s, and nobody has accepted its differences", to.Number, is.Range)
+		}
+	})
+	return err
+}
+
+// runCompared is one seeded run in which releases differ, leaders die, and the operator accepts some differences and not others.
+func runCompared(s *simulation) error {
+	s.compared = &comparisons{sealed: map[string]string{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
+	s.set(func() { s.rate = 50 })
+	c, policy := newOperator(s, 5), fleet.DefaultSpec().Rollout
+	policy.Rehearse = between(c.random, 200*time.Millisecond, 2*time.Second)
+	if err := c.beCareless(policy, (*operator).review); err != nil {
+		return err
+	}
+	c.release(differing + "-last")
+	if !s.RunUntil(time.Minute, func() bool { return c.record().AwaitsAcceptance() }) {
+		return errors.New("a release that differs did not come to wait")
+	}
+	for _, seat := range c.seats {
+		seat.Kill()
+	}
+	c.reviveControllers()
+	if s.Run(15 * time.Second); !c.record().AwaitsAcceptance() {
+		return errors.New("the wait ended with its leader")
+	}
+	return errors.Join(c.converge(cellNames(12)), s.oracle.err())
+}
+
+func (c *operator) review(policy fleet.Policy) {
+	program := fmt.Sprint(differing, c.Now())
+	switch c.random.IntN(12) {
+	case 0, 1, 2:
+		c.release(program)
+	case 3:
+		c.release(program)
+		c.Run(between(c.random, 0, policy.Rehearse+time.Second))
+		pick(c.random, c.seats[:]).Kill()
+	case 4:
+		options := fleet.Options{Urgent: true}
+		c.change("deploy", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Deploy(program, "deploy", options, c.wall()), nil })
+	case 5, 6:
+		c.accept()
+	case 7:
+		c.change("resume", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Resume(true) })
+	default:
+		c.blunder(policy)
+	}
+}
+
+// accept does nothing unless the newest release waits for that.
+func (c *operator) accept() {
+	if f := c.record(); f.AwaitsAcceptance() {
+		c.set(func() { c.compared.accepted[f.Newest().Number] = true })
+		c.change("accept", fleet.Order{Seen: f.Seen()}.AcceptDifferences)
+	}
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sluice.dev/sluice/internal/node"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/goapp"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -51,6 +52,13 @@ type App struct {
 	// of itself, and may run more than once for one request. If it panics or outlasts a
 	// handler's time, the client gets 500.
 	Admit func(w http.ResponseWriter, r *http.Request) (caller string, ok bool)
+	// ReadOnly, if set, says which requests only read. Such a request runs on a snapshot of its cell's latest commit, beside the
+	// cell's writer and other reads. It sees every write that was answered before it came, and none that is later undone or lost.
+	//
+	// If its handler writes, or starts a stream, timer, letter or task, that fails with [ErrReadOnly] and the client gets 500.
+	//
+	// ReadOnly runs after Admit, and like it has no transaction. It is not asked about a WebSocket's handshake.
+	ReadOnly func(r *http.Request) bool
 	// Migrations are SQL scripts. Before a handler runs in a cell, the
 	// cell applies those that it lacks. It knows them only by their position, so
 	// never change or remove one that has been deployed: append another.
@@ -99,6 +107,9 @@ type App struct {
 	// Metrics, such as prometheus.DefaultGatherer, are served with the node's own. Names that the node has, or that start with sluice_, are left out.
 	Metrics prometheus.Gatherer
 }
+
+// ErrReadOnly is the failure of a write in a request that App.ReadOnly has named.
+var ErrReadOnly = app.ErrReadOnly
 
 // Main runs the app as a node of a fleet, and never returns. Call it from main.
 func Main(app App) {

@@ -145,5 +145,6 @@ func (n *Node) forget(purged func(cell string) bool) {
 	n.Rehearsal.Forget(purged)
 	n.Comparison.Forget(purged)
 	n.Kernel.Running.Forget(purged)
+	n.Kernel.Memos.Forget(purged)
 	n.Migrator.Forget(purged)
 }

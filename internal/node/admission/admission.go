@@ -132,7 +132,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 			}
 			return rejection, nil
 		}
-		work, commit = q.Job(), kernel.CommitRequest
+		work, commit = q.Job(), q.Commit
 	}
 	work.Arrived, work.Expires, work.Bytes = arrived, r.Expires, int64(len(r.Body))
 	work.Observer = s.Sampler.ObserverOf(r)

@@ -27,9 +27,10 @@ const (
 
 	// These have no transaction.
 
-	OnAdmit  // Request, Answer: OK, Caller
-	OnSignal // Name is the socket's, Data, Binary: OK says that the message is a signal
-	OnTask   // Closure, from Go or Start: Result
+	OnAdmit    // Request, Answer: OK, Caller
+	OnReadOnly // Request: OK says that the request only reads
+	OnSignal   // Name is the socket's, Data, Binary: OK says that the message is a signal
+	OnTask     // Closure, from Go or Start: Result
 )
 
 // Event is what the app is called about. A Runtime must not change the bytes or the header, since the event may come again.

@@ -50,6 +50,8 @@ type Host interface {
 	Query(query string, args []driver.NamedValue) (Rows, error)
 	// Fetching reports whether a statement or an effect is waiting for the cell's bytes.
 	Fetching() bool
+	// Memory returns the values that the app keeps for the cell, or nil if the event has no transaction.
+	Memory() Memory
 	// Do carries out an effect. One that is part of a transaction is undone with that, or with a savepoint, unless it is Go.
 	// ctx matters only to Progress and Transact, which wait.
 	Do(ctx context.Context, e Effect) (Reply, error)

@@ -57,6 +57,7 @@ type Session struct {
 	restamped     bool  // the connection knows the state that the session has made
 	patched       bool  // Finish has copied what the session wrote
 	failure       error // lasts for the rest of the session
+	writeRefusal  error // is from ForbidWrites
 	changesBefore int64
 	askedDeletion bool // a savepoint may have undone that
 	// added has the features that the session may have created, and touched those that it has written to.
@@ -149,6 +150,9 @@ func (s *Session) asApp(f func(*conn) error) error {
 		err := f(c)
 		c.deletions.added.note(c.policy.fills...)
 		s.blameLateTables(err)
+		if refusal := s.checkReadOnly(c); refusal != nil {
+			return refusal
+		}
 		if refusal := s.keepUserVersion(c); refusal != nil {
 			err = refusal
 		}
@@ -184,6 +188,9 @@ func (s *Session) Fail(err error) {
 		s.failure = err
 	}
 }
+
+// Err returns why the session has failed, if it has.
+func (s *Session) Err() error { return s.use(func(*conn) error { return nil }) }
 
 func (s *Session) begin() error {
 	return s.use(func(c *conn) error {

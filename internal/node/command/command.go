@@ -21,26 +21,33 @@ func Refuse(status int, err error) error { return &rpc.Error{Status: status, Mes
 // ErrEmptyCell refuses a command about a cell that does not exist.
 var ErrEmptyCell = Refuse(http.StatusNotFound, errors.New("the cell is empty"))
 
-// Operate runs an operator's job in the cell's turn. The job's own refusal may tell
-// what the cell holds, so that too waits for the proof.
-func Operate[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, blind bool, run func(*kernel.Call) (T, error)) (_ T, refusal, err error) {
-	type verdict struct {
-		result  T
-		refusal error
+// verdict is the end of an operator's job. Its refusal may tell what the cell holds, so that too waits for the proof.
+type verdict[T any] struct {
+	result  T
+	refusal error
+}
+
+func jobOf[T any](run func(*kernel.Call) (T, error)) kernel.Job[verdict[T]] {
+	return kernel.Job[verdict[T]]{
+		Run: func(c *kernel.Call) (verdict[T], error) {
+			result, err := run(c)
+			return verdict[T]{result: result}, err
+		},
+		Undone: func(_ *kernel.Call, _ verdict[T], failure error) (verdict[T], error) {
+			return verdict[T]{refusal: failure}, nil
+		},
 	}
-	var v verdict
+}
+
+// Operate runs an operator's job in the cell's turn.
+func Operate[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, blind bool, run func(*kernel.Call) (T, error)) (none T, refusal, err error) {
 	if refusal := CheckName(cell); refusal != nil {
-		return v.result, refusal, nil
+		return none, refusal, nil
 	}
 	k.Stats.Visit()
-	v, err = kernel.Transact(ctx, k, class, cell, kernel.Job[verdict]{
-		Blind: blind,
-		Run: func(c *kernel.Call) (verdict, error) {
-			result, err := run(c)
-			return verdict{result: result}, err
-		},
-		Undone: func(_ *kernel.Call, _ verdict, failure error) (verdict, error) { return verdict{refusal: failure}, nil },
-	})
+	job := jobOf(run)
+	job.Blind = blind
+	v, err := kernel.Transact(ctx, k, class, cell, job)
 	return v.result, v.refusal, err
 }
 
@@ -59,13 +66,31 @@ func ForOperator(refusal, err error, writes bool) error {
 
 // Examine is Operate for reading a cell that must not be empty.
 func Examine[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, run func(*kernel.Call) (T, error)) (T, error) {
-	result, refusal, err := Operate(ctx, k, class, cell, false, func(c *kernel.Call) (none T, _ error) {
+	result, refusal, err := Operate(ctx, k, class, cell, false, unlessEmpty(run))
+	return result, ForOperator(refusal, err, false)
+}
+
+// Scan is Examine on a snapshot. It holds up none of the cell's other work, and so may take until ctx ends.
+func Scan[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, run func(*kernel.Call) (T, error)) (none T, _ error) {
+	if refusal := CheckName(cell); refusal != nil {
+		return none, refusal
+	}
+	k.Stats.Visit()
+	v, proof, err := kernel.Read(ctx, k, class, cell, kernel.ReadJob[verdict[T]]{Job: jobOf(unlessEmpty(run)), Scans: true})
+	// Safeguard: an operator's read waits for the commits that it shows.
+	if err == nil {
+		err = kernel.Prove(ctx, proof)
+	}
+	return v.result, ForOperator(v.refusal, err, false)
+}
+
+func unlessEmpty[T any](run func(*kernel.Call) (T, error)) func(*kernel.Call) (T, error) {
+	return func(c *kernel.Call) (none T, _ error) {
 		if kernel.IsEmpty(c.View.Info()) {
 			return none, ErrEmptyCell
 		}
 		return run(c)
-	})
-	return result, ForOperator(refusal, err, false)
+	}
 }
 
 // IsGone reports whether Examine failed because the node no longer has anything of the cell.

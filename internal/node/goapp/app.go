@@ -20,6 +20,7 @@ import (
 type App struct {
 	Handler     http.Handler
 	Admit       func(w http.ResponseWriter, r *http.Request) (caller string, ok bool)
+	ReadOnly    func(r *http.Request) bool
 	Migrations  []string
 	Check       func(ctx context.Context) error
 	OnTimer     func(ctx context.Context, name string, payload []byte) error
@@ -50,7 +51,7 @@ func (a App) Validate() error {
 func (a App) Manifest() app.Manifest {
 	m := app.Manifest{Migrations: a.Migrations, Kinds: app.OnRequest | app.OnTask | app.OnTransact}
 	for kind, has := range map[app.Kind]bool{
-		app.OnAdmit: a.Admit != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
+		app.OnAdmit: a.Admit != nil, app.OnReadOnly: a.ReadOnly != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
 		app.OnTimer: a.OnTimer != nil, app.OnMail: a.OnMail != nil, app.OnResult: a.OnResult != nil, app.OnProgress: a.OnProgress != nil,
 		app.OnMessage: a.OnMessage != nil, app.OnSignal: a.OnSignal != nil, app.OnDrain: a.OnDrain != nil, app.OnClose: a.OnClose != nil,
 	} {

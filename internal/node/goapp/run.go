@@ -30,6 +30,10 @@ func (a App) Run(ctx context.Context, e app.Event, host app.Host) (out app.Outco
 		a.serve(e.Answer, newRequest(ctx, &e.Request), host)
 	case app.OnAdmit:
 		out.Caller, out.OK = a.admit(e.Answer, newRequest(ctx, &e.Request))
+	case app.OnReadOnly:
+		r := newRequest(ctx, &e.Request)
+		defer removeUploads(r)
+		out.OK = a.ReadOnly(r)
 	case app.OnOrigin:
 		out.OK = a.AllowOrigin(e.Name)
 	case app.OnCheck:

@@ -6,9 +6,11 @@ import (
 	"database/sql"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/memo"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -56,10 +58,13 @@ type Call struct {
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
+	// readOnly is from ForbidWrites.
+	readOnly atomic.Bool
 
-	// library is held during WhileAppRuns, and guards appReturned.
+	// library is held during WhileAppRuns, and guards appReturned and usedMemory.
 	library     sync.Mutex
 	appReturned bool
+	usedMemory  *memo.Memory
 
 	// mu guards what the app's goroutines may set.
 	mu sync.Mutex
@@ -103,6 +108,11 @@ func (c *Call) CheckSurvivable(e Event) error {
 // RunApp brings the cell's schema up to date and runs f, which may Deliver an event to the app. After an error, the session must be undone.
 func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 	v := c.View
+	if v.isSnapshot() {
+		if err := c.beginRead(); err != nil {
+			return err
+		}
+	}
 	if err := c.kernel.enter(v, e); err != nil {
 		return err
 	}

@@ -21,6 +21,11 @@
 // error after which a job may have taken effect. A caller that needs several transactions in one turn takes that
 // from the scheduler, and calls [CommitInTurn].
 //
+// # A read
+//
+// [Read] runs a job on a snapshot of the cell's latest commit. It takes no turn, so any number run beside the cell's writer. It is supervised and
+// proved as a transaction is, but steps 4 and 5 are left out.
+//
 // # The app
 //
 // The app is behind an app.Runtime. [Call.Deliver] gives it an event, and it answers through the call's [Host].

@@ -56,6 +56,9 @@ func (h Host) Fetching() bool { return h.Call.View.reading.Load() }
 
 // Do goes to the hooks of the call's own kernel, so a call on a copy reaches nothing of the live node's.
 func (h Host) Do(ctx context.Context, e app.Effect) (app.Reply, error) {
+	if err := h.Call.checkEffect(e); err != nil {
+		return app.Reply{}, err
+	}
 	return h.Call.hooks.Do(ctx, h.Call, e)
 }
 

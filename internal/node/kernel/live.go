@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/blackbox"
+	"sluice.dev/sluice/internal/node/memo"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -28,6 +29,7 @@ type Live struct {
 	Stats      *Stats
 	Evidence   *evidence.Tally
 	Migrations Migrations
+	Memos      *memo.Store
 
 	hooks      Hooks
 	liveHooks  LiveHooks
@@ -49,7 +51,7 @@ func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live,
 	k := &Live{
 		Program: program,
 		Engine:  e, Scheduler: sched.New(config.Limits), Clock: clock.System(),
-		Stats: newStats(), Evidence: evidence.NewTally(),
+		Stats: newStats(), Evidence: evidence.NewTally(), Memos: memo.NewStore(config.Limits.MemoryBytes / memoShare),
 	}
 	handlers := k.Scheduler.Gate.Most()
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))

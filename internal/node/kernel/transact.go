@@ -196,6 +196,7 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 	if o.change != nil && o.change.Wake != txn.Info().Wake { // However long ago its work began, a preview must not sleep through this.
 		k.Stats.Touch()
 	}
+	k.noteCommit(o.call, o.change)
 	k.liveHooks.Committed(o.call, proof)
 	for _, f := range after {
 		if f != nil {
@@ -300,7 +301,7 @@ func inOneSession[T any](c *Call, blind bool, first []celldb.Tables, f func(*Cal
 	session.MakeFirst(first)
 	c.DB, o.call = session, c
 	o.result, o.err = f(c)
-	if o.err != nil {
+	if o.err != nil || c.View.isSnapshot() {
 		return o
 	}
 	o.change, o.err = c.finish(info.Wake)

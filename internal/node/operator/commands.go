@@ -25,13 +25,13 @@ import (
 const (
 	// maxResultBytes bounds the answer to an operator's query.
 	maxResultBytes = 16 << 20
-	// maxQueryTime is short enough that the requests which wait behind a query are not refused.
+	// maxQueryTime is short enough that the requests which wait behind a statement that writes are not refused. A query takes a core from them.
 	maxQueryTime = sched.MaxCellWait / 2
 	// abandonQueryTime is for a statement that is inside one of SQLite's functions, where it cannot be interrupted.
 	abandonQueryTime = maxQueryTime + time.Second
 )
 
-var errSlowQuery = fmt.Errorf("the query held its cell for %v and was stopped: export the cell and query the file", maxQueryTime)
+var errSlowQuery = fmt.Errorf("the query took %v and was stopped: export the cell and query the file", maxQueryTime)
 
 // Commands carries out what operators ask about single cells.
 type Commands struct {
@@ -77,7 +77,7 @@ func (op *Commands) List(ctx context.Context, f cellops.Filter) (cellops.Listing
 
 // Inspect describes a cell.
 func (op *Commands) Inspect(ctx context.Context, t cellops.Target) (cellops.Details, error) {
-	return command.Examine(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Details, error) {
+	return command.Scan(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Details, error) {
 		details, err := cellfile.Describe(c.DB)
 		next := details.Wake // A cell also wakes for Sluice's own work.
 		details.Info, details.Node = c.View.Info(), op.kernel.Name
@@ -91,7 +91,7 @@ func (op *Commands) Query(ctx context.Context, t cellops.Target) (cellops.Result
 	if !t.Past.IsZero() {
 		return op.queryPast(ctx, t)
 	}
-	return command.Examine(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Result, error) {
+	return command.Scan(ctx, op.kernel, sched.Request, t.Cell, func(c *kernel.Call) (cellops.Result, error) {
 		ctx, cancel := context.WithTimeoutCause(ctx, maxQueryTime, errSlowQuery)
 		defer cancel()
 		defer c.AbandonAfter(abandonQueryTime, command.Refuse(http.StatusBadRequest, errSlowQuery))()

@@ -19,18 +19,19 @@ type verdict struct {
 	admitted
 }
 
-// admitted is what a request takes with it from App.Admit.
+// admitted is what a request takes with it from App.Admit and App.ReadOnly.
 type admitted struct {
+	access access
 	caller string
 	// header is what the handler's answer begins with.
 	header http.Header
 	took   time.Duration
 }
 
-// Admit asks the app who sent the request. It neither waits for the cell nor reads it. It returns
+// Admit asks the app who sent the request, and whether it only reads. It neither waits for the cell nor reads it. It returns
 // the rejection, or nil if the request may go on.
 func (q *Attempt) Admit(ctx context.Context, k *kernel.Live, arrived time.Time) (*link.Response, error) {
-	if !k.App.Has(app.OnAdmit) {
+	if !k.App.Has(app.OnAdmit) && !q.mayBeReadOnly() {
 		return nil, nil
 	}
 	a, err := q.judge(ctx, k, arrived)
@@ -56,7 +57,7 @@ func (q *Attempt) AdmitIn(c *kernel.Call) (rejection reply.Answer, _ error) {
 	return a.rejection, err
 }
 
-// judge runs App.Admit.
+// judge runs App.Admit and App.ReadOnly.
 func (q *Attempt) judge(caller context.Context, k *kernel.Live, arrived time.Time) (verdict, error) {
 	ran, err := kernel.Beside(caller, k, q.Cell, int64(len(q.Body)), arrived, q.callAdmit)
 	switch {
@@ -80,10 +81,16 @@ func (q *Attempt) callAdmit(c *kernel.Call) (a verdict, _ error) {
 	e := kernel.NewEvent("Admit", q.ID, 0)
 	e.Name = q.Method + " " + target.Path
 	c.View.Conduct.Asked(q.Request, target.Path)
-	w, ok := q.recorder(nil), false
-	err = c.RunBeside(e, func(ctx context.Context) error {
-		out, err := c.Deliver(ctx, q.forApp(app.OnAdmit, target, w))
-		a.caller, ok = out.Caller, out.OK
+	w, ok := q.recorder(nil), true
+	err = c.RunBeside(e, func(ctx context.Context) (err error) {
+		if c.App.Has(app.OnAdmit) {
+			var out app.Outcome
+			out, err = c.Deliver(ctx, q.forApp(app.OnAdmit, target, w))
+			a.caller, ok = out.Caller, out.OK
+		}
+		if ok && err == nil {
+			a.access, err = q.askAccess(ctx, c)
+		}
 		return err
 	})
 	switch {

@@ -157,6 +157,9 @@ func (q *Attempt) CallApp(c *kernel.Call) (reply.Answer, error) {
 			http.Error(w, "this origin may not open WebSockets: see sluice.App.AllowOrigin", http.StatusForbidden)
 			return nil
 		}
+		if err := q.restrict(ctx, c); err != nil {
+			return err
+		}
 		return c.Notify(ctx, q.forApp(app.OnRequest, target, w))
 	})
 	if err != nil {

@@ -6,7 +6,8 @@
 //  1. Memory. Requests in progress hold at most a quarter of it, and large ones half of that: see [Budget].
 //     Only a few transactions move large values at once: see [Slots] and [Uploads].
 //  2. The cell. Its jobs run one at a time, each in a [Turn]. One is refused if it would wait longer than
-//     expectedCellWait, or if the cell's queue would hold over half of what large requests may.
+//     expectedCellWait, or if the cell's queue would hold over half of what large requests may. Jobs that only read take
+//     no turn: see [Reader].
 //  3. The processor. Jobs pass the [Gate] in the order in which they came to the node: two for each core, and more while a core
 //     is idle. A new request is refused once the oldest that has not had a look at its cell has waited for maxGateWait.
 //

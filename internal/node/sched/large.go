@@ -27,7 +27,7 @@ func NewSlots(limits launch.Limits) Slots {
 	return make(Slots, max(limits.MemoryBytes/slotShare/max(limits.BodyBytes, largeBytes), 1))
 }
 
-// Meter is one transaction's use of the slots.
+// Meter is one transaction's use of the slots. The zero Meter takes none.
 type Meter struct {
 	slots Slots
 	bytes int64
@@ -40,7 +40,7 @@ func (s Slots) Meter() Meter { return Meter{slots: s} }
 // Add counts bytes, and waits for a slot if they make the transaction large.
 func (m *Meter) Add(ctx context.Context, bytes int64) error {
 	m.bytes += bytes
-	if m.taken || m.bytes < largeBytes {
+	if m.taken || m.slots == nil || m.bytes < largeBytes {
 		return nil
 	}
 	patience := time.NewTimer(MaxCellWait)
@@ -88,3 +88,6 @@ func (u Uploads) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 	}
 	return sync.OnceFunc(func() { u.room.Release(bytes) }), nil
 }
+
+// Bytes is the sum of what Add has counted.
+func (m *Meter) Bytes() int64 { return m.bytes }

@@ -28,6 +28,8 @@ type queue struct {
 	bytes   int64
 	// pace is a moving average of the time from one turn to the next.
 	pace time.Duration
+	// doorway is set only in a queue of readers.
+	doorway *doorway
 }
 
 // ticket is a job's place in a cell's queue.

@@ -31,6 +31,8 @@ type Scheduler struct {
 	Gate    *Gate
 	// cells gives transactions their turns, and beside gives them to calls that have no transaction.
 	cells, beside *queues
+	// readers gives places to the jobs that run on snapshots.
+	readers *queues
 	// others lines up each cell's work that is no request, so that only the first of it goes on to the backlog and to cells.
 	others *queues
 	// tasks lines up each cell's tasks' transactions, so that only one waits in others, and they never crowd out its timers and mail.
@@ -50,6 +52,8 @@ func New(limits launch.Limits) *Scheduler {
 		// One cell may take half of the room for large requests, and an eighth of the handlers.
 		cells: newQueues(memory.largeLimit/2, 1), others: newQueues(memory.largeLimit/2, 1), beside: newQueues(memory.largeLimit/2, handlers/8),
 		tasks: newQueues(0, 1), heavy: newQueues(0, 1),
+		// Its reads may take a quarter of the handlers.
+		readers: newQueues(memory.largeLimit/2, handlers/4),
 	}
 }
 

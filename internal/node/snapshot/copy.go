@@ -86,15 +86,37 @@ func (f followed) Commit(change *engine.Change) (engine.Proof, error) {
 }
 
 // Copy returns a spool that has the cell as it was at some moment of the call.
-func (cp *Copier) Copy(ctx context.Context, class sched.Class, cell string) (file celldb.Spool, size int64, err error) {
-	file, err = cp.NewSpool(ctx)
-	if err == nil {
-		err = cp.WithCopy(ctx, class, cell, file, func(_ *kernel.Call, copied *io.SectionReader) error {
-			size = copied.Size()
-			return nil
-		})
+func (cp *Copier) Copy(ctx context.Context, class sched.Class, cell string) (celldb.Spool, int64, error) {
+	type spooled struct {
+		file celldb.Spool
+		size int64
 	}
-	return file, size, err
+	whole, err := command.Scan(ctx, cp.kernel, class, cell, func(c *kernel.Call) (spooled, error) {
+		size := c.View.Info().Bytes
+		spool, err := cp.NewSpool(ctx)
+		chunk := make([]byte, min(Chunk, size))
+		for at := int64(0); at < size && err == nil; at += Chunk {
+			err = copyChunk(spool, c.View, chunk[:min(Chunk, size-at)], at)
+		}
+		if err != nil {
+			_ = spool.Close() // The job may run again, with a spool of its own.
+			return spooled{}, err
+		}
+		return spooled{spool, size}, spool.Truncate(size)
+	})
+	return whole.file, whole.size, err
+}
+
+// copyChunk writes nothing for zeros, so free pages take no disk.
+func copyChunk(to io.WriterAt, from io.ReaderAt, chunk []byte, at int64) error {
+	if read, err := from.ReadAt(chunk, at); read < len(chunk) {
+		return err
+	}
+	if patch.IsZero(chunk) {
+		return nil
+	}
+	_, err := to.WriteAt(chunk, at)
+	return err
 }
 
 // WithCopy copies a cell to a spool, and calls f in the cell's turn when the two are equal. It returns once that turn is proved.
@@ -139,13 +161,7 @@ func (c *cellCopy) advance(txn engine.Reading) (bool, error) {
 	chunk := make([]byte, min(Chunk, size))
 	for began := time.Now(); c.copied < size && time.Since(began) < TurnTime; c.copied += int64(len(chunk)) {
 		chunk = chunk[:min(int64(len(chunk)), size-c.copied)]
-		if read, err := txn.ReadAt(chunk, c.copied); read < len(chunk) {
-			return false, err
-		}
-		if patch.IsZero(chunk) { // Free pages take no disk.
-			continue
-		}
-		if _, err := c.file.WriteAt(chunk, c.copied); err != nil {
+		if err := copyChunk(c.file, txn, chunk, c.copied); err != nil {
 			return false, err
 		}
 	}

@@ -1,0 +1,40 @@
+package sluice
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+
+	"sluice.dev/sluice/internal/node/app"
+)
+
+// Memo returns the cell's value for key. If there is none, it calls load and keeps the result in memory, unless load fails.
+// It is for what is slow to build from the cell's rows, such as a parsed document.
+//
+// A value outlasts the cell's transactions. So a handler that changes the rows must change the value too, or call [Forget].
+// All of a cell's values are dropped when a transaction that has used one is undone, when the cell moves, and when anything but the
+// app changes it, such as a restore. A ROLLBACK TO of the handler's own drops none. A rehearsal gets values of its own.
+//
+// Requests that App.ReadOnly names get other values than handlers that write. They share those until the cell's next commit, and must not change them.
+//
+// Values take up to an eighth of limits.memory, and those of the cells that were used longest ago go first. A value counts as four times the bytes
+// that were read to load it. If that is far off, give it a method MemoBytes() int.
+func Memo[T any](ctx context.Context, key string, load func() (T, error)) (T, error) {
+	kept, err := memory(ctx).Value(key, func() (any, error) { return load() })
+	value, fits := kept.(T)
+	if !fits && kept != nil {
+		return value, fmt.Errorf("the memo %q has the type %T, not %v", key, kept, reflect.TypeFor[T]())
+	}
+	return value, err
+}
+
+// Forget drops the cell's value for key, so that the next call of [Memo] loads it again.
+func Forget(ctx context.Context, key string) { memory(ctx).Forget(key) }
+
+func memory(ctx context.Context) app.Memory {
+	m := host(ctx).Memory()
+	if m == nil {
+		panic(noTransaction)
+	}
+	return m
+}

@@ -31,6 +31,15 @@ var safeguards = []safeguard{
 		{Safeguard: "a cell's own record of its restore", Old: "overwrite.LastRestore(c) == int64(order.ID)", New: "false"},
 		{Safeguard: "a cell's history shows that it has had a restore", Old: "return HadIt, cellops.Origin{}", New: "return Restored, cellops.Origin{Maker: cellops.ByRestore, Impact: cellops.Replaced, Restore: o.ID, Undoes: 1}"},
 	}},
+	{"what a snapshot keeps", "TestReadsOnSnapshotsThroughFaults", "wrong answer: ", []mutant.Removal{
+		{Safeguard: "a snapshot keeps what a commit overwrites", Old: "b.preserve(c, d.Patch, true)", New: ""},
+	}},
+	{"a memo for each commit", "TestReadsOnSnapshotsThroughFaults", "(not linearizable|wrong answer): ", []mutant.Removal{
+		{Safeguard: "readers do not share the writer's memos", Old: "c.Cell, v.Info().Commit", New: `c.Cell+"/", 0`},
+	}},
+	{"the end of a memo at a restore", "TestReadsOnSnapshotsThroughRestores", "nothing explains", []mutant.Removal{
+		{Safeguard: "a change from outside drops a memo", Old: "c.Foreign,", New: ""},
+	}},
 	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Removal{
 		{Safeguard: "evidence that is newer than the last move", Old: "n.Answers && n.Report.Nonce > v.Barrier && v.Since(n.Asked) < timing.Evidence", New: "n.Report != nil && timing.Evidence > 0"},
 	}},

@@ -33,20 +33,24 @@ type restoreRun struct {
 // slowRestores has a byte budget under which a fleet's restore lasts long enough for faults to strike it.
 var slowRestores = settings(3, noWatch+", bytesPerSecond: 4MB") + "limits: {memory: 512MiB, cores: 1, handler: 10s}\n"
 
-// Each kind of restore is struck by the loss of a node and of the leader. Under -long, random faults follow.
-func TestRestoresOnMixedWork(t *testing.T) {
+func startRestoreRun(t *testing.T, fleetFile string) *restoreRun {
 	if *wrongClocks {
 		t.Skip("history follows the wall clock")
 	}
 	r := &restoreRun{run: startRun(t, mixed.Program), random: mathrand.New(mathrand.NewPCG(*seed, 3)), harm: deck[card]{all: cards()}, backups: t.TempDir()}
-	r.Apply(slowRestores)
+	r.Apply(fleetFile)
 	r.converge()
 	r.load = mixed.StartRewinding(t.Context(), mixed.Options{
 		Fleet: notes, Gateways: r.GatewayAddrs(), Admin: r.Admin, Dir: t.TempDir(), Cells: sized(60, 120), Seed: *seed, Patience: testcluster.Patience,
 	})
 	t.Cleanup(r.load.Stop)
 	r.copyDisks()
+	return r
+}
 
+// Each kind of restore is struck by the loss of a node and of the leader. Under -long, random faults follow.
+func TestRestoresOnMixedWork(t *testing.T) {
+	r := startRestoreRun(t, slowRestores)
 	rounds := []func([]card){r.restoreToATime, r.restoreBeforeARelease, r.restoreCells, r.restoreABackup}
 	losses := slices.CompactFunc(slices.DeleteFunc(cards(), func(c card) bool {
 		return (c.name != "kill a node and wipe its files" || c.victim != aHost) && (c.name != "crash" || c.victim != theLeader)
@@ -58,7 +62,10 @@ func TestRestoresOnMixedWork(t *testing.T) {
 	for began := time.Now(); *long && time.Since(began) < *length && !t.Failed(); r.converge() {
 		pick(r.random, rounds)([]card{r.harm.deal(r.random), r.harm.deal(r.random)})
 	}
+	r.audit()
+}
 
+func (r *restoreRun) audit() {
 	r.load.Stop()
 	r.verify()
 	counts, err := r.load.Audit()

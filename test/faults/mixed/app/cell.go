@@ -38,11 +38,18 @@ func value[T any](ctx context.Context, query string, args ...any) (found T, err 
 }
 
 func length(ctx context.Context) (int64, error) {
-	return value[int64](ctx, `SELECT coalesce(max(at), 0) FROM journal`)
+	at, err := keptLength(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return *at, nil
 }
 
 // record adds an entry to the journal, and announces it.
 func record(ctx context.Context, o op.Op, later bool) error {
+	if err := countEntry(ctx); err != nil {
+		return err
+	}
 	at, err := value[int64](ctx, `INSERT INTO journal (id, later) VALUES (?, ?) RETURNING at`, o.ID, later)
 	if err != nil {
 		return err

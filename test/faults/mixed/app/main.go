@@ -41,7 +41,7 @@ func main() {
 		if err := json.Unmarshal([]byte(r.URL.Query().Get("op")), &o); err != nil {
 			return nil, err
 		}
-		return read(r.Context(), o)
+		return readSlowly(r.Context(), o)
 	}))
 	mux.Handle("POST /errand", answer(begin))
 	mux.Handle("POST /close", answer(func(r *http.Request) ([]byte, error) { return nil, sluice.Purge(r.Context()) }))
@@ -60,6 +60,7 @@ func main() {
 	sluice.Main(sluice.App{
 		Migrations: migrations,
 		Admit:      admit,
+		ReadOnly:   readOnly(),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Mixed-Version", version)
 			switch fault {

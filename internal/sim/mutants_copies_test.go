@@ -24,7 +24,7 @@ func TestEachSafeguardOfAWarmFailoverIsMissed(t *testing.T) {
 		{removal{"a purge that ends the download of a warm copy", "k.interrupt(ctx, fleetID, erased)", "ctx.Err()"}, keeper, onItsWay},
 		{removal{"a purge that overtakes the read of a lease", "r.named == nil || ", ""}, keeper, onItsWay},
 		{removal{"no warm copies of a deleted fleet", "k.deleted[o.FleetID]", "false"}, keeper, "TestADeletedFleetGetsNoCopiesAgain"},
-		{removal{"deleting a warm copy that no lease names", "needed.has(name, f.onDisk[name])", "true"}, keeper, "TestACopyFollowsItsLeaseAndCostsNothingAtRest"},
+		{removal{"deleting a warm copy that no lease names", "needed.has(name, f.onDisk[name].Size)", "true"}, keeper, "TestACopyFollowsItsLeaseAndCostsNothingAtRest"},
 		{removal{"reading the lease of a warm copy again", " || now-c.confirmed >= reread", ""}, keeper, expiry},
 		{removal{"warm copies that no leader asks for", "now-f.ordered >= abandoned", "false"}, keeper, expiry},
 		{removal{"warm copies whose leases cannot be read", "now-c.confirmed >= unconfirmed", "false"}, keeper, expiry},

@@ -82,7 +82,7 @@ var mutants = []removal{
 	{"sparing packs that a swap may yet name", "key >= awaited", `awaited == ""`},
 	{"sparing a split range's packs", "l.Revision, users)", "l.Revision, users[:1])"},
 	{"keeping a log that a lease needs", " || needed.Load()", ""},
-	{"verifying local files", "if err == nil && verify(data) == nil {", "if _ = verify(data); err == nil {"},
+	{"verifying local files", "verify(data) == nil:", "(verify(data) == nil || true):"},
 	{"a second witness to an exit", "err == nil && !serving", "err == nil || !serving"},
 	{"a read lease that counts suspension", "p.wallSteps + time.Duration(float64(w.now)*p.rate)", "p.wallSteps + time.Duration(float64(max(w.now, p.suspendedUntil)-p.missed)*p.rate)"},
 	{"the janitor", "go janitor.run()", "_ = janitor"},

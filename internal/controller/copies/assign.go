@@ -145,7 +145,7 @@ func (a assignment) place(c candidate, h *Host) {
 
 func (a assignment) order(c candidate, h *Host) {
 	for _, r := range c.Ranges {
-		a.orders[h.Name] = append(a.orders[h.Name], host.WantedCopy{Range: r.Range, Revision: r.Revision})
+		a.orders[h.Name] = append(a.orders[h.Name], host.WantedCopy{Range: r.Range, Revision: r.Revision, WorkingSet: r.WorkingSet})
 	}
 }
 

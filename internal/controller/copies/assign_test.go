@@ -25,7 +25,7 @@ func cluster(nodesPerHost int, zones ...int) World {
 			for range nodesPerHost {
 				n := Holder{Host: h.Name, Zone: h.Zone}
 				for _, span := range spans[:rangesPerNode] {
-					n.Ranges = append(n.Ranges, Range{span, 1, rangeBytes})
+					n.Ranges = append(n.Ranges, Range{span, 1, rangeBytes, 0})
 				}
 				w.Holders, spans = append(w.Holders, n), spans[rangesPerNode:]
 			}
@@ -210,8 +210,8 @@ func TestOnlyWhatIsUpToDateAndWithinReachIsCovered(t *testing.T) {
 }
 
 func TestACopyIsNoLargerThanItsNodesDisk(t *testing.T) {
-	census := &control.Report{Storage: control.Storage{Loads: []control.RangeLoad{{Range: 4, Bytes: 60, Revision: 7}, {Range: 5, Bytes: 60}}}}
-	if got, want := OnDisk([]keyspace.Range{4, 5, 6}, census, 100), []Range{{4, 7, 60}, {6, 0, 0}}; !reflect.DeepEqual(got, want) {
+	census := &control.Report{Storage: control.Storage{Loads: []control.RangeLoad{{Range: 4, Bytes: 60, Revision: 7}, {Range: 5, Bytes: 60}, {Range: 7, Bytes: 900, DiskBytes: 30, WorkingSet: 2}}}}
+	if got, want := OnDisk([]keyspace.Range{4, 5, 6, 7}, census, 100), []Range{{4, 7, 60, 0}, {6, 0, 0, 0}, {7, 0, 30, 2}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -41,10 +41,14 @@ type Holder struct {
 type Range struct {
 	keyspace.Range
 	Revision uint64
-	Bytes    int64
+	// Bytes is the size of its copy.
+	Bytes int64
+	// WorkingSet is as in control.RangeLoad.
+	WorkingSet uint64
 }
 
-// OnDisk returns as many of a node's ranges as fit in its limit on disk, with what its last census says of them. That may be nil.
+// OnDisk returns the ranges that a node has on its disk, whole or in part, with what its last census says of them. That may be nil.
+// A node of protocol 4 has as many whole ones as fit in its limit on disk.
 func OnDisk(held []keyspace.Range, census *control.Report, limit int64) (ranges []Range) {
 	loads := map[keyspace.Range]control.RangeLoad{}
 	if census != nil {
@@ -53,8 +57,10 @@ func OnDisk(held []keyspace.Range, census *control.Report, limit int64) (ranges 
 		}
 	}
 	for _, span := range held {
-		if l := loads[span]; l.Bytes <= limit {
-			ranges, limit = append(ranges, Range{span, l.Revision, l.Bytes}), limit-l.Bytes
+		if l := loads[span]; l.WorkingSet != 0 {
+			ranges = append(ranges, Range{span, l.Revision, l.DiskBytes, l.WorkingSet})
+		} else if l.Bytes <= limit {
+			ranges, limit = append(ranges, Range{Range: span, Revision: l.Revision, Bytes: l.Bytes}), limit-l.Bytes
 		}
 	}
 	return ranges

@@ -20,6 +20,8 @@ type cache struct {
 	blocks []*block
 	hand   int
 	bytes  int64
+	// told is where takeReused goes on.
+	told int
 }
 
 type block struct {
@@ -28,6 +30,8 @@ type block struct {
 	number int64
 	place  int // in blocks
 	read   bool
+	// reused says that the block has been read from memory since the disk was last told so.
+	reused bool
 }
 
 const blockOverhead = 192
@@ -89,7 +93,7 @@ func (c *cache) get(of *cell, offset int64) patch.Extent {
 	if b == nil {
 		return patch.Extent{}
 	}
-	b.read = true
+	b.read, b.reused = true, true
 	return blockAt(b.number, b.data)
 }
 
@@ -196,4 +200,17 @@ func (c *cache) remove(b *block) {
 		b.cell.cached.set(b.number, nil)
 		c.bytes -= int64(cap(b.data)) + blockOverhead
 	}
+}
+
+// takeReused looks at the next so many blocks, and returns those that have been read since it last did.
+func (c *cache) takeReused(looks int) (reused []blockOfCell) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for range min(looks, len(c.blocks)) {
+		c.told = (c.told + 1) % len(c.blocks)
+		if b := c.blocks[c.told]; b.reused {
+			b.reused, reused = false, append(reused, blockOfCell{b.cell, b.number})
+		}
+	}
+	return reused
 }

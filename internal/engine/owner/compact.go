@@ -2,14 +2,12 @@ package owner
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -22,7 +20,6 @@ type compactor struct {
 	*life
 	table        *table
 	library      *library
-	copier       *copier
 	checkpointer *checkpointer
 	sweeper      *sweeper
 	archivist    *archivist
@@ -121,14 +118,14 @@ func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
 	h.mu.Lock()
 	current, layers := h.record, h.layers
 	h.mu.Unlock()
-	next, kept, fetch := current.Value, layers, c.library.fetchInOrder(ctx, max(len(layers), 1))
+	next, kept, fetch := current.Value, layers, c.library.fetchInOrder(ctx, layers, from)
 	if from == len(layers) {
 		layers = nil
 	} else {
 		next.Packs, kept = slices.Clone(next.Packs[:from]), slices.Clone(layers[:from])
 		// Safeguard: dividing a merge that is too large for one object.
 		for _, cells := range pack.Divide(layers[from:], h.span, c.MergedBytes) {
-			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch, &h.waits}, h.giver)
+			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch, &h.waits, h.isPartial()})
 			if err != nil {
 				return err
 			}
@@ -160,84 +157,29 @@ type merge struct {
 	cells  []string
 	fetch  pack.Fetch
 	waits  *storeWaits
+	// partial is that of the range's stock.
+	partial bool
 }
 
-func (m merge) write(to io.Writer) (pack.Layer, error) {
-	return pack.Compact(to, m.after, m.layers, m.cells, m.fetch)
-}
-
-// merge saves one pack.
-func (c *compactor) merge(ctx context.Context, m merge, giver lease.Node) (pack.Layer, error) {
-	merged, err := c.mergeOnDisk(ctx, m, giver)
-	if err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrRefused) {
-		return c.mergeWithoutDisk(ctx, m)
+// merge saves one pack. It merges once to learn the pack's name and size, and the upload merges again what the disk has not kept.
+func (c *compactor) merge(ctx context.Context, m merge) (pack.Layer, error) {
+	keep := keepAll
+	if m.partial {
+		// Safeguard: a merge that keeps cold slices off the disk.
+		keep = c.library.onDisk(m.layers)
 	}
-	return merged, err
-}
-
-// mergeOnDisk uploads the pack from a local copy, which it leaves on the shelf.
-func (c *compactor) mergeOnDisk(ctx context.Context, m merge, giver lease.Node) (merged pack.Layer, err error) {
-	var size int64
-	for _, l := range m.layers {
-		size += l.Pack.Size
-	}
-	local := c.library.shelf
-	if !local.CouldHold(2 * size) {
-		return merged, errNoRoom
-	}
-	for _, l := range m.layers {
-		_ = c.copier.copy(ctx, l.Pack, giver) // Without a copy, the blocks are read from the store.
-	}
-	err = local.Write(func(w io.Writer) (_ lease.Pack, err error) {
-		merged, err = m.write(w)
-		return merged.Pack, err
+	merged, err := c.library.draft(ctx, keep, func(to io.Writer) (pack.Layer, error) {
+		return pack.Compact(to, m.after, m.layers, m.cells, m.fetch)
 	})
 	if err != nil {
 		return merged, err
 	}
-	if err = c.uploadCopy(ctx, merged, m.waits); err != nil {
-		local.Drop(merged.Pack)
-	}
-	return merged, err
-}
-
-func (c *compactor) uploadCopy(ctx context.Context, l pack.Layer, waits *storeWaits) error {
-	file, err := c.library.shelf.OpenWarily(l.Pack)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	// The pack is about to be the only copy of its cells, and it went through a disk that may lie.
-	if err := l.Verify(file); err != nil {
-		return err
-	}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	if err := c.library.uploadUnlessRefused(ctx, l.Pack, localBody{file, giveUp}, waits); err != nil {
-		return err
+	// The pack is about to be the only copy of its cells, and the disk may lie. So each block is verified on its way to the store.
+	body := orGiveUp{pack.Remake(merged, m.layers, c.library.fetchCopied, m.fetch), giveUp}
+	if err = c.library.uploadUnlessRefused(ctx, merged.Pack, body, m.waits); err != nil {
+		c.library.shelf.Drop(merged.Pack)
 	}
-	return l.Verify(file)
-}
-
-// localBody is a file that is being uploaded. An upload is retried whatever went wrong, but a file that cannot be read will not get better.
-type localBody struct {
-	io.ReaderAt
-	giveUp context.CancelCauseFunc
-}
-
-func (b localBody) ReadAt(data []byte, offset int64) (int, error) {
-	n, err := b.ReaderAt.ReadAt(data, offset)
-	if n < len(data) {
-		b.giveUp(err)
-	}
-	return n, err
-}
-
-// mergeWithoutDisk merges once to learn the pack's name and size, and again as the upload reads it.
-func (c *compactor) mergeWithoutDisk(ctx context.Context, m merge) (pack.Layer, error) {
-	merged, err := m.write(io.Discard)
-	if err != nil {
-		return merged, err
-	}
-	return merged, c.library.uploadUnlessRefused(ctx, merged.Pack, pack.Remake(merged, m.layers, m.fetch), m.waits)
+	return merged, err
 }

@@ -1,12 +1,10 @@
 package owner
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/bytebudget"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -25,14 +24,13 @@ const (
 	// firstBudget holds until a controller gives the node its share.
 	firstBudget = 64 << 20
 	// stall is how long a source may send nothing.
-	stall         = 5 * time.Second
-	retryCopyWait = 2 * time.Second
-	forgetFailure = 10 * time.Minute
+	stall = 5 * time.Second
 )
 
-var errNoRoom = errors.New("the local disk cannot take the pack")
+var errOutgrown = errors.New("the node's packs no longer fit on its disk")
 
-// copier brings whole packs to the shelf, within the node's share of the byte budget.
+// copier brings packs to the shelf in bulk, from a peer or from the store, within the node's share of the byte budget.
+// stock.go decides which.
 type copier struct {
 	*life
 	table    *table
@@ -42,10 +40,14 @@ type copier struct {
 	copied   atomic.Int64
 	// peerFactor is as in control.Order.
 	peerFactor atomic.Int64
+	// outgrown says that the held ranges' packs were too large for the disk when warm last looked.
+	outgrown atomic.Bool
 
 	mu      sync.Mutex
 	running map[lease.Pack]*task
 	failed  map[lease.Pack]failure
+	// partialGivers has the Partial of each node's last Notice.
+	partialGivers map[string]bool
 }
 
 type failure struct {
@@ -53,10 +55,17 @@ type failure struct {
 	noRoom bool
 }
 
+// copyJob says where to get a pack: whatever the peer has of it, if there is one, and then the rest from the store, if fromStore.
+type copyJob struct {
+	pack      lease.Pack
+	peer      lease.Node
+	fromStore bool
+}
+
 func newCopier(l *life, t *table, s *shelf.Shelf) *copier {
 	return &copier{
 		life: l, table: t, shelf: s, budget: bytebudget.New(l.clock, firstBudget, 4*copyChunk),
-		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{},
+		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{}, partialGivers: map[string]bool{},
 	}
 }
 
@@ -74,67 +83,31 @@ func (c *copier) charge(n int64) {
 	c.budget.Owe(int(n))
 }
 
-// awaited reports whether p is missing and is meant to become resident.
-func (c *copier) awaited(p lease.Pack) bool {
-	if c.shelf.Has(p) || !c.shelf.Fits(p) {
-		return false
-	}
+// copyFrom returns once the shelf has what a peer has of p, or a copy from earlier. The work goes on if ctx ends.
+func (c *copier) copyFrom(ctx context.Context, p lease.Pack, peer lease.Node) error {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.failed[p].noRoom
-}
-
-// warm starts copies of the held ranges' missing packs, for the hottest ranges first.
-func (c *copier) warm() {
-	type wanted struct {
-		pack  lease.Pack
-		giver lease.Node
-		heat  uint64
+	t := c.running[p]
+	if !c.shelf.Has(p) {
+		t = c.start(copyJob{pack: p, peer: peer})
 	}
-	var missing []wanted
-	for _, h := range c.table.all() {
-		h.mu.Lock()
-		packs, indexing := h.record.Value.Packs, h.loading != nil
-		h.mu.Unlock()
-		for _, p := range packs {
-			if !c.shelf.Has(p) && c.shelf.Fits(p) && (!indexing || p.Size > smallPack) {
-				missing = append(missing, wanted{p, h.giver, h.requests.Load()})
-			}
-		}
-	}
-	slices.SortStableFunc(missing, func(a, b wanted) int { return cmp.Compare(b.heat, a.heat) })
-	most := c.turnstile.copies()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.failed, func(_ lease.Pack, f failure) bool { return c.clock.Now() > f.at+forgetFailure })
-	for _, w := range missing {
-		if f, failed := c.failed[w.pack]; len(c.running) < most && (!failed || c.clock.Now() > f.at+retryCopyWait) {
-			c.start(w.pack, w.giver)
-		}
-	}
-}
-
-// copy returns once p is on the shelf. The copy goes on if ctx ends.
-func (c *copier) copy(ctx context.Context, p lease.Pack, from lease.Node) error {
-	if c.shelf.Has(p) {
+	c.mu.Unlock()
+	if t == nil {
 		return nil
 	}
-	c.mu.Lock()
-	t := c.start(p, from)
-	c.mu.Unlock()
 	return t.wait(ctx)
 }
 
-// start returns the running copy of p. The caller has mu.
-func (c *copier) start(p lease.Pack, from lease.Node) *task {
+// start returns the running copy of the job's pack. The caller has mu.
+func (c *copier) start(job copyJob) *task {
+	p := job.pack
 	if c.running[p] == nil {
 		c.running[p] = startTask(func() error {
-			err := c.fetch(p, from)
+			err := c.fetch(job)
 			c.mu.Lock()
 			delete(c.running, p)
 			delete(c.failed, p)
-			if err != nil {
-				c.failed[p] = failure{c.clock.Now(), errors.Is(err, errNoRoom)}
+			if err != nil && job.fromStore {
+				c.failed[p] = failure{c.clock.Now(), errors.Is(err, shelf.ErrNoRoom)}
 			}
 			c.mu.Unlock()
 			if err == nil {
@@ -146,71 +119,110 @@ func (c *copier) start(p lease.Pack, from lease.Node) *task {
 	return c.running[p]
 }
 
-func (c *copier) fetch(p lease.Pack, from lease.Node) error {
-	if c.shelf.Has(p) {
-		return nil
+func (c *copier) fetch(job copyJob) (err error) {
+	p := job.pack
+	if job.peer.Name != "" && job.peer.Name != c.Node.Name && c.shelf.Lacks(p) > 0 {
+		err = c.fromPeer(p, c.Dial(job.peer))
 	}
-	release, ok := c.shelf.Reserve(p)
-	if !ok {
-		return errNoRoom
+	if !job.fromStore || errors.Is(err, shelf.ErrNoRoom) {
+		return err
 	}
-	defer release()
-	if from.Name != "" && from.Name != c.Node.Name {
-		err := c.download(p, &c.copied, max(c.peerFactor.Load(), 1), func(ctx context.Context) (io.ReadCloser, error) { return c.Dial(from).ReadPack(ctx, p) })
-		if err == nil || errors.Is(err, errNoRoom) {
-			return err
-		}
-	}
-	err := c.download(p, &c.restored, 1, func(ctx context.Context) (io.ReadCloser, error) {
-		return c.Store.Bucket.Open(ctx, p.Key(), 0, p.Size)
-	})
+	err = c.fromStore(p)
 	if errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.table.packs(), p) {
 		return c.damage.note(fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key()))
 	}
 	return err
 }
 
+// source is a stream of parts of a pack.
+type source struct {
+	open func(context.Context) (io.ReadCloser, error)
+	// next says which part of the pack follows in the stream. It ends with io.EOF.
+	next    func(io.Reader) (sparse.Span, error)
+	counter *atomic.Int64
+}
+
+// inChunks is the next of a source that sends the bytes of one span.
+func inChunks(rest sparse.Span) func(io.Reader) (sparse.Span, error) {
+	return func(io.Reader) (sparse.Span, error) {
+		chunk := sparse.Span{From: rest.From, To: min(rest.From+copyChunk, rest.To)}
+		if rest.From = chunk.To; chunk.Len() <= 0 {
+			return chunk, io.EOF
+		}
+		return chunk, nil
+	}
+}
+
+func (c *copier) fromPeer(p lease.Pack, peer Peer) error {
+	return c.download(p, max(c.peerFactor.Load(), 1), source{
+		open: func(ctx context.Context) (io.ReadCloser, error) { return peer.ReadPack(ctx, p) },
+		next: readSpanOf(p), counter: &c.copied,
+	})
+}
+
+// fromStore fetches all that the shelf lacks of p, in one request.
+func (c *copier) fromStore(p lease.Pack) error {
+	gaps := slices.Collect(sparse.Of(sparse.Span{To: min(p.Size, bucket.MaxObjectBytes)}).Without(c.shelf.Pages(p)).Spans(p.Size))
+	if len(gaps) == 0 {
+		return nil
+	}
+	span := sparse.Span{From: gaps[0].From, To: gaps[len(gaps)-1].To}
+	next := inChunks(span)
+	return c.download(p, 1, source{
+		open: func(ctx context.Context) (io.ReadCloser, error) {
+			return c.Store.Bucket.Open(ctx, p.Key(), span.From, span.Len())
+		},
+		next: func(body io.Reader) (sparse.Span, error) {
+			if c.outgrown.Load() { // A taker's first ranges may fit, and then the rest arrive.
+				return sparse.Span{}, errOutgrown
+			}
+			return next(body)
+		},
+		counter: &c.restored,
+	})
+}
+
 // download counts factor bytes as one against the budget.
-func (c *copier) download(p lease.Pack, counter *atomic.Int64, factor int64, open func(context.Context) (io.ReadCloser, error)) error {
+func (c *copier) download(p lease.Pack, factor int64, from source) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
+	patiently := func(read func() error) error {
+		defer c.clock.AfterFunc(stall, cancel)()
+		return read()
+	}
 	// A source sends as soon as it is asked, so the first chunk is paid for before that.
 	// Safeguard: the byte budget, for a first chunk.
-	if err := c.budget.Spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor)); err != nil {
-		return err
+	err := c.budget.Spend(ctx, int(min(max(p.Size, 0), copyChunk)/factor))
+	ticket := c.shelf.Ticket()
+	var body io.ReadCloser
+	if err == nil {
+		err = patiently(func() (err error) { body, err = from.open(ctx); return err })
 	}
-	patient := c.clock.AfterFunc(stall, cancel)
-	body, err := open(ctx)
-	patient()
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	var broken error
-	err = c.shelf.Write(func(w io.Writer) (lease.Pack, error) {
-		chunk := make([]byte, min(max(p.Size, 0), copyChunk))
-		for left := p.Size; left > 0; left -= int64(len(chunk)) {
-			chunk = chunk[:min(left, copyChunk)]
-			if left < p.Size {
-				// Safeguard: the byte budget, for each chunk.
-				if broken = c.budget.Spend(ctx, len(chunk)/int(factor)); broken != nil {
-					return p, broken
-				}
-			}
-			patient := c.clock.AfterFunc(stall, cancel)
-			_, broken = io.ReadFull(body, chunk)
-			if patient(); broken != nil {
-				return p, broken
-			}
-			counter.Add(int64(len(chunk)))
-			if _, err := w.Write(chunk); err != nil {
-				return p, err
+	buffer := make([]byte, min(max(p.Size, 0), copyChunk))
+	for received := int64(0); ; {
+		var span sparse.Span
+		if err := patiently(func() (err error) { span, err = from.next(body); return err }); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		chunk := buffer[:span.Len()]
+		if received += span.Len(); received > copyChunk {
+			// Safeguard: the byte budget, for each chunk.
+			if err := c.budget.Spend(ctx, len(chunk)/int(factor)); err != nil {
+				return err
 			}
 		}
-		return p, nil
-	})
-	if err != nil && broken == nil {
-		return fmt.Errorf("%w: %w", errNoRoom, err)
+		if err := patiently(func() error { _, err := io.ReadFull(body, chunk); return err }); err != nil {
+			return err
+		}
+		from.counter.Add(span.Len())
+		if err := c.shelf.Add(ticket, p, span.From, chunk); err != nil {
+			return err
+		}
 	}
-	return err
 }

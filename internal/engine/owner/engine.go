@@ -105,7 +105,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	if c.Confined { // Its range may now go unheld for weeks.
 		checkpointer.beforeClose = sweeper.deleteReplaced
 	}
-	compactor := &compactor{life: l, table: table, library: library, copier: copier, checkpointer: checkpointer, sweeper: sweeper, archivist: archivist}
+	compactor := &compactor{life: l, table: table, library: library, checkpointer: checkpointer, sweeper: sweeper, archivist: archivist}
 	eraser := &eraser{life: l, table: table, books: books, compactor: compactor, sweeper: sweeper, volumes: volumes, rewriting: semaphore.NewWeighted(parallelErasures)}
 	sweeper.inHidden = eraser.sweepHidden
 	receiver := &receiver{life: l, table: table, library: library, copier: copier, books: books, dirs: map[string]string{}}
@@ -114,7 +114,9 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter, heirSwaps: make(chan struct{}, parallelLeases)}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
 	janitor := &janitor{life: l, table: table}
+	inUse := &workingSets{life: l, table: table, cache: books.cache, shelf: local}
 	tidyShelf := func() {
+		inUse.noteReuse()
 		library.tidy(table.packs())
 		// In a flood the disk may be what writes wait for, and the packs are merged and deleted soon after.
 		if !checkpointer.flooded() {
@@ -125,7 +127,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	go checkpointer.run()
 	// Safeguard: the janitor.
 	go janitor.run()
-	go l.everyTick(inBackground(tidyShelf), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: feeder.sender,
 		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler},

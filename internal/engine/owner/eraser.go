@@ -70,6 +70,9 @@ func (e *Engine) Flush(ctx context.Context, erased ...keyspace.Hash) error {
 	}
 	e.eraser.dropCopies(erased)
 	e.eraser.volumes.forget()
+	if err == nil {
+		err = e.books.library.shelf.AwaitWrites(ctx) // A write that began just before the drop removes its own file.
+	}
 	return err
 }
 

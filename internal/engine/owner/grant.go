@@ -55,7 +55,7 @@ func (g *granter) notify(ctx context.Context, to lease.Node, packs []lease.Pack)
 	if to.Name != g.Node.Name {
 		expect = g.Dial(to).Expect
 	}
-	if err := expect(ctx, Notice{g.Node, to.Name, to.Release, packs}); err != nil {
+	if err := expect(ctx, Notice{g.Node, to.Name, to.Release, packs, g.library.copier.isPartial()}); err != nil {
 		return fmt.Errorf("%s is not ready to take ranges: %w", to.Name, err)
 	}
 	return nil

@@ -67,6 +67,7 @@ type holding struct {
 	rest      rest
 	feed      feed
 	uploads   uploads
+	stock     stock
 	// legacy is set while the lease lags the mark that gave the range to this node. Then record has the lease as it will be, but for its last pack.
 	legacy *legacy
 	// markFrom is no later than the slot of the mark that gives the range away, once it is closed.

@@ -14,7 +14,6 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
-	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // overduePause is long enough for the compactor to find a range's turn free.
@@ -110,11 +109,7 @@ func (c *largeCommit) upload() (pack.Layer, error) {
 	if added.Pack.Size > bucket.MaxObjectBytes {
 		return added, fmt.Errorf("%w: the commit is larger than an object may be", engine.ErrFull)
 	}
-	library.shelf.Keep([]lease.Pack{added.Pack}, offerStands)
-	copied := func(p lease.Pack, b pack.Block) ([]byte, error) {
-		return library.readCopy(p, b.Offset, int64(b.Length), b.Verify)
-	}
-	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, copied), giveUp}, &c.holding.waits)
+	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, library.fetchCopied), giveUp}, &c.holding.waits)
 	if errors.Is(err, bucket.ErrRefused) {
 		c.books.Log.Warn("the store refuses a large commit", "range", c.holding.span, "error", err)
 		err = engine.ErrOverloaded // The client may try again, as it would if its write had waited in the log.
@@ -123,23 +118,21 @@ func (c *largeCommit) upload() (pack.Layer, error) {
 }
 
 // write learns the pack's size and sum, and names it.
-func (c *largeCommit) write(ctx context.Context) (added pack.Layer, err error) {
-	h, local := c.holding, c.books.library.shelf
-	fill := func(w io.Writer) (_ lease.Pack, err error) {
-		if added, err = c.single.Write(untilDone{w, ctx}, h.lease()); err == nil {
+func (c *largeCommit) write(ctx context.Context) (pack.Layer, error) {
+	h, library := c.holding, c.books.library
+	// Of a file that is larger than the disk, the disk keeps only the start.
+	room := library.shelf.Capacity() / 2
+	return library.draft(ctx, func(_ string, b pack.Block) pack.SliceSet {
+		if b.Offset >= room && (h.isPartial() || !library.shelf.Fits(pack.BlockSize)) {
+			return 0
+		}
+		return pack.AllSlices
+	}, func(to io.Writer) (added pack.Layer, err error) {
+		if added, err = c.single.Write(to, h.lease()); err == nil {
 			added.Pack = h.nameUpload(c.info.Name, added.Pack)
 		}
-		return added.Pack, err
-	}
-	size := c.single.Size
-	if c.single.File == nil {
-		size = c.single.Bytes()
-	}
-	if local.CouldHold(size) && local.Write(fill) == nil {
-		return added, nil
-	}
-	_, err = fill(io.Discard)
-	return added, err
+		return added, err
+	})
 }
 
 // takeTurn gets the range's long turn, once the cell's earlier commits are saved. A compaction gives way to it, unless
@@ -264,18 +257,6 @@ func (l *largeCommits) remove(ended largeShare) {
 	i := slices.Index(l.shares, ended)
 	l.shares = slices.Delete(l.shares, i, i+1)
 	l.bytes.Add(-ended.weight)
-}
-
-type untilDone struct {
-	io.Writer
-	ctx context.Context
-}
-
-func (u untilDone) Write(p []byte) (int, error) {
-	if err := context.Cause(u.ctx); err != nil {
-		return 0, err
-	}
-	return u.Writer.Write(p)
 }
 
 // orGiveUp ends an upload whose source has failed, which would otherwise be retried for ever.

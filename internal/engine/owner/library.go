@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/engine/shelf"
@@ -23,8 +23,6 @@ import (
 
 const (
 	maxIndexBytes = 1 << 30
-	// readAheadBytes is shared among the packs that a compaction reads from the store.
-	readAheadBytes = 16 << 20
 	// A smallPack is fetched whole when its index is needed: a second request would cost the store as much as the rest does.
 	smallPack = 64 << 10
 	// parsedKept is how long an index waits for its range, unless its pack is on the shelf.
@@ -53,39 +51,67 @@ func newLibrary(l *life, s *shelf.Shelf, c *copier) *library {
 	return &library{life: l, shelf: s, copier: c, parsed: map[lease.Pack]parsedIndex{}}
 }
 
-// read returns verified bytes of a pack, from the local copy if that is sound, else from the store.
-func (l *library) read(ctx context.Context, p lease.Pack, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	if data, err := l.readCopy(p, offset, length, verify); err == nil {
+// inPassing marks the context of a reader that says nothing of what will be used next, such as a rehearsal. The disk keeps nothing for it.
+type inPassing struct{}
+
+func spanOf(b pack.Block) sparse.Span {
+	return sparse.Span{From: b.Offset, To: b.Offset + int64(b.Length)}
+}
+
+// cut returns the bytes of a span, or none if the extent lacks any.
+func cut(e patch.Extent, span sparse.Span) []byte {
+	if span.From < e.Offset || span.To > e.End() {
+		return nil
+	}
+	return e.Data[span.From-e.Offset : span.To-e.Offset]
+}
+
+// read returns verified bytes of a pack, from the disk if it has them. Otherwise it reads their pages from the store, and leaves those on the disk.
+func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, verify func([]byte) error) ([]byte, error) {
+	counts := ctx.Value(inPassing{}) == nil
+	if data, err := l.readCopy(p, span, verify); err == nil {
+		if counts {
+			l.shelf.Use(p, span)
+		}
 		return data, nil
 	}
-	var data []byte
+	ticket := l.shelf.Ticket()
+	pages, err := l.readStore(ctx, p, span.Widened(p.Size))
+	if err == nil {
+		err = verify(cut(pages, span))
+	}
+	if err == nil && counts && int64(len(pages.Data)) == span.Widened(p.Size).Len() {
+		l.shelf.AddLater(ticket, p, pages.Offset, pages.Data)
+	}
+	return cut(pages, span), err
+}
+
+// readStore does not verify what it returns, which may also be too short.
+func (l *library) readStore(ctx context.Context, p lease.Pack, span sparse.Span) (patch.Extent, error) {
+	read := patch.Extent{Offset: span.From}
 	err := l.turnstile.pass(ctx, func() (err error) {
-		data, err = readObject(ctx, l.Store, p.Key(), offset, length)
+		read.Data, err = readObject(ctx, l.Store, p.Key(), span.From, span.Len())
 		return err
 	})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key())
+		err = fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key())
 	}
-	if err != nil {
-		return nil, err
-	}
-	l.copier.charge(length)
-	return data, verify(data)
+	l.copier.charge(int64(len(read.Data)))
+	return read, err
 }
 
-// readCopy is read from the local copy alone. It fails with fs.ErrNotExist if that is missing or unsound, or its disk hangs.
-func (l *library) readCopy(p lease.Pack, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	data, err := l.shelf.Read(p, offset, length)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, shelf.ErrHung) {
-		return nil, fs.ErrNotExist
+// readCopy is read from the disk alone, and does not count as a use.
+func (l *library) readCopy(p lease.Pack, span sparse.Span, verify func([]byte) error) ([]byte, error) {
+	data, err := l.shelf.Read(p, span, verify)
+	if errors.Is(err, shelf.ErrUnsound) {
+		l.Log.Debug("a local copy is damaged or has lost pages", "pack", p.Key(), "error", err)
 	}
-	// Safeguard: verifying local files.
-	if err == nil && verify(data) == nil {
-		return data, nil
-	}
-	l.Log.Warn("dropping a damaged local copy", "pack", p.Key())
-	l.shelf.Drop(p)
-	return nil, fs.ErrNotExist
+	return data, err
+}
+
+// fetchCopied is a pack.Fetch from the disk alone.
+func (l *library) fetchCopied(p lease.Pack, b pack.Block) ([]byte, error) {
+	return l.readCopy(p, spanOf(b), b.Verify)
 }
 
 func (l *library) fetchBlocks(ctx context.Context) pack.Fetch {
@@ -93,16 +119,16 @@ func (l *library) fetchBlocks(ctx context.Context) pack.Fetch {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		return l.read(ctx, p, b.Offset, int64(b.Length), b.Verify)
+		return l.read(ctx, p, spanOf(b), b.Verify)
 	}
 }
 
-// eachPack calls read n times: in turn for local packs, at once for the others.
+// eachPack calls read n times: in turn for packs that are whole on the disk, at once for the others.
 func (l *library) eachPack(n int, which func(int) lease.Pack, read func(int) error) error {
 	var remote errgroup.Group
 	var err error
 	for i := 0; i < n && err == nil; i++ {
-		if l.shelf.Has(which(i)) {
+		if i == n-1 || l.shelf.Lacks(which(i)) == 0 {
 			err = read(i)
 		} else {
 			remote.Go(func() error { return read(i) })
@@ -167,6 +193,10 @@ func (l *library) uploadUnlessRefused(ctx context.Context, p lease.Pack, body io
 	return cmp.Or(refusal, err)
 }
 
+func indexOf(p lease.Pack) sparse.Span {
+	return sparse.Span{From: max(p.Size-p.IndexSize, 0), To: p.Size}
+}
+
 func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
 	l.mu.Lock()
 	index := l.parsed[p].Index
@@ -177,18 +207,14 @@ func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
 	if p.IndexSize <= 0 || p.IndexSize > min(p.Size, maxIndexBytes) {
 		return nil, fmt.Errorf("%w: the lease gives %s an impossible size", record.ErrDamaged, p.Key())
 	}
-	from, whole := p.Size-p.IndexSize, p.Size <= smallPack && !l.shelf.Has(p) && l.shelf.Fits(p)
-	skip := int64(0)
-	if whole {
-		from, skip = 0, from
+	span := indexOf(p)
+	if p.Size <= smallPack && !l.shelf.Has(p) && l.shelf.Fits(p.Size) {
+		span.From = 0
 	}
-	data, err := l.read(ctx, p, from, p.Size-from, func(data []byte) (err error) {
-		index, err = pack.DecodeIndex(p, data[min(skip, int64(len(data))):])
+	_, err := l.read(ctx, p, span, func(data []byte) (err error) {
+		index, err = pack.DecodeIndex(p, data[max(int64(len(data))-p.IndexSize, 0):])
 		return err
 	})
-	if err == nil && whole {
-		l.shelf.PutLater(p, data)
-	}
 	return index, err
 }
 
@@ -208,35 +234,4 @@ func (l *library) tidy(needed []lease.Pack) {
 	maps.DeleteFunc(l.parsed, func(p lease.Pack, index parsedIndex) bool {
 		return !l.shelf.Has(p) && l.clock.Now()-index.at > parsedKept
 	})
-}
-
-// fetchInOrder is fetchBlocks for one reader that goes through so many packs from start to end.
-// From the store it reads far ahead, since a request for each small block would be slow and dear.
-func (l *library) fetchInOrder(ctx context.Context, packs int) pack.Fetch {
-	fetch, ahead := l.fetchBlocks(ctx), map[lease.Pack]patch.Extent{}
-	return func(p lease.Pack, b pack.Block) ([]byte, error) {
-		if ctx.Err() != nil || l.shelf.Has(p) {
-			return fetch(p, b)
-		}
-		length := int64(b.Length)
-		if have := ahead[p]; have.Offset <= b.Offset && b.Offset+length <= have.End() {
-			if data := have.Data[b.Offset-have.Offset:][:length]; b.Verify(data) == nil {
-				return data, nil
-			}
-		}
-		// A small pack is read whole, for a second pass.
-		from, share, end := b.Offset, cmp.Or(l.ReadAheadBytes, readAheadBytes)/int64(packs), p.Size-p.IndexSize
-		if end <= share {
-			from = 0
-		}
-		block := func(data []byte) []byte {
-			return data[min(int64(len(data)), b.Offset-from):min(int64(len(data)), b.Offset-from+length)]
-		}
-		data, err := l.read(ctx, p, from, max(length, min(share, end-from)), func(data []byte) error { return b.Verify(block(data)) })
-		if err != nil {
-			return nil, err
-		}
-		ahead[p] = patch.Extent{Offset: from, Data: data}
-		return block(data), nil
-	}
 }

@@ -25,7 +25,7 @@ type Peer interface {
 	Adopt(context.Context, Parcel) error
 	// Serving reports whether the named node is at this address and has not stopped. A closed port is a plain no.
 	Serving(ctx context.Context, name string) (bool, error)
-	// ReadPack streams the node's copy of a pack.
+	// ReadPack streams the pages that the node has of a pack, as a sender does.
 	ReadPack(context.Context, lease.Pack) (io.ReadCloser, error)
 }
 
@@ -42,6 +42,8 @@ type Notice struct {
 	// Release, unless zero, is the number under which To will be granted ranges.
 	Release int          `json:"release,omitempty"`
 	Packs   []lease.Pack `json:"packs"`
+	// Partial says that From has only working sets on its disk. To then fetches no more of the ranges than From has.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Parcel brings a node leases that the store has accepted, and small packs that leases are about to name.

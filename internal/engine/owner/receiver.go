@@ -56,14 +56,17 @@ func (r *receiver) expect(ctx context.Context, n Notice) error {
 	if err := r.willTake(n.To, n.Release); err != nil {
 		return err
 	}
+	r.copier.noteGiver(n.From, n.Partial)
 	dir, local := r.dirOf(n.From), r.library.shelf
 	var copies errgroup.Group
 	copies.SetLimit(r.CopiesAhead)
 	for _, p := range n.Packs {
 		copies.Go(func() error {
 			// A pack that cannot be copied is read from the store when it is needed.
-			if local.Link(dir, p) || ctx.Err() == nil && local.Fits(p) && r.copier.copy(ctx, p, n.From) == nil {
-				local.Keep([]lease.Pack{p}, offerStands)
+			if local.Link(dir, p); ctx.Err() == nil {
+				_ = r.copier.copyFrom(ctx, p, n.From)
+			}
+			if local.Keep([]lease.Pack{p}, offerStands); local.Covers(p, indexOf(p)) {
 				r.library.parseAhead(ctx, p)
 			}
 			return nil
@@ -110,12 +113,13 @@ func (r *receiver) adopt(ctx context.Context, parcel Parcel, dir string) error {
 	return err
 }
 
-// link reports whether all of h's packs are resident, once those that are in dir have been linked.
+// link reports whether the indexes of all h's packs are on the disk, once those that are in dir have been linked.
 func (r *receiver) link(h *holding, dir string) bool {
 	resident := true
 	for _, p := range h.lease().Value.Packs {
-		resident = r.library.shelf.Link(dir, p) && resident
+		resident = r.library.shelf.Link(dir, p) && r.library.shelf.Covers(p, indexOf(p)) && resident
 	}
+	r.copier.arrive(h)
 	return resident
 }
 

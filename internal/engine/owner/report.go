@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
@@ -54,6 +53,9 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	h.mu.Lock()
 	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load(), Revision: h.record.Revision}
+	if h.stock.partial {
+		load.WorkingSet, load.DiskBytes = 1+uint64(h.stock.noted.savedAt), h.stock.noted.bytes
+	}
 	packs, loaded, indexing := h.record.Value.Packs, h.cells != nil, h.loading != nil
 	for _, count := range h.schemas {
 		s.Schemas.Add(count.Schema, count.Cells)
@@ -89,7 +91,7 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	}
 	s.Cells += load.Cells
 	s.StoredBytes += load.Bytes
-	if indexing || slices.ContainsFunc(packs, r.copier.awaited) {
+	if indexing || r.copier.restoring(h) {
 		s.Restoring += load.Cells
 	}
 	return load

@@ -202,9 +202,7 @@ func (s *settler) index(ctx context.Context, layers []pack.Layer, packs []lease.
 			layers[i] = known[k]
 			continue
 		}
-		if s.library.shelf.Fits(p) {
-			_ = s.copier.copy(ctx, p, giver) // Without a copy, the blocks are read from the store.
-		}
+		_ = s.copier.copyFrom(ctx, p, giver) // Without a copy, the blocks are read from the store.
 		layers[i].Pack = p
 		if layers[i].Index, err = s.library.index(ctx, p); err != nil {
 			return err

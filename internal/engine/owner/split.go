@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,6 +66,7 @@ func (s *splitter) split(ctx context.Context, h *holding) error {
 func (s *splitter) inherit(h *holding, l lease.Record) *holding {
 	half := newHolding(s.life, l, h.giver)
 	half.origin, half.forgotten = h.origin, h.forgotten
+	half.stock = stock{partial: h.stock.partial, owed: slices.Clone(h.stock.owed)}
 	half.layers, half.cells, half.timers, half.owingClose = h.layers, map[string]*cell{}, map[*cell]struct{}{}, map[*cell]struct{}{}
 	for name, c := range h.cells {
 		if half.span.Contains(keyspace.HashOf(name)) {

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"syscall"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -26,7 +27,7 @@ func mountPeer(mux *http.ServeMux, p Peer) {
 	rpc.HandleCommand(mux, "/peer/settled", p.Settled)
 	handleBulky(mux, "/peer/adopt", p.Adopt)
 	rpc.Handle(mux, "/peer/serving", p.Serving)
-	mux.HandleFunc("POST /peer/pack", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("POST /peer/pages", func(w http.ResponseWriter, r *http.Request) {
 		var wanted lease.Pack
 		if err := json.NewDecoder(io.LimitReader(r.Body, maxPackRequestBytes)).Decode(&wanted); err != nil {
 			rpc.Fail(w, err)
@@ -38,8 +39,7 @@ func mountPeer(mux *http.ServeMux, p Peer) {
 			return
 		}
 		defer body.Close()
-		w.Header().Set("Content-Length", strconv.FormatInt(wanted.Size, 10))
-		_, _ = io.CopyBuffer(struct{ io.Writer }{w}, body, make([]byte, min(wanted.Size, copyChunk))) // The reader notices a short pack.
+		_, _ = io.CopyBuffer(struct{ io.Writer }{w}, body, make([]byte, min(wanted.Size+spanBytes, copyChunk))) // The reader makes do with what it gets.
 	})
 }
 
@@ -85,5 +85,20 @@ func (r remotePeer) ReadPack(ctx context.Context, p lease.Pack) (io.ReadCloser, 
 	if err != nil {
 		return nil, err
 	}
-	return r.client.Stream(ctx, r.addr, "/peer/pack", bytes.NewReader(request))
+	stream, err := r.client.Stream(ctx, r.addr, "/peer/pages", bytes.NewReader(request))
+	if refusal, refused := errors.AsType[*rpc.Error](err); !refused || refusal.Status != http.StatusNotFound {
+		return stream, err
+	}
+	// A node of protocol 4 has whole packs, and sends only their bytes.
+	if stream, err = r.client.Stream(ctx, r.addr, "/peer/pack", bytes.NewReader(request)); err != nil {
+		return nil, err
+	}
+	var chunks []io.Reader
+	for span := range (sparse.Span{To: min(p.Size, bucket.MaxObjectBytes)}).Chunks(copyChunk) {
+		chunks = append(chunks, bytes.NewReader(appendSpan(nil, span)), io.LimitReader(stream, span.Len()))
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(chunks...), stream}, nil
 }

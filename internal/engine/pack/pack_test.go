@@ -58,7 +58,7 @@ func TestCellsReadBackThroughCheckpointsAndCompactions(t *testing.T) {
 		keep := func(p lease.Pack, data []byte) {
 			index, err := DecodeIndex(p, data[p.Size-p.IndexSize:])
 			layer := Layer{p, index}
-			if err := errors.Join(err, layer.Verify(bytes.NewReader(data))); err != nil {
+			if err := errors.Join(err, layer.verify(data)); err != nil {
 				t.Fatal(err)
 			}
 			stored[p], layers = data, append(layers, layer)
@@ -78,7 +78,7 @@ func TestCellsReadBackThroughCheckpointsAndCompactions(t *testing.T) {
 					if err != nil {
 						t.Fatal(err)
 					}
-					again, err := io.ReadAll(io.NewSectionReader(Remake(merged, merging, stored.fetch), 0, merged.Pack.Size+1))
+					again, err := io.ReadAll(io.NewSectionReader(Remake(merged, merging, files{merged.Pack: data.Bytes()}.evenBlocks, stored.fetch), 0, merged.Pack.Size+1))
 					if err != nil || !bytes.Equal(again, data.Bytes()) {
 						t.Fatalf("the pack was remade differently (%v)", err)
 					}
@@ -106,13 +106,7 @@ func TestASingleCommitReadsBackAndIsRemadeFromAnyPartOfItsCopy(t *testing.T) {
 				t.Fatal(err)
 			}
 			stored[written.Pack], layers = data.Bytes(), append(layers, written)
-			evenBlocks := func(p lease.Pack, b Block) ([]byte, error) {
-				if b.Number%2 == 1 {
-					return nil, io.ErrUnexpectedEOF
-				}
-				return stored.fetch(p, b)
-			}
-			again, err := io.ReadAll(io.NewSectionReader(single.Remake(written, evenBlocks), 0, written.Pack.Size+1))
+			again, err := io.ReadAll(io.NewSectionReader(single.Remake(written, stored.evenBlocks), 0, written.Pack.Size+1))
 			if err != nil || !bytes.Equal(again, data.Bytes()) || !bytes.Equal(stored.read(t, layers, "a"), states[i+1]) {
 				t.Fatalf("commit %d was remade or read back differently (%v)", i, err)
 			}
@@ -136,7 +130,7 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	for i := range built.Data {
 		data := bytes.Clone(built.Data)
 		data[i] ^= 4
-		if err := (Layer{built.Pack, built.Index}).Verify(bytes.NewReader(data)); !errors.Is(err, record.ErrDamaged) {
+		if err := (Layer{built.Pack, built.Index}).verify(data); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("byte %d: %v", i, err)
 		}
 	}
@@ -230,4 +224,23 @@ func TestAMergeIsOverdueBeforeOverwritesFillAQuota(t *testing.T) {
 			t.Errorf("a cell of %d bytes is stored %d times before it must be merged, want %d", cellBytes, len(l.Packs), want)
 		}
 	}
+}
+
+// verify checks every byte of a copy of the layer's pack.
+func (l Layer) verify(data []byte) error {
+	_, err := DecodeIndex(l.Pack, data[l.Pack.Size-l.Pack.IndexSize:])
+	for _, e := range l.Index {
+		for _, block := range e.stored() {
+			err = errors.Join(err, block.Verify(data[block.Offset:][:block.Length]))
+		}
+	}
+	return err
+}
+
+// evenBlocks fails to fetch the others.
+func (f files) evenBlocks(p lease.Pack, b Block) ([]byte, error) {
+	if b.Number%2 == 1 {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return f.fetch(p, b)
 }

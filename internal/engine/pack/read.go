@@ -1,13 +1,10 @@
 package pack
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
 
-	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -85,27 +82,4 @@ func (e Entry) Parts(number int64, wanted SliceSet) iter.Seq[Block] {
 		wanted = 0
 	}
 	return block.Parts(wanted)
-}
-
-// Verify checks every byte of a copy of the layer's pack.
-func (l Layer) Verify(file io.ReaderAt) error {
-	in := bufio.NewReaderSize(io.NewSectionReader(file, 0, l.Pack.Size), BlockSize)
-	var data []byte
-	for _, e := range l.Index {
-		for _, block := range e.stored() {
-			workers.Yield()
-			data = patch.Resize(data, int(block.Length))
-			if _, err := io.ReadFull(in, data); err != nil {
-				return err
-			}
-			if err := block.Verify(data); err != nil {
-				return err
-			}
-		}
-	}
-	data, err := io.ReadAll(in)
-	if err == nil {
-		_, err = DecodeIndex(l.Pack, data)
-	}
-	return err
 }

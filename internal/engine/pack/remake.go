@@ -7,10 +7,13 @@ import (
 	"sync"
 )
 
-// Remake returns the bytes that Compact wrote for merged, without their having been kept: it merges
-// each block again as it is read. It holds one block in memory, so it is meant to be read in order.
-func Remake(merged Layer, layers []Layer, fetch Fetch) io.ReaderAt {
+// Remake returns the bytes that Compact wrote for merged, though they may not have been kept: it merges again each
+// block that copied fails to fetch. It holds one block in memory, so it is meant to be read in order.
+func Remake(merged Layer, layers []Layer, copied, fetch Fetch) io.ReaderAt {
 	return remake(merged, func(cell string, b Block) ([]byte, error) {
+		if data, err := copied(merged.Pack, b); err == nil {
+			return data, nil
+		}
 		block, err := compactBlock(Pieces(layers, cell), b.Number, fetch)
 		return block.data, err
 	})

@@ -16,6 +16,13 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
+// Observer is a pack's destination that wants to know what it is about to be written.
+type Observer interface {
+	io.Writer
+	BeforeBlock(cell string, b Block)
+	BeforeIndex(offset, length int64)
+}
+
 // writer streams a pack, one cell after another in index order.
 type writer struct {
 	to    io.Writer
@@ -42,6 +49,9 @@ func (w *writer) addBlock(number int64, block encoded) error {
 func (w *writer) write(list *[]Block, number int64, block encoded) error {
 	workers.Yield()
 	*list = append(*list, block.at(number, w.size))
+	if o, ok := w.to.(Observer); ok {
+		o.BeforeBlock(w.index[len(w.index)-1].Cell, block.at(number, w.size))
+	}
 	w.size += int64(len(block.data))
 	_, err := w.to.Write(block.data)
 	return err
@@ -50,6 +60,9 @@ func (w *writer) write(list *[]Block, number int64, block encoded) error {
 // finish writes the index, and names the pack for the revision that follows after.
 func (w *writer) finish(after lease.Record) (lease.Pack, Index, error) {
 	data := w.index.encode()
+	if o, ok := w.to.(Observer); ok {
+		o.BeforeIndex(w.size, int64(len(data)))
+	}
 	_, err := w.to.Write(data)
 	return lease.Pack{
 		Range: after.Value.Range, Revision: after.Revision + 1, Sum: xxhash.Sum64(data),

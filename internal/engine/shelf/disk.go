@@ -1,20 +1,18 @@
 package shelf
 
 import (
-	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 
-	"sluice.dev/sluice/internal/base/gather"
+	"sluice.dev/sluice/internal/base/sparse"
 )
 
-// Disk is a directory that only one node writes to.
+// Disk is one node's directory.
 type Disk interface {
-	Open(name string) (File, error)
-	// Write creates a new file. It never changes the bytes of an old one, which another node may have linked.
-	Write(name string, fill func(io.Writer) error) error
+	Open(name string) (sparse.File, error)
+	// Create is Open that makes the file if it is missing.
+	Create(name string) (sparse.File, error)
 	Rename(from, to string) error
 	// Link shares a file of the node whose directory is dir.
 	Link(dir, name string) error
@@ -27,33 +25,16 @@ type Disk interface {
 // Room is a disk's size and free space in bytes. It is zero if they are unknown.
 type Room struct{ Capacity, Free int64 }
 
-// File is an open file.
-type File interface {
-	io.ReaderAt
-	io.Closer
-}
-
-var buffers = make(gather.Buffers, 4)
-
 // Dir is a Disk in a node's directory. Nothing in it is synced: it is a cache, and every read is verified.
 type Dir string
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 // Open implements Disk.
-func (d Dir) Open(name string) (File, error) { return os.Open(d.path(name)) }
+func (d Dir) Open(name string) (sparse.File, error) { return sparse.Open(d.path(name)) }
 
-// Write implements Disk.
-func (d Dir) Write(name string, fill func(io.Writer) error) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(buffers.Write(file, fill), file.Close())
-}
+// Create implements Disk.
+func (d Dir) Create(name string) (sparse.File, error) { return sparse.Create(d.path(name)) }
 
 // Room implements Disk.
 func (d Dir) Room() Room {

@@ -1,150 +1,172 @@
 package shelf
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// No call to a disk can be cancelled, so those that a request may wait for are made by goroutines that can be left behind.
-
 const (
-	// diskPatience is how long one step may take. The disk then counts as hung, and is given no more until that step has ended.
-	diskPatience = 5 * time.Second
-	stepBytes    = 256 << 10
+	stepBytes   = 256 << 10
+	putPatience = 2 * time.Second
 )
 
-var (
-	// ErrHung means that the disk has not answered in time. It says nothing against the copy.
-	ErrHung      = errors.New("the disk does not answer")
-	errAbandoned = errors.New("the copy is no longer wanted")
-)
+var errAbandoned = errors.New("the copy is no longer wanted")
 
-// errand is work for the disk.
-type errand struct {
-	clock clock.Clock
-	// hung counts it while it outlasts diskPatience.
-	hung *atomic.Int64
-	// outcomes has room for that of a step which nobody waits for, and for the last.
-	outcomes chan error
-	ended    chan struct{}
-}
-
-// startErrand runs work, which may report on steps before its last. AwaitWrites waits for it even if its caller has not.
-func (s *Shelf) startErrand(work func(stepDone func()) error) errand {
-	return s.start(&s.hung, s.beginWrite(), work)
-}
-
-func (s *Shelf) start(hung *atomic.Int64, end func(), work func(stepDone func()) error) errand {
-	e := errand{s.clock, hung, make(chan error, 2), make(chan struct{})}
-	go func() {
-		err := work(func() { e.outcomes <- nil })
-		end()
-		close(e.ended)
-		e.outcomes <- err
-	}()
-	return e
-}
-
-// await returns the outcome of the next step, or ErrHung.
-func (e errand) await() error {
-	late := make(chan struct{})
-	defer e.clock.AfterFunc(diskPatience, func() { close(late) })()
-	select {
-	case err := <-e.outcomes:
-		return err
-	case <-late:
-	}
-	e.hung.Add(1)
-	go func() {
-		<-e.ended
-		e.hung.Add(-1)
-	}()
-	return ErrHung
-}
-
-func (s *Shelf) isHung() bool { return s.hung.Load() > 0 }
-
-// draft is a copy that is being written. It passes its bytes to an errand, a step at a time.
-type draft struct {
-	errand
+// Draft is the copy of a pack that is being made, and has no name yet. It is written all the pack's bytes, and keeps the pages that are
+// wanted. A full, broken or hung disk is no error: the copy then lacks pages, or there is none. It must be finished or discarded.
+type Draft struct {
+	shelf *Shelf
+	// A draft passes its bytes to an errand, a step at a time.
+	errand errand
 	steps  chan step
+	wanted sparse.Pages
+	// buffer has the bytes from offset on.
 	buffer []byte
-	// failure, once set, is returned for good. The errand may then still read buffer.
-	failure error
+	offset int64
+	// failed says that the errand takes no more steps. It may still read buffer.
+	failed bool
 }
 
-// step is some of a copy's bytes. The last one names it.
+// step is some of a pack's bytes, and the spans of them to keep. The last one names the pack.
 type step struct {
-	data []byte
-	pack *lease.Pack
+	offset int64
+	data   []byte
+	spans  []sparse.Span
+	pack   *lease.Pack
 }
 
-// Write adds the pack that fill writes and then names. It fails if the disk hangs, and the copy may then still appear.
-func (s *Shelf) Write(fill func(io.Writer) (lease.Pack, error)) error {
-	if s.isHung() {
-		return ErrHung
+// Draft begins one.
+func (s *Shelf) Draft() *Draft {
+	d := &Draft{shelf: s, steps: make(chan step, 1), failed: s.isHung()}
+	if !d.failed {
+		d.errand = s.startErrand(func(stepDone func()) error { return s.writeSteps(d.steps, stepDone) })
 	}
-	steps := make(chan step, 1)
-	d := &draft{steps: steps, errand: s.startErrand(func(stepDone func()) error { return s.writeSteps(steps, stepDone) })}
-	p, err := fill(d)
-	if err == nil {
-		err = d.send(&p)
-	}
-	close(steps)
-	if err != nil && d.failure == nil {
-		_ = d.await() // The draft is then gone.
-	}
-	return err
+	return d
 }
 
-func (d *draft) Write(data []byte) (written int, _ error) {
-	for d.failure == nil && written < len(data) {
-		n := min(len(data)-written, stepBytes-len(d.buffer))
-		d.buffer, written = append(d.buffer, data[written:written+n]...), written+n
-		if len(d.buffer) == stepBytes {
-			_ = d.send(nil) // It sets failure.
+// Want is called before some bytes are written, if they are to be kept.
+func (d *Draft) Want(span sparse.Span) { d.wanted.Add(span) }
+
+// Write never fails.
+func (d *Draft) Write(data []byte) (int, error) {
+	for rest := data; !d.failed && len(rest) > 0; {
+		n := min(len(rest), stepBytes-len(d.buffer))
+		if d.buffer, rest = append(d.buffer, rest[:n]...), rest[n:]; len(d.buffer) == stepBytes {
+			d.send(nil)
 		}
 	}
-	return written, d.failure
+	return len(data), nil
 }
 
-func (d *draft) send(last *lease.Pack) error {
-	if d.failure == nil {
-		d.steps <- step{d.buffer, last}
-		d.failure, d.buffer = d.await(), d.buffer[:0]
+// Finish makes the draft the copy of p. If the disk hangs, the copy may appear later.
+func (d *Draft) Finish(p lease.Pack) {
+	if !d.failed {
+		d.send(&p)
 	}
-	return d.failure
+	close(d.steps)
+}
+
+// Discard deletes the draft.
+func (d *Draft) Discard() {
+	if close(d.steps); !d.failed {
+		_ = d.errand.await() // The file is then gone.
+	}
+}
+
+func (d *Draft) send(last *lease.Pack) {
+	next := step{offset: d.offset, data: d.buffer, pack: last}
+	d.offset += int64(len(d.buffer))
+	next.spans = slices.Collect(d.wanted.Within(sparse.Span{From: next.offset, To: d.offset}))
+	if len(next.spans) > 0 || last != nil {
+		d.steps <- next
+		d.failed = d.errand.await() != nil
+	}
+	d.buffer = d.buffer[:0]
+}
+
+// draftFile is the errand's side of a Draft.
+type draftFile struct {
+	shelf    *Shelf
+	pages    sparse.Pages
+	reserved int64
 }
 
 func (s *Shelf) writeSteps(steps <-chan step, stepDone func()) error {
-	name := fmt.Sprintf("draft-%d", s.drafts.Add(1))
-	var p lease.Pack
-	err := s.disk.Write(name, func(w io.Writer) error {
-		for next := range steps {
-			if _, err := w.Write(next.data); err != nil {
-				return err
-			}
-			if next.pack != nil {
-				p = *next.pack
-				return nil
-			}
-			stepDone()
-		}
-		return errAbandoned
-	})
+	name, f := fmt.Sprintf("draft-%d", s.drafts.Add(1)), draftFile{shelf: s}
+	p, err := f.fill(name, steps, stepDone)
 	if err == nil {
 		err = s.disk.Rename(name, p.FileName())
 	}
 	if err != nil {
 		_ = s.disk.Remove(name) // It may not exist.
-		return err
 	}
-	s.add(p)
-	return nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reserved -= f.reserved; err == nil {
+		s.forget(s.copies[p])
+		c := s.enter(p)
+		s.change(c, func() { c.pages, c.spared = f.pages, f.pages.Clone() })
+	}
+	return err
+}
+
+func (f *draftFile) fill(name string, steps <-chan step, stepDone func()) (none lease.Pack, _ error) {
+	file, err := f.shelf.disk.Create(name)
+	if err != nil {
+		return none, err
+	}
+	defer file.Close()
+	for next := range steps {
+		for _, span := range next.spans {
+			if f.shelf.reserve(span.Len()) != nil {
+				continue
+			}
+			f.reserved += span.Len()
+			f.pages.Add(span)
+			if _, err := file.WriteAt(next.data[span.From-next.offset:span.To-next.offset], span.From); err != nil {
+				return none, err
+			}
+		}
+		switch {
+		case next.pack == nil:
+			stepDone()
+		case f.pages.Empty():
+			return none, ErrNoRoom
+		default:
+			return *next.pack, nil
+		}
+	}
+	return none, errAbandoned
+}
+
+// Put adds a pack that is in memory. A full or broken disk is no error: the store has the pack.
+// Nor is one that hangs waited for, and it is given no more until it has caught up.
+func (s *Shelf) Put(p lease.Pack, data []byte) {
+	if s.overdue.Load() > 0 || int64(len(data)) != p.Size {
+		return
+	}
+	written, d := make(chan struct{}), s.Draft()
+	go func() {
+		defer close(written)
+		d.Want(whole(p))
+		_, _ = d.Write(data) // It never fails.
+		d.Finish(p)
+	}()
+	_ = clock.Wait(context.Background(), s.clock, putPatience, written) // That context never ends.
+	select {
+	case <-written:
+	default:
+		s.overdue.Add(1)
+		go func() {
+			<-written
+			s.overdue.Add(-1)
+		}()
+	}
 }

@@ -1,26 +1,33 @@
-// Package shelf keeps a node's local copies of packs, within a budget.
+// Package shelf is a node's cache of packs on its disk.
 //
-// A copy is never changed, and its name says what it must contain. So it cannot
-// be stale or ahead of the store, only damaged, which its reader's checksums show.
+// The copy of a pack is a file with the pack's bytes at their offsets, and holes where it lacks them. A pack never changes,
+// and a file's name says which it has. So a copy cannot be stale or ahead of the store. It can only lack bytes or have damaged ones,
+// which its reader's checksums show. For the same reason nodes on one host can share a file, and each may fill it or make holes in it.
+//
+//	shelf.go   which copies there are, and for how long
+//	read.go    reading them
+//	add.go     adding pages that came from the store or a peer, and links
+//	draft.go   keeping a pack that this node makes
+//	room.go    the budget, and which pages give way
+//	errand.go  calls to a disk that may hang
 package shelf
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"io"
-	"io/fs"
-	"maps"
-	"slices"
+	"container/list"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// Shelf knows which packs are on a Disk.
+// A copy that no lease names stays this long, for readers and for the node that took its range.
+const linger = 10 * time.Second
+
+// Shelf knows which pages of which packs are on a Disk.
 type Shelf struct {
 	disk   Disk
 	clock  clock.Clock
@@ -32,52 +39,100 @@ type Shelf struct {
 	hungReads atomic.Int64
 
 	mu     sync.Mutex
-	copies map[lease.Pack]*usage
-	bytes  int64
-	limits limits
-	// reserved is the size of the copies that are on their way.
+	copies map[lease.Pack]*local
+	// queue has the copies in the order in which they give up pages.
+	queue list.List
+	// bytes is the size of all copies, and borrowedBytes that of those which are borrowed.
+	bytes, borrowedBytes int64
+	limits               limits
+	// reserved is the size of the pages that are being written, or are in drafts.
 	reserved int64
+	ticket   Ticket
 	// writes has a channel for each that is under way, which is closed at its end.
 	writes []chan struct{}
-	// unwritten is the size of the copies that are only in memory, and descriptors counts those that are kept open.
+	// unwritten is the size of what waits in memory to be written, and descriptors counts the files that are kept open.
 	unwritten   int64
 	descriptors int
 }
 
-type usage struct {
-	read      time.Duration
-	keepUntil time.Duration
-	// data, unless nil, is the copy, which is to be written at writeAt.
+// local is the copy of one pack. The shelf's mu guards it.
+type local struct {
+	pack  lease.Pack
+	pages sparse.Pages
+	// A page in spared outlasts the copy's next turn at the front of the queue, as a new one does. One in sparedTwice outlasts two, as one that has been used does.
+	spared, sparedTwice sparse.Pages
+	standing            standing
+	keepUntil           time.Duration
+	place               *list.Element
+	// shared says that another process may have the file too, and unsure that it may have changed the file since pages was read from it.
+	shared, unsure bool
+	// data, unless nil, is the whole copy, which is to be written at writeAt.
 	data    []byte
 	writeAt time.Duration
-	file    *sharedFile
+	// file, unless nil, is kept open. It was last wanted at opened.
+	file   *sharedFile
+	opened time.Duration
 	// flushed is how much of the file the disk has been asked to write out.
 	flushed int64
 }
 
+// standing says what the node's leases make of a copy.
+type standing int
+
 const (
-	// A copy that no lease names stays this long, for readers and for the node that took its range.
-	linger = 10 * time.Second
-	// PutLater keeps up to maxUnwritten bytes in memory for writeDelay. Then each Tidy writes a few packs.
-	maxUnwritten  = 8 << 20
-	writeDelay    = time.Second
-	writesPerTidy = 16
-	putPatience   = 2 * time.Second
+	// expected is a copy that no lease of the node has named yet.
+	expected standing = iota
+	// borrowed is an expected copy that is a link. It takes no room of its own, and gives up no pages, since the other node still serves from them.
+	borrowed
+	// needed is a copy that a lease names.
+	needed
+	// replaced is a copy that a lease has stopped naming. It is the first to go when room is short, and goes whole.
+	replaced
 )
 
 // New returns an empty shelf.
 func New(disk Disk, c clock.Clock, budget int64) *Shelf {
-	s := &Shelf{disk: disk, clock: c, budget: budget, copies: map[lease.Pack]*usage{}}
+	s := &Shelf{disk: disk, clock: c, budget: budget, copies: map[lease.Pack]*local{}}
 	s.measureRoom()
 	return s
 }
 
-// Has reports whether there is a copy of p.
+func (c *local) bytes() int64 { return c.pages.Bytes(c.pack.Size) }
+
+func whole(p lease.Pack) sparse.Span { return sparse.Span{To: p.Size} }
+
+// Has reports whether there is a copy of p, whole or not.
 func (s *Shelf) Has(p lease.Pack) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, ok := s.copies[p]
-	return ok
+	return s.copies[p] != nil
+}
+
+// Lacks returns how many bytes of p are not on the shelf.
+func (s *Shelf) Lacks(p lease.Pack) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[p]; c != nil {
+		return p.Size - c.bytes()
+	}
+	return p.Size
+}
+
+// Covers reports whether some bytes of p are on the shelf.
+func (s *Shelf) Covers(p lease.Pack, span sparse.Span) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copies[p] != nil && s.copies[p].pages.Covers(span)
+}
+
+// Pages returns those of p that are on the shelf.
+func (s *Shelf) Pages(p lease.Pack) (pages sparse.Pages) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[p]; c != nil {
+		pages = c.pages.Clone()
+	}
+	return pages
 }
 
 // Bytes is the size of all copies.
@@ -87,114 +142,64 @@ func (s *Shelf) Bytes() int64 {
 	return s.bytes
 }
 
-// Put adds a pack that is in memory. A full or broken disk is no error: the store has the pack.
-// Nor is one that hangs waited for, and it is given no more until it has caught up.
-func (s *Shelf) Put(p lease.Pack, data []byte) {
-	if s.overdue.Load() > 0 {
-		return
-	}
-	written, end := make(chan struct{}), s.beginWrite()
-	go func() {
-		defer close(written)
-		defer end()
-		_ = s.Write(func(w io.Writer) (lease.Pack, error) {
-			_, err := w.Write(data)
-			return p, err
-		})
-	}()
-	_ = clock.Wait(context.Background(), s.clock, putPatience, written) // That context never ends.
-	select {
-	case <-written:
-	default:
-		s.overdue.Add(1)
-		go func() {
-			<-written
-			s.overdue.Add(-1)
-		}()
-	}
-}
-
-// PutLater is Put for when requests are waiting: creating a file takes longer than all else in taking a range.
-// The copy can be read at once, but not linked until Tidy has written it.
-func (s *Shelf) PutLater(p lease.Pack, data []byte) {
-	s.mu.Lock()
-	room := s.unwritten+p.Size <= maxUnwritten
-	if room && s.copies[p] == nil {
-		use := s.addLocked(p)
-		use.data, use.writeAt = data, use.read+writeDelay
-		s.unwritten += p.Size
-	}
-	s.mu.Unlock()
-	if !room {
-		s.Put(p, data)
-	}
-}
-
-func (s *Shelf) writeDue() {
-	var due []lease.Pack
-	s.mu.Lock()
-	now := s.clock.Now()
-	for p, use := range s.copies {
-		if use.data != nil && use.writeAt <= now {
-			due = append(due, p)
-		}
-	}
-	s.mu.Unlock()
-	slices.SortFunc(due, func(a, b lease.Pack) int { return cmp.Compare(a.Sum, b.Sum) })
-	for _, p := range due[:min(len(due), writesPerTidy)] {
-		err := s.Write(func(w io.Writer) (lease.Pack, error) {
-			file, err := s.Open(p)
-			if err != nil {
-				return p, err
-			}
-			defer file.Close()
-			_, err = io.Copy(w, io.NewSectionReader(file, 0, p.Size))
-			return p, err
-		})
-		if err != nil {
-			s.Drop(p)
-		}
-	}
-}
-
-// Link adds p by sharing the copy in another node's directory, and reports whether there is a copy now.
-func (s *Shelf) Link(dir string, p lease.Pack) bool {
-	if dir != "" && !s.Has(p) && !s.isHung() {
-		_ = s.startErrand(func(func()) error { // Has shows the outcome.
-			if err := s.disk.Link(dir, p.FileName()); err == nil || errors.Is(err, fs.ErrExist) {
-				s.add(p)
-			}
-			return nil
-		}).await()
-	}
-	return s.Has(p)
-}
-
-// add notes that p is on the disk.
-func (s *Shelf) add(p lease.Pack) {
+func (s *Shelf) locked(do func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.freeMemory(p, s.addLocked(p))
+	do()
 }
 
-func (s *Shelf) addLocked(p lease.Pack) *usage {
+// each yields the copies in the order of the queue, so that a simulation replays. The one that was yielded may be forgotten. It needs mu.
+func (s *Shelf) each() iter.Seq[*local] {
+	return func(yield func(*local) bool) {
+		for place := s.queue.Front(); place != nil; {
+			c, _ := place.Value.(*local)
+			if place = place.Next(); !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// enter returns the copy of p, which is empty if there was none. It needs mu.
+func (s *Shelf) enter(p lease.Pack) *local {
 	if s.copies[p] == nil {
-		now := s.clock.Now()
-		s.copies[p] = &usage{read: now, keepUntil: now + linger}
-		s.bytes += p.Size
+		c := &local{pack: p, keepUntil: s.clock.Now() + linger}
+		s.copies[p], c.place = c, s.queue.PushBack(c)
 	}
 	return s.copies[p]
 }
 
-func (s *Shelf) freeMemory(p lease.Pack, use *usage) {
-	if use.data != nil {
-		use.data, s.unwritten = nil, s.unwritten-p.Size
+// change keeps the totals right through a change of a copy's pages or standing. It does nothing if the copy has been forgotten. It needs mu.
+func (s *Shelf) change(c *local, do func()) {
+	count := func(sign int64) {
+		if s.bytes += sign * c.bytes(); c.standing == borrowed {
+			s.borrowedBytes += sign * c.bytes()
+		}
 	}
+	if s.copies[c.pack] == c {
+		count(-1)
+		do()
+		count(1)
+	}
+}
+
+// forget reports whether the copy was still known. Its file is for the caller to remove. It needs mu.
+func (s *Shelf) forget(c *local) bool {
+	if c == nil || s.copies[c.pack] != c {
+		return false
+	}
+	s.change(c, func() { c.pages = sparse.Pages{} })
+	s.freeMemory(c)
+	s.freeDescriptor(c)
+	s.queue.Remove(c.place)
+	delete(s.copies, c.pack)
+	return true
 }
 
 // Drop deletes the copy of p. If the disk hangs, the file is sure to be gone only after AwaitWrites.
 func (s *Shelf) Drop(p lease.Pack) {
-	if !s.forget(p) {
+	var known bool
+	if s.locked(func() { known = s.forget(s.copies[p]) }); !known {
 		return
 	}
 	if removal := s.startErrand(func(func()) error { return s.disk.Remove(p.FileName()) }); !s.isHung() {
@@ -202,117 +207,66 @@ func (s *Shelf) Drop(p lease.Pack) {
 	}
 }
 
-// dropNow is Drop that waits for the disk however long that takes.
-func (s *Shelf) dropNow(p lease.Pack) {
-	if s.forget(p) {
+// dropWhere deletes some copies, and waits for the disk however long that takes. surplus is called with mu.
+func (s *Shelf) dropWhere(surplus func(*local) bool) {
+	var gone []lease.Pack
+	s.locked(func() {
+		for c := range s.each() {
+			if surplus(c) && s.forget(c) {
+				gone = append(gone, c.pack)
+			}
+		}
+	})
+	for _, p := range gone {
 		_ = s.disk.Remove(p.FileName()) // The directory goes with its node.
 	}
 }
 
-// forget reports whether there was a copy of p.
-func (s *Shelf) forget(p lease.Pack) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	use, ok := s.copies[p]
-	if ok {
-		s.freeMemory(p, use)
-		s.freeDescriptor(use)
-		delete(s.copies, p)
-		s.bytes -= p.Size
-	}
-	return ok
-}
-
-// DropAllBut deletes at once every copy that is neither needed nor spared.
+// DropAllBut deletes at once every copy that is neither needed nor spared. No Ticket from before the call brings one back.
 func (s *Shelf) DropAllBut(needed []lease.Pack, spared func(lease.Pack) bool) {
-	s.mu.Lock()
-	surplus := maps.Clone(s.copies)
-	s.mu.Unlock()
-	for _, p := range needed {
-		delete(surplus, p)
-	}
-	for p := range surplus {
-		if !spared(p) {
-			s.dropNow(p)
-		}
-	}
+	named := setOf(needed)
+	// Safeguard: a purge that overtakes a read from the store.
+	s.locked(func() { s.ticket++ })
+	s.dropWhere(func(c *local) bool { return !named[c.pack] && !spared(c.pack) })
 }
 
-// AwaitWrites returns once every Write and Drop that had begun has ended.
-func (s *Shelf) AwaitWrites(ctx context.Context) error {
-	s.mu.Lock()
-	writes := slices.Clone(s.writes)
-	s.mu.Unlock()
-	for _, ended := range writes {
-		select {
-		case <-ended:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+func setOf(packs []lease.Pack) map[lease.Pack]bool {
+	set := make(map[lease.Pack]bool, len(packs))
+	for _, p := range packs {
+		set[p] = true
 	}
-	return nil
+	return set
 }
 
-func (s *Shelf) beginWrite() (end func()) {
-	ended := make(chan struct{})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.writes = append(s.writes, ended)
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.writes = slices.DeleteFunc(s.writes, func(other chan struct{}) bool { return other == ended })
-		close(ended)
-	}
-}
-
-// Keep spares the copies of packs for d, unless the budget needs their room.
+// Keep spares for d the copies of packs that a lease of the node is about to name. They may still have to give up pages.
 func (s *Shelf) Keep(packs []lease.Pack, d time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	until := s.clock.Now() + d
 	for _, p := range packs {
-		if use, ok := s.copies[p]; ok {
-			use.keepUntil = max(use.keepUntil, until)
+		if c := s.copies[p]; c != nil {
+			if c.keepUntil = max(c.keepUntil, s.clock.Now()+d); c.standing == replaced {
+				c.standing = expected
+			}
 		}
 	}
 }
 
-// Tidy drops copies that have not been needed for a while, then whatever else
-// the budget or the disk demands: unneeded ones first, then the least recently read. It also does what was put off.
-func (s *Shelf) Tidy(needed []lease.Pack) {
-	s.Keep(needed, linger)
+// Tidy is told which packs the node's leases name. It drops the copies that none has named
+// for a while, evicts whatever the budget or the disk demands, and does what was put off.
+func (s *Shelf) Tidy(packs []lease.Pack) {
+	named, now := setOf(packs), s.clock.Now()
+	s.dropWhere(func(c *local) bool {
+		if named[c.pack] {
+			s.change(c, func() { c.standing, c.keepUntil = needed, now+linger })
+		} else if c.standing == needed {
+			c.standing = replaced
+			s.queue.MoveToFront(c.place)
+		}
+		return c.keepUntil < now
+	})
+	s.rescan()
 	s.measureRoom()
-	for _, p := range s.surplus(needed) {
-		s.dropNow(p)
-	}
+	s.shrink()
 	s.writeDue()
 	s.closeIdle()
-}
-
-func (s *Shelf) surplus(needed []lease.Pack) []lease.Pack {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var surplus []lease.Pack
-	now, excess := s.clock.Now(), s.bytes-s.limits.evictAbove
-	for p, use := range s.copies {
-		if use.keepUntil < now {
-			surplus, excess = append(surplus, p), excess-p.Size
-		}
-	}
-	if excess <= 0 {
-		return surplus
-	}
-	rank := map[lease.Pack]int{}
-	for _, p := range needed {
-		rank[p] = 1
-	}
-	for _, p := range slices.SortedFunc(maps.Keys(s.copies), func(a, b lease.Pack) int {
-		return cmp.Or(rank[a]-rank[b], cmp.Compare(s.copies[a].read, s.copies[b].read), cmp.Compare(a.Sum, b.Sum))
-	}) {
-		if excess > 0 && s.copies[p].keepUntil >= now {
-			surplus, excess = append(surplus, p), excess-p.Size
-		}
-	}
-	return surplus
 }

@@ -3,13 +3,14 @@ package shelf_test
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -20,18 +21,14 @@ const content = "a pack"
 
 var aPack = lease.Pack{Range: keyspace.Root, Revision: 1, Size: int64(len(content))}
 
-func open(t *testing.T, s *shelf.Shelf) shelf.File {
-	t.Helper()
-	file, err := s.Open(aPack)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return file
+// read returns all of aPack.
+func read(s *shelf.Shelf) ([]byte, error) {
+	return s.Read(aPack, sparse.Span{To: aPack.Size}, func([]byte) error { return nil })
 }
 
-func readAndClose(t *testing.T, file shelf.File) {
+func expectContent(t *testing.T, s *shelf.Shelf) {
 	t.Helper()
-	if data, err := io.ReadAll(io.NewSectionReader(file, 0, aPack.Size)); string(data) != content || file.Close() != nil {
+	if data, err := read(s); string(data) != content {
 		t.Fatalf("read %q, %v", data, err)
 	}
 }
@@ -41,7 +38,7 @@ func TestACopyThatWasPutOffIsReadableAtOnceAndReachesTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, heir := shelf.New(shelf.Dir(dir), clock.System(), 1<<20), shelf.New(next, clock.System(), 1<<20)
 		s.PutLater(aPack, []byte(content))
-		readAndClose(t, open(t, s))
+		expectContent(t, s)
 		if heir.Link(dir, aPack) {
 			t.Fatal("the file was created at once")
 		}
@@ -50,21 +47,52 @@ func TestACopyThatWasPutOffIsReadableAtOnceAndReachesTheDisk(t *testing.T) {
 		if !heir.Link(dir, aPack) || s.Bytes() != aPack.Size {
 			t.Fatalf("the file was not written, or the shelf counts %d bytes", s.Bytes())
 		}
-		readAndClose(t, open(t, s))
-		readAndClose(t, open(t, heir))
+		expectContent(t, s)
+		expectContent(t, heir)
 	})
 }
 
+// gatedDisk counts its open files, whose reads wait for the gate to be closed.
+type gatedDisk struct {
+	shelf.Disk
+	open *atomic.Int64
+	gate chan struct{}
+}
+
+type gatedFile struct {
+	sparse.File
+	disk gatedDisk
+}
+
+func (d gatedDisk) Open(name string) (sparse.File, error) {
+	d.open.Add(1)
+	return gatedFile{testkit.Must(d.Disk.Open(name)), d}, nil
+}
+
+func (f gatedFile) ReadAt(p []byte, offset int64) (int, error) {
+	<-f.disk.gate
+	return f.File.ReadAt(p, offset)
+}
+
+func (f gatedFile) Close() error {
+	f.disk.open.Add(-1)
+	return f.File.Close()
+}
+
 func TestADroppedCopyStaysOpenUntilItsLastReaderIsDone(t *testing.T) {
-	s := shelf.New(shelf.Dir(t.TempDir()), clock.System(), 1<<20)
-	s.Put(aPack, []byte(content))
-	first, second := open(t, s), open(t, s)
-	readAndClose(t, first)
-	s.Drop(aPack)
-	readAndClose(t, second)
-	if _, err := second.ReadAt(make([]byte, 1), 0); err == nil {
-		t.Fatal("the descriptor has leaked")
-	}
+	dir := shelf.Dir(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		disk := gatedDisk{dir, new(atomic.Int64), make(chan struct{})}
+		s := shelf.New(disk, clock.System(), 1<<20)
+		s.Put(aPack, []byte(content))
+		time.AfterFunc(time.Second, func() {
+			s.Drop(aPack)
+			close(disk.gate)
+		})
+		if expectContent(t, s); disk.open.Load() != 0 {
+			t.Fatal("the descriptor has leaked")
+		}
+	})
 }
 
 // smallDisk has less room than the shelf's budget, and others may take some of it.
@@ -87,13 +115,13 @@ func TestTheShelfShrinksAndGrowsWithTheRoomOnItsDisk(t *testing.T) {
 	s := shelf.New(disk, clock.System(), 1<<30)
 	var needed []lease.Pack
 	for i := range uint64(200) {
-		needed = append(needed, lease.Pack{Range: keyspace.Root, Revision: i, Size: 100})
+		needed = append(needed, lease.Pack{Range: keyspace.Root, Revision: i, Size: 100, IndexSize: 10})
 	}
 	for _, step := range []struct{ others, want int64 }{{0, 9000}, {400, 9000}, {1000, 8500}, {7000, 2500}, {10_000, 0}, {0, 9000}} {
 		disk.others = step.others
 		s.Tidy(needed)
 		for _, p := range needed {
-			if !s.Has(p) && s.Fits(p) {
+			if !s.Has(p) && s.Fits(p.Size) {
 				s.Put(p, make([]byte, p.Size))
 			}
 		}
@@ -115,9 +143,9 @@ type hungDisk struct {
 	thawed chan struct{}
 }
 
-func (d hungDisk) Write(name string, fill func(io.Writer) error) error {
+func (d hungDisk) Create(name string) (sparse.File, error) {
 	<-d.thawed
-	return d.Disk.Write(name, fill)
+	return d.Disk.Create(name)
 }
 
 func (d hungDisk) Link(dir, name string) error {
@@ -128,23 +156,25 @@ func (d hungDisk) Link(dir, name string) error {
 func TestNothingWaitsLongForADiskThatHangs(t *testing.T) {
 	write := func(size int) func(*shelf.Shelf) bool {
 		return func(s *shelf.Shelf) bool {
-			return s.Write(func(w io.Writer) (lease.Pack, error) {
-				_, err := w.Write(make([]byte, size))
-				return aPack, err
-			}) == nil
+			draft := s.Draft()
+			draft.Want(sparse.Span{To: aPack.Size})
+			testkit.Must(draft.Write(make([]byte, size)))
+			draft.Finish(aPack)
+			return s.Has(aPack)
 		}
 	}
 	other := t.TempDir()
 	shelf.New(shelf.Dir(other), clock.System(), 1<<20).Put(aPack, []byte(content))
 	for name, add := range map[string]func(*shelf.Shelf) bool{
 		"a short write": write(len(content)), "a long write": write(3 << 20), "a link": func(s *shelf.Shelf) bool { return s.Link(other, aPack) },
+		"some pages": func(s *shelf.Shelf) bool { return s.Add(s.Ticket(), aPack, 0, []byte(content)) == nil },
 	} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
 			disk := hungDisk{shelf.Dir(dir), make(chan struct{})}
 			s, began := shelf.New(disk, clock.System(), 1<<20), time.Now()
 			for range 10 {
-				if add(s) || s.Fits(aPack) || time.Since(began) > 5*time.Second {
+				if add(s) || s.Fits(aPack.Size) || time.Since(began) > 5*time.Second {
 					t.Fatalf("%s: after %s the disk still counts as working", name, time.Since(began))
 				}
 			}
@@ -178,7 +208,7 @@ func TestPutDoesNotWaitForADiskThatHangs(t *testing.T) {
 		synctest.Wait()
 		s.Drop(aPack)
 		s.Put(aPack, []byte(content))
-		readAndClose(t, open(t, s))
+		expectContent(t, s)
 	})
 }
 
@@ -188,7 +218,7 @@ type frozenDisk struct {
 	thawed chan struct{}
 }
 
-func (d frozenDisk) Open(name string) (shelf.File, error) {
+func (d frozenDisk) Open(name string) (sparse.File, error) {
 	<-d.thawed
 	return d.Disk.Open(name)
 }
@@ -205,7 +235,7 @@ func TestNeitherAReadNorADropWaitsLongForADiskThatHangs(t *testing.T) {
 		s, began := shelf.New(disk, clock.System(), 1<<20), time.Now()
 		s.Put(aPack, []byte(content))
 		for range 10 {
-			if _, err := s.Read(aPack, 0, aPack.Size); !errors.Is(err, shelf.ErrHung) {
+			if _, err := read(s); !errors.Is(err, shelf.ErrHung) {
 				t.Errorf("a read got %v", err)
 			}
 		}
@@ -224,7 +254,7 @@ func TestNeitherAReadNorADropWaitsLongForADiskThatHangs(t *testing.T) {
 			t.Errorf("once the disk answers it has %v (%v)", left, err)
 		}
 		s.Put(aPack, []byte(content))
-		if data, err := s.Read(aPack, 0, aPack.Size); string(data) != content {
+		if data, err := read(s); string(data) != content {
 			t.Errorf("then it reads %q, %v", data, err)
 		}
 	})

@@ -14,14 +14,14 @@ const (
 	flushFrom = 1 << 20
 )
 
-// Trickle has the disk write out a little of the large copies. Left alone, the kernel keeps
+// Trickle has the disk write out a little of the large copies that are whole. Left alone, the kernel keeps
 // gigabytes and then writes them at once, while every fsync on the host waits, a store's included.
 func (s *Shelf) Trickle() {
 	s.mu.Lock()
 	flushed := map[lease.Pack]int64{}
-	for p, use := range s.copies {
-		if p.Size >= flushFrom && use.flushed < p.Size {
-			flushed[p] = use.flushed
+	for p, c := range s.copies {
+		if p.Size >= flushFrom && c.flushed < p.Size && c.bytes() == p.Size {
+			flushed[p] = c.flushed
 		}
 	}
 	s.mu.Unlock()
@@ -36,8 +36,8 @@ func (s *Shelf) Trickle() {
 		left -= n
 		s.disk.StartFlush(p.FileName(), flushed[p], n)
 		s.mu.Lock()
-		if use := s.copies[p]; use != nil {
-			use.flushed = flushed[p] + n
+		if c := s.copies[p]; c != nil {
+			c.flushed = flushed[p] + n
 		}
 		s.mu.Unlock()
 	}

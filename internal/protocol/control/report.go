@@ -147,6 +147,10 @@ type RangeLoad struct {
 	Requests uint64         `json:"q"`
 	// Revision is that of its lease.
 	Revision uint64 `json:"v,omitempty"`
+	// WorkingSet is zero if the node keeps all of the range on its disk. Otherwise it changes
+	// whenever the node has saved another lease.WorkingSet, and DiskBytes is the size of that.
+	WorkingSet uint64 `json:"w,omitempty"`
+	DiskBytes  int64  `json:"d,omitempty"`
 }
 
 // LatencyBuckets is the length of Traffic.Latency.

@@ -17,6 +17,8 @@ type CopyOrder struct {
 type WantedCopy struct {
 	Range    keyspace.Range `json:"r"`
 	Revision uint64         `json:"v,omitempty"`
+	// WorkingSet goes with a Revision, and is as in control.RangeLoad.
+	WorkingSet uint64 `json:"w,omitempty"`
 }
 
 // Copies answers a CopyOrder.
@@ -29,7 +31,7 @@ type Copies struct {
 // Copy is a range that a host keeps a warm copy of, or is about to.
 type Copy struct {
 	Range keyspace.Range `json:"r"`
-	// Revision is that of a lease whose packs are all on the disk, or zero.
+	// Revision is that of a lease whose packs, or their working set, are all on the disk, or zero.
 	Revision uint64 `json:"v,omitempty"`
 	// Bytes is the size of those that are.
 	Bytes int64 `json:"b,omitempty"`

@@ -1,12 +1,12 @@
 package world
 
 import (
-	"io"
 	"maps"
 	"path"
 	"slices"
 	"strings"
 
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/supervisor/warm"
 )
 
@@ -20,13 +20,13 @@ type copies struct{ disk *Disk }
 func (copies) Path(fleetID string) string { return copiesDir + fleetID }
 
 // under returns the sizes of the files whose paths have a prefix, by the rest of their paths.
-func (c copies) under(prefix string) map[string]int64 {
+func (c copies) under(prefix string) map[string]warm.File {
 	c.disk.mu.Lock()
 	defer c.disk.mu.Unlock()
-	sizes := map[string]int64{}
-	for name, data := range c.disk.files {
+	sizes := map[string]warm.File{}
+	for name, f := range c.disk.files {
 		if rest, found := strings.CutPrefix(name, prefix); found {
-			sizes[rest] = int64(len(data))
+			sizes[rest] = warm.File{Size: int64(len(f.data)), Bytes: f.bytes()}
 		}
 	}
 	return sizes
@@ -40,17 +40,16 @@ func (c copies) Fleets() ([]string, error) {
 	return slices.Sorted(maps.Keys(ids)), nil
 }
 
-func (c copies) List(fleetID string) (map[string]int64, error) {
+func (c copies) List(fleetID string) (map[string]warm.File, error) {
 	return c.under(c.Path(fleetID) + "/"), nil
 }
 
-func (c copies) Write(fleetID, name string, fill func(io.Writer) error) error {
-	dir, draft := c.disk.Dir(c.Path(fleetID)), name+".draft"
-	if err := dir.Write(draft, fill); err != nil {
-		_ = dir.Remove(draft) // It never fails.
-		return err
-	}
-	return dir.Rename(draft, name)
+func (c copies) Open(fleetID, name string) (sparse.File, error) {
+	return c.disk.Dir(c.Path(fleetID)).Open(name)
+}
+
+func (c copies) Create(fleetID, name string) (sparse.File, error) {
+	return c.disk.Dir(c.Path(fleetID)).Create(name)
 }
 
 func (c copies) Remove(fleetID string, names []string) error {

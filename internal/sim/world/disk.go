@@ -2,26 +2,26 @@ package world
 
 import (
 	"bytes"
-	"io"
 	"io/fs"
 	"path"
 	"sync"
 	"syscall"
 
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/shelf"
 )
 
 // Disk is one host's files.
 type Disk struct {
 	mu    sync.Mutex
-	files map[string][]byte
+	files map[string]*inode
 	full  bool
 	// flushed is how many bytes it has been asked to write out.
 	flushed int64
 }
 
 // NewDisk returns an empty disk.
-func NewDisk() *Disk { return &Disk{files: map[string][]byte{}} }
+func NewDisk() *Disk { return &Disk{files: map[string]*inode{}} }
 
 // SetFull makes writes fail, or succeed again.
 func (d *Disk) SetFull(full bool) {
@@ -44,12 +44,12 @@ func (d *Disk) Wipe() {
 	clear(d.files)
 }
 
-// Bytes is the size of all files.
+// Bytes is the size of all files, without their holes.
 func (d *Disk) Bytes() (sum int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, data := range d.files {
-		sum += int64(len(data))
+	for _, f := range d.files {
+		sum += f.bytes()
 	}
 	return sum
 }
@@ -58,8 +58,8 @@ func (d *Disk) Bytes() (sum int64) {
 func (d *Disk) Mentions(text string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, data := range d.files {
-		if bytes.Contains(data, []byte(text)) {
+	for _, f := range d.files {
+		if bytes.Contains(f.data, []byte(text)) {
 			return true
 		}
 	}
@@ -70,16 +70,17 @@ func (d *Disk) Mentions(text string) bool {
 func (d *Disk) Corrupt(position int, cut bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for name, data := range d.files {
-		if len(data) == 0 {
+	done := map[*inode]bool{}
+	for _, f := range d.files {
+		if len(f.data) == 0 || done[f] {
 			continue
 		}
-		data = bytes.Clone(data)
-		data[position%len(data)]++
-		if cut {
-			data = data[:position%len(data)]
+		at, size := int64(position%len(f.data)), int64(len(f.data))
+		f.data[at]++
+		if done[f] = true; cut {
+			f.data = f.data[:at]
+			f.pages.Remove(sparse.Span{From: sparse.Span{To: at}.Widened(size).To, To: size})
 		}
-		d.files[name] = data
 	}
 }
 
@@ -91,30 +92,70 @@ type dir struct {
 	name string
 }
 
-type file struct{ *bytes.Reader }
-
-func (file) Close() error { return nil }
-
-func (d dir) Open(name string) (shelf.File, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	data, ok := d.files[path.Join(d.name, name)]
-	if !ok {
-		return nil, fs.ErrNotExist
-	}
-	return file{bytes.NewReader(data)}, nil
+// inode is a file, which may have several names. Its disk's mu guards it.
+type inode struct {
+	disk  *Disk
+	data  []byte
+	pages sparse.Pages
 }
 
-func (d dir) Write(name string, fill func(io.Writer) error) error {
-	var data bytes.Buffer
-	err := fill(&data)
+func (f *inode) bytes() int64 { return f.pages.Bytes(int64(len(f.data))) }
+
+func (*inode) Close() error { return nil }
+
+func (f *inode) ReadAt(p []byte, offset int64) (int, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return bytes.NewReader(f.data).ReadAt(p, offset)
+}
+
+func (f *inode) WriteAt(p []byte, offset int64) (int, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	if f.disk.full {
+		return 0, syscall.ENOSPC
+	}
+	f.data = append(f.data, make([]byte, max(int(offset)+len(p)-len(f.data), 0))...)
+	f.pages.Add(sparse.Span{From: offset, To: offset + int64(len(p))})
+	return copy(f.data[offset:], p), nil
+}
+
+func (f *inode) Punch(hole sparse.Span) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	clear(f.data[min(int(hole.From), len(f.data)):min(int(hole.To), len(f.data))])
+	f.pages.Remove(hole)
+	return nil
+}
+
+func (f *inode) Pages(size int64) (pages sparse.Pages, _ error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	for span := range f.pages.Spans(size) {
+		pages.Add(span)
+	}
+	return pages, nil
+}
+
+func (d dir) Open(name string) (sparse.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.full {
-		return syscall.ENOSPC
+	if f := d.files[path.Join(d.name, name)]; f != nil {
+		return f, nil
 	}
-	d.files[path.Join(d.name, name)] = data.Bytes()
-	return err
+	return nil, fs.ErrNotExist
+}
+
+func (d dir) Create(name string) (sparse.File, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if name = path.Join(d.name, name); d.files[name] == nil {
+		if d.full {
+			return nil, syscall.ENOSPC
+		}
+		d.files[name] = &inode{disk: d.Disk}
+	}
+	return d.files[name], nil
 }
 
 func (d dir) copy(from, to string) error {

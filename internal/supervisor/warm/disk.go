@@ -2,13 +2,13 @@ package warm
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"sluice.dev/sluice/internal/base/atomicfile"
+	"sluice.dev/sluice/internal/base/sparse"
 )
 
 // Disk has a directory for each fleet.
@@ -17,15 +17,19 @@ type Disk interface {
 	Path(fleetID string) string
 	// Fleets returns the IDs of those that have a directory.
 	Fleets() ([]string, error)
-	// List returns the size of each file, by its name. One that is being written has a further extension.
-	List(fleetID string) (map[string]int64, error)
-	// Write adds a file once fill has succeeded, and otherwise leaves nothing. It never changes the bytes of an old file, which a node may have linked.
-	Write(fleetID, name string, fill func(io.Writer) error) error
+	// List describes each file, by its name.
+	List(fleetID string) (map[string]File, error)
+	Open(fleetID, name string) (sparse.File, error)
+	// Create is Open that makes the file if it is missing.
+	Create(fleetID, name string) (sparse.File, error)
 	// Remove deletes files so that a power cut does not bring them back, and then the directory if it is empty.
 	Remove(fleetID string, names []string) error
 	// Free is the free space in bytes.
 	Free() int64
 }
+
+// File has the length of a file, and how much of that is no hole.
+type File struct{ Size, Bytes int64 }
 
 // Dir is a Disk in a directory, which need not exist yet.
 type Dir string
@@ -52,35 +56,25 @@ func (d Dir) Fleets() (ids []string, _ error) {
 }
 
 // List implements Disk.
-func (d Dir) List(fleetID string) (map[string]int64, error) {
+func (d Dir) List(fleetID string) (map[string]File, error) {
 	entries, err := os.ReadDir(d.Path(fleetID))
-	sizes := make(map[string]int64, len(entries))
+	listed := make(map[string]File, len(entries))
 	for _, entry := range entries {
-		sizes[entry.Name()] = 0 // It is listed even if its size is unknown, so that it can be erased.
-		if info, err := entry.Info(); err == nil {
-			sizes[entry.Name()] = info.Size()
-		}
+		var stat syscall.Stat_t
+		_ = syscall.Lstat(filepath.Join(d.Path(fleetID), entry.Name()), &stat) // It is listed even if its size is unknown, so that it can be erased.
+		listed[entry.Name()] = File{stat.Size, min(stat.Size, stat.Blocks*512)}
 	}
-	return sizes, unlessMissing(err)
+	return listed, unlessMissing(err)
 }
 
-// Write implements Disk.
-func (d Dir) Write(fleetID, name string, fill func(io.Writer) error) error {
-	if err := os.MkdirAll(d.Path(fleetID), 0o700); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(d.Path(fleetID), name+".*")
-	if err != nil {
-		return err
-	}
-	err = errors.Join(fill(draft), draft.Close())
-	if err == nil {
-		err = os.Rename(draft.Name(), filepath.Join(d.Path(fleetID), name))
-	}
-	if err != nil {
-		_ = os.Remove(draft.Name()) // If it stays, the next listing has it.
-	}
-	return err
+// Open implements Disk.
+func (d Dir) Open(fleetID, name string) (sparse.File, error) {
+	return sparse.Open(filepath.Join(d.Path(fleetID), name))
+}
+
+// Create implements Disk.
+func (d Dir) Create(fleetID, name string) (sparse.File, error) {
+	return sparse.Create(filepath.Join(d.Path(fleetID), name))
 }
 
 // Remove implements Disk.

@@ -2,7 +2,8 @@
 //
 // The leader says which ranges, and how far their leases have come. The keeper reads a lease from the store when it has
 // changed, fetches the packs that it lacks, and deletes those that the lease no longer names. A node that takes the range
-// links the files, as it would those of an earlier node on its host.
+// links the files, as it would those of an earlier node on its host. If the holder has only part of a range on its disk, the copy has the same
+// pages, which the holder lists in a lease.WorkingSet, and holes for the rest.
 //
 // A copy is only a cache. Nothing waits for it, nothing is synced when it is written, and its reader verifies every block. So a copy
 // that is missing, stale or damaged costs a read from the store. The one thing that the keeper must get right is to delete:

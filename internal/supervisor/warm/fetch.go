@@ -3,12 +3,8 @@ package warm
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -24,8 +20,8 @@ const (
 	// A request costs the store about as much as requestBytes do, and is paid for like them.
 	requestBytes = 32 << 10
 	chunkBytes   = 256 << 10
-	// parallelPacks of one range are fetched at once.
-	parallelPacks = 4
+	// So many requests for one range are under way at once: for whole packs, and for the short runs of a working set.
+	parallelPacks, parallelRuns = 4, 32
 	// patience is how long the store may send nothing.
 	patience = 10 * time.Second
 )
@@ -45,6 +41,8 @@ type refresh struct {
 	store   record.Store
 	cancel  context.CancelCauseFunc
 	ended   chan struct{}
+	// workingSet is the range's as the refresh began.
+	workingSet uint64
 	// named has the packs of the lease, and is nil until that has been read. The keeper's mu guards it.
 	named files
 }
@@ -53,6 +51,11 @@ type refresh struct {
 func (r *refresh) mayFetch(erased erasure) bool {
 	// Safeguard: a purge that overtakes the read of a lease.
 	return r.named == nil || len(erased.concerns(r.named)) > 0
+}
+
+// suits reports whether the refresh is still of use to a copy, which is nil if it is no longer wanted.
+func (r *refresh) suits(c *rangeCopy) bool {
+	return c != nil && (r.workingSet != 0 || c.workingSet == 0)
 }
 
 // Run fetches and deletes until ctx ends. It works on one range at a time.
@@ -111,7 +114,7 @@ func (k *Keeper) tidy(fleetID string) {
 			r.cancel(errExpired)
 		default:
 			// Safeguard: sparing a warm copy that is being written.
-			surplus = slices.DeleteFunc(surplus, r.named.hasDraft)
+			surplus = slices.DeleteFunc(surplus, r.named.lists)
 		}
 	})
 	if len(surplus) > 0 {
@@ -150,7 +153,7 @@ func (k *Keeper) refreshIfDue(ctx context.Context, fleetID string, span keyspace
 	var c *rangeCopy
 	k.locked(func() {
 		if f := k.fleets[fleetID]; f.due(span, k.config.Clock.Now()) {
-			c, k.current = f.ranges[span], r
+			c, k.current, r.workingSet = f.ranges[span], r, f.ranges[span].workingSet
 		}
 	})
 	if c == nil {
@@ -181,7 +184,7 @@ func (k *Keeper) refreshIfDue(ctx context.Context, fleetID string, span keyspace
 	return true
 }
 
-// refresh reads a range's lease, and fetches the packs that are missing.
+// refresh reads a range's lease, and fetches what is missing of its packs.
 func (k *Keeper) refresh(ctx context.Context, r *refresh, c *rangeCopy) error {
 	var current lease.Record
 	err := k.paced(ctx, r, requestBytes, func() (err error) {
@@ -194,60 +197,33 @@ func (k *Keeper) refresh(ctx context.Context, r *refresh, c *rangeCopy) error {
 	if current.Value.Split { // Its halves are about to be ordered, and begin with its files.
 		return errSplit
 	}
-	var missing []lease.Pack
+	wanted, err := k.wantedPages(ctx, r)
+	if err != nil {
+		return err
+	}
+	var missing int64
 	k.locked(func() {
 		r.named = filesOf(current.Value.Packs)
 		c.needed, c.revision, c.confirmed = r.named, current.Revision, k.config.Clock.Now()
 		for _, p := range current.Value.Packs {
-			if !k.fleets[r.fleetID].onDisk.has(p.FileName(), p.Size) {
-				missing = append(missing, p)
-			}
+			onDisk := k.fleets[r.fleetID].onDisk
+			missing += wanted(p).Bytes(p.Size) - onDisk[p.FileName()].Bytes
+			c.unfinished = c.unfinished || !onDisk.has(p.FileName(), p.Size)
 		}
 	})
-	if filesOf(missing).bytes() > k.Space().Free {
+	if missing > k.Space().Free {
 		return errNoRoom
 	}
-	var downloads errgroup.Group
-	downloads.SetLimit(parallelPacks)
-	for _, p := range missing {
-		// The store sends as soon as it is asked, so the first chunk is paid for before that.
-		if err := k.pay(ctx, r, min(max(p.Size, requestBytes), chunkBytes)); err != nil {
-			return errors.Join(err, downloads.Wait())
-		}
-		downloads.Go(func() error { return k.download(ctx, r, p) })
-	}
-	return downloads.Wait()
-}
-
-func (k *Keeper) download(ctx context.Context, r *refresh, p lease.Pack) error {
-	var body io.ReadCloser
-	err := k.patiently(r, func() (err error) {
-		body, err = r.store.Bucket.Open(ctx, p.Key(), 0, p.Size)
+	if err := k.fetchPacks(ctx, r, current.Value.Packs, wanted); err != nil {
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", p.Key(), err)
 	}
-	defer body.Close()
-	err = k.config.Disk.Write(r.fleetID, p.FileName(), func(w io.Writer) (err error) {
-		for done := int64(0); done < p.Size && err == nil; done += chunkBytes {
-			size := min(p.Size-done, chunkBytes)
-			copyChunk := func() error {
-				_, err := io.CopyN(w, body, size)
-				return err
-			}
-			if done == 0 {
-				err = k.patiently(r, copyChunk)
-			} else {
-				err = k.paced(ctx, r, size, copyChunk)
-			}
+	k.locked(func() {
+		c.unfinished, c.fetchedSet = false, r.workingSet
+		for _, p := range current.Value.Packs {
+			k.fleets[r.fleetID].onDisk[p.FileName()] = File{p.Size, wanted(p).Bytes(p.Size)}
 		}
-		return err
 	})
-	if err == nil {
-		k.locked(func() { k.fleets[r.fleetID].onDisk[p.FileName()] = p.Size })
-	}
-	return err
+	return nil
 }
 
 // paced pays for so many bytes, and then reads them.

@@ -111,7 +111,7 @@ func (k *Keeper) Keep(o host.CopyOrder) (host.Copies, error) {
 	if !o.Look {
 		f.obey(o, k.config.Clock.Now())
 		k.fleets[o.FleetID] = f
-		if r := k.current; r != nil && r.fleetID == o.FleetID && (o.BytesPerSecond <= 0 || f.ranges[r.span] == nil) {
+		if r := k.current; r != nil && r.fleetID == o.FleetID && (o.BytesPerSecond <= 0 || !r.suits(f.ranges[r.span])) {
 			r.cancel(errCalledOff)
 		}
 		k.ordered.Ring()

@@ -3,9 +3,7 @@ package warm
 import (
 	"cmp"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/backoff"
@@ -34,12 +32,12 @@ func limits(held, free int64) (fillTo, evictAbove int64) {
 	return room / 3, room / 2
 }
 
-// files has the size of each by its name.
-type files map[string]int64
+// files describes each by its name.
+type files map[string]File
 
 func (f files) bytes() (sum int64) {
-	for _, size := range f {
-		sum += size
+	for _, file := range f {
+		sum += file.Bytes
 	}
 	return sum
 }
@@ -47,19 +45,18 @@ func (f files) bytes() (sum int64) {
 // has reports whether a file is there, and not cut short.
 func (f files) has(name string, size int64) bool {
 	found, listed := f[name]
-	return listed && found == size
+	return listed && found.Size == size
 }
 
-// hasDraft reports whether a name is the one that one of the files has while it is being written.
-func (f files) hasDraft(draft string) bool {
-	_, listed := f[strings.TrimSuffix(draft, filepath.Ext(draft))]
+func (f files) lists(name string) bool {
+	_, listed := f[name]
 	return listed
 }
 
 func filesOf(packs []lease.Pack) files {
 	named := make(files, len(packs))
 	for _, p := range packs {
-		named[p.FileName()] = p.Size
+		named[p.FileName()] = File{Size: p.Size}
 	}
 	return named
 }
@@ -68,6 +65,10 @@ func filesOf(packs []lease.Pack) files {
 type rangeCopy struct {
 	// wanted is the revision that the leader last told of.
 	wanted uint64
+	// workingSet is the one that the leader last told of, and fetchedSet the one that the files have. Both are as in control.RangeLoad.
+	workingSet, fetchedSet uint64
+	// unfinished says that a new file may lack pages that it is to have.
+	unfinished bool
 	// needed has the packs of the lease at revision, which was read at confirmed. Until one
 	// has been read, revision is zero, and needed has the files that were found for the range.
 	needed    files
@@ -122,8 +123,8 @@ func (f *fleetCopies) obey(o host.CopyOrder, now time.Duration) {
 				}
 			}
 		}
-		if want.Revision != 0 && want.Revision != c.wanted {
-			c.wanted, c.failures, c.retryAt = want.Revision, 0, 0
+		if want.Revision != 0 && (want.Revision != c.wanted || want.WorkingSet != c.workingSet) {
+			c.wanted, c.workingSet, c.failures, c.retryAt = want.Revision, want.WorkingSet, 0, 0
 		}
 		f.ranges[want.Range] = c
 	}
@@ -141,10 +142,12 @@ func (f *fleetCopies) neediestFirst() []keyspace.Range {
 func (f *fleetCopies) describe(span keyspace.Range) host.Copy {
 	c := f.ranges[span]
 	described := host.Copy{Range: span, Revision: c.revision}
-	for name, size := range c.needed {
-		if f.onDisk.has(name, size) {
-			described.Bytes += size
-		} else {
+	for name, file := range c.needed {
+		present := f.onDisk.has(name, file.Size)
+		if present {
+			described.Bytes += f.onDisk[name].Bytes
+		}
+		if !present || c.unfinished {
 			described.Revision = 0
 		}
 	}
@@ -158,7 +161,7 @@ func (f *fleetCopies) due(span keyspace.Range, now time.Duration) bool {
 		return false
 	}
 	// Safeguard: reading the lease of a warm copy again.
-	return f.describe(span).Revision < max(c.wanted, 1) || now-c.confirmed >= reread
+	return f.describe(span).Revision < max(c.wanted, 1) || c.fetchedSet != c.workingSet || now-c.confirmed >= reread
 }
 
 // expire gives up the copies that nothing has vouched for in too long.
@@ -184,14 +187,14 @@ func (f *fleetCopies) surplus(excess int64) (names []string) {
 	var kept []string
 	for _, name := range slices.Sorted(maps.Keys(f.onDisk)) {
 		// Safeguard: deleting a warm copy that no lease names.
-		if needed.has(name, f.onDisk[name]) {
+		if needed.has(name, f.onDisk[name].Size) {
 			kept = append(kept, name)
 		} else {
-			names, excess = append(names, name), excess-f.onDisk[name]
+			names, excess = append(names, name), excess-f.onDisk[name].Bytes
 		}
 	}
 	for ; excess > 0 && len(kept) > 0; kept = kept[1:] {
-		names, excess = append(names, kept[0]), excess-f.onDisk[kept[0]]
+		names, excess = append(names, kept[0]), excess-f.onDisk[kept[0]].Bytes
 	}
 	return names
 }

@@ -22,6 +22,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A flood of writes](bulk-writes.md) |  |
 | [A small canary, wide steps and a dry run](canary.md) |  |
 | [One outbox for a cell, numbered by size](cell-sockets.md) |  |
+| [A gateway's sockets on one cell share a poll](crowds.md) |  |
 | [Are the tests that 0.4.0 changed as strict as before?](changed-tests-of-0.4.0.md) |  |
 | [Faults in a cluster of mixed versions](chaos-of-mixed-versions.md) | [the-cut](the-cut.md) |
 | [A clean close means that the messages are saved](clean-close.md) |  |

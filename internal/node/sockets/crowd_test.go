@@ -115,12 +115,20 @@ func flood(w *World, seat link.Seat, follows bool) (texts []string) {
 	return texts
 }
 
+// expectAll has ann poll from the start.
+func expectAll(w *World, texts []string) {
+	if got := w.Expect(w.Poll("a", ann, 0), "200 ").Messages; len(got) != len(texts) {
+		w.T.Fatalf("%d of %d messages are left", len(got), len(texts))
+	}
+	w.ExpectMessages("a", ann, 0, texts...)
+}
+
 func TestTheOutboxKeepsWhatTheSlowestOfACrowdLacks(t *testing.T) {
 	InWorld(t, Chat(), func(_ *testing.T, w *World) {
 		w.Open("a", ann)
 		seat := seatOf(w, ann)
 		sit(w, ann, seat)
-		w.ExpectMessages("a", ann, 0, flood(w, seat, false)...)
+		expectAll(w, flood(w, seat, false))
 	})
 }
 
@@ -130,7 +138,7 @@ func TestASeatThatIsTakenLateIsVoid(t *testing.T) {
 		late := seatOf(w, ann)
 		seatOf(w, ann)
 		sit(w, ann, late)
-		w.ExpectMessages("a", ann, 0, flood(w, late, true)...)
+		expectAll(w, flood(w, late, true))
 	})
 }
 
@@ -161,6 +169,8 @@ func TestACrowdEndsWhenItsNumbersOrItsSocketsMayHaveChanged(t *testing.T) {
 				seat := seatOf(w, ann)
 				seatOf(w, bob)
 				risen := sit(w, ann, seat)
+				go w.Sockets.Receive(t.Context(), crowdPoll(w, seat, 0, 0))
+				time.Sleep(time.Millisecond)
 				c.happen(w)
 				if w.Say("a", "next"); hasRisen(risen) != c.ends {
 					t.Errorf("the seat's poll has ended: %v", !c.ends)

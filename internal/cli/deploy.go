@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"sluice.dev/sluice/internal/base/build"
+	"sluice.dev/sluice/internal/cli/bundler"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/program"
@@ -48,9 +51,29 @@ func (p *shipping) addFlags(cmd *cobra.Command) {
 // shipped is a program that has been uploaded. Its digest and source are those of program.Program.
 type shipped struct{ digest, source, cause string }
 
+// load bundles a folder that has a package.json, and leaves anything else to Go.
+func (p *shipping) load(ctx context.Context, s session, source string) (program.Program, error) {
+	switch {
+	case slices.Contains([]string{".ts", ".js", ".mjs"}, filepath.Ext(source)) && !bundler.IsApp(source):
+		return program.Program{}, fmt.Errorf("name the folder that has the app's package.json, and not %s", source)
+	case !bundler.IsApp(source):
+		return program.Load(ctx, source, p.ldflags)
+	case p.ldflags != "":
+		return program.Program{}, fmt.Errorf("%s is no Go package, so linker flags cannot apply", source)
+	}
+	built, err := bundler.Build(source)
+	if err != nil {
+		return program.Program{}, err
+	}
+	for _, warning := range built.Warnings {
+		s.note("warning: %s", warning)
+	}
+	return program.OfBundle(built.Bundle, built.Label)
+}
+
 // ship checks a program and uploads it.
 func (p *shipping) ship(ctx context.Context, s session, source string) (shipped, error) {
-	app, err := program.Load(ctx, source, p.ldflags)
+	app, err := p.load(ctx, s, source)
 	if err != nil {
 		return shipped{}, badInput("%w", err)
 	}
@@ -74,7 +97,7 @@ func deployCommand(g *globals) *cobra.Command {
 		dry    bool
 		key    keyFlag
 	)
-	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable or a Go package", func(ctx context.Context, s session, args []string) error {
+	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
 		began := time.Now()
 		// A wrong name is found out before the build and the upload.
 		order, err := o.forProgram(ctx, s, args[0])

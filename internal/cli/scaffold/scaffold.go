@@ -28,7 +28,7 @@ var publicPackages = []string{".", "./sluicetest"}
 // ErrNoModule means that a directory has no go.mod that can be read.
 var ErrNoModule = errors.New("the library goes beside an app's go.mod")
 
-//go:embed template
+//go:embed template template-typescript
 var template embed.FS
 
 // files maps slash-separated paths to contents.
@@ -40,31 +40,41 @@ func App(source fs.FS, dir, name string) error {
 	if err != nil {
 		return err
 	}
-	entries, err := template.ReadDir("template")
-	if err != nil {
+	if err := app.addTemplates("template", name); err != nil {
 		return err
-	}
-	for _, entry := range entries {
-		text, err := template.ReadFile("template/" + entry.Name())
-		if err != nil {
-			return err
-		}
-		app[strings.TrimSuffix(entry.Name(), ".txt")] = bytes.ReplaceAll(text, []byte("FLEET"), []byte(name))
 	}
 	if app["go.mod"], err = appModule(name, app[LibraryDir+"/go.mod"]); err != nil {
 		return err
 	}
 	app["go.sum"] = app[LibraryDir+"/go.sum"]
-	for name := range app {
+	return app.create(dir, "")
+}
+
+// addTemplates adds a template, or a folder of them, for the named fleet.
+func (f files) addTemplates(root, fleet string) error {
+	return fs.WalkDir(template, root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := template.ReadFile(path)
+		_, name, _ := strings.Cut(strings.TrimSuffix(path, ".txt"), "/")
+		f[name] = bytes.ReplaceAll(text, []byte("FLEET"), []byte(fleet))
+		return err
+	})
+}
+
+// create writes the files unless any of them exists, and a .gitignore with further lines if there is none.
+func (f files) create(dir, ignored string) error {
+	for name := range f {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			return fmt.Errorf("%s: %w", filepath.Join(dir, name), fs.ErrExist)
 		}
 	}
 	// The cluster's directory has its credentials in it.
 	if _, err := os.Lstat(filepath.Join(dir, ".gitignore")); err != nil {
-		app[".gitignore"] = []byte("/.sluice/\n")
+		f[".gitignore"] = []byte("/.sluice/\n" + ignored)
 	}
-	return app.write(dir)
+	return f.write(dir)
 }
 
 // Library writes the library into the app in dir, in place of any earlier copy, and points the app's go.mod at it.

@@ -39,8 +39,26 @@ type Program struct {
 	// Source is the same for two builds of one commit with the same flags, although their folders make their digests differ.
 	// It is Digest if those are not known.
 	Source string
-	file   *os.File
+	file   contents
 	size   int64
+}
+
+type contents interface {
+	io.ReaderAt
+	io.Closer
+}
+
+type inMemory struct{ *bytes.Reader }
+
+func (inMemory) Close() error { return nil }
+
+// OfBundle returns the program that a bundle is. Its digest does not depend on the folder that it was made in.
+func OfBundle(bundle []byte, label string) (Program, error) {
+	if len(bundle) > MaxBytes {
+		return Program{}, fmt.Errorf("the bundle of %s has over %d MiB", label, MaxBytes>>20)
+	}
+	digest := fmt.Sprintf("%x", sha256.Sum256(bundle))
+	return Program{digest, label, digest, inMemory{bytes.NewReader(bundle)}, int64(len(bundle))}, nil
 }
 
 // Load reads an executable, or builds a Go package and reads the result.

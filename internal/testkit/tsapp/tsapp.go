@@ -1,0 +1,91 @@
+// Package tsapp gives tests the apps in typescript/apps, and the machine's versions of Node.js.
+package tsapp
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// NodeJS is one that is on the PATH. Its version is like "20.1.0".
+type NodeJS struct{ Path, Version string }
+
+var onPath = sync.OnceValue(func() (found []NodeJS) {
+	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
+		path := filepath.Join(dir, "node")
+		said, err := exec.Command(path, "--version").Output()
+		version := strings.Trim(string(said), "v\n")
+		if err == nil && !slices.ContainsFunc(found, func(other NodeJS) bool { return other.Version == version }) {
+			found = append(found, NodeJS{testkit.Must(filepath.EvalSymlinks(path)), version})
+		}
+	}
+	return found
+})
+
+// Versions returns each Node.js on the PATH. It skips the test if there is none, since someone who uses only Go needs none.
+func Versions(t testing.TB) []NodeJS {
+	if len(onPath()) == 0 {
+		t.Skip("Node.js is not installed")
+	}
+	return onPath()
+}
+
+// PackageDir is that of the npm package's source.
+func PackageDir() string {
+	_, here, _, _ := runtime.Caller(0)
+	return filepath.Join(here, "../../../../typescript")
+}
+
+// Installed returns the folder of a package that the npm package's lock file lists. It skips the test if that is not installed.
+func Installed(t testing.TB, name string) string {
+	dir := filepath.Join(PackageDir(), "node_modules", name)
+	if _, err := os.Stat(dir); err != nil {
+		t.Skipf("%s is not installed: run `npm ci` in typescript", name)
+	}
+	return dir
+}
+
+// Copy returns a new folder with one of the apps, in which the package sluice and the named others are installed.
+func Copy(t testing.TB, name string, packages ...string) string {
+	dir := New(t, packages...)
+	testkit.Must(0, os.CopyFS(dir, os.DirFS(filepath.Join(PackageDir(), "apps", name))))
+	return dir
+}
+
+// New is Copy for an app that has no source yet.
+func New(t testing.TB, packages ...string) string {
+	dir := t.TempDir()
+	Write(dir, "package.json", `{"type": "module"}`)
+	for path, data := range testkit.Must(bundler.Library()) {
+		Write(dir, "node_modules/sluice/"+path, string(data))
+	}
+	for _, name := range packages {
+		testkit.Must(0, os.Symlink(Installed(t, name), filepath.Join(dir, "node_modules", name)))
+	}
+	return dir
+}
+
+// Write sets one of an app's files.
+func Write(dir, path, text string) {
+	path = filepath.Join(dir, path)
+	testkit.Must(0, os.MkdirAll(filepath.Dir(path), 0o755))
+	testkit.Must(0, os.WriteFile(path, []byte(text), 0o644))
+}
+
+// Edit replaces a text in an app's entry file.
+func Edit(t testing.TB, dir, old, new string) {
+	const entry = "src/index.ts"
+	text := string(testkit.Must(os.ReadFile(filepath.Join(dir, entry))))
+	if !strings.Contains(text, old) {
+		t.Fatalf("the app has no %q", old)
+	}
+	Write(dir, entry, strings.Replace(text, old, new, 1))
+}

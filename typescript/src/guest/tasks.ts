@@ -61,7 +61,7 @@ export function settle(frame: Reader): void {
 
 export async function runTask(occasion: Occasion, frame: Reader): Promise<Payload> {
   const task = occasion.app.tasks?.[frame.text()] as TaskFunction<unknown>;
-  return (await task(new TaskContext(occasion), deserialize(frame.bytes()))) ?? "";
+  return (await task.call(occasion.app.tasks, new TaskContext(occasion), deserialize(frame.bytes()))) ?? "";
 }
 
 export async function runTransaction(occasion: Occasion, frame: Reader): Promise<void> {

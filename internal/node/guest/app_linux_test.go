@@ -1,0 +1,98 @@
+package guest_test
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+func TestSQLKeepsItsValuesAndItsRules(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		names := strings.Fields(string((<-r.Attempt(r.call("a", "sql-cases", ""))).Body))
+		if len(names) < 10 {
+			t.Fatalf("the cases are %q", names)
+		}
+		for _, name := range names {
+			if got := Describe(<-r.Attempt(r.call(name, "checked", name))); got != "200 ok" {
+				t.Errorf("%s: %s", name, got)
+			}
+		}
+	})
+}
+
+func TestARequestAndItsAnswerPassWhole(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		q := r.call("a", "echo?q=%2F+1", string(bytes.Repeat([]byte{0, 0xff, 7}, 300_000)))
+		q.Method, q.RemoteAddr, q.TLS = http.MethodPut, "192.0.2.1:5", true
+		q.Header = http.Header{"User": {"alice"}, "X-Many": {"one", "tw\xc3\xb6"}}
+		a := <-r.Attempt(q)
+		if want := "PUT|https://app.localhost/echo?q=%2F+1|one, tw\xc3\xb6|a|alice|192.0.2.1:5"; a.Header.Get("X-Seen") != want {
+			t.Errorf("the app saw %q, want %q", a.Header.Get("X-Seen"), want)
+		}
+		if a.Status != http.StatusCreated || !bytes.Equal(a.Body, q.Body) {
+			t.Errorf("it answered %d, with %d bytes", a.Status, len(a.Body))
+		}
+		if len(a.Header["Set-Cookie"]) != 3 || !slices.Equal(a.Header["X-From"], []string{"fetch"}) {
+			t.Errorf("the answer's header is %q", a.Header)
+		}
+
+		q = r.call("a", "note", "unwanted")
+		q.Header.Set("User", "mallory")
+		r.Expect(q, "401 go away")
+		q = r.call("a", "note", "unwanted")
+		q.Method = http.MethodTrace
+		r.Expect(q, "400")
+		r.Expect(r.call("a", "answer-503", ""), "503 later")
+		r.Expect(r.call("a", "log", ""), "200 []")
+	})
+}
+
+func TestTimersMailAndTasksReachTheApp(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		for _, c := range []struct{ cell, name, argument, want string }{
+			{"a", "timer", "", "[timer soon ring]"},
+			{"b", "mail", "b", "[mail b 00ff]"},
+			{"c", "count", "", "[part c 1, part c 2, part c 3, result c 1180591620717411303424]"},
+			{"d", "start", "fail", "[result fail no luck]"},
+			{"e", "start", "transact", "[transacted, result transact e]"},
+			{"f", "start", "die", "[result die task-lost]"},
+			{"g", "start", "fail", "[result fail no luck]"},
+		} {
+			r.Expect(r.call(c.cell, c.name, c.argument), "200 ok")
+			r.awaitLog(c.cell, c.want)
+		}
+		r.Expect(r.call("h", "go", ""), "200 ok")
+		r.awaitOutput("waiting to be aborted")
+		r.RollOut()
+		r.awaitOutput("aborted at last")
+		r.runtime.ShutDown(t.Context())
+		r.awaitOutput("shutting down")
+		Eventually(t, "every guest has ended", func() bool { return r.count("guest_processes", "") == 0 })
+	})
+}
+
+func TestAnAppThatCannotLoadSaysWhy(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		for source, want := range map[string]string{
+			"type A = 1;\n\nthrow new Error('no key');":                     "failed to load at index.ts:3: no key",
+			"await Promise.reject(new RangeError('late')); export {};":      "failed to load at index.ts:1: RangeError: late",
+			"export const fetch = () => new Response();":                    "must export the app as its default",
+			"export default { fetch() {}, migrations: 'CREATE TABLE t' };":  "migrations must be an array",
+			"process.exit(3);":                                              "the app called process.exit",
+			"process.kill(process.pid, 'SIGKILL');":                         "the app's process ended",
+			"require('node:fs').writeSync(5, '\\0\\0\\0\\0z\\0\\0\\0\\0');": "does not follow the guests' protocol",
+		} {
+			dir := tsapp.New(t)
+			tsapp.Write(dir, "src/index.ts", source)
+			if _, err := start(t, nodeJS, dir, launch.Limits{MemoryBytes: 1 << 30}, new(printed)); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%s: got %v, want %q", source, err, want)
+			}
+		}
+	})
+}

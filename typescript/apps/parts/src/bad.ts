@@ -1,0 +1,113 @@
+// Handlers that do what none should. Each writes first, so that a test can see that undone.
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { log, type Case } from "./log.js";
+
+const leaked: unknown[] = [];
+
+function spin(): never {
+  console.log("spinning");
+  for (;;) {
+    // It never ends.
+  }
+}
+
+const misdeeds: Record<string, Case> = {
+  throw() {
+    throw new Error("a secret"); // The test names this line.
+  },
+  exit() {
+    try {
+      process.exit(0);
+    } catch {
+      return "caught";
+    }
+  },
+  kill: () => process.kill(process.pid, "SIGKILL"),
+  reject() {
+    void Promise.reject(new Error("nobody waits"));
+  },
+  async "throw-in-callback"() {
+    setTimeout(() => {
+      throw new Error("from a callback");
+    });
+    await new Promise(() => undefined);
+  },
+  "forget-await"(cell) {
+    void (async () => {
+      for (;;) {
+        await Promise.resolve();
+        log(cell, "late");
+      }
+    })();
+  },
+  recurse(cell) {
+    const deeper = (): number => cell.sql.all("SELECT 1").length + deeper();
+    return deeper();
+  },
+  async overlap(cell) {
+    await Promise.allSettled([cell.transactionSync(() => setImmediate()), cell.transactionSync(() => setImmediate())]);
+  },
+  "endless-answer"() {
+    const pull = (stream: ReadableStreamDefaultController): void => {
+      stream.enqueue(new Uint8Array(1 << 16));
+    };
+    return new Response(new ReadableStream({ pull }));
+  },
+  "fill-heap"() {
+    for (;;) {
+      leaked.push(new Array<number>(1 << 17).fill(1));
+    }
+  },
+  "fill-buffers"() {
+    for (;;) {
+      leaked.push(Buffer.alloc(1 << 20, 1));
+    }
+  },
+
+  spin,
+  "spin-later": () => sleep(1).then(spin),
+  async "spin-on-promises"() {
+    console.log("spinning");
+    for (;;) {
+      await Promise.resolve();
+    }
+  },
+  block() {
+    console.log("spinning");
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+  },
+  async hang(cell) {
+    cell.abortSignal.onabort = () => {
+      console.log("aborted at last");
+    };
+    await new Promise(() => undefined);
+  },
+};
+
+/** Resolves once the thread has come free, by when the node has the handler's answer. */
+async function afterwards(): Promise<void> {
+  for (let turn = 0; turn < 10; turn++) {
+    await setImmediate();
+  }
+}
+
+export const badCases: Record<string, Case> = {
+  "spin-afterwards"() {
+    void afterwards().then(spin);
+  },
+  "call-afterwards"(cell) {
+    void afterwards().then(() => {
+      log(cell, "late");
+    });
+  },
+  leak() {
+    leaked.push(Buffer.alloc(8 << 20, 1));
+  },
+};
+
+for (const [name, misdeed] of Object.entries(misdeeds)) {
+  badCases[name] = (cell, ...rest) => {
+    log(cell, "undone");
+    return misdeed(cell, ...rest);
+  };
+}

@@ -1,0 +1,89 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { Task } from "sluice";
+import { log, logOf, pass, type Case } from "./log.js";
+
+export const tasks = {
+  count: async (task: Task, input: Map<string, bigint>) => {
+    await Promise.all(["1", "2", "3"].map((part) => task.progress(part)));
+    return String(input.get("big"));
+  },
+  fail: () => {
+    throw new Error("no luck");
+  },
+  transact: async (task: Task) => {
+    const refusal = new Error("on purpose");
+    const undone = task.transact((cell) => {
+      log(cell, "undone");
+      throw refusal;
+    });
+    await assert.rejects(undone, (error) => error === refusal);
+    return task.transact((cell) => {
+      log(cell, "transacted");
+      return cell.name;
+    });
+  },
+  wait: async (_: Task, gate: string) => {
+    await pass(gate);
+    return "passed";
+  },
+  untilAborted: async (task: Task) => {
+    console.log("waiting to be aborted");
+    await once(task.abortSignal, "abort");
+    console.log("aborted at last");
+  },
+  die: () => {
+    process.kill(process.pid, "SIGKILL");
+    return "alive";
+  },
+};
+
+export const effectCases: Record<string, Case> = {
+  log: logOf,
+  note: log,
+  async wait(cell, gate) {
+    log(cell, "before");
+    await pass(gate);
+    log(cell, "after");
+    return logOf(cell);
+  },
+  fill: ({ sql }) => sql.run("INSERT INTO things (at) VALUES (zeroblob(1000000))"),
+  scan(cell) {
+    log(cell, "scanning");
+    cell.sql.get("SELECT length(hex(at)) FROM things");
+    return logOf(cell);
+  },
+
+  async echo(cell, _, request) {
+    const seen = [request.method, request.url, request.headers.get("x-many"), cell.name, cell.caller, cell.remoteAddress].join("|");
+    const headers = new Headers({ "x-seen": seen, "x-from": "fetch", "set-cookie": "b=2" });
+    headers.append("set-cookie", "c=3");
+    return new Response(await request.arrayBuffer(), { status: 201, headers });
+  },
+  "answer-503"(cell) {
+    log(cell, "undone");
+    return new Response("later", { status: 503 });
+  },
+
+  timer(cell) {
+    cell.setTimer("cancelled", 0);
+    cell.cancelTimer("cancelled");
+    cell.setTimer("soon", new Date(), "ring");
+  },
+  mail(cell, to) {
+    cell.mail(to, new Uint8Array([0, 255]));
+  },
+  count(cell) {
+    cell.start("c", tasks.count, new Map([["big", 2n ** 70n]]));
+  },
+  start(cell, words) {
+    const [name, input = ""] = words.split(" ") as ["fail" | "transact" | "wait" | "die", string?];
+    cell.start(name, tasks[name], input);
+  },
+  go(cell) {
+    cell.go(tasks.untilAborted, undefined);
+    assert.throws(() => {
+      cell.go(() => "unlisted", undefined);
+    }, /one of the functions in the app's `tasks`/);
+  },
+};

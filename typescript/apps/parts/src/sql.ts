@@ -1,0 +1,127 @@
+// Each case checks itself, in a cell of its own.
+import assert from "node:assert/strict";
+import { setImmediate } from "node:timers/promises";
+import type { SqlArgument } from "sluice";
+import { log, logOf, type Case } from "./log.js";
+
+const numbers = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT ?)";
+
+export const sqlCases: Record<string, Case> = {
+  values({ sql }) {
+    const bytes = Buffer.from([0, 255, 1]);
+    const table: [SqlArgument, string, unknown?][] = [
+      [null, "null"],
+      [0, "integer"],
+      [-1, "integer"],
+      [Number.MAX_SAFE_INTEGER, "integer"],
+      [Number.MIN_SAFE_INTEGER, "integer"],
+      [2n ** 53n, "integer"],
+      [2n ** 53n + 1n, "integer"],
+      [-(2n ** 53n) - 1n, "integer"],
+      [2n ** 63n - 1n, "integer"],
+      [-(2n ** 63n), "integer"],
+      [7n, "integer", 7],
+      [true, "integer", 1],
+      [0.1, "real"],
+      [1e300, "real"],
+      [-Infinity, "real"],
+      ["", "text"],
+      ["\ufeffa\0b é 😀", "text"],
+      [bytes, "blob"],
+      [new Uint8Array(), "blob", Buffer.alloc(0)],
+      [new Uint8Array(bytes).buffer, "blob", bytes],
+      [new DataView(new Uint8Array([9, ...bytes, 9]).buffer, 1, 3), "blob", bytes],
+    ];
+    for (const [argument, type, value = argument] of table) {
+      assert.deepEqual(sql.get("SELECT ?1 AS value, typeof(?1) AS type", argument), { value, type });
+    }
+  },
+
+  "refused-values"({ sql }) {
+    for (const argument of [undefined, NaN, new Date(), [1], () => 1]) {
+      assert.throws(() => sql.get("SELECT ?", argument as never), TypeError);
+    }
+    assert.throws(() => sql.get("SELECT ?", 2n ** 63n), RangeError);
+    assert.throws(() => sql.get("SELECT ?, ?", 1), /a parameter has no argument/);
+    assert.throws(() => sql.get("SELECT ?", { a: 1 }), /a parameter has no argument/);
+    assert.throws(() => sql.get("SELECT ?", 1, 2), /out of range/);
+  },
+
+  "declared-types"({ sql }) {
+    const row = { at: "2027-01-02T03:04:05Z", done: 1 };
+    assert.deepEqual(sql.run("INSERT INTO things (at, done) VALUES (:at, $done)", row), { changes: 1, lastInsertRowid: 1 });
+    assert.deepEqual(sql.all("SELECT at, done FROM things"), [row]);
+  },
+
+  "column-names"({ sql }) {
+    assert.equal(JSON.stringify(sql.get("SELECT NULL AS __proto__, 2 AS constructor")), '{"__proto__":null,"constructor":2}');
+    assert.deepEqual(sql.exec("SELECT 1 AS a, 2 AS a").raw().toArray(), [[1, 2]]);
+    assert.deepEqual(sql.exec("SELECT line FROM log").columnNames, ["line"]);
+  },
+
+  changes({ sql }) {
+    assert.equal(sql.run(`${numbers} INSERT INTO things (value) SELECT i FROM n RETURNING id`, 20000).changes, 20000);
+    assert.equal(sql.run("SELECT 1").changes, 0);
+    assert.deepEqual(sql.get("UPDATE things SET done = 1 RETURNING done"), { done: 1 });
+    assert.deepEqual(sql.get("SELECT sum(done) AS n FROM things"), { n: 20000 });
+    assert.equal(sql.run("INSERT INTO things (id) VALUES (?)", 2n ** 60n + 1n).lastInsertRowid, 2n ** 60n + 1n);
+  },
+
+  scripts(cell) {
+    cell.sql.run("INSERT INTO log VALUES ('a;'); INSERT INTO log VALUES ('b')");
+    assert.throws(() => cell.sql.run("INSERT INTO log VALUES (?); SELECT 1", "c"), /multiple statements/);
+    assert.equal(logOf(cell), "[a;, b]");
+  },
+
+  errors({ sql }) {
+    sql.run("INSERT INTO things (value) VALUES (1)");
+    assert.throws(() => sql.run("INSERT INTO things (value) VALUES (1)"), { name: "SluiceError", code: "constraint" });
+    assert.throws(() => sql.run("SELEC"), { code: "failed", message: /syntax error/ });
+    assert.throws(() => sql.run("COMMIT"), /Sluice begins and ends the transaction/);
+  },
+
+  "foreign-keys"({ sql }) {
+    sql.run("CREATE TABLE children (thing REFERENCES things)");
+    assert.throws(() => sql.get("INSERT INTO children VALUES (5) RETURNING thing"), { code: "constraint" });
+    assert.throws(() => sql.exec(`${numbers} INSERT INTO children SELECT i FROM n RETURNING thing`, 20000), { code: "constraint" });
+  },
+
+  "large-results"({ sql }) {
+    let count = 0;
+    for (const { i } of sql.exec<{ i: number }>(`${numbers} SELECT i, 'some text' FROM n`, 100_000)) {
+      assert.equal(i, ++count);
+      if (i % 5000 === 0) {
+        assert.deepEqual(sql.get("SELECT ? AS i", i), { i });
+      }
+    }
+    assert.equal(count, 100_000);
+    const blob = Buffer.alloc(5 << 20, "0123456789a");
+    assert.ok(blob.equals(sql.get<{ blob: Uint8Array }>("SELECT ? AS blob", blob)?.blob ?? Buffer.alloc(0)));
+  },
+
+  "endless-results"({ sql }) {
+    const endless = `${numbers} SELECT i, zeroblob(20000) FROM n`;
+    for (let i = 0; i < 300; i++) {
+      const [first] = sql.exec(endless, -1);
+      assert.deepEqual(sql.get(endless, -1), first);
+    }
+    assert.throws(() => Array.from({ length: 300 }, () => sql.exec(endless, -1)), /have rows left/);
+  },
+
+  async savepoints(cell) {
+    const failing = (): never => {
+      log(cell, "undone");
+      cell.delete();
+      throw new Error("on purpose");
+    };
+    cell.transactionSync(() => {
+      log(cell, "kept");
+      assert.throws(() => cell.transactionSync(failing), /on purpose/);
+    });
+    await assert.rejects(
+      cell.transactionSync(() => setImmediate().then(failing)),
+      /on purpose/,
+    );
+    assert.equal(logOf(cell), "[kept]");
+  },
+};

@@ -18,6 +18,11 @@ export interface App {
   fetch(request: Request, cell: Cell): Awaitable<Response>;
   /** Sees each request and WebSocket handshake before its cell is touched. It names the caller, or rejects the request. */
   admit?(request: Request, admission: Admission): Awaitable<Verdict>;
+  /**
+   * Says which requests only read: those with one of these methods, such as ["GET", "HEAD"], or those for which this function is true.
+   * Such a request runs on a snapshot, beside its cell's writer and other reads, and fails if it writes.
+   */
+  readonly readOnly?: readonly string[] | ((request: Request) => Awaitable<boolean>);
   /** SQL scripts, which a cell knows by their position. Never change or remove one that has been deployed: append another. */
   readonly migrations?: readonly string[];
   /** Throws if a cell's data breaks the app's rules. It runs only on copies, during a rollout. */

@@ -38,6 +38,15 @@ export interface Cell extends Context {
   /** Runs `f` in a savepoint: if it throws, or its promise is rejected, what was done meanwhile is undone. */
   transactionSync<T>(f: () => T): T;
 
+  /**
+   * Returns the cell's value for `key`, or keeps and returns that of `load`, which must be synchronous. It is for what is slow to build
+   * from the cell's rows. A handler that changes the rows must change the value too, or call `forget`. The value is dropped when a
+   * transaction or savepoint that has used it is undone, and when the cell moves or is changed from outside.
+   * It counts as four times the bytes that `load` has read, unless `weigh` says how many it takes.
+   */
+  memo<T>(key: string, load: () => T, weigh?: (value: T) => number): T;
+  forget(key: string): void;
+
   /** Has `onTimer` called at that time, or as soon after as it can be. It replaces any timer of the same name. */
   setTimer(name: string, at: Date | number, payload?: Payload): void;
   cancelTimer(name: string): void;

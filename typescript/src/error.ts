@@ -1,5 +1,6 @@
 /**
  * - `constraint`: a statement broke a constraint, such as UNIQUE.
+ * - `read-only`: the handler of a request that `readOnly` has named tried to write.
  * - `no-socket`: the cell has no such socket, or no longer has it.
  * - `not-websocket`: `accept` was called for an ordinary request.
  * - `mail-waiting`: the cell cannot be deleted until its mail has been delivered.
@@ -7,7 +8,7 @@
  * - `ended`: the handler has returned, or the node has undone it.
  * - `failed`: anything else. The message says what.
  */
-export type ErrorCode = "constraint" | "no-socket" | "not-websocket" | "mail-waiting" | "task-lost" | "ended" | "failed";
+export type ErrorCode = "constraint" | "read-only" | "no-socket" | "not-websocket" | "mail-waiting" | "task-lost" | "ended" | "failed";
 
 /** What the node has refused, or what a task has failed with. */
 export class SluiceError extends Error {

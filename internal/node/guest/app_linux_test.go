@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"sluice.dev/sluice/internal/node/app"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
@@ -77,13 +79,69 @@ func TestTimersMailAndTasksReachTheApp(t *testing.T) {
 	})
 }
 
+func (r *rig) read(cell, name, argument string) *link.Request {
+	q := r.call(cell, name, argument)
+	q.Header.Set("Only-Reads", "yes")
+	return q
+}
+
+func TestAReadOnlyRequestPassesItsCellsWriterAndCannotWrite(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.Expect(r.call("a", "note", "first"), "200 ok")
+		writer := r.Attempt(r.call("a", "wait", r.gate))
+		r.awaitOutput("waiting at the gate")
+		r.Expect(r.read("a", "log", ""), "200 [first]")
+		r.openGate()
+		r.ExpectFrom(writer, "200")
+		r.Expect(r.read("a", "note", "unwanted"), "500")
+		r.Expect(r.read("a", "timer", ""), "500")
+		r.Expect(r.read("a", "log", ""), "200 [first, before, after]")
+	})
+}
+
+func TestAListOfMethodsSaysWhichRequestsOnlyRead(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { fetch() {}, readOnly: ["get"] };`)
+		runtime := Must(start(t, nodeJS, dir, launch.Limits{MemoryBytes: 1 << 30}, new(printed)))
+		for method, want := range map[string]bool{http.MethodGet: true, http.MethodPost: false} {
+			got := Must(runtime.Run(t.Context(), app.Event{Kind: app.OnReadOnly, Request: app.Request{Method: method}}, nil))
+			if got.OK != want || !runtime.Manifest().Has(app.OnReadOnly) {
+				t.Errorf("%s: got %v", method, got.OK)
+			}
+		}
+	})
+}
+
+func TestAMemoAlwaysAgreesWithItsCell(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.Expect(r.call("a", "note", "a"), "200 ok")
+		r.Expect(r.call("a", "remember", "b"), "200 1 loaded: a b")
+		r.Expect(r.call("a", "remember", "c"), "200 1 loaded: a b c")
+		r.Expect(r.call("other", "remembered", ""), "200 0 loaded:")
+		r.Expect(r.read("a", "remembered", ""), "200 3 loaded: a b c")
+
+		r.Expect(r.call("a", "remember", "bad"), "500")
+		r.Expect(r.call("a", "remember", "d"), "200 3 loaded: a b c d")
+		r.Expect(r.call("a", "remember-in-savepoint", "bad"), "200 ok")
+		r.Expect(r.call("a", "remember", "e"), "200 4 loaded: a b c d e")
+
+		// A task's transaction runs in another guest.
+		r.Expect(r.call("a", "remember-in-task", "f"), "200 ok")
+		r.awaitLog("a", "[a, b, c, d, e, f]")
+		r.Expect(r.call("a", "remember", "g"), "200 6 loaded: a b c d e f g")
+		Must(r.Statement("a", "DELETE FROM log", "key"))
+		r.Expect(r.call("a", "remember", "h"), "200 0 loaded: h")
+	})
+}
+
 func TestAnAppThatCannotLoadSaysWhy(t *testing.T) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		for source, want := range map[string]string{
-			"type A = 1;\n\nthrow new Error('no key');":                     "failed to load at index.ts:3: no key",
-			"await Promise.reject(new RangeError('late')); export {};":      "failed to load at index.ts:1: RangeError: late",
-			"export const fetch = () => new Response();":                    "must export the app as its default",
-			"export default { fetch() {}, migrations: 'CREATE TABLE t' };":  "migrations must be an array",
+			"type A = 1;\n\nthrow new Error('no key');":                    "failed to load at index.ts:3: no key",
+			"await Promise.reject(new RangeError('late')); export {};":     "failed to load at index.ts:1: RangeError: late",
+			"export const fetch = () => new Response();":                   "must export the app as its default",
+			"export default { fetch() {}, migrations: 'CREATE TABLE t' };": "migrations must be an array",
 			"process.exit(3);":                                              "the app called process.exit",
 			"process.kill(process.pid, 'SIGKILL');":                         "the app's process ended",
 			"require('node:fs').writeSync(5, '\\0\\0\\0\\0z\\0\\0\\0\\0');": "does not follow the guests' protocol",

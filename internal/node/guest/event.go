@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
@@ -11,7 +12,7 @@ import (
 
 // kindNames are the protocol's.
 var kindNames = map[app.Kind]string{
-	app.OnRequest: "request", app.OnAdmit: "admit", app.OnOrigin: "origin", app.OnCheck: "check",
+	app.OnRequest: "request", app.OnAdmit: "admit", app.OnReadOnly: "read-only", app.OnOrigin: "origin", app.OnCheck: "check",
 	app.OnTimer: "timer", app.OnMail: "mail", app.OnResult: "result", app.OnProgress: "progress",
 	app.OnMessage: "message", app.OnSignal: "signal", app.OnDrain: "drain", app.OnClose: "close",
 	app.OnTask: "task", app.OnTransact: "transact",
@@ -37,6 +38,9 @@ type event struct {
 	finished bool
 	outcome  app.Outcome
 	failure  error
+	// home, if set, is the guest that has the cell's memo. The event has waited for it for so long.
+	home   *guest
+	waited time.Duration
 
 	// mu guards the rest, and is held while the host or the answer is used.
 	mu     sync.Mutex
@@ -58,6 +62,17 @@ func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) 
 // isMovable reports whether the event can begin again in another guest.
 func (e *event) isMovable() bool { return e.only == nil && e.Kind != app.OnTask }
 
+// mayGoTo reports whether a guest that is free may have the event. It needs Runtime.mu.
+func (e *event) mayGoTo(g *guest) bool {
+	switch {
+	case e.only != nil:
+		return g == e.only
+	case e.home != nil && !e.home.ended && !e.home.retired && e.waited < homePatience:
+		return g == e.home
+	}
+	return !g.retired
+}
+
 // frame is the event as its guest gets it.
 func (e *event) frame() []byte {
 	w := wire.New(wire.Event, e.id).Text(e.kind)
@@ -71,7 +86,7 @@ func (e *event) frame() []byte {
 	case transaction:
 		return w.Uint(closure.call).Frame()
 	}
-	if e.Answer != nil {
+	if e.Request.Target != nil {
 		return putRequest(w, &e.Request).Frame()
 	}
 	return putStatus(w.Text(e.Name).Bytes(e.Data).Flag(e.Binary), e.Failure).Frame()
@@ -183,6 +198,8 @@ func (e *event) serve(f *wire.Frame) []byte {
 		err = e.cursors.more(f.Uint(), w)
 	case f.Type == wire.Effect:
 		err = e.doEffect(f, w)
+	case f.Type == wire.Memo:
+		err = e.doMemo(f, w)
 	case f.Type == wire.Body:
 		err = e.takeBody(f)
 	}

@@ -38,6 +38,8 @@ type guest struct {
 	entered uint32
 	// calling is the event whose call is being served.
 	calling *event
+	// lastMemo is the number of the last value that the guest has been given to keep.
+	lastMemo int64
 	// recentCells has the cells of the last events, by their numbers, for code that outlives its event.
 	recentCells [256]string
 

@@ -12,6 +12,8 @@ type lane struct {
 	// guests are in the order in which they were started.
 	guests  []*guest
 	waiting []*event
+	// memos has the one that each cell used last, if a guest of the lane has that.
+	memos map[string]*memo
 	// least is how many guests are kept, besides those that are stalled or retired.
 	least int
 
@@ -29,6 +31,9 @@ func (l *lane) enqueue(e *event) {
 		e.finish(app.Outcome{}, app.ErrProcessLost)
 		return
 	}
+	if m := l.memos[e.cell]; m != nil {
+		e.home = m.guest
+	}
 	l.waiting = append(l.waiting, e)
 }
 
@@ -45,7 +50,7 @@ func (l *lane) dispatch() {
 		if !g.ready || g.holder() != nobody {
 			continue
 		}
-		if i := slices.IndexFunc(l.waiting, func(e *event) bool { return e.only == g || e.only == nil && !g.retired }); i >= 0 {
+		if i := slices.IndexFunc(l.waiting, func(e *event) bool { return e.mayGoTo(g) }); i >= 0 {
 			g.place(l.waiting[i])
 			l.waiting = slices.Delete(l.waiting, i, i+1)
 		}

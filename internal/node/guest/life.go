@@ -60,7 +60,7 @@ func (g *guest) greet(f *wire.Frame) error {
 	if version := f.Uint(); version != wire.Version {
 		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host version %d: use the package of the cluster's version of Sluice", version, wire.Version)
 	}
-	kinds, manifest := f.Texts(), app.Manifest{Migrations: f.Texts()}
+	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts()}, f.Texts()
 	if err := f.Finish(); err != nil {
 		return err
 	}
@@ -76,6 +76,7 @@ func (g *guest) greet(f *wire.Frame) error {
 	case !manifest.Has(app.OnRequest):
 		return errors.New("it takes no requests")
 	case r.manifest.Kinds == 0:
+		r.readOnlyMethods = readOnlyMethods
 		r.adopt(manifest)
 	case r.manifest.Kinds != manifest.Kinds || !slices.Equal(r.manifest.Migrations, manifest.Migrations):
 		return errors.New("it has other handlers or migrations than when it was first loaded")

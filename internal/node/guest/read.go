@@ -23,7 +23,7 @@ func (g *guest) read() {
 			return
 		}
 		switch f.Type {
-		case wire.Body, wire.Query, wire.More, wire.Effect:
+		case wire.Body, wire.Query, wire.More, wire.Effect, wire.Memo:
 			if !g.answer(f) {
 				return
 			}

@@ -13,6 +13,8 @@ const (
 	// A lane gets another guest once events have been waiting for growAfter, and ends one that has been unused for shrinkAfter.
 	growAfter   = 250 * time.Millisecond
 	shrinkAfter = time.Minute
+	// homePatience is how long an event waits for the guest that has its cell's memo, before it goes to any.
+	homePatience = 50 * time.Millisecond
 	// loadTime is how long the app may take to load.
 	loadTime = 20 * time.Second
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,9 +34,11 @@ type Runtime struct {
 	config Config
 	ctx    context.Context
 	stop   context.CancelCauseFunc
-	// loaded is closed once manifest is set.
+	// loaded is closed once manifest and readOnlyMethods are set.
 	loaded   chan struct{}
 	manifest app.Manifest
+	// readOnlyMethods, if there are any, answer app.OnReadOnly without a guest.
+	readOnlyMethods []string
 	// stirred wakes a watchdog that has found nothing to watch.
 	stirred clock.Bell
 	*metrics
@@ -53,7 +56,7 @@ type Runtime struct {
 func Start(ctx context.Context, config Config) (*Runtime, error) {
 	r := &Runtime{config: config, loaded: make(chan struct{}), stirred: clock.NewBell(), metrics: newMetrics(), onFault: func(_, _ string) {}}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
-	r.handlers.least = 1
+	r.handlers, r.tasks = lane{least: 1, memos: map[string]*memo{}}, lane{memos: map[string]*memo{}}
 	go r.watch()
 	select {
 	case <-r.loaded:
@@ -74,6 +77,9 @@ func (r *Runtime) Deadlock() error { return nil }
 
 // Run implements app.Runtime.
 func (r *Runtime) Run(ctx context.Context, given app.Event, host app.Host) (app.Outcome, error) {
+	if given.Kind == app.OnReadOnly && len(r.readOnlyMethods) > 0 {
+		return app.Outcome{OK: slices.Contains(r.readOnlyMethods, given.Request.Method)}, nil
+	}
 	e := newEvent(ctx, kindNames[given.Kind], given, host)
 	l := &r.handlers
 	switch closure := given.Closure.(type) {

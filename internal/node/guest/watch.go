@@ -53,6 +53,10 @@ func (r *Runtime) watch() {
 
 // look judges a lane and acts on that. It reports whether the lane needs another look soon. It needs mu.
 func (r *Runtime) look(l *lane) (busy bool) {
+	for _, e := range l.waiting {
+		e.waited += busyTick
+	}
+	l.dispatch()
 	limits := r.config.Limits
 	seen := laneSighting{
 		Least: l.least, Cores: r.config.Cores, Most: mostGuests(r.config.Cores, limits.MemoryBytes),

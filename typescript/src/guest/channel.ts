@@ -11,6 +11,7 @@ const callsFD = 5;
 const replyBuffer = Buffer.allocUnsafeSlow(64 << 10);
 
 let queued: Buffer[] = [];
+let replied = 0;
 
 /**
  * Is set from a frame's first byte until its last, or its reply's. A stack that overflows in between leaves it set.
@@ -63,7 +64,13 @@ export function call(frame: Writer): Reader {
   }
   fill(reply, had, size);
   midway = false;
+  replied += size;
   return new Reader(reply);
+}
+
+/** Adds up the sizes of all replies so far. */
+export function repliedBytes(): number {
+  return replied;
 }
 
 function fill(buffer: Buffer, had: number, wanted: number): number {

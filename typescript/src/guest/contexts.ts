@@ -1,6 +1,7 @@
 // What the app's functions are given. Each method is one frame to the node, which keeps the rules.
 import { serialize } from "node:v8";
 import type { Admission, App, Cell, Message, Payload, Signals, Sql, TaskFunction } from "../index.js";
+import { Memos } from "./memos.js";
 import type { Run } from "./run.js";
 import { Savepoints } from "./savepoints.js";
 import { sqlOf } from "./sql.js";
@@ -77,6 +78,7 @@ export class CellContext extends RunContext implements Cell {
   readonly sql: Sql;
   readonly #run: Run;
   readonly #app: App;
+  readonly #memos: Memos;
   readonly #savepoints: Savepoints;
 
   private constructor(occasion: Occasion, remoteAddress?: string) {
@@ -84,7 +86,8 @@ export class CellContext extends RunContext implements Cell {
     this.#run = occasion.run;
     this.#app = occasion.app;
     this.sql = sqlOf(this.#run);
-    this.#savepoints = new Savepoints(this.#run, this.sql);
+    this.#memos = new Memos(this.#run);
+    this.#savepoints = new Savepoints(this.#run, this.sql, this.#memos);
   }
 
   /** Runs a function of the app's that has a transaction. */
@@ -99,6 +102,14 @@ export class CellContext extends RunContext implements Cell {
 
   transactionSync<T>(f: () => T): T {
     return this.#savepoints.around(f);
+  }
+
+  memo<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
+    return this.#memos.use(key, load, weigh);
+  }
+
+  forget(key: string): void {
+    this.#memos.forget(key);
   }
 
   setTimer(name: string, at: Date | number, payload: Payload = ""): void {

@@ -1,7 +1,7 @@
 // Which function of the app each kind of event goes to.
 import type { App, Cell, Payload } from "../index.js";
 import { CellContext, SignalContext, type Occasion } from "./contexts.js";
-import { admitRequest, serveRequest } from "./http.js";
+import { admitRequest, isReadOnly, serveRequest } from "./http.js";
 import { errorOf, readStatus, type Run, type Status } from "./run.js";
 import { runTask, runTransaction } from "./tasks.js";
 import { Type, Writer, type Reader } from "./wire.js";
@@ -53,6 +53,7 @@ const onResult = inCell((app, { name, data, failure }, cell) =>
 const kinds = new Map<string, [member: keyof App, handler: Handler]>([
   ["request", ["fetch", serveRequest]],
   ["admit", ["admit", admitRequest]],
+  ["read-only", ["readOnly", isReadOnly]],
   ["origin", ["allowOrigin", allowOrigin]],
   ["check", ["check", inCell((app, _, cell) => app.check?.(cell))]],
   ["timer", ["onTimer", inCell((app, { name, data }, cell) => app.onTimer?.(name, data, cell))]],

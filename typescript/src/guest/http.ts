@@ -80,6 +80,11 @@ export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome
   );
 }
 
+export async function isReadOnly({ app }: Occasion, frame: Reader): Promise<Outcome> {
+  const [request] = readRequest(frame);
+  return { ok: request instanceof Request && typeof app.readOnly === "function" && (await app.readOnly(request)) };
+}
+
 export async function admitRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
   const { app, run } = occasion;
   const [request, remoteAddress] = readRequest(frame);

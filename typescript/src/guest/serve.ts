@@ -5,6 +5,7 @@ import { listen, queue, send } from "./channel.js";
 import { handle, kindsOf } from "./events.js";
 import { describe } from "./failure.js";
 import { reportMemory } from "./memory.js";
+import { drop } from "./memos.js";
 import { cancelled, noteCancelled, Run, runs } from "./run.js";
 import { settle } from "./tasks.js";
 import { background, followCallbacks, nobody, onceIdle, ownerOf, receive, runAs, runningEvent } from "./thread.js";
@@ -26,7 +27,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
         app = appIn(module);
         await warmUp();
         const hello = new Writer(Type.hello, nobody).uint(version).texts(kindsOf(app));
-        hello.texts(app.migrations ?? []);
+        hello.texts(app.migrations ?? []).texts(typeof app.readOnly === "object" ? app.readOnly.map((method) => method.toUpperCase()) : []);
         reportMemory();
         onceIdle(() => {
           queue(hello);
@@ -45,6 +46,9 @@ function appIn(module: { default?: unknown }): App {
   }
   if (app.migrations !== undefined && !(Array.isArray(app.migrations) && app.migrations.every((script) => typeof script === "string"))) {
     throw new TypeError("the app's migrations must be an array of SQL scripts");
+  }
+  if (app.readOnly !== undefined && typeof app.readOnly !== "function" && !Array.isArray(app.readOnly)) {
+    throw new TypeError("the app's readOnly must be an array of methods, or a function");
   }
   return app as App;
 }
@@ -65,6 +69,8 @@ function take(app: App, frames: Reader[]): void {
   for (const frame of frames) {
     if (frame.type === Type.settle) {
       settle(frame);
+    } else if (frame.type === Type.drop) {
+      drop(frame);
     } else if (frame.type === Type.event) {
       receive(frame.event);
       if (!cancelled.has(frame.event)) {

@@ -22,6 +22,7 @@ const (
 	Cancel
 	Reply
 	Settle
+	Drop
 )
 
 // These go from the guest to the node.
@@ -41,6 +42,7 @@ const (
 	Close
 	Effect
 	Await
+	Memo
 )
 
 // These come before a value of SQLite's.

@@ -1,9 +1,25 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import type { Task } from "sluice";
+import type { Cell, Task } from "sluice";
 import { log, logOf, pass, type Case } from "./log.js";
 
+/** The lines of the log, after a mark that says how many were loaded. */
+function remembered(cell: Cell): string[] {
+  return cell.memo("log", () => {
+    const lines = cell.sql.all<{ line: string }>("SELECT line FROM log").map((row) => row.line);
+    return [`${lines.length} loaded:`, ...lines];
+  });
+}
+
+function remember(cell: Cell, line: string): string {
+  remembered(cell).push(line);
+  log(cell, line);
+  assert.notEqual(line, "bad");
+  return remembered(cell).join(" ");
+}
+
 export const tasks = {
+  remember: (task: Task, line: string) => task.transact((cell) => remember(cell, line)),
   count: async (task: Task, input: Map<string, bigint>) => {
     await Promise.all(["1", "2", "3"].map((part) => task.progress(part)));
     return String(input.get("big"));
@@ -41,6 +57,14 @@ export const tasks = {
 export const effectCases: Record<string, Case> = {
   log: logOf,
   note: log,
+  remember,
+  remembered: (cell) => remembered(cell).join(" "),
+  "remember-in-savepoint"(cell, line) {
+    assert.throws(() => cell.transactionSync(() => remember(cell, line)));
+  },
+  "remember-in-task"(cell, line) {
+    cell.go(tasks.remember, line);
+  },
   async wait(cell, gate) {
     log(cell, "before");
     await pass(gate);

@@ -22,6 +22,7 @@ const cases: Record<string, Case> = {
 export default {
   migrations: ["CREATE TABLE log (line TEXT NOT NULL); CREATE TABLE things (id INTEGER PRIMARY KEY, value UNIQUE, at DATETIME, done BOOLEAN)"],
   tasks,
+  readOnly: (request) => request.headers.has("only-reads"),
 
   admit(request) {
     const user = request.headers.get("user") ?? "";

@@ -1,0 +1,94 @@
+package guest
+
+import (
+	"context"
+	"sync/atomic"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/guest/wire"
+)
+
+// A value that its guest has not weighed counts as memoCopies of the rows that were read to load it.
+const memoCopies = 4
+
+// memo stands in a cell's app.Memory for a value that a guest keeps. A handler may change the value, so only one guest has it at a time.
+type memo struct {
+	cell  string
+	bytes atomic.Int64
+	// stopWatching undoes the memo's wait for the end of its Memory.
+	stopWatching func() bool
+	// guest, unless nil, has the value under number. Runtime.mu guards both.
+	guest  *guest
+	number int64
+}
+
+// MemoBytes implements app.Sized.
+func (m *memo) MemoBytes() int { return int(m.bytes.Load()) }
+
+// moveTo has the guest that has the value drop it, unless that is the given one, which may be nil. It needs Runtime.mu.
+func (m *memo) moveTo(g *guest) {
+	// Safeguard: one guest at a time has a memo.
+	if old := m.guest; old != g && old != nil {
+		old.post(wire.New(wire.Drop, nobody).Int(m.number).Frame())
+		if m.guest = nil; old.lane.memos[m.cell] == m {
+			delete(old.lane.memos, m.cell)
+		}
+	}
+	if g == nil {
+		return
+	}
+	if m.guest == nil {
+		g.lastMemo++
+		m.guest, m.number = g, g.lastMemo
+	}
+	g.lane.memos[m.cell] = m
+}
+
+// memoOf returns the cell's memo for a key, which is new if it had none.
+func (e *event) memoOf(key string) (*memo, app.Memory, error) {
+	memory, r := e.host.Memory(), e.guest.runtime
+	if memory == nil {
+		return nil, nil, app.ErrNoTransaction
+	}
+	value, err := memory.Value(key, func() (any, error) {
+		m := &memo{cell: e.cell}
+		m.stopWatching = context.AfterFunc(memory.Context(), func() { r.change(func() { m.moveTo(nil) }) })
+		return m, nil
+	})
+	m, _ := value.(*memo)
+	return m, memory, err
+}
+
+// doMemo serves a call about a memo.
+func (e *event) doMemo(f *wire.Frame, reply *wire.Writer) error {
+	action, key, bytes := f.Text(), f.Text(), f.Int()
+	if err := f.Finish(); err != nil {
+		return err
+	}
+	m, memory, err := e.memoOf(key)
+	if err != nil {
+		return err
+	}
+	switch r := e.guest.runtime; action {
+	case "use":
+		r.change(func() {
+			m.moveTo(e.guest)
+			if reply.Int(m.number); memory.Context().Err() != nil { // Nothing else would have the value dropped.
+				m.moveTo(nil)
+			}
+		})
+	case "loaded", "weighed":
+		if action == "loaded" {
+			bytes *= memoCopies
+		}
+		m.bytes.Store(bytes)
+		_, _, err = e.memoOf(key) // A Memory weighs a value when it is asked for that.
+	case "forget":
+		m.stopWatching()
+		memory.Forget(key)
+		r.change(func() { m.moveTo(nil) })
+	default:
+		err = wire.ErrMalformed
+	}
+	return err
+}

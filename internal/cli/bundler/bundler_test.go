@@ -1,0 +1,83 @@
+package bundler_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/build"
+	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+const smallApp = `import migrations from "migrations:../sql"; export default { fetch() {}, migrations };`
+
+func appWith(t *testing.T, files map[string]string) string {
+	dir := tsapp.New(t)
+	tsapp.Write(dir, "src/index.ts", smallApp)
+	tsapp.Write(dir, "sql/10_second.sql", "CREATE TABLE second (a)")
+	tsapp.Write(dir, "sql/2_first.sql", "CREATE TABLE first (a)")
+	for path, text := range files {
+		tsapp.Write(dir, path, text)
+	}
+	return dir
+}
+
+func TestABundleIsTheSameWhereverItIsMade(t *testing.T) {
+	files := map[string]string{"package.json": "\ufeff{\r\n\"name\": \"shop\", \"version\": \"1.2.0\"}\r\n"}
+	here, there := testkit.Must(bundler.Build(appWith(t, files))), testkit.Must(bundler.Build(appWith(t, files)))
+	if !bytes.Equal(here.Bundle, there.Bundle) || here.Label != "shop@1.2.0" || len(here.Warnings) > 0 {
+		t.Errorf("the bundles differ, or have the label %q and the warnings %q", here.Label, here.Warnings)
+	}
+	if !bytes.Contains(here.Bundle, []byte(`["CREATE TABLE first (a)", "CREATE TABLE second (a)"]`)) {
+		t.Error("the migrations are not in the order of their numbers")
+	}
+}
+
+func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
+	for want, files := range map[string]map[string]string{
+		"package.json: invalid character":        {"package.json": "{,}"},
+		"has no dist/main.js":                    {"package.json": `{"main": "dist/main.js"}`},
+		`"newest" is not a range of versions`:    {"package.json": `{"engines": {"node": "newest"}}`},
+		"src/index.ts:2:9: Unexpected":           {"src/index.ts": "\nlet a = ;"},
+		"nowhere: no such file":                  {"src/index.ts": strings.Replace(smallApp, "sql", "nowhere", 1)},
+		"reading migrations":                     {"sql/2_twin.sql": "SELECT 1"},
+		"fast.node is a native addon":            {"src/index.ts": `import "./fast.node";`, "src/fast.node": "ELF"},
+		"the package sluice is not installed in": {"node_modules/sluice/package.json": `{"exports": {}}`},
+	} {
+		if _, err := bundler.Build(appWith(t, files)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAGoPackageWithAPackageFileIsStillGo(t *testing.T) {
+	if !bundler.IsApp(appWith(t, nil)) || bundler.IsApp(appWith(t, map[string]string{"main.go": "package main"})) || bundler.IsApp(t.TempDir()) {
+		t.Error("a folder is taken for the wrong language")
+	}
+}
+
+func TestThePackageHasSluicesVersion(t *testing.T) {
+	if text := string(testkit.Must(bundler.Library())["package.json"]); !strings.Contains(text, fmt.Sprintf(`"version": %q`, build.Version)) {
+		t.Errorf("want %s in %s", build.Version, text)
+	}
+}
+
+func TestTheManualsExamplesHaveTheRightTypes(t *testing.T) {
+	testkit.Slow(t)
+	nodeJS, dir := tsapp.Versions(t)[0], tsapp.New(t, "hono", "drizzle-orm", "@types")
+	manual := string(testkit.Must(os.ReadFile("../../../docs/typescript.md")))
+	for i, example := range regexp.MustCompile("(?s)```ts\n(.*?)```").FindAllStringSubmatch(manual, -1) {
+		tsapp.Write(dir, fmt.Sprintf("src/example%d.ts", i+1), example[1])
+	}
+	tsapp.Write(dir, "tsconfig.json", string(testkit.Must(os.ReadFile("../scaffold/template-typescript/tsconfig.json.txt"))))
+	if output, err := exec.Command(nodeJS.Path, filepath.Join(tsapp.Installed(t, "typescript"), "bin/tsc"), "-p", dir).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

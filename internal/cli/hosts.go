@@ -31,7 +31,7 @@ func psCommand(g *globals) *cobra.Command {
 }
 
 func hostsCommand(g *globals) *cobra.Command {
-	return clientCommand(g, "hosts", "List the hosts, and which are drained", func(ctx context.Context, s session, _ []string) error {
+	return clientCommand(g, "hosts", "List the hosts, and which are drained or slow", func(ctx context.Context, s session, _ []string) error {
 		hosts, err := admin.Hosts.Call(ctx, s.Client, admin.None{})
 		if err != nil {
 			return err
@@ -44,6 +44,11 @@ func hostsCommand(g *globals) *cobra.Command {
 				}
 				return []any{h.Name, h.Addr, hostState(h), h.Nodes, h.Build, previews}
 			})
+			for _, h := range hosts {
+				if h.Slow != "" {
+					fmt.Fprintf(w, "%s is slow (%s): %s\n", h.Name, h.Slow, printable(h.SlowDetail))
+				}
+			}
 		})
 	})
 }
@@ -56,6 +61,8 @@ func hostState(h fleet.HostStatus) string {
 		return "Draining"
 	case !h.Reachable:
 		return "Unreachable"
+	case h.Slow != "":
+		return "Slow"
 	}
 	return "Ready"
 }

@@ -209,6 +209,9 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 			Name: m.Name, Addr: m.Addr, Reachable: m.reachable(t.now()), Drained: h.drained(m), Build: build.Of(m.Build),
 			Nodes: nodes[m.Name] + h.describe(m, t.now()).Nodes - m.nodes, CannotConfine: m.state.CannotConfine,
 		}
+		if verdict := h.judge.Of(m.Name); verdict.Named() {
+			hosts[i].Slow, hosts[i].SlowDetail = verdict.Cause, verdict.Detail()
+		}
 		if m.heard == 0 {
 			hosts[i].Nodes += hostless
 		}

@@ -31,6 +31,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/leader"
+	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -51,6 +52,9 @@ type Config struct {
 	Calendar *clock.Calendar
 	DialHost func(addr string) host.Host
 	DialNode func(fleetID, addr string, confined bool) control.Node
+	// Pulse asks a host for its vitals, and Sound calls another controller's method of that name. If Pulse is nil, no host is found slow.
+	Pulse func(ctx context.Context, hostAddr string) (host.Vitals, error)
+	Sound func(ctx context.Context, controllerAddr string, hostAddrs []string) ([]slowhost.Reading, error)
 	// NodeClient returns a new client for a fleet's nodes. It is called only once the fleet is restored.
 	NodeClient func(fleetID string, confined bool) *rpc.Client
 	// DialEraser returns a node of a fleet, for use until ctx ends.
@@ -77,6 +81,8 @@ type Controller struct {
 	metrics *metrics
 	// newestEpoch is the last that this controller has had, or found in a fleet's record. The leader's own record may have been put back from a copy.
 	newestEpoch atomic.Uint64
+	// mayYield is from when this controller may step down for being slow. It belongs to Run.
+	mayYield time.Duration
 
 	mu     sync.Mutex
 	leader cluster.Leader
@@ -101,6 +107,9 @@ func (c *Controller) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, errSlowLeader):
+			c.mayYield = c.config.Clock.Now() + timing.Abdication
+			fallthrough
 		case errors.Is(err, errCutOff):
 			_ = clock.Sleep(ctx, c.config.Clock, timing.Forsaken) // The next campaign sees ctx end.
 		case !errors.Is(err, leader.ErrDeposed):
@@ -118,6 +127,8 @@ func (c *Controller) lead(ctx context.Context, won *leader.Term) error {
 		t.end(err)
 	} else {
 		c.seat(won.Leader, t)
+		from := c.mayYield
+		t.spawn(func() { t.yieldIfSlow(from) })
 	}
 	<-t.ctx.Done()
 	c.seat(cluster.Leader{}, nil)

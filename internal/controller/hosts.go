@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -46,6 +47,7 @@ type hostTable struct {
 	acceptedUntil time.Duration
 	// spread has, for each program, the hosts in the order in which they were sent for it.
 	spread map[string][]*machine
+	judge  slowhost.Judge
 }
 
 // machine is one host. The table's mutex guards it.
@@ -69,6 +71,7 @@ type machine struct {
 	// starts has the nodes that were sent for and are not yet ready, by name.
 	starts  map[string]*start
 	reaping atomic.Bool
+	pulses  pulses
 }
 
 // start is a node that was sent for.
@@ -176,6 +179,9 @@ func (h *hostTable) readRoster() error {
 		client := h.term.config.DialHost(member.Addr)
 		m.Member, m.client, m.stop, m.announced = member, client, stop, h.term.now()
 		h.term.spawn(func() { h.watch(ctx, m, member.Name, client) })
+		if h.term.config.Pulse != nil {
+			h.term.spawn(func() { h.takePulses(ctx, m, member.Addr) })
+		}
 	}
 	if err == nil && len(members) < len(h.sorted) {
 		h.sorted = slices.DeleteFunc(h.sorted, func(m *machine) bool {
@@ -306,7 +312,7 @@ func silent(h observe.Host) bool { return h.Silent != 0 }
 func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 	seen := observe.Host{
 		Name: m.Name, Addr: m.Addr, Zone: m.Zone, Late: now-m.heard >= timing.HostWait+timing.SlowAnswer,
-		Arrived: m.arrived, Drained: h.drained(m), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
+		Arrived: m.arrived, Drained: h.drained(m), Slow: h.judge.Of(m.Name), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
 		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine, Cores: m.state.Cores,
 	}
 	if !m.reachable(now) {
@@ -375,7 +381,7 @@ func (h *hostTable) sources(digest, name string) []string {
 	}
 	var addrs []string
 	for i = i/fanOut - 1; i >= 0; i = i/fanOut - 1 {
-		if source := h.spread[digest][i]; source.reachable(h.term.now()) {
+		if source := h.spread[digest][i]; source.reachable(h.term.now()) && !h.judge.Of(source.Name).Named() {
 			addrs = append(addrs, source.Addr)
 		}
 	}

@@ -29,6 +29,7 @@ var (
 	leaderGauge    = gauge("controller_leader", "Whether this controller leads.")
 	storeGauge     = gauge("controller_store_answers", "Whether the store answers the leader.")
 	reachableGauge = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
+	slowGauge      = gauge("host_slow", "1 for a host that is far worse than its peers, or on probation for that.", "host", "cause")
 	cutOffGauge    = gauge("controller_gateway_cut_off", "1 for a gateway that reaches no node while others do.", "gateway")
 	previewsGauge  = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
 	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
@@ -68,6 +69,9 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	hosts, _ := t.hosts.observe(nil)
 	for _, h := range hosts {
 		flag(reachableGauge, h.Silent == 0, h.Name)
+		if h.Slow.Named() {
+			flag(slowGauge, true, h.Name, string(h.Slow.Cause))
+		}
 	}
 	for _, gateway := range t.routes.Reach().CutOff {
 		flag(cutOffGauge, true, gateway)

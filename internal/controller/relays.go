@@ -48,7 +48,7 @@ func (h *hostTable) relays() []lane.Host {
 	defer h.mu.Unlock()
 	hosts, now := make([]lane.Host, len(h.sorted)), h.term.now()
 	for i, m := range h.sorted {
-		hosts[i] = lane.Host{Name: m.Name, Addr: m.Addr, Zone: m.Zone, Unfit: m.tried.Load() && !m.reachable(now) || h.drained(m)}
+		hosts[i] = lane.Host{Name: m.Name, Addr: m.Addr, Zone: m.Zone, Unfit: m.tried.Load() && !m.reachable(now) || h.drained(m) || h.judge.Of(m.Name).Named()}
 	}
 	return hosts
 }

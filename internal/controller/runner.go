@@ -152,6 +152,7 @@ func (r *runner) pass() time.Duration {
 	}
 	o.Recorded(current.Value)
 	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
+	o.LeaderInDoubt = t.hosts.lastJudge().DoubtsLeader()
 	r.strays.survey(o)
 	reach := t.routes.Reach()
 	o.HeardGateways(reach.Unreached, reach.Silent)

@@ -154,6 +154,7 @@ func (t *term) begin() error {
 		})
 	}
 	t.spawn(t.hosts.followRoster)
+	t.spawn(t.judgeHosts)
 	t.spawn(t.followCutOffGateways)
 	t.spawn(t.resumeSweeps)
 	t.spawn(func() {

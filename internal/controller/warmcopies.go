@@ -133,7 +133,7 @@ func (w *warmCopies) observe() copies.World {
 func (w *warmCopies) hostsOf(keepers []keeper) (hosts []copies.Host) {
 	for _, k := range keepers {
 		last, asked := w.answer(k.Name)
-		if !k.Drained && k.Silent < timing.CopiesAway && (asked || !k.hasCopies) {
+		if !k.Drained && !k.Slow.Vacate && k.Silent < timing.CopiesAway && (asked || !k.hasCopies) {
 			hosts = append(hosts, copies.Host{Name: k.Name, Zone: k.Zone, Away: silent(k.Host), Arrived: k.Arrived, Free: k.free, Copies: last})
 		}
 	}

@@ -110,9 +110,12 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 	request.NoStream = !g.slots.Admits(streamer, 1)
 	answer := g.answerBytes.Share(who)
 	defer answer.Release()
-	t.backlogs.begin(node, time.Now())
+	asked := time.Now()
+	t.backlogs.begin(node, asked)
 	response := t.courier.Ask(r.Context(), request, t.reserver(&answer))
-	t.backlogs.end(node, response.Outcome == link.Answered, time.Now())
+	answered := time.Now()
+	t.backlogs.end(node, response.Outcome == link.Answered, answered)
+	t.view.NoteWait(node, answered.Sub(asked))
 	request.Body = nil // A client that is slow to read holds only its answer.
 	memory.Release()
 	if isStream(response) {

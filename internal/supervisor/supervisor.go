@@ -4,6 +4,7 @@
 //
 //	supervisor/leader.json     the newest leader's epoch
 //	supervisor/keys            where nodes ask for the store's keys
+//	supervisor/probe           is written to time the disk
 //	supervisor/programs/       programs, by digest
 //	supervisor/copies/ID/      the warm copies of a fleet's packs
 //	supervisor/sealed/NAME/    the socket and the directory of a sealed process, while it runs
@@ -82,6 +83,8 @@ type Supervisor struct {
 	programs *programs
 	copies   *warm.Keeper
 	disk     diskWatch
+	device   diskWatch
+	vitals   vitals
 	kills    memoryKills
 	seals    seals
 	// ctx ends, and then work is waited for, in Close.
@@ -140,7 +143,7 @@ func Open(config Config) (*Supervisor, error) {
 		return nil, err
 	}
 	s.work.Go(s.keepTidy)
-	s.work.Go(s.watchDisk)
+	s.watchVitals()
 	s.work.Go(s.findOwners)
 	s.work.Go(func() { s.copies.Run(s.ctx) })
 	if config.Keys != nil {
@@ -162,6 +165,7 @@ func (s *Supervisor) Close() {
 // Mount serves the supervisor to controllers and to other supervisors.
 func (s *Supervisor) Mount(mux *http.ServeMux) {
 	host.Mount(mux, s)
+	rpc.Handle(mux, host.PulsePath, s.pulse)
 	rpc.HandleCommand(mux, host.ScrubPath, s.scrub)
 	rpc.HandleCommand(mux, host.ScrubNodesPath, s.scrub)
 	rpc.Handle(mux, host.SealPath, s.seal)

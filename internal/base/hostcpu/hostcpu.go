@@ -25,25 +25,35 @@ const (
 	Busy
 )
 
-// times are seconds since the host started, added up over the cores on which this process may run.
-type times struct{ idle, all float64 }
+// Times are seconds since the host started, added up over the cores on which this process may run.
+type Times struct{ idle, all float64 }
+
+// TakenSince returns the share of the cores that other work has had since earlier, while the caller's had own.
+// It is zero unless the host was busy, since other work takes nothing from one that has time to spare.
+func (t Times) TakenSince(earlier Times, own time.Duration) float64 {
+	idle, all := t.idle-earlier.idle, t.all-earlier.all
+	if all <= 0 || idle >= leastIdle*all {
+		return 0
+	}
+	return max(all-idle-own.Seconds(), 0) / all
+}
 
 // Meter compares each reading with the one before. Its zero value is ready, and it does nothing between calls.
 type Meter struct {
 	mu   sync.Mutex
 	at   time.Time
-	last times
+	last Times
 	load Load
 }
 
 // Load returns the host's load between the last two readings. It takes a new one if that is due.
 // It returns Moderate at the first call after a pause, and on a system that does not say.
-func (m *Meter) Load() Load { return m.loadAt(time.Now(), read) }
+func (m *Meter) Load() Load { return m.loadAt(time.Now(), Read) }
 
 // Busy reports whether the Load is Busy.
 func (m *Meter) Busy() bool { return m.Load() == Busy }
 
-func (m *Meter) loadAt(now time.Time, read func() (times, error)) Load {
+func (m *Meter) loadAt(now time.Time, read func() (Times, error)) Load {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	span := now.Sub(m.at)

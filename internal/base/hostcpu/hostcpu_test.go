@@ -8,7 +8,7 @@ import (
 
 func TestAHostIsBusyWhileLittleOfItsTimeIsIdle(t *testing.T) {
 	var m Meter
-	var sum times
+	var sum Times
 	now := time.Now()
 	for _, step := range []struct {
 		name  string
@@ -24,8 +24,8 @@ func TestAHostIsBusyWhileLittleOfItsTimeIsIdle(t *testing.T) {
 		{"after a long pause", time.Minute, 1, Moderate},
 	} {
 		now = now.Add(step.after)
-		sum = times{idle: sum.idle + step.idle*step.after.Seconds(), all: sum.all + step.after.Seconds()}
-		if got := m.loadAt(now, func() (times, error) { return sum, nil }); got != step.want {
+		sum = Times{idle: sum.idle + step.idle*step.after.Seconds(), all: sum.all + step.after.Seconds()}
+		if got := m.loadAt(now, func() (Times, error) { return sum, nil }); got != step.want {
 			t.Errorf("%s: the load is %v", step.name, got)
 		}
 	}
@@ -35,7 +35,7 @@ func TestLinuxSaysHowItsTimeWasSpent(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux says")
 	}
-	if got, err := read(); err != nil || got.all <= 0 || got.idle > got.all {
+	if got, err := Read(); err != nil || got.all <= 0 || got.idle > got.all {
 		t.Errorf("the times are %+v, and the error is %v", got, err)
 	}
 }

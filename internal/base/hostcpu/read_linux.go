@@ -5,7 +5,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func read() (sum times, _ error) {
+// Read returns the Times so far.
+func Read() (sum Times, _ error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return sum, err

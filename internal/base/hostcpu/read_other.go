@@ -4,4 +4,5 @@ package hostcpu
 
 import "errors"
 
-func read() (times, error) { return times{}, errors.ErrUnsupported }
+// Read returns the Times so far.
+func Read() (Times, error) { return Times{}, errors.ErrUnsupported }

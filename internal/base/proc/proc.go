@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -62,6 +63,8 @@ type Stat struct {
 	Threads       int
 	Started       uint64
 	ResidentBytes int64
+	// Processor is the processor time that it has used.
+	Processor time.Duration
 }
 
 // ReadStat describes the process, or thread, that has pid now, or returns ErrGone.
@@ -87,7 +90,8 @@ func statAt(procDir string, pid int) (Stat, error) {
 	}
 	s, err := p.Stat()
 	return Stat{
-		Zombie: s.State == "Z", Stopped: s.State == "T" || s.State == "t",
+		Processor: time.Duration(s.CPUTime() * float64(time.Second)),
+		Zombie:    s.State == "Z", Stopped: s.State == "T" || s.State == "t",
 		Parent: s.PPID, Threads: s.NumThreads, Started: s.Starttime, ResidentBytes: int64(s.ResidentMemory()),
 	}, err
 }

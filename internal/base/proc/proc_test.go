@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // fakeProc writes files under a new directory, for which ROOT stands in them, and returns its "proc". This process is 42 there.
@@ -30,7 +31,7 @@ func FuzzParseStat(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string) {
 		line := "42 (" + name + ") S 7 42 42 0 -1 4194560 1 0 0 0 3 2 0 0 20 0 9 0 12345 999 10" + strings.Repeat(" 0", 28) + "\n"
 		got, err := statAt(fakeProc(t, map[string]string{"proc/42/stat": line}), 42)
-		if want := (Stat{Parent: 7, Threads: 9, Started: 12345, ResidentBytes: 10 * int64(os.Getpagesize())}); err != nil || got != want {
+		if want := (Stat{Parent: 7, Threads: 9, Started: 12345, ResidentBytes: 10 * int64(os.Getpagesize()), Processor: 50 * time.Millisecond}); err != nil || got != want {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/controller/redact"
+	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -71,6 +72,8 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		return err
 	}
 	peers := rpc.NewClient(p.cluster.Credentials(cluster.Peers))
+	// Pulses have connections of their own, so that none waits for a handshake.
+	pulses := rpc.NewClient(p.cluster.Credentials(cluster.Peers))
 	nodeClient := func(fleetID string, confined bool) *rpc.Client {
 		client := rpc.NewClient(p.cluster.Credentials(cluster.Nodes(fleetID)))
 		if confined {
@@ -84,6 +87,10 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		DialHost:   func(addr string) host.Host { return host.Dial(peers, addr) },
 		AskURL:     controller.AskURL,
 		NodeClient: nodeClient,
+		Pulse:      func(ctx context.Context, addr string) (host.Vitals, error) { return host.Pulse(ctx, pulses, addr) },
+		Sound: func(ctx context.Context, addr string, hostAddrs []string) ([]slowhost.Reading, error) {
+			return rpc.Call[[]slowhost.Reading](ctx, peers, addr, controller.SoundPath, hostAddrs)
+		},
 		DialNode: func(fleetID, addr string, confined bool) control.Node {
 			return control.Dial(nodeClient(fleetID, confined), addr)
 		},
@@ -101,6 +108,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	})
 	p.metrics.MustRegister(c)
 	c.Mount(p.mux)
+	rpc.Handle(p.mux, controller.SoundPath, c.Sound)
 	p.servePeers()
 	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer})
 	p.Go(func() error { return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api) })

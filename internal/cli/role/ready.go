@@ -1,6 +1,7 @@
 package role
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -23,9 +24,10 @@ const (
 )
 
 var (
-	errStarting = errors.New("starting: it has not joined the cluster")
-	errStopping = errors.New("stopping")
-	errNoStore  = errors.New("the store does not answer, or refuses this process")
+	errStarting  = errors.New("starting: it has not joined the cluster")
+	errStopping  = errors.New("stopping")
+	errDiskFails = errors.New("the host's disk fails")
+	errNoStore   = errors.New("the store does not answer, or refuses this process")
 )
 
 // readiness knows whether a role can do its job.
@@ -37,6 +39,12 @@ type readiness struct {
 }
 
 func (r *readiness) set(duty func() error) { r.duty.Store(&duty) }
+
+// also adds to the duty that has been set.
+func (r *readiness) also(duty func() error) {
+	first := *r.duty.Load()
+	r.set(func() error { return cmp.Or(duty(), first()) })
+}
 
 func (r *readiness) check() error {
 	select {

@@ -92,6 +92,12 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			if err := p.join(cluster.HostsPrefix); err != nil {
 				return err
 			}
+			p.ready.also(func() error {
+				if host.DiskFault() != nil {
+					return errDiskFails
+				}
+				return nil
+			})
 			return p.stayListed(p.ctx, host)
 		})
 		if s.awaitSignal(p.ctx, terminated, stopped, drained) {

@@ -82,6 +82,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
 	for _, n := range d.Nodes {
 		n.State, n.Symptom = d.state(n)
+		n.Evicted = d.evicts(n)
 	}
 	return d
 }
@@ -101,6 +102,10 @@ func (d *Fleet) Host(name string) *Host {
 // widespread returns when most holders were last in trouble. The fault is then more likely the controller's or the store's
 // than theirs, unless a single node or host explains it. A host's silence shows later than its nodes', and so takes that back.
 func (d *Fleet) widespread() time.Duration {
+	// Safeguard: a slow leader does not blame nodes.
+	if d.LeaderInDoubt {
+		return d.Now
+	}
 	var troubled []*Node
 	for _, n := range d.Holders {
 		if !n.Gone() && (!n.Answers || n.Lagging()) {

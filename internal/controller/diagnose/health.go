@@ -17,7 +17,7 @@ const mostProblems = 8
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
 	health, problems := d.healthForUsers()
-	return health, slices.Concat(problems, d.stalledMail(), d.stalledTimers(), d.failingWork())
+	return health, slices.Concat(problems, d.otherSlowness(), d.stalledMail(), d.stalledTimers(), d.failingWork())
 }
 
 // stalledMail names a node whose mail has not got through for longer than a failover explains. It does not count against health.
@@ -109,7 +109,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 	if load := d.Record.Loading; load != nil {
 		lesser = slices.Insert(lesser, 0, "timers and mail wait for the restore of backup "+load.Backup)
 	}
-	problems := slices.Concat(damage, outages, d.appProblems(), lesser)
+	problems := slices.Concat(damage, d.slowHosts(), outages, d.appProblems(), lesser)
 	if more := len(problems) - mostProblems; more > 0 {
 		problems = append(problems[:mostProblems], fmt.Sprintf("and %d more", more))
 	}

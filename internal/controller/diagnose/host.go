@@ -14,6 +14,7 @@ type HostState int
 const (
 	Up      HostState = iota
 	Doubted           // A node there was lately cut off, or never became ready. Any other host is better.
+	Slow              // Only a need for a node gives a host this state. Any host that can start one is better.
 	Shunned           // It has just failed to start one of the fleet's nodes.
 	Silent            // It does not answer.
 )
@@ -102,6 +103,18 @@ func (h *Host) Objection(confined bool) Objection {
 		return ShortOfMemory
 	case h.DiskFree > 0 && h.DiskFree < leastDisk:
 		return ShortOfDisk
+	}
+	return NoObjection
+}
+
+// ObjectionToCellsOf says why the host has no room for a node's cells.
+func (h *Host) ObjectionToCellsOf(n *Node) Objection {
+	switch said := n.Said(); {
+	case n.Report == nil:
+	case h.MemoryBytes > 0 && h.MemoryFree < said.Usage.MemoryBytes:
+		return NoMemoryForCells
+	case h.DiskFree > 0 && h.DiskFree < said.Storage.DiskBytes && h.Name != n.Host:
+		return NoDiskForCells
 	}
 	return NoObjection
 }

@@ -37,6 +37,8 @@ type Node struct {
 	Answers bool
 	State   State
 	Symptom Symptom
+	// Evicted says that it is to hand its cells to a node of its own release, on a host that is not slow.
+	Evicted bool
 }
 
 // Symptom is the case against a node, which is lost once that has Lasted for its Limit.

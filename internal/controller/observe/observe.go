@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/copies"
 	"sluice.dev/sluice/internal/controller/judge"
+	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -59,6 +60,8 @@ type Fleet struct {
 	Deployed, Woke time.Duration
 	// Surveyed says that every host and node has had its chance to answer this leader.
 	Surveyed bool
+	// LeaderInDoubt says that most hosts answer this leader so late that a node's silence proves little.
+	LeaderInDoubt bool
 	// Restoring says that a restore of the fleet, not of a single cell, is under way.
 	Restoring bool
 	// Hosts and Nodes are in order of name.
@@ -224,6 +227,7 @@ func (o *Fleet) Survey(hosts []Host, allTried bool) {
 type Host struct {
 	Name, Addr, Zone string
 	Drained          bool
+	Slow             slowhost.Verdict
 	// Late says that its answer is overdue, though it may not count as silent yet.
 	Late bool
 	// Silent is how long it has not answered, or zero if it does. Arrived is when it last began to.

@@ -54,6 +54,9 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 	}
 
 	if !v.gates.permit(claimAnyStep, &f) {
+		if len(ready) > 0 && v.permitEviction(claimAnyStep, f, &ready[0].Claim) {
+			c.claim = &ready[0].Claim
+		}
 		return c
 	}
 	mayRoll := v.gates.permit(claimRolloutStep, &f)

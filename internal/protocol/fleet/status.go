@@ -190,6 +190,9 @@ type HostStatus struct {
 	Addr      string `json:"addr"`
 	Reachable bool   `json:"reachable"`
 	Drained   bool   `json:"drained"`
+	// Slow is set while the host is far worse than its peers, and through its probation. SlowDetail says what shows that, and what is done.
+	Slow       SlowCause `json:"slow,omitempty"`
+	SlowDetail string    `json:"slowDetail,omitempty"`
 	// Nodes counts the nodes that run there. A drain is done when it is zero.
 	Nodes int `json:"nodes"`
 	// CannotConfine says why the host refuses previews, if it does.

@@ -19,7 +19,7 @@ const (
 // Host is a machine that could be a relay.
 type Host struct {
 	Name, Addr, Zone string
-	// Unfit says that it is silent or drained.
+	// Unfit says that it is silent, drained or slow.
 	Unfit bool
 }
 

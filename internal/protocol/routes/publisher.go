@@ -33,6 +33,7 @@ type Publisher struct {
 	changed      chan struct{} // Closed at the next change. Nil while nobody waits.
 
 	followers followers
+	waits     waitBook
 }
 
 type published struct {
@@ -158,6 +159,7 @@ func (p *Publisher) Mount(mux *http.ServeMux, wake func(ctx context.Context, fle
 	rpc.Handle(mux, watchPath, p.watch)
 	rpc.HandleCommand(mux, wakePath, wake)
 	rpc.HandleCommand(mux, greetedPath, p.followers.greeted)
+	rpc.HandleCommand(mux, waitsPath, p.hearWaits)
 }
 
 func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) {

@@ -48,6 +48,7 @@ type Table struct {
 	hosts                 hostDirectory
 	prober                prober
 	greeter               greeter
+	waits                 waitBook
 
 	mu      sync.RWMutex
 	views   map[string]*View
@@ -70,7 +71,8 @@ func Follow(ctx context.Context, gateway string, store record.Store, peers rpc.C
 	}
 	t.greeter.gateway, t.greeter.reaches, t.greeter.news = gateway, t.prober.reaches, clock.NewBell()
 	go t.follow(ctx)
-	go t.greeter.tell(ctx, t.sendGreetings)
+	go t.greeter.tell(ctx, func(news greetings) { t.tellLeader(greetedPath, news) })
+	go t.tellWaits(ctx)
 	return t
 }
 
@@ -124,14 +126,6 @@ func (t *Table) greet(delta Delta) {
 		if v := t.views[changed.Fleet.Name]; v != nil {
 			v.calls = t.greeter.greet(v.life, v.calls, changed.Introduced)
 		}
-	}
-}
-
-func (t *Table) sendGreetings(news greetings) {
-	if leader := t.leader.Load(); leader != nil {
-		ctx, cancel := context.WithTimeout(t.life, watchPatience)
-		defer cancel()
-		_ = rpc.Command(ctx, t.peers, *leader, greetedPath, news) // The watch reports a leader that is lost.
 	}
 }
 

@@ -24,8 +24,8 @@ export function fleetList(fleets, selected) {
 }
 
 export function hostList(hosts) {
-  const unusual = hosts.filter((host) => !host.reachable || host.drained);
-  const state = (host) => (host.drained ? (host.nodes ? "draining" : "drained") : "unreachable");
+  const unusual = hosts.filter((host) => !host.reachable || host.drained || host.slow);
+  const state = (host) => (host.drained ? (host.nodes ? "draining" : "drained") : host.reachable ? `slow (${host.slow})` : "unreachable");
   return h("div", null,
     h("p", null, h("i.dot.Ready"), `${count(hosts.length - unusual.length)} ready`),
     unusual.map((host) => h("p", null, h(`i.dot.${host.drained ? "Asleep" : "Paused"}`), `${host.name} ${state(host)}`)));

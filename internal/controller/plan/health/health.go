@@ -5,6 +5,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -36,7 +37,16 @@ func (r Report) Restored() bool { return r.Stale == nil && r.Restoring == nil }
 func (r Report) Good() bool { return r.Restored() && r.Unheld == nil && r.Lagging == nil }
 
 // Check weighs the holders' reports. Last is the Memo of the Report before.
-func Check(f *diagnose.Fleet, last Memo) (r Report) {
+func Check(f *diagnose.Fleet, last Memo) Report { return check(f, f.Holders, last) }
+
+// ForEviction is Check for a step that empties slow hosts. It asks nothing of their live nodes, whose troubles the step is there to end.
+func ForEviction(f *diagnose.Fleet) Report {
+	// Safeguard: a slow host's lag does not hold its emptying back.
+	excused := func(n *diagnose.Node) bool { return n.On.Slow.Vacate && !n.Gone() && n.Said().Storage.Damage == "" }
+	return check(f, slices.DeleteFunc(slices.Clone(f.Holders), excused), Memo{})
+}
+
+func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 	var unheld, stale, lagging, restoring wait.Several
 	switch {
 	case f.Damage != "":
@@ -46,7 +56,7 @@ func Check(f *diagnose.Fleet, last Memo) (r Report) {
 	case f.Unknown > 0 && f.Moving == 0:
 		unheld.Add(unreported{f.Unknown})
 	}
-	for _, n := range f.Holders {
+	for _, n := range holders {
 		switch outdated := staleness(f, n); {
 		// A broken release's troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
 		case f.Broken(n.Release) && !n.Fenced():

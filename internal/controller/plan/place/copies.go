@@ -35,7 +35,7 @@ func OtherHosts(f *diagnose.Fleet, leaving []*node) map[*node]string {
 		coming[to[n]]++
 	}
 	for _, n := range leaving {
-		if h := f.Host(to[n]); h.State == diagnose.Silent || h.Drained || h.Name == n.Host || coming[h.Name] > share(f, len(f.Holders))+1 {
+		if h := f.Host(to[n]); h.State == diagnose.Silent || !h.Sound() || h.Name == n.Host || coming[h.Name] > share(f, len(f.Holders))+1 {
 			to[n] = NextHost(f, n.Host)
 		}
 	}

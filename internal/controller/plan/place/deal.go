@@ -80,6 +80,9 @@ func Peers(f *diagnose.Fleet, release int, except *node) diagnose.Nodes {
 	peers := f.Holders.Filter(func(n *node) bool {
 		return n != except && n.Release == release && n.IsWell() && !f.Leaving(n) && !n.On.Drained
 	})
+	if sound := peers.Filter(func(n *node) bool { return n.On.Sound() }); len(sound) > 0 {
+		peers = sound
+	}
 	slices.SortStableFunc(peers, ByShare)
 	return peers[:min(len(peers), timing.Peers)]
 }

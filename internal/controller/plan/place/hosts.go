@@ -78,18 +78,15 @@ func objectionOf(f *diagnose.Fleet, h *host, need Need) diagnose.Objection {
 		return objection
 	case h.Drained:
 		return diagnose.IsDrained
-	case need.Urgent, need.Source == nil, need.Source.Report == nil:
-	case h.MemoryBytes > 0 && h.MemoryFree < need.Source.Report.Usage.MemoryBytes:
-		return diagnose.NoMemoryForCells
-	case h.DiskFree > 0 && h.DiskFree < need.Source.Report.Storage.DiskBytes && h.Name != need.Source.Host:
-		return diagnose.NoDiskForCells
+	case need.succeeds():
+		return h.ObjectionToCellsOf(need.Source)
 	}
 	return diagnose.NoObjection
 }
 
-// hasRoom reports whether a host in service could take one more node.
+// hasRoom reports whether a sound host could take one more node.
 func hasRoom(f *diagnose.Fleet, h *host) bool {
-	return objectionOf(f, h, Need{}) == diagnose.NoObjection
+	return h.Sound() && objectionOf(f, h, Need{}) == diagnose.NoObjection
 }
 
 // crowdingAllowed returns from when a host may be given more than its share. Hosts come
@@ -119,7 +116,7 @@ func Overcrowded(f *diagnose.Fleet, h *host) bool {
 func NextHost(f *diagnose.Fleet, after string) string {
 	at, found := slices.BinarySearchFunc(f.Hosts, after, byName)
 	for i := 1; found && i < len(f.Hosts); i++ {
-		if next := &f.Hosts[(at+i)%len(f.Hosts)]; !next.Drained && (next.State != diagnose.Silent || next.SoonBack()) {
+		if next := &f.Hosts[(at+i)%len(f.Hosts)]; next.Sound() && (next.State != diagnose.Silent || next.SoonBack()) {
 			return next.Name
 		}
 	}

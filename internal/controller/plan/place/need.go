@@ -29,10 +29,19 @@ func (n Need) succeeds() bool { return !n.Urgent && n.Source != nil }
 
 // stateOf is how far the need can rely on a host. Hosts that are lost together fall silent one by one, so a repair doubts one that is late.
 func (n Need) stateOf(h *host) diagnose.HostState {
-	if n.Urgent && h.Late {
+	switch {
+	case n.shuns(h):
+		return max(h.State, diagnose.Slow)
+	case n.Urgent && h.Late:
 		return max(h.State, diagnose.Doubted)
 	}
 	return h.State
+}
+
+// shuns reports whether a host is too slow for the need. One that is not to be emptied keeps its nodes through a rollout.
+func (n Need) shuns(h *host) bool {
+	// Safeguard: no new node on a slow host.
+	return h.Slow.Named() && (h.Slow.Vacate || !n.succeeds() || n.Source.Host != h.Name)
 }
 
 // Offer answers a Need.

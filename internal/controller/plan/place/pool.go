@@ -34,7 +34,7 @@ type Pool struct {
 	// That does not hold for the host where the repair would start its node anyway.
 	lent map[string]bool
 	// surge counts the extra nodes: those that hold nothing, are being emptied or are slow to exit.
-	// One that waits for its tasks does not count, or they would hold up the steps.
+	// One that waits for its tasks or is left behind on a slow host does not count, or it would hold up the steps.
 	surge int
 
 	starts   []action.Action
@@ -52,7 +52,7 @@ func NewPool(f *diagnose.Fleet, bounds Bounds) *Pool {
 		if n.Holds() || !n.HasProcess() {
 			continue
 		}
-		if !n.Fenced() && n.Finishing == 0 {
+		if !n.Fenced() && n.Finishing == 0 && !n.LeftBehind() {
 			p.surge++
 		}
 		// The claim that emptied a node would hand on whatever it was given next.
@@ -154,7 +154,7 @@ func (p *Pool) take(need Need, spares diagnose.Nodes, free func(*node) bool) *no
 
 func (p *Pool) suits(n *node, need Need) bool {
 	switch {
-	case p.taken[n], n.Release != need.Release:
+	case p.taken[n], n.Release != need.Release, p.hasBetterHost(need, n.On):
 		return false
 	case !need.Urgent:
 		return n.Host != need.Avoid && !n.On.Drained && !p.bounds.Claimed[n]
@@ -164,10 +164,19 @@ func (p *Pool) suits(n *node, need Need) bool {
 	return n.Answers || !hostAway
 }
 
+// hasBetterHost reports whether a host is too slow for a need, and a sound one has room.
+func (p *Pool) hasBetterHost(need Need, h *host) bool {
+	if !need.shuns(h) {
+		return false
+	}
+	best, _ := p.pickHost(need)
+	return best != nil && !need.shuns(best)
+}
+
 // start starts a node for a need, unless it is too early for that. Its offer has no node yet.
 func (p *Pool) start(need Need) Offer {
 	f := p.f
-	if need.succeeds() && (p.surge >= p.bounds.Surge || f.Host(need.Prefer).SoonBack()) {
+	if need.succeeds() && !need.Source.Evicted && (p.surge >= p.bounds.Surge || f.Host(need.Prefer).SoonBack()) {
 		return Offer{Need: need}
 	}
 	failures := f.Charges.Releases[need.Release].StartFailures

@@ -71,7 +71,7 @@ func Spread(f *diagnose.Fleet) (Need, bool) {
 	for i := range f.Hosts {
 		// A host that has just become full by starting the successor is still the one.
 		h := &f.Hosts[i]
-		room := hasRoom(f, h) || h.Own > h.Holders && !h.Drained
+		room := hasRoom(f, h) || h.Own > h.Holders && h.Sound()
 		if room && h.State != diagnose.Doubted && fuller(h, emptiest) < 0 {
 			emptiest = h
 		}

@@ -28,7 +28,7 @@ func (s *State) Finished(settled bool, wanted func(*node) bool) (finished bool, 
 	}
 	for _, n := range s.f.Nodes {
 		switch {
-		case s.f.Unkillable(n):
+		case s.f.Unkillable(n), n.LeftBehind():
 		case n.HasProcess() && n.Finishing != 0:
 			return false, finishingTasks{n.Name}
 		case n.HasProcess() && !n.Holds() && !wanted(n):

@@ -29,7 +29,7 @@ func (m Maker) List(goal Goal) (steps []Step) {
 	if len(f.Holders) == 0 || len(f.Unheld) > 0 {
 		return nil
 	}
-	steps = slices.Concat(m.growth(goal), m.joinings(roll), m.successions(roll))
+	steps = slices.Concat(m.evictions(), m.growth(goal), m.joinings(roll), m.successions(roll))
 	switch {
 	// Safeguard: no shrinking step in a rollout.
 	case len(steps) > 0, roll.Open():
@@ -111,7 +111,7 @@ func (m Maker) rebalancing(move autoscale.Move) []Step {
 		return []Step{m.Succession(fleet.ForBalance, m.Pool.FillOne(need))}
 	}
 	from, to := f.Node(move.From), f.Running(move.To)
-	if from == nil || to == nil || len(from.Held(move.Ranges)) == 0 || !to.Holds() || to.Release != from.Release {
+	if from == nil || to == nil || len(from.Held(move.Ranges)) == 0 || !to.Holds() || to.Release != from.Release || !to.On.Sound() {
 		return nil
 	}
 	return []Step{m.step(fleet.ForBalance, move.Reason, move.Transfer)}

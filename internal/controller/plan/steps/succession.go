@@ -112,9 +112,10 @@ func acrossHosts(nodes []*node) {
 // rollsAlone reports whether a node's cells are to go to a node of the newest release that has no others.
 func rollsAlone(n *node, roll *rollout.State) bool { return roll.Rolls(n) && !roll.Parted.Follows(n) }
 
-// seenTo reports whether a repair, the claimed step or a renumbering takes care of a node's cells.
+// seenTo reports whether a repair, an eviction, the claimed step or a renumbering takes care of a node's cells.
 func (m Maker) seenTo(n *node, roll *rollout.State) bool {
-	return n.Gone() || m.Fleet.Leaving(n) || roll.Stays(n)
+	// Safeguard: one successor for an evicted node.
+	return n.Gone() || n.Evicted || m.Fleet.Leaving(n) || roll.Stays(n)
 }
 
 // changesHost reports whether a node's cells have yet to leave their host for --replace-hosts.

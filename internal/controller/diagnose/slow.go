@@ -1,0 +1,61 @@
+package diagnose
+
+import (
+	"fmt"
+	"slices"
+)
+
+// This file has what follows for a fleet from package slowhost's verdicts.
+
+// evicts reports whether a holder is to leave its slow host now, on its own release. One that has nowhere to go is treated
+// like any other node, so that it holds up no rollout, drain or scaling.
+func (d *Fleet) evicts(n *Node) bool {
+	if !n.On.Slow.Vacate || !n.Holds() || n.Gone() || d.Broken(n.Release) || d.CannotStart(n.Release) {
+		return false
+	}
+	succeeds := func(spare *Node) bool {
+		return spare.For == n.Name && spare.Release == n.Release && !spare.Gone() && spare.On.Sound()
+	}
+	hasRoom := func(h Host) bool {
+		return h.Sound() && h.Objection(d.Confined) == NoObjection && h.ObjectionToCellsOf(n) == NoObjection
+	}
+	// Safeguard: evicting only a node that has somewhere to go.
+	return slices.ContainsFunc(d.Hosts, hasRoom) || d.Nodes.Any(succeeds)
+}
+
+// Sound reports whether the host is in service, and not slow.
+func (h *Host) Sound() bool { return !h.Drained && !h.Slow.Named() }
+
+// slowHosts names the slow hosts that have some of the fleet's cells.
+func (d *Fleet) slowHosts() (problems []string) {
+	for _, h := range d.Hosts {
+		if h.Slow.Ailing() && h.Holders > 0 {
+			problems = append(problems, fmt.Sprintf("%s is slow (%s): %s", h.Name, h.Slow.Cause, h.Slow.Detail()))
+		}
+	}
+	return problems
+}
+
+// otherSlowness names what is slow, but is not known to be a fault that users feel. It does not count against health.
+func (d *Fleet) otherSlowness() (notes []string) {
+	if len(d.Holders) == 0 || d.Confined {
+		return nil
+	}
+	for _, h := range d.Hosts {
+		switch {
+		case h.Slow.Ailing() && h.Holders == 0:
+			notes = append(notes, fmt.Sprintf("%s is slow (%s), and has none of this fleet's cells: see `sluice hosts`", h.Name, h.Slow.Cause))
+		case !h.Slow.Ailing() && h.Slow.Harm.Share > 0 && h.Holders > 0:
+			notes = append(notes, fmt.Sprintf("%s looks sound, but %s: look for a hot cell or a slow handler", h.Name, h.Slow.Harm))
+		}
+	}
+	if d.LeaderInDoubt {
+		notes = append(notes, "most hosts answer the leading controller late: it or the network is slow")
+	}
+	return notes[:min(len(notes), mostProblems)]
+}
+
+// LeftBehind reports whether a node has only to end, on a slow host that is being emptied. Nothing waits for it.
+func (n *Node) LeftBehind() bool {
+	return n.On.Slow.Vacate && !n.Holds() && (n.Retiring != 0 || n.Gone())
+}

@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/controller/slowhost"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/host"
+)
+
+// pulses times one host. The host table's mutex guards it.
+type pulses struct {
+	// round has the pulses that were answered since the last round.
+	round slowhost.Reading
+	// sent is when the pulse under way left, or zero if there is none or it is not timed.
+	sent time.Duration
+	// vitals came with the last answer, and counted with the last before this round.
+	vitals, counted host.Vitals
+	// rest is the time between two pulses.
+	rest time.Duration
+}
+
+// endRound returns what the round has shown.
+func (p *pulses) endRound(now time.Duration) slowhost.Reading {
+	r := p.round
+	if waited := now - p.sent; p.sent != 0 && (r.Worst > 0 || waited >= timing.SlowAnswer) {
+		r.Worst = max(r.Worst, waited)
+	}
+	r.Vitals = p.vitals.Since(p.counted)
+	p.round, p.counted = slowhost.Reading{}, p.vitals
+	return r
+}
+
+// takePulses times a host until ctx ends. The first answer after a silence is not timed, since it has waited for the host's return and for a new connection.
+func (h *hostTable) takePulses(ctx context.Context, m *machine, addr string) {
+	t := h.term
+	for answers := false; ctx.Err() == nil; {
+		h.mu.Lock()
+		if m.pulses.sent = 0; answers {
+			m.pulses.sent = t.now()
+		}
+		h.mu.Unlock()
+		vitals, took, err := t.config.timePulse(ctx, addr)
+
+		h.mu.Lock()
+		p := &m.pulses
+		switch p.sent = 0; {
+		case err != nil:
+		case answers:
+			p.vitals = vitals
+			p.round.Timed(took)
+		default:
+			p.vitals, p.counted = vitals, vitals
+		}
+		rest := p.rest
+		h.mu.Unlock()
+		if answers = err == nil; !answers || rest == 0 {
+			rest = timing.Pulse
+		}
+		t.sleep(ctx, rest, nil)
+	}
+}
+
+func (c *Config) timePulse(ctx context.Context, addr string) (_ host.Vitals, took time.Duration, _ error) {
+	ctx, cancel := clock.WithTimeout(ctx, c.Clock, slowhost.PulsePatience)
+	defer cancel()
+	sent := c.Clock.Now()
+	vitals, err := c.Pulse(ctx, addr)
+	return vitals, max(c.Clock.Now()-sent, 1), err
+}

@@ -1,0 +1,43 @@
+package slowhost
+
+import (
+	"fmt"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+// HarmRounds is how many rounds' waits are compared together.
+const HarmRounds = 3
+
+// Harm says that a share of the requests to a host's nodes wait far longer than the same share of their fleet's others. The zero Harm is none.
+type Harm struct {
+	Share           float64
+	Here, Elsewhere time.Duration
+}
+
+func (h Harm) String() string {
+	return fmt.Sprintf("%.0f%% of its requests wait over %s, against %s elsewhere", 100*h.Share, h.Here.Round(ms), max(h.Elsewhere, ms).Round(ms))
+}
+
+// Harms compares the waits of one fleet's requests, by host.
+func Harms(waits map[string]evidence.Histogram) map[string]Harm {
+	const fewest, leastWait = 3, 25 * ms
+	var all evidence.Histogram
+	for _, some := range waits {
+		all = all.Plus(some)
+	}
+	harms := map[string]Harm{}
+	for name, here := range waits {
+		elsewhere := all.Without(here)
+		for _, share := range []float64{0.5, 0.1, 0.03} {
+			// A quantile is the upper end of a bucket, and its lower end is half of that.
+			h := Harm{share, here.Quantile(1-share) / 2, elsewhere.Quantile(1 - share)}
+			if enough := share*float64(min(here.Count(), elsewhere.Count())) >= fewest; enough && h.Here >= max(2*h.Elsewhere, leastWait) {
+				harms[name] = h
+				break
+			}
+		}
+	}
+	return harms
+}

@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/controller/slowhost"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/routes"
+)
+
+// judgeHosts has package slowhost judge each round. Every fleet's next pass finds the verdicts among its hosts.
+func (t *term) judgeHosts() {
+	var waits [slowhost.HarmRounds]routes.Waits
+	for round := 0; t.sleep(t.ctx, slowhost.Round, nil); round++ {
+		waits[round%len(waits)] = t.routes.TakeWaits()
+		for _, e := range t.hosts.judgeRound(t.harms(waits[:])) {
+			t.events.add(e)
+		}
+	}
+}
+
+// harms returns the worst that any fleet's users suffer on each host.
+func (t *term) harms(waits []routes.Waits) map[string]slowhost.Harm {
+	worst := map[string]slowhost.Harm{}
+	for _, byHost := range t.hosts.sumWaits(waits) {
+		for name, harm := range slowhost.Harms(byHost) {
+			if harm.Here > worst[name].Here {
+				worst[name] = harm
+			}
+		}
+	}
+	return worst
+}
+
+// sumWaits adds up nodes' waits by their fleet's ID, and then by their host.
+func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidence.Histogram {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	sums := map[string]map[string]evidence.Histogram{}
+	for _, m := range h.sorted {
+		for _, p := range m.state.Processes {
+			for _, round := range waits {
+				some, found := round[p.Node.Name]
+				if !found {
+					continue
+				}
+				if sums[p.FleetID] == nil {
+					sums[p.FleetID] = map[string]evidence.Histogram{}
+				}
+				sums[p.FleetID][m.Name] = sums[p.FleetID][m.Name].Plus(some)
+			}
+		}
+	}
+	return sums
+}
+
+// judgeRound returns an event for each verdict that has changed.
+func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (events []fleet.Event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, before := h.term.now(), h.judge
+	readings := make([]slowhost.Reading, len(h.sorted))
+	for i, m := range h.sorted {
+		readings[i] = m.pulses.endRound(now)
+		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
+	}
+	h.judge = before.Next(now, readings)
+	suspects := slices.DeleteFunc(slices.Clone(h.sorted), func(m *machine) bool { return !h.judge.Suspects(m.Name) })
+	for _, m := range h.sorted {
+		m.pulses.rest = min(max(timing.Pulse, time.Duration(len(h.sorted))*timing.PulsePerHost), slowhost.Round/2)
+		if h.judge.Suspects(m.Name) {
+			m.pulses.rest = min(m.pulses.rest, max(timing.PulseClosely, time.Duration(len(suspects))*timing.PulsePerHost))
+		}
+		if news := verdictNews(before.Of(m.Name), h.judge.Of(m.Name)); news != "" {
+			events = append(events, fleet.Event{Kind: "slow", Host: m.Name, Message: m.Name + " " + news})
+		}
+	}
+	return events
+}
+
+func verdictNews(was, is slowhost.Verdict) string {
+	switch {
+	case is.Vacate && !was.Vacate:
+		return fmt.Sprintf("is slow (%s), and is being emptied: %s", is.Cause, is.Detail())
+	case is.Named() && !was.Named():
+		return fmt.Sprintf("is slow (%s): %s", is.Cause, is.Detail())
+	case was.Named() && !is.Named():
+		return "has been well through its probation, and is taken back"
+	}
+	return ""
+}
+
+func (h *hostTable) lastJudge() slowhost.Judge {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.judge
+}

@@ -184,7 +184,7 @@ func (w Releases) build(ctx context.Context, trials []corpus.Trial, progress io.
 	for _, t := range trials {
 		if _, own := ownApps[t.Release.Set]; !own {
 			names = append(names, corpus.Needs(t.Release)...)
-		} else if _, _, _, err := w.Builds.ownAppPrograms(ctx, t.Release); err != nil {
+		} else if _, _, err := w.Builds.ownAppPrograms(ctx, t.Release); err != nil {
 			return nil, err
 		}
 	}

@@ -29,21 +29,13 @@ func (p Programs) ownApp(ctx context.Context, set, release string) (string, erro
 	})
 }
 
-// comparingSluice builds Sluice with the comparison of releases turned on.
-func (p Programs) comparingSluice(ctx context.Context) (string, error) {
-	return p.find("sluice-comparing", func(source, out string) error { return rig.Build(ctx, source, "./cmd/sluice", out, rig.Comparing) })
-}
-
-// ownAppPrograms returns what a trial of such a set runs: Sluice, the base release and the release.
-func (p Programs) ownAppPrograms(ctx context.Context, r catalog.Release) (sluice, base, program string, err error) {
-	if sluice, err = p.comparingSluice(ctx); err != nil {
-		return "", "", "", err
-	}
+// ownAppPrograms returns what a trial of such a set runs: the base release and the release.
+func (p Programs) ownAppPrograms(ctx context.Context, r catalog.Release) (base, program string, err error) {
 	if base, err = p.ownApp(ctx, r.Set, ""); err != nil {
-		return "", "", "", err
+		return "", "", err
 	}
 	program, err = p.ownApp(ctx, r.Set, r.Name)
-	return sluice, base, program, err
+	return base, program, err
 }
 
 // tryAny runs a trial of any set, once its programs have been built.
@@ -53,7 +45,7 @@ func (w Releases) tryAny(ctx context.Context, t corpus.Trial) (_ corpus.Outcome,
 		return w.Try(ctx, t)
 	}
 	trial := corpus.SetTrial{Trial: t, Set: set}
-	if w.Sluice, trial.Base, trial.Program, err = w.Builds.ownAppPrograms(ctx, t.Release); err != nil {
+	if trial.Base, trial.Program, err = w.Builds.ownAppPrograms(ctx, t.Release); err != nil {
 		return corpus.Outcome{Release: t.Release}, err
 	}
 	return w.TrySet(ctx, trial)

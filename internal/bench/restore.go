@@ -102,7 +102,7 @@ func (s *session) doHarm(ctx context.Context, victims traffic.Target) (release i
 	}
 	var made struct{ Release int }
 	w := stopwatch{session: s, ctx: ctx}
-	if w.decode(w.run("deploy", s.Fleet, program, "--wait", "--json"), &made); w.err != nil {
+	if w.decode(w.run("deploy", s.Fleet, program, "--accept", "all", "--wait", "--json"), &made); w.err != nil {
 		return 0, w.err
 	}
 	vandal := traffic.NewClient(victims)

@@ -18,7 +18,7 @@ func TestTheBenchmarkTellsWhatEachReleaseDid(t *testing.T) {
 	var report bench.ReleasesReport
 	err := testcluster.AwaitTurn(t)(func() (err error) {
 		report, err = rig.JSON[bench.ReleasesReport](t.Context(), cli, "bench", "releases", "--only", "exits-at-start,migration-blanks-text",
-			"--nodes", "2", "--cells", "100", "--rate", "100", "--warmup", "1s", "--settings", "rollout: {watch: 1s}")
+			"--nodes", "2", "--cells", "100", "--rate", "100", "--warmup", "1s", "--settings", "rollout: {watch: 1s, compare: report}")
 		return err
 	})
 	if err != nil || len(report.Trials) != 2 || len(report.Rollback) != 1 {
@@ -27,7 +27,7 @@ func TestTheBenchmarkTellsWhatEachReleaseDid(t *testing.T) {
 	if o := report.Trials[0]; !o.Caught() || o.Verdict == "" || o.Moved+o.Seen != 0 || o.Failed.Requests+o.LockedOut+o.Damaged != 0 {
 		t.Errorf("a release that cannot start: %+v", o)
 	}
-	// No gate can know that this one is wrong, so it shows whether harm is seen.
+	// Its differences are only reported, so it shows whether harm is seen.
 	if o := report.Trials[1]; o.Ending != corpus.Passed || o.Met() || o.Seen != 1 || o.Failed.Requests == 0 || o.Damaged != 100 {
 		t.Errorf("a release that blanks text: %+v", o)
 	}

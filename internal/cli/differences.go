@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -20,9 +19,7 @@ import (
 type acceptFlag fleet.Routes
 
 func (f *acceptFlag) add(cmd *cobra.Command, usage string) {
-	if build.Compares() {
-		cmd.Flags().Var(f, "accept", usage)
-	}
+	cmd.Flags().Var(f, "accept", usage)
 }
 
 // addUnusedAccept is for a command whose release is never compared, so that a script can give every release the same flags.

@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"sluice.dev/sluice"
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -122,7 +121,7 @@ func TestTheReferenceIsComplete(t *testing.T) {
 		for field := range sections[0].Fields() {
 			if field.Type.Kind() == reflect.Struct {
 				sections = append(sections, field.Type)
-			} else if exists := field.Name != "Compare" || build.Compares(); exists && !strings.Contains(whole, field.Tag.Get("yaml")+":") {
+			} else if !strings.Contains(whole, field.Tag.Get("yaml")+":") {
 				t.Errorf("the key %s is missing", field.Tag.Get("yaml"))
 			}
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -16,12 +15,9 @@ import (
 func rolloutCommand(g *globals) *cobra.Command {
 	cmd := commandGroup("rollout", "Show or steer a rollout",
 		statusCommand(g, "Show a rollout, and what its gate waits for", printRollout),
-		pauseCommand(g), resumeCommand(g), promoteCommand(g),
+		pauseCommand(g), resumeCommand(g), promoteCommand(g), acceptCommand(g),
 		clientCommand(g, "history FLEET", "List a fleet's releases, and where the time of the latest rollouts went", showHistory),
 	)
-	if build.Compares() {
-		cmd.AddCommand(acceptCommand(g))
-	}
 	return cmd
 }
 

@@ -24,10 +24,11 @@ const (
 )
 
 // The rollouts' settings. All else is at its default. No release passes a watch of an hour.
+// The ledger records which build wrote each entry, so even sound releases differ.
 const (
-	rehearsedInFull = "{watch: 1h}"
-	writesRehearsed = "{watch: 1h, rehearseWrites: true}"
-	heldAtTheCanary = "{watch: 1h, rehearse: 200ms}"
+	rehearsedInFull = "{watch: 1h, compare: report}"
+	writesRehearsed = "{watch: 1h, rehearseWrites: true, compare: report}"
+	heldAtTheCanary = "{watch: 1h, rehearse: 200ms, compare: report}"
 	unwatched       = "{watch: 0s}"
 )
 

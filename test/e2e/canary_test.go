@@ -21,7 +21,7 @@ func TestAFleetOfOneNodeHasASmallCanaryAndRollsBackInPlace(t *testing.T) {
 		"blanks":             {"invariants: ", "POST /entries", "logged: App.Check fails: something is blank"},
 	} {
 		t.Run(flaw, func(t *testing.T) {
-			d := startDiary(t, 1, "{rehearse: 1s, canary: 5%}")
+			d := startDiary(t, 1, "{rehearse: 1s, canary: 5%, compare: report}")
 			old := d.AwaitProcess(servingNode)
 			defer d.startTraffic()()
 			d.wantVerdict(flaw, verdict...)

@@ -21,7 +21,7 @@ func TestADifferenceWaitsForAPerson(t *testing.T) {
 	testcluster.SkipIfShort(t)
 	const till = "./test/e2e/testdata/till"
 	v1, v2 := testcluster.Program(t, till, ""), testcluster.Program(t, till, "-X main.version=v2")
-	c := testcluster.Start(t, rig.Options{Sluice: testcluster.Program(t, "./cmd/sluice", rig.Comparing)})
+	c := testcluster.Start(t, rig.Options{})
 	c.Apply("name: notes\nnodes: 2\nrollout: {watch: 0s, rehearse: 8s, compare: hold}\n")
 	c.Run("deploy", fleet, v1, "--wait")
 

@@ -39,7 +39,7 @@ func (d *diary) listen() (wantSilence func()) {
 }
 
 func TestNothingEscapesARehearsalThatCrashesOrPasses(t *testing.T) {
-	d := startDiary(t, 2, "{rehearse: 2s, watch: 0s}")
+	d := startDiary(t, 2, "{rehearse: 2s, watch: 0s, compare: report}")
 	wantSilence := d.listen()
 	defer d.startTraffic()()
 	d.wantVerdict("meddles-and-crashes", "crashes: ", "GET /entries")

@@ -125,7 +125,7 @@ func TestARetriedResumeDoesNotOverruleTheNextVerdict(t *testing.T) {
 		testcluster.Await(c, func() (status, error) { return rig.JSON[status](c.Context(), c.Rig.CLI, "status", fleet) },
 			func(s status) bool { return s.Verdict != "" && s.Seen.Verdicts >= number })
 	}
-	c.Apply("name: notes\nnodes: 3\nrollout: {watch: 1m}")
+	c.Apply("name: notes\nnodes: 3\nrollout: {watch: 1m, compare: report}")
 	c.Run("deploy", fleet, testcluster.Program(t, "sluice.dev/sluice/examples/notes", "-X main.fault=errors"))
 	awaitVerdict(1)
 	c.Run("rollout", "resume", fleet, "--force")

@@ -75,6 +75,7 @@ type status struct {
 	Reason   string  `json:"reason"`
 	Unproven bool    `json:"unproven"`
 	Moved    float64 `json:"moved"`
+	Differs  bool    `json:"awaitsAcceptance"`
 }
 
 // Try starts a cluster, seeds a fleet, deploys the release under traffic, and rolls it back unless it is healthy and passed.
@@ -177,6 +178,9 @@ func (t *trial) decide(ctx context.Context, o *Outcome, number int) error {
 		return err
 	case exited && now.Release < number:
 		o.Ending, o.Verdict = Refused, strings.TrimSpace(exit.Stderr)
+		return nil
+	case exited && now.Differs:
+		o.Ending, o.Verdict = Held, now.Reason
 		return nil
 	case exited && now.Verdict == "" && o.Took < t.Patience:
 		return failure

@@ -30,9 +30,7 @@ func (s *server) mountChanges() {
 	serveChange(s, Pause, steers("rollout pause"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Pause(f) })
 	serveChange(s, Resume, steers("rollout resume"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Resume(f) })
 	serveChange(s, Promote, steers("rollout promote"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Promote(f) })
-	if build.Compares() {
-		serveChange(s, Accept, steers("rollout accept"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.AcceptDifferences(f) })
-	}
+	serveChange(s, Accept, steers("rollout accept"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.AcceptDifferences(f) })
 	serveChange(s, Env, changes(Deployer, "env"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {
 		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditEnv(c.With, s.now()) })
 	})
@@ -153,9 +151,6 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 	return amend(ctx, s, c, func(f fleet.Fleet, c Change[Program]) (fleet.Fleet, error) {
 		if old := slices.IndexFunc(hosts, func(h fleet.HostStatus) bool { return h.Build == build.Previous }); c.With.Upgrade && old >= 0 {
 			return f, fleet.ConflictError(fmt.Sprintf("host %s runs Sluice %s, and could not start this program: upgrade its supervisor, or drain it", hosts[old].Name, build.Previous))
-		}
-		if c.With.Urgent && !build.Compares() {
-			return f, invalid("this cluster takes no urgent release")
 		}
 		if c.With.ReplaceHosts && len(hosts) < 2 {
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))

@@ -1,17 +1,13 @@
 package admin
 
 import (
-	"net/http"
 	"testing"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 func newComparingWorld(t *testing.T) *world {
-	build.Comparison = "on"
-	t.Cleanup(func() { build.Comparison = "" })
 	w := newWorld(t)
 	w.edit(func() {
 		w.embellish = func(s *fleet.Status) {
@@ -78,14 +74,6 @@ func TestAWaitEndsAtADifference(t *testing.T) {
 	w.differ("GET /cart")
 	_, err := w.client.Await(t.Context(), Receipt{Fleet: "notes", ID: w.fleet("notes").ID, Release: 2}, func(fleet.Status) {})
 	if EndingOf(err) != EndingDiffers {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestNoStageIsSkippedWithoutTheComparison(t *testing.T) {
-	w := newWorld(t)
-	_, err := Deploy.Call(t.Context(), w.client, NewChange("notes", Program{w.program, "deploy", fleet.Options{Urgent: true}}))
-	if statusOf(err) != http.StatusBadRequest {
 		t.Errorf("got %v", err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -29,6 +31,32 @@ func parseOnDifference(text string) (OnDifference, error) {
 		}
 	}
 	return "", errors.New("hold or report")
+}
+
+// WriteTrials is rollout.rehearseWrites: where writes, socket messages and timers are tried. By default that is only in sealed processes.
+type WriteTrials struct {
+	// RehearseWrites also tries them on the new release's nodes, which have the network.
+	RehearseWrites bool `json:"rehearseWrites,omitempty"`
+	// NeverSeal starts no sealed process, so that no release is compared.
+	NeverSeal bool `json:"neverSeal,omitempty"`
+}
+
+func (w WriteTrials) String() string {
+	if w.NeverSeal {
+		return "never"
+	}
+	return strconv.FormatBool(w.RehearseWrites)
+}
+
+func parseWriteTrials(text string) (WriteTrials, error) {
+	if strings.EqualFold(text, "never") {
+		return WriteTrials{NeverSeal: true}, nil
+	}
+	unsealed, err := parseBool(text)
+	if err != nil {
+		return WriteTrials{}, errors.New("true, false or never")
+	}
+	return WriteTrials{RehearseWrites: unsealed}, nil
 }
 
 // Routes names those whose differences are accepted beforehand, as a comparison shows them.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -103,15 +102,10 @@ func TestRoutesThatCannotBeAccepted(t *testing.T) {
 	}
 }
 
-func TestRolloutCompareExistsOnlyWithTheComparison(t *testing.T) {
+func TestRolloutCompareIsHoldOrReport(t *testing.T) {
 	parse := func(value string) (File, error) {
 		return ParseFile([]byte("name: shop\nrollout: {compare: " + value + "}"))
 	}
-	if _, err := parse("report"); err == nil || !strings.Contains(err.Error(), "unknown key") || strings.Count(err.Error(), "compare") != 1 {
-		t.Errorf("without the comparison: %v", err)
-	}
-	build.Comparison = "on"
-	defer func() { build.Comparison = "" }()
 	if _, err := parse("warn"); err == nil || err.Error() != `line 2: rollout.compare: want hold or report, not "warn"` {
 		t.Errorf("got %v", err)
 	}
@@ -120,5 +114,18 @@ func TestRolloutCompareExistsOnlyWithTheComparison(t *testing.T) {
 		if got := f.ChangesBy(testkit.Must(parse(value))); !slices.Equal(got, want) {
 			t.Errorf("%s: got %q", value, got)
 		}
+	}
+}
+
+func TestRehearseWritesIsTrueFalseOrNever(t *testing.T) {
+	f := testkit.Must(Fleet{}.Apply(testkit.Must(ParseFile([]byte("name: shop"))), "id", time.Time{}))
+	for value, want := range map[string]WriteTrials{"true": {RehearseWrites: true}, "never": {NeverSeal: true}} {
+		file := testkit.Must(ParseFile([]byte("name: shop\nrollout: {rehearseWrites: " + value + "}")))
+		if got := f.ChangesBy(file); file.Rollout.WriteTrials != want || !slices.Equal(got, []string{"changes rollout.rehearseWrites from false to " + value}) {
+			t.Errorf("%s: got %+v and %q", value, file.Rollout.WriteTrials, got)
+		}
+	}
+	if _, err := ParseFile([]byte("name: shop\nrollout: {rehearseWrites: sealed}")); err == nil || !strings.Contains(err.Error(), "want true, false or never") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
-
-	"sluice.dev/sluice/internal/base/build"
 )
 
 // File is a fleet file, with its defaults filled in.
@@ -152,7 +150,7 @@ func (l keyLines) readMapping(node *yaml.Node, parent string, into reflect.Value
 func fieldsOf(section reflect.Value) map[string]reflect.Value {
 	fields := map[string]reflect.Value{}
 	for _, field := range reflect.VisibleFields(section.Type()) {
-		if name, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); name != "" && (name != "compare" || build.Compares()) {
+		if name, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); name != "" {
 			fields[name] = section.FieldByIndex(field.Index)
 		}
 	}
@@ -181,6 +179,8 @@ func setScalar(into reflect.Value, text string) (err error) {
 		*p, err = parseBytes(trimmed)
 	case *Share:
 		*p, err = parseShare(trimmed)
+	case *WriteTrials:
+		*p, err = parseWriteTrials(trimmed)
 	case *OnDifference:
 		*p, err = parseOnDifference(trimmed)
 	case *Pace:

@@ -40,9 +40,8 @@ type Nodes struct {
 // Policy says how a release spreads.
 type Policy struct {
 	// Rehearse is how long requests are rehearsed before any cell moves. Migrations always are.
-	Rehearse time.Duration `json:"rehearse" yaml:"rehearse"`
-	// RehearseWrites also rehearses writes, socket messages and timers.
-	RehearseWrites bool `json:"rehearseWrites,omitempty" yaml:"rehearseWrites"`
+	Rehearse    time.Duration `json:"rehearse" yaml:"rehearse"`
+	WriteTrials `yaml:"rehearseWrites"`
 	// Compare says what a difference from the old release does.
 	Compare OnDifference `json:"compare,omitempty" yaml:"compare"`
 	// Canary is the most cells that a release reaches before it has passed its watch.

@@ -163,6 +163,18 @@ tests:
             exp_annotations: {summary: "The rollout of a waits for no_cells_restoring."}
   - interval: 1m
     input_series:
+      - {series: 'sluice_fleet_gate_blocked{fleet="a", condition="differences_accepted"}', values: 1x30}
+      - {series: 'sluice_fleet_phase{fleet="a", phase="Paused"}', values: 1x30}
+      - {series: 'sluice_fleet_moved_ratio{fleet="a"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SluiceRolloutBlocked}
+      - eval_time: 11m
+        alertname: SluiceRolloutBlocked
+        exp_alerts:
+          - exp_labels: {severity: warning, fleet: a, condition: differences_accepted}
+            exp_annotations: {summary: "The rollout of a waits for differences_accepted."}
+  - interval: 1m
+    input_series:
       - {series: 'sluice_fleet_unplaced_nodes{fleet="a", instance="leader"}', values: 0x9 2x2 stale}
       - {series: 'sluice_fleet_unplaced_nodes{fleet="a", instance="next-leader"}', values: _x13 2x20}
     alert_rule_test:

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/plan/wait"
@@ -82,7 +83,7 @@ func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
 // Of goes on with the comparison of a release, which may be a dry run's. Its Outcome is empty if the fleet compares none.
 func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	switch {
-	case !f.Sealing.On || f.Record.Spec.Rollout.Rehearse <= 0:
+	case !f.Sealing.On || f.Record.Spec.Rollout.Rehearse <= 0 || f.Record.Spec.Rollout.NeverSeal:
 		return Outcome{}
 	case m.release != release:
 		m = begin(f, release)
@@ -112,6 +113,9 @@ func begin(f *diagnose.Fleet, release int) Memo {
 	}
 	if m.old == 0 {
 		return Memo{release: m.release, result: &fleet.Comparison{Omitted: "no sound release holds cells"}}
+	}
+	if f.Holders.Any(func(n *diagnose.Node) bool { return n.Release == m.old && n.Report != nil && !n.Report.IsCurrent() }) {
+		return Memo{release: m.release, result: &fleet.Comparison{With: m.old, Omitted: fmt.Sprintf("release %d was built with Sluice %s", m.old, build.Previous)}}
 	}
 	if m.sets = placeSets(f, counts[m.old]); m.sets == nil {
 		return Memo{release: m.release, result: &fleet.Comparison{With: m.old, Omitted: "no host has room for sealed processes"}}

@@ -40,7 +40,7 @@ func newStage(hosts, holders int) *stage {
 		s.Hosts = append(s.Hosts, observe.Host{Name: fmt.Sprint("host", i), MemoryFree: 1 << 30, Cores: 8, Nodes: hosts - i})
 	}
 	for i := range holders {
-		n := &observe.Node{Node: lease.Node{Name: fmt.Sprint("node", i), Release: 1}, Host: "host0", Report: &control.Report{}}
+		n := &observe.Node{Node: lease.Node{Name: fmt.Sprint("node", i), Release: 1}, Host: "host0", Report: &control.Report{Protocol: 5}}
 		n.Ranges = []keyspace.Range{keyspace.Root}
 		s.Nodes = append(s.Nodes, n)
 	}
@@ -59,7 +59,7 @@ func (s *stage) step() {
 		s.Sealing.Processes[p.Name] = seen
 	}
 	for _, n := range s.Nodes {
-		n.Report = &control.Report{}
+		n.Report = &control.Report{Protocol: 5}
 		if order := s.Memo.Orders[n.Name]; order != nil {
 			found := s.holder(n.Name, order)
 			found.Set, n.Report.Comparison = order.Set, &found
@@ -180,11 +180,12 @@ func TestAHolderThatNeverEndsIsNamed(t *testing.T) {
 
 func TestNothingIsSealed(t *testing.T) {
 	for name, change := range map[string]func(*stage){
-		"while the switch is off": func(s *stage) { s.Sealing.On = false },
-		"without a rehearsal":     func(s *stage) { s.Record.Spec.Rollout.Rehearse = 0 },
-		"once cells have moved":   func(s *stage) { s.Record.Progress.Rollout.Steps = 1 },
-		"for a watched rollback":  func(s *stage) { s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched = 1, true },
-		"for a rollback":          func(s *stage) { s.Record.Releases[1].RollbackTo = 1 },
+		"with rehearseWrites: never": func(s *stage) { s.Record.Spec.Rollout.NeverSeal = true },
+		"for a preview":              func(s *stage) { s.Sealing.On = false },
+		"without a rehearsal":        func(s *stage) { s.Record.Spec.Rollout.Rehearse = 0 },
+		"once cells have moved":      func(s *stage) { s.Record.Progress.Rollout.Steps = 1 },
+		"for a watched rollback":     func(s *stage) { s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched = 1, true },
+		"for a rollback":             func(s *stage) { s.Record.Releases[1].RollbackTo = 1 },
 	} {
 		s := newStage(2, 2)
 		change(s)
@@ -206,5 +207,14 @@ func TestADifferenceThatWaitsIsNeverAmongThoseCutOff(t *testing.T) {
 	}
 	if got := s.finish(t); got.Unaccepted != 1 || got.Differences[0].Route != "GET /z" || len(got.Differences) != maxDifferences || got.More != 2 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// Such a program keeps no sample, and would never answer the order.
+func TestAProgramOfThePreviousProtocolIsNotWaitedFor(t *testing.T) {
+	s := newStage(2, 2)
+	s.Nodes[0].Report.Protocol = 4
+	if s.step(); s.Result == nil || s.Result.Omitted != "release 1 was built with Sluice 0.3.0" || len(s.Sealing.Processes) > 0 {
+		t.Errorf("got %+v", s.Outcome)
 	}
 }

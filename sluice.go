@@ -135,8 +135,8 @@ func Cell(ctx context.Context) string { return host(ctx).Cell() }
 func Caller(ctx context.Context) string { return host(ctx).Caller() }
 
 // Rehearsing reports whether this run is a rehearsal, in which a release is tried on a copy of a cell. All that it
-// does through this package and [Tx] is thrown away, and its tasks never start. Skip anything else that must
-// not happen again, such as a call to another service, and still succeed. It is false for a context that is not Sluice's.
+// does through this package and [Tx] is thrown away, and its tasks run only where they can reach nothing. Skip anything
+// else that must not happen again, such as a call to another service, and still succeed. It is false for a context that is not Sluice's.
 func Rehearsing(ctx context.Context) bool {
 	h := goapp.HostOf(ctx)
 	return h != nil && h.Rehearsing()

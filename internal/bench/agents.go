@@ -29,7 +29,7 @@ const (
 var firstAgents = rig.Notes{Version: "v0"}
 
 // stepsOfNotes need routes or faults that only the notes app has.
-var stepsOfNotes = []string{"failing-release", "crashing-release", "failing-writes", "messages", "signals", "restore", "cold-restore"}
+var stepsOfNotes = []string{"failing-release", "crashing-release", "failing-writes", "damaging-writes", "messages", "signals", "restore", "cold-restore"}
 
 func (w Workload) checkAgents() error {
 	if i := slices.IndexFunc(w.Steps, func(step string) bool { return slices.Contains(stepsOfNotes, step) }); i >= 0 {

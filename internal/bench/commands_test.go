@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/bench"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
 func TestDemoLeavesNothingBehind(t *testing.T) {
@@ -43,6 +45,9 @@ func TestDemoLeavesNothingBehind(t *testing.T) {
 			err := <-exited
 			if statusErr != nil || listErr != nil || (err != nil) != interrupt || strings.Contains(output.String(), "every answer was right") == interrupt {
 				t.Fatalf("status: %v; ps: %v; demo: %v\n%s", statusErr, listErr, err, &output)
+			}
+			if caught := regexp.MustCompile(`(?s)on 0% of the cells.*POST /notes: rows\.notes`); !interrupt && sandbox.CheckSeal() == nil && !caught.Match(output.Bytes()) {
+				t.Errorf("the bad release was not caught:\n%s", &output)
 			}
 			if i := slices.IndexFunc(processes, rig.Process.Running); i >= 0 || len(processes) < 10 {
 				t.Fatalf("of %+v, the one at %d still runs", processes, i)

@@ -29,6 +29,8 @@ type Result struct {
 	Failures []string `json:"failures,omitempty"`
 	// Misses has the reasons why the figures do not count.
 	Misses []string `json:"misses,omitempty"`
+	// StoppedFor is the reason that the status gave for stopping a bad release.
+	StoppedFor string `json:"stoppedFor,omitempty"`
 	// Trace is the controller's account of a rollout's time.
 	Trace *fleet.Trace `json:"trace,omitempty"`
 	// Store is all that the store did while the step was measured.

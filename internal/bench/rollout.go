@@ -235,10 +235,8 @@ func (s *session) rollback(ctx context.Context, r *Result) error {
 	return nil
 }
 
-// The shares of the cells that a bad release may reach, by where it should be stopped.
-const inRehearsal, atCanary = 0, 0.02
-
-func badRelease(notes rig.Notes, mayReach float64) func(*session, context.Context, *Result) error {
+// badRelease is for one that should be stopped before it has any cell.
+func badRelease(notes rig.Notes) func(*session, context.Context, *Result) error {
 	return func(s *session, ctx context.Context, r *Result) error {
 		release, program, err := s.nextRelease(ctx, notes, max(s.Watch, defaultWatch))
 		if err != nil {
@@ -258,6 +256,7 @@ func badRelease(notes rig.Notes, mayReach float64) func(*session, context.Contex
 			if stopped, statusErr = s.cli.Details(ctx, s.Fleet); statusErr != nil || stopped.Phase != "Paused" {
 				return errors.Join(fmt.Errorf("the fleet is not paused, but %v", stopped), err, statusErr)
 			}
+			r.StoppedFor = stopped.Reason
 			s.sayf("Rolling back")
 			_, err = s.cli.Run(ctx, "rollback", s.Fleet, "--wait")
 			return err
@@ -271,10 +270,10 @@ func badRelease(notes rig.Notes, mayReach float64) func(*session, context.Contex
 		r.headline("nodes_reached", "nodes of the bad release that answered", float64(len(t.fleet.Reached)))
 		r.headline("reached_percent", "cells that it reached, in percent", 100*stopped.Moved)
 		r.describe(t)
-		if stopped.Moved > mayReach {
+		if stopped.Moved > 0 {
 			r.missf("the bad release reached %.2g%% of the cells", 100*stopped.Moved)
 		}
-		if failed := t.everyone.Tally.Failed(); failed > 0 && mayReach == inRehearsal {
+		if failed := t.everyone.Tally.Failed(); failed > 0 {
 			r.missf("%d requests failed", failed)
 		}
 		if len(t.fleet.Reached) > 1 && notes != crashingNotes {

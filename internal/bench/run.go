@@ -40,9 +40,10 @@ const (
 var Steps = map[string]Step{
 	"seed":             {"create the fleet, its cells and its previews", anywhere, (*session).seed},
 	"rollout":          {"deploy a release under traffic", anywhere, (*session).rollout},
-	"failing-release":  {"deploy a release that answers 500, and roll it back", anywhere, badRelease(failingNotes, inRehearsal)},
-	"crashing-release": {"deploy a release that crashes, and roll it back", anywhere, badRelease(crashingNotes, inRehearsal)},
-	"failing-writes":   {"deploy a release whose writes get 500, and roll it back from its canary", anywhere, badRelease(readOnlyNotes, atCanary)},
+	"failing-release":  {"deploy a release that answers 500, and roll it back", anywhere, badRelease(failingNotes)},
+	"crashing-release": {"deploy a release that crashes, and roll it back", anywhere, badRelease(crashingNotes)},
+	"failing-writes":   {"deploy a release whose writes get 500, and roll it back", anywhere, badRelease(readOnlyNotes)},
+	"damaging-writes":  {"deploy a release whose writes succeed and blank earlier notes, and roll it back", anywhere, badRelease(blankingNotes)},
 	"rollback":         {"undo the last rollout, under traffic", anywhere, (*session).rollback},
 	"migration":        {"deploy a release with a migration under traffic", anywhere, (*session).migration},
 	"backfill":         {"deploy a release whose migration rewrites every row, under traffic", anywhere, (*session).backfill},

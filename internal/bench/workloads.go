@@ -115,8 +115,8 @@ func Workloads() []Workload {
 			w.Hosts, w.Zones, w.Nodes, w.Limits = 20, 3, 40, "{memory: 256MiB, cores: 1}"
 			w.Steps = between("lose-zone", "lose-all-hosts")
 		}),
-		like("bad-release", "Deploy releases that fail, crash and fail on writes, and roll each back", func(w *Workload) {
-			w.Steps = between("failing-release", "crashing-release", "failing-writes")
+		like("bad-release", "Deploy releases that fail, crash, fail on writes and damage data, and roll each back", func(w *Workload) {
+			w.Steps = between("failing-release", "crashing-release", "failing-writes", "damaging-writes")
 		}),
 		like("restore", "Undo what a release wrote to 100,000 cells, and check each", func(w *Workload) {
 			w.Cells, w.Steps = 10_000, between("restore")

@@ -13,13 +13,15 @@ import (
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/testkit/browser"
 )
+
+const till = "./test/e2e/testdata/till"
 
 // The app's answers have no noise, so any sample of a route shows its difference.
 func TestADifferenceWaitsForAPerson(t *testing.T) {
 	t.Parallel()
 	testcluster.SkipIfShort(t)
-	const till = "./test/e2e/testdata/till"
 	v1, v2 := testcluster.Program(t, till, ""), testcluster.Program(t, till, "-X main.version=v2")
 	c := testcluster.Start(t, rig.Options{})
 	c.Apply("name: notes\nnodes: 2\nrollout: {watch: 0s, rehearse: 8s, compare: hold}\n")
@@ -88,4 +90,31 @@ func TestADifferenceWaitsForAPerson(t *testing.T) {
 	wantShown(c.Run("rollout", "status", fleet), "release 3 Ready", "GET /profile body.tier value")
 	c.Run("rollback", fleet, "--to", "1", "--wait")
 	wantShown(c.Run("events", fleet), "rollout accept", `env set TIER --accept "GET /profile"`)
+}
+
+func TestAQuietFleetsDifferenceIsAcceptedInABrowser(t *testing.T) {
+	t.Parallel()
+	testcluster.SkipIfShort(t)
+	v1, v2 := testcluster.Program(t, till, ""), testcluster.Program(t, till, "-X main.version=v2")
+	c := testcluster.Start(t, rig.Options{})
+	b := browser.Start(t)
+	c.Apply("name: notes\nrollout: {watch: 0s, rehearse: 8s}\n")
+	c.Run("deploy", fleet, v1, "--wait")
+	c.Do(get("/ada/cart"))
+	b.Open(strings.TrimSpace(c.Run("dashboard")))
+	c.Run("deploy", fleet, v2)
+
+	b.AwaitText("#differences b", "Release 2 differs from release 1")
+	for _, text := range []string{"GET /cart", "body.lines", "a list", "No cell moves"} {
+		b.AwaitText("#differences", text)
+	}
+	if page, cart := b.Evaluate("document.body.innerText"), c.Do(get("/ada/cart")).Body; strings.Contains(string(page), "private-") || !strings.Contains(cart, "private-line") {
+		t.Fatalf("the cart is %s, and the page reads %s", cart, page)
+	}
+	b.Click("#accept")
+	b.Click("#yes")
+	b.AwaitText("#title", "Every cell is on release 2")
+	if cart := c.Do(get("/ada/cart")).Body; !strings.Contains(cart, `"lines":null`) {
+		t.Errorf("the cart is %s", cart)
+	}
 }

@@ -213,7 +213,7 @@ func TestTypeScriptReleasesAreComparedWhereTheyCanReachNothing(t *testing.T) {
 	shop := tsapp.Copy(t, "shop", "hono", "drizzle-orm")
 	t.Parallel()
 	testcluster.SkipIfShort(t)
-	c := testcluster.Start(t, rig.Options{Sluice: testcluster.Program(t, "./cmd/sluice", rig.Comparing)})
+	c := testcluster.Start(t, rig.Options{})
 	c.Apply("name: notes\nnodes: 2\nrollout: {watch: 0s, rehearse: 8s, compare: hold}\n")
 	c.Run("deploy", fleet, shop, "--wait")
 

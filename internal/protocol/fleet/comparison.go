@@ -29,7 +29,7 @@ func (c *Comparison) String() string {
 	}
 	text := fmt.Sprintf("it differs from release %d: %v", c.With, c.Differences[0])
 	if more := len(c.Differences) - 1 + c.More; more > 0 {
-		text += fmt.Sprintf(", and in %d more ways", more)
+		text += fmt.Sprintf(", and %d more", more)
 	}
 	return text
 }

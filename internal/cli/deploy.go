@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/cli/bundler"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -130,10 +129,8 @@ func deployCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&wanted.ReplaceHosts, "replace-hosts", false, "move every cell to another host")
 	cmd.Flags().BoolVar(&wanted.Upgrade, "upgrade", false, "let the release take the fleet to format 3, after which no older program can come back")
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")
-	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad")
-	if build.Compares() {
-		cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
-	}
+	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad or wait for a difference")
+	cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
 	key.add(cmd, "for the same commit")
 	ship.addFlags(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)

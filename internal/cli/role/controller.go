@@ -101,7 +101,9 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		},
 		CheckStore:    witness.Check,
 		KeepsVersions: versions.KeepsVersions,
-		Seal:          sealerIfComparing(peers),
+		Seal: func(ctx context.Context, addr string, o host.SealOrder) (host.Sealed, error) {
+			return host.Seal(ctx, peers, addr, o)
+		},
 		ScrubLogs: func(ctx context.Context, addr string, o host.ScrubOrder) error {
 			return host.ScrubLogs(ctx, peers, addr, o)
 		},

@@ -28,6 +28,7 @@ const (
 type Service struct {
 	kernel  *kernel.Live
 	client  *rpc.Client
+	dir     string
 	samples samples
 
 	mu sync.Mutex
@@ -37,9 +38,9 @@ type Service struct {
 	forgot time.Time
 }
 
-// New returns a Service that calls sealed processes through client.
-func New(k *kernel.Live, client *rpc.Client) *Service {
-	return &Service{kernel: k, client: client, samples: samples{maxBytes: k.Limits.SampleBytes}}
+// New returns a Service that calls sealed processes through client. dir is the node's directory.
+func New(k *kernel.Live, client *rpc.Client, dir string) *Service {
+	return &Service{kernel: k, client: client, dir: dir, samples: samples{maxBytes: k.Limits.SampleBytes}}
 }
 
 // Obey makes order the standing one, which may be none, and returns its report. An order for another set starts afresh.

@@ -30,7 +30,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.kernel.App.Migrations), met: map[string]bool{}, surveyed: map[[2]string]bool{},
+		words: newWords(r.service.dir, r.service.kernel.App.Migrations), met: map[string]bool{}, surveyed: map[[2]string]bool{},
 	}
 }
 

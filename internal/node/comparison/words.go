@@ -5,6 +5,7 @@ import (
 	"debug/elf"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/protocol/compare"
 )
 
@@ -29,8 +31,8 @@ type words struct {
 	own map[string]bool
 }
 
-func newWords(migrations []string) *words {
-	w := &words{text: sync.OnceValue(programText), known: map[uint64]bool{}, own: map[string]bool{}}
+func newWords(nodeDir string, migrations []string) *words {
+	w := &words{text: sync.OnceValue(func() []byte { return programText(nodeDir) }), known: map[uint64]bool{}, own: map[string]bool{}}
 	between := func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 	for word := range strings.FieldsFuncSeq(strings.ToLower(strings.Join(migrations, " ")), between) {
 		w.own[word] = true
@@ -38,8 +40,11 @@ func newWords(migrations []string) *words {
 	return w
 }
 
-// programText is empty if the executable cannot be read. Paths then name no key.
-func programText() []byte {
+// programText is a bundle's script, or an executable's constants. It is empty if they cannot be read, and paths then name no key.
+func programText(nodeDir string) []byte {
+	if script, err := os.ReadFile(filepath.Join(nodeDir, bundle.CodeDir, bundle.Script)); err == nil {
+		return script
+	}
 	path, _ := os.Executable()
 	program, err := elf.Open(path)
 	if err != nil {

@@ -35,7 +35,7 @@ type Program struct {
 	Dir string `json:"dir"`
 }
 
-func (p *Program) codeDir() string { return filepath.Join(p.Dir, "code") }
+func (p *Program) codeDir() string { return filepath.Join(p.Dir, filepath.Base(bundle.CodeDir)) }
 func (p *Program) workDir() string { return filepath.Join(p.Dir, "work") }
 
 // Prepare unpacks the program at path into a node's directory, and chooses its Node.js. It returns nil for a program that is no bundle.
@@ -44,7 +44,7 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		return nil, nil
 	}
 	p := &Program{
-		Dir:   filepath.Join(nodeDir, "guests"),
+		Dir:   filepath.Join(nodeDir, filepath.Dir(bundle.CodeDir)),
 		Flags: []string{"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8"},
 	}
 	manifest, err := bundle.Unpack(path, p.codeDir())

@@ -59,7 +59,7 @@ func (m Memo) processes(f *observe.Fleet, s set) (three [3]Process) {
 // roomy returns the hosts that can take a set, first those that have the fewest nodes for each core.
 func roomy(f *diagnose.Fleet) (names []string) {
 	hosts := slices.DeleteFunc(slices.Clone(f.Hosts), func(h diagnose.Host) bool {
-		return h.Drained || h.Away > 0 || h.MemoryFree < 3*observe.NodeMemory
+		return !h.Sound() || h.Away > 0 || h.MemoryFree < 3*observe.NodeMemory
 	})
 	slices.SortStableFunc(hosts, func(a, b diagnose.Host) int { return cmp.Compare(a.Nodes*max(b.Cores, 1), b.Nodes*max(a.Cores, 1)) })
 	for _, h := range hosts {

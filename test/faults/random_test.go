@@ -67,6 +67,11 @@ func (r *run) count(in table, name string) {
 // A seed fixes the operations and faults, their order and their lengths. Real processes do not replay exactly.
 func TestRandomFaults(t *testing.T) {
 	r := startRun(t, notesApp, sized([]string{"errors", "crash"}, []string{"errors", "crash", "hang", "unready", "migration"})...)
+	r.strikeNotes()
+}
+
+// strikeNotes is the random run on the notes app.
+func (r *run) strikeNotes() {
 	r.addClients()
 	r.copyDisks()
 	stop := r.startTraffic()
@@ -106,6 +111,13 @@ func newRun(t *testing.T) *run {
 func startRun(t *testing.T, app string, flaws ...string) *run {
 	r := newRun(t)
 	r.buildReleases(app, flaws)
+	r.start()
+	return r
+}
+
+// start deploys the first of the run's good releases on a new cluster.
+func (r *run) start() {
+	t := r.t
 	r.Lab = startLab(t, testcluster.LabOptions{Gateways: 2})
 	t.Cleanup(r.report)
 	if testcluster.NotIsolated != nil {
@@ -115,7 +127,6 @@ func startRun(t *testing.T, app string, flaws ...string) *run {
 	r.Apply(fleetFile(1, 1, "{}"))
 	r.Apply(fleetFile(3, 3, "{}"))
 	r.Run("deploy", notes, r.good[0], "--wait")
-	return r
 }
 
 // addClients seeds the notes app's cells, and those of its previews.

@@ -61,8 +61,12 @@ var onlyStory = flag.String("story", "", "have TestTheWayBack tell only the stor
 // Each story is told once, or under -long again and again for -length.
 func TestTheWayBack(t *testing.T) {
 	const app = "./test/faults/bank/app"
+	tellStories(t, build(t, app, "-X main.version=good"), build(t, app, "-X main.version=bad"))
+}
+
+func tellStories(t *testing.T, good, bad string) {
 	r := newRun(t)
-	r.good, r.bad = []string{build(t, app, "-X main.version=good")}, []string{build(t, app, "-X main.version=bad")}
+	r.good, r.bad = []string{good}, []string{bad}
 	r.Lab = startLab(t, testcluster.LabOptions{Gateways: 2})
 	t.Cleanup(r.report)
 	r.Apply(settings(4, noWatch))

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -54,6 +56,16 @@ func forUsers(packageJSON []byte) ([]byte, error) {
 	delete(fields, "scripts")
 	delete(fields, "devDependencies")
 	return json.MarshalIndent(fields, "", "  ")
+}
+
+// Install writes Library into the node_modules of the app in dir, as a package manager would.
+func Install(dir string) error {
+	files, err := Library()
+	for path, data := range files {
+		path = filepath.Join(dir, "node_modules/sluice", path)
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644))
+	}
+	return err
 }
 
 // Archive returns Library as the archive that `npm pack` would make, from which a package manager installs it without a registry.

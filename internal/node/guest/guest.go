@@ -45,8 +45,9 @@ type guest struct {
 
 	// spell counts the times that the thread has come free, and watchedSpell is the one that held is about.
 	spell, watchedSpell uint64
-	// held is as in sighting. threadCPU is the thread's at the last look.
+	// held and paused are as in sighting. threadCPU is the thread's at the last look.
 	held, threadCPU time.Duration
+	paused          bool
 	// used is when the guest was last seen with work, and usedFor the last event by then.
 	used    time.Time
 	usedFor uint32

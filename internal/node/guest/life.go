@@ -2,6 +2,7 @@ package guest
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,16 +14,26 @@ import (
 	"sluice.dev/sluice/internal/node/guest/wire"
 )
 
-// mostFailures is how many guests in a row may fail to load, while a lane has no other, before the node gives up.
-const mostFailures = 5
+const (
+	// mostFailures is how many guests in a row may fail to start, while events wait and no other can take them, before the node gives up.
+	mostFailures = 5
+	// startPatience is how long the supervisor may take over any guest but the first.
+	startPatience = 3 * time.Second
+)
 
 var startRetry = backoff.Policy{First: 100 * time.Millisecond, Most: 10 * time.Second}
 
 // startGuest adds a guest to a lane, in the background. It needs mu.
 func (r *Runtime) startGuest(l *lane) {
 	l.starting, l.backlogged = true, 0
+	patience := startPatience
+	if r.manifest.Kinds == 0 {
+		patience = loadTime
+	}
 	go func() {
-		process, err := r.config.Start(r.ctx)
+		ctx, cancel := context.WithTimeoutCause(r.ctx, patience, errors.New("the host's supervisor does not answer"))
+		defer cancel()
+		process, err := r.config.Start(ctx)
 		r.change(func() {
 			l.starting = false
 			switch {
@@ -47,8 +58,8 @@ func (r *Runtime) startGuest(l *lane) {
 func (r *Runtime) failedToStart(l *lane, err error) {
 	l.failures++
 	l.restUntil = time.Now().Add(startRetry.After(min(l.failures, 64)))
-	hasOther := slices.ContainsFunc(l.guests, func(g *guest) bool { return g.ready && !g.retired })
-	if r.manifest.Kinds == 0 || l.failures >= mostFailures && !hasOther {
+	hasOther := slices.ContainsFunc(l.guests, func(g *guest) bool { return g.ready && !g.retired && g.held < stalledAfter })
+	if r.manifest.Kinds == 0 || l.failures >= mostFailures && l.isWanted() && !hasOther {
 		r.stop(err)
 	} else if r.ctx.Err() == nil {
 		slog.Error("a guest failed to start", "error", err)

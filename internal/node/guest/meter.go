@@ -12,6 +12,9 @@ import (
 // clockTick is the unit of processor time in /proc.
 const clockTick = 10 * time.Millisecond
 
+// A thread is runnable if it has a processor or waits for one, and paused if a signal has stopped it.
+const runnable, paused = "R", "T"
+
 // meter reads a guest's files in /proc, as proc_pid_stat(5) and proc_pid_statm(5) describe them.
 type meter struct {
 	process launch.Guest
@@ -26,8 +29,8 @@ func (m *meter) cpu() time.Duration {
 	return m.lastCPU
 }
 
-// thread returns the processor time of the thread that runs the app, and whether it waits for anything but a processor.
-func (m *meter) thread() (cpu time.Duration, blocked bool) { return readStat(m.process.ThreadStat) }
+// thread returns the processor time of the thread that runs the app, and its state.
+func (m *meter) thread() (cpu time.Duration, state string) { return readStat(m.process.ThreadStat) }
 
 // privateBytes is the guest's resident memory that is no file's.
 func (m *meter) privateBytes() int64 {
@@ -36,10 +39,13 @@ func (m *meter) privateBytes() int64 {
 	return (numberAt(fields, resident) - numberAt(fields, shared)) * int64(os.Getpagesize())
 }
 
-func readStat(file *os.File) (cpu time.Duration, blocked bool) {
-	const state, userTime, systemTime = 0, 11, 12 // They are counted from after the name.
+func readStat(file *os.File) (cpu time.Duration, state string) {
+	const userTime, systemTime = 11, 12 // They are counted from after the name.
 	fields := fieldsOf(file)
-	return time.Duration(numberAt(fields, userTime)+numberAt(fields, systemTime)) * clockTick, len(fields) > state && string(fields[state]) != "R"
+	if len(fields) == 0 {
+		return 0, ""
+	}
+	return time.Duration(numberAt(fields, userTime)+numberAt(fields, systemTime)) * clockTick, string(fields[0])
 }
 
 // fieldsOf returns those after the process's name, if the file has that. A process that is gone has none.

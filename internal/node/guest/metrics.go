@@ -3,6 +3,8 @@ package guest
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"sluice.dev/sluice/internal/node/app"
 )
 
 // metrics is the Runtime's prometheus.Gatherer.
@@ -13,9 +15,11 @@ type metrics struct {
 	reruns, faults prometheus.Counter
 }
 
-func newMetrics() *metrics {
+func newMetrics(usage func() app.Usage) *metrics {
 	registry := prometheus.NewRegistry()
 	add := promauto.With(registry)
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "guest_cpu_seconds_total", Help: "Processor time of the processes that run the app."},
+		func() float64 { return usage().CPU.Seconds() })
 	return &metrics{
 		Gatherer: registry,
 		running:  add.NewGauge(prometheus.GaugeOpts{Name: "guest_processes", Help: "Processes that run the app."}),

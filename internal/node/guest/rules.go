@@ -29,6 +29,8 @@ const (
 type sighting struct {
 	Ready, Retired bool
 	Events         int
+	// Paused says that a signal from outside has stopped the guest while it was busy.
+	Paused bool
 	// Held is how long the thread has run or been blocked since it was last free. Waits for a processor do not count,
 	// so a busy host makes no guest look stalled.
 	Held time.Duration
@@ -91,12 +93,15 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 		switch g := l.Guests[i]; {
 		case !g.Ready && g.Unused >= loadTime:
 			verdicts[i] = killLoading
+		case g.Held >= hoggedAfter && g.Paused && g.Events == 0:
+			verdicts[i] = dismiss
 		case g.Held >= hoggedAfter && !g.Awaited:
 			verdicts[i] = killStray
 		case g.Held >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Held >= max(l.HandlerTime, hoggedAfter) && g.Events > 1:
 			verdicts[i] = killHog
 		case g.Retired && g.Events == 0:
 			verdicts[i] = dismiss
+		// Safeguard: freeing a guest from a statement that waits for the store.
 		case g.Fetching && l.Wanted:
 			verdicts[i] = eject
 		case g.isStalled():

@@ -54,7 +54,8 @@ type Runtime struct {
 
 // Start returns once a guest has loaded the app, or has failed to. The guests end with ctx, or at ShutDown.
 func Start(ctx context.Context, config Config) (*Runtime, error) {
-	r := &Runtime{config: config, loaded: make(chan struct{}), stirred: clock.NewBell(), metrics: newMetrics(), onFault: func(_, _ string) {}}
+	r := &Runtime{config: config, loaded: make(chan struct{}), stirred: clock.NewBell(), onFault: func(_, _ string) {}}
+	r.metrics = newMetrics(r.Usage)
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.handlers, r.tasks = lane{least: 1, memos: map[string]*memo{}}, lane{memos: map[string]*memo{}}
 	go r.watch()

@@ -94,12 +94,13 @@ func (g *guest) sight() sighting {
 	holder := g.holder()
 	switch {
 	case holder == nobody, g.watchedSpell != g.spell:
-		g.watchedSpell, g.held, g.threadCPU = g.spell, 0, 0
+		g.watchedSpell, g.held, g.threadCPU, g.paused = g.spell, 0, 0, false
 	default:
-		cpu, blocked := g.meter.thread()
+		cpu, state := g.meter.thread()
+		g.paused = state == paused
 		switch {
 		case g.threadCPU == 0: // Most spells are over before a second look, so the first reads nothing.
-		case blocked:
+		case state != runnable:
 			g.held += max(cpu-g.threadCPU, busyTick)
 		default:
 			g.held += max(cpu-g.threadCPU, 0)
@@ -111,7 +112,7 @@ func (g *guest) sight() sighting {
 	}
 	e := g.calling
 	return sighting{
-		Ready: g.ready, Retired: g.retired, Events: len(g.events), Held: g.held, Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
+		Ready: g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
 		Fetching: g.threadCPU != 0 && e != nil && !e.finished && e.host != nil && e.Reruns < mostEjections && e.host.Fetching(),
 	}
 }
@@ -121,7 +122,7 @@ func (g *guest) evacuate() {
 	holder := g.holder()
 	for id, e := range g.events {
 		// Safeguard: moving the events that a stalled guest keeps waiting.
-		if id != holder && e.isMovable() && e.Reruns < mostMoves {
+		if (id != holder || g.paused) && e.isMovable() && e.Reruns < mostMoves {
 			e.breakOff(app.ErrAgain)
 			g.runtime.reruns.Inc()
 		}

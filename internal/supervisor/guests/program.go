@@ -6,6 +6,7 @@ package guests
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,10 +34,20 @@ type Program struct {
 	Flags  []string `json:"flags"`
 	// Dir is within the node's own, and goes with it.
 	Dir string `json:"dir"`
+	// Digest is the script's SHA-256.
+	Digest string `json:"digest"`
 }
 
 func (p *Program) codeDir() string { return filepath.Join(p.Dir, filepath.Base(bundle.CodeDir)) }
 func (p *Program) workDir() string { return filepath.Join(p.Dir, "work") }
+
+func (p *Program) script() string { return filepath.Join(p.codeDir(), bundle.Script) }
+
+// digest is that of the script as the disk has it now.
+func (p *Program) digest() (string, error) {
+	script, err := os.ReadFile(p.script())
+	return fmt.Sprintf("%x", sha256.Sum256(script)), err
+}
 
 // Prepare unpacks the program at path into a node's directory, and chooses its Node.js. It returns nil for a program that is no bundle.
 func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
@@ -52,6 +63,9 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		return nil, err
 	}
 	if p.NodeJS, err = findNodeJS(manifest, os.Getenv("PATH")); err != nil {
+		return nil, err
+	}
+	if p.Digest, err = p.digest(); err != nil {
 		return nil, err
 	}
 	return p, os.Mkdir(p.workDir(), 0o700)
@@ -77,7 +91,7 @@ func findNodeJS(manifest bundle.Manifest, searchPath string) (string, error) {
 		if err != nil {
 			other = fmt.Sprintf("%s, which does not run (%v)", path, err)
 		} else if version.Major() < oldestNodeJS {
-			other += fmt.Sprintf(", which is older than the %d that Sluice needs", oldestNodeJS)
+			other += fmt.Sprintf(" (Sluice needs %d or later)", oldestNodeJS)
 		}
 		if !slices.Contains(others, other) {
 			others = append(others, other)

@@ -1,7 +1,9 @@
 package guests
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -14,7 +16,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/broker"
-	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
@@ -64,9 +65,12 @@ func (s *Server) Serve(ctx context.Context, socket string, pid int) {
 
 // Start starts a guest, given its node's environment.
 func (s *Server) Start(ctx context.Context, nodeEnv []string) (launch.Guest, error) {
+	if digest, err := s.digest(); err != nil || digest != s.Digest {
+		return launch.Guest{}, cmp.Or(err, errors.New("the host's disk has damaged its copy of the app"))
+	}
 	env := slices.DeleteFunc(slices.Clone(nodeEnv), func(variable string) bool { return strings.HasPrefix(variable, "SLUICE_NODE_") })
 	cmd := &exec.Cmd{
-		Path: s.NodeJS, Args: slices.Concat([]string{"sluice-guest-" + s.Node}, s.Flags, []string{filepath.Join(s.codeDir(), bundle.Script)}),
+		Path: s.NodeJS, Args: slices.Concat([]string{"sluice-guest-" + s.Node}, s.Flags, []string{s.script()}),
 		Dir: s.workDir(), Env: append(env, "HOME="+s.workDir(), "TMPDIR="+s.workDir()), SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	pipes, err := connect(cmd)

@@ -64,9 +64,7 @@ func Copy(t testing.TB, name string, packages ...string) string {
 func New(t testing.TB, packages ...string) string {
 	dir := t.TempDir()
 	Write(dir, "package.json", `{"type": "module"}`)
-	for path, data := range testkit.Must(bundler.Library()) {
-		Write(dir, "node_modules/sluice/"+path, string(data))
-	}
+	testkit.Must(0, bundler.Install(dir))
 	for _, name := range packages {
 		testkit.Must(0, os.Symlink(Installed(t, name), filepath.Join(dir, "node_modules", name)))
 	}

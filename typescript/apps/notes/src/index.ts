@@ -2,10 +2,11 @@
 import { Hono } from "hono";
 import { HTTPException } from "hono/http-exception";
 import { routePath } from "hono/route";
-import { SluiceError, type App, type Cell } from "sluice";
+import { SluiceError, type Cell } from "sluice";
+import { asReleased } from "./fault.js";
 import { catchUp, forget, insert, notesAfter } from "./notes.js";
+import release from "./release.json";
 
-const version = "v1";
 const maxNoteBytes = 1 << 20;
 const maxPageBytes = 56 << 20;
 const maxSignalBytes = 16 << 10;
@@ -20,9 +21,9 @@ function parameter(name: string, text: string | undefined, fallback: number, mos
 const routes = new Hono<{ Bindings: Cell }>();
 
 routes.use(async (c, next) => {
-  c.header("Notes-Version", version);
+  c.header("Notes-Version", release.version);
+  c.env.setRoute(routePath(c, -1));
   await next();
-  c.env.setRoute(routePath(c));
 });
 
 routes.post("/notes", async (c) => {
@@ -51,7 +52,7 @@ routes.get("/live", (c) => {
   return c.body(null);
 });
 
-export default {
+export default asReleased({
   migrations: [
     `CREATE TABLE notes (seq INTEGER PRIMARY KEY, text TEXT NOT NULL);
      CREATE TABLE early (seq INTEGER, socket TEXT, PRIMARY KEY (seq, socket)) WITHOUT ROWID`,
@@ -72,4 +73,4 @@ export default {
   onClose(socket, cell) {
     forget(cell, socket);
   },
-} satisfies App;
+});

@@ -1,0 +1,39 @@
+// Package twin makes releases of typescript/apps/notes, which is the notes example in TypeScript.
+package twin
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/cli/bundler"
+)
+
+// Write makes out a folder that `sluice deploy` takes, given a checkout. Its bundle has a digest that no host has seen.
+func Write(source, out string, n rig.Notes) error {
+	hono, err := filepath.Abs(filepath.Join(source, "typescript/node_modules/hono"))
+	if err == nil {
+		_, err = os.Stat(hono)
+	}
+	if err != nil {
+		return fmt.Errorf("the app in TypeScript needs a checkout of Sluice, and `npm ci` in its folder typescript: %w", err)
+	}
+	migrations := []string{}
+	if n.Migration != "" {
+		migrations = strings.Split(n.Migration, "/* next */")
+	}
+	release, _ := json.Marshal(map[string]any{"version": n.Version, "fault": n.Fault, "migrations": migrations, "build": rand.Text()}) // These types cannot fail.
+	return errors.Join(
+		os.RemoveAll(out),
+		os.CopyFS(out, os.DirFS(filepath.Join(source, "typescript/apps/notes"))),
+		os.WriteFile(filepath.Join(out, "src/release.json"), release, 0o644),
+		os.WriteFile(filepath.Join(out, "package.json"), []byte(`{"name": "notes"}`), 0o644),
+		bundler.Install(out),
+		os.Symlink(hono, filepath.Join(out, "node_modules/hono")),
+	)
+}

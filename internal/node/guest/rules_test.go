@@ -1,0 +1,65 @@
+package guest
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestWhatBecomesOfALanesGuests(t *testing.T) {
+	var (
+		free     = sighting{Ready: true}
+		loading  = sighting{}
+		unused   = sighting{Ready: true, Unused: time.Hour}
+		busy     = sighting{Ready: true, Events: 1, Awaited: true, Held: 20 * time.Millisecond}
+		fetching = sighting{Ready: true, Events: 1, Awaited: true, Fetching: true}
+		stalled  = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Second}
+		hogged   = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Hour}
+	)
+	for name, c := range map[string]struct {
+		guests []sighting
+		waited time.Duration
+		want   []verdict
+		starts bool
+	}{
+		"a spare is started":                       {[]sighting{free}, 0, []verdict{keep}, true},
+		"one that loads counts as the spare":       {[]sighting{free, loading}, 0, []verdict{keep, keep}, false},
+		"a short queue starts none":                {[]sighting{busy, busy}, busyTick, []verdict{keep, keep}, false},
+		"a lasting queue starts one":               {[]sighting{busy, busy}, time.Second, []verdict{keep, keep}, true},
+		"but not more than there are cores":        {[]sighting{busy, busy, busy}, time.Second, []verdict{keep, keep, keep}, false},
+		"unused ones go, but for two":              {[]sighting{free, unused, unused}, 0, []verdict{keep, keep, dismiss}, false},
+		"a stalled one is emptied and made up for": {[]sighting{stalled, free}, 0, []verdict{evacuate, keep}, true},
+		"a long computation is left alone":         {[]sighting{hogged, hogged, hogged, free}, busyTick, []verdict{evacuate, evacuate, evacuate, keep}, false},
+		"unless such have every guest":             {[]sighting{hogged, hogged, hogged, stalled}, busyTick, []verdict{evacuate, evacuate, killHog, evacuate}, true},
+		"or it holds up events that cannot move":   {[]sighting{{Ready: true, Events: 2, Awaited: true, Held: time.Hour}, free}, 0, []verdict{killHog, keep}, true},
+		"a loop that nobody waits for is ended":    {[]sighting{{Ready: true, Held: hoggedAfter}, free}, 0, []verdict{killStray, keep}, true},
+		"a paused one is ended without blame":      {[]sighting{{Ready: true, Held: hoggedAfter, Paused: true}, free}, 0, []verdict{dismiss, keep}, true},
+		"a fetch that holds up nobody stays":       {[]sighting{fetching, free}, 0, []verdict{keep, keep}, false},
+		"one that does is broken off":              {[]sighting{fetching, busy}, busyTick, []verdict{eject, keep}, false},
+		"a retired one first finishes its events":  {[]sighting{{Ready: true, Retired: true, Events: 1}, {Ready: true, Retired: true}}, 0, []verdict{keep, dismiss}, true},
+		"one that never finishes loading is ended": {[]sighting{{Unused: loadTime}, free}, 0, []verdict{killLoading, keep}, false},
+	} {
+		lane := laneSighting{Guests: c.guests, Least: 2, Cores: 3, Most: 4, Wanted: c.waited > 0, Backlogged: c.waited, HandlerTime: time.Minute}
+		if got, starts := judgeLane(lane); !slices.Equal(got, c.want) || starts != c.starts {
+			t.Errorf("%s: got %v and %v, want %v and %v", name, got, starts, c.want, c.starts)
+		}
+	}
+}
+
+func TestWhichGuestGoesForItsMemory(t *testing.T) {
+	for name, c := range map[string]struct {
+		guests []memorySighting
+		which  int
+		kill   bool
+	}{
+		"garbage within the limit":        {[]memorySighting{{Private: 600}, {Private: 100}}, -1, false},
+		"a heap that is nearly full":      {[]memorySighting{{Private: 400}, {Private: 350, Grown: 310}}, 1, false},
+		"all together over the limit":     {[]memorySighting{{Private: 400}, {Private: 500}}, 1, false},
+		"one is on its way out already":   {[]memorySighting{{Private: 400}, {Private: 500, Retired: true}}, -1, false},
+		"far over the limit, even so one": {[]memorySighting{{Private: 400}, {Private: 900, Retired: true}}, 1, true},
+	} {
+		if which, kill := judgeMemory(c.guests, 800); which != c.which || kill != c.kill {
+			t.Errorf("%s: got %d and %v", name, which, kill)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+//go:build linux
+
+package faults
+
+import (
+	"path/filepath"
+	"testing"
+
+	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/bench/twin"
+	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/protocol/program"
+	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+// A fault that strikes one of a host's nodes may strike a guest instead, since both work on the host's disk.
+func TestRandomFaultsOnTypeScript(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	tsapp.Versions(t)
+	tsapp.Installed(t, "hono")
+	write := func(n rig.Notes) string {
+		dir := t.TempDir()
+		testkit.Must(0, twin.Write(filepath.Dir(tsapp.PackageDir()), dir, n))
+		return dir
+	}
+	r := newRun(t)
+	r.good = []string{write(rig.Notes{Version: "v1"}), write(rig.Notes{Version: "v2"})}
+	for _, flaw := range []string{"errors", "crash"} {
+		dir := write(rig.Notes{Version: "bad", Fault: flaw})
+		built := testkit.Must(program.OfBundle(testkit.Must(bundler.Build(dir)).Bundle, flaw))
+		r.bad, r.badDigests = append(r.bad, dir), append(r.badDigests, built.Digest)
+	}
+	r.start()
+	r.strikeNotes()
+}
+
+func TestTheWayBackInTypeScript(t *testing.T) {
+	testcluster.SkipIfShort(t)
+	tsapp.Versions(t)
+	good, bad := tsapp.Copy(t, "bank"), tsapp.Copy(t, "bank")
+	tsapp.Edit(t, bad, `version = "good"`, `version = "bad"`)
+	tellStories(t, good, bad)
+}

@@ -79,7 +79,7 @@ func newRoot() *cobra.Command {
 	root.PersistentFlags().BoolVar(&g.json, "json", false, "print the result as JSON")
 	root.PersistentFlags().StringVar(&g.context, "context", "", "the `file` that names the cluster (default $SLUICE_CONTEXT, else .sluice/context.json)")
 	addGroup(root, "Release:", []*cobra.Command{
-		initCommand(&g), applyCommand(&g), deployCommand(&g), rollbackCommand(&g), rolloutCommand(&g),
+		initCommand(&g), devCommand(&g), applyCommand(&g), deployCommand(&g), rollbackCommand(&g), rolloutCommand(&g),
 		previewCommand(&g), envCommand(&g), secretCommand(&g),
 	})
 	addGroup(root, "Look:", []*cobra.Command{

@@ -112,7 +112,7 @@ func TestANewTypeScriptAppInstallsItsPackageFromAnArchive(t *testing.T) {
 	run := func(args ...string) {
 		t.Helper()
 		cmd := exec.CommandContext(c.Context(), args[0], args[1:]...)
-		cmd.Dir = dir
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "SLUICE="+c.Rig.Sluice)
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v\n%s", args, err, output)
 		}
@@ -121,6 +121,7 @@ func TestANewTypeScriptAppInstallsItsPackageFromAnArchive(t *testing.T) {
 	run("npm", "install", "--offline", "--no-audit", "--no-update-notifier", "--cache", t.TempDir())
 	c.Must(os.Symlink(types, filepath.Join(dir, "node_modules/@types")))
 	run("node", filepath.Join(compiler, "bin/tsc"))
+	run("node", "--test")
 
 	c.Run("apply", "-f", filepath.Join(dir, "fleet.yaml"))
 	c.Run("deploy", fleet, dir, "--wait")

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"flag"
 	"path/filepath"
 	"testing"
 
@@ -36,10 +37,13 @@ func TestRandomFaultsOnTypeScript(t *testing.T) {
 	r.strikeNotes()
 }
 
-func TestTheWayBackInTypeScript(t *testing.T) {
+var bankInTypeScript = flag.Bool("typescript", false, "have TestTheWayBack run its app's twin in TypeScript")
+
+// bankTwins returns the releases that TestTheWayBack needs.
+func bankTwins(t *testing.T) (good, bad string) {
 	testcluster.SkipIfShort(t)
 	tsapp.Versions(t)
-	good, bad := tsapp.Copy(t, "bank"), tsapp.Copy(t, "bank")
+	good, bad = tsapp.Copy(t, "bank"), tsapp.Copy(t, "bank")
 	tsapp.Edit(t, bad, `version = "good"`, `version = "bad"`)
-	tellStories(t, good, bad)
+	return good, bad
 }

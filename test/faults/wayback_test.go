@@ -60,6 +60,11 @@ var onlyStory = flag.String("story", "", "have TestTheWayBack tell only the stor
 
 // Each story is told once, or under -long again and again for -length.
 func TestTheWayBack(t *testing.T) {
+	if *bankInTypeScript {
+		good, bad := bankTwins(t)
+		tellStories(t, good, bad)
+		return
+	}
 	const app = "./test/faults/bank/app"
 	tellStories(t, build(t, app, "-X main.version=good"), build(t, app, "-X main.version=bad"))
 }

@@ -1,0 +1,141 @@
+// Package dev runs an app on a cluster of its own, and deploys it again whenever its source changes.
+//
+// The cluster, each deploy and the log are commands of this very program, so they do and say just what they do when a person runs them.
+package dev
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"sluice.dev/sluice/internal/base/proc"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// Options describe a run.
+type Options struct {
+	// App is the folder that is deployed, and Dir that of the cluster's data.
+	App, Dir string
+	Listen   string
+	// ReadFleetFile is called before each deploy.
+	ReadFleetFile func() (fleet.File, error)
+	// Once deploys only the source as it is now, and fails if that does.
+	Once bool
+	// Log takes what deploys and the app print.
+	Log *os.File
+	// Live is called when the first release serves.
+	Live func(Fleet) error
+}
+
+// Fleet says where the app runs.
+type Fleet struct {
+	Name, ContextFile string
+	Cluster           cluster.Context
+}
+
+// run is Options, and the fleet once its cluster is ready.
+type run struct {
+	Options
+	Fleet
+	// children has the commands that run until the context ends.
+	children sync.WaitGroup
+}
+
+var errClusterEnded = errors.New("the cluster has stopped")
+
+// Run returns once ctx has ended, and leaves no process behind.
+func Run(ctx context.Context, o Options) error {
+	file, err := o.ReadFleetFile()
+	if err != nil {
+		return err
+	}
+	r := &run{Options: o, Fleet: Fleet{Name: file.Name, ContextFile: filepath.Join(o.Dir, "context.json")}}
+	running, stop := context.WithCancel(ctx)
+	defer r.children.Wait()
+	defer stop()
+	if err = r.startCluster(running, stop); err == nil {
+		err = r.deployEachChange(running)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (r *run) command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", append(args, "--context", r.ContextFile)...)
+	cmd.Args[0], cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Args[0], r.Log, r.Log, proc.Tied(syscall.SIGTERM)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+// startCluster returns once the cluster is ready. It calls ended when that has stopped.
+func (r *run) startCluster(ctx context.Context, ended func()) error {
+	cmd := r.command(ctx, "up", "--dir", r.Dir, "--listen", r.Listen, "--json")
+	if r.Once {
+		cmd.Args = append(cmd.Args, "--hosts", "1")
+	}
+	said, stdout := io.Pipe()
+	cmd.Stdout = stdout
+	r.children.Go(func() {
+		defer ended()
+		_ = cmd.Run() // It has said why it failed.
+		_ = stdout.CloseWithError(errClusterEnded)
+	})
+	defer said.Close()
+	_, err := bufio.NewReader(said).ReadString('\n')
+	if err == nil {
+		r.Cluster, err = cluster.ReadContext(r.ContextFile)
+	}
+	return err
+}
+
+func (r *run) deployEachChange(ctx context.Context) error {
+	for live := false; ctx.Err() == nil; {
+		deployed := fingerprint(r.App)
+		switch err := r.deploy(ctx); {
+		case err != nil && r.Once:
+			return err
+		case err != nil && ctx.Err() == nil:
+			fmt.Fprintf(r.Log, "sluice: %v. It is tried again at the next change.\n", err)
+		case err == nil && !live:
+			live = true
+			r.children.Go(func() { _ = r.command(ctx, "logs", r.Name, "--follow").Run() }) // The app runs without it.
+			if err := r.Live(r.Fleet); err != nil {
+				return err
+			}
+		}
+		if r.Once {
+			<-ctx.Done()
+		}
+		awaitChange(ctx, deployed, func() uint64 { return fingerprint(r.App) })
+	}
+	return errClusterEnded
+}
+
+// deploy applies the fleet file, but with one node and a rollout that does not wait, and then releases the app.
+func (r *run) deploy(ctx context.Context) error {
+	file, err := r.ReadFleetFile()
+	if err != nil {
+		return err
+	}
+	defaults := fleet.DefaultSpec()
+	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
+	file.Rollout.Watch, file.Rollout.Rehearse = 0, 0
+	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file)); err != nil {
+		return err
+	}
+	if r.command(ctx, "deploy", r.Name, r.App, "--wait").Run() != nil {
+		return errors.New("the app was not released")
+	}
+	return nil
+}

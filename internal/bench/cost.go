@@ -40,7 +40,7 @@ func (s *session) readUsage(ctx context.Context, processes []rig.Process) (readi
 	all := readings{}
 	for _, p := range processes {
 		read := p.Usage
-		if s.Context != "" {
+		if s.Context != "" || s.TypeScript && p.Role == "node" { // Only a node knows its guests.
 			if p.Role == "store" { // It answers only for its objects.
 				continue
 			}

@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/twin"
 )
 
 var (
@@ -32,6 +33,8 @@ type Programs struct {
 	Source string
 	// agents says that the app is the agents app, and not the notes example.
 	agents bool
+	// typeScript says that it is the notes example's twin, whose builds are folders.
+	typeScript bool
 }
 
 // BuildAll builds every program that a workload can need, for machines that cannot.
@@ -63,6 +66,9 @@ func (p Programs) notes(ctx context.Context, n rig.Notes) (string, error) {
 	if p.agents {
 		return p.find("agents-"+n.Version, func(source, out string) error { return buildAgents(ctx, source, out, n) })
 	}
+	if p.typeScript {
+		return p.find("twin-"+n.Version+n.Fault, func(source, out string) error { return twin.Write(source, out, n) })
+	}
 	return p.find("notes-"+n.Version+n.Fault, func(source, out string) error { return rig.BuildNotes(ctx, source, out, n) })
 }
 
@@ -91,6 +97,10 @@ func (p Programs) find(name string, build func(source, out string) error) (strin
 
 // fresh writes to dir a copy of a build with a digest that no host has seen, as that of a real release would be.
 func (p Programs) fresh(ctx context.Context, n rig.Notes, dir string) (string, error) {
+	if p.typeScript {
+		p.Dir = filepath.Join(dir, "release-"+rand.Text())
+		return p.notes(ctx, n)
+	}
 	path, err := p.notes(ctx, n)
 	if err != nil {
 		return "", err

@@ -127,6 +127,8 @@ func (o Options) Check(w Workload) error {
 		return errors.New("--store-s3-like goes with neither --store-latency nor --store-tail")
 	case min(w.Previews, w.Awake, w.Gateways) < 0:
 		return errors.New("previews and gateways cannot be fewer than none")
+	case w.Agents && w.TypeScript:
+		return errors.New("the agents app has no twin in TypeScript")
 	case o.GatewayRoots != "" && o.Context == "":
 		return errors.New("--gateway-ca is for an --existing cluster")
 	}
@@ -200,7 +202,7 @@ func Run(ctx context.Context, w Workload, o Options) (report Report, err error) 
 func (s *session) connect(ctx context.Context) (stop func() error, err error) {
 	s.cli.Context = s.Context
 	own := s.Programs == Programs{}
-	s.Programs.Dir, s.Programs.agents = cmp.Or(s.Programs.Dir, s.scratch), s.Agents
+	s.Programs.Dir, s.Programs.agents, s.Programs.typeScript = cmp.Or(s.Programs.Dir, s.scratch), s.Agents, s.TypeScript
 	if own {
 		s.cli.Sluice, err = os.Executable()
 	} else {

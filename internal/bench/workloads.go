@@ -28,6 +28,8 @@ type Workload struct {
 
 	// Agents says that the fleet runs the agents app in place of the notes example. Sizes then follow from Cells, and so do Limits unless they are given.
 	Agents bool `json:"agents,omitempty"`
+	// TypeScript says that the fleet runs the notes example's twin.
+	TypeScript bool `json:"typescript,omitempty"`
 	// Turnover is the time in which the agents' working set is replaced, or zero if it stands still.
 	Turnover time.Duration `json:"turnover,omitempty"`
 

@@ -76,6 +76,7 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringSliceVar(&w.Steps, "steps", w.Steps, "the steps to run, in order")
+	f.BoolVar(&w.TypeScript, "typescript", false, "run the notes app's twin in TypeScript, on Hono")
 	f.BoolVar(&w.NoWarmCopies, "no-warm-copies", false, "run the fleet without warm copies")
 	f.DurationVar(&w.Watch, "watch", w.Watch, "how long a rollout watches its canary")
 	f.BoolVar(&w.ReplaceHosts, "replace-hosts", false, "move every cell to another host in a rollout")

@@ -37,7 +37,8 @@ func (c CLI) Usage(ctx context.Context, p Process) (Usage, error) {
 	}
 	cpu, cpuErr := sample(string(metrics), "process_cpu_seconds_total")
 	memory, memoryErr := sample(string(metrics), "process_resident_memory_bytes")
-	return Usage{time.Now(), seconds(cpu), int64(memory)}, errors.Join(cpuErr, memoryErr)
+	guestsCPU, _ := sample(string(metrics), "guest_cpu_seconds_total") // Only the node of a bundle has it.
+	return Usage{time.Now(), seconds(cpu + guestsCPU), int64(memory)}, errors.Join(cpuErr, memoryErr)
 }
 
 // sample finds a metric without labels in Prometheus's text format.

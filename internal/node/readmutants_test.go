@@ -26,3 +26,10 @@ func TestMemosGoWrongWithoutEachSafeguard(t *testing.T) {
 		{"readers do not share the writer's memos", "ForReaders(v.ctx, v.Tenure(), c.Cell, v.Info().Commit)", "ForWriter(v.ctx, v.Tenure(), c.Cell)", "TestReadersShareAMemoOfTheirOwnCommit"},
 	})
 }
+
+func TestLimitsArePassedWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{
+		{"a large value takes a slot as it is read", "int64(len(w.machine.memory()))", "0", "TestFewHandlersHoldLargeValuesAtOnce"},
+		{"longer words fill a cell too", "farPast", "false", "TestLongerWordsFillACellWhichCanThenBeDeletedFrom"},
+	})
+}

@@ -21,6 +21,7 @@ type overlay struct {
 	pages    map[int64][]byte // by offset
 	maxBytes int64            // of pages
 	spare    *sparePages      // may be nil
+	memory   memoryWatch
 	written  bool
 	moved    int64 // bytes read and written
 	err      error // the first failure to read base
@@ -53,6 +54,9 @@ func (o *overlay) ReadAt(p []byte, offset int64) (int, error) {
 func (o *overlay) readBase(p []byte, offset int64) error {
 	shown := max(min(int64(len(p)), o.keep-offset), 0)
 	clear(p[shown:])
+	if shown > 0 && o.err == nil {
+		o.err = o.memory.note(shown)
+	}
 	if shown > 0 && o.err == nil {
 		if n, err := o.base.ReadAt(p[:shown], offset); int64(n) < shown {
 			o.err = errors.Join(errors.New("the cell could not be read"), err)

@@ -105,10 +105,17 @@ func (s *Session) checkNewWords(c *conn, before baseline) error {
 		return err
 	}
 	limit := s.pool.limits.CellBytes
-	if excess := used - max(limit, before.used); excess > 0 && has.sum() > had.sum() {
+	if excess := used - max(limit, before.used); excess > 0 && c.addsWords(had, has, used > limit+limit/4) {
 		return &FullError{Limit: limit, Excess: excess}
 	}
 	return nil
+}
+
+// addsWords reports whether a flush that has taken room is to count as an addition. One with as many words as before may have longer ones.
+// But a deletion's trigger may also index a row again, so such a flush counts only far past the limit, and if no row of the app's own tables has gone.
+func (c *conn) addsWords(had, has ftsTotals, farPast bool) bool {
+	// Safeguard: longer words fill a cell too.
+	return has.sum() > had.sum() || farPast && has.rows >= had.rows && !c.deletions.appDeleted
 }
 
 // FullError is an ErrFull that says how much room was lacking.

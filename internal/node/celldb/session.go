@@ -82,6 +82,7 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 	}
 	s := &Session{pool: p, ctx: ctx, began: time.Now(), found: found, content: content, conn: c}
 	c.session, c.file.overlay, content.spare = s, content, &c.spare
+	content.watchMemory(c.machine)
 	err := s.use(func(c *conn) error {
 		s.changesBefore, c.policy.madeVirtualTable = c.raw.TotalChanges(), false
 		known := c.knows(found.schemaKey())
@@ -331,7 +332,7 @@ func (s *Session) Close() {
 	if s.patched {
 		s.content.recycle()
 	}
-	s.content.spare = nil
+	s.content.spare, s.content.memory = nil, memoryWatch{}
 	if err != nil || c.policy.tainted || s.content.moved > heavyBytes || time.Since(s.began) > heavyTime {
 		c.close()
 		return

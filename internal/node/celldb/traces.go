@@ -3,6 +3,7 @@ package celldb
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,6 +91,8 @@ type deletionWatch struct {
 	on bool
 	// deleted says that a row has left a virtual table, and indexed that a full-text index may have been written to.
 	deleted, indexed bool
+	// appDeleted says that a row has left some other table.
+	appDeleted bool
 	// added is that of the present run's baseline.
 	added additions
 }
@@ -103,12 +106,17 @@ func (c *conn) watchDeletions(on bool) {
 	c.deletions = deletionWatch{on: on}
 }
 
+// shadowSuffixes end the names of the tables with rowids that FTS5 and R*Tree keep.
+var shadowSuffixes = []string{"_content", "_data", "_docsize", "_node", "_parent", "_rowid"}
+
 // hear goes by names. A table of the app's with such a name only costs a needless Cleaning.
 func (w *deletionWatch) hear(action sqlite3.AuthorizerActionCode, _, table string, _ int64) {
 	w.deleted = w.deleted || action == sqlite3.AUTH_DELETE && (strings.HasSuffix(table, "_docsize") || strings.HasSuffix(table, "_rowid"))
 	w.indexed = w.indexed || strings.HasSuffix(table, "_data")
 	if action != sqlite3.AUTH_DELETE {
 		w.added.note(table)
+	} else if !w.appDeleted && !isReserved(table) {
+		w.appDeleted = !slices.Contains(shadowSuffixes, table[max(strings.LastIndexByte(table, '_'), 0):])
 	}
 }
 

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -80,4 +81,9 @@ func (k *Live) noteCommit(c *Call, change *engine.Change) {
 		commit.Wrote, commit.Foreign, commit.Grown = true, commit.Foreign || !seen, SizeAfter(change)-c.View.Info().Bytes
 	}
 	k.Memos.Committed(commit)
+}
+
+// Hold implements celldb.Holder.
+func (v *View) Hold(bytes int64) error {
+	return v.AwaitStore(func(ctx context.Context) error { return v.moved.Hold(ctx, bytes) })
 }

@@ -33,6 +33,7 @@ func reading() App {
 		fmt.Fprintf(w, "%s then %s.", before, RunScript(From(r.Context()).Tx, `SELECT n FROM copy`))
 	})
 	mux.HandleFunc("/read/stuck", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	mux.HandleFunc("/purge", func(_ http.ResponseWriter, r *http.Request) { Check(From(r.Context()).Delete(true)) })
 	a.Handler, a.ReadOnly = mux, isRead
 	return a
 }
@@ -98,7 +99,7 @@ func TestAReadGoesOnThroughARestoreButNotAPurgeOrAMove(t *testing.T) {
 		w.ExpectFrom(read, "moved")
 
 		read = begin(w, "a", "/read/slow")
-		w.PurgeAndReuse("a")
+		w.Expect(w.Request("a", "/purge"), "200")
 		w.ExpectFrom(read, "200 0 then 0.")
 	})
 }

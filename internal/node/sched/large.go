@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,35 +20,69 @@ const (
 	slotShare = 16
 )
 
-// Slots bounds the large transactions that run at once.
-type Slots chan struct{}
+// tier says how much memory a transaction takes. Zero is that of most, which need no slot.
+type tier int
+
+const largest tier = 3
+
+// heldFrom has, for each tier, the least by which SQLite's memory has grown.
+var heldFrom = [largest + 1]int64{0, 2 << 20, 4 << 20, 12 << 20}
+
+// Slots bounds the transactions of each tier that run at once. One that grows keeps its slot until it has one of the
+// higher tier. Those of the largest wait for no other, so they cannot wait for each other in a circle.
+type Slots struct{ tiers *[largest + 1]chan struct{} }
 
 // NewSlots returns those of a node with these limits.
 func NewSlots(limits launch.Limits) Slots {
-	return make(Slots, max(limits.MemoryBytes/slotShare/max(limits.BodyBytes, largeBytes), 1))
+	oneFor := func(bytes int64) chan struct{} { return make(chan struct{}, max(limits.MemoryBytes/bytes, 1)) }
+	return Slots{&[largest + 1]chan struct{}{
+		1: oneFor(slotShare * heldFrom[1]), 2: oneFor(slotShare * (heldFrom[2] + heldFrom[3]) / 2), largest: oneFor(slotShare * max(limits.BodyBytes, largeBytes)),
+	}}
 }
 
 // Meter is one transaction's use of the slots. The zero Meter takes none.
 type Meter struct {
 	slots Slots
 	bytes int64
-	taken bool
+	body  int64
+	tier  tier
 }
 
 // Meter begins to count a transaction's bytes. The caller releases it.
 func (s Slots) Meter() Meter { return Meter{slots: s} }
 
-// Add counts bytes, and waits for a slot if they make the transaction large.
+// Add counts bytes, and waits for a slot if they make the transaction large. The first are those of its body, if it has one.
 func (m *Meter) Add(ctx context.Context, bytes int64) error {
-	m.bytes += bytes
-	if m.taken || m.slots == nil || m.bytes < largeBytes {
+	m.body = cmp.Or(m.body, bytes)
+	if m.bytes += bytes; m.bytes < largeBytes {
+		return nil
+	}
+	return m.rise(ctx, largest)
+}
+
+// Bytes is the sum of what Add has counted.
+func (m *Meter) Bytes() int64 { return m.bytes }
+
+// Hold waits for a slot in which SQLite's memory may grow by so many bytes. Its copies of the body do not count, since [Uploads] bounds those.
+func (m *Meter) Hold(ctx context.Context, bytes int64) error {
+	const copiesOfBody = 4
+	needed := largest
+	for max(bytes-copiesOfBody*m.body, 0) < heldFrom[needed] {
+		needed--
+	}
+	return m.rise(ctx, needed)
+}
+
+func (m *Meter) rise(ctx context.Context, to tier) error {
+	if to <= m.tier || m.slots.tiers == nil {
 		return nil
 	}
 	patience := time.NewTimer(MaxCellWait)
 	defer patience.Stop()
 	select {
-	case m.slots <- struct{}{}:
-		m.taken = true
+	case m.slots.tiers[to] <- struct{}{}:
+		m.Release()
+		m.tier = to
 		return nil
 	case <-ctx.Done():
 	case <-patience.C:
@@ -57,8 +92,8 @@ func (m *Meter) Add(ctx context.Context, bytes int64) error {
 
 // Release gives back the slot, if one was taken.
 func (m *Meter) Release() {
-	if m.taken {
-		<-m.slots
+	if m.tier > 0 {
+		<-m.slots.tiers[m.tier]
 	}
 }
 
@@ -88,6 +123,3 @@ func (u Uploads) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 	}
 	return sync.OnceFunc(func() { u.room.Release(bytes) }), nil
 }
-
-// Bytes is the sum of what Add has counted.
-func (m *Meter) Bytes() int64 { return m.bytes }

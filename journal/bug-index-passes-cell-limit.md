@@ -17,7 +17,7 @@
 
 **Two more faults**, which a tester of this fix (a model) showed.
 
-- N52: the check counted words, so edits with as many but longer ones took the index to four or five times the limit. It is still open.
+- N52: the check counted words, so edits with as many but longer ones took the index to four or five times the limit. It is fixed, below.
 - N51: a full cell answered 507 to the deletion of all rows. FTS5 writes its marks of deletion during a long statement, and they counted as growth. Now a run that would be refused goes on if its indexes have fewer
   rows, and it has inserted and updated nothing but their marks. The marks take room until a merge, so that cell can stay full until `optimize` or the rewrite of its indexes.
 
@@ -30,6 +30,10 @@
 **A fix of N52, which was undone.** It also checked any flush that took more room, unless the indexes had fewer rows. A tester (a model) showed that a full cell then refused 1,153 of 1,159 deletions whose trigger
 indexed a row again without the deleted text. Sparing runs that left fewer words mended that, but not `ON DELETE SET NULL`, after which a trigger indexes the same words again. A cell that cannot delete is worse than one that is too large.
 
+**The fix that stayed** leaves deletions two ways out. A flush with no more words than before is refused only once the cell is a quarter past its limit, and then only if
+the indexes have lost no row and the run has deleted no row of the app's own tables. The same edits then took a cell of 1,024 KiB to 1,246, where they had taken it to about 4,100.
+A run that deletes one of the app's rows can still index longer words beside that. Deletions from a table without rowids are not heard, so that far past the limit their triggers cannot index a row again.
+
 Near the limit, each run of the app in a cell with virtual tables now reads the indexes' counts first, even for a read. A transaction that deletes more indexed rows than it inserts still counts as a deletion for what it has yet to flush.
 
-**Tests.** `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom`, `TestAFullCellLetsADeletionShortenAnIndexedRow` and `TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted` in `internal/node/celldb`.
+**Tests.** `TestLongerWordsFillACellWhichCanThenBeDeletedFrom`, `TestAFullTextIndexFillsItsCellAndCanThenBeDeletedFrom`, `TestAFullCellLetsADeletionShortenAnIndexedRow` and `TestAFullCellLetsAllRowsOfAFullTextIndexBeDeleted` in `internal/node/celldb`.

@@ -88,7 +88,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 	name := fmt.Sprint("c", len(c.controllers))
 	p := c.Spawn(name, machine)
 	heard := newHearsay(p)
-	running := &controllerProcess{p, controller.New(controller.Config{
+	running := &controllerProcess{p, controller.New(c.withPulses(p, controller.Config{
 		Self:    cluster.Leader{Member: cluster.Member{Name: name, Addr: name}},
 		Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
 		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
@@ -104,7 +104,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 			}
 			return c.dial(p, addr)
 		},
-	}), heard}
+	})), heard}
 	c.set(func() { c.controllers = append(c.controllers, running) })
 	go func() {
 		if err := running.Run(p.Context()); err != nil {

@@ -45,6 +45,9 @@ func (p *transcript) setUp(verb, rest string, words []string) (known bool) {
 		for _, h := range p.hosts {
 			h.edit(func() { h.maxNodes = p.number(words[0]) })
 		}
+	case "room-of":
+		h := p.host(words[0])
+		h.edit(func() { h.maxNodes = p.number(words[1]) })
 	case "memory":
 		for _, h := range p.hosts {
 			h.edit(func() { h.memory, h.nodeMemory = int64(p.number(words[0]))<<20, int64(p.number(words[1]))<<20 })
@@ -142,6 +145,10 @@ func (p *transcript) hurt(verb string, words []string) (known bool) {
 				p.Cut(from, to, p.duration(words[2]))
 			}
 		}
+	case "slow":
+		for _, machine := range p.machines(words[0]) {
+			p.slowDown(machine, words[1])
+		}
 	case "spoil":
 		p.set(func() { p.spoil = map[string]string{words[0]: words[1]} })
 	case "turn":
@@ -204,6 +211,8 @@ func (p *transcript) machines(list string) (names []string) {
 			for _, c := range p.controllers {
 				names = append(names, c.Host)
 			}
+		case "standby":
+			names = append(names, p.controllers[slices.IndexFunc(p.controllers, func(c *controllerProcess) bool { return c != p.leader() })].Host)
 		default:
 			names = append(names, name)
 		}

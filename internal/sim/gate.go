@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // gateAudit is a controller's bucket. It checks that each step is claimed only on fresh evidence: a good
@@ -45,7 +46,7 @@ func (g gateAudit) judgeClaim(key string, data []byte) error {
 	if claim == nil || reflect.DeepEqual(claim, before.Progress.Claim) || c.wentAhead(claim, before.Progress) {
 		return nil
 	}
-	return c.objection(before, g.firstSent(data))
+	return c.objection(before, claim, g.firstSent(data))
 }
 
 // orderAudit is a node as a controller sees it. It holds each step to the same rule as it begins, whether or not it has waited for its claim.
@@ -98,7 +99,7 @@ func (a orderAudit) judgeHandoff(o control.HandoffOrder) (end func(error) error)
 	case !claimed && !f.Progress.MayBeGiving(o.Target):
 		c.oracle.violate("promise 4: %s was told to hand over, and the record does not name it", o.Target)
 	case !claimed:
-		objection = a.judgeStep(f, o, c.objection(f, true))
+		objection = a.judgeStep(f, o, c.objection(f, nil, true))
 		c.set(func() { c.ahead[o.Target] = f.Progress.Rollout.Steps })
 	default:
 		objection = a.judgeStep(f, o, nil)
@@ -113,6 +114,9 @@ func (a orderAudit) judgeHandoff(o control.HandoffOrder) (end func(error) error)
 func (a orderAudit) judgeStep(f fleet.Fleet, o control.HandoffOrder, byLeases error) (objection error) {
 	c, h := a.cluster, a.heard
 	holders, unwaived := c.holderNames(nil), c.holderNames(c.waived(f))
+	if slices.ContainsFunc(f.Progress.Transfers(), func(t fleet.Transfer) bool { return t.From == o.Target }) {
+		unwaived = slices.DeleteFunc(unwaived, c.excused(f.Progress.Claim))
+	}
 	h.set(func() {
 		objection = h.objection(unwaived, h.excusesLag(f, holders))
 		if h.underWay == 0 { // An earlier order of the same step may have changed leases already.
@@ -187,11 +191,12 @@ func (g gateAudit) firstSent(data []byte) bool {
 	return first
 }
 
-func (c *controlled) objection(f fleet.Fleet, fresh bool) error {
+func (c *controlled) objection(f fleet.Fleet, step *fleet.Claim, fresh bool) error {
 	if !fresh {
 		return nil
 	}
-	leases, waived := c.leases(c.depth), c.waived(f)
+	excused, waived := c.excused(step), c.waived(f)
+	leases := slices.DeleteFunc(c.leases(c.depth), func(l lease.Lease) bool { return excused(l.Holder.Name) })
 	o := c.oracle
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -48,6 +48,7 @@ var scenarios = []seeded{
 	{"Rehearsed", 20, runRehearsed},
 	{"Compared", 12, runCompared},
 	{"Rolling", 6, runRolling},
+	{"Sick", 8, runSick},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Bulky", 20, onLanes(inBulk, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	{"Large", 15, withLargeCommits},

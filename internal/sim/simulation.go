@@ -19,6 +19,7 @@ import (
 
 // simulation is a store, nodes, and the oracle that watches one fleet of them.
 type simulation struct {
+	ailments ailments
 	*world.World
 	oracle   *oracle
 	exposure *exposure

@@ -74,6 +74,10 @@ func playTranscript(t *testing.T, text string) (played string) {
 	simulate(t, 1, func(t *testing.T, s *simulation) {
 		p := &transcript{testbed: newTestbed(t, s), events: map[string]int{}, sick: map[string]string{}}
 		s.controllerLog, s.tamper = slog.New(narrator{p: p}), p.falsify
+		if strings.Contains(text, "\nslow ") {
+			s.ailments = ailments{}
+			s.allowAilments()
+		}
 		defer func() {
 			if s.set(func() { played, p.quiet = p.out.String(), true }); t.Failed() {
 				t.Logf("so far:\n%s", played)

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/plan/place"
+	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -22,13 +23,17 @@ func (m Maker) evictions() []Step {
 		return nil
 	}
 	joint := Step{Claim: fleet.Claim{Purpose: fleet.ForDrain}}
-	for _, o := range m.Pool.Fill(needs) {
+	offers := m.Pool.Fill(needs)
+	for _, o := range offers {
 		s := m.Succession(fleet.ForDrain, o)
 		if joint.Unready = cmp.Or(joint.Unready, s.Unready); s.Unready == nil {
 			joint.Transfers, joint.Why = append(joint.Transfers, s.Transfers...), s.Why
 		}
 	}
-	if len(joint.Transfers) > 0 {
+	soonReady := func(o place.Offer) bool {
+		return o.Node != nil && o.Node.Report == nil && m.Fleet.Since(o.Node.Born) < timing.Replacement
+	}
+	if len(joint.Transfers) > 0 && !slices.ContainsFunc(offers, soonReady) {
 		joint.Unready = nil
 	}
 	return []Step{joint}

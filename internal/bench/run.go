@@ -69,6 +69,8 @@ var Steps = map[string]Step{
 	"kill-node":        {"kill a node under traffic", anywhere, fault(killNode, askKillNode)},
 	"pause-node":       {"pause a node under traffic", anywhere, fault(pauseNode, askPauseNode)},
 	"lose-host":        {"silence a host and its nodes under traffic", anywhere, fault(loseHost, askLoseHost)},
+	"slow-host":        {"stop a host and its nodes for four fifths of each second, under traffic", started, fault(slowHost, request{})},
+	"slow-relay-host":  {"do the same to the relay's host", started, fault(onRelay(slowHost), request{})},
 	"kill-relay":       {"kill the fleet's relay under traffic", anywhere, relayFault(killRelay, askKillRelay)},
 	"pause-relay":      {"pause the fleet's relay under traffic", anywhere, relayFault(pauseNode, askPauseRelay)},
 	"lose-relay-host":  {"silence the relay's host and its nodes under traffic", anywhere, fault(onRelay(loseHost), askLoseRelayHost)},

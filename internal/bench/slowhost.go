@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -16,8 +17,11 @@ const sickness = 30 * time.Second
 
 // slowHost stops the victim's host for four fifths of each second, and times how soon it is named and emptied.
 func slowHost(ctx context.Context, i injection) error {
-	supervisor := i.processes[slices.IndexFunc(i.processes, func(p rig.Process) bool { return isSupervisor(p) && p.Host == i.victim.Host || p == i.victim })]
-	began := time.Now()
+	at := slices.IndexFunc(i.processes, func(p rig.Process) bool { return isSupervisor(p) && p.Host == i.victim.Host })
+	if at < 0 {
+		return fmt.Errorf("the supervisor of %s is not listed", i.victim.Host)
+	}
+	supervisor, began := i.processes[at], time.Now()
 	sick, cancel := context.WithTimeout(ctx, sickness)
 	defer cancel()
 	defer rig.Stutter(sick, func() []rig.Process {

@@ -110,6 +110,9 @@ func Workloads() []Workload {
 		like("failover", "Kill a node, pause one, lose a host and kill the leader, at full traffic", func(w *Workload) {
 			w.Steps = between("kill-node", "pause-node", "lose-host", "kill-leader")
 		}),
+		like("slow-host", "Make one host slow, and time how soon it is named and emptied", func(w *Workload) {
+			w.Steps = between("slow-host")
+		}),
 		like("relays", "Kill the relay, pause it and lose its host, at full traffic", func(w *Workload) {
 			w.Steps = between("kill-relay", "pause-relay", "lose-relay-host")
 		}),

@@ -27,8 +27,8 @@ type carrier struct {
 	hold hold
 	// planned is when the departures will next wake by themselves.
 	planned time.Duration
-	// anchoredUntil is AnchorTime after the store was last known to have the lane, by clock.Wary.
-	anchoredUntil time.Duration
+	// anchoredAt is when the store was last known to have the lane, by clock.Wary.
+	anchoredAt time.Duration
 	// news is closed and replaced when a slot lands or the anchor moves.
 	news chan struct{}
 }
@@ -36,7 +36,7 @@ type carrier struct {
 func startCarrier(f *fleet, id string) *carrier {
 	c := &carrier{
 		fleet: f, id: id, clock: f.store.Clock, work: clock.NewBell(), needed: clock.NewBell(), news: make(chan struct{}),
-		hold: hold{Tuning: f.config.Tuning, riders: map[string]*rider{}, left: f.store.Clock.Now() - time.Hour}, planned: never, anchoredUntil: -never,
+		hold: hold{Tuning: f.config.Tuning, riders: map[string]*rider{}, left: f.store.Clock.Now() - time.Hour}, planned: never, anchoredAt: -never,
 	}
 	c.ctx, c.end = context.WithCancelCause(f.ctx)
 	go c.live()
@@ -124,10 +124,12 @@ func (c *carrier) keepDeparting() {
 }
 
 func (c *carrier) save(s *slot, batches []lane.Batch) {
+	sent := c.clock.Wary()
 	// Safeguard: a relay that waits for the store.
 	err := c.log.Save(c.ctx, s.number, batches)
 	if err == nil {
-		err = c.awaitAnchor(c.ctx)
+		// Safeguard: an anchor from about when a slot was sent.
+		err = c.awaitAnchor(c.ctx, sent)
 	}
 	if err != nil {
 		c.end(err)
@@ -177,21 +179,21 @@ func (c *carrier) await(ctx context.Context, ready func(h *hold, now time.Durati
 func (c *carrier) admit(ctx context.Context) error {
 	var stalled error
 	err := c.with(func(h *hold, now time.Duration) {
-		if h.stalled(now) {
+		if h.stalled(now - 2*c.fleet.store.Latency()) {
 			stalled = errStalled
 		}
 	})
 	if err = errors.Join(err, stalled); err != nil {
 		return err
 	}
-	return c.awaitAnchor(ctx)
+	return c.awaitAnchor(ctx, -never)
 }
 
-// awaitAnchor returns once the store is known to have had the lane lately. A PUT cannot tell: it succeeds in an empty store too.
-func (c *carrier) awaitAnchor(ctx context.Context) error {
+// awaitAnchor returns once the store is known to have had the lane lately, and about when a slot was sent. A PUT cannot tell: it succeeds in an empty store too.
+func (c *carrier) awaitAnchor(ctx context.Context, sent time.Duration) error {
 	return c.await(ctx, func(*hold, time.Duration) bool {
 		// Safeguard: a relay's anchor.
-		recent := c.clock.Wary() < c.anchoredUntil
+		recent := c.clock.Wary() < c.anchoredAt+nodelog.AnchorLasts(c.fleet.store) && sent < c.anchoredAt+nodelog.AnchorTime
 		if !recent {
 			c.needed.Ring()
 		}
@@ -202,7 +204,7 @@ func (c *carrier) awaitAnchor(ctx context.Context) error {
 func (c *carrier) anchor(at time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.anchoredUntil = at + nodelog.AnchorTime
+	c.anchoredAt = at
 	c.announce()
 }
 

@@ -111,3 +111,41 @@ func TestAnAppendDoesNotWaitForALateCheck(t *testing.T) {
 		}
 	})
 }
+
+// A deleted fleet's stray node must fall silent within LastAnswer, however slow the store is.
+func TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck(t *testing.T) {
+	for name, blind := range map[string]func(*script){
+		"of the node": func(s *script) { s.while(s.a.Process, "GET", "nodes/", lost) },
+		"of its relay": func(s *script) {
+			s.while(s.relayAt("r0").Process, "GET", "relays/", lost)
+			s.while(s.relayAt("r0").Process, "PUT", "relays/", lost)
+			s.while(s.a.Process, "PUT", "log/", lost)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOnLanes(t, oneRelay, func(s *script) {
+				checks := func() int { return s.count(nil, "PUT", "relays/") }
+				if name == "of the node" {
+					checks = func() int { return s.count(s.a, "GET", "nodes/") }
+					s.steer()(passage{delay: 4 * time.Second}) // Its relay still saves at once.
+				} else {
+					s.slowStore(4 * time.Second)
+				}
+				s.keepWriting(s.a, 30*time.Second)
+				for before := checks(); checks() == before; {
+					s.keepWriting(s.a, 1)
+				}
+				blind(s)
+				s.keepWriting(s.a, nodelog.AnchorTime+100*time.Millisecond)
+				write := s.write(s.a)
+				s.Run(nodelog.LastAnswer - nodelog.AnchorTime)
+				if name == "of the node" && s.wait(s.ask(s.a, request{cell: "unwritten"})) == nil {
+					t.Error("a read was answered")
+				}
+				if s.wait(write) == nil {
+					t.Error("a write was acknowledged")
+				}
+			})
+		})
+	}
+}

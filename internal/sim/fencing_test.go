@@ -143,7 +143,7 @@ func TestARetriedAppendDoesNotRenewTheReadLeaseOfANodeThatCannotReadItsRecord(t 
 			f.LostReply = f.LostReply || deaf && matches(m, s.a, "PUT", "log/a/")
 		})
 		s.RunUntil(time.Minute, func() bool { return len(s.keys(nodelog.SlotKey("a", next))) > 0 })
-		quiet := control.Quiet{Next: next + 1, For: nodelog.LongestLease + nodelog.Margin}
+		quiet := control.Quiet{Next: next + 1, For: nodelog.RoomyLease + nodelog.Margin}
 		s.Run(quiet.For)
 		s.lose(s.a, "GET", "nodes/a")
 		s.Run(100 * time.Millisecond)

@@ -26,7 +26,7 @@ func init() {
 		{removal{"keeping a dead relay's lane while a node needs it", "first < heads[node]", "first < 0*heads[node]"}, seeds},
 		{removal{"deleting a dead relay's lane", "return emptyLane(ctx, s, id)", "return before, nil"}, seeds},
 		{removal{"moving a stuck node's batches", ">= h.Stuck && !t.queued", ">= h.Stuck && false"}, "TestAStuckNodeDoesNotHoldBackItsLanesTrimming"},
-		{removal{"a relay's anchor", "c.clock.Wary() < c.anchoredUntil", "c.anchoredUntil > -never"}, "TestARelayStopsSavingToAStoreThatHasLostItsLane"},
+		{removal{"a relay's anchor", "recent := c.clock.Wary() <", "recent := c.anchoredAt > -never || c.clock.Wary() <"}, "TestARelayStopsSavingToAStoreThatHasLostItsLane"},
 		{removal{"telling a lost slot of a lane from a gap", "max(c.below, b.Below)", "0"}, "TestDamageInALaneIsRefusedNeverServed"},
 		{removal{"telling a gap in a lane from a lost slot", "if state.Value.inOrder() {", "if true {"}, "TestAGapInALaneIsNoDamageThoughALaterBatchWasSeen"},
 		{removal{"watching logs in lanes", "return r.logs.Head(ctx, node, from)", "return nodelog.Head(ctx, r.data, node, from)"}, "TestANodeThatSavesInALaneIsNotTakenForDead"},

@@ -3,10 +3,15 @@ package sim
 // These safeguards matter only when the store is slow, queues its calls, or fails some of them.
 func init() {
 	for m, test := range map[removal]string{
-		{"patience that stretches with the store", "now-c.sent < patienceInTrips*g.latency(now)", "false"}:    "../base/bucket/TestNoCallIsRepeatedOnceAStoreIsKnownToBeSlow",
-		{"repeating no call that stands in a queue", "return !overtaken &&", "return false && !overtaken &&"}: "../base/bucket/TestCallsThatStandInAQueueAreNotRepeated",
-		{"a window for writes alone", "[]*window{&p.writes, &p.all}", "[]*window{&p.all}"}:                    "TestLostNodesCellsComeBackOnAStoreWithAQueue",
-		{"a handoff that lets go while the store holds it up", "end(errHeldUp)", "return"}:                    "TestAHandoffThatMeetsAFailingRangeLetsTheOthersGoOn",
+		{"patience that stretches with the store", "now-c.sent < patienceInTrips*g.took(longest, now)", "false"}:            "../base/bucket/TestNoCallIsRepeatedOnceAStoreIsKnownToBeSlow",
+		{"repeating no call that stands in a queue", "return !overtaken &&", "return false && !overtaken &&"}:               "../base/bucket/TestCallsThatStandInAQueueAreNotRepeated",
+		{"a window for writes alone", "[]*window{&p.writes, &p.all}", "[]*window{&p.all}"}:                                  "TestLostNodesCellsComeBackOnAStoreWithAQueue",
+		{"a handoff that lets go while the store holds it up", "end(errHeldUp)", "return"}:                                  "TestAHandoffThatMeetsAFailingRangeLetsTheOthersGoOn",
+		{"a long shot at a silent store", "g.longShot == nil || ", "g.longShot != nil && "}:                                 "../base/bucket/TestALoneImpatientCallerHearsAVerySlowStore",
+		{"an anchor from about when a batch was sent", "b.wary-w.anchor.at >= AnchorTime", "false"}:                         "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
+		{"an anchor from about when a slot was sent", "c.awaitAnchor(c.ctx, sent)", "c.awaitAnchor(c.ctx, sent-time.Hour)"}: "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
+		{"a margin that grows with the lease", "max(Margin, lease/(RoomyLease/Margin))", "Margin"}:                          "../engine/nodelog/TestAFencersWaitAllowsForClocksThatDifferByThreePerCent",
+		{"a read lease that ends with its anchor", "min(w.sent+w.lease, w.anchor.at+anchoredReads)", "w.sent + w.lease"}:    "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

@@ -62,7 +62,11 @@ func TestAFencerWaitsForTheLongestLeaseThatItsNodeMayUse(t *testing.T) {
 	for name, scene := range map[string]func(s *script, steer func(passage)){
 		"it has grown": func(s *script, steer func(passage)) {
 			steer(passage{delay: slowTrip})
-			s.writeUntil(nodelog.LongestLease)
+			s.writeUntil(nodelog.RoomyLease)
+		},
+		"it has grown to follow a store that takes seconds": func(s *script, steer func(passage)) {
+			steer(passage{delay: 3 * time.Second})
+			s.writeUntil(7500 * time.Millisecond)
 		},
 		"it is about to grow": func(s *script, steer func(passage)) {
 			steer(passage{delay: slowTrip, swapsLost: true})
@@ -70,7 +74,7 @@ func TestAFencerWaitsForTheLongestLeaseThatItsNodeMayUse(t *testing.T) {
 		},
 		"it has shrunk, which its node has not heard": func(s *script, steer func(passage)) {
 			steer(passage{delay: slowTrip})
-			s.writeUntil(nodelog.LongestLease)
+			s.writeUntil(nodelog.RoomyLease)
 			s.writeMany(s.a, 31)
 			steer(passage{})
 			s.writeMany(s.a, 31)

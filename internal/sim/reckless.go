@@ -254,8 +254,8 @@ func (r *reckless) guess(n *node) lease.Node {
 // deafen keeps all word from the store from a node for a read lease. For as long again it may hear only
 // of the append that it was making: its record or its next slot would tell it of a fence.
 func (r *reckless) deafen(n *node) {
-	r.Cut(r.store.Host, n.Host, nodelog.LongestLease)
-	usual, until, slot := r.Fate, r.Now()+2*nodelog.LongestLease, ""
+	r.Cut(r.store.Host, n.Host, nodelog.RoomyLease)
+	usual, until, slot := r.Fate, r.Now()+2*nodelog.RoomyLease, ""
 	r.Fate = func(m world.Message, random *rand.Rand) world.Fate {
 		fate := usual(m, random)
 		if r.Now() >= until {

@@ -54,7 +54,7 @@ var safeguards = []safeguard{
 		{Safeguard: "the epoch at nodes", Old: "o.LeaderEpoch < b.epoch", New: "false"},
 	}},
 	{"the read lease", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
-		{Safeguard: "the read lease", Old: "if at < w.sent+w.lease {", New: "if true {"},
+		{Safeguard: "the read lease", Old: "if at < w.leaseEnd() {", New: "if true {"},
 	}},
 	{"the seal", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
 		{Safeguard: "reading back after a 412", Old: "case bytes.Equal(found.Data, data):", New: "case bytes.Equal(found.Data, data) || true:"},

@@ -11,8 +11,8 @@ import (
 const (
 	// SlowestStore is the longest that a working store takes over a small call. No wait stretches for a slower one.
 	SlowestStore = 10 * time.Second
-	// latencyKept is how long the last answers to reads, or to writes, say anything about the store.
-	latencyKept = 30 * time.Second
+	// The time that a call took counts for latencyKept, and for as long as the next one may take.
+	latencyKept = 5 * time.Second
 	// Calls that leave within sameBurst of each other may reach the store in any order.
 	sameBurst = 500 * time.Millisecond
 	// scoutTime is how long a hung call waits to see whether the store answers the newest one.
@@ -43,7 +43,9 @@ type Gauge struct {
 	// unansweredSince is when the first call left that followed the last answer. It counts only while waiting is set.
 	unansweredSince time.Duration
 	waiting         bool
-	tally           tally
+	// longShot is the last call that was given SlowestStore to be answered, or nil.
+	longShot *flight
+	tally    tally
 }
 
 // flow is the calls in one direction.
@@ -57,14 +59,18 @@ type flow struct {
 	recent [3]time.Duration
 }
 
-// latency is a median, so that one late answer changes nothing.
-func (f *flow) latency(now time.Duration) time.Duration {
-	if now-f.lastTimed > latencyKept {
-		return 0
-	}
+// The ranks of the recent times.
+const median, longest = 1, 2
+
+// took returns one of the recent times, or zero if those are too old.
+func (f *flow) took(rank int, now time.Duration) time.Duration {
 	sorted := f.recent
 	slices.Sort(sorted[:])
-	return min(sorted[1], SlowestStore)
+	took := min(sorted[rank], SlowestStore)
+	if now-f.lastTimed > latencyKept+patienceInTrips*took {
+		return 0
+	}
+	return took
 }
 
 // flight is a call that has left for the store.
@@ -79,10 +85,11 @@ func (g *Gauge) send(d direction) *flight {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f := &g.flows[d]
-	f.sent, f.lastSent = f.sent+1, g.clock.Now()
-	if !g.waiting {
-		g.waiting, g.unansweredSince = true, f.lastSent
+	now := g.clock.Now()
+	if g.silence(now) == 0 {
+		g.waiting, g.unansweredSince = true, now
 	}
+	f.sent, f.lastSent = f.sent+1, now
 	return &flight{g, d, f.sent, f.lastSent}
 }
 
@@ -110,28 +117,49 @@ func (c *flight) worthWaiting() bool {
 	defer g.mu.Unlock()
 	now, f := g.clock.Now(), &g.flows[c.direction]
 	// Safeguard: patience that stretches with the store.
-	if now-c.sent < patienceInTrips*g.latency(now) {
+	if now-c.sent < patienceInTrips*g.took(longest, now) {
 		return true
 	}
 	overtaken := f.passed > c.sent+sameBurst
 	scouted := f.sent > c.number && now-f.lastSent < scoutTime
 	// Safeguard: repeating no call that stands in a queue.
-	return !overtaken && scouted && now-c.sent < longestQueue
+	return !overtaken && scouted && now-c.sent < longestQueue || c.isLongShot(now)
 }
 
-// latency needs mu.
-func (g *Gauge) latency(now time.Duration) time.Duration {
-	return max(g.flows[reading].latency(now), g.flows[writing].latency(now))
+// isLongShot reports whether a call is the one, now and then, that finds out if a silent store is only very slow. The caller holds mu.
+func (c *flight) isLongShot(now time.Duration) bool {
+	g, waited := c.gauge, now-c.sent
+	if g.silence(now) < waited+sameBurst || waited >= SlowestStore {
+		return false
+	}
+	// Safeguard: a long shot at a silent store.
+	if g.longShot == nil || now-g.longShot.sent >= 2*SlowestStore {
+		g.longShot = c
+	}
+	return g.longShot == c
 }
 
-// Latency is how long a small read or write has lately taken, whichever is slower. It is SlowestStore at most.
+// silence is Health.Silence. It is zero if the store has not been asked lately. The caller holds mu.
+func (g *Gauge) silence(now time.Duration) time.Duration {
+	if !g.waiting || now-max(g.flows[reading].lastSent, g.flows[writing].lastSent) > SlowestStore+scoutTime {
+		return 0
+	}
+	return now - g.unansweredSince
+}
+
+// took is for the slower direction. The caller holds mu.
+func (g *Gauge) took(rank int, now time.Duration) time.Duration {
+	return max(g.flows[reading].took(rank, now), g.flows[writing].took(rank, now))
+}
+
+// Latency is how long a small read or write has lately taken, whichever is slower. One late answer does not change it. It is SlowestStore at most.
 func (g *Gauge) Latency() time.Duration {
 	if g == nil {
 		return 0
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.latency(g.clock.Now())
+	return g.took(median, g.clock.Now())
 }
 
 // Health is a reading of a Gauge.
@@ -153,9 +181,7 @@ func (g *Gauge) Health() (h Health) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.clock.Now()
-	if h.Latency = g.latency(now); g.waiting {
-		h.Silence = now - g.unansweredSince
-	}
+	h.Latency, h.Silence = g.took(median, now), g.silence(now)
 	counts := g.tally.recent(now)
 	h.Throttled, h.Failed = counts[throttled], counts[failed]
 	h.Calls = counts[answered] + h.Throttled + h.Failed

@@ -87,3 +87,19 @@ func TestCallsThatAnOutageHasSwallowedAreRepeatedSoonAfterIt(t *testing.T) {
 		}
 	})
 }
+
+// A record's attempts get five seconds at most, and its reader may be the only one in its process.
+func TestALoneImpatientCallerHearsAVerySlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &scripted{serve: func(ctx context.Context, _ string) error { return clock.Sleep(ctx, clock.System(), 8*time.Second) }}
+		b := Gauged(store, clock.System())
+		for range 3 {
+			ctx, cancel := WithPatience(t.Context(), clock.System(), 5*time.Second)
+			_, err := b.Put(ctx, "key", nil, Condition{})
+			if cancel(); err == nil {
+				return
+			}
+		}
+		t.Error("every attempt was given up")
+	})
+}

@@ -31,7 +31,8 @@ const (
 	// StatusUnproved refuses a call, unheard, until the caller has used Prove.
 	StatusUnproved = http.StatusPreconditionRequired
 
-	proofPatience = 10 * time.Second
+	// proofPatience allows for a write and a read of the slowest store.
+	proofPatience = 25 * time.Second
 	// proofRest bounds the store's work for a server that is never satisfied.
 	proofRest = time.Second
 )

@@ -61,7 +61,7 @@ type Term struct {
 func Campaign(ctx context.Context, s record.Store, calendar *clock.Calendar, self cluster.Leader, seen func(cluster.Leader), checkStore func(context.Context) error) (*Term, error) {
 	var last record.Record[seat]
 	var stillSince time.Duration
-	var reads pace
+	reads := pace{gauge: s.Bucket.Gauge()}
 	for first := true; ; first = false {
 		asked := s.Clock.Now()
 		found, err := readSeat(ctx, s, last)
@@ -79,7 +79,8 @@ func Campaign(ctx context.Context, s record.Store, calendar *clock.Calendar, sel
 		}
 		reads.note(now - asked)
 		self.Epoch = max(self.Epoch, found.Value.Epoch)
-		if found.Revision == 0 || found.Value.Vacant || now-stillSince >= takeOverAfter+found.Value.Grace {
+		// A store that has just slowed down has yet to take the leader's longer grace.
+		if found.Revision == 0 || found.Value.Vacant || now-stillSince >= takeOverAfter+max(found.Value.Grace, reads.grace(now)) {
 			if err := checkStore(ctx); err != nil {
 				return nil, err
 			}

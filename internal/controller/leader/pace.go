@@ -3,12 +3,12 @@ package leader
 import (
 	"slices"
 	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
 )
 
 const (
 	paceSamples = 5
-	// A store that usually takes longer than slowestStore is not working.
-	slowestStore = 3 * time.Second
 	// Some stores take only one write a second to a key. So for slowTime after the
 	// store has asked for fewer requests, the leader rests that long between renewals.
 	slowRest = time.Second
@@ -17,6 +17,8 @@ const (
 
 // pace is how quick a store has lately been. An outage is one long request, and does not change it.
 type pace struct {
+	// gauge sees all the process's calls, and so notices sooner that the store has become very slow.
+	gauge     *bucket.Gauge
 	recent    []time.Duration
 	slowUntil time.Duration
 }
@@ -32,7 +34,11 @@ func (p *pace) usual() time.Duration {
 	if len(p.recent) == 0 {
 		return 0
 	}
-	return min(slices.Sorted(slices.Values(p.recent))[(len(p.recent)-1)/2], slowestStore)
+	usual := min(slices.Sorted(slices.Values(p.recent))[(len(p.recent)-1)/2], bucket.SlowestStore)
+	if latency := p.gauge.Latency(); latency > hiccup {
+		return max(usual, latency)
+	}
+	return usual
 }
 
 // rest is the wait from one renewal's answer to the next renewal.

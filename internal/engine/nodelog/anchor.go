@@ -6,18 +6,32 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 )
 
-// AnchorTime is the longest that a node goes on saving to a store that has lost its log. An append cannot
+// AnchorTime is how long after a store has lost a node's log a batch may be sent and still count as saved. An append cannot
 // tell: it creates its slot in an empty store as in any other. On an unguarded store a lookout tells at once.
 const AnchorTime = 5 * time.Second
 
-// LastAnswer is the longest that a node goes on answering once its record has been deleted: a batch that it saves last renews its read lease.
-const LastAnswer = AnchorTime + LongestLease + Margin
+// anchoredReads is how long after a check began a read lease may last, however slow the store is.
+const anchoredReads = AnchorTime + RoomyLease
+
+// LastAnswer is how long after a node's record has been deleted the node may answer a new request.
+const LastAnswer = anchoredReads + 3*Margin
+
+const (
+	// Checks begin at most anchorEvery apart. On a slow store they overlap, up to mostChecks.
+	anchorEvery = AnchorTime / 2
+	mostChecks  = 3
+)
+
+// AnchorLasts is how long after a check began an append may be acknowledged. On a slow store that allows for the trips of both.
+func AnchorLasts(s record.Store) time.Duration { return AnchorTime + max(2*s.Latency()-Heartbeat, 0) }
 
 // anchor is a moment at which the store is known to have had the log.
 type anchor struct {
@@ -34,11 +48,21 @@ func (w *Writer) keepAnchored() {
 			w.reanchor()
 		}
 	}()
-	for pause := Heartbeat; clock.Sleep(w.ctx, w.store.Clock, pause) == nil; {
-		w.reanchor()
+	clk := w.store.Clock
+	var checks errgroup.Group
+	checks.SetLimit(mostChecks)
+	for pause := Heartbeat; clock.Sleep(w.ctx, clk, pause) == nil; {
+		ended := clock.NewBell()
+		checks.Go(func() error {
+			w.reanchor()
+			ended.Ring()
+			return nil
+		})
+		due := clk.Now() + anchorEvery
+		_ = clock.Wait(w.ctx, clk, anchorEvery, ended) // The loop's condition sees the error.
 		w.mu.Lock()
-		if pause = Heartbeat; w.ownNext < w.next {
-			pause = AnchorTime / 2 // A relay checks its own lane, and tells the node of a fence.
+		if pause = due - clk.Now(); w.ownNext >= w.next { // Otherwise a relay checks its own lane, and tells the node of a fence.
+			pause = min(pause, Heartbeat)
 		}
 		w.mu.Unlock()
 	}
@@ -69,18 +93,21 @@ func (w *Writer) reanchor() {
 	w.release()
 }
 
-// anchored reports whether the store is known to have had the log no more than AnchorTime ago. The caller holds mu.
-func (w *Writer) anchored() bool { return w.store.Clock.Wary()-w.anchor.at < AnchorTime }
+// anchored reports whether the store is known to have had the log lately. The caller holds mu.
+func (w *Writer) anchored() bool { return w.store.Clock.Wary()-w.anchor.at < AnchorLasts(w.store) }
 
 // checkKept fails if the node is being fenced, or the store has lost its record or the slot before
 // next. It passes over corrupt objects: a node that lives on may yet put their commits in packs.
 func checkKept(ctx context.Context, s record.Store, node string, next uint64) error {
-	var slotErr error
+	var slot errgroup.Group
 	if next > 0 {
-		slotErr = touch(ctx, s, SlotKey(node, next-1))
+		slot.Go(func() error { return touch(ctx, s, SlotKey(node, next-1)) })
 	}
-	// The record is read second, since it changes before any slot is rightly deleted.
 	state, err := record.Read[State](ctx, s, StateKey(node))
+	slotErr := slot.Wait()
+	if errors.Is(slotErr, bucket.ErrNotFound) { // The record changes before any slot is rightly deleted.
+		state, err = record.Read[State](ctx, s, StateKey(node))
+	}
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		return fmt.Errorf("%w: %w", bucket.ErrBehind, ErrNoLog)

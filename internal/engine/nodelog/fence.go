@@ -116,7 +116,7 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 			}
 			// Safeguard: waiting out the read lease.
 			// Safeguard: waiting for the lease in the record.
-			l.lapse = seen + state.Value.ReadLease() + Margin
+			l.lapse = seen + withMargin(state.Value.ReadLease())
 		}
 		if l.Remains, err = carried.read(ctx, s, node, state.Value, end); err != nil {
 			return nil, err

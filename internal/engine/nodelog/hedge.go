@@ -77,9 +77,17 @@ func (p *pace) lately() time.Duration {
 	return max(p.median, slices.Min(p.recent[len(p.recent)-3:]))
 }
 
-func (h *hedger) delay(size int) time.Duration {
+// slowTrip is the store's latency if that is so long that a pace would take many seconds to follow it, and otherwise zero.
+func slowTrip(s record.Store) time.Duration {
+	if latency := s.Latency(); latency >= Heartbeat/2 {
+		return latency
+	}
+	return 0
+}
+
+func (h *hedger) delay(s record.Store, size int) time.Duration {
 	delay := firstHedgeDelay
-	if usual := h.pace.lately(); usual > 0 {
+	if usual := max(h.pace.lately(), slowTrip(s)); usual > 0 {
 		delay = max(2*usual, h.least)
 	}
 	return delay + time.Duration(size)*bucket.SlowestByte
@@ -100,7 +108,7 @@ func (h *hedger) do(ctx context.Context, s record.Store, size int, send request)
 	s.Bucket = bucket.OnThrottle(s.Bucket, func() { h.calmAt.Store(int64(s.Clock.Now() + Heartbeat)) })
 	results := make(chan error, 2)
 	go func() { results <- send(ctx, s) }()
-	defer s.Clock.AfterFunc(h.delay(size), func() { results <- h.keepSending(ctx, s, size, send) })()
+	defer s.Clock.AfterFunc(h.delay(s, size), func() { results <- h.keepSending(ctx, s, size, send) })()
 	if h.timing.Swap(true) {
 		return <-results
 	}
@@ -124,7 +132,7 @@ func (h *hedger) keepSending(ctx context.Context, s record.Store, size int, send
 			_ = clock.Sleep(ctx, s.Clock, wait) // The loop's condition sees the error.
 			continue
 		}
-		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+time.Duration(size)*bucket.SlowestByte)
+		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+slowTrip(s)+time.Duration(size)*bucket.SlowestByte)
 		err := send(attempt, record.Store{Bucket: bucket.OnThrottle(s.Bucket, cancel), Clock: s.Clock})
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {

@@ -12,30 +12,50 @@ import (
 // has the longest that it may be using: that grows before the lease does, and shrinks after it.
 const (
 	ShortestLease = 1500 * time.Millisecond
-	LongestLease  = 3 * time.Second
-	leaseStep     = 500 * time.Millisecond
+	// RoomyLease is the longest that leaves room for a late append. Only a store that takes seconds gets a longer one, which delays failovers as much.
+	RoomyLease   = 3 * time.Second
+	LongestLease = 12 * time.Second
+	leaseStep    = 500 * time.Millisecond
 )
 
 // leaseFor returns a lease that lasts from one heartbeat until the next is saved, even if that takes four times as long as usual.
 func leaseFor(usual time.Duration) time.Duration {
 	need := Heartbeat + lane.Leisure + 4*usual
+	return min(roundLease(need), RoomyLease)
+}
+
+func roundLease(need time.Duration) time.Duration {
 	return min(max((need+leaseStep-1).Truncate(leaseStep), ShortestLease), LongestLease)
 }
 
 // ReadLease is the longest that the node may be using. A record of format 1 names none.
 func (s State) ReadLease() time.Duration {
 	if s.LeaseMillis <= 0 {
-		return LongestLease
+		return RoomyLease
 	}
 	return time.Duration(s.LeaseMillis) * time.Millisecond
 }
 
+// withMargin returns how long another machine must wait to be sure that a lease has run out.
+func withMargin(lease time.Duration) time.Duration {
+	// Safeguard: a margin that grows with the lease.
+	return lease + max(Margin, lease/(RoomyLease/Margin))
+}
+
 // wantedLease goes by the place where the last batch was saved. The caller holds mu.
 func (w *Writer) wantedLease() time.Duration {
-	if usual := w.lanePace.typical(); usual > 0 && w.ownNext < w.next {
-		return leaseFor(usual)
+	usual := w.lanePace.typical()
+	if usual == 0 || w.ownNext >= w.next {
+		usual = w.hedge.pace.typical()
 	}
-	return leaseFor(w.hedge.pace.typical())
+	// A lease begins when a batch leaves, and must last until the next has been saved.
+	return max(leaseFor(usual), roundLease(Heartbeat+2*slowTrip(w.store)))
+}
+
+// leaseMisfits reports whether the lease is worth a swap: it is too short, or so long that it would hold up a failover. The caller holds mu.
+func (w *Writer) leaseMisfits() bool {
+	wanted := w.wantedLease()
+	return wanted > w.lease || w.lease > max(RoomyLease, wanted+2*leaseStep)
 }
 
 // proposeLease returns the lease for the record's next revision, and keeps within it from now on: a swap can land unheard.
@@ -49,13 +69,13 @@ func (w *Writer) proposeLease() time.Duration {
 	return wanted
 }
 
-// followStore lengthens the lease when the store slows down. A shorter one waits for a swap that is made anyway.
+// followStore lengthens the lease when the store slows down. One that is only a little too long waits for a swap that is made anyway.
 func (w *Writer) followStore() {
 	for clock.Wait(w.ctx, w.store.Clock, time.Hour, w.slowed) == nil && w.takeTurn(w.ctx) {
 		w.mu.Lock()
-		tooShort := w.wantedLease() > w.lease
+		misfits := w.leaseMisfits()
 		w.mu.Unlock()
-		if tooShort {
+		if misfits {
 			if err := w.swap(w.ctx, w.state.Value); err != nil {
 				w.fail(err)
 			}
@@ -75,18 +95,24 @@ func (w *Writer) EndLease() {
 	w.work.Ring()
 }
 
+// leaseEnd is by clock.Wary. The caller holds mu.
+func (w *Writer) leaseEnd() time.Duration {
+	// Safeguard: a read lease that ends with its anchor.
+	return min(w.sent+w.lease, w.anchor.at+anchoredReads)
+}
+
 // LeaseLapsed reports whether the read lease has run out, so that a fencer may have given this node's ranges away.
 func (w *Writer) LeaseLapsed() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.store.Clock.Wary() >= w.sent+w.lease
+	return w.store.Clock.Wary() >= w.leaseEnd()
 }
 
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 	w.mu.Lock()
 	// Safeguard: the read lease.
-	if at < w.sent+w.lease {
+	if at < w.leaseEnd() {
 		w.mu.Unlock()
 		return nil
 	}

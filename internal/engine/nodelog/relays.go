@@ -103,7 +103,7 @@ func (r *Relays) ask(ctx context.Context, relay lane.Relay, order lane.CloseOrde
 		clk := r.store.Clock
 		patience, heard := firstPatience, clk.Now()
 		for probes := 1; clock.Sleep(ctx, clk, probeGaps.After(probes)) == nil; probes++ {
-			probe, cancel := clock.WithTimeout(ctx, clk, patience)
+			probe, cancel := clock.WithTimeout(ctx, clk, patience+2*slowTrip(r.store))
 			_, err := relay.Join(probe)
 			if cancel(); err == nil {
 				patience, heard = laterPatience, clk.Now()

@@ -70,7 +70,7 @@ func (w *Writer) keepRiding(ctx context.Context, addr string, relay lane.Relay) 
 	for failures := 0; clock.Sleep(ctx, clk, rejoin.Jittered(failures, clk.Now())) == nil; failures++ {
 		r := &ride{}
 		r.ctx, r.end = context.WithCancel(ctx)
-		impatient := clk.AfterFunc(joinPatience, r.end)
+		impatient := clk.AfterFunc(joinPatience+3*slowTrip(w.store), r.end)
 		joined, err := relay.Join(r.ctx)
 		if impatient(); err == nil {
 			r.Ride, r.name = joined, lane.Name{ID: joined.Lane, Relay: addr}

@@ -1,6 +1,7 @@
 package nodelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -213,7 +214,7 @@ func (w *Writer) answered(b *batch, r *ride, end uint64, err error) {
 func (w *Writer) rescue(now time.Duration) time.Duration {
 	rest := Heartbeat
 	for _, r := range w.rides {
-		if r.overdue > 0 && now-r.lateAt > max(givenUp, 4*w.lanePace.lately()) {
+		if r.overdue > 0 && now-r.lateAt > max(givenUp, 4*w.laneTrip()) {
 			r.end()
 		}
 	}
@@ -241,10 +242,7 @@ func (w *Writer) rescue(now time.Duration) time.Duration {
 
 // patience is how long b waits for the relay that it was last sent to.
 func (w *Writer) patience(b *batch, now time.Duration) time.Duration {
-	usual := w.lanePace.lately()
-	if usual == 0 {
-		usual = 3 * w.hedge.pace.typical() / 2
-	}
+	usual := w.laneTrip()
 	patience := usual + usual/2 + laneSlack
 	if w.rideFor(b, now) == nil {
 		patience += usual/2 + ownSlack
@@ -255,9 +253,14 @@ func (w *Writer) patience(b *batch, now time.Duration) time.Duration {
 	return patience
 }
 
+// laneTrip is how long a relay is expected to take. The caller holds mu.
+func (w *Writer) laneTrip() time.Duration {
+	return max(cmp.Or(w.lanePace.lately(), 3*w.hedge.pace.typical()/2), slowTrip(w.store))
+}
+
 // land notes that the store has b. The caller holds mu.
 func (w *Writer) land(b *batch) {
-	if b.landed = true; b.leaveOwn != nil {
+	if b.landed, w.landedAt = true, w.store.Clock.Now(); b.leaveOwn != nil {
 		b.leaveOwn()
 	}
 	w.release()
@@ -274,6 +277,11 @@ func (w *Writer) release() {
 	// Safeguard: answering in order.
 	for len(w.queue) > 0 && w.queue[0].landed && w.ctx.Err() == nil {
 		b := w.queue[0]
+		// Safeguard: an anchor from about when a batch was sent.
+		if b.wary-w.anchor.at >= AnchorTime {
+			w.unanchored.Ring()
+			break
+		}
 		// Safeguard: waiting for the check beside an append.
 		if b.check == checking {
 			break
@@ -285,7 +293,7 @@ func (w *Writer) release() {
 		// Safeguard: recording how far a log is saved.
 		w.unrecorded.saved(b, w.store.Clock.Now())
 	}
-	if w.wantedLease() > w.lease {
+	if w.leaseMisfits() {
 		w.slowed.Ring()
 	}
 	w.work.Ring()

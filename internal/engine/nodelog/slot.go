@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Margin is added to a fencer's wait. It covers clocks whose rates differ by up to 3%.
+	// Margin is added to a fencer's wait for a lease of up to RoomyLease. It covers clocks whose rates differ by up to 3%.
 	Margin = 100 * time.Millisecond
 	// Heartbeat is how often an idle node appends.
 	Heartbeat = time.Second

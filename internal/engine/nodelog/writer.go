@@ -56,6 +56,8 @@ type Writer struct {
 	// unsent is the first batch that has not been sent. The one before it was at lastSend.
 	unsent   uint64
 	lastSend time.Duration
+	// landedAt is when the store last took a batch.
+	landedAt time.Duration
 	// own has the node's own slots that have been sent and not deleted. ownNext is after the last that is saved.
 	own     []uint64
 	ownNext uint64
@@ -178,6 +180,20 @@ func (w *Writer) Progress() (next uint64, lag time.Duration) {
 		lag = w.store.Clock.Now() - w.queue[0].since
 	}
 	return w.next, lag
+}
+
+// awayAfter is ten seconds after a quick store has gone, since the next heartbeat was due within one.
+const awayAfter = 10*time.Second - Heartbeat
+
+// StoreAway reports whether batches have long been waiting, and the store has taken none of them.
+func (w *Writer) StoreAway() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) == 0 {
+		return false
+	}
+	waited := w.store.Clock.Now() - max(w.queue[0].since, w.landedAt)
+	return waited >= awayAfter && waited >= 2*w.store.Latency()
 }
 
 // Backlogged reports whether more than half of a full batch is waiting to be saved.

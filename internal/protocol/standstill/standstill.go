@@ -24,7 +24,7 @@ import (
 
 const (
 	// DoubtLasts must exceed the longest read lease. Any lease from before a doubt has then run out by this machine's own clocks.
-	DoubtLasts = 5 * time.Second
+	DoubtLasts = 14 * time.Second
 	// listEvery is how late a Watch may learn of a cluster's second machine.
 	listEvery = 30 * time.Second
 	// idleEvery is how often a ping leaves although no request waits, to keep the baseline fresh.

@@ -1,0 +1,4 @@
+package owner
+
+// StoreAway implements engine.Engine.
+func (e *Engine) StoreAway() bool { return e.books.journal.StoreAway() }

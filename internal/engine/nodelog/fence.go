@@ -72,6 +72,8 @@ type EndedLog struct {
 	*Remains
 	store record.Store
 	known Evidence
+	// LanesClosed is when the node's lanes had been closed and read.
+	LanesClosed time.Duration
 	// The node answers no reads from lapse on, or once exited is closed.
 	lapse  time.Duration
 	exited <-chan struct{}
@@ -101,7 +103,7 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 		if err != nil {
 			return nil, err
 		}
-		carried.reads, carried.pace = known.Reads, known.Pace
+		carried.reads, carried.pace, l.LanesClosed = known.Reads, known.Pace, s.Clock.Now()
 		if !state.Value.hasEnd() {
 			// If the last slots are lost, the seal goes after those that are known of.
 			if end, err = placeSeal(ctx, s, node, state.Value, carried, max(state.Value.leastEnd(), seenNext)); err != nil {

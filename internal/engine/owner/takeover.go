@@ -113,7 +113,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	defer cancel()
 	var log *nodelog.EndedLog
 	var remains *nodelog.Remains
-	var reading, fencing time.Duration
+	var reading, waiting time.Duration
 	began := t.clock.Now()
 	ended := startTask(func() (err error) {
 		log, err = nodelog.EndLog(ctx, t.Store, o.Lost, t.evidence(o))
@@ -124,9 +124,11 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	fenced := startTask(func() error {
 		err := ended.wait(ctx)
 		if err == nil {
+			err = log.AwaitReadLease(ctx)
+		}
+		if waiting = t.clock.Now() - began; err == nil {
 			remains, err = log.Finish(ctx)
 		}
-		fencing = t.clock.Now() - began
 		return err
 	})
 	var departed nodelog.Revisions
@@ -193,6 +195,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 		}
 	}()
 	<-moved.done
+	serving := t.clock.Now() - began
 	switch failure, err := moved.err, fenced.wait(t.ctx); {
 	case failure != nil:
 		return failure
@@ -203,7 +206,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	case len(o.Moves) == 0:
 		return discardLog(t.life, o.Lost, remains)
 	}
-	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "took", t.clock.Now()-began, "reading", reading, "fencing", fencing)
+	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "lanes", (log.LanesClosed - began).String(), "reading", reading.String(), "waiting", waiting.String(), "serving", serving.String())
 	return nil
 }
 

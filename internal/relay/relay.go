@@ -129,10 +129,26 @@ var (
 	errStalled = errors.New("the relay cannot save")
 )
 
+func checkID(id string) error {
+	if !lane.ValidID(id) {
+		return &rpc.Error{Status: http.StatusBadRequest, Message: fmt.Sprintf("%.80q is not a lane", id)}
+	}
+	return nil
+}
+
+// ReadAhead implements lane.Relay.
+func (f *fleet) ReadAhead(_ context.Context, id string) error {
+	err := checkID(id)
+	if err == nil {
+		f.salvager.ReadAhead(id)
+	}
+	return err
+}
+
 // Close implements lane.Relay.
 func (f *fleet) Close(ctx context.Context, o lane.CloseOrder) (lane.Closed, error) {
-	if !lane.ValidID(o.Lane) {
-		return lane.Closed{}, &rpc.Error{Status: http.StatusBadRequest, Message: fmt.Sprintf("%.80q is not a lane", o.Lane)}
+	if err := checkID(o.Lane); err != nil {
+		return lane.Closed{}, err
 	}
 	f.mu.Lock()
 	c := f.present

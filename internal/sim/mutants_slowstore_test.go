@@ -12,6 +12,7 @@ func init() {
 		{"an anchor from about when a slot was sent", "c.awaitAnchor(c.ctx, sent)", "c.awaitAnchor(c.ctx, sent-time.Hour)"}: "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
 		{"a margin that grows with the lease", "max(Margin, lease/(RoomyLease/Margin))", "Margin"}:                          "../engine/nodelog/TestAFencersWaitAllowsForClocksThatDifferByThreePerCent",
 		{"a read lease that ends with its anchor", "min(w.sent+w.lease, w.anchor.at+anchoredReads)", "w.sent + w.lease"}:    "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
+		{"reading ahead finds no damage", "c.damage, c.clear = nil, 0", ""}:                                                 "TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

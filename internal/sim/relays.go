@@ -134,6 +134,16 @@ func (r remoteRelay) Close(ctx context.Context, o lane.CloseOrder) (lane.Closed,
 	})
 }
 
+func (r remoteRelay) ReadAhead(ctx context.Context, id string) error {
+	to := r.sim.relayAt(r.host)
+	if to == nil {
+		return world.ErrRefused
+	}
+	return world.Command(ctx, world.Message{From: r.from, To: to.Process, Verb: "read-ahead", Subject: id}, func(ctx context.Context) error {
+		return to.For(fleetID).ReadAhead(ctx, id)
+	})
+}
+
 // choose tells a node its relays, past the network.
 func (s *simulation) choose(n *node, hosts ...string) {
 	if e, err := s.engineOf(n); err == nil {

@@ -20,6 +20,8 @@ const lightCargo = 64 << 20
 // cargo is all that a lane has and a node may need, by node.
 type cargo struct {
 	batches map[string]map[uint64]lane.Batch
+	// loaded has the slots that those came from. A slot never changes.
+	loaded map[uint64]bool
 	// damage, if any, is that of the last bad slot. It cannot hide the end of a log that goes on in a slot from clear on.
 	damage error
 	clear  uint64
@@ -32,14 +34,19 @@ type cargo struct {
 
 type sighting struct{ batch, slot uint64 }
 
-func (v laneView) unload(ctx context.Context, s record.Store) (*cargo, error) {
+func newCargo() *cargo {
+	return &cargo{batches: map[string]map[uint64]lane.Batch{}, loaded: map[uint64]bool{}, last: map[string]sighting{}, needed: map[string]uint64{}}
+}
+
+// load adds to c the slots that it lacks.
+func (v laneView) load(ctx context.Context, s record.Store, c *cargo) error {
 	state := v.state.Value
 	if state.Trim > state.Next || v.gap()-state.Trim > maxTailSlots {
-		return nil, fmt.Errorf("%w: lane %s runs from slot %d to %d", record.ErrDamaged, v.id, state.Trim, v.gap())
+		return fmt.Errorf("%w: lane %s runs from slot %d to %d", record.ErrDamaged, v.id, state.Trim, v.gap())
 	}
-	c := &cargo{batches: map[string]map[uint64]lane.Batch{}, last: map[string]sighting{}, needed: map[string]uint64{}}
-	err := v.scan(ctx, s, v.saved(state.Trim), func(slot uint64, batches []lane.Batch, damage error) {
-		if damage != nil && slot+state.Window >= c.clear {
+	lacking := slices.DeleteFunc(v.saved(state.Trim), func(slot uint64) bool { return c.loaded[slot] })
+	return v.scan(ctx, s, lacking, func(slot uint64, batches []lane.Batch, damage error) {
+		if c.loaded[slot] = damage == nil; damage != nil && slot+state.Window >= c.clear {
 			c.damage, c.clear = damage, slot+state.Window
 		}
 		for _, b := range batches {
@@ -49,6 +56,11 @@ func (v laneView) unload(ctx context.Context, s record.Store) (*cargo, error) {
 			c.lighten(ctx, s)
 		}
 	})
+}
+
+// unload returns all that the lane has. It adds to c, which may have some of the slots already.
+func (v laneView) unload(ctx context.Context, s record.Store, c *cargo) (*cargo, error) {
+	err := v.load(ctx, s, c)
 	if err == nil && c.damage != nil {
 		// The slots may have been deleted meanwhile, and then nobody needs them.
 		if now, err := readLaneState(ctx, s, v.id); err == nil && now.Value.Phase == Sealed {

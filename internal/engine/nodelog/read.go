@@ -119,7 +119,7 @@ func Inspect(ctx context.Context, s record.Store, node string) (*Remains, error)
 		if err != nil {
 			return nil, err
 		}
-		cargo, err := view.unload(ctx, s)
+		cargo, err := view.unload(ctx, s, newCargo())
 		if err != nil {
 			return nil, err
 		}

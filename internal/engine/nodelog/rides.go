@@ -21,7 +21,8 @@ var rejoin = backoff.Policy{First: 50 * time.Millisecond, Most: 2 * time.Second}
 // ride is a writer's use of a lane that its record names. The writer's mu guards it.
 type ride struct {
 	lane.Ride
-	name lane.Name
+	name  lane.Name
+	relay lane.Relay
 	// ctx ends when no more is to be sent or heard.
 	ctx context.Context
 	end context.CancelFunc
@@ -30,6 +31,8 @@ type ride struct {
 	// overdue counts the batches that the relay is late with, which it has been from lateAt on. A full relay is left alone until restUntil.
 	overdue           int
 	lateAt, restUntil time.Duration
+	// suspected says that another relay has been asked to read its lane ahead.
+	suspected bool
 }
 
 // Ride has the writer save in the lanes of whichever relays are chosen. Call it once at most.
@@ -68,7 +71,7 @@ func (w *Writer) Ride(relays *Relays) {
 func (w *Writer) keepRiding(ctx context.Context, addr string, relay lane.Relay) {
 	clk := w.store.Clock
 	for failures := 0; clock.Sleep(ctx, clk, rejoin.Jittered(failures, clk.Now())) == nil; failures++ {
-		r := &ride{}
+		r := &ride{relay: relay}
 		r.ctx, r.end = context.WithCancel(ctx)
 		impatient := clk.AfterFunc(joinPatience+3*slowTrip(w.store), r.end)
 		joined, err := relay.Join(r.ctx)

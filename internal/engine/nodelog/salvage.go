@@ -19,6 +19,8 @@ type Salvager struct {
 
 	mu    sync.Mutex
 	lanes map[string]*salvage
+	// ahead has the lanes that are read without being sealed.
+	ahead map[string]*salvage
 }
 
 type salvage struct {
@@ -29,7 +31,7 @@ type salvage struct {
 
 // NewSalvager returns one whose work goes on, whoever gives up, until ctx ends.
 func NewSalvager(ctx context.Context, s record.Store) *Salvager {
-	return &Salvager{ctx: ctx, store: s, lanes: map[string]*salvage{}}
+	return &Salvager{ctx: ctx, store: s, lanes: map[string]*salvage{}, ahead: map[string]*salvage{}}
 }
 
 // Close is lane.Relay's, for a lane that this process does not write.
@@ -56,7 +58,7 @@ func (s *Salvager) Close(ctx context.Context, o lane.CloseOrder) (lane.Closed, e
 func (s *Salvager) salvage(id string, work *salvage) {
 	view, err := sealLane(s.ctx, s.store, id)
 	if err == nil {
-		work.cargo, err = view.unload(s.ctx, s.store)
+		work.cargo, err = view.unload(s.ctx, s.store, s.takeAhead(id))
 	}
 	forget := func() {
 		s.mu.Lock()

@@ -214,6 +214,7 @@ func (w *Writer) answered(b *batch, r *ride, end uint64, err error) {
 func (w *Writer) rescue(now time.Duration) time.Duration {
 	rest := Heartbeat
 	for _, r := range w.rides {
+		rest = min(rest, w.suspect(r, now))
 		if r.overdue > 0 && now-r.lateAt > max(givenUp, 4*w.laneTrip()) {
 			r.end()
 		}

@@ -110,3 +110,7 @@ func (r remote) Close(ctx context.Context, o CloseOrder) (Closed, error) {
 	batches, err := DecodeSlot(0, slot)
 	return Closed{batches, string(damage)}, err
 }
+
+func (r remote) ReadAhead(ctx context.Context, lane string) error {
+	return rpc.Command(ctx, r.client, r.addr, aheadPath, lane)
+}

@@ -91,6 +91,8 @@ type Relay interface {
 	// Close makes sure that the lane will save no more batches of the node, and returns those that it
 	// has, in any order. A relay that is not writing that lane seals it, and reads it once for all who ask.
 	Close(context.Context, CloseOrder) (Closed, error)
+	// ReadAhead has the relay begin to read a lane whose own relay may be lost, so that a Close would have little left to read.
+	ReadAhead(ctx context.Context, lane string) error
 }
 
 // Closed is all that a lane has of a node from its trim mark on.

@@ -27,6 +27,7 @@ func Handler(r Relay) http.Handler {
 		}
 		return err
 	})
+	rpc.Handle(mux, aheadPath, func(ctx context.Context, lane string) (struct{}, error) { return struct{}{}, r.ReadAhead(ctx, lane) })
 	return mux
 }
 

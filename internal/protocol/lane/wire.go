@@ -17,6 +17,7 @@ import (
 // A peer of protocol 4 sends or reads the slot only if the other side has sent slotsHeader.
 const (
 	joinPath    = "/lane/join"
+	aheadPath   = "/lane/read-ahead"
 	closePath   = "/lane/close"
 	upgrade     = "sluice-lane"
 	laneHeader  = "Sluice-Lane"

@@ -76,9 +76,13 @@ func (r *runner) dispatch(order observe.Order) {
 	default:
 		send = r.nodeCall(order)
 	}
+	trips := timing.OrderTrips
+	if order.Kind == action.Recover || order.Kind == action.Acquire { // In a store's queue, each range takes about one more.
+		trips += len(order.Ranges)
+	}
 	answered := r.traceOrder(order)
 	t.spawn(func() {
-		err := r.send(send, patience, needs...)
+		err := r.sendTaking(send, patience, trips, needs...)
 		r.learn(func() {
 			answered()
 			if r.known.End(order, err) {
@@ -93,7 +97,12 @@ func (r *runner) dispatch(order observe.Order) {
 }
 
 func (r *runner) send(send call, patience time.Duration, needs ...context.Context) error {
-	ctx, cancel := r.term.timeout(r.ctx, patience)
+	return r.sendTaking(send, patience, timing.OrderTrips, needs...)
+}
+
+// sendTaking is send for an order that takes so many round trips of the store.
+func (r *runner) sendTaking(send call, patience time.Duration, trips int, needs ...context.Context) error {
+	ctx, cancel := r.term.stretchedTimeout(r.ctx, patience, trips)
 	defer cancel()
 	for _, needed := range needs {
 		defer context.AfterFunc(needed, cancel)()

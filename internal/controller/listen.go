@@ -180,7 +180,7 @@ func (r *runner) watchLog(n *observe.Node, name string, from uint64) {
 	t := r.term
 	for failures, wanted := 0, true; wanted && r.ctx.Err() == nil; {
 		asked := t.now()
-		ctx, cancel := t.timeout(r.ctx, timing.Look.After(failures+1))
+		ctx, cancel := t.stretchedTimeout(r.ctx, timing.Look.After(failures+1), timing.LookTrips)
 		next, err := r.logHead(ctx, name, from)
 		cancel()
 		var pause time.Duration

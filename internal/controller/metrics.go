@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -44,6 +45,7 @@ var (
 	nodesGauge     = gauge("fleet_nodes", "Nodes that serve cells.", "fleet", "release")
 	unrelayedGauge = gauge("fleet_nodes_without_relay", "Nodes that save alone, at a higher cost, since they can use no relay.", "fleet")
 	cellsGauge     = gauge("fleet_cells", "Cells that nodes hold.", "fleet", "release")
+	troubleGauge   = gauge("fleet_store_trouble", "Whether most of the fleet's hosts and the leader see that trouble with the store.", "fleet", "trouble")
 	blockedGauge   = gauge("fleet_gate_blocked", "Whether the gate's condition is unmet.", "fleet", "condition")
 )
 
@@ -105,6 +107,10 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 		for _, phase := range []fleet.Phase{fleet.Provisioning, fleet.Ready, fleet.RollingOut, fleet.Paused} {
 			flag(phaseGauge, s.Phase == phase, s.Name, string(phase))
 		}
+		seen := r.storeTrouble()
+		for _, trouble := range bucket.Troubles {
+			flag(troubleGauge, trouble == seen, s.Name, string(trouble))
+		}
 		for _, condition := range s.Conditions {
 			flag(blockedGauge, !condition.Met, s.Name, condition.Name)
 		}
@@ -113,4 +119,10 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 			set(cellsGauge, float64(release.Cells), s.Name, strconv.Itoa(release.Release))
 		}
 	}
+}
+
+func (r *runner) storeTrouble() bucket.Trouble {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.diagnosis.StoreTrouble().Trouble()
 }

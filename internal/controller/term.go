@@ -107,6 +107,22 @@ func (t *term) timeout(ctx context.Context, d time.Duration) (context.Context, c
 	return clock.WithTimeout(ctx, t.config.Clock, d)
 }
 
+// stretchedTimeout is timeout for work that takes so many round trips of the store, which may slow down meanwhile.
+func (t *term) stretchedTimeout(ctx context.Context, d time.Duration, trips int) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	due := t.now() + d
+	stop := t.config.Clock.AfterFunc(d, func() {
+		for t.now() < due+timing.Trips(trips, t.store.Latency()) && ctx.Err() == nil {
+			t.sleep(ctx, timing.Sample, nil)
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		stop()
+		cancel(context.Canceled)
+	}
+}
+
 // spawn runs f, which must return soon after the term ends.
 func (t *term) spawn(f func()) {
 	t.mu.Lock()

@@ -13,6 +13,7 @@ func init() {
 		{"a margin that grows with the lease", "max(Margin, lease/(RoomyLease/Margin))", "Margin"}:                          "../engine/nodelog/TestAFencersWaitAllowsForClocksThatDifferByThreePerCent",
 		{"a read lease that ends with its anchor", "min(w.sent+w.lease, w.anchor.at+anchoredReads)", "w.sent + w.lease"}:    "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
 		{"reading ahead finds no damage", "c.damage, c.clear = nil, 0", ""}:                                                 "TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole",
+		{"excusing the lag that a slow store causes", "timing.Lag+d.Trips(timing.LagTrips)", "timing.Lag"}:                  "TestAStoreThatTurnsSlowOnlySlowsRequests",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,6 +91,9 @@ func TestAStoreThatTurnsSlowOnlySlowsRequests(t *testing.T) {
 		nodes, leader := b.allNodes(), b.leader()
 		mend := b.delayCalls(trip)
 		onset, settled := b.askFor(6*trip), b.askFor(40*time.Second)
+		if s := b.status("notes"); s.Health != fleet.Degraded || len(s.Problems) != 1 || !strings.HasPrefix(s.Problems[0], "the store is slow") {
+			b.t.Errorf("the fleet is %s: %q", s.Health, s.Problems)
+		}
 		mend()
 		ending, after := b.askFor(trip+time.Second), b.askFor(25*time.Second)
 		b.expectWaits("at first", onset, 3*trip, 3*trip)
@@ -101,6 +105,23 @@ func TestAStoreThatTurnsSlowOnlySlowsRequests(t *testing.T) {
 		}
 		// A lease that had stayed long would delay this.
 		b.awaitRecovery(nodelog.RoomyLease+1500*time.Millisecond, b.cutOff([]*supervisor{nodes[0].on})...)
+	})
+}
+
+func TestANodeAHostAndTheLeaderAreReplacedOnASlowStore(t *testing.T) {
+	onSlowStores(t, func(b *testbed, trip time.Duration) {
+		b.delayCalls(trip)
+		b.askFor(6 * trip)
+		killed := b.holders()[0]
+		killed.kill()
+		b.awaitRecovery(20*trip, killed)
+		b.awaitRecovery(30*trip, b.cutOff([]*supervisor{b.holders()[0].on})...)
+		b.leader().Kill()
+		b.t.Log("a new leader after", b.await("leader", 15*trip, func() bool { return b.leader() != nil }))
+		b.Run(10 * trip)
+		asked := b.askFor(10 * time.Second)
+		b.Run(requestPatience)
+		b.expectWaits("in the end", asked, 3*trip, 3*trip)
 	})
 }
 

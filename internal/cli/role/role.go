@@ -86,6 +86,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 	p.advertise = cmp.Or(c.Advertise, hostname)
 	p.self = cluster.Member{Name: c.Name, Addr: p.addr(p.listener), Host: hostname, PID: os.Getpid(), Build: build.Version, Listens: p.self.Listens, Machine: proc.Machine()}
 	p.ready.stopping = cmp.Or(c.stopping, c.leaving)
+	p.metrics.MustRegister(objects.Gauge().Collectors()...)
 	telemetry.Mount(p.mux, p.metrics)
 	standstill.Mount(p.mux, p.self.Machine)
 

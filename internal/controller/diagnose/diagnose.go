@@ -61,6 +61,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	for i, seen := range o.Nodes {
 		n := &nodes[i]
 		*n = Node{Node: seen, On: d.Host(seen.Host), Answers: seen.Report != nil && !seen.Garbled && o.Since(seen.SilentSince) < timing.NoAnswer}
+		n.CannotSave = d.cannotSave(seen)
 		d.Nodes[i], d.nodes[n.Name] = n, n
 		if n.Holds() {
 			d.Holders = append(d.Holders, n)
@@ -108,7 +109,7 @@ func (d *Fleet) widespread() time.Duration {
 	}
 	var troubled []*Node
 	for _, n := range d.Holders {
-		if !n.Gone() && (!n.Answers || n.Lagging()) {
+		if !n.Gone() && (!n.Answers || n.CannotSave) {
 			troubled = append(troubled, n)
 		}
 	}

@@ -16,7 +16,7 @@ const mostProblems = 8
 
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
-	health, problems := d.healthForUsers()
+	health, problems := d.withStoreTrouble(d.healthForUsers())
 	return health, slices.Concat(problems, d.otherSlowness(), d.stalledMail(), d.stalledTimers(), d.failingWork())
 }
 
@@ -82,7 +82,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 			for _, s := range n.Said().Suspended {
 				lesser = append(lesser, observe.Describe(s))
 			}
-			if stuck := n.Said().Storage.Stuck; len(stuck) > 0 && stuck[0].Valid() && !n.Lagging() {
+			if stuck := n.Said().Storage.Stuck; len(stuck) > 0 && stuck[0].Valid() && !n.CannotSave {
 				lesser = append(lesser, fmt.Sprintf("the store does not take the packs or the lease of range %s from %s", stuck[0], n.Name))
 			}
 		}
@@ -92,7 +92,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 			outages = append(outages, fmt.Sprintf("%s is lost, and its cells await recovery", n.Name))
 		case d.Since(n.SilentSince) >= timing.Suspect:
 			mayWork, outages = mayWork || n.Saves(), append(outages, n.Name+" does not answer")
-		case n.Lagging():
+		case n.CannotSave:
 			outages = append(outages, n.Name+" cannot save")
 		case d.Unreached(n):
 			working, outages = working || lately, append(outages, d.Gateways.Complainer(n.Node)+" cannot reach "+n.Name)
@@ -161,7 +161,7 @@ func (d *Fleet) Shown(n *observe.Node) fleet.NodeState {
 		return fleet.NodeRetiring
 	case n.Report == nil && !n.Holds():
 		return fleet.NodeStarting
-	case n.Report == nil || n.Lagging() || d.Since(n.SilentSince) >= timing.Suspect:
+	case n.Report == nil || d.cannotSave(n) || d.Since(n.SilentSince) >= timing.Suspect:
 		return fleet.NodeSuspect
 	case n.Holds():
 		return fleet.NodeServing

@@ -35,8 +35,10 @@ type Node struct {
 	On *Host
 	// Answers says that its reports are good and prompt.
 	Answers bool
-	State   State
-	Symptom Symptom
+	// CannotSave says that its log is further behind than the store's latency explains.
+	CannotSave bool
+	State      State
+	Symptom    Symptom
 	// Evicted says that it is to hand its cells to a node of its own release, on a host that is not slow.
 	Evicted bool
 }
@@ -71,7 +73,7 @@ func (d *Fleet) state(n *Node) (State, Symptom) {
 		return Suspect, s
 	case n.Retiring != 0:
 		return Retiring, s
-	case !n.Answers || n.Lagging():
+	case !n.Answers || n.CannotSave:
 		return Unwell, s
 	}
 	return Well, s
@@ -86,17 +88,17 @@ func (d *Fleet) shared() bool { return d.Widespread != 0 && d.Since(d.Widespread
 // holderSymptom goes by the node's log, which a node that can serve keeps growing.
 func (d *Fleet) holderSymptom(n *Node) Symptom {
 	log := n.Log
-	if log.Looked == 0 || n.Answers && !n.Lagging() {
+	if log.Looked == 0 || n.Answers && !n.CannotSave {
 		return Symptom{}
 	}
 	still, silent := d.fair(log.Looked-log.Seen), d.fair(d.Since(n.SilentSince))
 	// A slow store delays a heartbeat, and both of the sights that would show it.
-	beat := timing.Heartbeat + 3*log.Pace
+	beat := timing.Heartbeat + max(3*log.Pace, d.Trips(timing.LagTrips))
 	dead, grows := max(timing.Dead, beat), log.Moved && still < max(timing.CutOff, beat)
 	shared, hostSilent := d.shared(), n.On.State == Silent && n.Host != ""
 
 	cause := blame.Blameless
-	if n.Lagging() {
+	if n.CannotSave {
 		cause = blame.Storeless
 	} else if n.On.State != Silent && n.Report != nil {
 		cause = blame.Hung
@@ -129,19 +131,19 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	const silent = "it is silent, and holds nothing"
 	switch {
 	case n.Retiring != 0:
-		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), timing.Exit, 0}
+		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), timing.Exit + d.Trips(timing.OrderTrips), 0}
 	case n.Report == nil && n.On.State == Silent:
 		return Symptom{silent, blame.Blameless, d.Since(n.Born), timing.Dead, 0}
 	case n.Report == nil:
-		return Symptom{"it did not become ready", blame.Unready, d.fair(d.Since(n.Born)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout, 0}
+		return Symptom{"it did not become ready", blame.Unready, d.fair(d.Since(n.Born)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
 	case !n.Answers:
 		return Symptom{silent, blame.Blameless, d.fair(d.Since(n.SilentSince)), timing.Dead, 0}
-	case n.Lagging():
+	case n.CannotSave:
 		tries := 1
 		if source := d.Node(n.For); source != nil {
 			tries += source.Orders[action.Recover].Failures
 		}
-		limit := timing.Taker.After(tries)
+		limit := timing.Taker.After(tries) + d.Trips(2*timing.LagTrips)
 		if d.shared() {
 			limit = max(limit, timing.Straggling)
 		}

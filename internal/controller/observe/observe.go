@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/copies"
@@ -39,7 +40,12 @@ type Moment struct {
 	Epoch uint64
 	// StoreSteady is how long the store has been answering without a break.
 	StoreSteady time.Duration
+	// Store is what the leader's own calls show of the store.
+	Store bucket.Health
 }
+
+// Trips is timing.Trips for the store as the leader finds it.
+func (m *Moment) Trips(trips int) time.Duration { return timing.Trips(trips, m.Store.Latency) }
 
 // Since returns the time that has passed from an instant, or zero if that never came.
 func (m *Moment) Since(instant time.Duration) time.Duration {

@@ -30,6 +30,9 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 	}
 	s.LogNext, s.LogLag = r.journal.Progress()
 	s.MayBeFenced = r.journal.LeaseLapsed()
+	if seen := r.Store.Bucket.Gauge().Health(); seen.Trouble() != "" {
+		s.Store = seen
+	}
 	s.WithoutRelay = r.journal.WithoutRelay()
 	for _, h := range holdings {
 		load := r.describe(h, &s)

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -92,6 +93,8 @@ type Storage struct {
 	// oldest unsaved commit or heartbeat has waited.
 	LogNext uint64        `json:"logNext"`
 	LogLag  time.Duration `json:"logLag,omitempty"`
+	// Store is what the node's own calls show of the store. It is left out while they show no trouble.
+	Store bucket.Health `json:"store,omitzero"`
 	// MayBeFenced says that its read lease has lapsed, so that others may hold its Ranges.
 	MayBeFenced bool `json:"mayBeFenced,omitempty"`
 	// WithoutRelay says that the node can use none of the relays that it was given.

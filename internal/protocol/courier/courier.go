@@ -179,7 +179,11 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 				d.begin() // Nothing has happened yet, so a long handler gets its whole time again.
 			}
 		}
-		stuck = d.rest(ctx, hint, stuck)
+		// No failover can end while the store is away.
+		if stuck = d.rest(ctx, hint, stuck); stuck >= longestRest && !p.Insist && c.view.StoreAway() {
+			so.reason += ", and the store does not answer"
+			return so.verdict()
+		}
 		if d.awaitTurn(ctx, hint.Node.Name); ctx.Err() != nil || time.Since(d.began) >= p.Hold {
 			if barred := c.view.Fleet().Barred; barred != "" {
 				so.reason = barred

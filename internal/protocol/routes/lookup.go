@@ -29,6 +29,8 @@ const (
 	// lost, reading thousands of them over and over would take the store from the recovery.
 	spareReads   = 4
 	readPatience = 5 * time.Second
+	// leasePatience allows for a few reads of the slowest store. No request waits for that long.
+	leasePatience = 4 * bucket.SlowestStore
 	// leaderGrace is how long a request waits for the leader's news before the store is asked.
 	leaderGrace = 500 * time.Millisecond
 	leaseRest   = 250 * time.Millisecond
@@ -79,7 +81,7 @@ func (t *Table) readFleet(name string) (*View, error) {
 	t.mu.RLock()
 	applied := t.applied
 	t.mu.RUnlock()
-	ctx, cancel := context.WithTimeout(t.life, readPatience)
+	ctx, cancel := context.WithTimeout(t.life, readPatience+3*t.store.Latency())
 	defer cancel()
 	found, err := fleet.ReadNewest(ctx, t.store, name)
 
@@ -132,7 +134,7 @@ func (v *View) Doubt(hint *Hint, h keyspace.Hash, stuck time.Duration) {
 }
 
 func (t *Table) readRoute(ctx context.Context, f *Fleet, r keyspace.Range, h keyspace.Hash) (lease.Route, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, leasePatience)
 	defer cancel()
 	if err := t.leaseReads.Acquire(ctx, 1); err != nil {
 		return lease.Route{}, err

@@ -81,15 +81,9 @@ func (t *Table) Following() bool { return t.leader.Load() != nil }
 
 func (t *Table) follow(ctx context.Context) {
 	var known Version
-	var leader cluster.Leader
+	seat := seatReader{store: t.store}
 	for ctx.Err() == nil {
-		// With the store away, the last leader is still the best guess.
-		reading, cancel := context.WithTimeout(ctx, watchPatience)
-		if found, err := cluster.FindLeader(reading, t.store); err == nil {
-			leader = found
-		}
-		cancel()
-		if leader.Addr != "" {
+		if leader := seat.leader(ctx); leader.Addr != "" {
 			err := t.watch(ctx, leader.Addr, &known)
 			if t.leader.Swap(nil) != nil && ctx.Err() == nil {
 				t.log.Warn("lost the leader; routes now come from nodes and the store", "leader", leader.Name, "error", err)

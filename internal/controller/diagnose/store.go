@@ -1,0 +1,51 @@
+package diagnose
+
+import (
+	"slices"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+func (d *Fleet) cannotSave(n *observe.Node) bool {
+	// Safeguard: excusing the lag that a slow store causes.
+	return n.Said().Storage.LogLag >= timing.Lag+d.Trips(timing.LagTrips)
+}
+
+// StoreTrouble returns a reading that shows what is wrong with the store, or the zero one. The leader and each of the holders' hosts
+// is a witness, and most must see some trouble. What only a few see is more likely the fault of their own machines.
+func (d *Fleet) StoreTrouble() bucket.Health {
+	var troubled []bucket.Health
+	if d.Store.Trouble() != "" {
+		troubled = append(troubled, d.Store)
+	}
+	seesTrouble := map[string]bool{}
+	for _, n := range d.Holders {
+		if n.Gone() || !n.Answers || seesTrouble[n.Host] {
+			continue
+		}
+		seen := n.Report.Storage.Store
+		if seesTrouble[n.Host] = seen.Trouble() != ""; seesTrouble[n.Host] {
+			troubled = append(troubled, seen)
+		}
+	}
+	if witnesses := len(seesTrouble) + 1; 2*len(troubled) <= witnesses {
+		return bucket.Health{}
+	}
+	return troubled[0]
+}
+
+// withStoreTrouble names the store first, since its trouble may well be the cause of the other problems.
+// Errors do not count against health while the calls' repeats succeed in time.
+func (d *Fleet) withStoreTrouble(health fleet.Health, problems []string) (fleet.Health, []string) {
+	seen := d.StoreTrouble()
+	if seen.Trouble() == "" || len(d.Holders) == 0 {
+		return health, problems
+	}
+	if health == fleet.Healthy && seen.Trouble() == bucket.Slow {
+		health = fleet.Degraded
+	}
+	return health, slices.Insert(problems, 0, "the store "+seen.Describe())
+}

@@ -63,6 +63,7 @@ func injecting(inject injector, outside request, judge func(*session, *Result, t
 		}
 		judge(s, r, t)
 		r.describe(t)
+		s.describeRecovery(ctx, r, t)
 		r.describeStore(t)
 		return nil
 	}

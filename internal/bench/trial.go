@@ -162,6 +162,9 @@ func (r *Result) describe(t trial) {
 	}
 	if spared := t.fleet.Spared; spared.Count > 0 {
 		r.headline("others_p999_ms", "wait of cells that lost no node, p99.9", ms(spared.Quantile(0.999)))
+		r.headline("others_sent_p999_ms", "the same once on a connection, p99.9", ms(t.fleet.SparedSent.Quantile(0.999)))
+		r.add("connections", "new connections", float64(t.fleet.Connecting.Count))
+		r.add("connecting_max_ms", "time to make one, longest", ms(t.fleet.Connecting.Max))
 		r.add("others_max_ms", "wait of cells that lost no node, longest", ms(spared.Max))
 	}
 	r.add("lag_p999_ms", "sent late by the generator, p99.9", ms(t.fleet.Lag.Quantile(0.999)))

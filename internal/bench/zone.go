@@ -49,6 +49,7 @@ func (s *session) loseZone(ctx context.Context, r *Result) error {
 	}
 	r.headline("outage_s", "longest that a cell went without answering", t.outage().Seconds())
 	r.describe(t)
+	s.describeRecovery(ctx, r, t)
 	r.describeStore(t)
 	return nil
 }
@@ -127,16 +128,9 @@ var (
 
 // casualties returns the nodes that have been recovered since some time, and those that took their cells.
 func (s *session) casualties(ctx context.Context, since time.Time) []string {
-	type event struct {
-		Time    time.Time `json:"time"`
-		Message string    `json:"message"`
-	}
-	events, _ := rig.JSON[[]event](ctx, s.cli, "events", s.Fleet) // Amid faults, the rest is still worth measuring.
 	var messages []string
-	for _, e := range events {
-		if e.Time.After(since) {
-			messages = append(messages, e.Message)
-		}
+	for _, e := range s.eventsSince(ctx, since) {
+		messages = append(messages, e.Message)
 	}
 	return casualtiesIn(messages)
 }

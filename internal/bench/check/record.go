@@ -54,8 +54,10 @@ const (
 type Op struct {
 	// Due is when the client meant to send it, and Sent is no later than its first byte left.
 	Due, Sent, End Time
-	Write          WriteID
-	Cell           uint32
+	// Connecting is how long after Sent it had a connection, if it had to make one.
+	Connecting time.Duration
+	Write      WriteID
+	Cell       uint32
 	// Seq is the number that a write was given, or the count that a read saw.
 	Seq uint32
 	// A read asked for Limit notes after After, and got Record.Notes[NotesAt:][:NotesLen].

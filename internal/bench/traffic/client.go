@@ -123,7 +123,7 @@ func (c *Client) read(ctx context.Context, op check.Op, moreQuery string) Answer
 
 func (c *Client) attempt(ctx context.Context, op check.Op, request []byte) Answer {
 	op.Sent = Now()
-	response, body, err := c.gateway().exchange(ctx, request, c.target.Timeout)
+	response, body, err := c.gateway().exchange(ctx, request, c.target.Timeout, &op.Connecting)
 	op.End = Now()
 	a := Answer{Op: op}
 	var notes []check.Note

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/coder/websocket"
 )
@@ -13,7 +14,7 @@ import (
 func (c *Client) Linger(ctx context.Context, width int) error {
 	return c.sweep(ctx, width, func(ctx context.Context, cell uint32) error {
 		request := fmt.Appendf(nil, "GET /%s/notes?limit=0 HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %x\r\n\r\n", c.Name(cell), c.target.Host, newWriteID())
-		response, _, err := c.gateway().exchange(ctx, request, c.target.Timeout)
+		response, _, err := c.gateway().exchange(ctx, request, c.target.Timeout, new(time.Duration))
 		if err != nil {
 			return err
 		} else if response.StatusCode != http.StatusOK {

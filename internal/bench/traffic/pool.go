@@ -83,11 +83,15 @@ func closeAll(conns []*conn) {
 	}
 }
 
-// exchange sends a whole request and returns the answer and its body.
-func (p *pool) exchange(ctx context.Context, request []byte, timeout time.Duration) (*http.Response, []byte, error) {
+// exchange sends a whole request and returns the answer and its body. If it has to make a connection, it sets connecting.
+func (p *pool) exchange(ctx context.Context, request []byte, timeout time.Duration, connecting *time.Duration) (*http.Response, []byte, error) {
+	began := time.Now()
 	c, err := p.get(ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	if c.used.IsZero() {
+		*connecting = time.Since(began)
 	}
 	_ = c.SetDeadline(time.Now().Add(timeout)) // Only a closed connection refuses, and then so does Write.
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })

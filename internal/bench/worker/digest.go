@@ -48,6 +48,10 @@ type Digest struct {
 	Cold Histogram `json:"cold"`
 	// Spared has the waits for the answers of other nodes than the window's casualties, if it has any.
 	Spared Histogram `json:"spared"`
+	// SparedSent has the same without the generator's share: they count from when a request had a connection to leave on.
+	SparedSent Histogram `json:"sparedSent"`
+	// Connecting is how long new connections took, their handshakes included.
+	Connecting Histogram `json:"connecting"`
 	// Lag is how late requests were sent: the generator's own part in the waits.
 	Lag Histogram `json:"lag"`
 	// Reached counts the answers of each node of the window's release.
@@ -85,6 +89,8 @@ func (d *Digest) Add(other Digest) {
 	d.Cold.Add(other.Cold)
 	d.Lag.Add(other.Lag)
 	d.Spared.Add(other.Spared)
+	d.SparedSent.Add(other.SparedSent)
+	d.Connecting.Add(other.Connecting)
 	d.LastFailure, d.FirstFailureLead = max(d.LastFailure, other.LastFailure), max(d.FirstFailureLead, other.FirstFailureLead)
 	d.Failures, d.Reached, d.Moves = addCounts(d.Failures, other.Failures), addCounts(d.Reached, other.Reached), addCounts(d.Moves, other.Moves)
 	for from, to := range other.Routes {
@@ -140,6 +146,10 @@ func (d *Digest) count(op *check.Op, server check.Server, w Window) {
 	}
 	if _, hit := slices.BinarySearch(w.Casualties, server.Node); !hit && server.Node != "" && len(w.Casualties) > 0 {
 		d.Spared.Observe(op.Wait())
+		d.SparedSent.Observe(op.End.Sub(op.Sent) - op.Connecting)
+	}
+	if op.Connecting > 0 {
+		d.Connecting.Observe(op.Connecting)
 	}
 	if op.Outcome != check.OK {
 		d.Failures[fmt.Sprintf("%d %s", op.Status, server.Error)]++

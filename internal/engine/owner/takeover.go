@@ -168,6 +168,9 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 			return eachLease(t.life, move.Ranges, func(current lease.Record) error {
 				if current.Value.Holder.Name != o.Lost {
 					note(current.Value.Range, current.Revision)
+					if current.Value.TakenFrom == o.Lost { // An earlier recovery has moved it.
+						return nil
+					}
 					return t.unlessLagging(current, givers[current.Value.Holder.Name])
 				}
 				indexed, awaitNote := t.readAhead(current, move.To, o.Dir), t.noteForLost(current)

@@ -15,8 +15,8 @@ import (
 
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
-	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // maxLookups bounds the words that one round looks for, since each is a search of some megabytes. Later ones count as users'.
@@ -42,7 +42,7 @@ func newWords(nodeDir string, migrations []string) *words {
 
 // programText is a bundle's script, or an executable's constants. It is empty if they cannot be read, and paths then name no key.
 func programText(nodeDir string) []byte {
-	if script, err := os.ReadFile(filepath.Join(nodeDir, bundle.CodeDir, bundle.Script)); err == nil {
+	if script, err := os.ReadFile(filepath.Join(nodeDir, launch.GuestScript)); err == nil {
 		return script
 	}
 	path, _ := os.Executable()

@@ -17,9 +17,6 @@ import (
 // Script is the file that a guest runs. It speaks the guests' protocol.
 const Script = "app.mjs"
 
-// CodeDir is where a node's bundle is unpacked, within the node's directory.
-const CodeDir = "guests/code"
-
 const (
 	manifestFile, mapFile = "manifest.json", Script + ".map"
 	format                = 1

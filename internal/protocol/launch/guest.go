@@ -53,3 +53,6 @@ func (g Guest) Close() {
 		_ = f.Close() // Some may be closed already, or nil.
 	}
 }
+
+// GuestScript is where a supervisor unpacks a bundle's script, within its node's directory.
+const GuestScript = "guests/code/app.mjs"

@@ -38,7 +38,7 @@ type Program struct {
 	Digest string `json:"digest"`
 }
 
-func (p *Program) codeDir() string { return filepath.Join(p.Dir, filepath.Base(bundle.CodeDir)) }
+func (p *Program) codeDir() string { return filepath.Join(p.Dir, "code") }
 func (p *Program) workDir() string { return filepath.Join(p.Dir, "work") }
 
 func (p *Program) script() string { return filepath.Join(p.codeDir(), bundle.Script) }
@@ -55,7 +55,7 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		return nil, nil
 	}
 	p := &Program{
-		Dir:   filepath.Join(nodeDir, filepath.Dir(bundle.CodeDir)),
+		Dir:   filepath.Join(nodeDir, "guests"),
 		Flags: []string{"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8"},
 	}
 	manifest, err := bundle.Unpack(path, p.codeDir())

@@ -106,7 +106,8 @@ type Txn interface {
 	// Image returns the cell as the transaction found it, unless the transaction can no longer commit. It never waits.
 	Image() (Image, bool)
 	// FollowSplit is for the end of a tenure. If the range was split, the transaction goes on in the cell's half, whose tenure it returns.
-	// Tenure stays the first, as if the split had come just after the commit. No read may run beside it.
+	// Tenure stays the first, as if the split had come just after the commit. It may be called beside a read.
+	// Reads and commits follow a split by themselves. Only a large commit fails with *MovedError, and may then be made again.
 	FollowSplit() (context.Context, bool)
 	// Commit is the commit point, and ends the transaction. A nil change commits
 	// nothing. The next transaction may begin as soon as it returns. After

@@ -130,6 +130,9 @@ func (t *txn) await(closed <-chan struct{}) error {
 	case <-closed:
 		return nil
 	case <-t.holding.tenure.Done():
+		if _, stays := t.FollowSplit(); stays {
+			return nil
+		}
 		return t.books.table.movedError()
 	case <-t.ctx.Done():
 		return context.Cause(t.ctx)

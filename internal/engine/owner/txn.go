@@ -21,10 +21,12 @@ type txn struct {
 	ctx   context.Context
 	// holding is began, or a half of that.
 	began, holding *holding
-	cell           *cell
-	info           cellops.Info
-	stamped        int64
-	release        int
+	// pinned keeps holding from changing.
+	pinned  bool
+	cell    *cell
+	info    cellops.Info
+	stamped int64
+	release int
 	// window has the bytes around those that were read last.
 	window patch.Extent
 	ahead  lookAhead
@@ -74,23 +76,32 @@ func (t *txn) Tenure() context.Context { return t.began.tenure }
 func (t *txn) Age() time.Duration      { return t.books.clock.Now() - t.began.origin }
 
 func (t *txn) FollowSplit() (context.Context, bool) {
-	h := t.holding
-	h.mu.Lock()
+	h := t.began.lockHolderOf(t.info.Name)
 	defer h.mu.Unlock()
-	for _, half := range h.halves {
-		if half.span.Contains(keyspace.HashOf(t.info.Name)) {
-			t.holding = half
-			return half.tenure, true
-		}
-	}
-	return nil, false
+	return h.tenure, h.tenure.Err() == nil
 }
 
-// lock takes the holding's mu if the transaction may go on.
+// lockHolderOf takes the mu of the holding that has one of h's cells now, and returns that holding. It is h unless h has been split.
+func (h *holding) lockHolderOf(name string) *holding {
+	for {
+		h.mu.Lock()
+		half := h.halfOf(name)
+		if half == nil {
+			return h
+		}
+		h.mu.Unlock()
+		h = half
+	}
+}
+
+// lock takes the mu of the holding that has the cell now, if the transaction may go on.
 func (t *txn) lock() error {
-	h := t.holding
-	h.mu.Lock()
-	if h.closed {
+	h := t.holding.lockHolderOf(t.info.Name)
+	if t.pinned && h != t.holding {
+		h.mu.Unlock()
+		return t.books.table.movedError()
+	}
+	if t.holding = h; h.closed {
 		h.mu.Unlock()
 		return t.books.table.awaitMove(t.ctx, h)
 	}
@@ -138,7 +149,7 @@ func (t *txn) lockWindow(at, length int64) error {
 	if t.window.Offset <= at && at < t.window.End() {
 		return nil
 	}
-	b, h := t.books, t.holding
+	b := t.books
 	ctx, first := t.ctx, t.window.Data == nil
 	if t.window = b.cache.get(t.cell, at); t.window.Data != nil {
 		return nil
@@ -147,6 +158,7 @@ func (t *txn) lockWindow(at, length int64) error {
 		ctx = context.WithValue(ctx, goingOn{}, true)
 	}
 	for {
+		h := t.holding
 		layers, tail, revision := h.layers, t.cell.tail, h.record.Revision
 		h.mu.Unlock()
 		pieces := pack.Pieces(layers, t.info.Name)
@@ -160,8 +172,8 @@ func (t *txn) lockWindow(at, length int64) error {
 			t.window = patch.Extent{Offset: from, Data: data}
 			b.cache.put(t.cell, t.window)
 			return nil
-		case revision == h.record.Revision || t.ctx.Err() != nil:
-			h.mu.Unlock()
+		case h == t.holding && revision == h.record.Revision || t.ctx.Err() != nil:
+			t.holding.mu.Unlock()
 			return b.confirm(t.ctx, failure)
 		}
 		// Otherwise the packs were replaced during the read.
@@ -175,7 +187,7 @@ func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {
 			return nil, err
 		}
 		if t.books.IsLarge(change) {
-			return t.commitLarge(change)
+			return t.commitLargeInPlace(change)
 		}
 		lock = func() error { return t.lockToWrite(weight(change.Patch)) }
 	}
@@ -191,6 +203,15 @@ func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {
 	}
 	// Safeguard: answers wait for unsaved commits.
 	return commitProof{proof{b.journal, t.cell.savedBy, b.clock.Wary()}, t.cell.neededBy, t.holding.noted}, nil
+}
+
+// commitLargeInPlace keeps a large commit to one holding, whose turn it takes. A split ends it with no effect.
+func (t *txn) commitLargeInPlace(change *engine.Change) (engine.Proof, error) {
+	t.holding = t.holding.lockHolderOf(t.info.Name)
+	t.holding.mu.Unlock()
+	t.pinned = true
+	defer func() { t.pinned = false }()
+	return t.commitLarge(change)
 }
 
 // wellFormed checks a change's patch. That takes long for a large one, so it needs no lock.

@@ -70,7 +70,7 @@ func (h *heavyMigrations) claim(cell string) (end func(), alone bool, ended <-ch
 // CommitRequest is Commit for a client's request. One that would apply a heavy migration beside
 // others gives way to the node's other requests, and its cell's other requests wait for it.
 func CommitRequest[T any](ctx context.Context, k *Live, cell string, j Job[T]) (result T, proof engine.Proof, err error) {
-	j.avoidsHeavy, j.outlastsSplit = true, true
+	j.avoidsHeavy = true
 	if result, proof, err = Commit(ctx, k, sched.Request, cell, j); !errors.Is(err, errHeavy) {
 		return result, proof, err
 	}

@@ -33,8 +33,6 @@ type Job[T any] struct {
 	roomMade bool
 	// avoidsHeavy has it fail with errHeavy, before it waits for the processor, if its cell has such a migration ahead.
 	avoidsHeavy bool
-	// outlastsSplit lets it go on when its range is split, which a hot neighbour may cause more often than a long handler can finish.
-	outlastsSplit bool
 	// Blind jobs get a session on an empty cell, so they work on one that is damaged.
 	Blind bool
 	// Observer, if set, sees the job's transaction.
@@ -152,11 +150,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		return none, nil, sched.ErrExpired
 	}
 	limit.Reset(k.HandlerTime()) // The handler has all of its time.
-	var followed engine.Txn
-	if j.outlastsSplit {
-		followed = txn
-	}
-	o, readErr := supervise(k, v, txn.Tenure(), followed, func() outcome[T] { return work(k, v, j) })
+	o, readErr := supervise(k, v, txn.Tenure(), txn, func() outcome[T] { return work(k, v, j) })
 	k.heavy.note(v)
 	leaveUploads() // A commit may wait for long, and needs only the patch.
 	switch {
@@ -186,7 +180,7 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 	if observer != nil {
 		after[1] = observer.BeforeCommit(o.call, txn, o.change)
 	}
-	proof, err := txn.Commit(o.change)
+	proof, err := commitThroughSplits(txn, o.change)
 	if errors.Is(err, ErrTimeout) { // A commit waits only while the node is behind with saving.
 		err = engine.ErrOverloaded
 	}
@@ -204,6 +198,21 @@ func commitOutcome[T any](k *Live, txn engine.Txn, o outcome[T], observer Observ
 		}
 	}
 	return proof, nil
+}
+
+// commitThroughSplits commits again whenever a split has ended the upload of a large change, so that the handler need not run again.
+func commitThroughSplits(txn engine.Txn, change *engine.Change) (engine.Proof, error) {
+	for tried := txn.Tenure(); ; {
+		proof, err := txn.Commit(change)
+		if _, moved := errors.AsType[*engine.MovedError](err); !moved {
+			return proof, err
+		}
+		next, stays := txn.FollowSplit()
+		if !stays || next == tried {
+			return nil, err
+		}
+		tried = next
+	}
 }
 
 // supervise runs f in another goroutine, and abandons it when v's context or tenure
@@ -225,7 +234,10 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 		case o = <-done:
 		case <-v.ctx.Done():
 		case <-tenure.Done():
-			if tenure, waiting = v.followSplit(followed); !waiting {
+			if followed != nil {
+				tenure, waiting = followed.FollowSplit()
+			}
+			if !waiting {
 				v.cancel(errTenureOver)
 			}
 		}

@@ -90,15 +90,6 @@ func (v *View) AwaitStore(f func(context.Context) error) error {
 	return err
 }
 
-// followSplit is txn.FollowSplit, but not during a read, which fails if its range has been split.
-func (v *View) followSplit(txn engine.Txn) (context.Context, bool) {
-	if txn == nil || !v.mu.TryLock() {
-		return nil, false
-	}
-	defer v.mu.Unlock()
-	return txn.FollowSplit()
-}
-
 // ownTime is the time since the transaction began, without waits for the cell's bytes.
 func (v *View) ownTime() time.Duration { return time.Since(v.began) - time.Duration(v.waited.Load()) }
 

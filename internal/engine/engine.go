@@ -135,8 +135,9 @@ type Change struct {
 	File *io.SectionReader
 	// Wake is when the cell's earliest timer is due, in Unix milliseconds, or zero for none.
 	Wake int64
-	// Schema is kept for Info and for reports, and OwesClose for Info and OwingClose.
+	// Schema is kept for Info and for reports, SchemaID for Info, and OwesClose for Info and OwingClose.
 	Schema    cellops.Schema
+	SchemaID  cellops.SchemaID
 	OwesClose bool
 	// Origin is kept in the cell's history.
 	Origin cellops.Origin

@@ -37,6 +37,8 @@ type Image struct {
 	Holder lease.Node
 	Pieces []Piece
 	Tail   Tail
+	// Cold says that the holder keeps only a working set on its disk, and that some of the cell is not in it. Only Images and UnsavedImages set it.
+	Cold bool
 }
 
 // Piece is as much of a pack.Piece as it takes to read the cell. An image travels in gob, which goes by the names of

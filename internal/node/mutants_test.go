@@ -46,6 +46,8 @@ func TestARehearsalMissesFaultsWithoutEachSafeguard(t *testing.T) {
 		{"sparing only a cell that has room", "cell.Bytes > t.fits[schema]", "t.fits[schema] == 0", "TestACellWithoutRoomHasItsOwnTrial"},
 		{"a trial speaks for others only if it touched no row", "!s.SchemaOnly()", "false", "TestAMigrationThatMayDependOnRowsIsTriedInEveryCell"},
 		{"another look at a range that is ordered again", "sameVisit && slices.Contains(f.order.Ranges, r)", "f.ranges[r] != nil", "TestARangeThatIsOrderedAgainPassesOnlyAfterAnotherLook"},
+		{"a new id for a schema that has changed", " && same(atSchemaCookie)", "", "TestACellWithASchemaOfItsOwnHasItsOwnTrial"},
+		{"a schema's id that follows each commit", "c.schemaID = d.SchemaID", "c.schemaID = cmp.Or(c.schemaID, d.SchemaID)", "TestAHandoffLooksAtASchemaThatHasJustChanged"},
 		{"App.Check in every cell", "known.Checks", "false", "TestCheckVisitsEveryCellWhateverTheMigration"},
 	})
 }

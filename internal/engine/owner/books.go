@@ -201,7 +201,7 @@ func (b *books) appendCommits(commits []patch.Delta, h *holding, c *cell, change
 	}
 	tag := patch.TagOf(change.Origin)
 	// Safeguard: a commit has its transaction's release.
-	d := patch.Delta{Cell: c.name, Wake: change.Wake, OwesClose: change.OwesClose, Schema: change.Schema, Tag: tag, Stamp: b.stamp(release, c.stamped, change.NotBefore), Patch: change.Patch}
+	d := patch.Delta{Cell: c.name, Wake: change.Wake, OwesClose: change.OwesClose, Schema: change.Schema, SchemaID: change.SchemaID, Tag: tag, Stamp: b.stamp(release, c.stamped, change.NotBefore), Patch: change.Patch}
 	d.Keep = min(d.Keep, d.Size, c.size)
 	if change.Afresh && c.size > 0 {
 		commits = append(commits, patch.Delta{Cell: c.name, Schema: cellops.NoSchema, Tag: tag, Stamp: d.Stamp})

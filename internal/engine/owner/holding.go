@@ -81,6 +81,7 @@ type cell struct {
 	size      int64
 	wake      int64
 	schema    cellops.Schema
+	schemaID  cellops.SchemaID
 	owesClose bool
 	// stamped is the second of its last commit.
 	stamped int64
@@ -94,11 +95,13 @@ type cell struct {
 }
 
 func (c *cell) info() cellops.Info {
-	return cellops.Info{Name: c.name, Bytes: c.size, Commit: c.commit, Wake: c.wake, Schema: c.schema, OwesClose: c.owesClose}
+	return cellops.Info{Name: c.name, Bytes: c.size, Commit: c.commit, Wake: c.wake, Schema: c.schema, SchemaID: c.schemaID, OwesClose: c.owesClose}
 }
 
 func (c *cell) become(d patch.Delta) {
 	c.commit, c.size, c.wake, c.schema, c.owesClose, c.stamped = d.To, d.Size, d.Wake, d.Schema, d.OwesClose, d.At
+	// Safeguard: a schema's id that follows each commit.
+	c.schemaID = d.SchemaID
 }
 
 // follow moves a cell that no holding counts yet to the state after d, if d comes next.

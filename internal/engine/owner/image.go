@@ -55,7 +55,7 @@ func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted fu
 		return nil, nil, err
 	}
 	h.mu.Lock()
-	layers, closed := h.layers, h.closed
+	layers, closed, partial := h.layers, h.closed, h.stock.partial
 	for _, c := range h.cells {
 		if c.size > 0 && wanted(c.info()) {
 			// Safeguard: an image that is saved.
@@ -69,9 +69,22 @@ func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted fu
 	slices.SortFunc(images, func(a, b engine.Image) int { return strings.Compare(a.Info.Name, b.Info.Name) })
 	for i := range images {
 		images[i].Pieces = engine.PiecesOf(layers, images[i].Info.Name)
+		images[i].Cold = partial && !e.books.library.hasAll(images[i].Pieces)
 	}
 	shown.committedAt = e.clock.Wary()
 	return images, shown, nil
+}
+
+// hasAll reports whether all of a cell's pieces are on the disk.
+func (l *library) hasAll(pieces []engine.Piece) bool {
+	for _, p := range pieces {
+		for _, b := range p.Entry.Blocks {
+			if !l.shelf.Covers(p.Pack, spanOf(b)) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Lend implements engine.Engine.
@@ -158,6 +171,7 @@ func (c *copyOfCell) block(at, length int64) (patch.Extent, error) {
 func (c *copyOfCell) Apply(p patch.Patch) {
 	c.image.Tail, c.image.Info.Bytes = append(c.image.Tail, p), p.Size
 	c.image.Info.Commit++
+	c.image.Info.SchemaID = 0
 	for i, block := range c.blocks {
 		end := max(min(roundUp(block.End(), pack.SliceSize), p.Size), block.Offset)
 		c.blocks[i].Data = patch.Resize(block.Data, int(end-block.Offset))

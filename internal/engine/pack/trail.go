@@ -95,7 +95,7 @@ type EncodedSteps struct {
 func EncodeSteps(steps []Step) EncodedSteps {
 	var b []byte
 	for _, s := range steps {
-		s.Cell = ""
+		s.Cell, s.SchemaID = "", 0 // Only a cell's present schema is asked for.
 		b = codec.AppendInt(s.AppendHead(b), s.Commits)
 	}
 	return EncodedSteps{Format, b}

@@ -17,6 +17,8 @@ type Delta struct {
 	Wake int64
 	// Schema is the cell's after commit To. Format 1 does not have it.
 	Schema cellops.Schema
+	// SchemaID is as in cellops.Info, after commit To.
+	SchemaID cellops.SchemaID
 	// OwesClose is as in cellops.Info, after commit To.
 	OwesClose bool
 	// Tag is zero in all that Sluice 0.2.0 and earlier stored.

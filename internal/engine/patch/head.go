@@ -23,6 +23,8 @@ const (
 	// Only a commit that was made in format 2 has these.
 	fieldLongTails
 	fieldPreface
+
+	fieldSchemaID
 )
 
 // AppendHead encodes all of d but its extents, in record.Format.
@@ -34,6 +36,7 @@ func (d Delta) AppendHead(b []byte) []byte {
 	b = codec.AppendField(b, fieldWake, d.Wake)
 	b = codec.AppendFlag(b, fieldOwesClose, d.OwesClose)
 	b = codec.AppendField(b, fieldSchema, d.Schema)
+	b = codec.AppendField(b, fieldSchemaID, d.SchemaID)
 	t := d.Tag.value()
 	b = codec.AppendField(b, fieldMaker, t.Maker)
 	b = codec.AppendField(b, fieldImpact, t.Impact)
@@ -72,6 +75,8 @@ func (d *Delta) readFields(r *codec.Reader) {
 			d.OwesClose = true
 		case fieldSchema:
 			d.Schema = cellops.Schema(r.Uint())
+		case fieldSchemaID:
+			d.SchemaID = cellops.SchemaID(r.Uint())
 		case fieldMaker:
 			t.Maker = cellops.Maker(r.Uint())
 		case fieldImpact:

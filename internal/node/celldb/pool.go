@@ -45,6 +45,7 @@ type Pool struct {
 	spare                  int
 
 	statements *statementLog
+	digests    schemaDigests
 
 	mu     sync.Mutex
 	idle   []*conn // the most recently used last

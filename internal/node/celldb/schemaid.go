@@ -3,76 +3,95 @@ package celldb
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
-// SchemaID is equal for cells in which migrations that touch no row have the same effect.
-type SchemaID struct {
-	// statements is a digest of sqlite_schema, without the places of its tables in the file.
-	statements         [sha256.Size]byte
-	migrations, format uint32
-	pageSize           int64
-}
-
-// maxFingerprints bounds what a SchemaReader remembers, to a few megabytes.
+// maxFingerprints bounds what schemaDigests remembers, to a few megabytes.
 const maxFingerprints = 1 << 16
 
-// SchemaReader finds the SchemaID of many cells. Its zero value is ready, and it is safe for concurrent use.
+// schemaDigests remembers digests of sqlite_schema, without the places of its tables in the file. Its zero value is ready.
 //
-// Most cost only their header. Cells with the same fingerprint there have the same sqlite_schema, so SQLite reads that for the first of them.
-// The fingerprint cannot stand in for the digest: it differs with the places of the tables, and some cells have none, or one of their own.
-type SchemaReader struct {
+// Cells with the same fingerprint in their headers have the same sqlite_schema, so SQLite reads that only for the first of them.
+// The fingerprint cannot stand in for the digest: it may differ with the places of the tables, and some cells have none, or one of their own.
+type schemaDigests struct {
 	mu    sync.Mutex
 	known map[fingerprint][sha256.Size]byte
 }
 
-// Read returns the SchemaID of a cell's file.
-func (r *SchemaReader) Read(ctx context.Context, p *Pool, file io.ReaderAt, size int64) (SchemaID, error) {
+// SchemaID reads that of a cell's file. Most files cost only their header.
+func (p *Pool) SchemaID(ctx context.Context, file io.ReaderAt, size int64) (cellops.SchemaID, error) {
 	var h header
 	if _, err := file.ReadAt(h[:], 0); err != nil {
-		return SchemaID{}, err
+		return 0, err
 	}
 	if err := h.check(size); err != nil {
-		return SchemaID{}, err
+		return 0, err
 	}
-	id := SchemaID{migrations: h.uint32(atUserVersion), format: h.uint32(atSchemaFormat), pageSize: h.pageSize()}
-	var found bool
-	if id.statements, found = r.recall(h.stamp()); found {
-		return id, nil
+	if statements, found := p.digests.recall(h.stamp()); found {
+		return h.schemaID(statements), nil
 	}
 	s, err := p.Open(ctx, file, size)
 	if err != nil {
-		return SchemaID{}, err
+		return 0, err
 	}
 	defer s.Close()
+	return s.readSchemaID(h)
+}
+
+// SchemaID returns that of the cell as Finish has left it, given the one that the session began with, or zero if that is unknown.
+func (s *Session) SchemaID(before cellops.SchemaID) (cellops.SchemaID, error) {
+	s.mu.Lock()
+	h, found := *s.committedHeader(), s.found
+	s.mu.Unlock()
+	same := func(at int) bool { return h.uint32(at) == found.uint32(at) }
+	// Safeguard: a new id for a schema that has changed.
+	if before != 0 && same(atSchemaCookie) && same(atUserVersion) {
+		return before, nil
+	}
+	if statements, known := s.pool.digests.recall(h.stamp()); known {
+		return h.schemaID(statements), nil
+	}
+	return s.readSchemaID(h)
+}
+
+// readSchemaID is given the header that the session's cell has now.
+func (s *Session) readSchemaID(h header) (cellops.SchemaID, error) {
 	digest := sha256.New()
-	err = s.use(func(c *conn) error {
+	err := s.use(func(c *conn) error {
 		return c.run(`SELECT type, name, tbl_name, sql FROM sqlite_schema ORDER BY name, type`, func(row *sqlite3.Stmt) bool {
 			fmt.Fprintf(digest, "%q %q %q %q\n", row.ColumnRawText(0), row.ColumnRawText(1), row.ColumnRawText(2), row.ColumnRawText(3))
 			return true
 		})
 	})
 	if err != nil {
-		return SchemaID{}, err
+		return 0, err
 	}
 	// Safeguard: telling schemas apart by their statements.
-	id.statements = [sha256.Size]byte(digest.Sum(nil))
-	r.remember(h.stamp(), id.statements)
-	return id, nil
+	statements := [sha256.Size]byte(digest.Sum(nil))
+	s.pool.digests.remember(h.stamp(), statements)
+	return h.schemaID(statements), nil
 }
 
-func (r *SchemaReader) recall(s stamp) (statements [sha256.Size]byte, found bool) {
+func (h *header) schemaID(statements [sha256.Size]byte) cellops.SchemaID {
+	sum := sha256.Sum256(fmt.Append(statements[:], h.uint32(atUserVersion), h.uint32(atSchemaFormat), h.pageSize()))
+	return cellops.SchemaID(binary.BigEndian.Uint64(sum[:])>>1 | 1) // It takes nine bytes in a commit.
+}
+
+func (r *schemaDigests) recall(s stamp) (statements [sha256.Size]byte, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	statements, found = r.known[s.schema]
 	return statements, found
 }
 
-func (r *SchemaReader) remember(s stamp, statements [sha256.Size]byte) {
+func (r *schemaDigests) remember(s stamp, statements [sha256.Size]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.schema == (fingerprint{}) || s.features&virtualTables != 0 || len(r.known) >= maxFingerprints {

@@ -202,8 +202,9 @@ func (c *Call) finish(was int64) (*engine.Change, error) {
 	case c.StaysEmpty:
 		return &engine.Change{Patch: celldb.AsRemnant(*changed), Wake: wake}, nil
 	}
+	schema, _ := c.DB.SchemaID(c.View.Info().SchemaID) // Without one, a rehearsal reads the cell.
 	return &engine.Change{
-		Patch: *changed, Wake: wake, OwesClose: c.OwesClose,
+		Patch: *changed, Wake: wake, OwesClose: c.OwesClose, SchemaID: schema,
 		Repeatable: onlyMigrated && wakesAsBefore, MigratedBytes: c.migratedBytes, Incidental: c.addedNothing,
 	}, nil
 }

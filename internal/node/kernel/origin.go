@@ -60,5 +60,5 @@ func IsEmpty(cell cellops.Info) bool { return cell.Bytes == 0 || celldb.IsRemnan
 // WakeAt is a change to nothing but a cell's wake time.
 func (c *Call) WakeAt(wake int64) *engine.Change {
 	cell := c.View.Info()
-	return &engine.Change{Patch: patch.Patch{Keep: cell.Bytes, Size: cell.Bytes}, Wake: wake, OwesClose: cell.OwesClose}
+	return &engine.Change{Patch: patch.Patch{Keep: cell.Bytes, Size: cell.Bytes}, Wake: wake, OwesClose: cell.OwesClose, SchemaID: cell.SchemaID}
 }

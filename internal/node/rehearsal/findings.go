@@ -21,6 +21,8 @@ const (
 	passed
 	// alike is for a cell that needs no trial, since one of the same schema has passed.
 	alike
+	// unchecked is for a cold cell that needs no trial of its migrations, and is not among those that App.Check samples.
+	unchecked
 	differed
 	excused
 	failed
@@ -33,6 +35,8 @@ func (r ruling) count(t *control.Tally, n int) {
 		return
 	case alike:
 		t.Alike += n
+	case unchecked:
+		t.Unchecked += n
 	case differed:
 		t.Differed += n
 	case excused:
@@ -50,6 +54,7 @@ type findings struct {
 
 	release, round int
 	schemas        *triedSchemas
+	cold           coldSample
 
 	mu    sync.RWMutex
 	order control.RehearsalOrder

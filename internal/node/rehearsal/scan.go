@@ -11,7 +11,6 @@ import (
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -164,7 +163,7 @@ func (v *visit) untried(ctx context.Context, span keyspace.Range) ([]*sample, er
 	for i, image := range images {
 		samples[i] = &sample{trial: trial{Image: image}, proof: proof}
 	}
-	return samples, err
+	return coldLast(samples), err
 }
 
 // rehearseSome sends at most one batch, and returns the samples that are left. It
@@ -172,17 +171,17 @@ func (v *visit) untried(ctx context.Context, span keyspace.Range) ([]*sample, er
 func (v *visit) rehearseSome(ctx context.Context, samples []*sample) ([]*sample, error) {
 	var batch []*sample
 	var bytes int64
-	schemas, schemaOf := v.findings.schemas, map[*sample]celldb.SchemaID{}
+	schemas, schemaOf := v.findings.schemas, map[*sample]cellops.SchemaID{}
 	for looks := 0; len(samples) > 0 && looks < batchLooks && len(batch) < batchCells && bytes < batchBytes; looks++ {
 		next := samples[0]
 		samples = samples[1:]
-		schema, known := v.schemaOf(ctx, next.Image)
-		if known && schemas.spares(schema, next.Image.Info) {
-			v.findings.note(next, alike, result{})
+		schema, spared := v.spare(ctx, next.Image)
+		if spared != void {
+			v.findings.note(next, spared, result{})
 			continue
 		}
 		batch, bytes = append(batch, next), bytes+next.Image.Tail.Bytes()
-		if !known {
+		if schema == 0 {
 			continue
 		}
 		schemaOf[next] = schema
@@ -204,14 +203,30 @@ func (v *visit) rehearseSome(ctx context.Context, samples []*sample) ([]*sample,
 	return samples, err
 }
 
-// schemaOf reports false if the cell is to have its own trial whatever its schema. That will also find out if it cannot be read.
-func (v *visit) schemaOf(ctx context.Context, image engine.Image) (celldb.SchemaID, bool) {
-	// Safeguard: App.Check in every cell.
-	if known := v.known.Load(); known == nil || known.Checks || !v.findings.schemas.worthReading(image.Info) {
-		return celldb.SchemaID{}, false
+// spare returns the ruling on a cell that needs no trial, and otherwise void. It also returns the cell's schema, or zero if it has not learnt that.
+func (v *visit) spare(ctx context.Context, image engine.Image) (cellops.SchemaID, ruling) {
+	known, schemas, spared := v.known.Load(), v.findings.schemas, alike
+	schema := image.Info.SchemaID
+	if known == nil {
+		return schema, void
 	}
-	schema, err := v.findings.schemas.reader.Read(ctx, v.service.kernel.Pool, v.service.kernel.Engine.Open(ctx, image), image.Info.Bytes)
-	return schema, err == nil
+	// Safeguard: App.Check in every cell.
+	if known.Checks {
+		if !image.Cold || v.findings.cold.takes(image.Info, v.service.kernel.Limits) {
+			return schema, void
+		}
+		if spared = unchecked; !known.migrates(v.service.kernel.App.Migrations) {
+			return schema, spared
+		}
+	}
+	if schema == 0 && schemas.worthReading(image.Info) {
+		// If the cell cannot be read, its trial finds that out.
+		schema, _ = v.service.kernel.Pool.SchemaID(ctx, v.service.kernel.Engine.Open(ctx, image), image.Info.Bytes)
+	}
+	if schema != 0 && schemas.spares(schema, image.Info) {
+		return schema, spared
+	}
+	return schema, void
 }
 
 // lastLook rehearses what it quickly can of the cells that have changed. The handoff goes ahead without the rest,

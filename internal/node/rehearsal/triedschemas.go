@@ -3,7 +3,6 @@ package rehearsal
 import (
 	"sync"
 
-	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
@@ -14,18 +13,16 @@ const fruitlessLooks = 64
 // triedSchemas knows in which schemas a release's migrations have passed without touching a row.
 // The other cells of such a schema need no trial, if they have room.
 type triedSchemas struct {
-	reader celldb.SchemaReader
-
 	mu sync.Mutex
 	// fits has each schema that has had a trial, with the first Fits above zero, if there was one.
-	fits map[celldb.SchemaID]int64
+	fits map[cellops.SchemaID]int64
 	// gain has the cells that were spared, less those whose trials spoke for no other. It only decides whether to look:
 	// cells with equal counts of migrations may have different schemas.
 	gain map[cellops.Schema]int
 }
 
 func newTriedSchemas() *triedSchemas {
-	return &triedSchemas{fits: map[celldb.SchemaID]int64{}, gain: map[cellops.Schema]int{}}
+	return &triedSchemas{fits: map[cellops.SchemaID]int64{}, gain: map[cellops.Schema]int{}}
 }
 
 func (t *triedSchemas) worthReading(cell cellops.Info) bool {
@@ -35,7 +32,7 @@ func (t *triedSchemas) worthReading(cell cellops.Info) bool {
 }
 
 // spares reports whether a cell needs no trial, and counts it if so.
-func (t *triedSchemas) spares(schema celldb.SchemaID, cell cellops.Info) bool {
+func (t *triedSchemas) spares(schema cellops.SchemaID, cell cellops.Info) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Safeguard: sparing only a cell that has room.
@@ -46,7 +43,7 @@ func (t *triedSchemas) spares(schema celldb.SchemaID, cell cellops.Info) bool {
 	return true
 }
 
-func (t *triedSchemas) tried(schema celldb.SchemaID) bool {
+func (t *triedSchemas) tried(schema cellops.SchemaID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, tried := t.fits[schema]
@@ -54,7 +51,7 @@ func (t *triedSchemas) tried(schema celldb.SchemaID) bool {
 }
 
 // note takes in a cell's trial. A result that is zero, void or a failure has no Fits.
-func (t *triedSchemas) note(schema celldb.SchemaID, cell cellops.Info, r result) {
+func (t *triedSchemas) note(schema cellops.SchemaID, cell cellops.Info, r result) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if r.Fits == 0 && !r.Void {

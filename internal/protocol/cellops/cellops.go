@@ -36,9 +36,14 @@ type Info struct {
 	Commit uint64 `json:"commit"`
 	Wake   int64  `json:"wake,omitempty"`
 	Schema Schema `json:"-"`
+	// SchemaID is zero if the cell's last commit did not state one.
+	SchemaID SchemaID `json:"-"`
 	// OwesClose says that the cell has sockets whose end its app must hear of. So its next holder watches them although no gateway polls.
 	OwesClose bool `json:"-"`
 }
+
+// SchemaID is equal for cells in which migrations that touch no row have the same effect. It is stored, and is never zero.
+type SchemaID uint64
 
 // OldNoWake is what format 2, and a node of protocol 4, have as the wake time of a cell that has OwesClose and no timer.
 const OldNoWake int64 = 7_258_204_800_000/8192*8192 + 4097

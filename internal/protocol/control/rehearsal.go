@@ -98,6 +98,8 @@ type Tally struct {
 	Tried int `json:"tried"`
 	// Alike counts the cells among them that had no trial of their own: their migrations touch no row, and have passed in a cell of the same schema.
 	Alike int `json:"alike,omitempty"`
+	// Unchecked counts further ones that App.Check has not seen: no disk has all of them, and they were not in its sample of such cells.
+	Unchecked int `json:"unchecked,omitempty"`
 	// Failed counts those that fail on the new release every time, and never on the old.
 	Failed int `json:"failed,omitempty"`
 	// Excused counts those that failed on the old release too, or only now and then.

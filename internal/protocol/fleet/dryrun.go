@@ -37,6 +37,8 @@ type Trials struct {
 	Tried int `json:"tried"`
 	// Alike counts the cells among them that needed no trial of their own, since one with the same schema had passed.
 	Alike int `json:"alike,omitempty"`
+	// Unchecked counts further ones that App.Check has not seen: no disk has all of them, and they were not in its sample of such cells.
+	Unchecked int `json:"unchecked,omitempty"`
 	// Failed counts those that fail on the new program only, and Excused those that fail on the old too, or by chance.
 	Failed  int `json:"failed"`
 	Excused int `json:"excused"`

@@ -41,7 +41,8 @@ export function rehearsal({ rehearsal }) {
       h("tr", null, h("th", null, "On copies"), columns.map((name) => h("th.number.named", null, name))),
       rows.toSorted((a, b) => b.failed - a.failed).map((row) =>
         h(`tr.${row.failed ? "alarm" : ""}`, null, h("td.long", null, row.route), columns.map((name) => h("td.number", null, count(row[name])))))),
-    h("small", null, "Excused: it fails on the old release too, or by chance. Differed: it succeeds with another answer."));
+    h("small", null, "Excused: it fails on the old release too, or by chance. Differed: it succeeds with another answer." +
+      (rehearsal.cells?.unchecked ? ` App.Check samples the cells that are not whole on a disk, so it has not seen ${count(rehearsal.cells.unchecked)} of the cells.` : "")));
 }
 
 export function gate(status) {

@@ -176,6 +176,7 @@ func Total(all []*control.Rehearsal) fleet.Rehearsal {
 
 func sum(a fleet.Trials, b control.Tally) fleet.Trials {
 	return fleet.Trials{
-		Tried: a.Tried + b.Tried, Alike: a.Alike + b.Alike, Failed: a.Failed + b.Failed, Excused: a.Excused + b.Excused, Differed: a.Differed + b.Differed,
+		Tried: a.Tried + b.Tried, Alike: a.Alike + b.Alike, Unchecked: a.Unchecked + b.Unchecked,
+		Failed: a.Failed + b.Failed, Excused: a.Excused + b.Excused, Differed: a.Differed + b.Differed,
 	}
 }

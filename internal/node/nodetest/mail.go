@@ -70,8 +70,10 @@ func (w *World) Link() {
 	}
 }
 
+// RawFile reads a snapshot, since the node's own work may commit to the cell meanwhile.
 func (w *World) RawFile(cell string) []byte {
-	txn := Must(w.Begin(w.T.Context(), cell))
+	txn := Must(w.Kernel.Engine.Snapshot(w.T.Context(), cell))
+	defer txn.Close()
 	return Must(io.ReadAll(io.NewSectionReader(txn, 0, txn.Info().Bytes)))
 }
 

@@ -88,6 +88,7 @@ func (f *heavyFleet) moveByRanges(from, to *node) {
 		if restoring := f.report(from).Storage.Restoring + f.report(to).Storage.Restoring; restoring > 0 {
 			f.t.Errorf("%d cells are restoring", restoring)
 		}
+		f.Run(10 * time.Second)
 	}
 }
 
@@ -190,6 +191,35 @@ func TestAnErasureTakesACellsPagesOffTheDisk(t *testing.T) {
 		})))
 		if f.disk("h1").Mentions(row) {
 			t.Error("the row is still on the disk")
+		}
+	})
+}
+
+func TestNewCellsDoNotMakeColdOnesBeMergedAgain(t *testing.T) {
+	playTuned(t, func(s *simulation) { s.tuning.DiskBytes = 50_000 }, func(s *script) {
+		for i := range 6 {
+			s.must(s.rewrite(s.a, heavyCell(i), i, 100_000))
+			s.Run(20 * time.Second)
+		}
+		if reads := s.count(s.a, "GET", "packs/"); reads > 0 {
+			t.Errorf("the node has read packs %d times", reads)
+		}
+	})
+}
+
+func TestTheHeadsOfLargeCellsStayOnTheDisk(t *testing.T) {
+	playTuned(t, func(s *simulation) { s.tuning.DiskBytes = heavyDisk }, func(s *script) {
+		f := &heavyFleet{script: s}
+		for i := range 8 {
+			f.files[i], _ = randomFile(byte(i), 1<<20)
+			s.must(s.rewrite(s.a, heavyCell(i), i, 1<<20))
+			s.Run(20 * time.Second)
+		}
+		for i := range 8 {
+			f.readRow(s.a, i, 0)
+		}
+		if fetched := f.fetched(s.a); fetched > 0 {
+			t.Errorf("the heads took %d bytes", fetched)
 		}
 	})
 }

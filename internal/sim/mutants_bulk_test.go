@@ -13,7 +13,7 @@ func init() {
 		{removal{"a large commit that leaves other cells' commits in the log", "next.LogFrom)", "firstUnsaved)"}, seeds},
 		{removal{"dropping the cached blocks that a large commit changes", "b.cache.dropChanged(c.cell, c.single.Patch)", "_ = b"}, "TestALargeCommitIsReadAtOnceThroughTheCache"},
 		{removal{"naming a large commit's pack for the next revision", "h.record.Revision + 1", "h.record.Revision"}, "TestASweepThatBeganEarlierSparesALargeCommit"},
-		{removal{"sparing the pack of a large commit that is under way", "l.Value.Packs = append(l.Value.Packs, u.pack)", "_ = u"}, "TestAnErasureBesideALargeCommitSparesItsPack"},
+		{removal{"sparing the pack of a large commit that is under way", "l.Value.Packs = append(l.Value.Packs, u.packs...)", "_ = u"}, "TestAnErasureBesideALargeCommitSparesItsPack"},
 		{removal{"erasing the pack of an abandoned commit", "err = e.passAbandoned(h)", "_ = h"}, "TestAnErasureTakesThePackOfALargeCommitThatFailed"},
 		{removal{"no commit beside a large one of its cell", "h.uploads.has(c.name)", "false"}, "TestNoCommitPassesALargeOneOfItsCell"},
 		{removal{"a past with the large commits that are under way", "h.awaitUploads(ctx, s.span)", "nil"}, "TestThePastWaitsForALargeCommitThatIsStampedInIt"},

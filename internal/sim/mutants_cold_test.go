@@ -7,6 +7,7 @@ import (
 )
 
 func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
+	const spanning, beside = "TestACellThatIsTooLargeForOneObjectSpansPacks", "TestWritesAndSweepsGoOnBesideALongCompaction"
 	var cases []mutant.Case
 	for _, m := range []struct {
 		removal
@@ -21,6 +22,16 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"a range that stays partial on a node with room", " || h.stock.partial && !isWhole", ""}, "sim", "TestAMoveTakesTheWorkingSetAndReadsNothingFromTheStore"},
 		{removal{"a merge that keeps cold slices off the disk", "c.library.onDisk(m.layers)", "keepAll"}, "sim", "TestAWorkingSetOutlastsTheMergeOfItsPacks"},
 		{removal{"a disk that keeps what is read from memory", "w.shelf.Use(p.Pack, spanOf(part))", "_ = part"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
+		{removal{"leaving cold packs alone while a merge would gain nothing", "h.stock.partial", "false"}, "sim", "TestNewCellsDoNotMakeColdOnesBeMergedAgain"},
+		{removal{"a sequel that cuts nothing", "e.IsSequel()", "false"}, "sim", spanning},
+		{removal{"dividing a cell that is too large for one object", "open.Bytes > 0", "false"}, "sim", spanning},
+		{removal{"dividing a commit that is too large for one object", "c.books.MergedBytes", "0"}, "sim", spanning},
+		{removal{"one step for a commit in several packs", "p.IsSequel()", "false"}, "sim", spanning},
+		{removal{"keeping the packs that were added during a compaction", ", h.layers[len(job.layers):]", ""}, "sim", beside},
+		{removal{"sparing what a compaction that is under way has saved", "h.compaction != nil", "false"}, "sim", beside},
+		{removal{"an overdue compaction that takes the turn", "c.backlog(h) < 1 && ", ""}, "sim", "TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites"},
+		{removal{"a compaction that has ended before an erasure begins", "running != nil", "running != nil && false"}, "engine/owner", "TestTheTurnIsTakenOnlyOnceACompactionHasEnded"},
+		{removal{"history of what a commit in several packs cuts off", "p.Keep = d[0].Keep", ""}, "sim", spanning},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

@@ -56,6 +56,9 @@ func eachFresh(layers []pack.Layer, r keyspace.Range, visit func(cell string, s 
 			continue
 		}
 		for _, e := range l.Index.Within(r) {
+			if e.IsSequel() {
+				continue
+			}
 			steps, err := pack.Piece{Entry: e}.Steps()
 			if err != nil {
 				return err
@@ -114,8 +117,24 @@ type packed struct {
 	merged []pack.Piece
 	// before is the cell after merged.
 	before cellops.Info
-	fresh  []pack.Piece
+	fresh  []freshDelta
 	steps  [][]pack.Step // of each of fresh
+}
+
+// freshDelta is a fresh pack's piece, and its sequels.
+type freshDelta []pack.Piece
+
+// withWindow returns one piece that does to a window what the whole delta does.
+func (d freshDelta) withWindow(number int64) pack.Piece {
+	p := d[0]
+	for _, sequel := range d[1:] {
+		if sequel.FirstWindow <= number {
+			p = sequel
+		}
+	}
+	// Safeguard: history of what a commit in several packs cuts off.
+	p.Keep = d[0].Keep
+	return p
 }
 
 func tell(cell string, pieces []pack.Piece) (packed, error) {
@@ -125,11 +144,16 @@ func tell(cell string, pieces []pack.Piece) (packed, error) {
 			s.merged, s.before = append(s.merged, p), after(cell, p.Delta)
 			continue
 		}
+		// Safeguard: one step for a commit in several packs.
+		if last := len(s.fresh) - 1; p.IsSequel() && last >= 0 {
+			s.fresh[last] = append(s.fresh[last], p)
+			continue
+		}
 		steps, err := p.Steps()
 		if err != nil {
 			return s, err
 		}
-		s.fresh, s.steps = append(s.fresh, p), append(s.steps, steps)
+		s.fresh, s.steps = append(s.fresh, freshDelta{p}), append(s.steps, steps)
 	}
 	return s, nil
 }
@@ -141,7 +165,7 @@ func after(cell string, d patch.Delta) cellops.Info {
 // overwritten lists the windows in which a step may have replaced or cut off bytes. Appended bytes replace none.
 func (s packed) overwritten() (numbers []int64) {
 	size := s.before.Bytes
-	for i, p := range s.fresh {
+	for i, pieces := range s.fresh {
 		var largest int64
 		for _, step := range s.steps[i] {
 			for number := step.Keep / pack.BlockSize; step.Keep < size && number < pack.Blocks(size); number++ {
@@ -149,13 +173,15 @@ func (s packed) overwritten() (numbers []int64) {
 			}
 			largest, size = max(largest, size), step.Size
 		}
-		blocks := p.Blocks
-		if p.Trail != nil {
-			blocks = p.Trail.Blocks
-		}
-		for _, b := range blocks {
-			if b.Number < pack.Blocks(largest) {
-				numbers = append(numbers, b.Number)
+		for _, p := range pieces {
+			blocks := p.Blocks
+			if p.Trail != nil {
+				blocks = p.Trail.Blocks
+			}
+			for _, b := range blocks {
+				if b.Number < pack.Blocks(largest) {
+					numbers = append(numbers, b.Number)
+				}
 			}
 		}
 	}
@@ -167,7 +193,7 @@ func (s packed) overwritten() (numbers []int64) {
 func (s packed) undo(number int64, fetch pack.Fetch) (strokes []pack.Stroke, _ error) {
 	var steps []patch.Patch
 	for i, p := range s.fresh {
-		patches, err := p.Replay(s.steps[i], number, fetch)
+		patches, err := p.withWindow(number).Replay(s.steps[i], number, fetch)
 		if err != nil {
 			return nil, err
 		}

@@ -29,6 +29,8 @@ type shop struct {
 	packs     map[lease.Pack][]byte
 	parts     map[lease.Archive][]byte
 	partBytes int
+	// packBytes, unless zero, divides merges and large commits.
+	packBytes int64
 }
 
 func newShop(partBytes int) *shop {
@@ -67,15 +69,33 @@ func (s *shop) compact(from int) {
 	if from = min(from, s.lease.Value.FirstFresh()); from == len(s.Layers) {
 		return
 	}
-	var data bytes.Buffer
-	merged := testkit.Must(pack.Compact(&data, s.lease, s.Layers[from:], pack.Cells(s.Layers[from:], s.lease.Value.Range), s.fetch))
+	for slices.ContainsFunc(s.Layers[from].Index, pack.Entry.IsSequel) { // The packs of one merge stay together.
+		from--
+	}
+	after, merging := s.lease, s.Layers[from:]
 	a := Archiver{After: s.lease, Layers: s.Layers, Fetch: s.fetch, PartBytes: s.partBytes, Save: func(name lease.Archive, data []byte) error {
 		s.parts[name] = data
 		return nil
 	}}
 	revision := testkit.Must(a.Extend(s.catalog, 0)).Revise(s.lease, 0, 0)
 	s.catalog, s.lease.Value.History = testkit.Must(DecodeCatalog(revision.Catalog, revision.Data)), revision.History
-	s.name(from, merged.Pack, data.Bytes())
+	for i, group := range pack.Divide(merging, after.Value.Range, s.packBytes) {
+		var data bytes.Buffer
+		merged := testkit.Must(pack.Compact(&data, after, merging, group, s.fetch))
+		s.name(from+i, merged.Pack, data.Bytes())
+	}
+}
+
+// packLast saves the last commit as a large one.
+func (s *shop) packLast() {
+	last := s.Tail[len(s.Tail)-1]
+	s.Tail = s.Tail[:len(s.Tail)-1]
+	s.checkpoint()
+	for _, part := range (pack.Single{Delta: last}).Divide(s.packBytes) {
+		var data bytes.Buffer
+		written := testkit.Must(part.Write(&data, s.lease))
+		s.name(len(s.Layers), written.Pack, data.Bytes())
+	}
 }
 
 func (s *shop) open(at cellops.Point) (r Record, _ error) {
@@ -144,6 +164,7 @@ func (l life) at(p cellops.Point) (file []byte, changed bool) {
 func live(t *rapid.T) (*shop, map[string]*life, []cellops.Point) {
 	s, lives := newShop(rapid.SampledFrom([]int{1, 1000, 1 << 30}).Draw(t, "part")), map[string]*life{}
 	todo, size := map[string][]patch.Patch{}, rapid.SampledFrom([]int{100, 5 * pack.BlockSize / 2}).Draw(t, "size")
+	s.packBytes = rapid.SampledFrom([]int64{0, 1, pack.BlockSize}).Draw(t, "pack")
 	var turns []string
 	for _, cell := range []string{"a", "b"} {
 		lives[cell] = &life{files: [][]byte{nil}}
@@ -164,6 +185,9 @@ func live(t *rapid.T) (*shop, map[string]*life, []cellops.Point) {
 		now.At += rapid.SampledFrom([]int64{0, 1, 1, 1, -1}).Draw(t, "seconds")
 		now.Release += rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "releases")
 		points = append(points, cellops.Point{At: now.Time()}, cellops.Point{BeforeRelease: now.Release})
+		if rapid.IntRange(0, 3).Draw(t, "large") == 3 {
+			s.packLast()
+		}
 		if rapid.IntRange(0, 3).Draw(t, "checkpoint") == 3 {
 			s.checkpoint()
 			if from := rapid.IntRange(0, 2*len(s.Layers)).Draw(t, "compact"); from < len(s.Layers) {

@@ -29,7 +29,7 @@ type Past struct {
 
 // replay stands for the first count steps of a piece.
 type replay struct {
-	piece pack.Piece
+	piece freshDelta
 	steps []pack.Step
 	count int
 }
@@ -38,7 +38,7 @@ type replay struct {
 func (p Past) Finish(window []byte, number int64, fetch pack.Fetch, read Read) error {
 	patches := p.tail
 	if p.partly.count > 0 {
-		all, err := p.partly.piece.Replay(p.partly.steps, number, fetch)
+		all, err := p.partly.piece.withWindow(number).Replay(p.partly.steps, number, fetch)
 		if err != nil {
 			return err
 		}

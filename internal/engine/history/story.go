@@ -189,7 +189,7 @@ func (s Story) after(commits uint64) Past {
 			past.partly = replay{p, s.steps[n], i}
 			return past
 		}
-		past.Pieces = append(past.Pieces, p)
+		past.Pieces = append(past.Pieces, p...)
 	}
 	for _, d := range s.tail[:commits] {
 		past.Info, past.tail = after(past.Info.Name, d), append(past.tail, d.Patch)

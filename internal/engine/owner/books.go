@@ -131,7 +131,7 @@ func cellsOf(h *holding, layers []pack.Layer) (map[string]*cell, error) {
 				c = &cell{name: entry.Cell}
 				cells[entry.Cell] = c
 			}
-			if !c.follow(entry.Delta) {
+			if isSequel := entry.IsSequel(); isSequel && c.commit != entry.To || !isSequel && !c.follow(entry.Delta) {
 				return nil, fmt.Errorf("%w: %s goes on from a commit that no earlier pack has", record.ErrDamaged, l.Pack.Key())
 			}
 		}

@@ -1,9 +1,6 @@
 package owner
 
 import (
-	"context"
-	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,11 +62,10 @@ func (c *compactor) due(h *holding) (int, bool) {
 	}
 	l := h.record.Value
 	retention := c.archivist.retention()
-	// The next large commit would interrupt the merge.
-	if (len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil) && !pack.Overdue(l, h.liveBytes) {
-		return 0, false
-	}
-	from, due := pack.CompactFrom(l, h.liveBytes, c.checkpointer.flooded())
+	flood := c.checkpointer.flooded() || len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil
+	from, due := pack.CompactFrom(l, h.liveBytes, flood)
+	// Safeguard: leaving cold packs alone while a merge would gain nothing.
+	due = due && !(h.stock.partial && pack.Lean(l, h.liveBytes))
 	if first, old := retention.CompactFrom(l); old && (!due || first < from) {
 		from, due = first, true
 	}
@@ -96,90 +92,34 @@ func (c *compactor) tryUnlessFailing(h *holding) {
 }
 
 func (c *compactor) try(h *holding) {
-	if !h.tryTurn() {
+	job := c.begin(h)
+	if job == nil {
 		return
 	}
-	defer h.endTurn()
-	ctx, abandon := context.WithCancel(h.tenure)
-	defer abandon()
-	changeRest([]*holding{h}, func(r *rest) { r.abandon = abandon })
-	if from, due := c.due(h); due {
-		began := c.clock.Now()
-		if err := c.compact(ctx, h, from); err != nil && ctx.Err() == nil {
-			c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(err))
-			now := c.clock.Now()
-			changeRest([]*holding{h}, func(r *rest) { r.extend(now + max(restAfterFailure, restPerFailedWork*(now-began))) })
-		}
+	defer job.end(h)
+	began := c.clock.Now()
+	if err := c.runBesideTurn(h, job); err != nil && job.ctx.Err() == nil {
+		c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(err))
+		now := c.clock.Now()
+		changeRest([]*holding{h}, func(r *rest) { r.extend(now + max(restAfterFailure, restPerFailedWork*(now-began))) })
 	}
 }
 
-// compact replaces h's packs from a position on with their merge, and revises its history. The caller has the turn.
-func (c *compactor) compact(ctx context.Context, h *holding, from int) error {
-	h.mu.Lock()
-	current, layers := h.record, h.layers
-	h.mu.Unlock()
-	next, kept, fetch := current.Value, layers, c.library.fetchInOrder(ctx, layers, from)
-	if from == len(layers) {
-		layers = nil
-	} else {
-		next.Packs, kept = slices.Clone(next.Packs[:from]), slices.Clone(layers[:from])
-		// Safeguard: dividing a merge that is too large for one object.
-		for _, cells := range pack.Divide(layers[from:], h.span, c.MergedBytes) {
-			merged, err := c.merge(ctx, merge{current, layers[from:], cells, fetch, &h.waits, h.isPartial()})
-			if err != nil {
-				return err
-			}
-			next.Packs, kept = append(next.Packs, merged.Pack), append(kept, merged)
-		}
+// begin returns nil unless a compaction is due, and may begin. Otherwise the caller has the turn.
+func (c *compactor) begin(h *holding) *compaction {
+	if !h.tryTurn() {
+		return nil
 	}
-	revision, err := c.archivist.revise(ctx, current, layers, fetch)
-	if err != nil {
-		return err
+	job := h.beginCompaction()
+	if job == nil {
+		h.endTurn()
+		return nil
 	}
-	replaced := current.Value.Packs[from:]
-	// Safeguard: naming a volume in the swap that merges its packs.
-	next.History = revision.History
-	if current, err = h.amend(c.life, current, next); err != nil {
-		return err
+	var due bool
+	if job.from, due = c.due(h); !due {
+		job.end(h)
+		h.endTurn()
+		return nil
 	}
-	h.mu.Lock()
-	h.record, h.layers = current, kept
-	h.forgetGone()
-	h.mu.Unlock()
-	c.sweeper.replaced(h.sweepable(), replaced, revision.Dropped)
-	return nil
-}
-
-// merge is what one pack of a compaction is made from.
-type merge struct {
-	after  lease.Record
-	layers []pack.Layer
-	cells  []string
-	fetch  pack.Fetch
-	waits  *storeWaits
-	// partial is that of the range's stock.
-	partial bool
-}
-
-// merge saves one pack. It merges once to learn the pack's name and size, and the upload merges again what the disk has not kept.
-func (c *compactor) merge(ctx context.Context, m merge) (pack.Layer, error) {
-	keep := keepAll
-	if m.partial {
-		// Safeguard: a merge that keeps cold slices off the disk.
-		keep = c.library.onDisk(m.layers)
-	}
-	merged, err := c.library.draft(ctx, keep, func(to io.Writer) (pack.Layer, error) {
-		return pack.Compact(to, m.after, m.layers, m.cells, m.fetch)
-	})
-	if err != nil {
-		return merged, err
-	}
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	// The pack is about to be the only copy of its cells, and the disk may lie. So each block is verified on its way to the store.
-	body := orGiveUp{pack.Remake(merged, m.layers, c.library.fetchCopied, m.fetch), giveUp}
-	if err = c.library.uploadUnlessRefused(ctx, merged.Pack, body, m.waits); err != nil {
-		c.library.shelf.Drop(merged.Pack)
-	}
-	return merged, err
+	return job
 }

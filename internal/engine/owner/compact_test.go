@@ -68,3 +68,22 @@ func TestAMergeSavesTheRightBytesSoonWhateverItsDiskDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTurnIsTakenOnlyOnceACompactionHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHolding(&life{ctx: t.Context(), clock: clock.System()}, lease.Record{}, lease.Node{})
+		defer h.end()
+		h.tryTurn()
+		taken := make(chan bool, 1)
+		go func() { taken <- h.takeTurn(t.Context()) }()
+		synctest.Wait()
+		job := h.beginCompaction() // It has missed the interruption.
+		h.endTurn()
+		if synctest.Wait(); len(taken) > 0 || job.ctx.Err() == nil {
+			t.Error("the turn was taken beside the compaction, or that was not told to stop")
+		}
+		if job.end(h); !<-taken {
+			t.Error("the turn was not taken")
+		}
+	})
+}

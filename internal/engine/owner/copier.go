@@ -40,12 +40,14 @@ type copier struct {
 	copied   atomic.Int64
 	// peerFactor is as in control.Order.
 	peerFactor atomic.Int64
-	// outgrown says that the held ranges' packs were too large for the disk when warm last looked.
+	// outgrown says that the packs of the held and the coming ranges were too large for the disk when warm last looked.
 	outgrown atomic.Bool
 
 	mu      sync.Mutex
 	running map[lease.Pack]*task
 	failed  map[lease.Pack]failure
+	// coming has the packs of ranges that are on their way, and until when they count.
+	coming map[lease.Pack]time.Duration
 	// partialGivers has the Partial of each node's last Notice.
 	partialGivers map[string]bool
 }
@@ -66,6 +68,7 @@ func newCopier(l *life, t *table, s *shelf.Shelf) *copier {
 	return &copier{
 		life: l, table: t, shelf: s, budget: bytebudget.New(l.clock, firstBudget, 4*copyChunk),
 		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{}, partialGivers: map[string]bool{},
+		coming: map[lease.Pack]time.Duration{},
 	}
 }
 

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"io"
+	"time"
 
 	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/pack"
@@ -37,37 +38,52 @@ func (l *library) onDisk(layers []pack.Layer) sliceFilter {
 	}
 }
 
-// draft makes a pack by calling write, and leaves its index and some of its slices on the shelf for a lease to name.
-func (l *library) draft(ctx context.Context, keep sliceFilter, write func(io.Writer) (pack.Layer, error)) (pack.Layer, error) {
-	draft := l.shelf.Draft()
-	made, err := write(packDraft{ctx, draft, keep})
+// packDraft is a pack.Observer that leaves a new pack's index, and some of its slices, on the shelf.
+type packDraft struct {
+	ctx  context.Context
+	keep sliceFilter
+	// spool has the other slices kept too, until trim.
+	spool bool
+
+	draft *shelf.Draft
+	kept  sparse.Pages
+}
+
+// make makes the pack by calling write. Its copy then waits for a lease to name it.
+func (d *packDraft) make(local *shelf.Shelf, write func(io.Writer) (pack.Layer, error)) (pack.Layer, error) {
+	d.draft = local.Draft()
+	made, err := write(d)
 	if err != nil {
-		draft.Discard()
+		d.draft.Discard()
 		return made, err
 	}
-	draft.Finish(made.Pack)
-	l.shelf.Keep([]lease.Pack{made.Pack}, offerStands)
+	d.draft.Finish(made.Pack)
+	local.Keep([]lease.Pack{made.Pack}, draftKept)
 	return made, nil
 }
 
-// packDraft is a pack.Observer.
-type packDraft struct {
-	ctx   context.Context
-	draft *shelf.Draft
-	keep  sliceFilter
+// draftKept is enough for the rest of the largest merge. One that fails drops its copies itself.
+const draftKept = time.Hour
+
+func (d *packDraft) want(span sparse.Span) {
+	d.kept.Add(span)
+	d.draft.Want(span)
 }
 
-func (d packDraft) BeforeBlock(cell string, b pack.Block) {
+func (d *packDraft) BeforeBlock(cell string, b pack.Block) {
 	for part := range b.Parts(d.keep(cell, b)) {
-		d.draft.Want(spanOf(part))
+		d.want(spanOf(part))
+	}
+	if d.spool {
+		d.draft.Want(spanOf(b))
 	}
 }
 
-func (d packDraft) BeforeIndex(offset, length int64) {
-	d.draft.Want(sparse.Span{From: offset, To: offset + length})
+func (d *packDraft) BeforeIndex(offset, length int64) {
+	d.want(sparse.Span{From: offset, To: offset + length})
 }
 
-func (d packDraft) Write(data []byte) (int, error) {
+func (d *packDraft) Write(data []byte) (int, error) {
 	if err := context.Cause(d.ctx); err != nil {
 		return 0, err
 	}

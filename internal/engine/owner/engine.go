@@ -116,7 +116,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	janitor := &janitor{life: l, table: table}
 	inUse := &workingSets{life: l, table: table, cache: books.cache, shelf: local}
 	tidyShelf := func() {
-		inUse.noteReuse()
+		inUse.advise()
 		library.tidy(table.packs())
 		// In a flood the disk may be what writes wait for, and the packs are merged and deleted soon after.
 		if !checkpointer.flooded() {

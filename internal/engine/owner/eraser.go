@@ -144,7 +144,7 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 		return pack.Pieces(h.layers, cell)
 	}
 	if err == nil && slices.ContainsFunc(cells, func(cell string) bool { return !tidy(pieces(cell), h.lease().Value) }) {
-		err = e.compactor.compact(ctx, h, 0)
+		err = e.compactor.compactAll(ctx, h)
 	}
 	if err == nil {
 		// Safeguard: erasing the pack of an abandoned commit.
@@ -175,7 +175,7 @@ func (e *eraser) passAbandoned(h *holding) error {
 
 // tidy reports whether a cell's pieces have only its present bytes, and no other lease names them.
 func tidy(pieces []pack.Piece, l lease.Lease) bool {
-	if len(pieces) != 1 {
+	if pieces = slices.DeleteFunc(pieces, pack.Piece.IsSequel); len(pieces) != 1 {
 		return len(pieces) == 0
 	}
 	p := pieces[0]

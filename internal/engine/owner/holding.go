@@ -68,6 +68,8 @@ type holding struct {
 	feed      feed
 	uploads   uploads
 	stock     stock
+	// compaction is the one that runs beside the turn, or nil.
+	compaction *compaction
 	// legacy is set while the lease lags the mark that gave the range to this node. Then record has the lease as it will be, but for its last pack.
 	legacy *legacy
 	// markFrom is no later than the slot of the mark that gives the range away, once it is closed.
@@ -156,10 +158,21 @@ func (h *holding) takeTurn(ctx context.Context) bool {
 	h.mu.Lock()
 	h.rest.interrupt()
 	h.mu.Unlock()
-	return h.awaitTurn(ctx)
+	if !h.awaitTurn(ctx) {
+		return false
+	}
+	h.mu.Lock()
+	running := h.compaction
+	h.mu.Unlock()
+	// Safeguard: a compaction that has ended before an erasure begins.
+	if running != nil && !running.stop(ctx) {
+		h.endTurn()
+		return false
+	}
+	return true
 }
 
-// awaitTurn is takeTurn that lets a compaction finish.
+// awaitTurn is takeTurn for one who only adds packs. A compaction may go on beside that.
 func (h *holding) awaitTurn(ctx context.Context) bool {
 	select {
 	case h.turn <- struct{}{}:

@@ -11,36 +11,61 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// readAheadBytes is shared among the packs that a compaction has last read from the store, up to readAheadShares of them.
-const readAheadBytes, readAheadShares = 16 << 20, 64
+// readAheadBytes is shared among the packs that a compaction reads from the store.
+const readAheadBytes = 16 << 20
 
-// fetchInOrder is fetchBlocks for a compaction, which goes through the layers from start to end. It reads all of those from a position on,
-// and only what commits have overwritten of those before. What it reads is no more likely to be used than before, so the disk keeps none of it.
-func (l *library) fetchInOrder(ctx context.Context, layers []pack.Layer, mergedFrom int) pack.Fetch {
-	ahead, share := map[lease.Pack]patch.Extent{}, cmp.Or(l.ReadAheadBytes, readAheadBytes)/int64(min(max(len(layers), 1), readAheadShares))
-	var order []lease.Pack
-	return func(p lease.Pack, b pack.Block) ([]byte, error) {
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		}
-		span, last := spanOf(b), ahead[p]
-		if data := cut(last, span); b.Verify(data) == nil {
-			return data, nil
-		}
-		if data, err := l.readCopy(p, span, b.Verify); err == nil {
-			return data, nil
-		}
-		merged := slices.ContainsFunc(layers[mergedFrom:], func(l pack.Layer) bool { return l.Pack == p })
-		read, err := l.readStore(ctx, p, readAhead(p, span, sparse.Span{From: last.Offset, To: last.End()}, share, merged))
-		if err != nil {
-			return nil, err
-		}
-		order = append(slices.DeleteFunc(order, func(other lease.Pack) bool { return other == p }), p)
-		if ahead[p] = read; len(order) > readAheadShares {
-			delete(ahead, order[0])
-			order = order[1:]
-		}
-		return cut(read, span), b.Verify(cut(read, span))
+// inOrder reads for a compaction, which goes through some layers from start to end. What it reads
+// is no more likely to be used than before, so the disk keeps none of it.
+type inOrder struct {
+	*library
+	ctx context.Context
+	// It reads all of the merged layers, and only what commits have overwritten of the others.
+	merged        []pack.Layer
+	budget, share int64
+	// ahead has the last read of each pack in order, which has the pack that was read last at its end.
+	ahead map[lease.Pack]patch.Extent
+	order []lease.Pack
+	bytes int64
+}
+
+// fetchInOrder is fetchBlocks for a compaction that merges the layers from a position on.
+func (l *library) fetchInOrder(ctx context.Context, layers []pack.Layer, from int) pack.Fetch {
+	r := &inOrder{library: l, ctx: ctx, merged: layers[from:], budget: cmp.Or(l.ReadAheadBytes, readAheadBytes), ahead: map[lease.Pack]patch.Extent{}}
+	r.share = r.budget / int64(max(len(layers), 1))
+	return r.fetch
+}
+
+func (r *inOrder) fetch(p lease.Pack, b pack.Block) ([]byte, error) {
+	if r.ctx.Err() != nil {
+		return nil, context.Cause(r.ctx)
+	}
+	span, last := spanOf(b), sparse.Span{From: r.ahead[p].Offset, To: r.ahead[p].End()}
+	if data := cut(r.ahead[p], span); data != nil && b.Verify(data) == nil {
+		return data, nil
+	}
+	if data, err := r.readCopy(p, span, b.Verify); err == nil {
+		return data, nil
+	}
+	share := r.share
+	if len(r.order) > 0 && r.order[len(r.order)-1] == p { // It has the store to itself, as the packs of a cell that only grows do in turn.
+		share = max(share, min(4*last.Len(), r.budget/2))
+	}
+	isMerged := slices.ContainsFunc(r.merged, func(l pack.Layer) bool { return l.Pack == p })
+	read, err := r.readStore(r.ctx, p, readAhead(p, span, last, share, isMerged))
+	if err != nil {
+		return nil, err
+	}
+	r.keep(p, read)
+	return cut(read, span), b.Verify(cut(read, span))
+}
+
+// keep makes room for a pack's last read by dropping those of the packs that were read longest ago.
+func (r *inOrder) keep(p lease.Pack, read patch.Extent) {
+	r.bytes += int64(len(read.Data) - len(r.ahead[p].Data))
+	r.ahead[p], r.order = read, append(slices.DeleteFunc(r.order, func(other lease.Pack) bool { return other == p }), p)
+	for ; r.bytes > r.budget && len(r.order) > 1; r.order = r.order[1:] {
+		r.bytes -= int64(len(r.ahead[r.order[0]].Data))
+		delete(r.ahead, r.order[0])
 	}
 }
 

@@ -3,11 +3,11 @@ package owner
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -16,11 +16,15 @@ import (
 	"sluice.dev/sluice/internal/engine/patch"
 )
 
-// overduePause is long enough for the compactor to find a range's turn free.
-const overduePause = 2 * tick
+const (
+	// overduePause is long enough for the compactor to find a range's turn free.
+	overduePause = 2 * tick
+	// Before its range's merging is overdue, a large commit is slowed by up to backlogPause, so that it seldom comes to that.
+	backlogPause = 1500 * time.Millisecond
+)
 
 // largeCommit is a commit that skips the log, where all later ones and the heartbeat would wait behind it.
-// It is uploaded as a pack of its own, and its commit point is the swap that adds that pack to the lease.
+// It is uploaded as a pack of its own, or several, and its commit point is the swap that adds those to the lease.
 //
 // Only the swap needs the range's turn. So the range is checkpointed, and takes other large commits, during the
 // upload. It may also move or split, which ends the upload with no effect. journal/large-commits.md has the reasons.
@@ -29,6 +33,8 @@ type largeCommit struct {
 	single pack.Single
 	// leading has the emptying of the cell, if that is saved with it or not at all.
 	leading []patch.Delta
+	// written is the size of the blocks so far.
+	written int64
 }
 
 // IsLarge reports whether a change is too large for the log.
@@ -97,19 +103,29 @@ func (t *txn) beginLarge(change *engine.Change) (*largeCommit, error) {
 	return c, nil
 }
 
-// upload saves the pack, and leaves a copy on the shelf if it can.
-func (c *largeCommit) upload() (pack.Layer, error) {
+// upload saves the packs.
+func (c *largeCommit) upload() (added []pack.Layer, _ error) {
+	// Safeguard: dividing a commit that is too large for one object.
+	for _, part := range c.single.Divide(c.books.MergedBytes) {
+		layer, err := c.uploadPart(part)
+		if err != nil {
+			return nil, err
+		}
+		added = append(added, layer)
+	}
+	return added, nil
+}
+
+// uploadPart saves one pack, and leaves a copy on the shelf if it can.
+func (c *largeCommit) uploadPart(part pack.Single) (pack.Layer, error) {
 	library := c.books.library
 	ctx, giveUp := context.WithCancelCause(c.holding.tenure)
 	defer giveUp(nil)
-	added, err := c.write(ctx)
+	added, err := c.write(ctx, part)
 	if err != nil {
 		return added, err
 	}
-	if added.Pack.Size > bucket.MaxObjectBytes {
-		return added, fmt.Errorf("%w: the commit is larger than an object may be", engine.ErrFull)
-	}
-	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{c.single.Remake(added, library.fetchCopied), giveUp}, &c.holding.waits)
+	err = library.uploadUnlessRefused(ctx, added.Pack, orGiveUp{part.Remake(added, library.fetchCopied), giveUp}, &c.holding.waits)
 	if errors.Is(err, bucket.ErrRefused) {
 		c.books.Log.Warn("the store refuses a large commit", "range", c.holding.span, "error", err)
 		err = engine.ErrOverloaded // The client may try again, as it would if its write had waited in the log.
@@ -118,51 +134,54 @@ func (c *largeCommit) upload() (pack.Layer, error) {
 }
 
 // write learns the pack's size and sum, and names it.
-func (c *largeCommit) write(ctx context.Context) (pack.Layer, error) {
+func (c *largeCommit) write(ctx context.Context, part pack.Single) (pack.Layer, error) {
 	h, library := c.holding, c.books.library
 	// Of a file that is larger than the disk, the disk keeps only the start.
 	room := library.shelf.Capacity() / 2
-	return library.draft(ctx, func(_ string, b pack.Block) pack.SliceSet {
-		if b.Offset >= room && (h.isPartial() || !library.shelf.Fits(pack.BlockSize)) {
+	draft := &packDraft{ctx: ctx, keep: func(_ string, b pack.Block) pack.SliceSet {
+		if c.written += int64(b.Length); c.written > room && (h.isPartial() || !library.shelf.Fits(pack.BlockSize)) {
 			return 0
 		}
 		return pack.AllSlices
-	}, func(to io.Writer) (added pack.Layer, err error) {
-		if added, err = c.single.Write(to, h.lease()); err == nil {
+	}}
+	return draft.make(library.shelf, func(to io.Writer) (added pack.Layer, err error) {
+		if added, err = part.Write(to, h.lease()); err == nil {
 			added.Pack = h.nameUpload(c.info.Name, added.Pack)
 		}
 		return added, err
 	})
 }
 
-// takeTurn gets the range's long turn, once the cell's earlier commits are saved. A compaction gives way to it, unless
-// that is overdue: each large commit adds a pack, so a stream of them must slow down for as long as their merges take.
+// takeTurn gets the range's long turn, once the cell's earlier commits are saved. Each large commit
+// adds a pack, so a stream of them slows down as their merging falls behind, and waits for it once it is overdue.
 func (c *largeCommit) takeTurn() error {
 	b, h := c.books, c.holding
 	h.mu.Lock()
-	savedBy, overdue := c.cell.savedBy, pack.Overdue(h.record.Value, h.liveBytes)
+	savedBy := c.cell.savedBy
 	h.mu.Unlock()
 	// Safeguard: a large commit waits for its cell's earlier ones.
 	if err := b.journal.Saved(h.tenure, savedBy); err != nil {
 		return err
 	}
-	take := h.takeTurn
+	backlog := b.backlog(h)
+	pause, overdue := time.Duration(backlog*float64(backlogPause)), backlog >= 1
 	// Safeguard: large commits wait for an overdue compaction.
 	if overdue {
 		_ = clock.Sleep(h.tenure, b.clock, overduePause) // The wait for the turn sees the end too.
-		take = h.awaitTurn
+	} else if 0 < pause && pause < backlogPause {
+		_ = clock.Sleep(h.tenure, b.clock, pause)
 	}
-	if !h.takeLongTurn(take) {
+	if !h.takeLongTurn(h.awaitTurn) {
 		return context.Cause(h.tenure)
 	}
 	return nil
 }
 
-// swap adds the pack to the lease. The log is applied after all packs, so if the cell has commits there, the same swap
+// swap adds the packs to the lease. The log is applied after all packs, so if the cell has commits there, the same swap
 // checkpoints the range. So it does if a checkpoint is due, since a stream of large commits leaves the turn to no other.
 // It also does if the range has shrunk, or else each large commit would call for a merge that frees nothing.
 // The caller has the turn. After an error the engine has stopped, and the swap may yet land.
-func (c *largeCommit) swap(added pack.Layer) error {
+func (c *largeCommit) swap(added []pack.Layer) error {
 	b, h := c.books, c.holding
 	firstUnsaved, _ := b.journal.Progress()
 	h.mu.Lock()
@@ -171,19 +190,22 @@ func (c *largeCommit) swap(added pack.Layer) error {
 	// Safeguard: packing a deletion before the merge that it calls for.
 	due := len(saved) > 0 && (h.checkpointDue || pack.Shrunk(current.Value, h.liveBytes))
 	h.mu.Unlock()
-	next, layers := current.Value, []pack.Layer{added}
+	next, layers := current.Value, added
 	// Safeguard: packing a cell's commits before a large one.
 	if logged || due || len(c.leading) > 0 {
 		earlier, err := b.savePack(h, current, append(deltasOf(saved), c.leading...))
 		if err != nil {
 			return err
 		}
-		next, layers = next.Checkpoint(earlier.Pack, firstUnsaved), []pack.Layer{earlier, added}
+		next, layers = next.Checkpoint(earlier.Pack, firstUnsaved), append([]pack.Layer{earlier}, added...)
 	} else {
 		saved = nil
 	}
-	// Safeguard: a large commit that leaves other cells' commits in the log.
-	current, err := h.amend(b.life, current, next.Checkpoint(added.Pack, next.LogFrom))
+	for _, layer := range added {
+		// Safeguard: a large commit that leaves other cells' commits in the log.
+		next = next.Checkpoint(layer.Pack, next.LogFrom)
+	}
+	current, err := h.amend(b.life, current, next)
 	if err != nil {
 		return err
 	}
@@ -209,7 +231,9 @@ func (c *largeCommit) abandon(cause error) error {
 	h.mu.Lock()
 	unwanted := h.uploads.abandon(c.info.Name)
 	h.mu.Unlock()
-	c.books.library.shelf.Drop(unwanted)
+	for _, p := range unwanted {
+		c.books.library.shelf.Drop(p)
+	}
 	if h.tenure.Err() != nil {
 		return c.books.table.movedError()
 	}

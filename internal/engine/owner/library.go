@@ -143,8 +143,15 @@ func (l *library) cellBytes(ctx context.Context, pieces []pack.Piece, tail []pat
 		return nil, nil
 	}
 	saved := make([]patch.Patch, len(pieces))
-	err := l.eachPack(len(pieces), func(i int) lease.Pack { return pieces[i].Pack }, func(i int) (err error) {
-		saved[i], err = pieces[i].Read(from/pack.BlockSize, pack.SlicesOf(from, to), l.fetchBlocks(ctx))
+	var stored []int // Of a large cell's many pieces, few have a block in any one window.
+	for i := range pieces {
+		saved[i] = pieces[i].Patch
+		if _, has := pieces[i].Block(from / pack.BlockSize); has {
+			stored = append(stored, i)
+		}
+	}
+	err := l.eachPack(len(stored), func(i int) lease.Pack { return pieces[stored[i]].Pack }, func(i int) (err error) {
+		saved[stored[i]], err = pieces[stored[i]].Read(from/pack.BlockSize, pack.SlicesOf(from, to), l.fetchBlocks(ctx))
 		return err
 	})
 	if err != nil {
@@ -219,6 +226,7 @@ func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
 }
 
 func (l *library) parseAhead(ctx context.Context, p lease.Pack) {
+	l.copier.foresee(p)
 	if index, err := l.index(ctx, p); err == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -50,7 +50,7 @@ func mergeAll(ctx context.Context, e *Engine) {
 	h := e.table.find(keyspace.HashOf("a"))
 	h.takeTurn(ctx)
 	defer h.endTurn()
-	succeed(0, e.eraser.compactor.compact(ctx, h, 0))
+	succeed(0, e.eraser.compactor.compactAll(ctx, h))
 }
 
 func TestASnapshotShowsItsCellAsItWasWhateverFollows(t *testing.T) {

@@ -19,6 +19,8 @@ import (
 const (
 	retryCopyWait = 2 * time.Second
 	forgetFailure = 10 * time.Minute
+	// comingFor is longer than a fence takes.
+	comingFor = 5 * time.Second
 )
 
 // stock says what of a range belongs on the disk. Its holding's mu guards it.
@@ -37,6 +39,22 @@ func (c *copier) noteGiver(giver lease.Node, partial bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.partialGivers[giver.Name] = partial
+}
+
+// foresee counts a pack before its range comes. A taker would otherwise begin to fetch its first ranges whole, since those alone fit.
+func (c *copier) foresee(p lease.Pack) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.coming[p] = c.clock.Now() + comingFor
+}
+
+// weigh finds out whether the packs of some holdings fit on the disk, beside those that are coming.
+func (c *copier) weigh(holdings []*holding) {
+	packs := packsOf(holdings)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.coming, func(_ lease.Pack, until time.Duration) bool { return c.clock.Now() > until })
+	c.outgrown.Store(distinctBytes(slices.AppendSeq(packs, maps.Keys(c.coming))) > c.shelf.Capacity())
 }
 
 // isPartial is this node's Partial.
@@ -98,7 +116,7 @@ func (c *copier) restoring(h *holding) bool {
 // warm starts the copies that the held ranges lack, for the hottest ranges first.
 func (c *copier) warm() {
 	holdings := c.table.all()
-	c.outgrown.Store(distinctBytes(packsOf(holdings)) > c.shelf.Capacity())
+	c.weigh(holdings)
 	type wanted struct {
 		copyJob
 		by   *holding

@@ -27,7 +27,7 @@ type Tuning struct {
 	TailBytes int64
 	// LoggedBytes, unless zero, is the weight of the largest commit that goes through the log. A larger one is saved as a pack.
 	LoggedBytes int64
-	// MergedBytes, unless zero, is about the most that a compaction puts in one pack. It leaves room for the index in an object of 5 GiB.
+	// MergedBytes, unless zero, is about the most that a compaction or a large commit puts in one pack. An upload that fails repeats no more than that.
 	MergedBytes int64
 	// ReadAheadBytes, unless zero, lowers how much a compaction keeps of the packs that it reads from the store.
 	ReadAheadBytes int64
@@ -67,7 +67,7 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		LaneTrim:        15 * time.Second,
 		TailBytes:       min(memoryBytes/4, 512<<20),
 		LoggedBytes:     2 << 20,
-		MergedBytes:     4 << 30,
+		MergedBytes:     1 << 30,
 		ReadAheadBytes:  min(memoryBytes/64, readAheadBytes),
 		ExpiryLag:       12 * time.Hour,
 		PartBytes:       int(min(memoryBytes/128, 16<<20)),

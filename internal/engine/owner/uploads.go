@@ -20,8 +20,8 @@ type uploads struct {
 }
 
 type upload struct {
-	// pack is zero until it has a name.
-	pack lease.Pack
+	// packs has those of its packs that have a name.
+	packs []lease.Pack
 	// ended is closed once the commit has taken effect or has been given up. If the engine stops first, it never is.
 	ended chan struct{}
 }
@@ -43,22 +43,24 @@ func (u *uploads) end(cell string) {
 	delete(u.byCell, cell)
 }
 
-// abandon is end for a pack that no lease will name, which it returns.
-func (u *uploads) abandon(cell string) lease.Pack {
-	p := u.byCell[cell].pack
-	u.abandoned = max(u.abandoned, p.Revision)
+// abandon is end for packs that no lease will name, which it returns.
+func (u *uploads) abandon(cell string) []lease.Pack {
+	packs := u.byCell[cell].packs
+	for _, p := range packs {
+		u.abandoned = max(u.abandoned, p.Revision)
+	}
 	u.end(cell)
-	return p
+	return packs
 }
 
-// nameUpload gives the pack of a cell's large commit the lease's next revision. So a sweep
+// nameUpload gives a pack of a cell's large commit the lease's next revision. So a sweep
 // by a lease from before the call spares it for that, and one from after finds it in sweepable.
 func (h *holding) nameUpload(cell string, p lease.Pack) lease.Pack {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// Safeguard: naming a large commit's pack for the next revision.
 	p.Revision = h.record.Revision + 1
-	h.uploads.byCell[cell].pack = p
+	h.uploads.byCell[cell].packs = append(h.uploads.byCell[cell].packs, p)
 	return p
 }
 
@@ -83,7 +85,8 @@ func (h *holding) awaitUploads(ctx context.Context, span keyspace.Range) error {
 	return nil
 }
 
-// sweepable returns the lease as a sweep must see it: as if it named the packs that are being uploaded for it.
+// sweepable returns the lease as a sweep must see it: as if it named the packs that are being uploaded
+// for it, and as if it had not passed the revision after which a compaction that is under way names its objects.
 func (h *holding) sweepable() lease.Record {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -91,7 +94,11 @@ func (h *holding) sweepable() lease.Record {
 	l.Value.Packs = slices.Clip(l.Value.Packs)
 	for _, u := range h.uploads.byCell {
 		// Safeguard: sparing the pack of a large commit that is under way.
-		l.Value.Packs = append(l.Value.Packs, u.pack)
+		l.Value.Packs = append(l.Value.Packs, u.packs...)
+	}
+	// Safeguard: sparing what a compaction that is under way has saved.
+	if h.compaction != nil {
+		l.Revision = h.compaction.after.Revision
 	}
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -13,6 +14,8 @@ import (
 const (
 	// blocksPerTick goes through a full cache of the default size in about five seconds.
 	blocksPerTick = 2048
+	// pinnedFrom is the size of the smallest cell whose head is pinned.
+	pinnedFrom = 50 * pack.SliceSize
 	// A range's working set is looked at every setLooks. It is saved if half of it is new,
 	// or a driftParts'th after setAge. So a range costs a few PUTs an hour, unless its packs are merged.
 	setLooks, setAge = 10 * time.Second, 10 * time.Minute
@@ -36,11 +39,38 @@ type notedSet struct {
 	savedAt, lookedAt time.Duration
 }
 
+// advise tells the disk what it cannot see in its own reads.
+func (w *workingSets) advise() {
+	w.pinHeads()
+	if !w.shelf.Fits(w.shelf.Capacity() / 4) { // An eviction is near.
+		w.noteReuse()
+	}
+}
+
+// pinHeads keeps the first slice of each large cell on the disk. Every request reads that before it can ask for any other,
+// so it saves a cold request a round trip, for a fiftieth of the cell at most.
+func (w *workingSets) pinHeads() {
+	for _, h := range w.table.all() {
+		h.mu.Lock()
+		layers := h.layers
+		h.mu.Unlock()
+		for _, l := range layers {
+			w.shelf.Pin(l.Pack, func() (heads sparse.Pages) {
+				for _, e := range l.Index {
+					for part := range e.Parts(0, pack.SlicesOf(0, 1)) {
+						if e.Size >= pinnedFrom {
+							heads.Add(spanOf(part))
+						}
+					}
+				}
+				return heads
+			})
+		}
+	}
+}
+
 // noteReuse tells the disk of the blocks that are read from memory. It would otherwise take the busiest for unused.
 func (w *workingSets) noteReuse() {
-	if w.shelf.Fits(w.shelf.Capacity() / 4) {
-		return // No eviction is near.
-	}
 	for _, b := range w.cache.takeReused(blocksPerTick) {
 		h := w.table.find(keyspace.HashOf(b.cell.name))
 		if h == nil {

@@ -8,7 +8,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/patch"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -21,6 +20,8 @@ const (
 	worthRewriting = 64 << 10
 	// overdueSlack is how far packs may pass twice their cells' size before writes wait for their merge. A preview's quota in the store has room for it.
 	overdueSlack = 256 << 20
+	// A range may have one run over floodLayers for each bytesPerLateRun, up to mostLateRuns. Each makes its lease longer.
+	bytesPerLateRun, mostLateRuns = 8 << 20, 1024
 )
 
 // CompactFrom decides whether the packs of l from some position on should be
@@ -59,6 +60,12 @@ func Shrunk(l lease.Lease, liveBytes int64) bool {
 	return sizeOf(l.Packs) >= 2*liveBytes+worthRewriting
 }
 
+// Lean reports whether the packs of l are its own, are few, and may have nothing that has been overwritten. Merging them is then not worth a download.
+func Lean(l lease.Lease, liveBytes int64) bool {
+	size := sizeOf(l.Packs)
+	return ownSize(l) == size && len(runsOf(l.Packs)) <= MaxLayers && size <= liveBytes+liveBytes/8
+}
+
 // run is a fresh pack, or the packs that one merge wrote. A block takes at most one read from each run.
 type run struct {
 	// first is the position of its first pack.
@@ -82,9 +89,15 @@ func Bloated(l lease.Lease, liveBytes int64) bool {
 	return len(runsOf(l.Packs)) > floodLayers || ownSize(l) >= 3*liveBytes+1<<20
 }
 
-// Overdue reports whether l has too many packs, or too many overwritten bytes, for their merge to wait any longer.
-func Overdue(l lease.Lease, liveBytes int64) bool {
-	return len(runsOf(l.Packs)) > floodLayers || ownSize(l) >= 2*liveBytes+overdueSlack
+// Backlog says how far the merging of l's packs has fallen behind, by their number or by their overwritten bytes. From one
+// on, writes must wait for it. A large range may fall further behind, since its merge takes longer, unless it has a quota.
+func Backlog(l lease.Lease, liveBytes int64, quota bool) float64 {
+	size, slack, lateRuns := ownSize(l), int64(overdueSlack), int64(1)
+	if !quota {
+		slack, lateRuns = slack+liveBytes, min(1+size/bytesPerLateRun, mostLateRuns)
+	}
+	runs := float64(len(runsOf(l.Packs))-floodLayers) / float64(lateRuns)
+	return max(runs, float64(size-2*liveBytes)/float64(slack), 0)
 }
 
 // ownSize leaves out the packs from before a split, which have other ranges' cells too.
@@ -99,53 +112,21 @@ func sizeOf(packs []lease.Pack) (size int64) {
 	return size
 }
 
-// Divide returns the cells of r that the layers mention, in one group for each pack of their merge. A group's
-// blocks take about mostBytes at most, unless it has only one cell with any. Zero is no limit. There is always a group.
-func Divide(layers []Layer, r keyspace.Range, mostBytes int64) (groups [][]string) {
-	cells := Cells(layers, r)
-	var stored int64
-	for _, l := range layers {
-		stored += l.Pack.Size
-	}
-	if mostBytes == 0 || stored <= mostBytes {
-		return [][]string{cells}
-	}
-	first, filled := 0, int64(0)
-	for i, cell := range cells {
-		bytes := mergedSize(Pieces(layers, cell))
-		if bytes > 0 && filled > 0 && filled+bytes > mostBytes {
-			groups, first, filled = append(groups, cells[first:i]), i, 0
-		}
-		filled += bytes
-	}
-	return append(groups, cells[first:])
-}
-
-// mergedSize is about the most that a cell's blocks take once they are merged.
-func mergedSize(pieces []Piece) int64 {
-	var stored int64
-	for _, p := range pieces {
-		for _, b := range p.Blocks {
-			stored += int64(b.Length)
-		}
-	}
-	return min(stored, pieces[len(pieces)-1].Size)
-}
-
-// Compact writes one pack with the effect of layers on a group of cells from Divide, for
+// Compact writes one pack with the effect of layers on a group from Divide, for
 // the revision that follows after. It holds one block of each layer in memory at a time.
 // If those are all the range's layers, it leaves out the cells that are gone.
-func Compact(to io.Writer, after lease.Record, layers []Layer, cells []string, fetch Fetch) (Layer, error) {
+func Compact(to io.Writer, after lease.Record, layers []Layer, group Group, fetch Fetch) (Layer, error) {
 	w, whole := writer{to: to, since: math.MaxInt64}, len(layers) == len(after.Value.Packs)
 	for _, l := range layers {
 		w.since = min(w.since, l.Pack.Since)
 	}
-	for _, cell := range cells {
+	for place, cell := range group.Cells {
 		pieces := Pieces(layers, cell)
 		if whole && pieces[len(pieces)-1].Gone() {
 			continue
 		}
-		if err := w.compactCell(pieces, fetch); err != nil {
+		first, end := group.windowsOf(place)
+		if err := w.compactCell(pieces, first, end, fetch); err != nil {
 			return Layer{}, err
 		}
 	}
@@ -153,13 +134,15 @@ func Compact(to io.Writer, after lease.Record, layers []Layer, cells []string, f
 	return Layer{p, index}, err
 }
 
-func (w *writer) compactCell(pieces []Piece, fetch Fetch) error {
-	heads := make([]patch.Delta, len(pieces))
-	var numbers []int64
-	for i, p := range pieces {
-		heads[i] = p.Delta
-		for _, b := range p.Blocks {
-			numbers = append(numbers, b.Number)
+// compactCell writes the cell's windows in [first, end).
+func (w *writer) compactCell(pieces []Piece, first, end int64, fetch Fetch) error {
+	if pieces[0].IsSequel() {
+		return fmt.Errorf("a merge cannot begin with %s, which goes on from the pack before", pieces[0].Pack.Key())
+	}
+	heads := make([]patch.Delta, 0, len(pieces))
+	for _, p := range pieces {
+		if !p.IsSequel() {
+			heads = append(heads, p.Delta)
 		}
 	}
 	head, err := patch.Fold(heads)
@@ -167,12 +150,14 @@ func (w *writer) compactCell(pieces []Piece, fetch Fetch) error {
 		return fmt.Errorf("%w: %w", record.ErrDamaged, err)
 	}
 	head.Tag = patch.Tag{} // A volume has the origins now.
-	w.beginCell(Entry{Delta: head, Hash: pieces[0].Hash})
-	slices.Sort(numbers)
-	for _, number := range slices.Compact(numbers) {
-		block, err := compactBlock(pieces, number, fetch)
+	w.beginCell(Entry{Delta: head, Hash: pieces[0].Hash}.from(first))
+	for _, window := range mergedWindows(pieces) {
+		if window.number < first || window.number >= end {
+			continue
+		}
+		block, err := compactBlock(pieces, window.number, fetch)
 		if err == nil {
-			err = w.addBlock(number, block)
+			err = w.addBlock(window.number, block)
 		}
 		if err != nil {
 			return err

@@ -42,6 +42,7 @@ const (
 	fieldCommits codec.Field = iota + 1
 	fieldSteps
 	fieldSlices
+	fieldFirstWindow
 )
 
 // In an entry that has a trail, each block says which kind it is.
@@ -61,6 +62,9 @@ type Entry struct {
 	// Commits counts those of a fresh pack's entry.
 	Commits uint64
 	Trail   *Trail
+	// FirstWindow is above zero in a sequel. That is an entry with more blocks of the delta that the pack before
+	// it has, from this window on. Its head is the same, but for a Keep that cuts nothing.
+	FirstWindow int64
 }
 
 // Block locates the extents in the window that begins at Number*BlockSize.
@@ -73,6 +77,18 @@ type Block struct {
 	Slices *SliceLengths
 	// firstSlice is the place of the slice at Offset, in a result of Parts.
 	firstSlice uint8
+}
+
+// IsSequel reports whether the entry only goes on with a delta that was too large for one pack.
+func (e Entry) IsSequel() bool { return e.FirstWindow > 0 }
+
+// from returns the entry for a delta's blocks from some window on.
+func (e Entry) from(window int64) Entry {
+	// Safeguard: a sequel that cuts nothing.
+	if e.FirstWindow = window; e.IsSequel() {
+		e.Keep = e.Size
+	}
+	return e
 }
 
 func (e Entry) compare(hash keyspace.Hash, cell string) int {
@@ -140,6 +156,7 @@ func (x Index) encode() []byte {
 			b = codec.AppendBytesField(b, fieldSteps, e.Trail.Steps.Data)
 		}
 		b = codec.AppendBytesField(b, fieldSlices, encodeSliceLengths(e.Blocks))
+		b = codec.AppendField(b, fieldFirstWindow, e.FirstWindow)
 		stored := e.stored()
 		b = codec.AppendInt(codec.EndFields(b), len(stored))
 		for _, block := range stored {
@@ -160,7 +177,7 @@ func readEntry(r *codec.Reader, format int, offset *int64) Entry {
 	e := Entry{Delta: patch.ReadHead(r, format)}
 	e.Hash = keyspace.HashOf(e.Cell)
 	fields := readEntryFields(r, format)
-	e.Commits = fields.commits
+	e.Commits, e.FirstWindow = fields.commits, fields.firstWindow
 	if len(fields.steps) > 0 {
 		e.Trail = &Trail{Steps: EncodedSteps{format, bytes.Clone(fields.steps)}}
 	}
@@ -184,6 +201,7 @@ func readEntry(r *codec.Reader, format int, offset *int64) Entry {
 type entryFields struct {
 	commits       uint64
 	steps, slices []byte
+	firstWindow   int64
 }
 
 func readEntryFields(r *codec.Reader, format int) (f entryFields) {
@@ -201,6 +219,8 @@ func readEntryFields(r *codec.Reader, format int) (f entryFields) {
 			f.steps = r.Bytes()
 		case fieldSlices:
 			f.slices = r.Bytes()
+		case fieldFirstWindow:
+			f.firstWindow = r.Int()
 		default:
 			r.Require(false)
 		}

@@ -70,6 +70,9 @@ func TestCellsReadBackThroughCheckpointsAndCompactions(t *testing.T) {
 			}
 			keep(built.Pack, built.Data)
 			if from := rapid.IntRange(0, 2*len(layers)).Draw(t, "compact"); from < len(layers) {
+				for slices.ContainsFunc(layers[from].Index, Entry.IsSequel) { // The packs of one merge stay together.
+					from--
+				}
 				merging := slices.Clone(layers[from:])
 				layers = layers[:from]
 				for _, cells := range Divide(merging, keyspace.Root, rapid.Int64Range(0, 200).Draw(t, "most bytes")) {
@@ -217,7 +220,7 @@ func FuzzBlock(f *testing.F) {
 func TestAMergeIsOverdueBeforeOverwritesFillAQuota(t *testing.T) {
 	for cellBytes, want := range map[int64]int{4 << 20: floodLayers + 1, 64 << 20: 6, 400 << 20: 3} {
 		l := lease.Lease{Range: keyspace.Root}
-		for !Overdue(l, cellBytes) {
+		for !(Backlog(l, cellBytes, true) >= 1) {
 			l = l.Checkpoint(lease.Pack{Range: keyspace.Root, Size: cellBytes, Fresh: true}, 0)
 		}
 		if len(l.Packs) != want {

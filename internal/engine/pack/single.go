@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -15,13 +16,27 @@ type Single struct {
 	// File, if set, is all that the cell has afterwards, and may be larger than memory.
 	// Delta then keeps nothing, has the size of File, and has no extents.
 	File io.ReaderAt
+	// A result of Divide has only the windows from firstWindow on, and before endWindow unless that is zero.
+	firstWindow, endWindow int64
+}
+
+// Divide returns the commit as one Single for each pack, of about mostBytes at most. Zero is no limit. A lease must name them together and in order.
+func (s Single) Divide(mostBytes int64) (parts []Single) {
+	if mostBytes > 0 && (s.File != nil || s.Bytes() > mostBytes) {
+		for windows := max(mostBytes/BlockSize, 1); s.firstWindow+windows < Blocks(s.Size); s.firstWindow += windows {
+			part := s
+			part.endWindow = s.firstWindow + windows
+			parts = append(parts, part)
+		}
+	}
+	return append(parts, s)
 }
 
 // Write writes the pack, for the revision that follows after. The bytes do not depend on that revision.
 func (s Single) Write(to io.Writer, after lease.Record) (Layer, error) {
 	w := writer{to: to, fresh: true, since: s.At}
-	w.beginCell(Entry{Delta: s.Delta, Hash: keyspace.HashOf(s.Cell), Commits: 1})
-	for number := range Blocks(s.Size) {
+	w.beginCell(Entry{Delta: s.Delta, Hash: keyspace.HashOf(s.Cell), Commits: 1}.from(s.firstWindow))
+	for number := s.firstWindow; number < cmp.Or(s.endWindow, Blocks(s.Size)); number++ {
 		block, err := s.block(number)
 		if err == nil {
 			err = w.addBlock(number, block)

@@ -91,7 +91,7 @@ func TestAMergeSlicesABlockOfAnOlderFormat(t *testing.T) {
 		t.Fatal(err)
 	}
 	p, index, _ := w.finish(root) // A buffer takes every write.
-	layer := testkit.Must(Compact(&merged, root, []Layer{{p, index}}, []string{"a"}, files{p: old.Bytes()}.fetch))
+	layer := testkit.Must(Compact(&merged, root, []Layer{{p, index}}, Group{Cells: []string{"a"}}, files{p: old.Bytes()}.fetch))
 	read := testkit.Must(Piece{layer.Pack, layer.Index[0]}.Read(0, 1, files{layer.Pack: merged.Bytes()}.fetch))
 	if len(read.Extents) != 1 || !bytes.Equal(read.Extents[0].Data, file[:SliceSize]) {
 		t.Errorf("a read of the first slice has %d bytes, or the wrong ones", read.Bytes())

@@ -2,8 +2,10 @@ package shelf
 
 import (
 	"errors"
+	"slices"
 
 	"sluice.dev/sluice/internal/base/sparse"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	mostReserve = 256 << 20
 	// An eviction frees a slackParts'th of the budget more than it must, up to mostSlack, so that few writes need one.
 	slackParts, mostSlack = 128, 4 << 20
+	// Pinned pages take a pinnedParts'th of the room at most.
+	pinnedParts = 4
 )
 
 // ErrNoRoom means that no eviction could make room.
@@ -121,7 +125,7 @@ func (s *Shelf) takeUnused(c *local, left int64) (spans []sparse.Span) {
 	// The index stays, since the range's next holder reads it first.
 	beforeIndex := (c.pack.Size - c.pack.IndexSize) / sparse.PageSize * sparse.PageSize
 	// Safeguard: a second chance for pages in use.
-	for span := range c.pages.Without(c.spared).Spans(beforeIndex) {
+	for span := range c.pages.Without(c.spared).Without(c.pinned).Spans(beforeIndex) {
 		excess := s.taken() - left
 		if excess <= 0 {
 			break
@@ -151,4 +155,47 @@ func (v victim) punch(file sparse.File) error {
 		}
 	}
 	return nil
+}
+
+// Pin keeps some pages of a needed copy from being evicted, as far as there is room for that. It calls choose once for each copy.
+func (s *Shelf) Pin(p lease.Pack, choose func() sparse.Pages) {
+	var c *local
+	s.locked(func() {
+		if found := s.copies[p]; found != nil && found.standing == needed && !found.pinsKnown {
+			c, found.pinsKnown = found, true
+		}
+	})
+	if c == nil {
+		return
+	}
+	pages := choose()
+	s.locked(func() {
+		if bytes := pages.Bytes(p.Size); s.copies[p] == c && c.pinned.Empty() && s.pinnedBytes+bytes <= s.limits.fillTo/pinnedParts {
+			c.pinned, s.pinnedBytes = pages, s.pinnedBytes+bytes
+		}
+	})
+}
+
+// unpin needs mu.
+func (s *Shelf) unpin(c *local) {
+	s.pinnedBytes -= c.pinned.Bytes(c.pack.Size)
+	c.pinned, c.pinsKnown = sparse.Pages{}, false
+}
+
+// Trim evicts all but some pages of the copy of p.
+func (s *Shelf) Trim(p lease.Pack, kept sparse.Pages) {
+	var v victim
+	s.locked(func() {
+		if v.of = s.copies[p]; v.of != nil {
+			surplus := v.of.pages.Without(kept)
+			v.spans = slices.Collect(surplus.Spans(p.Size))
+			s.change(v.of, func() { v.of.pages = v.of.pages.Without(surplus) })
+		}
+	})
+	if len(v.spans) > 0 {
+		s.startErrand(func(func()) error {
+			s.evict([]victim{v})
+			return nil
+		})
+	}
 }

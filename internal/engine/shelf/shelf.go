@@ -45,6 +45,8 @@ type Shelf struct {
 	// bytes is the size of all copies, and borrowedBytes that of those which are borrowed.
 	bytes, borrowedBytes int64
 	limits               limits
+	// pinnedBytes is the size of all pinned pages.
+	pinnedBytes int64
 	// reserved is the size of the pages that are being written, or are in drafts.
 	reserved int64
 	ticket   Ticket
@@ -61,9 +63,12 @@ type local struct {
 	pages sparse.Pages
 	// A page in spared outlasts the copy's next turn at the front of the queue, as a new one does. One in sparedTwice outlasts two, as one that has been used does.
 	spared, sparedTwice sparse.Pages
-	standing            standing
-	keepUntil           time.Duration
-	place               *list.Element
+	// pinned has the pages that are never evicted, besides the index. Pin has been called if pinsKnown.
+	pinned    sparse.Pages
+	pinsKnown bool
+	standing  standing
+	keepUntil time.Duration
+	place     *list.Element
 	// shared says that another process may have the file too, and unsure that it may have changed the file since pages was read from it.
 	shared, unsure bool
 	// data, unless nil, is the whole copy, which is to be written at writeAt.
@@ -189,6 +194,7 @@ func (s *Shelf) forget(c *local) bool {
 		return false
 	}
 	s.change(c, func() { c.pages = sparse.Pages{} })
+	s.unpin(c)
 	s.freeMemory(c)
 	s.freeDescriptor(c)
 	s.queue.Remove(c.place)
@@ -260,6 +266,7 @@ func (s *Shelf) Tidy(packs []lease.Pack) {
 			s.change(c, func() { c.standing, c.keepUntil = needed, now+linger })
 		} else if c.standing == needed {
 			c.standing = replaced
+			s.unpin(c)
 			s.queue.MoveToFront(c.place)
 		}
 		return c.keepUntil < now

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/plan"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
@@ -221,5 +224,36 @@ func TestTheHeadsOfLargeCellsStayOnTheDisk(t *testing.T) {
 		if fetched := f.fetched(s.a); fetched > 0 {
 			t.Errorf("the heads took %d bytes", fetched)
 		}
+	})
+}
+
+func TestOneNodesRefillHoldsARolloutButNotGrowth(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(4, "")
+		holders := b.holders()
+		refill := func(nodes ...*node) {
+			b.set(func() {
+				b.tamper = func(n *node, r *control.Report) error {
+					if slices.Contains(nodes, n) {
+						r.Storage.Restoring = 412
+					}
+					return nil
+				}
+			})
+			b.Run(3 * time.Second)
+		}
+		refill(holders[:2]...)
+		b.apply("nodes: 5\nrollout: {watch: 0s}")
+		if b.Run(20 * time.Second); len(b.holders()) != 4 {
+			t.Fatal("the fleet has grown while two nodes were restoring")
+		}
+		refill(holders[0])
+		b.await("fifth node", 10*time.Second, func() bool { return len(b.holders()) == 5 })
+		b.deploy("good", fleet.Options{})
+		b.Run(20 * time.Second)
+		b.expectShare(2, 0)
+		b.awaitReason(plan.NoCellsRestoring, time.Second)
+		refill()
+		b.awaitDone("notes", time.Minute)
 	})
 }

@@ -105,14 +105,17 @@ func (h *hearsay) excusesLag(f fleet.Fleet, holders []string) bool {
 }
 
 // objection objects to a step unless every earlier order has ended, and each of some nodes has given a good report that was
-// asked for since then, and within 2 s. The orders of a wide step are given at one instant. The caller has mu.
-func (h *hearsay) objection(nodes []string, lagExcused bool) error {
+// asked for since then, and within 2 s. The orders of a wide step are given at one instant. So many nodes may be restoring. The caller has mu.
+func (h *hearsay) objection(nodes []string, lagExcused bool, mayRestore int) error {
 	now := h.process.Now()
 	if h.underWay > 0 && h.busySince != now {
 		return errors.New("an earlier order was under way")
 	}
 	for _, name := range nodes {
 		r, reported := h.reports[name]
+		if r.Storage.Restoring > 0 && mayRestore > 0 {
+			r.Storage.Restoring, mayRestore = 0, mayRestore-1
+		}
 		bad := isUnsettled(r.Report) || lags(r.Report) && !lagExcused
 		if !reported || r.ended != h.ended || bad || now-r.asked > 2*time.Second {
 			return fmt.Errorf("%q had given no good report since the last order", name)

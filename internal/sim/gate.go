@@ -114,11 +114,13 @@ func (a orderAudit) judgeHandoff(o control.HandoffOrder) (end func(error) error)
 func (a orderAudit) judgeStep(f fleet.Fleet, o control.HandoffOrder, byLeases error) (objection error) {
 	c, h := a.cluster, a.heard
 	holders, unwaived := c.holderNames(nil), c.holderNames(c.waived(f))
+	var step *fleet.Claim
 	if slices.ContainsFunc(f.Progress.Transfers(), func(t fleet.Transfer) bool { return t.From == o.Target }) {
-		unwaived = slices.DeleteFunc(unwaived, c.excused(f.Progress.Claim))
+		step = f.Progress.Claim
+		unwaived = slices.DeleteFunc(unwaived, c.excused(step))
 	}
 	h.set(func() {
-		objection = h.objection(unwaived, h.excusesLag(f, holders))
+		objection = h.objection(unwaived, h.excusesLag(f, holders), c.mayRestore(step))
 		if h.underWay == 0 { // An earlier order of the same step may have changed leases already.
 			objection = cmp.Or(byLeases, objection)
 		}
@@ -191,11 +193,23 @@ func (g gateAudit) firstSent(data []byte) bool {
 	return first
 }
 
+// mayRestore returns how many nodes may be restoring as a step begins. That is one if it adds a node and keeps cells on their release.
+func (c *controlled) mayRestore(step *fleet.Claim) int {
+	changesRelease := func(t fleet.Transfer) bool {
+		from, to := c.node(t.From), c.node(t.To)
+		return from == nil || to == nil || from.engine.Release() != to.engine.Release()
+	}
+	if step == nil || step.Purpose != fleet.ForGrowth || slices.ContainsFunc(step.Transfers, changesRelease) {
+		return 0
+	}
+	return 1
+}
+
 func (c *controlled) objection(f fleet.Fleet, step *fleet.Claim, fresh bool) error {
 	if !fresh {
 		return nil
 	}
-	excused, waived := c.excused(step), c.waived(f)
+	excused, waived, mayRestore, restoring := c.excused(step), c.waived(f), c.mayRestore(step), map[string]bool{}
 	leases := slices.DeleteFunc(c.leases(c.depth), func(l lease.Lease) bool { return excused(l.Holder.Name) })
 	o := c.oracle
 	o.mu.Lock()
@@ -211,6 +225,9 @@ func (c *controlled) objection(f fleet.Fleet, step *fleet.Claim, fresh bool) err
 	for _, l := range leases {
 		holder := l.Holder.Name
 		if since := max(lastStep, o.changed[holder]); o.clear[holder] < since && !waived[c.releaseOf(l)] {
+			if restoring[holder] = true; o.unmoving[holder] >= since && len(restoring) <= mayRestore {
+				continue
+			}
 			return fmt.Errorf("%q had given no good report since %s", holder, since)
 		}
 	}

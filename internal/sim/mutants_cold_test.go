@@ -32,6 +32,7 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"an overdue compaction that takes the turn", "c.backlog(h) < 1 && ", ""}, "sim", "TestARangeWhoseCompactionHangsStopsOnlyItsOwnWrites"},
 		{removal{"a compaction that has ended before an erasure begins", "running != nil", "running != nil && false"}, "engine/owner", "TestTheTurnIsTakenOnlyOnceACompactionHasEnded"},
 		{removal{"history of what a commit in several packs cuts off", "p.Keep = d[0].Keep", ""}, "sim", spanning},
+		{removal{"only growth passes a node that is restoring", " == 1", " >= 1"}, "sim", "TestOneNodesRefillHoldsARolloutButNotGrowth"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

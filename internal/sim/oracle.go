@@ -23,7 +23,9 @@ type oracle struct {
 	answers   int
 	// clear has when each node last reported with no cell restoring, and changed when it last gained or lost a lease.
 	clear, changed map[string]time.Duration
-	lastClaim      string
+	// unmoving is clear for reports that may have cells restoring.
+	unmoving  map[string]time.Duration
+	lastClaim string
 	// damageIsExpected is for scenarios that damage the store.
 	damageIsExpected bool
 }
@@ -35,7 +37,10 @@ type history struct {
 }
 
 func newOracle(w *world.World) *oracle {
-	return &oracle{world: w, cells: map[string]history{}, refused: map[uint64]bool{}, clear: map[string]time.Duration{}, changed: map[string]time.Duration{}}
+	return &oracle{
+		world: w, cells: map[string]history{}, refused: map[uint64]bool{},
+		clear: map[string]time.Duration{}, changed: map[string]time.Duration{}, unmoving: map[string]time.Duration{},
+	}
 }
 
 // err returns the first broken promise.
@@ -115,6 +120,9 @@ func (o *oracle) end(q request, before history, node string, a answer, err error
 func (o *oracle) reported(r control.Report) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if r.Storage.Moving == 0 {
+		o.unmoving[r.Node] = o.world.Now()
+	}
 	if r.Storage.Restoring == 0 && r.Storage.Moving == 0 {
 		o.clear[r.Node] = o.world.Now()
 	}

@@ -54,7 +54,7 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 	}
 
 	if !v.gates.permit(claimAnyStep, &f) {
-		if len(ready) > 0 && v.permitEviction(claimAnyStep, f, &ready[0].Claim) {
+		if len(ready) > 0 && v.permitAsException(claimAnyStep, f, &ready[0].Claim) {
 			c.claim = &ready[0].Claim
 		}
 		return c

@@ -150,7 +150,7 @@ func (v *view) serve() Decision {
 	known := facts{fleet: f, health: health.Check(f, v.memo.Health), admission: admission, roll: roll}
 	v.gateRelease(&known)
 	mayOrder := v.gates.permit(giveOrders, &known)
-	last := v.claimed(mayOrder || v.permitEviction(giveOrders, known, f.Record.Progress.Claim))
+	last := v.claimed(mayOrder || v.permitAsException(giveOrders, known, f.Record.Progress.Claim))
 
 	// What does the fleet need? Earlier needs are first in line for spare nodes and hosts.
 	pool := place.NewPool(f, place.Bounds{Size: size.Nodes, Surge: rollout.Surge(f, size.Nodes), Claimed: last.targets, Doubled: last.doubled})

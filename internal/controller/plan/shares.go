@@ -23,6 +23,7 @@ func storeShare(f *diagnose.Fleet) int {
 }
 
 // byteShare divides the byte budget among the nodes that are warming or copying over the network, or are about to.
+// They all get the same, which also keeps each host to its own budget.
 func byteShare(f *diagnose.Fleet, actions []action.Action) (bytesPerSecond int64, peerFactor int) {
 	active := map[string]bool{}
 	remote := func(n *node, from string) bool { return f.Node(from) == nil || f.Node(from).Host != n.Host }
@@ -53,7 +54,24 @@ func byteShare(f *diagnose.Fleet, actions []action.Action) (bytesPerSecond int64
 	if recoveries > 1 {
 		budget /= timing.WarmingParts
 	}
-	return max(budget/int64(max(len(active), 1)), 1), peerFactor
+	ofHost := hostBytesPerSecond / mostOnOneHost(f, active)
+	bytesPerSecond = max(min(budget/int64(max(len(active), 1)), ofHost), 1)
+	return bytesPerSecond, min(peerFactor, int(ofHost/bytesPerSecond))
+}
+
+// hostBytesPerSecond is for all the nodes on one host together, whatever the store's budget. It leaves requests a fifth of a link of 10 Gbit/s.
+const hostBytesPerSecond = 1e9
+
+// mostOnOneHost returns how many of some nodes share a host at most, and at least one.
+func mostOnOneHost(f *diagnose.Fleet, names map[string]bool) int64 {
+	most, counts := int64(1), map[string]int64{}
+	for name := range names {
+		if n := f.Node(name); n != nil {
+			counts[n.Host]++
+			most = max(most, counts[n.Host])
+		}
+	}
+	return most
 }
 
 // RestoreBudget is the part of the byte budget that goes to a restore. The rest is kept for repairs and rollouts.

@@ -61,6 +61,10 @@ func (m Maker) growth(goal Goal) []Step {
 		return []Step{{Unready: offers[0].Unready()}}
 	}
 	donors := f.Holders.Filter(func(n *node) bool { return n.IsWell() && !f.Leaving(n) && n != roll.Parted.Heir && gives(n) })
+	// A node that is restoring has no copy to give yet. In a rollout the step waits for it anyway.
+	if whole := donors.Filter(func(n *node) bool { return n.Said().Storage.Restoring == 0 }); len(whole) > 0 && !roll.Open() {
+		donors = whole
+	}
 	if need.Prefer != "" {
 		donors = donors.Filter(func(n *node) bool { return n.Host == offers[ready].Node.Host })
 	}

@@ -24,8 +24,8 @@ const nameRule = "want 1 to 63 lower-case letters, digits and hyphens, with no h
 // MaxEnvBytes bounds a release's settings and secrets, which are part of a record that every step rewrites.
 const MaxEnvBytes = 64 << 10
 
-// maxCellBytes is the largest that has been tested. A larger cell would have more packs than a lease should name, by the time that it is merged.
-const maxCellBytes Bytes = 16 << 30
+// maxCellBytes lets a cell be compacted into one object, which S3 takes in one PUT of up to 5 GiB.
+const maxCellBytes Bytes = 4 << 30
 
 // CheckName reports why name cannot be that of a fleet, a preview within its fleet, or a token.
 func CheckName(name string) error {

@@ -65,7 +65,9 @@ func (c *compactor) due(h *holding) (int, bool) {
 	flood := c.checkpointer.flooded() || len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil
 	from, due := pack.CompactFrom(l, h.liveBytes, flood)
 	// Safeguard: leaving cold packs alone while a merge would gain nothing.
-	due = due && !(h.stock.partial && pack.Lean(l, h.liveBytes))
+	if h.stock.partial && pack.Lean(l, h.liveBytes) {
+		due = false
+	}
 	if first, old := retention.CompactFrom(l); old && (!due || first < from) {
 		from, due = first, true
 	}

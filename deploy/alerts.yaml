@@ -87,6 +87,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The leader cannot reach {{ $labels.host }}."}
+      - alert: SluiceHostSlow
+        expr: max by (host, cause) (sluice_host_slow) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.host }} is far slower than its peers, because of its {{ $labels.cause }}. See sluice hosts."}
+      - alert: SluiceGatewayCutOff
+        expr: max by (gateway) (sluice_controller_gateway_cut_off) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.gateway }} reaches no node, while others do. Rollouts wait for it."}
       - alert: SluiceNodesCrashing
         expr: sum(increase(sluice_host_node_exits_total{cause="crashed", preview!="true"}[10m])) > 3
         labels: {severity: warning}

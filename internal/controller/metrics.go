@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,8 +31,9 @@ var (
 	leaderGauge    = gauge("controller_leader", "Whether this controller leads.")
 	storeGauge     = gauge("controller_store_answers", "Whether the store answers the leader.")
 	reachableGauge = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
-	slowGauge      = gauge("host_slow", "1 for a host that is far worse than its peers, or on probation for that.", "host", "cause")
-	cutOffGauge    = gauge("controller_gateway_cut_off", "1 for a gateway that reaches no node while others do.", "gateway")
+	slowGauge      = gauge("host_slow", "Whether the host is far worse than its peers, or on probation for that.", "host", "cause")
+	waitGauge      = gauge("host_wait_p99_seconds", "A bound on how long 99% of the last seconds' requests to the host's nodes took at the gateways.", "host")
+	cutOffGauge    = gauge("controller_gateway_cut_off", "Whether the gateway reaches no node while others do.", "gateway")
 	previewsGauge  = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
 	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
 	releaseGauge   = gauge("fleet_release", "The newest release.", "fleet")
@@ -71,12 +73,19 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	hosts, _ := t.hosts.observe(nil)
 	for _, h := range hosts {
 		flag(reachableGauge, h.Silent == 0, h.Name)
-		if h.Slow.Named() {
-			flag(slowGauge, true, h.Name, string(h.Slow.Cause))
+		for _, cause := range []fleet.SlowCause{fleet.SlowProcessor, fleet.SlowDisk, fleet.SlowNetwork} {
+			flag(slowGauge, h.Slow.Cause == cause, h.Name, string(cause))
 		}
 	}
-	for _, gateway := range t.routes.Reach().CutOff {
-		flag(cutOffGauge, true, gateway)
+	gateways, cutOff := t.routes.Following(), t.routes.Reach().CutOff
+	for _, gateway := range cutOff {
+		gateways[gateway] = nil
+	}
+	for gateway := range gateways {
+		flag(cutOffGauge, slices.Contains(cutOff, gateway), gateway)
+	}
+	for name, waits := range t.hosts.recentWaits() {
+		set(waitGauge, waits.Quantile(0.99).Seconds(), name)
 	}
 	awake, asleep := map[string]float64{}, map[string]float64{}
 	for _, f := range t.fleets() {

@@ -7,6 +7,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
@@ -20,6 +21,8 @@ type pulses struct {
 	vitals, counted host.Vitals
 	// rest is the time between two pulses.
 	rest time.Duration
+	// waits are those of its users, in the last rounds.
+	waits evidence.Histogram
 }
 
 // endRound returns what the round has shown.
@@ -36,8 +39,10 @@ func (p *pulses) endRound(now time.Duration) slowhost.Reading {
 // takePulses times a host until ctx ends. The first answer after a silence is not timed, since it has waited for the host's return and for a new connection.
 func (h *hostTable) takePulses(ctx context.Context, m *machine, addr string) {
 	t := h.term
+	var overslept time.Duration
 	for answers := false; ctx.Err() == nil; {
 		h.mu.Lock()
+		m.pulses.round.Overslept = max(m.pulses.round.Overslept, overslept)
 		if m.pulses.sent = 0; answers {
 			m.pulses.sent = t.now()
 		}
@@ -59,7 +64,7 @@ func (h *hostTable) takePulses(ctx context.Context, m *machine, addr string) {
 		if answers = err == nil; !answers || rest == 0 {
 			rest = timing.Pulse
 		}
-		t.sleep(ctx, rest, nil)
+		overslept = t.config.oversleep(ctx, rest)
 	}
 }
 
@@ -69,4 +74,11 @@ func (c *Config) timePulse(ctx context.Context, addr string) (_ host.Vitals, too
 	sent := c.Clock.Now()
 	vitals, err := c.Pulse(ctx, addr)
 	return vitals, max(c.Clock.Now()-sent, 1), err
+}
+
+// oversleep sleeps, and returns how much too long.
+func (c *Config) oversleep(ctx context.Context, d time.Duration) time.Duration {
+	due := c.Clock.Now() + d
+	_ = clock.Sleep(ctx, c.Clock, d) // The caller's next pulse sees ctx end.
+	return c.Clock.Now() - due
 }

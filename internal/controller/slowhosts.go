@@ -36,12 +36,13 @@ func (t *term) harms(waits []routes.Waits) map[string]slowhost.Harm {
 	return worst
 }
 
-// sumWaits adds up nodes' waits by their fleet's ID, and then by their host.
+// sumWaits adds up nodes' waits by their fleet's ID, and then by their host. It keeps each host's sum for recentWaits.
 func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidence.Histogram {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sums := map[string]map[string]evidence.Histogram{}
 	for _, m := range h.sorted {
+		m.pulses.waits = evidence.Histogram{}
 		for _, p := range m.state.Processes {
 			for _, round := range waits {
 				some, found := round[p.Node.Name]
@@ -52,6 +53,7 @@ func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidenc
 					sums[p.FleetID] = map[string]evidence.Histogram{}
 				}
 				sums[p.FleetID][m.Name] = sums[p.FleetID][m.Name].Plus(some)
+				m.pulses.waits = m.pulses.waits.Plus(some)
 			}
 		}
 	}
@@ -98,4 +100,14 @@ func (h *hostTable) lastJudge() slowhost.Judge {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.judge
+}
+
+func (h *hostTable) recentWaits() map[string]evidence.Histogram {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	waits := make(map[string]evidence.Histogram, len(h.sorted))
+	for _, m := range h.sorted {
+		waits[m.Name] = m.pulses.waits
+	}
+	return waits
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -25,9 +24,10 @@ func (c *Controller) Sound(ctx context.Context, addrs []string) ([]slowhost.Read
 		sounding.Go(func() {
 			_, _, err := c.config.timePulse(ctx, addrs[i]) // The first opens the connection.
 			for end := c.config.Clock.Now() + timing.Sounding; err == nil && c.config.Clock.Now() < end; {
-				_, took, failure := c.config.timePulse(ctx, addrs[i])
+				var took time.Duration
+				_, took, err = c.config.timePulse(ctx, addrs[i])
 				readings[i].Timed(took)
-				err = errors.Join(failure, clock.Sleep(ctx, c.config.Clock, timing.PulseClosely))
+				readings[i].Overslept = max(readings[i].Overslept, c.config.oversleep(ctx, timing.PulseClosely))
 			}
 		})
 	}

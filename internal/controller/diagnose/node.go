@@ -95,6 +95,9 @@ func (d *Fleet) holderSymptom(n *Node) Symptom {
 	// A slow store delays a heartbeat, and both of the sights that would show it.
 	beat := timing.Heartbeat + max(3*log.Pace, d.Trips(timing.LagTrips))
 	dead, grows := max(timing.Dead, beat), log.Moved && still < max(timing.CutOff, beat)
+	if d.LeaderInDoubt { // Silence is then no reason to start a replacement ahead of time.
+		dead += timing.Replacement
+	}
 	shared, hostSilent := d.shared(), n.On.State == Silent && n.Host != ""
 
 	cause := blame.Blameless

@@ -96,7 +96,7 @@ func (j Judge) Suspects(name string) bool {
 func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 	next := Judge{
 		hosts:    make(map[string]*record, len(readings)),
-		mostLate: j.mostLate.then(mostShow(oftenLate, readings)), mostFar: j.mostFar.then(mostShow(alwaysLate, readings)),
+		mostLate: j.mostLate.then(most(readings, (*Reading).late)), mostFar: j.mostFar.then(most(readings, (*Reading).far)),
 	}
 	all := make([]*record, len(readings))
 	for i, reading := range readings {

@@ -2,25 +2,28 @@ package slowhost
 
 // This file is for a leader to which most hosts answer late. The fault is then likelier to be its own.
 
-// showing counts the hosts that show any of some symptoms, and those that were heard.
-func showing(readings []Reading, some ...int) (shown, heard int) {
-	for i := range readings {
-		if readings[i].heard() {
-			heard++
-		}
-		for _, s := range some {
-			if symptoms[s].shownBy(&readings[i]) {
-				shown++
-				break
-			}
-		}
-	}
-	return shown, heard
+func (r *Reading) late() bool {
+	return symptoms[oftenLate].shownBy(r) || r.Overslept >= symptoms[oftenLate].floor
 }
 
-func mostShow(s int, readings []Reading) bool {
-	shown, heard := showing(readings, s)
-	return shown > 1 && 2*shown > heard
+func (r *Reading) far() bool { return symptoms[alwaysLate].shownBy(r) }
+
+// among counts the hosts that were heard, and those of them that fit.
+func among(readings []Reading, fits func(*Reading) bool) (fitting, heard int) {
+	for i := range readings {
+		if !readings[i].heard() {
+			continue
+		}
+		if heard++; fits(&readings[i]) {
+			fitting++
+		}
+	}
+	return fitting, heard
+}
+
+func most(readings []Reading, fits func(*Reading) bool) bool {
+	fitting, heard := among(readings, fits)
+	return fitting > 1 && 2*fitting > heard
 }
 
 // DoubtsLeader reports whether most hosts keep answering so late that a node's silence proves little.
@@ -31,6 +34,6 @@ func (j Judge) BlamesLeader() bool { return j.mostLate.persists() || j.mostFar.p
 
 // Prompt reports whether a standby's readings of some hosts show that it would do better: most have answered, and hardly any late.
 func Prompt(readings []Reading) bool {
-	late, heard := showing(readings, oftenLate, alwaysLate)
+	late, heard := among(readings, func(r *Reading) bool { return r.late() || r.far() })
 	return 2*heard > len(readings) && manyParts*late <= heard
 }

@@ -22,6 +22,8 @@ type Reading struct {
 	// Least and Worst are the times of its quickest and its slowest pulse. Worst may be that of one that is still under way.
 	// Both are zero for a host that is silent, which is another fault.
 	Least, Worst time.Duration
+	// Overslept is the most by which a pulse left late. That is the fault of whoever sent it.
+	Overslept time.Duration
 	// Vitals cover the time since the round before.
 	Vitals host.Vitals
 	Harm   Harm

@@ -228,3 +228,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has under 2 GiB of disk left."}
+  - interval: 1m
+    input_series:
+      - {series: 'sluice_host_slow{host="a", cause="disk"}', values: 0x9 1x20}
+      - {series: 'sluice_host_slow{host="recovered", cause="network"}', values: 0x9 1 0x20}
+      - {series: 'sluice_controller_gateway_cut_off{gateway="g"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: SluiceHostSlow}
+      - eval_time: 12m
+        alertname: SluiceHostSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, host: a, cause: disk}
+            exp_annotations: {summary: "a is far slower than its peers, because of its disk. See sluice hosts."}
+      - {eval_time: 10m, alertname: SluiceGatewayCutOff}
+      - eval_time: 11m
+        alertname: SluiceGatewayCutOff
+        exp_alerts:
+          - exp_labels: {severity: warning, gateway: g}
+            exp_annotations: {summary: "Gateway g reaches no node, while others do. Rollouts wait for it."}

@@ -95,7 +95,7 @@ func hasRoom(f *diagnose.Fleet, h *host) bool {
 func (p *Pool) crowdingAllowed(h *host) (from time.Duration) {
 	f := p.f
 	share := (p.bounds.Size+f.InService-1)/max(f.InService, 1) + 1
-	if 5*f.Absent <= 2*f.InService || h.Own < share {
+	if !mostHosts(f, f.Absent) || h.Own < share {
 		return 0
 	}
 	for _, other := range f.Hosts {

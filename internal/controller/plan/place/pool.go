@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -36,6 +37,8 @@ type Pool struct {
 	// surge counts the extra nodes: those that hold nothing, are being emptied or are slow to exit.
 	// One that waits for its tasks or is left behind on a slow host does not count, or it would hold up the steps.
 	surge int
+	// homecoming is what that function returns.
+	homecoming time.Duration
 
 	starts   []action.Action
 	unplaced int
@@ -44,7 +47,7 @@ type Pool struct {
 
 // NewPool returns a fleet's spare nodes and hosts, none of which is spoken for.
 func NewPool(f *diagnose.Fleet, bounds Bounds) *Pool {
-	p := &Pool{f: f, bounds: bounds, hosts: f.Hosts, taken: map[*node]bool{}, lent: map[string]bool{}, surge: bounds.Doubled}
+	p := &Pool{f: f, bounds: bounds, hosts: f.Hosts, taken: map[*node]bool{}, lent: map[string]bool{}, surge: bounds.Doubled, homecoming: homecoming(f)}
 	for _, n := range f.Nodes {
 		if !n.Gone() && !n.Current() {
 			p.lent[n.Host] = true
@@ -191,6 +194,10 @@ func (p *Pool) start(need Need) Offer {
 	from := max(need.NotBefore, failures.Last+timing.Restart.After(failures.Count-1))
 	if !need.succeeds() { // A successor soon frees the room that it takes.
 		from = max(from, p.crowdingAllowed(h))
+	}
+	// Safeguard: waiting for the hosts that are coming back.
+	if need.Source != nil && hostIsAway(f, need.Source) {
+		from = max(from, p.homecoming)
 	}
 	p.surge++
 	if f.Now < from {

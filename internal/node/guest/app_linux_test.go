@@ -2,7 +2,9 @@ package guest_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -55,6 +57,21 @@ func TestARequestAndItsAnswerPassWhole(t *testing.T) {
 	})
 }
 
+func TestAnAnswerFromFetchIsNotLabelledAsStillCompressed(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Encoding", "gzip")
+			body := gzip.NewWriter(w)
+			Must(body.Write([]byte("plain")))
+			Check(body.Close())
+		}))
+		defer service.Close()
+		if a := r.Expect(r.call("a", "relay", service.URL), "200 plain"); a.Header.Get("Content-Encoding") != "" {
+			t.Errorf("the answer's header is %q", a.Header)
+		}
+	})
+}
+
 func TestTimersMailAndTasksReachTheApp(t *testing.T) {
 	inRig(t, func(t *testing.T, r *rig) {
 		for _, c := range []struct{ cell, name, argument, want string }{
@@ -74,8 +91,9 @@ func TestTimersMailAndTasksReachTheApp(t *testing.T) {
 		r.RollOut()
 		r.awaitOutput("aborted at last")
 		r.runtime.ShutDown(t.Context())
-		r.awaitOutput("shutting down")
-		Eventually(t, "every guest has ended", func() bool { return r.count("guest_processes", "") == 0 })
+		if !r.output.has("shutting down") || r.count("guest_processes", "") > 0 {
+			t.Error("the node would have ended before its guests, or before their last lines were logged")
+		}
 	})
 }
 

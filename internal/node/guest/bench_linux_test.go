@@ -2,7 +2,10 @@ package guest_test
 
 import (
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/node/app"
 	. "sluice.dev/sluice/internal/node/nodetest"
@@ -33,4 +36,26 @@ func BenchmarkHono(b *testing.B) {
 			b.ReportMetric(float64(guests.Microseconds())/float64(b.N), "guest-µs/op")
 		})
 	}
+}
+
+// BenchmarkBesideALoop reports the longest wait of twenty clients, whose handlers await for 5 ms, while another cell's begins to loop.
+func BenchmarkBesideALoop(b *testing.B) {
+	var longest [20]time.Duration
+	for b.Loop() {
+		r := newRig(b, tsapp.Versions(b)[0])
+		var clients sync.WaitGroup
+		end := time.Now().Add(2 * time.Second)
+		time.AfterFunc(time.Second, func() { r.Attempt(r.call("bad", "spin-later", "")) })
+		for i := range longest {
+			clients.Go(func() {
+				for sent := time.Now(); sent.Before(end); sent = time.Now() {
+					r.Expect(r.call(CellName(i), "nap", ""), "200 ok")
+					longest[i] = max(longest[i], time.Since(sent))
+				}
+			})
+		}
+		clients.Wait()
+		r.awaitOutput("spinning")
+	}
+	b.ReportMetric(float64(slices.Max(longest[:]).Milliseconds()), "longest-ms")
 }

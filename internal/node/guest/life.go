@@ -131,10 +131,10 @@ func (g *guest) end(why ending) {
 	r.running.Dec()
 	r.endings.WithLabelValues(why.label).Inc()
 	_ = g.process.Leash.Close()
-	go func() {
+	r.work.Go(func() {
 		g.output.lastWords() // What the guest has printed is still logged.
 		g.process.Close()
-	}()
+	})
 
 	line, cell := "the app's process "+why.line, g.cellOf(holder)
 	full := line

@@ -71,13 +71,15 @@ func onEachNodeJS(t *testing.T, test func(*testing.T, tsapp.NodeJS)) {
 }
 
 func inRig(t *testing.T, test func(*testing.T, *rig), adjust ...func(*launch.Limits)) {
-	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
-		r := &rig{World: NewWorld(t, Scripted(), adjust...), gate: filepath.Join(t.TempDir(), "gate")}
-		r.runtime = Must(start(t, nodeJS, tsapp.Copy(t, "parts"), r.Limits, &r.output))
-		r.WrapApp = func(app.Runtime) app.Runtime { return r.runtime }
-		r.RollOut()
-		test(t, r)
-	})
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) { test(t, newRig(t, nodeJS, adjust...)) })
+}
+
+func newRig(t testing.TB, nodeJS tsapp.NodeJS, adjust ...func(*launch.Limits)) *rig {
+	r := &rig{World: NewWorld(t, Scripted(), adjust...), gate: filepath.Join(t.TempDir(), "gate")}
+	r.runtime = Must(start(t, nodeJS, tsapp.Copy(t, "parts"), r.Limits, &r.output))
+	r.WrapApp = func(app.Runtime) app.Runtime { return r.runtime }
+	r.RollOut()
+	return r
 }
 
 // call is a request for one of the app's cases.

@@ -39,6 +39,8 @@ type Runtime struct {
 	manifest app.Manifest
 	// readOnlyMethods, if there are any, answer app.OnReadOnly without a guest.
 	readOnlyMethods []string
+	// work has the watchdog, and the copying of what ended guests have printed.
+	work sync.WaitGroup
 	// stirred wakes a watchdog that has found nothing to watch.
 	stirred clock.Bell
 	*metrics
@@ -58,11 +60,12 @@ func Start(ctx context.Context, config Config) (*Runtime, error) {
 	r.metrics = newMetrics(r.Usage)
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.handlers, r.tasks = lane{least: 1, memos: map[string]*memo{}}, lane{memos: map[string]*memo{}}
-	go r.watch()
+	r.work.Go(r.watch)
 	select {
 	case <-r.loaded:
 		return r, nil
 	case <-r.ctx.Done():
+		r.work.Wait()
 		return nil, context.Cause(r.ctx)
 	}
 }
@@ -156,6 +159,7 @@ var ErrShutDown = errors.New("the app has been shut down")
 
 // ShutDown implements app.Runtime. Each guest gets the event.
 func (r *Runtime) ShutDown(ctx context.Context) {
+	defer r.work.Wait()
 	defer r.stop(ErrShutDown)
 	ctx, cancel := context.WithTimeout(ctx, shutdownTime)
 	defer cancel()

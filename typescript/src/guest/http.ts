@@ -35,12 +35,23 @@ function sendHead(run: Run, status: number, headers: Headers): void {
   run.tell(frame);
 }
 
+/** The body of an answer from `fetch` has been decompressed, although its headers still describe what was sent. */
+function headersOf(answer: Response): Headers {
+  if (answer.type === "default" || !/^(?:(?:x-gzip|gzip|deflate|br)(?:\s*,\s*|$))+$/i.test(answer.headers.get("content-encoding") ?? "")) {
+    return answer.headers;
+  }
+  const headers = new Headers(answer.headers);
+  headers.delete("content-encoding");
+  headers.delete("content-length");
+  return headers;
+}
+
 /** Sends an answer, but for the last part of its body, which it returns. */
 async function sendAnswer(run: Run, answer: Response): Promise<Outcome> {
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
-  sendHead(run, answer.status, answer.headers);
+  sendHead(run, answer.status, headersOf(answer));
   let pieces: Uint8Array[] = [];
   let size = 0;
   for await (const piece of (answer.body ?? []) as AsyncIterable<unknown>) {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { setTimeout } from "node:timers/promises";
 import type { Cell, Task } from "sluice";
 import { log, logOf, pass, type Case } from "./log.js";
 
@@ -84,6 +85,8 @@ export const effectCases: Record<string, Case> = {
     headers.append("set-cookie", "c=3");
     return new Response(await request.arrayBuffer(), { status: 201, headers });
   },
+  relay: (_, url) => fetch(url),
+  nap: () => setTimeout(5),
   "answer-503"(cell) {
     log(cell, "undone");
     return new Response("later", { status: 503 });

@@ -31,13 +31,13 @@ type event struct {
 	only *guest
 
 	// Runtime.mu guards these. The guest is sent on placed, and done is closed once the result is set.
-	guest    *guest
-	id       uint32
-	placed   chan *guest
-	done     chan struct{}
-	finished bool
-	outcome  app.Outcome
-	failure  error
+	guest               *guest
+	id                  uint32
+	placed              chan *guest
+	done                chan struct{}
+	finished, brokenOff bool
+	outcome             app.Outcome
+	failure             error
 	// home, if set, is the guest that has the cell's memo. The event has waited for it for so long.
 	home   *guest
 	waited time.Duration
@@ -100,6 +100,7 @@ func (e *event) finish(outcome app.Outcome, failure error) {
 	e.finished, e.outcome, e.failure = true, outcome, failure
 	if e.guest != nil {
 		delete(e.guest.events, e.id)
+		e.guest.remember(pastEvent{e.id, e.cell, e.brokenOff})
 	}
 	close(e.done)
 }
@@ -107,6 +108,7 @@ func (e *event) finish(outcome app.Outcome, failure error) {
 // breakOff is finish for an event that its guest may still be running. It needs Runtime.mu.
 func (e *event) breakOff(failure error) {
 	if g := e.guest; g != nil && !e.finished {
+		e.brokenOff = true
 		select {
 		case <-e.placed: // It has not been sent, and now never is.
 			g.sent--

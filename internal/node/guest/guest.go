@@ -40,8 +40,8 @@ type guest struct {
 	calling *event
 	// lastMemo is the number of the last value that the guest has been given to keep.
 	lastMemo int64
-	// recentCells has the cells of the last events, by their numbers, for code that outlives its event.
-	recentCells [256]string
+	// recent has the last events, by their numbers, for code that outlives its event.
+	recent [256]pastEvent
 
 	// spell counts the times that the thread has come free, and watchedSpell is the one that held is about.
 	spell, watchedSpell uint64
@@ -66,15 +66,25 @@ func (g *guest) holder() uint32 {
 	return g.entered
 }
 
-// cellOf returns nothing if the event was long ago.
-func (g *guest) cellOf(id uint32) string {
+// pastEvent is what is remembered of an event that has ended.
+type pastEvent struct {
+	id   uint32
+	cell string
+	// brokenOff says that the node ended the event, and not its own code.
+	brokenOff bool
+}
+
+func (g *guest) remember(e pastEvent) { g.recent[e.id%uint32(len(g.recent))] = e }
+
+// recall knows nothing of an event that ended long ago.
+func (g *guest) recall(id uint32) pastEvent {
 	if e := g.events[id]; e != nil {
-		return e.cell
+		return pastEvent{id: id, cell: e.cell}
 	}
-	if id == nobody || id > g.sent || int(g.sent-id) >= len(g.recentCells) {
-		return ""
+	if past := g.recent[id%uint32(len(g.recent))]; past.id == id {
+		return past
 	}
-	return g.recentCells[int(id)%len(g.recentCells)]
+	return pastEvent{}
 }
 
 // place makes an event the guest's. The event's own goroutine then sends it.
@@ -82,7 +92,7 @@ func (g *guest) place(e *event) {
 	g.sent++
 	g.retired = g.retired || g.sent >= lastEvent
 	e.guest, e.id = g, g.sent
-	g.events[e.id], g.recentCells[int(e.id)%len(g.recentCells)] = e, e.cell
+	g.events[e.id] = e
 	e.placed <- g
 }
 

@@ -95,6 +95,9 @@ func TestAHandlerEndsWhenItsTimeIsUp(t *testing.T) {
 		r.Expect(r.call("a", "spin", ""), "500 the handler ran out of time")
 		Eventually(t, "the loop's process has been ended", func() bool { return r.count("guest_exits_total", "stalled") == 1 })
 		r.awaitLog("a", "[]")
+		if r.count("guest_faults_total", "") > 0 {
+			t.Error("the loop has been counted twice")
+		}
 		if own, all := r.runtime.Usage(), r.Usage(); own.CPU < time.Second || all.CPU < own.CPU || own.MemoryBytes < 4<<20 || all.ProgramBytes < 4<<20 {
 			t.Errorf("the guests have used %+v, and the node %+v", own, all)
 		}
@@ -126,6 +129,11 @@ func TestALeakFailsNoRequestAndCountsAgainstItsRelease(t *testing.T) {
 	testkit.Slow(t)
 	inRig(t, func(t *testing.T, r *rig) {
 		r.beside(func() {
+			Eventually(t, "the node reports the growth", func() bool {
+				r.Expect(r.call("a", "leak", ""), "200 ok")
+				usage := r.runtime.Usage()
+				return usage.MemoryBytes-usage.ProgramBytes > 16<<20
+			})
 			Eventually(t, "the leak is noticed", func() bool {
 				r.Expect(r.call("a", "leak", ""), "200 ok")
 				return r.count("guest_faults_total", "") > 0

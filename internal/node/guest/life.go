@@ -136,7 +136,7 @@ func (g *guest) end(why ending) {
 		g.process.Close()
 	})
 
-	line, cell := "the app's process "+why.line, g.cellOf(holder)
+	line, culprit := "the app's process "+why.line, g.recall(holder)
 	full := line
 	if why.said != "" {
 		full += ": " + why.said
@@ -159,7 +159,9 @@ func (g *guest) end(why ending) {
 	case !g.ready:
 		r.failedToStart(g.lane, errors.New(full))
 	case !blamed:
-		slog.Error("a guest has ended", "cell", cell, "error", full)
-		r.fault(cell, line)
+		slog.Error("a guest has ended", "cell", culprit.cell, "error", full)
+		if !culprit.brokenOff { // Otherwise its timeout has been counted, or a move or a rehearsal has cut it short.
+			r.fault(culprit.cell, line)
+		}
 	}
 }

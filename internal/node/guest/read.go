@@ -66,8 +66,8 @@ func (g *guest) noteFault(id uint32, crash *app.Crash) {
 		return
 	}
 	const line = "the app's code failed outside any handler"
-	slog.Error(line, "cell", g.cellOf(id), "error", crash, "stack", crash.Stack)
-	g.runtime.fault(g.cellOf(id), line+crash.At())
+	slog.Error(line, "cell", g.recall(id).cell, "error", crash, "stack", crash.Stack)
+	g.runtime.fault(g.recall(id).cell, line+crash.At())
 }
 
 func readCrash(f *wire.Frame) *app.Crash {

@@ -30,7 +30,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.dir, r.service.kernel.App.Migrations), met: map[string]bool{}, surveyed: map[[2]string]bool{},
+		words: newWords(r.service.dir, r.service.kernel.Program), met: map[string]bool{}, surveyed: map[[2]string]bool{},
 	}
 }
 
@@ -103,7 +103,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err er
 	}
 	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes())
 	s.trial.Route = route
-	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(s.trial)
+	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
 	return len(s.trial.File), t.settle(route, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
@@ -117,7 +117,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err er
 		if err != nil {
 			return seen, err
 		}
-		t.survey(&s, all)
+		t.survey(&s, all, words)
 		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending != compare.Fails {
 			return compare.Observation{}, nil
 		}
@@ -156,12 +156,10 @@ func renamed(t sealed.Trial, cell string) sealed.Trial {
 	return t
 }
 
-func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, own compare.Words) (all results, seen compare.Observation, err error) {
+func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (all results, seen compare.Observation, err error) {
 	if all, err = t.run(ctx, s.trial, callers); err != nil {
 		return all, seen, err
 	}
-	// A timer's kind is in its cell, and yet is the program's word.
-	words := func(word string) bool { return own(word) || all[0].HasTimerOf(word) && t.words.spells(word) }
 	seen = all.runs(s.served).Compare(words)
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
@@ -194,7 +192,7 @@ func (t *trio) compareLeftovers(ctx context.Context) (err error) {
 // compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
 	var all results
-	words := t.words.of(s.trial)
+	words := t.words.of(ctx, s.trial)
 	err = t.settle(route, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
 		return all.runs(served).Compare(words), err
@@ -206,7 +204,7 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 }
 
 // survey makes samples of a cell's waiting timers, and of its migrations if the new release adds any.
-func (t *trio) survey(s *sample, all results) {
+func (t *trio) survey(s *sample, all results, words compare.Words) {
 	made := migrationOf(*s)
 	offerOnce := func() {
 		if key := [2]string{made.route, made.trial.Cell}; !t.surveyed[key] {
@@ -218,7 +216,7 @@ func (t *trio) survey(s *sample, all results) {
 		offerOnce()
 	}
 	for _, name := range all[0].Waiting {
-		made.route = timerRoute + " " + compare.Words(t.words.spells).Show(compare.TimerKind(name))
+		made.route = timerRoute + " " + words.Show(compare.TimerKind(name))
 		made.trial.Task, made.trial.Timer = sealed.FireEarly, name
 		offerOnce()
 	}

@@ -2,7 +2,9 @@ package comparison
 
 import (
 	"bytes"
+	"context"
 	"debug/elf"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +15,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -24,6 +28,7 @@ const maxLookups = 1500
 
 // words tells the program's own words from users'. Its use is not concurrent.
 type words struct {
+	pool *celldb.Pool
 	// text has the program's constants and the names of its types' fields. It is read at the first need.
 	text  func() []byte
 	known map[uint64]bool
@@ -31,10 +36,11 @@ type words struct {
 	own map[string]bool
 }
 
-func newWords(nodeDir string, migrations []string) *words {
-	w := &words{text: sync.OnceValue(func() []byte { return programText(nodeDir) }), known: map[uint64]bool{}, own: map[string]bool{}}
+func newWords(nodeDir string, program *kernel.Program) *words {
+	w := &words{pool: program.Pool, known: map[uint64]bool{}, own: map[string]bool{}}
+	w.text = sync.OnceValue(func() []byte { return programText(nodeDir) })
 	between := func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
-	for word := range strings.FieldsFuncSeq(strings.ToLower(strings.Join(migrations, " ")), between) {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(strings.Join(program.App.Migrations, " ")), between) {
 		w.own[word] = true
 	}
 	return w
@@ -69,23 +75,48 @@ func (w *words) spells(word string) bool {
 }
 
 // of returns the words that may be shown of a trial's outcomes. A program's constants lie end to end, so it spells many short names by chance.
-// A word is therefore shown only if the migrations or a struct's tag have exactly that, or if neither the cell nor the request has it.
-func (w *words) of(t sealed.Trial) compare.Words {
-	theirs := sync.OnceValue(func() []byte {
-		data := fmt.Append(slices.Clip(t.File), t.Cell, t.Caller)
-		if r := t.Request; r != nil {
-			_, query, _ := strings.Cut(r.URI, "?")
-			data = append(fmt.Append(data, query, w.usersSegments(r.URI), r.Header), r.Body...)
-		}
-		return bytes.ToLower(data)
-	})
+// A word is therefore shown only if the migrations or a struct's tag have exactly that, or if neither the cell's rows nor the request have it.
+func (w *words) of(ctx context.Context, t sealed.Trial) compare.Words {
+	usersData := sync.OnceValues(func() ([]byte, error) { return w.usersData(ctx, t) })
 	return func(word string) bool {
 		lower := strings.ToLower(word)
-		if !w.own[lower] && w.spells(word) && (w.spells(`:"`+word+`"`) || w.spells(`:"`+word+`,`) || !bytes.Contains(theirs(), []byte(lower))) {
+		switch {
+		case w.own[lower], !w.spells(word):
+		case w.spells(`:"` + word + `"`), w.spells(`:"` + word + `,`):
 			w.own[lower] = true
+		default:
+			if data, err := usersData(); err == nil && !bytes.Contains(data, []byte(lower)) {
+				w.own[lower] = true
+			}
 		}
 		return w.own[lower]
 	}
+}
+
+// usersData returns all that users have put into a trial's request and its cell's rows, in lower case.
+func (w *words) usersData(ctx context.Context, t sealed.Trial) ([]byte, error) {
+	data := fmt.Appendln(nil, t.Cell, t.Caller)
+	if r := t.Request; r != nil {
+		_, query, _ := strings.Cut(r.URI, "?")
+		data = append(fmt.Appendln(data, query, w.usersSegments(r.URI), r.Header), r.Body...)
+	}
+	cell, err := w.pool.Open(ctx, bytes.NewReader(t.File), int64(len(t.File)))
+	if err != nil {
+		return nil, err
+	}
+	defer cell.Close()
+	tables, err := cell.Columns()
+	for table, columns := range tables {
+		err = errors.Join(err, cell.EachRow(table, columns, func(row celldb.Row) {
+			for _, value := range row.Values() {
+				switch value.(type) {
+				case string, []byte:
+					data = fmt.Appendf(data, "%s\n", value)
+				}
+			}
+		}))
+	}
+	return bytes.ToLower(data), err
 }
 
 // segment returns a segment of a path if the program spells it with its slash, and otherwise a star.

@@ -52,7 +52,7 @@ func differences(o Observation) string {
 	var found []string
 	for _, c := range o.Counts {
 		if c.Differed > 0 {
-			found = append(found, strings.TrimSpace(fmt.Sprint(c.Path, ": ", c.Kind, " ", c.Old, " ", c.New)))
+			found = append(found, strings.TrimSpace(fmt.Sprint(withoutTags(c.Path), ": ", c.Kind, " ", c.Old, " ", c.New)))
 		}
 	}
 	slices.Sort(found)

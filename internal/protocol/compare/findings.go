@@ -221,15 +221,15 @@ func (d Difference) String() string {
 func (f Findings) Differences() (all []Difference) {
 	for name, r := range f {
 		for _, c := range r.Counts {
-			if c.Certain() {
+			if c.Path = withoutTags(c.Path); c.Certain() {
 				all = append(all, Difference{name, c.Spot, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)})
 			}
 		}
 	}
 	slices.SortFunc(all, func(a, b Difference) int {
-		return cmp.Or(cmp.Compare(a.Route, b.Route), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Kind, b.Kind))
+		return cmp.Or(cmp.Compare(a.Route, b.Route), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Kind, b.Kind), cmp.Compare(b.Samples, a.Samples))
 	})
-	return all
+	return slices.CompactFunc(all, func(a, b Difference) bool { return a.Route == b.Route && a.Spot == b.Spot })
 }
 
 // Gap is a route of which no sample was compared, or whose bodies were not.

@@ -2,7 +2,6 @@ package compare
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -98,10 +97,4 @@ func TimerKind(name string) string {
 		}
 	}
 	return name
-}
-
-// HasTimerOf reports whether the run has set or cancelled a timer of some kind.
-func (o Outcome) HasTimerOf(kind string) bool {
-	is := func(name string) bool { return TimerKind(name) == kind }
-	return slices.ContainsFunc(o.Cancelled, is) || slices.ContainsFunc(o.Timers, func(t Timer) bool { return is(t.Name) })
 }

@@ -109,7 +109,7 @@ func (w walk) path(p *place) string {
 	case p.parent == nil:
 		return p.step
 	case p.among != nil:
-		return w.path(p.parent) + "." + w.words.key(p.step, p.among)
+		return w.path(p.parent) + "." + w.words.step(p.step, p.among)
 	case p.step == items:
 		return w.path(p.parent) + items
 	}

@@ -1,6 +1,12 @@
 package compare
 
-import "strings"
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Words reports whether the app's program spells a word, in its code or its migrations.
 type Words func(word string) bool
@@ -44,3 +50,16 @@ func (spells Words) key(key string, among object) string {
 	}
 	return key
 }
+
+// step is key, but gives a hidden key a tag of one byte, so that noise under one such key seldom covers a difference under another.
+func (spells Words) step(key string, among object) string {
+	if spells.key(key, among) != hidden {
+		return key
+	}
+	return fmt.Sprintf("%s#%02x", hidden, byte(xxhash.Sum64String(key)))
+}
+
+var tags = regexp.MustCompile(`\*#[0-9a-f]{0,2}`)
+
+// withoutTags returns a path as it is shown.
+func withoutTags(path string) string { return tags.ReplaceAllString(path, hidden) }

@@ -19,6 +19,8 @@ type pulses struct {
 	sent time.Duration
 	// vitals came with the last answer, and counted with the last before this round.
 	vitals, counted host.Vitals
+	// busy is the share of its processor time that was in use when that was last sampled.
+	busy float64
 	// rest is the time between two pulses.
 	rest time.Duration
 	// waits are those of its users, in the last rounds.
@@ -32,6 +34,9 @@ func (p *pulses) endRound(now time.Duration) slowhost.Reading {
 		r.Worst = max(r.Worst, waited)
 	}
 	r.Vitals = p.vitals.Since(p.counted)
+	if v := r.Vitals; v.Sampled > 0 {
+		p.busy = (v.Own.Seconds()/float64(max(v.Cores, 1)) + v.Taken.Seconds()) / v.Sampled.Seconds()
+	}
 	p.round, p.counted = slowhost.Reading{}, p.vitals
 	return r
 }

@@ -243,6 +243,8 @@ type Host struct {
 	MemoryBytes, MemoryFree, DiskFree int64
 	CannotConfine                     string
 	Cores                             int
+	// Busy is the share of its processor time that has lately been in use, or zero if that is not known.
+	Busy float64
 	// OthersStarting counts the nodes of other fleets that are starting there.
 	OthersStarting int
 }

@@ -218,3 +218,11 @@ func TestAProgramOfThePreviousProtocolIsNotWaitedFor(t *testing.T) {
 		t.Errorf("got %+v", s.Outcome)
 	}
 }
+
+func TestASetAvoidsABusyHostHoweverFewNodesThatHas(t *testing.T) {
+	s := newStage(3, 2)
+	s.Hosts[0].Busy, s.Hosts[1].Busy, s.Hosts[2].Busy = 0.21, 0.22, 0.9
+	if s.step(); s.Memo.Processes(s.Fleet)[0].Host != "host1" {
+		t.Errorf("got %v", s.Memo.Processes(s.Fleet))
+	}
+}

@@ -56,12 +56,14 @@ func (m Memo) processes(f *observe.Fleet, s set) (three [3]Process) {
 	return three
 }
 
-// roomy returns the hosts that can take a set, first those that have the fewest nodes for each core.
+// roomy returns the hosts that can take a set, the least busy first. Of two that are about as busy, the one with fewer nodes for each core is first.
 func roomy(f *diagnose.Fleet) (names []string) {
 	hosts := slices.DeleteFunc(slices.Clone(f.Hosts), func(h diagnose.Host) bool {
 		return !h.Sound() || h.Away > 0 || h.MemoryFree < 3*observe.NodeMemory
 	})
-	slices.SortStableFunc(hosts, func(a, b diagnose.Host) int { return cmp.Compare(a.Nodes*max(b.Cores, 1), b.Nodes*max(a.Cores, 1)) })
+	slices.SortStableFunc(hosts, func(a, b diagnose.Host) int {
+		return cmp.Or(cmp.Compare(int(10*a.Busy), int(10*b.Busy)), cmp.Compare(a.Nodes*max(b.Cores, 1), b.Nodes*max(a.Cores, 1)))
+	})
 	for _, h := range hosts {
 		names = append(names, h.Name)
 	}

@@ -47,5 +47,9 @@ A path such as `body.scores.ann@example.com` must not reach the status.
 | Show a key once several cells have had it | A rare route has one sample. Two teams may share a member. A path would also change its name in mid-count. |
 | **Show a key only if the app's own program spells it** | Whatever is shown is in the executable's constants, which hold no user's data. |
 
-Any program spells some short names by chance, so most of an object's keys must be its words before any is shown. An object whose only key is a short
-user name can still show that name. Hidden keys share the path `*`, so noise under one can hide a difference under another.
+Any program spells some short names by chance, so most of an object's keys must be its words before any is shown. That still showed an object whose only key was a short user name.
+So a word must now also be a word of the migrations or of a struct's tag, or else be in neither the request nor the cell's rows. A route that is named after its path shows only the segments that the program spells with their slash.
+A name that the program spells by chance can still show, if it reaches the answer from neither of those, as from an encoded token.
+
+The first version of that rule searched the cell's whole file. That has saved answers too, so on the development set `body.lines` became `body.*`. Worse, hidden keys shared one count, and a random reference
+covered a wrong amount beside it. Each hidden key now has a tag of one byte, which is dropped before the path is shown.

@@ -4,8 +4,7 @@ The gate saw only errors. Of 24 releases modelled on public incidents it stopped
 page, a write that clears a column, a job that deletes too much. A node has copies of cells and transactions that can be thrown away. So it can run
 the same event under both releases, and look.
 
-The comparison is built, and is off. Only a build with a linker flag has it (`build.Comparison`), because a difference holds a
-rollout and no independent tester has tried that yet. [The seal](seal.md) and [telling noise from a difference](comparison-noise.md) have their own entries.
+[The manual](../docs/comparison.md) says what is compared. [The seal](seal.md) and [telling noise from a difference](comparison-noise.md) have their own entries.
 
 ## The parts
 
@@ -35,12 +34,11 @@ nothing. If only the new release tries, that is the difference, whether or not i
 
 **Rows are compared by what they hold.** The process reads each table before and after a write, in the old schema's columns, and keeps the rows that have no twin.
 So an upsert equals a delete and an insert, and a new column is no difference. SQLite's update hook misses tables without a row id, and gives no old values.
-The cost is a read of the whole cell for each write. Cells of over 4 MiB are left out, and the result says so.
+The cost is a read of the whole cell for each write. So cells of over 4 MiB share a quarter of a set's time, and those of over 32 MiB are left out.
 
 **The standing sample has sorts.** A route's samples are sorted by status, by the names in the query, and by the rough sizes of the body, the answer and the cell.
 Each sort keeps four. So page two, an empty list and a large cell each get a trial, with no rule for any of them. The route that has had the least *time* goes next,
-so that large cells cannot use up a round. The sample adds 8 allocations and 0.4 kB to a read that has 117 and 11 kB (`BenchmarkARead`). Its time was not
-measured, since the machine was busy.
+so that large cells cannot use up a round. The sample adds 8 allocations and 0.4 kB to a read that has 117 and 11 kB (`BenchmarkARead`).
 
 **The way back runs on the third process only.** After the new release's write, the old release fires the timer that it set, takes the letter that it sent, and serves
 three of the cell's reads. It also runs the event on the newly migrated cell. Only a failure or a refusal counts. If both old processes did this extra work, their
@@ -54,7 +52,7 @@ caches would agree with each other and not with the new one's, which looks like 
 - A round's time first ran from its order. A slow start would have used it all, and the release would have passed on one sample. It now runs from when all three processes answer.
 - Migrations first had the event's patience of about a second. A slow one on a large cell would have been a difference.
 
-## On the development set
+## The first version, on the development set
 
 `sluice bench releases --steps corpus --set develop --cells 200`: real processes, 4 nodes on 2 hosts, 400 requests a second, and default rollout settings. The set is
 model-written. The comparison's author had read it, so these figures are an upper bound. The held-out set was not run, nor was this set with the comparison off.
@@ -78,14 +76,52 @@ Where the gaps were looked at, they named one route, which needs the network.
 The 11 harmless releases then ran 49 more times, with other seeds and a watch of 1 s, and none was held. That is none in 60, where the target asks for 100.
 A time limit of the script cut that series short, and the runs that it ended are not counted.
 
+## What the misses led to
+
+Each change has a test in `node/comparison` or `protocol/compare`. The set was run after groups of changes, so only the first two rows have a gain of their own on it.
+
+| change | why, and what else was weighed |
+| --- | --- |
+| Samples are also sorted by the keys of a JSON body. | `patch-clears` shows only on a request that lacks one key. It was held in both later runs, once with only 162 samples. |
+| Tasks run for 100 ms, and the bodies of outgoing calls are compared. | It holds `charge-subtotal`. The supervisor sees only TLS. Replacing `http.DefaultTransport` would crash apps that clone it. Its `Proxy` function sees each request, and a clone keeps that. Only calls that all three runs make to one address count, since a sound release may batch or cache its calls. |
+| Goroutines carry their trial's number as a profiler's label. | Counting them after each trial cannot tell a leak from work that ends a second later. With the label, the round's end counts the trials whose goroutines are 2 s old. |
+| A difference in a cell that the processes have met is confirmed under a new name. | A cache by cell name goes stale, since no trial's write lasts. Using one state of each cell would starve a fleet of few cells. A cache whose key lacks the cell, as in `shared-cache`, still differs. |
+| A row in the copy counts the effects so far. | A savepoint that undoes a letter sets the row back. The outboxes could not serve, since a broadcast with no subscriber is in none. |
+| A cell first gets the old release's waiting migrations. | The fault suite found this false difference when the comparison was turned on. Its releases alternate between having a column and lacking it, and only the old runs added it. |
+| One request of each route and status follows its cell. | A fleet that is deployed daily would never have a sample of a weekly route. The state is too large to send in a step, so the request runs on the cell as it is then. A taker refuses samples for a minute after a purge, since they may have been on their way. |
+| The first process of a set adds up each route's time. | With 45 holders to a set, each would have begun with the same common routes, and used its overtime for them. |
+
+Sealed processes were thought to lack a lower priority. They had it all along, from the previews' sandbox.
+
+The set then had 24 of its 25 bad releases stopped, all before any user met them, with 162 to 454 samples on an overloaded machine. `body-unclosed` still passes.
+One run in between had 23: `charge-subtotal` was [hidden by noise](comparison-noise.md#keys-that-are-users-data). No harmless release was held in 68 runs at default settings, nor in 55 of the build before.
+Both series were cut short to free the machine, and the runs under way then are not counted.
+
+## What it costs
+
+The same commit with and without sealed processes and the standing sample, in turn, on an idle machine of 32 cores, with `--watch 10s`.
+
+| measure | without | with |
+| --- | --- | --- |
+| `one-machine`: rollout, s | 16.6, 16.4, 16.4 | 16.5, 16.4, 16.4 |
+| p99.9 of waits during the rehearsal, ms | 41.9, 40.2, 38.3 | 44.0, 40.2, 39.8 |
+| processor seconds of the whole run | 505, 476, 465 | 527, 514, 485 |
+| `many-nodes`, 180 nodes: rehearsal, s | 5.24, 5.11, 5.16 | 5.35, 5.38, 5.39 |
+| rollout, s | 23.6, 35.0, 23.0 | 23.3, 28.0, 23.3 |
+| p99.9 of waits during the rehearsal, ms | 98.0, 56.0, 51.1 | 55.4, 52.2, 69.7 |
+| samples compared | | 812, 1,156, 1,148 |
+
+The fifth of a second at 180 nodes was not traced, and nor was the one slow rollout of each kind.
+
+## The canary's share of requests
+
+A canary took the busiest ranges that fitted its share of the cells, so the biggest customers met each release first. It now also keeps to that share of the requests.
+A strict share would leave a quiet fleet's canary with nothing to judge, so it may always have twice `minRequests` a second, and one range that has requests. No transcript changed.
+
 ## What is left
 
-- Goroutines and memory that a trial leaves behind are not compared. One trial cannot tell a leak from work that ends a second later.
-- A task is counted, and never run. What it would have sent to a service is not seen.
-- A route that needs the network is void. Recording the holder's own calls, and replaying them, would cover those.
-- A letter or a message that a savepoint undoes is still counted as sent. The way back delivers a letter to the sender's own cell.
-- A cache that the new release adds can go stale between samples of one cell's different states, which would be a false difference. The development set has no such release.
-- A route that no holder has a sample of is not named, and a rollout's new nodes begin with no sample. A sample whose packs were compacted cannot be read, and is reported so.
-- Each holder shares its time among its own routes. With 45 holders to a set, a count for the whole set would reach rare routes sooner. No fleet of more than four nodes was run.
-- Hosts are chosen by their nodes for each core, and not by how busy they are. Sealed processes have no lower priority.
-- The simulation has no comparison.
+- Memory that a trial leaves behind is not compared. Within seconds, a new cache or buffer grows just as a leak does.
+- What follows a call to the network is not seen. Recording the holder's own calls, and replaying their answers, would cover that.
+- A task's writes are not compared. Outgoing calls and goroutines are seen only in Go apps.
+- A cache whose key is the caller, and not the cell, can still go stale and differ.
+- Each trial carries its whole cell. Reading pages on demand would let large cells in.

@@ -5,8 +5,6 @@
 The comparison of an old and a new release finds differences, and cannot know which are meant: a new sort order looks just like a bug. As first built, a
 difference closed a gate that nothing could open. The fleet said `RollingOut` for ever, kept its successors running, and `deploy --wait` never returned.
 
-Everything here exists only while `build.Comparison` is on. It is off for users until an independent tester has tried it.
-
 ## Decisions
 
 **The wait is a standing, `Waiting`, and the planner sets it from the facts in every pass.** The first idea was one transition, made when the comparison's result
@@ -40,7 +38,14 @@ A command that makes no release accepts nothing, or a routine `apply --accept al
 
 **A dry run uses the same planner,** `comparison.Of`, and exits as the deploy would.
 
+**`rollback` and `preview create` take `--accept`, and do nothing with it.** Whoever passes it wants no wait, and they never wait. Refusing it would fail a script's rollback.
+
+**A long wait has no alert of its own.** `SluiceRolloutBlocked` names the gate after ten minutes, and a second alert would fire with it.
+
 ## What was seen
+
+The simulation's scenario `Compared` has releases that differ, and kills leaders during comparisons and waits. It keeps its own list of what the operator has accepted. It finds out each of three mutants:
+either gate left open, and a sum that does not wait for every holder.
 
 `TestADifferenceWaitsForAPerson` runs two nodes under traffic: a dry run, a deploy that ends with `differs`, a killed leader, the acceptance, a setting with
 `--accept`, and a rollback. Its first version looked for the event `differs` after killing the leader, less than a second after that event. It was gone, as the
@@ -51,46 +56,4 @@ The table first overflowed a phone's screen, which the browser test caught. Noth
 
 ## Not done
 
-- Only routes that had a sample can be listed as not compared.
-- No metric or alert tells of a release that has waited for long, beyond its phase.
 - A comparison that begins again under one leader, as when a deploy interrupts a dry run, reuses its processes' names. By the code that costs one of a set's three starts.
-
-## For the manual, once the switch is on
-
-In the page on rollouts:
-
-> A release that differs from the old one waits before any cell moves. The phase is `Paused`. `deploy --wait`, `sluice status` and the dashboard show each difference:
->
-> ```text
-> It differs from release 1 (samples compared: 1360):
-> ROUTE      PATH        DIFFERENCE  OLD     NEW   SAMPLES     ACCEPTED
-> GET /cart  body.lines  type        a list  null  339 of 339  no
-> ```
->
-> Users' values are never shown. Lines that begin with `Not compared` name the routes that could not be tried, and say why.
->
-> If the differences are meant, run `sluice rollout accept notes --if-release 2`, or press **Accept differences**. If not, deploy a fix or roll back.
-> `rollout resume` does not accept them. To accept a route's beforehand, deploy with `--accept "GET /cart"`. `deploy --dry-run` shows the routes' names.
->
-> A rollback never waits. Cells that their own release cannot serve go to the new one meanwhile. For a hotfix, `deploy --urgent` skips the stages and only
-> reports differences. It is still rehearsed, watched at the canary and judged.
-
-In the reference:
-
-| name | meaning |
-| --- | --- |
-| `sluice rollout accept FLEET` | accepts the differences of the newest release. It takes `--if-release` and `--if-id`, and needs the role of a deployer |
-| `--accept ROUTE` | accepts differences on that route beforehand. It may be given 32 times, and `all` accepts any. `deploy`, `apply`, `env` and `secret` take it, and `rollback` and `preview create` ignore it |
-| `deploy --urgent` | skips the stages, and only reports differences |
-| `rollout.compare: hold` | what a difference does: `hold` the rollout, or only `report` it |
-| the `ending` `differs` | the release waits for its differences to be accepted, or would after a dry run. The exit code is 1 |
-| `awaitsAcceptance`, `rollout.comparison` | in the status: whether the release waits, and its `differences` and `gaps`. The first `unaccepted` differences have not been accepted |
-| the gates `releases_compared` and `differences_accepted` | the comparison has ended, and no difference waits for a person |
-
-In the changelog:
-
-> A release that answers or writes differently from the old one now waits for `sluice rollout accept`. So may a change of a setting or a secret. `--wait` and
-> `--dry-run` then exit 1, with the `ending` `differs`. A script that changes answers on purpose should pass `--accept ROUTE`. To have no rollout wait, set
-> `rollout.compare: report` in the fleet file.
-
-When the switch is deleted, `TestTheReferenceIsComplete` asks for the command, the flags and the key.

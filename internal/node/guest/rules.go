@@ -10,9 +10,10 @@ const (
 	// A guest is stalled once its thread has been held for stalledAfter, and hogged after hoggedAfter.
 	stalledAfter = 80 * time.Millisecond
 	hoggedAfter  = evidence.HungAfter
-	// A lane gets another guest once events have been waiting for growAfter, and ends one that has been unused for shrinkAfter.
-	growAfter   = 250 * time.Millisecond
-	shrinkAfter = time.Minute
+	// A lane gets another guest each time that events have been waiting for growAfter, or for growSlowlyAfter on a busy host,
+	// where guests may only be waiting for a processor. It ends one that has been unused for shrinkAfter.
+	growAfter, growSlowlyAfter = 30 * time.Millisecond, 250 * time.Millisecond
+	shrinkAfter                = time.Minute
 	// homePatience is how long an event waits for the guest that has its cell's memo, before it goes to any.
 	homePatience = 50 * time.Millisecond
 	// loadTime is how long the app may take to load.
@@ -52,6 +53,9 @@ type laneSighting struct {
 	// Wanted says that an event waits for a guest, and Backlogged for how long some have.
 	Wanted     bool
 	Backlogged time.Duration
+	// Waiting counts the events that wait, also those that can run in only one guest.
+	Waiting  int
+	HostBusy bool
 	// HandlerTime is how long one event may keep others in its guest from running.
 	HandlerTime time.Duration
 }
@@ -115,7 +119,9 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 		}
 	}
 	needed := usable < l.Least || usable == 0 && l.Wanted
-	useful := l.Backlogged >= growAfter && usable < l.Cores && loading == 0
+	// A node that has just taken its cells may need many at once.
+	hurried := !l.HostBusy && l.Backlogged >= growAfter && l.Waiting > 2*usable
+	useful := usable < l.Cores && (hurried || l.Backlogged >= growSlowlyAfter && loading == 0)
 	return verdicts, left < l.Most && (needed || useful)
 }
 

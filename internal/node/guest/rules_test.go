@@ -46,6 +46,16 @@ func TestWhatBecomesOfALanesGuests(t *testing.T) {
 	}
 }
 
+func TestALongQueueStartsGuestsSideBySideUnlessTheHostIsBusy(t *testing.T) {
+	busy, loading := sighting{Ready: true, Events: 1, Awaited: true}, sighting{}
+	for _, hostBusy := range []bool{false, true} {
+		lane := laneSighting{Guests: []sighting{busy, busy, loading}, Least: 2, Cores: 8, Most: 12, Wanted: true, Backlogged: growAfter, Waiting: 16, HostBusy: hostBusy}
+		if _, starts := judgeLane(lane); starts == hostBusy {
+			t.Errorf("busy host: %v, and a guest is started: %v", hostBusy, starts)
+		}
+	}
+}
+
 func TestWhichGuestGoesForItsMemory(t *testing.T) {
 	for name, c := range map[string]struct {
 		guests []memorySighting

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -43,6 +44,7 @@ type Runtime struct {
 	work sync.WaitGroup
 	// stirred wakes a watchdog that has found nothing to watch.
 	stirred clock.Bell
+	host    hostcpu.Meter
 	*metrics
 
 	mu              sync.Mutex

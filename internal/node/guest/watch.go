@@ -65,7 +65,7 @@ func (r *Runtime) look(l *lane) (busy bool) {
 	if l.backlogged += busyTick; !seen.Wanted {
 		l.backlogged = 0
 	}
-	seen.Backlogged = l.backlogged
+	seen.Backlogged, seen.Waiting, seen.HostBusy = l.backlogged, len(l.waiting), seen.Wanted && r.host.Busy()
 	guests := append([]*guest(nil), l.guests...)
 	for _, g := range guests {
 		seen.Guests = append(seen.Guests, g.sight())

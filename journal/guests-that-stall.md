@@ -1,0 +1,41 @@
+# One handler must not stall a guest's other cells
+
+## The problem
+
+A guest has one thread, and many cells. In the prototypes, an endless loop failed 508 of 564 other requests. A watchdog on wall time failed 950 of 1,951 with no loop at all.
+A statement that waits for the store holds the thread too.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| One event in a process at a time | It isolates perfectly, but an idle guest has about 54 MB resident, and each handler or task that awaits a model would hold one. |
+| Send events at once, and run them all again after a stall | Every queued event is then undone, and nothing says which one to blame. |
+| Interrupt the loop through the inspector | A computation of one second is legitimate, so that could happen only at `limits.handler`, and the others would wait until then. |
+| **Send an event only to a guest whose thread is free, and have the guest say whose code runs** | Waiting events are still in the node, and can go anywhere. Only handlers in an `await` need to run again. |
+
+The guest follows callbacks with `async_hooks`. It sends nothing more for a handler that runs straight through. A stall is measured as the thread's processor time, plus
+the watchdog's looks that find it blocked. Waits for a processor do not count, so a busy host stalls nobody.
+
+A statement that waits for the store is left running in the node, so that it fetches its bytes. Its guest is told that the event has ended, and the kernel runs the event again.
+That happens only while others wait for a guest, and at most eight times for an event.
+
+## Results
+
+`BenchmarkBesideALoop` has twenty clients whose handlers await for 5 ms, while another cell's handler awaits and then loops. On an idle machine of 32 cores with Node.js 20,
+none failed, and the longest waits were 124, 136 and 133 ms. The target is 250. That is measured at the node, without a gateway.
+
+On a cluster at 100 requests a second, releases that loop, call `process.exit` or use a cell late were each rolled back, and all 8,555 requests got 200.
+
+## Wrong guesses
+
+- A guest that was ended for a loop first counted as a failure in the background, if its handler had been given up. A looping release was then condemned for "26 of 26 tasks", and a long
+  computation that a rehearsal had cut short would have counted too. It no longer does, and the verdict is the rehearsal's, for a hang.
+- Replacing a guest that leaks was meant to spare users and still stop the release. It spares them, but releases that leaked 0.2, 2 and 4 MB a request all reached every cell. The memory falls with each
+  replacement before the judge is sure, and the replacements are too few to count as errors. A node should report them, and the judge should take them as it takes memory over the limit. That is not built.
+
+## What is left
+
+Tasks share a guest, and cannot run again. A task that loops, or kills its process, loses the tasks beside it.

@@ -63,6 +63,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One clock for the cluster](one-clock.md) |  |
 | [A note at each failover, and a boundary for each erasure](positions-for-late-facts.md) |  |
 | [One seam between the node and the app](runtime-seam.md) |  |
+| [Apps in TypeScript run in guests](guests.md) |  |
+| [One handler must not stall a guest's other cells](guests-that-stall.md) |  |
+| [What a request costs in TypeScript](cost-of-typescript.md) |  |
 | [A package for each feature's tables](session-split.md) |  |
 | [The last audit](the-last-audit.md) |  |
 | [No more programs of protocol 3](the-cut.md) |  |

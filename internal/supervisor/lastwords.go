@@ -48,10 +48,10 @@ func endOf(path string) []byte {
 	return end[:n]
 }
 
-// unseenExit judges a process whose status only an earlier supervisor could see. It has crashed if its log ends
+// unseenExit judges a process whose status was lost with its parent. It has crashed if its log ends
 // as only a panic or a fatal error ends one, with the stack of a goroutine.
 func unseenExit(logPath string) exit {
-	const how = "ended, with a status that only an earlier supervisor could see"
+	const how = "ended, with a status that nobody saw"
 	if end := endOf(logPath); runtimeFailure.Match(end) && lastFrame.Match(end) {
 		return exit{cause: crashed, how: how}
 	}

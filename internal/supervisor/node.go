@@ -20,6 +20,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/supervisor/guests"
+	"sluice.dev/sluice/internal/supervisor/parent"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
@@ -39,6 +40,7 @@ type home string
 
 func (h home) saved() string  { return filepath.Join(string(h), "process.json") }
 func (h home) log() string    { return filepath.Join(string(h), "output.log") }
+func (h home) status() string { return filepath.Join(string(h), "status") }
 func (h home) broker() string { return filepath.Join(string(h), "broker") }
 func (h home) guests() string { return filepath.Join(string(h), "guests") }
 func (h home) data() string   { return filepath.Join(string(h), "data") }
@@ -126,8 +128,34 @@ func (s *Supervisor) exitSeen(status syscall.WaitStatus, earlierKills int64) exi
 	return end
 }
 
-// supervise lists a node, and reports its exit. child is nil unless this process started it.
-func (s *Supervisor) supervise(n *node, child *os.Process) {
+// howEnded describes an exit that has just happened. The kernel is asked first, since it often knows before the node's parent has saved the status.
+func (s *Supervisor) howEnded(n *node, earlierKills int64) exit {
+	if n.handle != nil {
+		if status, known := n.handle.Status(); known {
+			return s.exitSeen(status, earlierKills)
+		}
+	}
+	if status, known := parent.Status(n.home.status()); known {
+		return s.exitSeen(status, earlierKills)
+	}
+	return unseenExit(n.home.log())
+}
+
+// unsupervisedExit describes an exit from while the host had no supervisor.
+func (h home) unsupervisedExit() exit {
+	status, known := parent.Status(h.status())
+	if !known {
+		return unseenExit(h.log())
+	}
+	end := exitOf(status)
+	if strings.HasPrefix(lastWords(h.log()), launch.StopPrefix) { // The library may have given up for want of its supervisor.
+		end.cause = killed
+	}
+	return end
+}
+
+// supervise lists a node, and reports its exit.
+func (s *Supervisor) supervise(n *node) {
 	earlierKills := s.kills.count()
 	s.change(func() { s.nodes[n.Node.Name] = n })
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -147,17 +175,7 @@ func (s *Supervisor) supervise(n *node, child *os.Process) {
 		if n.handle.Wait() != nil {
 			return // The supervisor is closing.
 		}
-		end := unseenExit(n.home.log())
-		if child != nil {
-			// The unreaped child keeps its number from reuse, so this group is certainly its own.
-			_ = syscall.Kill(-child.Pid, syscall.SIGKILL)
-			if state, err := child.Wait(); err == nil {
-				status, _ := state.Sys().(syscall.WaitStatus)
-				end = s.exitSeen(status, earlierKills)
-			}
-		} else if status, known := n.handle.Status(); known {
-			end = s.exitSeen(status, earlierKills)
-		}
+		end := s.howEnded(n, earlierKills)
 		if offence := n.offence.Load(); offence != nil {
 			end = exit{cause: crashed, how: "ended by its host: " + *offence}
 		}
@@ -262,7 +280,7 @@ func (s *Supervisor) adopt(n *node, original bool) error {
 	handle, err := proc.Find(n.ID)
 	switch {
 	case errors.Is(err, proc.ErrGone):
-		s.ended(n, unseenExit(n.home.log()), false)
+		s.ended(n, n.home.unsupervisedExit(), false)
 	case err != nil:
 		return err
 	case !original:
@@ -271,7 +289,7 @@ func (s *Supervisor) adopt(n *node, original bool) error {
 	default:
 		n.handle = handle
 		s.checkStore(n)
-		s.supervise(n, nil)
+		s.supervise(n)
 	}
 	return nil
 }

@@ -160,20 +160,21 @@ func (s *Supervisor) spawn(n *node, o host.StartOrder, listener *net.TCPListener
 		return err
 	}
 	defer readEnd.Close()
-	child, err := s.exec(n, o, readEnd, listener)
-	if err != nil {
+	if n.ID, err = s.exec(n, o, readEnd, listener); err != nil {
 		return errors.Join(err, writeEnd.Close())
 	}
-	n.PID = child.Pid
-	if n.ID, err = proc.Identify(child.Pid); err == nil {
-		err = n.home.save(n.saved)
+	n.PID = n.ID.PID
+	if n.handle, err = proc.Find(n.ID); errors.Is(err, proc.ErrGone) {
+		s.ended(n, s.howEnded(n, s.kills.count()), true)
+		_ = writeEnd.Close() // Nothing was written to it.
+		return nil
+	} else if err == nil {
+		if err = n.home.save(n.saved); err != nil {
+			n.kill()
+			n.handle.Close()
+		}
 	}
-	if err == nil {
-		n.handle, err = proc.Find(n.ID)
-	}
-	if err != nil {
-		_ = child.Kill() // It fails only if the child has ended already.
-		_, _ = child.Wait()
+	if err != nil { // Without its configuration, the process exits.
 		return errors.Join(err, writeEnd.Close())
 	}
 	go func() {
@@ -181,26 +182,25 @@ func (s *Supervisor) spawn(n *node, o host.StartOrder, listener *net.TCPListener
 		_ = writeEnd.Close()
 	}()
 	slog.Info("node started", "node", n.Node.Name, "pid", n.PID, "addr", n.Node.Addr, "confined", o.Confined)
-	s.supervise(n, child)
+	s.supervise(n)
 	return nil
 }
 
-func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener *net.TCPListener) (*os.Process, error) {
+func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener *net.TCPListener) (id proc.ID, _ error) {
 	socket, err := listener.File()
 	if err != nil {
-		return nil, err
+		return id, err
 	}
 	defer socket.Close()
 	// The node writes straight to the file, so nothing is lost while no supervisor runs.
 	output, err := os.OpenFile(n.home.log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return nil, err
+		return id, err
 	}
 	defer output.Close()
 	cmd := exec.Cmd{
 		Path: s.programs.path(n.Digest), Args: []string{commandPrefix + n.Node.Name}, Env: environment(n.Dir, o), Dir: n.Dir,
-		Stdout: output, Stderr: output, ExtraFiles: []*os.File{config, socket},
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		Stdout: output, ExtraFiles: []*os.File{config, socket},
 	}
 	if n.Guests, err = guests.Prepare(cmd.Path, n.Dir, o.Config.Limits); err != nil {
 		return nil, err
@@ -215,15 +215,14 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener 
 	if n.Confine != nil {
 		broker, err := confine(&cmd, n)
 		if err != nil {
-			return nil, err
+			return id, err
 		}
 		defer broker.Close()
 	}
 	for tries := 1; ; tries++ {
-		attempt := cmd
 		// A program that was just written is busy while some other new child still has its descriptor.
-		if err := attempt.Start(); !errors.Is(err, syscall.ETXTBSY) || tries == 100 {
-			return attempt.Process, err
+		if id, err := s.parent.Start(&cmd, n.home.status()); !errors.Is(err, syscall.ETXTBSY) || tries == 100 {
+			return id, err
 		}
 		time.Sleep(5 * time.Millisecond)
 	}

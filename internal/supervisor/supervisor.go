@@ -10,6 +10,7 @@
 //	supervisor/sealed/NAME/    the socket and the directory of a sealed process, while it runs
 //	nodes/NAME/process.json    what was started under that name
 //	nodes/NAME/output.log
+//	nodes/NAME/status          how the process ended, as its parent saved it
 //	nodes/NAME/broker          where a confined node asks for connections
 //	nodes/NAME/data/           the node's own directory
 package supervisor
@@ -40,6 +41,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/outbound"
+	"sluice.dev/sluice/internal/supervisor/parent"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/supervisor/warm"
 )
@@ -92,9 +94,10 @@ type Supervisor struct {
 	cancel context.CancelFunc
 	work   sync.WaitGroup
 
-	// starting is held to start a node, and guards nextPort.
+	// starting is held to start a node, and guards nextPort and parent.
 	starting sync.Mutex
 	nextPort int
+	parent   parent.Parent
 
 	leaderMu    sync.Mutex
 	leaderEpoch uint64
@@ -156,6 +159,7 @@ func Open(config Config) (*Supervisor, error) {
 func (s *Supervisor) Close() {
 	s.starting.Lock()
 	s.cancel()
+	s.parent.Close()
 	s.starting.Unlock()
 	s.seals.drop(errUnwanted, func(*seal) bool { return true })
 	s.work.Wait()

@@ -152,6 +152,40 @@ func TestARestartedSupervisorTellsAnExitFromAKill(t *testing.T) {
 	}
 }
 
+func TestAnExitWithNoSupervisorIsToldFromAKill(t *testing.T) {
+	h := newHost(t, Config{})
+	quitter, victim := h.start(h.startOrder("quitter")), h.start(h.startOrder("victim"))
+	testkit.Must(tell(quitter, "env"))
+	testkit.Must(tell(victim, "env"))
+	h.restart(func() {
+		_, _ = tell(quitter, "exit ...") // It gives no answer.
+		end(testkit.Must(proc.Identify(victim.PID)))
+		for _, pid := range []int{quitter.PID, victim.PID} {
+			for _, err := proc.ReadStat(pid); err == nil && t.Context().Err() == nil; _, err = proc.ReadStat(pid) {
+				time.Sleep(time.Millisecond) // Once it is reaped, the kernel has no status.
+			}
+		}
+	})
+	if p := h.awaitExit("quitter"); p.Exit != "exit status 3" || p.Killed || p.Witnessed {
+		t.Errorf("after its own exit: %+v", p)
+	}
+	if p := h.awaitExit("victim"); !p.Killed {
+		t.Errorf("after a kill: %+v", p)
+	}
+}
+
+func TestNodesOutliveTheirParent(t *testing.T) {
+	h := newHost(t, Config{})
+	first := h.start(h.startOrder("n1"))
+	end(testkit.Must(proc.Identify(testkit.Must(proc.ReadStat(first.PID)).Parent)))
+	testkit.Must(tell(h.start(h.startOrder("n2")), "env"))
+	testkit.Must(tell(first, "env"))
+	end(testkit.Must(proc.Identify(first.PID)))
+	if p := h.awaitExit("n1"); !p.Killed {
+		t.Errorf("after a kill: %+v", p)
+	}
+}
+
 func TestStaleAndMisdirectedOrdersAreRefusedAcrossRestarts(t *testing.T) {
 	h := newHost(t, Config{})
 	h.start(h.startOrder("n1"))

@@ -92,6 +92,8 @@ type Node struct {
 	hint *lease.Node
 	// explained says that the last order to change the node's ranges is known to have ended.
 	explained bool
+	// lostUnexplained is what isLostUnexplained said when the node was forgotten.
+	lostUnexplained bool
 	// unjudgedExit describes an exit that judgeExit has yet to count.
 	unjudgedExit string
 }
@@ -136,7 +138,10 @@ func (n *Node) Moved() bool { return n.Involved > 0 || n.Changed > 0 }
 func (n *Node) Idle() bool { return !n.Gone() && !n.Holds() && n.Current() }
 
 // givenUp is what is kept of a node that was forgotten while it may still have run: when it was given up, and when fenced.
-type givenUp struct{ at, fenced time.Duration }
+type givenUp struct {
+	at, fenced  time.Duration
+	unexplained bool
+}
 
 // know returns the node of a name, which it adds if that is new. One that was given up stays so, since a fence cannot be taken back.
 func (o *Fleet) know(id lease.Node) *Node {
@@ -145,6 +150,7 @@ func (o *Fleet) know(id lease.Node) *Node {
 		n := &Node{Node: id, Born: o.Now, SilentSince: o.Now, Line: id.Name, Copies: map[string]Copy{}, serves: map[keyspace.Range]bool{}}
 		if was, returns := o.givenUp[id.Name]; returns {
 			n.Condemned, n.Orders[action.Recover].Again = was.at, was.fenced
+			n.lostUnexplained = was.unexplained
 			delete(o.givenUp, id.Name)
 		}
 		o.Nodes = slices.Insert(o.Nodes, i, n)
@@ -160,7 +166,7 @@ func (o *Fleet) Forget(n *Node) {
 		}
 		// One that has retired can serve nothing. If it was only out of reach, it gets the rest of its tasks' time.
 		if n.Condemned != 0 && n.Exited == 0 && n.Finishing == 0 {
-			o.givenUp[n.Name] = givenUp{n.Condemned, n.Orders[action.Recover].Again}
+			o.givenUp[n.Name] = givenUp{n.Condemned, n.Orders[action.Recover].Again, n.isLostUnexplained()}
 		}
 		o.Nodes, o.news.Ended, n.Ranges = slices.Delete(o.Nodes, i, i+1), append(o.news.Ended, n), nil
 	}
@@ -197,6 +203,10 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed && !p.OutOfMemory, n.Swept || n.Retiring != 0 && !p.Killed
 	n.Witnessed, n.Remains = p.Witnessed, p.Remains
 	o.news.Ended = append(o.news.Ended, n)
+	if n.isLostUnexplained() && !p.Witnessed && !p.Killed && o.Awake() {
+		o.lose(n, blame.Crashed, "exit", fmt.Sprintf("%s ended while its host had no supervisor (%.300s)", n.Name, p.Exit))
+		return
+	}
 	// A node that was fenced, or has retired, has other last words or none.
 	byApp := !p.Killed && p.LastWords != "" && !strings.HasPrefix(p.LastWords, launch.StopPrefix)
 	unheard := !n.ours && n.Report == nil
@@ -223,6 +233,11 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 		cause = blame.Quit
 	}
 	o.lose(n, cause, "exit", what+o.lastWords(n, p.LastWords))
+}
+
+// isLostUnexplained reports whether a working node was given up with nobody to blame, as it is when its host is silent too.
+func (n *Node) isLostUnexplained() bool {
+	return n.lostUnexplained || n.Condemned != 0 && n.Cause == blame.Blameless && n.Report != nil && n.Retiring == 0
 }
 
 // judgeExit takes an app's exit while nobody led for a crash, once a lease names the node. Otherwise it may only have failed to start.

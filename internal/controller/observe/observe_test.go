@@ -227,3 +227,28 @@ func TestANodeThatWasGivenUpIsNoSpareWhenItsHostReturns(t *testing.T) {
 		t.Errorf("the node is back as %+v", back)
 	}
 }
+
+func TestAnExitIsACrashThoughItsNodeWasGivenUpBeforeASupervisorCame(t *testing.T) {
+	for name, c := range map[string]struct {
+		exit               host.Process
+		forgotten, crashed bool
+	}{
+		"it exited":                    {host.Process{}, false, true},
+		"it exited, and was forgotten": {host.Process{}, true, true},
+		"it was killed":                {host.Process{Killed: true}, true, false},
+		"it ended when it was fenced":  {host.Process{Witnessed: true}, false, false},
+	} {
+		o := newFleet()
+		n := o.list("a", 2, host.Process{})
+		o.answer(n, 0, control.Report{})
+		if o.Condemn(action.Action{Node: "a", Why: "its host is silent"}); c.forgotten {
+			o.Forget(n)
+		}
+		c.exit.Exited = true
+		o.list("a", 2, c.exit)
+		o.list("a", 2, c.exit)
+		if crashed := len(o.Losses) == 1 && o.Losses[0].Cause == blame.Crashed; crashed != c.crashed {
+			t.Errorf("%s: the losses are %v", name, o.Losses)
+		}
+	}
+}

@@ -133,6 +133,10 @@ func (p *transcript) hurt(verb string, words []string) (known bool) {
 				process.Kill()
 			}
 		}
+	case "replace-leader":
+		old := p.processes("leader")[0]
+		old.Kill()
+		p.startController(old.Host, 0)
 	case "freeze":
 		for _, process := range p.processes(words[0]) {
 			process.Pause(p.duration(words[1]))

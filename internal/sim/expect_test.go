@@ -70,6 +70,9 @@ func (p *transcript) text(subject string) string {
 		return fmt.Sprintf("%s: %s", s.Health, strings.Join(s.Problems, "; "))
 	case "verdict":
 		return p.status(fleetName).Verdict
+	case "standing":
+		f := p.record()
+		return string(f.Progress.State(f.Newest().Number).Standing)
 	case "advice":
 		return p.status(fleetName).Advice
 	case "preview-verdict":

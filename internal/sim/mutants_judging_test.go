@@ -3,7 +3,8 @@ package sim
 // These safeguards matter only when the leader changes while a release is being judged.
 func init() {
 	for test, m := range map[string]removal{
-		"TestTranscripts/136": {"a whole minute of judging under the next leader", "o.minuteBegan.Add", "o.Record.Progress.Rollout.Ended.Add"},
+		"TestTranscripts/136": {"a new leader's own look at a release on trial", "o.minute.began.Add(max(span-o.minute.earlier, timing.OwnLook))", "o.Record.Progress.Rollout.Ended.Add(span)"},
+		"TestTranscripts/150": {"doubts that outlast their leader", "range h.Doubts {", "range h.Doubts[:0] {"},
 		"TestTranscripts/77":  {"a baseline that outlasts its leader", "o.Trial.Inherit(saved.Baseline)", "_ = saved"},
 		"TestTranscripts/59":  {"no judging afterwards without a baseline", "saved.Baseline", "cmp.Or(saved.Baseline, &fleet.Baseline{Release: 1})"},
 		"TestTranscripts/124": {"judging a rollback by the cells that nodes which stay are given", "if returned.Release == t.New {", "if false {"},

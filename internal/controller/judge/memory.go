@@ -61,6 +61,10 @@ func (g growth) with(r *control.Report) growth {
 	return g
 }
 
+func (g growth) fast() bool {
+	return g.first.paceTo(g.last)*fastWithin.Seconds() >= float64(g.limit-g.last.bytes)
+}
+
 func (g growth) finding(node string) Finding {
 	size := func(bytes int64) fleet.Bytes { return fleet.Bytes(bytes >> 20 << 20) }
 	if g.overSince != 0 && g.now.at-g.overSince >= overLasts {
@@ -68,7 +72,7 @@ func (g growth) finding(node string) Finding {
 	}
 	pace, lasted := g.first.paceTo(g.last), g.last.at-g.first.at
 	growing := g.rises >= fewestRises && g.last.bytes-g.first.bytes >= leastGrowth && g.limit > 0
-	if g.overSince == 0 && (!growing || pace*fastWithin.Seconds() < float64(g.limit-g.last.bytes)) {
+	if g.overSince == 0 && (!growing || !g.fast()) {
 		return Finding{}
 	}
 	found := Finding{Outcome: Doubtful, Patience: 3 * leakLasts, Reason: fmt.Sprintf("memory: %s has grown from %s to %s in %s, and its limit is %s",

@@ -39,7 +39,9 @@ type Trial struct {
 	oldSeen bool
 	// noneInherited says that an earlier leader began the trial, and saved no baseline.
 	noneInherited bool
-	overload      overload
+	// resumedGrowths is what earlier leaders saw of nodes' memory.
+	resumedGrowths []fleet.Growth
+	overload       overload
 	// The open slice began at opened. now is the time of the last report, and the old release was heard from oldFrom to oldUntil.
 	opened, now, oldFrom, oldUntil time.Duration
 }
@@ -74,7 +76,7 @@ func NewTrial(release, old int) *Trial {
 
 // Pardon forgets all that the new release has done so far.
 func (t *Trial) Pardon(pardons int) {
-	t.Pardons = pardons
+	t.Pardons, t.resumedGrowths = pardons, nil
 	t.overload.lasted, t.overload.present = 0, effort{}
 	for _, l := range t.lines {
 		*l = line{key: l.key, kind: l.kind, old: l.old, stuck: l.stuck}
@@ -135,7 +137,7 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 	}
 	s, heard := t.nodes[node]
 	if !heard {
-		s = &source{part: newPart(release)}
+		s = &source{part: newPart(release), memory: t.resumedGrowth(node)}
 		t.nodes[node] = s
 	} else if s.release != release {
 		s.leave(t)
@@ -192,7 +194,7 @@ func (t *Trial) addSeries(s *part, all []evidence.Series, heard bool) {
 		case s.release == t.Old && sentBy == 0:
 			l.old.add(more, heard)
 		case heard || t.Pardons == 0: // What a release did before it was pardoned must not count against it again.
-			l.add(more, series.Examples)
+			l.add(more, series.Examples, heard)
 			fallthrough
 		default:
 			l.stuck += series.Stuck - before.Stuck
@@ -224,10 +226,14 @@ type line struct {
 	stuck           uint64
 	examples        [evidence.Faults]evidence.Example
 	weighed         standing
+	// resumed says that weighed came from an earlier leader, which has weighed the calls in nodes' first reports.
+	resumed bool
 }
 
-func (l *line) add(more evidence.Counts, examples [evidence.Faults]evidence.Example) {
-	l.all, l.open = l.all.Plus(more), l.open.Plus(more)
+func (l *line) add(more evidence.Counts, examples [evidence.Faults]evidence.Example, heard bool) {
+	if l.all = l.all.Plus(more); heard || !l.resumed {
+		l.open = l.open.Plus(more)
+	}
 	for f, e := range examples {
 		if len(e.Cells) == 0 {
 			continue

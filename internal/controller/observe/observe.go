@@ -110,8 +110,12 @@ type Fleet struct {
 	// Mask hides the fleet's secrets in what nodes say. The runner keeps it up to date.
 	Mask func(string) string
 
-	// minuteBegan is when this leader could last begin to judge the incumbent.
-	minuteBegan time.Time
+	// Hearings is what the record is to keep of the two trials, as of hearingsNoted.
+	Hearings      []fleet.Hearing
+	hearingsNoted time.Duration
+	minute        minute
+	// trialJudged is how much of its minute Trial has had under earlier leaders.
+	trialJudged time.Duration
 
 	ledger  *ledger
 	ahead   ahead
@@ -222,8 +226,9 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 func (o *Fleet) Survey(hosts []Host, allTried bool) {
 	o.Hosts, o.Coverage, o.gathering = hosts, o.ledger.describe(), 0
 	if !o.Surveyed {
-		o.minuteBegan = o.Wall
+		o.minute.began = o.Wall
 	}
+	o.noteHearings()
 	o.Surveyed = o.Surveyed || allTried && !slices.ContainsFunc(o.Nodes, func(n *Node) bool {
 		return !n.Gone() && n.Report == nil && o.Since(n.Born) < timing.Survey
 	})

@@ -7,7 +7,6 @@ import (
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
-	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // Checks is what rollout.checks have said in the present trial.
@@ -59,11 +58,12 @@ func (o *Fleet) followTrial() {
 			o.followIncumbent()
 		}
 		o.Trial, o.Checks, o.Rehearsed = o.newTrial(newest.Number, o.Predecessor()), Checks{}, map[string]*control.Rehearsal{}
-		o.EarlierCrashes = 0
+		o.EarlierCrashes, o.trialJudged = 0, 0
 		if saved.Rollout.Release == newest.Number {
 			o.Trial.Pardons, o.EarlierCrashes = saved.Rollout.Pardons, saved.Rollout.Crashes
 			// Safeguard: a baseline that outlasts its leader.
 			o.Trial.Inherit(saved.Baseline)
+			o.trialJudged = o.takeUp(o.Trial)
 		}
 	}
 	o.followIncumbent()
@@ -95,7 +95,7 @@ func (o *Fleet) newTrial(release, old int) *judge.Trial {
 func (o *Fleet) restartMinute() {
 	if t := o.Incumbent; t != nil {
 		t.Pardon(max(t.Pardons, o.Pardons(t.New)))
-		o.minuteBegan = o.Wall
+		o.minute, o.hearingsNoted = minute{began: o.Wall}, 0
 	}
 }
 
@@ -110,12 +110,12 @@ func (o *Fleet) followIncumbent() {
 		o.Incumbent = nil
 	case fits(o.Incumbent):
 	case fits(o.Trial):
-		o.Incumbent, o.minuteBegan = o.Trial, o.Wall
+		o.Incumbent, o.minute = o.Trial, minute{o.trialJudged, o.Wall}
 	default:
 		t := o.newTrial(incumbent, baseline.Release)
 		t.Pardons, t.CountsChronic = o.Pardons(incumbent), baseline.Release != saved.CompletedBefore(incumbent)
 		t.Inherit(baseline)
-		o.Incumbent, o.minuteBegan = t, o.Wall
+		o.Incumbent, o.minute = t, minute{o.takeUp(t), o.Wall}
 	}
 }
 
@@ -131,16 +131,6 @@ func (o *Fleet) JudgedAfterwards() bool { return o.Predecessor() != 0 && !o.Conf
 
 // Compared reports whether the newest release must prove itself against its predecessor. A rollback's program has served before.
 func (o *Fleet) Compared() bool { return o.JudgedAfterwards() && !o.Record.Newest().SkipsStops() }
-
-// JudgedUntil returns when the incumbent's minute ends, or zero if it is not on trial. Each leader
-// counts a whole minute of its own, since a verdict needs a fault that it has seen last.
-func (o *Fleet) JudgedUntil() time.Time {
-	if o.Incumbent == nil || o.Record.Progress.State(o.Incumbent.New).Standing != fleet.OnTrial {
-		return time.Time{}
-	}
-	// Safeguard: a whole minute of judging under the next leader.
-	return o.minuteBegan.Add(timing.Aftercare)
-}
 
 // OnTrial reports whether the newest release is being judged, or will be again if its verdict is lifted.
 func (o *Fleet) OnTrial() bool { return !o.Done() || o.Incumbent != nil }

@@ -25,6 +25,8 @@ type Progress struct {
 	Rollout Rollout `json:"rollout,omitzero"`
 	// Baseline is what releases on trial are compared with. It is kept from the last step of the first one's rollout until EndTrial.
 	Baseline *Baseline `json:"baseline,omitempty"`
+	// Hearings has one for each release that is being judged, if there is anything to keep.
+	Hearings []Hearing `json:"hearings,omitempty"`
 	// Upgraded is the first release that stores format 3, from before any cell is given to it. Until then it is zero.
 	Upgraded int `json:"upgraded,omitempty"`
 	// RanPrevious says that a program of protocol 4 has had cells although the fleet has FixedTimes, from before any cell is given to it.

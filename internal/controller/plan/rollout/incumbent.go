@@ -24,7 +24,7 @@ func judgeIncumbent(f *diagnose.Fleet) fleet.Progress {
 	finding := judge.Judge(incumbentCase(f), f.Record.Spec.Rollout.Thresholds)
 	// Without the old release alongside, a verdict takes up to 24 s. So a fault that begins late in the minute gets the time for one.
 	if finding.Outcome >= judge.Doubtful {
-		until = until.Add(timing.Aftercare)
+		until = f.JudgedFor(2 * timing.Aftercare)
 	}
 	// A rollback takes the incumbent's nodes from it, so nothing is learnt until it has ended.
 	rollingBack := f.Newest.SkipsStops() && !f.Done()

@@ -106,7 +106,7 @@ func (s *State) Ask() (names []string) {
 
 // Begin returns a fleet's progress, turned to its newest release, and with what has come of the incumbent's trial.
 func Begin(f *diagnose.Fleet) fleet.Progress {
-	next := judgeIncumbent(f)
+	next := judgeIncumbent(f).WithHearings(f.Hearings)
 	if next.Rollout.Release != f.Newest.Number {
 		next.Rollout, next.Next = fleet.Rollout{Release: f.Newest.Number, Began: f.Wall}, nil
 	}

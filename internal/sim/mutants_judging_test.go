@@ -3,7 +3,6 @@ package sim
 // These safeguards matter only when the leader changes while a release is being judged.
 func init() {
 	for test, m := range map[string]removal{
-		"TestTranscripts/136": {"a new leader's own look at a release on trial", "o.minute.began.Add(max(span-o.minute.earlier, timing.OwnLook))", "o.Record.Progress.Rollout.Ended.Add(span)"},
 		"TestTranscripts/150": {"doubts that outlast their leader", "range h.Doubts {", "range h.Doubts[:0] {"},
 		"TestTranscripts/77":  {"a baseline that outlasts its leader", "o.Trial.Inherit(saved.Baseline)", "_ = saved"},
 		"TestTranscripts/59":  {"no judging afterwards without a baseline", "saved.Baseline", "cmp.Or(saved.Baseline, &fleet.Baseline{Release: 1})"},

@@ -203,12 +203,12 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener 
 		Stdout: output, ExtraFiles: []*os.File{config, socket},
 	}
 	if n.Guests, err = guests.Prepare(cmd.Path, n.Dir, o.Config.Limits); err != nil {
-		return nil, err
+		return id, err
 	}
 	if n.Guests != nil {
 		listener, err := guests.AsNode(&cmd, n.home.guests())
 		if err != nil {
-			return nil, err
+			return id, err
 		}
 		defer listener.Close()
 	}

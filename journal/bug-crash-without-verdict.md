@@ -16,7 +16,18 @@ That left an app's `os.Exit` uncounted in both situations, as a tester of the fi
 - The library begins its own last line with `sluice: `, as fa2ef7c's does, and a fenced node ends that way. So a new leader takes any other last words for the app's doing. An exit from before its time
   counts once a lease names the node. Counting all of those would turn one failed start, which is no verdict, into a crash.
 
-**What remains:** an `os.Exit` while the host has no supervisor cannot be told from a kill. Nor, mostly, can one after a supervisor's restart on Linux before 6.15. Those count once four nodes in a row have died young.
-Go runs no hook at an exit, so the cure would be a parent process for each node that outlives supervisors. It was not built: it changes confinement and how nodes are found again.
+**The rest.** An `os.Exit` while the host had no supervisor still could not be told from a kill. Go runs no hook at an exit, and only a parent is sure to learn a status.
 
-**Tests:** `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`, `TestARestartedSupervisorTellsAnExitFromAKill`, `TestAnAppsOwnExitIsACrashUnderANewLeader`.
+| option | why not |
+| --- | --- |
+| Count every unseen exit as a crash. | An operator who kills a host's processes would condemn a good release. |
+| A shell as each node's parent. | An image may have none. |
+| A Go process as each node's parent. | It doubles a host's processes, and adds a program's start to each node's. |
+| **One parent for all of a supervisor's nodes.** | It needs a small protocol, to pass descriptors. |
+
+The supervisor starts `sluice-parent`, which starts its nodes, saves each one's status in its folder, and ends with the last of them. If the leader has given the node up
+by the time that a supervisor returns, the exit still counts. A node that the library itself ended does not, since it may have lacked its supervisor.
+
+**What remains:** if `sluice-parent` is killed too, the status is lost as before.
+
+**Tests:** `TestAnExitThatNoSupervisorSeesGetsAVerdict`, `TestAnExitWithNoSupervisorIsToldFromAKill`, `TestNodesOutliveTheirParent`, `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`, `TestARestartedSupervisorTellsAnExitFromAKill`, `TestAnAppsOwnExitIsACrashUnderANewLeader`.

@@ -119,6 +119,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A preview whose migration was edited](resetting-previews.md) |  |
 | [A restore is a saved plan](restore-plans.md) |  |
 | [Restores](restores.md) | [restore-plans](restore-plans.md), [origins](origins.md), [mail-after-a-restore](mail-after-a-restore.md) |
+| [A release's judging outlasts its leader](bug-leaders-put-a-verdict-off.md) |  |
 | [The rules of a rollback](rollback-rules.md) |  |
 | [A step does not wait for the whole fleet](rolling-evidence.md) |  |
 | [A rollout traces itself](rollout-trace.md) |  |

@@ -116,6 +116,9 @@ func Workloads() []Workload {
 		like("relays", "Kill the relay, pause it and lose its host, at full traffic", func(w *Workload) {
 			w.Steps = between("kill-relay", "pause-relay", "lose-relay-host")
 		}),
+		like("sick-store", "Slow the store to 2 s and to 5 s, throttle it and take it away, for 30 s each", func(w *Workload) {
+			w.Cells, w.Rate, w.Steps = 20_000, 2000, between("slow-store", "slower-store", "throttle-store", "store-away")
+		}),
 		like("zone", "Lose 7 of 20 hosts in mid-rollout, and then every host with its disk", func(w *Workload) {
 			w.Hosts, w.Zones, w.Nodes, w.Limits = 20, 3, 40, "{memory: 256MiB, cores: 1}"
 			w.Steps = between("lose-zone", "lose-all-hosts")

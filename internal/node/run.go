@@ -107,6 +107,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		return err
 	}
 	defer n.Close()
+	n.Admission.StoreAway = e.StoreAway
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
 	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
 	if !config.Confined {
@@ -179,7 +180,7 @@ func inherit() (config launch.Config, _ net.Listener, _ error) {
 }
 
 // startEngine returns once the log is open and the store has shown that its conditional writes are sound.
-func startEngine(ctx context.Context, config launch.Config, store bucket.Bucket, mux *http.ServeMux) (engine.Engine, error) {
+func startEngine(ctx context.Context, config launch.Config, store bucket.Bucket, mux *http.ServeMux) (*owner.Engine, error) {
 	probed := make(chan error, 1)
 	go func() { probed <- bucket.Recheck(ctx, store) }()
 	e, err := owner.StartNode(ctx, config, store, mux)

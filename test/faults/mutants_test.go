@@ -53,6 +53,9 @@ var safeguards = []safeguard{
 	{"the epoch at nodes", "TestFightingControllers", "a deposed leader were obeyed.*/control/", []mutant.Removal{
 		{Safeguard: "the epoch at nodes", Old: "o.LeaderEpoch < b.epoch", New: "false"},
 	}},
+	{"quick refusals", "TestRequestsAreRefusedWhileTheStoreIsLongAway", "requests failed with", []mutant.Removal{
+		{Safeguard: "refusing requests while the store is away", Old: "s.StoreAway != nil && s.StoreAway()", New: "false"},
+	}},
 	{"the read lease", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
 		{Safeguard: "the read lease", Old: "if at < w.leaseEnd() {", New: "if true {"},
 	}},

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -39,4 +40,27 @@ func TestAStoreThatTurnsSlowOrThrottlesFailsNoRequest(t *testing.T) {
 	}
 	load.goOn()
 	load.verifyUnnoticed()
+}
+
+// A request that waited for the store would end with 504, and only after half a minute.
+func TestRequestsAreRefusedWhileTheStoreIsLongAway(t *testing.T) {
+	l := startLab(t, testcluster.LabOptions{})
+	load := serve(t, l, settings(4, noWatch), 300)
+	refusedWith := func(reason string) {
+		t.Helper()
+		_, err := rig.Poll(l.Context(), func() (string, error) { return fmt.Sprint(load.Record().Failures()), nil }, func(failures string) bool {
+			return strings.Contains(failures, reason) || strings.Contains(failures, "too long")
+		})
+		if l.Must(err); !strings.Contains(fmt.Sprint(load.Record().Failures()), reason) {
+			t.Fatalf("requests failed with %v, want %q", load.Record().Failures(), reason)
+		}
+	}
+	victim := running(l)[0]
+	heal := l.TroubleStore(store.Faults{Outage: true})
+	l.Must(victim.Kill(l.Context()))
+	refusedWith("503 the store does not answer")
+	refusedWith("cannot be reached, and the store does not answer")
+	heal()
+	load.goOn()
+	load.verify()
 }

@@ -1,4 +1,4 @@
 package owner
 
-// StoreAway implements engine.Engine.
+// StoreAway reports whether the store has taken nothing from this node for ten seconds.
 func (e *Engine) StoreAway() bool { return e.books.journal.StoreAway() }

@@ -25,6 +25,8 @@ import (
 // sooner has lost interest, and one that leaves later may have timed out.
 const shortWait = time.Second
 
+var errStoreAway = errors.New("the store does not answer")
+
 // Server is a node's link.Backend.
 type Server struct {
 	Kernel  *kernel.Live
@@ -33,6 +35,8 @@ type Server struct {
 	Mail    *mail.Service
 	Tasks   *tasks.Runner
 	Sampler kernel.Sampler
+	// StoreAway, unless nil, reports whether the store has long taken nothing. Users' new requests are then refused, and not left to wait.
+	StoreAway func() bool
 	// OnRejected, unless nil, is told of each request that App.Admit has answered itself.
 	OnRejected func(r *link.Request, status int)
 
@@ -119,6 +123,9 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	case r.Socket.Op == link.SocketClose:
 		s.Hubs.HungUp(r.Cell, r.Socket.ID)
 		work = sockets.CloseJob(r.Socket.ID)
+	// Safeguard: refusing requests while the store is away.
+	case s.StoreAway != nil && s.StoreAway():
+		return nil, errStoreAway
 	default:
 		q := request.NewAttempt(k.Program, r, held)
 		rejection, err := q.Admit(ctx, k, arrived)

@@ -130,7 +130,7 @@ func Run(ctx context.Context, c Config) error {
 	if c.TLS != nil {
 		secure := c.TLS.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
-		accepted = tls.NewListener(accepted, secure)
+		accepted = front.Secure(accepted, secure)
 	}
 	listener, failed := front.Listen(accepted, server), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -30,7 +30,7 @@ func overTLS(t *testing.T, test func(t *testing.T, p *pipes, front *Listener)) {
 			_, _ = fmt.Fprint(w, fronted, " ", r.TLS.ServerName)
 		})
 		p := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
-		front := Listen(tls.NewListener(p, &tls.Config{Certificates: issuer.TLS.Certificates, SessionTicketsDisabled: true}), server)
+		front := Listen(Secure(p, &tls.Config{Certificates: issuer.TLS.Certificates, SessionTicketsDisabled: true}), server)
 		go func() { _ = server.Serve(front) }()
 		test(t, p, front)
 		_ = server.Close()

@@ -213,6 +213,8 @@ func (c *carrier) close(ctx context.Context, node string) (closed lane.Closed, e
 	err = c.await(ctx, func(h *hold, now time.Duration) (drained bool) {
 		if closed.Batches, drained = h.close(node, now); !drained {
 			c.work.Ring()
+		} else if len(closed.Batches) > 0 {
+			closed.Quiet = now - h.rider(node).accepted
 		}
 		return drained
 	})

@@ -53,7 +53,9 @@ type rider struct {
 	fresh uint64
 	// heard is when that was last learnt, and hurried when it last sent a batch that somebody waits for.
 	heard, hurried time.Duration
-	closed         bool
+	// accepted is when it last sent any batch that the lane took.
+	accepted time.Duration
+	closed   bool
 }
 
 // ticket is one batch in the lane.
@@ -109,7 +111,7 @@ func (h *hold) accept(p lane.Parcel, done lane.Done, now time.Duration) error {
 	}
 	h.held, h.unsaved = h.held+t.Size(), h.unsaved+t.Size()
 	h.waiting, r.tickets = append(h.waiting, t), append(r.tickets, t)
-	r.fresh = max(r.fresh, p.Number+1)
+	r.fresh, r.accepted = max(r.fresh, p.Number+1), now
 	return nil
 }
 

@@ -14,6 +14,7 @@ func init() {
 		{"a read lease that ends with its anchor", "min(w.sent+w.lease, w.anchor.at+anchoredReads)", "w.sent + w.lease"}:    "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
 		{"reading ahead finds no damage", "c.damage, c.clear = nil, 0", ""}:                                                 "TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole",
 		{"excusing the lag that a slow store causes", "timing.Lag+d.Trips(timing.LagTrips)", "timing.Lag"}:                  "TestAStoreThatTurnsSlowOnlySlowsRequests",
+		{"a relay's quiet time only for the log's last batch", "quiet.Next >= end", "true"}:                                 "TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

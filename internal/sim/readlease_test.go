@@ -136,3 +136,33 @@ func TestANodeWithoutAReadLeaseSaysThatItMayBeFenced(t *testing.T) {
 		}
 	})
 }
+
+func TestAFencerCountsTheReadLeaseFromWhenTheRelayGotTheLastBatch(t *testing.T) {
+	playOnLanes(t, oneRelay, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.a.Pause(time.Hour)
+		s.Run(nodelog.ShortestLease)
+		began := s.Now()
+		if s.must(s.wait(s.recover(s.a, s.b))); s.Now()-began > nodelog.ShortestLease/2 {
+			t.Errorf("the recovery took %s", s.Now()-began)
+		}
+		s.expect(s.b, 3)
+	})
+}
+
+func TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere(t *testing.T) {
+	playOnLanes(t, oneRelay, func(s *script) {
+		steer := s.steer()
+		s.writeMany(s.a, 3)
+		s.while(s.a.Process, "save", "", lost)
+		s.while(s.a.Process, "GET", "nodes/a", lost) // A node that reads its record stops, which would hide its lease.
+		s.Run(2 * time.Second)
+		s.writeMany(s.a, 1)
+		steer(passage{cut: true})
+		s.must(s.wait(s.recover(s.a, s.b)))
+		s.writeMany(s.b, 1)
+		if s.wait(s.read(s.a)) == nil {
+			t.Error("the fenced node answered a read")
+		}
+	})
+}

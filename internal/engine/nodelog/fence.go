@@ -116,6 +116,9 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 			if known.Quiet.For <= 0 || end > known.Quiet.Next {
 				seen = s.Clock.Now()
 			}
+			if quiet := carried.quietFor(end); quiet > 0 {
+				seen = min(seen, l.LanesClosed-quiet)
+			}
 			// Safeguard: waiting out the read lease.
 			// Safeguard: waiting for the lease in the record.
 			l.lapse = seen + withMargin(state.Value.ReadLease())

@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/lane"
 )
 
@@ -129,6 +130,8 @@ type carried struct {
 	below uint64
 	// damage, if any, may hide the log's end.
 	damage error
+	// quiets has what relays know of when the batches below some were first sent.
+	quiets []control.Quiet
 	// reads and pace are as in Evidence.
 	reads int
 	pace  func(context.Context, func() error) error
@@ -137,16 +140,29 @@ type carried struct {
 func gather(lanes []lane.Closed) (c carried) {
 	c.batches = map[uint64][]byte{}
 	for _, closed := range lanes {
+		quiet := control.Quiet{For: closed.Quiet}
 		for _, b := range closed.Batches {
+			quiet.Next = max(quiet.Next, b.Number+1) // A node first sends its batches in order.
 			if other, again := c.batches[b.Number]; again && !bytes.Equal(other, b.Data) {
 				c.damage = fmt.Errorf("two copies of %s have saved different batches as number %d", b.Node, b.Number)
 			}
 			// Safeguard: telling a lost slot of a lane from a gap.
 			c.batches[b.Number], c.below = b.Data, max(c.below, b.Below)
 		}
-		if closed.Damage != "" {
+		if c.quiets = append(c.quiets, quiet); closed.Damage != "" {
 			c.damage = errors.New(closed.Damage)
 		}
 	}
 	return c
+}
+
+// quietFor returns how long before its lanes were closed the node is known to have sent every batch below end.
+func (c carried) quietFor(end uint64) (longest time.Duration) {
+	for _, quiet := range c.quiets {
+		// Safeguard: a relay's quiet time only for the log's last batch.
+		if quiet.Next >= end {
+			longest = max(longest, quiet.For)
+		}
+	}
+	return longest
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/codec"
@@ -93,7 +94,7 @@ func (s *stream) abandon() {
 }
 
 func (r remote) Close(ctx context.Context, o CloseOrder) (Closed, error) {
-	body, err := rpc.Open(ctx, r.client, r.addr, closePath, o)
+	body, err := rpc.Open(ctx, r.client, r.addr, closePath, closeCall{o, true})
 	if err != nil {
 		return Closed{}, err
 	}
@@ -104,11 +105,15 @@ func (r remote) Close(ctx context.Context, o CloseOrder) (Closed, error) {
 	}
 	in := codec.NewReader(data)
 	damage, slot := in.Bytes(), in.Bytes()
+	var quiet time.Duration
+	if in.More() {
+		quiet = time.Duration(in.Uint())
+	}
 	if err := in.Finish(); err != nil {
 		return Closed{}, err
 	}
 	batches, err := DecodeSlot(0, slot)
-	return Closed{batches, string(damage)}, err
+	return Closed{batches, string(damage), quiet}, err
 }
 
 func (r remote) ReadAhead(ctx context.Context, lane string) error {

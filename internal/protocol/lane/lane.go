@@ -100,4 +100,6 @@ type Closed struct {
 	Batches []Batch
 	// Damage, unless empty, describes a lost or unreadable slot that may have had later batches.
 	Damage string
+	// Quiet, unless zero, is how long ago the relay last accepted a batch of the node, on a clock that never runs fast.
+	Quiet time.Duration
 }

@@ -20,11 +20,16 @@ func Handler(r Relay) http.Handler {
 			rpc.Fail(w, err)
 		}
 	})
-	rpc.HandleStream(mux, closePath, func(ctx context.Context, o CloseOrder, w io.Writer) error {
-		closed, err := r.Close(ctx, o)
-		if err == nil {
-			_, err = w.Write(codec.AppendBytes(codec.AppendBytes(nil, closed.Damage), EncodeSlot(0, closed.Batches)))
+	rpc.HandleStream(mux, closePath, func(ctx context.Context, o closeCall, w io.Writer) error {
+		closed, err := r.Close(ctx, o.CloseOrder)
+		if err != nil {
+			return err
 		}
+		reply := codec.AppendBytes(codec.AppendBytes(nil, closed.Damage), EncodeSlot(0, closed.Batches))
+		if o.WithQuiet {
+			reply = codec.AppendInt(reply, int64(closed.Quiet))
+		}
+		_, err = w.Write(reply)
 		return err
 	})
 	rpc.Handle(mux, aheadPath, func(ctx context.Context, lane string) (struct{}, error) { return struct{}{}, r.ReadAhead(ctx, lane) })

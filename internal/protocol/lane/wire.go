@@ -32,6 +32,13 @@ var errUnknown = errors.New("the relay cannot say whether the batch is saved")
 // verdicts are sent by their index. The last stands for any other error.
 var verdicts = []error{nil, ErrClosed, ErrFull, errUnknown}
 
+// closeCall is a CloseOrder as it travels.
+type closeCall struct {
+	CloseOrder
+	// WithQuiet asks for Closed.Quiet, which a node of protocol 4 would take for damage.
+	WithQuiet bool `json:"withQuiet,omitempty"`
+}
+
 // answer is a relay's word on a batch. See Done.
 type answer struct {
 	number  uint64

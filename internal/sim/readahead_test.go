@@ -31,7 +31,7 @@ func TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole(t *testing.T) {
 	playOnLanes(t, twoRelays, func(s *script) {
 		s.writeMany(s.a, 3)
 		objects, slots := s.objects.(*auditedBucket).Bucket, s.keys("lanes/relay0-1/")
-		key := slots[len(slots)-1]
+		key := slots[len(slots)-2]
 		slot := testkit.Must(objects.Get(t.Context(), key))
 		s.must(objects.Delete(t.Context(), key))
 		s.must(s.relayAt("r1").For(fleetID).ReadAhead(t.Context(), "relay0-1"))

@@ -49,7 +49,7 @@ func TestRequestsAreRefusedWhileTheStoreIsLongAway(t *testing.T) {
 	refusedWith := func(reason string) {
 		t.Helper()
 		_, err := rig.Poll(l.Context(), func() (string, error) { return fmt.Sprint(load.Record().Failures()), nil }, func(failures string) bool {
-			return strings.Contains(failures, reason) || strings.Contains(failures, "too long")
+			return strings.Contains(failures, reason) || strings.Contains(failures, "504 ")
 		})
 		if l.Must(err); !strings.Contains(fmt.Sprint(load.Record().Failures()), reason) {
 			t.Fatalf("requests failed with %v, want %q", load.Record().Failures(), reason)

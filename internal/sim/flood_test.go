@@ -27,3 +27,32 @@ func TestCopiesAreWrittenOutAfterAFloodAndNotDuringIt(t *testing.T) {
 		}
 	})
 }
+
+// Tails trickle at 5,000 bytes a second here, and a flood would replace them long before they had arrived.
+func TestAnHeirWaitsForNoHeadStartInAFlood(t *testing.T) {
+	play(t, func(s *script) {
+		s.tuning.DiskBytes = 1 << 30
+		k := s.keeper(1 << 20)
+		heir := s.startNode("heir", k.Host, 1)
+		for i := range 3 {
+			value := make([]byte, 1200<<10)
+			rand.Read(value)
+			s.say(k, fmt.Sprint("big", i), string(value))
+		}
+		s.must(s.wait(s.prepare(k, heir)))
+		if sent := s.count(k, "bequeath", ""); sent > 0 {
+			t.Errorf("the heir waited for %d messages of tails", sent)
+		}
+		s.must(s.wait(s.handoff(k, heir)))
+	})
+}
+
+func TestANodeSaysThatItHasFallenBehind(t *testing.T) {
+	play(t, func(s *script) {
+		n, unsaved := s.fallenBehind()
+		during := s.report(n).Storage.FallenBehind
+		if s.must(s.wait(unsaved)); !during || s.report(n).Storage.FallenBehind {
+			t.Errorf("it said %t while it was behind, or still says so", during)
+		}
+	})
+}

@@ -15,6 +15,7 @@ func init() {
 		{"reading ahead finds no damage", "c.damage, c.clear = nil, 0", ""}:                                                 "TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole",
 		{"excusing the lag that a slow store causes", "timing.Lag+d.Trips(timing.LagTrips)", "timing.Lag"}:                  "TestAStoreThatTurnsSlowOnlySlowsRequests",
 		{"a relay's quiet time only for the log's last batch", "quiet.Next >= end", "true"}:                                 "TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere",
+		{"no head start in a flood", "g.flooded()", "g.books.fallenBehind()"}:                                               "TestAnHeirWaitsForNoHeadStartInAFlood",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

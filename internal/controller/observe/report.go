@@ -121,7 +121,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 		awaited = awaited || len(o.unheard) == 0
 	}
 	// Safeguard: no flood from a node that serves nothing.
-	if n.Lagging() && n.reportsRanges() {
+	if (n.Lagging() || report.Storage.FallenBehind) && n.reportsRanges() {
 		o.Lagged[n.Release] = o.Now
 	}
 	if n.Usage.advance(n, timing.Sample/2); order.WithLoads {

@@ -38,7 +38,8 @@ type giver struct {
 // offer lists the packs of ranges that are about to move, and streams their tails to the heir, if there is one.
 func (g *giver) offer(ctx context.Context, o Offer) []lease.Pack {
 	holdings := g.table.of(o.Ranges)
-	if g.books.fallenBehind() { // No head start would last. The handoff stalls the writes, and then sends the tails.
+	// Safeguard: no head start in a flood.
+	if g.flooded() { // No head start would last. The handoff stalls the writes, and then sends the tails.
 		return g.spare(holdings)
 	}
 	g.checkpointer.checkpointAll(g.tooLong(holdings, o.Heir), 0)
@@ -48,6 +49,9 @@ func (g *giver) offer(ctx context.Context, o Offer) []lease.Pack {
 	}
 	return g.spare(holdings)
 }
+
+// flooded reports whether tails grow so fast that they would be packed before an heir had been sent them at leisure.
+func (g *giver) flooded() bool { return g.books.fallenBehind() || g.checkpointer.flooded() }
 
 // spare lists packs that a taker is to copy, and keeps compaction from replacing them for a while.
 func (g *giver) spare(holdings []*holding) []lease.Pack {
@@ -109,7 +113,7 @@ func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*h
 		return context.Cause(ctx)
 	}
 	toPack := g.tooLong(holdings, move.To)
-	if move.To.Name != "" && (behind || g.books.fallenBehind()) { // The heir can be reached sooner than the store.
+	if move.To.Name != "" && (behind || g.flooded()) { // The heir can be reached sooner than the store.
 		toPack = nil
 	}
 	if err := g.catchUp(ctx, move.To, taken, toPack, offered); err != nil {

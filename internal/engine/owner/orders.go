@@ -63,6 +63,7 @@ func (e *Engine) Report(ctx context.Context, o control.ReportOrder) (control.Rep
 	report := e.reporter.report(o)
 	// Safeguard: reporting an abandoned order.
 	report.Storage.Abandoned = abandoned
+	report.Storage.FallenBehind = e.books.fallenBehind()
 	if report.Storage.RangesVersion != o.KnownRanges {
 		report.Storage.Handoff = e.giver.times.Load()
 	}

@@ -93,6 +93,8 @@ type Storage struct {
 	// oldest unsaved commit or heartbeat has waited.
 	LogNext uint64        `json:"logNext"`
 	LogLag  time.Duration `json:"logLag,omitempty"`
+	// FallenBehind says that the node is written more than it can save or pack.
+	FallenBehind bool `json:"fallenBehind,omitempty"`
 	// Store is what the node's own calls show of the store. It is left out while they show no trouble.
 	Store bucket.Health `json:"store,omitzero"`
 	// MayBeFenced says that its read lease has lapsed, so that others may hold its Ranges.

@@ -32,6 +32,7 @@ func TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole(t *testing.T) {
 		s.writeMany(s.a, 3)
 		objects, slots := s.objects.(*auditedBucket).Bucket, s.keys("lanes/relay0-1/")
 		key := slots[len(slots)-2]
+		s.Run(1500 * time.Millisecond) // The lane's record now covers it.
 		slot := testkit.Must(objects.Get(t.Context(), key))
 		s.must(objects.Delete(t.Context(), key))
 		s.must(s.relayAt("r1").For(fleetID).ReadAhead(t.Context(), "relay0-1"))

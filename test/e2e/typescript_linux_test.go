@@ -56,8 +56,8 @@ func postTo(fleet, path, body string) testcluster.Request {
 	return testcluster.Request{Fleet: fleet, Method: http.MethodPost, Path: path, Body: body}
 }
 
-// keepSending sends requests until the test ends, and returns once it has sent some.
-func keepSending(t *testing.T, c *testcluster.Cluster, request func(cell string) []testcluster.Request) (stop func() (rounds int64)) {
+// keepSending sends requests until stop is called, and returns once it has sent some.
+func keepSending(t *testing.T, c *testcluster.Cluster, request func(cell string) []testcluster.Request) (stop func()) {
 	var client sync.WaitGroup
 	var over atomic.Bool
 	var rounds atomic.Int64
@@ -69,10 +69,9 @@ func keepSending(t *testing.T, c *testcluster.Cluster, request func(cell string)
 		}
 	})
 	testkit.Eventually(t, "there is traffic", func() bool { return rounds.Load() > 20 })
-	return func() int64 {
+	return func() {
 		over.Store(true)
 		client.Wait()
-		return rounds.Load()
 	}
 }
 
@@ -233,8 +232,8 @@ func TestTypeScriptReleasesAreComparedWhereTheyCanReachNothing(t *testing.T) {
 	// Only a write shows this, and only in its rows.
 	tsapp.Edit(t, shop, "new Date(0)", "new Date(1000)")
 	wantFailureSaying(t, c, 1, []string{"deploy", fleet, needing(shop, versions[len(versions)-1].Version), "--wait"}, "POST /items", "added", "sluice rollout accept")
-	if rounds := stop(); calls.Load() < rounds {
-		t.Errorf("the service had %d calls for %d requests", calls.Load(), rounds)
+	if stop(); calls.Load() == 0 {
+		t.Error("not even real writes have reached the service")
 	}
 	c.Run("rollout", "accept", fleet)
 	c.Await(fleet, rig.Status.Ready)

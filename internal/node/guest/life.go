@@ -114,10 +114,18 @@ type ending struct {
 	// label is for the metrics. line completes "the app's process", and is empty if nothing was wrong.
 	label, line string
 	// said is the guest's last words, which may hold users' data.
-	said string
-	// certain says that the code which has the thread is to blame. Otherwise its event is given another try.
-	certain bool
+	said  string
+	blame blame
 }
+
+// blame says how far a guest's end is the fault of the code that had its thread. Zero is not at all.
+type blame uint8
+
+const (
+	// A suspected event fails only if it has had to run again before.
+	suspected blame = iota + 1
+	guilty
+)
 
 // end kills the guest, and settles its events. It needs Runtime.mu.
 func (g *guest) end(why ending) {
@@ -144,7 +152,7 @@ func (g *guest) end(why ending) {
 	blamed := false
 	for id, e := range g.events {
 		switch {
-		case id == holder && why.line != "" && (why.certain || e.Reruns > 0):
+		case id == holder && (why.blame == guilty || why.blame == suspected && e.Reruns > 0):
 			blamed = true
 			e.finish(app.Outcome{}, &app.Crash{Text: full})
 		case e.isMovable():

@@ -19,7 +19,7 @@ func (g *guest) read() {
 		if err != nil {
 			_ = g.process.Leash.Close()
 			said := g.output.lastWords()
-			r.change(func() { g.end(ending{label: "died", line: "ended", said: said}) })
+			r.change(func() { g.end(ending{label: "died", line: "ended", said: said, blame: suspected}) })
 			return
 		}
 		switch f.Type {
@@ -32,7 +32,7 @@ func (g *guest) read() {
 		default:
 			r.change(func() {
 				if err := g.note(f); err != nil {
-					g.end(ending{label: "refused", line: "was refused", said: err.Error(), certain: true})
+					g.end(ending{label: "refused", line: "was refused", said: err.Error(), blame: guilty})
 				}
 			})
 		}

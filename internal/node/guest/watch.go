@@ -14,8 +14,8 @@ const busyTick, memoryTick = 10 * time.Millisecond, 250 * time.Millisecond
 var endings = map[verdict]ending{
 	dismiss:     {label: "dismissed"},
 	killLoading: {label: "stalled", line: fmt.Sprintf("did not load within %v", loadTime)},
-	killStray:   {label: "stalled", line: fmt.Sprintf("was ended, since code that no handler waited for kept it busy for %v", hoggedAfter), certain: true},
-	killHog:     {label: "stalled", line: "was ended, since this code kept it busy while other cells waited", certain: true},
+	killStray:   {label: "stalled", line: fmt.Sprintf("was ended, since code that no handler waited for kept it busy for %v", hoggedAfter), blame: guilty},
+	killHog:     {label: "stalled", line: "was ended, since this code kept it busy while other cells waited", blame: guilty},
 }
 
 // watch is the watchdog. When the runtime ends, so do the guests.
@@ -143,7 +143,11 @@ func (r *Runtime) weigh() {
 	g := guests[which]
 	line := fmt.Sprintf("had %d MiB of memory, and limits.memory is %d MiB", seen[which].Private>>20, r.config.Limits.MemoryBytes>>20)
 	if kill || !g.ready {
-		g.end(ending{label: "memory", line: "was ended, since it " + line})
+		why := ending{label: "memory", line: "was ended, since it " + line}
+		if g.held > 0 { // Code that has only just got the thread has not taken that memory.
+			why.blame = suspected
+		}
+		g.end(why)
 		return
 	}
 	g.retired = true

@@ -55,6 +55,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "One in a hundred requests to {{ $labels.fleet }} takes over a second."}
+      - alert: SluiceStoreTroubled
+        expr: max by (fleet, trouble) (sluice_fleet_store_trouble) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The store is {{ $labels.trouble }} for most hosts of {{ $labels.fleet }}."}
       - alert: SluiceGatewayNearlyFull
         expr: sluice_gateway_slots_used > 0.8 * sluice_gateway_slots
         for: 5m

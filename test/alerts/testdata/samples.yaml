@@ -38,6 +38,17 @@ tests:
             exp_annotations: {summary: "The store does not answer the leader."}
   - interval: 1m
     input_series:
+      - {series: 'sluice_fleet_store_trouble{fleet="notes",trouble="slow"}', values: 0x9 1x20}
+      - {series: 'sluice_fleet_store_trouble{fleet="notes",trouble="throttling"}', values: 0x9 1 0x19}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: SluiceStoreTroubled}
+      - eval_time: 12m
+        alertname: SluiceStoreTroubled
+        exp_alerts:
+          - exp_labels: {severity: warning, fleet: notes, trouble: slow}
+            exp_annotations: {summary: "The store is slow for most hosts of notes."}
+  - interval: 1m
+    input_series:
       - {series: 'sluice_store_behind{instance="a"}', values: 0x9 1x20}
       - {series: 'sluice_store_behind{instance="b"}', values: 0x30}
     alert_rule_test:

@@ -1,0 +1,35 @@
+# Cells of 16 GiB
+
+**Problem.** A cell had to fit in one object of 5 GiB. And a merge kept its range's turn, so a large commit either ended the merge or, once 33 packs had piled up, waited for all of it.
+An independent tester (a model) saw writes wait 25 s while a cell grew to 3.9 GB.
+
+## Merging beside writes
+
+| option | verdict |
+| --- | --- |
+| Merges of bounded size, each swapped by itself | Every write would still wait for one, and history must be archived in order for the whole range. Not built. |
+| Small merges beside a large one | Two merges would revise one catalog. Not built. |
+| **The merge has the turn only to begin and to swap** | Chosen. Whoever only adds packs goes on, and the merged packs take the place of a prefix. |
+
+A merge's objects are named for the revision after the one that it began with, and the lease now passes that. Only the holder sweeps by its own revisions, so it sweeps as if the lease had stood still.
+
+Packs pile up meanwhile. A range may have one run over 32 for each 8 MiB, up to 1,024, and large commits are slowed by up to 1.5 s as that fills. At the limit the merge takes the turn back, which is the old behaviour. So a
+store that fails one range still stops that range's writes before its lease grows without end. A preview has a quota, and keeps the old limits.
+
+## Spanning packs
+
+Multipart uploads would have kept a pack in one object, but `sluice store` has none, and a failed part is garbage that no listing shows. Instead an entry may be a sequel, which has more blocks of the
+delta in the pack before. Its head cuts nothing, so reads, images and caches needed no change. Merges and large commits write packs of 1 GiB.
+
+That trick was wrong for history. A commit that cut a cell and wrote it again lost what it had cut off, in the windows of its sequels. The first test in the simulation found it before it was merged, and history's property test now divides packs too.
+
+## What else broke at this size
+
+- `cell inspect` counted rows, and failed on a cold cell of 15.5 GB. It counts none above 4 GiB.
+- A scan of a cold cell made a round trip for each 256 KiB. The export of 5.5 GB had not ended after three minutes, when I stopped it. Reads that follow each other through a pack now double, up to 4 MiB.
+- Each commit went through all of its cell's cached blocks. It now looks up those that it changes.
+
+## What is left
+
+A handoff ends a merge, and the next holder begins again. A cell that only grows is still rewritten as it doubles: growing to 15.5 GB uploaded 55 GB, and on a disk of 2 GiB it downloaded 29 GB.
+A migration that touches rows, such as a new index, holds the cell's writes for as long as it takes.

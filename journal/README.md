@@ -19,9 +19,11 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The baseline](baseline.md) |  |
 | [Measuring and checking from outside](benchmarks.md) |  |
 | [Which task killed the node](blaming-tasks.md) |  |
+| [The size of a block](block-size.md) |  |
 | [A flood of writes](bulk-writes.md) |  |
 | [A small canary, wide steps and a dry run](canary.md) |  |
 | [One outbox for a cell, numbered by size](cell-sockets.md) |  |
+| [Cells of 16 GiB](cells-of-16-gib.md) |  |
 | [A gateway's sockets on one cell share a poll](crowds.md) |  |
 | [Are the tests that 0.4.0 changed as strict as before?](changed-tests-of-0.4.0.md) |  |
 | [Faults in a cluster of mixed versions](chaos-of-mixed-versions.md) | [the-cut](the-cut.md) |
@@ -36,6 +38,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What happens to deleted bytes](deleted-bytes.md) |  |
 | [What indexes keep of deleted rows](deleted-words.md) |  |
 | [Slow, throttled and unsound stores](difficult-stores.md) |  |
+| [The disk caches what is used](disk-cache.md) |  |
 | [A limit for each kind of log line](dropped-lines.md) |  |
 | [How a wait ended, and checks that name releases](endings.md) |  |
 | [The engine's parts](engine-parts.md) |  |

@@ -38,6 +38,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What happens to deleted bytes](deleted-bytes.md) |  |
 | [What indexes keep of deleted rows](deleted-words.md) |  |
 | [Slow, throttled and unsound stores](difficult-stores.md) |  |
+| [A gauge of the store](a-gauge-of-the-store.md) |  |
 | [The disk caches what is used](disk-cache.md) |  |
 | [A limit for each kind of log line](dropped-lines.md) |  |
 | [How a wait ended, and checks that name releases](endings.md) |  |
@@ -93,6 +94,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The node's parts](node-parts.md) |  |
 | [One rig for real processes](one-rig.md) |  |
 | [One swap after the read lease](one-swap-after-the-lease.md) |  |
+| [A timeline of a failover](a-timeline-of-a-failover.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |
 | [Orders that take effect once](orders-once.md) |  |
 | [One state for a release, and evidence that follows its cells](one-state-for-a-release.md) |  |

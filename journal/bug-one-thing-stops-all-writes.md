@@ -15,7 +15,7 @@
 | Only a checkpoint made a range stuck, as a tester of these fixes (a model) showed. If a large commit's swap, a merge's or an heir's wait for its lease had the turn, the tail took the others' room, and the status named nothing. Two stuck ranges did too. | A range is stuck once its turn has stayed taken for 5 s, and all such tails share the three quarters. It is named once a write of it has been late for 30 s, so a long merge is not. | `TestARangeThatTheStoreFailsHoldsUpNoOtherWhoeverHasItsTurn` |
 | Large commits to a failing range each kept their memory for a minute, and other ranges' were refused. | A range's large commits must leave as much room as they take. | the same |
 | A round of merges waited for one whose swap was failing. | It goes on without that after 30 s. | the same |
-| A handoff kept the other ranges' turns, and stalled their writes, while it waited for the failing one's, as another tester (a model) showed. | It first waits for each range of which a write is 5 s late, and holds nothing meanwhile. One that begins sooner can still hold them until its order runs out (N35, `test/known/core/early_handoff_holds_up_other_ranges.py`). | `TestAHandoffThatWaitsForAFailingRangeHoldsUpNoOther` |
+| A handoff kept the other ranges' turns, and stalled their writes, while it waited for the failing one's, as another tester (a model) showed. | It first waits for each range of which a write is 5 s late, and holds nothing meanwhile. One that began sooner still held them (N35), and [now lets go](a-gauge-of-the-store.md). | `TestAHandoffThatWaitsForAFailingRangeHoldsUpNoOther` |
 | Deleting and reading a local copy had no limit. A large commit that was given up while the disk hung kept its cell. | Both are left behind after 5 s, and reads go to the store until the disk answers. A purge still waits. | `TestNeitherAReadNorADropWaitsLongForADiskThatHangs` |
 | A merge still read its local copy with no limit, to check and upload it, and kept its range's turn meanwhile. This is known from reading the source (a model). | Those reads are left behind after 5 s too, and the merge is made without the disk. | `TestAMergesUploadDoesNotWaitForADiskThatHangs` |
 

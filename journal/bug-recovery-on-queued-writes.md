@@ -5,6 +5,8 @@
 **How it showed.** A proxy let 15 writes a second through, and all reads. Two of three nodes were killed. The queue grew to 28 s and stayed at 15 s, and cells were unserved after 180 s. At 30 writes a second they took 31 s.
 The build before that day's change of the pace did the same. There was one run of each.
 
-**Cause.** Not traced. Prompt reads may keep the pace high. No fix was attempted, and no write is lost.
+**Cause.** Prompt reads kept the pace high, so the writes were all sent at once. They stood in the queue for longer than an attempt was given, and were sent again and again.
 
-**Test.** `TestN37CellsDoNotComeBackOnAStoreWithAQueue` in `test/known`, which is expected to fail.
+**Fix.** Writes have a window of their own, and [a call that stands in a queue is not repeated](a-gauge-of-the-store.md).
+
+**Tests.** `TestLostNodesCellsComeBackOnAStoreWithAQueue`, and on real processes `TestCellsComeBackOnAStoreWithAQueue`.

@@ -51,3 +51,15 @@ It also let a stalled commit go on only while under 4 MiB was unsaved, though a 
 a store that kept up never got below that, so its stalled commits waited for as long as the writing went on. Now one of them goes on for each slot that is saved. The table above is from before these two changes.
 
 The simulation's oracle dated a commit from just before the call, and found the stalled ones a second late. It now notes the stamp again when the call returns.
+
+## A flood that the store keeps up with
+
+An independent tester (a model) had four nodes of one core each rewrite 1 MB at every write, 250 times a second in all. Their logs kept up, but their checkpoints did not. Each figure is one run on a busy machine.
+
+| change | until the fleet was ready |
+| --- | --- |
+| none | a quarter of the cells had yet to move after 17 s |
+| a flooded node offers its heir no head start | 7 s |
+| also: a node that cannot pack in time counts as flooded, so all move in one step | 2 s |
+
+Successors were shown as "copying". We first suspected the packs, which a successor on the same host only links. What it waited for was the offer, which packs long tails and sends the rest at the pace that a busy node allows.

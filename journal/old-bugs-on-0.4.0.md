@@ -25,3 +25,5 @@ So both versions were then run side by side, six times each. The script looks ev
 
 The two failures differ. On 0.3.0 the store's queue grew to 21 s. On 0.4.0 it never passed 4 s, and the recovery had not ended. The store's rate sets the pace, and both versions shared the machine's load.
 The likely cause is [the extra GET and PUT for each range](positions-for-late-facts.md). The requests were not counted, and nothing was changed.
+
+They were [counted later, and cut](a-gauge-of-the-store.md).

@@ -19,6 +19,7 @@ func TestAComparisonHoldsAWrongAnswerAndNotAnAddedField(t *testing.T) {
 	w := bench.DefaultReleases()
 	w.Steps, w.Sets, w.Only = []string{"corpus"}, []string{"develop"}, []string{"shared-cache", "item-count"}
 	w.Nodes, w.Cells, w.Rate, w.Warmup, w.Parallel, w.Settings = 2, 30, 100, 2*time.Second, 1, "rollout: {watch: 1s, rehearse: 15s}"
+	w.Builds.Dir = t.TempDir() // Otherwise the clusters would run this program, which is not Sluice.
 	var report bench.ReleasesReport
 	err := testcluster.AwaitTurn(t)(func() (err error) {
 		report, err = w.Run(t.Context(), io.Discard)

@@ -156,8 +156,8 @@ func Workloads() []Workload {
 			w.Hosts, w.Nodes, w.Cells, w.Rate, w.Settle, w.StoreLatency = 1, 1, 1, 2000, 0, 30*time.Millisecond
 			w.Steps, w.Hold = []string{"seed", "messages", "signals"}, 5*time.Second
 		}),
-		like("audience", "Broadcast ten times a second to 15,000 WebSockets on one cell", func(w *Workload) {
-			w.Hosts, w.Nodes, w.Cells, w.Rate, w.Settle = 1, 1, 1, 150_000, 0
+		like("audience", "Broadcast ten times a second to 7,500 WebSockets on one cell", func(w *Workload) {
+			w.Hosts, w.Nodes, w.Cells, w.Rate, w.Settle = 1, 1, 1, 75_000, 0
 			w.Steps, w.Hold = []string{"seed", "broadcasts"}, 10*time.Second
 		}),
 		like("preview", "Create a preview, let it fall asleep and wake it", func(w *Workload) {

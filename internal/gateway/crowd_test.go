@@ -36,6 +36,13 @@ func (c stillCrowd) sit(socket string, had uint64) *seat {
 	return s
 }
 
+func (c stillCrowd) floor() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	floor, _ := c.hindmost()
+	return floor
+}
+
 // readAll returns the first byte of each piece.
 func readAll(s *seat) (got string, _ seatState) {
 	for had := uint64(0); ; {
@@ -69,14 +76,14 @@ func TestAStalledSeatHoldsTheFloorButNoMemory(t *testing.T) {
 		c.get(link.Message{Seq: 7, Data: []byte("a")})
 		readAll(quick)
 		time.Sleep(2 * stallTime)
-		if floor, _ := c.hindmost(); floor != 0 || c.pool.Used() != 0 {
+		if floor := c.floor(); floor != 0 || c.pool.Used() != 0 {
 			t.Errorf("the floor is %d, and %d bytes are held", floor, c.pool.Used())
 		}
 		if got, state := readAll(stalled); got != "" || state != risen || c.sit("z", 6) != nil {
 			t.Error("a socket that lacks a dropped message has a seat")
 		}
 		stalled.leave()
-		if floor, _ := c.hindmost(); floor != 7 {
+		if floor := c.floor(); floor != 7 {
 			t.Errorf("the floor is %d once it has left", floor)
 		}
 	})

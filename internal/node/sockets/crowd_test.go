@@ -58,9 +58,10 @@ func seatOf(w *World, id string) link.Seat {
 // sit returns a channel that is closed once the seat's poll has ended.
 func sit(w *World, id string, seat link.Seat) <-chan struct{} {
 	risen, poll := make(chan struct{}), crowding(w, id, 0, link.Crowding{Crowd: throng, Seat: seat})
+	server := w.Sockets
 	go func() {
 		defer close(risen)
-		w.Sockets.Receive(w.T.Context(), poll)
+		server.Receive(w.T.Context(), poll)
 	}()
 	time.Sleep(time.Millisecond)
 	return risen

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -42,9 +43,12 @@ func serveOne(conn *net.UnixConn, children *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	status := files[0]
+	status, extra := files[0], slices.Clone(files[2:])
+	for _, gap := range r.Gaps {
+		extra = slices.Insert(extra, gap, nil)
+	}
 	cmd := &exec.Cmd{
-		Path: r.Path, Dir: r.Dir, Args: r.Args, Env: r.Env, Stdout: files[1], Stderr: files[1], ExtraFiles: files[2:],
+		Path: r.Path, Dir: r.Dir, Args: r.Args, Env: r.Env, Stdout: files[1], Stderr: files[1], ExtraFiles: extra,
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	id, handle, err := start(cmd)

@@ -24,6 +24,8 @@ import (
 type request struct {
 	Path, Dir string
 	Args, Env []string
+	// Gaps has the places of ExtraFiles that are nil, in order.
+	Gaps []int
 }
 
 // reply has the child's ID, or else why there is no child.
@@ -55,7 +57,14 @@ func (p *Parent) Start(cmd *exec.Cmd, statusPath string) (proc.ID, error) {
 	if err := errors.Join(writeStatus(status, noStatus), syscall.Flock(int(status.Fd()), syscall.LOCK_SH)); err != nil {
 		return proc.ID{}, err
 	}
-	r, files := request{cmd.Path, cmd.Dir, cmd.Args, cmd.Env}, append([]*os.File{status, cmd.Stdout.(*os.File)}, cmd.ExtraFiles...)
+	r, files := request{Path: cmd.Path, Dir: cmd.Dir, Args: cmd.Args, Env: cmd.Env}, []*os.File{status, cmd.Stdout.(*os.File)}
+	for i, file := range cmd.ExtraFiles {
+		if file == nil {
+			r.Gaps = append(r.Gaps, i)
+		} else {
+			files = append(files, file)
+		}
+	}
 	// A helper that has been killed takes no request, so a second one starts no second child.
 	if p.conn == nil || p.send(r, files) != nil {
 		if err = p.renew(); err == nil {

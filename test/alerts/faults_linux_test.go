@@ -1,7 +1,9 @@
 package alerts
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,11 +15,14 @@ import (
 
 	"github.com/coder/websocket"
 
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/cutoff"
 	"sluice.dev/sluice/internal/store"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
@@ -133,6 +138,13 @@ func TestAlertsOnARealCluster(t *testing.T) {
 		p.awaitAlert(name, "", false)
 	}
 
+	t.Log("a slow host, and a gateway that is cut off")
+	s.addCutOffGateway("far", "notes")
+	p.awaitAlert("SluiceGatewayCutOff", "far", true)
+	heal := s.members["host2"].Stutter()
+	p.awaitAlert("SluiceHostSlow", "host2", true)
+	heal()
+
 	t.Log("faults of the store and the controllers")
 	s.Must(faults.SetFaults(s.Context(), store.Faults{Outage: true}))
 	p.awaitAlert("SluiceStoreUnreachable", "", true)
@@ -150,6 +162,29 @@ func TestAlertsOnARealCluster(t *testing.T) {
 			t.Errorf("no fault has made %s fire", r.Alert)
 		}
 	}
+}
+
+// noRoute is a gateway's routes when no node of a fleet can be reached.
+type noRoute struct {
+	cli   rig.CLI
+	fleet string
+}
+
+func (noRoute) Following() bool { return false }
+
+func (r noRoute) TryNodes(ctx context.Context) (tried []string) {
+	nodes, _ := r.cli.Nodes(ctx, r.fleet) // The gateway asks again.
+	for _, n := range nodes {
+		tried = append(tried, n.Name)
+	}
+	return tried
+}
+
+// addCutOffGateway runs only the part of a gateway that tells the leader, since this site has no link that could be cut.
+func (s *site) addCutOffGateway(name, fleet string) {
+	objects := record.Store{Bucket: s.Bucket, Clock: clock.System()}
+	gateway := &cutoff.Gateway{Name: name, Store: objects, Routes: noRoute{s.Rig.CLI, fleet}, Log: slog.New(slog.DiscardHandler)}
+	go gateway.Run(s.t.Context())
 }
 
 // send keeps sending requests to a fleet, however it answers.

@@ -35,22 +35,31 @@ func (c *Controller) Sound(ctx context.Context, addrs []string) ([]slowhost.Read
 	return readings, nil
 }
 
-// yieldIfSlow ends the term once most hosts keep answering late, and a standby finds them prompt. It does not before from.
+// yieldIfSlow keeps asking the standbys while most hosts answer late, but not before from. No question
+// waits for the last one, since on a network that loses many packets some take very long.
 func (t *term) yieldIfSlow(from time.Duration) {
-	for rest := max(from-t.config.Clock.Now(), slowhost.Round); t.sleep(t.ctx, rest, nil); {
-		if rest = slowhost.Round; !t.hosts.lastJudge().BlamesLeader() {
+	t.sleep(t.ctx, from-t.config.Clock.Now(), nil)
+	var once sync.Once
+	for asked := 0; t.sleep(t.ctx, timing.Resound.After(1+asked/timing.QuickSoundings), nil); asked++ {
+		if !t.hosts.lastJudge().BlamesLeader() {
+			asked = 0
 			continue
 		}
-		rest = timing.Resound
-		// Safeguard: stepping down only for a standby that does better.
-		if standby := t.promptStandby(); standby != "" {
-			ctx, cancel := t.timeout(t.ctx, timing.SaveEvents)
-			// The log has the event even if the store does not.
-			_ = t.events.record(ctx, fleet.Event{Kind: "slow", Message: "controller " + t.Name + " steps down: hosts answer it late, and " + standby + " promptly"})
-			cancel()
-			t.end(errSlowLeader)
-		}
+		t.spawn(func() {
+			// Safeguard: stepping down only for a standby that does better.
+			if standby := t.promptStandby(); standby != "" && t.hosts.lastJudge().BlamesLeader() {
+				once.Do(func() { t.yieldTo(standby) })
+			}
+		})
 	}
+}
+
+func (t *term) yieldTo(standby string) {
+	ctx, cancel := t.timeout(t.ctx, timing.SaveEvents)
+	defer cancel()
+	// The log has the event even if the store does not.
+	_ = t.events.record(ctx, fleet.Event{Kind: "slow", Message: "controller " + t.Name + " steps down: hosts answer it late, and " + standby + " promptly"})
+	t.end(errSlowLeader)
 }
 
 // promptStandby returns the name of a controller to which the hosts answer promptly, or none.
@@ -58,7 +67,7 @@ func (t *term) promptStandby() string {
 	var addrs []string
 	hosts, _ := t.hosts.observe(nil)
 	for _, h := range hosts {
-		if h.Silent < timing.Forsaken && !h.Slow.Named() {
+		if !h.Slow.Named() {
 			addrs = append(addrs, h.Addr)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
 
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -39,7 +40,7 @@ func (c *Counts) Add(more Counts) {
 }
 
 // Quantile is an upper bound on the time that a share q of the requests took, or zero if there were none.
-func (c Counts) Quantile(q float64) time.Duration { return quantile(c.Latency, q) }
+func (c Counts) Quantile(q float64) time.Duration { return evidence.Histogram(c.Latency).Quantile(q) }
 
 // Tally sums up what one leader has seen of one release.
 type Tally struct {

@@ -221,18 +221,7 @@ func (b *baseline) usual() time.Duration {
 	if b.all.Calls < fewestTimed || float64(faults) > slowShare*float64(b.all.Calls) {
 		return 0
 	}
-	return max(quantile(b.all.Latency, usualQuantile), quantile(b.last.Latency, usualQuantile), quantile(b.recent[0].Plus(b.recent[1]).Latency, usualQuantile))
-}
-
-// quantile is an upper bound on the time that a share q of the calls took, or zero if there were none.
-func quantile(h evidence.Histogram, q float64) time.Duration {
-	wanted, seen := q*float64(slowerThan(h, 0)), uint64(0)
-	for i, n := range h {
-		if seen += n; seen > 0 && float64(seen) >= wanted {
-			return evidence.Bound(i)
-		}
-	}
-	return 0
+	return max(b.all.Latency.Quantile(usualQuantile), b.last.Latency.Quantile(usualQuantile), b.recent[0].Plus(b.recent[1]).Latency.Quantile(usualQuantile))
 }
 
 // middle is the time halfway through a bucket.

@@ -57,8 +57,8 @@ func (v Verdict) Detail() string {
 // Judge remembers the last rounds. The zero Judge has seen none.
 type Judge struct {
 	hosts map[string]*record
-	// mostLate and mostFar have the rounds in which most hosts showed oftenLate, and alwaysLate.
-	mostLate, mostFar rounds
+	// These have the rounds in which most hosts that were heard were late, and in which fewer than half of all were prompt.
+	mostLate, mostAmiss rounds
 }
 
 // record is one host's past.
@@ -96,7 +96,7 @@ func (j Judge) Suspects(name string) bool {
 func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 	next := Judge{
 		hosts:    make(map[string]*record, len(readings)),
-		mostLate: j.mostLate.then(most(readings, (*Reading).late)), mostFar: j.mostFar.then(most(readings, (*Reading).far)),
+		mostLate: j.mostLate.then(most(readings, (*Reading).late)), mostAmiss: j.mostAmiss.then(mostAmiss(readings)),
 	}
 	all := make([]*record, len(readings))
 	for i, reading := range readings {

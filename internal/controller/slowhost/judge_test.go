@@ -200,10 +200,12 @@ func TestALeaderToWhichMostHostsAnswerLateIsBlamed(t *testing.T) {
 		faults          []fault
 		doubted, blamed bool
 	}{
-		"one is late":     {[]fault{lossy}, false, false},
-		"all are late":    {[]fault{lossy, lossy, lossy}, true, true},
-		"it stands still": {slices.Repeat([]fault{func(r *Reading) { r.Overslept = 700 * ms }}, 3), true, true},
-		"all are far":     {[]fault{delayed, delayed, delayed}, false, true},
+		"one is late":       {[]fault{lossy}, false, false},
+		"all are late":      {[]fault{lossy, lossy, lossy}, true, true},
+		"it stands still":   {slices.Repeat([]fault{func(r *Reading) { r.Overslept = 700 * ms }}, 3), true, true},
+		"most are silent":   {[]fault{silent, silent}, false, false},
+		"the rest are late": {[]fault{silent, silent, lossy}, false, true},
+		"all are far":       {[]fault{delayed, delayed, delayed}, false, true},
 	} {
 		hosts := cluster{hosts: 3}
 		if hosts.run(4, c.faults...); hosts.DoubtsLeader() != c.doubted || hosts.BlamesLeader() != c.blamed {

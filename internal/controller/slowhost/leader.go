@@ -6,7 +6,7 @@ func (r *Reading) late() bool {
 	return symptoms[oftenLate].shownBy(r) || r.Overslept >= symptoms[oftenLate].floor
 }
 
-func (r *Reading) far() bool { return symptoms[alwaysLate].shownBy(r) }
+func (r *Reading) amiss() bool { return r.late() || symptoms[alwaysLate].shownBy(r) }
 
 // among counts the hosts that were heard, and those of them that fit.
 func among(readings []Reading, fits func(*Reading) bool) (fitting, heard int) {
@@ -26,14 +26,20 @@ func most(readings []Reading, fits func(*Reading) bool) bool {
 	return fitting > 1 && 2*fitting > heard
 }
 
+// mostAmiss reports whether some hosts have answered late, and fewer than half promptly. A leader that loses many packets hears nothing from some.
+func mostAmiss(readings []Reading) bool {
+	late, heard := among(readings, (*Reading).amiss)
+	return len(readings) > 1 && late > 0 && 2*(heard-late) < len(readings)
+}
+
 // DoubtsLeader reports whether most hosts keep answering so late that a node's silence proves little.
 func (j Judge) DoubtsLeader() bool { return j.mostLate.recurs() }
 
-// BlamesLeader reports whether most hosts have been late for so long that another controller should lead, if one does better.
-func (j Judge) BlamesLeader() bool { return j.mostLate.persists() || j.mostFar.persists() }
+// BlamesLeader reports whether most hosts have been late or silent for so long that another controller should lead, if one does better.
+func (j Judge) BlamesLeader() bool { return j.mostAmiss.persists() }
 
 // Prompt reports whether a standby's readings of some hosts show that it would do better: most have answered, and hardly any late.
 func Prompt(readings []Reading) bool {
-	late, heard := among(readings, func(r *Reading) bool { return r.late() || r.far() })
+	late, heard := among(readings, (*Reading).amiss)
 	return 2*heard > len(readings) && manyParts*late <= heard
 }

@@ -1,13 +1,21 @@
 package timing
 
-import "time"
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/base/backoff"
+)
 
 const (
 	// Pulse is the time between two pulses to a host. A suspect gets them PulseClosely apart. PulsePerHost bounds the cost of many of either.
 	Pulse, PulseClosely, PulsePerHost = 250 * ms, 25 * ms, 4 * ms
-	// A standby times up to SoundedHosts for Sounding, to tell whether it would do better than the leader. It is asked at most every Resound.
-	SoundedHosts      = 8
-	Sounding, Resound = time.Second, 5 * time.Second
+	// A standby times up to SoundedHosts for Sounding, to tell whether it would do better than the leader.
+	SoundedHosts, Sounding = 8, time.Second
+	// QuickSoundings is how often it is asked before the wait of Resound doubles.
+	QuickSoundings = 10
 	// Abdication is the least time between two steps down of one controller for slowness. The work of leading may be what makes each slow.
 	Abdication = 10 * time.Minute
 )
+
+// Resound is the wait between two questions to the standbys.
+var Resound = backoff.Policy{First: time.Second, Most: 10 * time.Second}

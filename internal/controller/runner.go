@@ -49,6 +49,7 @@ type runner struct {
 	// These are from the last pass.
 	diagnosis  *diagnose.Fleet
 	advisor    autoscale.Advisor
+	atlas      atlas
 	decision   plan.Decision
 	board      board
 	purger     *purger
@@ -167,7 +168,8 @@ func (r *runner) pass() time.Duration {
 	r.tendPurges()
 	r.migrating.tend(r)
 
-	r.diagnosis, r.advisor = diagnose.Of(o, r.diagnosis.Widespread), r.advisor.Next(o)
+	r.diagnosis = diagnose.Of(o, r.diagnosis.Widespread)
+	r.advisor = r.advisor.Next(r.diagnosis)
 	r.decision = plan.Plan(r.diagnosis, r.advisor.Advice, r.decision.Memo)
 	if r.post(current.Revision); !t.Valid() {
 		return timing.CalmTick

@@ -105,6 +105,8 @@ type Txn interface {
 	Release() int
 	// Image returns the cell as the transaction found it, unless the transaction can no longer commit. It never waits.
 	Image() (Image, bool)
+	// Charge adds to control.RangeLoad.Busy of the cell's range. It never waits, and may be called beside a read.
+	Charge(took time.Duration)
 	// FollowSplit is for the end of a tenure. If the range was split, the transaction goes on in the cell's half, whose tenure it returns.
 	// Tenure stays the first, as if the split had come just after the commit. It may be called beside a read.
 	// Reads and commits follow a split by themselves. Only a large commit fails with *MovedError, and may then be made again.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -194,13 +195,16 @@ func (g gateAudit) firstSent(data []byte) bool {
 }
 
 // mayRestore returns how many nodes may be restoring as a step begins. That is one if it adds a node and keeps cells on their release.
+// It is any number if the step relieves overloaded nodes, and keeps cells on their release.
 func (c *controlled) mayRestore(step *fleet.Claim) int {
 	changesRelease := func(t fleet.Transfer) bool {
 		from, to := c.node(t.From), c.node(t.To)
 		return from == nil || to == nil || from.engine.Release() != to.engine.Release()
 	}
-	if step == nil || step.Purpose != fleet.ForGrowth || slices.ContainsFunc(step.Transfers, changesRelease) {
+	if step == nil || step.Purpose != fleet.ForGrowth && !step.Relieves() || slices.ContainsFunc(step.Transfers, changesRelease) {
 		return 0
+	} else if step.Relieves() {
+		return math.MaxInt
 	}
 	return 1
 }

@@ -210,15 +210,22 @@ func (w world) samples() []Sample {
 	return samples
 }
 
+func changesFor(spec fleet.Spec, samples []Sample) Changes {
+	var loads []control.RangeLoad
+	for _, s := range samples {
+		loads = append(loads, s.After.Storage.Loads...)
+	}
+	splits := slices.Concat(SplitsForHeat(spec, samples), SplitsForSize(len(samples), loads))
+	return Changes{Rebalance(spec.Autoscale, fleet.Limits{Disk: 1 << 30}, samples), slices.Compact(slices.Sorted(slices.Values(splits)))}
+}
+
 // settle applies splits and moves until there are none, and counts the moves.
 func (w world) settle(t *testing.T, spec fleet.Spec) (moves int) {
 	for range 200 {
 		samples := w.samples()
-		splits := Splits(spec, w.nodes, w.nodes, samples)
-		move, ok := Rebalance(spec, fleet.Limits{Disk: 1 << 30}, w.nodes, samples)
-		shuffled := w.samples()
-		slices.Reverse(shuffled)
-		if again, _ := Rebalance(spec, fleet.Limits{Disk: 1 << 30}, w.nodes, shuffled); !reflect.DeepEqual(move, again) || !reflect.DeepEqual(splits, Splits(spec, w.nodes, w.nodes, shuffled)) {
+		advised, shuffled := changesFor(spec, samples), w.samples()
+		splits := advised.Splits
+		if slices.Reverse(shuffled); !reflect.DeepEqual(advised, changesFor(spec, shuffled)) {
 			t.Fatal("the order of samples changed the answer")
 		}
 		for _, r := range splits {
@@ -227,12 +234,14 @@ func (w world) settle(t *testing.T, spec fleet.Spec) (moves int) {
 		}
 		if len(splits) > 0 {
 			continue
-		} else if !ok {
+		} else if len(advised.Moves) == 0 {
 			return moves
 		}
-		moves++
-		for _, r := range move.Ranges {
-			w.holders[r] = slices.IndexFunc(samples, func(s Sample) bool { return s.Node == move.To })
+		for _, move := range advised.Moves {
+			moves++
+			for _, r := range move.Ranges {
+				w.holders[r] = slices.IndexFunc(samples, func(s Sample) bool { return s.Node == move.To })
+			}
 		}
 	}
 	t.Fatal("the ranges never settled")

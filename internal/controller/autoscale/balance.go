@@ -3,18 +3,13 @@ package autoscale
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
-	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
-	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// Window is the least span of the samples for Rebalance and Splits. Their
-// earlier reports must be newer than the last move or split.
+// Window is the least span of the samples for Rebalance.
 const Window = timing.Load
 
 const (
@@ -23,51 +18,7 @@ const (
 	busyWeight = 0.6
 	// A move must take at least this share of its source's weight.
 	worthwhile = 0.1
-
-	mostRangeCells = 1024
-	mostRangeBytes = 512 << 20
-	// hotWeight is the share of a node's CPU aim at which a range is hard to place.
-	hotWeight = 0.25
-	// With fewer ranges than this for each node, they cannot be dealt out evenly.
-	leastRangesPerNode = 16
-	mostSplits         = 64
 )
-
-// part is a range and its weights, in shares of what one node is meant to carry.
-type part struct {
-	control.RangeLoad
-	cpu, total float64
-}
-
-type holder struct {
-	node   string
-	parts  []part // heaviest first
-	weight float64
-}
-
-// weigh puts one figure on each range, so that a move for one resource is never
-// undone for another. It charges every request the fleet's mean CPU.
-func weigh(spec fleet.Spec, diskBytes float64, samples []Sample) []holder {
-	var cpuPerRequest float64
-	if l := loadOf(samples); l.rate > 0 {
-		cpuPerRequest = l.cpu / float64(spec.Autoscale.CPU) / l.rate
-	}
-	holders := make([]holder, len(samples))
-	for i, sample := range samples {
-		h, rates := holder{node: sample.Node}, observe.Pair{Before: &sample.Before, After: &sample.After}.RangeRates()
-		for _, load := range sample.After.Storage.Loads {
-			p := part{RangeLoad: load, cpu: rates[load.Range] * cpuPerRequest}
-			p.total = p.cpu + max(float64(p.Cells)/float64(spec.Autoscale.Cells), float64(p.Bytes)/diskBytes)
-			h.parts = append(h.parts, p)
-		}
-		slices.SortFunc(h.parts, func(a, b part) int { return cmp.Or(cmp.Compare(b.total, a.total), cmp.Compare(a.Range, b.Range)) })
-		for _, p := range h.parts {
-			h.weight += p.total
-		}
-		holders[i] = h
-	}
-	return holders
-}
 
 // Move sends ranges from one node to another.
 type Move struct {
@@ -75,71 +26,79 @@ type Move struct {
 	Reason string
 }
 
-// Rebalance returns the one move that best relieves an overloaded node, if any is
-// worth making. The taker stays lighter than the giver was, so under a steady
-// load the moves come to an end.
-func Rebalance(spec fleet.Spec, limits fleet.Limits, nodes int, samples []Sample) (Move, bool) {
-	samples, ok := complete(samples, nodes, Window)
-	if !ok {
-		return Move{}, false
+// scales puts one weight on each range, so that a move for one resource is never undone for another. A node is meant to carry a weight of 1
+// in processor time, and 1 in cells or bytes. These are the amounts that weigh so much.
+type scales struct{ cpu, cells, bytes float64 }
+
+// scalesFor takes the mean node's bytes for a full load if they exceed the disk. Otherwise cold data would outweigh any processor time.
+func scalesFor(aim fleet.Autoscale, limits fleet.Limits, samples []Sample) scales {
+	var bytes int64
+	for _, s := range samples {
+		bytes += s.After.Storage.StoredBytes
 	}
-	holders := weigh(spec, float64(max(limits.Disk, 1)), samples)
+	return scales{float64(aim.CPU), float64(aim.Cells), max(float64(bytes)/float64(len(samples)), float64(limits.Disk), 1)}
+}
+
+func (s scales) weigh(p part) float64 {
+	return p.cpu/s.cpu + max(float64(p.Cells)/s.cells, float64(p.Bytes)/s.bytes)
+}
+
+// holder is a node on the scales.
+type holder struct {
+	node        string
+	parts       []part // heaviest first
+	cpu, weight float64
+}
+
+func (s scales) holder(sample Sample) holder {
+	h := holder{node: sample.Node, parts: sample.parts(), cpu: sample.demand()}
+	slices.SortStableFunc(h.parts, func(a, b part) int { return cmp.Compare(s.weigh(b), s.weigh(a)) })
+	for _, p := range h.parts {
+		h.weight += s.weigh(p)
+	}
+	return h
+}
+
+// Rebalance returns the moves that even out some nodes. No node is in two of them. Each taker stays
+// lighter than its giver was, so under a steady load the moves come to an end.
+func Rebalance(aim fleet.Autoscale, limits fleet.Limits, samples []Sample) (moves []Move) {
+	samples = usable(samples, Window)
+	if len(samples) < 2 {
+		return nil
+	}
+	scales, holders := scalesFor(aim, limits, samples), make([]holder, len(samples))
+	var mean, meanCPU float64
+	for i, sample := range samples {
+		holders[i] = scales.holder(sample)
+		mean, meanCPU = mean+holders[i].weight/float64(len(samples)), meanCPU+holders[i].cpu/float64(len(samples))
+	}
 	slices.SortStableFunc(holders, func(a, b holder) int { return cmp.Compare(b.weight, a.weight) })
-	var mean float64
-	for _, h := range holders {
-		mean += h.weight / float64(len(holders))
-	}
-	lightest := holders[len(holders)-1]
+	// A node with one viral cell weighs little in cells and bytes, and must still be given nothing.
+	ceiling := takersCeiling(aim, meanCPU)
+	takers := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return h.cpu >= ceiling || h.weight > mean })
 	for _, giver := range holders {
-		if giver.weight < max(tolerance*mean, busyWeight) {
+		if giver.weight < max(tolerance*mean, busyWeight) || len(takers) == 0 || len(moves) == timing.ReliefNodes {
 			break
 		}
-		move := Move{Transfer: fleet.Transfer{From: giver.node, To: lightest.node}}
-		amount, moved := min(giver.weight-mean, (giver.weight-lightest.weight)/2), 0.0
+		taker := takers[len(takers)-1]
+		move := Move{Transfer: fleet.Transfer{From: giver.node, To: taker.node}}
+		amount, moved := min(giver.weight-mean, (giver.weight-taker.weight)/2), 0.0
 		for _, p := range giver.parts {
 			// Stopping a little short saves moving many ranges that weigh next to nothing.
-			if p.total > 0 && moved+p.total <= amount && moved < 0.9*amount {
-				move.Ranges, moved = append(move.Ranges, p.Range), moved+p.total
+			if weight := scales.weigh(p); weight > 0 && moved+weight <= amount && moved < 0.9*amount && taker.cpu+p.cpu <= max(ceiling, giver.cpu-p.cpu) {
+				move.Ranges, moved = append(move.Ranges, p.Range), moved+weight
+				giver.cpu, taker.cpu = giver.cpu-p.cpu, taker.cpu+p.cpu
 			}
 		}
 		if moved >= worthwhile*giver.weight {
 			move.Reason = fmt.Sprintf("%s carries %.1f times the mean load", giver.node, giver.weight/mean)
-			return move, true
+			moves, takers = append(moves, move), takers[:len(takers)-1]
 		}
 	}
-	return Move{}, false
+	return moves
 }
 
-// Splits returns the ranges that most need halving: for their cells, bytes or
-// load, or because there are too few for a fleet of the wanted size.
-func Splits(spec fleet.Spec, nodes, wanted int, samples []Sample) (ranges []keyspace.Range) {
-	samples, ok := complete(samples, nodes, Window)
-	if !ok {
-		return nil
-	}
-	excess := map[keyspace.Range]float64{}
-	for _, h := range weigh(spec, math.Inf(1), samples) {
-		for _, p := range h.parts {
-			if by := p.excess(spec, wanted); by > 1 && p.Range.Depth() < keyspace.MaxDepth {
-				ranges, excess[p.Range] = append(ranges, p.Range), by
-			}
-		}
-	}
-	slices.SortStableFunc(ranges, func(a, b keyspace.Range) int { return cmp.Compare(excess[b], excess[a]) })
-	return ranges[:min(len(ranges), mostSplits)]
-}
-
-// excess is above 1 for a range that should split.
-func (p part) excess(spec fleet.Spec, nodes int) float64 {
-	var excess float64
-	if nodes > 1 {
-		excess = p.Range.Share() * float64(leastRangesPerNode*nodes)
-	}
-	if p.Cells > 1 {
-		excess = max(excess, float64(p.Cells)/mostRangeCells, float64(p.Bytes)/mostRangeBytes)
-	}
-	if p.Cells > 1 && spec.Nodes.Max > 1 {
-		excess = max(excess, p.cpu/hotWeight)
-	}
-	return excess
+// takersCeiling is the share of its cores up to which a node may be given more to do.
+func takersCeiling(aim fleet.Autoscale, meanCPU float64) float64 {
+	return min(max(float64(aim.CPU), meanCPU), timing.Relieved)
 }

@@ -7,13 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
 // Sample is two reports of one serving node, of which the later is fresh.
 type Sample struct {
 	Node string
-	// Before and After need Storage.Loads for Rebalance and Splits, but not for a Scaler.
+	// Before and After need Storage.Loads if the node is to give or split ranges. Both must then be newer than the last change of its ranges.
 	Before, After control.Report
 }
 
@@ -28,18 +29,17 @@ func (s Sample) sound() bool {
 	return oneProcess && rising && after.Usage.Cores > 0
 }
 
-// complete returns the samples in order of name, if there is a sound one of at least span for each node.
-func complete(samples []Sample, nodes int, span time.Duration) ([]Sample, bool) {
+// usable returns the sound samples of at least span, one for each node, in order of name.
+func usable(samples []Sample, span time.Duration) []Sample {
 	samples = slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.Node, b.Node) })
 	samples = slices.CompactFunc(samples, func(a, b Sample) bool { return a.Node == b.Node })
-	return samples, len(samples) >= max(nodes, 1) &&
-		!slices.ContainsFunc(samples, func(s Sample) bool { return !s.sound() || s.interval() < span })
+	return slices.DeleteFunc(samples, func(s Sample) bool { return !s.sound() || s.interval() < span })
 }
 
 // cpu is the share of the node's cores that it used.
-func (s Sample) cpu() float64 {
-	return float64(s.After.Usage.CPU-s.Before.Usage.CPU) / float64(s.interval()) / s.After.Usage.Cores
-}
+func (s Sample) cpu() float64 { return observe.Pair{Before: &s.Before, After: &s.After}.CPU() }
+
+func (s Sample) shed() float64 { return float64(s.After.Usage.Shed - s.Before.Usage.Shed) }
 
 // memory is the share that the node's load takes of what its program leaves. More nodes would not lessen the program's own.
 func (s Sample) memory() float64 {
@@ -57,7 +57,7 @@ func (s Sample) requests() float64 {
 // pressure is above 1 if requests waited longer than aim on average, or over 1% were refused.
 func (s Sample) pressure(aim time.Duration) float64 {
 	const tolerableShed = 0.01
-	shed := float64(s.After.Usage.Shed - s.Before.Usage.Shed)
+	shed := s.shed()
 	waited := float64(s.After.Usage.QueueTime-s.Before.Usage.QueueTime) / max(s.requests(), 1)
 	return max(waited/float64(aim), shed/max(shed+s.requests(), 1)/tolerableShed)
 }

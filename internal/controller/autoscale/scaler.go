@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -14,6 +15,9 @@ const (
 	smoothing = 2 * time.Second
 	// growAfter is how long the fleet must have been too small.
 	growAfter = 4 * time.Second
+	// surgeAfter takes the place of growAfter once the average node is overloaded. The fleet then grows for the
+	// load that it will have after surgeAhead, if that goes on rising as it has, but to at most mostDemand times its size.
+	surgeAfter, surgeAhead = 2 * time.Second, 4 * time.Second
 	// longestGap between complete samples still counts as unbroken evidence.
 	longestGap = 5 * time.Second
 	// The fleet grows to fit growMargin times its load, and shrinks only as far as
@@ -43,7 +47,7 @@ type Scaler struct {
 	sampledAt time.Duration
 	load      load
 
-	short, queued, ample streak
+	short, surging, queued, ample streak
 	// peak is the largest size that the ample streak has needed.
 	peak Recommendation
 	// longTasks says that a task has outlasted Grace during the ample streak, and heldByTasks that a shrink is due and waits.
@@ -111,19 +115,24 @@ func (s Scaler) Next(now time.Duration, spec fleet.Spec, nodes int, samples []Sa
 		s.current = Recommendation{nodes, "the load has not called for another size"}
 	}
 	s.current = bounded(s.current, spec.Nodes)
-	samples, ok := complete(samples, nodes, 0)
+	samples = usable(samples, 0)
+	ok := len(samples) >= max(nodes, 1)
 	if !ok || spec.Nodes.Min == spec.Nodes.Max {
 		return s, s.explained(spec.Nodes, ok)
 	}
 	latest := loadOf(samples)
 	if s.nodes == 0 || now-s.sampledAt > longestGap {
-		s.load, s.short, s.queued, s.ample = latest, streak{}, streak{}, streak{}
+		s.load, s.short, s.surging, s.queued, s.ample = latest, streak{}, streak{}, streak{}, streak{}
 	}
 	if s.nodes != nodes {
 		s.queued = streak{}
 	}
 	s.load, s.nodes, s.sampledAt = s.load.towards(latest, now-s.sampledAt), nodes, now
 
+	if surge := bounded(s.surge(now, spec.Autoscale, latest, samples), spec.Nodes); surge.Size > s.current.Size {
+		s.current, s.short, s.ample = surge, streak{}, streak{}
+		return s, surge
+	}
 	s.growForLoad(now, spec.Autoscale, latest)
 	queueing := s.growForQueues(now, spec.Autoscale, samples)
 	s.current = bounded(s.current, spec.Nodes)
@@ -138,6 +147,22 @@ func (s *Scaler) growForLoad(now time.Duration, aim fleet.Autoscale, latest load
 	if s.short.extend(tooFew(s.load), now) >= growAfter && tooFew(latest) {
 		s.current, s.short = s.load.need(aim, growMargin, s.Zone), streak{}
 	}
+}
+
+// surge returns the size that an overloaded fleet is about to need, or none. Such nodes cannot use more processor time, so that understates their load.
+func (s *Scaler) surge(now time.Duration, aim fleet.Autoscale, latest load, samples []Sample) Recommendation {
+	lasted := s.surging.extend(latest.need(aim, 1, s.Zone).Size > s.current.Size, now)
+	if lasted < surgeAfter || latest.cpu < timing.Overloaded*float64(s.nodes) {
+		return Recommendation{}
+	}
+	// The average is behind a steady rise by the time constant of its smoothing.
+	expected := latest
+	expected.cpu = max(latest.cpu-s.load.cpu, 0) * float64(surgeAhead) / float64(smoothing)
+	for _, sample := range samples {
+		expected.cpu += sample.demand()
+	}
+	need := expected.need(aim, growMargin, s.Zone)
+	return Recommendation{min(need.Size, mostDemand*s.nodes), "the nodes were overloaded, and by the trend " + need.Reason}
 }
 
 // growForQueues goes by the median node: one hot node calls for a move, not for more nodes.

@@ -48,6 +48,7 @@ type Node struct {
 	WorkFailed time.Duration
 	// Usage spans about timing.Sample, and Loads timing.Load.
 	Usage, Loads Pair
+	Strain       Strain
 	// Census is the last report that counted the cells of each range. It was asked for at censusAsked.
 	Census      *control.Report
 	censusAsked time.Duration

@@ -177,6 +177,7 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 	*order.Attempt = attempt
 	for _, mover := range order.Movers {
 		mover.Involved, mover.Changed, mover.explained = mover.Involved-1, o.nonce, err == nil
+		mover.Strain.moved(order.Kind, o.Now)
 	}
 	if len(order.Movers) > 0 {
 		o.Moving, o.news.Ask = o.Moving-1, append(o.news.Ask, order.Movers...)

@@ -64,7 +64,7 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	censusDue := o.Record.Spec.Rollout.Watch > 0 && !o.Counted(n) // Only a small canary needs one.
 	steady := n.Holds() && o.Moving == 0
 	order := control.ReportOrder{
-		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue),
+		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue || o.wantsLoads(n)),
 		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion,
 	}
 	if n.hint != nil {
@@ -128,6 +128,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 		n.Loads.advance(n, timing.Load)
 		n.Census, n.censusAsked = report, asked
 	}
+	o.followStrain(n, order.WithLoads)
 	return true, awaited
 }
 

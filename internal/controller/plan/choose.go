@@ -54,9 +54,7 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 	}
 
 	if !v.gates.permit(claimAnyStep, &f) {
-		if len(ready) > 0 && v.permitAsException(claimAnyStep, f, &ready[0].Claim) {
-			c.claim = &ready[0].Claim
-		}
+		v.chooseException(f, ready, &c)
 		return c
 	}
 	mayRoll := v.gates.permit(claimRolloutStep, &f)
@@ -73,10 +71,18 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 		}
 		return c
 	}
-	if v.Record.Progress.Claim == nil && !f.roll.Open() {
-		c.splits = v.splits()
-	}
+	c.splits = v.splits(f, slices.Concat(v.advice.Relief.Splits, v.advice.Balance.Splits))
 	return c
+}
+
+// chooseException is choose for a fleet whose gates hold ordinary steps.
+func (v *view) chooseException(f facts, ready []*steps.Step, c *choice) {
+	permitted := func(step *fleet.Claim) bool { return v.permitAsException(claimAnyStep, f, step) }
+	if i := slices.IndexFunc(ready, func(s *steps.Step) bool { return permitted(&s.Claim) }); i >= 0 {
+		c.claim = &ready[i].Claim
+	} else if hot := v.advice.Relief.Splits; len(hot) > 0 && !v.CatchingUp() && permitted(&fleet.Claim{Purpose: fleet.ForRelief}) {
+		c.splits = v.splits(f, hot)
+	}
 }
 
 // sift returns the steps that pass the gates on single steps. If none does, it notes in c what the step that has come furthest waits for.
@@ -184,12 +190,13 @@ type cellsUncounted struct{ node string }
 func (r cellsUncounted) String() string { return r.node + " has yet to count its cells" }
 
 // splits halves the ranges that the autoscaler names. No cell moves, so it needs no claim.
-func (v *view) splits() (actions []action.Action) {
-	if len(v.advice.Splits) == 0 {
+func (v *view) splits(f facts, advised []keyspace.Range) (actions []action.Action) {
+	if len(advised) == 0 || v.Record.Progress.Claim != nil || f.roll.Open() {
 		return nil
 	}
+	advised = slices.Compact(slices.Sorted(slices.Values(advised)))
 	for _, n := range v.Holders {
-		if ranges := n.Held(v.advice.Splits); len(ranges) > 0 {
+		if ranges := n.Held(advised); len(ranges) > 0 {
 			actions = append(actions, action.Action{Kind: action.Split, Node: n.Name, Ranges: ranges, Why: "they are too large or too busy to balance"})
 		}
 	}

@@ -53,7 +53,7 @@ func (v *view) carryOut(claim *fleet.Claim, permitted bool) claimed {
 		if from.AtRest() && (void || len(move.Ranges) == 0) {
 			continue
 		}
-		c.pending = true
+		c.pending, move.OnDemand = true, claim.Relieves()
 		if to != nil {
 			move.To, c.targets[to] = to.Node.Node, true
 		}

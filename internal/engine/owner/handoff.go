@@ -102,6 +102,10 @@ func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*h
 		changeRest(holdings, (*rest).stall)
 	}
 	offered := g.spare(holdings)
+	// Safeguard: a handoff on demand waits for no copy.
+	if move.OnDemand {
+		offered = nil
+	}
 	if !g.readiness.use(move.To, offered, began) {
 		if err := g.granter.notify(ctx, move.To, offered); err != nil {
 			return err
@@ -116,7 +120,7 @@ func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*h
 	if move.To.Name != "" && (behind || g.flooded()) { // The heir can be reached sooner than the store.
 		toPack = nil
 	}
-	if err := g.catchUp(ctx, move.To, taken, toPack, offered); err != nil {
+	if err := g.catchUp(ctx, move, taken, toPack, offered); err != nil {
 		return err
 	}
 	done, err := g.number.keep(ctx)
@@ -147,22 +151,22 @@ func (g *giver) checkGrants(holdings []*holding, to lease.Node) error {
 }
 
 // catchUp leaves as little as it can for when the ranges are closed.
-func (g *giver) catchUp(ctx context.Context, to lease.Node, taken *turns, toPack []*holding, offered []lease.Pack) error {
-	err := g.packAndStream(ctx, to, taken, toPack, offered)
+func (g *giver) catchUp(ctx context.Context, move control.Move, taken *turns, toPack []*holding, offered []lease.Pack) error {
+	err := g.packAndStream(ctx, move, taken, toPack, offered)
 	if err != nil && ctx.Err() == nil {
 		// A commit may be too large for a message, or the tails for the heir's memory. Packs have no such limit.
-		err = g.packAndStream(ctx, to, taken, taken.holdings, offered)
+		err = g.packAndStream(ctx, move, taken, taken.holdings, offered)
 	}
 	return err
 }
 
 // packAndStream packs the tails of some of the holdings, and sends the taker what it lacks of all.
-func (g *giver) packAndStream(ctx context.Context, to lease.Node, taken *turns, toPack []*holding, offered []lease.Pack) error {
+func (g *giver) packAndStream(ctx context.Context, move control.Move, taken *turns, toPack []*holding, offered []lease.Pack) error {
 	if err := taken.lend(ctx, toPack, func(h *holding) { g.books.checkpoint(h) }); err != nil {
 		return err
 	}
-	holdings := taken.holdings
-	if packs := packsOf(holdings); !slices.Equal(packs, offered) {
+	holdings, to := taken.holdings, move.To
+	if packs := packsOf(holdings); !move.OnDemand && !slices.Equal(packs, offered) {
 		ctx, cancel := clock.WithTimeout(ctx, g.clock, catchUpPatience)
 		defer cancel()
 		_ = g.granter.notify(ctx, to, packs) // The taker fetches the rest once it serves.

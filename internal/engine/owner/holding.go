@@ -36,6 +36,8 @@ type holding struct {
 	// longTurn has a value while a large commit or an erasure has the turn or is next for it.
 	longTurn chan struct{}
 	requests atomic.Uint64
+	// busy adds up what its transactions were charged, in nanoseconds.
+	busy atomic.Int64
 	// noted, unless nil, saves the note of the failover that brought the range.
 	noted *task
 

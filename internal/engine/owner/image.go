@@ -24,8 +24,8 @@ func (h *holding) image(l *life, c *cell) engine.Image {
 }
 
 func (t *txn) Image() (engine.Image, bool) {
-	h := t.holding
-	h.mu.Lock()
+	h := t.holding.lockHolderOf(t.info.Name)
+	t.holding = h
 	image, layers, ok := h.image(t.books.life, t.cell), h.layers, !h.closed && !t.overtaken()
 	h.mu.Unlock()
 	image.Pieces = engine.PiecesOf(layers, t.info.Name)

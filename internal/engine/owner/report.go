@@ -55,7 +55,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 // describe adds h to the totals in s.
 func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	h.mu.Lock()
-	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load(), Revision: h.record.Revision}
+	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load(), Busy: time.Duration(h.busy.Load()), Revision: h.record.Revision}
 	if h.stock.partial {
 		load.WorkingSet, load.DiskBytes = 1+uint64(h.stock.noted.savedAt), h.stock.noted.bytes
 	}

@@ -75,6 +75,8 @@ func (t *txn) Release() int            { return t.release }
 func (t *txn) Tenure() context.Context { return t.began.tenure }
 func (t *txn) Age() time.Duration      { return t.books.clock.Now() - t.began.origin }
 
+func (t *txn) Charge(took time.Duration) { t.began.busy.Add(int64(took)) }
+
 func (t *txn) FollowSplit() (context.Context, bool) {
 	h := t.began.lockHolderOf(t.info.Name)
 	defer h.mu.Unlock()

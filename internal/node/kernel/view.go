@@ -16,6 +16,9 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 )
 
+// mostCharged bounds what a transaction adds to the cost of its range. One that takes longer is more likely to be waiting than computing.
+const mostCharged = 100 * time.Millisecond
+
 // View is a transaction as a worker has it. Closing it cuts off a worker that is abandoned.
 type View struct {
 	engine.Reading
@@ -101,6 +104,9 @@ func (v *View) stuck() bool { return !v.reading.Load() && v.ownTime() > StuckAft
 func (v *View) close() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if txn, live := v.Reading.(engine.Txn); live && !v.closed {
+		txn.Charge(min(v.ownTime(), mostCharged))
+	}
 	v.closed = true
 	return v.err
 }

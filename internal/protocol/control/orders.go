@@ -107,6 +107,8 @@ type ReportOrder struct {
 	LiveTaskNodes []string `json:"liveTaskNodes,omitempty"`
 	// RetryFailedFor, unless zero, is a release that may have mended failed timers and mail. The node tries those at once, one time for each release.
 	RetryFailedFor int `json:"retryFailedFor,omitempty"`
+	// Atlas, unless nil, has the routes of all the fleet's ranges. See package routes.
+	Atlas []byte `json:"atlas,omitempty"`
 	// Restores, unless nil, says which are under way.
 	Restores *cellops.Notice `json:"restores,omitempty"`
 	// Relays has the addresses of those that the node is to use, the best first. Nil changes nothing.
@@ -117,6 +119,8 @@ type ReportOrder struct {
 type Move struct {
 	To     lease.Node       `json:"to"`
 	Ranges []keyspace.Range `json:"ranges"`
+	// OnDemand has a handoff wait for no copy. The taker reads what requests need from the store, as it does after a failover.
+	OnDemand bool `json:"onDemand,omitempty"`
 }
 
 // PrepareOrder goes to the node that will take Ranges.

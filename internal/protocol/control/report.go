@@ -36,6 +36,8 @@ type Report struct {
 	Statements migration.Statements `json:"statements,omitempty"`
 	// Purges rises whenever the node has filed the intent of one, or finds it still waiting.
 	Purges uint64 `json:"purges,omitempty"`
+	// LeaseReads counts the leases that the node has read to find other nodes' cells. When it rises, the leader sends ReportOrder.Atlas.
+	LeaseReads uint64 `json:"leaseReads,omitempty"`
 	// Spent asks for the node to be replaced, since it has temporary files that it cannot remove while it runs.
 	Spent bool `json:"spent,omitempty"`
 	// Finishing counts the tasks that a retired node waits for. Such a node reports only its name and the nonce besides.
@@ -150,6 +152,8 @@ type RangeLoad struct {
 	Cells    int            `json:"c"`
 	Bytes    int64          `json:"b"`
 	Requests uint64         `json:"q"`
+	// Busy adds up the time that its transactions took, without their waits for the store.
+	Busy time.Duration `json:"t,omitempty"`
 	// Revision is that of its lease.
 	Revision uint64 `json:"v,omitempty"`
 	// WorkingSet is zero if the node keeps all of the range on its disk. Otherwise it changes

@@ -42,11 +42,34 @@ func Deal(ranges []keyspace.Range, takers []*node) []control.Move {
 	return moves
 }
 
-// Skim takes up to a share of the key space off the top of the donors that have the
-// most, for a new node. No donor is left with less than that node gets, or with nothing.
-func Skim(donors []*node, share float64, to *node) []fleet.Transfer {
+// Skim gives each of some new nodes up to a share of the key space, off the top of the donors that have the most.
+// No donor is left with less than such a node gets, or with nothing. Each donor's transfers are listed together.
+func Skim(holders []*node, share float64, takers ...*node) (transfers []fleet.Transfer) {
+	donors := make([]*donor, len(holders))
+	for i, n := range holders {
+		donors[i] = &donor{n.Name, n.Ranges, n.Share}
+	}
+	first := map[string]int{}
+	for _, to := range takers {
+		for _, t := range skimFor(to, donors, share) {
+			transfers, first[t.From] = append(transfers, t), cmp.Or(first[t.From], len(first)+1)
+		}
+	}
+	slices.SortStableFunc(transfers, func(a, b fleet.Transfer) int { return cmp.Compare(first[a.From], first[b.From]) })
+	return transfers
+}
+
+// donor is what a holder has left.
+type donor struct {
+	Name   string
+	Ranges []keyspace.Range
+	Share  float64
+}
+
+// skimFor takes one new node's ranges from the donors.
+func skimFor(to *node, donors []*donor, share float64) []fleet.Transfer {
 	// Of equal donors the last come first, because a rollout reaches them last.
-	donors = slices.SortedStableFunc(slices.Values(donors), ByShare)
+	donors = slices.SortedStableFunc(slices.Values(donors), func(a, b *donor) int { return cmp.Compare(a.Share, b.Share) })
 	slices.Reverse(donors)
 	donors = donors[:min(len(donors), timing.Peers)]
 	var total, level float64
@@ -70,6 +93,7 @@ func Skim(donors []*node, share float64, to *node) []fleet.Transfer {
 		}
 		if keep < len(donor.Ranges) {
 			transfers = append(transfers, fleet.Transfer{From: donor.Name, To: to.Name, Ranges: donor.Ranges[keep:]})
+			donor.Ranges, donor.Share = donor.Ranges[:keep:keep], donor.Share-observe.ShareOf(donor.Ranges[keep:])
 		}
 	}
 	return transfers
@@ -83,6 +107,16 @@ func Peers(f *diagnose.Fleet, release int, except *node) diagnose.Nodes {
 	if sound := peers.Filter(func(n *node) bool { return n.On.Sound() }); len(sound) > 0 {
 		peers = sound
 	}
+	peers = PreferUnburdened(peers)
 	slices.SortStableFunc(peers, ByShare)
 	return peers[:min(len(peers), timing.Peers)]
+}
+
+// PreferUnburdened leaves out the nodes that are overloaded by a single range, unless there are no others. Their small shares say nothing of their room.
+func PreferUnburdened(nodes diagnose.Nodes) diagnose.Nodes {
+	// Safeguard: a viral cell keeps its node.
+	if others := nodes.Filter(func(n *node) bool { return !n.Overloaded() || len(n.Ranges) > 1 }); len(others) > 0 {
+		return others
+	}
+	return nodes
 }

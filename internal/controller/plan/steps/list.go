@@ -9,7 +9,6 @@ import (
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/plan/place"
 	"sluice.dev/sluice/internal/controller/plan/rollout"
-	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -19,8 +18,8 @@ type Goal struct {
 	Size    Size
 	// Claimed counts the targets of the step under way that are still empty.
 	Claimed int
-	// Balance is the autoscaler's advice on load, which may be empty.
-	Balance autoscale.Move
+	// Relief and Balance are the autoscaler's advice on load, which may be empty.
+	Relief, Balance []autoscale.Move
 }
 
 // List returns the steps that the fleet needs, the most pressing first. It has none until every range is held.
@@ -29,20 +28,19 @@ func (m Maker) List(goal Goal) (steps []Step) {
 	if len(f.Holders) == 0 || len(f.Unheld) > 0 {
 		return nil
 	}
-	steps = slices.Concat(m.evictions(), m.growth(goal), m.joinings(roll), m.successions(roll))
+	steps = slices.Concat(m.evictions(), m.growth(goal), m.relief(goal), m.joinings(roll), m.successions(roll))
 	switch {
 	// Safeguard: no shrinking step in a rollout.
 	case len(steps) > 0, roll.Open():
 	case len(f.Holders) > size.Nodes:
-		victim := slices.MinFunc(f.Holders, func(a, b *node) int { return cmp.Or(cmp.Compare(b.On.Holders, a.On.Holders), place.ByShare(a, b)) })
-		steps = append(steps, m.dispersal(fleet.ForShrink, victim, fmt.Sprintf("to shrink to %d nodes: %s", size.Nodes, size.Why)))
-	case f.Since(f.Disturbed) >= timing.Calm && f.Arriving+goal.Claimed+f.Moving == 0:
+		steps = append(steps, m.dispersal(fleet.ForShrink, shrinkVictim(f), fmt.Sprintf("to shrink to %d nodes: %s", size.Nodes, size.Why)))
+	case f.Arriving+goal.Claimed+f.Moving == 0:
 		steps = m.rebalancing(goal.Balance)
 	}
 	return steps
 }
 
-// growth adds nodes, one a step.
+// growth adds nodes, one a step unless the fleet is overloaded.
 func (m Maker) growth(goal Goal) []Step {
 	f, roll, size := m.Fleet, goal.Rollout, goal.Size
 	missing := size.Nodes - len(f.Holders) + roll.Parted.Extra() - f.Arriving - goal.Claimed
@@ -61,6 +59,9 @@ func (m Maker) growth(goal Goal) []Step {
 		return []Step{{Unready: offers[0].Unready()}}
 	}
 	donors := f.Holders.Filter(func(n *node) bool { return n.IsWell() && !f.Leaving(n) && n != roll.Parted.Heir && gives(n) })
+	if urgent := m.urgentGrowth(donors, 1/float64(size.Nodes), offers); urgent != nil && need.Prefer == "" {
+		return urgent
+	}
 	// A node that is restoring has no copy to give yet. In a rollout the step waits for it anyway.
 	if whole := donors.Filter(func(n *node) bool { return n.Said().Storage.Restoring == 0 }); len(whole) > 0 && !roll.Open() {
 		donors = whole
@@ -83,6 +84,10 @@ func (m Maker) newcomer(goal Goal) (need place.Need, gives func(*node) bool) {
 	// Each cell is to change its host once. One that growth moved to another might end where it began.
 	if roll.Open() && f.Newest.ReplaceHosts {
 		need.Prefer = slices.MaxFunc(f.Holders.Filter(same), place.ByShare).Host
+		return need, same
+	}
+	// Overloaded nodes cannot wait for the copies and the gates that a change of release needs.
+	if f.Holders.Filter(same).Any(canBeRelieved) && !f.Broken(need.Release) && !f.CannotStart(need.Release) {
 		return need, same
 	}
 	// A rollout that is under way takes the new nodes as its own, so that no cell moves twice. But a new node has
@@ -108,15 +113,8 @@ func commonestRelease(f *diagnose.Fleet) int {
 	return commonest
 }
 
-// rebalancing spreads nodes over hosts and zones, and then load over nodes.
-func (m Maker) rebalancing(move autoscale.Move) []Step {
-	f := m.Fleet
-	if need, uneven := place.Spread(f); uneven {
-		return []Step{m.Succession(fleet.ForBalance, m.Pool.FillOne(need))}
-	}
-	from, to := f.Node(move.From), f.Running(move.To)
-	if from == nil || to == nil || len(from.Held(move.Ranges)) == 0 || !to.Holds() || to.Release != from.Release || !to.On.Sound() {
-		return nil
-	}
-	return []Step{m.step(fleet.ForBalance, move.Reason, move.Transfer)}
+// shrinkVictim picks the node to do without: on the most crowded host, the one with the fewest cells. It spares an overloaded
+// node, which may have few cells because one of them needs it all.
+func shrinkVictim(f *diagnose.Fleet) *node {
+	return slices.MinFunc(place.PreferUnburdened(f.Holders), func(a, b *node) int { return cmp.Or(cmp.Compare(b.On.Holders, a.On.Holders), place.ByShare(a, b)) })
 }

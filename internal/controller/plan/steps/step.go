@@ -62,7 +62,7 @@ func (m Maker) step(purpose fleet.Purpose, why string, transfers ...fleet.Transf
 	f, s := m.Fleet, Step{Claim: fleet.Claim{Purpose: purpose, Transfers: transfers, Why: why}}
 	for _, t := range transfers {
 		from, to := f.Node(t.From), f.Node(t.To)
-		if copied := to.Copies[t.From].At; copiesFrom(f, from) && (copied == 0 || f.Since(copied) >= timing.CopyStale) {
+		if copied := to.Copies[t.From].At; s.copiesFrom(f, from) && (copied == 0 || f.Since(copied) >= timing.CopyStale) {
 			s.Unready = copying{from.Name, to.Name}
 		} else if !from.Answers || !health.Heard(f, to) {
 			s.Unready = unheard{from.Name, to.Name}
@@ -74,15 +74,18 @@ func (m Maker) step(purpose fleet.Purpose, why string, transfers ...fleet.Transf
 	return s
 }
 
-// copiesFrom reports whether a node's cells are copied before they move. A copy from a slow host could take longer than its users should wait.
-func copiesFrom(f *diagnose.Fleet, n *node) bool { return !f.Isolated(n) && !n.Evicted }
+// copiesFrom reports whether a node's cells are copied before they move. A copy from a slow host or an overloaded node could take longer than its users should wait.
+func (s *Step) copiesFrom(f *diagnose.Fleet, n *node) bool {
+	// Safeguard: relief waits for no copy.
+	return !f.Isolated(n) && !n.Evicted && !s.Relieves()
+}
 
 // Copies has the steps' targets copy what they are to take, and keep their copies fresh.
 func Copies(f *diagnose.Fleet, steps []Step) (actions []action.Action) {
 	for _, s := range steps {
 		for _, t := range s.Transfers {
 			from, to := f.Node(t.From), f.Node(t.To)
-			if to == nil || !copiesFrom(f, from) || !to.IsWell() {
+			if to == nil || !s.copiesFrom(f, from) || !to.IsWell() {
 				continue
 			}
 			// What the source has yet to restore, the target would read from the store a second time.

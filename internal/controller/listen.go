@@ -34,6 +34,7 @@ type link struct {
 	purges uint64
 	// statements counts those that the node has reported.
 	statements int
+	atlas      atlasSent
 }
 
 func (r *runner) link(n *observe.Node) *link {
@@ -89,6 +90,7 @@ func (r *runner) pose(n *observe.Node, l *link, relays []string) {
 		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], relays
 		order.Comparison = r.decision.Memo.Comparison().Orders[n.Name]
 		order.Migrate = r.migrating.orderFor(n)
+		order.Atlas = r.atlasFor(n, l)
 		order.Restores = r.restorer.Notice()
 		if !r.policy.Confined {
 			order.KnownStatements = new(l.statements)

@@ -29,6 +29,7 @@ import (
 	"sluice.dev/sluice/internal/node/upkeep"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/routes"
 )
 
 // Node serves an app. It is a link.Backend and a control.Node. Its fields are its parts, each before those that use it.
@@ -62,6 +63,8 @@ type Node struct {
 
 	// client calls other nodes.
 	client *rpc.Client
+	// routes is nil on a node that can reach no other.
+	routes *routes.View
 	// life outlasts the kernel and the engine, until Close. Started tasks run in it.
 	life context.Context
 	die  context.CancelFunc

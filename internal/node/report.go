@@ -61,7 +61,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	report.Traffic, report.Usage, report.Suspended = n.Traffic(), n.Usage(), n.Kernel.Running.Suspended()
 	report.Schema, report.Rehearsal = n.Rehearsal.Obey(order)
 	report.Comparison = n.Comparison.Obey(order.Comparison)
-	report.Build = build.Version
+	report.Build, report.LeaseReads = build.Version, n.followRoutes(order.Atlas)
 	report.TaskNodes = n.Features.Roster.Witness.Exchange(order.LiveTaskNodes)
 	report.Purges, report.Spent = n.Purger.Filed(), n.FormFiles.Spent()
 	n.Surveyor.StartIfNeeded(report.Storage)

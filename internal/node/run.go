@@ -112,6 +112,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
 	if !config.Confined {
 		view := routes.OfOwnFleet(n.life, data, config.Depth)
+		n.routes = view
 		n.Sender.Relay = delivery.NewRelay(view, config)
 		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}

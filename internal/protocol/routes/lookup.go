@@ -125,6 +125,7 @@ func (v *View) Doubt(hint *Hint, h keyspace.Hash, stuck time.Duration) {
 			}
 			defer v.table.spareReads.Release(1)
 		}
+		v.leaseReads.Add(1)
 		route, err := v.table.readRoute(v.life, f, hint.Range, h)
 		hint.trouble.Store(&err)
 		if err == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // OfOwnFleet returns a node's view of its fleet, whose prefix is all that data reaches. A
-// node may not ask the leader, so the view knows only what leases and other nodes say.
+// node may not ask the leader, so the view knows what leases and other nodes say, and any atlas that the leader sends.
 func OfOwnFleet(ctx context.Context, data record.Store, depth int) *View {
 	t := &Table{life: ctx, dataOf: func(string) record.Store { return data }, leaseReads: semaphore.NewWeighted(parallelReads)}
 	return newView(t, Fleet{Depth: depth})

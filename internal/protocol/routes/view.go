@@ -20,6 +20,7 @@ type View struct {
 	// published says that the leader being followed lists the fleet.
 	published      atomic.Bool
 	reread, waking pace
+	leaseReads     atomic.Uint64
 	damaged        atomic.Pointer[[]string]
 	// calls belongs to the goroutine that follows the leader.
 	calls calls

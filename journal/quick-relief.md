@@ -54,6 +54,9 @@ rise, up to four times the fleet's size. That may overshoot, which costs idle no
 Splits for size need only a count that is newer than the last change, so there is a round each second. A round has 64 splits, or one for each node. In the simulation
 32 ranges became 256 in 14 s, of which 10 are the calm that a node gets after a move.
 
+At first every range that was over a limit was split at that pace. The simulation's lost zone then read 235 packs, where it allows 170: its 40 nodes had 12.8 ranges each, and all had been
+doubled just before. So only a range that is 1.5 times over a limit is split at once. The others get a round whenever nothing has moved or split for 10 s.
+
 ## Routes for nodes
 
 A node knew only the leases that it had read, so after each rollout nearly every letter read one.

@@ -62,7 +62,7 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 	if len(a.Balance.Moves) == 0 && d.Now-a.weighedAt >= Window || d.Now-a.weighedAt >= timing.CopyStale && !copying(d, a.Balance.Moves) {
 		a.weigh(d, staying)
 	}
-	a.Balance.Splits = slices.Concat(a.hot, SplitsForSize(a.Size, counted(d, staying)))
+	a.Balance.Splits = slices.Concat(a.hot, SplitsForSize(a.Size, counted(d, staying), d.Since(d.Settled) >= Window))
 	return a
 }
 

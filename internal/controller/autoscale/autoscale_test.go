@@ -215,7 +215,7 @@ func changesFor(spec fleet.Spec, samples []Sample) Changes {
 	for _, s := range samples {
 		loads = append(loads, s.After.Storage.Loads...)
 	}
-	splits := slices.Concat(SplitsForHeat(spec, samples), SplitsForSize(len(samples), loads))
+	splits := slices.Concat(SplitsForHeat(spec, samples), SplitsForSize(len(samples), loads, true))
 	return Changes{Rebalance(spec.Autoscale, fleet.Limits{Disk: 1 << 30}, samples), slices.Compact(slices.Sorted(slices.Values(splits)))}
 }
 

@@ -16,12 +16,15 @@ const (
 	hotWeight = 0.25
 	// With fewer ranges than this for each node, they cannot be dealt out evenly.
 	leastRangesPerNode = 16
+	// A range that is so many times over a limit is split at once. Others wait, since each split has packs rewritten and warm copies fetched again.
+	pressing = 1.5
 	// splitsAtOnce, or one for each node if that is more, bounds the writes to the store in one round of splits. A split takes four.
 	splitsAtOnce = 64
 )
 
 // SplitsForSize returns the ranges that most need halving for their cells or bytes, or because there are too few for a fleet of so many nodes.
-func SplitsForSize(nodes int, loads []control.RangeLoad) []keyspace.Range {
+// Unless the fleet is at leisure, it returns only the pressing ones.
+func SplitsForSize(nodes int, loads []control.RangeLoad, atLeisure bool) []keyspace.Range {
 	var found excesses
 	for _, l := range loads {
 		var by float64
@@ -31,7 +34,9 @@ func SplitsForSize(nodes int, loads []control.RangeLoad) []keyspace.Range {
 		if l.Cells > 1 {
 			by = max(by, float64(l.Cells)/mostRangeCells, float64(l.Bytes)/mostRangeBytes)
 		}
-		found.add(l.Range, by)
+		if by >= pressing || atLeisure {
+			found.add(l.Range, by)
+		}
 	}
 	return found.worst(nodes)
 }

@@ -48,7 +48,7 @@ func TestLookupsFetchSlicesAndScansFetchWindows(t *testing.T) {
 		reads       []int64
 		trips, most int64
 	}{
-		"a row":            {size, []int64{0, 3 * page, 5000 * page, 5200 * page, 5197 * page, 5198 * page}, 4, 64 << 10},
+		"a row":            {size, []int64{0, 3 * page, 5000 * page, 5200 * page, 5197 * page, 5198 * page}, 3, 64 << 10},
 		"a small cell":     {smallCell, []int64{0, smallCell - page}, 1, smallCell},
 		"a scan":           {size, forwards, 64 + scanFrom, size + pack.BlockSize},
 		"a scan backwards": {size, backwards, 64 + scanFrom, size + pack.BlockSize},

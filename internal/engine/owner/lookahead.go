@@ -12,7 +12,7 @@ const (
 	// A reader that has missed narrowMisses times, or scanFrom times just beside its last miss, is not looking up a row or two.
 	narrowMisses, scanFrom = 8, 2
 	// rowReach is how far a read goes to each side of the bytes that it needs. SQLite puts a long row's pages beside its leaf.
-	rowReach = 0
+	rowReach = 4 << 10
 )
 
 // lookAhead decides how much of a cell one reader fetches when it misses the cache: a slice or two while it

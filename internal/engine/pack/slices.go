@@ -17,7 +17,7 @@ import (
 
 const (
 	// SliceSize is the least of a cell that one read fetches, and the unit in which cells are cached in memory.
-	SliceSize      = 8 << 10
+	SliceSize      = 16 << 10
 	slicesPerBlock = BlockSize / SliceSize
 	// MostUnsliced is the most data that a new block has in one piece. Packs of formats 1 and 2 have no slices at all.
 	MostUnsliced  = 32 << 10

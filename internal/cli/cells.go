@@ -157,7 +157,12 @@ func inspectCell(ctx context.Context, s session, cell admin.CellRef, _ []string)
 			return []any{d.Name, d.Node, fleet.Bytes(d.Bytes), d.Commit, d.Migrations, d.Sockets, d.Tasks, d.Mail, d.Timers, localTime(d.Wake)}
 		})
 		fmt.Fprintln(w)
-		printTable(w, "TABLE\tROWS", d.Tables, func(t cellops.Table) []any { return []any{t.Name, t.Rows} })
+		printTable(w, "TABLE\tROWS", d.Tables, func(t cellops.Table) []any {
+			if t.Rows == cellops.Uncounted {
+				return []any{t.Name, "not counted"}
+			}
+			return []any{t.Name, t.Rows}
+		})
 	})
 }
 

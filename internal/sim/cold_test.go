@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/plan"
+	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -98,7 +99,7 @@ func (f *heavyFleet) moveByRanges(from, to *node) {
 func TestAMoveTakesTheWorkingSetAndReadsNothingFromTheStore(t *testing.T) {
 	for _, host := range []string{"h1", "h2"} {
 		playHeavy(t, 0, func(f *heavyFleet) {
-			if cold := f.readHot(f.a); cold == 0 || cold > heavyCells*32<<10 {
+			if cold := f.readHot(f.a); cold == 0 || cold > heavyCells*40<<10 {
 				t.Errorf("%d cold rows took %d bytes", heavyCells, cold)
 			}
 			f.readHot(f.a)
@@ -255,5 +256,20 @@ func TestOneNodesRefillHoldsARolloutButNotGrowth(t *testing.T) {
 		b.awaitReason(plan.NoCellsRestoring, time.Second)
 		refill()
 		b.awaitDone("notes", time.Minute)
+	})
+}
+
+func TestAScanOfAColdCellTakesFewRoundTrips(t *testing.T) {
+	const size = 64 * pack.BlockSize
+	playTuned(t, func(s *simulation) {
+		smallLog(s)
+		s.tuning.DiskBytes, s.tuning.TailBytes = size-1, 1<<30
+	}, func(s *script) {
+		file, p := randomFile(1, size)
+		s.must(s.wait(s.commitLater(s.a, "large", p)))
+		s.expectRecovered("large", file)
+		if reads, bytes := s.count(s.b, "GET", "packs/"), s.report(s.b).Storage.RestoredBytes; reads > 20 || bytes > size+size/4 {
+			t.Errorf("64 blocks took %d reads of %d bytes", reads, bytes)
+		}
 	})
 }

@@ -18,7 +18,7 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"a purge that overtakes a read from the store", "s.ticket++", ""}, "engine/shelf", "TestNoReadFromBeforeAPurgeBringsItsPackBack"},
 		{removal{"a purge that overtakes the making of a file", "if unwanted {", "if unwanted && false {"}, "engine/shelf", "TestNoReadFromBeforeAPurgeBringsItsPackBack"},
 		{removal{"no holes in a file that is only borrowed", "c.standing == borrowed || ", ""}, "engine/shelf", "TestALinkFollowsWhatTheOtherNodeDoesAndTakesNothingFromIt"},
-		{removal{"a second chance for pages in use", "c.spared", "sparse.Pages{}"}, "engine/shelf", "TestPagesInUseAndTheIndexOutlastAScan"},
+		{removal{"a second chance for pages in use", "c.spared[0]", "sparse.Pages{}"}, "engine/shelf", "TestPagesInUseAndTheIndexOutlastAScan"},
 		{removal{"a range that stays partial on a node with room", " || h.stock.partial && !isWhole", ""}, "sim", "TestAMoveTakesTheWorkingSetAndReadsNothingFromTheStore"},
 		{removal{"a merge that keeps cold slices off the disk", "c.library.onDisk(m.layers)", "keepAll"}, "sim", "TestAWorkingSetOutlastsTheMergeOfItsPacks"},
 		{removal{"a disk that keeps what is read from memory", "w.shelf.Use(p.Pack, spanOf(part))", "_ = part"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
@@ -33,6 +33,7 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"a compaction that has ended before an erasure begins", "running != nil", "running != nil && false"}, "engine/owner", "TestTheTurnIsTakenOnlyOnceACompactionHasEnded"},
 		{removal{"history of what a commit in several packs cuts off", "p.Keep = d[0].Keep", ""}, "sim", spanning},
 		{removal{"only growth passes a node that is restoring", " == 1", " >= 1"}, "sim", "TestOneNodesRefillHoldsARolloutButNotGrowth"},
+		{removal{"no look ahead that turns a hit of the disk into a miss", "onDisk(pieces, from, to)", "false"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

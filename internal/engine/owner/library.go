@@ -36,6 +36,7 @@ type library struct {
 	*life
 	shelf  *shelf.Shelf
 	copier *copier
+	scans  scans
 
 	mu sync.Mutex
 	// parsed has the indexes of expected packs, so that a cutover does not wait for them.
@@ -75,13 +76,21 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 		}
 		return data, nil
 	}
-	ticket := l.shelf.Ticket()
-	pages, err := l.readStore(ctx, p, span.Widened(p.Size))
+	ticket, needed := l.shelf.Ticket(), span.Widened(p.Size)
+	wanted := needed
+	if counts {
+		wanted = l.scans.extend(p, needed, min(mostScanned, l.shelf.Capacity()/8))
+	}
+	pages, err := l.readStore(ctx, p, wanted)
 	if err == nil {
 		err = verify(cut(pages, span))
 	}
-	if err == nil && counts && int64(len(pages.Data)) == span.Widened(p.Size).Len() {
+	switch {
+	case err != nil || !counts || int64(len(pages.Data)) != wanted.Len():
+	case wanted == needed:
 		l.shelf.AddLater(ticket, p, pages.Offset, pages.Data)
+	case l.shelf.Add(ticket, p, pages.Offset, pages.Data) != nil: // The scan's next read is to find them.
+		l.scans.forget(p)
 	}
 	return cut(pages, span), err
 }

@@ -27,7 +27,32 @@ type lookAhead struct {
 var wholeWindows = lookAhead{misses: narrowMisses}
 
 // around returns the slices to fetch for a read at an offset of a cell of some size. They lie in one window, and may pass the cell's end.
-func (l *lookAhead) around(pieces []pack.Piece, at, length, size int64) (from, to int64) {
+func (l *lookAhead) around(pieces []pack.Piece, at, length, size int64, onDisk func([]pack.Piece, int64, int64) bool) (from, to int64) {
+	wide := *l
+	wide.miss(pieces, at, length, size)
+	from, to = at/pack.SliceSize*pack.SliceSize, roundUp(at+1, pack.SliceSize)
+	// Safeguard: no look ahead that turns a hit of the disk into a miss.
+	if size > pack.SliceSize && !onDisk(pieces, wide.from, wide.to) && onDisk(pieces, from, to) {
+		return from, to
+	}
+	*l = wide
+	return l.from, l.to
+}
+
+// hasSlices reports whether the disk has all that it takes to read a cell's bytes in [from, to), which lie in one window.
+func (l *library) hasSlices(pieces []pack.Piece, from, to int64) bool {
+	for i := range pieces {
+		for part := range pieces[i].Parts(from/pack.BlockSize, pack.SlicesOf(from, to)) {
+			if !l.shelf.Covers(pieces[i].Pack, spanOf(part)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// miss sets from and to.
+func (l *lookAhead) miss(pieces []pack.Piece, at, length, size int64) {
 	if l.misses > 0 && l.from-pack.SliceSize <= at && at < l.to+pack.SliceSize {
 		l.adjacent++
 	}
@@ -42,7 +67,6 @@ func (l *lookAhead) around(pieces []pack.Piece, at, length, size int64) (from, t
 	if size > smallCell && l.misses <= narrowMisses && l.adjacent < scanFrom && !unsliced {
 		l.from, l.to = max(l.from, (at-rowReach)/pack.SliceSize*pack.SliceSize), min(l.to, roundUp(at+length+rowReach, pack.SliceSize))
 	}
-	return l.from, l.to
 }
 
 func roundUp(n, unit int64) int64 { return (n + unit - 1) / unit * unit }

@@ -41,7 +41,7 @@ func (s *Shelf) Add(t Ticket, p lease.Pack, offset int64, data []byte) error {
 	return err
 }
 
-// AddLater is Add that returns at once, and does nothing if the disk is behind.
+// AddLater is Add for pages that were fetched for a read. It returns at once, and does nothing if the disk is behind.
 func (s *Shelf) AddLater(t Ticket, p lease.Pack, offset int64, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -52,7 +52,12 @@ func (s *Shelf) AddLater(t Ticket, p lease.Pack, offset int64, data []byte) {
 	s.unwritten += size
 	go func() {
 		_ = s.Add(t, p, offset, data) // The store has the pages.
-		s.locked(func() { s.unwritten -= size })
+		s.locked(func() {
+			s.unwritten -= size
+			if c := s.copies[p]; c != nil {
+				c.spare(sparse.Span{From: offset, To: offset + size}, turnsIfRead)
+			}
+		})
 	}()
 }
 
@@ -84,7 +89,7 @@ func (s *Shelf) write(c *local, span sparse.Span, data []byte) error {
 	s.locked(func() {
 		if err == nil {
 			s.change(c, func() { c.pages.Add(span) })
-			c.spared.Add(span)
+			c.spare(span, turnsIfNew)
 			c.keepUntil = max(c.keepUntil, s.clock.Now()+linger)
 		} else if c.pages.Empty() || c.data != nil {
 			s.forget(c)

@@ -112,7 +112,7 @@ func (s *Shelf) writeSteps(steps <-chan step, stepDone func()) error {
 	if s.reserved -= f.reserved; err == nil {
 		s.forget(s.copies[p])
 		c := s.enter(p)
-		s.change(c, func() { c.pages, c.spared = f.pages, f.pages.Clone() })
+		s.change(c, func() { c.pages, c.spared[0] = f.pages, f.pages.Clone() })
 	}
 	return err
 }

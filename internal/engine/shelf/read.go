@@ -119,8 +119,7 @@ func (s *Shelf) Use(p lease.Pack, span sparse.Span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.copies[p]; c != nil {
-		c.spared.Add(span)
-		c.sparedTwice.Add(span)
+		c.spare(span, turnsIfUsed)
 	}
 }
 

@@ -109,7 +109,7 @@ func (s *Shelf) chooseVictims(left int64) (victims []victim) {
 			victims = append(victims, victim{c, spans})
 		}
 		if s.taken() > left {
-			c.spared, c.sparedTwice = c.sparedTwice, sparse.Pages{}
+			copy(c.spared[:], append(c.spared[1:], sparse.Pages{}))
 			s.queue.MoveToBack(c.place)
 		}
 	}
@@ -125,7 +125,7 @@ func (s *Shelf) takeUnused(c *local, left int64) (spans []sparse.Span) {
 	// The index stays, since the range's next holder reads it first.
 	beforeIndex := (c.pack.Size - c.pack.IndexSize) / sparse.PageSize * sparse.PageSize
 	// Safeguard: a second chance for pages in use.
-	for span := range c.pages.Without(c.spared).Without(c.pinned).Spans(beforeIndex) {
+	for span := range c.pages.Without(c.spared[0]).Without(c.pinned).Spans(beforeIndex) {
 		excess := s.taken() - left
 		if excess <= 0 {
 			break

@@ -61,8 +61,8 @@ type Shelf struct {
 type local struct {
 	pack  lease.Pack
 	pages sparse.Pages
-	// A page in spared outlasts the copy's next turn at the front of the queue, as a new one does. One in sparedTwice outlasts two, as one that has been used does.
-	spared, sparedTwice sparse.Pages
+	// spared has, for each of the copy's next turns at the front of the queue, the pages that outlast it.
+	spared [turnsIfUsed]sparse.Pages
 	// pinned has the pages that are never evicted, besides the index. Pin has been called if pinsKnown.
 	pinned    sparse.Pages
 	pinsKnown bool
@@ -79,6 +79,15 @@ type local struct {
 	opened time.Duration
 	// flushed is how much of the file the disk has been asked to write out.
 	flushed int64
+}
+
+// A page outlasts so many turns: if it has only been written, if it was fetched for a read, and if it has been used since.
+const turnsIfNew, turnsIfRead, turnsIfUsed = 1, 2, 3
+
+func (c *local) spare(span sparse.Span, turns int) {
+	for turn := range turns {
+		c.spared[turn].Add(span)
+	}
 }
 
 // standing says what the node's leases make of a copy.

@@ -65,16 +65,19 @@ func columnValue(row *sqlite3.Stmt, i int) any {
 
 // CountRows lists the app's tables.
 func (s *Session) CountRows() ([]cellops.Table, error) {
-	tables := []cellops.Table{}
+	tables, tooLarge := []cellops.Table{}, s.Bytes() > cellops.MostCountedBytes
 	err := s.use(func(c *conn) error {
 		c.policy.tainted = true // It keeps a statement for each table.
 		err := c.run(`SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*' ORDER BY name`,
 			func(row *sqlite3.Stmt) bool {
 				if name := row.ColumnText(0); !isReserved(name) {
-					tables = append(tables, cellops.Table{Name: name})
+					tables = append(tables, cellops.Table{Name: name, Rows: cellops.Uncounted})
 				}
 				return true
 			})
+		if tooLarge {
+			return err
+		}
 		for i, table := range tables {
 			rows, counting := c.number(`SELECT count(*) FROM ` + sqlite3.QuoteIdentifier(table.Name))
 			tables[i].Rows, err = rows, errors.Join(err, counting)

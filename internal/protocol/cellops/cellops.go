@@ -112,8 +112,12 @@ type Details struct {
 // Table is one of the app's tables.
 type Table struct {
 	Name string `json:"name"`
-	Rows int64  `json:"rows"`
+	// Rows is Uncounted in a cell of over MostCountedBytes.
+	Rows int64 `json:"rows"`
 }
+
+// Counting a table's rows reads all of it, which takes minutes in the largest cells.
+const Uncounted, MostCountedBytes = -1, 4 << 30
 
 // Result is the answer to a query. A value is null, a number or a string; a blob is the string x'HEX'.
 type Result struct {

@@ -79,7 +79,10 @@ func (e *Engine) Settled(ctx context.Context, span keyspace.Range) error {
 }
 
 // Expect implements Peer.
-func (e *Engine) Expect(ctx context.Context, n Notice) error { return e.receiver.expect(ctx, n) }
+func (e *Engine) Expect(ctx context.Context, n Notice) error {
+	e.copier.noteGiver(n.From, n.Partial)
+	return e.receiver.expect(ctx, n)
+}
 
 // Adopt implements Peer.
 func (e *Engine) Adopt(ctx context.Context, parcel Parcel) error {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -56,7 +57,6 @@ func (r *receiver) expect(ctx context.Context, n Notice) error {
 	if err := r.willTake(n.To, n.Release); err != nil {
 		return err
 	}
-	r.copier.noteGiver(n.From, n.Partial)
 	dir, local := r.dirOf(n.From), r.library.shelf
 	var copies errgroup.Group
 	copies.SetLimit(r.CopiesAhead)
@@ -66,7 +66,10 @@ func (r *receiver) expect(ctx context.Context, n Notice) error {
 			if local.Link(dir, p); ctx.Err() == nil {
 				_ = r.copier.copyFrom(ctx, p, n.From)
 			}
-			if local.Keep([]lease.Pack{p}, offerStands); local.Covers(p, indexOf(p)) {
+			if local.Has(p) {
+				ctx, cancel := clock.WithTimeout(ctx, r.clock, stall) // The copy may lack its index, and the store may be failing the pack.
+				defer cancel()
+				local.Keep([]lease.Pack{p}, offerStands)
 				r.library.parseAhead(ctx, p)
 			}
 			return nil

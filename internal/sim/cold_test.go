@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // A heavy fleet has ten times as much data as a node's disk takes, in eight ranges.
@@ -129,6 +130,7 @@ func TestAHeavyNodeThatIsLostWithItsDiskIsReadOnDemand(t *testing.T) {
 }
 
 func TestAWorkingSetOutlastsTheMergeOfItsPacks(t *testing.T) {
+	testkit.Slow(t)
 	playHeavy(t, 0, func(f *heavyFleet) {
 		f.readHot(f.a)
 		for _, span := range keyspace.Level(heavyDepth) { // Both halves of a split rewrite their packs.
@@ -148,6 +150,7 @@ func TestAWorkingSetOutlastsTheMergeOfItsPacks(t *testing.T) {
 }
 
 func TestWhatIsReadFromMemoryStaysOnTheDisk(t *testing.T) {
+	testkit.Slow(t)
 	playHeavy(t, heavyDisk, func(f *heavyFleet) {
 		for offset := int64(0); offset < hotRow-32<<10; offset += 16 << 10 {
 			for cell := range f.files {

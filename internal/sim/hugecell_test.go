@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestACellThatIsTooLargeForOneObjectSpansPacks(t *testing.T) {
@@ -80,6 +81,7 @@ func TestACellThatIsTooLargeForOneObjectSpansPacks(t *testing.T) {
 
 // The store is slowed so that a merge of some megabytes takes as long as one of gigabytes does.
 func TestWritesAndSweepsGoOnBesideALongCompaction(t *testing.T) {
+	testkit.Slow(t)
 	const size, grown = 48 << 20, 2000
 	playTuned(t, func(s *simulation) {
 		smallLog(s)

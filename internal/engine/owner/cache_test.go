@@ -59,7 +59,7 @@ func TestLookupsFetchSlicesAndScansFetchWindows(t *testing.T) {
 		has := map[int64]bool{}
 		for _, at := range c.reads {
 			if !has[at/pack.SliceSize] {
-				from, to := ahead.around(nil, at, page, c.size, func([]pack.Piece, int64, int64) bool { return false })
+				from, to := ahead.around(nil, at, page, c.size)
 				trips, fetched = trips+1, fetched+min(to, c.size)-from
 				for ; from < to; from += pack.SliceSize {
 					has[from/pack.SliceSize] = true

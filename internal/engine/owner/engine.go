@@ -189,14 +189,15 @@ func (e *Engine) Context() context.Context { return e.ctx }
 
 // Begin implements engine.Engine.
 func (e *Engine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
-	txn, err := e.books.begin(ctx, cell)
+	began, err := e.books.begin(ctx, cell)
 	if err != nil {
 		return nil, err
 	}
 	if err := e.Calendar.CatchUp(ctx, e.storeClock); err != nil {
 		return nil, err
 	}
-	return txn, nil
+	began.(*txn).ahead.disk = e.books.library
+	return began, nil
 }
 
 // storeClock reads the store's clock off an answer.

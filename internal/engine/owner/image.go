@@ -108,7 +108,7 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.Copy {
 		}
 	}
 	image.Tail = slices.Clip(image.Tail)
-	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, library: library, read: library.cellBytes}
+	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: library.cellBytes}
 	for _, piece := range image.Pieces {
 		c.pieces = append(c.pieces, piece.Readable())
 	}
@@ -122,9 +122,7 @@ type copyOfCell struct {
 	image  engine.Image
 	pieces []pack.Piece
 	read   func(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error)
-	// library may be nil if there are no pieces.
-	library *library
-	ahead   lookAhead
+	ahead  lookAhead
 	// blocks may overlap. The one that was read last is last.
 	blocks []patch.Extent
 }
@@ -158,7 +156,7 @@ func (c *copyOfCell) block(at, length int64) (patch.Extent, error) {
 		}
 	}
 	size := c.image.Info.Bytes
-	from, to := c.ahead.around(c.pieces, at, length, size, c.library.hasSlices)
+	from, to := c.ahead.around(c.pieces, at, length, size)
 	data, err := c.read(c.ctx, c.pieces, c.image.Tail, from, min(to, size))
 	if err != nil {
 		return patch.Extent{}, err

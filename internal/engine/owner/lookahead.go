@@ -18,6 +18,8 @@ const (
 // lookAhead decides how much of a cell one reader fetches when it misses the cache: a slice or two while it
 // seems to look up rows, and whole windows once it seems to scan. The zero value is a new reader's.
 type lookAhead struct {
+	// disk, unless nil, is asked what can be read without the store.
+	disk             *library
 	misses, adjacent int
 	// from and to are those of the last miss.
 	from, to int64
@@ -27,12 +29,12 @@ type lookAhead struct {
 var wholeWindows = lookAhead{misses: narrowMisses}
 
 // around returns the slices to fetch for a read at an offset of a cell of some size. They lie in one window, and may pass the cell's end.
-func (l *lookAhead) around(pieces []pack.Piece, at, length, size int64, onDisk func([]pack.Piece, int64, int64) bool) (from, to int64) {
+func (l *lookAhead) around(pieces []pack.Piece, at, length, size int64) (from, to int64) {
 	wide := *l
 	wide.miss(pieces, at, length, size)
 	from, to = at/pack.SliceSize*pack.SliceSize, roundUp(at+1, pack.SliceSize)
 	// Safeguard: no look ahead that turns a hit of the disk into a miss.
-	if size > pack.SliceSize && !onDisk(pieces, wide.from, wide.to) && onDisk(pieces, from, to) {
+	if size > pack.SliceSize && l.disk != nil && !l.disk.hasSlices(pieces, wide.from, wide.to) && l.disk.hasSlices(pieces, from, to) {
 		return from, to
 	}
 	*l = wide

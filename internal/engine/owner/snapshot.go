@@ -223,7 +223,7 @@ func (s *cellSnapshot) load(ctx context.Context, at, length int64) (none patch.E
 			return s.rebuild(ctx, at, length)
 		}
 		pieces := pack.Pieces(layers, s.info.Name)
-		from, to := s.ahead.around(pieces, at, length, s.info.Bytes, s.books.library.hasSlices)
+		from, to := s.ahead.around(pieces, at, length, s.info.Bytes)
 		from, to = all.unchangedAround(s, at, from, min(to, s.info.Bytes))
 		run.Offset = from
 		run.Data, failure = b.library.cellBytes(ctx, pieces, tail, from, to)
@@ -233,7 +233,7 @@ func (s *cellSnapshot) load(ctx context.Context, at, length int64) (none patch.E
 // rebuild reads a run of blocks from the packs and the tail that the cell had when the snapshot began. Only a neighbour's purge deletes those so soon.
 func (s *cellSnapshot) rebuild(ctx context.Context, at, length int64) (none patch.Extent, _ error) {
 	pieces, number := pack.Pieces(s.layers, s.info.Name), at/pack.SliceSize
-	from, to := s.ahead.around(pieces, at, length, s.info.Bytes, s.books.library.hasSlices)
+	from, to := s.ahead.around(pieces, at, length, s.info.Bytes)
 	data, err := s.books.library.cellBytes(ctx, pieces, s.tail, from, min(to, s.info.Bytes))
 	if errors.Is(err, record.ErrDamaged) { // If the cell is damaged, the next snapshot finds that.
 		return none, engine.ErrOutdated

@@ -164,7 +164,7 @@ func (t *txn) lockWindow(at, length int64) error {
 		layers, tail, revision := h.layers, t.cell.tail, h.record.Revision
 		h.mu.Unlock()
 		pieces := pack.Pieces(layers, t.info.Name)
-		from, to := t.ahead.around(pieces, at, length, t.info.Bytes, b.library.hasSlices)
+		from, to := t.ahead.around(pieces, at, length, t.info.Bytes)
 		data, failure := b.library.cellBytes(ctx, pieces, tail, from, min(to, t.info.Bytes))
 		if err := t.lock(); err != nil {
 			return err

@@ -105,14 +105,17 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 		}
 		return p
 	}
+	usual := Pace{Width: 1, Share: 0.005}
 	for text, want := range map[string]settings{
-		"{}":                        {Pace{1, false}, 5 * time.Second, false, 0.02, nil},
-		"{watch: 2s, step: 3}":      {Pace{3, false}, 2 * time.Second, false, 0.02, nil},
-		"{watch: 0s, step: Auto}":   {Pace{1, true}, 0, false, 0.02, nil},
-		"{rehearse: 0s}":            {Pace{1, false}, 0, false, 0.02, nil},
-		"{watch: 0s, rehearse: 1m}": {Pace{1, false}, time.Minute, false, 0.02, nil},
+		"{}":                        {usual, 5 * time.Second, false, 0.02, nil},
+		"{watch: 2s, step: 3}":      {Pace{Width: 3}, 2 * time.Second, false, 0.02, nil},
+		"{watch: 0s, step: Auto}":   {Pace{Width: 1, Widens: true}, 0, false, 0.02, nil},
+		"{step: 25%}":               {Pace{Width: 1, Share: 0.25}, 5 * time.Second, false, 0.02, nil},
+		"{step: 1}":                 {Pace{Width: 1}, 5 * time.Second, false, 0.02, nil},
+		"{rehearse: 0s}":            {usual, 0, false, 0.02, nil},
+		"{watch: 0s, rehearse: 1m}": {usual, time.Minute, false, 0.02, nil},
 		"{rehearseWrites: true, canary: 0.5%, checks: ['https://example.com/ok?a=b']}": {
-			Pace{1, false}, 5 * time.Second, true, 0.005, []string{"https://example.com/ok?a=b"},
+			usual, 5 * time.Second, true, 0.005, []string{"https://example.com/ok?a=b"},
 		},
 	} {
 		policy := mustParse(t, smallest+"rollout: "+text).Rollout
@@ -122,8 +125,8 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 		}
 	}
 	for text, want := range map[string]settings{
-		`{"watch":10000000000,"step":2}`: {Pace{2, false}, 5 * time.Second, false, 0.02, nil},
-		`{"watch":0,"step":1}`:           {Pace{1, false}, 0, false, 0.02, nil},
+		`{"watch":10000000000,"step":2}`: {Pace{Width: 2}, 5 * time.Second, false, 0.02, nil},
+		`{"watch":0,"step":1}`:           {Pace{Width: 1}, 0, false, 0.02, nil},
 	} {
 		if got := of(stored(text)); !reflect.DeepEqual(got, want) {
 			t.Errorf("a record with %s: got %+v", text, got)
@@ -132,7 +135,10 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 }
 
 var badFiles = map[string]string{
-	smallest + "rollout: {step: fast}":               "line 3: rollout.step: want a whole number of nodes, or auto",
+	smallest + "rollout: {step: fast}":               "line 3: rollout.step: want a whole number of nodes, a share of them",
+	smallest + "rollout: {step: 0%}":                 "line 3: rollout.step: want a whole number of nodes, a share of them above 0%",
+	smallest + "rollout: {step: 101%}":               "line 3: rollout.step: want a whole number of nodes, a share of them above 0% and up to 100%",
+	smallest + "rollout: {step: 0.5}":                "line 3: rollout.step: want a whole number of nodes, a share of them",
 	smallest + "rollout: {step: 0}":                  "line 3: rollout.step: want at least 1",
 	smallest + "rollout: {step: {auto: true}}":       "line 3: rollout.step: want a single value",
 	smallest + "rollout: {canary: 0%}":               "line 3: rollout.canary: want more than zero",

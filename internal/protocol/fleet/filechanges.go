@@ -79,6 +79,9 @@ func asWritten(value any) string {
 		if v.Widens {
 			return "auto"
 		}
+		if v.Share != 0 {
+			return asWritten(v.Share)
+		}
 		return strconv.Itoa(v.Width)
 	}
 	return fmt.Sprint(value)

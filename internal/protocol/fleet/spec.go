@@ -3,7 +3,9 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -79,12 +81,22 @@ const (
 
 func defaultRehearsal(watch time.Duration) time.Duration { return min(5*time.Second, watch) }
 
-// Pace says how wide a rollout's steps are. A fleet file writes it as a number of nodes, or as auto.
+// Pace says how wide a rollout's steps are. A fleet file writes it as a number of nodes, as a share of them, or as auto.
 type Pace struct {
-	// Width is how many nodes' cells one step moves. It is 1 if Widens is set.
+	// Width is how many nodes' cells one step moves. It is 1 if Widens or Share is set.
 	Width int `json:"step"`
 	// Widens lets steps grow as evidence builds.
 	Widens bool `json:"widens,omitempty"`
+	// Share is the part of the fleet's nodes that one step moves. A record of 0.3.0 has none, and keeps its Width.
+	Share Share `json:"stepShare,omitempty"`
+}
+
+// StepNodes returns how many nodes one step moves in a fleet of some size, unless steps widen. A share is rounded up,
+// so that it bounds the number of steps, but it never comes to more than Surge.
+func (p Policy) StepNodes(size int) int {
+	const roundingError = 1e-9 // In floating point, 7% of 100 is just over 7.
+	nodes := int(math.Ceil(float64(p.Share)*float64(size) - roundingError))
+	return max(p.Width, min(nodes, cmp.Or(p.Surge, nodes)))
 }
 
 // Stage is a stop of a rollout, once Percent of the fleet is on the release.
@@ -187,7 +199,7 @@ func DefaultSpec() Spec {
 			Rehearse: defaultRehearsal(defaultWatch),
 			Canary:   defaultCanary,
 			Watch:    defaultWatch,
-			Pace:     Pace{Width: 1},
+			Pace:     Pace{Width: 1, Share: 0.005},
 			Thresholds: Thresholds{
 				ErrorRate:    0.05,
 				LatencyRatio: 4,

@@ -77,9 +77,12 @@ func parsePace(text string) (Pace, error) {
 	if strings.EqualFold(text, "auto") {
 		return Pace{Width: 1, Widens: true}, nil
 	}
+	if share, err := parseShare(text); err == nil && share > 0 {
+		return Pace{Width: 1, Share: share}, nil
+	}
 	width, err := parseCount(text)
 	if err != nil {
-		return Pace{}, errors.New("a whole number of nodes, or auto")
+		return Pace{}, errors.New("a whole number of nodes, a share of them above 0% and up to 100%, or auto")
 	}
 	return Pace{Width: width}, nil
 }

@@ -143,6 +143,7 @@ func (s *State) canaryHasEarnedMore() bool {
 // width is how many nodes' cells a step may move. One that widens moves no more than have moved, or than there is evidence for.
 func (s *State) width() int {
 	f, policy := s.f, s.f.Record.Spec.Rollout
+	least := policy.StepNodes(f.Record.Progress.Size)
 	switch {
 	// The nodes that stayed would go on filling the store, and each step needs that.
 	case f.Newest.SkipsStops() && f.LeavesFlood:
@@ -150,22 +151,23 @@ func (s *State) width() int {
 	case f.Newest.SkipsStops():
 		return widest(f)
 	case s.finding.Outcome != judge.Good:
-		return policy.Width
+		return least
 	}
 	proofs := f.Tallies[s.Release].All.Requests / uint64(cmp.Or(policy.Thresholds.MinRequests, 1))
-	return max(policy.Width, min(f.Holders.Count(f.IsNew), int(min(proofs, uint64(widest(f))))))
+	return max(least, min(f.Holders.Count(f.IsNew), int(min(proofs, uint64(widest(f))))))
 }
 
 // widest is the most that width can come to.
 func widest(f *diagnose.Fleet) int {
 	policy, size := f.Record.Spec.Rollout, f.Record.Progress.Size
+	least := policy.StepNodes(size)
 	switch {
 	case f.Newest.SkipsStops():
-		return max(policy.Width, (size+timing.RollbackParts-1)/timing.RollbackParts)
+		return max(least, (size+timing.RollbackParts-1)/timing.RollbackParts)
 	case policy.Widens, f.Newest.RollbackTo != 0:
-		return max(policy.Width, min(size/timing.AutoParts, timing.AutoNodes))
+		return max(least, min(size/timing.AutoParts, timing.AutoNodes))
 	}
-	return policy.Width
+	return least
 }
 
 // Surge returns how many successors may run at once in a fleet of some size. They start several steps ahead of their own.

@@ -14,19 +14,26 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/direct"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // connectionLimit is wanted, or less if clients would otherwise take the
 // descriptors that links and the store need.
 func connectionLimit(wanted int64) int64 {
-	const fewest, mostReserved = 64, 2048
+	const fewest = 64
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		available := int64(min(files.Cur, 1<<30))
-		wanted = min(wanted, available-min(available/8, mostReserved))
+		wanted = min(wanted, available-spareDescriptors(available))
 	}
 	return max(wanted, fewest)
+}
+
+// spareDescriptors is how many descriptors clients never get. A gateway has a link to each node, and a rollout may double the nodes.
+func spareDescriptors(available int64) int64 {
+	const forLinks, forTheRest = 2 * fleet.MaxNodes, 2048
+	return min(available/6, forLinks+forTheRest)
 }
 
 // leastIdle is how long a connection must have been unused before it is closed without notice. A request may be on its way to any other.

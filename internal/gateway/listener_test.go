@@ -87,3 +87,12 @@ func TestARequestThatCameDuringAPauseIsInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsLeaveDescriptorsForALargeFleet(t *testing.T) {
+	const forTheStore = 600
+	for limit, nodes := range map[int64]int64{20_000: 2000, 40_000: 4096, 1 << 20: 7000} {
+		if spare, needed := spareDescriptors(limit), nodes+nodes/4+forTheStore; spare < needed {
+			t.Errorf("of %d descriptors %d are spare, and a rollout of %d nodes needs %d", limit, spare, nodes, needed)
+		}
+	}
+}

@@ -146,6 +146,8 @@ func TestAlertsOnARealCluster(t *testing.T) {
 	heal()
 
 	t.Log("faults of the store and the controllers")
+	s.Must(faults.SetFaults(s.Context(), store.Faults{Latency: 1200 * time.Millisecond}))
+	p.awaitAlert("SluiceStoreTroubled", "slow for most hosts of notes", true)
 	s.Must(faults.SetFaults(s.Context(), store.Faults{Outage: true}))
 	p.awaitAlert("SluiceStoreUnreachable", "", true)
 	s.members["ctl1"].Kill()

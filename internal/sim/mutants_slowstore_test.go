@@ -16,6 +16,7 @@ func init() {
 		{"excusing the lag that a slow store causes", "timing.Lag+d.Trips(timing.LagTrips)", "timing.Lag"}:                  "TestAStoreThatTurnsSlowOnlySlowsRequests",
 		{"a relay's quiet time only for the log's last batch", "quiet.Next >= end", "true"}:                                 "TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere",
 		{"no head start in a flood", "g.flooded()", "g.books.fallenBehind()"}:                                               "TestAnHeirWaitsForNoHeadStartInAFlood",
+		{"telling a slow store from one that is away", "awayTrips*", "0*"}:                                                  "TestAStoreThatHasJustTurnedSlowIsNotTakenToBeAway",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

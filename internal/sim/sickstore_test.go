@@ -156,3 +156,16 @@ func TestNodesKnowThatTheStoreIsAwayAndThatItIsBack(t *testing.T) {
 		})
 	}
 }
+
+// The append's first answer is lost, so it takes three of the store's trips to learn that it has landed.
+func TestAStoreThatHasJustTurnedSlowIsNotTakenToBeAway(t *testing.T) {
+	play(t, func(s *script) {
+		s.writeMany(s.a, 3)
+		s.slowStore(5 * time.Second)
+		s.once(s.a, "PUT", "log/", func(f *world.Fate) { f.LostReply = true })
+		s.write(s.a)
+		if s.RunUntil(time.Minute, s.a.engine.StoreAway) {
+			t.Errorf("at %s the node takes the store to be away", s.Now())
+		}
+	})
+}

@@ -162,6 +162,16 @@ func (g *Gauge) Latency() time.Duration {
 	return g.took(median, g.clock.Now())
 }
 
+// Slowest is the longest that one of the last few small calls took. It shows sooner than Latency that the store has slowed.
+func (g *Gauge) Slowest() time.Duration {
+	if g == nil {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.took(longest, g.clock.Now())
+}
+
 // Health is a reading of a Gauge.
 type Health struct {
 	Latency time.Duration `json:"latency,omitempty"`

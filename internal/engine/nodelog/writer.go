@@ -185,6 +185,9 @@ func (w *Writer) Progress() (next uint64, lag time.Duration) {
 // awayAfter is ten seconds after a quick store has gone, since the next heartbeat was due within one.
 const awayAfter = 10*time.Second - Heartbeat
 
+// awayTrips allows a slow store the time for an append that is given up, sent again and read back.
+const awayTrips = 6
+
 // StoreAway reports whether batches have long been waiting, and the store has taken none of them.
 func (w *Writer) StoreAway() bool {
 	w.mu.Lock()
@@ -193,7 +196,8 @@ func (w *Writer) StoreAway() bool {
 		return false
 	}
 	waited := w.store.Clock.Now() - max(w.queue[0].since, w.landedAt)
-	return waited >= awayAfter && waited >= 2*w.store.Latency()
+	// Safeguard: telling a slow store from one that is away.
+	return waited >= awayAfter+awayTrips*w.store.Bucket.Gauge().Slowest()
 }
 
 // Backlogged reports whether more than half of a full batch is waiting to be saved.

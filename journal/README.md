@@ -14,6 +14,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What the audit of callers and releases found](audit-of-releases.md) |  |
 | [What the audit of warm copies and large writes found](audit-of-copies.md) |  |
 | [Sizing and balancing a fleet](autoscale.md) |  |
+| [Quick relief for hot nodes and spikes](quick-relief.md) |  |
+| [A workload for heavy, uneven fleets](agents-workload.md) |  |
 | [A backup that is a cut of its mail](backup-cut.md) |  |
 | [Backups](backups.md) | [backup-cut](backup-cut.md) |
 | [The baseline](baseline.md) |  |

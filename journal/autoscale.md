@@ -18,8 +18,8 @@ A fleet may shrink to one node if `nodes.min` allows. Room for losing a node wou
 ## Moves and splits
 
 Each range has one weight, its CPU plus its cells or bytes, so that a move for one resource is not undone for another. A move
-takes at most half the gap between two nodes, so under a steady load the moves end. Requests are charged the fleet's mean CPU, since
-nodes do not measure it by range: a range of unusually costly requests is weighed too lightly.
+takes at most half the gap between two nodes, so under a steady load the moves end. Requests were first charged the fleet's mean CPU, so
+a range of unusually costly requests was weighed too lightly. [Nodes now time each range](quick-relief.md).
 
 Splits stop at a range of one cell. Ranges never merge.
 

@@ -12,7 +12,9 @@ The test is `TestARequestOutlastsSplitsButNotAMove`. On real processes, none of 
 | Answer that the cell has moved, so that the gateway begins anew | The next split would throw the handler away again. |
 | Wait for running handlers | A hot range always has one. |
 
-**What is left.** Timers, mail and sockets' messages still run again after a split. So does a request that is reading its cell, or committing, at that very moment.
+**What that left.** Timers, mail and sockets' messages still ran again after a split. So did a request that was reading its cell, or committing, at that very moment.
+A tester of the fix (a model) showed that the second matters: of 8 requests that scanned a 20 MB cell for 25 s, 7 failed, and three had no answer after 80 s.
 
-A tester of this fix (a model) showed that the second matters: of 8 requests that scanned a 20 MB cell for 25 s, 7 failed, and three had no answer after 80 s, since a gateway begins its wait anew whenever it is told
-that a cell has moved. The build before the fix does the same. Following the halves inside the transaction's lock would mend it, and was not attempted.
+**The second fix.** The kernel no longer has to tell a transaction of the split. The engine follows the halves whenever a transaction takes its range's lock, for every kind of work.
+A split still ends the upload of a large commit, so the kernel commits that change again, without running the handler. The tests are `TestATransactionReadsAndCommitsThroughSplits`,
+`TestATimerOutlastsASplit` and, on real processes, `TestALongReadOutlastsItsRangesSplits`.

@@ -19,10 +19,9 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/store/storetest"
-	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestN33SplitsFailARequestThatReads(t *testing.T) {
+func TestALongReadOutlastsItsRangesSplits(t *testing.T) {
 	t.Parallel()
 	f := serve(t, testcluster.Start(t, rig.Options{}), "nodes: 2, limits: {cores: 2}, rollout: {watch: 0s}")
 	// The nearer a cell's hash is to the hot one's, the more splits it takes to part them.
@@ -49,7 +48,10 @@ func TestN33SplitsFailARequestThatReads(t *testing.T) {
 		longest = max(longest, time.Since(began))
 	}
 	splits := f.countEvents("split")
-	testkit.KnownIssue(t, splits > 0 && (status != http.StatusOK || longest >= time.Minute), "over %d splits the longest scan took %.0f s, and the last got %d", splits, longest.Seconds(), status)
+	if splits > 0 && (status != http.StatusOK || longest >= time.Minute) {
+		t.Errorf("over %d splits the longest scan took %.0f s, and the last got %d", splits, longest.Seconds(), status)
+	}
+	t.Logf("%d splits", splits)
 }
 
 // queuedStore returns a cluster's options for a store whose writes wait in a queue. As a real one does, it

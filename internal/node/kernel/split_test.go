@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,28 @@ func TestARequestOutlastsSplitsButNotAMove(t *testing.T) {
 		w.ExpectFrom(leaving, "moved")
 		for cell, want := range map[string]string{"old": "200 n=2.", "new": "200 n=1.", "leaving": "200 n=0."} {
 			w.Expect(w.Request(cell, "/read"), want)
+		}
+	})
+}
+
+func TestATimerOutlastsASplit(t *testing.T) {
+	var held *HoldUp
+	app := Counter(map[string]http.HandlerFunc{"/set": func(_ http.ResponseWriter, r *http.Request) { SetTimer(r.Context(), 0) }})
+	app.OnTimer = func(ctx context.Context, _ string, _ []byte) error {
+		held.Serve(nil, nil)
+		Add(ctx)
+		return nil
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		held = NewHoldUp(t)
+		w.Expect(w.Request("a", "/set"), "200 n=1.")
+		held.Await(t, 1)
+		Check(w.Split(t.Context(), control.SplitOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+		synctest.Wait()
+		held.Release()
+		w.Expect(w.Request("a", "/read"), "200 n=2.")
+		if runs := held.Entered.Load(); runs != 1 {
+			t.Errorf("the timer ran %d times", runs)
 		}
 	})
 }

@@ -154,6 +154,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One simulated cluster, and transcripts on it](transcripts.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |
 | [Keeping other versions out](upgrades.md) |  |
+| [Reads run side by side](reads-on-snapshots.md) |  |
+| [Values in memory](memos.md) |  |
+| [Large reads and a node's memory](large-reads.md) |  |
 | [What uploads may hold of a node's memory](upload-memory.md) |  |
 | [FTS5 and R*Tree on pooled connections](virtual-tables.md) |  |
 | [Warm copies](warm-copies.md) |  |

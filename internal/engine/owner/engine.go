@@ -189,15 +189,14 @@ func (e *Engine) Context() context.Context { return e.ctx }
 
 // Begin implements engine.Engine.
 func (e *Engine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
-	began, err := e.books.begin(ctx, cell)
+	txn, err := e.books.begin(ctx, cell)
 	if err != nil {
 		return nil, err
 	}
 	if err := e.Calendar.CatchUp(ctx, e.storeClock); err != nil {
 		return nil, err
 	}
-	began.(*txn).ahead.disk = e.books.library
-	return began, nil
+	return txn, nil
 }
 
 // storeClock reads the store's clock off an answer.

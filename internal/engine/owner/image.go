@@ -108,7 +108,7 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.Copy {
 		}
 	}
 	image.Tail = slices.Clip(image.Tail)
-	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: library.cellBytes}
+	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: library.cellBytes, ahead: lookAhead{disk: library}}
 	for _, piece := range image.Pieces {
 		c.pieces = append(c.pieces, piece.Readable())
 	}

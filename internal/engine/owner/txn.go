@@ -52,7 +52,7 @@ func (b *books) begin(ctx context.Context, name string) (engine.Txn, error) {
 	if !ok {
 		c = &cell{name: name}
 	}
-	return &txn{books: b, ctx: ctx, began: h, holding: h, cell: c, info: c.info(), stamped: c.stamped, release: b.number.get()}, nil
+	return &txn{books: b, ctx: ctx, began: h, holding: h, cell: c, info: c.info(), stamped: c.stamped, release: b.number.get(), ahead: lookAhead{disk: b.library}}, nil
 }
 
 func (b *books) holds(ctx context.Context, name string) error {

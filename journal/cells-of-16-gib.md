@@ -29,7 +29,13 @@ That trick was wrong for history. A commit that cut a cell and wrote it again lo
 - A scan of a cold cell made a round trip for each 256 KiB. The export of 5.5 GB had not ended after three minutes, when I stopped it. Reads that follow each other through a pack now double, up to 4 MiB.
 - Each commit went through all of its cell's cached blocks. It now looks up those that it changes.
 
+## What has been seen
+
+These are single runs on a loaded machine, with the limit raised, so their times are no figures. A cell grew to 15.5 GB by commits of 16 MB on a disk of 2 GiB, and no commit took a second. It then went through a rollout and a
+kill under writes, and lost none. A cell of 5.5 GB on a disk of 1 GiB was restored to an earlier time, inspected and exported.
+
 ## What is left
 
+`limits.cell` is still at most 4 GiB. Backups of larger cells have not been tried, nor has an export or import at the full size.
 A handoff ends a merge, and the next holder begins again. A cell that only grows is still rewritten as it doubles: growing to 15.5 GB uploaded 55 GB, and on a disk of 2 GiB it downloaded 29 GB.
 A migration that touches rows, such as a new index, holds the cell's writes for as long as it takes.

@@ -64,6 +64,12 @@ The same gigabyte, with no traffic, after its merges had ended. These are counts
 
 The old figures come from the test with the shorter wait, so they may include some merging.
 
+Under the traffic of `agents`, with 1.3 GB on 130 MB of disks, a rollout read 1.9% of the disks and a rollback 3.7%, so the target of 1% is missed there. I have not traced those 2.5 and 4.8 MB. Warm copies
+fetch the pack that each handoff adds, and are counted too.
+
+A fleet that fits is as it was. With 100,000 small cells, timed in turn with 7275b43 on a quiet machine, the longest wait after a node was killed was 0.64, 0.60 and 0.56 s against 0.58, 0.62 and 0.56. After the loss
+of a host it was 2.18, 2.25 and 2.18 s against 2.26, 2.33 and 2.18. That build had the rest of the day's changes too.
+
 ## Schemas, and `App.Check`
 
 Each commit states a 63-bit digest of its cell's schema, which takes ten bytes in its head and in an index, and none in history. A transaction that leaves the schema's cookie alone passes it on, so only a migration computes one.

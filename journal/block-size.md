@@ -24,7 +24,7 @@ each. Disks and memory serve a part, so no figure is that of a wholly cold cell.
 | 8 KiB, first slices kept | 2.15 | 24 | $0.86 | 4.9 |
 | the same with reach | 1.84 | 31 | $0.74 | 4.9 |
 
-The commit "Try slices of 8 KiB" is the last row. Smaller slices save bytes, which are free, and cost requests, each of which a user waits for. So I took the size that meets 64 kB in as many round trips as before.
+579e416c is the last row. The store took 20 ms; the S3-like one has not been measured. Smaller slices save bytes, which are free, and cost requests, each of which a user waits for. So I took the size that meets 64 kB in as many round trips as before.
 
 I had expected slices to cost no round trips. But a cell's pages have 1 KiB, so even 250 rows make a tree of three levels, and a row's own pages cross an edge one time in four. A large block had brought those along for nothing.
 

@@ -32,7 +32,7 @@ That trick was wrong for history. A commit that cut a cell and wrote it again lo
 ## What has been seen
 
 These are single runs on a loaded machine, with the limit raised, so their times are no figures. A cell grew to 15.5 GB by commits of 16 MB on a disk of 2 GiB, and no commit took a second. It then went through a rollout and a
-kill under writes, and lost none. A cell of 5.5 GB on a disk of 1 GiB was restored to an earlier time, inspected and exported.
+kill under writes, and lost none. A cell of 5.5 GB on a disk of 1 GiB was restored to an earlier time, inspected, exported and imported.
 
 ## What is left
 

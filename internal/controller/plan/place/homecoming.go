@@ -20,7 +20,7 @@ func homecoming(f *diagnose.Fleet) (until time.Duration) {
 	had, kept := map[*host]bool{}, map[*host]bool{}
 	for _, n := range f.Nodes {
 		had[n.On] = true
-		kept[n.On] = kept[n.On] || n.Answers && !n.Gone() && n.Said().Uptime > f.Since(n.On.Arrived)
+		kept[n.On] = kept[n.On] || outlasted(f, n)
 	}
 	restarted := 0
 	for h := range had {
@@ -32,6 +32,13 @@ func homecoming(f *diagnose.Fleet) (until time.Duration) {
 		return 0
 	}
 	return until
+}
+
+// outlasted reports whether a node has been up since before its host came back. A host arrives once more when the leader
+// reads its new record, and by then its first replacements are running.
+func outlasted(f *diagnose.Fleet, n *node) bool {
+	replacement := n.For != "" && !n.Planned && f.Since(n.Born) < timing.MostCrowding
+	return n.Answers && !n.Gone() && !replacement && n.Said().Uptime > f.Since(n.On.Arrived)
 }
 
 // hostIsAway reports whether a node's files may be on a silent host. A node that no host has listed may be on any that this leader has yet to hear.

@@ -110,6 +110,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The purge as a job](purge-job.md) |  |
 | [Readiness, builds and dead hosts](readiness.md) |  |
 | [A gateway is ready if it can serve](cut-off-gateways.md) |  |
+| [Naming and emptying a slow host](slow-hosts.md) |  |
+| [After a power cut, a node waits for its own host](homecoming.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
 | [Pipelined messages, signals and streams](realtime.md) |  |
 | [Which answers a cell keeps, for whom, and for how long](recorded-answers.md) | [answers-give-way](answers-give-way.md) |

@@ -1,0 +1,105 @@
+# Naming and emptying a slow host
+
+## Problem
+
+Sluice handled what was dead, and was blind to what was slow. An independent tester (a model) showed it four ways.
+
+| fault | what happened |
+| --- | --- |
+| A host ran for a fifth of each second. | Its users waited 819 ms, and its node reported a p99 of 4 ms. The fleet was `Healthy`. |
+| A neighbour took 12/13 of its core. | 29% of its requests got 503, and no cell moved. |
+| Its disk stalled for 2 s at a time. | 26 of 26 replacements started on the same host. |
+| It lost a tenth of its packets. | A rollout at full size took 45 s in place of 11 to 15. |
+
+A host whose disk gave EIO stayed `Ready`, and a leader that lost packets blamed sound nodes.
+
+## What is measured
+
+| signal | verdict |
+| --- | --- |
+| Nodes' own latencies. | They miss the network, and the time before a request is read. |
+| Users' waits at the gateways, by node. | Kept, but only as support. One hot cell looks the same, and an emptied host has no users by which to tell that it is well again. |
+| The times of roll calls. | Not used. There are none between rollouts or on an empty host, and they include the nodes' work. |
+| The leader's existing watch of each host. | Not used. Its answer lists files, so a stalled disk would look like a slow network. |
+| **A pulse:** a call that the supervisor answers from memory. | Kept. Its time does not depend on the cells. |
+| Linux's pressure files. | Not used. A host's own cells raise them too, and hosts that share a kernel share them. |
+| **Processor time that is neither idle nor the host's own,** and how late the supervisor wakes. | Kept. A neighbour's busy loops hardly delay a pulse, since the scheduler favours what mostly sleeps. |
+| **One byte written through to the device,** twice a second. | Kept. It uses `sync_file_range`, since `fsync` would wait for all that others have written. |
+
+Those that were not used were ruled out by reasoning, and not built.
+
+A host gets four pulses a second, and up to 40 once one was late or its users wait. At four, a tenth of pulses being late would leave two seconds in three clean.
+
+## The rule
+
+[One table](../internal/controller/slowhost/symptom.go) has seven symptoms. A host is slow if it stands out from its peers' median in four of five seconds, or ten of thirty. It must also show the symptom
+three times as often as they do: where all are late now and then, each is the only one in some seconds. Three of the symptoms are mild, and count only while the host's users wait far longer than the fleet's others.
+A pulse is given up after 2 s, so one pause of any length spoils three seconds at most, and names nobody.
+
+## Emptying
+
+The first idea was to treat the host as drained. That fails where no other host has room: a drained host takes no successor, so the rollout would wait for ever. A node is now `Evicted` only while it has somewhere
+to go. Otherwise it is an ordinary node, on the host that is chosen last.
+
+- **Cells stay on their release.** Rolling them at once would save a move. But the step must do without the slow nodes' reports, and no step of a rollout may.
+- **All of a host's nodes go in one step,** without a copy first. The first version took whichever successor was ready, and so made two steps of two nodes. It now waits up to 1.5 s for those that are starting.
+- **Nothing waits for what is left behind.** An emptied node there counts neither against the surge, nor against a rollout's end.
+- **A small cluster** may empty one host, if two sound ones are left. Of two hosts, the slow one is only named.
+- **Nothing is stored.** A new leader names a lossy host again long before it would rebalance. A host with a noisy neighbour gets nodes back, and is named when their users wait.
+
+## A slow leader
+
+If most hosts are late, the leader cannot tell its own fault from the network's. So it asks a standby to time the same hosts, and steps down only if that finds them prompt. Three wrong guesses:
+
+- A leader that ran for a fifth of each second never stepped down. Its pulses were quick, since none was under way while it stood still. How late a pulse *leaves* now counts against the leader.
+- With 30% of packets lost each way, it stepped down after 11 and 21 s, and once not in 25. Many pulses got no answer, which counted as silence, and each question to the standby waited for the last.
+  With both mended, it stepped down within 10 s in three runs of three, on the busy machine.
+- In the simulation, a leader in doubt still started one needless replacement in two minutes. It no longer starts any ahead of time.
+
+## On real processes
+
+Four hosts in network namespaces, 120 requests a second, once each on a busy machine. This kernel has no `netem`, so delay came from a forwarder of raw frames. On and off means 2 s in 5.
+
+| fault | steady | on and off |
+| --- | --- | --- |
+| 50 ms more for a round trip | emptied, also as the relay's host | emptied |
+| 5% of packets lost each way | emptied, also as the relay's host | the same |
+| stopped for 0.8 s in each second | emptied, also as the relay's host | emptied |
+| a disk frozen for 2 s at a time | emptied | emptied |
+| 12 busy loops on its core | emptied; 52 requests got 503 before that | **not named in 50 s.** No request failed, and the longest took 0.9 s |
+| a file system that gives EIO | emptied | |
+| the leader loses 30% of its packets | stepped down | stepped down |
+| the leader has 50 ms more, or is stopped for 0.8 s in each second | stepped down | not tried |
+
+In the other cases no request failed, and no node was given up. No answer was wrong. [Figures](../docs/figures.md#a-slow-host) has the times, from a quiet machine.
+
+## Measuring
+
+The figures are from a script that is not in the repository, three times in turn with 0.3.0 on a quiet machine, at 005c4143 and some later commits, which had no roll call by host yet. Each role has a network namespace, and the slow host a core of its own.
+The faults are `SIGSTOP`, `fsfreeze`, shell loops, and an `nft` rule that drops packets at random each way. The script polls `sluice hosts` and `sluice ps`, and the rollout is that of `env set`. Every answer was checked.
+Five clusters ran at once, on separate cores.
+
+| miss | cause |
+| --- | --- |
+| A rollout that begins together with the loss takes 14 to 17 s, against 4. | In one traced run of 12.7 s, naming took 3.4 s and the emptying 6.9. One of its six handoffs ran into the order's limit of 5 s, and no other step may begin meanwhile. A failover would not use the lossy link at all, and was not tried. |
+| The host with busy loops is named after 8 s. | Not known. Two runs on the busy machine took 4 and 5 s. |
+| A rollout on sound hosts takes 0.5 s more than in 0.3.0. | Not traced. The build had the rest of 0.4.0 too. |
+
+## Sound hosts taken for slow
+
+None was named. A scratch build logged every verdict, on a machine whose 32 cores had a load of 50 to 100.
+
+| traffic | length |
+| --- | --- |
+| `agents`, with 8 nodes on 5 hosts that shared 6 cores, at 900 requests a second, with a rollout and a migration | 22 minutes, seeding included |
+| a second such cluster, which was stopped before its seeded packs had been merged | 9 minutes |
+| about 55 tests of `test/e2e` and `test/faults`, each on three cores, with their pauses and partitions | |
+
+The target asks for 30 minutes of busy traffic, and this is less. Hosts that share their cores also suffer together, which real ones do not.
+
+In `TestNoHostIsNamedWhereAllAreLateNowAndThen`, 20 hosts are each late in up to nine seconds of ten, and none is named in 30 minutes. It leaves out the first 90 s, when the peers have no record yet to compare with.
+
+## Tests
+
+`TestAHostThatKeepsStandingStillIsNamedAndEmptied`, `TestAHostThatLosesPacketsIsNamedAndEmptied` and `TestALeaderThatLosesPacketsStepsDownAndBlamesNoNode` run real processes. The simulation has four transcripts
+whose names begin with `slow-`, and the seeds `Sick`, in which an operator deploys, scales and drains beside a slow host. Its other scenarios take no pulses, and none has gateways, so the mild symptoms are tried only in package `slowhost` and above.

@@ -23,6 +23,8 @@ That is the node with its guests. The gateway adds about 220 µs to both.
 | one node at 1,000 | 2.00, 1.66, 1.53; 92, 85, 92 | (1.26), 1.65, 1.45; (223), 424, 354 |
 | one node at 4,000 | 2.21, 1.84, 1.80; 101, 97, 89 | 4.53, 3.12; 2,877, 3,740, and **324 and 130 requests failed** |
 
+Since those runs, a node starts guests side by side when many events wait, and no longer one each quarter of a second. What that gains has not been measured.
+
 ## Where the time goes
 
 These are from a busy machine, so only the proportions count.

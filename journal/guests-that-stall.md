@@ -34,7 +34,7 @@ On a cluster at 100 requests a second, releases that loop, call `process.exit` o
 - A guest that was ended for a loop first counted as a failure in the background, if its handler had been given up. A looping release was then condemned for "26 of 26 tasks", and a long
   computation that a rehearsal had cut short would have counted too. It no longer does, and the verdict is the rehearsal's, for a hang.
 - Replacing a guest that leaks was meant to spare users and still stop the release. It spares them, but releases that leaked 0.2, 2 and 4 MB a request all reached every cell. The memory falls with each
-  replacement before the judge is sure, and the replacements are too few to count as errors. A node should report them, and the judge should take them as it takes memory over the limit. That is not built.
+  replacement before the judge is sure, and the replacements are too few to count as errors. A node now reports them, and the judge takes a second one as it takes memory over the limit. The leak of 2 MB was then rolled back in the minute after its rollout, and all 5,408 requests got 200. The other two were not tried again.
 
 ## What is left
 

@@ -2,13 +2,13 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -38,9 +38,8 @@ func TestDevDeploysEachSave(t *testing.T) {
 			log := testkit.Must(os.Create(filepath.Join(dir, "dev.log")))
 			defer log.Close()
 			logged := func() string { return string(testkit.Must(os.ReadFile(log.Name()))) }
-			dev := exec.Command(sluice, "dev", dir, "--listen", "127.0.0.1:0", "--json")
-			dev.Stderr = log
-			stdout := testkit.Must(dev.StdoutPipe())
+			dev := exec.Command(sluice, "dev", dir, "--listen", "127.0.0.1:0")
+			dev.Stdout, dev.Stderr = log, log
 			testkit.Must(0, testcluster.AwaitTurn(t)(dev.Start))
 			defer func() {
 				_ = dev.Process.Signal(syscall.SIGINT) // If it has ended, Wait says how.
@@ -50,16 +49,6 @@ func TestDevDeploysEachSave(t *testing.T) {
 				testkit.Eventually(t, "no process is left", func() bool { return len(proc.Residents(dir)) == 0 })
 			}()
 
-			var live struct{ URL string }
-			testkit.Must(0, json.NewDecoder(stdout).Decode(&live))
-			at := testkit.Must(url.Parse(live.URL))
-			send := func(method string) string {
-				r := testkit.Must(http.NewRequestWithContext(t.Context(), method, "http://127.0.0.1:"+at.Port()+"/ada/count", nil))
-				r.Host = at.Host
-				answer := testkit.Must(http.DefaultClient.Do(r))
-				defer answer.Body.Close()
-				return string(testkit.Must(io.ReadAll(answer.Body)))
-			}
 			await := func(look func() string, want string) {
 				t.Helper()
 				ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
@@ -67,6 +56,15 @@ func TestDevDeploysEachSave(t *testing.T) {
 				if last, err := rig.Poll(ctx, func() (string, error) { return look(), nil }, func(s string) bool { return strings.Contains(s, want) }); err != nil {
 					t.Fatalf("no %q in %s", want, last)
 				}
+			}
+			await(logged, "/CELL/PATH")
+			at := testkit.Must(url.Parse(regexp.MustCompile(`answers at (\S+)`).FindStringSubmatch(logged())[1]))
+			send := func(method string) string {
+				r := testkit.Must(http.NewRequestWithContext(t.Context(), method, "http://127.0.0.1:"+at.Port()+"/ada/count", nil))
+				r.Host = at.Host
+				answer := testkit.Must(http.DefaultClient.Do(r))
+				defer answer.Body.Close()
+				return string(testkit.Must(io.ReadAll(answer.Body)))
 			}
 			read := func() string { return send(http.MethodGet) }
 			send(http.MethodPost)

@@ -18,6 +18,8 @@ const (
 	fastWithin, leakLasts = 10 * time.Minute, 45 * time.Second
 	// closeToLimit is where Go's collector begins to run without a pause.
 	closeToLimit = 0.75
+	// mostOutgrown lets one large request pass. A node that replaces its guests shows a leak in no other way.
+	mostOutgrown = 1
 	// overLasts lets one large request pass.
 	overLasts, quietLasts = time.Second, 3 * time.Second
 )
@@ -32,6 +34,8 @@ type growth struct {
 	limit                    int64
 	// overSince is the uptime since which the node has been over its limit, or zero.
 	overSince time.Duration
+	// outgrown is as in control.Usage.
+	outgrown int
 }
 
 type reading struct {
@@ -45,7 +49,7 @@ func (r reading) paceTo(later reading) float64 {
 
 func (g growth) with(r *control.Report) growth {
 	now := reading{r.Uptime, min(max(r.Usage.MemoryBytes, 0), 1<<50)}
-	g.now, g.limit = now, r.Usage.MemoryLimit
+	g.now, g.limit, g.outgrown = now, r.Usage.MemoryLimit, r.Usage.Outgrown
 	if g.limit <= 0 || now.bytes <= g.limit {
 		g.overSince = 0
 	} else if g.overSince == 0 {
@@ -65,10 +69,16 @@ func (g growth) fast() bool {
 	return g.first.paceTo(g.last)*fastWithin.Seconds() >= float64(g.limit-g.last.bytes)
 }
 
+// isOver reports whether the node is over its limit, or keeps within that only by replacing guests.
+func (g growth) isOver() bool { return g.overSince != 0 || g.outgrown > mostOutgrown }
+
 func (g growth) finding(node string) Finding {
 	size := func(bytes int64) fleet.Bytes { return fleet.Bytes(bytes >> 20 << 20) }
 	if g.overSince != 0 && g.now.at-g.overSince >= overLasts {
 		return Finding{Outcome: Bad, Reason: fmt.Sprintf("memory: %s uses %s, over its limit of %s", node, size(g.now.bytes), fleet.Bytes(g.limit))}
+	}
+	if g.outgrown > mostOutgrown {
+		return Finding{Outcome: Bad, Reason: fmt.Sprintf("memory: %s has replaced %d guests that grew too large for its limit of %s", node, g.outgrown, fleet.Bytes(g.limit))}
 	}
 	pace, lasted := g.first.paceTo(g.last), g.last.at-g.first.at
 	growing := g.rises >= fewestRises && g.last.bytes-g.first.bytes >= leastGrowth && g.limit > 0
@@ -93,7 +103,7 @@ func (c Case) memory() (worst Finding) {
 	}
 	var names []string
 	for name, s := range t.nodes {
-		if s.release == t.New && (s.memory.rises >= fewestRises || s.memory.overSince != 0) {
+		if s.release == t.New && (s.memory.rises >= fewestRises || s.memory.isOver()) {
 			names = append(names, name)
 		}
 	}

@@ -83,7 +83,7 @@ func (t *Trial) Pardon(pardons int) {
 	}
 	for _, s := range t.nodes {
 		// A node that is over its limit would be condemned again at once.
-		t.swollen = t.swollen || s.memory.overSince != 0
+		t.swollen = t.swollen || s.memory.isOver()
 		s.memory = growth{}
 	}
 }

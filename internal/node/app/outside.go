@@ -36,4 +36,5 @@ type Outside interface {
 type Usage struct {
 	CPU                       time.Duration
 	MemoryBytes, ProgramBytes int64
+	Outgrown                  int
 }

@@ -136,7 +136,7 @@ func TestALeakFailsNoRequestAndCountsAgainstItsRelease(t *testing.T) {
 			})
 			Eventually(t, "the leak is noticed", func() bool {
 				r.Expect(r.call("a", "leak", ""), "200 ok")
-				return r.count("guest_faults_total", "") > 0
+				return r.Usage().Outgrown > 0
 			})
 		})
 		r.awaitFault()

@@ -53,6 +53,8 @@ type Runtime struct {
 	dozing bool
 	// spentCPU is that of the guests that have ended.
 	spentCPU time.Duration
+	// outgrown is as in app.Usage.
+	outgrown int
 	onFault  func(cell, line string)
 }
 
@@ -138,7 +140,7 @@ func (r *Runtime) guests() []*guest {
 func (r *Runtime) Usage() app.Usage {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	usage := app.Usage{CPU: r.spentCPU}
+	usage := app.Usage{CPU: r.spentCPU, Outgrown: r.outgrown}
 	for _, g := range r.guests() {
 		usage.CPU += g.meter.cpu()
 		usage.ProgramBytes += g.loadedBytes

@@ -141,6 +141,9 @@ func (r *Runtime) weigh() {
 		return
 	}
 	g := guests[which]
+	if !g.retired {
+		r.outgrown++
+	}
 	line := fmt.Sprintf("had %d MiB of memory, and limits.memory is %d MiB", seen[which].Private>>20, r.config.Limits.MemoryBytes>>20)
 	if kill || !g.ready {
 		why := ending{label: "memory", line: "was ended, since it " + line}

@@ -222,6 +222,8 @@ type Usage struct {
 	MemoryLimit int64 `json:"memoryLimit"`
 	// ProgramBytes is the part of MemoryBytes that the program held when it started. Every node holds it, whatever its load.
 	ProgramBytes int64 `json:"programBytes,omitempty"`
+	// Outgrown counts the guests that have been replaced for their memory.
+	Outgrown int `json:"outgrown,omitempty"`
 	// QueueTime adds up requests' waits for the node's capacity, and Shed counts
 	// those refused for lack of it. Waits behind the same cell are in neither.
 	QueueTime time.Duration `json:"queueTime,omitempty"`

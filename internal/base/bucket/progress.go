@@ -54,12 +54,23 @@ func (b countedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+type patientKey struct{}
+
+// Patiently returns a context under which no attempt is given up sooner than the slowest store answers.
+// It is for a caller that makes new calls meanwhile, and so does not depend on the repeats.
+func Patiently(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, true)
+}
+
 // lookAgain is how often a hung attempt asks whether it is still worth waiting for.
 const lookAgain = 250 * time.Millisecond
 
 // WithPatience returns a context that ends, with the cause context.DeadlineExceeded, after the first period of the given
 // length in which its requests have moved no bytes. It lasts longer while the store's Gauge shows the store to be slow or to have a queue.
 func WithPatience(ctx context.Context, c clock.Clock, period time.Duration) (context.Context, context.CancelFunc) {
+	if ctx.Value(patientKey{}) != nil {
+		period = max(period, SlowestStore)
+	}
 	m := &meter{outer: meterOf(ctx)}
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	var (

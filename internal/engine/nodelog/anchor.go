@@ -45,7 +45,7 @@ func (w *Writer) keepAnchored() {
 	// After an outage that check may hang for a while yet, so a batch that has landed gets its own.
 	go func() {
 		for clock.Wait(w.ctx, w.store.Clock, time.Hour, w.unanchored) == nil {
-			w.reanchor()
+			w.reanchor(w.ctx)
 		}
 	}()
 	clk := w.store.Clock
@@ -54,7 +54,9 @@ func (w *Writer) keepAnchored() {
 	for pause := Heartbeat; clock.Sleep(w.ctx, clk, pause) == nil; {
 		ended := clock.NewBell()
 		checks.Go(func() error {
-			w.reanchor()
+			// On a lane these may be the node's only calls, and so all that tells a very slow store from one that is away.
+			// Safeguard: checks that outwait a slow store.
+			w.reanchor(bucket.Patiently(w.ctx))
 			ended.Ring()
 			return nil
 		})
@@ -70,14 +72,13 @@ func (w *Writer) keepAnchored() {
 
 // reanchor looks for what was saved before the last anchor. Later slots prove nothing,
 // as they may have been written after the loss.
-func (w *Writer) reanchor() {
+func (w *Writer) reanchor(ctx context.Context) {
 	w.mu.Lock()
 	last, now := w.anchor, anchor{w.store.Clock.Wary(), w.ownNext}
 	if last.next <= w.recorded {
 		last.next = 0
 	}
 	w.mu.Unlock()
-	ctx := w.ctx
 	if w.lookout.needed {
 		ctx = bucket.Checking(ctx)
 	}

@@ -174,11 +174,12 @@ func TestANodeOnALaneHearsASlowStoreAtItsFirstCheck(t *testing.T) {
 	playOnLanes(t, oneRelay, func(s *script) {
 		s.writeMany(s.a, 3)
 		s.Run(4 * time.Second)
-		checks := func() int { return s.count(s.a, "GET", "nodes/") }
-		s.while(s.a.Process, "GET", "nodes/", func(f *world.Fate) { f.There += 5 * time.Second })
+		checks := func() int { return s.count(s.a, "GET", "") }
+		s.while(s.a.Process, "GET", "", func(f *world.Fate) { f.There += 5 * time.Second })
 		before := checks()
 		s.RunUntil(time.Minute, func() bool { return checks() > before })
-		if s.Run(2300 * time.Millisecond); checks() > before+1 {
+		before = checks()
+		if s.Run(2300 * time.Millisecond); checks() > before {
 			t.Error("the check was given up, and sent again")
 		}
 	})

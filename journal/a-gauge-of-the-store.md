@@ -74,6 +74,25 @@ A starved host sees a slow store too. So the leader and each host is one witness
 A node refuses users' new requests once its log has had nothing taken for 9 s. It goes by the log and not by the gauge, since a full store still answers reads.
 A gateway refuses a request for a dead node once its own calls have gone unanswered for 10 s. Requests that were already waiting wait on, since their writes may yet be saved.
 
+## On real processes
+
+The command was `sluice bench sick-store --cells 2000 --rate 300 --settle 1s --warmup 4s`, three times for each build, all at once on a busy machine. Each trouble lasts 30 s.
+
+| | 0.3.0 | with the gauge |
+| --- | --- | --- |
+| 2 s: longest wait | 27, 27, 29 s | 4.4, 3.9, 4.1 s |
+| 5 s: longest wait | 33, 33, 33 s | 12.5, 13.2, 12.7 s |
+| away for over 10 s: longest wait | 20, 20, 20 s, until the store was back | 42, 23, 27 ms, for a 503 |
+| half of all calls get 503: calls a second, over those before | 2.3, 2.0, 2.0 | 2.3, 2.6, 2.0 |
+
+**The last row has not improved.** That store refuses half however few calls it gets, so each takes two attempts. A store that limits its rate was not tried here.
+
+**Refusing has a price.** 0.3.0 failed no request in an outage of 30 s. Now all fail that come after the first 10 s.
+
+**A slow store was taken to be away.** At 5 s, one of those three runs refused 93 requests. We guessed at an append that had to be read back, and stretched the 9 s by the slowest recent answer. Two of six runs still refused 64 and 96.
+The next guess was that a node on a lane had heard no answer at all, since its checks were given up after 2 s. They now get 10 s, and none of eight runs, of 18 s each, refused any. The cause was not traced.
+In one of the six, an outage that began 9 s after the slowness held some requests for 20 s. The stretch is the likely cause.
+
 ## One note for many leases (N34)
 
 [A note for each range](positions-for-late-facts.md) cost a failover a GET and a PUT for each. That entry rejected one note for each lost node, because a taker may die before its note lands.

@@ -69,6 +69,21 @@ A node knew only the leases that it had read, so after each rollout nearly every
 
 All nodes together get 16 MiB a second at most. By arithmetic that is a table each second for 180 nodes, and each 16 s for 1,000, which read leases in between.
 
+## Measured
+
+[Figures](../docs/figures.md#hot-nodes-and-spikes) has the runs on a quiet machine. The changes were not timed one by one. With 4 MB there is nothing to copy, so that run shows about what the earlier
+growth gains alone: new nodes served after 6 s in place of 10, and the longest wait fell from over 1 s to under 0.3. The rest of the gain at 1 GB is the skipped copy.
+
+These ran on a machine that other work overloaded, at times fivefold.
+
+| case | 0.3.0 | now |
+| --- | --- | --- |
+| the hot node is relieved after, s | | 8, 10, 14 |
+| a spike with 1 GB and 30 s at its peak: refused | 50%, 46% | **1.1%**, 0, 0 |
+| a spike with 3 GB and 40 s at its peak: refused, in one run | | 0 |
+| ranges 40 s after growing from 1 node to 64, of 1,024, in one run | 128 | 1,024 |
+| lease reads for each letter, in the 10 s after a rollout of 32 nodes | 0.93, 0.93, 0.93 | 0.05, 0.04, 0.05 |
+
 ## Left open
 
 - A node that is hot during a rollout, even a paused one, is not relieved unless the fleet grows.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -22,12 +23,24 @@ var meaningfulHeaders = []string{
 // These come and go with the body's spelling.
 var incidentalHeaders = []string{"Content-Encoding", "Content-Length", "Date"}
 
+// headerRoot begins the path of each header.
+const headerRoot = "header"
+
+// header is step for the name of a header, which a program may spell in lower case. A name that headerTree knows is no user's.
+func (spells Words) header(name string) string {
+	known := name == "Content-Type" || name == "Set-Cookie" || slices.Contains(meaningfulHeaders, name)
+	if known || spells.Show(name) != hidden || spells.Show(strings.ToLower(name)) != hidden {
+		return name
+	}
+	return tagged(name)
+}
+
 func (r Runs) compareAnswers(o *Observation, words Words) {
 	if r.Old.Ending.Refuses() { // Its status is all that a client can rely on.
 		return
 	}
 	w := walk{Observation: o, words: words}
-	w.compare("header", headerTree(r.Old.Header), headerTree(r.New.Header), headerTree(r.Again.Header))
+	w.compare(headerRoot, headerTree(r.Old.Header), headerTree(r.New.Header), headerTree(r.Again.Header))
 	was, now, again := readBody(r.Old), readBody(r.New), readBody(r.Again)
 	switch {
 	case was.tooLarge || now.tooLarge || again.tooLarge:

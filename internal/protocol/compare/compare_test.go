@@ -17,7 +17,7 @@ import (
 )
 
 func program(word string) bool {
-	return strings.Contains("items id total at lines tags scores amount ship nightly session name bob", word)
+	return strings.Contains("items id total at lines tags scores amount ship nightly session name bob link", word)
 }
 
 func answer(contentType, body string) Outcome {
@@ -88,6 +88,7 @@ func TestWhatIsADifference(t *testing.T) {
 		{"an added header", ok, withHeader("X-Request-Id", "1"), ""},
 		{"a version in a header", withHeader("X-Version", "1"), withHeader("X-Version", "2"), ""},
 		{"a missing header", withHeader("Link", "next"), ok, "header.Link: missing"},
+		{"a user in a header's name", withHeader("X-Carol", "1"), ok, "header.*: missing"},
 		{"another way to cache", withHeader("Cache-Control", "private"), withHeader("Cache-Control", "public"), "header.Cache-Control: value"},
 		{"a cookie that scripts can read", withHeader("Set-Cookie", "session=a; HttpOnly"), withHeader("Set-Cookie", "session=b"), "header.Set-Cookie.session.HttpOnly: value"},
 		{"a refusal", ok, Outcome{Ending: "404"}, "status: status 200 404"},

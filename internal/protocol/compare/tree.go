@@ -108,6 +108,8 @@ func (w walk) path(p *place) string {
 	switch {
 	case p.parent == nil:
 		return p.step
+	case p.parent.parent == nil && p.parent.step == headerRoot:
+		return headerRoot + "." + w.words.header(p.step)
 	case p.among != nil:
 		return w.path(p.parent) + "." + w.words.step(p.step, p.among)
 	case p.step == items:

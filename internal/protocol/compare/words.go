@@ -56,8 +56,10 @@ func (spells Words) step(key string, among object) string {
 	if spells.key(key, among) != hidden {
 		return key
 	}
-	return fmt.Sprintf("%s#%02x", hidden, byte(xxhash.Sum64String(key)))
+	return tagged(key)
 }
+
+func tagged(key string) string { return fmt.Sprintf("%s#%02x", hidden, byte(xxhash.Sum64String(key))) }
 
 var tags = regexp.MustCompile(`\*#[0-9a-f]{0,2}`)
 

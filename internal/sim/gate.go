@@ -194,14 +194,18 @@ func (g gateAudit) firstSent(data []byte) bool {
 	return first
 }
 
+// changesRelease goes by what a step's nodes run, whatever the controller calls the step.
+func (c *controlled) changesRelease(step *fleet.Claim) bool {
+	return slices.ContainsFunc(step.Transfers, func(t fleet.Transfer) bool {
+		from, to := c.node(t.From), c.node(t.To)
+		return from == nil || to == nil || from.engine.Release() != to.engine.Release()
+	})
+}
+
 // mayRestore returns how many nodes may be restoring as a step begins. That is one if it adds a node and keeps cells on their release.
 // It is any number if the step relieves overloaded nodes, and keeps cells on their release.
 func (c *controlled) mayRestore(step *fleet.Claim) int {
-	changesRelease := func(t fleet.Transfer) bool {
-		from, to := c.node(t.From), c.node(t.To)
-		return from == nil || to == nil || from.engine.Release() != to.engine.Release()
-	}
-	if step == nil || step.Purpose != fleet.ForGrowth && !step.Relieves() || slices.ContainsFunc(step.Transfers, changesRelease) {
+	if step == nil || step.Purpose != fleet.ForGrowth && !step.Relieves() || c.changesRelease(step) {
 		return 0
 	} else if step.Relieves() {
 		return math.MaxInt

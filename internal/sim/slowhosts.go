@@ -106,7 +106,7 @@ func (c *controlled) keepStopping(h *supervisor) {
 	c.After(time.Second, "stop "+h.Name, func() { c.keepStopping(h) })
 }
 
-// excused returns whether the gate may do without a holder's report, for a step. It may only if the step keeps cells on their
+// excused returns whether the gate may do without a holder's report, for a step. It may only if the step is a drain that keeps cells on their
 // release and takes them all off machines that were made slow, and the holder is on such a machine.
 func (c *controlled) excused(step *fleet.Claim) func(holder string) bool {
 	onSlowMachine := func(name string) bool {
@@ -117,7 +117,8 @@ func (c *controlled) excused(step *fleet.Claim) func(holder string) bool {
 		_, ever := c.ailmentOf(n.Host)
 		return ever
 	}
-	evicts := step != nil && step.Purpose != fleet.ForRollout && !slices.ContainsFunc(step.Transfers, func(t fleet.Transfer) bool { return !onSlowMachine(t.From) })
+	evicts := step != nil && step.Purpose == fleet.ForDrain && !c.changesRelease(step) &&
+		!slices.ContainsFunc(step.Transfers, func(t fleet.Transfer) bool { return !onSlowMachine(t.From) })
 	return func(holder string) bool { return evicts && onSlowMachine(holder) }
 }
 

@@ -14,4 +14,4 @@ A lower bound on bytes read was not built: a scan reads much and holds little.
 **Cost.** A handler keeps its slot while it waits for something else. At default limits, 64 can have filled SQLite's cache at once, and 16 can hold 4 MiB.
 What a handler gathers from many small rows is still unbounded.
 
-**Tests.** `TestFewHandlersHoldLargeValuesAtOnce`, and `TestLargeReadsKeepToTheMemoryLimit` in `test/e2e` with `-large-mb 1`.
+**Tests.** `TestFewHandlersHoldLargeValuesAtOnce`, and `TestLargeReadsKeepToTheMemoryLimit` in `test/e2e`, which tries more loads with `-large-mb 1`.

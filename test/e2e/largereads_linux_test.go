@@ -9,15 +9,18 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
+// Only the first load runs without -large-mb.
 func TestLargeReadsKeepToTheMemoryLimit(t *testing.T) {
-	if *largeMB == 0 {
-		t.Skip("it needs -large-mb")
-	}
+	t.Parallel()
 	const limitMiB, readers = 512, 32
-	for _, load := range []struct {
+	loads := []struct {
 		cells, bytes int
 		path         string
-	}{{readers, 20 << 20, "turn"}, {readers, 7 << 20, "turn"}, {1, 20 << 20, "snapshot"}, {1, 3 << 20, "snapshot"}} {
+	}{{readers, 20 << 20, "turn"}, {readers, 7 << 20, "turn"}, {1, 20 << 20, "snapshot"}, {1, 3 << 20, "snapshot"}}
+	if *largeMB == 0 {
+		loads = loads[:1]
+	}
+	for _, load := range loads {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
 			c := testcluster.Start(t, rig.Options{Hosts: 1})
 			c.Apply(fmt.Sprintf("{name: %s, nodes: 1, limits: {memory: %dMiB, cores: 4}, rollout: {watch: 0s}}", fleet, limitMiB))

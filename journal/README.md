@@ -28,6 +28,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Cells of 16 GiB](cells-of-16-gib.md) |  |
 | [A gateway's sockets on one cell share a poll](crowds.md) |  |
 | [Are the tests that 0.4.0 changed as strict as before?](changed-tests-of-0.4.0.md) |  |
+| [Are the tests that changed for sick and heavy fleets as strict as before?](changed-tests-of-sick-and-heavy-fleets.md) |  |
 | [Faults in a cluster of mixed versions](chaos-of-mixed-versions.md) | [the-cut](the-cut.md) |
 | [A clean close means that the messages are saved](clean-close.md) |  |
 | [Credentials from the cloud](cloud-credentials.md) |  |

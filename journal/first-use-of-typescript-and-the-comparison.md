@@ -1,7 +1,7 @@
 # A first use of TypeScript and the comparison
 
 An independent tester (a model) used 0.4.0, before its release, from the manual alone. The cluster was `sluice up --hosts 2` with Node.js 20,
-under light traffic on a busy machine, so nothing here is a timing. The findings are as they were found. None was mended in this work.
+under light traffic on a busy machine, so nothing here is a timing. The findings are as they were found. The first and third were [mended](#what-was-mended).
 
 ## Findings
 
@@ -53,6 +53,20 @@ A TypeScript app opened a log file with `fs.openSync(path, "a")` as it loaded. E
 - The column `DIFFERED` of a dry run counts answers that differ only by a time or a random id, right above "No difference".
 - A fleet's first deploy prints "Nothing was compared with the old release" and "no sound release holds cells", though there is no old release.
 - The `number` 2^53 + 2 is bound as a real, though the manual says that a whole `number` is bound as an integer.
+
+## What was mended
+
+**Background calls (1).** The guess was right: the supervisor counts a process's refused calls, whoever made them. A sample was void if a call fell into some of its
+three runs but not all, and one void repeat ended its repeats, so a difference seldom became certain. Now a call that only one old run made voids nothing, if both
+ended as the real event did. A void repeat leaves the doubt standing, and a route where calls left a difference in doubt gets a `Not compared` line.
+
+With the exporter at 20 ms and about two requests a second, dry runs held the dropped field 2 times of 4 before, and 4 of 4 after. The app with the queue was not run again.
+`TestCallsInTheBackgroundHideNoDifference` tries each share of runs with a call, from 0 to 100%, and failed at 62 of the 101 before. Running a trial again
+on only the process that called out was not tried, since the three processes would then have seen different events.
+
+**Names of headers (3).** A name is shown only if the program spells it, in its canonical form or in lower case, or if it is one whose value is compared. Any other is `*`.
+
+The rest are not mended.
 
 ## What worked
 

@@ -253,6 +253,42 @@ func TestCallsInTheBackgroundAreNoDifference(t *testing.T) {
 	}
 }
 
+// amidCalls returns runs of a release that answers with body where the old one has an id. A call in the background falls into percent of them.
+func amidCalls(random *rand.Rand, percent int, body string) func() Runs {
+	outcome := func(body string) Outcome {
+		o := jsonAnswer(body)
+		o.ReachedOut = random.IntN(100) < percent
+		return o
+	}
+	return func() Runs { return Runs{outcome(`{"id":1}`), outcome(body), outcome(`{"id":1}`), "200"} }
+}
+
+func TestCallsInTheBackgroundHideNoDifference(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for percent := range 101 {
+		found := Findings{}
+		for range 10 {
+			sample(found, amidCalls(random, percent, `{}`))
+		}
+		if got := found.Differences(); len(got) != 1 || got[0].Spot != (Spot{"body.id", Missing}) {
+			t.Errorf("at %d%%: got %v", percent, got)
+		}
+	}
+}
+
+func TestADoubtThatCallsKeptFromBeingSettledIsAGap(t *testing.T) {
+	found, runs := Findings{}, 0
+	sample(found, func() Runs {
+		old := jsonAnswer(`{"id":1}`)
+		old.ReachedOut = runs > 0
+		runs++
+		return Runs{old, jsonAnswer(`{}`), old, "200"}
+	})
+	if got, want := found.Gaps(), []Gap{{"GET /a", NeedsNetwork}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestHoldersFindingsAddUpOverTheWire(t *testing.T) {
 	one, all := Findings{}, Findings{}
 	one.Note("GET /a", Runs{Old: jsonAnswer(`1`), New: jsonAnswer(`2`), Again: jsonAnswer(`1`)}.Compare(program))

@@ -90,6 +90,9 @@ func (c Count) Certain() bool { return c.logOdds() >= math.Log(certainOdds) }
 // doubtful reports whether a difference is likelier than noise, but not yet certain.
 func (c Count) doubtful() bool { return c.logOdds() > 0 && !c.Certain() }
 
+// doubtsAnswer is doubtful, for any spot but the use of the network itself.
+func (c Count) doubtsAnswer() bool { return c.Spot != network && c.doubtful() }
+
 // These bound Findings.
 const (
 	MaxRoutes = 128
@@ -177,6 +180,18 @@ func (f Findings) NoteRepeat(route string, seen Observation, doubts []Spot) (lef
 	if slices.Contains(doubts, network) && !slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Spot == network }) {
 		r.add(Count{Spot: network, Noisy: 1})
 	}
+	// Gaps must know of a void repeat, even if no first run was void.
+	if seen.Skip == NeedsNetwork && r.Compared > 0 && r.Skipped[NeedsNetwork] == 0 {
+		r.skip(NeedsNetwork, 1)
+	}
+	// Runs whose answers a call kept from being compared settle no doubt about those.
+	if seen.Skip == NeedsNetwork || slices.Contains(seen.Counts, Count{Spot: network, Differed: 1}) {
+		for _, c := range r.Counts {
+			if c.doubtsAnswer() && slices.Contains(doubts, c.Spot) && !slices.Contains(left, c.Spot) {
+				left = append(left, c.Spot)
+			}
+		}
+	}
 	return left
 }
 
@@ -232,7 +247,7 @@ func (f Findings) Differences() (all []Difference) {
 	return slices.CompactFunc(all, func(a, b Difference) bool { return a.Route == b.Route && a.Spot == b.Spot })
 }
 
-// Gap is a route of which no sample was compared, or whose bodies were not.
+// Gap is a route of which no sample was compared, or whose bodies were not, or where calls left a difference in doubt.
 type Gap struct {
 	Route string `json:"route"`
 	Why   Skip   `json:"why"`
@@ -242,6 +257,10 @@ type Gap struct {
 func (f Findings) Gaps() (all []Gap) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		r := f[name]
+		if r.Compared > 0 && r.Skipped[NeedsNetwork] > 0 && slices.ContainsFunc(r.Counts, Count.doubtsAnswer) {
+			all = append(all, Gap{name, NeedsNetwork})
+			continue
+		}
 		if len(r.Skipped) == 0 || r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge] {
 			continue
 		}

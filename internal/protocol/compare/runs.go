@@ -75,10 +75,15 @@ func (r Runs) Compare(words Words) (o Observation) {
 }
 
 // NeedNetwork reports whether some run is void. Runs that all reach out in vain, as to a tracer, and still end as the real event did, are not.
+// Nor are they if both old runs end so and only one reached out: the event does without that call, which was made in the background.
 func (r Runs) NeedNetwork() bool {
+	served := cmp.Or(r.Served, Succeeds)
+	if r.Old.ReachedOut != r.Again.ReachedOut && r.Old.Ending == served && r.Again.Ending == served {
+		return false
+	}
 	all := []Outcome{r.Old, r.New, r.Again}
 	reached := func(o Outcome) bool { return o.ReachedOut }
-	unlikeReal := func(o Outcome) bool { return !o.ReachedOut || o.Ending != cmp.Or(r.Served, Succeeds) }
+	unlikeReal := func(o Outcome) bool { return !o.ReachedOut || o.Ending != served }
 	return slices.ContainsFunc(all, reached) && slices.ContainsFunc(all, unlikeReal)
 }
 

@@ -181,6 +181,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A difference waits for a person](differences.md) |  |
 | [The fault tests that changed since 0.3.0](changed-fault-tests.md) |  |
 | [A check of 0.4.0's upgrade, clock and verdicts](check-of-0.4.0.md) |  |
+| [A check of sick and heavy fleets](check-of-sick-and-heavy-fleets.md) |  |
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |
 | [Sealing the processes that run trials](seal.md) |  |

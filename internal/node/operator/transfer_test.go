@@ -123,6 +123,7 @@ func TestInterruptedImportChangesNothing(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := NewWorld(t, Scripted(Blobs))
 				store := &heldUploads{Bucket: w.Store.Bucket, letGo: make(chan struct{})}
+				synctest.Wait() // The node's first append may still be using the store.
 				w.Store.Bucket = store
 				w.Expect(w.Script("a", `INSERT INTO t VALUES (1, 'old')`), "200 ")
 				ctx, leave := context.WithCancel(t.Context())

@@ -36,3 +36,11 @@ Unix sockets are refused from the start, since the host's socket for the store's
 - A process can have one such watcher. Under a container runtime that has its own, the host says that it cannot seal. That was not tried.
 
 Its output stays in the supervisor's memory, and its directory goes with it, since both may hold users' data. A purge ends the fleet's sealed processes.
+
+## A sealed process on a dead node's port
+
+`TestCutsAndOldDisks` failed in one of three full runs: two `cell query` commands ended with "404 page not found". Every host had restarted as a deploy began, and a sealed
+process had been given the port of a node that the leader had not yet given up. It has its fleet's credentials, so the call got through, and a 404 is a node's final word. It now
+answers 421 to any path that is not its own, as a node does for a cell that it lacks, and the command tries again.
+
+Such a stray call still shuts the process's network before its `Admit` has fetched keys, which can make its trials void. That was seen only by reading.

@@ -47,6 +47,15 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 	program.Name, program.Stamp = "sealed", func() reply.Stamp { return reply.Stamp{} }
 	s := &server{program: program, copies: kernel.NewCopies(config.Limits), memory: sched.NewBudget(config.Limits), turns: newTurns()}
 
+	calls := &http.Server{Handler: s.routes()}
+	defer context.AfterFunc(ctx, func() { _ = calls.Close() })()
+	if err := calls.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *server) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc(startedPath, func(http.ResponseWriter, *http.Request) {})
 	handle(mux, turnPath, s.awaitTurn)
@@ -54,12 +63,11 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 	handle(mux, primePath, s.prime)
 	handle(mux, tryPath, s.try)
 	handle(mux, leftoversPath, s.leftovers)
-	calls := &http.Server{Handler: mux}
-	defer context.AfterFunc(ctx, func() { _ = calls.Close() })()
-	if err := calls.Serve(listener); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	// The process may have the port of a node that has just ended. That node's callers must try again, and would take a 404 for its answer.
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this is a sealed process, and no node", http.StatusMisdirectedRequest)
+	})
+	return mux
 }
 
 func handle[Question, Answer any](mux *http.ServeMux, path string, f func(context.Context, Question) (Answer, error)) {

@@ -39,7 +39,7 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportR
 		return 0, err
 	}
 	defer s.Close()
-	err = s.adopt(from, rules.Migrations, shapes, times)
+	err = s.adopt(from, rules, shapes, times)
 	if err != nil {
 		return 0, err
 	}
@@ -137,8 +137,8 @@ func adoptHeader(file Spool, size int64, migrations int) (from provenance, _ err
 	return from, err
 }
 
-// adopt gives another program's file the form of times that a new cell of the app has. An export keeps its own.
-func (s *Session) adopt(from provenance, migrations []string, shapes appShapes, times timeForm) error {
+// adopt migrates a file, and gives it the form of times that a new cell of the app has.
+func (s *Session) adopt(from provenance, rules ImportRules, shapes appShapes, times timeForm) error {
 	s.added = fixedTimes
 	for _, t := range s.pool.catalog {
 		if t.InExports || t.InNewCells {
@@ -160,11 +160,17 @@ func (s *Session) adopt(from provenance, migrations []string, shapes appShapes, 
 			return err
 		}
 	}
-	if err := s.Migrate(migrations); err != nil {
+	if err := s.Migrate(rules.Migrations); err != nil {
 		return cmp.Or(cureKeys(err), fmt.Errorf("%w ("+userVersionRule+")", err, s.Migrations()))
 	}
 	if from == otherProgram && times == fixedForm {
 		if err := s.use(func(c *conn) error { return setTimeForm(c, times) }); err != nil {
+			return err
+		}
+	}
+	// In an export that is ahead of the app, a later migration may have chosen the form.
+	if from != otherProgram && s.Migrations() == len(rules.Migrations) {
+		if err := s.use(func(c *conn) error { return reformExport(c, times) }); err != nil && (!rules.Force || !errors.Is(err, ErrUnfit)) {
 			return err
 		}
 	}

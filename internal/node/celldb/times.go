@@ -1,12 +1,9 @@
 package celldb
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -127,46 +124,4 @@ func setTimeForm(c *conn, form timeForm) error {
 		return c.raw.Exec(`DROP VIEW ` + timesView)
 	}
 	return fmt.Errorf("PRAGMA %s must be %s or %s", timesPragma, fixedForm, givenForm)
-}
-
-// stampedBySQLite matches the default of a column that SQLite fills with the time, in its own form.
-var stampedBySQLite = regexp.MustCompile(`(?i)current_timestamp|datetime|strftime`)
-
-// checkFixedTimes fails if another program's driver has left times that the app's arguments would not equal, or sort among.
-// It passes those that a column's default may have written, since the app's own cells have them too.
-func checkFixedTimes(c *conn) error {
-	if form, err := timeFormOf(c); form != fixedForm {
-		return err
-	}
-	const anyForm, withZone = `'????-??-??[T ]??:??:??*'`, `'????-??-??[T ]??:??:??*[Z+-]*'`
-	type timeColumn struct{ table, name, suspect string }
-	var columns []timeColumn
-	err := c.run(`SELECT t.name, c.name, c.type, c.dflt_value FROM sqlite_schema AS t, pragma_table_info(t.name) AS c WHERE t.type = 'table' AND t.rootpage > 0`,
-		func(row *sqlite3.Stmt) bool {
-			column := timeColumn{sqlite3.QuoteIdentifier(row.ColumnText(0)), sqlite3.QuoteIdentifier(row.ColumnText(1)), anyForm}
-			if stampedBySQLite.MatchString(row.ColumnText(3)) {
-				column.suspect = withZone
-			}
-			if timeDeclaration.MatchString(row.ColumnText(2)) {
-				columns = append(columns, column)
-			}
-			return true
-		})
-	assignments := map[string][]string{}
-	for _, column := range columns {
-		fixed := timeFunction + "(" + column.name + ")"
-		others, asking := c.number(fmt.Sprintf(`SELECT 1 FROM %s WHERE %s GLOB %s AND %[2]s != %[4]s`, column.table, column.name, column.suspect, fixed))
-		if err = errors.Join(err, asking); others > 0 {
-			assignments[column.table] = append(assignments[column.table], column.name+" = "+fixed)
-		}
-	}
-	var cures []string
-	for _, table := range slices.Sorted(maps.Keys(assignments)) {
-		cures = append(cures, "UPDATE "+table+" SET "+strings.Join(assignments[table], ", "))
-	}
-	if err != nil || len(cures) == 0 {
-		return err
-	}
-	return fmt.Errorf("%w: it has times in another form than a time.Time is stored in, and comparisons would miss them. "+
-		"Force the import, and then run each of these with cell exec: %s", ErrUnfit, strings.Join(cures, "; "))
 }

@@ -78,15 +78,45 @@ func TestACellKeepsItsFormOfTimesInAnyFleet(t *testing.T) {
 	for want, home := range pools {
 		c := cell{migrations: events}
 		storedNoons(t, home, &c)
-		export := exportBytes(t, home, c.file)
-		edited := append([]byte{}, export...)
-		edited[atChangeCounter+3]++
 		for _, p := range pools {
-			for way, file := range map[string][]byte{
-				"as it is": c.file, "exported": testkit.Must(importBytes(t, p, export, events)), "edited": testkit.Must(importBytes(t, p, edited, events)),
-			} {
+			forced := memory(exportBytes(t, home, c.file))
+			testkit.Must(p.Import(t.Context(), &forced, int64(len(forced)), ImportRules{Migrations: events, Force: true}))
+			for way, file := range map[string][]byte{"as it is": c.file, "imported by force": forced} {
 				if got := storedNoons(t, p, &cell{file: append([]byte{}, file...), migrations: events}); got != want {
 					t.Errorf("%s: got %s, want %s", way, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAnImportBringsNoSecondFormOfTimesIntoAFleet(t *testing.T) {
+	const cure = `PRAGMA sluice_times = fixed; UPDATE "events" SET "at" = sluice_time("at")`
+	pools := map[string]*Pool{givenNoon: newPool(t), fixedNoon: newFixedPool(t)}
+	for _, migrations := range [][]string{events, {`CREATE TABLE events (at TEXT UNIQUE)`}} {
+		for own, home := range pools {
+			c, timeless := cell{migrations: migrations}, cell{migrations: migrations}
+			storedNoons(t, home, &c)
+			timeless.run(home, `INSERT INTO events VALUES (NULL)`)
+			export := exportBytes(t, home, c.file)
+			edited := append([]byte{}, export...)
+			edited[atChangeCounter+3]++
+			for fleets, p := range pools {
+				imported := func(file []byte, migrations ...string) string {
+					file, err := importBytes(t, p, file, migrations)
+					if errors.Is(err, ErrUnfit) && strings.HasSuffix(err.Error(), cure) {
+						return "the cure"
+					}
+					return storedNoons(t, p, &cell{file: testkit.Must(file, err), migrations: migrations})
+				}
+				want := map[bool]string{true: own, false: "the cure"}[p == home]
+				for _, file := range [][]byte{export, edited} {
+					if got, cured := imported(file, migrations...), imported(file, migrations[0], cure); got != want || cured != fixedNoon {
+						t.Errorf("%s among %s: got %s, and %s once cured", own, fleets, got, cured)
+					}
+				}
+				if got := imported(exportBytes(t, home, timeless.file), migrations...); got != fleets {
+					t.Errorf("an export with no times stores %s among %s", got, fleets)
 				}
 			}
 		}

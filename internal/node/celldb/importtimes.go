@@ -1,0 +1,83 @@
+package celldb
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// These GLOB patterns match a date with a time.
+const anyTime, zonedTime = `'????-??-??[T ]??:??:??*'`, `'????-??-??[T ]??:??:??*[Z+-]*'`
+
+// stampedBySQLite matches the default of a column that SQLite fills with the time, in its own form.
+var stampedBySQLite = regexp.MustCompile(`(?i)current_timestamp|datetime|strftime`)
+
+// checkFixedTimes fails if another program's driver has left times that the app's arguments would not equal, or sort among.
+// It passes those that a column's default may have written, since the app's own cells have them too.
+func checkFixedTimes(c *conn) error {
+	if form, err := timeFormOf(c); form != fixedForm {
+		return err
+	}
+	cures, err := conversions(c, func(declared, byDefault string) string {
+		switch {
+		case !timeDeclaration.MatchString(declared):
+			return ""
+		case stampedBySQLite.MatchString(byDefault):
+			return `v GLOB ` + zonedTime + ` AND v != ` + timeFunction + `(v)`
+		}
+		return `v GLOB ` + anyTime + ` AND v != ` + timeFunction + `(v)`
+	})
+	if err != nil || cures == "" {
+		return err
+	}
+	return fmt.Errorf("%w: it has times in another form than a time.Time is stored in, and comparisons would miss them. "+
+		"Force the import, and then run each of these with cell exec: %s", ErrUnfit, cures)
+}
+
+// reformExport gives an export the form of its new fleet's cells, so that a query means the same in all of them. It fails if the
+// export has times in its own form. The app may have put those in a column of any type, so only a migration of the app's can convert them.
+func reformExport(c *conn, want timeForm) error {
+	form, err := timeFormOf(c)
+	if err != nil || form == want {
+		return err
+	}
+	cures, err := conversions(c, func(string, string) string { return `v GLOB ` + zonedTime })
+	if err != nil {
+		return err
+	}
+	if cures == "" {
+		return setTimeForm(c, want)
+	}
+	return fmt.Errorf("%w: it stores times in the form %s, and this fleet's new cells in the form %s. Append a migration like this to the app, "+
+		"and import it again: PRAGMA %s = %s; %s", ErrUnfit, form, want, timesPragma, fixedForm, cures)
+}
+
+// conversions returns the statements that put some columns in the fixed form: those with a text v that meets the condition for the column's type and default.
+func conversions(c *conn, conditionFor func(declared, byDefault string) string) (string, error) {
+	type candidate struct{ table, column, condition string }
+	var candidates []candidate
+	err := c.run(`SELECT t.name, c.name, c.type, c.dflt_value FROM pragma_table_list AS t, pragma_table_info(t.name) AS c WHERE t.type = 'table' AND t.name NOT GLOB 'sqlite_*'`,
+		func(row *sqlite3.Stmt) bool {
+			if condition := conditionFor(row.ColumnText(2), row.ColumnText(3)); condition != "" && !isReserved(row.ColumnText(0)) {
+				candidates = append(candidates, candidate{sqlite3.QuoteIdentifier(row.ColumnText(0)), sqlite3.QuoteIdentifier(row.ColumnText(1)), condition})
+			}
+			return true
+		})
+	assignments := map[string][]string{}
+	for _, at := range candidates {
+		found, asking := c.number(fmt.Sprintf(`SELECT 1 FROM (SELECT %s AS v FROM %s) WHERE typeof(v) = 'text' AND %s LIMIT 1`, at.column, at.table, at.condition))
+		if err = errors.Join(err, asking); found > 0 {
+			assignments[at.table] = append(assignments[at.table], at.column+" = "+timeFunction+"("+at.column+")")
+		}
+	}
+	var cures []string
+	for _, table := range slices.Sorted(maps.Keys(assignments)) {
+		cures = append(cures, "UPDATE "+table+" SET "+strings.Join(assignments[table], ", "))
+	}
+	return strings.Join(cures, "; "), err
+}

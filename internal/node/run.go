@@ -107,7 +107,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		return err
 	}
 	defer n.Close()
-	n.Admission.StoreAway = e.StoreAway
+	n.Admission.StoreAway = e.StoreStaysAway
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
 	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
 	if !config.Confined {

@@ -17,6 +17,7 @@ func init() {
 		{"a relay's quiet time only for the log's last batch", "quiet.Next >= end", "true"}:                                 "TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere",
 		{"no head start in a flood", "g.flooded()", "g.books.fallenBehind()"}:                                               "TestAnHeirWaitsForNoHeadStartInAFlood",
 		{"telling a slow store from one that is away", "awayTrips*", "0*"}:                                                  "TestAStoreThatHasJustTurnedSlowIsNotTakenToBeAway",
+		{"refusing nothing once the store is back", "return lag > 0 &&", "return true || lag > 0 &&"}:                       "TestNoRequestIsRefusedOnceARestartedStoreIsBack",
 		{"checks that outwait a slow store", "bucket.Patiently(w.ctx)", "w.ctx"}:                                            "TestANodeOnALaneHearsASlowStoreAtItsFirstCheck",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test

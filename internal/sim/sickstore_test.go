@@ -157,6 +157,29 @@ func TestNodesKnowThatTheStoreIsAwayAndThatItIsBack(t *testing.T) {
 	}
 }
 
+// A store that is restarting breaks each connection, and the node pauses between attempts. Each case ends the outage elsewhere in a pause.
+func TestNoRequestIsRefusedOnceARestartedStoreIsBack(t *testing.T) {
+	for outage := 15 * time.Second; outage < 15500*time.Millisecond; outage += 100 * time.Millisecond {
+		play(t, func(s *script) {
+			refusal := func() (refused bool, took time.Duration) {
+				began := s.Now()
+				s.must(s.wait(background(func() error { refused = s.a.engine.StoreStaysAway(s.a.Context()); return nil })))
+				return refused, s.Now() - began
+			}
+			s.writeMany(s.a, 3)
+			restart := s.while(s.a.Process, "PUT", "", func(f *world.Fate) { f.Lost, f.Reset = true, time.Millisecond })
+			s.Run(outage)
+			if refused, took := refusal(); !refused || took > time.Second {
+				t.Errorf("after %s away, that a request is refused is %t, and took %s", outage, refused, took)
+			}
+			restart()
+			if refused, _ := refusal(); refused {
+				t.Errorf("back after %s, the store is taken to be away", outage)
+			}
+		})
+	}
+}
+
 // The append's first answer is lost, so it takes three of the store's trips to learn that it has landed.
 func TestAStoreThatHasJustTurnedSlowIsNotTakenToBeAway(t *testing.T) {
 	play(t, func(s *script) {

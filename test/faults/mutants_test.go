@@ -54,7 +54,7 @@ var safeguards = []safeguard{
 		{Safeguard: "the epoch at nodes", Old: "o.LeaderEpoch < b.epoch", New: "false"},
 	}},
 	{"quick refusals", "TestRequestsAreRefusedWhileTheStoreIsLongAway", "requests failed with", []mutant.Removal{
-		{Safeguard: "refusing requests while the store is away", Old: "s.StoreAway != nil && s.StoreAway()", New: "false"},
+		{Safeguard: "refusing requests while the store is away", Old: "s.StoreAway != nil && s.StoreAway(ctx)", New: "false"},
 	}},
 	{"the read lease", "TestFightingControllers", "(not linearizable|acknowledged write lost): ", []mutant.Removal{
 		{Safeguard: "the read lease", Old: "if at < w.leaseEnd() {", New: "if true {"},

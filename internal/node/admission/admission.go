@@ -36,7 +36,7 @@ type Server struct {
 	Tasks   *tasks.Runner
 	Sampler kernel.Sampler
 	// StoreAway, unless nil, reports whether the store has long taken nothing. Users' new requests are then refused, and not left to wait.
-	StoreAway func() bool
+	StoreAway func(context.Context) bool
 	// OnRejected, unless nil, is told of each request that App.Admit has answered itself.
 	OnRejected func(r *link.Request, status int)
 
@@ -124,7 +124,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		s.Hubs.HungUp(r.Cell, r.Socket.ID)
 		work = sockets.CloseJob(r.Socket.ID)
 	// Safeguard: refusing requests while the store is away.
-	case s.StoreAway != nil && s.StoreAway():
+	case s.StoreAway != nil && s.StoreAway(ctx):
 		return nil, errStoreAway
 	default:
 		q := request.NewAttempt(k.Program, r, held)

@@ -25,7 +25,7 @@
 
 So moving is a migration, which rewrites the rows and sets the form in one commit, and a rollback keeps both. The same pragma lets an app that relies on the old way of reading keep it in new fleets and in `sluicetest`.
 
-An export keeps its form. Another program's file gets that of a new cell. If its columns of times hold another driver's form, equality would miss without a word, so the import is refused with the statement that converts them.
+Another program's file gets the form of a new cell. If its columns of times hold another driver's form, equality would miss without a word, so the import is refused with the statement that converts them.
 To convert them unasked would fire the file's triggers and drop its zones.
 
 That check first let any text without a zone pass, for the sake of `CURRENT_TIMESTAMP`. An independent tester (a model) then imported Django's times, and `at > ?` found none. Now only a column whose default
@@ -34,6 +34,9 @@ writes such texts may have them. The refusal also named only the first column, w
 **Both forms in one fleet.** A new fleet gave new cells `fixed` beside cells that an app of 0.3.0 had made, or that came from an older backup. The same query then answered differently by cell.
 To refuse such a backup would have made a recovery wait for a change to the app. So the fleet takes the form: the gate for formats notes a program of protocol 4 before that gets a cell,
 and a backup names its fleet's form, which running nodes hear with the notice that holds their timers. Only a fleet that already has cells of the other form refuses.
+
+An export at first kept its form, which was a third way to have both. To convert it unasked is not safe, since an app may have bound times into a `TEXT` column, beside users' texts that only look like times.
+So an export with no such text takes its fleet's form, and any other is refused with a migration for the app's author to check. That migration then converts every later import too.
 
 **A wrong idea.** Reading any text of the fixed form as a time would have kept `max(at)` scannable into a `time.Time`. But `database/sql` drops trailing zeros when it makes a string of a time, so a user's text of that form would have been changed.
 

@@ -1,7 +1,7 @@
 /** A value as SQLite returns it. An integer is a `number` where that is exact, and otherwise a `bigint`. */
 export type SqlValue = null | number | bigint | string | Uint8Array;
 
-/** A whole `number` that is exact is bound as an integer, and a `boolean` as 1 or 0. */
+/** A whole `number` that fits in 64 bits is bound as an integer, and a `boolean` as 1 or 0. */
 export type SqlArgument = SqlValue | boolean | ArrayBuffer | ArrayBufferView;
 
 /** One argument for each `?`, or one object with those for `:name`, `@name` and `$name`. */

@@ -50,6 +50,7 @@ test("whatever is thrown can be described", () => {
     [new Error("plain"), "plain"],
     [new RangeError("far"), "RangeError: far"],
     ["a text", "a text"],
+    ["half \ud83d", "half \ufffd"],
     [undefined, "undefined"],
     [{ code: 5 }, "{ code: 5 }"],
     [unprintable, "a value that cannot be printed"],

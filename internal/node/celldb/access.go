@@ -71,6 +71,9 @@ func (a *access) borrow(c *conn, query string) (*loan, error) {
 }
 
 func (a *access) compile(c *conn, query string) (p prepared, _ error) {
+	if err := checkNoNUL(query); err != nil {
+		return p, err
+	}
 	statement, rest, err := c.raw.Prepare(query)
 	switch {
 	case err != nil:

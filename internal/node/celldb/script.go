@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -9,7 +10,7 @@ import (
 // script runs any number of the app's statements. None may have a parameter, which SQLite would take for NULL.
 // SQLite's own limit on parameters cannot see to that: it would also stop the statements that a virtual table runs.
 func (c *conn) script(statements string) error {
-	if err := checkNoParameter(statements); err != nil {
+	if err := checkScript(statements); err != nil {
 		return err
 	}
 	return c.raw.Exec(statements)
@@ -20,7 +21,7 @@ const maxStepwise = 16 << 20
 
 // stepwise is script that calls after when each statement has run, or has failed. What is left of a very long script counts as one statement.
 func (c *conn) stepwise(statements string, after func()) error {
-	if err := checkNoParameter(statements); err != nil {
+	if err := checkScript(statements); err != nil {
 		return err
 	}
 	for copied := 0; copied < maxStepwise; copied += len(statements) {
@@ -37,6 +38,20 @@ func (c *conn) stepwise(statements string, after func()) error {
 	}
 	defer after()
 	return c.raw.Exec(statements)
+}
+
+// errNUL keeps SQLite from running only the text before a NUL, such as a DELETE without its WHERE.
+var errNUL = errors.New("SQL must not have a NUL character: pass such text as an argument")
+
+func checkNoNUL(sql string) error {
+	if strings.ContainsRune(strings.TrimRight(sql, "\x00"), 0) {
+		return errNUL
+	}
+	return nil
+}
+
+func checkScript(statements string) error {
+	return cmp.Or(checkNoNUL(statements), checkNoParameter(statements))
 }
 
 func checkNoParameter(statements string) error {

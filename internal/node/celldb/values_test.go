@@ -95,7 +95,7 @@ func TestValuesAreThoseOfTheLibrarysDriver(t *testing.T) {
 	for query, args := range map[string][]any{
 		`SELECT :a, @a, $a, :b`: {sql.Named("b", 2), sql.Named("a", 1), sql.Named("c", 3)}, `SELECT ?2, ?1, ?2`: {1, 2}, `SELECT ?, :a`: {1, sql.Named("a", 2)},
 		`SELECT :a, :b`: {1, 2}, `SELECT ?`: {1, 2}, `SELECT ?1`: {1, 2}, `SELECT ?, ?`: {1, sqlite3.JSON(func() {})}, `SELECT json(?)`: {"{"}, `SELECT nothing`: nil,
-		`SELECT 1; SELECT 2`: nil, "SELECT 1; \v; -- a\n /* b **/ /* c": nil, `SELECT 1; -`: nil, "SELECT 1;\x00 SELECT 2": nil, `; SELECT 1`: nil,
+		`SELECT 1; SELECT 2`: nil, "SELECT 1; \v; -- a\n /* b **/ /* c": nil, `SELECT 1; -`: nil, "SELECT 1;\x00": nil, `; SELECT 1`: nil,
 	} {
 		compare(t, func(tx *sql.Tx) string { return inDetail(tx, true, query, args...) })
 	}

@@ -4,6 +4,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
@@ -62,15 +63,24 @@ func (c *cursors) more(number uint32, reply *wire.Writer) error {
 
 // page keeps the statement open if it has rows left that are wanted.
 func (c *cursors) page(number uint32, rows app.Rows, firstOnly bool, reply *wire.Writer) error {
+	var unreadable error
 	ended, err := rows.Read(func(row []any) bool {
 		reply.Flag(true)
-		for _, value := range row {
+		for i, value := range row {
+			// A guest would get the same character for each wrong byte, and might write that back.
+			if text, ok := value.(string); ok && !utf8.ValidString(text) {
+				unreadable = fmt.Errorf("the column %.60q has text that is not UTF-8: read it with CAST(… AS BLOB)", rows.Columns()[i])
+				return false
+			}
 			reply.Value(value)
 		}
 		return !firstOnly && reply.Len() < pageBytes
 	})
 	if err != nil {
 		return err
+	}
+	if unreadable != nil {
+		return errors.Join(unreadable, rows.Close())
 	}
 	if reply.Flag(false); ended || firstOnly {
 		changed, lastRowID := rows.Changes()

@@ -24,5 +24,5 @@ export function describe(to: Writer, thrown: unknown): Writer {
   } catch {
     // Its getters are the app's code too.
   }
-  return to.text(text).text(stack).text(placeIn(stack));
+  return to.text(text.toWellFormed()).text(stack.toWellFormed()).text(placeIn(stack).toWellFormed());
 }

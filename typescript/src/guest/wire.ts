@@ -17,6 +17,10 @@ export const headBytes = 9;
 
 const wordRange = 2 ** 32;
 
+function fitsIn64Bits(whole: number | bigint): boolean {
+  return whole >= -(2 ** 63) && whole < 2 ** 63;
+}
+
 /** Names a value's type in an error, without quoting the value. */
 export function typeName(value: unknown): string {
   if (value === undefined || value === null || Number.isNaN(value)) {
@@ -79,6 +83,9 @@ export class Writer {
   }
 
   int(value: number | bigint): this {
+    if (!fitsIn64Bits(value)) {
+      throw new RangeError("an integer must fit in 64 bits");
+    }
     const at = this.#grow(8);
     this.#buffer.writeBigInt64LE(BigInt(value), at);
     return this;
@@ -87,6 +94,9 @@ export class Writer {
   text(value: string): this {
     if (typeof value !== "string") {
       throw new TypeError(`expected a string, and got ${typeName(value)}`);
+    }
+    if (!value.isWellFormed()) {
+      throw new TypeError("a string has a lone surrogate, such as half an emoji, which UTF-8 cannot hold: toWellFormed() replaces it");
     }
     const size = Buffer.byteLength(value);
     const at = this.uint(size).#grow(size);
@@ -123,7 +133,7 @@ export class Writer {
     if (typeof value === "string") {
       return this.#byte(Tag.text).text(value);
     }
-    if (typeof value === "bigint" || typeof value === "boolean" || (typeof value === "number" && Number.isSafeInteger(value))) {
+    if (typeof value === "bigint" || typeof value === "boolean" || (typeof value === "number" && Number.isInteger(value) && fitsIn64Bits(value))) {
       return this.#byte(Tag.integer).int(BigInt(value));
     }
     if (typeof value === "number" && !Number.isNaN(value)) {

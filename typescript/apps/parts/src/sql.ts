@@ -22,29 +22,82 @@ export const sqlCases: Record<string, Case> = {
       [-(2n ** 63n), "integer"],
       [7n, "integer", 7],
       [true, "integer", 1],
+      [2 ** 53, "integer", 2n ** 53n],
+      [2 ** 53 + 2, "integer", 2n ** 53n + 2n],
+      [2 ** 63 - 1024, "integer", 2n ** 63n - 1024n],
+      [-(2 ** 63), "integer", -(2n ** 63n)],
+      [-0, "integer", 0],
+      [2 ** 63, "real"],
+      [-(2 ** 63) - 2048, "real"],
+      [Number.MIN_VALUE, "real"],
+      [Number.MAX_VALUE, "real"],
+      [Infinity, "real"],
       [0.1, "real"],
       [1e300, "real"],
       [-Infinity, "real"],
       ["", "text"],
       ["\ufeffa\0b é 😀", "text"],
+      ["\ufffd\uffff", "text"],
       [bytes, "blob"],
+      [new Uint16Array([9, 0xff00]).subarray(1), "blob", bytes.subarray(0, 2)],
       [new Uint8Array(), "blob", Buffer.alloc(0)],
       [new Uint8Array(bytes).buffer, "blob", bytes],
       [new DataView(new Uint8Array([9, ...bytes, 9]).buffer, 1, 3), "blob", bytes],
     ];
     for (const [argument, type, value = argument] of table) {
       assert.deepEqual(sql.get("SELECT ?1 AS value, typeof(?1) AS type", argument), { value, type });
+      assert.deepEqual(sql.get("INSERT OR REPLACE INTO things (id, value) VALUES (1, ?) RETURNING id", argument), { id: 1 });
+      assert.deepEqual(sql.get("SELECT value FROM things WHERE value IS ?", argument), { value });
     }
+    assert.deepEqual(sql.get("SELECT ? + 1 AS next, -0.0 AS zero", 2 ** 53 + 2), { next: 2n ** 53n + 3n, zero: -0 });
   },
 
   "refused-values"({ sql }) {
     for (const argument of [undefined, NaN, new Date(), [1], () => 1]) {
       assert.throws(() => sql.get("SELECT ?", argument as never), TypeError);
     }
-    assert.throws(() => sql.get("SELECT ?", 2n ** 63n), RangeError);
+    for (const argument of [2n ** 63n, -(2n ** 63n) - 1n]) {
+      assert.throws(() => sql.get("SELECT ?", argument), { name: "RangeError", message: "an integer must fit in 64 bits" });
+    }
+    const given = new Uint8Array(3);
+    structuredClone(given, { transfer: [given.buffer] });
+    assert.throws(() => sql.get("SELECT ?", given), /detached/);
+    assert.throws(() => sql.get("SELECT ?", given.buffer), /detached/);
     assert.throws(() => sql.get("SELECT ?, ?", 1), /a parameter has no argument/);
     assert.throws(() => sql.get("SELECT ?", { a: 1 }), /a parameter has no argument/);
     assert.throws(() => sql.get("SELECT ?", 1, 2), /out of range/);
+  },
+
+  "half-characters"(cell) {
+    const half = "a😀".slice(0, 2);
+    for (const use of [
+      () => cell.sql.get("SELECT ?", half),
+      () => cell.sql.get(`SELECT '${half}'`),
+      () => cell.memo(half, () => 1),
+      cell.mail.bind(cell, "other", half),
+      cell.setTimer.bind(cell, half, 0),
+      cell.broadcast.bind(cell, half),
+    ]) {
+      assert.throws(use, /lone surrogate/);
+    }
+  },
+
+  "stored-text-that-is-no-utf8"({ sql }) {
+    assert.throws(() => sql.get("SELECT 1, CAST(x'61ff' AS TEXT) AS name"), /"name" has text that is not UTF-8/);
+    assert.throws(() => sql.all("SELECT char(0xd83d) AS name"), /not UTF-8/);
+    assert.deepEqual(sql.get("SELECT CAST(CAST(x'61ff' AS TEXT) AS BLOB) AS name"), { name: Buffer.from([0x61, 0xff]) });
+  },
+
+  "nul-in-a-statement"(cell) {
+    log(cell, "kept");
+    assert.throws(() => cell.sql.run("DELETE FROM log\0 WHERE line = 'other'"), /NUL/);
+    assert.equal(logOf(cell), "[kept]");
+  },
+
+  "timers-out-of-range"(cell) {
+    for (const at of [NaN, Infinity, 1e300, new Date(NaN)]) {
+      assert.throws(cell.setTimer.bind(cell, "far", at), /must be a valid Date|must fit in 64 bits/);
+    }
   },
 
   "declared-types"({ sql }) {

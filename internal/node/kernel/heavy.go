@@ -16,8 +16,6 @@ const (
 	// A migration is heavy if it touches rows, and takes heavyTime in a cell of heavyBytes or more.
 	heavyTime  = 20 * time.Millisecond
 	heavyBytes = 256 << 10
-	// heavyWait is how long a request waits for its cell's. It is well within the time for which its gateway does.
-	heavyWait = 20 * time.Second
 )
 
 var errHeavy = errors.New("the cell has a heavy migration to apply")
@@ -70,11 +68,12 @@ func (h *heavyMigrations) claim(cell string) (end func(), alone bool, ended <-ch
 // CommitRequest is Commit for a client's request. One that would apply a heavy migration beside
 // others gives way to the node's other requests, and its cell's other requests wait for it.
 func CommitRequest[T any](ctx context.Context, k *Live, cell string, j Job[T]) (result T, proof engine.Proof, err error) {
+	began := time.Now()
 	j.avoidsHeavy = true
 	if result, proof, err = Commit(ctx, k, sched.Request, cell, j); !errors.Is(err, errHeavy) {
 		return result, proof, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, heavyWait)
+	waiting, cancel := context.WithDeadlineCause(ctx, began.Add(sched.MaxHeldUp), sched.ErrHeldUp)
 	defer cancel()
 	for errors.Is(err, errHeavy) {
 		end, alone, ended := k.heavy.claim(cell)
@@ -86,7 +85,7 @@ func CommitRequest[T any](ctx context.Context, k *Live, cell string, j Job[T]) (
 			}
 			turn, err := k.Scheduler.EnterHeavy(waiting, cell)
 			if err != nil {
-				return result, nil, err
+				return result, nil, orHeldUp(waiting, err)
 			}
 			defer turn.Leave()
 			return CommitInTurn(ctx, k, turn, j)
@@ -94,10 +93,18 @@ func CommitRequest[T any](ctx context.Context, k *Live, cell string, j Job[T]) (
 		select {
 		case <-ended:
 		case <-waiting.Done():
-			return result, nil, sched.ErrExpired
+			return result, nil, orHeldUp(waiting, sched.ErrExpired)
 		}
 		j.Arrived = time.Now() // This wait was not for the processor.
 		result, proof, err = Commit(ctx, k, sched.Request, cell, j)
 	}
 	return result, proof, err
+}
+
+// orHeldUp returns sched.ErrHeldUp if that has ended a wait, and otherwise the wait's own error.
+func orHeldUp(waiting context.Context, err error) error {
+	if cause := context.Cause(waiting); errors.Is(cause, sched.ErrHeldUp) {
+		return cause
+	}
+	return err
 }

@@ -41,6 +41,8 @@ func (c *Call) migrate() error {
 	untouched := !IsEmpty(v.Info()) && !c.DB.Wrote()
 	v.migrating.Store(c.DB)
 	began := v.ownTime()
+	v.holdUps.Begin()
+	defer v.holdUps.End()
 	err := c.DB.Migrate(migrations)
 	if !c.DB.SchemaOnly() && v.ownTime()-began >= heavyTime && v.Info().Bytes >= heavyBytes {
 		v.heavyFrom.Store(int64(c.DB.Migrations()) + 1)

@@ -129,7 +129,10 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		return none, nil, err
 	}
 	defer leaveUploads()
+	holdUps := turn.HoldUps()
+	holdUps.Begin()
 	txn, err := k.Engine.Begin(ctx, turn.Cell())
+	holdUps.End()
 	if err != nil {
 		return none, nil, k.Refusal(err)
 	}
@@ -143,7 +146,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		k.Scheduler.Gate.Leave()
 		return none, nil, errHeavy
 	}
-	*v = View{Reading: txn, Cell: turn.Cell(), stamp: k.stampUnder(txn.Release()), BeganAge: txn.Age(), began: time.Now(), ctx: ctx, cancel: cancel, moved: moved}
+	*v = View{Reading: txn, Cell: turn.Cell(), stamp: k.stampUnder(txn.Release()), BeganAge: txn.Age(), began: time.Now(), ctx: ctx, cancel: cancel, moved: moved, holdUps: holdUps}
 	inTime := limit.Stop()
 	if !inTime || caller.Err() != nil || j.Expires.Passed() {
 		k.Scheduler.Gate.Leave()
@@ -162,7 +165,9 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	call, counts := k.record(v, j.Spent, o.err)
 	var proof engine.Proof
 	if err = o.err; err == nil {
+		holdUps.Begin()
 		proof, err = commitOutcome(k, txn, o, j.Observer)
+		holdUps.End()
 	}
 	if counts {
 		k.tellOutcome(v.Cell, call, err)
@@ -316,6 +321,8 @@ func inOneSession[T any](c *Call, blind bool, first []celldb.Tables, f func(*Cal
 	if o.err != nil || c.View.isSnapshot() {
 		return o
 	}
+	c.View.holdUps.Begin() // Working out a backfill's patch takes about as long as the backfill.
+	defer c.View.holdUps.End()
 	o.change, o.err = c.finish(info.Wake)
 	c.label(o.change)
 	return o

@@ -38,6 +38,7 @@ type View struct {
 	// waited is the time spent in reads, which is not the app's.
 	waited  atomic.Int64
 	reading atomic.Bool
+	holdUps sched.HoldUps
 
 	// reruns is for app.Event. It belongs to the worker.
 	reruns int
@@ -66,6 +67,8 @@ func (v *View) ReadAt(p []byte, offset int64) (n int, _ error) {
 		if err := v.moved.Add(ctx, int64(len(p))); err != nil {
 			return err
 		}
+		v.holdUps.Begin()
+		defer v.holdUps.End()
 		if n, err = v.Reading.ReadAt(p, offset); n < len(p) {
 			return cmp.Or(err, io.ErrUnexpectedEOF)
 		}

@@ -27,6 +27,10 @@ const (
 	slowTurn   = 100 * time.Millisecond
 	// MaxCellWait ends a wait for a cell or a slot that no pace foretold, as behind a stuck handler.
 	MaxCellWait = 10 * time.Second
+	// MaxHeldUp ends a wait for a cell that has [HoldUps]. It is well within the time in which an attempt must begin.
+	MaxHeldUp = 20 * time.Second
+	// lookEvery is how often a waiting job looks for those.
+	lookEvery = 500 * time.Millisecond
 )
 
 // Work that fails with one of these has had no effect.
@@ -37,4 +41,5 @@ var (
 	ErrNoCapacity = fmt.Errorf("%w: requests are waiting for the processor", ErrOverloaded)
 	ErrCellBusy   = errors.New("the cell has too many requests waiting")
 	ErrExpired    = errors.New("the request waited too long for its cell")
+	ErrHeldUp     = fmt.Errorf("%w, which is migrating or waiting for the store", ErrExpired)
 )

@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,8 @@ type queue struct {
 	bytes   int64
 	// pace is a moving average of the time from one turn to the next.
 	pace time.Duration
+	// heldUp counts the reasons why the job that has the turn is waiting for Sluice itself.
+	heldUp atomic.Int32
 	// doorway is set only in a queue of readers.
 	doorway *doorway
 }
@@ -55,27 +58,51 @@ func (t ticket) tryTurn() bool {
 	}
 }
 
-// await takes the turn. If ctx ends first, or patience fires, it gives up the ticket instead.
-func (t ticket) await(ctx context.Context, patience <-chan time.Time) error {
+// await takes the turn. If ctx ends first, it gives up the ticket instead.
+func (t ticket) await(ctx context.Context) error {
 	select {
 	case t.queue.turn <- struct{}{}:
 		return nil
 	case <-ctx.Done():
-	case <-patience:
+		return t.giveUp(ErrExpired)
 	}
-	t.queues.remove(t.queue, t.bytes, 0)
-	return ErrExpired
 }
 
-// take is await for at most MaxCellWait.
+func (t ticket) giveUp(why error) error {
+	t.queues.remove(t.queue, t.bytes, 0)
+	return why
+}
+
+// take is await for at most MaxCellWait, not counting the time for which the cell is held up, and for at most MaxHeldUp in all.
 func (t ticket) take(ctx context.Context) error {
 	free := t.tryTurn()
 	if free {
 		return nil
 	}
-	patience := time.NewTimer(MaxCellWait)
-	defer patience.Stop()
-	return t.await(ctx, patience.C)
+	began, looks := time.Now(), time.NewTicker(lookEvery)
+	defer looks.Stop()
+	var waited, counted time.Duration
+	for {
+		select {
+		case t.queue.turn <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return t.giveUp(ErrExpired)
+		case <-looks.C:
+		}
+		passed := time.Since(began) - waited
+		waited += passed
+		// Safeguard: a wait behind Sluice's own work does not count.
+		if t.queue.heldUp.Load() == 0 {
+			counted += passed
+		}
+		if counted >= MaxCellWait {
+			return t.giveUp(ErrExpired)
+		}
+		if waited >= MaxHeldUp {
+			return t.giveUp(ErrHeldUp)
+		}
+	}
 }
 
 // refuses reports whether one more job would wait too long, or take too much memory.

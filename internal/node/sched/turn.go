@@ -23,6 +23,25 @@ type Turn struct {
 // Cell is the name of the turn's cell.
 func (t Turn) Cell() string { return t.ticket.queue.cell }
 
+// HoldUps is where a job says that it waits for Sluice itself and not for the app: for the store, or for a migration.
+// The cell's other jobs are not refused for that time. The zero HoldUps tells nobody.
+type HoldUps struct{ queue *queue }
+
+// HoldUps returns those of the turn's cell.
+func (t Turn) HoldUps() HoldUps { return HoldUps{t.ticket.queue} }
+
+// Begin starts a hold-up. The caller calls End.
+func (h HoldUps) Begin() { h.add(1) }
+
+// End ends a hold-up.
+func (h HoldUps) End() { h.add(-1) }
+
+func (h HoldUps) add(n int32) {
+	if h.queue != nil {
+		h.queue.heldUp.Add(n)
+	}
+}
+
 // beforeAll is earlier than any arrival.
 var beforeAll = time.Unix(1, 0)
 
@@ -72,17 +91,16 @@ func (s *Scheduler) Enter(ctx context.Context, class Class, cell string, bytes i
 
 // EnterForTask is Enter for a task's transaction. That is Due, but no record of it would let it be tried again. So it is never refused, and waits until ctx ends.
 func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error) {
-	patiently := func(t ticket, ctx context.Context) error { return t.await(ctx, nil) }
 	inLine := s.tasks.joinRegardless(cell)
-	if err := patiently(inLine, ctx); err != nil {
+	if err := inLine.await(ctx); err != nil {
 		return Turn{}, err
 	}
 	defer inLine.leave(0)
 	arrived, first := time.Now(), s.others.joinRegardless(cell)
-	if err := patiently(first, ctx); err != nil {
+	if err := first.await(ctx); err != nil {
 		return Turn{}, err
 	}
-	turn, err := s.follow(ctx, Due, arrived, first, patiently)
+	turn, err := s.follow(ctx, Due, arrived, first, ticket.await)
 	turn.ofTask = true
 	return turn, err
 }
@@ -90,7 +108,7 @@ func (s *Scheduler) EnterForTask(ctx context.Context, cell string) (Turn, error)
 // EnterPatiently is Enter for work that waits among the requests, is never refused, and waits until ctx ends. It counts as having no bytes, and not in their pace.
 func (s *Scheduler) EnterPatiently(ctx context.Context, cell string) (Turn, error) {
 	t := s.cells.joinRegardless(cell)
-	if err := t.await(ctx, nil); err != nil {
+	if err := t.await(ctx); err != nil {
 		return Turn{}, err
 	}
 	return Turn{Since: time.Now(), ticket: t, class: Due}, nil
@@ -133,7 +151,7 @@ func (s *Scheduler) follow(ctx context.Context, class Class, arrived time.Time, 
 // does, but has a line of its own, with most of the time. It waits until ctx ends, and counts as having no bytes.
 func (s *Scheduler) EnterHeavy(ctx context.Context, cell string) (Turn, error) {
 	first := s.heavy.joinRegardless(cell)
-	if err := first.await(ctx, nil); err != nil {
+	if err := first.await(ctx); err != nil {
 		return Turn{}, err
 	}
 	return s.follow(ctx, heavyRequest, time.Now(), first, ticket.take)

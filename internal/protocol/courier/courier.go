@@ -68,6 +68,8 @@ func (c *Courier) SetDoubt(doubt func() time.Duration) { c.nodes.Doubt = doubt }
 type Patience struct {
 	// Hold is when the last attempt may begin, and Total when it is abandoned.
 	Hold, Total time.Duration
+	// Stretched, unless zero, is what Hold may grow to while the store is slow, or the node postpones the request. It needs a Window.
+	Stretched time.Duration
 	// Window, unless zero, is when nodes must stop taking attempts that are still on their way.
 	Window time.Duration
 	// Clock measures Window. Cells forget requests while the sender's machine is suspended, so it must count that time.
@@ -85,6 +87,10 @@ type tally struct {
 	unknown bool
 	losses  int
 	reason  string
+	// postponed says that a node has asked for another attempt.
+	postponed bool
+	// storeLatency is the worst that has been seen between attempts.
+	storeLatency time.Duration
 }
 
 // note counts an attempt that brought no answer, and reports whether it must be the last.
@@ -92,6 +98,10 @@ func (t *tally) note(reply *link.Response, rerouted bool, p Patience) (last bool
 	t.reason = reply.Reason
 	switch reply.Outcome {
 	case link.Refused:
+		if reply.IsPostponed() && p.Stretched > 0 {
+			t.postponed = true
+			return false
+		}
 		return !p.Insist
 	case link.Unknown:
 		t.unknown = true
@@ -122,7 +132,8 @@ type delivery struct {
 	reserve link.Reserve
 	hash    keyspace.Hash
 	began   time.Time
-	// windowEnds is a reading of Clock.
+	// The window opened at opened, from which Total counts too. windowEnds is a reading of Clock.
+	opened     time.Time
 	windowEnds time.Duration
 }
 
@@ -131,7 +142,7 @@ var systemClock = clock.System()
 // Ask delivers a request that its ID keeps from being applied twice.
 func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.Reserve) *link.Response {
 	handler := time.Duration(c.view.Fleet().Limits.HandlerMillis) * time.Millisecond
-	p := Patience{Hold: HoldTime, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Losses: MaxLosses}
+	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Losses: MaxLosses}
 	return c.Deliver(ctx, request, p, reserve)
 }
 
@@ -184,7 +195,7 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 			so.reason += ", and the store does not answer"
 			return so.verdict()
 		}
-		if d.awaitTurn(ctx, hint.Node.Name); ctx.Err() != nil || time.Since(d.began) >= p.Hold {
+		if d.awaitTurn(ctx, hint.Node.Name); ctx.Err() != nil || !d.holdOn(&so) {
 			if barred := c.view.Fleet().Barred; barred != "" {
 				so.reason = barred
 			} else if err := hint.Trouble(); err != nil {
@@ -198,7 +209,13 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 }
 
 func (d *delivery) begin() {
-	if d.began = time.Now(); d.Window > 0 {
+	d.openWindow()
+	d.began = d.opened
+}
+
+// openWindow is safe only while no attempt can have taken effect.
+func (d *delivery) openWindow() {
+	if d.opened = time.Now(); d.Window > 0 {
 		d.request.Window, d.windowEnds = d, d.Clock.Wary()+d.Window
 	}
 }
@@ -240,7 +257,7 @@ func (d *delivery) attempt(ctx context.Context, hint *routes.Hint) (reply *link.
 // watch supervises an attempt once it is slow or its route changes. Most attempts end before either, and cost no goroutine.
 func (d *delivery) watch(ctx context.Context, hint *routes.Hint, abandon context.CancelCauseFunc) (stop func()) {
 	var supervised atomic.Bool
-	began := d.began // The supervisor may outlive this attempt, and the next may begin anew.
+	began := d.opened // The supervisor may outlive this attempt, and the next may begin anew.
 	supervise := func() {
 		if !supervised.Swap(true) {
 			abandon(d.supervise(ctx, hint, began))

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -43,3 +44,6 @@ func (s *seatReader) leader(ctx context.Context) cluster.Leader {
 func (v *View) StoreAway() bool {
 	return v.table.dataOf(v.Fleet().ID).Bucket.Gauge().Health().Silence >= bucket.SlowestStore
 }
+
+// StoreLatency is how long the store has lately taken to answer this process.
+func (v *View) StoreLatency() time.Duration { return v.table.dataOf(v.Fleet().ID).Latency() }

@@ -1,0 +1,38 @@
+package courier
+
+import "time"
+
+const (
+	// longestHold is how long Ask holds a request while the store is slow, or its node postpones it.
+	longestHold = 2 * time.Minute
+	// failoverTrips is about twice as many calls to the store as follow each other when a host is lost.
+	failoverTrips = 24
+)
+
+// hold is how long after a request began its last attempt may begin.
+func (t *tally) hold(p Patience) time.Duration {
+	if t.postponed {
+		return max(p.Hold, p.Stretched)
+	}
+	return max(p.Hold, min(failoverTrips*t.storeLatency, p.Stretched))
+}
+
+// holdOn reports whether there is to be another attempt. A request that is held for longer than usual gets a new window for each, if that is safe.
+func (d *delivery) holdOn(so *tally) bool {
+	so.storeLatency = max(so.storeLatency, d.view.StoreLatency())
+	hold := so.hold(d.Patience)
+	switch {
+	case time.Since(d.began) >= hold:
+		return false
+	case hold == d.Hold:
+		return true
+	// Safeguard: a window that has closed stays closed.
+	case d.Left() <= 0: // The cell may have forgotten an attempt, or this machine has been suspended and the client has long gone elsewhere.
+		return false
+	}
+	// Safeguard: no new window for a request that may have taken effect.
+	if !so.unknown {
+		d.openWindow()
+	}
+	return true
+}

@@ -1,0 +1,98 @@
+package courier_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/protocol/courier"
+	"sluice.dev/sluice/internal/protocol/courier/couriertest"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// leaping is a clock by which each call to the store takes as long as any can.
+type leaping struct {
+	clock.Clock
+	stopped atomic.Bool
+	now     atomic.Int64
+}
+
+func (l *leaping) Now() time.Duration {
+	if !l.stopped.Load() {
+		l.now.Add(int64(bucket.SlowestStore))
+	}
+	return time.Duration(l.now.Load())
+}
+
+// seemsSlow is a store whose gauge always shows as long as any can.
+type seemsSlow struct {
+	bucket.Bucket
+	gauge *bucket.Gauge
+}
+
+func (s seemsSlow) Gauge() *bucket.Gauge { return s.gauge }
+
+func slowGauge(ctx context.Context) *bucket.Gauge {
+	c := &leaping{Clock: clock.System()}
+	b := bucket.Gauged(bucket.NewMemory(), c)
+	for range 3 {
+		_, _ = b.Put(ctx, "key", nil, bucket.Condition{})
+	}
+	c.stopped.Store(true)
+	return b.Gauge()
+}
+
+func TestARequestIsHeldForLongerOnlyWhereThatIsSafe(t *testing.T) {
+	t.Parallel()
+	postponed, between, lost := link.Postpone("migrating"), &link.Response{Outcome: link.Moved}, &link.Response{Outcome: link.Unknown}
+	const window = time.Hour
+	for name, c := range map[string]struct {
+		slowStore bool
+		replies   []*link.Response
+		// takes is the time that each reply takes.
+		takes    time.Duration
+		want     link.Outcome
+		attempts int
+	}{
+		"postponed past its window":          {false, []*link.Response{postponed, postponed, postponed}, window * 2 / 3, link.Answered, 4},
+		"a failover on a slow store":         {true, []*link.Response{between, between, between}, window * 2 / 3, link.Answered, 4},
+		"a failover on a quick store":        {false, []*link.Response{between}, 0, link.Refused, 1},
+		"a plain refusal":                    {true, []*link.Response{{Outcome: link.Refused}}, 0, link.Refused, 1},
+		"a lost attempt, within its window":  {true, []*link.Response{lost, between}, window / 3, link.Answered, 3},
+		"a lost attempt, beyond its window":  {true, []*link.Response{lost, between}, window * 2 / 3, link.Unknown, 2},
+		"a sender that has slept through it": {false, []*link.Response{postponed}, window, link.Refused, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, machine := newWorld(t), &suspendable{Clock: clock.System()}
+			if c.slowStore {
+				w.Store.Bucket = seemsSlow{w.Store.Bucket, slowGauge(t.Context())}
+			}
+			w.AddFleet("notes")
+			w.Lead()
+			var attempts atomic.Int32
+			w.Holder(1, func(context.Context, *link.Request) *link.Response {
+				if n := int(attempts.Add(1)); n <= len(c.replies) {
+					machine.slept.Add(int64(c.takes))
+					return new(*c.replies[n-1])
+				}
+				return couriertest.Answer("")
+			})
+			w.follow()
+			w.awaitRoute()
+			p := courier.Patience{Hold: 1, Stretched: time.Hour, Total: time.Hour, Window: window, Clock: machine, Losses: courier.MaxLosses}
+			got := w.courier("notes").Deliver(t.Context(), &link.Request{Cell: "a"}, p, granted)
+			if got.Outcome != c.want || int(attempts.Load()) != c.attempts {
+				t.Errorf("got %v after %d attempts, want %v after %d", got.Outcome, attempts.Load(), c.want, c.attempts)
+			}
+		})
+	}
+}
+
+func (w *world) awaitRoute() {
+	view := testkit.Must(w.table.Fleet("notes"))
+	testkit.Eventually(w.t, "the route is known", func() bool { return view.Find(0).Node.Addr != "" })
+}

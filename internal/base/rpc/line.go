@@ -75,7 +75,7 @@ func (l *Line) post(ctx context.Context, path string, body []byte) ([]byte, erro
 	var answer []byte
 	if err == nil {
 		w.allowed.N = 2*l.client.answerBytes + maxHeaderBytes // Chunks have heads.
-		if err = refusalIn(response); err == nil {
+		if err = RefusalIn(response); err == nil {
 			answer, err = l.client.readAnswer(path, response.Body)
 		}
 	}

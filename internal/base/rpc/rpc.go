@@ -62,6 +62,13 @@ func (c *Client) Limit(answerBytes int64) *Client {
 	return &limited
 }
 
+// RoundTrip sends another caller's request to one of the client's servers, and adds no credentials.
+func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.URL.Scheme = c.credentials.Scheme()
+	return c.http.Transport.RoundTrip(request)
+}
+
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -99,15 +106,15 @@ func (c *Client) Stream(ctx context.Context, addr, path string, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	if err := refusalIn(response); err != nil {
+	if err := RefusalIn(response); err != nil {
 		defer response.Body.Close()
 		return nil, err
 	}
 	return response.Body, nil
 }
 
-// refusalIn returns an *Error, unless the response is an answer.
-func refusalIn(response *http.Response) error {
+// RefusalIn returns an *Error, unless the response is an answer.
+func RefusalIn(response *http.Response) error {
 	if response.StatusCode == http.StatusOK {
 		return nil
 	}

@@ -68,7 +68,9 @@ type Leadership struct {
 	Leader cluster.Leader `json:"leader"`
 	// Leading says that the controller that answers is that leader.
 	Leading bool `json:"leading"`
-	// Unconfirmed says that it has lost touch with the store, so another may have taken over.
+	// Forwards says that the controller that answers stands by, and passes calls to the leader, which has just answered it.
+	Forwards bool `json:"forwards,omitempty"`
+	// Unconfirmed says that the leader has lost touch with the store, so another may have taken over.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 

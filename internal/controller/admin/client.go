@@ -26,6 +26,8 @@ const (
 	firstPatience = 3 * time.Second
 	// deposalCheck is how often a call under way looks for a newer leader than the one that it waits on.
 	deposalCheck = 500 * time.Millisecond
+	// directPatience is how long a client that has heard from a standby still waits for the leader itself.
+	directPatience = 250 * time.Millisecond
 )
 
 var (
@@ -34,7 +36,7 @@ var (
 	errNoAnswer = errors.New("the leading controller did not answer in time, perhaps for lack of the store; a change may still take effect")
 )
 
-// Client calls whichever controller leads.
+// Client calls whichever controller leads, or else one that forwards to it.
 type Client struct {
 	// Patience is how long a call goes on trying while no leader answers.
 	Patience time.Duration
@@ -42,6 +44,8 @@ type Client struct {
 	scheme   string
 	// fleets is the URL of a fleet named *.
 	fleets string
+	// oneAddress says that the context file names only one, behind which there may be many controllers.
+	oneAddress bool
 
 	mu      sync.Mutex
 	addrs   []string
@@ -53,13 +57,16 @@ type Client struct {
 type leaderAt struct {
 	addr  string
 	epoch uint64
-	// unconfirmed is as in Leadership.
-	unconfirmed bool
+	// unconfirmed and forwards are as in Leadership.
+	unconfirmed, forwards bool
 }
 
 // NewClient returns a client of the cluster that a context file names.
 func NewClient(c cluster.Context) *Client {
-	return &Client{Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials), scheme: c.Credentials.Scheme(), fleets: c.URL("*"), addrs: slices.Clone(c.Admin)}
+	return &Client{
+		Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials), scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
+		oneAddress: len(c.Admin) == 1, addrs: slices.Clone(c.Admin),
+	}
 }
 
 // Call sends in to the leader, and again to its successor if it fails or hangs.
@@ -206,13 +213,22 @@ func (c *Client) try(ctx context.Context, leader leaderAt, attempt func(context.
 	defer cancel(nil)
 	go func() {
 		for clock.Sleep(ctx, clock.System(), deposalCheck) == nil {
-			// A newer leader does not tell a revoked token of itself, but it alone can refuse one.
-			if newer, err := c.probe(ctx, leader); err == nil && newer.epoch > leader.epoch || isFinal(err) && !c.leads(ctx, leader.addr) {
+			if c.hasBetter(ctx, leader) {
 				cancel(errDeposed)
 			}
 		}
 	}()
 	return attempt(ctx, leader.addr)
+}
+
+// hasBetter reports whether a call that waits on leader should be sent elsewhere.
+func (c *Client) hasBetter(ctx context.Context, leader leaderAt) bool {
+	other, err := c.probe(ctx, leader)
+	if err == nil && other.epoch > leader.epoch {
+		return true
+	}
+	// A standby can freeze too. And a newer leader does not tell a revoked token of itself, but it alone can refuse one.
+	return (err == nil && leader.forwards || isFinal(err)) && !c.leads(ctx, leader.addr)
 }
 
 func (c *Client) leads(ctx context.Context, addr string) bool {
@@ -237,10 +253,10 @@ func (c *Client) currentLeader(ctx context.Context) (leaderAt, error) {
 }
 
 // probe asks every controller but one at once, and returns the first that is confirmed as the leader.
-// If none is, it returns the newest that believes that it leads.
+// If none is, it returns the newest that believes that it leads or forwards to the leader.
 func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 	c.mu.Lock()
-	addrs := slices.DeleteFunc(slices.Clone(c.addrs), func(addr string) bool { return addr == except.addr })
+	addrs := slices.DeleteFunc(slices.Clone(c.addrs), func(addr string) bool { return addr == except.addr && !c.oneAddress })
 	c.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -259,10 +275,14 @@ func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 	var believers []leaderAt
 	for range addrs {
 		switch a := <-answers; {
+		case a.err == nil && a.leader.forwards:
+			if believers = append(believers, a.leader); !a.leader.unconfirmed {
+				time.AfterFunc(directPatience, cancel)
+			}
 		case a.err == nil && !a.leader.unconfirmed:
 			return a.leader, nil
 		case a.err == nil:
-			believers = append(believers, a.leader)
+			believers = slices.Insert(believers, 0, a.leader) // Of equals, the first is taken.
 		case !isFinal(err):
 			err = a.err
 		}
@@ -273,17 +293,21 @@ func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 	return leaderAt{}, err
 }
 
-// ask fails unless a controller leads. From one that does not, it learns of any other.
+// ask fails unless a controller leads or forwards. From a standby, it learns the leader's address.
 func (c *Client) ask(ctx context.Context, addr string) (leaderAt, error) {
 	belief, err := rpc.Call[Leadership](ctx, c.rpc, addr, string(Leader), None{})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reached = c.reached || err == nil || errors.As(err, new(*rpc.Error))
-	if err != nil || belief.Leading {
-		return leaderAt{addr, belief.Leader.Epoch, belief.Unconfirmed}, err
+	found := leaderAt{addr, belief.Leader.Epoch, belief.Unconfirmed, belief.Forwards}
+	if err != nil || belief.Leading || belief.Forwards && c.oneAddress { // From behind a tunnel, the leader's own address leads nowhere.
+		return found, err
 	}
 	if named := belief.Leader.AdminAddr; named != "" && !slices.Contains(c.addrs, named) {
 		c.addrs = append(c.addrs, named)
+	}
+	if belief.Forwards {
+		return found, nil
 	}
 	return leaderAt{}, errNoLeader
 }

@@ -42,9 +42,8 @@ func TestDashboardInABrowser(t *testing.T) {
 	b.Click("#resume")
 	b.AwaitText("h1", "Rolling out")
 
+	// The page stays where it is, which may be a tunnel, and the standby serves it.
 	w.epoch.Add(1)
-	b.Await("location.host === %q", w.addrs[1])
-
 	w.condemn(markup)
 	b.AwaitText("#verdict", markup)
 	b.AwaitText("#events", markup)

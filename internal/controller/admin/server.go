@@ -83,12 +83,12 @@ type server struct {
 	creating map[string]int
 }
 
-// NewServer returns the API, which checks its callers' credentials itself. Leader and standby both serve it.
+// NewServer returns the API, which checks its callers' credentials itself. A standby serves it through the leader.
 func NewServer(c Config) http.Handler {
 	s := newServer(c)
 	front := http.NewServeMux()
 	front.Handle("GET "+dashboard.Path, dashboard.Handler())
-	front.Handle("/", s.authenticate(s.routes.handler()))
+	front.Handle("/", forwarder{c.Controller, rpc.NewClient(s.credentials), s.authenticate(s.routes.handler())})
 	return front
 }
 

@@ -5,7 +5,7 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
+	"log"
 	"net"
 	"net/http"
 	"sync"
@@ -64,7 +64,7 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 	}
 	server := &http.Server{
 		ReadHeaderTimeout: time.Minute,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(serverLog{}, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// A browser or a scraper states no version.
 			if stated := r.Header.Get(protocolHeader); stated != "" && !SharesProtocol(stated) {

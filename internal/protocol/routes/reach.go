@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -78,7 +77,7 @@ func (p *prober) reaches(ctx context.Context, addr string) bool {
 	if err == nil {
 		_ = conn.Close() // Nothing was sent on it.
 	}
-	return err == nil || rpc.IsStranger(err)
+	return err == nil
 }
 
 func (p *prober) unreached() (names []string) {

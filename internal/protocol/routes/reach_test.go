@@ -59,7 +59,7 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 func TestANodeIsReachedOnceItHasShownAnyKey(t *testing.T) {
 	node := httptest.NewTLSServer(nil)
 	defer node.Close()
-	gateway := prober{dial: rpc.Credentials{}.WithTLS([]byte("another")).Dial}
+	gateway := prober{dial: rpc.Credentials{}.WithTLS([]byte("another")).Knock}
 	if !gateway.reaches(t.Context(), node.Listener.Addr().String()) {
 		t.Error("it is out of reach")
 	}

@@ -65,7 +65,7 @@ func Follow(ctx context.Context, gateway string, store record.Store, peers rpc.C
 		views: map[string]*View{}, absent: map[string]time.Time{},
 	}
 	t.tried, t.markTried = context.WithCancel(ctx)
-	t.prober.dial, t.prober.failed = peers.Dial, map[string]bool{}
+	t.prober.dial, t.prober.failed = peers.Knock, map[string]bool{}
 	t.dataOf = func(id string) record.Store {
 		return record.Store{Bucket: bucket.Within(store.Bucket, cluster.DataPrefix(id)), Clock: store.Clock}
 	}

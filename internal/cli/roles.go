@@ -125,6 +125,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&g.KeyFile, "tls-key", "", "a PEM `file` with that certificate's key")
 	flags.Uint32Var(&memory, "memory-mib", 0, "the most memory for requests and answers in flight, if not the default")
 	flags.Var((*durationFlag)(&g.StopDelay), "stop-delay", "how long to serve on after SIGTERM, while /healthz and /readyz fail")
+	flags.BoolVar(&g.AccessLog, "access-log", false, "write a line of JSON for each request to standard output")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
 }

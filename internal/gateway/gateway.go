@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,15 +16,19 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/gateway/front"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/cutoff"
+	"sluice.dev/sluice/internal/protocol/logs"
 	"sluice.dev/sluice/internal/protocol/routes"
 )
 
@@ -63,6 +68,12 @@ type Config struct {
 	OnServing func(duty func() error)
 	// Doubt is as in link.Client.
 	Doubt func() time.Duration
+	// AccessLog, unless nil, gets a line for each request.
+	AccessLog io.Writer
+	// Tracer, unless nil, gets a span for each request.
+	Tracer trace.Tracer
+	// Peers, unless nil, is where the gateway serves the cluster's other processes. It must check credentials.
+	Peers *http.ServeMux
 	// Log and Metrics may be nil.
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -80,6 +91,10 @@ type Gateway struct {
 	pingTime time.Duration
 	doubt    func() time.Duration
 
+	flood     telemetry.Flood
+	accessLog *accessLog
+	tracer    trace.Tracer
+
 	slots, requestBytes, answerBytes *quota.Pool
 
 	// open ends when shutdown begins, and life when its grace is over.
@@ -94,6 +109,7 @@ type tenant struct {
 	metrics   *fleetMetrics
 	backlogs  backlogs
 	audiences audiences
+	failures  failures
 }
 
 // Run serves clients until ctx ends. It then lets requests finish, closes
@@ -107,13 +123,21 @@ func Run(ctx context.Context, c Config) error {
 	g := &Gateway{
 		cluster: c.Cluster, domain: strings.ToLower(strings.Trim(cmp.Or(c.Cluster.Domain, "localhost"), ".")),
 		table: routes.Follow(life, c.Name, store, c.Cluster.Credentials(cluster.Peers), log),
-		ids:   courier.NewIDs(), log: log, doubt: c.Doubt,
+		ids:   courier.NewIDs(), log: log, doubt: c.Doubt, tracer: c.Tracer,
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
 		requestBytes: quota.New(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
 		open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
 	g.metrics = newMetrics(c.Metrics, g)
+	defer g.flood.Flush()
+	if c.AccessLog != nil {
+		g.accessLog = openAccessLog(c.AccessLog, c.Metrics)
+		defer g.accessLog.close()
+	}
+	if c.Peers != nil {
+		rpc.Handle(c.Peers, logs.SearchPath, g.search)
+	}
 	if c.OnServing != nil {
 		reach := &cutoff.Gateway{Name: c.Name, Store: store, Routes: g.table, Log: log}
 		go reach.Run(ctx)

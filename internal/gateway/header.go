@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 const (
@@ -98,7 +100,7 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 		answer.Add("Vary", "Origin")
 	}
 	if answer[allowOrigin] != nil {
-		answer.Add("Access-Control-Expose-Headers", "Retry-After, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed)
+		answer.Add("Access-Control-Expose-Headers", "Retry-After, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)
 	}
 }
 

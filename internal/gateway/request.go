@@ -22,19 +22,21 @@ const statusClientGone = 499
 
 const tooManyFields = "the request has too many header fields"
 
-// ServeHTTP answers one client's request.
-func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	began := time.Now()
+// route takes a request to its cell, or refuses it.
+func (g *Gateway) route(w *exchange, r *http.Request) {
+	began := w.began
 	name, ok := fleetOf(r.Host, g.domain)
 	if !ok {
 		g.serveOwn(w, r)
 		return
 	}
+	w.fleet = name
 	cell, uri, err := cellOf(r.RequestURI)
 	if err != nil {
 		g.metrics.unrouted.reject(w, r, http.StatusBadRequest, err.Error())
 		return
 	}
+	w.cell = cell
 	view, err := g.table.Fleet(name)
 	if errors.Is(err, routes.ErrUnknownFleet) {
 		g.metrics.unrouted.reject(w, r, http.StatusNotFound, fmt.Sprintf("there is no fleet or preview named %q", name))
@@ -44,8 +46,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	t := g.tenantOf(view)
+	w.tenant = t
 	request := &link.Request{
-		Cell: cell, ID: g.ids.Next(),
+		Cell: cell, ID: w.linkID,
 		Method: r.Method, URI: uri, Host: r.Host, RemoteAddr: r.RemoteAddr, TLS: r.TLS != nil, Header: r.Header,
 	}
 	who := quota.Claimant{Group: name, Cell: cell, Preview: view.Fleet().Preview, Socket: hasToken(r.Header, "Upgrade", "websocket")}

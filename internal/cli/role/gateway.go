@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/otlp"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/gateway"
@@ -26,6 +28,9 @@ type Gateway struct {
 	MemoryBytes int64
 	// StopDelay is how long it serves on, with a health check that fails, after it has been told to stop.
 	StopDelay time.Duration
+	// AccessLog has each request logged to standard output. It is off by default, since it names every user's cell where no purge
+	// reaches, and costs processor time (journal/follow-one-request.md). Turn it on where a collector takes that output.
+	AccessLog bool
 }
 
 // Run serves until StopDelay after ctx ends. An interrupt is a person's, and has no delay.
@@ -48,6 +53,15 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		if err != nil {
 			return err
 		}
+		traces, err := otlp.Open(p.ctx)
+		if err != nil {
+			return err
+		}
+		defer traces.Close()
+		var accessLog io.Writer
+		if g.AccessLog {
+			accessLog = collectedOutput()
+		}
 		p.servePeers()
 		// Clients are served without waiting for this, which may itself wait for the store.
 		join := func(duty func() error) {
@@ -68,6 +82,7 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		return gateway.Run(p.ctx, gateway.Config{
 			Name: c.Name, Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure, OnServing: join,
 			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping, Ready: p.ready.check,
+			AccessLog: accessLog, Tracer: traces.Tracer("sluice-gateway", c.Name), Peers: p.mux,
 			Doubt: standstill.Start(watching, others, p.store.Clock, slog.Default()).Doubt,
 		})
 	})

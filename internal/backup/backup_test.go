@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -72,7 +73,7 @@ func (f *fakeFleet) SurveyMail(_ context.Context, ranges cellops.MailSurvey) (ad
 
 func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Reader) error) error {
 	if q.Range.Depth() < f.depth {
-		return admin.ErrSplit
+		return sweep.ErrSplit
 	}
 	var stream bytes.Buffer
 	out := cellops.NewParcelWriter(&stream)
@@ -99,7 +100,7 @@ func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 
 func (f *fakeFleet) Write(_ context.Context, span keyspace.Range, _ bool, fill func(io.Writer) error) error {
 	if span.Depth() < f.depth {
-		return admin.ErrSplit
+		return sweep.ErrSplit
 	}
 	var stream bytes.Buffer
 	if err := fill(&stream); err != nil {

@@ -11,10 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -106,16 +105,20 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 // copyAll reads every range. Only the first call reports progress.
 func (c *creator) copyAll(ctx context.Context, layout admin.Layout) error {
 	c.outdated, c.parts, c.UnreadRanges = c.parts, map[keyspace.Range]part{}, map[keyspace.Range]string{}
-	for span, cause := range layout.Damaged {
-		c.UnreadRanges[span] = cause
-		c.progress(span.Share())
-	}
-	nodes, ctx := errgroup.WithContext(ctx)
-	nodes.SetLimit(parallel)
-	for _, ranges := range layout.Holders {
-		nodes.Go(func() error { return c.copyRanges(ctx, ranges) })
-	}
-	err := nodes.Wait()
+	_, err := sweep.Run(ctx, clock.System(), sweep.Job{
+		Plan: sweep.Plan{PerNode: 1, AtOnce: parallel}, Layout: layout.ForSweep,
+		Visit: func(ctx context.Context, o sweep.Order) ([]keyspace.Range, error) {
+			err := c.copyRange(ctx, o.Range)
+			if err == nil {
+				c.progress(o.Range.Share())
+			}
+			return nil, err
+		},
+		Skip: func(span keyspace.Range, cause string) {
+			c.noteUnread(span, cause)
+			c.progress(span.Share())
+		},
+	})
 	c.outdated, c.progress = nil, func(float64) {}
 	return err
 }
@@ -131,22 +134,14 @@ func (c *creator) addUp() {
 }
 
 func canSplit(err error, span keyspace.Range) bool {
-	return errors.Is(err, admin.ErrSplit) && span.Depth() < keyspace.MaxDepth
+	return errors.Is(err, sweep.ErrSplit) && span.Depth() < keyspace.MaxDepth
 }
 
-func (c *creator) copyRanges(ctx context.Context, ranges []keyspace.Range) error {
-	for _, span := range ranges {
-		err := c.copyRange(ctx, span)
-		if halves := span.Halves(); canSplit(err, span) {
-			err = c.copyRanges(ctx, halves[:])
-		} else if err == nil {
-			c.progress(span.Share())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+func (c *creator) noteUnread(span keyspace.Range, cause string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.UnreadRanges[span] = cause
+	delete(c.parts, span)
 }
 
 func (c *creator) copyRange(ctx context.Context, span keyspace.Range) error {
@@ -265,10 +260,7 @@ func (c *creator) read(ctx context.Context, query cellops.RangeQuery, kept map[s
 // keep adds what has been read to a part. others has the entries of its cells that were not asked for.
 func (c *creator) keep(ctx context.Context, span keyspace.Range, p part, others map[string]entry, got *intake) error {
 	if got.damage != "" {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.UnreadRanges[span] = string(got.damage)
-		delete(c.parts, span)
+		c.noteUnread(span, string(got.damage))
 		return nil
 	}
 	entries := byCell(got.entries)

@@ -19,6 +19,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -131,7 +132,7 @@ func (f *mailFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 	defer f.mu.Unlock()
 	f.goOn()
 	if q.Range.Depth() < f.depth {
-		return admin.ErrSplit
+		return sweep.ErrSplit
 	}
 	var stream bytes.Buffer
 	out := cellops.NewParcelWriter(&stream)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/migration"
@@ -184,7 +185,7 @@ func (r restorer) write(ctx context.Context, span keyspace.Range, entries []entr
 		return nil
 	}
 	err := r.fleet.Write(ctx, span, r.replace, func(w io.Writer) error { return r.stream(ctx, entries, w) })
-	if !errors.Is(err, admin.ErrSplit) || span.Depth() == keyspace.MaxDepth {
+	if !errors.Is(err, sweep.ErrSplit) || span.Depth() == keyspace.MaxDepth {
 		return err
 	}
 	if err := r.write(ctx, span.Halves()[0], entries); err != nil {

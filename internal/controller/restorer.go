@@ -11,8 +11,8 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/plan"
-	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/controller/restorer"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -72,7 +72,7 @@ func (f restoredFleet) Nodes() (nodes restorer.Nodes) {
 		nodes.Stranded = o.StrandedRanges()
 		for _, n := range o.Nodes {
 			if n.Addr != "" && !n.Gone() {
-				nodes.Live = append(nodes.Live, restorer.Node{Holder: restore.Holder{Node: n.Node, Ranges: n.Ranges}, Life: r.link(n).ctx})
+				nodes.Live = append(nodes.Live, restorer.Node{Holder: sweep.Holder{Node: n.Node, Ranges: n.Ranges}, Life: r.link(n).ctx})
 			}
 		}
 	})

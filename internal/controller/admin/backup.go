@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/migration"
 )
 
@@ -29,9 +31,6 @@ const (
 // holderCheck is how often a stream looks whether its node still holds the range. A frozen one keeps its connections open.
 const holderCheck = time.Second
 
-// ErrSplit means that a range is now held as its halves, or as smaller parts still.
-var ErrSplit = errors.New("the range has been split")
-
 // Layout says where a fleet's cells are, and what they may have had.
 type Layout struct {
 	ID         string           `json:"id"`
@@ -44,6 +43,15 @@ type Layout struct {
 	Loading string `json:"loading,omitempty"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
+}
+
+// ForSweep is a sweep.Job's Layout, for a command whose visits go through the leader. That finds each range's present holder.
+func (l Layout) ForSweep() sweep.Layout {
+	layout := sweep.Layout{Stranded: l.Damaged}
+	for name, ranges := range l.Holders {
+		layout.Holders = append(layout.Holders, sweep.Holder{Node: lease.Node{Name: name}, Ranges: ranges})
+	}
+	return layout
 }
 
 type rangeRead struct {
@@ -163,7 +171,7 @@ func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, 
 
 func asSplit(err error) error {
 	if refusalStatus(err) == http.StatusGone {
-		return ErrSplit
+		return sweep.ErrSplit
 	}
 	return err
 }
@@ -219,19 +227,19 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	if err != nil && !partial {
 		return Layout{}, err
 	}
-	held, byNode := rangeSet{}, map[string][]keyspace.Range{}
+	held, byNode := sweep.NewSet(), map[string][]keyspace.Range{}
 	for span := range damaged {
-		held[span] = true
+		held.Add(span)
 	}
 	for span := range holders {
-		held[span] = true
+		held.Add(span)
 	}
 	for span, node := range holders {
-		if span == keyspace.Root || !held.covers(span.Parent()) {
+		if span == keyspace.Root || !held.Covers(span.Parent()) {
 			byNode[node.Name] = append(byNode[node.Name], span)
 		}
 	}
-	if !held.whole() {
+	if !held.HasAll(sweep.Everywhere) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
@@ -268,7 +276,7 @@ func (s *server) atRange(ctx context.Context, name string, pin Pin, span keyspac
 	}
 	holder, held := holders[span]
 	if !held {
-		return &rpc.Error{Status: http.StatusGone, Message: ErrSplit.Error()}
+		return &rpc.Error{Status: http.StatusGone, Message: sweep.ErrSplit.Error()}
 	}
 	ctx, stop := s.whileHolds(ctx, name, holder, span)
 	defer stop()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -78,99 +79,115 @@ func (s *server) listCells(ctx context.Context, f CellFilter) (CellPage, error) 
 	if preview {
 		f.Limit = min(f.Limit, previewCellPage)
 	}
-	var (
-		mu      sync.Mutex
-		parts   []CellPage
-		listed  = rangeSet{}
-		missing = "some cells have no node"
-		damaged = cellops.Damaged{}
-	)
-	skip := func(d cellops.Damaged) {
-		for r, cause := range d {
-			if !listed.covers(r) {
-				listed[r], damaged[r] = true, cause
-			}
-		}
+	l := &cellListing{client: client, filter: f.Filter, preview: preview, shares: map[string]float64{}, damaged: cellops.Damaged{}}
+	var unknown error
+	progress, err := sweep.Run(ctx, clock.System(), sweep.Job{
+		Plan: sweep.Plan{PerNode: 1}, Visit: l.ask, Skip: l.skip,
+		Layout: func() (layout sweep.Layout) {
+			layout, unknown = s.whereabouts(ctx, f.Fleet)
+			l.noteShares(layout.Holders)
+			return layout
+		},
+		See: func(sweep.Progress) error { return unknown },
+	})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return CellPage{}, tryAgain(cmp.Or(progress.Reason, "a node has not answered"))
+	case err != nil:
+		return CellPage{}, err
+	case len(l.damaged) > 0 && !f.PastDamage:
+		return CellPage{}, l.damaged
 	}
-	for {
-		holders, err := s.Controller.Holders(ctx, f.Fleet)
-		stranded, partial := errors.AsType[cellops.Damaged](err)
-		if err != nil && !partial && ctx.Err() == nil {
-			return CellPage{}, err
-		}
-		skip(stranded)
-		var asks sync.WaitGroup
-		for node, share := range listed.holdersOfTheRest(holders) {
-			asks.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, askPatience)
-				defer cancel()
-				// Hashing gives each node about its share of any page.
-				filter := f.Filter
-				filter.Limit = int(1.1*share*float64(f.Limit)) + 32
-				listing, err := cellops.Node{Client: client, Addr: node.Addr}.List(ctx, filter)
-				mu.Lock()
-				defer mu.Unlock()
-				if err != nil {
-					missing = fmt.Sprintf("node %s: %v", node.Name, err)
-					return
-				}
-				if preview { // It has one range or none. Other answers would only pile up.
-					if cause := listing.Damaged[keyspace.Root]; cause != "" {
-						skip(cellops.Damaged{keyspace.Root: evidence.Printable(cause, control.MaxCauseBytes)})
-					}
-					if listing.Damaged = nil; !slices.Equal(listing.Ranges, []keyspace.Range{keyspace.Root}) {
-						return
-					}
-				}
-				skip(listing.Damaged)
-				parts = append(parts, CellPage{Cells: listing.Cells, More: len(listing.Cells) >= filter.Limit})
-				for _, r := range listing.Ranges {
-					listed[r] = true
-				}
-			})
-		}
-		if asks.Wait(); listed.whole() {
-			if len(damaged) > 0 && !f.PastDamage {
-				return CellPage{}, damaged
-			}
-			page := merge(parts, f.Limit)
-			page.Damaged = damaged
-			return page, nil
-		}
-		if clock.Sleep(ctx, clock.System(), retryPause) != nil {
-			return CellPage{}, tryAgain(missing)
+	page := merge(l.parts, f.Limit)
+	page.Damaged = l.damaged
+	return page, nil
+}
+
+// whereabouts returns where a fleet's ranges are, once each has a node or is stranded.
+func (s *server) whereabouts(ctx context.Context, name string) (sweep.Layout, error) {
+	holders, err := s.Controller.Holders(ctx, name)
+	stranded, partial := errors.AsType[cellops.Damaged](err)
+	if err != nil && !partial {
+		return sweep.Layout{}, err
+	}
+	byNode := map[lease.Node][]keyspace.Range{}
+	for span, node := range holders {
+		byNode[node] = append(byNode[node], span)
+	}
+	layout := sweep.Layout{Stranded: stranded}
+	for node, ranges := range byNode {
+		layout.Holders = append(layout.Holders, sweep.Holder{Node: node, Ranges: ranges})
+	}
+	return layout, nil
+}
+
+// cellListing gathers the nodes' parts of one page.
+type cellListing struct {
+	client  *rpc.Client
+	filter  cellops.Filter
+	preview bool
+
+	mu sync.Mutex
+	// shares has each node's share of all cells.
+	shares  map[string]float64
+	parts   []CellPage
+	damaged cellops.Damaged
+}
+
+func (l *cellListing) noteShares(holders []sweep.Holder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	clear(l.shares)
+	for _, h := range holders {
+		for _, span := range h.Ranges {
+			l.shares[h.Name] += span.Share()
 		}
 	}
 }
 
-// rangeSet may have both a range and its halves.
-type rangeSet map[keyspace.Range]bool
-
-func (set rangeSet) covers(r keyspace.Range) bool {
-	_, _, ok := keyspace.Lookup(set, r.First(), r.Depth())
-	return ok
+func (l *cellListing) skip(span keyspace.Range, cause string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.damaged[span] = cause
 }
 
-// whole reports whether the set covers every cell. Shares are powers of two, so their sum is exact.
-func (set rangeSet) whole() bool {
-	covered := 0.0
-	for r := range set {
-		if r == keyspace.Root || !set.covers(r.Parent()) {
-			covered += r.Share()
+// filterFor asks a node for about its share of the page, which is what hashing gives it.
+func (l *cellListing) filterFor(node string) cellops.Filter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	filter := l.filter
+	filter.Limit = int(1.1*l.shares[node]*float64(filter.Limit)) + 32
+	return filter
+}
+
+var errNotListed = errors.New("it no longer holds all of its cells")
+
+// ask has a node answer for all that it holds. The order's own range is done only if it is among that.
+func (l *cellListing) ask(ctx context.Context, o sweep.Order) (covered []keyspace.Range, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	filter := l.filterFor(o.Node.Name)
+	listing, err := cellops.Node{Client: l.client, Addr: o.Node.Addr}.List(ctx, filter)
+	if err != nil {
+		return nil, sweep.Again(err)
+	}
+	if l.preview { // It has one range or none. Other answers would only pile up.
+		if cause := listing.Damaged[keyspace.Root]; cause != "" {
+			l.skip(keyspace.Root, evidence.Printable(cause, control.MaxCauseBytes))
+			return []keyspace.Range{keyspace.Root}, nil
+		}
+		if listing.Damaged = nil; !slices.Equal(listing.Ranges, []keyspace.Range{keyspace.Root}) {
+			return nil, sweep.Again(errNotListed)
 		}
 	}
-	return covered == 1
-}
-
-// holdersOfTheRest returns each node that holds a range outside the set, and its share of all cells.
-func (set rangeSet) holdersOfTheRest(holders map[keyspace.Range]lease.Node) map[lease.Node]float64 {
-	shares, needed := map[lease.Node]float64{}, map[lease.Node]bool{}
-	for r, node := range holders {
-		shares[node] += r.Share()
-		needed[node] = needed[node] || !set.covers(r)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.Copy(l.damaged, listing.Damaged)
+	l.parts = append(l.parts, CellPage{Cells: listing.Cells, More: len(listing.Cells) >= filter.Limit})
+	if covered = slices.AppendSeq(listing.Ranges, maps.Keys(listing.Damaged)); !slices.Contains(covered, o.Range) {
+		return covered, sweep.Again(errNotListed)
 	}
-	maps.DeleteFunc(shares, func(node lease.Node, _ float64) bool { return !needed[node] })
-	return shares
+	return covered, nil
 }
 
 // merge ends the page at the first name after which some node has more to tell.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // A job may write one of so many parts of the fleet's byte budget. The store takes each byte again in a pack, and in the history.
@@ -51,7 +51,7 @@ func Decide(f Facts) Decision {
 	switch obstacle := f.obstacle(); {
 	case obstacle != "":
 		job.State, job.Reason = fleet.MigrationStopped, obstacle
-	case !covers(finished, keyspace.Root):
+	case !finished.HasAll(sweep.Everywhere):
 		job.Reason = f.wait()
 		budget, _ := f.Fleet.Spec.Rollout.ByteBudget(0)
 		share := max(budget/budgetParts/int64(max(len(f.Reports), 1)), 1)
@@ -91,14 +91,14 @@ func (f Facts) wait() string {
 }
 
 // tally adds the nodes' counts to the job, and returns the ranges in which nothing is left to do.
-func tally(job *fleet.MigrationJob, f Facts) map[keyspace.Range]bool {
-	finished := map[keyspace.Range]bool{}
+func tally(job *fleet.MigrationJob, f Facts) sweep.Set {
+	finished := sweep.NewSet()
 	var failures []control.CellFailure
 	if len(f.Stranded) > 0 {
 		job.Failed, failures = 1, []control.CellFailure{{Cause: f.Stranded.Error()}}
 	}
 	for span := range f.Stranded {
-		finished[span] = true
+		finished.Add(span)
 	}
 	for _, r := range f.Reports {
 		p := r.Migrate
@@ -107,9 +107,7 @@ func tally(job *fleet.MigrationJob, f Facts) map[keyspace.Range]bool {
 			continue
 		}
 		job.Left, job.Failed, failures = job.Left+p.Left, job.Failed+p.Failed, append(failures, p.Failures...)
-		for _, span := range p.Finished {
-			finished[span] = true
-		}
+		finished.Add(p.Finished...)
 	}
 	slices.SortFunc(failures, func(a, b control.CellFailure) int {
 		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Cause, b.Cause))
@@ -118,13 +116,4 @@ func tally(job *fleet.MigrationJob, f Facts) map[keyspace.Range]bool {
 	job.Failed -= len(failures) - len(distinct)
 	job.Failures = distinct[:min(len(distinct), control.MaxFailures)]
 	return finished
-}
-
-// covers reports whether some ranges make up all of another. They may overlap, as reports from before and after a split do.
-func covers(ranges map[keyspace.Range]bool, whole keyspace.Range) bool {
-	if ranges[whole] {
-		return true
-	}
-	halves := whole.Halves()
-	return whole.Depth() < keyspace.MaxDepth && covers(ranges, halves[0]) && covers(ranges, halves[1])
 }

@@ -4,36 +4,32 @@ import (
 	"fmt"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 )
-
-const noNode = "some cells have no node"
 
 // Unserved says why not every wanted range is on a node of the floor's release or a later one. It returns
 // nothing if all are, apart from those that are stranded, which no node can serve.
-func Unserved(holders []Holder, stranded cellops.Damaged, wanted Wanted, floor int) string {
-	served, behind := newRangeSet(), 0
+func Unserved(holders []sweep.Holder, stranded cellops.Damaged, wanted sweep.Wanted, floor int) string {
+	served, behind := sweep.NewSet(), 0
 	for span := range stranded {
-		served.add(span)
+		served.Add(span)
 	}
 	for _, h := range holders {
 		if h.Release < floor {
 			behind++
 			continue
 		}
-		for _, span := range h.Ranges {
-			served.add(span)
-		}
+		served.Add(h.Ranges...)
 	}
-	switch _, gap := served.firstGap(keyspace.Root, wanted); {
-	case !gap:
+	switch {
+	case served.HasAll(wanted):
 		return ""
 	case behind > 0:
 		return fmt.Sprintf("the cells of %d nodes wait for release %d or a later one", behind, floor)
 	}
-	return noNode
+	return sweep.NoNode
 }
 
 func nextSecond(now time.Time) time.Time { return now.UTC().Truncate(time.Second).Add(time.Second) }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/undo"
@@ -173,7 +174,7 @@ func (w *world) advance(id int, planned func(Plan), took func(c *modelCell, to i
 	case fleet.RestoreRestoring:
 		w.await(r.Began)
 		if len(w.moves[id]) == 0 {
-			r = Advanced(r, Progress{Finished: true})
+			r = Advanced(r, Progress{Progress: sweep.Progress{Finished: true}})
 			break
 		}
 		m := w.moves[id][0]

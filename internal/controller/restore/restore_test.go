@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -30,21 +31,22 @@ func TestEveryCellIsCountedOnceWhateverHappens(t *testing.T) {
 			}
 		}
 		itself := func(h keyspace.Hash) keyspace.Hash { return h }
-		wanted := Around(cells, itself)
+		wanted := sweep.Around(cells, itself)
 		held := map[keyspace.Range]int{}
 		for _, span := range keyspace.Level(random.IntN(5)) {
 			held[span] = random.IntN(3)
 		}
 		record := fleet.Restore{Number: 1, Phase: fleet.RestoreRestoring}
-		start, sweep, now := record, NewSweep(wanted, 0), time.Duration(0)
-		var underWay []Order
+		start, swept, now := record, sweep.New(sweep.Plan{Wanted: wanted}), time.Duration(0)
+		var underWay []sweep.Order
+		tallies := new(Tallies)
 		var reached []keyspace.Range
 		for step := 0; record.Phase == fleet.RestoreRestoring; step++ {
 			calm := step > 200
 			if now += 100 * time.Millisecond; step > 5000 {
-				t.Fatalf("seed %d: stuck at %+v", seed, sweep.Progress(nil))
+				t.Fatalf("seed %d: stuck at %+v", seed, swept.Progress(nil))
 			}
-			holders := []Holder{{Node: lease.Node{Name: "0"}}, {Node: lease.Node{Name: "1"}}, {Node: lease.Node{Name: "2"}}}
+			holders := []sweep.Holder{{Node: lease.Node{Name: "0"}}, {Node: lease.Node{Name: "1"}}, {Node: lease.Node{Name: "2"}}}
 			for span := keyspace.Root; span < 1<<9; span++ {
 				node, ok := held[span]
 				if !ok {
@@ -58,15 +60,15 @@ func TestEveryCellIsCountedOnceWhateverHappens(t *testing.T) {
 					held[span] = random.IntN(3)
 				}
 			}
-			underWay = append(underWay, sweep.Begin(holders, now)...)
-			p := sweep.Progress(nil)
-			if len(underWay) > 3*ordersPerNode || p.Share > 1 || start.Restored+p.Total.Restored > len(cells) {
+			underWay = append(underWay, swept.Begin(holders, now)...)
+			p := tallies.At(swept.Progress(nil))
+			if len(underWay) > 3*sweep.OrdersPerNode || p.Share > 1 || start.Restored+p.Total.Restored > len(cells) {
 				t.Fatalf("seed %d: %d orders are under way, and the progress is %+v", seed, len(underWay), p)
 			}
 			if random.IntN(4) > 0 {
 				record = Advanced(start, p)
 			}
-			underWay = slices.DeleteFunc(underWay, func(o Order) bool {
+			underWay = slices.DeleteFunc(underWay, func(o sweep.Order) bool {
 				if !wanted(o.Range) {
 					t.Fatalf("seed %d: range %v has no cell of the plan, and got an order", seed, o.Range)
 				}
@@ -74,15 +76,16 @@ func TestEveryCellIsCountedOnceWhateverHappens(t *testing.T) {
 					return false
 				}
 				if node, ok := held[o.Range]; !ok || fmt.Sprint(node) != o.Node.Name || !calm && random.IntN(5) == 0 {
-					sweep.End(o, cellops.Tally{}, errors.New("lost"), now)
+					swept.End(o, nil, errors.New("lost"), now)
 				} else {
-					sweep.End(o, cellops.Tally{Restored: len(keyspace.Within(cells, o.Range, itself))}, nil, now)
+					tallies.Note(o.Range, cellops.Tally{Restored: len(keyspace.Within(cells, o.Range, itself))})
+					swept.End(o, nil, nil, now)
 					reached = append(reached, o.Range)
 				}
 				return true
 			})
 			if !calm && random.IntN(30) == 0 {
-				start, sweep, underWay = record, NewSweep(wanted, record.Next), nil
+				start, swept, tallies, underWay = record, sweep.New(sweep.Plan{Wanted: wanted, From: record.Next}), new(Tallies), nil
 			}
 		}
 		missed := slices.ContainsFunc(cells, func(cell keyspace.Hash) bool {
@@ -95,15 +98,15 @@ func TestEveryCellIsCountedOnceWhateverHappens(t *testing.T) {
 }
 
 func TestARestoreWaitsForTheRollback(t *testing.T) {
-	bad, good := Holder{lease.Node{Name: "bad", Release: 2}, []keyspace.Range{2}}, Holder{lease.Node{Name: "good", Release: 3}, []keyspace.Range{3}}
+	bad, good := sweep.Holder{Node: lease.Node{Name: "bad", Release: 2}, Ranges: []keyspace.Range{2}}, sweep.Holder{Node: lease.Node{Name: "good", Release: 3}, Ranges: []keyspace.Range{3}}
 	upperHalf := func(span keyspace.Range) bool { return span.Covers(3) || keyspace.Range(3).Covers(span) }
 	for name, c := range map[string]struct{ got, want string }{
-		"in a rollback":              {Unserved([]Holder{bad, good}, nil, Everywhere, 3), "the cells of 1 nodes wait for release 3 or a later one"},
-		"with no floor":              {Unserved([]Holder{bad, good}, nil, Everywhere, 0), ""},
-		"after the loss of a node":   {Unserved([]Holder{good}, nil, Everywhere, 0), noNode},
-		"that held no wanted cell":   {Unserved([]Holder{good}, nil, upperHalf, 0), ""},
-		"that cannot be recovered":   {Unserved([]Holder{good}, cellops.Damaged{2: "damaged"}, Everywhere, 3), ""},
-		"before any node has spoken": {Unserved(nil, nil, Everywhere, 0), noNode},
+		"in a rollback":              {Unserved([]sweep.Holder{bad, good}, nil, sweep.Everywhere, 3), "the cells of 1 nodes wait for release 3 or a later one"},
+		"with no floor":              {Unserved([]sweep.Holder{bad, good}, nil, sweep.Everywhere, 0), ""},
+		"after the loss of a node":   {Unserved([]sweep.Holder{good}, nil, sweep.Everywhere, 0), sweep.NoNode},
+		"that held no wanted cell":   {Unserved([]sweep.Holder{good}, nil, upperHalf, 0), ""},
+		"that cannot be recovered":   {Unserved([]sweep.Holder{good}, cellops.Damaged{2: "damaged"}, sweep.Everywhere, 3), ""},
+		"before any node has spoken": {Unserved(nil, nil, sweep.Everywhere, 0), sweep.NoNode},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, c.got, c.want)

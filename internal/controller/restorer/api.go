@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/letters"
@@ -88,7 +89,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 // belowFloor reports whether some cells may be on a release before the floor.
 func (s *Restorer) belowFloor(floor int) bool {
 	nodes := s.Fleet.Nodes()
-	return floor != 0 && restore.Unserved(nodes.holders(), nodes.Stranded, restore.Everywhere, floor) != ""
+	return floor != 0 && restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, floor) != ""
 }
 
 // Order begins a restore.

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -136,7 +137,7 @@ func (j *job) pass(ctx context.Context, r fleet.Restore) (fleet.Restore, error) 
 		}
 		return restore.AfterWaiting(r, j.Now()), err
 	case fleet.RestoreHolding:
-		err := j.announce(ctx, restore.Everywhere, j.explain)
+		err := j.announce(ctx, sweep.Everywhere, j.explain)
 		return restore.AfterHolding(r, j.Now()), err
 	case fleet.RestorePlanning:
 		return j.makePlan(ctx, r)
@@ -152,17 +153,17 @@ func (j *job) pass(ctx context.Context, r fleet.Restore) (fleet.Restore, error) 
 }
 
 // ranges picks those that must have a node for the restore to go on. One that never had a plan needs none.
-func (j *job) ranges(r fleet.Restore) restore.Wanted {
+func (j *job) ranges(r fleet.Restore) sweep.Wanted {
 	if r.Planned() && !j.hasMoves {
-		return restore.Everywhere
+		return sweep.Everywhere
 	}
-	return restore.Around(j.moves, cellops.Move.Hash)
+	return sweep.Around(j.moves, cellops.Move.Hash)
 }
 
 func (j *job) awaitFloor(ctx context.Context, r fleet.Restore) error {
 	for r.Floor != 0 {
 		nodes := j.Fleet.Nodes()
-		reason := restore.Unserved(nodes.holders(), nodes.Stranded, restore.Everywhere, r.Floor)
+		reason := restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, r.Floor)
 		if reason == "" {
 			break
 		}
@@ -257,20 +258,26 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 		return r, err
 	}
 	budget, since := j.Fleet.Budget(), j.question(r).Start()
-	order := func(ctx context.Context, node cellops.Node, span keyspace.Range, holders int) (cellops.Tally, error) {
+	var tallies restore.Tallies
+	order := func(ctx context.Context, node cellops.Node, given sweep.Order) error {
+		span := given.Range
 		o := cellops.TakeBack{ID: j.id, Range: span, Moves: keyspace.Within(j.moves, span, cellops.Move.Hash), Since: since, SkipLaterWrites: r.SkipLaterWrites}
 		o.OpensSecond = r.Cell != nil
 		if r.Cell == nil {
-			o.BytesPerSecond = max(budget/int64(holders), 1)
+			o.BytesPerSecond = max(budget/int64(given.Holders), 1)
 		} else if name := j.nameOf(*r.Cell); name != "" {
 			o.Names = []string{name}
 		}
 		tally, err := node.TakeBack(ctx, o)
-		tally.Failure = fmt.Sprintf("%.300s", tally.Failure)
-		return tally, err
+		if err == nil {
+			tally.Failure = fmt.Sprintf("%.300s", tally.Failure)
+			tallies.Note(span, tally)
+		}
+		return err
 	}
 	saved, savedAt := r.Next, j.Store.Clock.Now()
-	progress, err := j.sweep(ctx, restore.NewSweep(j.ranges(r), r.Next), order, func(p restore.Progress) error {
+	progress, err := j.sweep(ctx, sweep.Plan{Wanted: j.ranges(r), From: r.Next}, order, func(swept sweep.Progress) error {
+		p := tallies.At(swept)
 		j.showProgress(r, p)
 		if now := j.Store.Clock.Now(); p.Next != saved && now-savedAt >= timing.SaveCursor && j.save(ctx, r, restore.Advanced(r, p)) == nil {
 			saved, savedAt = p.Next, now
@@ -280,7 +287,7 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 		}
 		return nil
 	})
-	return restore.Advanced(r, progress), err
+	return restore.Advanced(r, tallies.At(progress)), err
 }
 
 func (j *job) showProgress(r fleet.Restore, p restore.Progress) {

@@ -9,7 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -41,7 +41,7 @@ func (twoHolders) Budget() int64 { return 1000 }
 func (s twoHolders) Nodes() Nodes {
 	nodes, halves := s.stage.Nodes(), keyspace.Root.Halves()
 	nodes.Live[1].Ranges = halves[:1]
-	nodes.Live = append(nodes.Live, Node{Holder: restore.Holder{Node: lease.Node{Name: "second", Release: 3}, Ranges: halves[1:]}})
+	nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "second", Release: 3}, Ranges: halves[1:]}})
 	return nodes
 }
 

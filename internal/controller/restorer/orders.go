@@ -1,18 +1,18 @@
 package restorer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -52,66 +52,32 @@ func isLasting(err error) bool {
 	return errors.As(err, new(fleet.ConflictError)) || errors.As(err, new(fleet.InvalidError))
 }
 
-// rangeOrder is the order that a sweep gives to each range. holders is how many nodes share the work.
-type rangeOrder func(ctx context.Context, node cellops.Node, span keyspace.Range, holders int) (cellops.Tally, error)
+// rangeOrder is the order that a sweep gives to each range.
+type rangeOrder func(context.Context, cellops.Node, sweep.Order) error
 
-// sweep returns once each wanted range has carried out the order, or a node has refused it for good. No order outlasts it.
-// It calls see as the sweep goes on, and ends with any error that see returns.
-func (s *Restorer) sweep(ctx context.Context, sweep *restore.Sweep, order rangeOrder, see func(restore.Progress) error) (restore.Progress, error) {
-	var orders sync.WaitGroup
-	defer orders.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var mu sync.Mutex
-	ended := clock.NewBell()
-	carryOut := func(o restore.Order, n Node, holders int) {
-		var tally cellops.Tally
-		err := s.Fleet.Call(ctx, n, o.Patience, func(ctx context.Context, node cellops.Node) (err error) {
-			tally, err = order(ctx, node, o.Range, holders)
-			return err
-		})
-		if refusal := lastingRefusal(n.Name, err); refusal != nil {
-			cancel(refusal)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		sweep.End(o, tally, err, s.Store.Clock.Now())
-		ended.Ring()
-	}
-	for {
+// sweep is sweep.Run over the fleet as the leader sees it. An order is repeated unless a node has refused it for good.
+func (s *Restorer) sweep(ctx context.Context, plan sweep.Plan, order rangeOrder, see func(sweep.Progress) error) (sweep.Progress, error) {
+	var live sync.Map // each Node, by its name
+	layout := func() sweep.Layout {
 		nodes := s.Fleet.Nodes()
-		holders, ranges := nodes.holders(), 0
-		for _, h := range holders {
-			ranges += len(h.Ranges)
+		for _, n := range nodes.Live {
+			live.Store(n.Name, n)
 		}
-		mu.Lock()
-		due := sweep.Begin(holders, s.Store.Clock.Now())
-		progress := sweep.Progress(nodes.Stranded)
-		mu.Unlock()
-		if progress.Finished {
-			return progress, nil
-		}
-		for _, o := range due {
-			n := nodes.Live[slices.IndexFunc(nodes.Live, func(n Node) bool { return n.Name == o.Node.Name })]
-			orders.Go(func() { carryOut(o, n, len(holders)) })
-		}
-		if err := see(progress); err != nil {
-			return progress, err
-		}
-		s.sleep(ctx, time.Duration(ranges)*timing.PlanPerRange)
-		if clock.Wait(ctx, s.Store.Clock, timing.BusyTick, ended) != nil || ctx.Err() != nil {
-			return progress, context.Cause(ctx)
-		}
+		return sweep.Layout{Holders: nodes.holders(), Stranded: nodes.Stranded}
 	}
+	visit := func(ctx context.Context, o sweep.Order) ([]keyspace.Range, error) {
+		n, _ := live.Load(o.Node.Name)
+		err := s.Fleet.Call(ctx, n.(Node), o.Patience, func(ctx context.Context, node cellops.Node) error { return order(ctx, node, o) })
+		return nil, cmp.Or(lastingRefusal(o.Node.Name, err), sweep.Again(err))
+	}
+	return sweep.Run(ctx, s.Store.Clock, sweep.Job{Plan: plan, Layout: layout, Visit: visit, See: see})
 }
 
 // each returns a sweep for orders that count nothing. It fails if a wanted range is stranded. It calls explain with what holds it up.
 func (s *Restorer) each(explain func(reason string)) mail.Each {
 	return func(ctx context.Context, wanted func(keyspace.Range) bool, do func(context.Context, cellops.Node, keyspace.Range) error) error {
-		order := func(ctx context.Context, node cellops.Node, span keyspace.Range, _ int) (cellops.Tally, error) {
-			return cellops.Tally{}, do(ctx, node, span)
-		}
-		_, err := s.sweep(ctx, restore.NewSweep(wanted, 0), order, func(p restore.Progress) error {
+		order := func(ctx context.Context, node cellops.Node, o sweep.Order) error { return do(ctx, node, o.Range) }
+		_, err := s.sweep(ctx, sweep.Plan{Wanted: wanted}, order, func(p sweep.Progress) error {
 			explain(p.Reason)
 			if p.Stranded {
 				return strandedRange{p.Reason}
@@ -129,12 +95,12 @@ func (s *Restorer) Announce(ctx context.Context) error {
 	if _, err := s.all(ctx); err != nil {
 		return err
 	}
-	return s.announce(ctx, restore.Everywhere, func(string) {})
+	return s.announce(ctx, sweep.Everywhere, func(string) {})
 }
 
 // announce returns once every live node has acknowledged the present notice, and the wanted ranges are all on such nodes.
 // A node that was given up has by then lost those ranges, so nothing that it still does can take effect in them.
-func (s *Restorer) announce(ctx context.Context, wanted restore.Wanted, explain func(reason string)) error {
+func (s *Restorer) announce(ctx context.Context, wanted sweep.Wanted, explain func(reason string)) error {
 	notice := s.Notice()
 	acknowledged := map[string]bool{}
 	for {

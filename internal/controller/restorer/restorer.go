@@ -20,7 +20,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -58,12 +58,12 @@ type Nodes struct {
 
 // Node is a live node.
 type Node struct {
-	restore.Holder
+	sweep.Holder
 	// Life ends when the node is gone.
 	Life context.Context
 }
 
-func (nodes Nodes) holders() (holders []restore.Holder) {
+func (nodes Nodes) holders() (holders []sweep.Holder) {
 	for _, n := range nodes.Live {
 		if len(n.Ranges) > 0 {
 			holders = append(holders, n.Holder)

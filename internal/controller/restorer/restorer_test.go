@@ -15,7 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
-	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -111,11 +111,11 @@ func (s *stage) Record() (fleet.Fleet, uint64) {
 
 func (s *stage) Nodes() (nodes Nodes) {
 	s.locked(func() {
-		nodes.Live = []Node{{Holder: restore.Holder{Node: lease.Node{Name: "idle", Release: 3}}}}
+		nodes.Live = []Node{{Holder: sweep.Holder{Node: lease.Node{Name: "idle", Release: 3}}}}
 		if s.stranded {
 			nodes.Stranded = cellops.Damaged{keyspace.Root: "a pack is missing"}
 		} else {
-			nodes.Live = append(nodes.Live, Node{Holder: restore.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}})
+			nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}})
 		}
 	})
 	return nodes

@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -49,11 +50,11 @@ func (cells selection) has(id cellops.CellID) bool {
 	return found || len(cells) == 0
 }
 
-func (cells selection) wanted() restore.Wanted {
+func (cells selection) wanted() sweep.Wanted {
 	if len(cells) == 0 {
-		return restore.Everywhere
+		return sweep.Everywhere
 	}
-	return restore.Around(cells, selected.hash)
+	return sweep.Around(cells, selected.hash)
 }
 
 // survey makes a plan from what the holder of each range finds.
@@ -101,7 +102,7 @@ func nameCells(ctx context.Context, each mail.Each, r fleet.Restore, since cello
 	hash := func(id cellops.CellID) keyspace.Hash { return id.Hash }
 	var mu sync.Mutex
 	named := map[cellops.CellID]cellops.NamedCell{}
-	err := each(ctx, restore.Around(ids, hash), func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
+	err := each(ctx, sweep.Around(ids, hash), func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
 		found, err := node.NameCells(ctx, cellops.NameCells{
 			Range: span, Cells: keyspace.Within(ids, span, hash), Since: since, Restore: cellops.Point{BeforeRestore: r.Number, At: r.Began},
 		})

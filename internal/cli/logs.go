@@ -18,6 +18,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/logs"
 )
 
 const (
@@ -33,16 +34,25 @@ type logView struct {
 	query   admin.LogQuery
 	pin     admin.Pin
 	release int
+	filter  logs.Filter
+	since   string
 }
 
 func logsCommand(g *globals) *cobra.Command {
 	var v logView
 	cmd := clientCommand(g, "logs FLEET", "Show what a fleet's nodes have printed, crashed ones too", func(ctx context.Context, s session, args []string) error {
+		v.session = s
+		if err := v.takeFilter(); err != nil {
+			return err
+		}
 		d, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
 		if err != nil {
 			return err
 		}
-		v.session, v.query.Fleet, v.pin.ID = s, args[0], d.ID
+		v.query.Fleet, v.pin.ID = args[0], d.ID
+		if v.filter != (logs.Filter{}) && !v.query.Follow {
+			return v.search(ctx)
+		}
 		sources, err := v.sources(ctx)
 		switch {
 		case err != nil:
@@ -58,7 +68,10 @@ func logsCommand(g *globals) *cobra.Command {
 	})
 	cmd.Flags().StringVar(&v.query.Node, "node", "", "only this `node`")
 	cmd.Flags().IntVar(&v.release, "release", 0, "only the nodes of this `release`")
-	cmd.Flags().IntVarP(&v.query.Lines, "lines", "n", 100, "how many `lines` of each node, or 0 for all that are kept")
+	cmd.Flags().StringVar(&v.filter.Cell, "cell", "", "search for the lines about this `cell`")
+	cmd.Flags().StringVar(&v.filter.Request, "request", "", "search for the lines of the request with this `id`: its Sluice-Request, trace id or X-Request-Id")
+	cmd.Flags().StringVar(&v.since, "since", "", "search for the lines from this `time` on, such as 15m")
+	cmd.Flags().IntVarP(&v.query.Lines, "lines", "n", 100, "how many `lines` of each node or of a search, or 0 for all that are kept")
 	cmd.Flags().BoolVarP(&v.query.Follow, "follow", "f", false, "go on until interrupted, with new nodes too")
 	return cmd
 }
@@ -148,15 +161,14 @@ func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w
 	query := v.query
 	query.Node, query.Lines = source.Node, lines
 	splitter := lineSplitter{emit: func(line string) {
-		if copied = true; v.json {
+		if copied = true; !v.picks(line) {
+			return
+		}
+		if v.json {
 			_ = json.NewEncoder(w).Encode(logLine{source, line})
 			return
 		}
-		var record []byte
-		for _, part := range unfoldStack(line) {
-			record = fmt.Appendf(record, "%s | %s\n", source.Node, printableLine(part))
-		}
-		_, _ = w.Write(record)
+		_, _ = w.Write(shownLine(source.Node, line))
 	}}
 	err := v.Logs(ctx, query, &splitter)
 	splitter.flush()
@@ -169,6 +181,14 @@ func (v *logView) copy(ctx context.Context, source admin.LogSource, lines int, w
 		return copied, fmt.Errorf("the log of %s: %w", source.Node, err)
 	}
 	return copied, nil
+}
+
+// shownLine is a line as people see it, after the name of the node or the gateway that wrote it.
+func shownLine(source, line string) (shown []byte) {
+	for _, part := range unfoldStack(line) {
+		shown = fmt.Appendf(shown, "%s | %s\n", source, printableLine(part))
+	}
+	return shown
 }
 
 // unfoldStack gives the stack that ends a node's record of a panic lines of its own.

@@ -147,6 +147,7 @@ func supervisorCommand() *cobra.Command {
 	flags.StringVar(&ports, "node-ports", "7500-7999", "the `range` of ports for nodes, or 0 for any that is free")
 	flags.Uint32Var(&memory, "memory-mib", 0, "the memory that nodes may use in all (default the machine's)")
 	flags.IntVar(&s.MaxNodes, "max-nodes", 0, "the most nodes to run at once, previews aside (default no limit)")
+	flags.BoolVar(&s.ForwardLogs, "forward-logs", false, "copy what nodes print to standard output, with secrets masked")
 	flags.BoolVar(&s.NoPreviews, "no-previews", false, "keep previews off this host")
 	flags.StringVar(&s.Zone, "zone", "", "the `name` of the host's zone or rack, over which a fleet's nodes and relays are spread")
 	flags.BoolVar(&s.DrainOnStop, "drain-on-stop", false, "on SIGTERM, as on SIGUSR2, move every cell elsewhere before exiting")

@@ -12,10 +12,10 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/logs"
 )
 
-// keptLogBytes is how much of the end of each node's log is kept.
-const keptLogBytes = 16 << 20
+const keptLogBytes = logs.KeptBytes
 
 // trimLog frees all but the end of a log. It leaves a hole, so that the writer
 // loses nothing and readers keep their place.
@@ -47,16 +47,9 @@ func (s *Supervisor) logs(ctx context.Context, q host.LogOrder, w io.Writer) err
 		return missing
 	}
 	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
+	kept, err := readKept(file)
 	if err != nil {
 		return err
-	}
-	kept := make([]byte, min(size, keptLogBytes))
-	if _, err := file.ReadAt(kept, size-int64(len(kept))); err != nil {
-		return err
-	}
-	if size > keptLogBytes {
-		kept = kept[bytes.IndexByte(kept, '\n')+1:]
 	}
 	if _, err := w.Write(lastLines(kept, q.Lines)); err != nil || !q.Follow {
 		return err
@@ -65,6 +58,22 @@ func (s *Supervisor) logs(ctx context.Context, q host.LogOrder, w io.Writer) err
 		n, process := s.find(q.Node)
 		return n != nil && !process.Exited
 	})
+}
+
+// readKept returns the lines of a log that are kept, and leaves the file at its end.
+func readKept(file *os.File) ([]byte, error) {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	kept := make([]byte, min(size, keptLogBytes))
+	if _, err := file.ReadAt(kept, size-int64(len(kept))); err != nil {
+		return nil, err
+	}
+	if size > keptLogBytes {
+		kept = kept[bytes.IndexByte(kept, '\n')+1:]
+	}
+	return kept, nil
 }
 
 // lastLines returns the last count lines of text, or all of it if count is not above zero.

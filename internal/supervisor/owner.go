@@ -21,13 +21,19 @@ const deletedFleet = "deleted"
 // ownerOf returns the ID of a process's fleet, or nothing while that is unknown. The caller holds mu.
 func (s *Supervisor) ownerOf(p host.Process) string { return cmp.Or(p.FleetID, s.owners[p.Node.Name]) }
 
-// belongs reports whether a node, even a removed one, is known to be a fleet's.
-func (s *Supervisor) belongs(name, fleetID string) bool {
+// processOf describes a node, even a removed one.
+func (s *Supervisor) processOf(name string) host.Process {
 	n, process := s.find(name)
 	if n == nil {
 		record, _ := checked.ReadFile[saved](s.home(name).saved()) // Without one, the node is nobody's.
 		process = record.Process
 	}
+	return process
+}
+
+// belongs reports whether a node, even a removed one, is known to be a fleet's.
+func (s *Supervisor) belongs(name, fleetID string) bool {
+	process := s.processOf(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return fleetID != "" && s.ownerOf(process) == fleetID

@@ -90,7 +90,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	defer listener.Close()
 	n := &node{home: s.home(o.Config.Node.Name), exited: make(chan struct{})}
 	o.Config.Node.Addr = net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(int(listener.Addr().(*net.TCPAddr).AddrPort().Port())))
-	o.Config.Dir, o.Config.Confined = n.home.data(), o.Confined
+	o.Config.Dir, o.Config.Confined, o.Config.Traced = n.home.data(), o.Confined, s.config.Traced
 	n.saved = saved{
 		Format: savedFormat, Host: s.config.Name, Store: s.config.Store, Digest: o.Digest,
 		Process: host.Process{Node: o.Config.Node, FleetID: o.Config.FleetID, Fleet: o.Config.Fleet, Dir: o.Config.Dir},
@@ -110,6 +110,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		}
 		s.ended(n, exit{cause: crashed, how: "could not start: " + err.Error()}, true)
 	}
+	s.observe(n)
 	return nil
 }
 

@@ -10,6 +10,7 @@
 //	supervisor/sealed/NAME/    the socket and the directory of a sealed process, while it runs
 //	nodes/NAME/process.json    what was started under that name
 //	nodes/NAME/output.log
+//	nodes/NAME/forwarded       how much of that has been forwarded
 //	nodes/NAME/status          how the process ended, as its parent saved it
 //	nodes/NAME/broker          where a confined node asks for connections
 //	nodes/NAME/data/           the node's own directory
@@ -40,6 +41,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/logs"
 	"sluice.dev/sluice/internal/protocol/outbound"
 	"sluice.dev/sluice/internal/supervisor/parent"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
@@ -76,6 +78,9 @@ type Config struct {
 	RelayCredentials func(fleetID string) rpc.Credentials
 	// OnPurge, unless nil, is told of each deleted fleet.
 	OnPurge func(fleetID string)
+	// Observers follow each node. Traced says that one of them takes its spans.
+	Observers []Observer
+	Traced    bool
 }
 
 // Supervisor implements host.Host.
@@ -98,6 +103,9 @@ type Supervisor struct {
 	starting sync.Mutex
 	nextPort int
 	parent   parent.Parent
+
+	// searching is held while a log is searched.
+	searching sync.Mutex
 
 	leaderMu    sync.Mutex
 	leaderEpoch uint64
@@ -145,6 +153,9 @@ func Open(config Config) (*Supervisor, error) {
 		s.Close()
 		return nil, err
 	}
+	for _, n := range s.listed() {
+		s.observe(n)
+	}
 	s.work.Go(s.keepTidy)
 	s.watchVitals()
 	s.work.Go(s.findOwners)
@@ -174,6 +185,7 @@ func (s *Supervisor) Mount(mux *http.ServeMux) {
 	rpc.HandleCommand(mux, host.ScrubNodesPath, s.scrub)
 	rpc.Handle(mux, host.SealPath, s.seal)
 	rpc.HandleStream(mux, host.LogsPath, s.logs)
+	rpc.Handle(mux, logs.SearchPath, s.search)
 	rpc.HandleStream(mux, programPath, s.programs.serve)
 }
 

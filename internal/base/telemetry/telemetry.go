@@ -28,16 +28,24 @@ func SetUpLogs() error {
 			return fmt.Errorf("SLUICE_LOG_LEVEL is %q, not debug, info, warn or error", name)
 		}
 	}
-	options := &slog.HandlerOptions{Level: level}
-	switch format := os.Getenv("SLUICE_LOG_FORMAT"); format {
-	case "", "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
-	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
-	default:
-		return fmt.Errorf("SLUICE_LOG_FORMAT is %q, not text or json", format)
+	if format := os.Getenv(formatVariable); format != "" && format != "text" && format != "json" {
+		return fmt.Errorf("%s is %q, not text or json", formatVariable, format)
 	}
+	slog.SetDefault(slog.New(handler(os.Stderr, level)))
 	return nil
+}
+
+const formatVariable = "SLUICE_LOG_FORMAT"
+
+// Format returns a handler that writes records of any level as the process's own log has them.
+func Format(w io.Writer) slog.Handler { return handler(w, slog.LevelDebug) }
+
+func handler(w io.Writer, level slog.Level) slog.Handler {
+	options := &slog.HandlerOptions{Level: level}
+	if os.Getenv(formatVariable) == "json" {
+		return slog.NewJSONHandler(w, options)
+	}
+	return slog.NewTextHandler(w, options)
 }
 
 // NewRegistry returns a registry that has the metrics of the build, the process and the Go runtime.

@@ -59,7 +59,8 @@ type process struct {
 	advertise string
 	store     record.Store
 	metrics   *prometheus.Registry
-	mux       *http.ServeMux
+	// mux is served behind credentials, and open at MetricsListen.
+	mux, open *http.ServeMux
 	ready     readiness
 	// beforeListing, unless nil, runs once the store has passed its checks, and before the process is announced there.
 	beforeListing func() error
@@ -75,7 +76,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 	if err != nil {
 		return err
 	}
-	p := &process{cluster: connected, store: record.Store{Bucket: objects, Clock: clock.System()}, metrics: telemetry.NewRegistry(), mux: http.NewServeMux()}
+	p := &process{cluster: connected, store: record.Store{Bucket: objects, Clock: clock.System()}, metrics: telemetry.NewRegistry(), mux: http.NewServeMux(), open: http.NewServeMux()}
 	if p.listener, err = p.listen(c.Listen); err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 
 	p.Group, p.ctx = errgroup.WithContext(ctx)
 	if c.MetricsListen != "" {
-		mux := http.NewServeMux()
+		mux := p.open
 		telemetry.MountMetrics(mux, p.metrics, c.stopping)
 		mux.Handle(telemetry.ReadyPath, telemetry.Readiness(p.ready.check))
 		listener, err := p.listen(c.MetricsListen)

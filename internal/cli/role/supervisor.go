@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/otlp"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/relay"
 	"sluice.dev/sluice/internal/supervisor"
+	"sluice.dev/sluice/internal/supervisor/collect"
 )
 
 // StopHost is the signal that ends a supervisor's nodes, and then the supervisor. SIGTERM leaves them running.
@@ -31,6 +33,9 @@ type Supervisor struct {
 	// DrainOnStop makes the end of Run's context do what DrainHost does.
 	DrainOnStop  bool
 	DrainTimeout time.Duration
+	// ForwardLogs copies nodes' logs to standard output, so that they outlast the host. It is off by default, since no purge reaches
+	// those copies (journal/follow-one-request.md). Turn it on where a collector takes that output.
+	ForwardLogs bool
 }
 
 // lastSignalWait is how long a supervisor serves on after SIGTERM. A StopHost or DrainHost that was sent along with it may be delivered later.
@@ -58,12 +63,18 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 				return record.Store{Bucket: bucket.Within(p.store.Bucket, cluster.DataPrefix(id)), Clock: p.store.Clock}
 			},
 		})
+		traces, err := otlp.Open(p.ctx)
+		if err != nil {
+			return err
+		}
+		defer traces.Close()
 		host, err := supervisor.Open(supervisor.Config{
 			Name: c.Name, Dir: s.Dir, Store: store.Name(), MemoryBytes: s.MemoryBytes, MaxNodes: s.MaxNodes, NoPreviews: s.NoPreviews,
 			Ports:  supervisor.Ports{Bind: tcpAddr(p.listener).IP.String(), Advertise: p.advertise, First: s.FirstPort, Last: s.LastPort},
 			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
 			Inside: p.cluster.Perimeter(p.store, p.self, cluster.SystemResolve).Inside, Resolve: cluster.SystemResolve,
 			RelayCredentials: func(id string) rpc.Credentials { return p.cluster.Credentials(cluster.Relays(id)).ForCallers() }, OnPurge: lanes.Forget,
+			Observers: s.observers(p, traces), Traced: traces != nil,
 		})
 		if err != nil {
 			return err
@@ -79,6 +90,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		p.self.Host, p.self.Dir, p.self.Zone = c.Name, host.OwnDir(), s.Zone
 		p.metrics.MustRegister(append(lanes.Collectors(), host)...)
 		host.Mount(p.mux)
+		p.open.Handle(collect.MetricsPath, collect.Metrics(host.Running, p.nodeCredentials))
 		// Exits must be reported even while the store is away.
 		peers := p.cluster.Credentials(cluster.Peers)
 		p.Go(func() error {

@@ -45,6 +45,7 @@ func (c *Client) Logs(ctx context.Context, q LogQuery, w io.Writer) error {
 
 func (s *server) mountLogs() {
 	serve(s, LogSources, looks(Deployer).orPreviewToken(ownPreview), s.logSources)
+	serve(s, SearchLogs, looks(Deployer).orPreviewToken(ownPreview).onDashboard(), s.searchLogs)
 	serveStream(s, logsPath, looks(Deployer).orPreviewToken(ownPreview), s.copyLog)
 }
 
@@ -79,18 +80,23 @@ func (s *server) logSources(ctx context.Context, r SourcesQuery) ([]LogSource, e
 	return append(ended, running...), err
 }
 
+// sourcesOf fails if the name is no longer that fleet's, since a mask must be of the same fleet as the node.
+func (s *server) sourcesOf(ctx context.Context, name Ref, f fleet.Fleet) ([]LogSource, error) {
+	of := SourcesQuery{name, Pin{f.ID}}
+	sources, err := s.logSources(ctx, of)
+	if err != nil {
+		return nil, err
+	}
+	return sources, s.checkPin(of, name.Fleet)
+}
+
 // copyLog takes only a node of the named fleet, since the caller's rights were checked against that name.
 func (s *server) copyLog(ctx context.Context, q LogQuery, w io.Writer) error {
 	f, err := s.Controller.Fleet(q.Fleet)
 	if err != nil {
 		return err
 	}
-	// The mask must be of the same fleet as the node.
-	of := SourcesQuery{q.Ref, Pin{f.ID}}
-	sources, err := s.logSources(ctx, of)
-	if err == nil {
-		err = s.checkPin(of, q.Fleet)
-	}
+	sources, err := s.sourcesOf(ctx, q.Ref, f)
 	if err != nil {
 		return err
 	}

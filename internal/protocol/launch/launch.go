@@ -46,6 +46,8 @@ type Config struct {
 	Relays rpc.Credentials `json:"relays,omitzero"`
 	// Confined says that the node cannot open connections, and must ask BrokerFD for them.
 	Confined bool `json:"confined,omitempty"`
+	// Traced says that the node's supervisor exports spans.
+	Traced bool `json:"traced,omitempty"`
 }
 
 // Limits bound one node. The controller sets every field.

@@ -20,6 +20,9 @@ const (
 	AliasKey = "x_request_id"
 )
 
+// KeptBytes is how much of the end of each node's log its host keeps.
+const KeptBytes = 16 << 20
+
 // Line is a line of a log, taken apart.
 type Line struct {
 	// Time is zero unless the line is a record as package slog writes one, in text or in JSON.
@@ -108,4 +111,17 @@ func textFields(text string) (fields []slog.Attr, whole bool) {
 		fields = append(fields, slog.String(key, value))
 	}
 	return fields, whole
+}
+
+// TimeOf returns the time with which a record of package slog begins. It is much faster than Parse.
+func TimeOf(text string) (_ time.Time, found bool) {
+	rest, found := strings.CutPrefix(text, "time=")
+	if !found {
+		rest, found = strings.CutPrefix(text, `{"time":"`)
+	}
+	if !found {
+		return time.Time{}, false
+	}
+	at, err := time.Parse(time.RFC3339Nano, rest[:max(strings.IndexAny(rest, ` "`), 0)])
+	return at, err == nil
 }

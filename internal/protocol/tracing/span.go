@@ -75,9 +75,12 @@ func (r *Recorder) Forget(purged func(cell string) bool) {
 	r.waiting = slices.DeleteFunc(r.waiting, func(s Span) bool { return purged(s.Cell) })
 }
 
-// Mount serves Follow. A supervisor that follows gets the last spans when life ends.
-func (r *Recorder) Mount(life context.Context, mux *http.ServeMux) {
-	rpc.HandleStream(mux, spansPath, func(ctx context.Context, _ struct{}, w io.Writer) error {
+// Mount serves Follow for the node of that name. A supervisor that follows gets the last spans when life ends.
+func (r *Recorder) Mount(life context.Context, mux *http.ServeMux, node string) {
+	rpc.HandleStream(mux, spansPath, func(ctx context.Context, wanted string, w io.Writer) error {
+		if wanted != node { // That one has exited, and this one has its port.
+			return &rpc.Error{Status: http.StatusMisdirectedRequest, Message: "this is node " + node}
+		}
 		r.TurnOn() // The supervisor that started the node may have exported none.
 		tick := time.NewTicker(sendEvery)
 		defer tick.Stop()
@@ -113,8 +116,8 @@ func (r *Recorder) send(w io.Writer) error {
 }
 
 // Follow gives take each span of the node at addr, until the node stops or ctx ends.
-func Follow(ctx context.Context, client *rpc.Client, addr string, take func(Span)) error {
-	body, err := rpc.Open(ctx, client, addr, spansPath, struct{}{})
+func Follow(ctx context.Context, client *rpc.Client, addr, node string, take func(Span)) error {
+	body, err := rpc.Open(ctx, client, addr, spansPath, node)
 	if err != nil {
 		return err
 	}

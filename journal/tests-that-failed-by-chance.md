@@ -57,3 +57,5 @@ In none of them was a write seen to be lost, or an answer to be wrong. Four othe
 | a purge after many relays and nodes | Since an import takes effect once, it leaves a receipt as any write does, and a purge keeps the name for its 45 s. The test had chosen an import because it left none. So its purge took 57 s of the 60 allowed, and once all of them. It and two like it now wait until the receipt has expired, with the same limits. That was only half of it, and CI failed again: see the next row. | the test's |
 | the same, again | Any key of the last ten minutes held a purged name for 45 s from the purge, not from its write. The first log fitted both readings, and the test passed once by a second or two. The hold now ends 45 s after the key's write (`TestAKeyHoldsAPurgedNameBackOnlyWhileItsRequestCanBeRetried`). | the product's |
 | a stranded cell beside another | It took any purge that was still under way for the stranded cell's. The other cell is imported just before its purge, which now lasts a minute. The test now asks whether the stranded cell's own markers are gone. | the test's |
+| a new key on SeaweedFS | That server takes 15 s to restart, and nodes had begun to refuse requests after 10. A node went by its last attempt to append, so it refused for up to half a second after the store was back. The test failed 3 times in 15. A request now waits for the next attempt (`TestNoRequestIsRefusedOnceARestartedStoreIsBack`). | the product's |
+| the same, again | It still failed once in 15. The likely cause is an append that the starting server left hanging. The test took 200 answers from any nodes as proof that all had resumed, which held only while requests waited for the store without limit. It now waits for every cell, and then checks all that it did. | the test's |

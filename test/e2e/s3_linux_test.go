@@ -61,6 +61,8 @@ func TestRolloutAndANewKeyOnSeaweedFS(t *testing.T) {
 	if _, err := storetest.Open(t, old).Get(c.Context(), "ready"); !errors.Is(err, bucket.ErrRefused) {
 		t.Fatalf("the old key got %v", err)
 	}
+	// The restart takes about 15 s, so each node refuses requests until the server has answered that node again.
+	load.AwaitEveryCell()
 	load.AwaitAnswers(rate)
 	wantRelease(t, c, load, 3, "v2")
 	load.Verify()

@@ -6,5 +6,6 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "!met ||", "true ||", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
 		{"no sample of a purged cell is inherited", "< purgeShadow", "< 0", "TestSamplesGoToACellsNextHolderUnlessThatHasJustPurged"},
+		{"a route's name has only the program's words", "c.Vocabulary.BeginsPath(word)", "true", "TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers"},
 	})
 }

@@ -11,7 +11,7 @@
 //	features       sockets  mail  tasks  purging
 //	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command
 //	transactions   kernel
-//	foundations *  sched  memo  blackbox  reply  redact  celldb  schemaonly  heartbeat  formfiles
+//	foundations *  sched  memo  blackbox  reply  redact  celldb  schemaonly  heartbeat  formfiles  vocabulary
 //	the seam       app
 //
 // Start with app and kernel, and then follow a request from admission through request. The node knows its app only as

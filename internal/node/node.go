@@ -100,7 +100,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Surveyor = upkeep.NewSurveyor(k)
 	n.Migrator = migrator.New(k, n.Holds)
 
-	n.Comparison = comparison.New(k, n.client, config.Dir)
+	n.Comparison = comparison.New(k, n.client)
 	var sampler kernel.Sampler = n.Rehearsal
 	var onRejected func(*link.Request, int)
 	if config.Limits.SampleBytes > 0 {

@@ -60,7 +60,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 			<-last.ended
 		}
 		err := r.work(ctx)
-		r.trio = nil // It has the program's text.
+		r.trio = nil // It has the names of cells, which may be purged.
 		r.with(func(found *control.Comparison) {
 			r.stopped = ctx.Err() != nil
 			found.Comparing, found.Broken = r.stopped, err != nil && !r.stopped
@@ -132,7 +132,7 @@ func (r *round) noteUntried() {
 	all := &r.service.samples
 	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
 		r.spent[s.route]++
-		note(r.trio.words.route(s), compare.NoTime)
+		note(s.shownRoute(), compare.NoTime)
 	}
 	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
 		if known.Work == evidence.Requests && !all.hasRoute(known.Route) {

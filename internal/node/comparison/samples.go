@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -44,6 +45,9 @@ type sample struct {
 	kept      time.Time
 	bytes     int64
 }
+
+// shownRoute is the name under which the sample's findings are counted.
+func (s *sample) shownRoute() string { return evidence.WithoutTag(s.route) }
 
 // sortKey is equal for samples that are likely to take the same way through the app.
 type sortKey struct {

@@ -28,7 +28,6 @@ const (
 type Service struct {
 	kernel  *kernel.Live
 	client  *rpc.Client
-	dir     string
 	samples samples
 
 	mu sync.Mutex
@@ -38,9 +37,9 @@ type Service struct {
 	forgot time.Time
 }
 
-// New returns a Service that calls sealed processes through client. dir is the node's directory.
-func New(k *kernel.Live, client *rpc.Client, dir string) *Service {
-	return &Service{kernel: k, client: client, dir: dir, samples: samples{maxBytes: k.Limits.SampleBytes}}
+// New returns a Service that calls sealed processes through client.
+func New(k *kernel.Live, client *rpc.Client) *Service {
+	return &Service{kernel: k, client: client, samples: samples{maxBytes: k.Limits.SampleBytes}}
 }
 
 // Obey makes order the standing one, which may be none, and returns its report. An order for another set starts afresh.
@@ -90,17 +89,22 @@ func (svc *Service) Rejected(r *link.Request, status int) {
 		return
 	}
 	svc.samples.offer(sample{
-		route: admitRoute + " " + guessedRoute(r), served: served,
+		route: admitRoute + " " + svc.guessedRoute(r), served: served,
 		trial: sealed.Trial{Task: sealed.Admit, Cell: r.Cell, Request: r, Patience: patienceAfter(0)},
 	})
 }
 
 // guessedRoute names a request's route after its path, as the evidence does if no router has named it.
-func guessedRoute(r *link.Request) string {
+func (svc *Service) guessedRoute(r *link.Request) string {
+	call := evidence.Call{Method: r.Method, Path: pathOf(r), Vocabulary: svc.kernel.Vocabulary}
+	return call.RouteName()
+}
+
+// pathOf returns a request's path within its cell.
+func pathOf(r *link.Request) string {
 	_, target := request.SplitURI(r.URI)
 	path, _, _ := strings.Cut(target, "?")
-	call := evidence.Call{Method: r.Method, Path: path}
-	return call.RouteName()
+	return path
 }
 
 // patienceAfter is how long a trial may take whose event took so long when it was real.

@@ -30,7 +30,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.dir, r.service.kernel.Program), met: map[string]bool{}, surveyed: map[[2]string]bool{},
+		words: newWords(r.service.kernel.Program), met: map[string]bool{}, surveyed: map[[2]string]bool{},
 	}
 }
 
@@ -90,7 +90,7 @@ func (t *trio) settle(route string, observe func() (compare.Observation, error))
 
 // compare returns the size of the cell that it has sent.
 func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err error) {
-	route := t.words.route(kept)
+	route := kept.shownRoute()
 	if kept.trial.Task == sealed.Admit {
 		_, err := t.compareAdmit(ctx, route, kept, kept.served)
 		return 0, err

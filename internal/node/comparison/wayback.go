@@ -82,7 +82,7 @@ func (t *trio) sequels(trial sealed.Trial, all results, reads []*sample) (list [
 		return sealed.Trial{Task: sealed.Deliver, Letter: r.Letters[0].Payload}, true
 	})
 	for _, read := range reads {
-		afterWrite("then "+t.words.route(read), func(sealed.Result) (sealed.Trial, bool) { return read.trial, true })
+		afterWrite("then "+read.shownRoute(), func(sealed.Result) (sealed.Trial, bool) { return read.trial, true })
 	}
 	return list
 }

@@ -37,8 +37,10 @@ func (c *Conduct) note(change func(*evidence.Call)) {
 }
 
 // Asked notes that the work is a request.
-func (c *Conduct) Asked(r *link.Request, path string) {
-	c.note(func(call *evidence.Call) { c.request, call.Method, call.Path = r, r.Method, path })
+func (c *Conduct) Asked(r *link.Request, path string, words evidence.Vocabulary) {
+	c.note(func(call *evidence.Call) {
+		c.request, call.Method, call.Path, call.Vocabulary = r, r.Method, path, words
+	})
 }
 
 // Heard notes that the work is a socket's message.

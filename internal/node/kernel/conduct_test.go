@@ -114,3 +114,16 @@ func TestARedirectByAdmitIsARejection(t *testing.T) {
 	w.Expect(w.Request("a", "/"), "302")
 	w.ExpectSeries("requests", 1, 0, 1)
 }
+
+func TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(t, App{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})})
+	w.Expect(w.Request("a", "/timesheets/7"), "200")
+	for _, name := range []string{"ALICE", "TIM", "MARK"} { // In lower case they would be this program's words.
+		w.Expect(w.Request("a", "/"+strings.ToLower(name)+"/profile"), "200")
+	}
+	w.ExpectSeries("requests", 4, 0, 0)
+	for _, word := range []string{"timesheets", "*#49", "*#e8", "*#63"} {
+		w.ExpectSeries("requests to POST /"+word+"/", 1, 0, 0)
+	}
+}

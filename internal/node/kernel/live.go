@@ -84,7 +84,7 @@ func (k *Live) Complain(message, cell string, err error, more ...any) {
 
 // Tell adds to the evidence that the node reports.
 func (k *Live) Tell(cell string, call evidence.Call) {
-	call.Cell, call.At = cell, time.Duration(k.Stats.lastActive.Load())
+	call.Cell, call.Vocabulary, call.At = cell, k.Vocabulary, time.Duration(k.Stats.lastActive.Load())
 	k.Evidence.Add(&call)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/vocabulary"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/migration"
 )
@@ -17,6 +18,8 @@ import (
 type Program struct {
 	App     app.Manifest
 	Runtime app.Runtime
+	// Vocabulary has the words that may be shown of what users have sent.
+	Vocabulary *vocabulary.Vocabulary
 	// Name is the node's.
 	Name   string
 	Limits launch.Limits
@@ -51,7 +54,10 @@ func NewProgram(runtime app.Runtime, config launch.Config, calendar *clock.Calen
 		return nil, list, err
 	}
 	pool.Calendar = calendar
-	return &Program{App: manifest, Runtime: runtime, Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool, Calendar: calendar}, list, nil
+	return &Program{
+		App: manifest, Runtime: runtime, Vocabulary: vocabulary.OfNode(config.Dir),
+		Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool, Calendar: calendar,
+	}, list, nil
 }
 
 // HandlerTime is how long the app may take over one event.

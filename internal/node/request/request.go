@@ -148,7 +148,7 @@ func (q *Attempt) CallApp(c *kernel.Call) (reply.Answer, error) {
 	}
 	c.Request, c.Caller = q.Request, q.caller
 	w, e := q.recorder(q.header), q.event(q.Method, target.Path)
-	c.View.Conduct.Asked(q.Request, target.Path)
+	c.View.Conduct.Asked(q.Request, target.Path, c.Vocabulary)
 	err = c.RunApp(e, func(ctx context.Context) error {
 		switch allowed, err := q.allowsOrigin(ctx, c); {
 		case err != nil:

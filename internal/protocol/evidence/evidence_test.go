@@ -38,6 +38,10 @@ func (t *Tally) successor() *Tally {
 	return next
 }
 
+type pathWords []string
+
+func (w pathWords) BeginsPath(word string) bool { return slices.Contains(w, word) }
+
 func TestRouteNames(t *testing.T) {
 	for _, c := range [][4]string{
 		{"GET /notes/{id}", "HEAD", "/notes/7", "GET /notes/{id}"},
@@ -48,9 +52,11 @@ func TestRouteNames(t *testing.T) {
 		{"GET /", "GET", "/search", "GET /search"},
 		{"", "GET", "/api/v2/notes/7", "GET /api/v2/notes/"},
 		{"", "GET", "/Zq81xT0ken/notes", "GET /"},
+		{"", "GET", "/alice/profile", "GET /*#49/"},
+		{"", "GET", "/api/bob", "GET /api/*#3b"},
 		{"", "BREW", "", "OTHER /"},
 	} {
-		if got := (&Call{Route: c[0], Method: c[1], Path: c[2]}).RouteName(); got != c[3] {
+		if got := (&Call{Route: c[0], Method: c[1], Path: c[2], Vocabulary: pathWords{"notes", "search"}}).RouteName(); got != c[3] {
 			t.Errorf("%q is named %q", c, got)
 		}
 	}

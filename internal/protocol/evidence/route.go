@@ -1,12 +1,32 @@
 package evidence
 
 import (
+	"encoding/hex"
 	"net/http"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // maxGuessed bounds the routes that are named after a path, since clients choose those.
 const maxGuessed = MaxRoutes / 2
+
+// Vocabulary has the words of the app's program.
+type Vocabulary interface {
+	// BeginsPath reports whether a word is the FirstWord of a path in the program.
+	BeginsPath(word string) bool
+}
+
+// hiddenWord stands for a word that may be a user's. One byte of the word's hash follows it, so that routes are still told apart.
+const hiddenWord = "*#"
+
+// WithoutTag returns one name for all routes that differ only by a hidden word.
+func WithoutTag(route string) string {
+	if before, after, found := strings.Cut(route, "/"+hiddenWord); found && len(after) >= 2 {
+		return before + "/*" + after[2:]
+	}
+	return route
+}
 
 // RouteName names a call's route: as the app or its router did, or else after its path.
 func (c *Call) RouteName() string {
@@ -22,7 +42,7 @@ func appendRoute(name []byte, c *Call) (_ []byte, guessed bool) {
 		return append(name, route...), false
 	// A pattern that matches every path says nothing.
 	case route == "", route == "/", strings.HasSuffix(route, " /"):
-		return append(appendMethod(name, c.Method), stem(c.Path)...), true
+		return appendStem(appendMethod(name, c.Method), c), true
 	case route[0] == '/':
 		name = appendMethod(name, c.Method)
 	}
@@ -40,8 +60,30 @@ func appendMethod(name []byte, method string) []byte {
 	return append(append(name, method...), ' ')
 }
 
-// stem cuts a path after its first word, not counting the likes of /api/v1. What may be an id or a token is no word.
-func stem(path string) string {
+// appendStem appends a call's path as far as its first word.
+func appendStem(name []byte, c *Call) []byte {
+	prefix, word, more := stem(c.Path)
+	name = append(name, prefix...)
+	// Safeguard: a route's name has only the program's words.
+	if word == "" || c.Vocabulary != nil && c.Vocabulary.BeginsPath(word) {
+		name = append(name, word...)
+	} else {
+		name = hex.AppendEncode(append(name, hiddenWord...), []byte{byte(xxhash.Sum64String(word))})
+	}
+	if more {
+		name = append(name, '/')
+	}
+	return name
+}
+
+// FirstWord returns the word after which a path's route is named, if it has one.
+func FirstWord(path string) string {
+	_, word, _ := stem(path)
+	return word
+}
+
+// stem finds a path's first word, after the likes of /api/v1/, and reports whether a slash follows it. What may be an id or a token is no word.
+func stem(path string) (prefix, word string, more bool) {
 	const longestWord, longestPrefix = 20, 12
 	for end := 1; end <= len(path); {
 		segment, _, more := strings.Cut(path[end:], "/")
@@ -51,14 +93,12 @@ func stem(path string) string {
 		case isPrefix && more && end < longestPrefix:
 			end += len(segment) + 1
 		case len(segment) > longestWord || strings.ContainsFunc(segment, notLetter):
-			return path[:end]
-		case more:
-			return path[:end+len(segment)+1]
+			return path[:end], "", false
 		default:
-			return path
+			return path[:end], segment, more
 		}
 	}
-	return "/"
+	return "/", "", false
 }
 
 // matches reports whether a route's name, read as an http.ServeMux pattern, covers a request.

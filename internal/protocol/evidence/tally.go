@@ -19,6 +19,8 @@ type Call struct {
 	// Route is what the app or its router named it, if anything. Method and Path are a request's.
 	Route, Method, Path string
 	Cell                string
+	// Vocabulary says what of Path may be in the route's name. Nil has no words.
+	Vocabulary Vocabulary
 	// At is when it ended, on a clock that starts with the node, and Took its time in the app.
 	At, Took time.Duration
 	Ending   Ending

@@ -12,7 +12,7 @@ func (t *Trial) Baseline() *fleet.Baseline {
 	}
 	saved := &fleet.Baseline{Release: t.Old, Migrations: t.oldMigrations, Scripts: t.oldScripts, ShortOfMemory: t.swollen}
 	if cost, known := t.oldCost(); known {
-		saved.CallCost = rounded(cost)
+		saved.CallCost, saved.RequestEvery = rounded(cost), t.demand.interval()
 	}
 	for _, l := range t.lines {
 		if l.old.all.Calls == 0 {
@@ -41,6 +41,7 @@ func (t *Trial) Inherit(saved *fleet.Baseline) {
 	}
 	t.oldMigrations, t.oldScripts, t.swollen = saved.Migrations, saved.Scripts, saved.ShortOfMemory
 	t.overload.inherited = saved.CallCost.Seconds()
+	t.demand.inherit(saved.RequestEvery)
 	for _, series := range saved.Series {
 		l := t.line(series.Key)
 		if l == nil {

@@ -16,6 +16,7 @@ import (
 // Overload is usually the world's doing, and often begins when the old release is gone, so the two releases' refusals cannot be
 // compared. What a request costs can. The new release is at fault if the old one would have served every request that an overloaded
 // node was offered, on far less processor than that node used. More traffic, or a host that gives it less, does not make that true.
+// Other requests would, so demand.go first asks whether the requests are still those that the old release had.
 
 const (
 	// A node is overloaded if it refuses over errorRate of its requests, or they wait longWait on average.
@@ -35,24 +36,30 @@ const (
 )
 
 // effort is what some nodes did. Its times are in seconds.
-type effort struct{ span, cpu, waited, served, refused float64 }
+type effort struct{ span, cpu, waited, served, refused, arrived float64 }
 
 func effortOf(r *control.Report) effort {
-	return effort{r.Uptime.Seconds(), r.Usage.CPU.Seconds(), r.Usage.QueueTime.Seconds(), float64(r.Traffic.Requests), float64(r.Refusals().Hits)}
+	return effort{
+		r.Uptime.Seconds(), r.Usage.CPU.Seconds(), r.Usage.QueueTime.Seconds(),
+		float64(r.Traffic.Requests), float64(r.Refusals().Hits), float64(r.Traffic.Arrived),
+	}
 }
 
 func (e effort) plus(o effort) effort {
-	return effort{e.span + o.span, e.cpu + o.cpu, e.waited + o.waited, e.served + o.served, e.refused + o.refused}
+	return effort{e.span + o.span, e.cpu + o.cpu, e.waited + o.waited, e.served + o.served, e.refused + o.refused, e.arrived + o.arrived}
 }
 
 func (e effort) since(o effort) effort {
-	return effort{max(e.span-o.span, 0), max(e.cpu-o.cpu, 0), max(e.waited-o.waited, 0), max(e.served-o.served, 0), max(e.refused-o.refused, 0)}
+	return effort{
+		max(e.span-o.span, 0), max(e.cpu-o.cpu, 0), max(e.waited-o.waited, 0),
+		max(e.served-o.served, 0), max(e.refused-o.refused, 0), max(e.arrived-o.arrived, 0),
+	}
 }
 
 // faded is what the effort counts for after some time.
 func (e effort) faded(after time.Duration) effort {
 	kept := math.Exp(-after.Seconds() / effortSpan.Seconds())
-	return effort{kept * e.span, kept * e.cpu, kept * e.waited, kept * e.served, kept * e.refused}
+	return effort{kept * e.span, kept * e.cpu, kept * e.waited, kept * e.served, kept * e.refused, kept * e.arrived}
 }
 
 func (e effort) offered() float64 { return e.served + e.refused }
@@ -73,6 +80,7 @@ type workload struct {
 	// total is since the node began, as of the instant at.
 	total, recent effort
 	at            time.Duration
+	firstTries    firstTries
 }
 
 // overload follows what calls cost the two releases, and for how long the new one has been overloaded by its own fault.
@@ -96,6 +104,7 @@ func (t *Trial) addEffort(s *source, r *control.Report) {
 	first, more := w.at == 0, total.since(w.total)
 	if !first {
 		w.recent = w.recent.faded(t.now - w.at).plus(more)
+		w.firstTries = w.firstTries.with(more, w.recent)
 	}
 	w.total, w.at = total, t.now
 	switch {
@@ -149,9 +158,14 @@ func (t *Trial) weighOverload(span time.Duration, limits fleet.Thresholds) {
 	// A release's cost shows on most of its nodes, and that of some cells only on theirs.
 	costly := known && overloaded.costlierThan(cost) && 2*costlier > serving
 	o, span := &t.overload, min(span, effortSpan)
-	switch {
+	// Safeguard: a flood is not the release's doing.
+	switch flooded := t.weighDemand(span); {
 	case nodes == 0, !costly && !squeezed:
 		o.lasted, o.present = max(o.lasted-span, 0), effort{}
+	case flooded && !squeezed: // A doubt from before the flood stands until it has worn off.
+		if o.lasted = max(o.lasted-span, 0); o.lasted == 0 {
+			o.present = effort{}
+		}
 	case nodes == 1:
 		o.lasted, o.present = min(o.lasted+time.Duration(oneNode*float64(span)), 2*overloadLasts), overloaded
 	default:
@@ -170,8 +184,12 @@ func (c Case) overload() Finding {
 		found = Finding{Outcome: Bad}
 	}
 	before, _ := c.Trial.oldCost()
-	found.Reason = fmt.Sprintf("refusals: overloaded nodes refuse %.0f%% of their requests, and the rest wait %s; each takes %s of processor, against %s before",
-		100*o.present.refused/o.present.offered(), rounded(o.present.waited/max(o.present.served, 1)), rounded(o.present.cost()), rounded(before))
+	symptom := "requests to overloaded nodes wait"
+	if percent := math.Round(100 * o.present.refused / o.present.offered()); percent > 0 {
+		symptom = fmt.Sprintf("overloaded nodes refuse %.0f%% of their requests, and the rest wait", percent)
+	}
+	found.Reason = fmt.Sprintf("refusals: %s %s; each takes %s of processor, against %s before",
+		symptom, rounded(o.present.waited/max(o.present.served, 1)), rounded(o.present.cost()), rounded(before))
 	if c.Trial.Squeezed {
 		found.Reason += "; the release lowers limits.memory or limits.cores"
 	}

@@ -20,8 +20,9 @@ type queue struct {
 	// share is its part of the requests, and movedAt when it got them.
 	share   float64
 	movedAt time.Duration
-	backlog float64
-	total   effort
+	// retries are offered in the next slice.
+	backlog, retries float64
+	total            effort
 }
 
 // weather is what the world does to a fleet for a while. Each field multiplies something.
@@ -37,8 +38,10 @@ type strainedFleet struct {
 	*rand.Rand
 	nodes []*queue
 	// rate is the requests a second, and costs has the seconds that one takes on each release.
-	rate    float64
-	costs   [3]float64
+	rate  float64
+	costs [3]float64
+	// retried is the share of refused requests that come again.
+	retried float64
 	weather []weather
 	now     time.Duration
 	Case
@@ -68,14 +71,16 @@ func (f *strainedFleet) pass() Finding {
 		if n.release == newRelease && f.now-n.movedAt < cold {
 			cost *= 2
 		}
+		offered += n.retries
 		refused := max(n.backlog+offered-(capacity+capacity/span)/cost, 0)
 		overhead := min(refused*refusing*f.costs[oldRelease], capacity/2)
 		served := min(n.backlog+offered-refused, (capacity-overhead)/cost)
-		n.backlog += offered - refused - served
-		n.total = n.total.plus(effort{span, idle*span + overhead + served*cost, n.backlog * span, served, refused})
+		n.backlog, n.retries = n.backlog+offered-refused-served, f.retried*refused
+		n.total = n.total.plus(effort{span, idle*span + overhead + served*cost, n.backlog * span, served, refused, offered})
 		f.Trial.Add(n.name, n.release, &control.Report{
 			Uptime: seconds(n.total.span), Evidence: &evidence.Report{}, Traffic: control.Traffic{
 				Requests: uint64(n.total.served), Users: evidence.Share{Of: uint64(n.total.served)}, Refused: uint64(n.total.refused),
+				Arrived: uint64(n.total.arrived),
 			},
 			Usage: control.Usage{CPU: seconds(n.total.cpu), QueueTime: seconds(n.total.waited), Shed: uint64(n.total.refused)},
 		}, f.now, limits)

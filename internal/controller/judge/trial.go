@@ -42,6 +42,7 @@ type Trial struct {
 	// resumedGrowths is what earlier leaders saw of nodes' memory.
 	resumedGrowths []fleet.Growth
 	overload       overload
+	demand         demand
 	// The open slice began at opened. now is the time of the last report, and the old release was heard from oldFrom to oldUntil.
 	opened, now, oldFrom, oldUntil time.Duration
 }

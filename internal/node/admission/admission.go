@@ -48,6 +48,8 @@ type Counts struct {
 	Outcomes [link.Unknown + 1]atomic.Uint64
 	// Rejected counts the requests that App.Admit rejected or failed on, and Shed the attempts for which the node had no capacity.
 	Rejected, Shed atomic.Uint64
+	// UsersArrived counts the requests of users as they come.
+	UsersArrived atomic.Uint64
 	// UsersRefused counts the requests of users for which the node or the store had no capacity.
 	UsersRefused atomic.Uint64
 	// UsersUnserved counts those that were refused for any reason, unless their client had left within shortWait.
@@ -75,6 +77,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	}
 	if r.Errand == 0 {
 		k.Stats.Visit()
+		s.Counts.UsersArrived.Add(1)
 	}
 	arrived := time.Now()
 	response, err := s.Serve(ctx, r)

@@ -10,6 +10,7 @@ import (
 
 	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
@@ -40,7 +41,8 @@ func TestAHandlerThatFailsHarmsOnlyItself(t *testing.T) {
 				r.Expect(r.call(name, "log", ""), "200 []")
 			}
 		})
-		if said := fmt.Sprint(r.Series()["requests to POST /throw"].Examples); !strings.Contains(said, "at bad.ts:16: a secret") {
+		thrower := evidence.Call{Method: "POST", Path: "/throw", Vocabulary: r.Kernel.Vocabulary}
+		if said := fmt.Sprint(r.Series()["requests to "+thrower.RouteName()].Examples); !strings.Contains(said, "at bad.ts:16: a secret") {
 			t.Errorf("the evidence does not name the source's line: %s", said)
 		}
 	})

@@ -178,6 +178,8 @@ type Traffic struct {
 	// Users counts those that a user waited for: requests and sockets' messages, but no timer, mail or task. Its hits
 	// are the errors.
 	Users evidence.Share `json:"users"`
+	// Arrived counts the requests of users as they come, before any wait. A node of protocol 4 counts none.
+	Arrived uint64 `json:"arrived,omitempty"`
 	// Refused counts the requests of users for which the node or the store had no capacity.
 	Refused uint64 `json:"refused,omitempty"`
 	// Unserved counts those that the node refused for any reason, such as a quota or a cell that it could not read.

@@ -18,6 +18,8 @@ type Baseline struct {
 	ShortOfMemory bool `json:"shortOfMemory,omitempty"`
 	// CallCost is the processor time that a call took, if that is known.
 	CallCost time.Duration `json:"callCost,omitempty"`
+	// RequestEvery is the mean time from one of the users' requests to the next, if that is known.
+	RequestEvery time.Duration `json:"requestEvery,omitempty"`
 }
 
 // BaselineSeries is one route or kind of work.

@@ -80,7 +80,7 @@ func (t *Trial) weighDemand(span time.Duration) (flooded bool) {
 	} else {
 		d.costlyFor = 0
 	}
-	begins := d.costlyFor <= 2*effortSpan && d.exceededBy(first - demandSigmas*math.Sqrt(first/slice.Seconds()))
+	begins := d.costlyFor <= 2*effortSpan && d.exceededBy(first-demandSigmas*math.Sqrt(first/slice.Seconds()))
 	if begins || t.now < d.floodUntil && d.exceededBy(all) {
 		d.floodUntil = t.now + effortStale
 	}

@@ -98,7 +98,7 @@ func (e executable) eachAddress(visit func(uint64)) {
 			eachLEA(e.bytesOf(s), s.Addr, visit)
 		case s.Name == ".text" && e.Machine == elf.EM_AARCH64:
 			eachADRP(e.bytesOf(s), s.Addr, visit)
-		case s.Name == ".rodata", s.Name == ".data", s.Type == elf.SHT_RELA:
+		case s.Name == ".rodata", s.Name == ".data", s.Name == ".data.rel.ro":
 			for data := e.bytesOf(s); len(data) >= 8; data = data[8:] {
 				visit(binary.LittleEndian.Uint64(data))
 			}

@@ -68,8 +68,8 @@ func awaitDryRun(ctx context.Context, s session, change admin.Change[admin.Progr
 // printRehearsal leaves other answers to the comparison, if there is one.
 func printRehearsal(w io.Writer, r fleet.Rehearsal, compared *fleet.Comparison) {
 	rows := append([]fleet.RouteTrials{{Route: "cells migrated and checked", Trials: r.Cells}}, r.Routes...)
-	printTable(w, "REHEARSED\tTRIED\tFAILED\tEXCUSED\tDIFFERED", rows, func(r fleet.RouteTrials) []any {
-		return []any{r.Route, r.Tried, r.Failed, r.Excused, r.Differed}
+	printTable(w, "REHEARSED\tTRIED\tFAILED\tEXCUSED", rows, func(r fleet.RouteTrials) []any {
+		return []any{r.Route, r.Tried, r.Failed, r.Excused}
 	})
 	if r.Cells.Alike > 0 {
 		fmt.Fprintf(w, "The migrations touch no row, so %d of the cells passed by the trial of another with the same schema.\n", r.Cells.Alike)
@@ -77,7 +77,7 @@ func printRehearsal(w io.Writer, r fleet.Rehearsal, compared *fleet.Comparison) 
 	if r.Cells.Unchecked > 0 {
 		fmt.Fprintf(w, "App.Check samples the cells that are not whole on a disk, so it has not seen %d of the cells.\n", r.Cells.Unchecked)
 	}
-	if warning := changedAnswers(&r); warning != "" && compared == nil {
+	if warning := changedAnswers(&r); warning != "" && (compared == nil || compared.Samples == 0) {
 		fmt.Fprintln(w, warning)
 	}
 }

@@ -61,8 +61,11 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 		for ctx.Err() == nil {
 			asked := t.now()
 			sealed, err := give()
-			seen := observe.SealedProcess{Addr: sealed.Addr, Exit: sealed.Exit, Asked: asked}
+			seen := observe.SealedProcess{Addr: sealed.Addr, Exit: sealed.Exit, Dismissed: sealed.Dismissed, Asked: asked}
 			r.learn(func() {
+				if sealed.LastWords != "" {
+					seen.Exit += "; logged: " + r.known.Mask(sealed.LastWords)
+				}
 				if err != nil {
 					seen.Refusal = fmt.Sprintf("%.300s", r.known.Mask(err.Error()))
 				}

@@ -38,7 +38,7 @@ type seal struct {
 
 func (p *seal) describe() host.Sealed {
 	exit, output := p.Exit()
-	return host.Sealed{Addr: p.addr, PID: p.PID, ReachedOut: p.ReachedOut(), Exit: exit, LastWords: lastWordsIn(output)}
+	return host.Sealed{Addr: p.addr, PID: p.PID, ReachedOut: p.ReachedOut(), Exit: exit, Dismissed: p.Dismissed(), LastWords: lastWordsIn(output)}
 }
 
 func (s *Supervisor) sealedDir() string { return filepath.Join(s.OwnDir(), "sealed") }
@@ -95,7 +95,8 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 		return nil, err
 	}
 	home := filepath.Join(s.sealedDir(), name)
-	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))}
+	addr := net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))
+	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name}
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
 		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.Format}), Config: o.Config,
 		Allowance: allowanceFor(o.Config.Limits), Port: port, KeptOutput: lastWordsWithin,

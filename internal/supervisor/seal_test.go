@@ -40,7 +40,7 @@ func serveSealed(config launch.Config) error {
 	return http.Serve(testkit.Must(net.FileListener(os.NewFile(launch.ListenerFD, "calls"))), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body := testkit.Must(io.ReadAll(r.Body))
 		switch verb := path.Base(r.URL.Path); verb {
-		case "started":
+		case "closing":
 		case "send":
 			for _, conn := range early {
 				fmt.Fprintln(w, failure(conn.Write(body)))
@@ -59,6 +59,7 @@ func serveSealed(config launch.Config) error {
 		case "write":
 			fmt.Fprint(w, os.WriteFile(filepath.Join(os.TempDir(), "upload"), body, 0o600))
 		case "exit":
+			fmt.Println("a user's data")
 			os.Exit(3)
 		default:
 			fmt.Fprint(w, hog(verb))
@@ -129,7 +130,7 @@ func TestASealedProcessReachesNothingAndEachTryIsCounted(t *testing.T) {
 
 	targets := testkit.Must(json.Marshal(sandboxtest.Targets{
 		Files: map[string]string{"file": secret}, Processes: map[string]int{"supervisor": os.Getpid()},
-		Addrs: map[string]string{"server": server.Addr().String(), "own port": strings.Replace(p.Addr, "localhost", "127.0.0.1", 1)}, UnixSockets: map[string]string{"server": socket},
+		Addrs: map[string]string{"server": server.Addr().String(), "own port": strings.Replace(path.Dir(p.Addr), "localhost", "127.0.0.1", 1)}, UnixSockets: map[string]string{"server": socket},
 	}))
 	var results map[string]string
 	if err := json.Unmarshal(testkit.Must(askSealed(p, "routes", string(targets))).Body, &results); err != nil || len(results) < 30 {
@@ -180,7 +181,7 @@ func TestASealedProcessThatEndsIsNoNodeAndSaysWhy(t *testing.T) {
 		if _, err := askSealed(h.seal(order), verb, ""); err == nil {
 			t.Errorf("%s was answered", verb)
 		}
-		if p := h.awaitSealedExit(order); !strings.Contains(p.Exit, want) {
+		if p := h.awaitSealedExit(order); !strings.Contains(p.Exit, want) || p.Dismissed || p.LastWords != "" {
 			t.Errorf("%s: %+v", verb, p)
 		}
 	}
@@ -193,8 +194,9 @@ func TestNothingIsLeftOfASealedProcess(t *testing.T) {
 	h := sealingHost(t)
 	for cause, end := range map[string]func(host.SealOrder){
 		"order": func(o host.SealOrder) {
-			o.End = true
-			h.seal(o)
+			if o.End = true; !h.seal(o).Dismissed {
+				t.Error("its end counts as its own doing")
+			}
 		},
 		"silence": func(host.SealOrder) { h.running.seals.dropUnordered(time.Now().Add(2 * time.Hour)) },
 		"purge": func(host.SealOrder) {
@@ -248,6 +250,20 @@ func TestASealedProcessHasTheNetworkOnlyUntilItsFirstTrial(t *testing.T) {
 			t.Errorf("%s: the server got %q", name, got)
 		}
 		conn.Close()
+	}
+}
+
+func TestACallForAPortsEarlierOwnerLeavesASealedProcessItsNetwork(t *testing.T) {
+	h := sealingHost(t)
+	server := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	p := h.seal(h.sealOrder("trial"))
+	for _, stray := range []string{"/cells/query", "/earlier-trial/knows", "/trial-2/knows"} {
+		_, err := host.AskSealed(t.Context(), client, path.Dir(p.Addr), stray, http.NoBody)
+		wantStatus(t, stray, err, http.StatusMisdirectedRequest)
+	}
+	if answer := testkit.Must(askSealed(p, "open/dial", server.Addr().String())); string(answer.Body) != "<nil>" {
+		t.Errorf("a dial got %s", answer.Body)
 	}
 }
 

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -296,37 +295,4 @@ func (l *line) baseline() *baseline {
 		return &l.kind.old
 	}
 	return &l.old
-}
-
-// Unseen is a series that a release has yet to run.
-type Unseen struct {
-	// Name is such as "requests to POST /notes", or "timers".
-	Name string
-	// PerSecond is its rate on the old release. A canary that has a share s of the cells can expect s times that.
-	PerSecond float64
-}
-
-// Unseen returns the series that have had traffic on the old release since the deploy, and none on the new one, busiest first.
-func (c Case) Unseen() (unseen []Unseen) {
-	t := c.Trial
-	if t == nil {
-		return nil
-	}
-	// Each kind of work counts for the calls that none of its routes has.
-	var routed [evidence.Works]uint64
-	for _, l := range slices.Backward(t.lines) {
-		own := l.old.since
-		if l.kind != nil {
-			routed[l.key.Work] += own
-		} else {
-			own -= min(own, routed[l.key.Work])
-		}
-		// A fault that is excused shows nothing. What has never worked is not worth waiting for.
-		excused := l.all.Faults[evidence.Failed].Chronic.Hits + l.all.Faults[evidence.Rejected].Chronic.Hits
-		if own > 0 && l.all.Calls <= excused && l.old.all.Succeeded() > 0 {
-			unseen = append(unseen, Unseen{l.key.String(), float64(own) / max(t.oldUntil-t.oldFrom, slice).Seconds()})
-		}
-	}
-	slices.SortStableFunc(unseen, func(a, b Unseen) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
-	return unseen
 }

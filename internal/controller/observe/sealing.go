@@ -15,5 +15,7 @@ type SealedProcess struct {
 	Addr string
 	// Exit says how it has ended, and Refusal why the order for it has failed.
 	Exit, Refusal string
-	Asked         time.Duration
+	// Dismissed says that the exit was no fault of its own.
+	Dismissed bool
+	Asked     time.Duration
 }

@@ -18,11 +18,12 @@ const (
 	SealPath = "/host/seal"
 	// SealLasts is how long a sealed process outlives the last order for it.
 	SealLasts = 10 * time.Second
-	// ReachedOutHeader, on each answer at Sealed.Addr, has SealedAnswer.ReachedOut.
-	ReachedOutHeader = "Sluice-Reached-Out"
+	// ReachedOutHeader and UnaskedHeader, on each answer at Sealed.Addr, have the counts of SealedAnswer.
+	ReachedOutHeader, UnaskedHeader = "Sluice-Reached-Out", "Sluice-Reached-Out-Unasked"
 	// OpenPrefix begins the paths of calls that leave a sealed process the network with which it started. The first call at
-	// any other path cuts its connections and takes that away for good. Before it, the process gets a call at OpenPrefix+"started".
-	OpenPrefix = "/open/"
+	// any other path cuts its connections and takes that away for good. Before it, the process gets a call at ClosingPath.
+	OpenPrefix  = "/open/"
+	ClosingPath = OpenPrefix + "closing"
 	// MaxSealedAnswerBytes bounds such an answer.
 	MaxSealedAnswerBytes = 64 << 20
 )
@@ -43,13 +44,16 @@ type SealOrder struct {
 // Sealed describes a sealed process.
 type Sealed struct {
 	// Addr is where the supervisor takes calls for it, as soon as it has started. They wait until the program serves.
+	// It is HOST:PORT/NAME, since a port is soon used again.
 	Addr string `json:"addr,omitempty"`
 	PID  int    `json:"pid,omitempty"`
 	// ReachedOut counts its refused attempts to make or connect a socket, or to start a process.
 	ReachedOut int64 `json:"reachedOut,omitempty"`
-	// Exit says how it ended, if it has. LastWords may hold anything, secrets and users' data too.
+	// Exit says how it ended, if it has. LastWords may hold secrets. Only a process that never served has any.
 	Exit      string `json:"exit,omitempty"`
 	LastWords string `json:"lastWords,omitempty"`
+	// Dismissed says that its host has ended it for no fault of its own, as at a purge.
+	Dismissed bool `json:"dismissed,omitempty"`
 }
 
 // Seal gives an order to the supervisor at addr. It is safe to repeat. A host that cannot seal refuses with
@@ -62,7 +66,8 @@ func Seal(ctx context.Context, client *rpc.Client, addr string, o SealOrder) (Se
 type SealedAnswer struct {
 	Body []byte
 	// ReachedOut counts the attempts that the whole process made during the call, so also those of any call beside it.
-	ReachedOut int64
+	// Unasked counts those between the last call and this one.
+	ReachedOut, Unasked int64
 }
 
 // AskSealed posts body to a sealed process. A refusal is an *rpc.Error, with status 502 if the process gave no answer,
@@ -79,6 +84,7 @@ func AskSealed(ctx context.Context, client *rpc.Client, addr, path string, body 
 	defer response.Body.Close()
 	var answer SealedAnswer
 	answer.ReachedOut, _ = strconv.ParseInt(response.Header.Get(ReachedOutHeader), 10, 64) // Only a refusal at the port lacks it.
+	answer.Unasked, _ = strconv.ParseInt(response.Header.Get(UnaskedHeader), 10, 64)
 	data, err := io.ReadAll(io.LimitReader(response.Body, MaxSealedAnswerBytes))
 	switch {
 	case err != nil:

@@ -32,7 +32,7 @@ type Spec struct {
 	// Config is cut down to what a sealed process may know. Its Credentials guard Port.
 	Config    launch.Config
 	Allowance sandbox.Allowance
-	// Port is closed when the process has ended, or could not start.
+	// Port takes calls under the path /NAME. It is closed when the process has ended, or could not start.
 	Port net.Listener
 	// KeptOutput is how many of its last bytes of output are kept.
 	KeptOutput int
@@ -49,10 +49,13 @@ func guestsPath(home string) string { return filepath.Join(home, "guests") }
 type Process struct {
 	PID     int
 	watcher *sandbox.Watcher
+	calls   *relay
 	// guests is set if the program is a bundle.
 	guests *guests.Program
 	output tail
-	end    context.CancelCauseFunc
+	// dismiss ends wanted, and so the process. end is for what the process itself has done.
+	wanted       context.Context
+	dismiss, end context.CancelCauseFunc
 	// done is closed once exit is set, and nothing is left of the process.
 	done chan struct{}
 	exit string
@@ -60,14 +63,15 @@ type Process struct {
 
 // Start runs a program until it exits, End is called or ctx ends.
 func Start(ctx context.Context, spec Spec) (*Process, error) {
-	ctx, end := context.WithCancelCause(ctx)
-	p := &Process{output: tail{keep: spec.KeptOutput}, end: end, done: make(chan struct{})}
+	wanted, dismiss := context.WithCancelCause(ctx)
+	ctx, end := context.WithCancelCause(wanted)
+	p := &Process{output: tail{keep: spec.KeptOutput}, wanted: wanted, dismiss: dismiss, end: end, done: make(chan struct{})}
 	cmd, err := p.spawn(ctx, spec)
 	if err != nil {
-		end(err)
+		dismiss(err)
 		return nil, errors.Join(err, spec.Port.Close(), sandbox.RemoveTree(spec.Home))
 	}
-	p.PID = cmd.Process.Pid
+	p.PID, p.calls = cmd.Process.Pid, newRelay(spec.Config.Node.Name, socketPath(spec.Home), p.watcher)
 	go p.run(ctx, cmd, spec)
 	return p, nil
 }
@@ -131,9 +135,8 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 	work.Go(func() { _ = p.watcher.Run() }) // If it fails, so does each attempt. A helper that has failed says why in its output.
 	work.Go(func() { spec.Allowance.Watch(ctx, p.PID, cmd.Dir, p.end) })
 	work.Go(func() {
-		calls := newRelay(socketPath(spec.Home), p.watcher)
-		defer calls.close()
-		p.end(rpc.Serve(ctx, spec.Port, spec.Config.Credentials, calls))
+		defer p.calls.close()
+		p.end(rpc.Serve(ctx, spec.Port, spec.Config.Credentials, p.calls))
 	})
 	if p.guests != nil {
 		server := &guests.Server{Program: p.guests, Node: spec.Config.Node.Name, Allowance: &spec.Allowance, Watcher: p.watcher}
@@ -155,17 +158,24 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 
 // End returns once nothing is left of the process. The cause goes into Exit.
 func (p *Process) End(cause error) {
-	p.end(cause)
+	p.dismiss(cause)
 	<-p.done
 }
+
+// Dismissed reports whether End has been called, or the host is stopping.
+func (p *Process) Dismissed() bool { return p.wanted.Err() != nil }
 
 // ReachedOut counts its attempts that were refused.
 func (p *Process) ReachedOut() int64 { return p.watcher.Attempts() }
 
 // Exit says how the process ended, and returns the end of its output. Both are empty while it runs.
+// A process that has served may have printed users' data, so its output is not returned.
 func (p *Process) Exit() (how string, output []byte) {
 	select {
 	case <-p.done:
+		if p.calls.served.Load() {
+			return p.exit, nil
+		}
 		return p.exit, p.output.last()
 	default:
 		return "", nil

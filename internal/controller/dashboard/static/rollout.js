@@ -35,13 +35,13 @@ export function stops(status) {
 export function rehearsal({ rehearsal }) {
   const rows = [{ route: "Cells migrated and checked", ...rehearsal?.cells }, ...rehearsal?.routes ?? []].filter((row) => row.tried > 0);
   if (rows.length === 0) return empty("Nothing has been rehearsed for this release.");
-  const columns = ["tried", "failed", "excused", "differed"];
+  const columns = ["tried", "failed", "excused"];
   return h("div", null,
     h("table", null,
       h("tr", null, h("th", null, "On copies"), columns.map((name) => h("th.number.named", null, name))),
       rows.toSorted((a, b) => b.failed - a.failed).map((row) =>
         h(`tr.${row.failed ? "alarm" : ""}`, null, h("td.long", null, row.route), columns.map((name) => h("td.number", null, count(row[name])))))),
-    h("small", null, "Excused: it fails on the old release too, or by chance. Differed: it succeeds with another answer." +
+    h("small", null, "Excused: it fails on the old release too, or by chance." +
       (rehearsal.cells?.unchecked ? ` App.Check samples the cells that are not whole on a disk, so it has not seen ${count(rehearsal.cells.unchecked)} of the cells.` : "")));
 }
 

@@ -85,6 +85,8 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	switch {
 	case !f.Sealing.On || f.Record.Spec.Rollout.Rehearse <= 0 || f.Record.Spec.Rollout.NeverSeal:
 		return Outcome{}
+	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
+		return Outcome{}
 	case m.release != release:
 		m = begin(f, release)
 	}

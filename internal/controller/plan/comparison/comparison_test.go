@@ -131,6 +131,12 @@ func TestProcessesThatDoNotRun(t *testing.T) {
 			return running(p)
 		}
 	}
+	purging := func(p Process) observe.SealedProcess {
+		if strings.HasSuffix(p.Name, "-0-1") || strings.HasSuffix(p.Name, "-1-1") {
+			return observe.SealedProcess{Addr: p.Name, Exit: "ended by its host", Dismissed: true}
+		}
+		return running(p)
+	}
 	for name, c := range map[string]struct {
 		host    func(Process) observe.SealedProcess
 		omitted string
@@ -138,6 +144,7 @@ func TestProcessesThatDoNotRun(t *testing.T) {
 	}{
 		"the new release alone": {exiting(func(p Process) bool { return p.Release == 2 }), "release 2 does not run sealed: exit status 1", true},
 		"the new one, once":     {exiting(func(p Process) bool { return strings.HasSuffix(p.Name, "-0-1") }), "", false},
+		"two purges":            {purging, "", false},
 		"both releases":         {exiting(func(Process) bool { return true }), "release 1 does not run sealed: exit status 1", false},
 		"one host":              {refusing("host1"), "", false},
 		"every host":            {refusing("host0 host1"), "host host1 runs no sealed process: no seccomp", false},
@@ -180,12 +187,13 @@ func TestAHolderThatNeverEndsIsNamed(t *testing.T) {
 
 func TestNothingIsSealed(t *testing.T) {
 	for name, change := range map[string]func(*stage){
-		"with rehearseWrites: never": func(s *stage) { s.Record.Spec.Rollout.NeverSeal = true },
-		"for a preview":              func(s *stage) { s.Sealing.On = false },
-		"without a rehearsal":        func(s *stage) { s.Record.Spec.Rollout.Rehearse = 0 },
-		"once cells have moved":      func(s *stage) { s.Record.Progress.Rollout.Steps = 1 },
-		"for a watched rollback":     func(s *stage) { s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched = 1, true },
-		"for a rollback":             func(s *stage) { s.Record.Releases[1].RollbackTo = 1 },
+		"with rehearseWrites: never":  func(s *stage) { s.Record.Spec.Rollout.NeverSeal = true },
+		"for a fleet's first release": func(s *stage) { s.Record.Releases = s.Record.Releases[:1] },
+		"for a preview":               func(s *stage) { s.Sealing.On = false },
+		"without a rehearsal":         func(s *stage) { s.Record.Spec.Rollout.Rehearse = 0 },
+		"once cells have moved":       func(s *stage) { s.Record.Progress.Rollout.Steps = 1 },
+		"for a watched rollback":      func(s *stage) { s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched = 1, true },
+		"for a rollback":              func(s *stage) { s.Record.Releases[1].RollbackTo = 1 },
 	} {
 		s := newStage(2, 2)
 		change(s)

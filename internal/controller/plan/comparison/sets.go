@@ -115,7 +115,9 @@ func (m Memo) mend(f *diagnose.Fleet, s set, oldAnswers bool) set {
 		failure = fmt.Sprintf("release %d does not run sealed: %s", m.old, cmp.Or(seen[0].Exit, seen[2].Exit))
 	case seen[1].Exit != "" && oldAnswers:
 		failure = fmt.Sprintf("release %d does not run sealed: %s", m.release, seen[1].Exit)
-		s.newExits++
+		if !seen[1].Dismissed {
+			s.newExits++
+		}
 	default:
 		return s
 	}

@@ -26,7 +26,12 @@ var NotIsolated = errors.New("TestMain does not call Isolate") //nolint:staticch
 
 // Isolate runs the tests in user, mount, network and PID namespaces of their own, which
 // takes no privilege. There they can make networks and disks, and leave nothing behind.
-func Isolate(m *testing.M) int {
+func Isolate(m *testing.M) int { return isolate(m, 1) }
+
+// IsolateWithUsers is Isolate for tests that run processes as other users. Only root can.
+func IsolateWithUsers(m *testing.M) int { return isolate(m, 1<<16) }
+
+func isolate(m *testing.M, users int) int {
 	NotIsolated = nil
 	switch stage := os.Getenv(stageVariable); stage {
 	case testStage:
@@ -43,13 +48,13 @@ func Isolate(m *testing.M) int {
 		return reapUntilDone(again(testStage))
 	}
 	runtime.LockOSThread() // The namespaces die with the thread that made them.
-	if output, err := isolated(trialStage).CombinedOutput(); err != nil {
+	if output, err := isolated(trialStage, users).CombinedOutput(); err != nil {
 		NotIsolated = fmt.Errorf("cannot make namespaces: %w: %s", err, output)
 		return m.Run()
 	}
 	// No module can be fetched from inside. If one is missing, the build will say so.
-	_ = exec.Command("go", "list", "-deps", "sluice.dev/sluice/cmd/...", "sluice.dev/sluice/examples/...").Run()
-	inside := isolated(initStage)
+	_ = exec.Command("go", "list", "-deps", "sluice.dev/sluice/cmd/...", "sluice.dev/sluice/deploy/...", "sluice.dev/sluice/examples/...").Run()
+	inside := isolated(initStage, users)
 	inside.Stdout, inside.Stderr = os.Stdout, os.Stderr
 	if inside.Run() != nil {
 		return 1
@@ -63,13 +68,13 @@ func again(stage string) *exec.Cmd {
 	return command
 }
 
-func isolated(stage string) *exec.Cmd {
+func isolated(stage string, users int) *exec.Cmd {
 	command := again(stage)
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS | syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		Pdeathsig:   syscall.SIGKILL,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: users}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: users}},
+		Pdeathsig:   syscall.SIGKILL, GidMappingsEnableSetgroups: users > 1,
 	}
 	return command
 }

@@ -62,6 +62,21 @@ func (c *controlled) record() fleet.Fleet {
 	return found.Value
 }
 
+// statusAt asks a controller for a fleet's status. The answer waits for a plan that has seen the latest record, so time goes on until then.
+func (c *controlled) statusAt(p *controllerProcess, name string) (fleet.Status, error) {
+	var status fleet.Status
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		status, err = p.Status(p.Context(), name, 0)
+		answered <- err
+	}()
+	if !c.RunUntil(time.Minute, func() bool { return len(answered) > 0 }) {
+		return fleet.Status{}, fmt.Errorf("%s gives no status", p.Name)
+	}
+	return status, <-answered
+}
+
 func (c *controlled) addHost() *supervisor {
 	name := fmt.Sprint("h", len(c.hosts))
 	h := &supervisor{Process: c.Spawn(name, name), cluster: c, version: 1, changed: make(chan struct{})}

@@ -218,7 +218,7 @@ func (c *operator) converge(cells []string) error {
 		}
 	}
 	for _, p := range c.seats {
-		if status, err := p.Status(p.Context(), fleetName, 0); err == nil {
+		if status, err := c.statusAt(p, fleetName); err == nil {
 			return fmt.Errorf("the fleet did not converge: %w; %s: %s", problem, status.Phase, status.Reason)
 		}
 	}

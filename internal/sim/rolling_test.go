@@ -46,6 +46,17 @@ func (b *testbed) awaitHandoffs(more int) {
 	}
 }
 
+// The leader makes no plan while it gathers the answers that follow a step, though the step's claim may just have changed the record.
+func TestTheStatusCanBeReadAtEveryMomentOfARollout(t *testing.T) {
+	quietScenario(t, 4, func(b *testbed) {
+		b.fullSize(12, "watch: 0s", slowStore)
+		b.deploy("good2", fleet.Options{})
+		if !b.RunUntil(time.Minute, func() bool { return b.status("notes").Done }) {
+			t.Errorf("the rollout has not ended: %+v", b.status("notes"))
+		}
+	})
+}
+
 func TestNoStepFollowsASilentFailure(t *testing.T) {
 	for _, nodes := range []int{19, 20, 60} {
 		t.Run("", func(t *testing.T) {

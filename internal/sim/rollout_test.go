@@ -394,7 +394,8 @@ func TestOperatorsAreAnsweredWhileTheStoreHangs(t *testing.T) {
 		b.call(func(ctx context.Context, c *controllerProcess) error {
 			events, err := c.Events(ctx, "notes", 0)
 			processes, failure := c.Processes(ctx)
-			if reason := b.status("notes").Reason; len(events) == 0 || len(processes) != 4 || !strings.Contains(reason, "the store does not answer") {
+			status, _ := c.Status(ctx, "notes", 0)
+			if reason := status.Reason; len(events) == 0 || len(processes) != 4 || !strings.Contains(reason, "the store does not answer") {
 				t.Errorf("%d events, %d processes, and the reason %q", len(events), len(processes), reason)
 			}
 			return errors.Join(err, failure)

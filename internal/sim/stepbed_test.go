@@ -42,7 +42,7 @@ func (b *testbed) rollOut(limit time.Duration) fleet.Trace {
 	return b.trace()
 }
 
-// awaitEnd is awaitDone by the record. A status waits for the next plan, for which the simulated time would have to go on.
+// awaitEnd is awaitDone by the record, which costs less than the status of a large fleet.
 func (b *testbed) awaitEnd(limit time.Duration) {
 	b.t.Helper()
 	b.await("end of the rollout", limit, func() bool {

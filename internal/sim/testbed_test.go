@@ -157,7 +157,7 @@ func (b *testbed) serve(nodes int, rollout string) {
 func (b *testbed) status(name string) fleet.Status {
 	var s fleet.Status
 	if c := b.leader(); c != nil {
-		s, _ = c.Status(context.Background(), name, 0) // An unknown fleet has the zero status.
+		s, _ = b.statusAt(c, name) // An unknown fleet has the zero status.
 	}
 	return s
 }

@@ -66,7 +66,7 @@ func TestARunCountsOnlyWithinTheLimits(t *testing.T) {
 func TestStoreRequestsAboveTheSteadyRate(t *testing.T) {
 	at := func(seconds check.Time, requests int64) moment {
 		row := store.Row{Series: store.Series{Kind: store.Log, Op: store.Put}, Counts: store.Counts{Requests: requests}}
-		return moment{seconds * 1e9, store.Stats{Rows: []store.Row{row}}}
+		return moment{at: seconds * 1e9, stats: store.Stats{Rows: []store.Row{row}}}
 	}
 	var r Result
 	warmup := []moment{at(1, 100), at(2, 200), at(3, 1300), at(5, 1500)} // With a checkpoint in it.

@@ -52,6 +52,12 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 	if err != nil {
 		return err
 	}
+	processes, err := s.cli.Processes(ctx)
+	if err != nil {
+		return err
+	}
+	s.leader = slices.DeleteFunc(processes, func(p rig.Process) bool { return !p.Leader })
+	defer func() { s.leader = nil }()
 	t, err := s.underTraffic(ctx, s.load(), release, func() error {
 		s.sayf("Rolling out release %d", release)
 		return s.cli.Deploy(ctx, s.Fleet, program, flags...)
@@ -76,6 +82,7 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 	r.describeStore(t)
 	s.describeDisks(r, t)
 	s.describePhases(ctx, r, release, t)
+	r.describeLeader(t)
 	if i := slices.IndexFunc(after, func(p rig.Process) bool { return p.Release != release }); i >= 0 {
 		r.missf("node %s of release %d outlived the rollout", after[i].Name, after[i].Release)
 	}
@@ -134,6 +141,14 @@ func waitsByPhase(phases fleet.Parts, timeline []worker.Slice, start, slice time
 		}
 	}
 	return byPhase
+}
+
+func (r *Result) describeLeader(t trial) {
+	for leader, before := range t.began.leader {
+		if after, ok := t.ended.leader[leader]; ok {
+			r.headline("leader_cpu_s", "the leader's processor time", (after.CPU - before.CPU).Seconds())
+		}
+	}
 }
 
 func (r *Result) describeMoves(t trial) {

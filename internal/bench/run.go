@@ -163,6 +163,8 @@ type session struct {
 	storeProcesses int
 	// unlisted are the processes that serve the cluster without being its members.
 	unlisted []rig.Process
+	// leader is set during a step that counts the leading controller's processor time.
+	leader []rig.Process
 }
 
 // Run puts a fleet through a workload's steps and checks every answer. The
@@ -265,9 +267,9 @@ func (s *session) apply(ctx context.Context, watch time.Duration) error {
 	lines := []string{
 		fmt.Sprintf("name: %q", s.Fleet),
 		fmt.Sprintf("nodes: {min: %d, max: %d}", s.Nodes, max(s.Nodes, s.MaxNodes)),
-		fmt.Sprintf("rollout:\n  watch: %v\n  step: %s", watch, s.StepWidth),
+		fmt.Sprintf("rollout:\n  watch: %v", watch),
 	}
-	for _, optional := range [][2]string{{"  bytesPerSecond: ", s.CopyBudget}, {"limits: ", s.Limits}, {"autoscale: ", s.Autoscale}} {
+	for _, optional := range [][2]string{{"  step: ", s.StepWidth}, {"  bytesPerSecond: ", s.CopyBudget}, {"limits: ", s.Limits}, {"autoscale: ", s.Autoscale}} {
 		if optional[1] != "" {
 			lines = append(lines, optional[0]+optional[1])
 		}

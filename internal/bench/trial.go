@@ -27,10 +27,11 @@ const (
 	previewRate    = 5
 )
 
-// moment is a time, and the store's counters then.
+// moment is a time, and the store's and the leader's counters then.
 type moment struct {
-	at    check.Time
-	stats store.Stats
+	at     check.Time
+	stats  store.Stats
+	leader readings
 }
 
 // trial is an action taken under traffic.
@@ -53,6 +54,7 @@ func (s *session) now(ctx context.Context) moment {
 		defer cancel()
 		m.stats, _ = s.store.Stats(ctx) // Without counters, or amid faults, the rest is still worth measuring.
 	}
+	m.leader, _ = s.readUsage(ctx, s.leader) // The figure is left out.
 	m.at = traffic.Now()
 	return m
 }
@@ -129,7 +131,8 @@ func (s *session) follow(ctx context.Context, t *trial, act func() error) error 
 		return err
 	}
 	ended := traffic.Now()
-	t.ended = moment{ended, s.now(ctx).stats}
+	t.ended = s.now(ctx)
+	t.ended.at = ended
 	err := pause(ctx, max(aftermath, s.Hold-t.took()))
 	t.over = s.now(ctx)
 	return err

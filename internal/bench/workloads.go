@@ -81,7 +81,7 @@ func Workloads() []Workload {
 		Hosts: 6, Nodes: 6, Cells: 100_000, Victims: 100_000, Width: 1024,
 		Sizes: traffic.Sizes{{Every: 200, Bytes: 300_000}, {Every: 1, Bytes: 3000}},
 		Rate:  5000, Writes: 0.25, Subscribers: true, CellsPerSubscriber: traffic.OnePercent, Settle: 25 * time.Second, Warmup: 10 * time.Second,
-		StoreLatency: 20 * time.Millisecond, StepWidth: "1", BillOver: 2 * time.Minute,
+		StoreLatency: 20 * time.Millisecond, BillOver: 2 * time.Minute,
 	}
 	like := func(name, about string, change func(*Workload)) Workload {
 		w := oneMachine

@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/autoscale"
+	"sluice.dev/sluice/internal/controller/chart"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/plan"
@@ -58,6 +59,7 @@ type runner struct {
 	migrating  migrating
 	sealer     sealer
 	strays     strays
+	chart      chart.Chart
 	// tracer follows the rollout that is under way, or is nil.
 	tracer *trace.Tracer
 	// masked is the newest release whose secrets known.Mask hides.

@@ -17,6 +17,7 @@ func (t *term) judgeHosts() {
 	var waits [slowhost.HarmRounds]routes.Waits
 	for round := 0; t.sleep(t.ctx, slowhost.Round, nil); round++ {
 		waits[round%len(waits)] = t.routes.TakeWaits()
+		t.extendCharts(waits[round%len(waits)])
 		for _, e := range t.hosts.judgeRound(t.harms(waits[:])) {
 			t.events.add(e)
 		}

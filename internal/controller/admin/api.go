@@ -183,6 +183,11 @@ type Summary struct {
 	Deleting bool         `json:"deleting,omitempty"`
 	Created  time.Time    `json:"created"`
 	Expires  time.Time    `json:"expires,omitzero"`
+	// These are as in a fleet.Status, and say why the phase is Paused.
+	Verdict          string `json:"verdict,omitempty"`
+	Paused           bool   `json:"paused,omitempty"`
+	AwaitsPromotion  bool   `json:"awaitsPromotion,omitempty"`
+	AwaitsAcceptance bool   `json:"awaitsAcceptance,omitempty"`
 }
 
 // Description is a fleet's record, with only the names of its secrets and tokens.

@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/chart"
 	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -42,15 +43,17 @@ type world struct {
 	// intercept, if set, stands between the network and the first server.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
 
-	mu       sync.Mutex
-	fleets   map[string]fleet.Fleet
-	version  uint64
-	changed  chan struct{}
-	health   fleet.Health
-	problems []string
-	hosts    []fleet.HostStatus
-	nodes    []fleet.NodeStatus
-	events   []fleet.Event
+	mu        sync.Mutex
+	fleets    map[string]fleet.Fleet
+	version   uint64
+	changed   chan struct{}
+	health    fleet.Health
+	problems  []string
+	hosts     []fleet.HostStatus
+	nodes     []fleet.NodeStatus
+	events    []fleet.Event
+	traffic   chart.Traffic
+	processes []fleet.Process
 	// deeds has what Record was given, unless it fails with unrecorded.
 	deeds      []string
 	unrecorded error
@@ -228,7 +231,7 @@ func (c fakeController) Status(ctx context.Context, name string, known uint64) (
 	s := fleet.Status{
 		Name: name, Seen: f.Seen(), Health: cmp.Or(c.health, fleet.Healthy), Problems: c.problems, Version: c.version, Release: newest, Phase: fleet.RollingOut, Done: f.Progress.Reached(newest),
 		AwaitsPromotion: f.Seen().Stage != 0 && f.Promoted <= f.Progress.Rollout.Passed,
-		Verdict:         f.Progress.Verdict(newest), Deleting: f.Deleted, Asleep: f.Parent != "",
+		Verdict:         f.Progress.Verdict(newest), Paused: f.Paused, Deleting: f.Deleted, Asleep: f.Parent != "",
 	}
 	if f.Parent == "" {
 		s.NodeList, s.Nodes = c.nodes, len(c.nodes)
@@ -238,7 +241,7 @@ func (c fakeController) Status(ctx context.Context, name string, known uint64) (
 	}
 	if s.Done {
 		s.Phase = fleet.Ready
-	} else if f.Paused || s.Verdict != "" {
+	} else if f.Paused || s.Verdict != "" || s.AwaitsPromotion {
 		s.Phase = fleet.Paused
 	}
 	return s, nil
@@ -264,7 +267,17 @@ func (c fakeController) Time() clock.Reading {
 	return clock.Reading{At: time.Now().Add(time.Duration(c.ahead.Load()))}
 }
 
-func (fakeController) Processes(context.Context) ([]fleet.Process, error) { return nil, nil }
+func (c fakeController) Processes(context.Context) ([]fleet.Process, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.processes), nil
+}
+
+func (c fakeController) Traffic(string) (chart.Traffic, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.traffic, nil
+}
 
 func (c fakeController) Hosts() ([]fleet.HostStatus, error) {
 	c.mu.Lock()

@@ -128,6 +128,7 @@ func (s *server) masked(found LogsFound, f fleet.Fleet, sources []LogSource) Log
 	mask := s.vault.Mask(f)
 	for i, e := range found.Entries {
 		found.Entries[i].Line = mask.Replace(e.Line)
+		found.Entries[i].Explain()
 	}
 	return found
 }

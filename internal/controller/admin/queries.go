@@ -81,6 +81,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 		list = append(list, Summary{
 			Name: f.Name, Release: status.Release, Phase: status.Phase, Reason: status.Reason, Nodes: status.Nodes, Cells: status.Cells,
 			Health: status.Health, Problems: status.Problems,
+			Verdict: status.Verdict, Paused: status.Paused, AwaitsPromotion: status.AwaitsPromotion, AwaitsAcceptance: status.AwaitsAcceptance,
 			Previews: previews[f.Name], Asleep: status.Asleep, Deleting: f.Deleted, Created: f.Created, Expires: f.Expires,
 		})
 	}

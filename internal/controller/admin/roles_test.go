@@ -26,7 +26,7 @@ var leastRole = map[string]Role{
 	string(Accept):   Deployer,
 	string(Withdraw): Deployer, string(PreviewEnv): Deployer, string(PreviewSecrets): Deployer,
 	string(Env): Deployer, string(Secrets): Deployer, string(LogSources): Deployer, logsPath: Deployer,
-	string(SearchLogs):     Deployer,
+	string(SearchLogs): Deployer, string(Traffic): Viewer, string(LocateCell): Viewer,
 	string(BeginMigration): Deployer, string(CancelMigration): Deployer,
 	string(HasProgram): Deployer, uploadPath + "{digest}": Deployer,
 

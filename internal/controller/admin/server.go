@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/chart"
 	"sluice.dev/sluice/internal/controller/dashboard"
 	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -43,6 +44,7 @@ type Controller interface {
 	// Record returns once the event is in the store. One that repeats an earlier event's Call is not added again.
 	Record(ctx context.Context, name string, e fleet.Event) error
 	Processes(ctx context.Context) ([]fleet.Process, error)
+	Traffic(name string) (chart.Traffic, error)
 	// Time is the cluster's.
 	Time() clock.Reading
 	Hosts() ([]fleet.HostStatus, error)
@@ -116,6 +118,7 @@ func newServer(c Config) *server {
 	s.mountMigration()
 	s.mountBackup()
 	s.mountLogs()
+	s.mountLookups()
 	s.mountTokens()
 	s.mountSessions()
 	return s

@@ -51,6 +51,22 @@ type Entry struct {
 	Release int    `json:"release,omitempty"`
 	Gateway string `json:"gateway,omitempty"`
 	Line    string `json:"line"`
+	// These are the line's parts, once Explain has set them.
+	Level   string            `json:"level,omitempty"`
+	Message string            `json:"message,omitempty"`
+	Fields  map[string]string `json:"fields,omitempty"`
+}
+
+// Explain takes the entry's line apart.
+func (e *Entry) Explain() {
+	line := Parse(e.Line)
+	if e.Message = line.Message; line.Time.IsZero() {
+		return
+	}
+	e.Level, e.Fields = line.Level.String(), map[string]string{}
+	for _, field := range slices.Backward(line.Fields) {
+		e.Fields[field.Key] = field.Value.String()
+	}
 }
 
 // A search returns at most MostLines entries, whose lines add up to at most MostBytes.

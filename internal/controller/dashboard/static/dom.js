@@ -9,6 +9,13 @@ export function h(tag, attributes, ...children) {
   return element;
 }
 
+export function svg(name, attributes, children = []) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", name);
+  for (const [key, value] of Object.entries(attributes)) element.setAttribute(key, value);
+  element.append(...children);
+  return element;
+}
+
 // fill leaves an unchanged part alone, which keeps its selection. In a changed one, the focus stays on the same data-key.
 export function fill(parent, content) {
   if (content.isEqualNode(parent.firstChild)) return;

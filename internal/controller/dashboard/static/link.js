@@ -25,6 +25,7 @@ export const onwardFragment = () => `${link()}&${new URLSearchParams({ orders: s
 export const signedIn = () => link().has("token");
 export const signOut = () => sessionStorage.removeItem("link");
 export const onlyLooks = () => link().get("role") === "viewer";
+export const isAdmin = () => link().get("role") === "admin";
 
 export function fleetURL(name) {
   const pattern = link().get("fleets") ?? "";

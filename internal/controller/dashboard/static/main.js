@@ -1,8 +1,10 @@
 // Keeps the page in step with the admin API, and turns presses into orders.
 import { call, followLeader, moveAgain, moveTo, patience, reasonOf } from "./api.js";
 import { hold, holdPage, mean, turnOff } from "./buttons.js";
+import { charts, failures } from "./charts.js";
 import { differences } from "./differences.js";
 import { fill, h } from "./dom.js";
+import * as finder from "./finder.js";
 import { fleetURL, onlyLooks, place, shareLink, signOut, signedIn, takeLink } from "./link.js";
 import * as notices from "./notices.js";
 import * as orders from "./orders.js";
@@ -11,6 +13,7 @@ import * as rollout from "./rollout.js";
 import * as view from "./view.js";
 
 const refreshMillis = 700;
+const trafficMillis = 2000;
 const doneShownMillis = 15000;
 const keptEvents = 100;
 const signIn = "Run sluice dashboard, and open the link that it prints.";
@@ -27,6 +30,9 @@ let refreshes = 0;
 let chosenNode = "";
 // leftWrites counts the cells that have writes of the releases that were rolled back.
 let leftWrites = {};
+// plotted has the traffic, and search the last search, of the fleet that has their id.
+let plotted = {};
+let search = {};
 
 const chosenFleet = () => place().get("fleet") ?? "";
 const latestOrder = () => orders.all().find((order) => order.body.fleet === shown?.name);
@@ -46,10 +52,14 @@ function drawNotices() {
 }
 
 function drawFleet() {
-  const { name, status, history, paused, previews, events } = shown;
+  const { name, id, status, history, paused, previews, events } = shown;
+  const traffic = plotted.id === id ? plotted.traffic : null;
   const parts = {
     title: view.title(status, paused, fleetURL(name)),
-    health: view.health(status),
+    health: view.health(status, failures(traffic)),
+    "slow-hosts": view.slowHosts(cluster.hosts, status.nodeList),
+    traffic: charts(traffic, Number($("traffic-span").value), history),
+    found: finder.result(search.id === id ? search.found : null, cluster.hosts, $("errors-only").checked),
     verdict: rollout.verdict(name, history, status.advice),
     differences: differences(status),
     "left-writes": restores.leftWrites(shown, leftWrites.about === countOccasion() ? leftWrites.cells : undefined),
@@ -64,8 +74,8 @@ function drawFleet() {
     previews: view.previews(previews, $("preview-filter").value, fleetURL),
     events: view.events(events),
   };
-  for (const [id, content] of Object.entries(parts)) fill($(id), content);
-  $("previews-section").hidden = name.includes(".");
+  for (const [part, content] of Object.entries(parts)) fill($(part), content);
+  $("traffic-section").hidden = $("previews-section").hidden = name.includes(".");
   $("rehearsal-section").hidden = !status.rehearsal;
 }
 
@@ -137,6 +147,30 @@ async function countLeftWrites() {
   counting.cells = plan?.cells;
 }
 
+async function loadTraffic() {
+  const { name, id } = shown;
+  if (plotted.id !== id) plotted = { id, due: 0 };
+  const own = plotted;
+  if (performance.now() < own.due) return;
+  own.due = Infinity;
+  own.traffic = await call("traffic", { fleet: name }).catch(() => own.traffic); // The next refresh says that the page is out of date.
+  own.due = performance.now() + trafficMillis;
+  draw();
+}
+
+async function find() {
+  const own = { id: shown.id, found: { pending: true } };
+  search = own;
+  draw();
+  own.found = await finder.find(shown, $("find-cell").value, $("find-request").value.trim());
+  draw();
+}
+
+async function inspect({ found }) {
+  found.details = await finder.inspect(shown, found.cell);
+  draw();
+}
+
 // goStale says that the page is out of date, until it no longer is, and looks for a controller that answers.
 async function goStale(why) {
   trouble = { text: `What you see is out of date: ${why}`, stale: true, controllers: trouble?.controllers };
@@ -188,6 +222,7 @@ async function refresh() {
     trouble = null;
     draw();
     countLeftWrites();
+    loadTraffic();
   } else if (cluster.fleets.length > 0) {
     history.replaceState(null, "", `#${new URLSearchParams({ fleet: cluster.fleets[0].name })}`);
     return refresh();
@@ -268,7 +303,18 @@ $("resume").onclick = () => {
   else order(page, "resume", words);
 };
 $("rollback").onclick = () => rollBack(shown, false);
-$("preview-filter").oninput = draw;
+for (const id of ["preview-filter", "traffic-span", "errors-only"]) $(id).oninput = draw;
+$("find").onsubmit = (event) => {
+  event.preventDefault();
+  find();
+};
+$("found").onclick = ({ target: { dataset } }) => {
+  if ("inspect" in dataset) inspect(search);
+  if (!dataset.request) return;
+  $("find-cell").value = "";
+  $("find-request").value = dataset.request;
+  find();
+};
 $("notice").onclick = ({ target: { dataset } }) => {
   if (dataset.controller) moveTo(dataset.controller);
   if (dataset.dismiss) dismiss(dataset.dismiss);

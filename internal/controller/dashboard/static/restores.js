@@ -21,7 +21,9 @@ export function leftWrites(page, cells) {
   const banner = (title, ...advice) => h("section.banner.Paused", null, h("b", null, title), h("p", null, advice));
   if (!restoreFlags) return banner(`The rollback undoes no writes of ${whose}`, "This fleet keeps no history, so only a backup has the cells as they were.");
   if (!cells) return banner(`The rollback undoes no writes of ${whose}`, "To count the cells that still have any: ", command(`${restore} --dry-run`));
-  return banner(`The writes of ${whose} remain in ${underWay ? "at least " : ""}${plural(cells, "cell")}`, "A rollback undoes no writes. To make the cells as they were: ", command(restore));
+  return banner(`The writes of ${whose} remain in ${underWay ? "at least " : ""}${plural(cells, "cell")}`,
+    `A rollback undoes no writes. A restore takes those cells back to before release ${first}, so they also lose all that users have written to them since. `,
+    "To see what would be lost: ", command(`${restore} --dry-run`), " To restore them: ", command(restore));
 }
 
 const phases = {

@@ -1,18 +1,27 @@
 // Pure functions from the API's answers to the elements that describe fleets, hosts, nodes and previews.
-import { badge, clock, colourOf, count, date, empty, h, percent, plural, words } from "./dom.js";
+import { badge, capital, clock, colourOf, count, date, empty, h, percent, plural, words } from "./dom.js";
 import { reason as reasonOf } from "./rollout.js";
 
 const link = (name) => ({ href: `#fleet=${encodeURIComponent(name)}`, "data-key": name });
 
+// The phase Paused has several causes. Only an operator's pause is called that here.
 function stateOf(fleet) {
   if (fleet.deleting) return "Deleting";
-  return fleet.asleep ? "Asleep" : fleet.phase;
+  if (fleet.asleep) return "Asleep";
+  if (!fleet.release) return "NotDeployed";
+  if (fleet.phase !== "Paused") return fleet.phase;
+  if (fleet.verdict) return "RolloutStopped";
+  if (fleet.paused) return "Paused";
+  if (fleet.awaitsAcceptance) return "AwaitsAcceptance";
+  return fleet.awaitsPromotion ? "AwaitsPromotion" : "Waiting";
 }
 
 // A dot shows trouble with health before the phase. The words beside it say which.
 const unwell = (fleet) => fleet.health !== "Healthy" && !fleet.asleep && !fleet.deleting;
 const dot = (fleet) => h(`i.dot.${unwell(fleet) ? fleet.health : stateOf(fleet)}`);
-const healthWords = (fleet) => (fleet.health === "Unknown" ? "Health unknown" : fleet.health);
+// A fleet that is not meant to have nodes has nothing wrong with it, but serves nobody.
+const healthOf = (fleet) => (fleet.health === "Healthy" && (!fleet.release || fleet.asleep || fleet.deleting) ? "NotServing" : fleet.health);
+const healthWords = (fleet) => (fleet.health === "Unknown" ? "Health unknown" : words(healthOf(fleet)));
 
 export function fleetList(fleets, selected) {
   if (fleets.length === 0) return empty("None yet.");
@@ -20,7 +29,7 @@ export function fleetList(fleets, selected) {
     h(`a.${f.name === selected ? "selected" : ""}`, link(f.name),
       dot(f), h("b", null, f.name),
       h("small", null, `${healthWords(f)} · ${words(stateOf(f))}`),
-      h("small", null, `release ${f.release} · ${plural(f.nodes, "node")}`))));
+      h("small", null, `${f.release ? `release ${f.release}` : "no release"} · ${plural(f.nodes, "node")}`))));
 }
 
 export function hostList(hosts) {
@@ -43,9 +52,17 @@ export function title(status, paused, url) {
 
 const address = (url) => h("a.address", { href: url, rel: "noreferrer", target: "_blank", "data-key": url }, url);
 
-export function health(status) {
-  return h(`section.banner.${status.health}`, null,
-    h("b", null, healthWords(status)), status.problems.length > 0 && h("ul", null, status.problems.map((problem) => h("li", null, problem))));
+export function slowHosts(hosts, nodeList) {
+  return h("div", null, hosts.filter((host) => host.slow).map((host) =>
+    h("section.banner.Paused", null, h("b", null, `${host.name} is slow (${host.slow})`),
+      h("span.muted", null, ` · it has ${plural(nodeList.filter((node) => node.host === host.name).length, "node")} of this fleet`),
+      h("p", null, capital(host.slowDetail ?? "")))));
+}
+
+export function health(status, failures) {
+  return h(`section.banner.${healthOf(status)}`, null,
+    h("b", null, healthWords(status), !!failures && healthOf(status) === "Healthy" && " overall"), !!failures && h("span", null, ` · ${failures}`),
+    status.problems.length > 0 && h("ul", null, status.problems.map((problem) => h("li", null, problem))));
 }
 
 export function summary(status, history) {

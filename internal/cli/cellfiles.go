@@ -23,18 +23,9 @@ func exportCell(ctx context.Context, s session, cell admin.CellRef, path string,
 		}
 		return s.Export(ctx, cell, s.cmd.OutOrStdout())
 	}
-	switch old, err := os.Lstat(path); {
-	case err == nil && !old.Mode().IsRegular():
-		return badInput("%s exists, and is not a regular file", path)
-	case err == nil && !overwrite:
-		return badInput("%s exists: --force overwrites it", path)
-	}
-	if journal, ok := journalOf(path); ok {
-		return badInput("%s belongs to another database, and SQLite would apply it to the export: remove it, or name another file", journal)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".sluice-export-*")
+	file, err := beginDatabaseFile(path, overwrite)
 	if err != nil {
-		return badInput("cannot write %s: %w", path, errors.Unwrap(err))
+		return err
 	}
 	defer os.Remove(file.Name())
 	if err := errors.Join(s.Export(ctx, cell, file), file.Sync(), file.Close()); err != nil {
@@ -50,17 +41,9 @@ func exportCell(ctx context.Context, s session, cell admin.CellRef, path string,
 }
 
 func importCell(ctx context.Context, s session, cell admin.CellRef, path string, options admin.ImportOptions) error {
-	// SQLite keeps a journal beside the file itself, not beside a link to it.
-	path, err := filepath.EvalSymlinks(path)
+	path, info, err := wholeDatabase(path)
 	if err != nil {
-		return badInput("%w", err)
-	}
-	if journal, ok := journalOf(path); ok {
-		return badInput("part of the database may be in %s: import a copy made with `sqlite3 %s \"VACUUM INTO 'copy.db'\"`", journal, path)
-	}
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return badInput("%s is not a regular file", path)
+		return err
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -91,4 +74,39 @@ func journalOf(path string) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// beginDatabaseFile returns a temporary file beside path, if a new database may take that name.
+func beginDatabaseFile(path string, overwrite bool) (*os.File, error) {
+	switch old, err := os.Lstat(path); {
+	case err == nil && !old.Mode().IsRegular():
+		return nil, badInput("%s exists, and is not a regular file", path)
+	case err == nil && !overwrite:
+		return nil, badInput("%s exists: --force overwrites it", path)
+	}
+	if journal, ok := journalOf(path); ok {
+		return nil, badInput("%s belongs to another database, and SQLite would apply it to the export: remove it, or name another file", journal)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".sluice-export-*")
+	if err != nil {
+		return nil, badInput("cannot write %s: %w", path, errors.Unwrap(err))
+	}
+	return file, nil
+}
+
+// wholeDatabase follows links to a file, and refuses one that may lack part of its database.
+func wholeDatabase(path string) (string, os.FileInfo, error) {
+	// SQLite keeps a journal beside the file itself, not beside a link to it.
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", nil, badInput("%w", err)
+	}
+	if journal, ok := journalOf(path); ok {
+		return "", nil, badInput("part of the database may be in %s: import a copy made with `sqlite3 %s \"VACUUM INTO 'copy.db'\"`", journal, path)
+	}
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return "", nil, badInput("%s is not a regular file", path)
+	}
+	return path, info, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -142,31 +143,40 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
 	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf}.Query()
-	query.Set("fleet", t.ref.Fleet)
-	query.Set("id", t.pin.ID)
-	query.Set("range", strconv.FormatUint(uint64(span), 10))
-	query.Set(callParameter, t.call)
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
-		body, w := io.Pipe()
-		filled := make(chan error, 1)
-		go func() {
-			err := fill(w)
-			w.CloseWithError(err)
-			filled <- err
-		}()
-		sent := &countedReader{Reader: body}
-		err := t.client.post(ctx, addr, writeRangePath+"?"+query.Encode(), sent)
-		body.Close()
-		if own := <-filled; own != nil && !errors.Is(own, io.ErrClosedPipe) {
-			return final{own}
+		answer, err := t.upload(ctx, addr, writeRangePath, query, span, &progress, fill)
+		if err != nil {
+			return err
 		}
-		return progress.mark(sent.bytes.Load(), err)
+		return answer.Close()
 	})
 	if refusalStatus(err) == http.StatusPreconditionFailed {
 		return ErrLoadOver
 	}
 	return asSplit(err)
+}
+
+// upload makes one attempt at sending what fill writes to a range's holder, and returns the answer. It adds to the query.
+func (t Transfer) upload(ctx context.Context, addr, path string, query url.Values, span keyspace.Range, progress *headway, fill func(io.Writer) error) (io.ReadCloser, error) {
+	query.Set("fleet", t.ref.Fleet)
+	query.Set("id", t.pin.ID)
+	query.Set("range", strconv.FormatUint(uint64(span), 10))
+	query.Set(callParameter, t.call)
+	body, w := io.Pipe()
+	filled := make(chan error, 1)
+	go func() {
+		err := fill(w)
+		w.CloseWithError(err)
+		filled <- err
+	}()
+	sent := &countedReader{Reader: body}
+	answer, err := t.client.rpc.Stream(ctx, addr, path+"?"+query.Encode(), sent)
+	body.Close()
+	if own := <-filled; err != nil && own != nil && !errors.Is(own, io.ErrClosedPipe) {
+		return nil, final{own}
+	}
+	return answer, progress.mark(sent.bytes.Load(), err)
 }
 
 func asSplit(err error) error {
@@ -209,7 +219,7 @@ func (s *server) mountBackup() {
 // transferClient refuses a preview, whose node may send anything at any length.
 func (s *server) transferClient(ctx context.Context, name string, pin Pin) (*rpc.Client, error) {
 	if f, err := s.Controller.Fleet(name); err == nil && f.Parent != "" {
-		return nil, invalid("a preview has no backups: export or import its cells")
+		return nil, invalid("a preview has no backups, and takes no command for all its cells: query, export or import them one at a time")
 	}
 	client, err := s.nodeClient(ctx, name)
 	if err != nil {
@@ -264,6 +274,9 @@ func (s *server) restoreMark(ctx context.Context, r Ref) (fleet.RestoreMark, err
 
 // atRange calls a range's holder, for as long as that is what the node is.
 func (s *server) atRange(ctx context.Context, name string, pin Pin, span keyspace.Range, call func(context.Context, cellops.Node) error) error {
+	if !span.Valid() {
+		return invalid("there is no range %s", span)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client, err := s.transferClient(ctx, name, pin)
@@ -274,9 +287,11 @@ func (s *server) atRange(ctx context.Context, name string, pin Pin, span keyspac
 	if err != nil {
 		return err
 	}
-	holder, held := holders[span]
+	whole, holder, held := keyspace.Lookup(holders, span.First(), span.Depth())
 	if !held {
 		return &rpc.Error{Status: http.StatusGone, Message: sweep.ErrSplit.Error()}
+	} else if whole != span {
+		return tryAgain("this leader has yet to hear that the range was split")
 	}
 	ctx, stop := s.whileHolds(ctx, name, holder, span)
 	defer stop()

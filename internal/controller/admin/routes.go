@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,13 +94,21 @@ func serveStream[In about](s *server, path string, rule access, f func(context.C
 // serveUpload is serve for a request whose body is not JSON, and that has no answer. parse finds its input in the URL.
 // The body fails once it has brought no bytes for the patience.
 func serveUpload[In any](s *server, path string, rule access, patience time.Duration, parse func(*http.Request) In, f func(context.Context, In, io.Reader) error) {
+	serveExchange(s, path, rule, patience, parse, func(ctx context.Context, in In, body io.Reader, _ io.Writer) error { return f(ctx, in, body) })
+}
+
+// serveExchange is serveUpload with a short answer, which is sent once f has succeeded.
+func serveExchange[In any](s *server, path string, rule access, patience time.Duration, parse func(*http.Request) In, f func(context.Context, In, io.Reader, io.Writer) error) {
 	s.routes.add(path, rule, *new(In), func(mux *http.ServeMux) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			ctx, in := r.Context(), parse(r)
 			body := checkedBody{r.Body, http.NewResponseController(w), patience, func() error { return stillKnown(ctx) }}
-			if _, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, body) }); err != nil {
+			var answer bytes.Buffer
+			if _, err := guarded(ctx, s, rule, in, func(ctx context.Context) (None, error) { return None{}, f(ctx, in, body, &answer) }); err != nil {
 				rpc.Fail(w, err)
+				return
 			}
+			w.Write(answer.Bytes())
 		})
 	})
 }

@@ -19,6 +19,12 @@ import (
 // A job may write one of so many parts of the fleet's byte budget. The store takes each byte again in a pack, and in the history.
 const budgetParts = 4
 
+// ByteShare is how many bytes a second each of so many nodes may write for a job that writes to all cells.
+func ByteShare(f fleet.Fleet, nodes int) int64 {
+	budget, _ := f.Spec.Rollout.ByteBudget(0)
+	return max(budget/budgetParts/int64(max(nodes, 1)), 1)
+}
+
 // Facts are what a decision rests on.
 type Facts struct {
 	// Fleet has a running job.
@@ -53,8 +59,7 @@ func Decide(f Facts) Decision {
 		job.State, job.Reason = fleet.MigrationStopped, obstacle
 	case !finished.HasAll(sweep.Everywhere):
 		job.Reason = f.wait()
-		budget, _ := f.Fleet.Spec.Rollout.ByteBudget(0)
-		share := max(budget/budgetParts/int64(max(len(f.Reports), 1)), 1)
+		share := ByteShare(f.Fleet, len(f.Reports))
 		return Decision{job, &control.MigrateOrder{Job: job.Number, Paused: job.Reason != "", BytesPerSecond: share}}
 	case job.Failed > 0:
 		job.State = fleet.MigrationFailed

@@ -15,8 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"sluice.dev/sluice/internal/base/backoff"
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
@@ -38,16 +36,12 @@ const (
 	maxImageRead = 8 << 20
 	// parallelWrites is how many cells of a backup a node takes in at once, from all streams. A request waits behind no more than these.
 	parallelWrites = 32
-	// busyPatience is how long one of them waits for a node that is overloaded.
-	busyPatience = time.Minute
 	// printPrefix sets apart the prints of files that keep their mail, so that no backup takes over a copy which lacks it.
 	printPrefix = "with mail"
 )
 
 // errNoSuchLoad has the stream sent again, since only the leader knows whether the load has ended or the node has yet to hear of it.
 var errNoSuchLoad = command.Refuse(http.StatusMisdirectedRequest, errors.New("the node does not know this restore to be under way"))
-
-var afterBusy = backoff.Policy{First: 20 * time.Millisecond, Most: time.Second}
 
 // Server carries out a node's part in its fleet's backups, and in putting them back.
 type Server struct {
@@ -220,16 +214,8 @@ func aboutCell(cell string, err error) error {
 
 func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error)) (celldb.Spool, error) {
 	file, err := b.copier.NewSpool(ctx)
-	for i := 0; err == nil && i < p.Chunks(); i++ {
-		var chunk cellops.Chunk
-		var data []byte
-		chunk, err = next()
-		if err == nil {
-			data, err = chunk.Unpack()
-		}
-		if err == nil {
-			_, err = file.Write(data)
-		}
+	if err == nil {
+		err = p.Unpack(file, next)
 	}
 	return file, err
 }
@@ -250,14 +236,5 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 		}
 		return overwrite.UnlessEmpty(terms.Replace)(empty)
 	}
-	for tries, began := 1, time.Now(); ; tries++ {
-		err := b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection)
-		refusal, refused := errors.AsType[*rpc.Error](err)
-		if !refused || refusal.Status != http.StatusServiceUnavailable || time.Since(began) > busyPatience {
-			return err
-		}
-		if clock.Sleep(ctx, clock.System(), afterBusy.After(tries)) != nil {
-			return err
-		}
-	}
+	return command.WhileBusy(ctx, func() error { return b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection) })
 }

@@ -4,9 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"math"
-	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -17,17 +14,11 @@ import (
 // It is interrupted when ctx ends.
 func (s *Session) Query(ctx context.Context, query string, maxBytes int) (cellops.Result, error) {
 	result := cellops.Result{Rows: [][]json.RawMessage{}}
-	err := s.asOperator(ctx, query, func(statement *sqlite3.Stmt) (err error) {
-		if !statement.ReadOnly() {
-			return errors.New("a query must not write")
-		}
-		for i := range statement.ColumnCount() {
-			result.Columns = append(result.Columns, statement.ColumnName(i))
-		}
+	columns, err := s.read(ctx, query, func(statement *sqlite3.Stmt) (err error) {
 		for statement.Step() {
-			row := make([]json.RawMessage, len(result.Columns))
+			row := make([]json.RawMessage, statement.ColumnCount())
 			for i := range row {
-				if row[i], err = json.Marshal(columnValue(statement, i)); err != nil {
+				if row[i], err = json.Marshal(cellops.Shown(typedValue(statement, i))); err != nil {
 					return err
 				}
 				maxBytes -= len(row[i]) + 1
@@ -39,28 +30,8 @@ func (s *Session) Query(ctx context.Context, query string, maxBytes int) (cellop
 		}
 		return statement.Err()
 	})
+	result.Columns = columns
 	return result, err
-}
-
-// columnValue returns a value that JSON can carry.
-func columnValue(row *sqlite3.Stmt, i int) any {
-	switch row.ColumnType(i) {
-	case sqlite3.NULL:
-		return nil
-	case sqlite3.INTEGER:
-		return row.ColumnInt64(i)
-	case sqlite3.BLOB:
-		return fmt.Sprintf("x'%x'", row.ColumnRawBlob(i))
-	case sqlite3.FLOAT:
-		if f := row.ColumnFloat(i); !math.IsInf(f, 0) {
-			return f
-		}
-	case sqlite3.TEXT:
-		if text := row.ColumnRawText(i); !utf8.Valid(text) { // JSON would show each wrong byte as the same character.
-			return fmt.Sprintf("CAST(x'%x' AS TEXT)", text)
-		}
-	}
-	return row.ColumnText(i)
 }
 
 // CountRows lists the app's tables.

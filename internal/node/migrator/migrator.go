@@ -12,6 +12,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/hold"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/redact"
@@ -163,7 +164,7 @@ func (j *migrationJob) list() (pending []listedCell) {
 
 // migrateAll tries each cell once, and counts those that need not be tried again.
 func (j *migrationJob) migrateAll(cells []listedCell) (settled int) {
-	pace := newMigrationPace(j.migrator.kernel.Scheduler.Gate)
+	pace := command.NewPace(j.migrator.kernel.Scheduler.Gate)
 	for _, cell := range cells {
 		order := j.order.Load()
 		if order.Paused || j.ctx.Err() != nil {
@@ -174,7 +175,7 @@ func (j *migrationJob) migrateAll(cells []listedCell) (settled int) {
 			settled++
 			j.note(cell.name, err)
 		}
-		pace.after(j.ctx, written, proof, order.BytesPerSecond)
+		pace.After(j.ctx, written, proof, order.BytesPerSecond)
 	}
 	return settled
 }
@@ -214,8 +215,7 @@ var errRestoreHolds = errors.New("a restore holds the cell")
 
 // isPassing reports whether an error says nothing about the cell, which is then tried again.
 func isPassing(err error) bool {
-	passing := []error{errRestoreHolds, sched.ErrOverloaded, sched.ErrCellBusy, sched.ErrExpired, kernel.ErrSlowStore, engine.ErrOverloaded, context.Canceled}
-	return kernel.IsMoved(err) || slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
+	return errors.Is(err, errRestoreHolds) || command.IsPassing(err)
 }
 
 // migrateCell applies the migrations that a cell lacks, and runs none of the app's other code. It counts as no request.

@@ -8,11 +8,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"sluice.dev/sluice/internal/node/celldb"
-	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/overwrite"
-	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
@@ -47,27 +44,15 @@ func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
 	size, err := io.Copy(spool, io.LimitReader(r.Body, limit+1))
 	switch {
 	case errors.As(err, new(*fs.PathError)):
-		return importRefusal(err)
+		return overwrite.ImportRefusal(err)
 	case err != nil:
 		return err
 	case size > limit:
 		return command.Refuse(http.StatusRequestEntityTooLarge, fmt.Errorf("the file is over this fleet's limits.cell of %d bytes", limit))
 	}
-	size, wake, err := cellfile.Import(ctx, op.kernel.Pool, spool, size, celldb.ImportRules{Migrations: op.kernel.App.Migrations, Had: terms.Migrations, Force: terms.Force})
+	o, err := overwrite.Imported(ctx, op.kernel, terms, spool, size)
 	if err != nil {
-		return importRefusal(err)
+		return err
 	}
-	o := overwrite.Content{File: io.NewSectionReader(spool, 0, size), Wake: wake, Key: terms.Key, MayRepeat: terms.MayRepeat, Receipt: reply.Overwritten}
 	return op.overwriter.Transact(ctx, op.kernel, sched.Request, terms.Cell, o, overwrite.UnlessEmpty(terms.Replace))
-}
-
-// importRefusal tells a failure of the node's disk from a fault of the file.
-func importRefusal(err error) error {
-	switch {
-	case errors.As(err, new(*fs.PathError)):
-		return command.Refuse(http.StatusInsufficientStorage, fmt.Errorf("the node's disk cannot take the file: %w", err))
-	case errors.Is(err, celldb.ErrUnfit):
-		return command.Refuse(http.StatusBadRequest, fmt.Errorf("%w; --force imports it all the same", err))
-	}
-	return command.Refuse(http.StatusBadRequest, err)
 }

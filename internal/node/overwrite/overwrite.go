@@ -75,6 +75,8 @@ type Content struct {
 	Key       string
 	MayRepeat bool
 	Receipt   []byte
+	// Mark, unless zero, is given to the cell. One that has it already is left as it is.
+	Mark cellops.Mark
 	// OfLoad is as in cellops.WriteTerms.
 	OfLoad bool
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
@@ -98,7 +100,12 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 		return false
 	}
 	receipt, _ := c.Recall(o.keyName()) // A damaged cell has none. Any other failure ends the transaction.
-	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key)
+	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key) || o.Mark != cellops.Mark{} && hasMark(c, o.Mark)
+}
+
+func hasMark(c *kernel.Call, mark cellops.Mark) bool {
+	has, _ := answerdb.Of(c.DB).HasMark(mark) // As in hasTakenEffect.
+	return has
 }
 
 func loadName(key string) []byte { return []byte(reply.OverwritingPrefix + "load " + key) }
@@ -119,7 +126,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if o.BackupAge != 0 || o.Restore != 0 {
 		b.Mail = maildb.Correspondence{}
 	}
-	b.Restore = cmp.Or(o.Restore, b.Restore)
+	b.Restore, b.Mark = cmp.Or(o.Restore, b.Restore), o.Mark
 	if o.OfLoad {
 		b.Load = loadName(o.Key)
 	}

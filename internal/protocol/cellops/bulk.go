@@ -79,6 +79,24 @@ type Parcel struct {
 // Chunks counts those that follow the parcel.
 func (p Parcel) Chunks() int { return int((p.Bytes + ChunkBytes - 1) / ChunkBytes) }
 
+// Unpack writes the parcel's file to w, from the chunks that next returns.
+func (p Parcel) Unpack(w io.Writer, next func() (Chunk, error)) error {
+	for range p.Chunks() {
+		chunk, err := next()
+		if err != nil {
+			return err
+		}
+		data, err := chunk.Unpack()
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Chunk is a piece of a file. Packed is empty if the same piece was known.
 type Chunk struct {
 	Sum    Sum

@@ -41,7 +41,7 @@ func Import(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64, 
 
 // Shed makes a copy of a cell's file fit for a backup, and returns its new size.
 func Shed(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (int64, error) {
-	return p.Shed(ctx, file, size, maildb.TableNames, func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
+	return p.Shed(ctx, file, size, append([]string{answerdb.MarksTable}, maildb.TableNames...), func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
 }
 
 // MailState sums up the mail of a cell's file. It reads only the header of one that has never had to do with mail.

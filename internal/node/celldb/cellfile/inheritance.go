@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
+	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
 // Inheritance is what a cell's next content must know of its last.
@@ -16,6 +17,8 @@ type Inheritance struct {
 	Mail maildb.Correspondence
 	// Purges has the IDs of those that are to mark the cell.
 	Purges []string
+	// Mark, unless zero, is that of the file.
+	Mark cellops.Mark
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
@@ -28,6 +31,11 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 	return p.Amended(ctx, file, func(s *celldb.Session) error {
 		if err := answerdb.Of(s).Inherit(b.Bequest, now); err != nil {
 			return err
+		}
+		if b.Mark != (cellops.Mark{}) {
+			if err := answerdb.Of(s).AddMark(b.Mark); err != nil {
+				return err
+			}
 		}
 		if err := maildb.InboxOf(s).Inherit(b.Mail, p.Calendar.Now()); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package migrator
+package command
 
 import (
 	"math"
@@ -40,7 +40,7 @@ func (b backfill) run() (took time.Duration, peak float64) {
 			}
 			// A queue's waits grow without bound as its use nears 1. A round often waits for an append that is under way, and then for its own.
 			appends := b.latency.LatencyOf(store.Put, roundBytes, random.Float64()).Seconds() * (1 + random.Float64())
-			round := migrationRound{rested: n.rested, work: 10 * time.Millisecond, bytes: roundBytes}
+			round := paceRound{rested: n.rested, work: 10 * time.Millisecond, bytes: roundBytes}
 			round.saving = time.Duration(appends / max(1-math.Pow(use, 4), 0.02) * float64(time.Second))
 			n.share = n.share.after(round)
 			n.rested = round.rest(n.share.of(budget))

@@ -1,4 +1,4 @@
-package migrator
+package command
 
 import (
 	"cmp"
@@ -12,23 +12,23 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 )
 
-// A node migrates idle cells in rounds: it works, waits until that is saved, and rests. journal/fleet-migrate.md works these numbers out.
+// A node migrates or mails all of its cells in rounds: it works, waits until that is saved, and rests. journal/fleet-migrate.md works these numbers out.
 const (
 	// A round's work ends after roundWork, or once it has written roundBytes. So that much is all that a user's write can queue behind.
 	roundWork  = 20 * time.Millisecond
 	roundBytes = 128 << 10
 	// A round lasts calmStretch times as long as its work, or busyStretch times if requests need the processor.
 	calmStretch, busyStretch = 4, 20
-	// mostMigratedBytes a second leave the node's checkpoints time for what its users write.
-	mostMigratedBytes = 8 << 20
+	// mostPacedBytes a second leave the node's checkpoints time for what its users write.
+	mostPacedBytes = 8 << 20
 	// A store that takes longer than slowSaving is given twice the excess to recover.
 	slowSaving = 150 * time.Millisecond
 	// longestRest keeps one large cell, or one outage of the store, from holding up the rest for minutes.
 	longestRest = 30 * time.Second
 )
 
-// migrationRound is what a round has cost.
-type migrationRound struct {
+// paceRound is what a round has cost.
+type paceRound struct {
 	// rested is for how long the node rested before it.
 	rested, work, saving time.Duration
 	bytes                int64
@@ -37,12 +37,12 @@ type migrationRound struct {
 }
 
 // rest returns how long to wait before the next round.
-func (r migrationRound) rest(bytesPerSecond int64) time.Duration {
+func (r paceRound) rest(bytesPerSecond int64) time.Duration {
 	forProcessor := calmStretch * r.work
 	if r.busy {
 		forProcessor = busyStretch * r.work
 	}
-	forBytes := time.Duration(float64(r.bytes) / float64(min(max(bytesPerSecond, 1), mostMigratedBytes)) * float64(time.Second))
+	forBytes := time.Duration(float64(r.bytes) / float64(min(max(bytesPerSecond, 1), mostPacedBytes)) * float64(time.Second))
 	forStore := 2 * max(r.saving-slowSaving, 0)
 	return min(max(max(forProcessor, forBytes)-r.work-r.saving, forStore), longestRest)
 }
@@ -75,11 +75,11 @@ const (
 // of returns the bytes a second that the node may write, given its budget. The part is of what it could
 // otherwise write, or halving a large budget would change nothing.
 func (s storeShare) of(budget int64) int64 {
-	return int64(s.part * float64(min(budget, mostMigratedBytes)))
+	return int64(s.part * float64(min(budget, mostPacedBytes)))
 }
 
 // after returns the share that follows a round.
-func (s storeShare) after(r migrationRound) storeShare {
+func (s storeShare) after(r paceRound) storeShare {
 	if !s.strained {
 		s.part = min(s.part+partPerSecond*min(r.rested+r.work+r.saving, time.Second).Seconds(), 1)
 	}
@@ -98,23 +98,33 @@ func (s storeShare) after(r migrationRound) storeShare {
 	return s
 }
 
-// migrationPace measures rounds, and sleeps between them.
-type migrationPace struct {
+// Pace measures the rounds of a job that writes to many cells, and sleeps between them. It is for one caller at a time.
+type Pace struct {
 	*sched.Pressure
 	share storeShare
 	// These are of the round that is under way.
 	rested time.Duration
 	began  time.Time
-	bytes  int64
-	proofs []engine.Proof
+	// suspended is when the job last stopped for want of cells.
+	suspended time.Time
+	bytes     int64
+	proofs    []engine.Proof
 }
 
-func newMigrationPace(g *sched.Gate) *migrationPace {
-	return &migrationPace{Pressure: sched.NewPressure(g), share: storeShare{part: firstPart}, began: time.Now()}
+// NewPace begins the first round.
+func NewPace(g *sched.Gate) *Pace {
+	now := time.Now()
+	return &Pace{Pressure: sched.NewPressure(g), share: storeShare{part: firstPart}, began: now, suspended: now}
 }
 
-// after is called after each cell. The proof is nil if the cell has failed.
-func (p *migrationPace) after(ctx context.Context, written int64, proof engine.Proof, bytesPerSecond int64) {
+// Suspend keeps the time until Resume from counting as work.
+func (p *Pace) Suspend() { p.suspended = time.Now() }
+
+// Resume follows Suspend or NewPace.
+func (p *Pace) Resume() { p.began = p.began.Add(time.Since(p.suspended)) }
+
+// After is called after each cell. The proof is nil if the cell has failed.
+func (p *Pace) After(ctx context.Context, written int64, proof engine.Proof, bytesPerSecond int64) {
 	p.bytes += written
 	if proof != nil {
 		p.proofs = append(p.proofs, proof)
@@ -127,7 +137,7 @@ func (p *migrationPace) after(ctx context.Context, written int64, proof engine.P
 	for _, proof := range p.proofs {
 		_ = proof.Wait(ctx) // A commit that is lost shows in the next holder's listing.
 	}
-	round := migrationRound{rested: p.rested, work: work, saving: time.Since(p.began) - work, bytes: p.bytes, busy: p.IsBusy()}
+	round := paceRound{rested: p.rested, work: work, saving: time.Since(p.began) - work, bytes: p.bytes, busy: p.IsBusy()}
 	if len(p.proofs) > 0 && p.bytes > 0 {
 		p.share = p.share.after(round)
 	}

@@ -1,4 +1,4 @@
-package operator
+package overwrite
 
 import (
 	"errors"
@@ -17,7 +17,7 @@ func TestAFullDiskIsNoFaultOfAnImportedFile(t *testing.T) {
 		celldb.ErrUnfit:               http.StatusBadRequest,
 		errors.New("it is no SQLite"): http.StatusBadRequest,
 	} {
-		if refusal, ok := errors.AsType[*rpc.Error](importRefusal(err)); !ok || refusal.Status != want {
+		if refusal, ok := errors.AsType[*rpc.Error](ImportRefusal(err)); !ok || refusal.Status != want {
 			t.Errorf("%v is refused as %+v, want status %d", err, refusal, want)
 		}
 	}

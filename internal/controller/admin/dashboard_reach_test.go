@@ -101,7 +101,7 @@ func (w *world) crowd() {
 			}
 			s.Rehearsal = &fleet.Rehearsal{
 				Cells:  fleet.Trials{Tried: 16700},
-				Routes: []fleet.RouteTrials{{Route: "GET /docs/{id}", Trials: fleet.Trials{Tried: 900, Differed: 3}}},
+				Routes: []fleet.RouteTrials{{Route: "GET /docs/{id}", Trials: fleet.Trials{Tried: 900}}},
 			}
 			s.Conditions = []fleet.Condition{{Name: "watch_over", Met: true}, {Name: "release_healthy", Detail: busyVerdict}}
 		}
@@ -115,7 +115,7 @@ func TestTheDashboardDescribesARollout(t *testing.T) {
 	b.AwaitText("#stops", "Stage at 50%")
 	b.AwaitText("#stops li:last-child", "for 1 h, needs promotion")
 	b.AwaitText("#stops [aria-current]", "up to 2%")
-	b.AwaitText("#rehearsal", "GET /docs/{id}\t900\t0\t0\t3")
+	b.AwaitText("#rehearsal", "GET /docs/{id}\t900\t0\t0")
 	b.AwaitText("#verdict p", `POST /docs/{id}/edits failed, against 0.0% before; in cells "alice", "bob"`)
 	b.AwaitText("#verdict pre", "no such column: <b>rev</b>")
 

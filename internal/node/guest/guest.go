@@ -48,6 +48,11 @@ type guest struct {
 	// held and paused are as in sighting. threadCPU is the thread's at the last look.
 	held, threadCPU time.Duration
 	paused          bool
+	// interrupted is when the guest was first told to stop some code, and heldAtInterrupt what held was at the first time in this spell.
+	interrupted     time.Time
+	heldAtInterrupt time.Duration
+	// culprit is the event whose code had the thread then.
+	culprit uint32
 	// used is when the guest was last seen with work, and usedFor the last event by then.
 	used    time.Time
 	usedFor uint32

@@ -16,6 +16,8 @@ const (
 	shrinkAfter                = time.Minute
 	// homePatience is how long an event waits for the guest that has its cell's memo, before it goes to any.
 	homePatience = 50 * time.Millisecond
+	// interruptPatience is how much longer code may keep the thread, once its guest has been told to interrupt it.
+	interruptPatience = 10 * time.Second
 	// loadTime is how long the app may take to load.
 	loadTime = 20 * time.Second
 
@@ -29,12 +31,17 @@ const (
 // sighting is what the watchdog sees of one guest.
 type sighting struct {
 	Ready, Retired bool
-	Events         int
+	// Bystanders are the Events that cannot run again elsewhere, other than the one whose code has the thread.
+	Events, Bystanders int
 	// Paused says that a signal from outside has stopped the guest while it was busy.
 	Paused bool
 	// Held is how long the thread has run or been blocked since it was last free. Waits for a processor do not count,
 	// so a busy host makes no guest look stalled.
 	Held time.Duration
+	// Resisted is the part of Held since the guest was first told to interrupt that code.
+	Resisted time.Duration
+	// SinceInterrupt is the time since the guest's first interrupt, if it has had one.
+	SinceInterrupt time.Duration
 	// Awaited says that the node still waits for the event whose code has the thread.
 	Awaited bool
 	// Fetching says that the thread waits for a statement that waits for the store, and that its event may be broken off.
@@ -56,8 +63,10 @@ type laneSighting struct {
 	// Waiting counts the events that wait, also those that can run in only one guest.
 	Waiting  int
 	HostBusy bool
-	// HandlerTime is how long one event may keep others in its guest from running.
-	HandlerTime time.Duration
+	// HogTime is how long one event may keep others in its guest from running.
+	HogTime time.Duration
+	// Grace is how long a guest's events may go on after an interrupt. They may be waiting for the code that was stopped.
+	Grace time.Duration
 }
 
 // verdict is what becomes of a guest.
@@ -68,12 +77,24 @@ const (
 	// eject breaks off the event that has the thread, and evacuate the others.
 	eject
 	evacuate
+	// interrupt fails the event that has the thread, and has the guest stop that event's code.
+	interrupt
 	// The rest end the guest.
 	dismiss
+	killInterrupted
 	killLoading
 	killStray
 	killHog
 )
+
+// sparingBystanders tries an interrupt before a verdict that would lose other events for good.
+func (s sighting) sparingBystanders(kill verdict) verdict {
+	// Safeguard: stopping a task's loop without ending its guest.
+	if s.Bystanders > 0 && s.Resisted < interruptPatience {
+		return interrupt
+	}
+	return kill
+}
 
 // mostGuests is the size of the largest lane.
 func mostGuests(cores int, memoryBytes int64) int {
@@ -100,11 +121,13 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 		case g.Held >= hoggedAfter && g.Paused && g.Events == 0:
 			verdicts[i] = dismiss
 		case g.Held >= hoggedAfter && !g.Awaited:
-			verdicts[i] = killStray
-		case g.Held >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Held >= max(l.HandlerTime, hoggedAfter) && g.Events > 1:
-			verdicts[i] = killHog
+			verdicts[i] = g.sparingBystanders(killStray)
+		case g.Held >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Held >= max(l.HogTime, hoggedAfter) && g.Events > 1:
+			verdicts[i] = g.sparingBystanders(killHog)
 		case g.Retired && g.Events == 0:
 			verdicts[i] = dismiss
+		case g.SinceInterrupt > max(l.Grace, interruptPatience):
+			verdicts[i] = killInterrupted
 		// Safeguard: freeing a guest from a statement that waits for the store.
 		case g.Fetching && l.Wanted:
 			verdicts[i] = eject

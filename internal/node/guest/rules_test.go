@@ -33,13 +33,16 @@ func TestWhatBecomesOfALanesGuests(t *testing.T) {
 		"unless such have every guest":             {[]sighting{hogged, hogged, hogged, stalled}, busyTick, []verdict{evacuate, evacuate, killHog, evacuate}, true},
 		"or it holds up events that cannot move":   {[]sighting{{Ready: true, Events: 2, Awaited: true, Held: time.Hour}, free}, 0, []verdict{killHog, keep}, true},
 		"a loop that nobody waits for is ended":    {[]sighting{{Ready: true, Held: hoggedAfter}, free}, 0, []verdict{killStray, keep}, true},
+		"a task's loop is stopped by itself":       {[]sighting{{Ready: true, Events: 2, Bystanders: 1, Awaited: true, Held: time.Hour}, free}, 0, []verdict{interrupt, keep}, true},
+		"or with its guest, if that fails":         {[]sighting{{Ready: true, Events: 1, Bystanders: 1, Held: time.Hour, Resisted: time.Minute}, free}, 0, []verdict{killStray, keep}, true},
+		"no task waits for ever on stopped code":   {[]sighting{{Ready: true, Retired: true, Events: 1, SinceInterrupt: time.Hour}, free}, 0, []verdict{killInterrupted, keep}, true},
 		"a paused one is ended without blame":      {[]sighting{{Ready: true, Held: hoggedAfter, Paused: true}, free}, 0, []verdict{dismiss, keep}, true},
 		"a fetch that holds up nobody stays":       {[]sighting{fetching, free}, 0, []verdict{keep, keep}, false},
 		"one that does is broken off":              {[]sighting{fetching, busy}, busyTick, []verdict{eject, keep}, false},
 		"a retired one first finishes its events":  {[]sighting{{Ready: true, Retired: true, Events: 1}, {Ready: true, Retired: true}}, 0, []verdict{keep, dismiss}, true},
 		"one that never finishes loading is ended": {[]sighting{{Unused: loadTime}, free}, 0, []verdict{killLoading, keep}, false},
 	} {
-		lane := laneSighting{Guests: c.guests, Least: 2, Cores: 3, Most: 4, Wanted: c.waited > 0, Backlogged: c.waited, HandlerTime: time.Minute}
+		lane := laneSighting{Guests: c.guests, Least: 2, Cores: 3, Most: 4, Wanted: c.waited > 0, Backlogged: c.waited, HogTime: time.Minute, Grace: time.Minute}
 		if got, starts := judgeLane(lane); !slices.Equal(got, c.want) || starts != c.starts {
 			t.Errorf("%s: got %v and %v, want %v and %v", name, got, starts, c.want, c.starts)
 		}

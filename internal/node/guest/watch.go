@@ -12,10 +12,11 @@ import (
 const busyTick, memoryTick = 10 * time.Millisecond, 250 * time.Millisecond
 
 var endings = map[verdict]ending{
-	dismiss:     {label: "dismissed"},
-	killLoading: {label: "stalled", line: fmt.Sprintf("did not load within %v", loadTime)},
-	killStray:   {label: "stalled", line: fmt.Sprintf("was ended, since code that no handler waited for kept it busy for %v", hoggedAfter), blame: guilty},
-	killHog:     {label: "stalled", line: "was ended, since this code kept it busy while other cells waited", blame: guilty},
+	dismiss:         {label: "dismissed"},
+	killInterrupted: {label: "interrupted"},
+	killLoading:     {label: "stalled", line: fmt.Sprintf("did not load within %v", loadTime)},
+	killStray:       {label: "stalled", line: fmt.Sprintf("was ended, since code that no handler waited for kept it busy for %v", hoggedAfter), blame: guilty},
+	killHog:         {label: "stalled", line: "was ended, since this code kept it busy while other cells waited", blame: guilty},
 }
 
 // watch is the watchdog. When the runtime ends, so do the guests.
@@ -60,7 +61,8 @@ func (r *Runtime) look(l *lane) (busy bool) {
 	limits := r.config.Limits
 	seen := laneSighting{
 		Least: l.least, Cores: r.config.Cores, Most: mostGuests(r.config.Cores, limits.MemoryBytes),
-		Wanted: l.isWanted(), HandlerTime: time.Duration(limits.HandlerMillis) * time.Millisecond,
+		Wanted: l.isWanted(), Grace: time.Duration(limits.GraceMillis) * time.Millisecond,
+		HogTime: time.Duration(limits.HandlerMillis) * time.Millisecond / 2, // A transaction that was kept waiting has the other half.
 	}
 	if l.backlogged += busyTick; !seen.Wanted {
 		l.backlogged = 0
@@ -79,6 +81,8 @@ func (r *Runtime) look(l *lane) (busy bool) {
 			g.eject()
 		case evacuate:
 			g.evacuate()
+		case interrupt:
+			g.interrupt()
 		default:
 			g.end(endings[verdicts[i]])
 		}
@@ -94,7 +98,7 @@ func (g *guest) sight() sighting {
 	holder := g.holder()
 	switch {
 	case holder == nobody, g.watchedSpell != g.spell:
-		g.watchedSpell, g.held, g.threadCPU, g.paused = g.spell, 0, 0, false
+		g.watchedSpell, g.held, g.heldAtInterrupt, g.threadCPU, g.paused = g.spell, 0, 0, 0, false
 	default:
 		cpu, state := g.meter.thread()
 		g.paused = state == paused
@@ -111,10 +115,20 @@ func (g *guest) sight() sighting {
 		g.used, g.usedFor = time.Now(), g.sent
 	}
 	e := g.calling
-	return sighting{
+	seen := sighting{
 		Ready: g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
 		Fetching: g.threadCPU != 0 && e != nil && !e.finished && e.host != nil && e.Reruns < mostEjections && e.host.Fetching(),
 	}
+	if seen.isStalled() {
+		seen.Bystanders = g.bystanders()
+	}
+	if g.heldAtInterrupt > 0 {
+		seen.Resisted = g.held - g.heldAtInterrupt
+	}
+	if !g.interrupted.IsZero() {
+		seen.SinceInterrupt = time.Since(g.interrupted)
+	}
+	return seen
 }
 
 // evacuate has the events that a stalled guest keeps waiting begin again in another. It needs Runtime.mu.

@@ -30,13 +30,15 @@ type Guest struct {
 	Output *os.File
 	// Once Leash is closed, the kernel kills the guest.
 	Leash *os.File
+	// Interrupts takes the number of an event whose code is to lose the guest's thread.
+	Interrupts *os.File
 	// These are the files in /proc: the process's stat and statm, and the stat of its first thread.
 	Stat, Statm, ThreadStat *os.File
 }
 
 // Files lists the descriptors in the order in which they travel.
 func (g Guest) Files() []*os.File {
-	return []*os.File{g.Events, g.Replies, g.Calls, g.Output, g.Leash, g.Stat, g.Statm, g.ThreadStat}
+	return []*os.File{g.Events, g.Replies, g.Calls, g.Output, g.Leash, g.Interrupts, g.Stat, g.Statm, g.ThreadStat}
 }
 
 // GuestOf undoes Files.
@@ -44,7 +46,7 @@ func GuestOf(f []*os.File) (Guest, error) {
 	if len(f) != len(Guest{}.Files()) {
 		return Guest{}, errors.New("the supervisor has sent too few descriptors for a guest")
 	}
-	return Guest{f[0], f[1], f[2], f[3], f[4], f[5], f[6], f[7]}, nil
+	return Guest{f[0], f[1], f[2], f[3], f[4], f[5], f[6], f[7], f[8]}, nil
 }
 
 // Close closes every descriptor.

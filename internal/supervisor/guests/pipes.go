@@ -25,11 +25,12 @@ func connect(cmd *exec.Cmd) (p pipes, failed error) {
 	pipe(&p.node.Calls, &p.guest.Calls)
 	pipe(&p.node.Output, &p.guest.Output)
 	pipe(&p.guest.Leash, &p.node.Leash)
+	pipe(&p.guest.Interrupts, &p.node.Interrupts)
 	if failed != nil {
 		p.close()
 	}
 	cmd.Stdout, cmd.Stderr = p.guest.Output, p.guest.Output
-	cmd.ExtraFiles = []*os.File{p.guest.Events, p.guest.Replies, p.guest.Calls, p.guest.Leash}
+	cmd.ExtraFiles = []*os.File{p.guest.Events, p.guest.Replies, p.guest.Calls, p.guest.Leash, p.guest.Interrupts}
 	return p, failed
 }
 

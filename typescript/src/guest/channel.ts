@@ -19,6 +19,10 @@ let replied = 0;
  */
 let midway = false;
 
+export function isMidway(): boolean {
+  return midway;
+}
+
 function begin(): void {
   if (midway) {
     writeSync(2, "FATAL ERROR: a call to the node was cut short, as by a stack overflow\n");

@@ -53,6 +53,16 @@ function announce(): void {
   }
 }
 
+/** Reports whether an event's code runs now, and the node knows it. */
+export function hasThread(event: number): boolean {
+  return running === event && announced === event;
+}
+
+/** Tells the node that the thread is free, after code was stopped. The callback that would have done so may have gone with that code. */
+export function resume(): void {
+  becomeIdle();
+}
+
 /** Notes that an event has come. Unless other code has the thread, the node takes this event's to have it. */
 export function receive(event: number): void {
   if (announced === nobody && received === yielded) {

@@ -1,0 +1,71 @@
+// Stops a task's code that will not give up the thread, so that the tasks beside it can go on. A second thread waits for the node's word.
+import { Worker } from "node:worker_threads";
+import { isMidway } from "./channel.js";
+import { noteCancelled } from "./run.js";
+import { hasThread, nobody, resume, runAs } from "./thread.js";
+
+const interruptsFD = 7;
+const hook = "sluice.unwind";
+
+/** The steps of one interrupt, which the two threads share. */
+const Step = { asked: 0, declined: 1, unwound: 2, ending: 3 } as const;
+const step = new Int32Array(new SharedArrayBuffer(4));
+
+/** The inspector runs both of the watcher's commands on the app's thread, in the middle of whatever runs there. */
+const watcherScript = `
+  const { readSync } = require("node:fs");
+  const { Session } = require("node:inspector");
+  const { parentPort, workerData: step } = require("node:worker_threads");
+  const event = Buffer.alloc(4);
+  let session;
+  while (readSync(${interruptsFD}, event) === event.length) {
+    if (!session) (session = new Session()).connectToMainThread();
+    Atomics.store(step, 0, ${Step.asked});
+    session.post("Runtime.evaluate", { expression: "globalThis[Symbol.for('${hook}')](" + event.readUInt32LE() + ")" });
+    while (Atomics.wait(step, 0, ${Step.asked}) !== "not-equal");
+    if (Atomics.load(step, 0) === ${Step.unwound}) {
+      session.post("Runtime.terminateExecution");
+      Atomics.store(step, 0, ${Step.ending});
+      parentPort.postMessage("stopped");
+      while (Atomics.wait(step, 0, ${Step.ending}) !== "not-equal");
+    }
+  }`;
+
+function reach(next: number): void {
+  Atomics.store(step, 0, next);
+  Atomics.notify(step, 0);
+}
+
+function unwind(event: number): void {
+  if (!hasThread(event) || isMidway()) {
+    reach(Step.declined);
+    return;
+  }
+  noteCancelled(event);
+  // Node.js aborts if callbacks vanish from its stack of them. Its path for an uncaught exception clears that stack.
+  (process as unknown as { _fatalException(error: Error): void })._fatalException(new Error("the app's code was stopped"));
+  reach(Step.unwound);
+  while (Atomics.load(step, 0) === Step.unwound) {
+    // The app's code must not go on before the second command has come.
+  }
+}
+
+let watcher: Worker | undefined;
+
+/** Starts the second thread, unless it runs. If it fails, the node ends the whole process in place of an interrupt. */
+export function takeInterrupts(): void {
+  if (watcher) {
+    return;
+  }
+  Object.defineProperty(globalThis, Symbol.for(hook), { value: unwind });
+  runAs(nobody, () => {
+    watcher = new Worker(watcherScript, { eval: true, workerData: step, execArgv: [], resourceLimits: { codeRangeSizeMb: 8 } });
+    watcher.on("error", (error) => {
+      console.error("this process cannot stop a task that loops:", error);
+    });
+    watcher.on("message", () => {
+      resume();
+      reach(Step.declined);
+    });
+  });
+}

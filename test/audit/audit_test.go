@@ -100,7 +100,7 @@ func startClusterOn(t *testing.T, coreCount int) *auditor {
 func newAuditor(t *testing.T, scratch string, cluster *testcluster.Cluster) *auditor {
 	a := &auditor{Cluster: cluster, t: t, scratch: scratch, done: map[string]int{}}
 	a.outlasting, a.giveUp = context.WithCancel(t.Context())
-	a.program = testcluster.Program(t, "./test/audit/ledger", "")
+	a.program = ledger(t, "")
 	a.client = &client{
 		record: &record{Began: time.Now(), FaultsBegan: math.MaxInt64, Kills: map[int][]span{}, Witnessed: map[string]int{}},
 		http:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}},

@@ -153,8 +153,16 @@ func startLab(t *testing.T) *saboteur {
 	return s
 }
 
-func TestCutsAndOldDisks(t *testing.T) {
+func TestCutsAndOldDisks(t *testing.T) { startLab(t).cutAndRegress() }
+
+func TestCutsAndOldDisksInTypeScript(t *testing.T) {
+	twin := ledgerTwin(t, "")
 	s := startLab(t)
+	s.program = twin
+	s.cutAndRegress()
+}
+
+func (s *saboteur) cutAndRegress() {
 	s.serve(fleetFile(4))
 	stopLoad := s.load(false)
 	ctx, spawn, stop := s.clients()

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/bench/rig"
-	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
 const (
@@ -314,7 +313,7 @@ func (o *operator) browse(ctx context.Context, r *rand.Rand) {
 func TestReleases(t *testing.T) {
 	o := &operator{auditor: start(t, releasesFile(3, unwatched)), builds: map[Flaw]string{}, nodes: 3}
 	for _, flaw := range []Flaw{Sound, BadReads, Dry} {
-		o.builds[flaw] = testcluster.Program(t, "./test/audit/ledger", "-X main.build="+string(flaw))
+		o.builds[flaw] = ledger(t, flaw)
 	}
 	for i := range population {
 		o.crowd = append(o.crowd, o.add(&cell{Fleet: fleet, Name: fmt.Sprint("cell-", i)}))

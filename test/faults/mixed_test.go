@@ -22,10 +22,21 @@ type mixedRun struct {
 
 // startMixedRun applies any further fleet files before the traffic begins.
 func startMixedRun(t *testing.T, crowd int, fleetFiles ...string) mixedRun {
+	needTrueClocks(t)
+	if *inTypeScript {
+		return startTwinRun(t, mixedTwin(t)).withMixedLoad(crowd, fleetFiles...)
+	}
+	return startRun(t, mixed.Program, "errors", "crash").withMixedLoad(crowd, fleetFiles...)
+}
+
+func needTrueClocks(t *testing.T) {
 	if *wrongClocks {
 		t.Skip("timers follow the wall clock")
 	}
-	r := startRun(t, mixed.Program, "errors", "crash")
+}
+
+func (r *run) withMixedLoad(crowd int, fleetFiles ...string) mixedRun {
+	t := r.t
 	for _, file := range fleetFiles {
 		r.Apply(file)
 	}

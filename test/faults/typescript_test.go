@@ -5,6 +5,7 @@ package faults
 import (
 	"flag"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"sluice.dev/sluice/internal/bench/rig"
@@ -14,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/program"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
+	"sluice.dev/sluice/test/faults/mixed/op"
 )
 
 // A fault that strikes one of a host's nodes may strike a guest instead, since both work on the host's disk.
@@ -26,6 +28,29 @@ func TestRandomFaultsOnTypeScript(t *testing.T) {
 		testkit.Must(0, twin.Write(filepath.Dir(tsapp.PackageDir()), dir, n))
 		return dir
 	}
+	startTwinRun(t, write).strikeNotes()
+}
+
+func TestRandomFaultsOnMixedWorkInTypeScript(t *testing.T) {
+	needTrueClocks(t)
+	r := startTwinRun(t, mixedTwin(t)).withMixedLoad(40)
+	r.strikeAtRandom()
+	r.verify()
+}
+
+func mixedTwin(t *testing.T) func(rig.Notes) string {
+	return func(n rig.Notes) string {
+		migrations := slices.Clone(op.Migrations)
+		if n.Version == "v2" {
+			migrations = append(migrations, op.Widening)
+		}
+		return tsapp.Release(t, "mixed", map[string]any{"version": n.Version, "fault": n.Fault, "migrations": migrations})
+	}
+}
+
+// startTwinRun is startRun for an app in TypeScript. Write returns the folder of a release.
+func startTwinRun(t *testing.T, write func(rig.Notes) string) *run {
+	testcluster.SkipIfShort(t)
 	r := newRun(t)
 	r.good = []string{write(rig.Notes{Version: "v1"}), write(rig.Notes{Version: "v2"})}
 	for _, flaw := range []string{"errors", "crash"} {
@@ -34,10 +59,10 @@ func TestRandomFaultsOnTypeScript(t *testing.T) {
 		r.bad, r.badDigests = append(r.bad, dir), append(r.badDigests, built.Digest)
 	}
 	r.start()
-	r.strikeNotes()
+	return r
 }
 
-var bankInTypeScript = flag.Bool("typescript", false, "have TestTheWayBack run its app's twin in TypeScript")
+var inTypeScript = flag.Bool("typescript", false, "have TestTheWayBack and the tests of mixed work run their apps' twins in TypeScript")
 
 // bankTwins returns the releases that TestTheWayBack needs.
 func bankTwins(t *testing.T) (good, bad string) {

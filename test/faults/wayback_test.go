@@ -60,7 +60,7 @@ var onlyStory = flag.String("story", "", "have TestTheWayBack tell only the stor
 
 // Each story is told once, or under -long again and again for -length.
 func TestTheWayBack(t *testing.T) {
-	if *bankInTypeScript {
+	if *inTypeScript {
 		good, bad := bankTwins(t)
 		tellStories(t, good, bad)
 		return

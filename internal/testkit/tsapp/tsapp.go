@@ -2,6 +2,7 @@
 package tsapp
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,12 +58,21 @@ func Installed(t testing.TB, name string) string {
 func Copy(t testing.TB, name string, packages ...string) string {
 	dir := New(t, packages...)
 	testkit.Must(0, os.CopyFS(dir, os.DirFS(filepath.Join(PackageDir(), "apps", name))))
+	testkit.Must(0, os.CopyFS(filepath.Join(dir, "../common"), os.DirFS(filepath.Join(PackageDir(), "apps/common"))))
+	return dir
+}
+
+// Release is Copy for an app whose src/release.json has what the linker would set in Go.
+func Release(t testing.TB, name string, settings map[string]any) string {
+	Versions(t)
+	dir := Copy(t, name)
+	Write(dir, "src/release.json", string(testkit.Must(json.Marshal(settings))))
 	return dir
 }
 
 // New is Copy for an app that has no source yet.
 func New(t testing.TB, packages ...string) string {
-	dir := t.TempDir()
+	dir := filepath.Join(t.TempDir(), "app")
 	Write(dir, "package.json", `{"type": "module"}`)
 	testkit.Must(0, bundler.Install(dir))
 	for _, name := range packages {

@@ -2,7 +2,7 @@ import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SluiceError, type Cell, type Task } from "sluice";
-import { chaCha8 } from "../../mixed/src/chacha8.js";
+import { chaCha8 } from "../../common/chacha8.js";
 import { flaw, look, note, witness } from "./log.js";
 
 export type Op = Record<"ID" | "Kind" | "Ending" | "Target", string> &

@@ -12,7 +12,7 @@ function spin(): never {
 const log = (cell: Cell, line: string): unknown => cell.sql.run("INSERT INTO log VALUES (?)", line);
 
 const tasks = {
-  async work(task: Task, gate: string) {
+  work: async (task: Task, gate: string) => {
     console.log(task.name, "is working");
     while (!existsSync(gate)) {
       await task.progress("part");

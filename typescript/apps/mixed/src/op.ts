@@ -1,6 +1,6 @@
 // What test/faults/mixed/op defines.
 import type { Cell, SqlArgument, SqlValue } from "sluice";
-import { chaCha8 } from "./chacha8.js";
+import { chaCha8 } from "../../common/chacha8.js";
 
 export type Op = { Kind: string } & Record<"ID" | "Key" | "Last" | "Tag" | "Size" | "Offset" | "Delay", number>;
 

@@ -12,16 +12,18 @@ function text(cell: Cell, query: string): string {
   return String(cell.sql.exec(query).raw().toArray()[0]?.[0]);
 }
 
+export const stateOf = (cell: Cell): string => text(cell, release.stateQuery);
+
 /** Returns a View as JSON. What comes from the cell stays text, since an imported nonce may not fit in a number. */
-export function look(cell: Cell, more: object = {}, withLog = false): string {
+export function look(cell: Cell, state = stateOf(cell), more: object = {}, withLog = false): string {
   const seen = { Cell: cell.name, Caller: cell.caller, Rehearsed: cell.rehearsing };
   const own = JSON.stringify({ ...seen, Build: release.build, Generation: generation, Secret: SECRET, Flaw: FLAW, ...more });
   const log = withLog ? `"Log":${text(cell, release.logQuery)},` : "";
-  return `${own.slice(0, -1)},${log}${text(cell, release.stateQuery).slice(1)}\n`;
+  return `${own.slice(0, -1)},${log}${state.slice(1)}\n`;
 }
 
 export function note(cell: Cell, id: string, count = 0): void {
-  const { N, Applied } = JSON.parse(text(cell, release.stateQuery)) as { N: number | null; Applied: number[] };
+  const { N, Applied } = JSON.parse(stateOf(cell)) as { N: number | null; Applied: number[] };
   const entry = { N: (N ?? 0) + 1, ID: id, Nonce: randomInt(2 ** 48 - 1), At: Date.now(), Schema: Applied.length, Count: count };
   const line = JSON.stringify({ ...entry, Rehearsed: cell.rehearsing });
   cell.sql.run("INSERT INTO log VALUES (?, ?, ?)", entry.N, entry.Nonce, line);

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SluiceError, type Cell, type Task } from "sluice";
 import { chaCha8 } from "../../common/chacha8.js";
-import { flaw, look, note, witness } from "./log.js";
+import { flaw, look, note, stateOf, witness } from "./log.js";
 
 export type Op = Record<"ID" | "Kind" | "Ending" | "Target", string> &
   Record<"Status" | "A" | "B" | "Size", number> & { Data: string | null; ShowLog: boolean; ShowDigest: boolean };
@@ -96,16 +96,16 @@ function blobsOf(cell: Cell): Map<number, Buffer> {
   return new Map(cell.sql.all<{ id: number; data: Buffer }>("SELECT id, coalesce(data, x'') AS data FROM blobs").map(({ id, data }) => [id, data]));
 }
 
-function viewFor(cell: Cell, op: Op): string {
+function viewFor(cell: Cell, op: Op, state: string): string {
   const blobs =
     op.Kind === "scan" || op.Kind === "dump" ? Array.from(blobsOf(cell), ([id, data]) => [id, data.toString("base64")] as const) : undefined;
   const digest = op.ShowDigest ? sha256(blobsOf(cell).get(0) ?? Buffer.alloc(0)) : undefined;
-  return look(cell, { Blobs: blobs && Object.fromEntries(blobs), Digest: digest?.toString("base64") }, op.Kind === "dump" || op.ShowLog);
+  return look(cell, state, { Blobs: blobs && Object.fromEntries(blobs), Digest: digest?.toString("base64") }, op.Kind === "dump" || op.ShowLog);
 }
 
 export async function serveOp(cell: Cell, op: Op): Promise<Response> {
   const headers = { "Set-Cookie": `session=crumb-${op.ID}` };
-  const before = look(cell);
+  const before = stateOf(cell);
   if (!["read", "scan", "dump"].includes(op.Kind)) {
     note(cell, op.ID);
     apply(cell, op);
@@ -115,10 +115,10 @@ export async function serveOp(cell: Cell, op: Op): Promise<Response> {
       cell.sql.run("CREATE TABLE IF NOT EXISTS debris(x)");
     }
   }
-  const view = viewFor(cell, op);
+  const view = viewFor(cell, op, op.Ending === "fail" ? before : stateOf(cell));
   switch (op.Ending) {
     case "fail":
-      return new Response(before, { status: statusFailed, headers });
+      return new Response(view, { status: statusFailed, headers });
     case "panic":
       throw new Error(`as asked, and with ${process.env.SECRET ?? ""}`);
     case "dawdle":

@@ -41,35 +41,9 @@ const typist = `
 func TestTheEditorInABrowser(t *testing.T) {
 	t.Parallel()
 	ada, bob := browser.Start(t), browser.Start(t)
-	// Each call of the model says what the test tells it to.
-	calls := make(chan chan<- string, 10)
-	model := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		words := make(chan string)
-		_, _ = io.Copy(io.Discard, r.Body) // Only then does the server notice a caller's death.
-		for calls <- words; ; w.(http.Flusher).Flush() {
-			select {
-			case word, more := <-words:
-				if !more {
-					return
-				}
-				fmt.Fprint(w, word)
-			case <-r.Context().Done():
-				return
-			}
-		}
-	}))
-	t.Cleanup(model.Close)
 	c := testcluster.Start(t, rig.Options{Hosts: 2, StoreLatency: 30 * time.Millisecond})
-	nextCall := func() chan<- string {
-		select {
-		case words := <-calls:
-			return words
-		case <-c.Context().Done():
-			t.Fatal("the model was not called")
-			return nil
-		}
-	}
-	c.Apply(fmt.Sprintf("name: editor\nnodes: 2\nrollout: {watch: 0s, rehearse: 1s, rehearseWrites: true}\nenv: {MODEL_URL: %q}\n", model.URL))
+	modelURL, nextCall := mockModel(t, c)
+	c.Apply(fmt.Sprintf("name: editor\nnodes: 2\nrollout: {watch: 0s, rehearse: 1s, rehearseWrites: true}\nenv: {MODEL_URL: %q}\n", modelURL))
 	c.Run("deploy", "editor", testcluster.Program(t, "./examples/editor", ""), "--wait")
 	next := testcluster.Program(t, "./examples/editor", "-s")
 	_, port, _ := net.SplitHostPort(c.Rig.Gateway)
@@ -136,4 +110,36 @@ func TestTheEditorInABrowser(t *testing.T) {
 	open(ada, "cy")
 	ada.Await(`document.getElementById('text').value === %s`, want)
 	bob.Await(`document.getElementById('people').textContent === 'cy'`)
+}
+
+// mockModel is a service that streams what the test tells it to. NextCall waits until it is called, and takes the words of that answer.
+func mockModel(t *testing.T, c *testcluster.Cluster) (url string, nextCall func() chan<- string) {
+	calls := make(chan chan<- string, 10)
+	model := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		words := make(chan string, 10)
+		_, _ = io.Copy(io.Discard, r.Body) // Only then does the server notice a caller's death.
+		for calls <- words; ; w.(http.Flusher).Flush() {
+			select {
+			case word, more := <-words:
+				if !more {
+					return
+				}
+				fmt.Fprint(w, word)
+			case <-r.Context().Done():
+				return
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}))
+	t.Cleanup(model.Close)
+	return model.URL, func() chan<- string {
+		select {
+		case words := <-calls:
+			return words
+		case <-c.Context().Done():
+			t.Fatal("the model was not called")
+			return nil
+		}
+	}
 }

@@ -6,6 +6,12 @@ declare module "migrations:*" {
   export default scripts;
 }
 
+/** A module for browsers, such as "browser:../page/main.ts", bundled with all that it imports. */
+declare module "browser:*" {
+  const script: string;
+  export default script;
+}
+
 declare module "*.sql" {
   const text: string;
   export default text;

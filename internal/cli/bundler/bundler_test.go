@@ -16,11 +16,12 @@ import (
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
-const smallApp = `import migrations from "migrations:../sql"; export default { fetch() {}, migrations };`
+const smallApp = `import migrations from "migrations:../sql"; import page from "browser:./page.ts"; export default { fetch: () => page, migrations };`
 
 func appWith(t *testing.T, files map[string]string) string {
 	dir := tsapp.New(t)
 	tsapp.Write(dir, "src/index.ts", smallApp)
+	tsapp.Write(dir, "src/page.ts", `import { send } from "sluice/client"; await send("notes");`)
 	tsapp.Write(dir, "sql/10_second.sql", "CREATE TABLE second (a)")
 	tsapp.Write(dir, "sql/2_first.sql", "CREATE TABLE first (a)")
 	for path, text := range files {
@@ -42,14 +43,16 @@ func TestABundleIsTheSameWhereverItIsMade(t *testing.T) {
 
 func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
 	for want, files := range map[string]map[string]string{
-		"package.json: invalid character":        {"package.json": "{,}"},
-		"has no dist/main.js":                    {"package.json": `{"main": "dist/main.js"}`},
-		`"newest" is not a range of versions`:    {"package.json": `{"engines": {"node": "newest"}}`},
-		"src/index.ts:2:9: Unexpected":           {"src/index.ts": "\nlet a = ;"},
-		"nowhere: no such file":                  {"src/index.ts": strings.Replace(smallApp, "sql", "nowhere", 1)},
-		"reading migrations":                     {"sql/2_twin.sql": "SELECT 1"},
-		"fast.node is a native addon":            {"src/index.ts": `import "./fast.node";`, "src/fast.node": "ELF"},
-		"the package sluice is not installed in": {"node_modules/sluice/package.json": `{"exports": {}}`},
+		"package.json: invalid character":          {"package.json": "{,}"},
+		"has no dist/main.js":                      {"package.json": `{"main": "dist/main.js"}`},
+		`"newest" is not a range of versions`:      {"package.json": `{"engines": {"node": "newest"}}`},
+		"src/index.ts:2:9: Unexpected":             {"src/index.ts": "\nlet a = ;"},
+		"nowhere: no such file":                    {"src/index.ts": strings.Replace(smallApp, "sql", "nowhere", 1)},
+		"reading migrations":                       {"sql/2_twin.sql": "SELECT 1"},
+		`page.ts:1:8: Could not resolve "node:fs"`: {"src/page.ts": `import "node:fs";`},
+		"cannot import CSS":                        {"src/page.ts": `import "./page.css";`, "src/page.css": "b { color: red }"},
+		"fast.node is a native addon":              {"src/index.ts": `import "./fast.node";`, "src/fast.node": "ELF"},
+		"the package sluice is not installed in":   {"node_modules/sluice/package.json": `{"exports": {}}`},
 	} {
 		if _, err := bundler.Build(appWith(t, files)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

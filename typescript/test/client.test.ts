@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingHttpHeaders, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { follow, send, UnknownOutcomeError } from "../src/client.js";
+
+type Step = (answer: ServerResponse) => unknown;
+
+/** Serves each request with the next step, and any further ones with the last. */
+async function serve(t: TestContext, ...steps: Step[]) {
+  const seen: { headers: IncomingHttpHeaders; body: string }[] = [];
+  const server = createServer((request, answer) => {
+    void text(request).then((body) => (steps[seen.push({ headers: request.headers, body }) - 1] ?? steps.at(-1))?.(answer));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => {
+    server.close().closeAllConnections();
+  });
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}/`, seen };
+}
+
+function answering(status: number, headers: Record<string, string> = {}): Step {
+  return (answer) => answer.writeHead(status, headers).end("body");
+}
+
+const fromApp = (status: number) => answering(status, { "Sluice-Node": "n" });
+const fromSluice = (status: number, more = {}) => answering(status, { "Sluice-Error": "why", ...more });
+const lost: Step = (answer) => answer.destroy();
+const cutShort: Step = (answer) => answer.writeHead(200, { "Content-Length": "9" }).write("half", () => answer.destroy());
+
+test("every try of a write has the same key and the same body", async (t) => {
+  const { url, seen } = await serve(t, lost, fromSluice(504), cutShort, answering(502), fromApp(201));
+  const body = new FormData();
+  body.set("note", "é");
+  const answer = await send(url, { method: "POST", body });
+  assert.deepEqual([answer.status, await answer.text(), seen.length], [201, "body", 5]);
+  assert.equal(new Set(seen.map((s) => JSON.stringify(s))).size, 1);
+  assert.match(JSON.stringify(seen[0]), /"idempotency-key":"[0-9a-f]{32}".*é/);
+
+  await send(new Request(url, { method: "DELETE" }));
+  await send(url, { method: "PUT", headers: { "Idempotency-Key": "mine" } });
+  await send(url);
+  const keys = seen.slice(4).map((s) => s.headers["idempotency-key"]);
+  assert.ok(keys[1] && keys[1] !== keys[0]);
+  assert.deepEqual(keys.slice(2), ["mine", undefined]);
+  await assert.rejects(send(url, { method: "PUT", headers: { "Idempotency-Key": "" } }), /must not be empty/);
+});
+
+test("an answer that another try would not change is returned", async (t) => {
+  for (const step of [fromApp(503), fromApp(429), fromSluice(500), fromSluice(422), fromSluice(503, { "Sluice-Replayed": "true" })]) {
+    const { url, seen } = await serve(t, step);
+    assert.equal((await send(url, { method: "POST" })).ok, false);
+    assert.equal(seen.length, 1);
+  }
+});
+
+test("no try begins before Retry-After, or once the key may have expired", async (t) => {
+  const soon = await serve(t, fromSluice(503, { "Retry-After": "1" }), fromApp(200));
+  const began = performance.now();
+  assert.equal((await send(soon.url)).status, 200);
+  assert.ok(performance.now() - began >= 1000);
+
+  const late = await serve(t, fromSluice(503, { "Retry-After": "540" }));
+  assert.equal((await send(late.url, { method: "POST", patience: Infinity })).status, 503);
+
+  const wokenAt = Date.now() + 11 * 60_000;
+  const asleep = await serve(t, (answer) => [t.mock.method(Date, "now", () => wokenAt), lost(answer)]);
+  await assert.rejects(send(asleep.url, { method: "POST", patience: Infinity }), UnknownOutcomeError);
+  assert.equal(asleep.seen.length, 1);
+});
+
+test("a refusal does not hide that an earlier try may have taken effect", async (t) => {
+  for (const step of [fromSluice(503, { "Retry-After": "100" }), fromApp(401), fromSluice(404)]) {
+    const { url, seen } = await serve(t, lost, step);
+    await assert.rejects(send(url, { method: "POST" }), (error: UnknownOutcomeError) => error.key === seen[0]?.headers["idempotency-key"]);
+  }
+});
+
+test("an abort ends the tries", async (t) => {
+  for (const [method, name] of Object.entries({ GET: "AbortError", POST: "UnknownOutcomeError" })) {
+    const stop = new AbortController();
+    const { url } = await serve(t, stop.abort.bind(stop, undefined));
+    await assert.rejects(send(url, { method, signal: stop.signal }), { name });
+  }
+});
+
+const events = { "Content-Type": "text/event-stream; charset=utf-8" };
+
+test("a stream goes on after its last whole event", async (t) => {
+  let first: ServerResponse | undefined;
+  const { url, seen } = await serve(
+    t,
+    (answer) => (first = answer).writeHead(200, events).write("\ufeff: hello\n\nid: é1\r\nevent: word\rdata: a\ndata:  b\n\nid: 2\ndata: half"),
+    fromSluice(503),
+    async (answer) => {
+      answer.writeHead(200, events);
+      for (const byte of Buffer.from("id: 2\r\ndata: 😀\r\ndata\r\n\r\ndata:last\n\n")) {
+        await new Promise((resolve) => answer.write(Buffer.of(byte), () => setTimeout(resolve)));
+      }
+      answer.end();
+    },
+  );
+  const got = [];
+  for await (const event of follow(url, { after: "0" })) {
+    got.push(Object.values(event));
+    first?.destroy();
+  }
+  // prettier-ignore
+  assert.deepEqual(got, [["é1", "word", "a\n b"], ["2", "message", "😀\n"], ["2", "message", "last"]]);
+  const ids = seen.map((s) => Buffer.from(String(s.headers["last-event-id"]), "latin1").toString());
+  assert.deepEqual(ids, ["0", "é1", "é1"]);
+});
+
+test("leaving a stream closes it, and what is no stream is thrown", async (t) => {
+  let closed: Promise<unknown> | undefined;
+  const open: Step = (answer) => [(closed = once(answer, "close")), answer.writeHead(200, events).write("data: a\n\n")];
+  const { url } = await serve(t, open, fromApp(404), fromApp(204));
+  for await (const event of follow(url)) {
+    assert.equal(event.data, "a");
+    break;
+  }
+  await closed;
+  await assert.rejects(follow(url).next(), /status 404/);
+  assert.equal((await follow(url).next()).done, true);
+  await assert.rejects(follow(url, { method: "POST" }).next(), /only a GET/);
+});

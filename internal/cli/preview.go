@@ -19,7 +19,7 @@ func previewCommand(g *globals) *cobra.Command {
 		clientCommand(g, "list FLEET", "List a fleet's previews", listPreviews),
 		previewDeleteCommand(g),
 		commandGroup("token", "Manage tokens that may only manage one fleet's previews",
-			clientCommand(g, "create FLEET NAME", "Print a context file that holds a new token", createToken),
+			previewTokenCreateCommand(g),
 			clientCommand(g, "list FLEET", "List the names of a fleet's tokens", func(ctx context.Context, s session, args []string) error {
 				d, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
 				if err != nil {
@@ -166,10 +166,19 @@ func previewDeleteCommand(g *globals) *cobra.Command {
 }
 
 // createToken makes the token here, so that the cluster only ever sees its hash until it is used.
-func createToken(ctx context.Context, s session, args []string) error {
-	token := admin.NewPreviewToken(args[0])
-	if _, err := admin.AddToken.Call(ctx, s.Client, admin.NewChange(args[0], fleet.Token{Name: args[1], Hash: fleet.HashToken(token)})); err != nil {
-		return err
-	}
-	return s.printContext(token)
+func previewTokenCreateCommand(g *globals) *cobra.Command {
+	var ttl tokenTTL
+	cmd := clientCommand(g, "create FLEET NAME", "Print a context file that holds a new token", func(ctx context.Context, s session, args []string) error {
+		expires, err := ttl.expiry(ctx, s)
+		if err != nil {
+			return err
+		}
+		token := admin.NewPreviewToken(args[0])
+		if _, err := admin.AddToken.Call(ctx, s.Client, admin.NewChange(args[0], fleet.Token{Name: args[1], Hash: fleet.HashToken(token), Expires: expires})); err != nil {
+			return err
+		}
+		return s.printContext(token)
+	})
+	ttl.add(cmd)
+	return cmd
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +27,13 @@ func tokenCommand(g *globals) *cobra.Command {
 // tokenCreateCommand makes the token here, so that the cluster only ever sees its hash until it is used.
 func tokenCreateCommand(g *globals) *cobra.Command {
 	var t admin.Token
-	cmd := clientCommand(g, "create NAME", "Print a context file that holds a new token", func(ctx context.Context, s session, args []string) error {
+	var ttl tokenTTL
+	cmd := clientCommand(g, "create NAME", "Print a context file that holds a new token", func(ctx context.Context, s session, args []string) (err error) {
 		if s.cmd.Flags().Changed("fleet") && t.Fleet == "" {
 			return badInput("--fleet is empty: leave it out to make a token for all fleets")
+		}
+		if t.Expires, err = ttl.expiry(ctx, s); err != nil {
+			return err
 		}
 		text := admin.NewToken()
 		t.Name, t.Hash = args[0], fleet.HashToken(text)
@@ -39,8 +44,27 @@ func tokenCreateCommand(g *globals) *cobra.Command {
 	})
 	cmd.Flags().StringVar((*string)(&t.Role), "role", "", "viewer, deployer or admin")
 	cmd.Flags().StringVar(&t.Fleet, "fleet", "", "the one `fleet` that it is for, with its previews (default all)")
+	ttl.add(cmd)
 	_ = cmd.MarkFlagRequired("role") // It fails only for a flag that does not exist.
 	return cmd
+}
+
+// tokenTTL is the flag that makes a token expire.
+type tokenTTL struct{ life durationFlag }
+
+func (t *tokenTTL) add(cmd *cobra.Command) {
+	cmd.Flags().Var(&t.life, "ttl", "how long the token lasts, such as 90d (default as long as your own)")
+}
+
+// expiry is on the cluster's clock. It is zero without the flag.
+func (t *tokenTTL) expiry(ctx context.Context, s session) (time.Time, error) {
+	if !s.cmd.Flags().Changed("ttl") {
+		return time.Time{}, nil
+	} else if t.life <= 0 {
+		return time.Time{}, badInput("--ttl must be above zero: leave it out for a token that lasts as long as your own")
+	}
+	now, err := admin.Time.Call(ctx, s.Client, admin.None{})
+	return now.At.Add(time.Duration(t.life)), err
 }
 
 // printContext prints a context file for this cluster whose only credential is token.
@@ -57,8 +81,12 @@ func listTokens(ctx context.Context, s session, _ []string) error {
 		return err
 	}
 	return show(s, tokens, func(w io.Writer) {
-		printTable(w, "NAME\tROLE\tFLEET\tCREATED\tBY", tokens, func(t admin.Token) []any {
-			return []any{t.Name, t.Role, cmp.Or(t.Fleet, "(all)") + textIf(t.Lapsed, " (deleted)"), localTime(t.Created), t.By}
+		printTable(w, "NAME\tROLE\tFLEET\tCREATED\tBY\tEXPIRES", tokens, func(t admin.Token) []any {
+			expires := "never"
+			if !t.Expires.IsZero() {
+				expires = localTime(t.Expires) + textIf(time.Now().After(t.Expires), " (expired)")
+			}
+			return []any{t.Name, t.Role, cmp.Or(t.Fleet, "(all)") + textIf(t.Lapsed, " (deleted)"), localTime(t.Created), t.By, expires}
 		})
 	})
 }

@@ -28,8 +28,10 @@ func eventsKey(fleetID string) string { return "meta/events/" + fleetID }
 
 // journal keeps the recent events of one fleet, or of the cluster.
 type journal struct {
-	term      *term
-	name, key string
+	term          *term
+	name, id, key string
+	// audited is the Seq up to which events are in the audit trail. It belongs to keep.
+	audited uint64
 	// close ends ctx and stops the saving, so that the events of a deleted fleet stay deleted.
 	ctx             context.Context
 	close           context.CancelFunc
@@ -50,7 +52,7 @@ type journal struct {
 }
 
 func newJournal(ctx context.Context, t *term, name, id string) *journal {
-	j := &journal{term: t, name: name, key: eventsKey(id), unsaved: clock.NewBell(), urgent: clock.NewBell(), saves: make(chan struct{})}
+	j := &journal{term: t, name: name, id: id, key: eventsKey(id), unsaved: clock.NewBell(), urgent: clock.NewBell(), saves: make(chan struct{})}
 	j.ctx, j.close = context.WithCancel(ctx)
 	t.spawn(j.keep)
 	return j
@@ -155,7 +157,7 @@ func (j *journal) keep() {
 	j.all(j.ctx) // Operators want the events most when the store is away, so they are read now.
 	for t.await(j.ctx, j.unsaved) && t.sleep(j.ctx, timing.SaveEvents, j.urgent) {
 		events, stored := j.all(j.ctx)
-		if stored == nil || !t.Valid() {
+		if stored == nil || !t.Valid() || j.audit(events) != nil {
 			j.unsaved.Ring()
 			continue
 		}

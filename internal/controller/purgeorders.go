@@ -192,6 +192,9 @@ func (o purgeOrder) finish(ctx context.Context) error {
 	if err := r.events.record(ctx, fleet.Event{Kind: "purge", Message: message}); err != nil {
 		return err
 	}
+	if err := t.trail().ForgetCells(ctx, r.id, o.cells()); err != nil {
+		return fmt.Errorf("take the names out of the audit trail: %w", err)
+	}
 	return purge.Finish(ctx, r.data, o.Intents, t.config.Calendar.Now())
 }
 

@@ -173,6 +173,7 @@ func (t *term) begin() error {
 	t.spawn(t.judgeHosts)
 	t.spawn(t.followCutOffGateways)
 	t.spawn(t.resumeSweeps)
+	t.spawn(t.expireTrail)
 	t.spawn(func() {
 		for t.sleep(t.ctx, timing.Resync, nil) {
 			if err := errors.Join(t.hosts.readDrains(), t.readFleets(), t.deleteOrphans()); err != nil && t.ctx.Err() == nil {

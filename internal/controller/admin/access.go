@@ -40,14 +40,16 @@ func (s *server) authenticate(next http.Handler) http.Handler {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
 		who, valid, err := s.identify(r)
+		ctx = context.WithValue(context.WithValue(ctx, callerKey{}, who), originKey{}, s.originOf(r))
 		if err != nil {
+			s.noteRefusal(ctx, "", nil, err)
 			rpc.Fail(w, refusal(err, ""))
 			return
 		}
 		if valid != nil {
 			defer context.AfterFunc(valid, func() { cancel(errUnauthorized) })()
 		}
-		ctx = context.WithValue(context.WithValue(ctx, callerKey{}, who), callKey{}, r.URL.Query().Get(callParameter))
+		ctx = context.WithValue(ctx, callKey{}, r.URL.Query().Get(callParameter))
 		ctx = context.WithValue(ctx, identifyKey{}, func() error {
 			_, _, err := s.identify(r)
 			return refusal(err, "")
@@ -75,6 +77,9 @@ func (s *server) identify(r *http.Request) (who caller, valid context.Context, e
 	default:
 		return who, nil, errUnauthorized
 	}
+	if err == nil {
+		err = who.checkExpiry(s.now())
+	}
 	return who, valid, s.unlessOutdated(err)
 }
 
@@ -88,7 +93,7 @@ func (s *server) findPreviewToken(text string) (Token, error) {
 	if err != nil || !found {
 		return Token{}, errUnauthorized
 	}
-	return Token{Name: token.Name, Fleet: parent.Name, FleetID: parent.ID}, nil
+	return Token{Name: token.Name, Fleet: parent.Name, FleetID: parent.ID, Expires: token.Expires}, nil
 }
 
 // admit lets a call about the named fleet through, if this controller leads and the caller may make it.

@@ -43,10 +43,7 @@ func (s *server) mountChanges() {
 	serveChange(s, PreviewSecrets, changes(Deployer, "secret --previews"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {
 		return f.EditShared(func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditSecrets(c.With, s.vault, s.now()) })
 	})
-	serveChange(s, AddToken, changes(Admin, "preview token create"), func(f fleet.Fleet, c Change[fleet.Token]) (fleet.Fleet, error) {
-		c.With.Created = s.now()
-		return f.AddToken(c.With)
-	})
+	serve(s, AddToken, changes(Admin, "preview token create"), s.addPreviewToken)
 	serveChange(s, RevokeToken, changes(Admin, "preview token revoke"), func(f fleet.Fleet, c Change[string]) (fleet.Fleet, error) {
 		return f.RevokeToken(c.With)
 	})

@@ -44,7 +44,9 @@ func guarded[Out any](ctx context.Context, s *server, rule access, in any, f fun
 	if ref, ok := in.(about); ok {
 		name = ref.fleetName()
 	}
-	if err = s.admit(ctx, rule, name); err == nil {
+	err = s.admit(ctx, rule, name)
+	admitted := err == nil
+	if admitted {
 		err = s.checkPin(in, name)
 	}
 	if err == nil && rule.deed != "" {
@@ -68,7 +70,11 @@ func guarded[Out any](ctx context.Context, s *server, rule access, in any, f fun
 	if err == nil && rule.deed != "" && !rule.early {
 		err = s.confirmChange(ctx)
 	}
-	return out, s.unlessOutdated(refusal(err, name))
+	err = s.unlessOutdated(refusal(err, name))
+	if d, hasDeed := ctx.Value(deedKey{}).(*deed); !admitted || refusalStatus(err) == http.StatusForbidden || hasDeed && d != nil && !d.settled {
+		s.noteRefusal(ctx, rule.deed, in, err)
+	}
+	return out, err
 }
 
 // serve mounts f for the callers that the rule lets through.

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/controller/chart"
 	"sluice.dev/sluice/internal/controller/dashboard"
 	"sluice.dev/sluice/internal/controller/restorer"
@@ -70,6 +71,7 @@ type server struct {
 	Config
 	routes      routes
 	tokens      *tokenBook
+	refusals    *audit.Refusals
 	store       record.Store
 	peers       *rpc.Client
 	vault       fleet.Vault
@@ -108,6 +110,7 @@ func newServer(c Config) *server {
 		creating:       map[string]int{},
 	}
 	s.sweeper = &sweeper{store: s.store, pace: rate.Sometimes{Interval: sweepEvery}}
+	s.refusals = audit.NewRefusals(audit.Trail{Store: s.store})
 	s.mountLeader()
 	s.mountChanges()
 	s.mountQueries()
@@ -120,6 +123,7 @@ func newServer(c Config) *server {
 	s.mountLogs()
 	s.mountLookups()
 	s.mountTokens()
+	s.mountAudit()
 	s.mountSessions()
 	return s
 }

@@ -13,7 +13,7 @@ import (
 
 // The endpoints about tokens with roles. A token for one fleet sees and manages only that fleet's.
 const (
-	// CreateToken takes Name, Role, Hash, and any Fleet.
+	// CreateToken takes Name, Role, Hash, and any Fleet and Expires.
 	CreateToken Endpoint[Token, None]   = "/v1/access/create"
 	ListTokens  Endpoint[None, []Token] = "/v1/access/list"
 	// DeleteToken takes Name, and the Hash that ListTokens gave, so that it cannot hit a later token of that name.
@@ -38,6 +38,8 @@ type Token struct {
 	Hash    string    `json:"hash"`
 	Created time.Time `json:"created"`
 	By      string    `json:"by"`
+	// Expires is zero for a token that lasts until it is revoked.
+	Expires time.Time `json:"expires,omitzero"`
 	// Lapsed, in a list, says that its fleet has been deleted.
 	Lapsed bool `json:"lapsed,omitempty"`
 }
@@ -105,6 +107,10 @@ func (s *server) createToken(ctx context.Context, asked Token) (None, error) {
 	if err := looks(Admin).check(who, t.Fleet); err != nil {
 		return None{}, err
 	}
+	var err error
+	if t.Expires, err = who.grantUntil(asked.Expires); err != nil {
+		return None{}, err
+	}
 	if t.Fleet != "" {
 		f, err := s.Controller.Fleet(t.Fleet)
 		switch {
@@ -130,4 +136,12 @@ func (s *server) listTokens(ctx context.Context, _ None) ([]Token, error) {
 		}
 	}
 	return list, err
+}
+
+func (s *server) addPreviewToken(ctx context.Context, c Change[fleet.Token]) (_ Receipt, err error) {
+	c.With.Created = s.now()
+	if c.With.Expires, err = callerOf(ctx).grantUntil(c.With.Expires); err != nil {
+		return Receipt{}, err
+	}
+	return amend(ctx, s, c, func(f fleet.Fleet, c Change[fleet.Token]) (fleet.Fleet, error) { return f.AddToken(c.With) })
 }

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -43,24 +45,64 @@ func (e Event) SameOrder(other Event) bool {
 
 // MissingOrders returns those of some receipts' events that a fleet's events have never had. One that they have trimmed is not missing.
 func MissingOrders(orders, events []Event) []Event {
-	callers := slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.By == "" })
+	callers := slices.DeleteFunc(slices.Clone(events), func(e Event) bool { return e.sort() != orderEvent })
 	return slices.DeleteFunc(slices.Clone(orders), func(order Event) bool {
 		trimmed := len(callers) >= KeptEvents && !order.Time.After(callers[0].Time)
 		return trimmed || slices.ContainsFunc(callers, order.SameOrder)
 	})
 }
 
-// KeptEvents is how many of the controller's own events are kept, and how many of its callers'.
+// eventSort keeps apart events that must not push each other out.
+type eventSort int
+
+const (
+	ownEvent eventSort = iota
+	orderEvent
+	cellEvent
+)
+
+func (e Event) sort() eventSort {
+	switch {
+	case e.By == "":
+		return ownEvent
+	case e.Kind == "cell":
+		return cellEvent
+	}
+	return orderEvent
+}
+
+// KeptEvents is how many events are kept of each sort: the controller's own, callers' orders, and their commands on cells.
 const KeptEvents = 1000
 
-// TrimEvents drops the oldest events of each sort, so that no rollout pushes out who read a cell.
+// TrimEvents drops the oldest events of each sort. Of commands on cells it drops the commonest, so that no job's queries push out who exported a cell.
 func TrimEvents(events []Event) []Event {
-	excess := map[bool]int{false: -KeptEvents, true: -KeptEvents}
+	excess := [...]int{ownEvent: -KeptEvents, orderEvent: -KeptEvents, cellEvent: -KeptEvents}
+	// A message names the caller and the command.
+	found := map[string]int{}
 	for _, e := range events {
-		excess[e.By != ""]++
+		if excess[e.sort()]++; e.sort() == cellEvent {
+			found[e.Message]++
+		}
 	}
+	share := fairShare(slices.Sorted(maps.Values(found)), KeptEvents)
 	return slices.DeleteFunc(events, func(e Event) bool {
-		excess[e.By != ""]--
-		return excess[e.By != ""] >= 0
+		if e.sort() == cellEvent {
+			if found[e.Message]--; found[e.Message] < share {
+				return false
+			}
+		}
+		excess[e.sort()]--
+		return excess[e.sort()] >= 0
 	})
+}
+
+// fairShare returns the highest limit on some rising counts under which their sum fits in room.
+func fairShare(counts []int, room int) int {
+	for i, count := range counts {
+		if share := room / (len(counts) - i); count > share {
+			return share
+		}
+		room -= count
+	}
+	return math.MaxInt
 }

@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/audit"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+func (w *world) refusals(c *Client, name string) (lines []string) {
+	w.t.Helper()
+	w.must(c.ReadAudit(w.t.Context(), name, audit.Filter{OnlyRefused: true}, func(page audit.Page) {
+		for _, e := range page.Entries {
+			lines = append(lines, fmt.Sprintf("%s|%s|%s|%s|%s", e.By, e.Fleet, e.Action, e.From, e.Refused))
+		}
+	}))
+	slices.Sort(lines)
+	return slices.Compact(lines)
+}
+
+func TestRefusalsAreInTheAuditTrail(t *testing.T) {
+	w := newWorld(t)
+	w.apply("name: other")
+	viewer, local := w.token("wall", Viewer, ""), w.token("local", Admin, "other")
+	w.knock(viewer, exportPath, "notes")
+	w.knock(viewer, string(Status), "absent") // A look at nothing is not worth an entry.
+	w.knock(local, string(readAudit), "notes")
+	w.knock("guess", "/v1/hunter2", "notes")
+	_ = rpc.Command(t.Context(), rpc.NewClient(rpc.Credentials{Token: NewToken()}), w.addrs[1], string(Deploy), None{})
+	_ = rpc.Command(t.Context(), rpc.NewClient(rpc.Credentials{Token: local}), w.addrs[0], string(Secrets), NewChange("other", fleet.Edit{Set: map[string]string{"hunter2 is no name": "x"}}))
+
+	want := []string{
+		"local|notes|/v1/audit|127.0.0.1|the token local is only for the fleet other",
+		"local|other|secret|127.0.0.1|bad request",
+		"wall|notes|cell export|127.0.0.1|this needs the role admin, and the token wall has the role viewer",
+		"||/v1/deploy|127.0.0.1 via 127.0.0.1|wrong or missing credentials",
+		"||an unknown path|127.0.0.1|wrong or missing credentials",
+	}
+	if got := w.refusals(w.client, ""); !slices.Equal(got, want) {
+		t.Errorf("the trail has\n%s", strings.Join(got, "\n"))
+	}
+	if got := w.refusals(w.clientWith(local), "other"); !slices.Equal(got, want[1:2]) {
+		t.Errorf("one fleet's admin sees\n%s", strings.Join(got, "\n"))
+	}
+
+	w.ahead.Store(int64(time.Hour))
+	w.remake()
+	if got := w.refusals(w.clientWith(w.token("heir", Admin, "notes")), "notes"); len(got) > 0 {
+		t.Errorf("the admin of a later fleet of the same name sees\n%s", strings.Join(got, "\n"))
+	}
+}
+
+func TestATokenExpiresWithAllThatItHasMade(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	text, child, preview, due := NewToken(), NewToken(), NewPreviewToken("notes"), time.Now().Add(time.Hour)
+	_, err := CreateToken.Call(ctx, w.client, Token{Name: "ada", Role: Admin, Hash: fleet.HashToken(text), Expires: due})
+	w.must(err)
+	c := w.clientWith(text)
+	if _, err := CreateToken.Call(ctx, c, Token{Name: "child", Role: Admin, Hash: fleet.HashToken(child), Expires: due.Add(time.Second)}); statusOf(err) != http.StatusForbidden {
+		t.Errorf("making a token that lasts longer: %v", err)
+	}
+	_, err = CreateToken.Call(ctx, c, Token{Name: "child", Role: Admin, Hash: fleet.HashToken(child)})
+	w.must(err)
+	_, err = AddToken.Call(ctx, c, NewChange("notes", fleet.Token{Name: "ci", Hash: fleet.HashToken(preview)}))
+	w.must(err)
+	lasting, all := w.token("bob", Viewer, ""), []string{text, child, preview, w.session(text)}
+	status := func(token string) int {
+		_, err := rpc.Call[[]Summary](ctx, rpc.NewClient(rpc.Credentials{Token: token}), w.addrs[0], string(Previews), Ref{"notes"})
+		return statusOf(err)
+	}
+
+	for ahead, want := range map[time.Duration]int{30 * time.Minute: http.StatusOK, time.Hour + time.Second: http.StatusUnauthorized} {
+		w.ahead.Store(int64(ahead))
+		for _, token := range all {
+			if got := status(token); got != want {
+				t.Errorf("after %s, %.20s gets status %d", ahead, token, got)
+			}
+		}
+		if got := status(lasting); got != http.StatusOK {
+			t.Errorf("after %s, a token without an expiry gets status %d", ahead, got)
+		}
+	}
+	if got := strings.Join(w.refusals(w.client, ""), "\n"); !strings.Contains(got, "ada||/v1/previews|127.0.0.1|the token ada expired at") {
+		t.Errorf("the trail has\n%s", got)
+	}
+}

@@ -1,0 +1,63 @@
+// Package audit keeps the trail of who asked what of a cluster, and who was refused.
+//
+// Entries are saved in batches, each an object that is never changed, and is deleted only for its age. So no command can push another out.
+// An entry has only the hash of a cell's name. The name is an object of its own, which a purge can empty without touching the trail.
+package audit
+
+import (
+	"strings"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// Entry is one call that was let through, or some alike that were refused.
+type Entry struct {
+	Time time.Time `json:"time"`
+	// By is empty if the caller had no token that the cluster knows.
+	By    string `json:"by,omitempty"`
+	Fleet string `json:"fleet,omitempty"`
+	// FleetID tells a fleet from its namesakes. It is empty for a refusal about a fleet that did not exist.
+	FleetID string `json:"fleetId,omitempty"`
+	// Action is the command, or else the call's path. It has no secret, no SQL and no cell's data.
+	Action string `json:"action"`
+	// Cell is not stored in the entry, and is empty once the cell has been purged or its fleet deleted.
+	Cell     string `json:"cell,omitempty"`
+	CellHash string `json:"cellHash,omitempty"`
+	// Call is the same in each copy of an entry.
+	Call string `json:"call,omitempty"`
+
+	// Refused, if set, says why. Count such calls came From one address, the first of them at Time.
+	Refused string `json:"refused,omitempty"`
+	From    string `json:"from,omitempty"`
+	Count   int    `json:"count,omitempty"`
+}
+
+// EntriesOf returns an entry for each of a fleet's events that tells of a call.
+func EntriesOf(name, id string, events []fleet.Event) (entries []Entry) {
+	for _, e := range events {
+		if e.By != "" {
+			entries = append(entries, Entry{Time: e.Time.UTC(), By: e.By, Fleet: name, FleetID: id, Action: strings.TrimPrefix(e.Message, e.By+": "), Cell: e.Cell, Call: e.Call})
+		}
+	}
+	return entries
+}
+
+// Filter picks entries. The zero Filter picks all.
+type Filter struct {
+	Since time.Time `json:"since,omitzero"`
+	// By is a token's name.
+	By          string `json:"by,omitempty"`
+	Cell        string `json:"cell,omitempty"`
+	OnlyRefused bool   `json:"onlyRefused,omitempty"`
+}
+
+func (f Filter) picks(e Entry) bool {
+	token, _, _ := strings.Cut(e.By, " ")
+	return !e.Time.Before(f.Since) && (f.By == "" || f.By == token) && (f.Cell == "" || hashOf(f.Cell) == e.CellHash) && (!f.OnlyRefused || e.Refused != "")
+}
+
+// isWithin reports whether name is that of a fleet or of one of its previews. Every name is within the empty one.
+func isWithin(name, fleet string) bool {
+	return fleet == "" || name == fleet || strings.HasSuffix(name, "."+fleet)
+}

@@ -1,0 +1,20 @@
+package audit
+
+import (
+	"testing"
+
+	"sluice.dev/sluice/internal/mutant"
+)
+
+// Without -mutants, this checks only that each edit still applies and compiles.
+func TestTheTrailFailsWithoutEachSafeguard(t *testing.T) {
+	const flood = "TestAFloodOfRefusalsIsCountedAndHidesNobodyElses"
+	var cases []mutant.Case
+	for _, m := range []struct{ safeguard, old, new, test string }{
+		{"an audit entry has no cell's name", `= "", hashOf(e.Cell)`, "= e.Cell, hashOf(e.Cell)", "TestAnErasedNameLeavesTheStoreAndItsEntriesStay"},
+		{"refusals are saved at a bounded pace", "r.pace.Reserve().Delay()", "0", flood},
+	} {
+		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.old, New: m.new}, Package: ".", Test: m.test})
+	}
+	mutant.MustFail(t, cases)
+}

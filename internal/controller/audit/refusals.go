@@ -61,6 +61,7 @@ func (r *Refusals) Note(e Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.unsaved) == 0 {
+		// Safeguard: refusals are saved at a bounded pace.
 		time.AfterFunc(r.pace.Reserve().Delay(), r.Save)
 	}
 	r.unsaved.add(e)

@@ -45,6 +45,7 @@ func (t Trail) saveBatch(ctx context.Context, topic string, entries []Entry) err
 	entries = slices.SortedStableFunc(slices.Values(entries), byTime)
 	for i, e := range entries {
 		if e.Cell != "" {
+			// Safeguard: an audit entry has no cell's name.
 			entries[i].Cell, entries[i].CellHash = "", hashOf(e.Cell)
 		}
 	}

@@ -71,6 +71,7 @@ type machine struct {
 	// starts has the nodes that were sent for and are not yet ready, by name.
 	starts  map[string]*start
 	reaping atomic.Bool
+	rolls   rollCalls
 	pulses  pulses
 }
 
@@ -315,7 +316,7 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 		Arrived: m.arrived, Drained: h.drained(m), Slow: h.judge.Of(m.Name), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
 		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine, Cores: m.state.Cores,
 	}
-	if !m.reachable(now) {
+	if seen.RollCall = m.rolls.describe(now); !m.reachable(now) {
 		seen.Silent = now - m.heard + 1
 	}
 	for _, s := range m.starts {

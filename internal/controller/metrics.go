@@ -10,16 +10,17 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-type metrics struct{ actions, failures, events *prometheus.CounterVec }
+type metrics struct{ actions, failures, events, rollAnswers *prometheus.CounterVec }
 
 func newMetrics() *metrics {
 	counter := func(name, help string) *prometheus.CounterVec {
 		return prometheus.NewCounterVec(prometheus.CounterOpts{Name: "sluice_controller_" + name, Help: help}, []string{"kind"})
 	}
 	return &metrics{
-		actions:  counter("actions_total", "Actions that the planner asked for."),
-		failures: counter("action_failures_total", "Actions that failed or got no answer."),
-		events:   counter("events_total", "Events of all fleets."),
+		actions:     counter("actions_total", "Actions that the planner asked for."),
+		failures:    counter("action_failures_total", "Actions that failed or got no answer."),
+		rollAnswers: counter("roll_call_nodes_total", "Nodes that were present at a roll call, or missing."),
+		events:      counter("events_total", "Events of all fleets."),
 	}
 }
 
@@ -59,6 +60,7 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	c.metrics.actions.Collect(out)
 	c.metrics.failures.Collect(out)
 	c.metrics.events.Collect(out)
+	c.metrics.rollAnswers.Collect(out)
 	set := func(desc *prometheus.Desc, value float64, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
 	}

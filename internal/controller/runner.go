@@ -126,7 +126,7 @@ func (r *runner) apply(change func()) {
 			delete(r.links, n)
 		}
 	}
-	r.askAll(news.Ask)
+	r.askAll(append(news.Ask, r.callRoll(news.Call)...))
 }
 
 // learn is note, and has the change planned on.

@@ -113,6 +113,13 @@ func (r *runner) traceReport(n *observe.Node, awaited bool) {
 	}
 }
 
+// traceAnswer follows the answer to a roll call that was the last to come.
+func (r *runner) traceAnswer(n *observe.Node) {
+	if r.tracer != nil {
+		r.tracer.Awaited(n.Name)
+	}
+}
+
 // withTrace adds the trace so far to progress that is about to be saved.
 func (r *runner) withTrace(progress fleet.Progress) fleet.Progress {
 	if r.tracer == nil {

@@ -117,6 +117,9 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}
 	n.Mount(mux)
+	if config.RollSocket != "" {
+		go n.answerRollCalls(ctx, config.RollSocket)
+	}
 	served := make(chan error, 1)
 	go func() { served <- rpc.Serve(ctx, listener, config.Credentials, mux) }()
 

@@ -62,6 +62,8 @@ type app struct {
 	cpu             time.Duration
 	nextWake        int64
 	returned        returned
+	// answered has the reports from which it answered the last few roll calls.
+	answered []control.Report
 	// timerEvery, unless zero, is the period of a timer that keeps setting itself.
 	timerEvery time.Duration
 }
@@ -105,30 +107,37 @@ func (s *simulation) cannotServe(program string) bool {
 
 func (s *simulation) reporter(n *node) func(*owner.Engine, context.Context, control.ReportOrder) (control.Report, error) {
 	return func(e *owner.Engine, ctx context.Context, o control.ReportOrder) (control.Report, error) {
-		o.WithLoads = true
-		r, err := e.Report(ctx, o)
-		if err != nil {
-			return r, err
-		}
-		s.rehearse(n, o.Rehearsal, &r)
-		s.compare(n, o.Comparison, &r)
-		var crashed bool
-		s.set(func() {
-			if crashed = n.report(&r, s.load, s.Now()); o.WithEvidence {
-				r.Evidence = evidenceOf(r.Traffic, n.writes(), o.KnownEvidence)
-				n.returned.split(r.Evidence)
-			}
-			if s.tamper != nil {
-				err = s.tamper(n, &r)
-			}
-		})
-		if crashed {
-			n.exit(false)
-		} else if err == nil {
-			s.oracle.reported(r)
-		}
+		return s.describe(ctx, n, e, o, true)
+	}
+}
+
+// describe makes a node's report. One for a roll call carries no orders, and so leaves a rehearsal as it is.
+func (s *simulation) describe(ctx context.Context, n *node, e *owner.Engine, o control.ReportOrder, withOrders bool) (control.Report, error) {
+	o.WithLoads = true
+	r, err := e.Report(ctx, o)
+	if err != nil {
 		return r, err
 	}
+	if withOrders {
+		s.rehearse(n, o.Rehearsal, &r)
+	}
+	s.compare(n, o.Comparison, &r)
+	var crashed bool
+	s.set(func() {
+		if crashed = n.report(&r, s.load, s.Now()); o.WithEvidence {
+			r.Evidence = evidenceOf(r.Traffic, n.writes(), o.KnownEvidence)
+			n.returned.split(r.Evidence)
+		}
+		if s.tamper != nil {
+			err = s.tamper(n, &r)
+		}
+	})
+	if crashed {
+		n.exit(false)
+	} else if err == nil {
+		s.oracle.reported(r)
+	}
+	return r, err
 }
 
 func (a *app) report(r *control.Report, l load, now time.Duration) (crashed bool) {

@@ -109,7 +109,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
 		Clock: p, Calendar: c.calendarOf(p, wrongBy),
 		AskURL: askURL, Seal: c.sealer(p), HostExpiry: hostExpiry,
-		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, heard} },
+		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, c, heard} },
 		DialNode: func(id, addr string, _ bool) control.Node {
 			if c.node(addr) == nil {
 				c.oracle.violate("%s dials %s, which no host has reported", name, addr)

@@ -24,6 +24,8 @@ type hearsay struct {
 
 	mu      sync.Mutex
 	reports map[string]heardReport
+	// answers has what each node last answered a roll call from.
+	answers map[string]heardReport
 	holds   map[string][]control.Held
 	// underWay counts the orders that may be moving ranges, and ended those that have ended. Some have been under way since busySince.
 	underWay, ended int
@@ -44,6 +46,7 @@ type heardReport struct {
 func newHearsay(p *world.Process) *hearsay {
 	return &hearsay{
 		process: p, reports: map[string]heardReport{}, holds: map[string][]control.Held{}, lagged: map[int]time.Duration{}, givenUp: map[string]bool{},
+		answers: map[string]heardReport{},
 	}
 }
 
@@ -78,7 +81,8 @@ func (h *hearsay) giveUp(names ...string) {
 // hostAudit is a host as a controller sees it.
 type hostAudit struct {
 	host.Host
-	heard *hearsay
+	cluster *controlled
+	heard   *hearsay
 }
 
 func (a hostAudit) Kill(ctx context.Context, o host.NodeOrder) error {
@@ -104,20 +108,22 @@ func (h *hearsay) excusesLag(f fleet.Fleet, holders []string) bool {
 	})
 }
 
-// objection objects to a step unless every earlier order has ended, and each of some nodes has given a good report that was
-// asked for since then, and within 2 s. The orders of a wide step are given at one instant. So many nodes may be restoring. The caller has mu.
+// objection objects to a step unless every earlier order has ended, and each of some nodes has given a good report within 2 s, which was
+// asked for or confirmed at a roll call since then. The orders of a wide step are given at one instant. So many nodes may be restoring. The caller has mu.
 func (h *hearsay) objection(nodes []string, lagExcused bool, mayRestore int) error {
 	now := h.process.Now()
 	if h.underWay > 0 && h.busySince != now {
 		return errors.New("an earlier order was under way")
 	}
+	bad := func(r heardReport) bool { return isUnsettled(r.Report) || lags(r.Report) && !lagExcused }
 	for _, name := range nodes {
 		r, reported := h.reports[name]
 		if r.Storage.Restoring > 0 && mayRestore > 0 {
 			r.Storage.Restoring, mayRestore = 0, mayRestore-1
 		}
-		bad := isUnsettled(r.Report) || lags(r.Report) && !lagExcused
-		if !reported || r.ended != h.ended || bad || now-r.asked > 2*time.Second {
+		a, answered := h.answers[name]
+		confirmed := answered && a.ended == h.ended && !bad(a) && a.Storage.RangesVersion == r.Storage.RangesVersion && a.Release == r.Release
+		if !reported || r.ended != h.ended && !confirmed || bad(r) || now-r.asked > 2*time.Second {
 			return fmt.Errorf("%q had given no good report since the last order", name)
 		}
 	}

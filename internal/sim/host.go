@@ -29,6 +29,8 @@ type supervisor struct {
 	memory, nodeMemory int64
 	// cannotFetch has it refuse every start, as if it had lost the store and its programs.
 	cannotFetch bool
+	// callsNoRoll makes it a supervisor of protocol 4.
+	callsNoRoll bool
 }
 
 // obey refuses an order that is stale, or meant for another host.
@@ -57,7 +59,7 @@ func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 	now := h.cluster.wall()
 	h.cluster.set(func() {
 		s = host.State{
-			Name: h.Name, Version: h.version, Cores: 8, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
+			Name: h.Name, Version: h.version, Cores: 8, CallsRoll: !h.callsNoRoll, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
 			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, Time: now,
 		}
 		for _, n := range h.cluster.nodes {

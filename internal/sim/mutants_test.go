@@ -74,7 +74,7 @@ var mutants = []removal{
 	{"an heir that waits for its lease to pack, split or hand on", "defer h.endTurn()", "h.endTurn()"},
 	{"an heir that settles a mark itself", "s.asHeir(h, l)", "_ = l"},
 	{"a giver that answers for a lagging lease", "found.Epoch+1 >= at.epoch", "found.Epoch >= at.epoch"},
-	{"evidence that is newer than the last move", "n.Answers && n.Report.Nonce > v.Barrier && ", "n.Answers && "},
+	{"evidence that is newer than the last move", "n.Answers && f.HeardSinceBarrier(n.Node) && ", "n.Answers && "},
 	{"a step ahead of its claim only if the record names it", "if !names(saved, claim) {", "if false {"},
 	{"the floor", "to.Release < l.Floor {", "false {"},
 	{"compare-and-swap", "IfMatch: old.ETag", `IfMatch: ""`},

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/rollcall"
 	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/parent"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
@@ -78,6 +79,7 @@ type node struct {
 	home   home
 	handle *proc.Handle // nil if the process never needed watching
 	exited chan struct{}
+	roll   rollcall.Line
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 }
@@ -160,6 +162,7 @@ func (s *Supervisor) supervise(n *node) {
 	s.change(func() { s.nodes[n.Node.Name] = n })
 	ctx, cancel := context.WithCancel(s.ctx)
 	context.AfterFunc(ctx, n.handle.Close)
+	context.AfterFunc(ctx, n.roll.Close)
 	if n.Confine != nil {
 		s.guard(ctx, n)
 	}

@@ -101,6 +101,9 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	} else if s.config.RelayCredentials != nil {
 		o.Config.Relays = s.config.RelayCredentials(o.Config.FleetID)
 	}
+	if !o.Confined {
+		o.Config.RollSocket = n.home.rollSocket()
+	}
 	if err := s.claim(n); err != nil {
 		return err
 	}

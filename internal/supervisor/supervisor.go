@@ -12,6 +12,7 @@
 //	nodes/NAME/output.log
 //	nodes/NAME/forwarded       how much of that has been forwarded
 //	nodes/NAME/status          how the process ended, as its parent saved it
+//	nodes/NAME/roll            where the node answers roll calls
 //	nodes/NAME/broker          where a confined node asks for connections
 //	nodes/NAME/data/           the node's own directory
 package supervisor
@@ -253,7 +254,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 
 func (s *Supervisor) state() host.State {
 	state := host.State{
-		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(),
+		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), CallsRoll: true,
 		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), Time: time.Now(),
 	}
 	s.mu.Lock()

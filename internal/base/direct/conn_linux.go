@@ -17,33 +17,57 @@ import (
 // mostBytes keeps a call short, since nothing can interrupt it.
 const mostBytes = 64 << 10
 
-// Conn returns a connection whose calls are direct, or conn itself if that is not TCP. What is read may start a long
+// Conn returns a connection whose calls are direct, or conn itself if that is no TCP or Unix stream. What is read may start a long
 // computation, which only the monitor thread can preempt. So reads are direct only while a timer keeps waking that thread.
 func Conn(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return conn
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		if c := newDirectConn(conn); c != nil {
+			return &tcpConn{conn, c}
+		}
+	case *net.UnixConn:
+		if c := newDirectConn(conn); c != nil {
+			return c
+		}
 	}
-	raw, err := tcp.SyscallConn()
+	return conn
+}
+
+// tcpConn keeps the methods that only TCP has.
+type tcpConn struct {
+	*net.TCPConn
+	direct *directConn
+}
+
+func (c *tcpConn) Read(p []byte) (int, error)  { return c.direct.Read(p) }
+func (c *tcpConn) Write(p []byte) (int, error) { return c.direct.Write(p) }
+
+type directConn struct {
+	net.Conn
+	in, out half
+}
+
+// newDirectConn returns nil for a connection that is not open.
+func newDirectConn(conn interface {
+	net.Conn
+	syscall.Conn
+},
+) *directConn {
+	raw, err := conn.SyscallConn()
 	if err != nil {
-		return conn
+		return nil
 	}
-	c := &directConn{TCPConn: tcp}
+	c := &directConn{Conn: conn}
 	c.in.prepare(syscall.SYS_READ, "read", raw.Read, threads.Watched)
 	c.out.prepare(syscall.SYS_WRITE, "write", raw.Write, func() bool { return true })
 	return c
-}
-
-type directConn struct {
-	*net.TCPConn
-	in, out half
 }
 
 func (c *directConn) Write(p []byte) (written int, _ error) {
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
 	if len(p) == 0 || len(p) > mostBytes {
-		return c.TCPConn.Write(p)
+		return c.Conn.Write(p)
 	}
 	for written < len(p) {
 		n, err := c.out.move(c, p[written:])
@@ -56,7 +80,7 @@ func (c *directConn) Write(p []byte) (written int, _ error) {
 
 func (c *directConn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
-		return c.TCPConn.Read(p)
+		return c.Conn.Read(p)
 	}
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
@@ -101,7 +125,7 @@ func (h *half) move(conn net.Conn, p []byte) (int, error) {
 	case err != nil:
 		return 0, err
 	case h.errno != 0:
-		return 0, &net.OpError{Op: h.op, Net: "tcp", Source: conn.LocalAddr(), Addr: conn.RemoteAddr(), Err: os.NewSyscallError(h.op, h.errno)}
+		return 0, &net.OpError{Op: h.op, Net: conn.LocalAddr().Network(), Source: conn.LocalAddr(), Addr: conn.RemoteAddr(), Err: os.NewSyscallError(h.op, h.errno)}
 	case h.moved == 0:
 		return 0, io.EOF
 	}

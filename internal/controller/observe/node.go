@@ -80,6 +80,9 @@ type Node struct {
 	// serves has the node's ranges, and whether it reports each. It first reported one at servingSince.
 	serves       map[keyspace.Range]bool
 	servingSince time.Duration
+	// present is the nonce of the last roll call at which it confirmed its report.
+	present uint64
+	faults  faultCounts
 	// testified is when it last gave evidence.
 	testified time.Duration
 	// ours says that this leader started the node, and listed that its host shows it.

@@ -82,7 +82,7 @@ type Fleet struct {
 	Sealing  Sealing
 
 	// Moving counts the orders under way that move or split ranges. The last of them
-	// ended at Settled, and only a report with a nonce above Barrier was asked for since.
+	// ended at Settled, and only a report or a roll call with a nonce above Barrier was asked for since.
 	Moving  int
 	Settled time.Duration
 	Barrier uint64
@@ -125,7 +125,7 @@ type Fleet struct {
 	workFailed map[int]time.Duration
 	// unseenFailuresUntil is for how long work may be waiting that failed before this leader took the fleet over.
 	unseenFailuresUntil time.Duration
-	// unheard has the nodes whose reports the next step waits for.
+	// unheard has the nodes whose answers the next step waits for.
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
@@ -136,8 +136,10 @@ type Fleet struct {
 type News struct {
 	// Ask has the nodes whose reports are wanted at once, and Ended those that need no more asking.
 	Ask, Ended []*Node
-	Routes     []lease.Route
-	Events     []fleet.Event
+	// Call has those for which a roll call will do.
+	Call   []*Node
+	Routes []lease.Route
+	Events []fleet.Event
 }
 
 // New returns what is known of a fleet from its record alone.
@@ -252,6 +254,7 @@ type Host struct {
 	Busy float64
 	// OthersStarting counts the nodes of other fleets that are starting there.
 	OthersStarting int
+	RollCall       RollCall
 }
 
 // NodeMemory is what an empty node is taken to need.

@@ -115,10 +115,9 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	o.suspensions(n, report)
 	n.Report, n.Asked, n.SilentSince = report, asked, 0
 	if unseen {
-		o.raiseBarrier(false)
-	} else if o.unheard[n] && report.Nonce > o.Barrier {
-		delete(o.unheard, n)
-		awaited = awaited || len(o.unheard) == 0
+		o.raiseBarrier(false, false)
+	} else if report.Nonce > o.Barrier {
+		awaited = o.heard(n) || awaited
 	}
 	// Safeguard: no flood from a node that serves nothing.
 	if (n.Lagging() || report.Storage.FallenBehind) && n.reportsRanges() {
@@ -192,7 +191,8 @@ func (o *Fleet) movedUnseen(n *Node, report *control.Report) bool {
 }
 
 // raiseBarrier notes that ranges have just moved. Once none is moving, it has every node that may hold one asked for new evidence.
-func (o *Fleet) raiseBarrier(calm bool) {
+// Planned says that a step has gone as it should, so that most nodes have nothing new to report.
+func (o *Fleet) raiseBarrier(calm, planned bool) {
 	o.Settled, o.Barrier = o.Now, o.nonce
 	if !calm {
 		o.Disturbed = o.Now
@@ -206,7 +206,11 @@ func (o *Fleet) raiseBarrier(calm bool) {
 		if n.Idle() && len(n.serves) == 0 {
 			continue
 		}
-		o.news.Ask = append(o.news.Ask, n)
+		if planned && o.onRoll(n) {
+			o.news.Call = append(o.news.Call, n)
+		} else {
+			o.news.Ask = append(o.news.Ask, n)
+		}
 		if n.Report != nil && !n.Gone() && n.Retiring == 0 {
 			o.unheard[n] = true
 		}

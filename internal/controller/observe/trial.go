@@ -135,7 +135,17 @@ func (o *Fleet) Compared() bool { return o.JudgedAfterwards() && !o.Record.Newes
 // OnTrial reports whether the newest release is being judged, or will be again if its verdict is lifted.
 func (o *Fleet) OnTrial() bool { return !o.Done() || o.Incumbent != nil }
 
-// askEvidence adds to an order. Every node reports after every step, but only one that has just got its cells is in a hurry.
+// evidenceDue reports whether a node's next report is to have evidence. Only a node that has just got its cells is in a hurry.
+func (o *Fleet) evidenceDue(n *Node) bool {
+	t := o.Trial
+	if !t.Concerns(n.Release) || !o.OnTrial() {
+		return false
+	}
+	young := n.Release == t.New && o.Since(n.servingSince) < timing.Evidence
+	return young || t.Known(n.Name) == 0 || o.Since(n.testified) >= timing.Testimony
+}
+
+// askEvidence adds to an order.
 func (o *Fleet) askEvidence(n *Node, order *control.ReportOrder) {
 	t := o.Trial
 	if !t.Concerns(n.Release) || !o.OnTrial() {
@@ -143,9 +153,9 @@ func (o *Fleet) askEvidence(n *Node, order *control.ReportOrder) {
 	}
 	isNew, rolling := n.Release == t.New, o.Record.Progress.Rollout.Ended.IsZero() && !o.Record.Newest().SkipsStops()
 	order.Inspect = isNew && rolling && t.Old != 0
-	young := isNew && o.Since(n.servingSince) < timing.Evidence
-	if known := t.Known(n.Name); young || known == 0 || o.Since(n.testified) >= timing.Testimony {
-		order.WithEvidence, order.KnownEvidence, order.Lowered = true, known, t.Lowered
+	if o.evidenceDue(n) {
+		n.faults.asked = n.faults.heard
+		order.WithEvidence, order.KnownEvidence, order.Lowered = true, t.Known(n.Name), t.Lowered
 		if o.Incumbent != nil && n.Release == o.Incumbent.New { // It must not answer for a limit that a later release has lowered.
 			order.Lowered = o.Incumbent.Lowered
 		}
@@ -165,7 +175,7 @@ func (o *Fleet) takeEvidence(n *Node, order control.ReportOrder, report *control
 		if o.Incumbent != nil && o.Incumbent != t && n.Release == o.Incumbent.New {
 			o.Incumbent.Add(n.Name, n.Release, report, o.Now, o.Record.Spec.Rollout.Thresholds)
 		}
-		n.testified = o.Now
+		n.testified, n.faults.covered = o.Now, n.faults.asked
 	}
 }
 

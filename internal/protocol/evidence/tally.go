@@ -55,6 +55,8 @@ type Tally struct {
 	returned atomic.Pointer[returned]
 	// full says that there is no room for another route, and fullOfGuesses for another that is named after a path.
 	full, fullOfGuesses atomic.Bool
+	// faults counts the calls that went wrong, in any series.
+	faults [Faults]atomic.Uint64
 	// tried has the Limits that are on trial.
 	tried atomic.Uint32
 
@@ -122,6 +124,12 @@ func (t *Tally) begin(key Key) *counter {
 
 // Add counts a call.
 func (t *Tally) Add(c *Call) {
+	// These rise last, so that a later Report has every fault that Faults has shown.
+	if c.Ending == Rejection {
+		defer t.faults[Rejected].Add(1)
+	} else if c.Ending >= Failure {
+		defer t.faults[Failed].Add(1)
+	}
 	cell := keyspace.HashOf(c.Cell)
 	t = t.tallyOf(cell)
 	if c.SentBy != 0 && t.addAhead(cell, c) {
@@ -131,6 +139,11 @@ func (t *Tally) Add(c *Call) {
 	if route := t.route(c); route != nil {
 		t.count(route, cell, c)
 	}
+}
+
+// Faults counts the calls that have had each fault.
+func (t *Tally) Faults() [Faults]uint64 {
+	return [Faults]uint64{Failed: t.faults[Failed].Load(), Rejected: t.faults[Rejected].Load()}
 }
 
 // route returns nil for a call that counts only towards its kind of work.

@@ -9,12 +9,15 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/outbound"
+	"sluice.dev/sluice/internal/protocol/rollcall"
 )
 
 // Host runs nodes. Every order is safe to repeat.
 type Host interface {
 	// Watch returns the host's state once its Version differs from Known, or after Wait.
 	Watch(context.Context, WatchOrder) (State, error)
+	// CallRoll asks some of the host's nodes, after the call began. A node that the host does not run is missing.
+	CallRoll(context.Context, RollOrder) (rollcall.Answers, error)
 	// Fetch returns once the host has a verified copy of a program.
 	Fetch(context.Context, FetchOrder) error
 	// Start fetches the program if need be, and runs it. A name is started at most once.
@@ -40,6 +43,18 @@ type WatchOrder struct {
 	Order
 	Known uint64        `json:"known"`
 	Wait  time.Duration `json:"wait"`
+}
+
+// RollOrder names the nodes of a roll call.
+type RollOrder struct {
+	Order
+	Nonce uint64   `json:"nonce"`
+	Nodes []string `json:"nodes"`
+}
+
+// Question returns what each node is asked.
+func (o RollOrder) Question() rollcall.Question {
+	return rollcall.Question{LeaderEpoch: o.LeaderEpoch, Nonce: o.Nonce}
 }
 
 // FetchOrder names a program by its SHA-256, in hex.
@@ -92,6 +107,8 @@ type State struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Copies is nil if the host keeps no warm copies, and does not know KeepCopies.
 	Copies *CopySpace `json:"copies,omitempty"`
+	// CallsRoll says that the host knows CallRoll. One of protocol 4 does not.
+	CallsRoll bool `json:"callsRoll,omitempty"`
 	// CannotConfine says why the host refuses confined programs, if it does.
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`

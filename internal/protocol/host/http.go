@@ -6,11 +6,13 @@ import (
 	"net/http"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/rollcall"
 )
 
 // Mount serves h on mux.
 func Mount(mux *http.ServeMux, h Host) {
 	rpc.Handle(mux, "/host/watch", h.Watch)
+	rpc.Handle(mux, "/host/roll", h.CallRoll)
 	rpc.HandleCommand(mux, "/host/fetch", h.Fetch)
 	rpc.Handle(mux, "/host/start", h.Start)
 	rpc.HandleCommand(mux, "/host/kill", h.Kill)
@@ -21,13 +23,19 @@ func Mount(mux *http.ServeMux, h Host) {
 type remote struct {
 	client *rpc.Client
 	addr   string
+	// line is for roll calls, since every step of a rollout waits for one.
+	line *rpc.Line
 }
 
 // Dial returns the host whose supervisor listens on addr.
-func Dial(client *rpc.Client, addr string) Host { return remote{client, addr} }
+func Dial(client *rpc.Client, addr string) Host { return remote{client, addr, client.Line(addr)} }
 
 func (r remote) Watch(ctx context.Context, o WatchOrder) (State, error) {
 	return rpc.Call[State](ctx, r.client, r.addr, "/host/watch", o)
+}
+
+func (r remote) CallRoll(ctx context.Context, o RollOrder) (rollcall.Answers, error) {
+	return rpc.CallOn[rollcall.Answers](ctx, r.line, "/host/roll", o)
 }
 
 func (r remote) Fetch(ctx context.Context, o FetchOrder) error {

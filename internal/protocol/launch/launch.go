@@ -39,6 +39,8 @@ type Config struct {
 	Store bucket.Config `json:"store"`
 	// KeySocket is where the node asks its supervisor for the store's keys, if Store has none.
 	KeySocket string `json:"keySocket,omitempty"`
+	// RollSocket is where the node answers roll calls. The supervisor fills it in, and never for a confined node.
+	RollSocket string `json:"rollSocket,omitempty"`
 	// Credentials guard the ports of this fleet's nodes, and of no others.
 	Credentials rpc.Credentials `json:"credentials"`
 	Limits      Limits          `json:"limits"`

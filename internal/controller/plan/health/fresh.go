@@ -6,10 +6,10 @@ import (
 	"sluice.dev/sluice/internal/controller/timing"
 )
 
-// fresh reports whether a node's report was asked for after the last step ended, and still holds.
+// fresh reports whether a node's report was asked for, or confirmed at a roll call, after the last step ended, and still holds.
 func fresh(f *diagnose.Fleet, n *diagnose.Node) bool {
 	// Safeguard: evidence that is newer than the last move.
-	return n.Answers && n.Report.Nonce > f.Barrier && f.Since(n.Asked) < timing.Evidence
+	return n.Answers && f.HeardSinceBarrier(n.Node) && f.Since(n.Asked) < timing.Evidence
 }
 
 // staleness says why a node's report is not fresh, if it is not.
@@ -21,7 +21,7 @@ func staleness(f *diagnose.Fleet, n *diagnose.Node) wait.Reason {
 		return garbled{n.Name}
 	case n.Report == nil:
 		return neverReported{n.Name}
-	case n.Answers && n.Report.Nonce <= f.Barrier:
+	case n.Answers && !f.HeardSinceBarrier(n.Node):
 		return beforeLastStep{n.Name}
 	}
 	return oldReport{n.Name, f.Since(n.Asked)}

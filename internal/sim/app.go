@@ -111,7 +111,7 @@ func (s *simulation) reporter(n *node) func(*owner.Engine, context.Context, cont
 	}
 }
 
-// describe makes a node's report. One for a roll call carries no orders, and so leaves a rehearsal as it is.
+// describe makes a node's report. One for a roll call carries no orders, and so leaves a rehearsal and a comparison as they are.
 func (s *simulation) describe(ctx context.Context, n *node, e *owner.Engine, o control.ReportOrder, withOrders bool) (control.Report, error) {
 	o.WithLoads = true
 	r, err := e.Report(ctx, o)
@@ -120,8 +120,8 @@ func (s *simulation) describe(ctx context.Context, n *node, e *owner.Engine, o c
 	}
 	if withOrders {
 		s.rehearse(n, o.Rehearsal, &r)
+		s.compare(n, o.Comparison, &r)
 	}
-	s.compare(n, o.Comparison, &r)
 	var crashed bool
 	s.set(func() {
 		if crashed = n.report(&r, s.load, s.Now()); o.WithEvidence {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 
 	"sluice.dev/sluice/internal/engine/owner"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -20,10 +21,13 @@ func (h *supervisor) callRoll(ctx context.Context, o host.RollOrder) (rollcall.A
 	if err := h.obey(o.Order); err != nil {
 		return nil, err
 	}
+	c, old := h.cluster, false
+	if c.set(func() { old = h.callsNoRoll }); old {
+		return nil, errors.New("no such method")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer h.AfterFunc(rollcall.Patience, cancel)()
-	c := h.cluster
 	return rollcall.Take(o.Question(), o.Nodes, func(name string, q rollcall.Question) func() rollcall.Answer {
 		answer := make(chan rollcall.Answer, 1)
 		go func() {

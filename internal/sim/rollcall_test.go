@@ -33,7 +33,10 @@ func TestARolloutEndsWithoutASupervisorsRollCall(t *testing.T) {
 
 func TestEachSafeguardOfTheRollCallIsMissed(t *testing.T) {
 	const answers = "TestOnlyAnAnswerWithNothingNewStandsForAReport"
-	var cases []mutant.Case
+	cases := []mutant.Case{{
+		Removal: mutant.Removal{Safeguard: "full reports until the canary has passed", Old: "rollout.Passed == 0", New: "false"},
+		Package: ".", Test: "TestBadReleaseStopsAtTheCanary",
+	}}
 	for _, m := range []struct{ safeguard, with, without, test string }{
 		{"a roll call counts only for the step before it", "nonce <= o.Barrier", "false", "TestARollCallFromBeforeAMoveEndedCountsForNothing"},
 		{"a missing node closes the gate", "a.Nonce != nonce", "false", answers},

@@ -181,7 +181,7 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 	}
 	if len(order.Movers) > 0 {
 		o.Moving, o.news.Ask = o.Moving-1, append(o.news.Ask, order.Movers...)
-		o.raiseBarrier(order.calm, err == nil && (order.Kind == action.Handoff || order.Kind == action.Split))
+		o.raiseBarrier(order.calm, err == nil && order.Kind == action.Handoff)
 	}
 	if o.conclude(order, err); err == nil && (len(order.Movers) > 0 || order.Kind == action.Prepare) {
 		o.Trouble = ""

@@ -33,6 +33,12 @@ func isCalm(a rollcall.Answer) bool {
 
 // onRoll reports whether a roll call is likely to say enough of a node.
 func (o *Fleet) onRoll(n *Node) bool {
+	// The canary's gate and the balancer also read nodes' traffic, which only reports have.
+	rollout := &o.Record.Progress.Rollout
+	// Safeguard: full reports until the canary has passed.
+	if rollout.Passed == 0 || rollout.Release != o.Record.Newest().Number || o.Done() {
+		return false
+	}
 	if o.Confined || n.Host == "" || !n.Said().IsCurrent() || !n.Serving() || !n.Current() {
 		return false
 	}

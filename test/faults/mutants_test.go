@@ -41,7 +41,7 @@ var safeguards = []safeguard{
 		{Safeguard: "a change from outside drops a memo", Old: "c.Foreign,", New: ""},
 	}},
 	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Removal{
-		{Safeguard: "evidence that is newer than the last move", Old: "n.Answers && n.Report.Nonce > v.Barrier && v.Since(n.Asked) < timing.Evidence", New: "n.Report != nil && timing.Evidence > 0"},
+		{Safeguard: "evidence that is newer than the last move", Old: "n.Answers && v.HeardSinceBarrier(n.Node) && v.Since(n.Asked) < timing.Evidence", New: "n.Report != nil && timing.Evidence > 0"},
 	}},
 	{"the waiting shrink", "TestFightingControllers", "the fleet shrank in mid-rollout", []mutant.Removal{
 		{Safeguard: "a shrink that waits for the rollout", Old: "s.nodes < saved.nodes && r.Ended.IsZero()", New: "false"},

@@ -71,8 +71,9 @@ type machine struct {
 	// starts has the nodes that were sent for and are not yet ready, by name.
 	starts  map[string]*start
 	reaping atomic.Bool
-	rolls   rollCalls
 	pulses  pulses
+	// rollSent is when the oldest roll call left that the host has yet to answer, or zero.
+	rollSent time.Duration
 }
 
 // start is a node that was sent for.
@@ -316,7 +317,7 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 		Arrived: m.arrived, Drained: h.drained(m), Slow: h.judge.Of(m.Name), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
 		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine, Cores: m.state.Cores,
 	}
-	if seen.RollCall = m.rolls.describe(now); !m.reachable(now) {
+	if !m.reachable(now) {
 		seen.Silent = now - m.heard + 1
 	}
 	for _, s := range m.starts {

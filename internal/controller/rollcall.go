@@ -1,8 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"slices"
 
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -46,46 +47,22 @@ func (r *runner) callHost(up context.Context, client host.Host, order host.RollO
 	t := r.term
 	ctx, cancel := t.timeout(up, timing.HostSilent)
 	defer cancel()
-	outcome := observe.RollCall{At: t.now(), Called: len(called)}
 	answers, err := client.CallRoll(ctx, order)
 	if err != nil || len(answers) != len(called) {
 		answers = make(rollcall.Answers, len(called))
 	}
-	outcome.Took = t.now() - outcome.At
-	for _, a := range answers {
-		if a.Nonce != order.Nonce {
-			outcome.Missing++
-		}
-	}
-	t.hosts.endRoll(order.Target, outcome)
-	t.metrics.rollAnswers.WithLabelValues("present").Add(float64(outcome.Called - outcome.Missing))
-	t.metrics.rollAnswers.WithLabelValues("missing").Add(float64(outcome.Missing))
+	t.hosts.endRoll(order.Target)
 	r.note(func() {
 		for i, n := range called {
-			l := r.links[n]
-			if l == nil {
-				continue
-			}
-			if r.known.Called(n, order.Nonce, answers[i]) {
+			if r.links[n] != nil && r.known.Called(n, order.Nonce, answers[i]) {
 				r.traceAnswer(n)
 				r.wake.Ring()
 			}
 		}
 	})
-}
-
-// rollCalls is what a host's roll calls have shown.
-type rollCalls struct {
-	last observe.RollCall
-	// unansweredSince is when the first was sent that is later than the last answer, or zero.
-	unansweredSince time.Duration
-}
-
-func (c rollCalls) describe(now time.Duration) observe.RollCall {
-	if waited := now - c.unansweredSince; c.unansweredSince != 0 && waited > c.last.Took {
-		return observe.RollCall{At: c.unansweredSince, Took: waited, Called: c.last.Called}
-	}
-	return c.last
+	missing := len(slices.DeleteFunc(answers, func(a rollcall.Answer) bool { return a.Nonce == order.Nonce }))
+	t.metrics.rollAnswers.WithLabelValues("present").Add(float64(len(called) - missing))
+	t.metrics.rollAnswers.WithLabelValues("missing").Add(float64(missing))
 }
 
 // beginRoll returns a host's client and a context that ends when the host stops answering, if the host can take a roll call.
@@ -96,15 +73,15 @@ func (h *hostTable) beginRoll(name string) (_ host.Host, up context.Context, ok 
 	if m == nil || !m.reachable(now) || !m.state.CallsRoll {
 		return nil, nil, false
 	}
-	if m.rolls.unansweredSince == 0 {
-		m.rolls.unansweredSince = now
-	}
+	m.rollSent = cmp.Or(m.rollSent, now)
 	// A supervisor that is paused would otherwise cost each step its wait, until it counts as silent.
-	return m.client, m.up, now-m.rolls.unansweredSince < timing.SlowAnswer
+	return m.client, m.up, now-m.rollSent < timing.SlowAnswer
 }
 
-func (h *hostTable) endRoll(name string, outcome observe.RollCall) {
+func (h *hostTable) endRoll(name string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.byName[name].rolls = rollCalls{last: outcome}
+	if m := h.byName[name]; m != nil { // It may have been forgotten meanwhile.
+		m.rollSent = 0
+	}
 }

@@ -254,7 +254,6 @@ type Host struct {
 	Busy float64
 	// OthersStarting counts the nodes of other fleets that are starting there.
 	OthersStarting int
-	RollCall       RollCall
 }
 
 // NodeMemory is what an empty node is taken to need.

@@ -1,22 +1,12 @@
 package observe
 
 import (
-	"time"
-
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/rollcall"
 )
 
 // An answer to a roll call says only that a node's last report still holds. Any node for which that is in doubt is asked for a new one.
-
-// RollCall is how a host's last roll call went, for any fleet.
-type RollCall struct {
-	// It was sent At some time. Took grows while the host has not answered.
-	At, Took time.Duration
-	// Called counts its nodes, and Missing those that gave no answer.
-	Called, Missing int
-}
 
 // faultCounts follows a node's rollcall.Answer.Faults. The leader has heard of some, and has asked for evidence that covers some.
 type faultCounts struct {

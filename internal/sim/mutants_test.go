@@ -61,7 +61,7 @@ var mutants = []removal{
 	{"answers wait for unsaved commits", "proof{b.journal, t.cell.savedBy,", "proof{b.journal, map[bool]uint64{true: t.cell.savedBy}[change != nil],"},
 	{"checkpoints of saved commits only", "below(h.tail, next)", "h.tail"},
 	{"the epoch in log entries", "c.Epoch == l.Epoch && ", ""},
-	{"the closed range", "h.closed = true", "_ = h.closed"},
+	{"the closed range", "h.become(handingOver)", "_ = h.state"},
 	{"an heir that waits for the mark", "g.journal.Saved(g.ctx, slot+1)", "g.journal.Saved(g.ctx, 0*slot)"},
 	{"a mark that outlasts a trim", "mark = min(mark, h.markFrom)", "_ = h.markFrom"},
 	{"a bequeathed tail that outlasts a trim", "tails[h] = h.tail; h.closed", "tails[h] = map[bool][]logged{false: h.tail}[t.leaving[h]]; h.closed"},

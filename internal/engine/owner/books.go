@@ -106,7 +106,7 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.loading = nil
-	if err != nil || h.closed {
+	if err != nil || h.closed() {
 		return err
 	}
 	h.layers, h.cells, h.timers, h.owingClose = layers, cells, map[*cell]struct{}{}, map[*cell]struct{}{}
@@ -268,7 +268,7 @@ func (b *books) list(ctx context.Context, holdings []*holding, wanted func(cell 
 			return nil, nil, err
 		}
 		h.mu.Lock()
-		if h.closed {
+		if h.closed() {
 			h.mu.Unlock()
 			continue
 		}

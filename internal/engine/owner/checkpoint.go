@@ -3,7 +3,6 @@ package owner
 import (
 	"bytes"
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,8 +22,6 @@ const (
 	retirePatience      = 5 * time.Second
 	// trimPatience is how long checkpoints wait for a trim, which also deletes garbage.
 	trimPatience = 2 * time.Second
-	// floodLasts is how long a flood is taken to go on after a checkpoint that it forced.
-	floodLasts = 5 * time.Second
 	// A batch is bulk if so many like it would force a checkpoint.
 	bulkSlots = 512
 	// Bulk is pipelined once the log has grown by this part of what forces a checkpoint.
@@ -43,8 +40,7 @@ type checkpointer struct {
 	beforeClose func(context.Context) error
 
 	// trimming is held while the log is trimmed, swept or closed.
-	trimming   *semaphore.Weighted
-	floodUntil atomic.Int64 // on the clock
+	trimming *semaphore.Weighted
 	// lastTrim is run's alone.
 	lastTrim *task
 }
@@ -82,7 +78,7 @@ func (c *checkpointer) makeRoom() {
 	if stuck := c.books.stuckBytes.Load(); stuck > 0 {
 		tuning.KeptBytes = min(tuning.KeptBytes, (c.TailBytes-stuck)/4)
 	}
-	c.checkpointAll(tuning.worthPacking(sizesOf(c.table.all()), c.Calendar.Now()), 0)
+	c.checkpointAll(tuning.worthPacking(sizesOf(c.table.all()), c.Calendar.Now()), noRest)
 }
 
 // trimAside runs a trim, unless the last one is still going on. One that takes long is left to itself: writes
@@ -107,11 +103,11 @@ func (c *checkpointer) shorten(flood bool) {
 	c.books.loggedBytes.Store(0)
 	holdings := c.table.all()
 	if flood {
-		c.floodUntil.Store(int64(c.clock.Now() + floodLasts))
+		c.governor.NoteFlood()
 	} else {
 		holdings = c.worthPacking(sizesOf(holdings), c.Calendar.Now())
 	}
-	c.checkpointAll(holdings, c.UpkeepPace)
+	c.checkpointAll(holdings, c.governor.RestAfter)
 	c.trimAside(func() error { return c.trim(flood) })
 }
 
@@ -166,7 +162,9 @@ func (c *checkpointer) closeLog() {
 	c.stop(engine.ErrRetired)
 }
 
-func (c *checkpointer) checkpointAll(holdings []*holding, pace time.Duration) {
+func noRest(int64) time.Duration { return 0 }
+
+func (c *checkpointer) checkpointAll(holdings []*holding, restAfter func(bytes int64) time.Duration) {
 	var group errgroup.Group
 	group.SetLimit(parallelCheckpoints)
 	building := semaphore.NewWeighted(c.CheckpointBytes) // Each pack is whole in memory until it is saved.
@@ -177,7 +175,7 @@ func (c *checkpointer) checkpointAll(holdings []*holding, pace time.Duration) {
 			owed = 0
 		}
 		h.mu.Lock()
-		owed += time.Duration(h.tailBytes) * pace
+		owed += restAfter(h.tailBytes)
 		h.checkpointDue = len(h.tail) > 0
 		size, leaving := min(h.tailBytes, c.CheckpointBytes), h.rest.stalled != nil
 		h.mu.Unlock()
@@ -246,6 +244,3 @@ func deltasOf(tail []logged) []patch.Delta {
 	}
 	return deltas
 }
-
-// flooded reports whether the bytes written, and not the passing of slots, have lately forced a checkpoint.
-func (c *checkpointer) flooded() bool { return c.clock.Now() < time.Duration(c.floodUntil.Load()) }

@@ -41,11 +41,11 @@ func (c *compactor) pauseAfter(packs []lease.Pack, from int) (pause time.Duratio
 	if len(packs) > pack.MaxLayers+2 {
 		return 0
 	}
-	if len(packs) > pack.MaxLayers && !c.checkpointer.flooded() {
+	if len(packs) > pack.MaxLayers && !c.governor.Flooded() {
 		pause = c.CompactGap
 	}
 	for _, p := range packs[min(from, len(packs)):] {
-		pause += time.Duration(p.Size) * c.UpkeepPace
+		pause += c.governor.RestAfter(p.Size)
 	}
 	return min(pause, 8*longestPause)
 }
@@ -54,15 +54,15 @@ func (c *compactor) pauseAfter(packs []lease.Pack, from int) (pause time.Duratio
 func (c *compactor) due(h *holding) (int, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.cells == nil || h.closed {
+	if h.cells == nil || h.closed() {
 		return 0, false
 	}
-	if h.rest.bloated = pack.Bloated(h.record.Value, h.liveBytes); !h.rest.over(c.clock.Now()) || !h.rest.bloated && c.turnstile.crowded() {
+	if h.rest.bloated = pack.Bloated(h.record.Value, h.liveBytes); !h.rest.over(c.clock.Now()) || !h.rest.bloated && c.governor.Crowded() {
 		return 0, false
 	}
 	l := h.record.Value
 	retention := c.archivist.retention()
-	flood := c.checkpointer.flooded() || len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil
+	flood := c.governor.Flooded() || len(h.uploads.byCell) > 0 || c.clock.Now() < h.rest.floodUntil
 	from, due := pack.CompactFrom(l, h.liveBytes, flood)
 	// Safeguard: leaving cold packs alone while a merge would gain nothing.
 	if h.stock.partial && pack.Lean(l, h.liveBytes) {

@@ -14,15 +14,13 @@ import (
 	"sluice.dev/sluice/internal/base/bytebudget"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/sparse"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 const (
-	parallelCopies = 32
-	copyChunk      = 256 << 10
-	// firstBudget holds until a controller gives the node its share.
-	firstBudget = 64 << 20
+	copyChunk = governor.ChunkBytes
 	// stall is how long a source may send nothing.
 	stall = 5 * time.Second
 )
@@ -38,8 +36,6 @@ type copier struct {
 	budget   *bytebudget.Budget
 	restored atomic.Int64
 	copied   atomic.Int64
-	// peerFactor is as in control.Order.
-	peerFactor atomic.Int64
 	// outgrown says that the packs of the held and the coming ranges were too large for the disk when warm last looked.
 	outgrown atomic.Bool
 
@@ -66,17 +62,9 @@ type copyJob struct {
 
 func newCopier(l *life, t *table, s *shelf.Shelf) *copier {
 	return &copier{
-		life: l, table: t, shelf: s, budget: bytebudget.New(l.clock, firstBudget, 4*copyChunk),
+		life: l, table: t, shelf: s, budget: l.governor.Bytes(),
 		running: map[lease.Pack]*task{}, failed: map[lease.Pack]failure{}, partialGivers: map[string]bool{},
 		coming: map[lease.Pack]time.Duration{},
-	}
-}
-
-// allow takes the node's share of the budget from an order, if that has one.
-func (c *copier) allow(bytesPerSecond int64, peerFactor int) {
-	c.budget.Set(bytesPerSecond)
-	if bytesPerSecond > 0 {
-		c.peerFactor.Store(int64(peerFactor))
 	}
 }
 
@@ -157,7 +145,7 @@ func inChunks(rest sparse.Span) func(io.Reader) (sparse.Span, error) {
 }
 
 func (c *copier) fromPeer(p lease.Pack, peer Peer) error {
-	return c.download(p, max(c.peerFactor.Load(), 1), source{
+	return c.download(p, c.governor.PeerFactor(), source{
 		open: func(ctx context.Context) (io.ReadCloser, error) { return peer.ReadPack(ctx, p) },
 		next: readSpanOf(p), counter: &c.copied,
 	})

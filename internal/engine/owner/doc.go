@@ -3,10 +3,10 @@
 //
 // Each job is a type, which calls only those that Start makes before it. Locks are taken in this
 // order: a holding's turn, the number's, the table's mu, a holding's mu, then those of the log, cache and shelf.
-// [Tuning] says when the upkeep runs.
+// [Tuning] says when the upkeep runs, package governor how fast, and [rangeState] what a range goes through.
 //
 //	serve cells          table finds a range's holding; books runs transactions, over the cache
-//	read and copy packs  library, copier, sender; turnstile and pace keep takers to what the store can do
+//	read and copy packs  library, copier, sender; stock and workingSets say what belongs on the disk
 //	keep the store small checkpointer, compactor, sweeper, janitor
 //	keep the past        archivist, historian and eraser, over volumes
 //	hand ranges over     giver, feeder, heir, settler, receiver, granter

@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -40,13 +41,12 @@ type Config struct {
 // life is what all of an engine's jobs share.
 type life struct {
 	Config
-	ctx    context.Context
-	stop   context.CancelCauseFunc
-	clock  clock.Clock
-	damage *damageWatch
-	relays *nodelog.Relays
-	// turnstile is for the requests to the store that taking over and reading cells make. The log's never wait.
-	turnstile *turnstile
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	clock    clock.Clock
+	damage   *damageWatch
+	relays   *nodelog.Relays
+	governor *governor.Governor
 	// number has overtaken Node.Release, which is the one that the node started with.
 	number     *number
 	departures *departures
@@ -89,7 +89,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		return nil, err
 	}
 	// Opening the log took two requests, and perhaps as many connections.
-	l.turnstile = &turnstile{clock: l.clock, pace: newPace(l.clock), trip: (l.clock.Now() - started) / 2}
+	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace})
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
 	l.number = newNumber(c.Node.Release, journal)
@@ -110,7 +110,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	sweeper.inHidden = eraser.sweepHidden
 	receiver := &receiver{life: l, table: table, library: library, copier: copier, books: books, dirs: map[string]string{}}
 	granter := &granter{life: l, library: library, receiver: receiver}
-	feeder := &feeder{life: l, table: table, sender: newSender(l, local)}
+	feeder := &feeder{life: l, table: table}
 	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter, heirSwaps: make(chan struct{}, parallelLeases)}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
 	janitor := &janitor{life: l, table: table}
@@ -119,7 +119,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		inUse.advise()
 		library.tidy(table.packs())
 		// In a flood the disk may be what writes wait for, and the packs are merged and deleted soon after.
-		if !checkpointer.flooded() {
+		if !l.governor.Flooded() {
 			local.Trickle()
 		}
 	}
@@ -129,7 +129,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	go janitor.run()
 	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	return &Engine{
-		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: feeder.sender,
+		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},
 		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler},
 		taker:     &taker{life: l, granter: granter, settler: settler, recovering: map[string]*task{}},
 		splitter:  &splitter{life: l, table: table, books: books},

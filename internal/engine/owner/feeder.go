@@ -28,8 +28,7 @@ func (t Tuning) maxBequest() int { return 4 * int(t.ShortTail) }
 // feeder streams tails to their heirs ahead of a handoff, so that little is left to send when the ranges close.
 type feeder struct {
 	*life
-	table  *table
-	sender *sender
+	table *table
 }
 
 // feed is how much of a tail its heir is thought to have. Its holding's mu guards it.
@@ -105,7 +104,7 @@ func (f *feeder) feedDue() {
 
 // trickle is send within the rate for packs.
 func (f *feeder) trickle(ctx context.Context, heir lease.Node, holdings []*holding) error {
-	return f.send(ctx, heir, holdings, nil, f.sender.pace.take)
+	return f.send(ctx, heir, holdings, nil, f.governor.Send)
 }
 
 // catchUp is send at full speed, and starts over once if the heir has lost what it was sent.

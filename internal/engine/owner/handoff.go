@@ -42,7 +42,7 @@ func (g *giver) offer(ctx context.Context, o Offer) []lease.Pack {
 	if g.flooded() { // No head start would last. The handoff stalls the writes, and then sends the tails.
 		return g.spare(holdings)
 	}
-	g.checkpointer.checkpointAll(g.tooLong(holdings, o.Heir), 0)
+	g.checkpointer.checkpointAll(g.tooLong(holdings, o.Heir), noRest)
 	if o.Heir.Name != "" && len(holdings) > 0 {
 		g.feeder.begin(o.Heir, holdings)
 		_ = g.feeder.trickle(ctx, o.Heir, holdings) // The handoff sends what is missing.
@@ -51,7 +51,7 @@ func (g *giver) offer(ctx context.Context, o Offer) []lease.Pack {
 }
 
 // flooded reports whether tails grow so fast that they would be packed before an heir had been sent them at leisure.
-func (g *giver) flooded() bool { return g.books.fallenBehind() || g.checkpointer.flooded() }
+func (g *giver) flooded() bool { return g.books.fallenBehind() || g.governor.Flooded() }
 
 // spare lists packs that a taker is to copy, and keeps compaction from replacing them for a while.
 func (g *giver) spare(holdings []*holding) []lease.Pack {
@@ -186,7 +186,7 @@ func (g *giver) close(h *holding) lease.Record {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// Safeguard: the closed range.
-	h.closed = true
+	h.become(handingOver)
 	last := h.record
 	h.markFrom, last.Value.Age = next, g.clock.Now()-h.origin
 	return last

@@ -144,7 +144,7 @@ func (r *heir) drop(span keyspace.Range) {
 // discard frees a holding that was never served.
 func (r *heir) discard(h *holding) {
 	h.mu.Lock()
-	h.closed = true
+	h.become(discarded)
 	h.mu.Unlock()
 	h.end()
 	r.books.unload(h)
@@ -175,6 +175,7 @@ type legacy struct {
 // await makes a new holding one whose lease is yet to name this node. Until it does, nobody else has the
 // turn: the range is not packed, split or handed on, so the mark is the only change that the lease can lag.
 func (h *holding) await(l *legacy) {
+	h.become(inheriting)
 	h.legacy, l.moved = l, make(chan lease.Record, 1)
 	h.turn <- struct{}{}
 	h.keepTurn(true)

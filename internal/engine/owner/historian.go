@@ -69,7 +69,7 @@ func (r *historian) gather(ctx context.Context, s subject) (snapshot, error) {
 		err = h.awaitUploads(ctx, s.span)
 	}
 	h.mu.Lock()
-	if h.closed || h.tenure.Err() != nil {
+	if h.closed() || h.tenure.Err() != nil {
 		h.mu.Unlock()
 		return snapshot{}, r.table.awaitMove(ctx, h)
 	}

@@ -43,8 +43,7 @@ type holding struct {
 
 	mu     sync.Mutex
 	record lease.Record
-	// closed is the handoff's fence: no transaction passes its commit point afterwards. It is never undone.
-	closed bool
+	state  rangeState
 	// halves have its cells, once it has been split.
 	halves []*holding
 	// loading is the read of the packs' indexes in progress. Until one succeeds, cells is nil.
@@ -72,7 +71,7 @@ type holding struct {
 	stock     stock
 	// compaction is the one that runs beside the turn, or nil.
 	compaction *compaction
-	// legacy is set while the lease lags the mark that gave the range to this node. Then record has the lease as it will be, but for its last pack.
+	// legacy is set while the range is inheriting. Then record has the lease as it will be, but for its last pack.
 	legacy *legacy
 	// markFrom is no later than the slot of the mark that gives the range away, once it is closed.
 	markFrom uint64
@@ -303,7 +302,7 @@ func (h *holding) forgetGone() {
 func (h *holding) appendDue(due []string, now int64) []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.closed || h.nextWake == 0 || h.nextWake > now {
+	if h.closed() || h.nextWake == 0 || h.nextWake > now {
 		return due
 	}
 	h.nextWake = 0

@@ -26,7 +26,7 @@ func (h *holding) image(l *life, c *cell) engine.Image {
 func (t *txn) Image() (engine.Image, bool) {
 	h := t.holding.lockHolderOf(t.info.Name)
 	t.holding = h
-	image, layers, ok := h.image(t.books.life, t.cell), h.layers, !h.closed && !t.overtaken()
+	image, layers, ok := h.image(t.books.life, t.cell), h.layers, !h.closed() && !t.overtaken()
 	h.mu.Unlock()
 	image.Pieces = engine.PiecesOf(layers, t.info.Name)
 	return image, ok
@@ -55,7 +55,7 @@ func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted fu
 		return nil, nil, err
 	}
 	h.mu.Lock()
-	layers, closed, partial := h.layers, h.closed, h.stock.partial
+	layers, closed, partial := h.layers, h.closed(), h.stock.partial
 	for _, c := range h.cells {
 		if c.size > 0 && wanted(c.info()) {
 			// Safeguard: an image that is saved.

@@ -50,7 +50,7 @@ func TestACopyIsTheCellAsOfItsImage(t *testing.T) {
 			t.Fatal("a transaction has an image after its commit")
 		}
 		if file = p.Apply(file); i%8 == 3 {
-			e.checkpointer.checkpointAll(e.table.all(), 0)
+			e.checkpointer.checkpointAll(e.table.all(), noRest)
 		}
 	}
 	images = append(images, succeed(e.Images(ctx, keyspace.Root, func(cellops.Info) bool { return true }))...)

@@ -40,8 +40,8 @@ func (j *janitor) run() {
 
 // readLeases goes at a recovery's pace. A log also stands still while its node is being recovered, and a burst of reads would then fill the store's queue.
 func (j *janitor) readLeases() ([]lease.Record, error) {
-	defer j.turnstile.pace.begin()()
-	return lease.AllThrough(j.ctx, j.Store, j.turnstile.pass)
+	defer j.governor.Burst()()
+	return lease.AllThrough(j.ctx, j.Store, j.governor.Request)
 }
 
 func (j *janitor) round() error {

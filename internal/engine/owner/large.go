@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 )
@@ -213,7 +214,7 @@ func (c *largeCommit) swap(added []pack.Layer) error {
 	defer h.mu.Unlock()
 	b.packed(h, saved, current, layers...)
 	h.uploads.end(c.info.Name)
-	h.rest.floodUntil = b.clock.Now() + floodLasts
+	h.rest.floodUntil = b.clock.Now() + governor.FloodLasts
 	if len(c.leading) > 0 {
 		b.table.snapshots.outdate(c.info.Name)
 	}

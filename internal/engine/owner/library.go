@@ -98,7 +98,7 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 // readStore does not verify what it returns, which may also be too short.
 func (l *library) readStore(ctx context.Context, p lease.Pack, span sparse.Span) (patch.Extent, error) {
 	read := patch.Extent{Offset: span.From}
-	err := l.turnstile.pass(ctx, func() (err error) {
+	err := l.governor.Request(ctx, func() (err error) {
 		read.Data, err = readObject(ctx, l.Store, p.Key(), span.From, span.Len())
 		return err
 	})

@@ -1,10 +1,10 @@
 package owner
 
 import (
-	"context"
 	"math"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -33,7 +33,7 @@ func readTraces(l *life, span keyspace.Range) *traces {
 }
 
 func (t *traces) begin(read func() error) {
-	t.reads = append(t.reads, startTask(func() error { return t.turnstile.pass(t.ctx, read) }))
+	t.reads = append(t.reads, startTask(func() error { return t.governor.Request(t.ctx, read) }))
 }
 
 // check fails if the lease is an older copy, or has changed since it was read.
@@ -57,6 +57,6 @@ func (t *traces) check(stored lease.Record) error {
 
 // noteReached saves the revision of a lease that was unheld.
 func noteReached(l *life, stored lease.Record) error {
-	urgent := context.WithValue(toWrite(l.ctx), goingOn{}, true) // Requests wait for it.
-	return l.turnstile.pass(urgent, func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
+	urgent := governor.Urgent(governor.Writing(l.ctx)) // Requests wait for it.
+	return l.governor.Request(urgent, func() error { return lease.NoteReached(l.ctx, l.Store, stored) })
 }

@@ -26,9 +26,7 @@ func (e *Engine) obey(o control.Order) error {
 		return err
 	}
 	e.Calendar.Follow(o.Clock)
-	if e.copier.allow(o.BytesPerSecond, o.PeerFactor); o.BytesPerSecond > 0 {
-		e.turnstile.allow(o.StoreRequests)
-	}
+	e.governor.Obey(o)
 	if o.History != nil {
 		e.historian.archivist.keep.Store(int64(*o.History))
 	}

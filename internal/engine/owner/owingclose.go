@@ -11,7 +11,7 @@ func (e *Engine) OwingClose() (cells []string) {
 func (h *holding) appendOwingClose(cells []string) []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.closed {
+	if h.closed() {
 		return cells
 	}
 	for c := range h.owingClose {

@@ -63,13 +63,13 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	for _, count := range h.schemas {
 		s.Schemas.Add(count.Schema, count.Cells)
 	}
-	if h.legacy != nil {
+	if h.state == inheriting {
 		s.LeaseLag, s.CachedBytes = max(s.LeaseLag, r.clock.Now()-h.legacy.since), s.CachedBytes+h.legacy.bytes
 	}
-	if h.waits.failing() || h.legacy != nil && r.clock.Now()-h.legacy.since >= failingAfter {
+	if h.waits.failing() || h.state == inheriting && r.clock.Now()-h.legacy.since >= failingAfter {
 		s.Stuck = append(s.Stuck, h.span)
 	}
-	if h.closed {
+	if h.closed() {
 		s.Moving++
 	}
 	if len(h.timers) > 0 && (s.NextWake == 0 || h.nextWake < s.NextWake) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/base/sparse"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -17,12 +18,8 @@ import (
 // sender streams local copies of packs to peers, at one pace for all together.
 // A stream is a run of chunks, each of which is its sparse.Span and then its bytes.
 type sender struct {
-	shelf *shelf.Shelf
-	pace  leftover
-}
-
-func newSender(l *life, s *shelf.Shelf) *sender {
-	return &sender{s, newLeftover(l.clock, l.SendRate, l.SendCores)}
+	shelf    *shelf.Shelf
+	governor *governor.Governor
 }
 
 func (s *sender) open(ctx context.Context, p lease.Pack) (io.ReadCloser, error) {
@@ -56,8 +53,8 @@ func (s *pageStream) Read(p []byte) (int, error) {
 			s.unread.Write(data)
 		}
 	}
-	n, _ := s.unread.Read(p[:min(len(p), s.pace.chunk())]) // It is not empty.
-	return n, s.pace.take(s.ctx, n)
+	n, _ := s.unread.Read(p[:min(len(p), s.governor.SendChunk())]) // It is not empty.
+	return n, s.governor.Send(s.ctx, n)
 }
 
 const spanBytes = 16

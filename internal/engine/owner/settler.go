@@ -178,6 +178,7 @@ func (s *settler) adopt(h *holding, granted lease.Record) error {
 		known, loading := h.layers, h.loading
 		if h.cells == nil && loading == nil {
 			h.record, h.legacy = granted, nil
+			h.become(serving)
 			h.mu.Unlock()
 			return nil
 		}
@@ -217,4 +218,5 @@ func (b *books) inherited(h *holding, granted lease.Record, layers []pack.Layer)
 	defer h.mu.Unlock()
 	h.shed(h.legacy.commits)
 	h.record, h.layers, h.legacy = granted, layers, nil
+	h.become(serving)
 }

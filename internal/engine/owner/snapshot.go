@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -144,7 +145,7 @@ func (s *cellSnapshot) lockHolding() error {
 	for s.alive.Err() == nil {
 		h := s.holding
 		h.mu.Lock()
-		if !h.closed {
+		if !h.closed() {
 			return nil
 		}
 		half := h.halfOf(s.info.Name)
@@ -161,7 +162,7 @@ func (s *cellSnapshot) lockHolding() error {
 func (s *cellSnapshot) blocksAround(at, length int64) (none patch.Extent, _ error) {
 	ctx, all, number := s.ctx, &s.books.table.snapshots, at/pack.SliceSize
 	if s.window.Data != nil {
-		ctx = context.WithValue(ctx, goingOn{}, true)
+		ctx = governor.Urgent(ctx)
 	}
 	for {
 		if err := s.lockHolding(); err != nil {

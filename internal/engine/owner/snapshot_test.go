@@ -46,7 +46,7 @@ func commitTo(ctx context.Context, e *Engine, change engine.Change) {
 }
 
 func mergeAll(ctx context.Context, e *Engine) {
-	e.checkpointer.checkpointAll(e.table.all(), 0)
+	e.checkpointer.checkpointAll(e.table.all(), noRest)
 	h := e.table.find(keyspace.HashOf("a"))
 	h.takeTurn(ctx)
 	defer h.endTurn()

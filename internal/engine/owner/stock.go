@@ -129,7 +129,7 @@ func (c *copier) warm() {
 		}
 	}
 	slices.SortStableFunc(missing, func(a, b wanted) int { return cmp.Compare(b.heat, a.heat) })
-	most := c.turnstile.copies()
+	most := c.governor.Copies()
 	var started []wanted
 	c.mu.Lock()
 	maps.DeleteFunc(c.failed, func(_ lease.Pack, f failure) bool { return c.clock.Now() > f.at+forgetFailure })

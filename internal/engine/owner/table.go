@@ -109,7 +109,7 @@ func (t *table) unpacked(mark uint64) nodelog.Needed {
 		h.mu.Lock()
 		// Safeguard: a bequeathed tail that outlasts a trim.
 		// Safeguard: trimming only what no lease needs.
-		if tails[h] = h.tail; h.closed {
+		if tails[h] = h.tail; h.closed() {
 			// Safeguard: a mark that outlasts a trim.
 			mark = min(mark, h.markFrom)
 		}
@@ -180,7 +180,7 @@ func (t *table) reached(span keyspace.Range, epoch uint64) bool {
 func (t *table) caughtUp(granted lease.Record) {
 	for _, h := range t.of([]keyspace.Range{granted.Value.Range}) {
 		h.mu.Lock()
-		if h.legacy != nil && h.epoch == granted.Value.Epoch && len(h.legacy.moved) == 0 {
+		if h.state == inheriting && h.epoch == granted.Value.Epoch && len(h.legacy.moved) == 0 {
 			h.legacy.moved <- granted
 		}
 		h.mu.Unlock()
@@ -193,7 +193,7 @@ func (t *table) split(h *holding, divide func() [2]*holding) {
 	defer t.mu.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.closed = true
+	h.become(divided)
 	halves := divide()
 	h.halves = halves[:]
 	t.hold(halves[0])
@@ -232,7 +232,7 @@ func (t *table) owes(span keyspace.Range) bool {
 	return slices.ContainsFunc(t.named(), func(h *holding) bool {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return h.span == span && h.closed
+		return h.span == span && h.closed()
 	})
 }
 

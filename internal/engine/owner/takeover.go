@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -108,7 +109,7 @@ func (t *taker) startRecovery(ctx context.Context, o control.RecoverOrder, ended
 }
 
 func (t *taker) recoverFrom(o control.RecoverOrder) error {
-	defer t.turnstile.pace.begin()()
+	defer t.governor.Burst()()
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	var log *nodelog.EndedLog
@@ -216,7 +217,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 // tidyUp says in a lost node's record which leases have been taken. If that is all of them, it deletes the log.
 func (t *taker) tidyUp(lost string, remains *nodelog.Remains, taken nodelog.Revisions, all bool) {
 	remains, err := remains.Record(t.ctx, t.Store, taken)
-	if err == nil && all && (!t.turnstile.crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
+	if err == nil && all && (!t.governor.Crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
 		_ = discardLog(t.life, lost, remains) // The controller orders a sweep too.
 	}
 }
@@ -240,7 +241,7 @@ func (t *taker) readAhead(current lease.Record, to lease.Node, dir string) *task
 
 func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
 	// Safeguard: the last report as the log's least end.
-	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: t.turnstile.pace.pass}
+	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: t.governor.RequestBeyondShare}
 	if t.Confined { // A lost host may have had dozens of previews, whose logs are all in their own slots.
 		known.Reads = previewReads
 	}
@@ -350,7 +351,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed n
 	if len(tail) == 0 { // It makes no request, and so says nothing of the store's pace.
 		err = prepare()
 	} else {
-		err = t.turnstile.pass(toWrite(t.ctx), prepare)
+		err = t.governor.Request(governor.Writing(t.ctx), prepare)
 	}
 	if next.TakenFrom, err = current.Value.Holder.Name, cmp.Or(err, awaitNote(log)); err == nil {
 		// Safeguard: a takeover that follows the read lease.
@@ -358,7 +359,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed n
 	}
 	if err == nil {
 		// Requests wait for this alone, so it goes before any read that is still queued.
-		err = t.turnstile.pass(context.WithValue(toWrite(t.ctx), goingOn{}, true), func() (err error) {
+		err = t.governor.Request(governor.Urgent(governor.Writing(t.ctx)), func() (err error) {
 			grant, err = lease.Swap(t.ctx, t.Store, current, next)
 			return err
 		})
@@ -369,7 +370,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed n
 // eachLease calls visit for the leases that cover the ranges, at once, and reads
 // them afresh whenever it meets record.ErrConflict. A failure does not stop the others.
 func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error) error {
-	defer l.turnstile.pace.begin()()
+	defer l.governor.Burst()()
 	var group errgroup.Group
 	group.SetLimit(parallelLeases)
 	for _, r := range ranges {
@@ -378,7 +379,7 @@ func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error)
 				return fmt.Errorf("%s is not a range", r)
 			}
 			var leaves []lease.Record
-			err := l.turnstile.pass(l.ctx, func() (err error) {
+			err := l.governor.Request(l.ctx, func() (err error) {
 				leaves, err = lease.Leaves(l.ctx, l.Store, r)
 				return err
 			})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/threads"
+	"sluice.dev/sluice/internal/engine/governor"
 )
 
 // Tuning trades memory, disk, store requests and recovery time. None of it affects safety.
@@ -76,7 +77,7 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		SwapGap:         2500 * time.Microsecond / time.Duration(cores),
 		UpkeepPace:      200 * time.Nanosecond / time.Duration(cores*cores),
 		CompactGap:      time.Second,
-		CopiesAhead:     min(cores, parallelCopies),
+		CopiesAhead:     min(cores, governor.MostCopies),
 		SendRate:        cores * cores * (8 << 20),
 		SendCores:       cores,
 	}

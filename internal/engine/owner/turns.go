@@ -43,7 +43,7 @@ func (l *life) unlessHeldUp(ctx context.Context, holdings []*holding, try func(c
 func (l *life) heldUp(h *holding) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.turnTaken.Load() != 0 && (h.waits.lateBy(stuckAfter+2*l.Store.Latency()) || h.legacy != nil && h.stuck())
+	return h.turnTaken.Load() != 0 && (h.waits.lateBy(stuckAfter+2*l.Store.Latency()) || h.state == inheriting && h.stuck())
 }
 
 // turns is those of a handoff's holdings.

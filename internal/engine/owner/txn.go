@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
@@ -40,7 +41,7 @@ func (b *books) begin(ctx context.Context, name string) (engine.Txn, error) {
 	h.requests.Add(1)
 	err := b.load(ctx, h)
 	h.mu.Lock()
-	if h.closed || h.tenure.Err() != nil {
+	if h.closed() || h.tenure.Err() != nil {
 		h.mu.Unlock()
 		return nil, b.table.awaitMove(ctx, h)
 	}
@@ -61,7 +62,7 @@ func (b *books) holds(ctx context.Context, name string) error {
 		return b.table.movedError()
 	}
 	h.mu.Lock()
-	gone, at := h.closed || h.tenure.Err() != nil, b.clock.Wary()
+	gone, at := h.closed() || h.tenure.Err() != nil, b.clock.Wary()
 	h.mu.Unlock()
 	if gone {
 		return b.table.awaitMove(ctx, h)
@@ -103,7 +104,7 @@ func (t *txn) lock() error {
 		h.mu.Unlock()
 		return t.books.table.movedError()
 	}
-	if t.holding = h; h.closed {
+	if t.holding = h; h.closed() {
 		h.mu.Unlock()
 		return t.books.table.awaitMove(t.ctx, h)
 	}
@@ -157,7 +158,7 @@ func (t *txn) lockWindow(at, length int64) error {
 		return nil
 	}
 	if !first {
-		ctx = context.WithValue(ctx, goingOn{}, true)
+		ctx = governor.Urgent(ctx)
 	}
 	for {
 		h := t.holding

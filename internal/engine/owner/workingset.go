@@ -95,7 +95,7 @@ func (w *workingSets) saveDue() {
 		last, packs := h.stock.noted, h.record.Value.Packs
 		due := h.stock.partial && h.rest.over(w.clock.Now()) && (last.lookedAt == 0 || w.clock.Now()-last.lookedAt >= setLooks)
 		h.mu.Unlock()
-		if due && !w.Confined && !w.turnstile.crowded() {
+		if due && !w.Confined && !w.governor.Crowded() {
 			noted := w.saveIfChanged(h.span, packs, last)
 			h.mu.Lock()
 			h.stock.noted = noted

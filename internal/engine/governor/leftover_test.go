@@ -1,4 +1,4 @@
-package owner
+package governor
 
 import (
 	"context"
@@ -40,10 +40,10 @@ func TestACopyGetsItsAssuredRateAndWhatRequestsLeave(t *testing.T) {
 		late  func(time.Duration) time.Duration
 		want  int
 	}{
-		{"an idle core", 1, idle, assured + chunksPerSecond*copyChunk},
-		{"two idle cores", 2, idle, assured + 2*chunksPerSecond*copyChunk},
+		{"an idle core", 1, idle, assured + chunksPerSecond*ChunkBytes},
+		{"two idle cores", 2, idle, assured + 2*chunksPerSecond*ChunkBytes},
 		{"a busy core", 1, busy, assured},
-		{"a core that is busy for half the time", 1, busyFirst, assured + chunksPerSecond/2*copyChunk},
+		{"a core that is busy for half the time", 1, busyFirst, assured + chunksPerSecond/2*ChunkBytes},
 		{"no core", 0, idle, assured},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -55,10 +55,10 @@ func TestACopyGetsItsAssuredRateAndWhatRequestsLeave(t *testing.T) {
 			sent := 0
 			for range streams {
 				group.Go(func() {
-					err := pace.take(ctx, copyChunk)
-					for ; err == nil; err = pace.take(ctx, copyChunk) {
+					err := pace.take(ctx, ChunkBytes)
+					for ; err == nil; err = pace.take(ctx, ChunkBytes) {
 						mu.Lock()
-						sent += copyChunk
+						sent += ChunkBytes
 						mu.Unlock()
 					}
 					if !errors.Is(err, context.DeadlineExceeded) {

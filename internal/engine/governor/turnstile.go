@@ -1,4 +1,4 @@
-package owner
+package governor
 
 import (
 	"container/list"
@@ -120,9 +120,9 @@ func (t *turnstile) copies() int {
 	defer t.mu.Unlock()
 	switch now := t.clock.Now(); {
 	case t.share == 0:
-		return parallelCopies
+		return MostCopies
 	case t.waiting.Len() == 0 && now-t.full >= calmEnough:
-		return min(max(t.share/16, 1), parallelCopies)
+		return min(max(t.share/16, 1), MostCopies)
 	case now-t.since >= warmingYield:
 		return 1
 	}

@@ -1,4 +1,4 @@
-package owner
+package governor
 
 import (
 	"context"
@@ -77,7 +77,7 @@ func TestARecoveryUsesAStoreThatIsSlowUnevenly(t *testing.T) {
 		p := newPace(clock.System())
 		end := p.begin()
 		paced(t.Context(), p, 20, func() { time.Sleep(time.Millisecond) })
-		if all, _ := paced(toWrite(t.Context()), p, 400, func() { time.Sleep(500 * time.Millisecond) }); all > 3*time.Second {
+		if all, _ := paced(Writing(t.Context()), p, 400, func() { time.Sleep(500 * time.Millisecond) }); all > 3*time.Second {
 			t.Errorf("with slow writes, the requests took %s", all)
 		}
 		end()
@@ -107,7 +107,7 @@ func TestAQueueIsNotTakenForSlowWrites(t *testing.T) {
 				others, most = time.Second, time.Second+leastPace*40*time.Millisecond
 				paced(t.Context(), p, 50, queue)
 			}
-			if _, slowest := paced(toWrite(t.Context()), p, 200, queue); slowest > most {
+			if _, slowest := paced(Writing(t.Context()), p, 200, queue); slowest > most {
 				t.Errorf("a write spent %s in the queue; reads did too: %t", slowest, readsToo)
 			}
 		})

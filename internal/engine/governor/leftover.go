@@ -1,4 +1,4 @@
-package owner
+package governor
 
 import (
 	"context"
@@ -24,7 +24,7 @@ type leftover struct {
 }
 
 func newLeftover(c clock.Clock, assuredRate, cores int) leftover {
-	return leftover{c, bytebudget.New(c, assuredRate, min(assuredRate, copyChunk)), make(chan struct{}, cores)}
+	return leftover{c, bytebudget.New(c, assuredRate, min(assuredRate, ChunkBytes)), make(chan struct{}, cores)}
 }
 
 // chunk is the most bytes that are worked on at once.

@@ -1,4 +1,4 @@
-package owner
+package governor
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 
 const (
 	// A recovery begins with firstPace requests under way, and keeps between the other two.
-	leastPace, firstPace, mostPace = 4, 16, 4 * parallelLeases
+	leastPace, firstPace, mostPace = 4, 16, 1024
 	// firstWrites of them may be writes at first. That lets a usual node's ranges be taken in two round trips.
 	firstWrites = 24
 	// queueAllowed is how much later than the quickest an answer may come. It is well within what an append or a swap waits before it is sent again.
@@ -26,8 +26,6 @@ const (
 
 // writing marks the context of a write, which a store may always take longer over than a read.
 type writing struct{}
-
-func toWrite(ctx context.Context) context.Context { return context.WithValue(ctx, writing{}, true) }
 
 // queueWatch tells a store that queues requests from one that is only slow.
 type queueWatch struct {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -68,6 +69,8 @@ type Engine interface {
 	Release() int
 	// Time returns the node's copy of the cluster's clock, which stamps its commits.
 	Time() *clock.Calendar
+	// FleetStore is the part of the store that is the fleet's own.
+	FleetStore() record.Store
 	// Keeps is how long the fleet keeps history. It is a hundred years until a controller has said.
 	Keeps() time.Duration
 	// Due lists the held cells whose wake time is set and not after now, in Unix milliseconds.

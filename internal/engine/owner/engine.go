@@ -127,6 +127,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	go checkpointer.run()
 	// Safeguard: the janitor.
 	go janitor.run()
+	go janitor.sweepSpools()
 	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},
@@ -169,6 +170,9 @@ func (l *life) clocked(next lease.Lease) int64 {
 
 // Time implements engine.Engine.
 func (e *Engine) Time() *clock.Calendar { return e.Calendar }
+
+// FleetStore implements engine.Engine.
+func (e *Engine) FleetStore() record.Store { return e.Store }
 
 // Keeps implements engine.Engine.
 func (e *Engine) Keeps() time.Duration { return e.historian.archivist.retention().Keep }

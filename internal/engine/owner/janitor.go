@@ -13,6 +13,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/engine/spool"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -35,6 +36,20 @@ func (j *janitor) run() {
 			j.Log.Warn("could not delete old logs", "error", err)
 		}
 		wait = firstSweep * j.SweepGrace
+	}
+}
+
+// spoolsEvery is how often spools are looked for. Only a node that crashes while its disk is full leaves any.
+const spoolsEvery = 30 * time.Minute
+
+func (j *janitor) sweepSpools() {
+	for clock.Sleep(j.ctx, j.clock, spoolsEvery) == nil {
+		if j.table.find(0) == nil {
+			continue
+		}
+		if err := spool.Sweep(j.ctx, j.Store); err != nil && j.ctx.Err() == nil {
+			j.Log.Warn("could not delete old spools", "error", err)
+		}
 	}
 }
 

@@ -3,13 +3,13 @@ package snapshot
 import (
 	"context"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/engine/spool"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -21,6 +21,9 @@ const (
 	TurnTime = 20 * time.Millisecond
 	Chunk    = 256 << 10
 )
+
+// While the disk is full, each spool may take a spoolShare'th of the node's memory, up to mostSpoolMemory.
+const spoolShare, mostSpoolMemory = 64, 32 << 20
 
 // Feed is an engine that tells the copies which are being made of their cells' commits. The kernel must be given it in place of the engine.
 type Feed struct {
@@ -35,10 +38,14 @@ type Copier struct {
 	feed   *Feed
 	// Dir is the node's, where the spools are.
 	Dir string
+	// CreateIn makes a spool's file.
+	CreateIn func(dir string) (spool.Local, error)
 }
 
 // NewCopier keeps its spools in dir.
-func NewCopier(k *kernel.Live, feed *Feed, dir string) *Copier { return &Copier{k, feed, dir} }
+func NewCopier(k *kernel.Live, feed *Feed, dir string) *Copier {
+	return &Copier{kernel: k, feed: feed, Dir: dir, CreateIn: spool.CreateIn}
+}
 
 // cellCopy brings a file up to date with a cell that goes on serving. It reads the
 // cell in short turns, and each turn first applies the commits made since the last.
@@ -93,16 +100,18 @@ func (cp *Copier) Copy(ctx context.Context, class sched.Class, cell string) (cel
 	}
 	whole, err := command.Scan(ctx, cp.kernel, class, cell, func(c *kernel.Call) (spooled, error) {
 		size := c.View.Info().Bytes
-		spool, err := cp.NewSpool(ctx)
+		attempt, discard := context.WithCancel(ctx)
+		file, err := cp.NewSpool(attempt)
 		chunk := make([]byte, min(Chunk, size))
 		for at := int64(0); at < size && err == nil; at += Chunk {
-			err = copyChunk(spool, c.View, chunk[:min(Chunk, size-at)], at)
+			err = copyChunk(file, c.View, chunk[:min(Chunk, size-at)], at)
 		}
 		if err != nil {
-			_ = spool.Close() // The job may run again, with a spool of its own.
+			discard() // The job may run again, with a spool of its own.
 			return spooled{}, err
 		}
-		return spooled{spool, size}, spool.Truncate(size)
+		context.AfterFunc(ctx, discard)
+		return spooled{file, size}, file.Truncate(size)
 	})
 	return whole.file, whole.size, err
 }
@@ -131,23 +140,17 @@ func (cp *Copier) WithCopy(ctx context.Context, class sched.Class, cell string, 
 			if whole, err := c.advance(call.View); !whole || err != nil {
 				return false, err
 			}
+			defer call.View.HoldUp()() // Comparing two copies of a large cell takes seconds.
 			return true, f(call, io.NewSectionReader(file, 0, call.View.Info().Bytes))
 		})
 	}
 	return err
 }
 
-// NewSpool returns a nameless file, which lasts until ctx ends.
-func (cp *Copier) NewSpool(ctx context.Context) (*os.File, error) {
-	if err := os.MkdirAll(cp.Dir, 0o700); err != nil { // It is only a cache, and may have been removed.
-		return nil, err
-	}
-	spool, err := os.CreateTemp(cp.Dir, "spool")
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { spool.Close() })
-	return spool, os.Remove(spool.Name())
+// NewSpool returns a scratch file, which lasts until ctx ends.
+func (cp *Copier) NewSpool(ctx context.Context) (*spool.File, error) {
+	overflow := spool.Overflow{Store: cp.feed.FleetStore(), Node: cp.kernel.Name, MemoryBytes: min(cp.kernel.Limits.MemoryBytes/spoolShare, mostSpoolMemory)}
+	return spool.New(ctx, func() (spool.Local, error) { return cp.CreateIn(cp.Dir) }, overflow)
 }
 
 // advance takes one turn, and reports whether the copy is whole.

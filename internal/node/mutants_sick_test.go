@@ -19,3 +19,7 @@ func TestAHeldRequestRunsTwiceWithoutEachSafeguard(t *testing.T) {
 		{Removal: mutant.Removal{Safeguard: "no new window for a request that may have taken effect", Old: "!so.unknown", New: "true"}, Package: courier, Test: test},
 	})
 }
+
+func TestAFullDiskStopsAnExportWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{{"a spool that outgrows its disk", "!isFull(err)", "true", "TestACellIsExportedAndImportedThoughTheDiskIsFull"}})
+}

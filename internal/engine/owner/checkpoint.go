@@ -187,7 +187,7 @@ func (c *checkpointer) checkpointAll(holdings []*holding, restAfter func(bytes i
 		}
 		group.Go(func() error {
 			defer building.Release(size)
-			if h.tryTurn() {
+			if h.takeTurn(h.tenure, forCheckpoint) {
 				c.stragglers.run(size, func() {
 					defer h.endTurn()
 					c.books.checkpoint(h)

@@ -109,7 +109,7 @@ func (c *compactor) try(h *holding) {
 
 // begin returns nil unless a compaction is due, and may begin. Otherwise the caller has the turn.
 func (c *compactor) begin(h *holding) *compaction {
-	if !h.tryTurn() {
+	if !h.takeTurn(h.tenure, forCompactionStart) {
 		return nil
 	}
 	job := h.beginCompaction()

@@ -73,9 +73,9 @@ func TestTheTurnIsTakenOnlyOnceACompactionHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHolding(&life{ctx: t.Context(), clock: clock.System()}, lease.Record{}, lease.Node{})
 		defer h.end()
-		h.tryTurn()
+		h.takeTurn(h.tenure, forCompactionStart)
 		taken := make(chan bool, 1)
-		go func() { taken <- h.takeTurn(t.Context()) }()
+		go func() { taken <- h.takeTurn(t.Context(), forHandoff) }()
 		synctest.Wait()
 		job := h.beginCompaction() // It has missed the interruption.
 		h.endTurn()

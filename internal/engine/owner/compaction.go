@@ -14,7 +14,7 @@ import (
 // compaction replaces a range's packs from a position on with their merge, and revises its history.
 //
 // A large one takes minutes, so it has the range's turn only as it begins and for its swap. Checkpoints and large commits add
-// packs meanwhile, which then follow the merged ones. Any other change of the lease stops it first, by holding.takeTurn.
+// packs meanwhile, which then follow the merged ones. Any other change of the lease stops it first: see [leaseChange].
 type compaction struct {
 	ctx     context.Context
 	abandon context.CancelFunc
@@ -76,7 +76,7 @@ func (c *compactor) runBesideTurn(h *holding, job *compaction) error {
 		for c.backlog(h) < 1 && !saving.ended() {
 			_ = clock.Wait(context.Background(), c.clock, tick, saving.done) // That context never ends.
 		}
-		if !h.awaitTurn(job.ctx) {
+		if !h.takeTurn(job.ctx, forCompactionSwap) {
 			<-saving.done
 			c.dropCopies(job.merged)
 			return context.Cause(job.ctx)
@@ -96,7 +96,7 @@ func (c *compactor) dropCopies(unwanted []pack.Layer) {
 	}
 }
 
-// compactAll merges all of h's packs. The caller has the turn by takeTurn, and keeps it.
+// compactAll merges all of h's packs. The caller has the turn forErasure, and keeps it.
 func (c *compactor) compactAll(ctx context.Context, h *holding) error {
 	h.mu.Lock()
 	job := &compaction{ctx: ctx, after: h.record, layers: h.layers}

@@ -54,7 +54,7 @@ func (d *departures) save(of *departed, ahead *task) error {
 // awaitNote is for a holding that a failover has brought, before it is installed. Until the note of its lease is saved, the
 // lease stays as it is and no write is answered. Reads need not wait. The caller calls save if the holding is installed.
 func (h *holding) awaitNote(l *life) (save func()) {
-	h.turn <- struct{}{}
+	h.withholdTurn()
 	h.noted = &task{done: make(chan struct{})}
 	return func() {
 		defer close(h.noted.done)

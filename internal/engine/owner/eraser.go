@@ -117,10 +117,10 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 	if err := e.books.load(e.ctx, h); err != nil {
 		return h.lease(), nil, err
 	}
-	if !h.takeLongTurn(h.takeTurn) {
+	if !h.takeTurn(h.tenure, forErasure) {
 		return h.lease(), nil, e.table.movedError()
 	}
-	defer h.endLongTurn()
+	defer h.endTurn()
 	ctx, giveWay := context.WithCancel(h.tenure)
 	defer giveWay()
 	h.mu.Lock()

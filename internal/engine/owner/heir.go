@@ -177,8 +177,8 @@ type legacy struct {
 func (h *holding) await(l *legacy) {
 	h.become(inheriting)
 	h.legacy, l.moved = l, make(chan lease.Record, 1)
-	h.turn <- struct{}{}
-	h.keepTurn(true)
+	h.withholdTurn()
+	h.queue.takenAt.Store(int64(h.clock.Now())) // So the range counts as stuck if its lease lags for long.
 }
 
 // applyTo takes the cells of the lease's packs through the commits.

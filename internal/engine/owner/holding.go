@@ -1,17 +1,12 @@
 package owner
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -21,20 +16,15 @@ import (
 
 // holding is one range for as long as this node holds it under one epoch.
 type holding struct {
-	span   keyspace.Range
-	epoch  uint64
-	origin time.Duration // the reading of this node's clock at which the range's age was zero
-	giver  lease.Node    // who may still have its packs
-	tenure context.Context
-	end    context.CancelFunc
-	// turn has a value while someone is changing the lease.
-	turn chan struct{}
-	// turnTaken is since when, on clock, or zero.
-	turnTaken atomic.Int64
-	clock     clock.Clock
-	waits     storeWaits
-	// longTurn has a value while a large commit or an erasure has the turn or is next for it.
-	longTurn chan struct{}
+	span     keyspace.Range
+	epoch    uint64
+	origin   time.Duration // the reading of this node's clock at which the range's age was zero
+	giver    lease.Node    // who may still have its packs
+	tenure   context.Context
+	end      context.CancelFunc
+	queue    leaseQueue
+	clock    clock.Clock
+	waits    storeWaits
 	requests atomic.Uint64
 	// busy adds up what its transactions were charged, in nanoseconds.
 	busy atomic.Int64
@@ -126,7 +116,7 @@ func newHolding(l *life, r lease.Record, giver lease.Node) *holding {
 	now := l.clock.Now()
 	h := &holding{
 		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age, clock: l.clock, waits: storeWaits{clock: l.clock},
-		giver: giver, turn: make(chan struct{}, 1), longTurn: make(chan struct{}, 1), record: r, rest: rest{until: now + restAfterMove},
+		giver: giver, queue: leaseQueue{turn: make(chan struct{}, 1), slow: make(chan struct{}, 1)}, record: r, rest: rest{until: now + restAfterMove},
 	}
 	h.tenure, h.end = context.WithCancel(l.ctx)
 	return h
@@ -136,94 +126,6 @@ func (h *holding) lease() lease.Record {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.record
-}
-
-// amend swaps the lease, which this node keeps. The caller has the turn, and puts the result in
-// record. Only a fencer can get in the way, so a failure stops the engine.
-func (h *holding) amend(l *life, current lease.Record, next lease.Lease) (lease.Record, error) {
-	defer h.waits.begin(0)()
-	next.Age, next.Clocked = l.clock.Now()-h.origin, l.clocked(next)
-	swapped, err := lease.Swap(l.ctx, l.Store, current, next)
-	if errors.Is(err, record.ErrConflict) {
-		err = fmt.Errorf("%w: range %s was taken", engine.ErrFenced, h.span)
-	}
-	if err != nil {
-		l.stop(err)
-	}
-	return swapped, err
-}
-
-// takeTurn waits until nobody else is changing the lease, and makes a compaction give way.
-// It reports false if ctx or the tenure ends first.
-func (h *holding) takeTurn(ctx context.Context) bool {
-	h.mu.Lock()
-	h.rest.interrupt()
-	h.mu.Unlock()
-	if !h.awaitTurn(ctx) {
-		return false
-	}
-	h.mu.Lock()
-	running := h.compaction
-	h.mu.Unlock()
-	// Safeguard: a compaction that has ended before an erasure begins.
-	if running != nil && !running.stop(ctx) {
-		h.endTurn()
-		return false
-	}
-	return true
-}
-
-// awaitTurn is takeTurn for one who only adds packs. A compaction may go on beside that.
-func (h *holding) awaitTurn(ctx context.Context) bool {
-	select {
-	case h.turn <- struct{}{}:
-		return h.keepTurn(cmp.Or(ctx.Err(), h.tenure.Err()) == nil)
-	case <-ctx.Done():
-	case <-h.tenure.Done():
-	}
-	return false
-}
-
-// takeLongTurn takes the turn by takeTurn or awaitTurn, but interrupts no erasure. One gives way to a move or a split, and is
-// then tried again. Other erasures and large commits could interrupt it without end, so they queue first.
-func (h *holding) takeLongTurn(take func(context.Context) bool) bool {
-	select {
-	case h.longTurn <- struct{}{}:
-	case <-h.tenure.Done():
-		return false
-	}
-	if !take(h.tenure) {
-		<-h.longTurn
-		return false
-	}
-	return true
-}
-
-func (h *holding) endLongTurn() {
-	h.endTurn()
-	<-h.longTurn
-}
-
-func (h *holding) tryTurn() bool {
-	select {
-	case h.turn <- struct{}{}:
-		return h.keepTurn(h.tenure.Err() == nil)
-	default:
-		return false
-	}
-}
-
-func (h *holding) keepTurn(keep bool) bool {
-	h.turnTaken.Store(int64(h.clock.Now()))
-	if !keep {
-		h.endTurn()
-	}
-	return keep
-}
-
-func (h *holding) endTurn() {
-	h.turnTaken.Store(0)
-	<-h.turn
 }
 
 // nextCommit numbers the commit that follows c's last. No number is used twice for a name in one tenure. The caller has mu.

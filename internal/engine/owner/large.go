@@ -67,7 +67,7 @@ func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	if err != nil {
 		return nil, c.abandon(err)
 	}
-	defer h.endLongTurn()
+	defer h.endTurn()
 	if err := b.checkQuota(c.single.Size-t.info.Bytes, change); err != nil { // Other cells have grown meanwhile.
 		return nil, c.abandon(err)
 	}
@@ -153,7 +153,7 @@ func (c *largeCommit) write(ctx context.Context, part pack.Single) (pack.Layer, 
 	})
 }
 
-// takeTurn gets the range's long turn, once the cell's earlier commits are saved. Each large commit
+// takeTurn gets the range's turn, once the cell's earlier commits are saved. Each large commit
 // adds a pack, so a stream of them slows down as their merging falls behind, and waits for it once it is overdue.
 func (c *largeCommit) takeTurn() error {
 	b, h := c.books, c.holding
@@ -172,7 +172,7 @@ func (c *largeCommit) takeTurn() error {
 	} else if 0 < pause && pause < backlogPause {
 		_ = clock.Sleep(h.tenure, b.clock, pause)
 	}
-	if !h.takeLongTurn(h.awaitTurn) {
+	if !h.takeTurn(h.tenure, forLargeCommit) {
 		return context.Cause(h.tenure)
 	}
 	return nil

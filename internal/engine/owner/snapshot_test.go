@@ -48,7 +48,7 @@ func commitTo(ctx context.Context, e *Engine, change engine.Change) {
 func mergeAll(ctx context.Context, e *Engine) {
 	e.checkpointer.checkpointAll(e.table.all(), noRest)
 	h := e.table.find(keyspace.HashOf("a"))
-	h.takeTurn(ctx)
+	h.takeTurn(ctx, forErasure)
 	defer h.endTurn()
 	succeed(0, e.eraser.compactor.compactAll(ctx, h))
 }

@@ -36,7 +36,7 @@ func (s *splitter) split(ctx context.Context, h *holding) error {
 	if err := s.books.load(ctx, h); err != nil {
 		return err
 	}
-	if !h.takeTurn(ctx) {
+	if !h.takeTurn(ctx, forSplit) {
 		return context.Cause(ctx)
 	}
 	defer h.endTurn()

@@ -26,7 +26,7 @@ func stuckPatience(bytes int64) time.Duration {
 
 // stuck needs h.mu.
 func (h *holding) stuck() bool {
-	taken := time.Duration(h.turnTaken.Load())
+	taken := time.Duration(h.queue.takenAt.Load())
 	return taken != 0 && h.clock.Now()-taken >= stuckPatience(h.tailBytes)
 }
 

@@ -16,7 +16,7 @@ var errHeldUp = errors.New("the store holds up one of the ranges")
 func (l *life) unlessHeldUp(ctx context.Context, holdings []*holding, try func(context.Context) error) error {
 	for {
 		for _, h := range holdings {
-			if l.heldUp(h) && h.takeTurn(ctx) {
+			if l.heldUp(h) && h.takeTurn(ctx, forHandoff) {
 				h.endTurn()
 			}
 		}
@@ -43,7 +43,7 @@ func (l *life) unlessHeldUp(ctx context.Context, holdings []*holding, try func(c
 func (l *life) heldUp(h *holding) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.turnTaken.Load() != 0 && (h.waits.lateBy(stuckAfter+2*l.Store.Latency()) || h.state == inheriting && h.stuck())
+	return h.queue.takenAt.Load() != 0 && (h.waits.lateBy(stuckAfter+2*l.Store.Latency()) || h.state == inheriting && h.stuck())
 }
 
 // turns is those of a handoff's holdings.
@@ -55,7 +55,7 @@ type turns struct {
 
 // takeTurns leaves out the holdings whose tenure ends first, and the rest once ctx has ended.
 func takeTurns(ctx context.Context, holdings []*holding) *turns {
-	return &turns{slices.DeleteFunc(slices.Clone(holdings), func(h *holding) bool { return !h.takeTurn(ctx) }), map[*holding]*task{}}
+	return &turns{slices.DeleteFunc(slices.Clone(holdings), func(h *holding) bool { return !h.takeTurn(ctx, forHandoff) }), map[*holding]*task{}}
 }
 
 // lend runs work on some of the holdings at once. The work goes on if ctx ends.

@@ -41,8 +41,8 @@ func (s *socket) watchPulse(offset time.Duration) (stop func()) {
 	)
 	tick := func() {
 		mu.Lock()
-		alive := s.pulse.heard.Swap(false)
-		if silent++; alive || s.pulse.deaf.Load() {
+		alive, deaf := s.pulse.heard.Swap(false), s.pulse.deaf.Load()
+		if silent++; alive || deaf {
 			silent = 0
 		}
 		dead := silent > deadPings
@@ -50,10 +50,15 @@ func (s *socket) watchPulse(offset time.Duration) (stop func()) {
 			timer.Reset(s.gateway.pingTime)
 		}
 		mu.Unlock()
-		if dead {
+		switch {
+		case dead:
 			s.note(websocket.StatusAbnormalClosure, "the client stopped answering pings")
 			s.client.cut()
-		} else if !alive {
+		case alive:
+		case deaf:
+			// The client may be stuck in a frame, and some libraries hang up if they cannot answer a ping. A pong needs no answer, and keeps a proxy awake too.
+			s.client.out.post(opcodePong, nil)
+		default:
 			s.client.out.post(opcodePing, nil)
 		}
 		if ticks := s.pulse.writeTicks.Load(); ticks > 0 && s.pulse.writeTicks.CompareAndSwap(ticks, ticks+1) && ticks > 1 {

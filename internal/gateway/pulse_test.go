@@ -59,6 +59,27 @@ func TestAClientIsDroppedAfterExactlyItsUnansweredPings(t *testing.T) {
 	})
 }
 
+func TestAClientWhoseWriteIsHeldBackIsAskedForNoPong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &socket{line: line{gateway: &Gateway{pingTime: defaultPingTime, life: t.Context()}}, noted: make(chan struct{})}
+		var heartbeats atomic.Int32
+		conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{
+			HTTPClient:     &http.Client{Transport: &pipeHandshake{ResponseRecorder: httptest.NewRecorder(), socket: s}},
+			OnPongReceived: func(context.Context, []byte) { heartbeats.Add(1) },
+		})
+		testkit.Must(0, err)
+		defer func() { _ = conn.CloseNow() }() // It may be closed already.
+		conn.CloseRead(t.Context())
+		defer s.watchPulse(0)()
+		go func() { _ = conn.Write(t.Context(), websocket.MessageText, []byte("held back")) }() // The read shows a failure.
+		s.pulse.deaf.Store(true)
+		time.Sleep(2*defaultPingTime + time.Second)
+		if _, data, err := s.conn.Read(t.Context()); string(data) != "held back" || heartbeats.Load() != 2 {
+			t.Errorf("the gateway read %q, %v, and the client had %d heartbeats", data, err, heartbeats.Load())
+		}
+	})
+}
+
 func TestAPingWaitsForAReaderThatPauses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, ponged := new(socket), false

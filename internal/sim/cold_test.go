@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/plan"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -273,6 +275,32 @@ func TestAScanOfAColdCellTakesFewRoundTrips(t *testing.T) {
 		s.expectRecovered("large", file)
 		if reads, bytes := s.count(s.b, "GET", "packs/"), s.report(s.b).Storage.RestoredBytes; reads > 20 || bytes > size+size/4 {
 			t.Errorf("64 blocks took %d reads of %d bytes", reads, bytes)
+		}
+	})
+}
+
+func TestTrialsOfOneCellOnAnotherNodeFetchItOnce(t *testing.T) {
+	playHeavy(t, 16<<20, func(f *heavyFleet) {
+		var images []engine.Image
+		f.must(f.wait(background(func() (err error) {
+			span := keyspace.At(keyspace.HashOf(heavyCell(0)), heavyDepth)
+			images, err = f.a.engine.Images(f.a.Context(), span, func(c cellops.Info) bool { return c.Name == heavyCell(0) })
+			return err
+		})))
+		try := func() (fetched int64) {
+			got, before := make([]byte, 1024), f.fetched(f.b)
+			f.must(f.wait(background(func() error {
+				_, err := f.b.engine.Open(f.b.Context(), images[0]).ReadAt(got, hotRow)
+				return err
+			})))
+			if !bytes.Equal(got, f.files[0][hotRow:][:len(got)]) {
+				t.Error("the row is wrong")
+			}
+			return f.fetched(f.b) - before
+		}
+		first, second := try(), try()
+		if f.Run(time.Minute); first == 0 || second > 0 || try() != first {
+			t.Errorf("two trials fetched %d and %d bytes, or a much later one did not fetch them again", first, second)
 		}
 	})
 }

@@ -33,6 +33,7 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"a compaction that has ended before an erasure begins", "running != nil", "running != nil && false"}, "engine/owner", "TestTheTurnIsTakenOnlyOnceACompactionHasEnded"},
 		{removal{"history of what a commit in several packs cuts off", "p.Keep = d[0].Keep", ""}, "sim", spanning},
 		{removal{"only growth passes a node that is restoring", " == 1", " >= 1"}, "sim", "TestOneNodesRefillHoldsARolloutButNotGrowth"},
+		{removal{"trials that fetch a cell once", "ctx.Value(forTrial{}) != nil", "false"}, "sim", "TestTrialsOfOneCellOnAnotherNodeFetchItOnce"},
 		{removal{"no look ahead that turns a hit of the disk into a miss", "l.disk.hasSlices(pieces, from, to)", "false"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})

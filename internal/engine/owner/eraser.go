@@ -109,6 +109,7 @@ func (e *eraser) erase(cells []string) error {
 
 // dropCopies spares those of other ranges, which a successor may have taken long to fetch.
 func (e *eraser) dropCopies(erased []keyspace.Hash) {
+	e.books.library.trials.clear()
 	e.books.library.shelf.DropAllBut(e.table.packs(), func(p lease.Pack) bool { return !slices.ContainsFunc(erased, p.Range.Contains) })
 }
 

@@ -107,6 +107,9 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.Copy {
 			library.shelf.Link(dir, piece.Pack)
 		}
 	}
+	if image.Holder.Name != e.Node.Name {
+		ctx = context.WithValue(ctx, forTrial{}, true)
+	}
 	image.Tail = slices.Clip(image.Tail)
 	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: library.cellBytes, ahead: lookAhead{disk: library}}
 	for _, piece := range image.Pieces {

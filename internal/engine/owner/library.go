@@ -37,6 +37,7 @@ type library struct {
 	shelf  *shelf.Shelf
 	copier *copier
 	scans  scans
+	trials trialPages
 
 	mu sync.Mutex
 	// parsed has the indexes of expected packs, so that a cutover does not wait for them.
@@ -49,7 +50,9 @@ type parsedIndex struct {
 }
 
 func newLibrary(l *life, s *shelf.Shelf, c *copier) *library {
-	return &library{life: l, shelf: s, copier: c, parsed: map[lease.Pack]parsedIndex{}}
+	made := &library{life: l, shelf: s, copier: c, parsed: map[lease.Pack]parsedIndex{}}
+	made.trials.budget = min(l.CacheBytes/trialParts, mostTrialBytes)
+	return made
 }
 
 // inPassing marks the context of a reader that says nothing of what will be used next, such as a rehearsal. The disk keeps nothing for it.
@@ -75,6 +78,10 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 			l.shelf.Use(p, span)
 		}
 		return data, nil
+	}
+	// Safeguard: trials that fetch a cell once.
+	if ctx.Value(forTrial{}) != nil {
+		return l.readForTrial(ctx, p, span, verify)
 	}
 	ticket, needed := l.shelf.Ticket(), span.Widened(p.Size)
 	wanted := needed
@@ -246,6 +253,7 @@ func (l *library) parseAhead(ctx context.Context, p lease.Pack) {
 // tidy frees the disk and memory of packs that are no longer needed.
 func (l *library) tidy(needed []lease.Pack) {
 	l.shelf.Tidy(needed)
+	l.trials.tidy(l.clock.Now())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.parsed, func(p lease.Pack, index parsedIndex) bool {

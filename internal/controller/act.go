@@ -293,8 +293,11 @@ func (r *runner) start(a action.Action) {
 		Confined: r.policy.Confined, Format: record.Format,
 	}
 	// The parent's list, and not the preview's copy, so that what is taken off it is closed at the next waking.
-	if parent := t.record(r.known.Record.Parent).Value; r.known.Record.IsPreviewOf(parent) {
+	if parent := t.record(r.known.Record.Parent).Value; r.known.Record.IsPreviewOf(parent) && len(parent.Spec.Previews.Outbound) > 0 {
 		order.Outbound = parent.Spec.Previews.Outbound
+		for _, f := range t.fleets() {
+			order.Outbound = order.Outbound.Except(f.Spec.Domains)
+		}
 	}
 	t.spawn(func() {
 		var process host.Process

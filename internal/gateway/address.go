@@ -2,16 +2,37 @@ package gateway
 
 import (
 	"errors"
+	"net/http"
 	"net/url"
 	"strings"
 
+	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/routes"
 )
 
-// fleetOf returns the name of the fleet or preview that a Host header picks.
-func fleetOf(host, domain string) (string, bool) {
+// fleetFor returns the name of the fleet or preview that a request is for, or routes.ErrUnknownFleet if its Host picks none.
+func (g *Gateway) fleetFor(r *http.Request) (string, error) {
+	if name, ok := fleetOf(r.Host, g.domain); ok {
+		return name, nil
+	}
+	// A probe must not wait for the store, and nor need a host that no fleet can have.
+	if host := hostName(r.Host); g.table.HasDomain(host) || fleet.IsDomain(host) && r.URL.Path != telemetry.HealthPath {
+		return g.table.Owner(host)
+	}
+	return "", routes.ErrUnknownFleet
+}
+
+// hostName returns the one spelling of a Host header's name.
+func hostName(host string) string {
 	host, _, _ = strings.Cut(strings.ToLower(host), ":")
-	name, ok := strings.CutSuffix(strings.TrimSuffix(host, "."), domain)
+	return strings.TrimSuffix(host, ".")
+}
+
+// fleetOf returns the name of the fleet or preview that a Host header under the cluster's domain picks.
+func fleetOf(host, domain string) (string, bool) {
+	name, ok := strings.CutSuffix(hostName(host), domain)
 	name, dotted := strings.CutSuffix(name, ".")
 	first, second, preview := strings.Cut(name, ".")
 	return name, ok && dotted && isLabel(first) && (!preview || isLabel(second))

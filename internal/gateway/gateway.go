@@ -62,6 +62,8 @@ type Config struct {
 	PingTime time.Duration
 	// Stopping, once it is closed, makes the health check fail.
 	Stopping <-chan struct{}
+	// StopDelay is how long after that Run's context is to end. Sockets and streams are closed over that time.
+	StopDelay time.Duration
 	// Ready, unless nil, answers /readyz for a host that names no fleet.
 	Ready func() error
 	// OnServing, unless nil, is given a function that fails while the gateway is cut off from the nodes and others are not.
@@ -97,9 +99,10 @@ type Gateway struct {
 
 	slots, requestBytes, answerBytes *quota.Pool
 
-	// open ends when shutdown begins, and life when its grace is over.
-	open, life context.Context
-	sockets    sync.WaitGroup
+	// staying ends when the stop's delay begins, open when shutdown does, and life when its grace is over.
+	staying, open, life context.Context
+	stopDelay           time.Duration
+	sockets             sync.WaitGroup
 }
 
 // tenant is a fleet or a preview, as this gateway serves it.
@@ -127,7 +130,7 @@ func Run(ctx context.Context, c Config) error {
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
 		requestBytes: quota.New(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
-		open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
+		staying: until(ctx, c.Stopping), stopDelay: max(c.StopDelay, 0), open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
 	g.metrics = newMetrics(c.Metrics, g)
 	defer g.flood.Flush()

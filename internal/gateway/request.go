@@ -25,9 +25,12 @@ const tooManyFields = "the request has too many header fields"
 // route takes a request to its cell, or refuses it.
 func (g *Gateway) route(w *exchange, r *http.Request) {
 	began := w.began
-	name, ok := fleetOf(r.Host, g.domain)
-	if !ok {
+	name, err := g.fleetFor(r)
+	if errors.Is(err, routes.ErrUnknownFleet) {
 		g.serveOwn(w, r)
+		return
+	} else if err != nil {
+		g.metrics.unrouted.reject(w, r, http.StatusServiceUnavailable, err.Error())
 		return
 	}
 	w.fleet = name
@@ -86,7 +89,7 @@ func (g *Gateway) serveOwn(w http.ResponseWriter, r *http.Request) {
 		writeText(w, http.StatusOK, "ok")
 		return
 	}
-	g.metrics.unrouted.reject(w, r, http.StatusNotFound, fmt.Sprintf("the Host header must be FLEET.%s or PREVIEW.FLEET.%[1]s", g.domain))
+	g.metrics.unrouted.reject(w, r, http.StatusNotFound, fmt.Sprintf("the Host header must be FLEET.%s or PREVIEW.FLEET.%[1]s, or one of a fleet's domains", g.domain))
 }
 
 // serveRequest returns the stream in which the answer goes on, if there is one.

@@ -149,23 +149,23 @@ func isHandshake(r *http.Request) bool {
 		r.ContentLength == 0 && hasToken(r.Header, "Connection", "upgrade") && r.Header.Get("Sec-WebSocket-Version") == "13"
 }
 
-// run returns once the connection has ended, which it brings about when open ends, and the cell has been told.
+// run returns once the connection has ended, which it brings about by the time that open ends, and the cell has been told.
 func (s *socket) run(open context.Context) {
 	defer s.client.cut()
 	var group sync.WaitGroup
 	defer group.Wait()
-	s.converse(open, &group)
+	s.converse(&group)
 	group.Go(func() { s.client.linger(open) })
 	s.hangUp(s.code, s.reason)
 }
 
 // converse carries messages until the client's have ended, and its cell has saved them. A write may then still be going on in group.
-func (s *socket) converse(open context.Context, group *sync.WaitGroup) {
+func (s *socket) converse(group *sync.WaitGroup) {
 	s.tenant.metrics.sockets.Inc()
 	defer s.tenant.metrics.sockets.Dec()
 	defer s.stopReading()
 	s.conn.SetReadLimit(-1) // The bodyReader has the limit.
-	defer context.AfterFunc(open, func() { s.close(websocket.StatusServiceRestart, "the gateway is stopping") })()
+	defer s.gateway.beforeStop(func() { s.close(websocket.StatusServiceRestart, "the gateway is stopping") })()
 	defer s.watchPulse(rand.N(s.gateway.pingTime))()
 	receiving, stop := context.WithCancel(s.gateway.life)
 	defer stop()

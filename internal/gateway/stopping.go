@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"context"
+	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"sluice.dev/sluice/internal/base/telemetry"
 )
@@ -27,11 +30,46 @@ func (g *Gateway) serveUntil(stopping <-chan struct{}, ready func() error) http.
 	})
 }
 
+// beforeStop has end close a socket or a stream before the gateway stops. Each gets a random moment in the delay, so that their clients do not all
+// reconnect at once. One that opens during the delay stays to its end, or a client whom the balancer sends back here would be closed again and again.
+func (g *Gateway) beforeStop(end func()) (cancel func()) {
+	ended, wait := make(chan struct{}), g.stopDelay
+	if g.staying.Err() == nil {
+		wait = rand.N(g.stopDelay + 1)
+	}
+	stop := context.AfterFunc(g.staying, func() {
+		select {
+		case <-ended:
+			return
+		case <-time.After(wait):
+		case <-g.open.Done():
+		}
+		end()
+	})
+	return func() {
+		stop()
+		close(ended)
+	}
+}
+
+// until returns a context that ends with ctx, or when stopping is closed.
+func until(ctx context.Context, stopping <-chan struct{}) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		select {
+		case <-stopping:
+		case <-ctx.Done():
+		}
+	}()
+	return ctx
+}
+
 // isProbe reports whether r asks the gateway itself for path.
 func (g *Gateway) isProbe(r *http.Request, path string) bool {
 	if r.URL.Path != path {
 		return false
 	}
 	_, forFleet := fleetOf(r.Host, g.domain)
-	return !forFleet
+	return !forFleet && !g.table.HasDomain(hostName(r.Host))
 }

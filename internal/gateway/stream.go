@@ -109,7 +109,7 @@ func (s *stream) follow() {
 	defer s.tenant.metrics.sockets.Dec()
 	ctx, cancel := context.WithCancel(s.r.Context())
 	defer cancel()
-	defer context.AfterFunc(s.gateway.open, cancel)()
+	defer s.gateway.beforeStop(cancel)()
 	if s.events != nil {
 		defer s.keepAlive(cancel)()
 	}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -15,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/gateway"
+	"sluice.dev/sluice/internal/gateway/certs"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/standstill"
 )
@@ -22,8 +22,9 @@ import (
 // Gateway takes clients' requests.
 type Gateway struct {
 	Listen string
-	// CertFile and KeyFile, if set, turn on TLS for clients.
-	CertFile, KeyFile string
+	// Certificate or CertDir, if set, turns on TLS for clients.
+	Certificate certs.Pair
+	CertDir     string
 	// MemoryBytes bounds the bodies held at once. Zero is the default.
 	MemoryBytes int64
 	// StopDelay is how long it serves on, with a health check that fails, after it has been told to stop.
@@ -81,39 +82,29 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		defer stopWatching()
 		return gateway.Run(p.ctx, gateway.Config{
 			Name: c.Name, Cluster: p.cluster, Bucket: p.store.Bucket, Listener: public, TLS: secure, OnServing: join,
-			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping, Ready: p.ready.check,
+			MemoryBytes: g.MemoryBytes, Log: slog.Default(), Metrics: p.metrics, Stopping: c.stopping, StopDelay: g.StopDelay, Ready: p.ready.check,
 			AccessLog: accessLog, Tracer: traces.Tracer("sluice-gateway", c.Name), Peers: p.mux,
 			Doubt: standstill.Start(watching, others, p.store.Clock, slog.Default()).Doubt,
 		})
 	})
 }
 
-// tls reads the certificate again every minute, so that renewing it closes no connection.
+// tls reads the certificates again every 10 s, so that adding or renewing one closes no connection.
 func (g Gateway) tls(p *process) (*tls.Config, error) {
-	if g.CertFile == "" {
+	if g.Certificate.CertFile == "" && g.CertDir == "" {
 		return nil, nil
 	}
-	var current atomic.Pointer[tls.Certificate]
-	load := func() error {
-		certificate, err := tls.LoadX509KeyPair(g.CertFile, g.KeyFile)
-		if err == nil {
-			current.Store(&certificate)
-		}
-		return err
-	}
-	if err := load(); err != nil {
+	set := &certs.Set{Main: g.Certificate, Dir: g.CertDir}
+	if err := set.Load(); err != nil {
 		return nil, err
 	}
 	p.Go(func() error {
-		for clock.Sleep(p.ctx, p.store.Clock, time.Minute) == nil {
-			if err := load(); err != nil {
-				slog.Warn("keeping the earlier certificate", "err", err)
+		for clock.Sleep(p.ctx, p.store.Clock, 10*time.Second) == nil {
+			if err := set.Load(); err != nil {
+				slog.Warn("cannot read a certificate, and keeps any earlier one", "err", err)
 			}
 		}
 		return nil
 	})
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: set.Get}, nil
 }

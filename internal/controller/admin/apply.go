@@ -14,9 +14,16 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 	if err := checkFileName(c); err != nil {
 		return Receipt{}, err
 	}
-	return s.update(ctx, c.With.Name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
-		deedOf(ctx).changes = f.ChangesBy(c.With)
-		return s.applied(callerOf(ctx), f, c)
+	return s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
+		// A repeat of a request that was applied gets its receipt, whoever has the domains by now.
+		taken := s.checkDomains(c.With)
+		return s.update(ctx, c.With.Name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
+			if taken != nil {
+				return f, taken
+			}
+			deedOf(ctx).changes = f.ChangesBy(c.With)
+			return s.applied(callerOf(ctx), f, c)
+		})
 	})
 }
 
@@ -31,7 +38,7 @@ func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string,
 	if _, err := s.applied(callerOf(ctx), f, c); err != nil {
 		return nil, err
 	}
-	return f.ChangesBy(c.With), nil
+	return f.ChangesBy(c.With), s.checkDomains(c.With)
 }
 
 func checkFileName(c Change[fleet.File]) error {

@@ -79,6 +79,7 @@ type server struct {
 	// Preview tokens queue apart, so that their slow uploads cannot hold up an operator's.
 	uploads, previewUploads chan struct{}
 	sweeper                 *sweeper
+	domainsTurn             chan struct{}
 	// charging is held while an upload is counted toward a quota.
 	charging sync.Mutex
 
@@ -107,6 +108,7 @@ func newServer(c Config) *server {
 		credentials:    c.Cluster.Credentials(cluster.Admin),
 		uploads:        make(chan struct{}, parallelUploads),
 		previewUploads: make(chan struct{}, parallelUploads),
+		domainsTurn:    make(chan struct{}, 1),
 		creating:       map[string]int{},
 	}
 	s.sweeper = &sweeper{store: s.store, pace: rate.Sometimes{Interval: sweepEvery}}

@@ -53,6 +53,7 @@ func (f File) problem() (key, problem string) {
 		{"nodes.min", f.Nodes.Min >= 1, "want at least 1"},
 		{"nodes.max", f.Nodes.Max >= f.Nodes.Min, fmt.Sprintf("want at least nodes.min, which is %d", f.Nodes.Min)},
 		{"nodes.max", f.Nodes.Max <= MaxNodes, fmt.Sprintf("want at most %d", MaxNodes)},
+		{"domains", len(f.Domains) <= maxDomains, fmt.Sprintf("want at most %d", maxDomains)},
 		{"history", f.History >= 0 && f.History <= maxHistory, "want 0s to 366d"},
 		{"rollout.compare", rollout.Compare == HoldOnDifference || rollout.Compare == ReportOnDifference, `want "report", or none to hold`},
 		{"rollout.canary", rollout.Canary > 0, positive},
@@ -94,6 +95,10 @@ func (f File) problem() (key, problem string) {
 	for i, check := range rollout.Checks {
 		want := checkProblem(check)
 		rules = append(rules, rule{fmt.Sprintf("rollout.checks[%d]", i), want == "", want})
+	}
+	for i, domain := range f.Domains[:min(len(f.Domains), maxDomains)] {
+		want := domainProblem(domain, f.Domains[:i])
+		rules = append(rules, rule{fmt.Sprintf("domains[%d]", i), want == "", want})
 	}
 	for i, entry := range previews.Outbound {
 		err := outbound.CheckEntry(entry)

@@ -22,6 +22,8 @@ type Spec struct {
 	Rollout   Policy    `json:"rollout" yaml:"rollout"`
 	Autoscale Autoscale `json:"autoscale" yaml:"autoscale"`
 	Previews  Previews  `json:"previews" yaml:"previews"`
+	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
+	Domains []string `json:"domains,omitempty" yaml:"domains"`
 	// History is how far back a cell can be restored.
 	History time.Duration `json:"history" yaml:"history"`
 	// NoWarmCopies saves the disk that those take. A node that is replaced on another host then reads its cells from the store.

@@ -54,6 +54,8 @@ type Inside struct {
 // Whoever owns a name chooses where it leads, so a private address must be on the list itself.
 func (l List) Judge(t Target, addr netip.Addr, inside Inside) error {
 	switch addr = addr.Unmap(); {
+	case slices.Contains(l, exception+t.Name):
+		return errInside
 	case !l.Has(t), t.Addr.IsValid() && t.Addr != addr:
 		return ErrUnlisted
 	case barred(addr):

@@ -81,6 +81,23 @@ func CheckEntry(text string) error {
 // List is what a fleet's previews may call. An entry that fails CheckEntry allows nothing.
 type List []string
 
+// exception, followed by a name, has Judge refuse that name. It fails CheckEntry, so no fleet file has one.
+const exception = "!"
+
+// Except returns a list under which Judge refuses some names, which lead to the cluster's own gateways.
+func (l List) Except(names []string) List {
+	l = slices.Clip(l)
+	for _, name := range names {
+		if slices.ContainsFunc(l, func(text string) bool {
+			e, err := parseEntry(text)
+			return err == nil && List{text}.Has(Target{Name: name, Port: e.Port})
+		}) {
+			l = append(l, exception+name)
+		}
+	}
+	return l
+}
+
 // Has reports whether the target is on the list.
 func (l List) Has(t Target) bool {
 	return slices.ContainsFunc(l, func(text string) bool {

@@ -4,6 +4,8 @@
 package routes
 
 import (
+	"strings"
+
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -18,6 +20,8 @@ type Fleet struct {
 	// Depth is that of the ranges that the fleet began with.
 	Depth  int           `json:"depth"`
 	Limits launch.Limits `json:"limits"`
+	// Domains has its further host names, with spaces between.
+	Domains string `json:"domains,omitempty"`
 	// Preview marks a fleet whose nodes and lease records are untrusted.
 	Preview bool `json:"preview,omitempty"`
 	// Asleep makes a request ask the leader to wake the fleet.
@@ -32,7 +36,7 @@ type Fleet struct {
 func Describe(f fleet.Fleet) Fleet {
 	described := Fleet{
 		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(),
-		Preview: f.Parent != "", Asleep: f.Progress.Asleep,
+		Preview: f.Parent != "", Asleep: f.Progress.Asleep, Domains: strings.Join(f.Spec.Domains, " "),
 	}
 	switch {
 	case f.Deleted:

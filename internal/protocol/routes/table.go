@@ -45,6 +45,7 @@ type Table struct {
 	nameReads, leaseReads *semaphore.Weighted
 	spareReads            *semaphore.Weighted
 	lookups               singleflight.Group
+	survey                survey
 	hosts                 hostDirectory
 	prober                prober
 	greeter               greeter
@@ -52,6 +53,7 @@ type Table struct {
 
 	mu      sync.RWMutex
 	views   map[string]*View
+	domains domainIndex
 	absent  map[string]time.Time // When the store last had no such fleet.
 	applied uint64               // Counts deltas that added or removed a fleet.
 }
@@ -62,7 +64,7 @@ func Follow(ctx context.Context, gateway string, store record.Store, peers rpc.C
 		life: ctx, store: store, peers: rpc.NewClient(peers), log: log,
 		nameReads: semaphore.NewWeighted(parallelReads), leaseReads: semaphore.NewWeighted(parallelReads), spareReads: semaphore.NewWeighted(spareReads),
 		hosts: hostDirectory{roster: cluster.Roster{Store: store, Prefix: cluster.HostsPrefix}},
-		views: map[string]*View{}, absent: map[string]time.Time{},
+		views: map[string]*View{}, domains: domainIndex{}, absent: map[string]time.Time{},
 	}
 	t.tried, t.markTried = context.WithCancel(ctx)
 	t.prober.dial, t.prober.failed = peers.Knock, map[string]bool{}
@@ -151,16 +153,22 @@ func (t *Table) apply(delta Delta) {
 
 func (t *Table) set(f Fleet) *View {
 	if v := t.views[f.Name]; v != nil && v.Fleet().ID == f.ID {
+		if v.Fleet().Domains != f.Domains {
+			t.domains.remove(v.Fleet())
+			t.domains.add(&f)
+		}
 		v.describe(f)
 		return v
 	}
 	t.drop(f.Name)
+	t.domains.add(&f)
 	t.views[f.Name] = newView(t, f)
 	return t.views[f.Name]
 }
 
 func (t *Table) drop(name string) {
 	if v := t.views[name]; v != nil {
+		t.domains.remove(v.Fleet())
 		v.remove(ErrUnknownFleet)
 		delete(t.views, name)
 	}

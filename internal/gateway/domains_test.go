@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/courier/couriertest"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/routes"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// addNamed adds a fleet whose node answers with the fleet's name and the request's Host.
+func (w *world) addNamed(name string, domains ...string) {
+	w.AddFleet(name)
+	node := w.Node(name, name+"-1", func(_ context.Context, r *link.Request) *link.Response {
+		return couriertest.Answer(name + " as " + r.Host)
+	})
+	w.Publisher.SetRoutes(name, couriertest.Route(1, node))
+	w.Grant(name, 1, node.Node)
+	w.setDomains(name, domains...)
+}
+
+func (w *world) setDomains(name string, domains ...string) {
+	f := testkit.Must(record.Read[fleet.Fleet](w.t.Context(), w.Store, fleet.Key(name))).Value
+	f.Spec.Domains = domains
+	couriertest.Put(w.Fleets, fleet.Key(name), f)
+	w.Publisher.SetFleet(routes.Describe(f))
+}
+
+func (w *world) postTo(host, path string) result {
+	r := w.request("", path, "")
+	r.Host = host
+	return w.do(r)
+}
+
+func TestADomainLeadsToTheOneFleetThatHasIt(t *testing.T) {
+	const host = "app.example.com"
+	w := newWorld(t)
+	w.addNamed("notes", host, "example.com")
+	w.addNamed("shop")
+	w.Lead()
+	w.start(Config{Ready: func() error { return nil }})
+	becomes := func(status int, body string) {
+		t.Helper()
+		testkit.Eventually(t, body, func() bool { return w.postTo(host, "/a").status == status })
+		w.expect(w.postTo(host, "/a"), status, body)
+	}
+	w.expect(w.postTo("App.Example.com.:8443", "/a"), http.StatusOK, "notes as App.Example.com.:8443")
+	w.expect(w.postTo("example.com", "/readyz"), http.StatusOK, "notes as")
+	w.expect(w.postTo("balancer.example.com", "/healthz"), http.StatusOK, "ok")
+	w.expect(w.postTo("pr."+host, "/a"), http.StatusNotFound, "one of a fleet's domains")
+
+	w.setDomains("shop", host)
+	becomes(http.StatusServiceUnavailable, "two fleets have this domain")
+	w.setDomains("notes")
+	becomes(http.StatusOK, "shop as")
+	w.Publisher.RemoveFleet("shop")
+	becomes(http.StatusNotFound, "Host")
+}
+
+func TestAGatewayThatStartsWithNoLeaderFindsADomainInTheStore(t *testing.T) {
+	w := newWorld(t)
+	w.addNamed("notes", "app.example.com")
+	w.start(Config{})
+	w.expect(w.postTo("app.example.com", "/a"), http.StatusOK, "notes as")
+	w.expect(w.postTo("other.example.com", "/a"), http.StatusServiceUnavailable, "no controller leads")
+}

@@ -1,0 +1,49 @@
+package fleet
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// maxDomains bounds a list that is part of a record which every step rewrites.
+	maxDomains     = 100
+	maxDomainBytes = 253
+)
+
+var domainPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)+[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// IsDomain reports whether a fleet could have the host name.
+func IsDomain(name string) bool {
+	return len(name) <= maxDomainBytes && domainPattern.MatchString(name)
+}
+
+// domainProblem says what is wrong with one of a fleet file's domains, if anything.
+func domainProblem(domain string, earlier []string) string {
+	switch {
+	case !IsDomain(domain):
+		return "want a host name such as notes.example.com, in lower-case ASCII (xn-- for other letters), with no scheme, port, star or final dot"
+	case slices.Contains(earlier, domain):
+		return "it is listed twice"
+	}
+	return ""
+}
+
+// CheckDomains reports why the file's fleet may not have its domains, in a cluster with that domain and those fleets.
+func (f File) CheckDomains(clusterDomain string, fleets []Fleet) error {
+	suffix := "." + strings.ToLower(strings.Trim(clusterDomain, "."))
+	for _, domain := range f.Domains {
+		// Safeguard: no fleet takes a name under the cluster's domain.
+		if strings.HasSuffix(domain, suffix) && domain != f.Name+suffix {
+			return invalid("domains: %s is under the cluster's domain, whose names belong to the fleets and previews that they name", domain)
+		}
+		for _, other := range fleets {
+			// Safeguard: no fleet takes another's domain.
+			if other.Name != f.Name && slices.Contains(other.Spec.Domains, domain) {
+				return conflict("domains: %s belongs to another fleet: take it out of that fleet's file first", domain)
+			}
+		}
+	}
+	return nil
+}

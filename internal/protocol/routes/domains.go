@@ -1,0 +1,108 @@
+package routes
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/protocol/cluster"
+)
+
+// surveyRest bounds the store's work for clients who ask for unknown domains while no controller leads.
+const surveyRest = 10 * time.Second
+
+var (
+	errDomainUnconfirmed = errors.New("no fleet is known to have this domain, and no controller leads to confirm that")
+	errDomainDisputed    = errors.New("two fleets have this domain: take it out of one's file")
+)
+
+// domainIndex has the names of the fleets that list each domain. The leader lets only one do so, but a deposed leader's last write may land late.
+type domainIndex map[string][]string
+
+func (d domainIndex) add(f *Fleet) {
+	for domain := range strings.FieldsSeq(f.Domains) {
+		d[domain] = append(d[domain], f.Name)
+	}
+}
+
+func (d domainIndex) remove(f *Fleet) {
+	for domain := range strings.FieldsSeq(f.Domains) {
+		if d[domain] = slices.DeleteFunc(slices.Clone(d[domain]), func(name string) bool { return name == f.Name }); len(d[domain]) == 0 {
+			delete(d, domain)
+		}
+	}
+}
+
+// HasDomain reports whether a fleet is known to have the domain. It reads nothing.
+func (t *Table) HasDomain(domain string) bool { return len(t.owners(domain)) > 0 }
+
+// Owner returns the name of the fleet that has a domain, or ErrUnknownFleet.
+func (t *Table) Owner(domain string) (string, error) {
+	owners, confirmed := t.owners(domain), true
+	if len(owners) == 0 && !t.Following() {
+		if t.survey.unlessRecent(t.readFleets); !t.HasDomain(domain) {
+			<-t.tried.Done()
+		}
+	}
+	if len(owners) == 0 {
+		confirmed = t.Following()
+		owners = t.owners(domain)
+	}
+	switch {
+	case len(owners) == 1:
+		return owners[0], nil
+	case len(owners) == 0 && confirmed:
+		return "", ErrUnknownFleet
+	case len(owners) == 0:
+		return "", errDomainUnconfirmed
+	}
+	for _, name := range owners {
+		_, _ = t.Fleet(name) // This reads again any that the leader does not publish, and may have deleted.
+	}
+	return "", errDomainDisputed
+}
+
+func (t *Table) owners(domain string) []string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.domains[domain]
+}
+
+// survey lets many callers wait for one run of a job.
+type survey struct {
+	mu    sync.Mutex
+	ended time.Time
+}
+
+func (s *survey) unlessRecent(job func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.ended) >= surveyRest {
+		job()
+		s.ended = time.Now()
+	}
+}
+
+// readFleets reads the record of every fleet but previews, which have no domains. A failure leaves some domains unconfirmed.
+func (t *Table) readFleets() {
+	ctx, cancel := context.WithTimeout(t.life, readPatience+3*t.store.Latency())
+	defer cancel()
+	var reads errgroup.Group
+	reads.SetLimit(parallelReads / 2)
+	_ = t.store.Walk(ctx, cluster.FleetsPrefix, "", func(info bucket.Info) error {
+		if name := strings.TrimPrefix(info.Key, cluster.FleetsPrefix); !strings.Contains(name, ".") {
+			reads.Go(func() error {
+				_, err := t.readFleet(name)
+				return err
+			})
+		}
+		return ctx.Err()
+	})
+	_ = reads.Wait()
+}

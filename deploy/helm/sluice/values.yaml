@@ -1,0 +1,61 @@
+# docs/kubernetes.md has the steps. No public image exists, so build one with deploy/image.
+image:
+  repository: ""
+  # The default is the chart's version.
+  tag: ""
+  pullPolicy: IfNotPresent
+  # The names of Secrets.
+  pullSecrets: []
+
+# The Secret whose key cluster.json is the file that `sluice cluster init` wrote.
+clusterSecret: sluice-cluster
+
+serviceAccount:
+  # With --s3-credentials aws, name the role here.
+  annotations: {}
+
+# Variables for every role, such as OTEL_EXPORTER_OTLP_ENDPOINT.
+env:
+  SLUICE_LOG_FORMAT: json
+
+# Each role also takes nodeSelector, tolerations, affinity, priorityClassName and podAnnotations.
+
+controller:
+  replicas: 2
+  resources:
+    requests: {cpu: 500m, memory: 512Mi}
+  # It remembers how far the store has got, so that an empty or older store is refused.
+  disk: {persistent: true, size: 1Gi, storageClass: ""}
+  service: {type: ClusterIP, annotations: {}}
+
+gateway:
+  replicas: 2
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  # Its port is 80, or 443 with tlsSecrets.
+  service: {type: ClusterIP, annotations: {}}
+  # Secrets of the type kubernetes.io/tls. With any, gateways serve HTTPS, and show each client the certificate for the name that it asks for.
+  tlsSecrets: []
+  # Keep this above the time that your load balancer takes to drop a pod.
+  stopDelaySeconds: 10
+  extraArgs: []
+
+supervisor:
+  replicas: 3
+  # A supervisor's nodes run in its container, and it takes only as many as fit in this limit.
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+    limits: {memory: 8Gi}
+  # It has only caches and logs.
+  disk: {persistent: false, size: 50Gi, storageClass: ""}
+  # Values of the label topology.kubernetes.io/zone. With any, each gets `replicas` supervisors, which know their zone.
+  zones: []
+  drainTimeoutSeconds: 90
+  extraArgs: []
+
+# Sluice's own store, as one pod, for a trial. In production, use a bucket.
+store:
+  enabled: false
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  disk: {persistent: true, size: 50Gi, storageClass: ""}

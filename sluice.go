@@ -77,6 +77,10 @@ type App struct {
 	// OnMail gets what a cell has sent with [Mail]. If it fails, it runs again as OnTimer does, and later mail from that cell waits.
 	OnMail func(ctx context.Context, from string, payload []byte) error
 
+	// OnAsk answers a question that a cell has put with [Ask]. It runs on a snapshot, as a request does that ReadOnly has named, and
+	// likewise cannot write. It cannot ask in turn, and may run more than once. An error counts against the release, so put a "no" in the answer.
+	OnAsk func(ctx context.Context, from string, payload []byte) (answer []byte, err error)
+
 	// OnResult runs once for each task from [Start], with its result, or with a failure that is
 	// [ErrTaskLost] or has the text of the task's error. If it fails, it runs again as OnTimer does.
 	// It does not run if the cell has been deleted or replaced, or restored to before the task.
@@ -108,7 +112,7 @@ type App struct {
 	Metrics prometheus.Gatherer
 }
 
-// ErrReadOnly is the failure of a write in a request that App.ReadOnly has named.
+// ErrReadOnly is the failure of a write in App.OnAsk, or in a request that App.ReadOnly has named.
 var ErrReadOnly = app.ErrReadOnly
 
 // Main runs the app as a node of a fleet, and never returns. Call it from main.

@@ -8,7 +8,7 @@
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  migrator
 //	sealed trials  sealed
 //	composition    request  features  restore
-//	features       sockets  mail  tasks  purging
+//	features       sockets  mail  question  tasks  purging
 //	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command
 //	transactions   kernel
 //	foundations *  sched  memo  blackbox  reply  redact  celldb  schemaonly  heartbeat  formfiles  vocabulary

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/migrator"
 	"sluice.dev/sluice/internal/node/operator"
 	"sluice.dev/sluice/internal/node/purging"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/rehearsal"
 	"sluice.dev/sluice/internal/node/restore"
 	"sluice.dev/sluice/internal/node/settle"
@@ -42,6 +43,7 @@ type Node struct {
 	Copier    *snapshot.Copier
 	Purger    *purging.Purger
 
+	Questions  *question.Service
 	Rehearsal  *rehearsal.Service
 	Comparison *comparison.Service
 	Shrinker   *upkeep.Shrinker
@@ -95,7 +97,9 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.
 	n.Purger.EraseFiles = forms.Erase
 
-	n.Rehearsal = rehearsal.Start(k, n.client)
+	n.Questions = &question.Service{Kernel: k}
+	n.Features.Answers = n.Questions.Put
+	n.Rehearsal = rehearsal.Start(k, n.client, n.Questions.Put)
 	n.Shrinker = upkeep.NewShrinker(k, n.Copier)
 	n.Surveyor = upkeep.NewSurveyor(k)
 	n.Migrator = migrator.New(k, n.Holds)
@@ -107,13 +111,14 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 		sampler, onRejected = samplers{n.Rehearsal, n.Comparison}, n.Comparison.Rejected
 	}
 
+	n.Comparison.Ask, n.Questions.Sampler = n.Questions.Put, sampler
 	n.Timers = timers.NewLoop(k, n.Features.Timers, n.Holds, sampler)
 	n.Sender = delivery.NewSender(k, n.serveOwn)
 	n.Sockets = sockets.NewServer(k, n.Features.Hubs, sampler)
 	n.Mail = mail.NewService(k, n.Features.Post, n.Sender, n.Holds, sampler)
 	n.Inquirer = mail.NewInquirer(k)
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, sampler, n.Timers.FireOne)
-	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}
+	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Questions: n.Questions, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}
 
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)

@@ -114,6 +114,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		view := routes.OfOwnFleet(n.life, data, config.Depth)
 		n.routes = view
 		n.Sender.Relay = delivery.NewRelay(view, config)
+		n.Questions.Connect(view, config.Credentials)
 		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}
 	n.Mount(mux)
@@ -160,7 +161,18 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	registry.MustRegister(collector{n})
 	telemetry.Mount(mux, withApp{registry, n.Kernel.Runtime})
 	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Scheduler.Memory.Limit()})
-	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.Doubt, n.Renew, n.Admission.TooLarge
+	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.doubt, n.renew, n.Admission.TooLarge
+}
+
+// doubt and renew are for a machine whose clocks may have stood still. That holds for the nodes there which this one asks, too.
+func (n *Node) doubt() {
+	n.Questions.Doubt()
+	n.Doubt()
+}
+
+func (n *Node) renew(ctx context.Context) error {
+	n.Questions.Doubt()
+	return n.Renew(ctx)
 }
 
 // checkEpoch refuses a deposed leader.

@@ -1,4 +1,4 @@
-import type { Admission, Cell, Signals, TaskFunction } from "./cell.js";
+import type { Admission, Cell, Payload, Signals, TaskFunction } from "./cell.js";
 import type { SluiceError } from "./error.js";
 
 type Awaitable<T> = T | Promise<T>;
@@ -32,6 +32,8 @@ export interface App {
   onTimer?(name: string, payload: Buffer, cell: Cell): Awaitable<void>;
   /** Gets what another cell has mailed. If it fails, it runs again later. */
   onMail?(from: string, payload: Buffer, cell: Cell): Awaitable<void>;
+  /** Answers a question from `ask`, on a snapshot. It cannot write or ask, and may run more than once. Put a "no" in the answer, and do not throw it. */
+  onAsk?(from: string, payload: Buffer, cell: Cell): Awaitable<Payload>;
 
   /** The functions that `cell.start` and `cell.go` may run. */
   readonly tasks?: Readonly<Record<string, TaskFunction<never>>>;

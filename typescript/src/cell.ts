@@ -25,6 +25,11 @@ export interface Context {
   readonly abortSignal: AbortSignal;
   /** Names what the code is doing, such as "GET /notes/:id", so that a rollout compares it with its like. Use a few fixed names. */
   setRoute(route: string): void;
+  /**
+   * Has `onAsk` called in a cell of the fleet, and resolves to its answer, which shows all that the cell has saved. It never waits for that
+   * cell's handler. If no answer comes, a handler is undone whatever it does next, and its client gets 503.
+   */
+  ask(to: string, payload: Payload): Promise<Buffer>;
 }
 
 /**

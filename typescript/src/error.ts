@@ -1,14 +1,17 @@
 /**
  * - `constraint`: a statement broke a constraint, such as UNIQUE.
- * - `read-only`: the handler of a request that `readOnly` has named tried to write.
+ * - `read-only`: `onAsk`, or the handler of a request that `readOnly` has named, tried to write.
  * - `no-socket`: the cell has no such socket, or no longer has it.
  * - `not-websocket`: `accept` was called for an ordinary request.
  * - `mail-waiting`: the cell cannot be deleted until its mail has been delivered.
+ * - `no-cell`: the cell that was asked does not exist.
+ * - `no-on-ask`: the release of the cell that was asked has no `onAsk`.
  * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
  * - `ended`: the handler has returned, or the node has undone it.
  * - `failed`: anything else. The message says what.
  */
-export type ErrorCode = "constraint" | "read-only" | "no-socket" | "not-websocket" | "mail-waiting" | "task-lost" | "ended" | "failed";
+export type ErrorCode =
+  "constraint" | "read-only" | "no-socket" | "not-websocket" | "mail-waiting" | "no-cell" | "no-on-ask" | "task-lost" | "ended" | "failed";
 
 /** What the node has refused, or what a task has failed with. */
 export class SluiceError extends Error {

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sched"
@@ -29,12 +30,13 @@ var errStoreAway = errors.New("the store does not answer")
 
 // Server is a node's link.Backend.
 type Server struct {
-	Kernel  *kernel.Live
-	Hubs    *sockets.Hubs
-	Sockets *sockets.Server
-	Mail    *mail.Service
-	Tasks   *tasks.Runner
-	Sampler kernel.Sampler
+	Kernel    *kernel.Live
+	Hubs      *sockets.Hubs
+	Sockets   *sockets.Server
+	Mail      *mail.Service
+	Tasks     *tasks.Runner
+	Questions *question.Service
+	Sampler   kernel.Sampler
 	// StoreAway, unless nil, reports whether the store has long taken nothing. Users' new requests are then refused, and not left to wait.
 	StoreAway func(context.Context) bool
 	// OnRejected, unless nil, is told of each request that App.Admit has answered itself.
@@ -102,6 +104,9 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	k := s.Kernel
 	if int64(len(r.Body)) > s.longestBody(r) && r.Errand == 0 {
 		return s.TooLarge(r), nil
+	}
+	if r.Errand == link.Question { // Its asker has been let in, and such askers may have all the room.
+		return s.Questions.Receive(ctx, r)
 	}
 	class, arrived := sched.Request, time.Now()
 	if r.Errand == link.Mail {

@@ -41,6 +41,7 @@ const (
 	SignalTo // Name is the socket's, Data, Binary
 	Progress // Data
 	Transact // Closure
+	Ask      // Name is the other cell, Data: Answer
 )
 
 // Effect is what the app asks of its node, besides SQL. The app may use Data again once Host.Do has returned.
@@ -59,6 +60,7 @@ type Reply struct {
 	Socket  string
 	Sockets []string
 	State   []byte
+	Answer  []byte
 }
 
 // Package sluice documents these.

@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
@@ -29,6 +30,8 @@ type Service struct {
 	kernel  *kernel.Live
 	client  *rpc.Client
 	samples samples
+	// Ask puts the questions of trials to the real cells. It is set before the first order.
+	Ask question.Source
 
 	mu sync.Mutex
 	// round is the last, or nil.

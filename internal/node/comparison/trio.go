@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -23,6 +24,8 @@ type trio struct {
 	met map[string]bool
 	// surveyed has the route and the cell of each sample that survey has made.
 	surveyed map[[2]string]bool
+	// answers has those that other cells have given to the runs of the present sample.
+	answers *question.Transcript
 }
 
 func newTrio(r *round) *trio {
@@ -62,7 +65,7 @@ func (t *trio) prime(ctx context.Context, reads []*sample) error {
 func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Caller) (all results, err error) {
 	for i, p := range t.processes() {
 		trial.Caller, trial.Columns = callers[i], all[0].Columns
-		if all[i], err = p.Try(ctx, trial); err != nil {
+		if all[i], err = p.TryAnswering(ctx, trial, t.answers); err != nil {
 			break
 		}
 	}
@@ -90,6 +93,7 @@ func (t *trio) settle(route string, observe func() (compare.Observation, error))
 
 // compare returns the size of the cell that it has sent.
 func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err error) {
+	t.answers = question.NewTranscript(nil, t.round.service.Ask)
 	route := kept.shownRoute()
 	if kept.trial.Task == sealed.Admit {
 		_, err := t.compareAdmit(ctx, route, kept, kept.served)

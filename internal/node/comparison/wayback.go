@@ -31,7 +31,7 @@ func (t *trio) wayBack(ctx context.Context, trial sealed.Trial, list []sequel, a
 			}
 			following.Cell, following.Age, following.File, following.Columns = trial.Cell, trial.Age, trial.File, all[0].Columns
 			following.Patience = max(following.Patience, trial.Patience)
-			if ended[i], err = t.again.Try(ctx, following); err != nil {
+			if ended[i], err = t.again.TryAnswering(ctx, following, t.answers); err != nil {
 				return seen, err
 			}
 			if ended[1].Ending.Works() { // The old runs have nothing to excuse.

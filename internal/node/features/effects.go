@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/node/tasks"
 	"sluice.dev/sluice/internal/node/timers"
@@ -23,6 +24,9 @@ func (s *Set) Do(ctx context.Context, c *kernel.Call, e app.Effect) (reply app.R
 		return reply, tasks.Progress(ctx, c, e.Data)
 	case app.Transact:
 		return reply, tasks.Transact(ctx, c, e.Closure)
+	case app.Ask:
+		reply.Answer, err = question.Ask(ctx, c, s.Answers, e.Name, e.Data)
+		return reply, err
 	case app.Signal:
 		return reply, c.WhileAppRuns(func() error { return sockets.Signal(c, "", e.Data, e.Binary) })
 	case app.SignalTo:

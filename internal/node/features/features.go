@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/node/mail"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/purging"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/node/tasks"
 	"sluice.dev/sluice/internal/node/timers"
@@ -27,6 +28,8 @@ type Set struct {
 	Roster     *tasks.Roster
 	Overwriter *overwrite.Writer
 	Timers     *timers.Table
+	// Answers is set before the app runs.
+	Answers question.Source
 }
 
 // New returns a set that knows no socket or task. restoreIsOver says whether a restore has ended.

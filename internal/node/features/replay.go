@@ -6,16 +6,19 @@ import (
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // NewForCopy returns a set for one trial on a copy, which knows of no restore.
-func NewForCopy(history mail.History) *Set {
-	return New(history, func(restore int64) bool { return restore <= 0 })
+func NewForCopy(history mail.History, answers *question.Transcript) *Set {
+	s := New(history, func(restore int64) bool { return restore <= 0 })
+	s.Answers = answers.Put
+	return s
 }
 
-// Replay returns what runs a sampled letter, task's progress or socket's message again. Nil stands for the timer that is due.
+// Replay returns what runs a sampled letter, question, task's progress or socket's message again. Nil stands for the timer that is due.
 func (s *Set) Replay(r *link.Request) (func(*kernel.Call) (reply.Answer, error), error) {
 	switch {
 	case r == nil:
@@ -23,6 +26,8 @@ func (s *Set) Replay(r *link.Request) (func(*kernel.Call) (reply.Answer, error),
 			_, err := s.Timers.Fire(c)
 			return reply.Answer{}, err
 		}, nil
+	case r.Errand == link.Question:
+		return question.Job(r).Run, nil
 	case r.Errand == 0:
 		return s.Hubs.MessageJob(r, nil).Run, nil
 	}

@@ -9,10 +9,10 @@ import (
 	"sluice.dev/sluice/internal/node/guest/wire"
 )
 
-// The effects that a task has not waited for may weigh mostAwaitedBytes. Each weighs its data and awaitWeight.
+// The effects that an event has not waited for may weigh mostAwaitedBytes. Each weighs its data and awaitWeight.
 const mostAwaitedBytes, awaitWeight = 16 << 20, 4 << 10
 
-var errTooManyAwaits = fmt.Errorf("the task has %d MiB of calls under way: await each before the next", mostAwaitedBytes>>20)
+var errTooManyAwaits = fmt.Errorf("the app has %d MiB of calls under way: await each before the next", mostAwaitedBytes>>20)
 
 // transaction is the app.Closure of a task's transaction. Only the task's own guest has its code.
 type transaction struct {
@@ -23,7 +23,7 @@ type transaction struct {
 // Name implements app.Closure.
 func (transaction) Name() string { return "transact" }
 
-// awaits are the effects of a task that may take long, so that its guest's thread does not wait for them.
+// awaits are the effects of an event that may take long, so that its guest's thread does not wait for them.
 type awaits struct {
 	underWay sync.WaitGroup
 	bytes    atomic.Int64
@@ -43,7 +43,7 @@ func (a *awaits) after(f func()) {
 	}()
 }
 
-// takeAwait begins such an effect. Too many fail the task, since to refuse one would leave a gap in its progress.
+// takeAwait begins such an effect. Too many fail the event, since to refuse one would leave a gap in a task's progress.
 func (e *event) takeAwait(f *wire.Frame) error {
 	call, a := f.Uint(), &e.awaits
 	var effect app.Effect
@@ -53,6 +53,8 @@ func (e *event) takeAwait(f *wire.Frame) error {
 	case "progress":
 		effect = app.Effect{Op: app.Progress, Data: f.Bytes()}
 		earlier, a.lastPart = a.lastPart, taken
+	case "ask":
+		effect = app.Effect{Op: app.Ask, Name: f.Text(), Data: f.Bytes()}
 	case "transact":
 		effect = app.Effect{Op: app.Transact, Closure: transaction{e.guest, call}}
 	}
@@ -68,10 +70,13 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		if earlier != nil {
 			<-earlier
 		}
-		_, err := e.host.Do(e.ctx, effect)
+		learnt, err := e.host.Do(e.ctx, effect)
+		if effect.Op == app.Ask && e.ctx.Err() != nil {
+			err = errEnded
+		}
 		close(taken)
 		a.bytes.Add(-weight)
-		e.guest.post(settlement(e.id, call, err))
+		e.guest.post(settlement(e.id, call, learnt.Answer, err))
 	})
 	return nil
 }

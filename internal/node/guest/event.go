@@ -13,7 +13,7 @@ import (
 // kindNames are the protocol's.
 var kindNames = map[app.Kind]string{
 	app.OnRequest: "request", app.OnAdmit: "admit", app.OnReadOnly: "read-only", app.OnOrigin: "origin", app.OnCheck: "check",
-	app.OnTimer: "timer", app.OnMail: "mail", app.OnResult: "result", app.OnProgress: "progress",
+	app.OnTimer: "timer", app.OnMail: "mail", app.OnAsk: "ask", app.OnResult: "result", app.OnProgress: "progress",
 	app.OnMessage: "message", app.OnSignal: "signal", app.OnDrain: "drain", app.OnClose: "close",
 	app.OnTask: "task", app.OnTransact: "transact",
 }

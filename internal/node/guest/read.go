@@ -80,7 +80,7 @@ func (g *guest) passOn(f *wire.Frame) {
 	e := g.events[f.Event]
 	g.runtime.mu.Unlock()
 	if taken := e != nil && e.take(f); !taken && f.Type == wire.Await {
-		g.post(settlement(f.Event, f.Uint(), errEnded))
+		g.post(settlement(f.Event, f.Uint(), nil, errEnded))
 	}
 }
 

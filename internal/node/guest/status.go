@@ -26,6 +26,8 @@ var codes = []struct {
 	{app.ErrNoSocket, "no-socket"},
 	{app.ErrNotWebSocket, "not-websocket"},
 	{app.ErrMailWaiting, "mail-waiting"},
+	{app.ErrNoCell, "no-cell"},
+	{app.ErrNoOnAsk, "no-on-ask"},
 	{app.ErrTaskLost, "task-lost"},
 	{sqlite3.CONSTRAINT, "constraint"},
 }
@@ -56,6 +58,6 @@ func refusal(event uint32, err error) []byte {
 }
 
 // settlement says how an effect has ended that the guest's thread did not wait for.
-func settlement(event, call uint32, err error) []byte {
-	return putStatus(wire.New(wire.Settle, event).Uint(call), err).Frame()
+func settlement(event, call uint32, data []byte, err error) []byte {
+	return putStatus(wire.New(wire.Settle, event).Uint(call), err).Bytes(data).Frame()
 }

@@ -46,7 +46,7 @@ func Beside[T any](caller context.Context, k *Live, cell string, bytes int64, ar
 		return Ran[T]{Result: o.result, View: v}, nil
 	case errors.Is(o.err, errTenureOver):
 		return Ran[T]{}, k.Refusal(o.err)
-	case errors.Is(o.err, sched.ErrOverloaded), errors.Is(o.err, errCellUnfit):
+	case errors.Is(o.err, sched.ErrOverloaded), errors.Is(o.err, errCellUnfit), errors.Is(o.err, ErrUnanswered):
 		return Ran[T]{}, o.err
 	case isCutShort(o.err):
 		o.err = k.cutShort(cell, o.err)

@@ -113,6 +113,10 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 			return err
 		}
 	}
+	// Safeguard: a migration is committed before a handler can ask.
+	if v.migratesApart && !IsEmpty(v.Info()) && c.DB.Migrations() < len(c.App.Migrations) {
+		return errMigratesApart
+	}
 	if err := c.kernel.enter(v, e); err != nil {
 		return err
 	}

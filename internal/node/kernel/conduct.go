@@ -79,6 +79,8 @@ func (c *Conduct) begin(e Event, at time.Duration) {
 		case call.Method != "":
 		case e.Kind == "OnTimer":
 			call.Work = evidence.Timers
+		case e.Kind == "OnAsk":
+			call.Work, call.Route = evidence.Requests, e.Kind
 		case e.Kind == "OnMail":
 			call.Work = evidence.Mail
 		case e.Kind == "Transact", e.Kind == "OnResult", e.Kind == "OnProgress":

@@ -58,16 +58,16 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 	}
 	v := &View{
 		Reading: snapshot, Cell: cell, stamp: k.stampUnder(snapshot.Release()), BeganAge: snapshot.Age(), began: time.Now(),
-		ctx: ctx, cancel: cancel, moved: new(sched.Meter),
+		ctx: ctx, cancel: cancel, moved: new(sched.Meter), class: class,
 	}
 	if inTime := limit.Stop(); !inTime || caller.Err() != nil || j.Expires.Passed() {
-		k.Scheduler.Gate.Leave()
+		k.Scheduler.GateOf(class).Leave()
 		return none, nil, sched.ErrExpired
 	}
 	if j.Scans {
 		defer context.AfterFunc(caller, func() { cancel(context.Cause(caller)) })()
 	} else {
-		*v.moved = k.Scheduler.Large.Meter()
+		*v.moved = k.Scheduler.SlotsOf(class).Meter()
 		limit.Reset(k.HandlerTime())
 	}
 	defer v.moved.Release()

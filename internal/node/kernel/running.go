@@ -58,7 +58,8 @@ type Running struct {
 	lingering     map[*View]lingerer
 	freeLateSlots []int
 	lingeringIn   map[string]int
-	most          int
+	// mostLingering is how many may linger before the node stops.
+	mostLingering int
 	// tasks has the cells whose tasks are in the black box. They have the first slots, but for freeTaskSlots.
 	tasks         map[keyspace.Hash]*cellTasks
 	freeTaskSlots []int
@@ -78,7 +79,7 @@ func slotsFor(most int) int { return (1 + lingeringEach) * most }
 
 // newRunning has room for the given number of handlers, as the gate has.
 func newRunning(most int, box *blackbox.Box) *Running {
-	r := &Running{box: box, most: most, views: map[*View]int{}, lingering: map[*View]lingerer{}, lingeringIn: map[string]int{}}
+	r := &Running{box: box, mostLingering: lingeringEach * most, views: map[*View]int{}, lingering: map[*View]lingerer{}, lingeringIn: map[string]int{}}
 	for slot := range most {
 		r.freeSlots = append(r.freeSlots, blackbox.TaskSlots+most-1-slot)
 	}
@@ -162,7 +163,7 @@ func (r *Running) abandon(v *View, timedOut, deadlocked bool) (swamped bool) {
 	if wasRunning && timedOut {
 		r.lingering[v] = r.linger(v, !deadlocked)
 	}
-	return len(r.lingering) > lingeringEach*r.most
+	return len(r.lingering) > r.mostLingering
 }
 
 // linger keeps a handler that may still run in the black box, since it can yet kill the node. It needs mu.

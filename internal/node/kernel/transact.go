@@ -31,6 +31,8 @@ type Job[T any] struct {
 	Spent time.Duration
 	// roomMade says that the cell's recorded answers have given way to the job already.
 	roomMade bool
+	// migrated says that the cell's migrations have had a transaction of their own already.
+	migrated bool
 	// avoidsHeavy has it fail with errHeavy, before it waits for the processor, if its cell has such a migration ahead.
 	avoidsHeavy bool
 	// Blind jobs get a session on an empty cell, so they work on one that is damaged.
@@ -67,7 +69,13 @@ func Commit[T any](ctx context.Context, k *Live, class sched.Class, cell string,
 func CommitInTurn[T any](ctx context.Context, k *Live, turn sched.Turn, j Job[T]) (result T, proof engine.Proof, err error) {
 	result, proof, err = Attempt(ctx, k, turn, j)
 	// After a tenure, the next Begin learns where the cell went, or that it stayed.
-	for errors.Is(err, errTenureOver) || errors.Is(err, errCrowded) {
+	for errors.Is(err, errTenureOver) || errors.Is(err, errCrowded) || errors.Is(err, errMigratesApart) {
+		if errors.Is(err, errMigratesApart) {
+			if err = migrateApart(ctx, k, turn, j.Arrived); err != nil {
+				continue
+			}
+			j.migrated = true
+		}
 		if crowded, ok := errors.AsType[crowdedError](err); ok {
 			err = k.liveHooks.MakeRoom(ctx, turn, crowded.excess)
 			if err != nil && !errors.Is(err, errTenureOver) {
@@ -147,6 +155,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		return none, nil, errHeavy
 	}
 	*v = View{Reading: txn, Cell: turn.Cell(), stamp: k.stampUnder(txn.Release()), BeganAge: txn.Age(), began: time.Now(), ctx: ctx, cancel: cancel, moved: moved, holdUps: holdUps}
+	v.migratesApart = k.App.Has(app.OnAsk) && !j.migrated
 	inTime := limit.Stop()
 	if !inTime || caller.Err() != nil || j.Expires.Passed() {
 		k.Scheduler.Gate.Leave()
@@ -248,7 +257,7 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 		}
 	}
 	readErr = v.close()
-	k.Scheduler.Gate.Leave()
+	k.Scheduler.GateOf(v.class).Leave()
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
 		timedOut := errors.Is(cause, ErrTimeout)

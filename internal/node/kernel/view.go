@@ -38,7 +38,13 @@ type View struct {
 	// waited is the time spent in reads, which is not the app's.
 	waited  atomic.Int64
 	reading atomic.Bool
-	holdUps sched.HoldUps
+	// asking is the time spent waiting for other cells' answers, which is not the app's either.
+	asking waits
+	// class is set for a read, and says which gate it has passed.
+	class sched.Class
+	// migratesApart keeps the app from running in the transaction that migrates its cell.
+	migratesApart bool
+	holdUps       sched.HoldUps
 
 	// reruns is for app.Event. It belongs to the worker.
 	reruns int
@@ -96,8 +102,10 @@ func (v *View) AwaitStore(f func(context.Context) error) error {
 	return err
 }
 
-// ownTime is the time since the transaction began, without waits for the cell's bytes.
-func (v *View) ownTime() time.Duration { return time.Since(v.began) - time.Duration(v.waited.Load()) }
+// ownTime is the time since the transaction began, without waits for the cell's bytes and for other cells.
+func (v *View) ownTime() time.Duration {
+	return time.Since(v.began) - time.Duration(v.waited.Load()) - v.asking.total()
+}
 
 // StampNoEarlier has the transaction's commit stamped with that Unix second or a later one.
 func (v *View) StampNoEarlier(second int64) { v.notBefore.Store(max(v.notBefore.Load(), second)) }

@@ -64,6 +64,9 @@ func (w *World) Link() {
 		if n.Sender.Relay == nil {
 			n.Sender.Relay = func(_ context.Context, r *link.Request, _ *engine.MovedError) *link.Response { return <-w.Attempt(r) }
 		}
+		if n.Questions.Relay == nil {
+			n.Questions.Relay = n.Sender.Relay
+		}
 		if n.Inquirer.Others == nil {
 			n.Inquirer.Others = func(ctx context.Context, q mail.Question) []mail.Queue { return w.Inquirer.Answer(ctx, q) }
 		}

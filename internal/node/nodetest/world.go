@@ -149,6 +149,7 @@ func (w *World) Start(release int) []control.Move {
 	n := Must(node.New(runtime, given, config))
 	if w.simulated {
 		n.Kernel.Scheduler.Gate.UseSimulatedTime()
+		n.Kernel.Scheduler.GateOf(sched.Question).UseSimulatedTime()
 	}
 	n.Purger.Store = record.Store{Bucket: w.Store, Clock: clock.System()}
 	n.Features.Roster.Beacon.Store = n.Purger.Store

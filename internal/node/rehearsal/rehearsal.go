@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -22,6 +23,7 @@ import (
 type Service struct {
 	kernel    *kernel.Live
 	stage     *stage
+	ask       question.Source
 	blank     blankTrial
 	director  director
 	inspector inspector
@@ -30,9 +32,10 @@ type Service struct {
 	arrivals  arrivals
 }
 
-// Start tries the node's migrations on an empty database, and then waits for orders. It calls successors through client.
-func Start(k *kernel.Live, client *rpc.Client) *Service {
-	svc := &Service{kernel: k, stage: newStage(k.Limits)}
+// Start tries the node's migrations on an empty database, and then waits for orders. It calls successors through client,
+// and puts the questions of trials to the real cells through ask.
+func Start(k *kernel.Live, client *rpc.Client, ask question.Source) *Service {
+	svc := &Service{kernel: k, stage: newStage(k.Limits), ask: ask}
 	svc.director.client = client
 	svc.blank.start(svc)
 	return svc

@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/features"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
@@ -42,6 +43,8 @@ type trial struct {
 	Spare     int
 	// Again says that it has failed before.
 	Again bool
+	// Answers are those that other cells have given to its first run.
+	Answers []question.Exchange
 	// written, if set, is a commit that the copy gets first. It does not leave the node.
 	written *patch.Patch
 }
@@ -72,6 +75,8 @@ type result struct {
 	Took   time.Duration
 	// Fits is above zero if the migrations touched no row. They then work in any cell of the same schema that has at most so many bytes.
 	Fits int64
+	// Answers goes with a Fault, for the runs that look into that.
+	Answers []question.Exchange
 }
 
 // stage is what a node's trials share. They take no memory, turn or place that a real request could wait for.
@@ -117,7 +122,8 @@ func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) re
 	if t.Unchecked {
 		program.App.Kinds &^= app.OnCheck
 	}
-	p := &trialRun{trial: t, features: features.NewForCopy(svc.kernel.Engine), memory: svc.stage.memory}
+	answers := question.NewTranscript(t.Answers, svc.ask)
+	p := &trialRun{trial: t, features: features.NewForCopy(svc.kernel.Engine, answers), memory: svc.stage.memory}
 	p.kernel = svc.stage.copies.Open(ctx, &program, p.features, e.Open(ctx, t.Image))
 	defer p.kernel.Close()
 	if t.written != nil {
@@ -125,7 +131,9 @@ func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) re
 	}
 	if err := p.run(); err != nil {
 		p.result.Fault, p.result.Cause = p.explain(err)
-		p.result.Void = p.result.Fault == ""
+		if p.result.Void = p.result.Fault == ""; !p.result.Void {
+			p.result.Answers = answers.Exchanges()
+		}
 		if migration, ok := errors.AsType[*celldb.MigrationError](err); ok {
 			p.result.Migration = migration.Number
 		}

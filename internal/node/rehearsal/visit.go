@@ -177,6 +177,7 @@ func (v *visit) rehearse(ctx context.Context, samples ...*sample) error {
 func (v *visit) settle(ctx context.Context, s *sample, first result) (err error) {
 	r := passed
 	s.first = first
+	s.first.Answers = nil // The sample outlasts a purge of the cells that gave them.
 	switch {
 	case first.Void:
 		r = v.ruleVoid(ctx, s)
@@ -243,7 +244,7 @@ func (v *visit) doubt(ctx context.Context, s *sample, first result) (ruling, err
 		return void, nil
 	}
 	t := s.trial
-	t.Again = true
+	t.Again, t.Answers = true, first.Answers
 	if first.Fault == control.FaultMigration || first.Fault == control.FaultSize { // SQL depends on nothing but the cell.
 		return rule(first, v.rerun(ctx, t, first)), nil
 	}

@@ -29,11 +29,15 @@ type Reader struct {
 
 // EnterReader is Enter for a job that runs on a snapshot. The caller takes the snapshot, calls PassGate, and at last Leave.
 func (s *Scheduler) EnterReader(ctx context.Context, class Class, cell string, bytes int64) (*Reader, error) {
-	t, err := s.readers.enter(ctx, cell, bytes, s.Gate.catchingUp())
+	readers := s.readers
+	if class == Question {
+		readers = s.questions
+	}
+	t, err := readers.enter(ctx, cell, bytes, s.Gate.catchingUp())
 	if err != nil {
 		return nil, err
 	}
-	if class != Request {
+	if class.waitsInBacklog() {
 		if err := s.backlog.enter(ctx, class, time.Now()); err != nil {
 			t.leave(0)
 			return nil, err
@@ -48,6 +52,8 @@ func (s *Scheduler) EnterReader(ctx context.Context, class Class, cell string, b
 		return nil, ErrExpired
 	}
 }
+
+func (c Class) waitsInBacklog() bool { return c != Request && c != Question }
 
 func (t ticket) doorway() *doorway {
 	t.queues.mu.Lock()
@@ -64,12 +70,12 @@ func (r *Reader) PassGate(ctx context.Context, arrived time.Time) error {
 	if err := r.awaitCore(ctx); err != nil {
 		return err
 	}
-	if r.class != Request {
+	if r.class.waitsInBacklog() {
 		arrived = beforeAll
 	} else if d.running.Load() > 0 { // The cell is being served, so other cells' jobs go first.
 		arrived = time.Now()
 	}
-	if err := r.scheduler.Gate.Enter(ctx, arrived); err != nil {
+	if err := r.scheduler.GateOf(r.class).Enter(ctx, arrived); err != nil {
 		return err
 	}
 	r.passed = true
@@ -80,7 +86,7 @@ func (r *Reader) PassGate(ctx context.Context, arrived time.Time) error {
 
 // awaitCore lets a cell run one read for each core, and more only while a core is idle. So reads that wait overlap freely, and reads that spin do not pile up.
 func (r *Reader) awaitCore(ctx context.Context) error {
-	d, gate := r.doorway, r.scheduler.Gate
+	d, gate := r.doorway, r.scheduler.GateOf(r.class)
 	for d.running.Load() >= int64(gate.cores()) && gate.runnableGoroutines() >= runtime.GOMAXPROCS(0) {
 		if ctx.Err() != nil || time.Since(r.since) > MaxCellWait {
 			return ErrExpired
@@ -109,7 +115,7 @@ func (r *Reader) Leave() {
 
 func (r *Reader) leaveQueues() {
 	took := time.Since(r.since)
-	if r.class != Request {
+	if r.class.waitsInBacklog() {
 		r.scheduler.backlog.leave(r.class, took)
 		r.ticket.leave(0)
 		return

@@ -20,6 +20,8 @@ const (
 	Background
 	// heavyRequest is that of EnterHeavy.
 	heavyRequest
+	// Question is a read that another cell's handler waits for. It has places of its own, since such handlers may have all the others.
+	Question
 )
 
 // Scheduler decides when each piece of a node's work runs, and refuses what it cannot run soon.
@@ -33,6 +35,10 @@ type Scheduler struct {
 	cells, beside *queues
 	// readers gives places to the jobs that run on snapshots.
 	readers *queues
+	// These take the place of readers, Gate and Large for the class Question.
+	questions     *queues
+	questionGate  *Gate
+	questionSlots Slots
 	// others lines up each cell's work that is no request, so that only the first of it goes on to the backlog and to cells.
 	others *queues
 	// tasks lines up each cell's tasks' transactions, so that only one waits in others, and they never crowd out its timers and mail.
@@ -53,8 +59,27 @@ func New(limits launch.Limits) *Scheduler {
 		cells: newQueues(memory.largeLimit/2, 1), others: newQueues(memory.largeLimit/2, 1), beside: newQueues(memory.largeLimit/2, handlers/8),
 		tasks: newQueues(0, 1), heavy: newQueues(0, 1),
 		// Its reads may take a quarter of the handlers.
-		readers: newQueues(memory.largeLimit/2, handlers/4),
+		readers:   newQueues(memory.largeLimit/2, handlers/4),
+		questions: newQueues(memory.largeLimit/2, handlers/8), questionGate: NewGate(handlers / 4),
+		questionSlots: NewSlots(launch.Limits{MemoryBytes: limits.MemoryBytes / 4}),
 	}
+}
+
+// GateOf returns the gate that a class passes.
+func (s *Scheduler) GateOf(class Class) *Gate {
+	// Safeguard: questions have a gate of their own.
+	if class == Question {
+		return s.questionGate
+	}
+	return s.Gate
+}
+
+// SlotsOf returns those for a class's large values.
+func (s *Scheduler) SlotsOf(class Class) Slots {
+	if class == Question {
+		return s.questionSlots
+	}
+	return s.Large
 }
 
 // Arrive lets in something that has come with a body of so many bytes, or refuses it.

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/host"
@@ -63,6 +64,8 @@ type Trial struct {
 	Caller  Caller
 	Timer   string
 	Letter  []byte
+	// Answers are those that the app may ask for.
+	Answers []question.Exchange
 }
 
 // Caller is what a request takes with it from App.Admit.
@@ -83,6 +86,8 @@ type Result struct {
 	Migrated, Wrote engine.Tail
 	// Waiting names the cell's first timer of each kind.
 	Waiting []string
+	// Questions, if there are any, have ended the run for lack of their answers.
+	Questions []question.Question
 }
 
 // Turn is a holder's sole use of a set of processes.

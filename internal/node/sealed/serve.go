@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -109,7 +110,11 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 	defer s.trying.Unlock()
 	ctx, calls := noteCalls(ctx)
 	if t.Task == RunTasks {
-		result.Outcome = s.runTasks(ctx, calls)
+		last, open := s.last, new(openQuestions)
+		result.Outcome = s.runTasks(ctx, calls, question.NewTranscript(t.Answers, open.note))
+		if result.Questions = open.list(); len(result.Questions) > 0 { // The trial will come again.
+			s.last = last
+		}
 	} else {
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
 	}

@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/features"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/protocol/compare"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // runTasks runs those that the last trial has started, one after the other, until one calls another service.
-func (s *server) runTasks(ctx context.Context, calls *outbound) compare.Outcome {
+func (s *server) runTasks(ctx context.Context, calls *outbound, answers *question.Transcript) compare.Outcome {
 	last, unfinished := s.last, compare.Outcome{Skip: compare.NoTime}
 	if s.last = nil; last == nil || s.copies.Lingering() >= maxLingering {
 		return unfinished
@@ -30,7 +31,7 @@ func (s *server) runTasks(ctx context.Context, calls *outbound) compare.Outcome 
 	defer cancel()
 	defer context.AfterFunc(calls.called, cancel)()
 	own := &cell{ctx: ctx, name: last.Cell, age: last.Age, file: last.cell.file}
-	hooks, outcome := &taskHooks{Set: features.NewForCopy(own), server: s, cell: own}, compare.Outcome{Ending: compare.Succeeds}
+	hooks, outcome := &taskHooks{Set: features.NewForCopy(own, answers), server: s, cell: own}, compare.Outcome{Ending: compare.Succeeds}
 	for _, task := range last.tasks[:min(len(last.tasks), maxTasks)] {
 		var ended app.Outcome // An abandoned worker may still set it, so it is read only after success.
 		k := s.copies.Open(ctx, s.program, hooks, &cell{ctx: ctx, name: last.Cell})

@@ -10,10 +10,12 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/node/features"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // run is one run of a trial. It is the kernel.Hooks of its own kernel, and so sees each effect that the app asks for.
@@ -33,7 +35,8 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	t.Patience = min(t.Patience, s.program.HandlerTime())
 	r := &run{Trial: t, cell: &cell{ctx: ctx, name: t.Cell, age: t.Age, file: t.File}, held: s.memory.Reserve()}
 	defer r.held.Release()
-	r.Set = features.NewForCopy(r.cell)
+	open := new(openQuestions)
+	r.Set = features.NewForCopy(r.cell, question.NewTranscript(t.Answers, open.note))
 	r.kernel = s.copies.Open(ctx, s.program, r, r.cell)
 	defer r.kernel.Close()
 	for _, p := range t.After {
@@ -52,7 +55,7 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	if s.last = nil; len(r.tasks) > 0 {
 		s.last = r
 	}
-	result.Migrations = len(s.program.App.Migrations)
+	result.Migrations, result.Questions = len(s.program.App.Migrations), open.list()
 	return result
 }
 
@@ -137,6 +140,8 @@ func (r *run) handle(result *Result) error {
 	result.Ending, result.Work = compare.Succeeds, work
 	if request.IsClients(r.Request) {
 		result.noteAnswer(answer)
+	} else if r.Request != nil && r.Request.Errand == link.Question {
+		result.noteAnswerToCell(answer)
 	}
 	return nil
 }

@@ -93,6 +93,9 @@ func (c *Client) Do(ctx context.Context, addr string, request *Request, reserve 
 	} else if l.err != nil {
 		return &Response{Outcome: Unreached, Reason: l.err.Error()}
 	}
+	if request.Errand == Question && l.old { // No program of protocol 4 answers any.
+		return &Response{Outcome: Answered, Status: http.StatusNotImplemented}
+	}
 	if request.doubt = 0; l.near && c.Doubt != nil {
 		request.doubt = c.Doubt()
 	}

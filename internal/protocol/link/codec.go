@@ -145,7 +145,7 @@ func decodeRequest(head []byte) (*Request, error) {
 	}
 	r.Socket.ID = d.kept()
 	r.Retried, r.Held, r.TLS = d.bool(), d.bool(), d.bool()
-	r.Errand = Delivery(d.upTo(int(TaskNews)))
+	r.Errand = Delivery(d.upTo(int(Question)))
 	r.Socket.Op = SocketOp(d.upTo(int(SocketClose)))
 	r.Socket.Seq, r.Socket.Binary, r.Socket.Code = d.Uint(), d.bool(), d.int()
 	r.Socket.Skip, r.Socket.Short = d.int(), d.bool()

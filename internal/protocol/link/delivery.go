@@ -9,4 +9,6 @@ const (
 	Mail Delivery = iota + 1
 	// TaskNews is from a task that the cell started.
 	TaskNews
+	// Question is one that another cell asks.
+	Question
 )

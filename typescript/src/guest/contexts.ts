@@ -1,8 +1,9 @@
 // What the app's functions are given. Each method is one frame to the node, which keeps the rules.
 import { serialize } from "node:v8";
 import type { Admission, App, Cell, Message, Payload, Signals, Sql, TaskFunction } from "../index.js";
+import { begin } from "./awaits.js";
 import { Memos } from "./memos.js";
-import type { Run } from "./run.js";
+import { errorOf, type Run } from "./run.js";
 import { Savepoints } from "./savepoints.js";
 import { sqlOf } from "./sql.js";
 import { Type, type Reader, type Writer } from "./wire.js";
@@ -48,6 +49,17 @@ export class RunContext implements Admission {
 
   get abortSignal(): AbortSignal {
     return this.#run.abortSignal;
+  }
+
+  async ask(to: string, payload: Payload): Promise<Buffer> {
+    const { status, data } = await begin(this.#run, (frame) => frame.text("ask").text(to).bytes(payload));
+    if (status?.code === "ended") {
+      this.#run.cancel();
+    }
+    if (status) {
+      throw errorOf(status);
+    }
+    return data;
   }
 
   setRoute(route: string): void {

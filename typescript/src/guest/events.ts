@@ -45,6 +45,11 @@ const onSignal: Handler = async (occasion, frame) => {
   return { ok: (await occasion.app.onSignal?.(notice.name, messageOf(notice), new SignalContext(occasion))) === true };
 };
 
+const onAsk: Handler = async (occasion, frame) => {
+  const { name, data } = readNotice(frame);
+  return { data: (await CellContext.lend(occasion, (cell) => occasion.app.onAsk?.(name, data, cell))) ?? "" };
+};
+
 const onResult = inCell((app, { name, data, failure }, cell) =>
   app.onResult?.(name, failure ? { ok: false, error: errorOf(failure) } : { ok: true, value: data }, cell),
 );
@@ -58,6 +63,7 @@ const kinds = new Map<string, [member: keyof App, handler: Handler]>([
   ["check", ["check", inCell((app, _, cell) => app.check?.(cell))]],
   ["timer", ["onTimer", inCell((app, { name, data }, cell) => app.onTimer?.(name, data, cell))]],
   ["mail", ["onMail", inCell((app, { name, data }, cell) => app.onMail?.(name, data, cell))]],
+  ["ask", ["onAsk", onAsk]],
   ["result", ["onResult", onResult]],
   ["progress", ["onProgress", inCell((app, { name, data }, cell) => app.onProgress?.(name, data, cell))]],
   ["message", ["onMessage", inCell((app, notice, cell) => app.onMessage?.(notice.name, messageOf(notice), cell))]],

@@ -1,13 +1,13 @@
 // The entry of a guest. `sluice deploy` bundles a call of `serve` with the app, so apps do not import this.
 import { syncBuiltinESMExports } from "node:module";
 import type { App } from "../index.js";
+import { settle } from "./awaits.js";
 import { listen, queue, send } from "./channel.js";
 import { handle, kindsOf } from "./events.js";
 import { describe } from "./failure.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
 import { cancelled, noteCancelled, Run, runs } from "./run.js";
-import { settle } from "./tasks.js";
 import { background, followCallbacks, nobody, onceIdle, ownerOf, receive, runAs, runningEvent } from "./thread.js";
 import { Type, version, Writer, type Reader } from "./wire.js";
 

@@ -1,18 +1,9 @@
 import { deserialize } from "node:v8";
 import type { Cell, Payload, Task, TaskFunction } from "../index.js";
-import { send } from "./channel.js";
+import { begin, transactionOf } from "./awaits.js";
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
-import { errorOf, readStatus, type Run, type Status } from "./run.js";
-import { Type, type Reader, type Writer } from "./wire.js";
-
-/** A call that the node has yet to settle. */
-interface Awaited {
-  readonly settle: (status: Status | undefined) => void;
-  readonly transaction: ((cell: Cell) => Promise<void>) | undefined;
-}
-
-const awaited = new Map<number, Awaited>();
-let lastCall = 0;
+import { errorOf, type Run } from "./run.js";
+import type { Reader } from "./wire.js";
 
 class TaskContext extends RunContext implements Task {
   readonly #run: Run;
@@ -23,7 +14,7 @@ class TaskContext extends RunContext implements Task {
   }
 
   async progress(part: Payload): Promise<void> {
-    const status = await this.#await((frame) => frame.text("progress").bytes(part));
+    const { status } = await begin(this.#run, (frame) => frame.text("progress").bytes(part));
     if (status) {
       throw errorOf(status);
     }
@@ -31,7 +22,8 @@ class TaskContext extends RunContext implements Task {
 
   async transact<T>(f: (cell: Cell) => T | Promise<T>): Promise<T> {
     let lastRun: Promise<T> | undefined; // An earlier run that was broken off may end later.
-    const status = await this.#await(
+    const { status } = await begin(
+      this.#run,
       (frame) => frame.text("transact"),
       async (cell) => {
         await (lastRun = (async () => f(cell))());
@@ -45,18 +37,6 @@ class TaskContext extends RunContext implements Task {
     }
     return (await lastRun) as T;
   }
-
-  #await(addFields: (frame: Writer) => Writer, transaction?: Awaited["transaction"]): Promise<Status | undefined> {
-    const call = (lastCall = (lastCall + 1) >>> 0);
-    send(addFields(this.#run.frame(Type.await).uint(call)));
-    return new Promise((settle) => awaited.set(call, { settle, transaction }));
-  }
-}
-
-export function settle(frame: Reader): void {
-  const call = frame.uint();
-  awaited.get(call)?.settle(readStatus(frame));
-  awaited.delete(call);
 }
 
 export async function runTask(occasion: Occasion, frame: Reader): Promise<Payload> {
@@ -65,7 +45,7 @@ export async function runTask(occasion: Occasion, frame: Reader): Promise<Payloa
 }
 
 export async function runTransaction(occasion: Occasion, frame: Reader): Promise<void> {
-  const transaction = awaited.get(frame.uint())?.transaction;
+  const transaction = transactionOf(frame.uint());
   if (!transaction) {
     throw new Error("the task no longer waits for this transaction");
   }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout } from "node:timers/promises";
-import type { Cell, Task } from "sluice";
+import type { Cell, SluiceError, Task } from "sluice";
 import { log, logOf, pass, type Case } from "./log.js";
 
 /** The lines of the log, after a mark that says how many were loaded. */
@@ -25,6 +25,7 @@ export const tasks = {
     await Promise.all(["1", "2", "3"].map((part) => task.progress(part)));
     return String(input.get("big"));
   },
+  ask: (task: Task, to: string) => task.ask(to, "log"),
   fail: () => {
     throw new Error("no luck");
   },
@@ -100,11 +101,16 @@ export const effectCases: Record<string, Case> = {
   mail(cell, to) {
     cell.mail(to, new Uint8Array([0, 255]));
   },
+  async ask(cell, words) {
+    const [to = "", what = ""] = words.split(" ");
+    const answers = [1, 2].map(() => cell.ask(to, what).then(String, (error: unknown) => `${(error as SluiceError).code}: ${String(error)}`));
+    return [...new Set(await Promise.all(answers))].join();
+  },
   count(cell) {
     cell.start("c", tasks.count, new Map([["big", 2n ** 70n]]));
   },
   start(cell, words) {
-    const [name, input = ""] = words.split(" ") as ["fail" | "transact" | "wait" | "die", string?];
+    const [name, input = ""] = words.split(" ") as ["ask" | "fail" | "transact" | "wait" | "die", string?];
     cell.start(name, tasks[name], input);
   },
   go(cell) {

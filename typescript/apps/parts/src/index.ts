@@ -3,7 +3,7 @@ import { inspect } from "node:util";
 import type { App } from "sluice";
 import { badCases } from "./bad.js";
 import { effectCases, tasks } from "./effects.js";
-import { log, type Case } from "./log.js";
+import { log, logOf, type Case } from "./log.js";
 import { sqlCases } from "./sql.js";
 
 const cases: Record<string, Case> = {
@@ -39,6 +39,10 @@ export default {
   },
   onMail(from, payload, cell) {
     log(cell, `mail ${from} ${payload.toString("hex")}`);
+  },
+  async onAsk(from, payload, cell) {
+    await cases[payload.toString()]?.(cell, "b log", new Request("http://localhost/"));
+    return `${cell.name} tells ${from} ${logOf(cell)}`;
   },
   onProgress(name, part, cell) {
     log(cell, `part ${name} ${part.toString()}`);

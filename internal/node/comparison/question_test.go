@@ -1,0 +1,77 @@
+package comparison_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice"
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+// asker asks the cell "team" in Admit and twice in its handler. Each answer has a number that no other has.
+func asker(release string) App {
+	p, answers := &process{release: release}, new(atomic.Int64)
+	ask := func(ctx context.Context, what string) []byte { return Must(sluice.Ask(ctx, "team", []byte(what))) }
+	mux := http.NewServeMux()
+	mux.HandleFunc("PUT /{$}", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("POST /edit", func(w http.ResponseWriter, r *http.Request) {
+		role, plan := ask(r.Context(), "role"), ask(r.Context(), "plan")
+		if p.is("asks-more") {
+			ask(r.Context(), "quota")
+		} else if p.is("mixes-up") {
+			role = plan
+		}
+		fmt.Fprintf(w, `{"role":%s,"plan":%s}`, role, plan)
+	})
+	return App{
+		Migrations: []string{`CREATE TABLE t (n)`}, Handler: mux,
+		Admit: func(_ http.ResponseWriter, r *http.Request) (string, bool) {
+			return "", r.Method == http.MethodPut || len(ask(r.Context(), "member")) > 0
+		},
+		OnAsk: func(context.Context, string, []byte) ([]byte, error) {
+			return fmt.Appendf(nil, `{"may":%s,"n":%d}`, p.pick("lets-all", "true", "false"), map[bool]int64{true: answers.Add(1)}[p.is("live")]), nil
+		},
+	}
+}
+
+func TestAnAppThatAsksInEveryHandlerIsCompared(t *testing.T) {
+	for release, want := range map[string][]string{
+		"same":      nil,
+		"asks-more": nil,
+		"mixes-up":  {"POST /edit: body.role.n: value"},
+		"lets-all":  {"OnAsk: body.may: value"},
+	} {
+		t.Run(release, func(t *testing.T) {
+			th := NewTheatre(t, asker("live"), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+			th.Must(http.MethodPut, "team", "/", "")
+			for _, cell := range []string{"ada", "bob"} {
+				th.Must(http.MethodPost, cell, "/edit", "")
+			}
+			start := func(release string) string {
+				listener := Must(net.Listen("tcp", "127.0.0.1:0"))
+				go func() { Check(sealed.Serve(t.Context(), asker(release), launch.Config{Limits: th.Limits}, listener)) }()
+				return listener.Addr().String()
+			}
+			order := control.ComparisonOrder{For: time.Hour, Ranges: EveryCell}
+			order.Set.Old, order.Set.New, order.Set.Again = start(""), start(release), start("")
+			found := await(th, order, func(found *control.Comparison) bool {
+				return len(spots(found)) >= len(want) && !slices.ContainsFunc(strings.Split("POST /edit,Admit,OnAsk", ","), func(route string) bool {
+					return found.Findings[route] == nil || found.Findings[route].Compared == 0
+				})
+			})
+			if got := spots(found); !slices.Equal(got, want) {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,20 @@
+package guest_test
+
+import "testing"
+
+func TestAGuestAsksAndAnswers(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "ask", "b log"), "200 no-cell")
+		r.Expect(r.call("b", "note", "saved"), "200")
+		waiting := r.Attempt(r.call("b", "wait", r.gate))
+		r.awaitOutput("waiting at the gate")
+		r.Expect(r.call("a", "ask", "b log"), "200 b tells a [saved]")
+		r.Expect(r.call("a", "start", "ask b"), "200")
+		r.awaitLog("a", "[result ask b tells a [saved]]")
+		r.openGate()
+		r.ExpectFrom(waiting, "200")
+
+		r.Expect(r.call("a", "ask", "b note"), "200 failed: SluiceError: OnAsk failed")
+		r.Expect(r.call("a", "ask", "b log"), "200 b tells a [saved, before, after]")
+	})
+}

@@ -1,0 +1,65 @@
+package question
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/courier"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// Question is what one cell asks of another.
+type Question struct {
+	From, To string
+	Payload  []byte
+	// Rehearsed says that a copy of From asks.
+	Rehearsed bool
+}
+
+// Answer is what the other cell has made of a question.
+type Answer struct {
+	// Status is 200 if Data is the app's answer, and 500 if it is the text of the app's failure.
+	// It is 404 if there is no such cell, and 501 if the cell's release has no OnAsk.
+	Status int
+	Data   []byte
+}
+
+// Source gets answers. Its error says that none has come.
+type Source func(context.Context, Question) (Answer, error)
+
+var errAsksInTurn = errors.New("OnAsk cannot ask a question itself")
+
+// Ask implements sluice.Ask.
+func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload []byte) ([]byte, error) {
+	// Safeguard: a question cannot ask in turn.
+	if c.View.Event.Kind == eventKind {
+		return nil, errAsksInTurn
+	}
+	if err := errors.Join(keyspace.CheckName(to), delivery.CheckPayload("a question", payload)); err != nil {
+		return nil, err
+	}
+	var answer Answer
+	err := c.AwaitOtherCell(ctx, courier.HoldTime, func(ctx context.Context) (err error) {
+		// A link may still be sending the payload after its caller has given up.
+		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing()})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch answer.Status {
+	case http.StatusOK:
+		return bytes.Clone(answer.Data), nil
+	case http.StatusNotFound:
+		return nil, app.ErrNoCell
+	case http.StatusNotImplemented:
+		return nil, app.ErrNoOnAsk
+	}
+	return nil, fmt.Errorf("OnAsk failed: %s", answer.Data)
+}

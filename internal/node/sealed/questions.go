@@ -1,0 +1,61 @@
+package sealed
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+
+	"sluice.dev/sluice/internal/node/question"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/compare"
+)
+
+// A sealed process can reach no cell. So a question that a trial has brought no answer to ends the run,
+// and goes back in its Result. The holder puts it to the real cell, and sends the trial again.
+
+var errNoAnswerYet = errors.New("the trial has brought no answer to it")
+
+// openQuestions has those of one run.
+type openQuestions struct {
+	mu    sync.Mutex
+	asked []question.Question
+}
+
+// note is a question.Source.
+func (o *openQuestions) note(_ context.Context, q question.Question) (question.Answer, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.asked = append(o.asked, q)
+	return question.Answer{}, errNoAnswerYet
+}
+
+func (o *openQuestions) list() []question.Question {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.asked)
+}
+
+// noteAnswerToCell takes what a run of App.OnAsk has returned.
+func (result *Result) noteAnswerToCell(a reply.Answer) {
+	if result.Body = a.Body; a.Status != http.StatusOK {
+		result.Ending = compare.Fails
+	}
+}
+
+// TryAnswering is Try for an app that may ask questions. It runs the trial until the transcript has the answer to each.
+func (p Process) TryAnswering(ctx context.Context, t Trial, answers *question.Transcript) (Result, error) {
+	for {
+		t.Answers = answers.Exchanges()
+		result, err := p.Try(ctx, t)
+		if err != nil || len(result.Questions) == 0 {
+			return result, err
+		}
+		for _, q := range result.Questions {
+			if _, err := answers.Put(ctx, q); err != nil {
+				return Result{Outcome: compare.Outcome{Skip: compare.CellUnread}}, context.Cause(ctx)
+			}
+		}
+	}
+}

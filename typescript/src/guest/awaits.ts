@@ -1,0 +1,33 @@
+// Calls that may take long, so that the thread does not wait for them.
+import type { Cell } from "../index.js";
+import { send } from "./channel.js";
+import { readStatus, type Run, type Status } from "./run.js";
+import { Type, type Reader, type Writer } from "./wire.js";
+
+/** How such a call has ended. Only a question has data. */
+export interface Settlement {
+  readonly status: Status | undefined;
+  readonly data: Buffer;
+}
+
+type Transaction = (cell: Cell) => Promise<void>;
+
+/** The calls that the node has yet to settle. */
+const awaited = new Map<number, { readonly settle: (how: Settlement) => void; readonly transaction: Transaction | undefined }>();
+let lastCall = 0;
+
+export function begin(run: Run, addFields: (frame: Writer) => Writer, transaction?: Transaction): Promise<Settlement> {
+  const call = (lastCall = (lastCall + 1) >>> 0);
+  send(addFields(run.frame(Type.await).uint(call)));
+  return new Promise((settle) => awaited.set(call, { settle, transaction }));
+}
+
+export function settle(frame: Reader): void {
+  const call = frame.uint();
+  awaited.get(call)?.settle({ status: readStatus(frame), data: frame.bytes() });
+  awaited.delete(call);
+}
+
+export function transactionOf(call: number): Transaction | undefined {
+  return awaited.get(call)?.transaction;
+}

@@ -33,3 +33,11 @@ func TestLimitsArePassedWithoutEachSafeguard(t *testing.T) {
 		{"longer words fill a cell too", "farPast", "false", "TestLongerWordsFillACellWhichCanThenBeDeletedFrom"},
 	})
 }
+
+func TestCellsShareTooMuchWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{
+		{"relocating triggers and the actions of foreign keys", "sub != 0", "false", "TestRelocatedStatementsEqualFreshOnes"},
+		{"FTS5 hears that the file has changed", `schema != ""`, "false", "TestCellsWhoseTablesLieElsewhereShareAConnection"},
+		{"a virtual table's settings are part of its cell's layout", "settings == found.settings", "len(settings) >= 0", "TestVirtualTablesRememberNothing"},
+	})
+}

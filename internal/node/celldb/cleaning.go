@@ -119,5 +119,5 @@ func (c *conn) owning(virtual []string, suffix string) (owners []string, err err
 func (c *conn) allowShadowWrites() error {
 	c.policy.tainted = true
 	_, err := c.raw.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-	return errors.Join(err, c.switchTo(schemaKey{}))
+	return errors.Join(err, c.switchTo(nil))
 }

@@ -24,8 +24,12 @@ type conn struct {
 	spare   sparePages
 	// grown estimates how much more memory SQLite has than a connection that has only done light work.
 	grown int64
-	// schema is that of the last cell, whose parsed schema raw may still hold.
-	schema schemaKey
+	// layout is that of the last cell, whose parsed schema raw may still hold, or nil.
+	layout *layout
+	// relocatable says that SQLite has the relocatableVersion.
+	relocatable bool
+	// settingsQuery is the one that system has.
+	settingsQuery string
 	// The two caches are apart because a statement is authorized only when it is compiled.
 	system map[string]*sqlite3.Stmt
 	app    map[string]prepared
@@ -55,6 +59,11 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	if c.machine, err = attachMachine(c.raw); err != nil {
 		return nil, err
 	}
+	relocatable, err := c.number(`SELECT sqlite_version() = '` + relocatableVersion + `'`)
+	if err != nil {
+		return nil, err
+	}
+	c.relocatable = relocatable == 1
 	c.db = sql.OpenDB(new(appConn))
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
@@ -91,24 +100,24 @@ func (c *conn) changesSince(total int64) int64 {
 }
 
 // switchTo makes the connection forget the last cell. It keeps the parsed schema
-// and the compiled statements only if the next cell has the very same schema.
-func (c *conn) switchTo(schema schemaKey) error {
+// and the compiled statements only if the next cell's layout, which is nil if it is unknown, has the same blueprint.
+func (c *conn) switchTo(next *layout) error {
 	c.raw.SetLastInsertRowID(0)
 	c.machine.setChanges(0)
 	if _, err := c.raw.FileControl("", sqlite3.FCNTL_RESET_CACHE); err != nil {
 		return err
 	}
-	same := c.knows(schema)
-	c.schema, c.policy.sawDDL = schema, false
-	if same {
+	kept := c.knows(next) && c.relocate(c.layout, next)
+	c.layout, c.policy.sawDDL = next, false
+	if kept {
 		return nil
 	}
 	c.forgetAppStatements()
 	return c.raw.Exec(`PRAGMA writable_schema=RESET`)
 }
 
-func (c *conn) knows(schema schemaKey) bool {
-	return schema == c.schema && schema.fingerprint != fingerprint{} && !c.policy.sawDDL
+func (c *conn) knows(l *layout) bool {
+	return l.isShared() && c.layout.isShared() && c.layout.blueprint == l.blueprint && !c.policy.sawDDL
 }
 
 func (c *conn) forgetAppStatements() {

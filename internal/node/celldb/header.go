@@ -1,7 +1,6 @@
 package celldb
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,20 +43,10 @@ type stamp struct {
 	schema   fingerprint
 }
 
-// renewed is the stamp for the cell's next state. A virtual table's caches hang from the parsed schema and hold one state's
-// data. So each state of such a cell gets a fingerprint of its own, and a connection keeps them only for the very same bytes.
-func (s stamp) renewed() stamp {
-	if s.features&virtualTables != 0 && s.schema != (fingerprint{}) {
-		rand.Read(s.schema[:])
-		s.schema = s.schema.signed()
-	}
-	return s
-}
-
-// fingerprint is equal for cells that can share a parsed schema. Zero shares with none.
+// fingerprint is equal for cells that have the same layout. Zero shares with none.
 type fingerprint [16]byte
 
-// signed ends a random fingerprint with a checksum of the rest. Versions that do not note traces
+// signed ends a fingerprint with a checksum of the rest. Versions that do not note traces
 // renew a fingerprint without one, so it shows which kind has made a state of a cell with virtual tables.
 func (f fingerprint) signed() fingerprint {
 	const random = len(f) - crc32.Size
@@ -65,7 +54,7 @@ func (f fingerprint) signed() fingerprint {
 	return f
 }
 
-// schemaKey is all that a connection reads from a file when it parses the schema, and never again.
+// schemaKey is what a header shows of its layout.
 type schemaKey struct {
 	fingerprint
 	format, cookie uint32

@@ -181,7 +181,7 @@ func (s *Session) adopt(from provenance, rules ImportRules, shapes appShapes, ti
 func (s *Session) checkAfresh(check func(*conn) error) error {
 	return s.use(func(c *conn) error {
 		c.policy.tainted = true
-		if err := c.switchTo(schemaKey{}); err != nil {
+		if err := c.switchTo(nil); err != nil {
 			return err
 		}
 		return check(c)

@@ -52,8 +52,13 @@ var readablePragmas = []string{"foreign_keys", "freelist_count", "page_count", "
 func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	ddl := isDDL(action)
 	p.sawDDL = p.sawDDL || ddl
-	// FTS5 asks this to learn of other connections' writes. There are none, and the answer would count other cells' transactions.
+	// FTS5 asks this to learn of other connections' writes. Each session gets a new answer, so it reads its list of segments again.
+	// It names the schema. The plain form would only tell the app of other cells' transactions.
 	if action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, "data_version") {
+		// Safeguard: FTS5 hears that the file has changed.
+		if schema != "" {
+			return sqlite3.AUTH_OK
+		}
 		return sqlite3.AUTH_IGNORE
 	}
 	if !p.restricted {

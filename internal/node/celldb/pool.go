@@ -25,7 +25,7 @@ type Limits struct {
 	CellBytes int64
 	// MemoryBytes bounds SQLite's memory, and separately the pages that a transaction changes.
 	MemoryBytes int64
-	// IdleBytes bounds the memory that idle connections have grown by. One that would pass it is closed.
+	// IdleBytes bounds the memory that idle connections have grown by. One that would pass it is closed. It separately bounds the known layouts.
 	IdleBytes int64
 	// FixedTimes gives new cells the fixedForm.
 	FixedTimes bool
@@ -45,6 +45,7 @@ type Pool struct {
 	spare                  int
 
 	statements *statementLog
+	layouts    layouts
 	digests    schemaDigests
 
 	mu     sync.Mutex
@@ -57,6 +58,7 @@ var timesMark = Tables{Name: timesView, Create: createTimes, Feature: fixedTimes
 // NewPool returns a pool, which must be closed. The catalog has the Tables of every Feature.
 func NewPool(limits Limits, catalog []Tables) (*Pool, error) {
 	p := &Pool{Calendar: clock.Local(), limits: limits, catalog: append(slices.Clip(catalog), timesMark), spare: spareSchemas, statements: newStatementLog()}
+	p.layouts.known, p.layouts.maxBytes = map[schemaKey]*layout{}, max(limits.IdleBytes, 1<<20)
 	p.SetFixedTimes(limits.FixedTimes)
 	var err error
 	if p.givenBlank, err = p.makeBlank(false); err == nil {
@@ -120,11 +122,11 @@ func (p *Pool) Open(ctx context.Context, base io.ReaderAt, size int64) (*Session
 }
 
 // take returns an idle connection, by preference one that knows the schema, or nil.
-func (p *Pool) take(schema schemaKey) *conn {
+func (p *Pool) take(l *layout) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := len(p.idle) - 1
-	for i >= 0 && p.idle[i].schema != schema {
+	for i >= 0 && !p.idle[i].knows(l) {
 		i--
 	}
 	if i < 0 {

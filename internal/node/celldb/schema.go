@@ -1,54 +1,10 @@
 package celldb
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 )
-
-// checkStamp corrects the stamp that the session has found, if it has the wrong features. The session's first write saves that.
-// Earlier versions left such stamps: with no mark of an imported virtual table, or of a table that was made as a transaction ended.
-// So a connection looks at each schema once, and only then shares it among the cells that have its key.
-func (s *Session) checkStamp(c *conn) {
-	switch actual, err := c.stamp(s.found.uint32(atSchemaCookie)); {
-	case err != nil: // Any statement that needs the schema meets this too.
-		c.schema = schemaKey{}
-	case actual.features != s.found.stamp().features:
-		s.found.setStamp(actual)
-		c.schema = s.found.schemaKey()
-	}
-}
-
-// stamp sums up the schema as it is now.
-func (c *conn) stamp(cookie uint32) (stamp, error) {
-	var result stamp
-	shareable := true
-	digest := sha256.New()
-	digest.Write(binary.BigEndian.AppendUint32(nil, cookie))
-	err := c.run(`SELECT name, rootpage, sql, type FROM sqlite_schema`, func(row *sqlite3.Stmt) bool {
-		name := row.ColumnText(0)
-		fmt.Fprintf(digest, "%q %d %q\n", name, row.ColumnInt64(1), row.ColumnRawText(2))
-		// ANALYZE's statistics are loaded with the schema, and are one cell's data.
-		shareable = shareable && !strings.HasPrefix(name, "sqlite_stat")
-		if row.ColumnText(3) == "table" && row.ColumnInt64(1) == 0 {
-			result.features |= virtualTables
-		}
-		for _, tables := range c.session.pool.catalog {
-			if name == tables.Name {
-				result.features |= tables.Feature
-			}
-		}
-		return true
-	})
-	if shareable {
-		result.schema = fingerprint(digest.Sum(nil))
-	}
-	return result.renewed(), err
-}
 
 // run runs one of Sluice's own statements, and calls each for its rows until that returns false.
 func (c *conn) run(query string, each func(*sqlite3.Stmt) bool, args ...any) error {

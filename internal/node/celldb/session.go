@@ -44,6 +44,7 @@ type Session struct {
 	ctx     context.Context
 	began   time.Time
 	found   header
+	layout  *layout // of the cell as it was found, or nil
 	content *overlay
 	// migrating is the number of the migration that was begun last, and overfilledBy as in Overfilled.
 	migrating    atomic.Int64
@@ -54,7 +55,7 @@ type Session struct {
 	mu            sync.Mutex
 	conn          *conn
 	inTransaction bool
-	restamped     bool  // the connection knows the state that the session has made
+	layoutKept    bool  // Finish has found the layout unchanged
 	patched       bool  // Finish has copied what the session wrote
 	failure       error // lasts for the rest of the session
 	writeRefusal  error // is from ForbidWrites
@@ -73,7 +74,8 @@ type Session struct {
 }
 
 func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Session, error) {
-	c := p.take(found.schemaKey())
+	known := p.layouts.find(&found)
+	c := p.take(known)
 	if c == nil {
 		var err error
 		if c, err = openConn(preload(p.givenBlank, p.limits.MemoryBytes), p.limits.MemoryBytes); err != nil {
@@ -85,12 +87,8 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 	content.watchMemory(c.machine)
 	err := s.use(func(c *conn) error {
 		s.changesBefore, c.policy.madeVirtualTable = c.raw.TotalChanges(), false
-		known := c.knows(found.schemaKey())
-		if err := c.switchTo(found.schemaKey()); err != nil {
+		if err := s.takeLayout(c, known); err != nil {
 			return err
-		}
-		if !known && found.isStamped() {
-			s.checkStamp(c)
 		}
 		c.watchDeletions(s.found.stamp().features&virtualTables != 0)
 		return nil
@@ -293,22 +291,14 @@ func (s *Session) finish() error {
 		}
 		h := (*header)(s.content.pages[0])
 		h.keepCounters(&s.found)
-		if err := s.noteTraces(c, h); err != nil {
+		left, err := s.layoutAfter(c, h)
+		if err != nil {
 			return err
 		}
-		if h.uint32(atSchemaCookie) == s.found.uint32(atSchemaCookie) {
-			if found := s.found.stamp(); found.features&virtualTables != 0 || found != h.stamp() {
-				h.setStamp(found.renewed())
-				c.schema, s.restamped = h.schemaKey(), true
-			}
-			return nil
-		}
-		stamp, err := c.stamp(h.uint32(atSchemaCookie))
-		if stamp.features&^(s.found.stamp().features|s.added|virtualTables) != 0 { // The policy is not told a renamed table's new name.
-			return errors.New(reservedNames)
-		}
-		h.setStamp(stamp)
-		return err
+		s.noteTraces(c, h, left)
+		h.setStamp(left.stamp)
+		s.pool.layouts.add(h, left)
+		return nil
 	})
 }
 
@@ -316,8 +306,8 @@ func (s *Session) finish() error {
 func (s *Session) Close() {
 	err := s.use(func(c *conn) error {
 		wrote := s.content.written || c.raw.TxnState("") == sqlite3.TXN_WRITE
-		if wrote && !s.restamped && s.found.stamp().features&virtualTables != 0 {
-			c.schema = schemaKey{} // Its caches may be of a state that no file has.
+		if wrote && !s.layoutKept && s.found.stamp().features&virtualTables != 0 {
+			c.layout = nil // Its virtual tables may have settings that no file has.
 		}
 		if !s.inTransaction {
 			return nil

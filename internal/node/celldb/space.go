@@ -75,10 +75,13 @@ func (p *Pool) Shrink(ctx context.Context, file *io.SectionReader) (*patch.Patch
 	}
 	defer result.Close()
 	err = result.use(func(c *conn) error {
-		stamp, err := c.stamp(result.found.uint32(atSchemaCookie))
-		(*header)(rebuilt).setStamp(stamp)
+		made, err := c.survey(&result.found)
+		if err != nil {
+			return err
+		}
+		(*header)(rebuilt).setStamp(made.stamp)
 		rebuilt[atScrubbed], rebuilt[atTraces] = 1, byte(s.found.traces())
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package celldb
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -121,31 +120,20 @@ func (w *deletionWatch) hear(action sqlite3.AuthorizerActionCode, _, table strin
 }
 
 // mayHaveDeleted reports whether the session may have left traces. An update of a row is a deletion too.
-func (c *conn) mayHaveDeleted() (bool, error) {
-	if c.deletions.deleted || c.policy.madeVirtualTable { // A new table has not been watched.
-		return true, nil
-	} else if !c.deletions.indexed {
-		return false, nil
-	}
-	// A table with columnsize=0 has no row for each of its own, so any write to it may be a deletion.
-	all, err := c.virtualTablesWith("_idx", "_config")
-	sized, listing := c.virtualTablesWith("_idx", "_docsize")
-	return len(sized) < len(all), errors.Join(err, listing)
+// A new table has not been watched. One with columnsize=0 has no row for each of its own, so any write to it may be a deletion.
+func (c *conn) mayHaveDeleted(l *layout) bool {
+	return c.deletions.deleted || c.policy.madeVirtualTable || c.deletions.indexed && l.unsized
 }
 
 // noteTraces brings that byte of a committed header up to date. It must come before the stamp is renewed.
-func (s *Session) noteTraces(c *conn, h *header) error {
-	if s.cleaned != nil {
-		h[atTraces] = byte(*s.cleaned)
-		return nil
-	}
+func (s *Session) noteTraces(c *conn, h *header, l *layout) {
 	mark := h.traces()
-	deleted, err := c.mayHaveDeleted()
-	if deleted {
+	if s.cleaned != nil {
+		mark = *s.cleaned
+	} else if c.mayHaveDeleted(l) {
 		mark = mark.afterDeletion(s.pool.Calendar.ForTimers())
 	}
 	h[atTraces] = byte(mark)
-	return err
 }
 
 // virtualTablesWith lists the virtual tables that keep their data in tables with these two suffixes.

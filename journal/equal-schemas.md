@@ -1,0 +1,29 @@
+# Equal schemas cost the same
+
+**Problem.** Cells shared a parsed schema only if their tables began on the same pages. A later migration puts its table wherever a cell has room, and
+[a virtual table](virtual-tables.md) gave each state a fingerprint of its own. Either way, each request parsed the schema and compiled its SQL.
+
+| option | verdict |
+| --- | --- |
+| `auto_vacuum`, which keeps root pages in order | An earlier prototype. It helps only new cells. |
+| Move root pages in each file | Not built. To find a page's parent takes a read of the whole cell, and every old cell would get a commit. |
+| Other page numbers in the VFS | Not built. SQLite checks roots against the file's size, and other pages hold pointers that the VFS cannot tell from data. |
+| Change the numbers in SQLite's parsed schema and compiled statements | Chosen. No file changes. It depends on SQLite's records, so it runs only on the version that was checked. A test compares each statement with a fresh one. |
+
+FTS5 now gets a true `PRAGMA data_version`, so it reads its segments again as after another connection's write. Its options are part of the fingerprint.
+An app that writes `PRAGMA main.data_version` sees a counter that other cells' transactions raise.
+
+Processor time for a request in `BenchmarkSchemas`, in µs. The versions ran in turn, and 0.3.0's third run passed its time limit. The host was busier during the later runs of the new code.
+
+| schema | 0.3.0 | now |
+| --- | --- | --- |
+| notes | 76, 74 | 81, 116, 125 |
+| and a later table | 189, 189 | 83, 122, 137 |
+| and a later FTS5 table | 268, 283 | 94, 137, 137 |
+| 20 more tables | 72, 73 | 77, 111, 117 |
+| and a later table | 311, 320 | 82, 124, 114 |
+| and a later FTS5 table | 501, 510 | 83, 125, 107 |
+
+So a later table costs up to 11% more, and FTS5 up to 18%, against a target of 10. In the first run, a search in one of 100 cells took 25 µs in place of 318, and a write 61 in place of 563.
+
+A node still parses the schema once for each layout that it has not seen, and at each request of a cell that has had `ANALYZE`.

@@ -13,6 +13,14 @@
 FTS5 now gets a true `PRAGMA data_version`, so it reads its segments again as after another connection's write. Its options are part of the fingerprint.
 An app that writes `PRAGMA main.data_version` sees a counter that other cells' transactions raise.
 
+An independent tester (a model) then ran random scripts with DDL, options, savepoints and undone transactions on a shared connection and on new ones. Moving the roots gave no difference in 30,000 scripts. FTS5 gave three:
+
+| difference | cause | remedy |
+| --- | --- | --- |
+| `PRAGMA quick_check` called a sound index corrupt. | FTS5 looks at `data_version` only when a cursor opens or a write begins, so the check used another cell's list of segments. | A connection opens a cursor on each index as it takes a cell. |
+| One cell's search used another's rank function. | The option had been set and rolled back to a savepoint. The file was unchanged, but FTS5's memory was not. | The rule that compared the options after each write was replaced. Compiling any write to them now counts as DDL. |
+| `rebuild` wrote another count of changes to the options. | It writes the connection's count. | None. The count only tells another connection to read the options again. |
+
 Processor time for a request in `BenchmarkSchemas`, in µs. The versions ran in turn, and 0.3.0's third run passed its time limit. The host was busier during the later runs of the new code.
 
 | schema | 0.3.0 | now |

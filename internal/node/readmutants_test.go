@@ -38,6 +38,7 @@ func TestCellsShareTooMuchWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"relocating triggers and the actions of foreign keys", "sub != 0", "false", "TestRelocatedStatementsEqualFreshOnes"},
 		{"FTS5 hears that the file has changed", `schema != ""`, "false", "TestCellsWhoseTablesLieElsewhereShareAConnection"},
-		{"a virtual table's settings are part of its cell's layout", "settings == found.settings", "len(settings) >= 0", "TestVirtualTablesRememberNothing"},
+		{"a virtual table's settings are part of its cell's layout", "slices.Contains(p.optionTables, first)", "false", "TestAnOptionThatWasRolledBackReachesNoOtherCell"},
+		{"FTS5 forgets the last cell's segments", "next.blueprint.Value().refresh", `""`, "TestCellsThatDriftApartShareAConnection"},
 	})
 }

@@ -28,8 +28,8 @@ type conn struct {
 	layout *layout
 	// relocatable says that SQLite has the relocatableVersion.
 	relocatable bool
-	// settingsQuery is the one that system has.
-	settingsQuery string
+	// virtualQuery is the one of runOnVirtual that system has.
+	virtualQuery string
 	// The two caches are apart because a statement is authorized only when it is compiled.
 	system map[string]*sqlite3.Stmt
 	app    map[string]prepared
@@ -109,7 +109,8 @@ func (c *conn) switchTo(next *layout) error {
 	}
 	kept := c.knows(next) && c.relocate(c.layout, next)
 	c.layout, c.policy.sawDDL = next, false
-	if kept {
+	// Safeguard: FTS5 forgets the last cell's segments.
+	if kept && c.runOnVirtual(next.blueprint.Value().refresh, func(*sqlite3.Stmt) bool { return true }) == nil {
 		return nil
 	}
 	c.forgetAppStatements()

@@ -25,6 +25,8 @@ type layout struct {
 	cookie uint32
 	// stamp is what the file's header should have.
 	stamp stamp
+	// optionTables has those in which full-text indexes keep their options.
+	optionTables []string
 	// unsized says that some full-text index has columnsize=0.
 	unsized bool
 }
@@ -33,8 +35,8 @@ type layout struct {
 type blueprint struct {
 	statements [sha256.Size]byte
 	format     uint32
-	// settings is what the virtual tables keep in memory for good, and settingsQuery reads it. Both are empty if there are none.
-	settings, settingsQuery string
+	// settings is what the virtual tables keep in memory for good, and refresh makes them drop the rest. Both are empty if there are none.
+	settings, refresh string
 }
 
 // isShared is false for a cell whose parsed schema holds some of its data.
@@ -66,11 +68,14 @@ func (c *conn) survey(h *header) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, b := &layout{cookie: h.uint32(atSchemaCookie)}, blueprint{format: h.uint32(atSchemaFormat), settingsQuery: settingsQuery(rows)}
+	l, b := &layout{cookie: h.uint32(atSchemaCookie)}, blueprint{format: h.uint32(atSchemaFormat), refresh: refreshQuery(rows)}
 	// ANALYZE's statistics are loaded with the schema, and are one cell's data.
 	analyzed := slices.ContainsFunc(rows, func(r schemaRow) bool { return strings.HasPrefix(r.name, "sqlite_stat") })
 	l.stamp.features, l.unsized = featuresIn(rows, c.session.pool.catalog), hasUnsizedIndex(rows)
-	if b.settings, err = c.settings(b.settingsQuery); err == nil && !analyzed {
+	for _, index := range virtualWith(rows, optionsSuffix) {
+		l.optionTables = append(l.optionTables, index+optionsSuffix)
+	}
+	if b.settings, err = c.settings(rows); err == nil && !analyzed {
 		l.stamp.schema = fingerprintOf(rows, l.cookie, b.settings)
 	}
 	slices.SortStableFunc(rows, func(a, b schemaRow) int { return cmp.Compare(a.group(), b.group()) })
@@ -100,13 +105,6 @@ func featuresIn(rows []schemaRow, catalog []Tables) (features Feature) {
 	return features
 }
 
-func hasUnsizedIndex(rows []schemaRow) bool {
-	has := func(table string) bool {
-		return slices.ContainsFunc(rows, func(r schemaRow) bool { return r.kind == "table" && r.name == table })
-	}
-	return slices.ContainsFunc(rows, func(r schemaRow) bool { return r.isVirtual() && has(r.name+"_idx") && !has(r.name+"_docsize") })
-}
-
 func fingerprintOf(rows []schemaRow, cookie uint32, settings string) fingerprint {
 	text := binary.BigEndian.AppendUint32(nil, cookie)
 	for _, r := range rows {
@@ -119,46 +117,6 @@ func fingerprintOf(rows []schemaRow, cookie uint32, settings string) fingerprint
 	return fingerprint(digest[:])
 }
 
-// settingsQuery covers the options of FTS5 and the size of an R*Tree's nodes. All else that those keep in memory they read again
-// in each transaction, as they would after another connection's write.
-func settingsQuery(rows []schemaRow) string {
-	var parts []string
-	for _, virtual := range rows {
-		if !virtual.isVirtual() {
-			continue
-		}
-		for _, r := range rows {
-			switch table := sqlite3.QuoteIdentifier(r.name); r.name {
-			case virtual.name + "_config":
-				parts = append(parts, fmt.Sprintf(`SELECT %d, k, v FROM main.%s`, len(parts), table))
-			case virtual.name + "_node":
-				parts = append(parts, fmt.Sprintf(`SELECT %d, 0, length(data) FROM main.%s WHERE nodeno = 1`, len(parts), table))
-			}
-		}
-	}
-	return strings.Join(parts, " UNION ALL ")
-}
-
-// settings runs a settingsQuery.
-func (c *conn) settings(query string) (string, error) {
-	if query == "" {
-		return "", nil
-	}
-	if query != c.settingsQuery { // Each cell may have other names, so only one such statement is kept.
-		_ = c.system[c.settingsQuery].Close() // Its last run has reported its error.
-		delete(c.system, c.settingsQuery)
-		c.settingsQuery = query
-	}
-	var all []byte
-	err := c.run(query, func(row *sqlite3.Stmt) bool {
-		for i := range 3 {
-			all = append(append(all, row.ColumnRawText(i)...), 0)
-		}
-		return true
-	})
-	return string(all), err
-}
-
 // layouts remembers those of the fingerprints that a pool has seen, so that opening a cell takes no SQL.
 type layouts struct {
 	maxBytes int64
@@ -168,7 +126,7 @@ type layouts struct {
 	bytes int64
 }
 
-func (l *layout) bytes() int64 { return 160 + 4*int64(cap(l.roots)) }
+func (l *layout) bytes() int64 { return 192 + int64(4*cap(l.roots)+48*cap(l.optionTables)) }
 
 func (ls *layouts) find(h *header) *layout {
 	ls.mu.Lock()
@@ -213,13 +171,15 @@ func (s *Session) takeLayout(c *conn, l *layout) error {
 	if l != nil && l.stamp.features != s.found.stamp().features {
 		s.found.setStamp(l.stamp)
 	}
-	s.layout, c.layout = l, l
+	if s.layout, c.layout = l, l; l != nil {
+		c.policy.optionTables = l.optionTables
+	}
 	return nil
 }
 
 // layoutAfter returns the one that the cell has, now that it has been committed with that header.
 func (s *Session) layoutAfter(c *conn, h *header) (*layout, error) {
-	if s.layoutKept = s.keptLayout(c, h); s.layoutKept {
+	if s.layout != nil && s.layout == c.layout && !c.policy.sawDDL && h.uint32(atSchemaCookie) == s.layout.cookie {
 		return s.layout, nil
 	}
 	c.layout = nil
@@ -229,15 +189,4 @@ func (s *Session) layoutAfter(c *conn, h *header) (*layout, error) {
 		return nil, errors.New(reservedNames)
 	}
 	return left, err
-}
-
-// keptLayout reports whether the cell still has the one that the session found.
-func (s *Session) keptLayout(c *conn, h *header) bool {
-	if s.layout == nil || h.uint32(atSchemaCookie) != s.layout.cookie {
-		return false
-	}
-	found := s.layout.blueprint.Value()
-	settings, _ := c.settings(found.settingsQuery) // A survey finds the same error, and shares the cell's schema with no other.
-	// Safeguard: a virtual table's settings are part of its cell's layout.
-	return settings == found.settings
 }

@@ -28,8 +28,9 @@ type policy struct {
 	denied string
 	// fills has the tables that the app's present call may insert into or update.
 	fills []string
-	// sawDDL says that compiled statements may no longer fit the schema.
-	sawDDL bool
+	// sawDDL says that compiled statements may no longer fit the schema. The options in the cell's optionTables count as part of that.
+	sawDDL       bool
+	optionTables []string
 	// appDDL says that the app's code has compiled such a statement, and madeVirtualTable that the session may have made one.
 	appDDL, madeVirtualTable bool
 	// migration, if set, is told what a migration's statements do.
@@ -51,7 +52,8 @@ var readablePragmas = []string{"foreign_keys", "freelist_count", "page_count", "
 
 func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	ddl := isDDL(action)
-	p.sawDDL = p.sawDDL || ddl
+	// Safeguard: a virtual table's settings are part of its cell's layout.
+	p.sawDDL = p.sawDDL || ddl || action == sqlite3.AUTH_INSERT && slices.Contains(p.optionTables, first)
 	// FTS5 asks this to learn of other connections' writes. Each session gets a new answer, so it reads its list of segments again.
 	// It names the schema. The plain form would only tell the app of other cells' transactions.
 	if action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, "data_version") {

@@ -55,7 +55,6 @@ type Session struct {
 	mu            sync.Mutex
 	conn          *conn
 	inTransaction bool
-	layoutKept    bool  // Finish has found the layout unchanged
 	patched       bool  // Finish has copied what the session wrote
 	failure       error // lasts for the rest of the session
 	writeRefusal  error // is from ForbidWrites
@@ -305,10 +304,6 @@ func (s *Session) finish() error {
 // Close gives the connection back. It must not overlap RunApp.
 func (s *Session) Close() {
 	err := s.use(func(c *conn) error {
-		wrote := s.content.written || c.raw.TxnState("") == sqlite3.TXN_WRITE
-		if wrote && !s.layoutKept && s.found.stamp().features&virtualTables != 0 {
-			c.layout = nil // Its virtual tables may have settings that no file has.
-		}
 		if !s.inTransaction {
 			return nil
 		}

@@ -46,6 +46,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A limit for each kind of log line](dropped-lines.md) |  |
 | [How a wait ended, and checks that name releases](endings.md) |  |
 | [The engine's parts](engine-parts.md) |  |
+| [Equal schemas cost the same](equal-schemas.md) |  |
 | [Erasure](erasure.md) | [purge-job](purge-job.md) |
 | [Exposure is a budget](exposure.md) |  |
 | [Runs of the fault suite](fault-runs.md) |  |

@@ -2,6 +2,7 @@ package threads
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 )
 
@@ -39,4 +40,23 @@ func TestALookReadsTheRuntime(t *testing.T) {
 	if s := new(process).look(0); s.cpu <= 0 || s.scanBytes <= 0 || s.cores < 1 {
 		t.Fatalf("%+v", s)
 	}
+}
+
+var garbage []*int
+
+func TestGarbageIsNotWorkForTheCollector(t *testing.T) {
+	const pointers = 1 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runtime.GC()
+	var p process
+	before := p.look(0).scanBytes
+	garbage = make([]*int, pointers)
+	runtime.ReadMemStats(new(runtime.MemStats)) // That brings Go's counts up to date.
+	if now := p.look(0).scanBytes; now != before {
+		t.Errorf("with no collection, the bytes to scan went from %d to %d", before, now)
+	}
+	if runtime.GC(); p.look(0).scanBytes < 8*pointers {
+		t.Errorf("%d pointers that survived count as %d bytes", len(garbage), p.scanBytes)
+	}
+	garbage = nil
 }

@@ -80,6 +80,7 @@ func checkEpisodes(r *record, found findings) {
 		c.checkRollbacks(e)
 		c.checkInPlace(e)
 		c.checkAgain(e)
+		c.checkWait(e)
 		c.checkDryRun(e)
 		for _, s := range e.Spells {
 			c.checkSpell(s)

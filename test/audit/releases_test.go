@@ -43,6 +43,9 @@ type episode struct {
 	Label string
 	// Verdict says that the last release was judged bad.
 	Verdict bool
+	// Waited says that it was held for a difference, and Accepted when the operator began to accept that, if ever.
+	Waited   bool
+	Accepted time.Duration
 	// Rollbacks were given without --to. The first two raced.
 	Rollbacks []command
 	// Again asked for the release that was judged bad once more, without --force.
@@ -65,9 +68,10 @@ type spell struct {
 
 // status is the part of `sluice status` that the operator acts on.
 type status struct {
-	Release, Nodes int
-	Phase          string
-	Verdict        any
+	Release, Nodes   int
+	Phase            string
+	Verdict          any
+	AwaitsAcceptance bool
 }
 
 // operator makes releases, one episode at a time.
@@ -310,15 +314,19 @@ func (o *operator) browse(ctx context.Context, r *rand.Rand) {
 	sent.Wait()
 }
 
+func (o *operator) populate() {
+	for i := range population {
+		o.crowd = append(o.crowd, o.add(&cell{Fleet: fleet, Name: fmt.Sprint("cell-", i)}))
+	}
+	o.sweep(o.crowd, call{Op: Op{Kind: Set}})
+}
+
 func TestReleases(t *testing.T) {
 	o := &operator{auditor: start(t, releasesFile(3, unwatched)), builds: map[Flaw]string{}, nodes: 3}
 	for _, flaw := range []Flaw{Sound, BadReads, Dry} {
 		o.builds[flaw] = ledger(t, flaw)
 	}
-	for i := range population {
-		o.crowd = append(o.crowd, o.add(&cell{Fleet: fleet, Name: fmt.Sprint("cell-", i)}))
-	}
-	o.sweep(o.crowd, call{Op: Op{Kind: Set}})
+	o.populate()
 	o.cold = o.add(&cell{Fleet: fleet, Name: "cold"})
 	for id := range 2 {
 		o.sweep([]*cell{o.cold}, call{Op: Op{Kind: Put, A: id, Data: []byte("the same")}})

@@ -126,10 +126,6 @@ func (t *Trial) weigh(l *line, c *evidence.Counts, now time.Duration, limits fle
 		if s.well[f] = wellAfter(s.well[f], seen.fair, old); s.well[f] < allClear && old.endedBadly(f, slack) {
 			seen.limit = 1
 		}
-		// A route that has worked on the new release, and fails when the old one is gone, may have met an outage.
-		if l.kind != nil && !l.kind.old.alongside() && l.all.Succeeded() > 0 {
-			seen.limit = 1
-		}
 		s.faults[f] = s.faults[f].with(seen, span, l.weight(f, seen.raw), now)
 		s.cells[f] = s.cells[f].with(c.Faults[f].Broken, seen.fair, old.last.Fair(f), span)
 	}

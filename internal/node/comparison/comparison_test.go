@@ -39,6 +39,7 @@ type process struct {
 	hasKeys    atomic.Bool
 	// orders has the number of each cell's, in a release that keeps that in memory. ended ends its goroutines.
 	orders sync.Map
+	kept   sync.Map
 	ended  <-chan struct{}
 }
 
@@ -70,6 +71,10 @@ func (p *process) pick(release, its, others string) string {
 }
 
 func (p *process) admit(w http.ResponseWriter, r *http.Request) (string, bool) {
+	if p.is("stalls-at-first") && !p.cut.Load() {
+		<-r.Context().Done()
+		return "", false
+	}
 	if (!p.hasKeys.Load() || p.is("keys-uncached")) && p.callOut() != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return "", false
@@ -128,6 +133,9 @@ func (p *process) summary(w http.ResponseWriter, r *http.Request) {
 	if p.is("slow-query") {
 		Check(sluice.Tx(r.Context()).QueryRow(`WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 2000) SELECT count(*) FROM n`).Scan(&many))
 	}
+	if p.is("hoards") || p.is("caches-much") {
+		p.kept.Store(p.pick("hoards", rand.Text(), sluice.Cell(r.Context())), make([]byte, 1<<20))
+	}
 	if p.is("calls-out") {
 		_ = p.callOut()
 	}
@@ -180,7 +188,11 @@ func seal(th *Theatre, release string) (addr string, stop func()) {
 	go func() { Check(sealed.Serve(ctx, p.app(), launch.Config{Limits: th.Limits}, listener)) }()
 	transport := new(http.Transport)
 	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, host.OpenPrefix) {
+		if !strings.HasPrefix(r.URL.Path, host.OpenPrefix) && !p.cut.Load() {
+			closing := Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+listener.Addr().String()+host.ClosingPath, http.NoBody))
+			if answer, err := transport.RoundTrip(closing); err == nil {
+				answer.Body.Close()
+			}
 			p.cut.Store(true)
 		}
 		before, proxy := p.reachedOut.Load(), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listener.Addr().String()})
@@ -354,6 +366,38 @@ func TestGoroutinesThatOnlyTheNewReleaseLeavesBehindAreADifference(t *testing.T)
 	}
 	if got, want := spots(&sum), []string{"POST /orders: goroutines: left behind"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+// A round weighs a route only once, and a goroutine of the test's own can void that.
+func TestMemoryThatEachEventKeepsIsADifferenceAndACacheIsNone(t *testing.T) {
+	testkit.Slow(t)
+	th := quietShop(t, "")
+	round := func(old, next string) []string {
+		order, _ := orderFor(th, old, next)
+		return spots(await(th, order, everyRouteTried))
+	}
+	if got := slices.Concat(round("", "caches-much"), round("hoards", "hoards")); got != nil {
+		t.Errorf("got %q", got)
+	}
+	var got []string
+	for i := 0; i < 20 && got == nil; i++ {
+		got = round("", "hoards")
+	}
+	if !slices.Equal(got, []string{"GET /summary: memory: left behind"}) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAProcessThatStalledAsItFetchedItsKeysIsNoDifference(t *testing.T) {
+	testkit.Slow(t)
+	th := NewTheatre(t, new(process).app(), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+	send(th, "POST", "ada", "/orders", "owner")
+	send(th, "GET", "ada", "/summary", "guest")
+	order, _ := orderFor(th, "", "stalls-at-first")
+	found := await(th, order, func(found *control.Comparison) bool { return found.Findings["GET /summary"] != nil })
+	if spots(found) != nil || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "Admit", Why: compare.NeedsNetwork}) {
+		t.Errorf("got %q, and the gaps %v", spots(found), found.Findings.Gaps())
 	}
 }
 

@@ -170,21 +170,28 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 	}
 	ends := time.Now().Add(min(turnTime, lapTime/time.Duration(turn.Waiting+1)))
 	for next := r.next(); next != nil; next = r.next() {
+		if err := r.weighOnce(ctx, next, turn.Spent); err != nil {
+			return err
+		}
 		began := time.Now()
 		cellBytes, err := r.trio.compare(ctx, next)
-		accounts, took := []string{next.route}, time.Since(began)
-		if cellBytes > smallCellBytes {
-			accounts = append(accounts, largeCells)
-		}
-		for _, account := range accounts {
-			r.spent[account] += took
-			turn.Spent[account] += took
+		if r.charge(turn.Spent, began, next.route); cellBytes > smallCellBytes {
+			r.charge(turn.Spent, began, largeCells)
 		}
 		if err != nil || time.Now().After(ends) {
 			return err
 		}
 	}
 	return nil
+}
+
+// charge adds the time since an instant to some accounts, of the round and of its present turn.
+func (r *round) charge(turn ledger, since time.Time, accounts ...string) {
+	took := time.Since(since)
+	for _, account := range accounts {
+		r.spent[account] += took
+		turn[account] += took
+	}
 }
 
 // Each trial carries all of its cell's bytes, and reads them all after a write. So larger cells than smallCellBytes share an account in the ledger.

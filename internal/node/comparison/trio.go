@@ -172,33 +172,16 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 	return all, seen.With(ended.runs("").Tasks(words)), err
 }
 
-// compareLeftovers counts the goroutines that the set's trials have left behind. A holder that has run no event asks nothing, since that shuts the network.
-func (t *trio) compareLeftovers(ctx context.Context) (err error) {
-	if len(t.met) == 0 {
-		return nil
-	}
-	var left [3]map[string]int
-	for i, p := range t.processes() {
-		if left[i], err = p.Leftovers(ctx); err != nil {
-			return err
-		}
-	}
-	more := compare.Findings{}
-	for _, counts := range left {
-		for route := range counts {
-			more[route] = new(compare.Leftovers(left[0][route], left[1][route], left[2][route]))
-		}
-	}
-	t.round.with(func(found *control.Comparison) { found.Findings.Add(more) })
-	return nil
-}
-
 // compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
 	err = t.settle(route, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
+		// Safeguard: a process that had no time to fetch its keys is no difference.
+		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
+			return compare.Observation{Skip: compare.NeedsNetwork}, err
+		}
 		return all.runs(served).Compare(words), err
 	})
 	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {

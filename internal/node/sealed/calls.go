@@ -24,6 +24,7 @@ const (
 	primePath     = host.OpenPrefix + "prime"
 	tryPath       = "/try"
 	leftoversPath = "/leftovers"
+	weighPath     = "/weigh"
 )
 
 // Task says what a trial does.
@@ -79,6 +80,8 @@ type Result struct {
 	compare.Outcome
 	// Caller is set by Admit.
 	Caller Caller
+	// Primed counts the reads that App.Admit has dealt with while the process had the network.
+	Primed int
 	// Columns are those that the outcome is in, and Migrations is how many the release has.
 	Columns    celldb.Columns
 	Migrations int
@@ -107,16 +110,16 @@ type Process struct {
 	Addr   string
 }
 
-func ask[Answer any](ctx context.Context, p Process, path string, question any) (answer Answer, reachedOut bool, _ error) {
+func ask[Answer any](ctx context.Context, p Process, path string, question any) (answer Answer, said host.SealedAnswer, err error) {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(question); err != nil {
-		return answer, false, err
+		return answer, said, err
 	}
-	said, err := host.AskSealed(ctx, p.Client, p.Addr, path, &body)
+	said, err = host.AskSealed(ctx, p.Client, p.Addr, path, &body)
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(said.Body)).Decode(&answer)
 	}
-	return answer, said.ReachedOut > 0, err
+	return answer, said, err
 }
 
 // AwaitStart returns once the process serves.
@@ -146,8 +149,8 @@ func (p Process) Prime(ctx context.Context, read *link.Request) error {
 
 // Try runs a trial. The first takes the network from the process for good.
 func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
-	result, reachedOut, err := ask[Result](ctx, p, tryPath, t)
-	result.ReachedOut = reachedOut
+	result, said, err := ask[Result](ctx, p, tryPath, t)
+	result.ReachedOut, result.Restless = result.ReachedOut || said.ReachedOut > 0, said.Unasked > 0
 	return result, err
 }
 
@@ -155,6 +158,12 @@ func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
 func (p Process) Leftovers(ctx context.Context) (map[string]int, error) {
 	counts, _, err := ask[map[string]int](ctx, p, leftoversPath, true)
 	return counts, err
+}
+
+// Weigh collects the process's garbage, and says what is left.
+func (p Process) Weigh(ctx context.Context) (compare.Weight, error) {
+	weight, _, err := ask[compare.Weight](ctx, p, weighPath, true)
+	return weight, err
 }
 
 // IsRead reports whether a request may be given to Prime.

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"regexp"
+	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/compare"
 )
 
 const (
@@ -38,15 +42,28 @@ func (tr *trail) follow(ctx context.Context, route string, trial func(context.Co
 	}
 }
 
-func (tr *trail) leftovers() (map[string]int, error) {
+// runningTrials returns the ids of those that have a goroutine.
+func runningTrials() (map[string]bool, error) {
 	var profile bytes.Buffer
-	now := time.Now()
-	if err := pprof.Lookup("goroutine").WriteTo(&profile, 1); err != nil {
-		return nil, err
-	}
-	running, counts := map[string]bool{}, map[string]int{}
+	err, running := pprof.Lookup("goroutine").WriteTo(&profile, 1), map[string]bool{}
 	for _, match := range labelled.FindAllSubmatch(profile.Bytes(), -1) {
 		running[string(match[1])] = true
+	}
+	return running, err
+}
+
+func (tr *trail) leftovers() (map[string]int, error) {
+	now, counts := time.Now(), map[string]int{}
+	running, err := runningTrials()
+	if slices.ContainsFunc(*tr, func(f followed) bool { return running[f.id] && now.Sub(f.ended) >= leftAfter }) {
+		// The whole process may have stalled. Each short sleep gives its goroutines a turn, and one long sleep might not.
+		for range 20 {
+			time.Sleep(5 * time.Millisecond)
+		}
+		running, err = runningTrials()
+	}
+	if err != nil {
+		return nil, err
 	}
 	for ; len(*tr) > 0 && now.Sub((*tr)[0].ended) >= leftAfter; *tr = (*tr)[1:] {
 		if oldest := (*tr)[0]; running[oldest.id] {
@@ -54,4 +71,16 @@ func (tr *trail) leftovers() (map[string]int, error) {
 		}
 	}
 	return counts, nil
+}
+
+func (s *server) weigh(context.Context, bool) (compare.Weight, error) {
+	s.trying.Lock()
+	defer s.trying.Unlock()
+	s.last = nil
+	for range 2 { // A sync.Pool keeps its items through one collection.
+		runtime.GC()
+	}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return compare.Weight{Bytes: int64(memory.HeapAlloc), Goroutines: runtime.NumGoroutine()}, nil
 }

@@ -44,6 +44,8 @@ type outbound struct {
 	// called ends at the first call of any method.
 	called    context.Context
 	setCalled context.CancelFunc
+	// withheld says that a call has failed before it reached the supervisor, which counts all others.
+	withheld atomic.Bool
 
 	mu    sync.Mutex
 	calls []compare.Call
@@ -71,11 +73,28 @@ func (o *outbound) note(r *http.Request) {
 		return
 	}
 	defer body.Close()
-	data, err := io.ReadAll(io.LimitReader(body, compare.MaxBodyBytes))
+	if data, err := io.ReadAll(io.LimitReader(body, compare.MaxBodyBytes)); err == nil {
+		o.add(compare.Call{Method: r.Method, URL: r.URL.String(), ContentType: r.Header.Get("Content-Type"), Body: data})
+	}
+}
+
+// NoteWithheld takes a call that the app would have made during the event of ctx, had its runtime not failed it.
+func NoteWithheld(ctx context.Context, call compare.Call) {
+	o, _ := ctx.Value(outboundKey{}).(*outbound)
+	if o == nil {
+		return
+	}
+	defer o.setCalled()
+	if o.withheld.Store(true); call.Method != http.MethodGet {
+		o.add(call)
+	}
+}
+
+func (o *outbound) add(call compare.Call) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err == nil && len(o.calls) < maxCalls {
-		o.calls = append(o.calls, compare.Call{Method: r.Method, URL: r.URL.String(), ContentType: r.Header.Get("Content-Type"), Body: data})
+	if len(o.calls) < maxCalls {
+		o.calls = append(o.calls, call)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,13 +41,5 @@ func TestOnlyAReadIsAdmittedWhileTheNetworkIsOpen(t *testing.T) {
 		if _, err := new(server).prime(t.Context(), r); err == nil {
 			t.Errorf("%+v was run", r)
 		}
-	}
-}
-
-func TestACallThatIsMeantForANodeIsMisdirected(t *testing.T) {
-	answer := httptest.NewRecorder()
-	new(server).routes().ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/cells/query", nil))
-	if answer.Code != http.StatusMisdirectedRequest {
-		t.Errorf("it got %d", answer.Code)
 	}
 }

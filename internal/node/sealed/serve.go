@@ -16,6 +16,8 @@ import (
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -29,12 +31,13 @@ type server struct {
 	copies  *kernel.Copies
 	memory  *sched.Budget
 	turns   *turns
-	// trying is held during a trial, and tried says that one has begun.
+	// trying is held during a trial, and closed says that the network is gone.
 	trying sync.Mutex
-	tried  atomic.Bool
+	closed atomic.Bool
 	// trying guards these too. last is the trial before, if that has started tasks.
-	last  *run
-	trail trail
+	last   *run
+	trail  trail
+	primed int
 }
 
 // Serve runs trials until ctx ends. It reads only Limits of config.
@@ -59,15 +62,13 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 func (s *server) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc(startedPath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(host.ClosingPath, s.closing)
 	handle(mux, turnPath, s.awaitTurn)
 	handle(mux, yieldPath, func(_ context.Context, turn Turn) (bool, error) { return s.turns.yield(turn), nil })
 	handle(mux, primePath, s.prime)
 	handle(mux, tryPath, s.try)
 	handle(mux, leftoversPath, s.leftovers)
-	// The process may have the port of a node that has just ended. That node's callers must try again, and would take a 404 for its answer.
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "this is a sealed process, and no node", http.StatusMisdirectedRequest)
-	})
+	handle(mux, weighPath, s.weigh)
 	return mux
 }
 
@@ -90,7 +91,7 @@ func handle[Question, Answer any](mux *http.ServeMux, path string, f func(contex
 
 func (s *server) awaitTurn(ctx context.Context, _ bool) (Turn, error) {
 	turn, err := s.turns.await(ctx)
-	turn.Open = !s.tried.Load()
+	turn.Open = !s.closed.Load()
 	return turn, err
 }
 
@@ -100,12 +101,24 @@ func (s *server) prime(ctx context.Context, read *link.Request) (bool, error) {
 	}
 	s.trying.Lock()
 	defer s.trying.Unlock()
-	s.perform(ctx, Trial{Task: Admit, Cell: read.Cell, Request: read, Patience: primePatience})
+	if s.closed.Load() {
+		return false, nil
+	}
+	got := s.perform(ctx, Trial{Task: Admit, Cell: read.Cell, Request: read, Patience: primePatience})
+	if got.Questions != nil || got.Skip == "" && got.Ending != compare.Fails {
+		s.primed++
+	}
 	return true, nil
 }
 
+// closing returns once App.Admit is fetching no keys.
+func (s *server) closing(http.ResponseWriter, *http.Request) {
+	s.trying.Lock()
+	defer s.trying.Unlock()
+	s.closed.Store(true)
+}
+
 func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
-	s.tried.Store(true)
 	s.trying.Lock()
 	defer s.trying.Unlock()
 	ctx, calls := noteCalls(ctx)
@@ -118,7 +131,7 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 	} else {
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
 	}
-	result.Calls = calls.end()
+	result.Calls, result.ReachedOut, result.Primed = calls.end(), calls.withheld.Load(), s.primed
 	return result, nil
 }
 

@@ -62,8 +62,3 @@ func (r Runs) Tasks(words Words) (o Observation) {
 	}
 	return o
 }
-
-// Leftovers compares how many of a route's trials have left a goroutine running for long, in each of the three processes.
-func Leftovers(was, now, again int) Route {
-	return Route{Counts: []Count{{Spot: Spot{"goroutines", LeftBehind}, Samples: min(now, 1), Differed: now, Noisy: was + again}}}
-}

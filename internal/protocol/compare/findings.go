@@ -30,7 +30,7 @@ const (
 	CallsOut Kind = "calls out"
 	// NoWayBack is something that the old release can do after its own write, but not after the new release's.
 	NoWayBack Kind = "no way back"
-	// LeftBehind is a goroutine that still runs seconds after its event.
+	// LeftBehind is a goroutine that still runs seconds after its event, or memory that each event keeps.
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
 	Exits Kind = "exits"

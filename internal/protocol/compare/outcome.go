@@ -38,8 +38,10 @@ type Outcome struct {
 	Ending Ending
 	// ReachedOut says that the process tried to use the network, another process or a file.
 	ReachedOut bool
-	Header     http.Header
-	Body       []byte
+	// Restless says that it had also tried since its last run, and so in the background.
+	Restless bool
+	Header   http.Header
+	Body     []byte
 
 	// Tables has those of the old schema in which rows have changed, by name.
 	Tables map[string]Table

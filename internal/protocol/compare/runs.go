@@ -48,6 +48,9 @@ func (r Runs) Compare(words Words) (o Observation) {
 		return o
 	}
 	switch oldReached := r.Old.ReachedOut || r.Again.ReachedOut; {
+	// Safeguard: a call in the background is no difference.
+	case r.New.ReachedOut && !oldReached && r.Again.Restless: // The old release called too at that time, with no event to serve.
+		r.New.ReachedOut = r.New.Ending != r.Old.Ending
 	case r.New.ReachedOut && !oldReached:
 		o.Compared = true
 		o.differs(network, "", "")

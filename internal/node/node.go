@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/node/admission"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/backup"
+	"sluice.dev/sluice/internal/node/bulk"
 	"sluice.dev/sluice/internal/node/comparison"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/features"
@@ -62,6 +63,7 @@ type Node struct {
 	Settler  *settle.Settler
 	Backups  *backup.Server
 	Operator *operator.Commands
+	Bulk     *bulk.Server
 
 	// client calls other nodes.
 	client *rpc.Client
@@ -123,6 +125,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)
 	n.Backups = backup.NewServer(k, n.Copier, overwriter, n.Holds)
+	n.Bulk = bulk.NewServer(k, n.Copier, overwriter, n.Holds, n.Restorer.Pace)
 	n.Operator = operator.NewCommands(k, n.Copier, overwriter, n.Restorer)
 
 	n.countOutside(runtime)

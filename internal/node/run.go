@@ -151,6 +151,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	n.Purger.Mount(operations)
 	n.Restorer.Mount(operations)
 	n.Settler.Mount(operations)
+	n.Bulk.Mount(operations)
 	n.Backups.Mount(operations)
 	n.Inquirer.Mount(operations)
 	// Safeguard: checking the epoch of any call.

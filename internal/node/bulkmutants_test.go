@@ -1,0 +1,10 @@
+package node
+
+import "testing"
+
+func TestCommandsForAllCellsGoWrongWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{
+		{"a cell takes a fleet's letter once", "had || err != nil", "had && err != nil", "TestARepeatedLetterReachesOnlyTheCellsThatLackIt"},
+		{"a page of letters is saved before it is answered", "range proofs", "range proofs[:0]", "TestNoLetterCountsBeforeItIsSaved"},
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 
@@ -128,7 +129,10 @@ func run(a goapp.App) error {
 	if err := a.Validate(); err != nil {
 		return err
 	}
-	return node.Run(a)
+	return node.RunLoaded(func(launch.Config) (app.Runtime, error) {
+		slog.SetDefault(slog.New(LogHandler(slog.Default().Handler()))) // The node has set up its log by now.
+		return a, nil
+	})
 }
 
 // Cell returns the name of the cell for which a handler, a task or App.Admit runs.

@@ -70,6 +70,9 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Socket.Op == link.SocketReceive {
 		return s.Sockets.Receive(ctx, r)
 	}
+	if r.Errand != 0 {
+		k.Pending.Receive(r.Header)
+	}
 	if r.Errand == link.TaskNews {
 		answered := s.Tasks.Hear(r)
 		defer answered()
@@ -96,6 +99,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 		s.Counts.UsersUnserved.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)
+	logIfFailed(r, response)
 	return response
 }
 
@@ -103,7 +107,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
 	k := s.Kernel
 	if int64(len(r.Body)) > s.longestBody(r) && r.Errand == 0 {
-		return s.TooLarge(r), nil
+		return s.tooLarge(r), nil
 	}
 	if r.Errand == link.Question { // Its asker has been let in, and such askers may have all the room.
 		return s.Questions.Receive(ctx, r)
@@ -172,6 +176,12 @@ func (s *Server) longestBody(r *link.Request) int64 {
 
 // TooLarge answers a request whose body is over the release's limit. Gateways let it through only while another release allows it.
 func (s *Server) TooLarge(r *link.Request) *link.Response {
+	response := s.tooLarge(r)
+	logIfFailed(r, response)
+	return response
+}
+
+func (s *Server) tooLarge(r *link.Request) *link.Response {
 	k := s.Kernel
 	if r.Node != k.Name {
 		return &link.Response{Outcome: link.Moved}

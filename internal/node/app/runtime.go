@@ -6,6 +6,8 @@ import (
 	"database/sql/driver"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // Runtime runs an app's code. Its methods are safe for concurrent use.
@@ -42,6 +44,8 @@ type Host interface {
 	Caller() string
 	// Rehearsing reports whether all that the app does will be thrown away.
 	Rehearsing() bool
+	// Cause is the request that the event goes back to.
+	Cause() tracing.Cause
 
 	// SQL returns the cell's transaction, or nil if the event has none. The node ends it.
 	SQL() *sql.Tx

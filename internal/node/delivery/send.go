@@ -53,6 +53,7 @@ func (s *Sender) Send(ctx context.Context, cell string, kind link.Delivery, p Pa
 		response, err = s.local(ctx, r)
 	}
 	if moved, ok := errors.AsType[*engine.MovedError](err); ok && s.Relay != nil {
+		s.addCauses(r, p)
 		response = s.Relay(ctx, r, moved)
 	} else if err != nil {
 		response = kernel.OutcomeOf(err)

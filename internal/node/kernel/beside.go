@@ -41,6 +41,7 @@ func Beside[T any](caller context.Context, k *Live, cell string, bytes int64, ar
 		o.result, o.err = f(k.newCall(v))
 		return o
 	})
+	k.traceRun(v, "admit", arrived, o.err)
 	switch {
 	case o.err == nil:
 		return Ran[T]{Result: o.result, View: v}, nil

@@ -88,7 +88,7 @@ func (c *Call) Context() context.Context { return c.View.ctx }
 
 // Complain notes what went wrong in the call's cell.
 func (c *Call) Complain(message string, err error, more ...any) {
-	c.kernel.Complain(message, c.Cell, err, more...)
+	c.View.complain(c.kernel, message, err, more...)
 }
 
 // Rehearsing implements sluice.Rehearsing.

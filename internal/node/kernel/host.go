@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // ErrPanicked is the failure of app code that crashed.
@@ -51,6 +52,8 @@ func (h Host) Cell() string     { return h.Call.Cell }
 func (h Host) Caller() string   { return h.Call.Caller }
 func (h Host) Rehearsing() bool { return h.Call.Rehearsing() }
 func (h Host) SQL() *sql.Tx     { return h.Call.Tx }
+
+func (h Host) Cause() tracing.Cause { return h.Call.View.Cause() }
 
 func (h Host) Fetching() bool { return h.Call.View.reading.Load() }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
@@ -15,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // Live is the kernel that serves a node's cells: it commits what its transactions write.
@@ -30,6 +32,8 @@ type Live struct {
 	Evidence   *evidence.Tally
 	Migrations Migrations
 	Memos      *memo.Store
+	Spans      tracing.Recorder
+	Pending    tracing.Pending
 
 	hooks      Hooks
 	liveHooks  LiveHooks
@@ -37,11 +41,11 @@ type Live struct {
 	stop       context.CancelCauseFunc
 	workers    workers.Pool
 	heavy      heavyMigrations
-	complaints complaints
+	complaints telemetry.Flood
 	lastStamp  atomic.Pointer[spelledStamp]
 }
 
-// NewLive returns a kernel that runs until the engine stops or Close is called. It reads only Node, Dir, Limits, FixedTimes and Confined of config.
+// NewLive returns a kernel that runs until the engine stops or Close is called. It reads only Node, Dir, Limits, FixedTimes, Traced and Confined of config.
 // SetHooks must be called before any transaction.
 func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live, error) {
 	program, list, err := NewProgram(runtime, config, e.Time())
@@ -57,6 +61,9 @@ func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live,
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
 	k.Running.mostLingering = lingeringEach * k.Scheduler.Gate.Most() // Questions have places of their own, but no more memory for this.
 	k.Stamp = k.stampNow
+	if config.Traced {
+		k.Spans.TurnOn()
+	}
 	k.ctx, k.stop = context.WithCancelCause(e.Context())
 	k.describeMigrations(list)
 	return k, nil
@@ -73,12 +80,12 @@ func (k *Live) Close() {
 	k.stop(context.Canceled)
 	k.Pool.Close()
 	k.workers.Close()
-	k.complaints.flush()
+	k.complaints.Flush()
 }
 
 // Complain logs what went wrong in a cell, unless too many lines have lately had the same message, which must be a constant.
 func (k *Live) Complain(message, cell string, err error, more ...any) {
-	if k.complaints.admit(message) {
+	if k.complaints.Admit(slog.Default(), slog.LevelError, message) {
 		slog.Error(message, append([]any{"cell", cell, "error", err}, more...)...)
 	}
 }

@@ -72,6 +72,7 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 	}
 	defer v.moved.Release()
 	o, readErr := supervise(k, v, snapshot.Context(), nil, func() outcome[T] { return work(k, v, j.Job) })
+	span := k.traceRun(v, "handler", j.Arrived, o.err)
 	switch {
 	case errors.Is(o.err, errTenureOver):
 		return none, nil, o.err
@@ -85,6 +86,9 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 		return none, nil, o.err
 	}
 	proof, err := endRead(k, snapshot, o, j.Observer)
+	if err == nil {
+		k.traceSave(span, proof, false)
+	}
 	return o.result, proof, err
 }
 

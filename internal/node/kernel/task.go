@@ -5,12 +5,14 @@ import (
 	"context"
 	"runtime/pprof"
 	"strconv"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/blackbox"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // Task is app code that runs for a cell outside any transaction, for as long as it likes.
@@ -20,6 +22,8 @@ type Task struct {
 	Route string
 	// Closure's name identifies the task in the black box.
 	Closure app.Closure
+	// Cause is from View.Onward.
+	Cause tracing.Cause
 	// State is a pointer, which [StateIfAny] finds in the task's call.
 	State any
 	// Run delivers the task to the app.
@@ -39,7 +43,8 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 	if noted {
 		defer unlessDying(func() { k.Running.taskReturned(hash, e.ID, life.Err() == nil) })
 	}
-	c := k.newCall(&View{Cell: t.Cell, stamp: k.Stamp(), Conduct: Conduct{call: evidence.Call{Work: evidence.Tasks, Route: t.Route}}})
+	c := k.newCall(&View{Cell: t.Cell, stamp: k.Stamp(), began: time.Now(), Conduct: Conduct{call: evidence.Call{Work: evidence.Tasks, Route: t.Route}}})
+	c.View.CausedBy(t.Cause)
 	c.states = append(c.states, t.State)
 	ctx := pprof.WithLabels(life, pprof.Labels(blackbox.TaskLabel, strconv.FormatUint(uint64(hash), 10)))
 	pprof.SetGoroutineLabels(ctx) // It stays to the goroutine's end, so that the trace of any death has it.
@@ -52,5 +57,8 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 			k.Tell(t.Cell, *call)
 		}
 	})
+	if span := k.spanOf(c.View, "task", err); span != nil {
+		k.Spans.Add(*span)
+	}
 	return err
 }

@@ -163,6 +163,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	}
 	limit.Reset(k.HandlerTime()) // The handler has all of its time.
 	o, readErr := supervise(k, v, txn.Tenure(), txn, func() outcome[T] { return work(k, v, j) })
+	span := k.traceRun(v, "handler", j.Arrived, o.err)
 	k.heavy.note(v)
 	leaveUploads() // A commit may wait for long, and needs only the patch.
 	switch {
@@ -184,6 +185,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	if err != nil {
 		return none, nil, err
 	}
+	k.traceSave(span, proof, o.change != nil)
 	return o.result, proof, nil
 }
 
@@ -266,7 +268,7 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 			deadlock = k.Runtime.Deadlock()
 		}
 		if deadlock != nil {
-			k.Complain("a handler will never return", v.Cell, deadlock)
+			v.complain(k, "a handler will never return", deadlock)
 		}
 		swamped := k.Running.abandon(v, timedOut, deadlock != nil)
 		if swamped {

@@ -49,6 +49,8 @@ type View struct {
 	// reruns is for app.Event. It belongs to the worker.
 	reruns int
 
+	lineage lineage
+
 	// notBefore is for engine.Change.
 	notBefore atomic.Int64
 

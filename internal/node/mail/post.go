@@ -62,7 +62,11 @@ func (p *Post) Send(c *kernel.Call, to string, payload []byte) error {
 	if overwrite.IsDeleting(c) {
 		return overwrite.ErrDeleted
 	}
-	return maildb.OutboxOf(c.DB).Post(to, payload, p.process, p.era(c))
+	postmark, err := maildb.OutboxOf(c.DB).Post(to, payload, p.process, p.era(c))
+	if err == nil {
+		c.Leave(delivery.LetterKey(c.Cell, to, postmark))
+	}
+	return err
 }
 
 // Prepare sets the mail timer in a transaction that has sent some.
@@ -133,6 +137,7 @@ func (p *Post) LetterJob(from string, letter maildb.Letter) delivery.Job {
 		if !c.App.Has(app.OnMail) {
 			return reply.Answer{}, c.Lacking(evidence.Mail, "", "OnMail")
 		}
+		c.Resume(delivery.LetterKey(from, c.Cell, letter.Postmark))
 		c.View.Conduct.Heard(letter.Payload)
 		return reply.Answer{Status: http.StatusOK}, c.RunApp(kernel.NewEvent("OnMail", from, uint64(letter.Origin+letter.Seq)), func(ctx context.Context) error {
 			if err := maildb.InboxOf(c.DB).Receive(from, letter.Postmark, c.View.Age(), link.IDLifetime, p.era(c)); err != nil {

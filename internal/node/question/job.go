@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 const eventKind = "OnAsk"
@@ -21,10 +22,11 @@ const eventKind = "OnAsk"
 const (
 	fromHeader      = "Sluice-From"
 	rehearsedHeader = "Sluice-Rehearsed"
+	causeHeader     = "Sluice-Cause"
 )
 
 func (q Question) request(release int) *link.Request {
-	header := http.Header{fromHeader: {q.From}, delivery.ReleaseHeader: {strconv.Itoa(release)}}
+	header := http.Header{fromHeader: {q.From}, causeHeader: {q.cause.Encode()}, delivery.ReleaseHeader: {strconv.Itoa(release)}}
 	if q.Rehearsed {
 		header.Set(rehearsedHeader, "true")
 	}
@@ -56,6 +58,11 @@ func Job(r *link.Request) kernel.Job[reply.Answer] {
 
 func callApp(c *kernel.Call, r *link.Request) (answer []byte, _ error) {
 	from, conduct := r.Header.Get(fromHeader), &c.View.Conduct
+	cause := tracing.DecodeCause(r.Header.Get(causeHeader))
+	if isRehearsed(r) {
+		cause = tracing.Cause{Request: cause.Request, Rehearsed: true}
+	}
+	c.View.CausedBy(cause)
 	conduct.Heard(r.Body)
 	if isRehearsed(r) {
 		conduct.Excuse()

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // Question is what one cell asks of another.
@@ -20,6 +21,8 @@ type Question struct {
 	Payload  []byte
 	// Rehearsed says that a copy of From asks.
 	Rehearsed bool
+	// cause is that of the work that asks.
+	cause tracing.Cause
 }
 
 // Answer is what the other cell has made of a question.
@@ -47,7 +50,7 @@ func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload 
 	var answer Answer
 	err := c.AwaitOtherCell(ctx, courier.HoldTime, func(ctx context.Context) (err error) {
 		// A link may still be sending the payload after its caller has given up.
-		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing()})
+		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing(), cause: c.View.Onward()})
 		return err
 	})
 	if err != nil {

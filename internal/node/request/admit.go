@@ -80,6 +80,7 @@ func (q *Attempt) callAdmit(c *kernel.Call) (a verdict, _ error) {
 	}
 	e := kernel.NewEvent("Admit", q.ID, 0)
 	e.Name = q.Method + " " + target.Path
+	c.View.CausedBy(q.Cause())
 	c.View.Conduct.Asked(q.Request, target.Path, c.Vocabulary)
 	w, ok := q.recorder(nil), true
 	err = c.RunBeside(e, func(ctx context.Context) (err error) {

@@ -147,6 +147,7 @@ func (q *Attempt) CallApp(c *kernel.Call) (reply.Answer, error) {
 		return reply.Own(c.Stamp(), http.StatusBadRequest, err.Error()), nil
 	}
 	c.Request, c.Caller = q.Request, q.caller
+	c.View.CausedBy(q.Cause())
 	w, e := q.recorder(q.header), q.event(q.Method, target.Path)
 	c.View.Conduct.Asked(q.Request, target.Path, c.Vocabulary)
 	err = c.RunApp(e, func(ctx context.Context) error {
@@ -184,7 +185,9 @@ func (q *Attempt) answerOf(c *kernel.Call, w *recorder, e kernel.Event) (reply.A
 		err = q.reserve(a)
 	}
 	if err == nil && a.Status >= http.StatusInternalServerError {
-		c.Complain("a handler answered with an error", ErrAppFailed, "handler", e.String(), "status", a.Status)
+		if c.Rehearsing() { // Package admission logs a live request.
+			c.Complain("a handler answered with an error", ErrAppFailed)
+		}
 		return a, ErrAppFailed
 	} else if err != nil && !errors.Is(err, sched.ErrOverloaded) {
 		c.Complain("a handler's answer cannot be sent", err, "handler", e.String())

@@ -12,16 +12,21 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 // runSocketApp is RunApp for a socket's event. That comes again until it is settled,
 // so one that kills its nodes has to count as having failed.
 func runSocketApp(c *kernel.Call, e kernel.Event, f func(context.Context) error) error {
+	c.View.CausedBy(causeOf(e.Name))
 	if err := c.CheckSurvivable(e); err != nil {
 		return err
 	}
 	return c.RunApp(e, f)
 }
+
+// causeOf returns the request that opened a socket. The socket has that request's ID.
+func causeOf(socket string) tracing.Cause { return tracing.CauseOf(socket, nil) }
 
 // socketJob calls the app about a socket, which may be gone. settle reports whether the app is to hear of
 // the event, and what it records is kept whether the app fails or not. A failure closes the socket.

@@ -90,6 +90,7 @@ func callOnSignal(c *kernel.Call, r *link.Request) (s screening, _ error) {
 		return s, err
 	}
 	c.Caller = r.Inbound.Caller
+	c.View.CausedBy(causeOf(r.Socket.ID))
 	c.View.Conduct.Heard(r.Body)
 	out := kernel.State[outgoing](c)
 	err := c.RunBeside(e, func(ctx context.Context) error {

@@ -41,6 +41,7 @@ func (r *Roster) Fire(c *kernel.Call, timer timerdb.Timer) error {
 	if !c.App.Has(app.OnResult) {
 		return c.Lacking(evidence.Tasks, "OnResult", "OnResult")
 	}
+	c.Resume(delivery.TaskKey(c.Cell, t.ID))
 	c.View.Conduct.Heard(t.Result.Data)
 	return c.RunApp(kernel.Event{ID: kernel.NewEvent("OnResult", t.ID, 0).ID, Kind: "OnResult", Name: t.Name}, func(ctx context.Context) error {
 		if err := taskdb.Of(c.DB).Remove(t.ID); err != nil {
@@ -91,6 +92,7 @@ func progress(c *kernel.Call, t taskdb.Record, part maildb.Letter) error {
 	case !c.App.Has(app.OnProgress):
 		return c.Lacking(evidence.Tasks, "OnProgress", "OnProgress")
 	}
+	c.Resume(delivery.TaskKey(c.Cell, t.ID))
 	c.View.Conduct.Heard(part.Payload)
 	return c.RunApp(kernel.Event{ID: kernel.NewEvent("OnProgress", t.ID, uint64(part.Seq)).ID, Kind: "OnProgress", Name: t.Name}, func(ctx context.Context) error {
 		t.Parts = part.Seq

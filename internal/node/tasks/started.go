@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/node/heartbeat"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 const (
@@ -43,6 +44,7 @@ type started struct {
 	// began is when the task was asked for.
 	began time.Time
 	work  app.Closure
+	cause tracing.Cause
 	// news rings when there is more to send.
 	news clock.Bell
 
@@ -67,6 +69,8 @@ func Start(c *kernel.Call, name string, work app.Closure) error {
 	if err := save(c, taskdb.Record{ID: t.timer, Name: name}); err != nil {
 		return err
 	}
+	t.cause = c.View.Onward()
+	c.Leave(delivery.TaskKey(c.Cell, t.timer))
 	w := kernel.State[wanted](c)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -175,7 +179,7 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 			return delivery.CheckPayload("a result", result)
 		}
 		own := &running{runner: rn, started: t}
-		err := rn.kernel.RunTask(working, proof, kernel.Task{Cell: cell, Route: "Start", Closure: t.work, State: own, Run: run})
+		err := rn.kernel.RunTask(working, proof, kernel.Task{Cell: cell, Route: "Start", Cause: t.cause, Closure: t.work, State: own, Run: run})
 		switch {
 		case err == nil:
 			e = taskdb.Result{State: taskdb.Succeeded, Data: result}

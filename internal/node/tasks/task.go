@@ -77,6 +77,7 @@ func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	cause := c.View.Onward()
 	for _, task := range w.local {
 		own := &running{runner: rn}
 		var until context.Context
@@ -90,7 +91,7 @@ func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 			return c.Notify(ctx, app.Event{Kind: app.OnTask, Closure: task})
 		}
 		go func() {
-			_ = rn.kernel.RunTask(until, proof, kernel.Task{Cell: cell, Route: "Go", Closure: task, State: own, Run: run}) // Nobody waits for it.
+			_ = rn.kernel.RunTask(until, proof, kernel.Task{Cell: cell, Route: "Go", Cause: cause, Closure: task, State: own, Run: run}) // Nobody waits for it.
 		}()
 	}
 	for _, t := range w.started {
@@ -129,6 +130,7 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 			if err := task.outlived(in); err != nil {
 				return nil, err
 			}
+			in.View.CausedBy(c.View.Onward())
 			return nil, in.RunApp(kernel.Event{Kind: "Transact"}, func(ctx context.Context) error {
 				return in.Notify(ctx, app.Event{Kind: app.OnTransact, Closure: f})
 			})

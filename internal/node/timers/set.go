@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
 var errOwnName = errors.New("timers whose names start with " + timerdb.Own + " are Sluice's own")
@@ -17,8 +18,12 @@ func Set(c *kernel.Call, name string, at time.Time, payload []byte) error {
 		return errOwnName
 	}
 	timer := timerdb.Timer{Name: name, Due: dueAt(c.Calendar.Meant(at)), Payload: payload}
+	c.Leave(keyOf(c, timer))
 	return c.DB.ForApp(func() error { return timerdb.Of(c.DB).Set(timer) })
 }
+
+// keyOf is that of a timer's cause.
+func keyOf(c *kernel.Call, t timerdb.Timer) tracing.Key { return tracing.KeyOf(c.Cell, t.Name, t.Due) }
 
 // Cancel implements sluice.CancelTimer.
 func Cancel(c *kernel.Call, name string) error {

@@ -75,6 +75,7 @@ func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
 	case !c.App.Has(app.OnTimer): // As after a rollback. A later release may want the timer.
 		return true, c.Lacking(evidence.Timers, "", "OnTimer")
 	}
+	c.Resume(keyOf(c, timer))
 	return true, c.RunApp(kernel.NewEvent("OnTimer", timer.Name, uint64(timer.Due)), func(ctx context.Context) error {
 		if err := timerdb.Of(c.DB).Cancel(timer.Name); err != nil {
 			return err
@@ -92,5 +93,6 @@ func postpone(c *kernel.Call, _ bool, failure error) (bool, error) {
 	wait := RetryAfter(timer.Failures)
 	c.Complain("a timer failed", failure, "timer", timer.Name, "retry", wait)
 	timer.Due, timer.Failures = c.Calendar.ForTimers().Add(wait).UnixMilli(), timer.Failures+1
+	c.Leave(keyOf(c, timer))
 	return true, timerdb.Of(c.DB).Set(timer)
 }

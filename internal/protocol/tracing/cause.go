@@ -5,11 +5,13 @@
 package tracing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -107,6 +109,23 @@ type Cause struct {
 	Parent
 	// Alias is the request's X-Request-Id.
 	Alias string
+	// Hops counts the timers, letters, tasks and questions between the request and the work.
+	Hops uint8
+	// Rehearsed says that a rehearsal has asked for the work. It leaves no line in a log.
+	Rehearsed bool
+}
+
+// mostHops ends the trace of a timer that sets itself again for ever.
+const mostHops = 16
+
+// Under returns the cause of the work that some work asks for, given the span of that work if it has one.
+func (c Cause) Under(span ID) Cause {
+	if c.Request == (ID{}) || c.Hops >= mostHops {
+		return Cause{}
+	}
+	next := Cause{Request: c.Request, Parent: c.Parent, Hops: c.Hops + 1}
+	next.Span = cmp.Or(span, c.Span)
+	return next
 }
 
 // CauseOf returns the cause of a client's request, given its link.Request.ID and its header.
@@ -121,13 +140,17 @@ func CauseOf(linkID string, header http.Header) Cause {
 	return c
 }
 
-// Encode returns the cause as one node tells it to another. It leaves out the alias.
-func (c Cause) Encode() string { return c.Request.String() + "/" + c.String() }
+// Encode returns the cause as one node tells it to another. The cause must be from Under.
+func (c Cause) Encode() string {
+	return c.Request.String() + "/" + c.String() + "/" + strconv.Itoa(int(c.Hops))
+}
 
 // DecodeCause reads what Encode has written, and leaves out any part that is invalid.
 func DecodeCause(text string) Cause {
-	request, parent, _ := strings.Cut(text, "/")
-	c := Cause{Parent: ParseParent(parent)}
+	request, rest, _ := strings.Cut(text, "/")
+	parent, digits, _ := strings.Cut(rest, "/")
+	hops, _ := strconv.ParseUint(digits, 10, 8)
+	c := Cause{Parent: ParseParent(parent), Hops: uint8(hops)}
 	if !decode(c.Request[:], request) {
 		c.Request = ID{}
 	}

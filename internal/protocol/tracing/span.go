@@ -30,6 +30,12 @@ type Span struct {
 	Failure string `json:"failure,omitempty"`
 }
 
+// Beside returns a new span that has the same parent and cell.
+func (s Span) Beside(name string, began, ended time.Time) Span {
+	s.Name, s.ID, s.Began, s.Ended, s.Failure = name, NewID().String(), began, ended, ""
+	return s
+}
+
 const (
 	spansPath = "/spans"
 	// mostWaiting bounds the spans that the supervisor has not taken, at about 2 MiB.

@@ -47,3 +47,33 @@ func TestSpansThatNobodyTakesStayBounded(t *testing.T) {
 		t.Error("a purged cell's spans still wait")
 	}
 }
+
+func TestPendingCausesStayBoundedAndSampledOnesOutlastAFlood(t *testing.T) {
+	var p, elsewhere Pending
+	sampled, plain := CauseOf("one", http.Header{ParentHeader: {example}}).Under(NewID()), CauseOf("two", nil).Under(ID{})
+	p.Set(KeyOf("a", "traced", 0), sampled)
+	header := http.Header{}
+	for i := range int64(3 * generation) {
+		p.Set(KeyOf("a", "timer", i), plain)
+		p.Send(header, KeyOf("a", "timer", i))
+	}
+	if p.Get(KeyOf("a", "traced", 0)) != sampled || p.Get(KeyOf("a", "timer", 0)) != (Cause{}) || p.Get(KeyOf("a", "timer", 2*generation)) != plain {
+		t.Error("the wrong causes are kept")
+	}
+	if elsewhere.Receive(header); elsewhere.Get(KeyOf("a", "timer", 0)) != plain || len(header[pendingHeader]) != mostSent {
+		t.Errorf("%d causes went to another node", len(header[pendingHeader]))
+	}
+	if p.Set(KeyOf("a", "traced", 0), Cause{}); p.Get(KeyOf("a", "traced", 0)) != (Cause{}) {
+		t.Error("work that was asked for again keeps its earlier cause")
+	}
+}
+
+func TestAChainOfWorkEnds(t *testing.T) {
+	hops := 0
+	for c := CauseOf("one", nil).Under(ID{}); c != (Cause{}) && hops < 1000; c = DecodeCause(c.Encode()).Under(ID{}) {
+		hops++
+	}
+	if hops != mostHops {
+		t.Errorf("it ended after %d", hops)
+	}
+}

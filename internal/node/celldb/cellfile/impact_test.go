@@ -37,7 +37,8 @@ func TestTimersAndMailCountOnlyIfTheAppSetThem(t *testing.T) {
 			return timerdb.Of(s).Set(timerdb.Timer{Name: "later", Due: 9000, Failures: 1})
 		}, celldb.Impact{}},
 		{"the app sends a letter", func(s *celldb.Session) error {
-			return maildb.OutboxOf(s).Post("b", nil, 1, maildb.Era{})
+			_, err := maildb.OutboxOf(s).Post("b", nil, 1, maildb.Era{})
+			return err
 		}, celldb.Impact{Changed: true, MovedMail: true}},
 		{"a letter arrives", func(s *celldb.Session) error {
 			return maildb.InboxOf(s).Receive("b", maildb.Postmark{Origin: 1, Seq: 1}, 0, time.Minute, maildb.Era{})

@@ -25,7 +25,10 @@ func TestMailStatesShowAWaitingLetterThatADeletedCellHasHad(t *testing.T) {
 		in *celltest.Cell
 		do func(*celldb.Session) error
 	}{
-		{&sender, func(s *celldb.Session) error { return maildb.OutboxOf(s).Post("b", nil, 1, maildb.Era{}) }},
+		{&sender, func(s *celldb.Session) error {
+			_, err := maildb.OutboxOf(s).Post("b", nil, 1, maildb.Era{})
+			return err
+		}},
 		{&sender, func(s *celldb.Session) error {
 			waiting, _, err := maildb.OutboxOf(s).Letters("b", maildb.LetterWeight)
 			letter = waiting[0].Postmark

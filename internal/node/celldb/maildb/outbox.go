@@ -51,14 +51,14 @@ type Recipient struct {
 }
 
 // Post puts a letter behind all that wait for a cell. process is a random number, not zero, that names the caller's process.
-func (o Outbox) Post(to string, payload []byte, process int64, now Era) error {
-	return o.db.ForApp(func() error { return o.post(to, payload, process, now) })
+func (o Outbox) Post(to string, payload []byte, process int64, now Era) (p Postmark, _ error) {
+	err := o.db.ForApp(func() error { return o.post(to, payload, process, now, &p) })
+	return p, err
 }
 
-func (o Outbox) post(to string, payload []byte, process int64, now Era) error {
-	return o.db.Write(OutboxTables, func(c celldb.SQL) error {
-		p, err := recordSent(c, to, process, now)
-		if err != nil {
+func (o Outbox) post(to string, payload []byte, process int64, now Era, p *Postmark) error {
+	return o.db.Write(OutboxTables, func(c celldb.SQL) (err error) {
+		if *p, err = recordSent(c, to, process, now); err != nil {
 			return err
 		}
 		if err := c.Run(`INSERT INTO _sluice_mail VALUES (NULL, ?, ?, ?, ?)`, nil, to, p.Origin, p.Seq, payload); err != nil {

@@ -28,8 +28,11 @@ func fleetCommand(g *globals) *cobra.Command {
 		return w.deleteFleet(ctx, s, d)
 	})
 	remove.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
-	return commandGroup("fleet", "List, migrate, restore or delete fleets",
+	return commandGroup("fleet", "List or delete fleets, and work on all of their cells",
 		clientCommand(g, "list", "List the fleets", listFleets),
+		fleetQueryCommand(g),
+		fleetMailCommand(g),
+		fleetImportCommand(g),
 		fleetMigrateCommand(g),
 		fleetRestoreCommand(g),
 		fleetRestoresCommand(g),

@@ -82,6 +82,19 @@ func (s *screen) flush() {
 	s.lines, s.notAgainTill = len(lines), time.Now().Add(terminalPace)
 }
 
+// erase takes the text off a terminal, and drops one that has yet to be shown.
+func (s *screen) erase() { s.replace("") }
+
+// keep prints a line that stays, in the place of the text.
+func (s *screen) keep(line string) { s.replace(line + "\n") }
+
+func (s *screen) replace(lasting string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprint(s.w, strings.Repeat("\x1b[F", s.lines), textIf(s.lines > 0, "\x1b[J"), lasting)
+	s.next, s.shown, s.lines = nil, "", 0
+}
+
 // progress shows a rollout as one line.
 type progress struct {
 	screen *screen

@@ -45,6 +45,7 @@ type restoring struct {
 	scopeFlags
 	undo                            restoreFlag
 	cellsFrom                       string
+	where                           textFlag
 	skipLaterWrites, includeDeleted bool
 	yes, list, cancel               bool
 }
@@ -63,6 +64,7 @@ func fleetRestoreCommand(g *globals) *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(&r.undo, "undo", "make the cells of the restore with this `id` as it found them")
 	flags.StringVar(&r.cellsFrom, cellsFromFlag, "", "take only the cells that this `file` names, one on each line; - is the standard input")
+	flags.Var(&r.where, "where", "take only the cells in which this `SQL`, which only reads, now returns a row")
 	flags.BoolVar(&r.skipLaterWrites, "skip-later-writes", false, "leave the cells that would lose other writes too")
 	flags.BoolVar(&r.includeDeleted, "include-deleted", false, "also bring back cells that their users or an operator have deleted since")
 	flags.BoolVarP(&r.yes, "yes", "y", false, "do not ask")
@@ -72,7 +74,7 @@ func fleetRestoreCommand(g *globals) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("force", atFlag, beforeFlag, "undo")
 	cmd.MarkFlagsOneRequired(atFlag, beforeFlag, "undo", "cancel")
 	cmd.MarkFlagsMutuallyExclusive(atFlag, beforeFlag, "undo", "cancel")
-	for _, flag := range []string{"dry-run", "list", cellsFromFlag, "skip-later-writes", "include-migrated", "include-unknown", "include-deleted", "through-release"} {
+	for _, flag := range []string{"dry-run", "list", cellsFromFlag, "where", "skip-later-writes", "include-migrated", "include-unknown", "include-deleted", "through-release"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "cancel")
 	}
 	return r.waiting.addFlags(r.addID(cmd), "every cell has been restored, and its mail settled")
@@ -87,7 +89,7 @@ func orInDoubt(err error, name, key string) error {
 }
 
 func (r *restoring) query(ctx context.Context, s session, name string) (q admin.RestoreQuery, err error) {
-	q = admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, WithLetters: r.dryRun || !r.yes}
+	q = admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, Where: string(r.where), WithLetters: r.dryRun || !r.yes}
 	q.RestoreRequest = fleet.RestoreRequest{
 		Scope: cellops.Scope{Through: int(r.through)}, Undo: int(r.undo), Ago: r.past.at.ago, Again: r.again,
 		SkipLaterWrites: r.skipLaterWrites, IncludeMigrated: r.includeMigrated, IncludeDeleted: r.includeDeleted, IncludeUnknown: r.includeUnknown,
@@ -124,6 +126,8 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		}{plan, r.ended(nil)}, "%s\nNothing was changed.", why)
 	}
 	switch {
+	case r.where != "" && plan.Unmatched == nil:
+		return errors.New("the leading controller is too old for --where; nothing was changed")
 	case r.dryRun:
 		return say(s, plan, "%s\nNothing was changed.", description)
 	case len(plan.UnknownCells) > 0:
@@ -313,7 +317,7 @@ func describePlan(p admin.RestorePlan) string {
 			lines = append(lines, fmt.Sprintf(format, args...))
 		}
 	}
-	named := textIf(p.Selection != "", " that the file names")
+	named := textIf(p.Selection != "" && p.Unmatched == nil, " that the file names")
 	switch {
 	case p.Undo != 0:
 		add(true, "Undoing restore %d takes %s of %s%s, and makes each as that restore found it: %d of them will also lose later writes.", p.Undo, cells(p.Cells), p.Fleet, named, p.Later)
@@ -322,6 +326,12 @@ func describePlan(p admin.RestorePlan) string {
 	default:
 		add(true, "The restore takes %s of %s%s, and makes each as it was before %s wrote to it: %d of them will also lose later writes.", cells(p.Cells), p.Fleet, named, p.Scope.Releases(), p.Later)
 	}
+	add(p.Cells > 0, "It undoes every write to those cells since then, good ones too%s. Whoever lost access by such a write gets it back, unless the app's OnRestore mends that.",
+		textIf(p.Scope.BeforeRelease != 0, ", also those made under "+p.Scope.Releases()))
+	if p.Unmatched != nil {
+		add(*p.Unmatched > 0, "It leaves alone %s in which --where returns no row.", cells(*p.Unmatched))
+	}
+	add(p.Cells > 1 && p.Selection == "" && p.Undo == 0, "To take only the cells that were harmed, add --where SQL.")
 	add(p.Deleted > 0, "It deletes %d of them, which did not exist then.", p.Deleted)
 	add(p.KeepLaterWrites > 0, "It leaves alone %s that would lose later writes.", cells(p.KeepLaterWrites))
 	add(p.MigratedOnly > 0, "It leaves alone %s whose schema was only added to; --include-migrated takes those too.", cells(p.MigratedOnly))

@@ -58,17 +58,22 @@ type RestoreQuery struct {
 	fleet.RestoreRequest
 	// Names, unless empty, limits the restore to those cells.
 	Names []string `json:"names,omitempty"`
+	// Where, unless empty, limits it to the cells in which this statement returns a row.
+	Where string `json:"where,omitempty"`
 	// WithLetters also counts the letters that it would break, which means opening every cell.
 	WithLetters bool `json:"withLetters,omitempty"`
 }
 
-func (q RestoreQuery) query() (restorer.Query, error) {
+func (s *server) restoreQuery(q RestoreQuery) (restorer.Query, error) {
+	if _, err := s.bulkFleet(q.Fleet); q.Where != "" && err != nil { // An older node would take no notice of it.
+		return restorer.Query{}, err
+	}
 	for _, name := range q.Names {
 		if err := keyspace.CheckName(name); err != nil {
 			return restorer.Query{}, invalid("%v", err)
 		}
 	}
-	return restorer.Query{Request: q.RestoreRequest, Names: q.Names}, nil
+	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where}, nil
 }
 
 func (q RestoreQuery) detail() string { return RequestFlags(q.RestoreRequest) }
@@ -95,6 +100,8 @@ type RestorePlan struct {
 	BrokenLetters *int `json:"brokenLetters,omitempty"`
 	// UnknownCells has the names that were given, and are those of no cell.
 	UnknownCells []string `json:"unknownCells,omitempty"`
+	// Unmatched counts the cells that Where leaves out. It is nil without one.
+	Unmatched *int `json:"unmatched,omitempty"`
 	// After is the ID of the fleet's latest restore.
 	After int `json:"after,omitempty"`
 	// Repeats is the ID of an earlier restore that was asked to do the same. Joins says that it is still under way.
@@ -288,7 +295,7 @@ type plannedRestore struct {
 }
 
 func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedRestore, _ error) {
-	query, err := q.query()
+	query, err := s.restoreQuery(q)
 	if err != nil {
 		return none, err
 	}
@@ -302,6 +309,9 @@ func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedR
 	plan := RestorePlan{
 		Ref: q.Ref, Pin: Pin{f.ID}, RestoreRequest: p.Request, Reach: p.Plan.Reach(), UnknownCells: p.Plan.Unknown,
 		After: p.After, Repeats: p.Same.Number, Joins: p.Same.Running(), Waits: p.Waits,
+	}
+	if q.Where != "" {
+		plan.Unmatched = &p.Plan.Unmatched
 	}
 	if q.WithLetters {
 		plan.BrokenLetters = new(restore.CountLetters(p.Letters))
@@ -360,7 +370,7 @@ func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ er
 }
 
 func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.RestoreStatus, _ error) {
-	query, err := o.query()
+	query, err := s.restoreQuery(o.RestoreQuery)
 	if err != nil {
 		return none, err
 	}

@@ -34,14 +34,14 @@ type Plan struct {
 	// Entries are in order of their IDs, once the plan is sorted.
 	Entries []Entry
 	// The rest is not saved. Failure says why one of the cells is unreadable.
-	Spared  int
-	Unknown []string
-	Failure string
+	Spared, Unmatched int
+	Unknown           []string
+	Failure           string
 }
 
 // Add takes in what was found in one range.
 func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest) {
-	p.Spared, p.Unknown = p.Spared+found.Spared, append(p.Unknown, found.Unknown...)
+	p.Spared, p.Unmatched, p.Unknown = p.Spared+found.Spared, p.Unmatched+found.Unmatched, append(p.Unknown, found.Unknown...)
 	for _, f := range found.Findings {
 		if f.Verdict == cellops.Take && f.OriginUnknown && q.Scope.BeforeRelease != 0 && !q.IncludeUnknown {
 			f.Verdict = cellops.Unattributed

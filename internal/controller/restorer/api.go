@@ -23,6 +23,8 @@ type Query struct {
 	Request fleet.RestoreRequest
 	Names   []string
 	Single  bool
+	// Where limits it to the cells in which this statement returns a row. It may quote users' data, so only those cells' IDs are saved.
+	Where string
 }
 
 func digest(data []byte) string {
@@ -37,8 +39,8 @@ func (q Query) request() (fleet.RestoreRequest, selection) {
 	switch {
 	case q.Single:
 		request.Cell = &cells[0].id
-	case len(cells) > 0:
-		var all []byte
+	case len(cells) > 0 || q.Where != "":
+		all := []byte(q.Where)
 		for _, c := range cells {
 			all = append(all, c.id.Check[:]...)
 		}
@@ -79,11 +81,50 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
 	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
+	var matched restore.Plan
+	if q.Where != "" {
+		if matched, cells, err = s.matching(ctx, q); err != nil || len(cells) == 0 {
+			p.Plan = matched
+			return p, err
+		}
+	}
 	p.Plan, err = s.planFor(ctx, s.each(func(string) {}), p.Request, cells)
+	p.Plan.Unmatched, p.Plan.Unknown = matched.Unmatched, append(p.Plan.Unknown, matched.Unknown...)
 	if err == nil && withLetters {
 		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
 	}
 	return p, err
+}
+
+var errWhereTooEarly = fleet.ConflictError("--where looks at the cells as they are now, and the release may yet harm more: wait until the rollout has reached every cell")
+
+// matching returns the cells that a query's writes have touched, and in which its Where returns a row.
+func (s *Restorer) matching(ctx context.Context, q Query) (plan restore.Plan, cells selection, _ error) {
+	all, _, _, _ := s.look()
+	f, _ := s.Fleet.Record()
+	request, named := q.request()
+	request, err := all.Resolve(f, request, s.Now())
+	if err != nil {
+		return plan, nil, err
+	}
+	if s.belowFloor(f.RestoreFloor(request.Scope)) {
+		return plan, nil, errWhereTooEarly
+	}
+	plan, err = survey(ctx, s.each(func(string) {}), cellops.Find{Question: all.Question(f, request), Where: q.Where}, named, request)
+	for _, e := range plan.Entries {
+		cells = append(cells, selected{e.Cell, e.Name})
+	}
+	return plan, cells, err
+}
+
+// selectionOf returns the cells that an order is limited to. An order that has nothing left to begin needs none.
+func (s *Restorer) selectionOf(ctx context.Context, o Order) (selection, error) {
+	_, cells := o.request()
+	if _, begun, err := s.WithKey(ctx, o); err != nil || begun || o.Idle || o.Where == "" {
+		return cells, err
+	}
+	_, cells, err := s.matching(ctx, o.Query)
+	return cells, err
 }
 
 // belowFloor reports whether some cells may be on a release before the floor.
@@ -134,9 +175,15 @@ func (s *Restorer) WithKey(ctx context.Context, o Order) (fleet.Restore, bool, e
 func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 	ctx, cancel := s.within(ctx)
 	defer cancel()
-	request, cells := o.request()
+	request, _ := o.request()
+	cells, err := s.selectionOf(ctx, o)
+	if err != nil {
+		return 0, err
+	}
+	// An empty selection would stand for all cells.
+	o.Idle = o.Idle || request.Selection != "" && len(cells) == 0
 	wholeFleet := false
-	_, err := s.update(ctx, func(all fleet.Restores) (fleet.Restores, error) {
+	_, err = s.update(ctx, func(all fleet.Restores) (fleet.Restores, error) {
 		f, _ := s.Fleet.Record()
 		// What an earlier attempt has done stands, even if the request would be refused by now.
 		earlier, begun := all.WithKey(o.key(), s.Now())

@@ -22,7 +22,7 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 	all, _, _, _ := s.look()
 	f, _ := s.Fleet.Record()
 	question := all.Question(f, r)
-	plan, err := survey(ctx, each, question, cells, r)
+	plan, err := survey(ctx, each, cellops.Find{Question: question}, cells, r)
 	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(question.Earlier) > 0
 	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || question.Repeat {
 		return plan, err
@@ -51,7 +51,7 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 			break
 		}
 		slices.SortFunc(recipients, selected.compare)
-		drawn, err := survey(ctx, each, question, recipients, r)
+		drawn, err := survey(ctx, each, cellops.Find{Question: question}, recipients, r)
 		if err != nil {
 			return plan, err
 		}

@@ -58,11 +58,12 @@ func (cells selection) wanted() sweep.Wanted {
 }
 
 // survey makes a plan from what the holder of each range finds.
-func survey(ctx context.Context, each mail.Each, question cellops.Question, cells selection, request fleet.RestoreRequest) (restore.Plan, error) {
+func survey(ctx context.Context, each mail.Each, find cellops.Find, cells selection, request fleet.RestoreRequest) (restore.Plan, error) {
 	var mu sync.Mutex
 	var plan restore.Plan
 	err := each(ctx, cells.wanted(), func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
-		order := cellops.Find{Range: span, Question: question}
+		order := find
+		order.Range = span
 		for _, c := range keyspace.Within(cells, span, selected.hash) {
 			if c.name == "" {
 				order.Only = append(order.Only, c.id)

@@ -106,6 +106,9 @@ func (rs *Restorer) Find(ctx context.Context, o cellops.Find) (found cellops.Fou
 			found.Unknown = append(found.Unknown, name)
 		}
 	}
+	if o.Where != "" {
+		return rs.narrow(ctx, found, o.Where)
+	}
 	return found, nil
 }
 

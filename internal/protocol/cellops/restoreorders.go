@@ -68,6 +68,8 @@ type Find struct {
 	Only []CellID `json:"only,omitempty"`
 	// Names may take the place of Only. The answer then says which of them are unknown.
 	Names []string `json:"names,omitempty"`
+	// Where, unless empty, is a statement that only reads. It leaves out the cells in which it returns no row.
+	Where string `json:"where,omitempty"`
 }
 
 // Found answers a Find.
@@ -76,6 +78,8 @@ type Found struct {
 	Findings []Finding `json:"findings,omitempty"`
 	// Spared counts the Untouched cells that have a commit since the point.
 	Spared int `json:"spared,omitempty"`
+	// Unmatched counts those that Where has left out.
+	Unmatched int `json:"unmatched,omitempty"`
 	// Unknown has the names of cells that do not exist, and did not at the point or since.
 	Unknown []string `json:"unknown,omitempty"`
 }

@@ -15,7 +15,7 @@ type RestoreRequest struct {
 	Undo  int           `json:"undo,omitempty"`
 	// Ago is set if the time was given as a distance from the present.
 	Ago time.Duration `json:"ago,omitempty"`
-	// Cell is set for `cell restore`, and Selection is the digest of the names that a fleet's restore is limited to.
+	// Cell is set for `cell restore`, and Selection is the digest of the names and the statement that limit a fleet's restore.
 	Cell      *cellops.CellID `json:"cell,omitempty"`
 	Selection string          `json:"selection,omitempty"`
 

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/migrate"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// The calls of `fleet query`, `fleet mail` and `fleet import`. The server passes each on to its range's holder, and remembers nothing.
+const (
+	weighPath       = "/v1/bulk/weigh"
+	queryRangePath  = "/v1/bulk/query"
+	mailRangePath   = "/v1/bulk/mail"
+	offerFilesPath  = "/v1/bulk/offer"
+	importFilesPath = "/v1/bulk/import"
+)
+
+// bulkCall has an order for the holder of a range.
+type bulkCall[T any] struct {
+	Ref
+	Pin
+	Order T `json:"order"`
+}
+
+// fileStream is the order that comes with a stream of files.
+type fileStream struct {
+	span  keyspace.Range
+	terms cellops.ImportTerms
+}
+
+func parseFileStream(r *http.Request) bulkCall[fileStream] {
+	query := r.URL.Query()
+	span, _ := strconv.ParseUint(query.Get("range"), 10, 64) // No node holds range zero.
+	return bulkCall[fileStream]{Ref{query.Get("fleet")}, Pin{query.Get("id")}, fileStream{keyspace.Range(span), cellops.ParseImport(query)}}
+}
+
+func (s *server) mountBulk() {
+	serve(s, weighPath, touches(Admin, "fleet query"), s.weigh)
+	serveStream(s, queryRangePath, touches(Admin, "fleet query"), func(ctx context.Context, c bulkCall[cellops.BatchQuery], w io.Writer) error {
+		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+			return rpc.Open(ctx, n.Client, n.Addr, cellops.QueryRangePath, c.Order)
+		})
+	})
+	serveStream(s, mailRangePath, touches(Admin, "fleet mail"), func(ctx context.Context, c bulkCall[cellops.Circular], w io.Writer) error {
+		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, f fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+			c.Order.BytesPerSecond = migrate.ByteShare(f, f.Progress.Size)
+			return rpc.Open(ctx, n.Client, n.Addr, cellops.MailRangePath, c.Order)
+		})
+	})
+	serveStream(s, offerFilesPath, touches(Admin, "fleet import"), func(ctx context.Context, c bulkCall[cellops.Offer], w io.Writer) error {
+		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+			return rpc.Open(ctx, n.Client, n.Addr, cellops.OfferFilesPath, c.Order)
+		})
+	})
+	serveExchange(s, importFilesPath, touches(Admin, "fleet import"), cellsPatience, parseFileStream, s.importFiles)
+}
+
+func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cellops.Weight, _ error) {
+	f, err := s.bulkFleet(c.Fleet)
+	if err == nil && !c.Order.At.IsZero() {
+		err = f.CheckPoint(cellops.Point{At: c.Order.At}, s.now())
+	}
+	if err != nil {
+		return w, err
+	}
+	err = s.atRange(ctx, c.Fleet, c.Pin, c.Order.Range, func(ctx context.Context, n cellops.Node) (err error) {
+		w, err = rpc.Call[cellops.Weight](ctx, n.Client, n.Addr, cellops.WeighPath, c.Order)
+		return err
+	})
+	return w, err
+}
+
+func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcels io.Reader, w io.Writer) error {
+	return s.relayPage(ctx, c.Ref, c.Pin, c.Order.span, w, func(ctx context.Context, f fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+		c.Order.terms.Migrations = len(f.Progress.Migrations)
+		return n.Client.Stream(ctx, n.Addr, cellops.ImportFilesPath+"?"+c.Order.terms.Query().Encode(), parcels)
+	})
+}
+
+// relayPage copies to w what a range's holder answers.
+func (s *server) relayPage(ctx context.Context, ref Ref, pin Pin, span keyspace.Range, w io.Writer,
+	ask func(context.Context, fleet.Fleet, cellops.Node) (io.ReadCloser, error),
+) error {
+	f, err := s.bulkFleet(ref.Fleet)
+	if err != nil {
+		return err
+	}
+	return s.atRange(ctx, ref.Fleet, pin, span, func(ctx context.Context, n cellops.Node) error {
+		page, err := ask(ctx, f, n)
+		if err != nil {
+			return err
+		}
+		defer page.Close()
+		_, err = io.Copy(w, page)
+		return err
+	})
+}
+
+// bulkFleet refuses a fleet that may have nodes which know no such orders.
+func (s *server) bulkFleet(name string) (fleet.Fleet, error) {
+	f, err := s.Controller.Fleet(name)
+	if p := f.Progress; err == nil && (p.Upgraded == 0 || p.LastCompleted() != 0 && p.LastCompleted() < p.Upgraded) {
+		err = fleet.ConflictError("this needs every cell of " + name + " to be on a program that was built with Sluice 0.4.0 or later")
+	}
+	return f, err
+}

@@ -1,0 +1,30 @@
+package e2e
+
+import "testing"
+
+func TestARestoreTakesOnlyTheCellsThatItsStatementFinds(t *testing.T) {
+	n := openNotebook(t)
+	n.write("good", "harmed", "sound", "spared")
+	n.deploy("v2")
+	n.write("bad", "harmed")
+	n.write("fine", "sound")
+	n.Run("rollback", fleet, "--wait")
+	where := func(condition string, more ...string) []string {
+		return append([]string{"--before-release", "2", "--where", "SELECT 1 FROM notes WHERE " + condition}, more...)
+	}
+	n.mustSay(n.restore("--before-release", "2", "--dry-run"), "good ones too, also those made under release 2", "access", "--where")
+	n.mustSay(n.restore(where("text = 'bad'", "--list")...), "takes 1 cell", "1 cell in which --where returns no row", "\nharmed")
+	n.mustSay(n.restore(where("text = 'other'", "--key", "job")...), "Nothing was changed")
+	wantRefusal(t, n.Cluster, "no such column", append([]string{"fleet", "restore", fleet, "--yes"}, where("txt = 'bad'")...)...)
+	wantRefusal(t, n.Cluster, "must not write", "fleet", "restore", fleet, "--yes", "--before-release", "2", "--where", "DELETE FROM notes RETURNING 1")
+	n.expect("good bad", "harmed")
+
+	n.restore(where("text = 'bad'", "--key", "job")...)
+	n.expect("good", "harmed")
+	n.write("bad", "sound")
+	n.mustSay(n.restore(where("text = 'bad'", "--key", "job")...), "nothing was changed")
+	n.mustSay(n.restore(where("text = 'bad'")...), "nothing was changed")
+	n.expect("good fine bad", "sound")
+	n.restore("--undo", "1")
+	n.expect("good bad", "harmed")
+}

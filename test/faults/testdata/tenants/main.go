@@ -1,0 +1,33 @@
+// Tenants is an app whose cells log each request's body and each letter. A letter that is a duration takes that long.
+package main
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"sluice.dev/sluice"
+)
+
+func note(ctx context.Context, kind, text string) error {
+	_, err := sluice.Tx(ctx).Exec(`INSERT INTO log VALUES (?, ?)`, kind, text)
+	return err
+}
+
+func main() {
+	sluice.Main(sluice.App{
+		Migrations: []string{`CREATE TABLE log(kind TEXT, text TEXT)`},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body) // It is in memory.
+			if err := note(r.Context(), "write", string(body)); err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+			}
+		}),
+		OnMail: func(ctx context.Context, _ string, payload []byte) error {
+			takes, _ := time.ParseDuration(string(payload)) // Any other letter takes no time.
+			time.Sleep(takes)
+			return note(ctx, "mail", string(payload))
+		},
+	})
+}

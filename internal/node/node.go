@@ -79,7 +79,7 @@ type Node struct {
 }
 
 // New starts a node, which runs until the engine stops or Close is called. It
-// reads only Node, Dir, TempDir, Credentials, Limits, FixedTimes and Confined of config.
+// reads only Node, Dir, TempDir, Credentials, Limits, FixedTimes, Traced and Confined of config.
 func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, error) {
 	feed := &snapshot.Feed{Engine: e}
 	forms := formfiles.NewFolder(config.TempDir, formfiles.Limits{
@@ -156,6 +156,7 @@ func (n *Node) forget(purged func(cell string) bool) {
 	n.Rehearsal.Forget(purged)
 	n.Comparison.Forget(purged)
 	n.Kernel.Running.Forget(purged)
+	n.Kernel.Spans.Forget(purged)
 	n.Kernel.Memos.Forget(purged)
 	n.Migrator.Forget(purged)
 }

@@ -35,12 +35,8 @@ import (
 // drainTime is how long a node that has stopped waits for its last answers to leave.
 const drainTime = 2 * time.Second
 
-// Run is the life of a process that a supervisor started. It returns nil if the node was retired.
-func Run(runtime app.Runtime) error {
-	return RunLoaded(func(launch.Config) (app.Runtime, error) { return runtime, nil })
-}
-
-// RunLoaded is Run for an app that can be loaded only once the node has its settings.
+// RunLoaded is the life of a process that a supervisor started. It returns nil if the node was retired.
+// It loads the app once the node has its settings and its log.
 func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	config, listener, err := inherit()
 	if err != nil {
@@ -118,6 +114,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}
 	n.Mount(mux)
+	n.Kernel.Spans.Mount(ctx, mux, config.Node.Name)
 	if config.RollSocket != "" {
 		go n.answerRollCalls(ctx, config.RollSocket)
 	}

@@ -21,11 +21,11 @@ func TestEachFailedRequestLeavesALineEvenInAFlood(t *testing.T) {
 			"/fail":    func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
 			"/missing": http.NotFound,
 		}))
-		for range 200 {
+		for i := range 200 {
 			r := w.Request("a", "/fail?token=secret")
 			w.Expect(r, "502")
 			w.Expect(w.Request("a", "/missing"), "404")
-			want = append(want, fmt.Sprintf(`msg="a request failed" cell=a request=%s handler="%s /fail" status=502 error="n=1."`, r.Cause().Request, r.Method))
+			want = append(want, fmt.Sprintf(`msg="a request failed" cell=a request=%s handler="%s /fail" status=502 error="n=%d."`, r.Cause().Request, r.Method, i+1))
 		}
 	})
 	lines := strings.Split(strings.TrimSpace(logged.String()), "\n")

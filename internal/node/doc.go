@@ -8,7 +8,7 @@
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  bulk  migrator
 //	sealed trials  sealed
 //	composition    request  features  restore
-//	features       sockets  mail  question  tasks  purging
+//	features       sockets  mail  question  outflow  tasks  purging
 //	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command
 //	transactions   kernel
 //	foundations *  sched  memo  blackbox  reply  redact  celldb  schemaonly  heartbeat  formfiles  vocabulary
@@ -26,6 +26,7 @@
 //	inside a transaction   after its commit
 //	sockets.Hubs           sockets.Server
 //	mail.Post              mail.Service
+//	outflow.Emit           outflow.Sender
 //	tasks.Roster           tasks.Runner
 //	timers.Table           timers.Loop
 //

@@ -18,6 +18,7 @@ const (
 	SetTimer    Op = iota + 1 // Name, At, Data
 	CancelTimer               // Name
 	Mail                      // Name is the recipient, Data
+	Emit                      // Data
 	Delete
 	Purge
 
@@ -74,6 +75,7 @@ const (
 var (
 	ErrNoSocket     = errors.New("no such socket")
 	ErrNotWebSocket = errors.New("the request is not a WebSocket handshake")
+	ErrFeedFull     = errors.New("the cell has too many entries that the feed's consumer has yet to take")
 	ErrMailWaiting  = errors.New("the cell has mail that is not yet delivered, and deleting it would drop that")
 )
 

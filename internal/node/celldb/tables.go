@@ -20,6 +20,7 @@ const (
 	Senders
 	// fixedTimes is a view, which marks the fixedForm.
 	fixedTimes
+	Feed
 
 	// virtualTables marks a cell in which the app has one.
 	virtualTables Feature = 1 << 7

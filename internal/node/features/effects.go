@@ -7,6 +7,7 @@ import (
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/outflow"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/sockets"
@@ -53,6 +54,8 @@ func (s *Set) doInTransaction(c *kernel.Call, e app.Effect) (reply app.Reply, er
 		err = timers.Cancel(c, e.Name)
 	case app.Mail:
 		err = s.Post.Send(c, e.Name, e.Data)
+	case app.Emit:
+		err = outflow.Emit(c, e.Data)
 	case app.Delete, app.Purge:
 		err = overwrite.Delete(c, e.Op == app.Purge)
 	case app.Accept:

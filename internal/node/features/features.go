@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
@@ -11,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/outflow"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/purging"
 	"sluice.dev/sluice/internal/node/question"
@@ -38,6 +40,7 @@ func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: purgedb.Timers.Has, Fire: purging.Remind, Reminder: true},
 		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow},
+		{Is: func(name string) bool { return name == feeddb.Timer }, Fire: outflow.Fire, InRemnants: true},
 		{Is: taskdb.Timers.Has, Fire: s.Roster.Fire},
 	}}
 	return s
@@ -51,11 +54,11 @@ func (s *Set) Prepare(c *kernel.Call, wake int64) (_ int64, err error) {
 	if _, replaced := c.Replacement(); replaced {
 		return wake, cmp.Or(tasks.Prepare(c), s.Hubs.Prepare(c))
 	}
-	if err := cmp.Or(mail.Prepare(c), tasks.Prepare(c)); err != nil {
+	if err := cmp.Or(mail.Prepare(c), outflow.Prepare(c), tasks.Prepare(c)); err != nil {
 		return 0, err
 	}
 	// A remnant's wake time does not show a purge's timer.
-	if c.RenewsWake || timerdb.Of(c.DB).Touched() || celldb.IsRemnant(c.View.Info().Bytes) && len(overwrite.PurgesOf(c)) > 0 {
+	if c.RenewsWake || timerdb.Of(c.DB).Touched() || celldb.IsRemnant(c.View.Info().Bytes) && len(overwrite.PurgesOf(c)) > 0 || outflow.WaitsInRemnant(c) {
 		wake, err = upkeep.Sweep(c)
 		if err != nil {
 			return 0, err

@@ -8,10 +8,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
+	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
@@ -30,6 +32,8 @@ type Writer struct {
 	RestoreIsOver func(id int64) bool
 	// Load, if set, returns the key of the backup's restore that is under way, or none. Until that ends, a cell knows that it has had its file.
 	Load func() string
+	// HasConsumer says that the fleet has a feed.url. Without one, only a cell that has emitted tells the feed that it is overwritten.
+	HasConsumer atomic.Bool
 }
 
 // UnlessEmpty is the objection to overwriting what a cell has, if it may not be replaced.
@@ -127,6 +131,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 		b.Mail = maildb.Correspondence{}
 	}
 	b.Restore, b.Mark = cmp.Or(o.Restore, b.Restore), o.Mark
+	b.Entries = w.entriesFor(c, o)
 	if o.OfLoad {
 		b.Load = loadName(o.Key)
 	}
@@ -146,6 +151,8 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 		}
 		if len(b.Purges) > 0 {
 			wake = purgedb.Due
+		} else if len(b.Entries) > 0 {
+			wake = feeddb.InheritedDue
 		} else if deletes {
 			wake = upkeep.SweepDue(c)
 		}
@@ -173,7 +180,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 
 // inheritance is what the cell's next content inherits. whole says that all of the cell's records of requests could be read.
 func (w *Writer) inheritance(c *kernel.Call, next Content, deleted bool) (b cellfile.Inheritance, whole bool) {
-	b = cellfile.Inheritance{Mail: correspondence(c, deleted), Purges: PurgesOf(c)}
+	b = cellfile.Inheritance{Mail: correspondence(c, deleted), Purges: PurgesOf(c), ForFeed: feedNeeds(c)}
 	b.Answers, whole = records(c, next)
 	if number := LastRestore(c); !w.RestoreIsOver(number) {
 		b.Restore = number

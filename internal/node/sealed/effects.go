@@ -37,7 +37,7 @@ func (all *effects) add(c *kernel.Call, e app.Effect) error {
 	switch e.Op {
 	case app.Signal, app.SignalTo, app.Go, app.Delete, app.Purge:
 		all.others = append(all.others, e)
-	case app.Mail, app.Send, app.Broadcast, app.CloseSocket, app.Start:
+	case app.Mail, app.Emit, app.Send, app.Broadcast, app.CloseSocket, app.Start:
 		if err := all.dropUndone(c); err != nil {
 			return err
 		}
@@ -73,6 +73,8 @@ func (result *Result) noteEffects(standing []app.Effect) (tasks []app.Closure) {
 		switch e.Op {
 		case app.Mail:
 			result.Letters = append(result.Letters, compare.Letter{To: e.Name, Payload: e.Data})
+		case app.Emit:
+			result.Entries = append(result.Entries, e.Data)
 		case app.Send, app.SignalTo:
 			result.Sent = append(result.Sent, e.Data)
 		case app.Broadcast, app.Signal:

@@ -32,8 +32,8 @@ type Own struct {
 	Fire func(*kernel.Call, timerdb.Timer) error
 	// RetryNow, if set, ends the waits of failed work that the timer stands for.
 	RetryNow func(*kernel.Call) error
-	// Reminder says that Fire only starts some work, and leaves the timer due. Such a timer fires in a remnant too.
-	Reminder bool
+	// Reminder says that Fire only starts some work, and leaves the timer due. Such a timer fires in a remnant too, as does one that is InRemnants.
+	Reminder, InRemnants bool
 }
 
 // Table says what each timer does. Those that are not Sluice's own are the app's.
@@ -64,6 +64,8 @@ func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
 	switch {
 	case due && own.Reminder:
 		return false, own.Fire(c, timer)
+	case due && own.InRemnants:
+		return true, own.Fire(c, timer)
 	case celldb.IsRemnant(c.View.Info().Bytes):
 		tb.ExpireRemnant(c)
 		return false, nil

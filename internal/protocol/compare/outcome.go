@@ -49,6 +49,8 @@ type Outcome struct {
 	Timers    []Timer
 	Cancelled []string
 	Letters   []Letter
+	// Entries has the payloads of those for the feed.
+	Entries [][]byte
 	// Sent has the messages for single sockets, and Broadcast those for all.
 	Sent, Broadcast [][]byte
 	// Tasks counts those that were started, and Closes the sockets that were closed.

@@ -29,6 +29,7 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 	each("timers.set", func(run Outcome) any { return timersTree(run.Timers) })
 	each("timers.cancelled", func(run Outcome) any { return r.cancelledTree(run) })
 	each("mail", func(run Outcome) any { return lettersTree(run.Letters) })
+	each("feed", func(run Outcome) any { return payloadsTree(run.Entries) })
 	each("tasks", func(run Outcome) any { return tally(run.Tasks) })
 	each("sockets.closed", func(run Outcome) any { return tally(run.Closes) })
 	each("cell.deleted", func(run Outcome) any { return run.DeletesCell })

@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
+	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
@@ -16,7 +17,7 @@ import (
 )
 
 // Catalog is for celldb.NewPool. It has all tables that have a celldb.Feature.
-var Catalog = []celldb.Tables{answerdb.Tables, timerdb.Tables, socketdb.Tables, maildb.OutboxTables, maildb.InboxTables}
+var Catalog = []celldb.Tables{answerdb.Tables, timerdb.Tables, socketdb.Tables, maildb.OutboxTables, maildb.InboxTables, feeddb.Tables}
 
 // FirstTimer returns when that of a cell's file is due, or zero if it has none.
 func FirstTimer(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) (int64, error) {

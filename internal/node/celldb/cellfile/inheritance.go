@@ -6,9 +6,11 @@ import (
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
+	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/feed"
 )
 
 // Inheritance is what a cell's next content must know of its last.
@@ -17,13 +19,16 @@ type Inheritance struct {
 	Mail maildb.Correspondence
 	// Purges has the IDs of those that are to mark the cell.
 	Purges []string
+	// Entries are those that wait for the feed's consumer. ForFeed says that a deleted cell must stay for those that it has already.
+	Entries []feed.Entry
+	ForFeed bool
 	// Mark, unless zero, is that of the file.
 	Mark cellops.Mark
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
 func (b Inheritance) IsEmpty() bool {
-	return len(b.Answers)+len(b.Purges) == 0 && !b.Mail.HasSenders() && b.Restore == 0 && b.Load == nil
+	return len(b.Answers)+len(b.Purges)+len(b.Entries) == 0 && !b.ForFeed && !b.Mail.HasSenders() && b.Restore == 0 && b.Load == nil
 }
 
 // WithInheritance returns a copy of a cell's file, or for no file a remnant, that has the inheritance.
@@ -36,6 +41,9 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 			if err := answerdb.Of(s).AddMark(b.Mark); err != nil {
 				return err
 			}
+		}
+		if err := feeddb.Of(s).Inherit(b.Entries); err != nil {
+			return err
 		}
 		if err := maildb.InboxOf(s).Inherit(b.Mail, p.Calendar.Now()); err != nil {
 			return err

@@ -145,7 +145,7 @@ func (r *runner) poll(n *observe.Node, l *link) {
 			}
 			good, awaited := o.Answered(n, order, asked, &report, err)
 			if failures++; !good {
-				pause = min(o.PollPause(), timing.Repoll.After(failures))
+				pause = min(o.PollPause(n), timing.Repoll.After(failures))
 				return
 			}
 			if order.KnownStatements != nil {
@@ -160,7 +160,7 @@ func (r *runner) poll(n *observe.Node, l *link) {
 			if awaited || l.hurried {
 				r.wake.Ring()
 			}
-			failures, pause, l.hurried = 0, asked+o.PollPause()-o.Now, false
+			failures, pause, l.hurried = 0, asked+o.PollPause(n)-o.Now, false
 		})
 		if r.policy.Confined { // Its code could otherwise have itself asked without a pause.
 			t.sleep(l.ctx, timing.PollHurried, nil)

@@ -18,6 +18,11 @@ func (o *Fleet) LookPause(n *Node, watched int) time.Duration {
 }
 
 // PollPause is the usual time from one question to a node until the next.
-func (o *Fleet) PollPause() time.Duration {
-	return min(max(time.Duration(len(o.Nodes))*timing.PollPerNode, timing.PollFast), timing.PollSlow)
+// While roll calls tell of its faults, a node that has long had its cells is asked less often.
+func (o *Fleet) PollPause(n *Node) time.Duration {
+	perNode := timing.PollPerNode
+	if o.Since(o.Settled) < timing.PollFast && o.Since(n.servingSince) >= timing.Evidence && n.present != 0 && o.pastCanary() && o.onRoll(n) {
+		perNode = timing.PollPerNodeOnRoll
+	}
+	return min(max(time.Duration(len(o.Nodes))*perNode, timing.PollFast), timing.PollSlow)
 }

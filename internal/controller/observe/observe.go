@@ -129,6 +129,8 @@ type Fleet struct {
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
+	// stepBegan is when a handoff last began while no ranges were moving.
+	stepBegan time.Duration
 	news      News
 }
 

@@ -162,6 +162,7 @@ func (o *Fleet) Begin(a action.Action) Order {
 		mover.Involved++
 	}
 	if a.Kind == action.Handoff && o.Moving == 1 {
+		o.stepBegan = o.Now
 		o.foretell()
 	}
 	return order

@@ -202,11 +202,12 @@ func (o *Fleet) raiseBarrier(calm, planned bool) {
 	}
 	clear(o.unheard)
 	o.gathering = cmp.Or(o.gathering, o.Now)
+	callsRoll := planned && o.pastCanary()
 	for _, n := range o.Nodes {
 		if n.Idle() && len(n.serves) == 0 {
 			continue
 		}
-		if planned && o.onRoll(n) {
+		if callsRoll && o.onRoll(n) {
 			o.news.Call = append(o.news.Call, n)
 		} else {
 			o.news.Ask = append(o.news.Ask, n)
@@ -217,9 +218,13 @@ func (o *Fleet) raiseBarrier(calm, planned bool) {
 	}
 }
 
-// Gathering returns how much longer a plan should wait for the reports that follow a step. It
-// could take no step without them, and would hold them up.
+// Gathering returns how much longer a plan should wait for the answers that follow a step. It could take no step without them, and would hold them up.
+// Once a rollout's steps follow each other at once, a plan also waits for the step itself. So one plan deals with all the starts and exits of a step.
 func (o *Fleet) Gathering() time.Duration {
+	narrow := !o.Record.Spec.Rollout.Widens && o.Record.Newest().RollbackTo == 0 // Wide steps are few, and wait for their starts.
+	if left := o.stepBegan + timing.BusyTick - o.Now; left > 0 && o.Moving > 0 && narrow && o.pastCanary() {
+		return left
+	}
 	if len(o.unheard) == 0 || o.gathering == 0 {
 		return 0
 	}

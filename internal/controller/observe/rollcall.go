@@ -21,14 +21,19 @@ func isCalm(a rollcall.Answer) bool {
 	return !a.Troubled && a.LogLag < timing.Lag && a.LeaseLag < timing.LeaseLag
 }
 
-// onRoll reports whether a roll call is likely to say enough of a node.
-func (o *Fleet) onRoll(n *Node) bool {
-	// The canary's gate and the balancer also read nodes' traffic, which only reports have.
+// pastCanary reports whether a rollout is under way that has passed its canary. Only then is the roll called:
+// the canary's gate and the balancer also read nodes' traffic, which only reports have.
+func (o *Fleet) pastCanary() bool {
 	rollout := &o.Record.Progress.Rollout
 	// Safeguard: full reports until the canary has passed.
-	if rollout.Passed == 0 || rollout.Release != o.Record.Newest().Number || o.Done() {
+	if rollout.Passed == 0 {
 		return false
 	}
+	return rollout.Release == o.Record.Newest().Number && !o.Done()
+}
+
+// onRoll reports whether a roll call is likely to say enough of a node.
+func (o *Fleet) onRoll(n *Node) bool {
 	if o.Confined || n.Host == "" || !n.Said().IsCurrent() || !n.Serving() || !n.Current() {
 		return false
 	}

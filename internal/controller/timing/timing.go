@@ -151,6 +151,8 @@ const (
 const (
 	// Nodes are asked between PollFast and PollSlow apart, by PollPerNode, which bounds a large fleet's cost.
 	PollFast, PollSlow, PollPerNode = 250 * ms, time.Second, 1500 * time.Microsecond
+	// PollPerNodeOnRoll takes the place of PollPerNode between the steps of a rollout, for the nodes that answer its roll calls.
+	PollPerNodeOnRoll = 5 * ms
 	// Round is how long plans give way to the reports that follow a step.
 	Round = 20 * ms
 	// PollHurried is the pause between reports that a step waits for.

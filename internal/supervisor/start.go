@@ -21,6 +21,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/atomicfile"
 	"sluice.dev/sluice/internal/base/proc"
+	"sluice.dev/sluice/internal/base/resend"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/supervisor/guests"
@@ -126,6 +127,7 @@ func (s *Supervisor) listen() (*net.TCPListener, error) {
 		s.nextPort++
 		var listener *net.TCPListener
 		if listener, err = net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(ports.Bind), Port: ports.First + (s.nextPort-1)%count}); err == nil {
+			resend.After(resend.Soon, listener) // The leader connects before the node serves.
 			return listener, nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/base/proc"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
@@ -45,7 +46,8 @@ func (s *Supervisor) watchVitals() {
 }
 
 // pulse waits neither for the disk nor for the supervisor's lock.
-func (s *Supervisor) pulse(context.Context, struct{}) (v host.Vitals, _ error) {
+func (s *Supervisor) pulse(ctx context.Context, _ struct{}) (v host.Vitals, _ error) {
+	rpc.ShowLoss(ctx)
 	s.vitals.add(func(sums *host.Vitals) { v = *sums })
 	v.Uptime, v.Cores, v.DiskWait = time.Since(s.vitals.began), runtime.GOMAXPROCS(0), s.device.waited()
 	if err := s.DiskFault(); err != nil {

@@ -8,11 +8,13 @@ package direct
 import (
 	"context"
 	"net"
+
+	"sluice.dev/sluice/internal/base/resend"
 )
 
-// Dial is a net.Dialer's DialContext, for a direct connection.
+// Dial is resend.Dial, for a direct connection.
 func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{}).DialContext(ctx, network, addr)
+	conn, err := resend.Dial(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

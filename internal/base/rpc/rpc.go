@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -39,10 +40,12 @@ type Client struct {
 }
 
 // NewClient returns a client that keeps its connections open.
-func NewClient(c Credentials) *Client {
+func NewClient(c Credentials) *Client { return newClient(c, direct.Dial) }
+
+func newClient(c Credentials, dial func(ctx context.Context, network, addr string) (net.Conn, error)) *Client {
 	return &Client{credentials: c, answerBytes: maxMessageBytes, http: &http.Client{
 		Transport: &http.Transport{
-			DialContext:            direct.Dial,
+			DialContext:            dial,
 			TLSClientConfig:        ClientTLS(c.Pin),
 			TLSHandshakeTimeout:    10 * time.Second,
 			MaxIdleConnsPerHost:    256,

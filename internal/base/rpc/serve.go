@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/direct"
+	"sluice.dev/sluice/internal/base/resend"
 )
 
 const protocolHeader = "Sluice-Protocol"
@@ -58,12 +59,14 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 	if err != nil {
 		return err
 	}
+	resend.After(resend.Soon, listener)
 	listener = direct.Listener(listener)
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
 	server := &http.Server{
 		ReadHeaderTimeout: time.Minute,
+		ConnContext:       withConn,
 		ErrorLog:          log.New(serverLog{}, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// A browser or a scraper states no version.

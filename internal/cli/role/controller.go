@@ -73,7 +73,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	}
 	peers := rpc.NewClient(p.cluster.Credentials(cluster.Peers))
 	// Pulses have connections of their own, so that none waits for a handshake.
-	pulses := rpc.NewClient(p.cluster.Credentials(cluster.Peers))
+	pulses := rpc.NewTimingClient(p.cluster.Credentials(cluster.Peers))
 	nodeClient := func(fleetID string, confined bool) *rpc.Client {
 		client := rpc.NewClient(p.cluster.Credentials(cluster.Nodes(fleetID)))
 		if confined {

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package resend
+
+import (
+	"syscall"
+	"time"
+)
+
+func setWait(syscall.RawConn, time.Duration) {}

@@ -171,10 +171,12 @@ func (h *hostTable) readRoster() error {
 		}
 		if i, found := slices.BinarySearchFunc(h.sorted, member.Name, func(m *machine, name string) int { return cmp.Compare(m.Name, name) }); !found {
 			h.byName[member.Name], h.sorted = m, slices.Insert(h.sorted, i, m)
-		} else if m.Member == member {
-			continue
 		} else if m.Addr != member.Addr {
 			h.term.events.add(fleet.Event{Kind: "host", Host: m.Name, Message: fmt.Sprintf("the supervisor at %s has taken the name %s from the one at %s", member.Addr, m.Name, m.Addr)})
+		} else if m.Member == member || m.reachable(h.term.now()) {
+			// A supervisor that has restarted may answer before its new record is read. To begin again would end the orders that it has.
+			m.Member = member
+			continue
 		}
 		m.stop()
 		ctx, stop := context.WithCancel(h.term.ctx)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -47,5 +48,26 @@ func TestANewLeaderDrainsAHostThatItHasNotHeardFrom(t *testing.T) {
 			hosts, err := b.leader().Hosts()
 			return err == nil && hosts[0].Nodes == 0
 		})
+	})
+}
+
+// After a restart the leader reaches a supervisor at its old address, and only then reads its new record.
+func TestAHostsNewRecordEndsNoStartThere(t *testing.T) {
+	quietScenario(t, 3, func(b *testbed) {
+		b.serveMany(3, "watch: 0s")
+		lost := b.holders()[0]
+		home := lost.on
+		home.edit(func() { home.programs, b.pace.fetch = nil, 1300*time.Millisecond })
+		lost.kill()
+		b.Run(50 * time.Millisecond)
+		if err := cluster.Announce(context.Background(), b.root(), cluster.HostsPrefix, cluster.Member{Name: home.Name, Addr: home.Name, Host: home.Name, PID: 2}); err != nil {
+			t.Fatal(err)
+		}
+		b.Run(3 * time.Second)
+		var starts int
+		b.set(func() { starts = b.sent["start"] })
+		if atHome := slices.ContainsFunc(b.holders(), func(n *node) bool { return n.on == home }); !atHome || starts != 4 {
+			t.Errorf("the replacement took %d starts, and that it is on %s is %t", starts-3, home.Name, atHome)
+		}
 	})
 }

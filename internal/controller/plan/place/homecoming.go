@@ -34,11 +34,9 @@ func homecoming(f *diagnose.Fleet) (until time.Duration) {
 	return until
 }
 
-// outlasted reports whether a node has been up since before its host came back. A host arrives once more when the leader
-// reads its new record, and by then its first replacements are running.
+// outlasted reports whether a node has been up since before its host came back.
 func outlasted(f *diagnose.Fleet, n *node) bool {
-	replacement := n.For != "" && !n.Planned && f.Since(n.Born) < timing.MostCrowding
-	return n.Answers && !n.Gone() && !replacement && n.Said().Uptime > f.Since(n.On.Arrived)
+	return n.Answers && !n.Gone() && n.Said().Uptime > f.Since(n.On.Arrived)
 }
 
 // hostIsAway reports whether a node's files may be on a silent host. A node that no host has listed may be on any that this leader has yet to hear.

@@ -10,6 +10,7 @@ func init() {
 		{removal{"a host's own load does not make it slow", "r.loaded()", "false"}, judge + "TestASoundHostIsNotNamed"},
 		{removal{"one pause does not make a host slow", ">= shortEnough ||", ">= 3 ||"}, judge + "TestOnePauseIsNoSymptom"},
 		{removal{"a host is slow only if it is so far more often than its peers", "3*", "0*"}, judge + "TestNoHostIsNamedWhereAllAreLateNowAndThen"},
+		{removal{"one burst of other work does not make a host slow", ">= starvedEnough", ">= 2"}, judge + "TestAHostIsNamedAtTheSecondBurstOfOtherWork"},
 		{removal{"probation that grows", "After(r.spells)", "After(1)"}, judge + "TestProbationGrowsEachTime"},
 		{removal{"two hosts that stay", "< leastLeft", "< 1"}, judge + "TestEmptyingDoesNoHarm"},
 		{removal{"no emptying while many hosts look slow", "manyParts, 1)", "manyParts, 99)"}, judge + "TestEmptyingDoesNoHarm"},

@@ -151,7 +151,7 @@ func (r *record) worstSymptom(peers [symptomCount][]int) (worst *symptom) {
 		// Safeguard: a host is slow only if it is so far more often than its peers.
 		unusual := i == diskFails || shown >= 3*medianOfOthers(peers[i], shown)+shortEnough
 		switch {
-		case !r.stoodOut[i].persists() || !unusual:
+		case (!r.stoodOut[i].persists() || !unusual) && (i != coresTaken || !r.starved()):
 		case r.Named() && s == r.symptom: // Even a mild one, since a host that has been emptied has no users to be harmed.
 			return s
 		case worst == nil && (!s.mild || r.reading.Harm.Share > 0):
@@ -159,6 +159,14 @@ func (r *record) worstSymptom(peers [symptomCount][]int) (worst *symptom) {
 		}
 	}
 	return worst
+}
+
+// starved reports whether other work has taken the host's cores while its users suffered, in a few rounds, and has lately come back.
+// Both the cause and the harm are measured, so that needs fewer rounds than lateness, which may be chance.
+func (r *record) starved() bool {
+	taken := r.stoodOut[coresTaken]
+	// Safeguard: one burst of other work does not make a host slow.
+	return (taken&r.harmed).inLast(longRun) >= starvedEnough && taken.inLast(shortRun) > 0
 }
 
 // sentence names a host that has a symptom, and otherwise lets its probation run.

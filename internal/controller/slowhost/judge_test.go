@@ -98,6 +98,26 @@ func TestAFaultThatComesAndGoesNamesAHostOnce(t *testing.T) {
 	}
 }
 
+func TestAStarvedHostIsNamedWhateverItsPeersHaveBeen(t *testing.T) {
+	c := cluster{hosts: 4}
+	c.run(2, hogged, hogged, hogged, hogged)
+	c.run(6)
+	c.run(3, both(hogged, harmed))
+	c.expect(t, "after three seconds", "h0", "h0")
+	if c.run(1, hogged); !c.Of("h0").Ailing() {
+		t.Errorf("once it has no users, the verdict is %+v", c.Of("h0"))
+	}
+}
+
+func TestAHostIsNamedAtTheSecondBurstOfOtherWork(t *testing.T) {
+	c := cluster{hosts: 4}
+	for _, named := range []string{"", "h0"} {
+		c.run(2, both(hogged, harmed))
+		c.run(HarmRounds, harmed)
+		c.expect(t, "after a burst", named, named)
+	}
+}
+
 func TestASoundHostIsNotNamed(t *testing.T) {
 	for name, faults := range map[string][]fault{
 		"with a hot cell":                          {harmed},

@@ -146,6 +146,7 @@ const (
 	shortRun, shortEnough = 5, 4
 	// A fault that comes and goes needs longer to show.
 	longRun, longEnough = 30, 10
+	starvedEnough       = 3
 )
 
 // PulsePatience is how long a pulse is waited for.

@@ -292,6 +292,7 @@ func TestWarmCopiesGoWithTheirSettingAndWithTheirFleet(t *testing.T) {
 		none := func() bool { return len(w.copiedFleets()) == 0 }
 		w.apply(settings + "noWarmCopies: true")
 		w.await("deletion of the copies", 3*timing.CopiesRound, none)
+		w.Run(2 * time.Millisecond) // The last host's answer may be on its way.
 		if s := w.status("notes"); s.WarmCopies != nil {
 			t.Errorf("the status has %+v", s.WarmCopies)
 		}

@@ -29,27 +29,28 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	leaderGauge    = gauge("controller_leader", "Whether this controller leads.")
-	storeGauge     = gauge("controller_store_answers", "Whether the store answers the leader.")
-	reachableGauge = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
-	slowGauge      = gauge("host_slow", "Whether the host is far worse than its peers, or on probation for that.", "host", "cause")
-	waitGauge      = gauge("host_wait_p99_seconds", "A bound on how long 99% of the last seconds' requests to the host's nodes took at the gateways.", "host")
-	cutOffGauge    = gauge("controller_gateway_cut_off", "Whether the gateway reaches no node while others do.", "gateway")
-	previewsGauge  = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
-	phaseGauge     = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
-	releaseGauge   = gauge("fleet_release", "The newest release.", "fleet")
-	badGauge       = gauge("fleet_release_bad", "Whether the newest release was judged bad.", "fleet")
-	heldGauge      = gauge("fleet_timers_held", "Whether timers and mail of the fleet wait for a restore, from its history or from a backup.", "fleet")
-	movedGauge     = gauge("fleet_moved_ratio", "The share of the key space that is on the newest release.", "fleet")
-	sizeGauge      = gauge("fleet_size", "The nodes that the fleet is meant to have.", "fleet")
-	unplacedGauge  = gauge("fleet_unplaced_nodes", "Nodes that the fleet needs and no host can take.", "fleet")
-	zoneRiskGauge  = gauge("fleet_zone_risk_nodes", "Nodes that no host could take if the worst zone were lost.", "fleet")
-	coveredGauge   = gauge("fleet_warm_copies_ratio", "The share of the key space that has an up-to-date copy on another host.", "fleet")
-	nodesGauge     = gauge("fleet_nodes", "Nodes that serve cells.", "fleet", "release")
-	unrelayedGauge = gauge("fleet_nodes_without_relay", "Nodes that save alone, at a higher cost, since they can use no relay.", "fleet")
-	cellsGauge     = gauge("fleet_cells", "Cells that nodes hold.", "fleet", "release")
-	troubleGauge   = gauge("fleet_store_trouble", "Whether most of the fleet's hosts and the leader see that trouble with the store.", "fleet", "trouble")
-	blockedGauge   = gauge("fleet_gate_blocked", "Whether the gate's condition is unmet.", "fleet", "condition")
+	leaderGauge      = gauge("controller_leader", "Whether this controller leads.")
+	storeGauge       = gauge("controller_store_answers", "Whether the store answers the leader.")
+	reachableGauge   = gauge("host_reachable", "Whether the host's supervisor answers.", "host")
+	slowGauge        = gauge("host_slow", "Whether the host is far worse than its peers, or on probation for that.", "host", "cause")
+	waitGauge        = gauge("host_wait_p99_seconds", "A bound on how long 99% of the last seconds' requests to the host's nodes took at the gateways.", "host")
+	cutOffGauge      = gauge("controller_gateway_cut_off", "Whether the gateway reaches no node while others do.", "gateway")
+	slowGatewayGauge = gauge("controller_gateway_slow", "Whether the gateway answers far later than hosts and other gateways.", "gateway")
+	previewsGauge    = gauge("fleet_previews", "Previews of the fleet.", "fleet", "state")
+	phaseGauge       = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
+	releaseGauge     = gauge("fleet_release", "The newest release.", "fleet")
+	badGauge         = gauge("fleet_release_bad", "Whether the newest release was judged bad.", "fleet")
+	heldGauge        = gauge("fleet_timers_held", "Whether timers and mail of the fleet wait for a restore, from its history or from a backup.", "fleet")
+	movedGauge       = gauge("fleet_moved_ratio", "The share of the key space that is on the newest release.", "fleet")
+	sizeGauge        = gauge("fleet_size", "The nodes that the fleet is meant to have.", "fleet")
+	unplacedGauge    = gauge("fleet_unplaced_nodes", "Nodes that the fleet needs and no host can take.", "fleet")
+	zoneRiskGauge    = gauge("fleet_zone_risk_nodes", "Nodes that no host could take if the worst zone were lost.", "fleet")
+	coveredGauge     = gauge("fleet_warm_copies_ratio", "The share of the key space that has an up-to-date copy on another host.", "fleet")
+	nodesGauge       = gauge("fleet_nodes", "Nodes that serve cells.", "fleet", "release")
+	unrelayedGauge   = gauge("fleet_nodes_without_relay", "Nodes that save alone, at a higher cost, since they can use no relay.", "fleet")
+	cellsGauge       = gauge("fleet_cells", "Cells that nodes hold.", "fleet", "release")
+	troubleGauge     = gauge("fleet_store_trouble", "Whether most of the fleet's hosts and the leader see that trouble with the store.", "fleet", "trouble")
+	blockedGauge     = gauge("fleet_gate_blocked", "Whether the gate's condition is unmet.", "fleet", "condition")
 )
 
 // Describe implements prometheus.Collector. The metrics depend on which fleets exist, so it names none.
@@ -83,7 +84,9 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 	for _, gateway := range cutOff {
 		gateways[gateway] = nil
 	}
+	slow := t.gateways.slow()
 	for gateway := range gateways {
+		flag(slowGatewayGauge, slow[gateway] != "", gateway)
 		flag(cutOffGauge, slices.Contains(cutOff, gateway), gateway)
 	}
 	for name, waits := range t.hosts.recentWaits() {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -11,7 +12,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
-// pulses times one host. The host table's mutex guards it.
+// pulses times one host or gateway. Its table's mutex guards it.
 type pulses struct {
 	// round has the pulses that were answered since the last round.
 	round slowhost.Reading
@@ -41,21 +42,19 @@ func (p *pulses) endRound(now time.Duration) slowhost.Reading {
 	return r
 }
 
-// takePulses times a host until ctx ends. The first answer after a silence is not timed, since it has waited for the host's return and for a new connection.
-func (h *hostTable) takePulses(ctx context.Context, m *machine, addr string) {
-	t := h.term
+// take times the process at addr until ctx ends. The first answer after a silence is not timed, since it has waited for the host's return and for a new connection.
+func (p *pulses) take(ctx context.Context, t *term, guard *sync.Mutex, addr string) {
 	var overslept time.Duration
 	for answers := false; ctx.Err() == nil; {
-		h.mu.Lock()
-		m.pulses.round.Overslept = max(m.pulses.round.Overslept, overslept)
-		if m.pulses.sent = 0; answers {
-			m.pulses.sent = t.now()
+		guard.Lock()
+		p.round.Overslept = max(p.round.Overslept, overslept)
+		if p.sent = 0; answers {
+			p.sent = t.now()
 		}
-		h.mu.Unlock()
+		guard.Unlock()
 		vitals, took, err := t.config.timePulse(ctx, addr)
 
-		h.mu.Lock()
-		p := &m.pulses
+		guard.Lock()
 		switch p.sent = 0; {
 		case err != nil:
 		case answers:
@@ -65,7 +64,7 @@ func (h *hostTable) takePulses(ctx context.Context, m *machine, addr string) {
 			p.vitals, p.counted = vitals, vitals
 		}
 		rest := p.rest
-		h.mu.Unlock()
+		guard.Unlock()
 		if answers = err == nil; !answers || rest == 0 {
 			rest = timing.Pulse
 		}

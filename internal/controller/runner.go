@@ -159,7 +159,7 @@ func (r *runner) pass() time.Duration {
 	r.strays.survey(o)
 	reach := t.routes.Reach()
 	o.HeardGateways(reach.Unreached, reach.Silent)
-	o.Gateways.By, o.Gateways.CutOff = reach.By, reach.CutOff
+	o.Gateways.By, o.Gateways.CutOff, o.Gateways.Slow = reach.By, reach.CutOff, t.gateways.slow()
 	o.Introduced(t.routes.Introduce(r.id, o.Newcomers()))
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)

@@ -18,7 +18,8 @@ func (t *term) judgeHosts() {
 	for round := 0; t.sleep(t.ctx, slowhost.Round, nil); round++ {
 		waits[round%len(waits)] = t.routes.TakeWaits()
 		t.extendCharts(waits[round%len(waits)])
-		for _, e := range t.hosts.judgeRound(t.harms(waits[:])) {
+		readings, events := t.hosts.judgeRound(t.harms(waits[:]))
+		for _, e := range append(events, t.gateways.judgeRound(readings)...) {
 			t.events.add(e)
 		}
 	}
@@ -61,12 +62,12 @@ func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidenc
 	return sums
 }
 
-// judgeRound returns an event for each verdict that has changed.
-func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (events []fleet.Event) {
+// judgeRound returns the hosts' readings, and an event for each verdict that has changed.
+func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (readings []slowhost.Reading, events []fleet.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, before := h.term.now(), h.judge
-	readings := make([]slowhost.Reading, len(h.sorted))
+	readings = make([]slowhost.Reading, len(h.sorted))
 	for i, m := range h.sorted {
 		readings[i] = m.pulses.endRound(now)
 		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
@@ -82,7 +83,7 @@ func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (events []fleet.E
 			events = append(events, fleet.Event{Kind: "slow", Host: m.Name, Message: m.Name + " " + news})
 		}
 	}
-	return events
+	return readings, events
 }
 
 func verdictNews(was, is slowhost.Verdict) string {

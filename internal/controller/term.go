@@ -34,9 +34,10 @@ type term struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 
-	routes *routes.Publisher
-	mux    *http.ServeMux
-	hosts  *hostTable
+	routes   *routes.Publisher
+	mux      *http.ServeMux
+	hosts    *hostTable
+	gateways *gatewayTable
 	// events are those of no fleet.
 	events *journal
 	roles  []*role
@@ -63,11 +64,8 @@ func newTerm(ctx context.Context, c *Controller, won *leader.Term) *term {
 	t.ctx, t.end = context.WithCancelCause(rpc.WithLeaderEpoch(ctx, won.Epoch))
 	t.hosts, t.events = newHostTable(t), newJournal(t.ctx, t, "", clusterEvents)
 	t.controllers = newRole("controller", t.store, cluster.ControllersPrefix)
-	t.roles = []*role{
-		newRole("store", t.store, cluster.StoresPrefix),
-		t.controllers,
-		newRole("gateway", t.store, cluster.GatewaysPrefix),
-	}
+	t.gateways = &gatewayTable{term: t, role: newRole("gateway", t.store, cluster.GatewaysPrefix), timed: map[string]*timedGateway{}}
+	t.roles = []*role{newRole("store", t.store, cluster.StoresPrefix), t.controllers, t.gateways.role}
 	t.routes.Mount(t.mux, c.Wake)
 	return t
 }
@@ -171,6 +169,7 @@ func (t *term) begin() error {
 	}
 	t.spawn(t.hosts.followRoster)
 	t.spawn(t.judgeHosts)
+	t.spawn(t.gateways.follow)
 	t.spawn(t.followCutOffGateways)
 	t.spawn(t.resumeSweeps)
 	t.spawn(t.expireTrail)

@@ -109,7 +109,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 	if load := d.Record.Loading; load != nil {
 		lesser = slices.Insert(lesser, 0, "timers and mail wait for the restore of backup "+load.Backup)
 	}
-	problems := slices.Concat(damage, d.slowHosts(), outages, d.appProblems(), lesser)
+	problems := slices.Concat(damage, d.slowHosts(), d.slowGateways(), outages, d.appProblems(), lesser)
 	if more := len(problems) - mostProblems; more > 0 {
 		problems = append(problems[:mostProblems], fmt.Sprintf("and %d more", more))
 	}

@@ -2,6 +2,7 @@ package diagnose
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -58,4 +59,11 @@ func (d *Fleet) otherSlowness() (notes []string) {
 // LeftBehind reports whether a node has only to end, on a slow host that is being emptied. Nothing waits for it.
 func (n *Node) LeftBehind() bool {
 	return n.On.Slow.Vacate && !n.Holds() && (n.Retiring != 0 || n.Gone())
+}
+
+func (d *Fleet) slowGateways() (problems []string) {
+	for _, name := range slices.Sorted(maps.Keys(d.Gateways.Slow)) {
+		problems = append(problems, fmt.Sprintf("gateway %s is slow: %s", name, d.Gateways.Slow[name]))
+	}
+	return problems
 }

@@ -15,6 +15,8 @@ type Gateways struct {
 	// By and CutOff are as in routes.Reach.
 	By     map[string]string
 	CutOff []string
+	// Slow has the sign of each gateway that is far slower than its peers, by its name.
+	Slow map[string]string
 	// Silent is for how long no gateway has been heard, and Away when that was last long enough to keep requests back.
 	Silent, Away time.Duration
 	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.

@@ -8,6 +8,7 @@
 //	judge.go    Which hosts are named as slow, and for how long do they stay on probation?
 //	vacate.go   Which of those may be emptied without doing harm?
 //	leader.go   Is it the leader that is slow?
+//	gateway.go  Which gateways are slow?
 //
 // Users' waits alone never name a host, since one hot cell or slow handler would explain them too.
 // Nothing is stored, so a new leader judges afresh.

@@ -1,0 +1,36 @@
+package slowhost
+
+import (
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/host"
+)
+
+func TestALoneGatewayIsComparedWithTheHosts(t *testing.T) {
+	sound := func(*Reading) {}
+	reading := func(name string, f fault) Reading {
+		r := Reading{Name: name, Least: ms, Worst: 2 * ms, Vitals: host.Vitals{Uptime: Round, Sampled: Round, Cores: 8}}
+		f(&r)
+		return r
+	}
+	for name, c := range map[string]struct {
+		gateway, hosts fault
+		want           string
+	}{
+		"that loses packets": {lossy, sound, "answers take up to 204ms"},
+		"that is far away":   {delayed, sound, ""},
+		"that is silent":     {silent, sound, ""},
+		"under its own load": {both(lossy, loaded), sound, ""},
+		"with a slow leader": {lossy, lossy, ""},
+		"beside a sick host": {sound, failing, ""},
+	} {
+		var j GatewayJudge
+		for round := range shortRun {
+			j = j.Next(time.Duration(round+1)*Round, []Reading{reading("a", c.gateway)}, []Reading{reading("a", c.hosts), reading("b", c.hosts)})
+		}
+		if j.Slow["a"] != c.want {
+			t.Errorf("a gateway %s has the sign %q, want %q", name, j.Slow["a"], c.want)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"syscall"
+	"time"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/base/threads"
+	"sluice.dev/sluice/internal/protocol/host"
+)
+
+// AnswerPulses lets the leader time the gateway as it does a host. The answer tells only of the gateway's own load.
+func AnswerPulses(mux *http.ServeMux) {
+	began := time.Now()
+	rpc.Handle(mux, host.PulsePath, func(ctx context.Context, _ struct{}) (host.Vitals, error) {
+		rpc.ShowLoss(ctx)
+		var usage syscall.Rusage
+		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		up := time.Since(began)
+		return host.Vitals{Uptime: up, Sampled: up, Own: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), Cores: threads.Cores()}, err
+	})
+}

@@ -56,6 +56,9 @@ type Fleet struct {
 	store       bucket.Bucket
 	config      launch.Config
 	client      *rpc.Client
+	// feedURL is where entries go. Unless the fleet file says otherwise, that is consumer.
+	feedURL  string
+	consumer *consumer
 
 	mu       sync.Mutex
 	current  *process
@@ -100,9 +103,11 @@ func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 	f := &Fleet{
 		releases: 1,
 		store:    bucket.Within(whole, cluster.DataPrefix(name)),
-		config:   launch.Config{Fleet: name, Dir: dir, Credentials: settings.Credentials(cluster.Nodes(name)), Limits: file.Limits.Launch(), FixedTimes: true},
+		config:   launch.Config{Fleet: name, Dir: dir, Credentials: settings.Credentials(cluster.Nodes(name)), Limits: file.Limits.Launch(), FixedTimes: true, FeedSecret: FeedSecret},
 	}
 	f.client = rpc.NewClient(f.config.Credentials)
+	f.consumer = startConsumer()
+	f.feedURL = cmp.Or(file.Feed.IfLocal().URL, f.consumer.URL)
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
@@ -172,7 +177,9 @@ func (f *Fleet) startNode(app sluice.App, release int) (*process, error) {
 	f.started++
 	config.Node = lease.Node{Name: fmt.Sprint("node-", f.started), Addr: listener.Addr().String(), Release: release}
 	kill := f.spawn(func(ctx context.Context) error { return node.Serve(ctx, goapp.App(app), config, f.store, listener) })
-	return &process{control.Dial(f.client, config.Node.Addr), config.Node, app, kill}, nil
+	p := &process{control.Dial(f.client, config.Node.Addr), config.Node, app, kill}
+	_, err = p.Report(f.ctx, control.ReportOrder{Order: p.order(), FeedURL: &f.feedURL})
+	return p, err
 }
 
 // spawn runs a part of the fleet until stop is called, or the fleet is closed.
@@ -270,5 +277,6 @@ func (f *Fleet) Close() {
 	f.cancel()
 	f.running.Wait()
 	f.client.Close()
+	f.consumer.Close()
 	os.RemoveAll(f.config.Dir)
 }

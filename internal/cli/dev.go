@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 func devCommand(g *globals) *cobra.Command {
 	o := dev.Options{Log: os.Stderr}
+	var feedURL string
 	cmd := &cobra.Command{
 		Use: "dev [DIR]", Short: "Run a cluster and the app in DIR, and deploy it again on each save", Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -44,13 +46,18 @@ func devCommand(g *globals) *cobra.Command {
 					_, _ = io.Copy(io.Discard, cmd.InOrStdin())
 				}()
 			}
-			o.ReadFleetFile = func() (fleet.File, error) { return readDevFleetFile(cmd, o.App) }
+			o.ReadFleetFile = func() (fleet.File, error) {
+				file, err := readDevFleetFile(cmd, o.App)
+				file.Feed.URL = cmp.Or(feedURL, file.Feed.IfLocal().URL)
+				return file, err
+			}
 			o.Live = func(f dev.Fleet) error { return announceDev(ctx, cmd, g, f, o.Once) }
 			return dev.Run(ctx, o)
 		},
 	}
 	cmd.Flags().StringVar(&o.Listen, "listen", "127.0.0.1:8080", "the gateway's `address`; port 0 picks a free one")
 	cmd.Flags().BoolVar(&o.Once, "test", false, "for tests: deploy once, on a free port and with temporary data, and stop when standard input ends")
+	cmd.Flags().StringVar(&feedURL, "feed", "", "the `URL` that takes the feed; by default the fleet file's, if that is on this machine")
 	cmd.MarkFlagsMutuallyExclusive("listen", "test")
 	return cmd
 }

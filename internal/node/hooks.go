@@ -24,6 +24,7 @@ func (h liveHooks) Committed(c *kernel.Call, proof engine.Proof) {
 	n.Shrinker.Committed(c)
 	n.Sockets.Committed(c)
 	n.Mail.Committed(c)
+	n.Outflow.Committed(c)
 	n.Inquirer.Committed(c)
 	n.Purger.Committed(c)
 	n.Tasks.Committed(c, proof)

@@ -40,6 +40,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	put(counter, "questions_total", "Questions from the node's cells that were answered.", float64(n.Questions.Answered.Load()))
 	put(counter, "questions_unanswered_total", "Questions from the node's cells that had no answer.", float64(n.Questions.Unanswered.Load()))
 	put(counter, "spans_dropped_total", "Spans that the node's supervisor did not take in time.", float64(n.Kernel.Spans.Dropped()))
+	put(counter, "feed_entries_total", "Entries that the feed's consumer has taken, or that were dropped for lack of one.", float64(n.Outflow.Taken.Load()))
+	put(counter, "feed_failures_total", "POSTs to the feed's consumer that failed, and will be made again.", float64(n.Outflow.Failed.Load()))
 	put(gauge, "handlers", "Handlers that are running.", float64(handlers))
 	put(gauge, "stuck_handlers", "Handlers that have been running for over two seconds.", float64(traffic.Stuck))
 	put(gauge, "tasks", "Tasks that are running.", float64(n.Kernel.Stats.Tasks()))

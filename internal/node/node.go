@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/mail"
 	"sluice.dev/sluice/internal/node/migrator"
 	"sluice.dev/sluice/internal/node/operator"
+	"sluice.dev/sluice/internal/node/outflow"
 	"sluice.dev/sluice/internal/node/purging"
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/rehearsal"
@@ -55,6 +56,7 @@ type Node struct {
 	Sender    *delivery.Sender
 	Sockets   *sockets.Server
 	Mail      *mail.Service
+	Outflow   *outflow.Sender
 	Inquirer  *mail.Inquirer
 	Tasks     *tasks.Runner
 	Admission *admission.Server
@@ -118,6 +120,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Sender = delivery.NewSender(k, n.serveOwn)
 	n.Sockets = sockets.NewServer(k, n.Features.Hubs, sampler)
 	n.Mail = mail.NewService(k, n.Features.Post, n.Sender, n.Holds, sampler)
+	n.Outflow = outflow.Start(k)
 	n.Inquirer = mail.NewInquirer(k)
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, sampler, n.Timers.FireOne)
 	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Questions: n.Questions, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}

@@ -52,6 +52,11 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	if order.Restores != nil {
 		n.Holds.Restores.Hear(*order.Restores)
 	}
+	if order.FeedURL != nil {
+		n.Outflow.Consumer.SetURL(*order.FeedURL)
+		n.Features.Overwriter.HasConsumer.Store(*order.FeedURL != "")
+	}
+	report.Feed = n.Outflow.Report()
 	n.Timers.RetryFailed(order.RetryFailedFor)
 	hanging := n.Kernel.Hanging()
 	if order.WithEvidence {

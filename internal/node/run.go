@@ -27,6 +27,7 @@ import (
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/broker"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/feed"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/routes"
@@ -56,6 +57,7 @@ func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	if launch.Sealed() {
 		return sealed.Serve(context.Background(), runtime, config, listener)
 	}
+	config.FeedSecret = os.Getenv(feed.SecretName)
 	blackbox.TraceCrashes(config.Dir)
 	var removeTempDir func()
 	config.TempDir, removeTempDir = formfiles.OwnTempDir(config.Dir)
@@ -106,6 +108,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	n.Admission.StoreAway = e.StoreStaysAway
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
 	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
+	n.Outflow.Consumer.Fleet, n.Outflow.Consumer.Secret = config.Fleet, config.FeedSecret
 	if !config.Confined {
 		view := routes.OfOwnFleet(n.life, data, config.Depth)
 		n.routes = view

@@ -57,6 +57,11 @@ export interface Cell extends Context {
   cancelTimer(name: string): void;
   /** Has `onMail` called in another cell: once, and after all that this cell has sent there before. */
   mail(to: string, payload: Payload): void;
+  /**
+   * Adds an entry to the fleet's feed. It leaves once the transaction is saved, and arrives at least once, after all that this cell has emitted before.
+   * It throws `feed-full` while too many wait. A handler that fails then loses nothing. If it goes on, the consumer gets a `gap`.
+   */
+  emit(payload: Payload): void;
 
   /**
    * Runs one of the app's `tasks` once the transaction is saved, while the cell serves other requests. The task runs in another

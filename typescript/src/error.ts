@@ -6,12 +6,23 @@
  * - `mail-waiting`: the cell cannot be deleted until its mail has been delivered.
  * - `no-cell`: the cell that was asked does not exist.
  * - `no-on-ask`: the release of the cell that was asked has no `onAsk`.
+ * - `feed-full`: the cell has too many entries that the feed's consumer has yet to take.
  * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
  * - `ended`: the handler has returned, or the node has undone it.
  * - `failed`: anything else. The message says what.
  */
 export type ErrorCode =
-  "constraint" | "read-only" | "no-socket" | "not-websocket" | "mail-waiting" | "no-cell" | "no-on-ask" | "task-lost" | "ended" | "failed";
+  | "constraint"
+  | "read-only"
+  | "no-socket"
+  | "not-websocket"
+  | "mail-waiting"
+  | "no-cell"
+  | "no-on-ask"
+  | "feed-full"
+  | "task-lost"
+  | "ended"
+  | "failed";
 
 /** What the node has refused, or what a task has failed with. */
 export class SluiceError extends Error {

@@ -28,6 +28,8 @@ func readEffect(f *wire.Frame) (e app.Effect, _ error) {
 		e = app.Effect{Op: app.CancelTimer, Name: f.Text()}
 	case "mail":
 		e = app.Effect{Op: app.Mail, Name: f.Text(), Data: f.Bytes()}
+	case "emit":
+		e = app.Effect{Op: app.Emit, Data: f.Bytes()}
 	case "delete":
 		e.Op = app.Delete
 	case "purge":

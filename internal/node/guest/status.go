@@ -28,6 +28,7 @@ var codes = []struct {
 	{app.ErrMailWaiting, "mail-waiting"},
 	{app.ErrNoCell, "no-cell"},
 	{app.ErrNoOnAsk, "no-on-ask"},
+	{app.ErrFeedFull, "feed-full"},
 	{app.ErrTaskLost, "task-lost"},
 	{sqlite3.CONSTRAINT, "constraint"},
 }

@@ -34,6 +34,8 @@ type Report struct {
 	Migrations Migrations   `json:"migrations,omitzero"`
 	// Statements has those that the app has run, as far as the order asked for them.
 	Statements migration.Statements `json:"statements,omitempty"`
+	// Feed is zero if no entry waits.
+	Feed Feed `json:"feed,omitzero"`
 	// Purges rises whenever the node has filed the intent of one, or finds it still waiting.
 	Purges uint64 `json:"purges,omitempty"`
 	// LeaseReads counts the leases that the node has read to find other nodes' cells. When it rises, the leader sends ReportOrder.Atlas.

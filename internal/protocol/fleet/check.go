@@ -87,6 +87,9 @@ func (f File) problem() (key, problem string) {
 		{"limits.grace", limits.Grace >= 0 && limits.Grace <= time.Hour, "want 0s to 1h"},
 		{"limits.sockets", limits.Sockets >= 1, "want at least 1"},
 	}
+	if want := urlProblem(f.Feed.URL); f.Feed.URL != "" {
+		rules = append(rules, rule{"feed.url", want == "", want})
+	}
 	below := 0
 	for i, stage := range rollout.Stages {
 		rules = append(rules, rule{stageKey(i), below < stage.Percent && stage.Percent < 100, fmt.Sprintf("want a share above %d%% and below 100%%", below)})

@@ -22,13 +22,18 @@ func CheckURL(check string, release, previous int) string {
 
 func checkProblem(check string) string {
 	address := CheckURL(check, 2, 1)
-	unknown := placeholderPattern.FindString(address)
-	switch u, err := url.Parse(address); {
-	case len(check) > maxCheckBytes:
-		return "want at most " + Bytes(maxCheckBytes).String()
-	case unknown != "": // Asked as it stands, it might match nothing, and so pass every release.
+	if unknown := placeholderPattern.FindString(address); unknown != "" { // Asked as it stands, it might match nothing, and so pass every release.
 		return fmt.Sprintf("want {release} or {previous} in place of %s, or %%7B and %%7D for braces that are to be sent", unknown)
-	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || strings.ContainsFunc(check, unicode.IsSpace):
+	}
+	return urlProblem(address)
+}
+
+// urlProblem is for any URL that Sluice is to call.
+func urlProblem(address string) string {
+	switch u, err := url.Parse(address); {
+	case len(address) > maxCheckBytes:
+		return "want at most " + Bytes(maxCheckBytes).String()
+	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || strings.ContainsFunc(address, unicode.IsSpace):
 		return "want a URL that begins with http:// or https://, with no spaces"
 	case u.User != nil:
 		return "want a URL with no user or password, since the fleet's status shows it"

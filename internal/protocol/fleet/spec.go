@@ -24,6 +24,7 @@ type Spec struct {
 	Previews  Previews  `json:"previews" yaml:"previews"`
 	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
 	Domains []string `json:"domains,omitempty" yaml:"domains"`
+	Feed    Feed     `json:"feed,omitzero" yaml:"feed"`
 	// History is how far back a cell can be restored.
 	History time.Duration `json:"history" yaml:"history"`
 	// NoWarmCopies saves the disk that those take. A node that is replaced on another host then reads its cells from the store.

@@ -77,6 +77,8 @@ type Status struct {
 	// Unplaced counts the nodes that the fleet needs and that no host can take.
 	Unplaced int      `json:"unplaced,omitempty"`
 	ZoneRisk ZoneRisk `json:"zoneRisk,omitzero"`
+	// Feed is zero if no entry waits.
+	Feed FeedStatus `json:"feed,omitzero"`
 	// WarmCopies is nil for a fleet that keeps none: a preview, one that has turned them off, or one with no other host for them.
 	WarmCopies *WarmCopies `json:"warmCopies,omitempty"`
 	Asleep     bool        `json:"asleep,omitempty"`

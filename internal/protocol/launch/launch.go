@@ -35,6 +35,8 @@ type Config struct {
 	Dir  string     `json:"dir"`
 	// TempDir is the process's temporary folder, if no other uses it. The node fills it in.
 	TempDir string `json:"-"`
+	// FeedSecret signs the feed's POSTs. The node fills it in from its environment.
+	FeedSecret string `json:"-"`
 	// Store reaches the fleet's prefix and nothing else.
 	Store bucket.Config `json:"store"`
 	// KeySocket is where the node asks its supervisor for the store's keys, if Store has none.

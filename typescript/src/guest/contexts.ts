@@ -140,6 +140,10 @@ export class CellContext extends RunContext implements Cell {
     effect(this.#run, "mail", (frame) => frame.text(to).bytes(payload));
   }
 
+  emit(payload: Payload): void {
+    effect(this.#run, "emit", (frame) => frame.bytes(payload));
+  }
+
   start<Input>(name: string, task: TaskFunction<Input>, input: Input): void {
     effect(this.#run, "start", (frame) => frame.text(name).text(this.#nameOf(task)).bytes(serialize(input)));
   }

@@ -106,6 +106,9 @@ export const effectCases: Record<string, Case> = {
     const answers = [1, 2].map(() => cell.ask(to, what).then(String, (error: unknown) => `${(error as SluiceError).code}: ${String(error)}`));
     return [...new Set(await Promise.all(answers))].join();
   },
+  emit(cell, payload) {
+    cell.emit(payload);
+  },
   count(cell) {
     cell.start("c", tasks.count, new Map([["big", 2n ** 70n]]));
   },

@@ -1,0 +1,21 @@
+package node
+
+import "testing"
+
+func TestTheFeedGoesWrongWithoutEachSafeguard(t *testing.T) {
+	const replacements = "TestEachReplacementIsAnEntryThatBeginsAnEpoch"
+	failWithout(t, []removal{
+		{"an entry leaves only once it is saved", "p.proof)", "kernel.Proved{})", "TestOnlySavedEntriesLeaveAndManyCellsShareAPost"},
+		{"only a 2xx takes entries", "answer.StatusCode/100 != 2", "answer.StatusCode >= 400", "TestEntriesOutlastTheConsumerAMoveAndACrash"},
+		{"a redirect takes no entry", ", CheckRedirect: stayPut", "", "TestEntriesOutlastTheConsumerAMoveAndACrash"},
+		{"a cell that has failed has a line of its own", "b.failed.join(w)", "b.fresh.join(w)", "TestAnEntryThatIsRefusedHoldsUpOnlyItsCell"},
+		{"only the entries that were taken are removed", "positionIn(row).After(upTo)", "false", "TestAnEntryThatIsRefusedHoldsUpOnlyItsCell"},
+		{"a cell's waiting entries are bounded", "waiting >= room(c.Limits)", "waiting < 0", "TestAFullOutboxRefusesEntriesAndTellsOfAnyGap"},
+		{"an epoch is later than one that its cell has forgotten", "now.UnixMilli()", "1", replacements},
+		{"a restored file's own entries are dropped", "DELETE FROM _sluice_feed", "DELETE FROM _sluice_feed WHERE false", replacements},
+		{"only a purge drops the entries that wait", `next.Purge == ""`, `next.Purge != ""`, replacements},
+		{"a deleted cell stays until its entries are taken", `end.Kind != "" ||`, "", replacements},
+		{"a cell that is made again keeps the feed's timer", "c.DB.MayHave(feeddb.Tables)", "false", "TestADeletionIsToldThoughItsCellIsMadeAgainAndMoves"},
+		{"entries are dropped only on a later word of the leader's", "orders == 2", "orders == 1", "TestEntriesAreDroppedOnlyOnceTheLeaderHasSaidThatThereIsNoConsumer"},
+	})
+}

@@ -71,6 +71,7 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 		order.Successor, n.hint = n.hint, nil
 	}
 	order.LiveTaskNodes, order.RetryFailedFor = o.runningTasks(n.Said().TaskNodes), o.mayMendWork()
+	order.FeedURL = new(o.Record.FeedURL())
 	o.askEvidence(n, &order)
 	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
 	return order

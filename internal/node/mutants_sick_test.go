@@ -8,7 +8,7 @@ import (
 
 func TestAHeldRequestIsRefusedWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
-		{"a wait behind Sluice's own work does not count", "t.queue.heldUp.Load() == 0", "true", "TestARequestOutwaitsALargeCommitOnASlowStore"},
+		{"a wait behind Sluice's own work does not count", "q.heldUp.Load() == 0", "true", "TestARequestOutwaitsALargeCommitOnASlowStore"},
 	})
 }
 

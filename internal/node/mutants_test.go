@@ -47,7 +47,7 @@ func TestARehearsalMissesFaultsWithoutEachSafeguard(t *testing.T) {
 		{"a trial speaks for others only if it touched no row", "!s.SchemaOnly()", "false", "TestAMigrationThatMayDependOnRowsIsTriedInEveryCell"},
 		{"another look at a range that is ordered again", "sameVisit && slices.Contains(f.order.Ranges, r)", "f.ranges[r] != nil", "TestARangeThatIsOrderedAgainPassesOnlyAfterAnotherLook"},
 		{"a new id for a schema that has changed", " && same(atSchemaCookie)", "", "TestACellWithASchemaOfItsOwnHasItsOwnTrial"},
-		{"a schema's id that follows each commit", "c.schemaID = d.SchemaID", "c.schemaID = cmp.Or(c.schemaID, d.SchemaID)", "TestAHandoffLooksAtASchemaThatHasJustChanged"},
+		{"a schema's id that follows each commit", "c.schemaID = d.SchemaID", "if c.schemaID == 0 { c.schemaID = d.SchemaID }", "TestAHandoffLooksAtASchemaThatHasJustChanged"},
 		{"App.Check in every cell", "known.Checks", "false", "TestCheckVisitsEveryCellWhateverTheMigration"},
 	})
 }

@@ -79,29 +79,16 @@ func (t ticket) take(ctx context.Context) error {
 	if free {
 		return nil
 	}
-	began, looks := time.Now(), time.NewTicker(lookEvery)
-	defer looks.Stop()
-	var waited, counted time.Duration
-	for {
-		select {
-		case t.queue.turn <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-			return t.giveUp(ErrExpired)
-		case <-looks.C:
-		}
-		passed := time.Since(began) - waited
-		waited += passed
-		// Safeguard: a wait behind Sluice's own work does not count.
-		if t.queue.heldUp.Load() == 0 {
-			counted += passed
-		}
-		if counted >= MaxCellWait {
-			return t.giveUp(ErrExpired)
-		}
-		if waited >= MaxHeldUp {
-			return t.giveUp(ErrHeldUp)
-		}
+	// One wait on the channel keeps the job's place in the line.
+	patience := t.queue.bePatient()
+	defer patience.stop()
+	select {
+	case t.queue.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return t.giveUp(ErrExpired)
+	case why := <-patience.over:
+		return t.giveUp(why)
 	}
 }
 

@@ -82,6 +82,11 @@ type App struct {
 	// likewise cannot write. It cannot ask in turn, and may run more than once. An error counts against the release, so put a "no" in the answer.
 	OnAsk func(ctx context.Context, from string, payload []byte) (answer []byte, err error)
 
+	// OnRestore runs once, in a transaction of its own, after a cell has been restored or imported. Use it to mend what other
+	// cells also know, such as permissions and indexes. No other transaction or read of the app's gets the cell before it
+	// has succeeded, but for a question from another cell's OnRestore. So while it fails, the cell's requests get 503.
+	OnRestore func(ctx context.Context, cause RestoreCause) error
+
 	// OnResult runs once for each task from [Start], with its result, or with a failure that is
 	// [ErrTaskLost] or has the text of the task's error. If it fails, it runs again as OnTimer does.
 	// It does not run if the cell has been deleted or replaced, or restored to before the task.

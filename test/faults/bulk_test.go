@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -104,7 +106,7 @@ func TestCommandsForAllCellsReachEachOnceThroughFaults(t *testing.T) {
 	tenants := sized(1200, 20_000)
 	l := startLab(t, testcluster.LabOptions{})
 	l.Apply(settings(1, noWatch))
-	l.Run("deploy", notes, build(t, tenantsApp, ""), "--wait")
+	l.Run("deploy", notes, build(t, tenantsApp, "-X main.mends=yes"), "--wait")
 	files := tenantFiles(t, tenants)
 	stopOthers := writeToTenants(l.GatewayAddrs()[0], 20, unevenly(50, bystander))
 	defer stopOthers()
@@ -145,7 +147,41 @@ func TestCommandsForAllCellsReachEachOnceThroughFaults(t *testing.T) {
 	wipeHosts(l)
 	rows := startBulk(t, l, "query", `SELECT kind, text FROM log`).end(t, 0).Rows
 	wantEachTenantOnce(t, tenants, rows, func(row []string) bool { return row[1] == "mail" })
+	wantEachTenantOnce(t, tenants, rows, func(row []string) bool { return row[1] == "import" })
 	wantEachSavedWriteOnce(t, writes, rows)
+}
+
+// Each tenant gets a bad letter, and those with an even number go back to before it, while all are written to.
+func TestANarrowedRestoreRunsOnRestoreFirstThroughFaults(t *testing.T) {
+	tenants := sized(300, 20_000)
+	l := startLab(t, testcluster.LabOptions{})
+	l.Apply(settings(3, noWatch))
+	l.Run("deploy", notes, build(t, tenantsApp, "-X main.mends=yes"), "--wait")
+	startBulk(t, l, "import", tenantFiles(t, tenants)).end(t, 0)
+	startBulk(t, l, "mail", "good").end(t, 0)
+	then := nextSecond().Format(time.RFC3339)
+	startBulk(t, l, "mail", "bad").end(t, 0)
+	stopWrites := writeToTenants(l.GatewayAddrs()[0], 100, unevenly(tenants, tenant))
+	defer stopWrites()
+
+	l.Apply(settings(3, noWatch+", bytesPerSecond: 400KB")) // The restore then lasts until the faults.
+	restore := fleetRestore("--at", then, "--key", "k", "--where", `SELECT 1 FROM log WHERE kind = 'file' AND substr(text, -1) % 2 = 0`)
+	l.Run(restore[:len(restore)-1]...)
+	loseNodeAndLeader(t, l)
+	l.Apply(settings(3, noWatch))
+	l.Run(restore...)
+	stopWrites()
+
+	rows := startBulk(t, l, "query", `SELECT group_concat(iif(kind = 'mail', text, kind), ' ' ORDER BY rowid) FROM log`).end(t, 0).Rows
+	wantEachTenantOnce(t, tenants, rows, func([]string) bool { return true })
+	expected := regexp.MustCompile(`([02468] file import good restore|[13579] file import good bad)( write)*$`)
+	for _, row := range rows {
+		if !expected.MatchString(strings.Join(row, " ")) {
+			t.Fatalf("a cell has %v", row)
+		}
+	}
+	past := startBulk(t, l, "query", `SELECT count(*) || '' FROM log`, "--at", then).end(t, 0).Rows
+	wantEachTenantOnce(t, tenants, past, func(row []string) bool { return row[1] == "3" })
 }
 
 // wantEachTenantOnce looks only at the rows that match.
@@ -183,7 +219,7 @@ func wantEachSavedWriteOnce(t *testing.T, writes []*tenantWrite, rows [][]string
 func TestCommandsForAllCellsNameThoseThatTheyLeaveOut(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{Hosts: 1})
 	l.Apply(settings(1, noWatch))
-	l.Run("deploy", notes, build(t, tenantsApp, ""), "--wait")
+	l.Run("deploy", notes, build(t, tenantsApp, "-X main.mends=yes"), "--wait")
 	files, into := tenantFiles(t, 20), filepath.Join(t.TempDir(), "a?b.db")
 	l.Must(os.WriteFile(filepath.Join(files, "empty.db"), nil, 0o600))
 	if got := startBulk(t, l, "import", files).end(t, 1); got.Cells != 20 || len(got.Failures) != 1 || got.Failures[0].Cell != "empty" {

@@ -3,6 +3,9 @@ import type { SluiceError } from "./error.js";
 
 type Awaitable<T> = T | Promise<T>;
 
+/** What has replaced a cell's content: a restore from its history, one from a backup, or an import. */
+export type RestoreCause = "restore" | "backup" | "import";
+
 /** The caller's name, with or without headers that the answer is to begin with, or else the answer that rejects the request. */
 export type Verdict = string | { readonly caller: string; readonly headers?: ResponseInit["headers"] } | Response;
 
@@ -34,6 +37,8 @@ export interface App {
   onMail?(from: string, payload: Buffer, cell: Cell): Awaitable<void>;
   /** Answers a question from `ask`, on a snapshot. It cannot write or ask, and may run more than once. Put a "no" in the answer, and do not throw it. */
   onAsk?(from: string, payload: Buffer, cell: Cell): Awaitable<Payload>;
+  /** Runs once after the cell has been restored or imported, before any other callback gets it. While it fails, the cell's requests get 503. */
+  onRestore?(cause: RestoreCause, cell: Cell): Awaitable<void>;
 
   /** The functions that `cell.start` and `cell.go` may run. */
   readonly tasks?: Readonly<Record<string, TaskFunction<never>>>;

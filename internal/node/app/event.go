@@ -24,6 +24,7 @@ const (
 	OnDrain    // Name is the socket's
 	OnClose    // Name is the socket's
 	OnTransact // Closure, from Transact
+	OnRestore  // Name is a RestoreCause
 	OnAsk      // Name is the cell that asks, Data: Result
 
 	// These have no transaction.

@@ -41,6 +41,7 @@ func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 		{Is: purgedb.Timers.Has, Fire: purging.Remind, Reminder: true},
 		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow},
 		{Is: func(name string) bool { return name == feeddb.Timer }, Fire: outflow.Fire, InRemnants: true},
+		{Is: func(name string) bool { return name == timerdb.Restored }, Fire: kernel.FireRestored},
 		{Is: taskdb.Timers.Has, Fire: s.Roster.Fire},
 	}}
 	return s

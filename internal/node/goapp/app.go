@@ -26,6 +26,7 @@ type App struct {
 	OnTimer     func(ctx context.Context, name string, payload []byte) error
 	OnMail      func(ctx context.Context, from string, payload []byte) error
 	OnAsk       func(ctx context.Context, from string, payload []byte) (answer []byte, err error)
+	OnRestore   func(ctx context.Context, cause app.RestoreCause) error
 	OnResult    func(ctx context.Context, name string, result []byte, failure error) error
 	OnProgress  func(ctx context.Context, name string, part []byte) error
 	AllowOrigin func(origin string) bool
@@ -54,7 +55,7 @@ func (a App) Manifest() app.Manifest {
 	for kind, has := range map[app.Kind]bool{
 		app.OnAdmit: a.Admit != nil, app.OnReadOnly: a.ReadOnly != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
 		app.OnTimer: a.OnTimer != nil, app.OnMail: a.OnMail != nil, app.OnResult: a.OnResult != nil, app.OnProgress: a.OnProgress != nil,
-		app.OnAsk:     a.OnAsk != nil,
+		app.OnAsk: a.OnAsk != nil, app.OnRestore: a.OnRestore != nil,
 		app.OnMessage: a.OnMessage != nil, app.OnSignal: a.OnSignal != nil, app.OnDrain: a.OnDrain != nil, app.OnClose: a.OnClose != nil,
 	} {
 		if has {

@@ -44,6 +44,8 @@ func (a App) Run(ctx context.Context, e app.Event, host app.Host) (out app.Outco
 		err = a.OnMail(ctx, e.Name, data)
 	case app.OnAsk:
 		out.Result, err = a.OnAsk(ctx, e.Name, data)
+	case app.OnRestore:
+		err = a.OnRestore(ctx, e.Name)
 	case app.OnResult:
 		err = a.OnResult(ctx, e.Name, data, e.Failure)
 	case app.OnProgress:

@@ -15,7 +15,7 @@ var kindNames = map[app.Kind]string{
 	app.OnRequest: "request", app.OnAdmit: "admit", app.OnReadOnly: "read-only", app.OnOrigin: "origin", app.OnCheck: "check",
 	app.OnTimer: "timer", app.OnMail: "mail", app.OnAsk: "ask", app.OnResult: "result", app.OnProgress: "progress",
 	app.OnMessage: "message", app.OnSignal: "signal", app.OnDrain: "drain", app.OnClose: "close",
-	app.OnTask: "task", app.OnTransact: "transact",
+	app.OnTask: "task", app.OnTransact: "transact", app.OnRestore: "restore",
 }
 
 // shutdownKind is that of the only event that has no host.

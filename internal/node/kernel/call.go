@@ -23,6 +23,8 @@ type Call struct {
 	Caller string
 	// Request is set in a request's handler.
 	Request *link.Request
+	// AskedByOnRestore lets a question see a cell whose own OnRestore has yet to run, since two of those may ask each other.
+	AskedByOnRestore bool
 	// DB and Tx are nil in a task, App.Admit and App.OnSignal, which have no transaction.
 	DB   *celldb.Session
 	Tx   *sql.Tx
@@ -116,6 +118,11 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 	// Safeguard: a migration is committed before a handler can ask.
 	if v.migratesApart && !IsEmpty(v.Info()) && c.DB.Migrations() < len(c.App.Migrations) {
 		return errMigratesApart
+	}
+	if e.Kind != RestoreEvent {
+		if err := c.checkRestored(); err != nil {
+			return err
+		}
 	}
 	if err := c.kernel.enter(v, e); err != nil {
 		return err

@@ -101,6 +101,8 @@ var lookForMigration = backoff.Policy{First: time.Millisecond, Most: 50 * time.M
 //
 // In an app that answers questions, a cell's migrations are committed before its handler runs. So whoever has the turn of
 // a cell that lacks one is running no handler, and cannot be waiting for the cell that asks.
+//
+// It likewise waits for a restored cell's OnRestore. That may ask, but its own questions wait for no other OnRestore.
 func ReadMigrated[T any](ctx context.Context, k *Live, cell string, j Job[T]) (result T, proof engine.Proof, err error) {
 	if result, proof, err = Read(ctx, k, sched.Question, cell, ReadJob[T]{Job: j}); !errors.Is(err, ErrNeedsTurn) {
 		return result, proof, err
@@ -129,7 +131,13 @@ func ReadMigrated[T any](ctx context.Context, k *Live, cell string, j Job[T]) (r
 
 func (k *Live) migrateForRead(ctx context.Context, cell string) error {
 	var view atomic.Pointer[View]
-	_, _, err := CommitRequest(ctx, k, cell, migrationJob(&view))
+	migrate := migrationJob(&view).Run
+	_, _, err := CommitRequest(ctx, k, cell, Job[struct{}]{Run: func(c *Call) (struct{}, error) {
+		if err := c.checkRestored(); err != nil {
+			return struct{}{}, err
+		}
+		return migrate(c)
+	}})
 	if v := view.Load(); v != nil {
 		k.NoteMigration(v)
 	}

@@ -69,7 +69,12 @@ func Commit[T any](ctx context.Context, k *Live, class sched.Class, cell string,
 func CommitInTurn[T any](ctx context.Context, k *Live, turn sched.Turn, j Job[T]) (result T, proof engine.Proof, err error) {
 	result, proof, err = Attempt(ctx, k, turn, j)
 	// After a tenure, the next Begin learns where the cell went, or that it stayed.
-	for errors.Is(err, errTenureOver) || errors.Is(err, errCrowded) || errors.Is(err, errMigratesApart) {
+	for errors.Is(err, errTenureOver) || errors.Is(err, errCrowded) || errors.Is(err, errMigratesApart) || errors.Is(err, errOwesOnRestore) {
+		if errors.Is(err, errOwesOnRestore) {
+			if err = runOnRestore(ctx, k, turn, j.Arrived); err != nil {
+				return result, nil, err
+			}
+		}
 		if errors.Is(err, errMigratesApart) {
 			if err = migrateApart(ctx, k, turn, j.Arrived); err != nil {
 				continue

@@ -132,6 +132,9 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	}
 	b.Restore, b.Mark = cmp.Or(o.Restore, b.Restore), o.Mark
 	b.Entries = w.entriesFor(c, o)
+	if b.Restored = restoredTimer(c, o); b.Restored.Due != 0 {
+		wake = b.Restored.Due
+	}
 	if o.OfLoad {
 		b.Load = loadName(o.Key)
 	}

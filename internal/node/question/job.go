@@ -21,12 +21,16 @@ const eventKind = "OnAsk"
 // A question travels as a request, whose body is the payload. It also has delivery.ReleaseHeader.
 const (
 	fromHeader      = "Sluice-From"
+	restoreHeader   = "Sluice-On-Restore"
 	rehearsedHeader = "Sluice-Rehearsed"
 	causeHeader     = "Sluice-Cause"
 )
 
 func (q Question) request(release int) *link.Request {
 	header := http.Header{fromHeader: {q.From}, causeHeader: {q.cause.Encode()}, delivery.ReleaseHeader: {strconv.Itoa(release)}}
+	if q.ByOnRestore {
+		header.Set(restoreHeader, "true")
+	}
 	if q.Rehearsed {
 		header.Set(rehearsedHeader, "true")
 	}
@@ -64,6 +68,7 @@ func callApp(c *kernel.Call, r *link.Request) (answer []byte, _ error) {
 	}
 	c.View.CausedBy(cause)
 	conduct.Heard(r.Body)
+	c.AskedByOnRestore = r.Header.Get(restoreHeader) != ""
 	if isRehearsed(r) {
 		conduct.Excuse()
 	}

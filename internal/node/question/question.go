@@ -21,6 +21,8 @@ type Question struct {
 	Payload  []byte
 	// Rehearsed says that a copy of From asks.
 	Rehearsed bool
+	// ByOnRestore says that App.OnRestore asks.
+	ByOnRestore bool
 	// cause is that of the work that asks.
 	cause tracing.Cause
 }
@@ -50,7 +52,7 @@ func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload 
 	var answer Answer
 	err := c.AwaitOtherCell(ctx, courier.HoldTime, func(ctx context.Context) (err error) {
 		// A link may still be sending the payload after its caller has given up.
-		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing(), cause: c.View.Onward()})
+		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing(), ByOnRestore: c.View.Event.Kind == kernel.RestoreEvent, cause: c.View.Onward()})
 		return err
 	})
 	if err != nil {

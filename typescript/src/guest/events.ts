@@ -1,5 +1,5 @@
 // Which function of the app each kind of event goes to.
-import type { App, Cell, Payload } from "../index.js";
+import type { App, Cell, Payload, RestoreCause } from "../index.js";
 import { CellContext, SignalContext, type Occasion } from "./contexts.js";
 import { admitRequest, isReadOnly, serveRequest } from "./http.js";
 import { errorOf, readStatus, type Run, type Status } from "./run.js";
@@ -64,6 +64,7 @@ const kinds = new Map<string, [member: keyof App, handler: Handler]>([
   ["timer", ["onTimer", inCell((app, { name, data }, cell) => app.onTimer?.(name, data, cell))]],
   ["mail", ["onMail", inCell((app, { name, data }, cell) => app.onMail?.(name, data, cell))]],
   ["ask", ["onAsk", onAsk]],
+  ["restore", ["onRestore", inCell((app, { name }, cell) => app.onRestore?.(name as RestoreCause, cell))]],
   ["result", ["onResult", onResult]],
   ["progress", ["onProgress", inCell((app, { name, data }, cell) => app.onProgress?.(name, data, cell))]],
   ["message", ["onMessage", inCell((app, notice, cell) => app.onMessage?.(notice.name, messageOf(notice), cell))]],

@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
+	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
@@ -24,6 +25,8 @@ type Inheritance struct {
 	ForFeed bool
 	// Mark, unless zero, is that of the file.
 	Mark cellops.Mark
+	// Restored, unless zero, is set among the file's timers.
+	Restored timerdb.Timer
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
@@ -36,6 +39,11 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 	return p.Amended(ctx, file, func(s *celldb.Session) error {
 		if err := answerdb.Of(s).Inherit(b.Bequest, now); err != nil {
 			return err
+		}
+		if b.Restored.Due != 0 {
+			if err := timerdb.Of(s).Set(b.Restored); err != nil {
+				return err
+			}
 		}
 		if b.Mark != (cellops.Mark{}) {
 			if err := answerdb.Of(s).AddMark(b.Mark); err != nil {

@@ -21,6 +21,9 @@ func Of(db *celldb.Session) Table { return Table{db} }
 // Own begins the names of the timers that Sluice sets for itself.
 const Own = "_sluice:"
 
+// Restored is set from a restore or an import of the cell until App.OnRestore has succeeded.
+const Restored = Own + "restored"
+
 // Timer is a call that a cell has asked for.
 type Timer struct {
 	Name string

@@ -10,13 +10,16 @@ import (
 	"sluice.dev/sluice"
 )
 
+// mends, if the linker sets it, has each restore and import logged too.
+var mends string
+
 func note(ctx context.Context, kind, text string) error {
 	_, err := sluice.Tx(ctx).Exec(`INSERT INTO log VALUES (?, ?)`, kind, text)
 	return err
 }
 
 func main() {
-	sluice.Main(sluice.App{
+	app := sluice.App{
 		Migrations: []string{`CREATE TABLE log(kind TEXT, text TEXT)`},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body) // It is in memory.
@@ -29,5 +32,9 @@ func main() {
 			time.Sleep(takes)
 			return note(ctx, "mail", string(payload))
 		},
-	})
+	}
+	if mends != "" {
+		app.OnRestore = func(ctx context.Context, cause sluice.RestoreCause) error { return note(ctx, cause, "") }
+	}
+	sluice.Main(app)
 }

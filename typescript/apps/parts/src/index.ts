@@ -44,6 +44,9 @@ export default {
     await cases[payload.toString()]?.(cell, "b log", new Request("http://localhost/"));
     return `${cell.name} tells ${from} ${logOf(cell)}`;
   },
+  onRestore(cause, cell) {
+    log(cell, `after ${cause}`);
+  },
   onProgress(name, part, cell) {
     log(cell, `part ${name} ${part.toString()}`);
   },

@@ -13,6 +13,7 @@ export class Cell extends DurableObject {
       sql: {
         exec: (...query) => sql.exec(...query),
         all: (...query) => sql.exec(...query).toArray(),
+        get: (...query) => sql.exec(...query).toArray()[0],
         run: (text, ...args) => sql.exec(text + " RETURNING rowid AS lastInsertRowid", ...args).one(),
       },
     };

@@ -1,5 +1,6 @@
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import type { Outcome } from "./events.js";
+import { requestOf, textOf } from "./light.js";
 import type { Run } from "./run.js";
 import { Type, typeName, type Reader } from "./wire.js";
 
@@ -19,7 +20,7 @@ function readRequest(frame: Reader): [Request | Response, string] {
   const bytes = frame.bytes();
   const body = bytes.length === 0 || method === "GET" || method === "HEAD" ? null : bytes;
   try {
-    return [new Request(url, { method, headers, body }), remoteAddress];
+    return [requestOf(url, method, headers, body), remoteAddress];
   } catch {
     return [new Response("the request has a method, a host or a header that the app cannot be given\n", { status: 400 }), remoteAddress];
   }
@@ -47,11 +48,16 @@ function headersOf(answer: Response): Headers {
 }
 
 /** Sends an answer, but for the last part of its body, which it returns. */
-async function sendAnswer(run: Run, answer: Response): Promise<Outcome> {
+function sendAnswer(run: Run, answer: Response): Outcome | Promise<Outcome> {
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
   sendHead(run, answer.status, headersOf(answer));
+  const text = textOf(answer);
+  return text !== undefined && text.length < partBytes ? { data: text } : sendBody(run, answer);
+}
+
+async function sendBody(run: Run, answer: Response): Promise<Outcome> {
   let pieces: Uint8Array[] = [];
   let size = 0;
   for await (const piece of (answer.body ?? []) as AsyncIterable<unknown>) {
@@ -76,7 +82,7 @@ export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome
   const { app, run } = occasion;
   const [request, remoteAddress] = readRequest(frame);
   if (request instanceof Response) {
-    return sendAnswer(run, request);
+    return Promise.resolve(sendAnswer(run, request));
   }
   return CellContext.lend(
     occasion,

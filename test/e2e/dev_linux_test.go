@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/bench/rig"
@@ -75,6 +76,11 @@ func TestDevDeploysEachSave(t *testing.T) {
 			await(read, `"count":1`)
 			tsapp.Write(dir, edit.file, strings.Replace(source, edit.old, edit.new, 1))
 			await(read, `"total":1`)
+			// This save comes while the last is still being judged.
+			saved := time.Now()
+			tsapp.Write(dir, edit.file, strings.Replace(source, edit.old, strings.Replace(edit.new, "total", "sum", 1), 1))
+			await(read, `"sum":1`)
+			t.Logf("the save was served after %v", time.Since(saved))
 		})
 	}
 }

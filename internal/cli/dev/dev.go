@@ -101,11 +101,11 @@ func (r *run) startCluster(ctx context.Context, ended func()) error {
 
 func (r *run) deployEachChange(ctx context.Context) error {
 	for live := false; ctx.Err() == nil; {
-		deployed := fingerprint(r.App)
-		switch err := r.deploy(ctx); {
+		current := r.untilChange(ctx)
+		switch err := r.deploy(current); {
 		case err != nil && r.Once:
 			return err
-		case err != nil && ctx.Err() == nil:
+		case err != nil && current.Err() == nil:
 			fmt.Fprintf(r.Log, "sluice: %v. It is tried again at the next change.\n", err)
 		case err == nil && !live:
 			live = true
@@ -114,12 +114,23 @@ func (r *run) deployEachChange(ctx context.Context) error {
 				return err
 			}
 		}
-		if r.Once {
-			<-ctx.Done()
-		}
-		awaitChange(ctx, deployed, func() uint64 { return fingerprint(r.App) })
+		<-current.Done()
 	}
 	return errClusterEnded
+}
+
+// untilChange returns a context that ends at the next save. So a save does not wait for the verdict on the one before.
+func (r *run) untilChange(ctx context.Context) context.Context {
+	if r.Once {
+		return ctx
+	}
+	current, outdate := context.WithCancel(ctx)
+	deployed := fingerprint(r.App)
+	r.children.Go(func() {
+		defer outdate()
+		awaitChange(ctx, deployed, func() uint64 { return fingerprint(r.App) })
+	})
+	return current
 }
 
 // deploy applies the fleet file, but with one node and a rollout that does not wait, and then releases the app.

@@ -13,11 +13,11 @@ function standIn<T extends object>(light: { prototype: T }, real: { prototype: o
     }
     if (member.get) {
       member.get = function (this: T): unknown {
-        return Reflect.get(realOf(this), key);
+        return Reflect.get(realOf(this), key) as unknown;
       };
     } else if (typeof member.value === "function") {
       member.value = function (this: T, ...args: unknown[]): unknown {
-        return Reflect.apply(Reflect.get(real.prototype, key) as () => unknown, realOf(this), args);
+        return Reflect.apply(Reflect.get(real.prototype, key) as () => unknown, realOf(this), args) as unknown;
       };
     }
     Object.defineProperty(light.prototype, key, member as PropertyDescriptor);
@@ -53,7 +53,7 @@ class LightRequest {
     this.#body = body;
   }
 
-  static realOf(this: void, light: LightRequest): Request {
+  static realOf(light: LightRequest): Request {
     if (!light.#real) {
       light.#real = new RealRequest(light.#url, { method: light.#method, body: light.#body });
       if (light.#read) {
@@ -103,7 +103,7 @@ class LightResponse {
     }
   }
 
-  static realOf(this: void, light: LightResponse): Response {
+  static realOf(light: LightResponse): Response {
     light.#real ??= new RealResponse(light.#body, { status: light.#status });
     return withHeaders(light.#real, light.#headers);
   }
@@ -131,8 +131,8 @@ class LightResponse {
   }
 }
 
-standIn(LightRequest, RealRequest, LightRequest.realOf);
-standIn(LightResponse, RealResponse, LightResponse.realOf);
+standIn(LightRequest, RealRequest, (light) => LightRequest.realOf(light));
+standIn(LightResponse, RealResponse, (light) => LightResponse.realOf(light));
 
 const usualMethods = new Set(["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"]);
 

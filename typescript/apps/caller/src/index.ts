@@ -36,7 +36,7 @@ export default {
       const echoed = await ways[new URL(request.url).pathname.slice(1)]?.(new URL(await request.text()));
       return new Response(echoed === body ? "echoed" : "changed");
     } catch (error) {
-      return new Response(String(((error as Error).cause ?? error) as Error));
+      return new Response((((error as Error).cause ?? error) as Error).message);
     }
   },
 } satisfies App;

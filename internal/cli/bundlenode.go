@@ -42,7 +42,7 @@ func runBundleNode() int {
 
 func startGuests(config launch.Config) (*guest.Runtime, error) {
 	supervisor := broker.NewDialer(os.NewFile(launch.GuestsFD, "guests"))
-	return guest.Start(context.Background(), guest.Config{
+	guests := guest.Config{
 		Output: os.Stderr, Limits: config.Limits, Cores: threads.Cores(), Spares: !config.Confined && !launch.Sealed(),
 		Start: func(ctx context.Context) (launch.Guest, error) {
 			files, err := supervisor.Ask(ctx, "guest")
@@ -51,5 +51,9 @@ func startGuests(config launch.Config) (*guest.Runtime, error) {
 			}
 			return launch.GuestOf(files)
 		},
-	})
+	}
+	if config.Confined {
+		guests.Dial = node.Dial
+	}
+	return guest.Start(context.Background(), guests)
 }

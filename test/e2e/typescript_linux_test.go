@@ -149,7 +149,10 @@ func TestHonoAndDrizzleWorkAndAPreviewOfThemIsConfined(t *testing.T) {
 	shop := tsapp.Copy(t, "shop", "hono", "drizzle-orm")
 	t.Parallel()
 	c := testcluster.Start(t, rig.Options{Hosts: 1})
-	c.Apply("name: notes\n")
+	listed := &httptest.Server{Listener: testkit.Must(net.Listen("tcp", "127.0.0.2:0")), Config: &http.Server{Handler: http.NotFoundHandler()}}
+	listed.Start()
+	defer listed.Close()
+	c.Apply(fmt.Sprintf("name: notes\npreviews: {outbound: [%s]}", listed.Listener.Addr()))
 	c.Run("deploy", fleet, shop, "--wait")
 
 	news := testkit.Must(http.NewRequestWithContext(c.Context(), http.MethodGet, "http://"+c.Rig.Gateway+"/a/news", nil))
@@ -179,6 +182,8 @@ func TestHonoAndDrizzleWorkAndAPreviewOfThemIsConfined(t *testing.T) {
 		c.Run("preview", "create", fleet, name, needing(shop, nodeJS.Version), "--wait")
 		shopIn(name + "." + fleet)
 		wantStatusAndBody(t, c, postTo(name+"."+fleet, "/a/attempts", targets), `200 ["own file"]`)
+		allowed := strings.Replace(targets, service.URL, listed.URL, 1)
+		wantStatusAndBody(t, c, postTo(name+"."+fleet, "/a/attempts", allowed), `200 ["own file","network"]`)
 	}
 }
 

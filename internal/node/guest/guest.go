@@ -25,6 +25,7 @@ type guest struct {
 	// calls belongs to the goroutine that is in read.
 	calls  *bufio.Reader
 	output *output
+	tunnel *tunnel
 
 	// Runtime.mu guards the rest.
 

@@ -44,7 +44,7 @@ func (r *Runtime) startGuest(l *lane) {
 			default:
 				g := &guest{
 					runtime: r, lane: l, process: process, calls: bufio.NewReaderSize(process.Calls, 64<<10), output: copyOutput(process.Output, r.config.Output),
-					events: map[uint32]*event{}, used: time.Now(), meter: meter{process: process},
+					events: map[uint32]*event{}, used: time.Now(), meter: meter{process: process}, tunnel: newTunnel(r.ctx, r.config),
 				}
 				l.guests = append(l.guests, g)
 				r.running.Inc()
@@ -100,11 +100,8 @@ func (g *guest) greet(f *wire.Frame) error {
 // adopt takes the first guest's manifest as the app's. It needs mu.
 func (r *Runtime) adopt(manifest app.Manifest) {
 	r.manifest = manifest
-	if r.config.Spares {
-		r.handlers.least = 2
-		if manifest.Has(app.OnTask) {
-			r.tasks.least = 1
-		}
+	if r.config.Spares && manifest.Has(app.OnTask) {
+		r.tasks.least = 1
 	}
 	close(r.loaded)
 }
@@ -136,6 +133,7 @@ func (g *guest) end(why ending) {
 	r.spentCPU += g.meter.cpu()
 	g.ended = true
 	g.lane.remove(g)
+	g.tunnel.closeAll()
 	r.running.Dec()
 	r.endings.WithLabelValues(why.label).Inc()
 	_ = g.process.Leash.Close()

@@ -29,6 +29,8 @@ func (g *guest) read() {
 			}
 		case wire.Route, wire.Head, wire.Close, wire.Await, wire.Done, wire.Fail:
 			g.passOn(f)
+		case wire.Step:
+			g.tunnel.take(g, f)
 		default:
 			r.change(func() {
 				if err := g.note(f); err != nil {

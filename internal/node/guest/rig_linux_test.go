@@ -39,14 +39,18 @@ func (p *printed) has(text string) bool {
 
 // start runs the app in dir on real guests.
 func start(t testing.TB, nodeJS tsapp.NodeJS, dir string, limits launch.Limits, output *printed) (*guest.Runtime, error) {
+	return guest.Start(t.Context(), configOf(nodeJS, dir, limits, output))
+}
+
+func configOf(nodeJS tsapp.NodeJS, dir string, limits launch.Limits, output *printed, env ...string) guest.Config {
 	path := filepath.Join(dir, "bundle")
 	Check(os.WriteFile(path, Must(bundler.Build(dir)).Bundle, 0o600))
 	server := &guests.Server{Program: Must(guests.Prepare(path, dir, limits)), Node: "test"}
 	server.NodeJS = nodeJS.Path
-	return guest.Start(t.Context(), guest.Config{
+	return guest.Config{
 		Output: output, Limits: limits, Cores: 1, Spares: true,
-		Start: func(ctx context.Context) (launch.Guest, error) { return server.Start(ctx, nil) },
-	})
+		Start: func(ctx context.Context) (launch.Guest, error) { return server.Start(ctx, env) },
+	}
 }
 
 // rig is a node that serves the app "parts".
@@ -75,8 +79,22 @@ func inRig(t *testing.T, test func(*testing.T, *rig), adjust ...func(*launch.Lim
 }
 
 func newRig(t testing.TB, nodeJS tsapp.NodeJS, adjust ...func(*launch.Limits)) *rig {
-	r := &rig{World: NewWorld(t, Scripted(), adjust...), gate: filepath.Join(t.TempDir(), "gate")}
-	r.runtime = Must(start(t, nodeJS, tsapp.Copy(t, "parts"), r.Limits, &r.output))
+	r := emptyRig(t, adjust...)
+	return r.serving(Must(start(t, nodeJS, tsapp.Copy(t, "parts"), r.Limits, &r.output)))
+}
+
+func emptyRig(t testing.TB, adjust ...func(*launch.Limits)) *rig {
+	return &rig{World: NewWorld(t, Scripted(), adjust...), gate: filepath.Join(t.TempDir(), "gate")}
+}
+
+func (r *rig) serving(runtime *guest.Runtime) *rig {
+	r.runtime = runtime
+	r.T.Cleanup(func() {
+		if r.output.mu.Lock(); r.T.Failed() {
+			r.T.Logf("the guests printed:\n%s", &r.output.text)
+		}
+		r.output.mu.Unlock()
+	})
 	r.WrapApp = func(app.Runtime) app.Runtime { return r.runtime }
 	r.RollOut()
 	return r

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const shutdownTime = 5 * time.Second
 type Config struct {
 	// Start starts a guest.
 	Start func(context.Context) (launch.Guest, error)
+	// Dial, if set, makes the connections of guests that can make none themselves.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Output takes what guests print, a line at a time.
 	Output io.Writer
 	Limits launch.Limits
@@ -64,6 +67,9 @@ func Start(ctx context.Context, config Config) (*Runtime, error) {
 	r.metrics = newMetrics(r.Usage)
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.handlers, r.tasks = lane{least: 1, memos: map[string]*memo{}}, lane{memos: map[string]*memo{}}
+	if config.Spares {
+		r.handlers.least = 2 // Both load side by side, since all of a busy node's cells may come as soon as one has.
+	}
 	r.work.Go(r.watch)
 	select {
 	case <-r.loaded:

@@ -23,6 +23,9 @@ import (
 // V8 takes almost a mebibyte of stack for granted, and maps up to codeBytes for compiled code, which the kernel counts as data.
 const stackBytes, codeBytes = 4 << 20, 512 << 20
 
+// Tunnelled is in the environment of a guest whose node makes its connections.
+const Tunnelled = "SLUICE_GUEST_TUNNEL=1"
+
 // AsNode changes the command of a node, so that this very program runs as the node of a bundle, and listens for its guests
 // at socket. The caller closes the result once the command has started.
 func AsNode(cmd *exec.Cmd, socket string) (io.Closer, error) {
@@ -109,6 +112,7 @@ func (s *Server) confine(cmd *exec.Cmd) (answer func(), _ error) {
 	if s.Watcher != nil {
 		return s.Watcher.SealAnother(cmd, limits)
 	}
+	cmd.Env = append(cmd.Env, Tunnelled)
 	return func() {}, sandbox.Confine(cmd, limits)
 }
 

@@ -2,7 +2,7 @@
 import { Worker } from "node:worker_threads";
 import { isMidway } from "./channel.js";
 import { noteCancelled } from "./run.js";
-import { hasThread, nobody, resume, runAs } from "./thread.js";
+import { hogsThread, nobody, resume, runAs } from "./thread.js";
 
 const interruptsFD = 7;
 const hook = "sluice.unwind";
@@ -36,8 +36,17 @@ function reach(next: number): void {
   Atomics.notify(step, 0);
 }
 
+/** Reports whether the hook has come in Node.js's own code that begins a callback. That would add to the stack of callbacks before it stopped. */
+function isBetweenCallbacks(): boolean {
+  const trace = { stack: "" };
+  Error.captureStackTrace(trace, unwind);
+  const [, , interrupted = ""] = trace.stack.split("\n"); // The first two lines are a title and the inspector's command.
+  return /node:internal\/(async_hooks|promise_hooks|process\/task_queues)/.test(interrupted);
+}
+
 function unwind(event: number): void {
-  if (!hasThread(event) || isMidway()) {
+  // The node repeats its word, so that can come when the loop is over.
+  if (!hogsThread(event) || isMidway() || isBetweenCallbacks()) {
     reach(Step.declined);
     return;
   }

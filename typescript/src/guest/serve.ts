@@ -5,20 +5,24 @@ import { settle } from "./awaits.js";
 import { listen, queue, send } from "./channel.js";
 import { handle, kindsOf } from "./events.js";
 import { describe } from "./failure.js";
+import { admitStandIns } from "./light.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
 import { cancelled, noteCancelled, Run, runs } from "./run.js";
 import { background, followCallbacks, nobody, onceIdle, ownerOf, receive, runAs, runningEvent } from "./thread.js";
+import { connectThroughNode, stepped } from "./tunnel.js";
 import { Type, version, Writer, type Reader } from "./wire.js";
 
 /** Loads the app, and serves its events until the node ends the process. */
 export function serve(load: () => Promise<{ default?: unknown }>): void {
   let app: App | undefined;
   listen((frames) => {
-    if (app) {
-      take(app, frames);
-    }
+    take(app, frames);
   });
+  admitStandIns();
+  if (process.env.SLUICE_GUEST_TUNNEL) {
+    connectThroughNode();
+  }
   followCallbacks();
   containFailures();
   runAs(background, () => {
@@ -53,13 +57,13 @@ function appIn(module: { default?: unknown }): App {
   return app as App;
 }
 
-/** Node.js loads Request and Response at their first use, which would stall the first handler. */
+/** Node.js loads the streams of Request and Response at their first use, which would stall the first handler. */
 async function warmUp(): Promise<void> {
   await new Response(await new Request("http://localhost/", { method: "POST", body: "warm" }).text()).arrayBuffer();
 }
 
 /** Takes in cancellations first, so that an event which has gone to another guest does not begin here too. */
-function take(app: App, frames: Reader[]): void {
+function take(app: App | undefined, frames: Reader[]): void {
   for (const frame of frames) {
     if (frame.type === Type.cancel) {
       noteCancelled(frame.event);
@@ -71,7 +75,9 @@ function take(app: App, frames: Reader[]): void {
       settle(frame);
     } else if (frame.type === Type.drop) {
       drop(frame);
-    } else if (frame.type === Type.event) {
+    } else if (frame.type === Type.stepped) {
+      stepped(frame);
+    } else if (frame.type === Type.event && app) {
       receive(frame.event);
       if (!cancelled.has(frame.event)) {
         runAs(frame.event, () => void handle(app, new Run(frame.event), frame));

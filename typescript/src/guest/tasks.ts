@@ -1,9 +1,14 @@
+import { setImmediate } from "node:timers/promises";
 import { deserialize } from "node:v8";
 import type { Cell, Payload, Task, TaskFunction } from "../index.js";
 import { begin, transactionOf } from "./awaits.js";
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
+import { takeInterrupts } from "./interrupts.js";
 import { errorOf, type Run } from "./run.js";
 import type { Reader } from "./wire.js";
+
+/** An interrupt drops all the promises' callbacks that are due. So each task goes on in a turn of its own, when no other's are. */
+const ownTurn = <T>(value: T): Promise<T> => setImmediate(value);
 
 class TaskContext extends RunContext implements Task {
   readonly #run: Run;
@@ -14,7 +19,7 @@ class TaskContext extends RunContext implements Task {
   }
 
   async progress(part: Payload): Promise<void> {
-    const { status } = await begin(this.#run, (frame) => frame.text("progress").bytes(part));
+    const { status } = await begin(this.#run, (frame) => frame.text("progress").bytes(part)).then(ownTurn);
     if (status) {
       throw errorOf(status);
     }
@@ -28,7 +33,7 @@ class TaskContext extends RunContext implements Task {
       async (cell) => {
         await (lastRun = (async () => f(cell))());
       },
-    );
+    ).then(ownTurn);
     if (status?.code === "thrown") {
       await lastRun; // This throws the very error that f did.
     }
@@ -40,6 +45,8 @@ class TaskContext extends RunContext implements Task {
 }
 
 export async function runTask(occasion: Occasion, frame: Reader): Promise<Payload> {
+  takeInterrupts();
+  await ownTurn(null);
   const task = occasion.app.tasks?.[frame.text()] as TaskFunction<unknown>;
   return (await task.call(occasion.app.tasks, new TaskContext(occasion), deserialize(frame.bytes()))) ?? "";
 }
@@ -49,5 +56,5 @@ export async function runTransaction(occasion: Occasion, frame: Reader): Promise
   if (!transaction) {
     throw new Error("the task no longer waits for this transaction");
   }
-  await CellContext.lend(occasion, transaction);
+  await CellContext.lend(occasion, await ownTurn(transaction));
 }

@@ -24,6 +24,7 @@ let received = nobody;
 let yielded = nobody;
 /** What is to be done when the thread comes free. It is set while that is awaited. */
 let whenIdle: (() => void)[] | undefined;
+let busySince = 0;
 
 export function followCallbacks(): void {
   createHook({
@@ -53,9 +54,9 @@ function announce(): void {
   }
 }
 
-/** Reports whether an event's code runs now, and the node knows it. */
-export function hasThread(event: number): boolean {
-  return running === event && announced === event;
+/** Reports whether an event's code runs now, and the thread has not been free for a second. */
+export function hogsThread(event: number): boolean {
+  return running === event && announced === event && whenIdle !== undefined && performance.now() - busySince > 1000;
 }
 
 /** Tells the node that the thread is free, after code was stopped. The callback that would have done so may have gone with that code. */
@@ -92,6 +93,7 @@ export function onceIdle(f: () => void): void {
 function awaitIdle(): (() => void)[] {
   if (!whenIdle) {
     whenIdle = [];
+    busySince = performance.now();
     runAs(nobody, () => setImmediate(becomeIdle));
   }
   return whenIdle;

@@ -23,6 +23,7 @@ const (
 	Reply
 	Settle
 	Drop
+	Stepped
 )
 
 // These go from the guest to the node.
@@ -43,6 +44,7 @@ const (
 	Effect
 	Await
 	Memo
+	Step
 )
 
 // These come before a value of SQLite's.

@@ -48,6 +48,7 @@ export default {
   },
   onProgress: () => undefined,
   onResult(_, result, cell) {
+    console.log(cell.name, "has ended:", result.ok || result.error.message);
     log(cell, result.ok ? result.value.toString() : result.error.code);
   },
 } satisfies App;

@@ -33,7 +33,7 @@ func (r *runner) extendChart(waits routes.Waits) {
 		if n.Report != nil {
 			total := n.Report.Unserved()
 			total.Hits += n.Report.Traffic.Users.Hits
-			nodes = append(nodes, chart.Node{Name: n.Name, Release: n.Release, Total: total, Waits: waits[n.Name]})
+			nodes = append(nodes, chart.Node{Name: n.Name, Release: n.Release, New: n.Planned, Total: total, Waits: waits[n.Name]})
 		}
 	}
 	r.chart.Add(r.term.config.Calendar.Now(), nodes)

@@ -49,7 +49,7 @@ func (c *Client) Export(ctx context.Context, cell CellRef, w io.Writer) error {
 
 func (s *server) mountCells() {
 	serve(s, ListCells, touches(Admin, "cell list"), s.listCells)
-	serve(s, InspectCell, touches(Admin, "cell inspect"), func(ctx context.Context, c CellRef) (cellops.Details, error) {
+	serve(s, InspectCell, touches(Admin, "cell inspect").onDashboard(), func(ctx context.Context, c CellRef) (cellops.Details, error) {
 		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Details, error) { return n.Inspect(ctx, c.Cell) })
 	})
 	serve(s, QueryCell, touches(Admin, "cell query"), func(ctx context.Context, c CellRef) (cellops.Result, error) {

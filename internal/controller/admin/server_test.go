@@ -50,7 +50,7 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 	}{
 		string(Apply): {}, string(Deploy): {}, string(DryRun): {}, string(Env): {}, string(Secrets): {}, string(AddToken): {}, string(RevokeToken): {},
 		string(Drain): {}, string(PlanApply): {}, string(PlanRollback): {}, string(Processes): {}, string(newSession): {},
-		string(ListCells): {}, string(InspectCell): {}, string(QueryCell): {}, string(ExecCell): {}, string(deleteCell): {}, exportPath: {},
+		string(ListCells): {}, string(InspectCell): {"", true}, string(QueryCell): {}, string(ExecCell): {}, string(deleteCell): {}, exportPath: {},
 		importPath:       {"pr.notes", false},
 		string(Rollback): {"", true}, string(Pause): {"", true}, string(Resume): {"", true}, string(Promote): {"", true},
 		string(Fleets): {"", true}, string(Hosts): {"", true},

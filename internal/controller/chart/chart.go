@@ -37,6 +37,8 @@ type Traffic struct {
 type Node struct {
 	Name    string
 	Release int
+	// New says that this leader is known to have started it.
+	New bool
 	// Total counts its requests since it started. Its hits are the errors.
 	Total evidence.Share
 	// Waits are those since the last moment.
@@ -54,7 +56,7 @@ type Chart struct {
 
 func stepOf(second int64) int64 { return second - second%int64(Step/time.Second) }
 
-// Add takes in a later moment. What a node did before it was first seen is left out, since that may have been at any time.
+// Add takes in a later moment. Unless a node is new, what it did before it was first seen is left out, since that may have been at any time.
 func (c *Chart) Add(now time.Time, nodes []Node) {
 	step := stepOf(now.Unix())
 	if c.waits == nil {
@@ -67,7 +69,7 @@ func (c *Chart) Add(now time.Time, nodes []Node) {
 	totals := make(map[string]evidence.Share, len(nodes))
 	for _, n := range nodes {
 		before, seen := c.totals[n.Name]
-		if totals[n.Name] = n.Total; !seen {
+		if totals[n.Name] = n.Total; !seen && !n.New {
 			before = n.Total
 		}
 		requests, errors := n.Total.Of-min(before.Of, n.Total.Of), n.Total.Hits-min(before.Hits, n.Total.Hits)

@@ -33,7 +33,6 @@ function place({ cell, holder, details }, hosts) {
 
 function contents(d) {
   if (d.failure) return failed("inspect the cell", d);
-  if (!d.bytes) return empty("The cell has no data.");
   const tables = (d.tables ?? []).map((t) => `${t.name} (${t.rows < 0 ? "not counted" : plural(t.rows, "row")})`);
   return h("p.contents", null,
     [plural(d.bytes, "byte"), plural(d.commit, "commit"), plural(d.migrations, "migration"), plural(d.sockets, "socket"),

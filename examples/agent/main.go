@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"io"
 	"log"
+	"log/slog"
 	"net/http"
 	"os"
 	"time"
@@ -60,7 +61,7 @@ type fallible func(http.ResponseWriter, *http.Request) error
 
 func (f fallible) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := f(w, r); err != nil {
-		log.Printf("cell %q: %v", sluice.Cell(r.Context()), err)
+		slog.ErrorContext(r.Context(), "request failed", "error", err)
 		http.Error(w, "internal error", http.StatusInternalServerError)
 	}
 }

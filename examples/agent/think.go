@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
+	"log/slog"
 	"net/http"
 	"strings"
 	"time"
@@ -49,7 +49,7 @@ func (a *agent) think(ctx context.Context) error {
 // record stores a reply and goes on to the next message. It runs once for each task, even if the cell has moved since.
 func (a *agent) record(ctx context.Context, call string, reply []byte, failure error) error {
 	if failure != nil {
-		log.Printf("cell %q: call %s will be made again: %v", sluice.Cell(ctx), call, failure)
+		slog.WarnContext(ctx, "a call will be made again", "call", call, "error", failure)
 		return sluice.SetTimer(ctx, retryTimer, time.Now().Add(a.retryAfter), nil)
 	}
 	if _, err := sluice.Tx(ctx).ExecContext(ctx, `UPDATE inbox SET reply = ? WHERE call = ? AND reply IS NULL`, string(reply), call); err != nil {

@@ -65,7 +65,7 @@ func (a answers) finish(ctx context.Context, id string, _ []byte, failure error)
 	if errors.Is(failure, sluice.ErrTaskLost) && tries < maxTries {
 		return errors.Join(a.add(ctx, id, eventRestart, ""), a.start(ctx, id, question))
 	} else if failure != nil {
-		slog.Warn("an answer failed", "cell", sluice.Cell(ctx), "error", failure)
+		slog.WarnContext(ctx, "an answer failed", "error", failure)
 		last = eventFailed
 	}
 	return errors.Join(exec(ctx, `UPDATE answers SET ended = TRUE WHERE id = ?`, id), a.add(ctx, id, last, ""))

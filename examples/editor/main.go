@@ -106,7 +106,7 @@ func in(prefix string, handle func(context.Context, http.ResponseWriter, *http.R
 		if refused, ok := errors.AsType[refusal](err); ok {
 			http.Error(w, refused.Error(), refused.status)
 		} else if err != nil {
-			slog.Error("request failed", "cell", sluice.Cell(ctx), "error", cmp.Or(context.Cause(ctx), err))
+			slog.ErrorContext(ctx, "request failed", "error", cmp.Or(context.Cause(ctx), err))
 			http.Error(w, "internal error", http.StatusInternalServerError)
 		}
 	}

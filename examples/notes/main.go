@@ -189,7 +189,7 @@ func reply(w http.ResponseWriter, r *http.Request, status int, value any, err er
 
 func fail(w http.ResponseWriter, r *http.Request, err error) {
 	if r.Context().Err() == nil {
-		slog.Error("request failed", "cell", sluice.Cell(r.Context()), "error", err)
+		slog.ErrorContext(r.Context(), "request failed", "error", err)
 	}
 	http.Error(w, "internal error", http.StatusInternalServerError)
 }

@@ -35,8 +35,12 @@ func (f *clusterFile) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.path, "cluster", "", "the cluster `file` (default $SLUICE_CLUSTER, else "+defaultClusterFile+")")
 }
 
+func (f clusterFile) name() string {
+	return cmp.Or(f.path, os.Getenv("SLUICE_CLUSTER"), defaultClusterFile)
+}
+
 func (f clusterFile) read() (cluster.Config, error) {
-	config, err := cluster.ReadConfig(cmp.Or(f.path, os.Getenv("SLUICE_CLUSTER"), defaultClusterFile))
+	config, err := cluster.ReadConfig(f.name())
 	if err != nil {
 		return config, badInput("cannot read the cluster file, which `sluice cluster init` makes: %w", err)
 	}
@@ -46,13 +50,18 @@ func (f clusterFile) read() (cluster.Config, error) {
 	return config, nil
 }
 
-// readBeside is read for an operator's command. `sluice up` and `sluice cluster init` leave the file beside the context file.
+// readBeside is read for an operator's command.
 func (f clusterFile) readBeside(contextPath string) (cluster.Config, error) {
+	return f.beside(contextPath).read()
+}
+
+// beside returns an operator's cluster file. `sluice up` and `sluice cluster init` leave the file beside the context file.
+func (f clusterFile) beside(contextPath string) clusterFile {
 	beside := filepath.Join(filepath.Dir(contextPath), filepath.Base(defaultClusterFile))
 	if _, err := os.Stat(beside); err == nil {
 		f.path = cmp.Or(f.path, os.Getenv("SLUICE_CLUSTER"), beside)
 	}
-	return f.read()
+	return f
 }
 
 // roleCommand has the flags of every role. The flag named listen sets the address that the rest of the cluster calls.
@@ -69,6 +78,7 @@ func roleCommand(use, short, listen, defaultAddr string, run func(context.Contex
 			if c.Name = cmp.Or(c.Name, hostname); !validMemberName.MatchString(c.Name) {
 				return badInput("--name %q must be letters, digits, dots, dashes and underscores", c.Name)
 			}
+			c.ClusterFile = file.name()
 			if c.Cluster, err = file.read(); err != nil {
 				return err
 			}

@@ -343,7 +343,7 @@ func (r *runner) launchConfig(n lease.Node, release fleet.Release) launch.Config
 
 // environ returns the settings and secrets of a release's processes.
 func (r *runner) environ(release fleet.Release) (map[string]string, error) {
-	env, err := fleet.NewVault(r.term.config.Cluster.Secret).Environ(r.id, release.Config)
+	env, err := fleet.NewVault(r.term.config.Cluster).Environ(r.id, release.Config)
 	if err == nil {
 		launch.MarkSecrets(env, release.Config.SecretNames())
 	}

@@ -70,7 +70,7 @@ func (r *runner) removeFleet(ctx context.Context) error {
 	}
 	t.spawn(func() { t.sweepDeleted(r.id) })
 	return r.amend(t.ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
-		return f.AfterRemoval(fleet.NewID(), fleet.NewVault(t.config.Cluster.Secret), t.config.Calendar.Now()), nil
+		return f.AfterRemoval(fleet.NewID(), fleet.NewVault(t.config.Cluster), t.config.Calendar.Now()), nil
 	})
 }
 

@@ -151,7 +151,7 @@ func (r *runner) pass() time.Duration {
 		return wait
 	}
 	if newest := current.Value.Newest().Number; newest != r.masked {
-		o.Mask, r.masked = fleet.NewVault(t.config.Cluster.Secret).Mask(current.Value).Replace, newest
+		o.Mask, r.masked = fleet.NewVault(t.config.Cluster).Mask(current.Value).Replace, newest
 	}
 	o.Recorded(current.Value)
 	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))

@@ -69,6 +69,7 @@ func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	if config.KeySocket != "" {
 		config.Store.Keys = bucket.NewKeys(broker.AskKeys(config.KeySocket))
 	}
+	config = config.Following()
 	store, err := bucket.Open(config.Store)
 	if err != nil {
 		return err
@@ -117,6 +118,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 		n.Inquirer.Others = mail.AskHolders(view, n.client)
 	}
 	n.Mount(mux)
+	config.MountKeys(mux)
 	n.Kernel.Spans.Mount(ctx, mux, config.Node.Name)
 	if config.RollSocket != "" {
 		go n.answerRollCalls(ctx, config.RollSocket)

@@ -105,7 +105,7 @@ func TestARelayServesAFleetItsOwnLanesAndNothingElse(t *testing.T) {
 	}
 
 	own := s.cluster.Credentials(cluster.Relays("f"))
-	asNode, renamed := own, s.cluster.Credentials(cluster.Relays("other"))
+	asNode, renamed := own.Now(), s.cluster.Credentials(cluster.Relays("other")).Now()
 	asNode.Token, renamed.Token = s.cluster.Credentials(cluster.Nodes("f")).Token, "relays/f"+renamed.Token[len("relays/other"):]
 	copied, _ := connect(t, s.cluster)
 	for who, c := range map[string]rpc.Credentials{

@@ -24,6 +24,8 @@ func (s *server) administer(r *request) (reply, error) {
 		return jsonReply(s.injector.current.Load().Faults)
 	case "PUT " + wire.FaultsPath:
 		return reply{}, s.setFaults(body)
+	case "GET " + wire.KeyringPath:
+		return s.keyring()
 	case "POST " + wire.RevokePath:
 		return reply{}, s.revoke(r, string(body))
 	}
@@ -32,6 +34,14 @@ func (s *server) administer(r *request) (reply, error) {
 
 func jsonReply[T Stats | Faults](value T) (reply, error) {
 	data, err := json.Marshal(value)
+	return bytesReply(http.StatusOK, "application/json", data), err
+}
+
+func (s *server) keyring() (_ reply, err error) {
+	data := []byte("{}")
+	if s.config.Keyring != nil {
+		data, err = s.config.Keyring()
+	}
 	return bytesReply(http.StatusOK, "application/json", data), err
 }
 

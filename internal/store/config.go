@@ -28,10 +28,13 @@ type Config struct {
 	// it may have been started without its disk, and that client would then refuse the right data.
 	Worth []string
 	// Prefix is that of the store's own cluster. Whatever it has in it does not count for Worth.
-	Prefix  string
-	TLS     *tls.Config
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Prefix string
+	// SecretKeys, unless nil, returns those that are accepted at the moment, in place of SecretKey. Keyring says in JSON which those are.
+	SecretKeys func() []string
+	Keyring    func() ([]byte, error)
+	TLS        *tls.Config
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 	// OnServing, unless nil, is called once the disk is open, with a check that fails while the store refuses requests.
 	OnServing func(ready func() error)
 }

@@ -68,13 +68,13 @@ func authenticate(r *http.Request, query url.Values, c *Config, now time.Time) (
 	if err != nil {
 		return caller{}, err
 	}
-	who, secret := root, c.SecretKey
+	who, secretFrom := root, func(rootSecret string) string { return rootSecret }
 	if a.accessKey != c.AccessKey {
 		grant, ok := wire.ParseGrant(a.accessKey)
 		if !ok {
 			return caller{}, fail(http.StatusForbidden, "InvalidAccessKeyId", "the store does not know this access key")
 		}
-		who, secret = caller(grant), grant.Secret(c.SecretKey)
+		who, secretFrom = caller(grant), grant.Secret
 	}
 	stamp := r.Header.Get("X-Amz-Date")
 	signedAt, err := time.Parse(timeLayout, stamp)
@@ -86,7 +86,14 @@ func authenticate(r *http.Request, query url.Values, c *Config, now time.Time) (
 			return caller{}, denied("the header " + name + " is not signed")
 		}
 	}
-	if !hmac.Equal([]byte(a.signature), []byte(a.sign(secret, stamp, canonicalRequest(r, query, a.signedHeaders)))) {
+	canonical, rootSecrets := canonicalRequest(r, query, a.signedHeaders), []string{c.SecretKey}
+	if c.SecretKeys != nil {
+		rootSecrets = c.SecretKeys()
+	}
+	signed := func(rootSecret string) bool {
+		return hmac.Equal([]byte(a.signature), []byte(a.sign(secretFrom(rootSecret), stamp, canonical)))
+	}
+	if !slices.ContainsFunc(rootSecrets, signed) {
 		return caller{}, fail(http.StatusForbidden, "SignatureDoesNotMatch", "the signature is wrong: check the secret key")
 	}
 	if now.Sub(signedAt).Abs() > longestSkew {

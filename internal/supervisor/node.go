@@ -60,6 +60,8 @@ type saved struct {
 	// ID is saved before the process gets its configuration, without which it does nothing.
 	ID     proc.ID `json:"id"`
 	Digest string  `json:"digest"`
+	// Grant is as in rekey.Node.
+	Grant string `json:"grant,omitempty"`
 	// Home is the directory that the record was written in.
 	Home    *fileID      `json:"home,omitempty"`
 	Confine *confinement `json:"confine,omitempty"`

@@ -4,13 +4,20 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestOnlyANodeThatIsNotConfinedCanUseRelays(t *testing.T) {
-	h := newHost(t, Config{RelayCredentials: func(fleetID string) rpc.Credentials { return rpc.Credentials{Token: "for " + fleetID} }})
-	if got := testkit.Must(tell(h.start(h.startOrder("trusted")), "relays")); got != "for "+notesID {
+	c := cluster.Config{Secret: "secret"}
+	h := newHost(t, Config{Cluster: &c})
+	// A node takes its host's credentials, and not its order's.
+	relaysToken := func(o host.StartOrder) string {
+		return testkit.Must(rpc.Call[string](t.Context(), rpc.NewClient(c.Credentials(cluster.Nodes(notesID))), h.start(o).Node.Addr, "/do", "relays"))
+	}
+	if got := relaysToken(h.startOrder("trusted")); got != c.Credentials(cluster.Relays(notesID)).Token {
 		t.Errorf("a fleet's node has the token %q", got)
 	}
 	if err := sandbox.Check(); err != nil {
@@ -18,7 +25,7 @@ func TestOnlyANodeThatIsNotConfinedCanUseRelays(t *testing.T) {
 	}
 	order := h.startOrder("preview")
 	order.Confined = true
-	if got := testkit.Must(tell(h.start(order), "relays")); got != "" {
+	if got := relaysToken(order); got != "" {
 		t.Errorf("a preview has the token %q", got)
 	}
 }

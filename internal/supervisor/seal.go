@@ -12,6 +12,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/rekey"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/supervisor/sealed"
 )
@@ -98,7 +99,8 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 	addr := net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))
 	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name}
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
-		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.Format}), Config: o.Config,
+		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.Format}),
+		Config:    s.withOwnKeys(o.Config, rekey.Node{FleetID: o.Config.FleetID, Confined: true}),
 		Allowance: allowanceFor(o.Config.Limits), Port: port, KeptOutput: lastWordsWithin,
 	})
 	if err == nil {

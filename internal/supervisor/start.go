@@ -24,6 +24,7 @@ import (
 	"sluice.dev/sluice/internal/base/resend"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/rekey"
 	"sluice.dev/sluice/internal/supervisor/guests"
 )
 
@@ -93,15 +94,14 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	o.Config.Node.Addr = net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(int(listener.Addr().(*net.TCPAddr).AddrPort().Port())))
 	o.Config.Dir, o.Config.Confined, o.Config.Traced = n.home.data(), o.Confined, s.config.Traced
 	n.saved = saved{
-		Format: savedFormat, Host: s.config.Name, Store: s.config.Store, Digest: o.Digest,
+		Format: savedFormat, Host: s.config.Name, Store: s.config.Store, Digest: o.Digest, Grant: rekey.GrantIn(o.Config.Store.AccessKey),
 		Process: host.Process{Node: o.Config.Node, FleetID: o.Config.FleetID, Fleet: o.Config.Fleet, Dir: o.Config.Dir},
 	}
 	if o.Config.Store.Proxies = s.config.Proxies; o.Confined {
 		// Its broker goes through the proxy for it.
 		n.Confine, o.Config.Store.Proxies = confinementOf(o), nil
-	} else if s.config.RelayCredentials != nil {
-		o.Config.Relays = s.config.RelayCredentials(o.Config.FleetID)
 	}
+	o.Config = s.withOwnKeys(o.Config, n.keyHolder())
 	if !o.Confined {
 		o.Config.RollSocket = n.home.rollSocket()
 	}

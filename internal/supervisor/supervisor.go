@@ -75,8 +75,8 @@ type Config struct {
 	MaxNodes int
 	// NoPreviews refuses confined nodes.
 	NoPreviews bool
-	// RelayCredentials, unless nil, returns what lets a fleet's nodes use relays. No confined node gets them.
-	RelayCredentials func(fleetID string) rpc.Credentials
+	// Cluster, unless nil, yields the nodes' keys.
+	Cluster *cluster.Config
 	// OnPurge, unless nil, is told of each deleted fleet.
 	OnPurge func(fleetID string)
 	// Observers follow each node. Traced says that one of them takes its spans.

@@ -90,6 +90,8 @@ type Config struct {
 	Keys        *Keys  `json:"-"`
 	// Pin, if set, names the only key that https endpoints may have, in place of the system's roots.
 	Pin string `json:"pin,omitempty"`
+	// Follow, if set, takes the place of AccessKey, SecretKey and Pin for each call and connection.
+	Follow func() Access `json:"-"`
 	// CA, if set, has in PEM the only authorities that may vouch for https endpoints, that of STS included.
 	CA string `json:"ca,omitempty"`
 	// Dial, if set, makes the connections: a confined node cannot open its own.

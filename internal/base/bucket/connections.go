@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -94,8 +95,10 @@ func newTransport(c Config, limit int) *http.Transport {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
-	trust := rpc.ClientTLS(c.Pin)
-	if trust == nil && c.CA != "" {
+	var trust *tls.Config
+	if c.Pin != "" {
+		trust = rpc.PinnedTLS(func(pin string) bool { return slices.Contains(c.Access().Pins, pin) })
+	} else if c.CA != "" {
 		trust = &tls.Config{RootCAs: c.authorities()}
 	}
 	return &http.Transport{

@@ -32,7 +32,7 @@ type endpoint struct {
 	config      Config
 	connections *connections
 	keys        aws.CredentialsProvider
-	signer      *v4.Signer
+	signer      atomic.Pointer[signer]
 	s3          *s3.Client
 	// skew is how far the store's clock was ahead, when it last refused a signature.
 	skew atomic.Int64
@@ -52,8 +52,6 @@ func newEndpoint(c Config, address string) (*endpoint, error) {
 		return nil, fmt.Errorf("the store's endpoint %q names the bucket: add --s3-virtual-hosted, or give the region's, such as https://s3.%s.amazonaws.com", address, c.Region)
 	}
 	e := &endpoint{url: *parsed, config: c, connections: newConnections(c), keys: c.provider()}
-	// Unlike other services, S3 signs a path as it is sent.
-	e.signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	options := s3.Options{
 		BaseEndpoint: &address, UsePathStyle: true, Region: c.Region, Credentials: e.keys,
 		HTTPClient: e, HTTPSignerV4: e, Retryer: aws.NopRetryer{},
@@ -72,13 +70,15 @@ func (c Config) provider() aws.CredentialsProvider {
 	if c.Keys != nil {
 		return c.Keys
 	}
-	fixed := aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey, SessionToken: c.SessionToken}
-	return aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return fixed, nil })
+	return aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+		now := c.Access()
+		return aws.Credentials{AccessKeyID: now.AccessKey, SecretAccessKey: now.SecretKey, SessionToken: c.SessionToken}, nil
+	})
 }
 
 // SignHTTP signs by the store's clock, so a host whose own is wrong is not shut out.
 func (e *endpoint) SignHTTP(ctx context.Context, as aws.Credentials, r *http.Request, hash, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
-	return e.signer.SignHTTP(ctx, as, r, hash, service, region, time.Now().Add(time.Duration(e.skew.Load())), options...)
+	return e.signerFor(as).SignHTTP(ctx, as, r, hash, service, region, time.Now().Add(time.Duration(e.skew.Load())), options...)
 }
 
 // call is a request that uses only the SDK's signer. Its S3 client costs over twice

@@ -40,7 +40,8 @@ func NewIssuer(root Config) (Issuer, error) {
 }
 
 func (i issuer) Issue(ctx context.Context, prefix string, trust Trust) (Config, error) {
-	issued := i.client.config
+	issued, root := i.client.config, i.client.config.Access()
+	issued.AccessKey, issued.SecretKey, issued.Follow = root.AccessKey, root.SecretKey, nil
 	issued.Prefix += prefix
 	issued.STS, issued.Proxies, issued.Cap, issued.Keys = STS{}, nil, Cap{}, nil
 	if !wire.ValidPrefix(prefix) {
@@ -54,7 +55,7 @@ func (i issuer) Issue(ctx context.Context, prefix string, trust Trust) (Config, 
 		return Config{}, errors.New("on Sluice's own store, the cluster file must have the root key, and no store.credentials")
 	case own:
 		grant := wire.Grant{Prefix: issued.Prefix}
-		issued.AccessKey, issued.SecretKey = grant.AccessKey(), grant.Secret(i.client.config.SecretKey)
+		issued.AccessKey, issued.SecretKey = grant.AccessKey(), grant.Secret(root.SecretKey)
 		return issued, nil
 	case trust == Trusted:
 		return issued, nil

@@ -28,9 +28,13 @@ type Credentials struct {
 	Pin string `json:"pin,omitempty"`
 	// Seed yields the server's private key. Callers do not need it.
 	Seed string `json:"seed,omitempty"`
+	// Others are accepted too.
+	Others []Key `json:"others,omitempty"`
 	// Place says where the holder's store is. Servers that are On a slate demand proof of callers from other places.
 	Place  string `json:"place,omitempty"`
 	prover *prover
+	// now is set by Following.
+	now func() Credentials
 }
 
 // WithTLS returns c for a server whose key comes from seed, which must be secret and random.
@@ -44,9 +48,14 @@ func (c Credentials) WithTLS(seed []byte) Credentials {
 	return c
 }
 
-// ForCallers returns c without what only servers need.
+// ForCallers returns the present credentials without what only servers need.
 func (c Credentials) ForCallers() Credentials {
-	c.Seed = ""
+	c = c.Now()
+	others := c.Others
+	c.Seed, c.Others = "", nil
+	for _, other := range others {
+		c.Others = append(c.Others, Key{Token: other.Token, Pin: other.Pin})
+	}
 	return c
 }
 
@@ -80,17 +89,14 @@ func IsStranger(err error) bool {
 	return refused && refusal.Status == http.StatusUnauthorized || errors.Is(err, errWrongKey)
 }
 
-// ClientTLS trusts only the server whose key has the pin. It is nil for an empty pin.
+// PinnedTLS takes only a server whose key has a pin that trusts takes.
 // Names and dates play no part, so a wrong clock or a new address breaks nothing.
-func ClientTLS(pin string) *tls.Config {
-	if pin == "" {
-		return nil
-	}
+func PinnedTLS(trusts func(pin string) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the key instead of a chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || pinOf(state.PeerCertificates[0].RawSubjectPublicKeyInfo) != pin {
+			if len(state.PeerCertificates) == 0 || !trusts(pinOf(state.PeerCertificates[0].RawSubjectPublicKeyInfo)) {
 				return errWrongKey
 			}
 			return nil
@@ -107,7 +113,7 @@ func (c Credentials) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if c.Pin == "" {
 		return conn, nil
 	}
-	secured := tls.Client(conn, ClientTLS(c.Pin))
+	secured := tls.Client(conn, c.clientTLS())
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close() // The handshake's error says more.
 		return nil, err
@@ -123,6 +129,10 @@ func (c Credentials) ServerTLS() (*tls.Config, error) {
 	if c.Seed == "" {
 		return nil, errors.New("these credentials are a caller's, and cannot serve TLS")
 	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: (&certificates{credentials: c}).get}, nil
+}
+
+func (c Credentials) certificate() (*tls.Certificate, error) {
 	key := c.key()
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "sluice"},
@@ -135,8 +145,5 @@ func (c Credentials) ServerTLS() (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a certificate: %w", err)
 	}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-	}, nil
+	return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, nil
 }

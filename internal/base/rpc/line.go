@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,8 +24,7 @@ const lineIdle = 10 * time.Second
 type Line struct {
 	client *Client
 	addr   string
-	// header has the lines that every request has.
-	header []byte
+	header atomic.Pointer[lineHeader]
 
 	mu     sync.Mutex
 	idle   []*wire
@@ -32,12 +32,25 @@ type Line struct {
 }
 
 // Line returns a line to the server at addr. It needs no closing.
-func (c *Client) Line(addr string) *Line {
-	header := http.Header{"Host": {addr}}
-	c.credentials.Authorize(header)
+func (c *Client) Line(addr string) *Line { return &Line{client: c, addr: addr} }
+
+// lineHeader has the lines that every request has while the token stays the same.
+type lineHeader struct {
+	token string
+	lines []byte
+}
+
+func (l *Line) headerLines() []byte {
+	token := l.client.credentials.Now().Token
+	if known := l.header.Load(); known != nil && known.token == token {
+		return known.lines
+	}
+	header := http.Header{"Host": {l.addr}}
+	l.client.credentials.Authorize(header)
 	var written bytes.Buffer
 	_ = header.Write(&written) // A buffer takes everything.
-	return &Line{client: c, addr: addr, header: written.Bytes()}
+	l.header.Store(&lineHeader{token, written.Bytes()})
+	return written.Bytes()
 }
 
 // CallOn is Call on a line.
@@ -71,7 +84,7 @@ func (l *Line) post(ctx context.Context, path string, body []byte) ([]byte, erro
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, w.close)
-	response, err := w.exchange(path, l.header, body)
+	response, err := w.exchange(path, l.headerLines(), body)
 	var answer []byte
 	if err == nil {
 		w.allowed.N = 2*l.client.answerBytes + maxHeaderBytes // Chunks have heads.

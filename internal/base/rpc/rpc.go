@@ -46,7 +46,7 @@ func newClient(c Credentials, dial func(ctx context.Context, network, addr strin
 	return &Client{credentials: c, answerBytes: maxMessageBytes, http: &http.Client{
 		Transport: &http.Transport{
 			DialContext:            dial,
-			TLSClientConfig:        ClientTLS(c.Pin),
+			TLSClientConfig:        c.clientTLS(),
 			TLSHandshakeTimeout:    10 * time.Second,
 			MaxIdleConnsPerHost:    256,
 			IdleConnTimeout:        time.Minute,

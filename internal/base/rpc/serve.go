@@ -8,6 +8,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const protocolHeader = "Sluice-Protocol"
 
 // Authorize adds the token, the protocol versions and the place to a request's header.
 func (c Credentials) Authorize(header http.Header) {
-	header.Set("Authorization", "Bearer "+c.Token)
+	header.Set("Authorization", "Bearer "+c.Now().Token)
 	header.Set(protocolHeader, Protocols())
 	if c.Place != "" {
 		header.Set(callerHeader, c.Place+" "+life)
@@ -29,9 +30,11 @@ func (c Credentials) Authorize(header http.Header) {
 	}
 }
 
-// Authorizes reports whether a request's header has the token.
+// Authorizes reports whether a request's header has a token that is accepted.
 func (c Credentials) Authorizes(header http.Header) bool {
-	return c.Token != "" && subtle.ConstantTimeCompare([]byte(header.Get("Authorization")), []byte("Bearer "+c.Token)) == 1
+	return slices.ContainsFunc(c.Tokens(), func(token string) bool {
+		return subtle.ConstantTimeCompare([]byte(header.Get("Authorization")), []byte("Bearer "+token)) == 1
+	})
 }
 
 // Guard keeps from handler all callers but those that have the token, and the same store.

@@ -39,5 +39,5 @@ func (p *process) maskOf(ctx context.Context, n collect.Node) (*strings.Replacer
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && found.Value.ID != n.FleetID {
 		err = fs.ErrNotExist
 	}
-	return fleet.NewVault(p.cluster.Secret).Mask(found.Value), err
+	return fleet.NewVault(p.cluster).Mask(found.Value), err
 }

@@ -26,12 +26,15 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/rekey"
 	"sluice.dev/sluice/internal/protocol/standstill"
 )
 
 // Common is what every role is told. An address is host:port, or fd:N for an inherited socket.
 type Common struct {
 	Cluster cluster.Config
+	// ClusterFile is where Cluster was read, and is read again for a change of its secret.
+	ClusterFile string
 	// Name is unique among the processes of a role.
 	Name string
 	// Listen is the address that the cluster's other processes call.
@@ -92,6 +95,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 	standstill.Mount(p.mux, p.self.Machine)
 
 	p.Group, p.ctx = errgroup.WithContext(ctx)
+	go p.cluster.Follow(p.ctx, c.ClusterFile)
 	if c.MetricsListen != "" {
 		mux := p.open
 		telemetry.MountMetrics(mux, p.metrics, c.stopping)
@@ -159,6 +163,7 @@ func (p *process) addr(listener net.Listener) string {
 
 // servePeers serves mux to the cluster's other processes.
 func (p *process) servePeers() {
+	rekey.Mount(p.mux, p.cluster, rekey.ToNobody)
 	p.Go(func() error { return rpc.Serve(p.ctx, p.listener, p.cluster.Credentials(cluster.Peers), p.mux) })
 }
 

@@ -2,6 +2,7 @@ package role
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"path/filepath"
 
@@ -30,6 +31,7 @@ func (s Store) Run(ctx context.Context, c Common) error {
 			return store.Serve(p.ctx, p.listener, store.Config{
 				Dir: p.self.Dir, Bucket: root.Bucket, AccessKey: root.AccessKey, SecretKey: root.SecretKey,
 				Faults: s.Faults, Worth: cluster.WorthPrefixes(), Prefix: root.Prefix, Processes: len(root.Endpoints),
+				SecretKeys: p.storeSecretKeys, Keyring: func() ([]byte, error) { return json.Marshal(p.cluster.Keyring()) },
 				TLS: secure, Log: slog.Default(), Metrics: p.metrics, OnServing: p.ready.set,
 			})
 		})
@@ -39,4 +41,11 @@ func (s Store) Run(ctx context.Context, c Common) error {
 		}
 		return nil
 	})
+}
+
+func (p *process) storeSecretKeys() (secrets []string) {
+	for _, k := range p.cluster.Keys() {
+		secrets = append(secrets, k.SecretKey)
+	}
+	return secrets
 }

@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/rekey"
 	"sluice.dev/sluice/internal/relay"
 	"sluice.dev/sluice/internal/supervisor"
 	"sluice.dev/sluice/internal/supervisor/collect"
@@ -73,7 +74,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			Ports:  supervisor.Ports{Bind: tcpAddr(p.listener).IP.String(), Advertise: p.advertise, First: s.FirstPort, Last: s.LastPort},
 			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
 			Inside: p.cluster.Perimeter(p.store, p.self, cluster.SystemResolve).Inside, Resolve: cluster.SystemResolve,
-			RelayCredentials: func(id string) rpc.Credentials { return p.cluster.Credentials(cluster.Relays(id)).ForCallers() }, OnPurge: lanes.Forget,
+			Cluster: &p.cluster, OnPurge: lanes.Forget,
 			Observers: s.observers(p, traces), Traced: traces != nil,
 		})
 		if err != nil {
@@ -90,6 +91,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		p.self.Host, p.self.Dir, p.self.Zone = c.Name, host.OwnDir(), s.Zone
 		p.metrics.MustRegister(append(lanes.Collectors(), host)...)
 		host.Mount(p.mux)
+		rekey.Mount(p.mux, p.cluster, host.PassKeysOn)
 		p.open.Handle(collect.MetricsPath, collect.Metrics(host.Running, p.nodeCredentials))
 		// Exits must be reported even while the store is away.
 		peers := p.cluster.Credentials(cluster.Peers)

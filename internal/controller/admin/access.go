@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
 	"errors"
 	"net/http"
 	"strings"
@@ -63,7 +62,7 @@ func (s *server) identify(r *http.Request) (who caller, valid context.Context, e
 	text, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	hash, session := s.openSession(text)
 	switch who.dashboard = session; {
-	case subtle.ConstantTimeCompare([]byte(text), []byte(s.credentials.Token)) == 1, session && hash == "":
+	case s.credentials.Authorizes(r.Header), session && hash == "":
 		who.Token = root
 	case session && r.URL.Path == string(Leader):
 		// A standby knows no tokens, and must still tell the page where the leader is.

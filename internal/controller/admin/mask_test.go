@@ -8,12 +8,13 @@ import (
 	"testing/iotest"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 func TestALogShowsNoSecret(t *testing.T) {
 	const pem, odd = "-----BEGIN\r\nbody-of-key\n", `pass"wo\rd`
-	vault, f := fleet.NewVault("a secret"), fleet.Fleet{ID: "id"}.Deploy("digest", "", fleet.Options{}, time.Time{})
+	vault, f := fleet.NewVault(cluster.Config{Secret: "a secret"}), fleet.Fleet{ID: "id"}.Deploy("digest", "", fleet.Options{}, time.Time{})
 	for _, set := range []map[string]string{{"KEY": "hunter2"}, {"KEY": "hunter2-rotated", "PEM": pem, "ODD": odd, "SHORT": "on"}} {
 		var err error
 		if f, err = f.EditSecrets(fleet.Edit{Set: set}, vault, time.Time{}); err != nil {

@@ -104,7 +104,7 @@ func newServer(c Config) *server {
 		tokens:         newTokenBook(),
 		store:          record.Store{Bucket: c.Bucket, Clock: clock.System()},
 		peers:          rpc.NewClient(c.Cluster.Credentials(cluster.Peers)),
-		vault:          fleet.NewVault(c.Cluster.Secret),
+		vault:          fleet.NewVault(c.Cluster),
 		credentials:    c.Cluster.Credentials(cluster.Admin),
 		uploads:        make(chan struct{}, parallelUploads),
 		previewUploads: make(chan struct{}, parallelUploads),
@@ -126,6 +126,7 @@ func newServer(c Config) *server {
 	s.mountLookups()
 	s.mountTokens()
 	s.mountAudit()
+	s.mountRotation()
 	s.mountSessions()
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -50,8 +51,12 @@ func (s *server) mountSessions() {
 }
 
 func (s *server) session(expires int64, hash string) string {
+	return signSession(s.credentials.Now().Token, expires, hash)
+}
+
+func signSession(key string, expires int64, hash string) string {
 	claim := fmt.Sprint(sessionPrefix, expires, "_", hash)
-	mac := hmac.New(sha256.New, []byte(s.credentials.Token))
+	mac := hmac.New(sha256.New, []byte(key))
 	mac.Write([]byte(claim))
 	return fmt.Sprintf("%s_%x", claim, mac.Sum(nil))
 }
@@ -61,5 +66,6 @@ func (s *server) openSession(text string) (hash string, live bool) {
 	digits, rest, _ := strings.Cut(strings.TrimPrefix(text, sessionPrefix), "_")
 	hash, _, _ = strings.Cut(rest, "_")
 	expires, err := strconv.ParseInt(digits, 10, 64)
-	return hash, err == nil && hmac.Equal([]byte(text), []byte(s.session(expires, hash))) && time.Now().Unix() < expires
+	signed := func(key string) bool { return hmac.Equal([]byte(text), []byte(signSession(key, expires, hash))) }
+	return hash, err == nil && slices.ContainsFunc(s.credentials.Tokens(), signed) && time.Now().Unix() < expires
 }

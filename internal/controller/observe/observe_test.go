@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
@@ -128,7 +129,7 @@ func TestANewLeaderHearsNodesBeforeItReadsLeases(t *testing.T) {
 }
 
 func TestWhoseFaultAFailedStartIs(t *testing.T) {
-	_, sealed := fleet.NewVault("one").Environ("id", fleet.Config{Secrets: map[string]fleet.Sealed{"KEY": fleet.NewVault("another").Seal("id", "KEY", "value")}})
+	_, sealed := fleet.NewVault(cluster.Config{Secret: "one"}).Environ("id", fleet.Config{Secrets: map[string]fleet.Sealed{"KEY": fleet.NewVault(cluster.Config{Secret: "another"}).Seal("id", "KEY", "value")}})
 	for name, c := range map[string]struct {
 		err  error
 		want blame.Cause

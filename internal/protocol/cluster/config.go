@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
@@ -20,8 +22,15 @@ type Config struct {
 	Domain string `json:"domain"`
 	// TLS encrypts all that the parts say to each other, and the admin API.
 	TLS bool `json:"tls"`
+	// Next or else Previous is set while the secret is being changed. See rotation.go.
+	Next     *Key      `json:"next,omitempty"`
+	Previous *Key      `json:"previous,omitempty"`
+	Retired  []Retired `json:"retired,omitempty"`
+	// Rotation is a hash of the last --key that a change was given.
+	Rotation string `json:"rotation,omitempty"`
 
-	// Connect sets these.
+	// Connect sets these. keys has the version of the file whose keys are in force, in place of those above.
+	keys    *atomic.Pointer[Config]
 	place   string
 	objects bucket.Bucket
 }
@@ -31,11 +40,11 @@ const shortestSecret = 32
 // New returns a cluster with a fresh secret. Unless store has credentials already, it
 // stands for Sluice's own store, whose endpoints the caller sets.
 func New(store bucket.Config, domain string, tls bool) Config {
-	c := Config{Secret: rand.Text() + rand.Text(), Store: store, Domain: domain, TLS: tls}
+	c := Config{Secret: NewSecret(), Store: store, Domain: domain, TLS: tls}
 	if store.AccessKey == "" && store.Credentials == "" {
 		c.Store = bucket.Config{
 			Region: "us-east-1", Bucket: "sluice", Pin: c.Credentials(Storage).Pin,
-			AccessKey: rand.Text(), SecretKey: rand.Text() + rand.Text(),
+			AccessKey: rand.Text(), SecretKey: NewSecret(),
 		}
 	}
 	return c
@@ -49,7 +58,11 @@ func ReadConfig(path string) (Config, error) {
 	c, err := ReadFile[Config](path)
 	switch {
 	case err != nil:
-	case len(c.Secret) < shortestSecret:
+	case slices.ContainsFunc(c.Retired, func(r Retired) bool { return len(r.VaultKey) != sha256.Size }):
+		err = fmt.Errorf("%s: a retired vaultKey needs %d bytes", path, sha256.Size)
+	case c.Next != nil && c.Previous != nil:
+		err = fmt.Errorf("%s has both a next and a previous secret", path)
+	case slices.ContainsFunc(c.Keys(), func(k Key) bool { return len(k.Secret) < shortestSecret }):
 		err = fmt.Errorf("%s: the secret needs at least %d characters", path, shortestSecret)
 	case len(c.Store.Endpoints) == 0 || c.Domain == "":
 		err = fmt.Errorf("%s: a cluster needs store.endpoints and a domain", path)
@@ -59,7 +72,7 @@ func ReadConfig(path string) (Config, error) {
 
 // Context returns the context file of an operator, given the controllers' admin addresses and the gateways' URLs.
 func (c Config) Context(admin, gateways []string) Context {
-	return Context{Admin: admin, Credentials: c.Credentials(Admin).ForCallers(), Gateways: gateways, Domain: c.Domain}
+	return Context{Admin: admin, Credentials: c.under(c.Key()).Credentials(Admin).ForCallers(), Gateways: gateways, Domain: c.Domain}
 }
 
 // Audience is a group of servers that share credentials.
@@ -78,20 +91,48 @@ const (
 // Nodes is the audience of one fleet's nodes. A fleet's id is never reused.
 func Nodes(fleetID string) Audience { return Audience("nodes/" + fleetID) }
 
-// Credentials derives an audience's credentials, which reveal nothing of another's.
-func (c Config) Credentials(a Audience) rpc.Credentials {
-	credentials := rpc.Credentials{Token: c.token(a)}
+// Credentials derives an audience's credentials, which reveal nothing of another's. After Connect, they change with the cluster's keys.
+func (c Config) Credentials(a Audience) (credentials rpc.Credentials) {
+	if c.keys == nil {
+		credentials = c.accepted(a)
+	} else {
+		credentials = rpc.Following(derived(c, func(now Config) rpc.Credentials { return now.Credentials(a) }))
+	}
 	if prefix, ok := a.slatePrefix(); ok && c.objects != nil {
 		credentials.Place = c.place
 		credentials = credentials.On(bucket.Slate(bucket.Within(c.objects, prefix)))
 	}
+	return credentials
+}
+
+// accepted returns the tokens and servers' keys that come from each of the cluster's secrets.
+func (c Config) accepted(a Audience) rpc.Credentials {
+	keyed := func(token string, seed []byte) rpc.Credentials {
+		if !c.TLS {
+			return rpc.Credentials{Token: token}
+		}
+		return rpc.Credentials{Token: token}.WithTLS(seed)
+	}
+	all := keyed(c.token(a), c.seed(a))
+	add := func(other rpc.Credentials) {
+		all.Others = append(all.Others, rpc.Key{Token: other.Token, Pin: other.Pin, Seed: other.Seed})
+	}
+	for _, k := range c.Keys()[1:] {
+		add(keyed(c.under(k).token(a), c.under(k).seed(a)))
+	}
+	for _, r := range c.Retired {
+		if a == Admin {
+			add(keyed("", r.AdminSeed))
+		}
+	}
+	return all
+}
+
+func (c Config) seed(a Audience) []byte {
 	if _, ok := a.relayedFleet(); ok {
 		a = Peers
 	}
-	if c.TLS {
-		return credentials.WithTLS(c.derive("tls/" + string(a)))
-	}
-	return credentials
+	return c.derive("tls/" + string(a))
 }
 
 func (c Config) token(a Audience) string {

@@ -28,6 +28,7 @@ func (c Config) Connect(ctx context.Context) (Config, bucket.Bucket, error) {
 		return c, nil, err
 	}
 	c.Store.Cap = DataCap()
+	c = c.following()
 	if c.objects, err = bucket.Open(c.Store); err != nil {
 		return c, nil, err
 	}

@@ -69,6 +69,15 @@ func WriteFile[T any](path string, value T) error {
 	return atomicfile.Write(path, append(data, '\n'), true)
 }
 
+// RewriteFile is WriteFile for a file that exists, and keeps its owner and mode.
+func RewriteFile[T any](path string, value T) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, append(data, '\n'))
+}
+
 // URL is where a fleet is served, or empty if the context file names no gateway.
 func (c Context) URL(name string) string {
 	if len(c.Gateways) == 0 {

@@ -15,7 +15,7 @@ import (
 var ErrOtherCluster = errors.New("the store belongs to another cluster")
 
 // Identity tells clusters apart, and reveals nothing of their secrets.
-func (c Config) Identity() string { return hex.EncodeToString(c.derive("identity")) }
+func (c Config) Identity() string { return hex.EncodeToString(c.Now().derive("identity")) }
 
 // CheckOwner fails if the store is another cluster's, and reports whether no cluster has claimed it. It writes nothing.
 func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool, _ error) {
@@ -27,7 +27,7 @@ func (c Config) CheckOwner(ctx context.Context, s record.Store) (unclaimed bool,
 	case errors.Is(err, record.ErrDamaged):
 		slog.Error("the object that says whose the store is cannot be read: delete that object, and the next role to start writes it again", "err", err)
 		return false, c.checkLeader(ctx, s)
-	case err == nil && found.Value != c.Identity():
+	case err == nil && !c.accepts(found.Value):
 		return false, otherCluster(IdentityKey)
 	}
 	return false, err
@@ -39,7 +39,7 @@ func (c Config) checkLeader(ctx context.Context, s record.Store) error {
 	switch {
 	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, record.ErrDamaged):
 		return nil
-	case err != nil, last.Value.Cluster == c.Identity(), last.Value.Cluster == "": // A leader before 0.3.0 named none.
+	case err != nil, c.HasHad(last.Value.Cluster), last.Value.Cluster == "": // A leader before 0.3.0 named none.
 		return err
 	}
 	return otherCluster(LeaderKey)
@@ -57,7 +57,7 @@ func readAtStart[T any](ctx context.Context, s record.Store, key string) (record
 }
 
 func otherCluster(key string) error {
-	return fmt.Errorf("%w, as %s shows. Use that cluster's file, or give this one a bucket or a prefix of its own. "+
+	return fmt.Errorf("%w, as %s shows. Use that cluster's file, as it is since any change of its secret, or give this one a bucket or a prefix of its own. "+
 		"If the store is this cluster's after all, stop the other one and delete that object", ErrOtherCluster, key)
 }
 
@@ -67,6 +67,17 @@ func (c Config) Claim(ctx context.Context, s record.Store) error {
 	if unclaimed {
 		if _, err = record.Swap(ctx, s, IdentityKey, record.Record[string]{}, c.Identity()); errors.Is(err, record.ErrConflict) {
 			_, err = c.CheckOwner(ctx, s)
+		}
+	}
+	return err
+}
+
+// Reclaim puts the present secret's identity in the store's claim, after which no role starts with only an earlier secret.
+func (c Config) Reclaim(ctx context.Context, s record.Store) error {
+	found, err := record.Read[string](ctx, s, IdentityKey)
+	if identity := c.Identity(); errors.Is(err, bucket.ErrNotFound) || err == nil && found.Value != identity && c.HasHad(found.Value) {
+		if found, err = record.Swap(ctx, s, IdentityKey, found, identity); errors.Is(err, record.ErrConflict) && found.Value == identity {
+			return nil
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/rpc"
@@ -19,5 +20,7 @@ func (a Audience) relayedFleet() (id string, ok bool) {
 func (c Config) RelayCaller(header http.Header) (fleetID string, ok bool) {
 	audience, _, _ := strings.Cut(strings.TrimPrefix(header.Get("Authorization"), "Bearer "), ".")
 	fleetID, ok = Audience(audience).relayedFleet()
-	return fleetID, ok && rpc.Credentials{Token: c.token(Relays(fleetID))}.Authorizes(header)
+	return fleetID, ok && slices.ContainsFunc(c.Keys(), func(k Key) bool {
+		return rpc.Credentials{Token: c.under(k).token(Relays(fleetID))}.Authorizes(header)
+	})
 }

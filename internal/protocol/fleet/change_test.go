@@ -12,12 +12,13 @@ import (
 
 	"pgregory.net/rapid"
 
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/testkit"
 )
 
 var (
 	noon  = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	vault = NewVault("cluster secret")
+	vault = NewVault(cluster.Config{Secret: "cluster secret"})
 )
 
 // complete gives the newest release every cell, and its minute.
@@ -131,7 +132,7 @@ func TestSecretsOpenOnlyWhereTheyWereSealed(t *testing.T) {
 	if _, err := vault.Environ("another fleet", config); err == nil {
 		t.Error("it opened in another fleet")
 	}
-	if _, err := NewVault("another cluster").Environ(f.ID, config); err == nil {
+	if _, err := NewVault(cluster.Config{Secret: "another cluster"}).Environ(f.ID, config); err == nil {
 		t.Error("it opened in another cluster")
 	}
 	if _, err := f.EditEnv(Edit{Set: map[string]string{"KEY": "plain"}}, noon); err == nil {

@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
 // deployedTwice has release 1 on every cell, and release 2 paused on its way.
@@ -45,7 +47,7 @@ func TestADeployJoinsOnlyARolloutThatDoesAllItAsks(t *testing.T) {
 func TestASecretThatWasJudgedBadIsNotReleasedAgainByARetry(t *testing.T) {
 	set := func(f Fleet) (Fleet, error) {
 		return Order{}.Release(f, func(f Fleet) (Fleet, error) {
-			return f.EditSecrets(Edit{Set: map[string]string{"KEY": "wrong"}}, NewVault("secret"), time.Time{})
+			return f.EditSecrets(Edit{Set: map[string]string{"KEY": "wrong"}}, NewVault(cluster.Config{Secret: "secret"}), time.Time{})
 		})
 	}
 	f := deployedTwice(t)

@@ -3,11 +3,11 @@ package fleet
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
+
+	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
 // Sealed is a secret as it is stored: a version byte, then AES-256-GCM with a random nonce.
@@ -19,20 +19,21 @@ const sealVersion = 1
 var ErrSealed = errors.New("cannot open a secret")
 
 // Vault seals secrets under a key that is derived from the cluster's secret, which is not in the store.
-type Vault struct{ aead cipher.AEAD }
+// It also opens what was sealed under the cluster's earlier secrets.
+type Vault struct{ cluster cluster.Config }
 
-// NewVault returns the vault of the cluster that has this secret.
-func NewVault(clusterSecret string) Vault {
-	mac := hmac.New(sha256.New, []byte(clusterSecret))
-	mac.Write([]byte("vault"))
-	block, _ := aes.NewCipher(mac.Sum(nil))        // It fails only for a key of the wrong size,
+// NewVault returns a cluster's vault, whose keys change with the cluster's.
+func NewVault(c cluster.Config) Vault { return Vault{c} }
+
+func cipherOf(key []byte) cipher.AEAD {
+	block, _ := aes.NewCipher(key)                 // It fails only for a key of the wrong size, which no cluster file has,
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // and this only for another cipher.
-	return Vault{aead}
+	return aead
 }
 
 // Seal encrypts a secret so that it opens only under this name, in this fleet.
 func (v Vault) Seal(fleetID, name, value string) Sealed {
-	return v.aead.Seal(Sealed{sealVersion}, nil, []byte(value), []byte(fleetID+"/"+name))
+	return cipherOf(v.cluster.VaultKeys()[0]).Seal(Sealed{sealVersion}, nil, []byte(value), []byte(fleetID+"/"+name))
 }
 
 // reseal returns one fleet's secrets as another's. One that does not open stays as it is, so that starting a node says what is wrong.
@@ -70,9 +71,10 @@ func (v Vault) open(fleetID, name string, sealed Sealed) (string, error) {
 	if len(sealed) == 0 || sealed[0] != sealVersion {
 		return "", fmt.Errorf("secret %s has a format that this Sluice does not read", name)
 	}
-	value, err := v.aead.Open(nil, nil, sealed[1:], []byte(fleetID+"/"+name))
-	if err != nil {
-		return "", fmt.Errorf("secret %s was not sealed with this cluster's secret: %w", name, err)
+	for _, key := range v.cluster.VaultKeys() {
+		if value, err := cipherOf(key).Open(nil, nil, sealed[1:], []byte(fleetID+"/"+name)); err == nil {
+			return string(value), nil
+		}
 	}
-	return string(value), nil
+	return "", fmt.Errorf("secret %s was not sealed with this cluster's secret", name)
 }

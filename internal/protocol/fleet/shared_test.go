@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
 func TestPreviewsGetWhatIsSharedAndNothingElse(t *testing.T) {
-	vault, now := NewVault("secret"), time.Unix(1, 0)
+	vault, now := NewVault(cluster.Config{Secret: "secret"}), time.Unix(1, 0)
 	must := func(f Fleet, err error) Fleet {
 		t.Helper()
 		if err != nil {

@@ -3,6 +3,8 @@ package launch
 
 import (
 	"cmp"
+	"sync/atomic"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -39,6 +41,8 @@ type Config struct {
 	FeedSecret string `json:"-"`
 	// Store reaches the fleet's prefix and nothing else.
 	Store bucket.Config `json:"store"`
+	// StorePins, if there are any, take the place of Store.Pin.
+	StorePins []string `json:"storePins,omitempty"`
 	// KeySocket is where the node asks its supervisor for the store's keys, if Store has none.
 	KeySocket string `json:"keySocket,omitempty"`
 	// RollSocket is where the node answers roll calls. The supervisor fills it in, and never for a confined node.
@@ -52,6 +56,9 @@ type Config struct {
 	Confined bool `json:"confined,omitempty"`
 	// Traced says that the node's supervisor exports spans.
 	Traced bool `json:"traced,omitempty"`
+
+	// held is set by Following.
+	held *atomic.Pointer[keyed]
 }
 
 // Limits bound one node. The controller sets every field.

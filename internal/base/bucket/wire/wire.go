@@ -25,6 +25,7 @@ const (
 	AdminPrefix = "/_sluice/"
 	StatsPath   = AdminPrefix + "stats"
 	FaultsPath  = AdminPrefix + "faults"
+	KeyringPath = AdminPrefix + "keyring"
 	// RevokePath takes a prefix as its body.
 	RevokePath = AdminPrefix + "revoke"
 )

@@ -186,6 +186,10 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |
 | [Sealing the processes that run trials](seal.md) |  |
+| [Kubernetes without a registry or a cluster](kubernetes.md) |  |
+| [An audit trail that nothing pushes out](audit-trail.md) |  |
+| [A fleet's own domains, and a gateway's stop](own-domains.md) |  |
+| [Changing the cluster's secret](changing-the-secret.md) |  |
 | [What 0.4.0 has cost the rollout](cost-of-0.4.0.md) |  |
 
 The files named `bug-*.md` each record one bug: who found it, how it showed, its cause, its fix and its test.

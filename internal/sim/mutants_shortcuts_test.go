@@ -32,7 +32,7 @@ var shortcuts = map[string]string{
 	"an heir that waits for the mark":                            "TestStaleOrdersAreRefused",
 	"answers wait for unsaved commits":                           "TestReadsWaitForUnsavedCommitsAndOtherwiseTouchNoStore",
 	"closing every named lane":                                   "TestARelayRefusesAClosedNodeForTheRestOfItsLife",
-	"compare-and-swap":                                           "TestARetriedAppendDoesNotRenewTheReadLease",
+	"compare-and-swap":                                           "../base/record/TestAnOldSwapFailsThoughItsValueHasReturned",
 	"deleting a dead node's tail objects":                        "TestALogIsTrimmedWithoutPacksAndRecoveryStaysShort",
 	"deleting a dead relay's lane":                               "TestARelayThatWakesAcknowledgesNothing",
 	"deleting tail objects after the record drops them":          "TestALogIsTrimmedWithoutPacksAndRecoveryStaysShort",

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,9 @@ import (
 // Export works on a copy, so that neither a large cell nor a slow reader keeps requests waiting.
 func (op *Commands) Export(w http.ResponseWriter, r *http.Request) error {
 	ctx := r.Context()
-	copied, copiedSize, err := op.copyAt(ctx, cellops.ParseExport(r.URL.Query()))
+	copying, discardCopy := context.WithCancel(ctx)
+	defer discardCopy()
+	copied, copiedSize, err := op.copyAt(copying, cellops.ParseExport(r.URL.Query()))
 	if err != nil {
 		return err
 	}
@@ -29,6 +32,7 @@ func (op *Commands) Export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	discardCopy() // The reader may be slow, and the disk short of room.
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	_, _ = io.Copy(w, io.NewSectionReader(spool, 0, size)) // The caller sees a cut answer as an error.
 	return nil

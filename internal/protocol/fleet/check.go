@@ -24,8 +24,8 @@ const nameRule = "want 1 to 63 lower-case letters, digits and hyphens, with no h
 // MaxEnvBytes bounds a release's settings and secrets, which are part of a record that every step rewrites.
 const MaxEnvBytes = 64 << 10
 
-// maxCellBytes lets a cell be compacted into one object, which S3 takes in one PUT of up to 5 GiB.
-const maxCellBytes Bytes = 4 << 30
+// maxCellBytes is the largest that has been moved, restored, exported and backed up. See journal/cells-of-16-gib.md.
+const maxCellBytes Bytes = 16 << 30
 
 // CheckName reports why name cannot be that of a fleet, a preview within its fleet, or a token.
 func CheckName(name string) error {

@@ -195,7 +195,7 @@ var badFiles = map[string]string{
 	smallest + "autoscale: {cells: 100.000}":            "line 3: autoscale.cells: want a whole number with no point",
 	smallest + "rollout: {thresholds: {errorRate: 1}}":  "line 3: rollout.thresholds.errorRate: want a share",
 	`{"name": null}`:                                    "line 1: name: null means no value",
-	smallest + "limits: {cell: 5GB}":                    "line 3: limits.cell: want at most 4GiB",
+	smallest + "limits: {cell: 18GB}":                   "line 3: limits.cell: want at most 16GiB",
 	smallest + "env: {A: [1]}":                          "line 3: env.A: want a single value",
 
 	"{\"name\": \"a\",\n\"env\": {\"A\": \"\\/\"},\n\"nodes\":\n{\"mni\": 1}}": "line 4: nodes.mni: unknown key",

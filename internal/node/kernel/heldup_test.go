@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -76,4 +77,22 @@ func TestRequestsThatWaitLongForAHeavyMigrationArePostponed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABackfillThatWaitsLongForMemoryIsPostponed(t *testing.T) {
+	const large = `INSERT INTO t SELECT zeroblob(1 << 20) FROM generate_series(1, 25)`
+	InWorld(t, Scripted(`CREATE TABLE t (v)`), func(t *testing.T, w *World) {
+		w.Expect(w.Script("a", large), "200")
+		w.Expect(w.Script("b", large), "200")
+		w.App.Migrations = append(w.App.Migrations, `CREATE TABLE ends AS SELECT substr(v, -1) FROM t`)
+		w.Wrap = func(e engine.Engine) engine.Engine { return slowCommits{e, sched.MaxHeldUp} }
+		w.RollOut()
+		first := w.Attempt(w.Script("a", `SELECT count(*) FROM ends`))
+		time.Sleep(time.Second)
+		if got := <-w.Attempt(w.Script("b", `SELECT 1`)); !got.IsPostponed() {
+			t.Errorf("the second backfill got %s", Describe(got))
+		}
+		time.Sleep(sched.MaxHeldUp)
+		w.ExpectFrom(first, "200 25.")
+	}, func(l *launch.Limits) { l.MemoryBytes = 256 << 20 })
 }

@@ -174,6 +174,8 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	switch {
 	case errors.Is(o.err, errTenureOver), errors.Is(o.err, errCrowded):
 		return none, nil, o.err
+	case errors.Is(readErr, sched.ErrOverloaded) && v.migrating.Load() != nil: // Large cells' migrations take turns for memory.
+		return none, nil, sched.ErrHeldUp
 	case readErr != nil:
 		return none, nil, k.Refusal(readErr)
 	}

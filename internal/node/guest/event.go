@@ -8,6 +8,8 @@ import (
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
 )
 
 // kindNames are the protocol's.
@@ -147,6 +149,8 @@ func (e *event) take(f *wire.Frame) (taken bool) {
 		err = wire.ErrMalformed
 	case f.Type == wire.Route:
 		e.host.SetRoute(f.Text())
+	case f.Type == wire.Withheld:
+		sealed.NoteWithheld(e.ctx, compare.Call{Method: f.Text(), URL: f.Text(), ContentType: f.Text(), Body: f.Bytes()})
 	case f.Type == wire.Head:
 		err = e.takeHead(f)
 	case f.Type == wire.Close:

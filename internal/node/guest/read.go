@@ -27,7 +27,7 @@ func (g *guest) read() {
 			if !g.answer(f) {
 				return
 			}
-		case wire.Route, wire.Head, wire.Close, wire.Await, wire.Done, wire.Fail:
+		case wire.Route, wire.Withheld, wire.Head, wire.Close, wire.Await, wire.Done, wire.Fail:
 			g.passOn(f)
 		case wire.Step:
 			g.tunnel.take(g, f)

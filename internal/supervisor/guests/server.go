@@ -110,11 +110,17 @@ func (s *Server) confine(cmd *exec.Cmd) (answer func(), _ error) {
 	// OpenSSL fails if it may not read its settings.
 	cmd.Env, cmd.SysProcAttr = append(cmd.Env, "OPENSSL_CONF="+os.DevNull), proc.Tied(syscall.SIGKILL)
 	if s.Watcher != nil {
+		cmd.Env = append(cmd.Env, "SLUICE_SEAL_MARK="+s.sealMark())
 		return s.Watcher.SealAnother(cmd, limits)
 	}
 	cmd.Env = append(cmd.Env, Tunnelled)
 	return func() {}, sandbox.Confine(cmd, limits)
 }
+
+func (p *Program) sealMark() string { return filepath.Join(p.codeDir(), "sealed") }
+
+// MarkSealed tells a sealed process's guests that they have no more network.
+func (p *Program) MarkSealed() error { return os.MkdirAll(p.sealMark(), 0o700) }
 
 // guard ends a confined guest if it takes too much, or when ctx ends. Its code could undo its leash.
 func (s *Server) guard(ctx context.Context, cmd *exec.Cmd) {

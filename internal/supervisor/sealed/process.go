@@ -71,7 +71,7 @@ func Start(ctx context.Context, spec Spec) (*Process, error) {
 		dismiss(err)
 		return nil, errors.Join(err, spec.Port.Close(), sandbox.RemoveTree(spec.Home))
 	}
-	p.PID, p.calls = cmd.Process.Pid, newRelay(spec.Config.Node.Name, socketPath(spec.Home), p.watcher)
+	p.PID, p.calls = cmd.Process.Pid, newRelay(spec.Config.Node.Name, socketPath(spec.Home), p.watcher, p.guests)
 	go p.run(ctx, cmd, spec)
 	return p, nil
 }

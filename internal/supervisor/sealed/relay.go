@@ -13,6 +13,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/unixsocket"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
@@ -23,14 +24,16 @@ type relay struct {
 	prefix    string
 	transport *http.Transport
 	watcher   *sandbox.Watcher
-	shut      atomic.Bool
+	// guests is set if the program is a bundle.
+	guests *guests.Program
+	shut   atomic.Bool
 	// served says that the process has answered a call, and counted is the watcher's count at the end of the last.
 	served  atomic.Bool
 	counted atomic.Int64
 }
 
-func newRelay(name, socket string, watcher *sandbox.Watcher) *relay {
-	return &relay{prefix: "/" + name, watcher: watcher, transport: &http.Transport{
+func newRelay(name, socket string, watcher *sandbox.Watcher, bundle *guests.Program) *relay {
+	return &relay{prefix: "/" + name, watcher: watcher, guests: bundle, transport: &http.Transport{
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			conn, err := unixsocket.Dial("unix", socket)
 			if err != nil {
@@ -81,6 +84,9 @@ func (r *relay) shutBefore(ctx context.Context, uri string) error {
 	}
 	r.watcher.Shut()
 	r.shut.Store(true)
+	if r.guests != nil {
+		return r.guests.MarkSealed()
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import { admitStandIns } from "./light.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
 import { cancelled, noteCancelled, Run, runs } from "./run.js";
+import { withholdCalls } from "./sealed.js";
 import { background, followCallbacks, nobody, onceIdle, ownerOf, receive, runAs, runningEvent } from "./thread.js";
 import { connectThroughNode, stepped } from "./tunnel.js";
 import { Type, version, Writer, type Reader } from "./wire.js";
@@ -25,6 +26,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   }
   followCallbacks();
   containFailures();
+  withholdCalls();
   runAs(background, () => {
     load()
       .then(async (module) => {

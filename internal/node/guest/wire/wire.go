@@ -45,6 +45,7 @@ const (
 	Await
 	Memo
 	Step
+	Withheld
 )
 
 // These come before a value of SQLite's.

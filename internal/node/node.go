@@ -102,6 +102,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Purger.EraseFiles = forms.Erase
 
 	n.Questions = &question.Service{Kernel: k}
+	// Safeguard: a real question is put each time.
 	n.Features.Answers = n.Questions.Put
 	n.Rehearsal = rehearsal.Start(k, n.client, n.Questions.Put)
 	n.Shrinker = upkeep.NewShrinker(k, n.Copier)

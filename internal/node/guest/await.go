@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -29,10 +30,16 @@ type awaits struct {
 	bytes    atomic.Int64
 	// lastPart is closed once the node has taken the last part of the task's progress.
 	lastPart chan struct{}
+	// asking is the context of the event's questions, once it has had one.
+	asking        context.Context
+	dropQuestions context.CancelFunc
 }
 
-// after calls f once none is under way.
+// after calls f once none is under way. It waits for no answer, since the app has gone on without that.
 func (a *awaits) after(f func()) {
+	if a.dropQuestions != nil {
+		a.dropQuestions()
+	}
 	if a.bytes.Load() == 0 {
 		f()
 		return
@@ -47,6 +54,7 @@ func (a *awaits) after(f func()) {
 func (e *event) takeAwait(f *wire.Frame) error {
 	call, a := f.Uint(), &e.awaits
 	var effect app.Effect
+	ctx := e.ctx
 	var earlier chan struct{}
 	taken := make(chan struct{})
 	switch f.Text() {
@@ -55,6 +63,10 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		earlier, a.lastPart = a.lastPart, taken
 	case "ask":
 		effect = app.Effect{Op: app.Ask, Name: f.Text(), Data: f.Bytes()}
+		if a.asking == nil {
+			a.asking, a.dropQuestions = context.WithCancel(ctx)
+		}
+		ctx = a.asking
 	case "transact":
 		effect = app.Effect{Op: app.Transact, Closure: transaction{e.guest, call}}
 	}
@@ -70,8 +82,8 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		if earlier != nil {
 			<-earlier
 		}
-		learnt, err := e.host.Do(e.ctx, effect)
-		if effect.Op == app.Ask && e.ctx.Err() != nil {
+		learnt, err := e.host.Do(ctx, effect)
+		if effect.Op == app.Ask && ctx.Err() != nil {
 			err = errEnded
 		}
 		close(taken)

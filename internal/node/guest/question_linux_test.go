@@ -11,6 +11,7 @@ func TestAGuestAsksAndAnswers(t *testing.T) {
 		r.Expect(r.call("a", "ask", "b log"), "200 b tells a [saved]")
 		r.Expect(r.call("a", "start", "ask b"), "200")
 		r.awaitLog("a", "[result ask b tells a [saved]]")
+		r.Expect(r.call("a", "ask-briefly", "b"), "200 went on")
 		r.openGate()
 		r.ExpectFrom(waiting, "200")
 

@@ -106,7 +106,7 @@ func (v *View) AwaitStore(f func(context.Context) error) error {
 
 // ownTime is the time since the transaction began, without waits for the cell's bytes and for other cells.
 func (v *View) ownTime() time.Duration {
-	return time.Since(v.began) - time.Duration(v.waited.Load()) - v.asking.total()
+	return max(time.Since(v.began)-time.Duration(v.waited.Load())-v.asking.total(), 0) // The waits may overlap.
 }
 
 // StampNoEarlier has the transaction's commit stamped with that Unix second or a later one.

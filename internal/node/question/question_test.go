@@ -184,7 +184,7 @@ func withoutFar(w *World) {
 func TestAHandlerWithoutItsAnswerIsUndoneAndNotBlamed(t *testing.T) {
 	InWorld(t, player(), func(t *testing.T, w *World) {
 		withoutFar(w)
-		const refused = "refused: a question to another cell had no answer: the cell is between nodes"
+		const refused = "refused: a question to another cell had no answer: "
 		asked := w.Attempt(Keyed(w.Script("a", add, "ask far "+read), "k"))
 		time.Sleep(5 * time.Second)
 		if stuck := w.Traffic().Stuck; stuck > 0 {
@@ -216,6 +216,8 @@ func TestADeadlineLetsAHandlerGoOnWithoutItsAnswer(t *testing.T) {
 	InWorld(t, app, func(_ *testing.T, w *World) {
 		withoutFar(w)
 		w.Expect(w.Script("a", add, "ask far "+read), "200 error: context deadline exceeded.")
+		w.Expect(w.Script("a", "ask a sleep 5s"), "200 error: context deadline exceeded.")
+		time.Sleep(5 * time.Second)
 		w.Expect(w.Script("a", read), "200 1.")
 	})
 }

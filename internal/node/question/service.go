@@ -21,6 +21,8 @@ import (
 // lookAgain is how often a node that can reach no other looks whether a cell has come to it.
 const lookAgain = 10 * time.Millisecond
 
+var errTooSlow = errors.New("it took too long")
+
 // Service puts the questions of a node's cells, and answers those that are put to them.
 type Service struct {
 	Kernel  *kernel.Live
@@ -60,11 +62,12 @@ func (s *Service) Put(ctx context.Context, q Question) (Answer, error) {
 
 func (s *Service) deliver(ctx context.Context, r *link.Request) *link.Response {
 	for {
-		response, err := s.Receive(ctx, r)
-		moved, isMoved := errors.AsType[*engine.MovedError](err)
-		switch {
-		case err == nil:
+		response, err := s.receiveOwn(ctx, r)
+		if err == nil {
 			return response
+		}
+		// A node that was fenced before it had the proof has lost the cell too.
+		switch moved, isMoved := errors.AsType[*engine.MovedError](s.Kernel.Refusal(err)); {
 		case !isMoved:
 			return kernel.OutcomeOf(err)
 		case s.Relay != nil:
@@ -72,6 +75,23 @@ func (s *Service) deliver(ctx context.Context, r *link.Request) *link.Response {
 		case clock.Sleep(ctx, s.Kernel.Clock, lookAgain) != nil:
 			return &link.Response{Outcome: link.Refused, Reason: "the cell is between nodes"}
 		}
+	}
+}
+
+// receiveOwn is Receive that returns once ctx has ended. An OnAsk that has begun goes on, as it does for another node's question.
+func (s *Service) receiveOwn(ctx context.Context, r *link.Request) (*link.Response, error) {
+	var response *link.Response
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = s.Receive(ctx, r)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return response, err
+	case <-ctx.Done():
+		return nil, errTooSlow
 	}
 }
 

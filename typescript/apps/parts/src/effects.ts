@@ -106,6 +106,8 @@ export const effectCases: Record<string, Case> = {
     const answers = [1, 2].map(() => cell.ask(to, what).then(String, (error: unknown) => `${(error as SluiceError).code}: ${String(error)}`));
     return [...new Set(await Promise.all(answers))].join();
   },
+  "ask-briefly": (cell, to) => Promise.race([cell.ask(to, "never"), setTimeout(5, "went on")]),
+  never: (cell) => once(cell.abortSignal, "abort"),
   emit(cell, payload) {
     cell.emit(payload);
   },

@@ -117,12 +117,17 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
 | [Pipelined messages, signals and streams](realtime.md) |  |
 | [Which answers a cell keeps, for whom, and for how long](recorded-answers.md) | [answers-give-way](answers-give-way.md) |
-| [Refusals are evidence](refusals.md) |  |
+| [Refusals are evidence](refusals.md) | [a-flood-after-a-rollout](a-flood-after-a-rollout.md) |
+| [A flood that follows a rollout](a-flood-after-a-rollout.md) |  |
+| [Outages that the old release never met](outages-without-a-witness.md) |  |
 | [A merge that the store refuses](refused-merges.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [A rehearsal has the fleet's budget](rehearsal-budget.md) |  |
 | [Comparing a new release with the old one](comparison.md) |  |
-| [Telling a difference from noise](comparison-noise.md) |  |
+| [Telling a difference from noise](comparison-noise.md) | [words-of-a-program](words-of-a-program.md) |
+| [Naming routes and keys without users' values](words-of-a-program.md) |  |
+| [What can hold a sound release on a slow machine](differences-by-chance.md) |  |
+| [Comparing the memory that an event keeps](memory-left-behind.md) |  |
 | [Rehearsing a release on copies of cells](rehearsal.md) | [rehearsal-budget](rehearsal-budget.md), [one-trial-for-each-schema](one-trial-for-each-schema.md) |
 | [A rollback renumbers the nodes that it need not replace](renumbering.md) |  |
 | [What a request costs](request-cost.md) | [threads](threads.md) |

@@ -120,7 +120,7 @@ A strict share would leave a quiet fleet's canary with nothing to judge, so it m
 
 ## What is left
 
-- Memory that a trial leaves behind is not compared. Within seconds, a new cache or buffer grows just as a leak does.
+- Memory that a trial leaves behind [was compared only later](memory-left-behind.md).
 - What follows a call to the network is not seen. Recording the holder's own calls, and replaying their answers, would cover that.
 - A task's writes are not compared. Outgoing calls and goroutines are seen only in Go apps.
 - A cache whose key is the caller, and not the cell, can still go stale and differ.

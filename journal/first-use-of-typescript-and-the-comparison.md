@@ -1,7 +1,7 @@
 # A first use of TypeScript and the comparison
 
 An independent tester (a model) used 0.4.0, before its release, from the manual alone. The cluster was `sluice up --hosts 2` with Node.js 20,
-under light traffic on a busy machine, so nothing here is a timing. The findings are as they were found. The first and third were [mended](#what-was-mended).
+under light traffic on a busy machine, so nothing here is a timing. The findings are as they were found. Most were [mended](#what-was-mended).
 
 ## Findings
 
@@ -66,7 +66,7 @@ on only the process that called out was not tried, since the three processes wou
 
 **Names of headers (3).** A name is shown only if the program spells it, in its canonical form or in lower case, or if it is one whose value is compared. Any other is `*`.
 
-The rest are not mended.
+Later came [the names of routes](words-of-a-program.md) (2), and [the queue, the cause of a failed start (4) and the smaller things](differences-by-chance.md) about the comparison.
 
 ## What worked
 

@@ -43,4 +43,4 @@ Its output stays in the supervisor's memory, and its directory goes with it, sin
 process had been given the port of a node that the leader had not yet given up. It has its fleet's credentials, so the call got through, and a 404 is a node's final word. It now
 answers 421 to any path that is not its own, as a node does for a cell that it lacks, and the command tries again.
 
-Such a stray call still shuts the process's network before its `Admit` has fetched keys, which can make its trials void. That was seen only by reading.
+Such a stray call still shut the process's network before its `Admit` had fetched keys. [An address now names its process](differences-by-chance.md), and the supervisor gives the 421.

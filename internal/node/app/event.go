@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // Kind says what an event is. Each has a bit of its own, so a Kind can also be a set.
@@ -49,6 +50,8 @@ type Event struct {
 	Answer http.ResponseWriter
 	// Reruns counts the times that the Runtime has returned ErrAgain for the event.
 	Reruns int
+	// Arrived is when the work came to the node, if that is known. It gives the event its place in a Runtime that has a queue.
+	Arrived time.Time
 }
 
 // Request is a client's.

@@ -2,6 +2,7 @@ package guest
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"sluice.dev/sluice/internal/node/app"
@@ -34,7 +35,12 @@ func (l *lane) enqueue(e *event) {
 	if m := l.memos[e.cell]; m != nil {
 		e.home = m.guest
 	}
-	l.waiting = append(l.waiting, e)
+	if e.Arrived.IsZero() {
+		e.Arrived = time.Now()
+	}
+	// A cell sends one event at a time. If each went to the back of the queue, a busy cell would get one turn for each wait there.
+	place := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].Arrived.After(e.Arrived) })
+	l.waiting = slices.Insert(l.waiting, place, e)
 }
 
 func (l *lane) dequeue(e *event) {

@@ -36,7 +36,7 @@ func Beside[T any](caller context.Context, k *Live, cell string, bytes int64, ar
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(errReturned)
 	defer time.AfterFunc(k.HandlerTime(), func() { cancel(ErrTimeout) }).Stop()
-	v := &View{Cell: cell, stamp: k.Stamp(), began: time.Now(), ctx: ctx, cancel: cancel}
+	v := &View{Cell: cell, stamp: k.Stamp(), began: time.Now(), arrived: arrived, ctx: ctx, cancel: cancel}
 	o, _ := supervise(k, v, k.ctx, nil, func() (o outcome[T]) { // It reads nothing.
 		o.result, o.err = f(k.newCall(v))
 		return o

@@ -17,7 +17,7 @@ var ErrPanicked = errors.New("the handler panicked")
 // Deliver gives the app an event, and is the only way to its code. It is called within [Call.RunApp], [Call.RunBeside] or
 // [Live.RunTask], with their context. What a crash said is for the log, not for clients.
 func (c *Call) Deliver(ctx context.Context, e app.Event) (app.Outcome, error) {
-	e.Reruns = c.View.reruns
+	e.Reruns, e.Arrived = c.View.reruns, c.View.arrived
 	out, err := c.Runtime.Run(ctx, e, Host{c})
 	c.endQueries()
 	if err == nil {

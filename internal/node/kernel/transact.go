@@ -287,6 +287,7 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 
 // work runs a job, and settles it if it fails.
 func work[T any](k *Live, v *View, j Job[T]) outcome[T] {
+	v.arrived = j.Arrived
 	o := inSession(k.newCall(v), j.Blind, j.Run)
 	if o.err == nil || v.ctx.Err() != nil || isRefusal(o.err) {
 		return o

@@ -46,8 +46,9 @@ type View struct {
 	migratesApart bool
 	holdUps       sched.HoldUps
 
-	// reruns is for app.Event. It belongs to the worker.
-	reruns int
+	// These are for app.Event, and belong to the worker.
+	reruns  int
+	arrived time.Time
 
 	lineage lineage
 

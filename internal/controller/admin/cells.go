@@ -167,10 +167,11 @@ func tryAgain(reason string) error {
 	return &rpc.Error{Status: http.StatusServiceUnavailable, Message: reason}
 }
 
-// fromNode tells the client to try again if the node has lost the cell, or is itself lost.
+// fromNode tells the client to try again if the node has lost the cell, is itself lost, or has yet to see that the leader shares its store.
 func fromNode(name string, err error) error {
 	refusal, refused := errors.AsType[*rpc.Error](err)
-	if err == nil || errors.Is(err, rpc.ErrTooLong) || errors.As(err, &final{}) || refused && refusal.Status != http.StatusMisdirectedRequest {
+	lasting := refused && refusal.Status != http.StatusMisdirectedRequest && refusal.Status != rpc.StatusUnproved
+	if err == nil || errors.Is(err, rpc.ErrTooLong) || errors.As(err, &final{}) || lasting {
 		return err
 	}
 	return tryAgain(fmt.Sprintf("node %s: %v", name, err))

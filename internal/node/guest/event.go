@@ -102,7 +102,7 @@ func (e *event) finish(outcome app.Outcome, failure error) {
 	e.finished, e.outcome, e.failure = true, outcome, failure
 	if e.guest != nil {
 		delete(e.guest.events, e.id)
-		e.guest.remember(pastEvent{e.id, e.cell, e.brokenOff})
+		e.guest.remember(pastEvent{e.id, app.SubjectOf(e.host), e.brokenOff})
 	}
 	close(e.done)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"time"
 
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
 
@@ -74,8 +75,8 @@ func (g *guest) holder() uint32 {
 
 // pastEvent is what is remembered of an event that has ended.
 type pastEvent struct {
-	id   uint32
-	cell string
+	id uint32
+	app.Subject
 	// brokenOff says that the node ended the event, and not its own code.
 	brokenOff bool
 }
@@ -85,7 +86,7 @@ func (g *guest) remember(e pastEvent) { g.recent[e.id%uint32(len(g.recent))] = e
 // recall knows nothing of an event that ended long ago.
 func (g *guest) recall(id uint32) pastEvent {
 	if e := g.events[id]; e != nil {
-		return pastEvent{id: id, cell: e.cell}
+		return pastEvent{id: id, Subject: app.SubjectOf(e.host)}
 	}
 	if past := g.recent[id%uint32(len(g.recent))]; past.id == id {
 		return past

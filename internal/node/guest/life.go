@@ -165,9 +165,9 @@ func (g *guest) end(why ending) {
 	case !g.ready:
 		r.failedToStart(g.lane, errors.New(full))
 	case !blamed:
-		slog.Error("a guest has ended", "cell", culprit.cell, "error", full)
+		slog.Error("a guest has ended", "cell", culprit.Cell, "request", culprit.Cause.Request.String(), "error", full)
 		if !culprit.brokenOff { // Otherwise its timeout has been counted, or a move or a rehearsal has cut it short.
-			r.fault(culprit.cell, line)
+			r.fault(culprit.Cell, line)
 		}
 	}
 }

@@ -31,6 +31,8 @@ func (g *guest) read() {
 			g.passOn(f)
 		case wire.Step:
 			g.tunnel.take(g, f)
+		case wire.Log:
+			g.log(f)
 		default:
 			r.change(func() {
 				if err := g.note(f); err != nil {
@@ -68,8 +70,9 @@ func (g *guest) noteFault(id uint32, crash *app.Crash) {
 		return
 	}
 	const line = "the app's code failed outside any handler"
-	slog.Error(line, "cell", g.recall(id).cell, "error", crash, "stack", crash.Stack)
-	g.runtime.fault(g.recall(id).cell, line+crash.At())
+	subject := g.recall(id).Subject
+	g.runtime.log(subject, slog.LevelError, line, slog.Any("error", crash), slog.String("stack", crash.Stack))
+	g.runtime.fault(subject.Cell, line+crash.At())
 }
 
 func readCrash(f *wire.Frame) *app.Crash {

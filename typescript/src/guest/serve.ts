@@ -3,6 +3,7 @@ import { syncBuiltinESMExports } from "node:module";
 import type { App } from "../index.js";
 import { settle } from "./awaits.js";
 import { listen, queue, send } from "./channel.js";
+import { labelConsole } from "./console.js";
 import { handle, kindsOf } from "./events.js";
 import { describe } from "./failure.js";
 import { admitStandIns } from "./light.js";
@@ -26,6 +27,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   }
   followCallbacks();
   containFailures();
+  labelConsole();
   withholdCalls();
   runAs(background, () => {
     load()

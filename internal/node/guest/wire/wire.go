@@ -46,6 +46,7 @@ const (
 	Memo
 	Step
 	Withheld
+	Log
 )
 
 // These come before a value of SQLite's.

@@ -9,6 +9,15 @@ import { sqlCases } from "./sql.js";
 const cases: Record<string, Case> = {
   ...effectCases,
   ...badCases,
+  async print(_cell, text) {
+    console.log("got %s", text, { count: 1 });
+    await new Promise((resolve) => setTimeout(resolve));
+    console.warn("x".repeat(100_000));
+    console.error(new Error("no stock"));
+    setTimeout(() => {
+      console.log("afterwards \ud800");
+    }, 20);
+  },
   "sql-cases": () => Object.keys(sqlCases).join(" "),
   async checked(cell, name, request) {
     try {

@@ -1,0 +1,36 @@
+package guest
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/guest/wire"
+)
+
+// log writes a line that an event's code has printed. The event may have ended.
+func (g *guest) log(f *wire.Frame) {
+	name, message, stack := f.Text(), f.Text(), f.Text()
+	g.runtime.mu.Lock()
+	subject := g.recall(f.Event).Subject
+	g.runtime.mu.Unlock()
+	var level slog.Level
+	if f.Finish() != nil || level.UnmarshalText([]byte(name)) != nil {
+		return
+	}
+	var more []slog.Attr
+	if stack != "" {
+		more = append(more, slog.String("stack", stack))
+	}
+	g.runtime.log(subject, level, message, more...)
+}
+
+func (r *Runtime) log(subject app.Subject, level slog.Level, message string, more ...slog.Attr) {
+	if subject.Rehearsed {
+		return
+	}
+	record := slog.NewRecord(time.Now(), level, message, 0)
+	record.AddAttrs(more...)
+	_ = slog.NewTextHandler(r.config.Output, nil).Handle(context.Background(), subject.Label(record)) // A full disk must not stop the app.
+}

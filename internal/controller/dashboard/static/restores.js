@@ -22,8 +22,8 @@ export function leftWrites(page, cells) {
   if (!restoreFlags) return banner(`The rollback undoes no writes of ${whose}`, "This fleet keeps no history, so only a backup has the cells as they were.");
   if (!cells) return banner(`The rollback undoes no writes of ${whose}`, "To count the cells that still have any: ", command(`${restore} --dry-run`));
   return banner(`The writes of ${whose} remain in ${underWay ? "at least " : ""}${plural(cells, "cell")}`,
-    `A rollback undoes no writes. A restore takes those cells back to before release ${first}, so they also lose all that users have written to them since. `,
-    "To see what would be lost: ", command(`${restore} --dry-run`), " To restore them: ", command(restore));
+    `A rollback undoes no writes. A restore takes those cells back to before release ${first}, so they also lose all that users have written to them since: `,
+    command(restore), " Add --dry-run to see first what would be lost.");
 }
 
 const phases = {

@@ -34,8 +34,22 @@ That trick was wrong for history. A commit that cut a cell and wrote it again lo
 These are single runs on a loaded machine, with the limit raised, so their times are no figures. A cell grew to 15.5 GB by commits of 16 MB on a disk of 2 GiB, and no commit took a second. It then went through a rollout and a
 kill under writes, and lost none. A cell of 5.5 GB on a disk of 1 GiB was restored to an earlier time, inspected, exported and imported.
 
+The limit was raised after a cell of 15.7 GiB had been through the rest, on a `limits.disk` of 1 GiB. Nine tenths of its bytes were zeros, so that it all fitted on the machine, and its packs took 1.8 GB. It got ten small
+writes a second during the first three steps. A sum over all of its rows was the same after the restore, the import and the backup's restore.
+
+| | s | longest write, s |
+| --- | --- | --- |
+| `cell restore` | 241 | 10, and one got 503 |
+| `backup create` | 128 | 0.1 |
+| `cell export` | 135 | 0.7 |
+| `cell delete --purge` | 60 | |
+| `cell import` | 255 | |
+| `backup restore` | 212 | |
+
+No process took over 1.6 GB. A restore compares its two copies in the cell's turn, which explains the 503. Requests are [now held](holding-requests.md) for that.
+
 ## What is left
 
-`limits.cell` is still at most 4 GiB. Backups of larger cells have not been tried, nor has an export or import at the full size.
+A restore and an export need disk for two copies of the cell, or [are slow](spools.md). A backup shows no progress within one cell.
 A handoff ends a merge, and the next holder begins again. A cell that only grows is still rewritten as it doubles: growing to 15.5 GB uploaded 55 GB, and on a disk of 2 GiB it downloaded 29 GB.
 A migration that touches rows, such as a new index, holds the cell's writes for as long as it takes.

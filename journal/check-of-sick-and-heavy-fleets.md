@@ -56,8 +56,8 @@ That read was replaced by an export, on which the same checks are made. The load
 
 1. **On a store that takes 5 s, a large write has its cell's other requests refused.** Two writes of 2.4 MB held their cells for 18 and 23 s, and 149 requests got 503 after waiting 10 s.
    The manual says that every request is answered, and that a write takes one or two calls' time. By reading: a large commit uploads, checks the log, takes the range's turn and swaps the lease,
-   one after another and all in the cell's turn, and a request's wait for that turn does not stretch with the store. This is open, and the run was not repeated.
-2. **On a full disk, `cell export` fails,** even for a small cell, and cells are not shrunk. Both write a spool file on the node. The error names the cause. Requests, restores and purges went on.
+   one after another and all in the cell's turn, and a request's wait for that turn does not stretch with the store. [It has since been mended](holding-requests.md).
+2. **On a full disk, `cell export` fails,** even for a small cell, and cells are not shrunk. Both write a spool file on the node. The error names the cause. Requests, restores and purges went on. [That has been mended too](spools.md).
 3. **A sound release got the verdict `refusals`** when a flood of costlier requests to the same route began as its rollout ended. The verdict said that "overloaded nodes refuse 0% of their requests".
 4. Nodes logged 340 to 420 warnings of a `bad certificate` in each of three runs. The callers looked at were gateways, probably still dialling an ended node whose port had been reused.
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// waitingBytes bounds what is accepted and not saved.
-	waitingBytes = 8 << 20
+	// waitingBytes bounds what is accepted and not saved. It is a third of a second of full slots.
+	waitingBytes = 32 << 20
 	// A node is busy for this long after a batch that somebody waits for.
 	busyFor = time.Second
 	// leastOverdue keeps scheduling noise from adding requests to a fast store.
@@ -37,6 +37,8 @@ type hold struct {
 	left, landed  time.Duration
 	busy          int
 	held, unsaved int // bytes
+	// unboarded is how many of the unsaved bytes have been in no slot yet.
+	unboarded int
 	// elsewhere is how many bytes the relay's other lanes held when a batch last came.
 	elsewhere int64
 	// urgent says that a batch which cannot wait has come since the last slot left.
@@ -109,7 +111,7 @@ func (h *hold) accept(p lane.Parcel, done lane.Done, now time.Duration) error {
 		}
 		t.due, r.hurried = now, now
 	}
-	h.held, h.unsaved = h.held+t.Size(), h.unsaved+t.Size()
+	h.held, h.unsaved, h.unboarded = h.held+t.Size(), h.unsaved+t.Size(), h.unboarded+t.Size()
 	h.waiting, r.tickets = append(h.waiting, t), append(r.tickets, t)
 	r.fresh, r.accepted = max(r.fresh, p.Number+1), now
 	return nil
@@ -187,7 +189,7 @@ func (h *hold) departure(now, pace time.Duration) time.Duration {
 
 // earliest is when the next slot may leave. With few busy nodes, the lane makes no more PUTs than they would have made themselves.
 func (h *hold) earliest(pace time.Duration) time.Duration {
-	if h.urgent {
+	if h.urgent || h.unboarded >= lane.MaxSlotBytes { // A full slot gains nothing by waiting.
 		return h.left
 	}
 	return h.left + max(h.Gap, h.pace(pace, h.left)/time.Duration(max(h.busy, 1)))
@@ -211,6 +213,9 @@ func (h *hold) depart(now, pace time.Duration) (*slot, []lane.Batch) {
 	var batches []lane.Batch
 	board := func(t *ticket, room int) {
 		if !t.passed && t.aboard != s && size+t.Size() <= room {
+			if t.aboard == nil {
+				h.unboarded -= t.Size()
+			}
 			t.copies, t.aboard, size = t.copies+1, s, size+t.Size()
 			s.tickets, batches = append(s.tickets, t), append(batches, t.Batch)
 		}

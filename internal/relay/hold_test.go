@@ -24,3 +24,22 @@ func TestABatchMovesToALaterSlotOnlyOnItsNodesRecentWord(t *testing.T) {
 		t.Errorf("once the record is read, it moves %d batches", len(h.waiting))
 	}
 }
+
+func TestAFullSlotLeavesWithoutWaitingForTheTimetable(t *testing.T) {
+	const now, pace = time.Hour, 20 * time.Millisecond
+	h := hold{Tuning: DefaultTuning(), riders: map[string]*rider{}, left: now}
+	for number := range uint64(5) {
+		if h.departure(now, pace) <= now {
+			t.Fatalf("a slot leaves early with %d batches", number)
+		}
+		if err := h.accept(lane.Parcel{Batch: lane.Batch{Node: "a", Number: number, Data: make([]byte, 200<<10)}}, func(uint64, error) {}, now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if h.departure(now, pace) > now {
+		t.Fatal("a full slot waits")
+	}
+	if h.depart(now, pace); h.departure(now, pace) <= now {
+		t.Error("the batch that was left over leaves early too")
+	}
+}

@@ -36,7 +36,7 @@ type Tuning struct {
 	AmendAge   time.Duration
 }
 
-// DefaultTuning is for 100 PUTs a second at most.
+// DefaultTuning is for 100 PUTs a second at most, unless slots are full.
 func DefaultTuning() Tuning {
 	return Tuning{
 		Gap: 10 * time.Millisecond, Window: 64, Copies: 3, CopyBytes: 256 << 10, HeldBytes: 256 << 20, HostBytes: 512 << 20,

@@ -35,6 +35,7 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"only growth passes a node that is restoring", " == 1", " >= 1"}, "sim", "TestOneNodesRefillHoldsARolloutButNotGrowth"},
 		{removal{"trials that fetch a cell once", "ctx.Value(forTrial{}) != nil", "false"}, "sim", "TestTrialsOfOneCellOnAnotherNodeFetchItOnce"},
 		{removal{"no look ahead that turns a hit of the disk into a miss", "l.disk.hasSlices(pieces, from, to)", "false"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
+		{removal{"trimming as often as a lane's bytes need", "c.journal.CrowdsLanes()", "false"}, "sim", "TestANodeThatWritesMegabytesASecondStaysInItsLane"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

@@ -9,6 +9,9 @@ import (
 const (
 	// laneBytes is the most that goes to lanes between two trims. A node that writes more fills PUTs of its own.
 	laneBytes = 16 << 20
+	// A node that has sent fairBytes trims early, but at most once in leastBetweenTrims. Nodes then hold half of that on average, which suits
+	// a relay of 256 nodes. A trim costs two PUTs, as so many bytes do in a lane, and a node's own slots cost up to 50 a second.
+	fairBytes, leastBetweenTrims = 2 << 20, 2 * time.Second
 	// rateSpan is how far back a node's rate of writing is looked at, and up to as far again.
 	rateSpan = 250 * time.Millisecond
 )

@@ -35,6 +35,14 @@ func (w *Writer) TrimDue(slots uint64, inLanes time.Duration) bool {
 	return uint64(len(w.own)) > slots || now-w.recordedAt >= inLanes && slices.ContainsFunc(w.rides, holdsBack) || w.allowance.worthRenewing(now, inLanes)
 }
 
+// CrowdsLanes reports whether the node holds so much of its relays' memory that it should trim before TrimDue. So it stays in
+// its lanes at up to 8 MiB a second. A node that writes more has spent its allowance by then, and gains nothing by a trim.
+func (w *Writer) CrowdsLanes() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.allowance.carried > fairBytes && !w.allowance.spent() && w.store.Clock.Now()-w.recordedAt >= leastBetweenTrims
+}
+
 // Trim moves the needed commits to a tail object, and deletes the slots before those needed.
 // It must not run twice at once, nor with Close or Sweep.
 func (w *Writer) Trim(ctx context.Context, needed Needed) error {

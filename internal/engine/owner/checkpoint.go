@@ -47,7 +47,7 @@ type checkpointer struct {
 
 func (c *checkpointer) run() {
 	var last uint64
-	sweepAt := c.clock.Now() + laterSweeps*c.SweepGrace
+	sweepAt, shortenedAt := c.clock.Now()+laterSweeps*c.SweepGrace, c.clock.Now()
 	for clock.Wait(c.ctx, c.clock, tick, c.books.filled) == nil {
 		if c.table.spent() {
 			c.closeLog()
@@ -58,10 +58,15 @@ func (c *checkpointer) run() {
 		}
 		next, _ := c.journal.Progress()
 		grown := c.books.loggedBytes.Load() >= c.CheckpointBytes || c.books.tailBytes.Load() > c.TailBytes
+		// Safeguard: trimming as often as a lane's bytes need.
+		crowds := c.journal.CrowdsLanes()
 		switch {
-		case next > last && (grown || c.journal.TrimDue(c.CheckpointSlots, c.LaneTrim)):
-			last = next
+		case next > last && (grown || c.journal.TrimDue(c.CheckpointSlots, c.LaneTrim) || crowds && c.clock.Now()-shortenedAt >= c.LaneTrim):
+			last, shortenedAt = next, c.clock.Now()
 			c.shorten(grown)
+		case next > last && crowds: // Packing so often would only make packs smaller.
+			last = next
+			c.trimAside(func() error { return c.trim(false) })
 		case c.clock.Now() >= sweepAt:
 			sweepAt = c.clock.Now() + laterSweeps*c.SweepGrace
 			c.trimAside(c.sweep)

@@ -4,6 +4,7 @@
 // Each job is a type, which calls only those that Start makes before it. Locks are taken in this
 // order: a holding's turn, the number's, the table's mu, a holding's mu, then those of the log, cache and shelf.
 // [Tuning] says when the upkeep runs, package governor how fast, and [rangeState] what a range goes through.
+// A job that changes a lease first takes the range's turn, in the one queue that [leaseChange] describes.
 //
 //	serve cells          table finds a range's holding; books runs transactions, over the cache
 //	read and copy packs  library, copier, sender; stock and workingSets say what belongs on the disk

@@ -1,0 +1,36 @@
+# Holding requests behind Sluice's own work
+
+**Problem.** [An independent check](check-of-sick-and-heavy-fleets.md) failed twice. On a store of 5 s a call, a write of 2.4 MB kept its cell for 20 s, and the cell's other requests got 503 after 10. A failover there took
+40 s or more, and gateways held requests for 20. A large cell's backfill had the same effect on a busy host.
+
+| option | verdict |
+| --- | --- |
+| Fewer calls in a large commit | Its check of the store must follow its upload, and its swap must follow both. Overlapping the checkpoint leaves three calls of four, which is still 15 s. Not built. |
+| Let the next handler run during the upload | Its commit would lie in the log on top of one that may never take effect. Not built. |
+| Stretch the 10 s by the store's latency | It does nothing for a backfill. And two such commits pass the 30 s in which an attempt must begin. Not built. |
+| Lengthen those 30 s | Cells would keep every request's id, and purged names would stay, for as much longer. Not built. |
+| **Leave out the time that is Sluice's own, and then ask for another attempt** | Chosen. |
+
+A transaction says when it reads, migrates or commits, and those who wait for its cell do not count that time. After 20 s in all, the node **postpones** the request. That is a refusal which asks the gateway to try again.
+So is a backfill's long wait for memory. A wait behind a slow handler ends as before.
+
+A gateway then holds the request for up to 2 minutes. It also holds one for 24 calls' time on a slow store, up to the same limit. Each attempt gets a new window of 30 s, but only if no earlier one can have run, and only while the
+last window is open. Without the second rule, a gateway that had been suspended could send a request whose client had long gone elsewhere.
+
+## Result
+
+One of four nodes was killed under 40 writes a second. These are counts, from one run each on a busy machine. No write was lost or repeated.
+
+| each call takes | before: 503; 504 | now: 503; 504 | longest wait now |
+| --- | --- | --- | --- |
+| 5 s | 269; 68 | 0; **48** | 60 s |
+| 2 s | not run | 0; 0 | 26 s |
+
+**Requests that were on their way when the node died still get 504,** if the failover outlasts their window. Their cell may have forgotten their ids by then. In fact its age stands still while nobody holds it, but
+the gateway cannot know for how long. The failover itself is no faster.
+
+## What went wrong
+
+- **The check then failed in another way.** No request was refused, but one socket closed. Its client was stuck in a long frame, since the gateway had stopped reading for a cell that was behind. The gateway pinged it all the
+  same, and the client's library hung up when it could not write its pong within 5 s. Such a client now gets a pong, which needs no answer. The check's next run passed, with 19,803 requests.
+- **My first version lost the order of a cell's requests.** A waiter woke twice a second to look at its cell, and each time went to the back of the channel's queue. A test of tasks found mail starved, after the change had been merged.

@@ -41,7 +41,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What happens to deleted bytes](deleted-bytes.md) |  |
 | [What indexes keep of deleted rows](deleted-words.md) |  |
 | [Slow, throttled and unsound stores](difficult-stores.md) |  |
-| [A gauge of the store](a-gauge-of-the-store.md) |  |
+| [A gauge of the store](a-gauge-of-the-store.md) | [holding-requests](holding-requests.md) |
+| [Holding requests behind Sluice's own work](holding-requests.md) |  |
 | [The disk caches what is used](disk-cache.md) |  |
 | [A limit for each kind of log line](dropped-lines.md) |  |
 | [How a wait ended, and checks that name releases](endings.md) |  |
@@ -77,7 +78,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A package for each feature's tables](session-split.md) |  |
 | [The last audit](the-last-audit.md) |  |
 | [No more programs of protocol 3](the-cut.md) |  |
-| [Lanes](lanes.md) |  |
+| [Lanes](lanes.md) | [lanes-follow-bytes](lanes-follow-bytes.md) |
+| [Lanes follow bytes](lanes-follow-bytes.md) |  |
 | [Moving a large cell out and in](large-cells.md) |  |
 | [A large commit skips the log](large-commits.md) |  |
 | [Ten releases written without sight of the gate](later-releases.md) |  |
@@ -141,6 +143,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A rollout traces itself](rollout-trace.md) |  |
 | [The S3-like store, and the bill](s3-like-store.md) |  |
 | [Simulating the real code](simulation.md) |  |
+| [A spool on a full disk](spools.md) |  |
 | [Where the time went](speed.md) |  |
 | [A few SQLite connections for all cells](sqlite-pool.md) |  |
 | [Who pays for an answer that is not read](stalled-clients.md) |  |

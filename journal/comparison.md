@@ -97,6 +97,9 @@ The set then had 24 of its 25 bad releases stopped, all before any user met them
 One run in between had 23: `charge-subtotal` was [hidden by noise](comparison-noise.md#keys-that-are-users-data). No harmless release was held in 68 runs at default settings, nor in 55 of the build before.
 Both series were cut short to free the machine, and the runs under way then are not counted.
 
+At the end, with [the guards against stalls](differences-by-chance.md), the set ran twice more, on 32 cores under a load of about 90 to 180. It had 23 and 24 stopped. The further miss was `discount-twice`, which needs a checkout with a coupon.
+About 15% have one, and other runs compared 3 to 10 checkouts, so it most likely had no such sample. Run by itself, it was held 8 times of 10. No harmless release was held in 220 runs.
+
 ## What it costs
 
 The same commit with and without sealed processes and the standing sample, in turn, on an idle machine of 32 cores, with `--watch 10s`.

@@ -43,7 +43,7 @@ type restoring struct {
 	waiting
 	ordering
 	scopeFlags
-	undo                            restoreFlag
+	undo, resume                    restoreFlag
 	cellsFrom                       string
 	where                           textFlag
 	skipLaterWrites, includeDeleted bool
@@ -63,6 +63,7 @@ func fleetRestoreCommand(g *globals) *cobra.Command {
 	r.add(cmd)
 	flags := cmd.Flags()
 	flags.Var(&r.undo, "undo", "make the cells of the restore with this `id` as it found them")
+	flags.Var(&r.resume, "resume", "finish the restore with this `id`, and leave the cells that it has taken as they are")
 	flags.StringVar(&r.cellsFrom, cellsFromFlag, "", "take only the cells that this `file` names, one on each line; - is the standard input")
 	flags.Var(&r.where, "where", "take only the cells in which this `SQL`, which only reads, now returns a row")
 	flags.BoolVar(&r.skipLaterWrites, "skip-later-writes", false, "leave the cells that would lose other writes too")
@@ -74,7 +75,7 @@ func fleetRestoreCommand(g *globals) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("force", atFlag, beforeFlag, "undo")
 	cmd.MarkFlagsOneRequired(atFlag, beforeFlag, "undo", "cancel")
 	cmd.MarkFlagsMutuallyExclusive(atFlag, beforeFlag, "undo", "cancel")
-	for _, flag := range []string{"dry-run", "list", cellsFromFlag, "where", "skip-later-writes", "include-migrated", "include-unknown", "include-deleted", "through-release"} {
+	for _, flag := range []string{"dry-run", "list", cellsFromFlag, "where", "resume", "skip-later-writes", "include-migrated", "include-unknown", "include-deleted", "through-release"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "cancel")
 	}
 	return r.waiting.addFlags(r.addID(cmd), "every cell has been restored, and its mail settled")
@@ -91,7 +92,7 @@ func orInDoubt(err error, name, key string) error {
 func (r *restoring) query(ctx context.Context, s session, name string) (q admin.RestoreQuery, err error) {
 	q = admin.RestoreQuery{Ref: admin.Ref{Fleet: name}, Pin: admin.Pin{ID: r.id}, Where: string(r.where), WithLetters: r.dryRun || !r.yes}
 	q.RestoreRequest = fleet.RestoreRequest{
-		Scope: cellops.Scope{Through: int(r.through)}, Undo: int(r.undo), Ago: r.past.at.ago, Again: r.again,
+		Scope: cellops.Scope{Through: int(r.through)}, Undo: int(r.undo), Ago: r.past.at.ago, Again: r.again, Resume: int(r.resume),
 		SkipLaterWrites: r.skipLaterWrites, IncludeMigrated: r.includeMigrated, IncludeDeleted: r.includeDeleted, IncludeUnknown: r.includeUnknown,
 	}
 	if q.Scope.Point, err = r.past.point(ctx, s); err != nil || !s.cmd.Flags().Changed(cellsFromFlag) {
@@ -118,7 +119,7 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return err
 	}
 	ref := admin.RestoreRef{Ref: plan.Ref, Pin: plan.Pin, Restore: plan.Repeats}
-	description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && !plan.Waits
+	description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && plan.Contested == 0 && !plan.Waits
 	unchanged := func(why string) error {
 		return say(s, struct {
 			admin.RestorePlan
@@ -134,7 +135,7 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		return badInput("%s; nothing was changed", describeUnknown(plan))
 	case plan.Joins:
 		s.note("This restore is already under way.")
-	case idle:
+	case idle, plan.Contested != 0: // A contested order is refused, unless its key shows that it is a repeat.
 	case r.yes:
 		fmt.Fprintln(s.cmd.ErrOrStderr(), description)
 	default:
@@ -143,7 +144,7 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 		}
 	}
 	query.Pin, query.RestoreRequest = plan.Pin, plan.RestoreRequest
-	order := admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach}
+	order := admin.RestoreOrder{RestoreQuery: query, Key: cmp.Or(r.key, rand.Text()), After: plan.After, Shown: plan.Reach, Contested: plan.Contested}
 	order.Idle, order.Same = idle || plan.Joins, plan.Repeats
 	var begun fleet.RestoreStatus
 	switch {
@@ -346,6 +347,7 @@ func describePlan(p admin.RestorePlan) string {
 	}
 	add(len(p.UnknownCells) > 0, "%s.", describeUnknown(p))
 	add(p.Repeats != 0, "Restore %d was asked to do the same.", p.Repeats)
+	add(p.Contested != 0, "Some cells that restore %d has dealt with have changed since, so this needs --resume %[1]d to leave those, or --again to take them too.", p.Contested)
 	add(p.Waits, "It first waits for the rollout to reach every cell, and counts again then.")
 	add(p.Serving != 0, "Release %d still serves, and will go on writing: if it is bad, run `sluice rollback %s` first.", p.Serving, p.Fleet)
 	return strings.Join(lines, "\n")

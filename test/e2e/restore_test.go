@@ -90,7 +90,7 @@ func TestARestoreOutlastsItsCommandAndItsCluster(t *testing.T) {
 
 	each(func(path string) { wantAnswer(t, c, post(path, "undone", nil), http.StatusCreated, "") })
 	c.Apply(fmt.Sprintf(file, "64KiB"))
-	wantRefusal(t, c, "timed out after 1s, and the work goes on", "fleet", "restore", fleet, "--at", since, "--yes", "--timeout", "1s")
+	wantRefusal(t, c, "timed out after 1s, and the work goes on", "fleet", "restore", fleet, "--at", since, "--resume", "2", "--yes", "--timeout", "1s")
 	wantRefusal(t, c, "is under way", "fleet", "restore", fleet, "--before-release", "3", "--yes")
 	c.Run("fleet", "restore", fleet, "--cancel")
 	c.Run("fleet", "restore", fleet, "--before-release", "3", "--yes")

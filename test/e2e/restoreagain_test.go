@@ -40,7 +40,7 @@ func TestARestoreOfTheFleetMendsWhatItsPartsHaveBrokenAndItsRepeatTakesNothing(t
 	p.restore("cell", "restore", fleet, "bob", then)
 	p.awaitLog("bob", "got", "1 2")
 	p.wantLetters(outcomeOf(p.restore("cell", "restore", fleet, "ann", then)), "extra ann>bob 1")
-	id := p.restoreFleet(then)
+	id := p.restoreFleet(then, "--resume", "1")
 	p.awaitLog("bob", "got", "1")
 
 	only := filepath.Join(t.TempDir(), "cells")
@@ -79,7 +79,7 @@ func TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes(t 
 	p.awaitLog("fay", "got", "5")
 
 	p.wantLetters([]string{"fleet", "restore", fleet, then, "--list"})
-	id := p.restoreFleet(then)
+	id := p.restoreFleet(then, "--resume", "3")
 	p.wantLetters(outcomeOf(id))
 	p.awaitLog("bob", "got", "1")
 	p.awaitLog("cat", "got", "")
@@ -91,9 +91,9 @@ func TestARestoreThatFinishesAnotherTakesTheCellsThatHaveHadMailWhichItUndoes(t 
 	p.awaitLog("bob", "got", "1 6")
 	only := filepath.Join(t.TempDir(), "cells")
 	p.Must(os.WriteFile(only, []byte("bob\n"), 0o600))
-	p.restoreFleet("--undo", id, "--cells-from", only)
+	part := p.restoreFleet("--undo", id, "--cells-from", only)
 	p.awaitLog("bob", "got", "1 2 6")
-	p.wantLetters(outcomeOf(p.restoreFleet("--undo", id)))
+	p.wantLetters(outcomeOf(p.restoreFleet("--undo", id, "--resume", part)))
 	p.awaitLog("bob", "got", "1 2")
 	p.awaitLog("ann", "sent", "1 1 2")
 }

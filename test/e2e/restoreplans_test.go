@@ -144,7 +144,13 @@ func TestARetriedRestoreChangesNothing(t *testing.T) {
 			n.Run(first...)
 			n.write("since", "urgent")
 			n.mustSay(n.Run(first...), "nothing was changed")
-			n.restore(flags...)
+			if name == "to a time" { // The urgent cell's later write is one since that time.
+				wantRefusal(t, n.Cluster, "--resume 1", slices.Concat([]string{"fleet", "restore", fleet, "--yes"}, flags)...)
+				n.expect("good bad", "harmed")
+				n.restore(append(flags, "--resume", "1")...)
+			} else {
+				n.restore(flags...)
+			}
 			n.expect("good", "harmed", "spared")
 			if !strings.Contains(name, "still serves") { // Or else its write to the urgent cell is one of those to undo.
 				n.expect("good since", "urgent")

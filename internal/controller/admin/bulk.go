@@ -106,7 +106,7 @@ func (s *server) relayPage(ctx context.Context, ref Ref, pin Pin, span keyspace.
 // bulkFleet refuses a fleet that may have nodes which know no such orders.
 func (s *server) bulkFleet(name string) (fleet.Fleet, error) {
 	f, err := s.Controller.Fleet(name)
-	if p := f.Progress; err == nil && (p.Upgraded == 0 || p.LastCompleted() != 0 && p.LastCompleted() < p.Upgraded) {
+	if err == nil && !f.Progress.IsUpgraded() {
 		err = fleet.ConflictError("this needs every cell of " + name + " to be on a program that was built with Sluice 0.4.0 or later")
 	}
 	return f, err

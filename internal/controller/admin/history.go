@@ -125,8 +125,10 @@ func (s *server) restoreCell(ctx context.Context, c CellRestoration) (none Resto
 		if err != nil {
 			return none, err
 		}
-		order.Shown = preview.Plan.Reach()
-		if c.DryRun {
+		order.Shown, order.Contested = preview.Plan.Reach(), preview.Plan.Contested
+		if c.DryRun && order.Contested != 0 {
+			return none, preview.Request.ContestedBy(order.Contested)
+		} else if c.DryRun {
 			return previewedCell(preview, true)
 		}
 		order.Idle = order.Shown.Cells == 0 && !preview.Same.Running()

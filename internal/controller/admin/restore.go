@@ -107,6 +107,8 @@ type RestorePlan struct {
 	// Repeats is the ID of an earlier restore that was asked to do the same. Joins says that it is still under way.
 	Repeats int  `json:"repeats,omitempty"`
 	Joins   bool `json:"joins,omitempty"`
+	// Contested is the ID of an earlier restore whose cells have changed since. The restore is refused without Resume or Again, and the counts are those of Resume.
+	Contested int `json:"contested,omitempty"`
 	// Serving is the release that did the harm, if none has been asked to replace it. Waits says that one has, and is yet to reach every cell.
 	Serving int  `json:"serving,omitempty"`
 	Waits   bool `json:"waits,omitempty"`
@@ -137,6 +139,8 @@ type RestoreOrder struct {
 	// Idle says that the plan has nothing to do, or is that of the restore Same, and spends the key on that.
 	Idle bool `json:"idle,omitempty"`
 	Same int  `json:"same,omitempty"`
+	// Contested is the plan's.
+	Contested int `json:"contested,omitempty"`
 }
 
 // RestoreRef names a restore.
@@ -308,7 +312,7 @@ func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedR
 	p, err := restores.Preview(ctx, query, q.WithLetters)
 	plan := RestorePlan{
 		Ref: q.Ref, Pin: Pin{f.ID}, RestoreRequest: p.Request, Reach: p.Plan.Reach(), UnknownCells: p.Plan.Unknown,
-		After: p.After, Repeats: p.Same.Number, Joins: p.Same.Running(), Waits: p.Waits,
+		After: p.After, Repeats: p.Same.Number, Joins: p.Same.Running(), Waits: p.Waits, Contested: p.Plan.Contested,
 	}
 	if q.Where != "" {
 		plan.Unmatched = &p.Plan.Unmatched
@@ -381,7 +385,7 @@ func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.R
 	if err != nil {
 		return none, err
 	}
-	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown, Idle: o.Idle, Same: o.Same})
+	id, err := restores.Begin(ctx, restorer.Order{Query: query, Key: o.Key, After: o.After, Shown: o.Shown, Idle: o.Idle, Same: o.Same, Contested: o.Contested})
 	if err != nil || id == 0 {
 		return none, err
 	}

@@ -37,16 +37,24 @@ type Plan struct {
 	Spared, Unmatched int
 	Unknown           []string
 	Failure           string
+	// Contested is the latest earlier restore that has taken a cell which the operator may or may not want taken again, or zero. Such a plan is refused.
+	Contested int
 }
 
 // Add takes in what was found in one range.
-func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest) {
+func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest, earlier fleet.Precedents) {
 	p.Spared, p.Unmatched, p.Unknown = p.Spared+found.Spared, p.Unmatched+found.Unmatched, append(p.Unknown, found.Unknown...)
 	for _, f := range found.Findings {
 		if f.Verdict == cellops.Take && f.OriginUnknown && q.Scope.BeforeRelease != 0 && !q.IncludeUnknown {
 			f.Verdict = cellops.Unattributed
 		}
 		skipped := q.SkipLaterWrites && f.LosesLater
+		if run := earlier.RunAmong(f.Restores); f.Verdict == cellops.Take && (run != 0 || earlier.Finished) {
+			f.Decision = cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: run}
+			if !skipped && !earlier.AreMeant() {
+				p.Contested = max(p.Contested, run)
+			}
+		}
 		p.Entries = append(p.Entries, Entry{Cell: cellops.IDOf(f.Cell), Decision: f.Decision, Take: f.Verdict == cellops.Take && !skipped, Name: f.Cell})
 		p.Failure = cmp.Or(p.Failure, f.Failure)
 	}

@@ -114,7 +114,12 @@ func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 	wasDeleted := slices.ContainsFunc(c.steps, func(s cellops.Step) bool { return s.Maker == cellops.ByOperator && !s.Exists })
 	tookAndForgot := slices.ContainsFunc(w.runs, func(r *run) bool { return r.undid[c] != nil && w.isForgotten(r) })
 	isFirst := !slices.ContainsFunc(w.runs, func(r *run) bool { return r.planned != 0 && (aimOf(r.RestoreRequest) == aimOf(q) || w.isForgotten(r)) })
+	completed := slices.ContainsFunc(earlier, func(r *run) bool { return r.complete && alike(r) })
+	resumes := q.Resume != 0 && slices.ContainsFunc(w.runs, func(r *run) bool {
+		return r.undid[c] != nil && (completed || w.isForgotten(r) || aimOf(r.RestoreRequest) == aimOf(q) && w.stands(r))
+	})
 	switch {
+	case missed && resumes: // The operator has asked for the cells of earlier runs to be left.
 	case !q.Scope.At.IsZero() && isFirst && (q.IncludeDeleted || !wasDeleted) && c.hasChanged(q.Scope):
 		expect(true, "it has changed since the time")
 	case finished && !replaced:
@@ -149,6 +154,20 @@ func (w *witness) command(asked fleet.RestoreRequest) {
 		w.asked = append(w.asked, asked)
 	}
 	plan := w.plan(q)
+	if plan.Contested != 0 { // The operator does as the refusal says, or leaves it at that.
+		w.tell("refused for restore", plan.Contested)
+		named := w.runs[slices.IndexFunc(w.runs, func(r *run) bool { return r.id == plan.Contested })]
+		if q.Again || !w.isForgotten(named) && (aimOf(named.RestoreRequest) != aimOf(q) || !w.stands(named)) {
+			w.t.Fatalf("%s\n%+v is refused for nothing", strings.Join(w.story, ""), q)
+		}
+		asked.Resume = plan.Contested
+		if q, err = w.all.Resolve(w.f, asked, w.now); err != nil {
+			w.t.Fatalf("%s\nthe advice of the refusal fails: %v", strings.Join(w.story, ""), err)
+		}
+		if plan = w.plan(q); q.Cell != nil || w.random.IntN(3) == 0 {
+			return
+		}
+	}
 	if !slices.ContainsFunc(w.all.List, fleet.Restore.Running) {
 		w.judgePlan(q, plan)
 	}

@@ -124,11 +124,11 @@ func (w *world) plan(q fleet.RestoreRequest) (plan Plan) {
 	question := w.all.Question(w.f, q)
 	var found cellops.Found
 	for _, c := range w.selected(q) {
-		if d := undo.Decide(c.stepsSince(question.Start()), question); d.Verdict != cellops.Untouched {
-			found.Findings = append(found.Findings, cellops.Finding{Cell: c.name, Decision: d})
+		if f := undo.Find(c.name, c.stepsSince(question.Start()), question); f.Verdict != cellops.Untouched {
+			found.Findings = append(found.Findings, f)
 		}
 	}
-	plan.Add(found, q)
+	plan.Add(found, q, w.all.Precedents(w.f, q))
 	return plan
 }
 
@@ -170,6 +170,10 @@ func (w *world) advance(id int, planned func(Plan), took func(c *modelCell, to i
 		}
 		w.await(r.Scope.Until)
 		w.plans[id] = new(w.plan(r.RestoreRequest))
+		if w.plans[id].Contested != 0 {
+			r = Abandoned(r, "contested")
+			break
+		}
 		planned(*w.plans[id])
 	case fleet.RestoreRestoring:
 		w.await(r.Began)

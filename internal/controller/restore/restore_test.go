@@ -147,7 +147,7 @@ func TestAPlanIsCountedAsItIsListed(t *testing.T) {
 		true:  {"leave", cellops.Reach{Cells: 2, KeepLaterWrites: 1, Deleted: 1, Spared: 5, MigratedOnly: 1, StayDeleted: 1}},
 	} {
 		var plan Plan
-		plan.Add(found, fleet.RestoreRequest{SkipLaterWrites: skip})
+		plan.Add(found, fleet.RestoreRequest{SkipLaterWrites: skip}, fleet.Precedents{})
 		plan.Sort()
 		rows := strings.Join([]string{
 			"{deleted leave [stays-deleted] }", "{later " + want.later + " [loses-later-writes] }", "{migrated leave [schema-only got-undone-mail] }",
@@ -162,7 +162,7 @@ func TestAPlanIsCountedAsItIsListed(t *testing.T) {
 func TestAListMarksACellThatComesBackForADeletionWithoutAnOrigin(t *testing.T) {
 	var plan Plan
 	decision := cellops.Decision{Verdict: cellops.Take, Revives: true, OriginUnknown: true}
-	plan.Add(cellops.Found{Findings: []cellops.Finding{{Cell: "a", Decision: decision}}}, fleet.RestoreRequest{})
+	plan.Add(cellops.Found{Findings: []cellops.Finding{{Cell: "a", Decision: decision}}}, fleet.RestoreRequest{}, fleet.Precedents{})
 	if got := fmt.Sprint(plan.Rows(nil)); got != "[{a restore [revives origin-unknown] }]" {
 		t.Errorf("got %s", got)
 	}
@@ -181,7 +181,7 @@ func TestAReleasesRestoreLeavesCommitsOfUnknownOriginUnlessAsked(t *testing.T) {
 		{fleet.RestoreRequest{Scope: moment}, "[{a restore [origin-unknown] }]", 0},
 	} {
 		var plan Plan
-		plan.Add(found, c.request)
+		plan.Add(found, c.request, fleet.Precedents{})
 		if got := fmt.Sprint(plan.Rows(nil)); got != c.want || plan.Reach().OriginUnknown != c.left || len(plan.Moves()) != 1-c.left {
 			t.Errorf("%+v: got %s and %+v", c.request, got, plan.Reach())
 		}

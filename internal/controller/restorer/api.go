@@ -90,6 +90,9 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	}
 	p.Plan, err = s.planFor(ctx, s.each(func(string) {}), p.Request, cells)
 	p.Plan.Unmatched, p.Plan.Unknown = matched.Unmatched, append(p.Plan.Unknown, matched.Unknown...)
+	if p.Same.Running() { // The command only joins that one.
+		p.Plan.Contested = 0
+	}
 	if err == nil && withLetters {
 		p.Letters, err = mail.Preview(ctx, s.each(func(string) {}), mailPlan(p.Request, p.Plan.Moves()))
 	}
@@ -110,7 +113,7 @@ func (s *Restorer) matching(ctx context.Context, q Query) (plan restore.Plan, ce
 	if s.belowFloor(f.RestoreFloor(request.Scope)) {
 		return plan, nil, errWhereTooEarly
 	}
-	plan, err = survey(ctx, s.each(func(string) {}), cellops.Find{Question: all.Question(f, request), Where: q.Where}, named, request)
+	plan, err = survey(ctx, s.each(func(string) {}), cellops.Find{Question: all.Question(f, request), Where: q.Where}, named, request, all.Precedents(f, request))
 	for _, e := range plan.Entries {
 		cells = append(cells, selected{e.Cell, e.Name})
 	}
@@ -144,6 +147,8 @@ type Order struct {
 	// just spends its key, on that restore if Same is set, so that no later attempt does anything.
 	Idle bool
 	Same int
+	// Contested is from the Preview's plan. The order is then refused, unless its key shows that it is a repeat.
+	Contested int
 }
 
 // key binds the order's to what was asked, since one key may serve all the commands of a job.
@@ -157,6 +162,9 @@ func (o Order) key() string {
 	terms := []any{o.Key, q.Undo, q.Scope.BeforeRelease, q.Scope.Through, at, q.Ago, q.Cell, q.Selection, q.SkipLaterWrites, q.IncludeMigrated, q.IncludeDeleted, q.Again}
 	if q.IncludeUnknown { // Keys are stored, so a term that is not set must leave them as they were.
 		terms = append(terms, "includeUnknown")
+	}
+	if q.Resume != 0 {
+		terms = append(terms, "resume", q.Resume)
 	}
 	// It cannot fail for these types.
 	asked, _ := json.Marshal(terms)
@@ -191,6 +199,8 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 		switch {
 		case begun, all.IsIdle(o.key()):
 			return all, nil
+		case o.Contested != 0:
+			return all, request.ContestedBy(o.Contested)
 		case o.Idle:
 			id = o.Same
 			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now(), Single: o.Single}), nil

@@ -21,17 +21,20 @@ import (
 func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreRequest, cells selection) (restore.Plan, error) {
 	all, _, _, _ := s.look()
 	f, _ := s.Fleet.Record()
-	question := all.Question(f, r)
-	plan, err := survey(ctx, each, cellops.Find{Question: question}, cells, r)
-	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(question.Earlier) > 0
-	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || question.Repeat {
+	find, earlier := cellops.Find{Question: all.Question(f, r)}, all.Precedents(f, r)
+	if err := earlier.CheckNodes(f); err != nil {
+		return restore.Plan{}, err
+	}
+	plan, err := survey(ctx, each, find, cells, r, earlier)
+	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(earlier.Runs) > 0
+	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || earlier.Finished {
 		return plan, err
 	}
-	standing, err := s.leftExtra(ctx, all, question, plan)
+	standing, err := s.leftExtra(ctx, all, earlier.Runs, plan)
 	if err != nil {
 		return plan, err
 	}
-	question.Again, question.Until, question.Earlier, question.Runs = true, time.Time{}, nil, nil
+	r.Again, find.Question.Until = true, time.Time{}
 	decided := map[cellops.CellID]bool{}
 	for _, e := range plan.Entries {
 		decided[e.Cell] = e.Take || e.Verdict == cellops.Imported
@@ -51,7 +54,7 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 			break
 		}
 		slices.SortFunc(recipients, selected.compare)
-		drawn, err := survey(ctx, each, cellops.Find{Question: question}, recipients, r)
+		drawn, err := survey(ctx, each, find, recipients, r, all.Precedents(f, r))
 		if err != nil {
 			return plan, err
 		}
@@ -65,16 +68,13 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 }
 
 // leftExtra returns the letters that earlier restores with the same aim have broken, unless the recipient has gone back since.
-func (s *Restorer) leftExtra(ctx context.Context, all fleet.Restores, question cellops.Question, plan restore.Plan) (standing []letters.Break, _ error) {
+func (s *Restorer) leftExtra(ctx context.Context, all fleet.Restores, runs []int, plan restore.Plan) (standing []letters.Break, _ error) {
 	wentBack := map[cellops.CellID]int{}
 	for _, e := range plan.Entries {
 		wentBack[e.Cell] = e.UndoneBy
 	}
-	for _, earlier := range question.Earlier {
+	for _, earlier := range runs {
 		r, _ := all.Get(earlier)
-		if r.Number == question.Undo {
-			continue
-		}
 		breaks, err := loadList[letters.Break](ctx, s.Store, r.Number, r.Letters)
 		if err != nil {
 			return nil, fmt.Errorf("the letters of restore %d cannot be read: %w", r.Number, err)

@@ -203,6 +203,9 @@ func (j *job) makePlan(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 		return r, err
 	}
 	plan, err := j.planFor(ctx, j.each(j.explain), r.RestoreRequest, cells)
+	if err == nil && plan.Contested != 0 {
+		err = r.ContestedBy(plan.Contested)
+	}
 	if err != nil {
 		return r, err
 	}

@@ -58,7 +58,7 @@ func (cells selection) wanted() sweep.Wanted {
 }
 
 // survey makes a plan from what the holder of each range finds.
-func survey(ctx context.Context, each mail.Each, find cellops.Find, cells selection, request fleet.RestoreRequest) (restore.Plan, error) {
+func survey(ctx context.Context, each mail.Each, find cellops.Find, cells selection, request fleet.RestoreRequest, earlier fleet.Precedents) (restore.Plan, error) {
 	var mu sync.Mutex
 	var plan restore.Plan
 	err := each(ctx, cells.wanted(), func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
@@ -82,7 +82,7 @@ func survey(ctx context.Context, each mail.Each, find cellops.Find, cells select
 		if len(plan.Entries)+len(found.Findings) > restore.MaxCells {
 			return errTooManyCells
 		}
-		plan.Add(found, request)
+		plan.Add(found, request, earlier)
 		return nil
 	})
 	plan.Sort()

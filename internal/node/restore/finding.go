@@ -69,7 +69,7 @@ func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Q
 	if err != nil {
 		return cellops.Finding{}, err
 	}
-	return cellops.Finding{Cell: c.Cell, Decision: undo.Decide(steps, q)}, nil
+	return undo.Find(c.Cell, steps, q), nil
 }
 
 // PointShown returns the point at which a cell is read for an operator. Before a release means before it changed the cell's data.

@@ -25,20 +25,6 @@ type Question struct {
 	IncludeMigrated bool `json:"includeMigrated,omitempty"`
 	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
-	// Again, with At or Undo, also takes a cell that a restore has made as it was then, if it has changed since.
-	Again bool `json:"again,omitempty"`
-	// Others, with At, has the IDs of the restores that are known to have had another aim. Whatever state they left a cell in, the writes since are still to be undone.
-	Others []int `json:"others,omitempty"`
-	// Repeat says that a finished restore has left nothing to do. No cell is taken, whatever has become of it since.
-	Repeat bool `json:"repeat,omitempty"`
-	// Runs has the IDs of the earlier runs of this restore. What one of them has undone is not undone again, even if it has been given back.
-	Runs []int `json:"runs,omitempty"`
-	// Remembered, if set, has the IDs of all restores that are not forgotten. Any other that took a cell to the very same state counts as one of the Runs.
-	Remembered []int `json:"remembered,omitempty"`
-	// FinishedUntil is the Until of one that has finished, if the releases may have written on after that.
-	FinishedUntil time.Time `json:"finishedUntil,omitzero"`
-	// Earlier has the IDs of the restores that this one undoes or repeats. Nodes are not told.
-	Earlier []int `json:"-"`
 }
 
 // Start returns a point that is no later than any step which bears on the question.
@@ -103,6 +89,8 @@ type Decision struct {
 type Finding struct {
 	Cell string `json:"cell"`
 	Decision
+	// Restores, with Take, has the IDs of those that the cell would go back over, the oldest first.
+	Restores []int `json:"restores,omitempty"`
 	// Failure says why the cell is Unreadable. It names no cell.
 	Failure string `json:"failure,omitempty"`
 }

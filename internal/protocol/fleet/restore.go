@@ -26,6 +26,8 @@ type RestoreRequest struct {
 	IncludeUnknown bool `json:"includeUnknown,omitempty"`
 	// Again takes the request for a new one, even if it repeats an earlier one.
 	Again bool `json:"again,omitempty"`
+	// Resume is the ID of an earlier restore of the same writes. The cells that such restores have taken are then left as they are.
+	Resume int `json:"resume,omitempty"`
 }
 
 // sameCells reports whether two requests are limited to the same cells.

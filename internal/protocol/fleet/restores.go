@@ -151,7 +151,8 @@ func (all Restores) Resolve(f Fleet, q RestoreRequest, now time.Time) (RestoreRe
 	}
 	earlier, repeated := all.latest(func(r Restore) bool {
 		recent := r.Running() || r.Ended.After(q.Scope.At)
-		return q.Ago != 0 && r.Ago == q.Ago && r.sameCells(q) && recent && all.stands(r)
+		meant := r.Number == q.Resume || q.Resume == 0 && r.sameCells(q) && recent
+		return q.Ago != 0 && r.Ago == q.Ago && meant && all.stands(r)
 	})
 	if repeated && !q.Again {
 		q.Scope.At = earlier.Scope.At
@@ -166,7 +167,7 @@ func (all Restores) Resolve(f Fleet, q RestoreRequest, now time.Time) (RestoreRe
 	if repeated && !q.Again && !f.hasReplaced(scope) {
 		q.Scope.Until = earlier.Scope.Until
 	}
-	return q, nil
+	return q, all.checkResume(q)
 }
 
 func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (RestoreRequest, error) {
@@ -185,43 +186,23 @@ func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (Resto
 	if undone.Began.Before(f.HistorySince(now)) {
 		return q, invalid("%v: it no longer reaches restore %d", cellops.ErrOutsideHistory, q.Undo)
 	}
-	return q, nil
+	return q, all.checkResume(q)
 }
 
 // Question returns what nodes are asked for a request that has been resolved.
 func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	question := cellops.Question{
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
-		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, Again: q.Again && q.Undo == 0,
+		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted,
 	}
 	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
-	finished, _ := all.finished(q)
-	question.FinishedUntil = finished.Scope.Until
-	_, question.Repeat = all.repeated(f, q)
-	mayBeForgotten := q.Cell != nil && !q.Again && len(all.List) < all.Last
-	for _, r := range all.List {
-		if mayBeForgotten {
-			question.Remembered = append(question.Remembered, r.Number)
-		}
-		if !q.Scope.At.IsZero() && r.Planned() && !r.sameWrites(q) {
-			question.Others = append(question.Others, r.Number)
-		}
-		if !r.Planned() || r.Running() || question.Repeat {
-			continue
-		}
-		repeated := !q.Again && r.sameWrites(q) && all.stands(r)
-		if repeated && r.sameCells(q) {
-			question.Runs = append(question.Runs, r.Number)
-		}
-		if repeated && q.Undo != 0 && question.Until.IsZero() {
-			question.Until = r.Surveyed
-		}
-		if repeated || r.Number == q.Undo {
-			question.Earlier = append(question.Earlier, r.Number)
-		}
+	// An undo that goes on leaves the cells that have been imported since it first looked.
+	if runs := all.Precedents(f, q).Runs; q.Undo != 0 && len(runs) > 0 {
+		first, _ := all.Get(runs[0])
+		question.Until = first.Surveyed
 	}
 	return question
 }

@@ -248,7 +248,7 @@ func TestALateRetryOfADistanceIsRefused(t *testing.T) {
 	}
 }
 
-func TestAQuestionNamesTheRestoresThatItsRequestRepeatsOrUndoes(t *testing.T) {
+func TestTheRunsOfARequestAreTheRestoresOfTheSameWrites(t *testing.T) {
 	o := newOperator(t)
 	o.begin(ofCell("urgent", 2), 0, "1 <nil>")
 	o.begin(ofCell("other", 3), 0, "2 <nil>")
@@ -257,9 +257,9 @@ func TestAQuestionNamesTheRestoresThatItsRequestRepeatsOrUndoes(t *testing.T) {
 	for want, q := range map[string]RestoreRequest{
 		"[1]": o.resolve(RestoreRequest{Scope: before(2)}, false),
 		"[]":  o.resolve(RestoreRequest{Scope: before(2)}, true),
-		"[2]": o.resolve(RestoreRequest{Undo: 2}, false),
+		"[2]": o.resolve(RestoreRequest{Scope: before(3)}, false),
 	} {
-		if ids := o.all.Question(o.f, q).Earlier; fmt.Sprint(ids) != want {
+		if ids := o.all.Precedents(o.f, q).Runs; fmt.Sprint(ids) != want {
 			t.Errorf("for %+v it names %v, want %s", q, ids, want)
 		}
 	}
@@ -285,13 +285,13 @@ func TestOnlyTheSameRequestRepeatsAFinishedRestore(t *testing.T) {
 	for i, q := range []RestoreRequest{at(3, ""), at(5, "part"), at(5, ""), {Undo: 2, Selection: "one"}, at(9, "one")} {
 		all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
 	}
-	if !all.Question(withReleases(0), at(5, "")).Repeat {
+	if !all.Precedents(withReleases(0), at(5, "")).Finished {
 		t.Error("the repeat may take cells")
 	}
 	if joined, _, err := all.Admit(withReleases(0), Restore{RestoreRequest: at(5, "")}, 5); joined.Number != 3 || err != nil {
 		t.Errorf("the repeat joins restore %d: %v", joined.Number, err)
 	}
-	if got := all.Question(withReleases(0), at(5, "another")); got.Repeat || got.Runs != nil {
+	if got := all.Precedents(withReleases(0), at(5, "another")); got.Finished {
 		t.Errorf("a new part asks %+v", got)
 	}
 }
@@ -302,7 +302,7 @@ func TestARestoreAfterTheRollbackIsNoRepeatOfOneBeforeIt(t *testing.T) {
 	for until, want := range map[time.Time]bool{time.Unix(5, 0): false, {}: true} {
 		first := Restore{Number: 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)}
 		first.Scope.Until = until
-		if got := (Restores{}).Add(first).Question(f, q); got.Repeat != want || !got.FinishedUntil.Equal(until) {
+		if got := (Restores{}).Add(first).Precedents(f, q); got.Finished != want {
 			t.Errorf("after a first run that reached until %v, it asks %+v", until, got)
 		}
 	}
@@ -325,8 +325,8 @@ func TestARestoreToATimeRepeatsOnlyThoseToThatTime(t *testing.T) {
 	for i, q := range []RestoreRequest{at(5), {Undo: 1}, at(9), {Scope: before(2)}} {
 		all = all.Add(Restore{Number: i + 1, RestoreRequest: q, Plan: SavedList{Tag: "saved"}})
 	}
-	if got := all.Question(withReleases(0, 0), at(9)).Others; !slices.Equal(got, []int{1, 2, 4}) {
-		t.Errorf("the others are %v", got)
+	if got := all.Precedents(withReleases(0, 0), at(9)).Runs; !slices.Equal(got, []int{3}) {
+		t.Errorf("the runs are %v", got)
 	}
 }
 
@@ -372,7 +372,7 @@ func TestARestoreIsUnfinishedOnceAnEarlierRunOfItIsUndone(t *testing.T) {
 		finished bool
 	}{{q, true}, {q, true}, {RestoreRequest{Undo: 1}, false}, {q, true}} {
 		all = all.Add(Restore{Number: i + 1, RestoreRequest: c.ran, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
-		if got := all.Question(f, q); got.Repeat != c.finished {
+		if got := all.Precedents(f, q); got.Finished != c.finished {
 			t.Errorf("after restore %d, it asks %+v", i+1, got)
 		}
 	}
@@ -437,8 +437,25 @@ func TestAnyUndoOfAnyEarlierRunLeavesARestoreUnfinished(t *testing.T) {
 		for i, ran := range c.ran {
 			all = all.Add(Restore{Number: i + 1, RestoreRequest: ran, Plan: SavedList{Tag: "saved"}, Ended: time.Unix(20, 0)})
 		}
-		if got := all.Question(f, q); got.Repeat != c.finished {
+		if got := all.Precedents(f, q); got.Finished != c.finished {
 			t.Errorf("%s: it asks %+v", name, got)
 		}
+	}
+}
+
+func TestOnlyARestoreOfTheSameWritesCanBeResumed(t *testing.T) {
+	o := newOperator(t)
+	o.begin(ofCell("urgent", 2), 0, "1 <nil>")
+	o.begin(ofCell("other", 3), 0, "2 <nil>")
+	o.end(1)
+	o.end(2)
+	for id, want := range map[int]string{1: "<nil>", 2: "cannot resume it", 3: "no restore 3"} {
+		if _, err := o.all.Resolve(o.f, RestoreRequest{Scope: before(2), Resume: id}, o.now); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("resuming restore %d: %v", id, err)
+		}
+	}
+	earlier := o.all.Precedents(o.f, o.resolve(RestoreRequest{Scope: before(2)}, false))
+	if earlier.CheckNodes(o.f) == nil {
+		t.Error("nodes of the previous version are asked, though restore 2 may have given a cell back")
 	}
 }

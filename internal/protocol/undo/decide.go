@@ -16,12 +16,19 @@ import (
 
 // Decide answers a question for the cell that has these steps since q.Start().
 func Decide(steps cellops.Steps, q cellops.Question) cellops.Decision {
-	t := treeOf(assumingWrites(steps))
-	d := t.decide(q)
-	if d.Verdict == cellops.Take && t.isDealtWith(q, d) {
-		return cellops.Decision{Verdict: cellops.AlreadyUndone}
+	return treeOf(assumingWrites(steps)).decide(q)
+}
+
+// Find is Decide that also says which restores the cell would go back over. Only the controller knows what those were for.
+func Find(cell string, steps cellops.Steps, q cellops.Question) cellops.Finding {
+	f := cellops.Finding{Cell: cell, Decision: Decide(steps, q)}
+	undone, _ := steps.Since(f.To)
+	for _, s := range undone {
+		if f.Verdict == cellops.Take && s.Restore != 0 {
+			f.Restores = append(f.Restores, s.Restore)
+		}
 	}
-	return d
+	return f
 }
 
 // assumingWrites gives each step without an origin the most impact that it can have had.
@@ -121,18 +128,13 @@ func (t tree) undoSince(q cellops.Question) cellops.Decision {
 	inTime := func(s cellops.Step) bool { return differs(s) && isBefore(s, q) }
 	// If the first difference is a restore to one of these steps, then that restore made the cell as it was at the time.
 	if first := t.first(t.lineage, func(s cellops.Step) bool { return differs(s) || s.Maker == cellops.ByRestore }); first != none {
-		// Only a repeat keeps what was written after it.
-		isNew := q.Again || slices.Contains(q.Others, t.steps[first].Restore)
-		takenAgain := isNew && t.first(t.after(first), inTime) != none
-		if _, known := t.target(first); known && !takenAgain {
+		if _, known := t.target(first); known && t.first(t.after(first), inTime) == none {
 			return t.alreadyUndone(first)
 		}
 	}
 	switch {
 	case t.first(t.lineage, inTime) != none:
 		return t.goBackPast(none, 0, q)
-	case q.Repeat && t.first(t.lineage, func(s cellops.Step) bool { return s.Maker == cellops.ByRestore }) != none:
-		return cellops.Decision{Verdict: cellops.AlreadyUndone} // Another restore has changed it since the first run.
 	case t.first(t.lineage, func(s cellops.Step) bool { return s.Impact == cellops.SchemaAdded && isBefore(s, q) }) == none:
 		return cellops.Decision{Verdict: cellops.Untouched}
 	case q.IncludeMigrated:
@@ -151,7 +153,7 @@ func (t tree) undoRestore(q cellops.Question) cellops.Decision {
 	if later == none {
 		return cellops.Decision{Verdict: cellops.Untouched}
 	}
-	if restore, known := t.target(later); q.Again && known && isIt(t.steps[restore]) && t.first(t.after(later), differs) != none {
+	if restore, known := t.target(later); known && isIt(t.steps[restore]) && t.first(t.after(later), differs) != none {
 		return t.goBackPast(later, restore, q)
 	}
 	return t.alreadyUndone(later)

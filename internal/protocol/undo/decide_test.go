@@ -155,27 +155,24 @@ func TestWhatIsUndoneIsNotUndoneAgain(t *testing.T) {
 	)
 }
 
-func TestARepeatLeavesACellThatWasGivenBack(t *testing.T) {
-	for _, point := range []cellops.Point{releaseTwo.Point, {At: time.Unix(100, 0)}} {
-		givenBack := row{"2write 3back:0 3back:1 3write", "alreadyUndone"}
-		expect(t, cellops.Question{Point: point, Repeat: true}, givenBack, row{"2write", "alreadyUndone"})
-		expect(t, cellops.Question{Point: point, Runs: []int{1}}, givenBack, row{"2write 3write", "take to:0 +loses"})
-		expect(t, cellops.Question{Point: point, Remembered: []int{2}}, givenBack, row{"2write 3back:-5 3back:1 3write", "take to:0 +loses"})
-		expect(t, cellops.Question{Point: point, Remembered: []int{1, 2}}, row{givenBack.story, "take to:0 +loses"})
+func TestAFindingNamesTheRestoresThatItWouldGoBackOver(t *testing.T) {
+	toATime := cellops.Question{Point: cellops.Point{At: time.Unix(100, 0)}}
+	for _, c := range []struct {
+		q           cellops.Question
+		story, want string
+	}{
+		{releaseTwo, "2write 3write", "[]"},
+		{releaseTwo, "2write 2back:0 2write", "[]"},
+		{releaseTwo, "2write 3back:0 3back:1 3write", "[1 2]"},
+		{toATime, "1write 1back:0 1upkeep", "[]"},
+		{toATime, "1write 1back:0 1write", "[1]"},
+		{toATime, "2write 3back:0 3back:1 3write", "[1 2]"},
+		{cellops.Question{Undo: 1}, "2write 3back:0 3back:1 3write", "[1 2]"},
+	} {
+		if got := fmt.Sprint(Find("a", stepsOf(c.story), c.q).Restores); got != c.want {
+			t.Errorf("%q: got %s, want %s", c.story, got, c.want)
+		}
 	}
-}
-
-func TestARepeatDoesNotCallACellUnchangedThatAnotherRestoreHasTaken(t *testing.T) {
-	q := cellops.Question{Point: cellops.Point{At: time.Unix(100, 0)}, Until: time.Unix(1, 0), Repeat: true}
-	expect(t, q, row{"2write 3back:0 3back:-5", "alreadyUndone"}, row{"1upkeep", "untouched"})
-}
-
-func TestALaterRunTakesWhatTheReleaseHasWrittenSinceAnEarlierOne(t *testing.T) {
-	q := releaseTwo
-	q.Runs, q.FinishedUntil = []int{1}, time.Unix(200, 0) // The node's clock lags.
-	expect(t, q, row{"2write 2back:0 2write", "take to:2"}, row{"2write 2back:0 2back:1 2write", "take to:0"})
-	q.IncludeMigrated, q.FinishedUntil, q.Runs = true, time.Time{}, []int{2}
-	expect(t, q, row{"2added 2write 3back:1", "take to:0"}, row{"2added 2write 3back:0 3back:2", "alreadyUndone"})
 }
 
 func TestGoingBackToATime(t *testing.T) {
@@ -188,8 +185,9 @@ func TestGoingBackToATime(t *testing.T) {
 		row{"2added", "migratedOnly to:0"},
 		row{"new 1write", "take to:0 +deletes +loses"},
 		row{"1write 1deleted", "staysDeleted to:0 +loses +revives"},
-		row{"1write 1back:0 1write", "alreadyUndone by:1"},
-		row{"1upkeep 1write 1back:1 1write", "alreadyUndone by:2"},
+		row{"1write 1back:0 1write", "take to:0 +loses"},
+		row{"1write 1back:0 1upkeep", "alreadyUndone by:1"},
+		row{"1upkeep 1write 1back:1", "alreadyUndone by:2"},
 		row{"1write 1back:0 1back:1", "take to:0 +loses"},
 		row{"1write 1write 1back:1", "take to:0 +loses"},
 		row{"1back:-5", "take to:0"},
@@ -200,15 +198,9 @@ func TestGoingBackToATime(t *testing.T) {
 	named := q
 	named.IncludeDeleted = true
 	expect(t, named, row{"1deleted 1away 1away", "take to:0 +loses +revives"})
-	again := q
-	again.Again = true
-	expect(t, again, row{"1write 1back:0 1write", "take to:0 +loses"}, row{"1write 1back:0 1upkeep", "alreadyUndone by:1"})
-	afterOthers := q
-	afterOthers.Others = []int{0, 1}
-	expect(t, afterOthers,
+	expect(t, q,
 		row{"1back:-5 1back:0 1write", "take to:0 +loses"},
 		row{"1back:-5 1back:0 1upkeep", "alreadyUndone by:1"},
-		row{"1back:-5 1back:0 1write 1back:0 1write", "alreadyUndone by:3"},
 	)
 	q.Until = time.Unix(101, 0)
 	expect(t, q, row{"1upkeep 1write", "untouched"}, row{"1write 1import 1write", "imported"}, row{"1import 1write", "take to:0 +loses"})
@@ -225,10 +217,7 @@ func TestUndoingARestore(t *testing.T) {
 		row{"2write 3back:0 3write", "take to:1 +loses"},
 		row{"new 2write 3back:0", "take to:1 +revives"},
 		row{"2write 3back:0 3deleted", "staysDeleted to:1 +loses +revives"},
-		row{"2write 3back:0 3back:1 3write", "alreadyUndone by:2"},
 		row{"2write 3back:0 3back:1 3back:2", "take to:1"},
-	)
-	expect(t, cellops.Question{Undo: 1, Again: true},
 		row{"2write 3back:0 3back:1 3write", "take to:1 +loses"},
 		row{"2write 3back:0 3back:1 3upkeep", "alreadyUndone by:2"},
 		row{"2write 3back:0 3back:0 3write", "alreadyUndone by:2"},

@@ -52,7 +52,7 @@ A TypeScript app opened a log file with `fs.openSync(path, "a")` as it loaded. E
   TypeScript it ended as unproven. In Go it was still waiting at the command's timeout.
 - The column `DIFFERED` of a dry run counts answers that differ only by a time or a random id, right above "No difference".
 - A fleet's first deploy prints "Nothing was compared with the old release" and "no sound release holds cells", though there is no old release.
-- The `number` 2^53 + 2 is bound as a real, though the manual says that a whole `number` is bound as an integer.
+- The `number` 2^53 + 2 is bound as a real, though the manual says that a whole `number` is bound as an integer. [That has been mended](guests.md#values).
 
 ## What was mended
 

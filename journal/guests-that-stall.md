@@ -36,6 +36,28 @@ On a cluster at 100 requests a second, releases that loop, call `process.exit` o
 - Replacing a guest that leaks was meant to spare users and still stop the release. It spares them, but releases that leaked 0.2, 2 and 4 MB a request all reached every cell. The memory falls with each
   replacement before the judge is sure, and the replacements are too few to count as errors. A node now reports them, and the judge takes a second one as it takes memory over the limit. The leak of 2 MB was then rolled back in the minute after its rollout, and all 5,408 requests got 200. The other two were not tried again.
 
+## A task that loops
+
+Tasks share a guest, and cannot run again. So ending the guest for one task's loop lost all the others.
+
+| option | result |
+| --- | --- |
+| A guest, or a worker thread, for each task | Not built. Each loads the whole app, and a node of agents has hundreds of tasks that only wait for a model. |
+| A second thread has the inspector end the running script | Of nine kinds of loop, Node.js 20 aborted on seven and Node.js 24 on eight, since its stack of callbacks no longer matched. `--no-force-async-hooks-checks` changed nothing. |
+| **The same, after running Node.js's path for an uncaught exception in the middle of the loop** | That path clears the stack. A neighbour finished in 54 runs of 54, on both versions. |
+
+The path is `process._fatalException`, which Node.js does not document. If a later version changes it, the guest dies or is ended 10 s later, which is what happened before.
+
+A loop is stopped after half of `limits.handler`, so that a neighbour's `transact`, which has waited meanwhile, has the other half. V8 drops the promises' callbacks that are due
+when it ends a script, so each task is begun and resumed in a turn of its own. A neighbour may still wait for something that the stopped code held, such as a lock. So the guest is retired, and ends after `limits.grace`.
+
+Two faults showed only when the test was repeated on a busy machine:
+
+- With the limits cut to a tenth, 6 runs of 140 aborted. In a loop of `await`s, the interrupt could come just before Node.js added a callback to its stack, and the script ended just after.
+  The guest now declines there, and the node asks again 10 ms later. Then 609 runs of 609 passed.
+- With the real limits, 2 runs of about 100 lost the neighbours, and the one whose output was kept had printed nothing. The guess was that a repeated interrupt had struck after the loop was over, so the guest now declines unless its thread has been
+  busy for a second. A flood of repeats did not bring the fault out, so the cause is not proved. After both changes, 168 runs of 168 passed.
+
 ## What is left
 
-Tasks share a guest, and cannot run again. A task that loops, or kills its process, loses the tasks beside it.
+A task's loop still delays its neighbours, by up to 15 s at the default limits. One that kills its process, fills its memory or blocks in a system call loses them.

@@ -34,6 +34,31 @@ Node.js 20, 24 and 26 ran confined with one more system call, `ioctl(FIONBIO)`. 
 - **A memo lives in one guest at a time.** The seam offers a token under which a runtime may keep values, and the token outlasts commits. With two guests, the first
   one's copy would be stale once the second had changed its own. So the cell's memory holds a stand-in that names the guest. An event waits up to 50 ms for that guest, and otherwise loads anew in another.
 
+## Values
+
+An independent tester (a model) found that the `number` 2^53 + 2 was bound as a real. Trying the whole kind found three more silent changes.
+
+| value | was | is | why |
+| --- | --- | --- | --- |
+| a whole `number` from 2^53 to 2^63 | a real, so `? + 1` lost the 1 | an integer | That is exactly its value. Refusing it would also refuse a measurement such as 1e18. |
+| a lone surrogate | U+FFFD, so two keys could become one | refused | SQLite could hold its three bytes, but a Go release could not read those as text. |
+| stored text that is not UTF-8 | U+FFFD, which a handler might write back | refused | Returning bytes would give a column two types. |
+| a NUL in a statement | the end of the statement, in Go too, so a `DELETE` lost its `WHERE` | refused | |
+| `-0` | the integer 0 | the same | `Math.round(-0.2)` is meant as a count, and as a real it would be stored in a text column with a fraction. |
+
+## A preview's calls
+
+A confined guest can make no socket, and its node gets each from the supervisor as a descriptor. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Pass the descriptor on to the guest | A confined node may not send one, and Node.js takes them only on its own channel between processes. |
+| Have the supervisor answer the guest's `connect`, as for a sealed process | The list has names, and that call has only an address. |
+| Have the node make HTTP requests for the guest | A database's driver needs TCP. |
+| **Pass the bytes through the node** | The sandbox and the rules stay as they are. Each 32 KiB costs a round trip on a pipe, which a preview can afford. |
+
+Handing Node.js's TLS a connected `Socket` without a descriptor hung, since TLS waited for it to connect. It gets a plain stream.
+
 ## What was found on the way
 
 - A stack overflow can strike between a call's write and the reading of its reply. The next call, perhaps another cell's, would get that reply. The client now ends its process in that case. This was found by reading.
@@ -44,4 +69,15 @@ Node.js 20, 24 and 26 ran confined with one more system call, `ioctl(FIONBIO)`. 
 ## Evidence
 
 The random faults passed on the notes app's twin, and the stories of restores and backups on the bank's, each in its short form and at its first run.
-The audit and the mixed app have no twin yet.
+
+The mixed app and the audit's ledger have twins too, and `-typescript` runs the unchanged tests on those. CI runs one test of each, for about 100 s together, since the rest would repeat what Go's runs show of the node.
+
+| on the twin | result |
+| --- | --- |
+| random faults on mixed work | passed 6 times of 6 |
+| mixed work through rollouts, restores and purges, and each fault of the catalogue | passed |
+| reads on snapshots through faults | Failed: an import was the leader's first call to a node, and the node's demand for proof of the store reached the operator as a final error. That has nothing to do with TypeScript. The command now tries again, and the test then passed. |
+| the audit's `TestReleases` | passed |
+| its `TestPromises` and `TestCutsAndOldDisks` | Both failed at first, since the twin left the blobs out of a scan that fails on purpose. With the twin mended, they passed once and six times. |
+
+The audit's second app, for restores, has no twin. The bank's twin covers restores.

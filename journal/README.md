@@ -74,6 +74,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One seam between the node and the app](runtime-seam.md) |  |
 | [Apps in TypeScript run in guests](guests.md) |  |
 | [One handler must not stall a guest's other cells](guests-that-stall.md) |  |
+| [A client for browsers, and an editor on Yjs](client-and-pad.md) |  |
 | [What a request costs in TypeScript](cost-of-typescript.md) |  |
 | [A package for each feature's tables](session-split.md) |  |
 | [The last audit](the-last-audit.md) |  |

@@ -54,11 +54,11 @@ type bulkRun struct {
 }
 
 func beginBulk(ctx context.Context, s session, name string) (*bulkRun, error) {
+	s.Patience = waitPatience
 	bulk, err := s.Bulk(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	s.Patience = waitPatience
 	r := &bulkRun{Bulk: bulk, bulkResult: bulkResult{Fleet: name, Damaged: cellops.Damaged{}}, progress: newProgress(s.cmd.ErrOrStderr())}
 	bulk.See = r.count
 	bulk.Progress = func(p sweep.Progress) {

@@ -201,7 +201,8 @@ func (r *restoring) report(ctx context.Context, s session, ref admin.RestoreRef,
 		return failWith(s, result, err)
 	case result.Repeated:
 		return say(s, result, "%s: restore %d has already taken %s %s, so nothing was changed%s\n%s%s", ref.Fleet, ref.Restore, cells(result.Restored), result.Whither(),
-			textIf(!result.Scope.At.IsZero() && !r.again, "; --again also undoes what was written after it"), letters, undo)
+			textIf(!result.Scope.At.IsZero() && !r.again, "; --again also undoes what was written after it")+
+				textIf(result.Scope.At.IsZero() && !r.again && r.where != "", "; --again takes the cells that --where finds now"), letters, undo)
 	}
 	left := textIf(result.LeftAlone > 0, fmt.Sprintf(", and left %d that had changed meanwhile", result.LeftAlone))
 	return say(s, result, "%s: restored %s %s%s, in %.1fs\n%s%s", ref.Fleet, cells(result.Restored), result.Whither(), left, time.Since(began).Seconds(), letters, undo)

@@ -59,13 +59,17 @@ func (c *bulkCommand) end(t *testing.T, code int) (result bulkOutput) {
 	return result
 }
 
+// rowsOfKind returns a function that counts them in all cells.
+func rowsOfKind(t *testing.T, l *testcluster.Lab, kind string) func() (int, error) {
+	return func() (int, error) {
+		return len(startBulk(t, l, "query", `SELECT text FROM log WHERE kind = '`+kind+`'`).end(t, 0).Rows), nil
+	}
+}
+
 // awaitKind returns once some tenant has a row of a kind.
 func awaitKind(t *testing.T, l *testcluster.Lab, kind string) {
 	t.Helper()
-	look := func() (bulkOutput, error) {
-		return startBulk(t, l, "query", `SELECT text FROM log WHERE kind = '`+kind+`'`).end(t, 0), nil
-	}
-	_, err := rig.Poll(l.Context(), look, func(found bulkOutput) bool { return len(found.Rows) > 0 })
+	_, err := rig.Poll(l.Context(), rowsOfKind(t, l, kind), func(count int) bool { return count > 0 })
 	l.Must(err)
 }
 
@@ -171,6 +175,9 @@ func TestANarrowedRestoreRunsOnRestoreFirstThroughFaults(t *testing.T) {
 	l.Apply(settings(3, noWatch))
 	l.Run(restore...)
 	stopWrites()
+	// In a cell that nobody uses, OnRestore follows the restore's end.
+	_, err := rig.Poll(l.Context(), rowsOfKind(t, l, "restore"), func(count int) bool { return count >= tenants/2 })
+	l.Must(err)
 
 	rows := startBulk(t, l, "query", `SELECT group_concat(iif(kind = 'mail', text, kind), ' ' ORDER BY rowid) FROM log`).end(t, 0).Rows
 	wantEachTenantOnce(t, tenants, rows, func([]string) bool { return true })

@@ -51,10 +51,10 @@ func TestEachRangeIsVisitedOnceFromAnOutdatedLayout(t *testing.T) {
 					time.Sleep(time.Duration(o.Range%7) * time.Millisecond)
 					mu.Lock()
 					defer mu.Unlock()
-					switch random.IntN(4) {
-					case 0:
+					switch fate := random.IntN(4); {
+					case fate == 0 && o.Range.Depth() < 12:
 						return nil, ErrSplit
-					case 1:
+					case fate == 1:
 						return nil, Again(errors.New("lost"))
 					}
 					note(o.Range)

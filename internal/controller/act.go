@@ -51,7 +51,12 @@ func (r *runner) act(a action.Action) {
 
 // dispatch sends an order, which ends early if a node or host that it needs is lost.
 func (r *runner) dispatch(order observe.Order) {
-	t, patience := r.term, timing.Order.After(order.Failures+1)
+	var ranges int
+	for _, move := range order.Moves {
+		ranges += len(move.Ranges)
+	}
+	ranges = max(ranges, len(order.Ranges))
+	t, patience := r.term, timing.Order.After(order.Failures+1)*time.Duration(1+ranges/timing.OrderRanges)
 	var needs []context.Context
 	for _, n := range append([]*observe.Node{order.Subject, order.Peer}, order.Movers...) {
 		if n != nil && !n.Gone() {
@@ -78,7 +83,7 @@ func (r *runner) dispatch(order observe.Order) {
 	}
 	trips := timing.OrderTrips
 	if order.Kind == action.Recover || order.Kind == action.Acquire { // In a store's queue, each range takes about one more.
-		trips += len(order.Ranges)
+		trips += ranges
 	}
 	answered := r.traceOrder(order)
 	t.spawn(func() {

@@ -30,6 +30,7 @@ func init() {
 		{removal{"evicting only a node that has somewhere to go", "return slices.ContainsFunc(", "return true || slices.ContainsFunc("}, "TestTranscripts/slow-host-with-no-room"},
 		{removal{"one successor for an evicted node", " || n.Evicted ||", " ||"}, "TestTranscripts/slow-host-in-a-rollout"},
 		{removal{"waiting for the hosts that are coming back", "need.Source != nil &&", "false &&"}, "TestTranscripts/23"},
+		{removal{"time for an emptied node to move its leases", "n.Retiring != 0", "false"}, "TestAnEmptiedNodeIsNotGivenUpWhileItMovesItsLeases"},
 		{removal{"a slow leader does not blame nodes", "d.LeaderInDoubt", "false"}, "TestTranscripts/slow-leader"},
 		{removal{"stepping down only for a standby that does better", `standby != ""`, "true"}, "TestTranscripts/slow-leader"},
 	} {

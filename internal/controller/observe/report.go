@@ -114,6 +114,11 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	unseen := o.movedUnseen(n, report)
 	report.Storage.Ranges, report.Evidence = nil, nil // Both have been taken in.
 	o.suspensions(n, report)
+	// A node's time to exit runs from the last lease that it moved. A preview's code could count down for ever.
+	// Safeguard: time for an emptied node to move its leases.
+	if n.Retiring != 0 && !o.Confined && report.Storage.Unsettled < n.Said().Storage.Unsettled {
+		n.Retiring = o.Now
+	}
 	n.Report, n.Asked, n.SilentSince = report, asked, 0
 	if unseen {
 		o.raiseBarrier(false, false)

@@ -133,6 +133,8 @@ const (
 	Takeovers, TakeoverParts = 24, 2
 	// Guesses and GuessParts are the same for nodes that may still serve, since a fence cannot be taken back.
 	Guesses, GuessParts = 3, 8
+	// An order gets its patience once more for each OrderRanges that it moves. Only a fleet that has shrunk has so many on a node.
+	OrderRanges = 2048
 	// Peers bounds the nodes among which one node's ranges are divided.
 	Peers = 8
 	// Warming gets one of WarmingParts of its budget while several nodes are recovered: requests wait for those, and not for it.

@@ -301,6 +301,13 @@ func (t *table) retired() bool {
 	return t.retiring
 }
 
+// unsettled counts the ranges that this node has handed on, and whose leases it has yet to move.
+func (t *table) unsettled() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.leaving)
+}
+
 // spent reports whether the node has retired, and no lease needs its log.
 func (t *table) spent() bool {
 	t.mu.RLock()

@@ -85,6 +85,8 @@ type Storage struct {
 	Abandoned int `json:"abandoned,omitempty"`
 	// Handoff is the node's last. It comes with Ranges.
 	Handoff *HandoffTimes `json:"handoff,omitempty"`
+	// Unsettled counts the ranges that the node has handed on, and whose leases it has yet to move.
+	Unsettled int `json:"unsettled,omitempty"`
 	// LeaseLag is the longest that a range which a mark gave to the node has waited for its lease to say so.
 	LeaseLag time.Duration `json:"leaseLag,omitempty"`
 	Cells    int           `json:"cells"`

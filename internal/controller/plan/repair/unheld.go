@@ -19,7 +19,10 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	if len(p.Unheld) == 0 || p.GoingToSleep() {
 		return r
 	}
-	ranges, floor := p.highestUnheld()
+	floor := 0 // The ranges with the highest floor are dealt first.
+	for _, f := range p.Unheld {
+		floor = max(floor, f)
+	}
 	release := p.releaseFor(floor)
 	if p.stillborn(release) {
 		return Repairs{Stillborn: true}
@@ -41,17 +44,16 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	if len(takers) == 0 || !ripe || p.Moving+p.Arriving > 0 {
 		return r
 	}
-	moves := place.Deal(ranges, takers)
+	moves := place.Deal(p.unheldAt(floor), takers)
 	for _, move := range moves[:min(len(moves), timing.Takeovers)] {
 		r.Moves = append(r.Moves, action.Action{Kind: action.Acquire, Node: move.To.Name, Ranges: move.Ranges, Why: "they had no holder"})
 	}
 	return r
 }
 
-// highestUnheld returns the unheld ranges that have the highest floor, and that floor. The others come next.
-func (p planner) highestUnheld() (ranges []keyspace.Range, floor int) {
-	floor = slices.Max(slices.Collect(maps.Values(p.Unheld)))
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Unheld)), func(r keyspace.Range) bool { return p.Unheld[r] != floor }), floor
+// unheldAt returns the unheld ranges that have some floor.
+func (p planner) unheldAt(floor int) []keyspace.Range {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Unheld)), func(r keyspace.Range) bool { return p.Unheld[r] != floor })
 }
 
 // releaseFor returns the release that is to serve unheld ranges with some floor.

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"sluice.dev/sluice/internal/base/proc"
@@ -15,13 +18,13 @@ import (
 // sickness is how long a slow host stays so: past the time in which it must be emptied.
 const sickness = 30 * time.Second
 
-// slowHost stops the victim's host for four fifths of each second, and times how soon it is named and emptied.
+// slowHost stops the victim's host for four fifths of each second.
 func slowHost(ctx context.Context, i injection) error {
 	at := slices.IndexFunc(i.processes, func(p rig.Process) bool { return isSupervisor(p) && p.Host == i.victim.Host })
 	if at < 0 {
 		return fmt.Errorf("the supervisor of %s is not listed", i.victim.Host)
 	}
-	supervisor, began := i.processes[at], time.Now()
+	supervisor := i.processes[at]
 	sick, cancel := context.WithTimeout(ctx, sickness)
 	defer cancel()
 	defer rig.Stutter(sick, func() []rig.Process {
@@ -31,7 +34,36 @@ func slowHost(ctx context.Context, i injection) error {
 		}
 		return processes
 	})()
+	i.timeEmptying(sick)
+	return ctx.Err()
+}
 
+// starvedHost leaves the victim's host one core, which it shares with twelve busy loops.
+func starvedHost(ctx context.Context, i injection) error {
+	const loops = 12
+	sick, cancel := context.WithTimeout(ctx, sickness)
+	defer cancel()
+	processes := slices.Clone(i.processes)
+	for range loops {
+		loop := exec.CommandContext(sick, "sh", "-c", "while kill -0 $PPID; do :; done") // It ends with the benchmark.
+		loop.SysProcAttr = &syscall.SysProcAttr{Setsid: true}                            // Linux may share a core out by sessions.
+		if err := loop.Start(); err != nil {
+			return err
+		}
+		go func() { _ = loop.Wait() }() // It is killed.
+		processes = append(processes, rig.Process{PID: loop.Process.Pid, Host: i.victim.Host})
+	}
+	release, err := rig.ShareCore(processes, func(p rig.Process) bool { return p.Host == i.victim.Host })
+	if err != nil {
+		return err
+	}
+	i.timeEmptying(sick)
+	return errors.Join(ctx.Err(), release())
+}
+
+// timeEmptying times how soon the victim's host is named and emptied, and returns when it is no longer sick.
+func (i injection) timeEmptying(sick context.Context) {
+	began := time.Now()
 	_, err := rig.Poll(sick, func() ([]fleet.HostStatus, error) { return rig.JSON[[]fleet.HostStatus](sick, i.cli, "hosts") }, func(hosts []fleet.HostStatus) bool {
 		return slices.ContainsFunc(hosts, func(h fleet.HostStatus) bool { return h.Name == i.victim.Host && h.Slow != "" })
 	})
@@ -47,5 +79,4 @@ func slowHost(ctx context.Context, i injection) error {
 		i.result.missf("%s was not named and emptied in %v", i.victim.Host, sickness)
 	}
 	<-sick.Done()
-	return ctx.Err()
 }

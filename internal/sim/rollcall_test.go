@@ -2,9 +2,11 @@ package sim
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/mutant"
+	"sluice.dev/sluice/internal/protocol/control"
 )
 
 // The gate's audit objects to any step for which a node was not heard.
@@ -28,6 +30,25 @@ func TestARolloutEndsWithoutASupervisorsRollCall(t *testing.T) {
 				})
 			})
 		})
+	}
+}
+
+func TestFourTimesTheNodesNeedAtMostEightTimesTheReports(t *testing.T) {
+	t.Parallel()
+	reportsFor := func(nodes int) (reports int) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(1)
+			defer s.End()
+			newTestbed(t, s).run(nodes/9, func(b *testbed) {
+				b.fullSize(nodes, "watch: 0s", fastStore)
+				b.set(func() { b.overhear = func(control.ReportOrder, control.Report) { reports++ } })
+				b.rollOut(time.Minute)
+			})
+		})
+		return reports
+	}
+	if few, many := reportsFor(45), reportsFor(180); many > 8*few {
+		t.Errorf("a rollout takes %d full reports of 45 nodes, and %d of 180", few, many)
 	}
 }
 

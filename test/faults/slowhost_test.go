@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/controller/admin"
@@ -55,6 +56,24 @@ func TestAHostThatKeepsStandingStillIsNamedAndEmptied(t *testing.T) {
 func TestAHostThatLosesPacketsIsNamedAndEmptied(t *testing.T) {
 	needLoss(t)
 	expectEmptied(t, fleet.SlowNetwork, func(m *testcluster.Machine) func() { return m.LosePackets(10) })
+}
+
+// With -long it logs the figures of docs/figures.md.
+func TestARolloutEndsThoughAHostBeginsToLosePackets(t *testing.T) {
+	needLoss(t)
+	hosts := sized(3, 10)
+	l := startLab(t, testcluster.LabOptions{Hosts: hosts})
+	load := serve(t, l, settings(sized(2, 6)*hosts, noWatch)+"limits: {memory: 128MiB, cores: 1}\n", sized(200, 3000))
+	roll := func(value string) time.Duration {
+		began := time.Now()
+		l.Run("env", "set", notes, "ROUND="+value, "--wait")
+		return time.Since(began).Round(10 * time.Millisecond)
+	}
+	sound := roll("1")
+	heal := l.Hosts[1].LosePacketsEachWay(10)
+	t.Logf("a rollout took %s on sound hosts, and %s as one began to lose packets", sound, roll("2"))
+	heal()
+	load.verify()
 }
 
 func TestALeaderThatLosesPacketsStepsDownAndBlamesNoNode(t *testing.T) {

@@ -13,7 +13,24 @@ func (m *Machine) Stutter() (heal func()) {
 }
 
 // LosePackets drops some of those that come to the machine, until heal is called. It needs nft.
-func (m *Machine) LosePackets(percent int) (heal func()) {
+func (m *Machine) LosePackets(percent int) (heal func()) { return m.drop("iifname eth0", percent) }
+
+// LosePacketsEachWay also drops some of those that other machines get from this one.
+func (m *Machine) LosePacketsEachWay(percent int) (heal func()) {
+	heals := []func(){m.LosePackets(percent)}
+	for _, other := range m.site.Machines {
+		if other != m {
+			heals = append(heals, other.drop(fmt.Sprint("ip saddr ", m.IP), percent))
+		}
+	}
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
+func (m *Machine) drop(which string, percent int) (heal func()) {
 	nft := func(script string) {
 		command := m.site.network.command(m, "nft", "-f", "-")
 		command.Stdin = strings.NewReader(script + "\n")
@@ -22,6 +39,6 @@ func (m *Machine) LosePackets(percent int) (heal func()) {
 		}
 	}
 	m.site.Must(NotIsolated) // Otherwise the rule would be the real machine's.
-	nft(fmt.Sprintf("table ip lossy { chain in { type filter hook input priority 0; iifname eth0 numgen random mod 100 < %d drop; }; }", percent))
+	nft(fmt.Sprintf("table ip lossy { chain in { type filter hook input priority 0; %s numgen random mod 100 < %d drop; }; }", which, percent))
 	return func() { nft("delete table ip lossy") }
 }

@@ -24,13 +24,45 @@ That is 180 nodes on one quiet 32-core machine. The two versions ran in turn. Ev
 | processor time of the whole run, s | 462, 386, 393 | 416, 389, 399 |
 | packs read from the store | 64, 184, 38 | 3,093, 3,667, 3,632 |
 
-The first run of each also built the programs. The last row is not explained. Warm copies resume at a round 5 s after the last move, and the measurement ends 5 s after the rollout.
-A shorter rollout may bring that round inside it. A run with `--no-warm-copies` would tell.
+The first run of each also built the programs.
 
-## What it does not gain
+No node read those packs. Each giver packs its tails, and hosts fetch the new packs for their [warm copies](warm-copies.md). With 40 nodes, a rollout read 605 packs, and with `--no-warm-copies` none.
+A host fetches once the heir's census shows the lease's new revision. By our reading of the code, an heir that reported after each step gave its first census before its leases had moved, and the next 10 s later,
+mostly after the measurement's end. Now its first comes with a poll. Our first guess, that the rollout ended sooner and so let a round of copying in, was wrong: copies are fetched all through a rollout.
 
-Full reports still grow tenfold from 45 to 180 simulated nodes: 461 in 1.75 s, and 4,648 in 6.2 s. The steady polls would explain about 4,100 of the second figure, at their bound of 667 a second.
-Up to 167 nodes their rate grows with the fleet, and up to 200 so does the rollout's time. Slower polls were not tried, since they would delay the evidence of a slow release.
+## One plan for each step, and fewer polls
+
+With the roll call alone, full reports still grew tenfold from 45 to 180 simulated nodes, from 461 to 4,648. A build with timestamps showed what else the leader did in each step of 180 real nodes.
+It took 26 full reports, nearly all of them steady polls. It made eight plans, one for each start, copy, exit and save, and each looked at every node.
+
+So a plan now waits up to 50 ms for the step that is under way. And a node that answers roll calls is polled less often, up to a second apart, once it has had its cells for 2 s.
+The nodes that have just got the release keep their pace, so the first evidence of a slow release comes no later. These are three runs each, in turn, at 2,000 requests a second:
+
+| | roll call alone | with both |
+| --- | --- | --- |
+| plans; full reports, for each step | 8.1; 26 | 1.1; 16 |
+| the mean step, ms | 38.7, 37.7, 36.9 | 35.5, 36.3, 36.8 |
+| the leader's processor time, s | 8.4, 8.4, 7.7 | 6.3, 6.4, 6.2 |
+| full reports of 45 and of 180 simulated nodes | 461 and 4,648 | 451 and 3,380 |
+
+The two were not timed apart. The first version also delayed the plans of a rollback. Its successors then got ready in bunches, and a wide step moved four nodes of one host. Wide steps now keep every plan.
+
+## What is left of a step
+
+| part | ms |
+| --- | --- |
+| the append | 22.6 |
+| telling the heir | 1.0 |
+| the order's way there and back | 1.5 |
+| until the roll call has left for the last host | 1.8 |
+| until half of the hosts have answered | 3.0 more |
+| until the last has | 4.2 more |
+| the plan | 1.4 |
+
+The last host, and not the giver's or the heir's report, ended the wait in nine steps of ten. One machine must wake 200 processes for each roll call, beside the nodes that start and exit. At full size each host wakes ten, which has not been measured.
+
+A rollout of 60 nodes had seemed half a second slower than in 0.3.0. In turn with it, at 4,000 requests a second, the roll call took 3.5, 4.5 and 3.8 s against 3.8, 5.2 and 3.6. So that is gone, though its cause was never found.
+With no watch a canary stands until it has had 20 requests. At low rates that takes from 0.2 to 3 s by chance, which hides differences of this size. Compare the phase `steps`.
 
 ## What went wrong
 

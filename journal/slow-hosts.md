@@ -85,9 +85,24 @@ Five clusters ran at once, on separate cores.
 | The host with busy loops is named after 8 s. | Not known. Two runs on the busy machine took 4 and 5 s. |
 | A rollout on sound hosts takes 0.5 s more than in 0.3.0. | Not traced. The build had the rest of 0.4.0 too. |
 
+The first has since led to [resending lost packets sooner](lost-packets.md), and the last [no longer shows](roll-call.md#what-is-left-of-a-step).
+
+## A starved host, again
+
+The 8 s were too regular for chance. By the rule, each second of the last thirty in which the peers have shown a symptom delays a verdict by three. Those five clusters had all just started, which is likely to have given the peers one.
+A hog that runs for 2 s in 5 fills about nine whole seconds of thirty, where ten were needed.
+
+That caution is for lateness, which may be chance. Here both the cause and the harm are measured. So three seconds of thirty now name a host, if in each other work took its cores, far more than its peers', and its users waited.
+Two would empty a host for one burst of a neighbour's.
+
+## A slow gateway
+
+Gateways time the nodes, and nothing timed the gateways. They now answer pulses too, and the same judge compares them with each other and with the hosts, since a cluster may have only one.
+Up to 100 ms of a gateway's quickest answer is taken for distance. A slow gateway stays ready: whether the others can take its clients is for an operator to say.
+
 ## Sound hosts taken for slow
 
-None was named. A scratch build logged every verdict, on a machine whose 32 cores had a load of 50 to 100.
+None was named, by the rule as it first was. A scratch build logged every verdict, on a machine whose 32 cores had a load of 50 to 100.
 
 | traffic | length |
 | --- | --- |

@@ -116,6 +116,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Readiness, builds and dead hosts](readiness.md) |  |
 | [A gateway is ready if it can serve](cut-off-gateways.md) |  |
 | [Naming and emptying a slow host](slow-hosts.md) |  |
+| [Lost packets](lost-packets.md) |  |
 | [After a power cut, a node waits for its own host](homecoming.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
 | [Pipelined messages, signals and streams](realtime.md) |  |
@@ -140,6 +141,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Restores](restores.md) | [restore-plans](restore-plans.md), [origins](origins.md), [mail-after-a-restore](mail-after-a-restore.md) |
 | [A release's judging outlasts its leader](bug-leaders-put-a-verdict-off.md) |  |
 | [The rules of a rollback](rollback-rules.md) |  |
+| [A roll call by host](roll-call.md) |  |
 | [A step does not wait for the whole fleet](rolling-evidence.md) |  |
 | [A rollout traces itself](rollout-trace.md) |  |
 | [The S3-like store, and the bill](s3-like-store.md) |  |

@@ -17,9 +17,16 @@
 | The giver's gaps between leases came to 41 s, and an emptied node has 10 s to exit. | The gaps come to 3 s at most. | It passed, in two runs of two. |
 | With 65,536 ranges on one node, the heir could not take them in within 1 s, and requests waited for the leases. The rollout took 20 s. | It gets 0.1 ms for each range, if that is more. | The step took 3 s. |
 
-**Cost.** An heir that must move over 256 leases itself takes several round trips for that. **What remains:** if the store takes over 10 s for all the leases, the emptied giver is given up. That disturbs no request, since its heir finishes them.
+**Cost.** An heir that must move over 256 leases itself takes several round trips for that.
 
-**Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`, and transcript 106.
+**On a busy machine** the script still failed. A checker (a model) saw two nodes given up, and in a later run the first deploy had not ended after 115 s. A trace on three shared cores showed two more fixed limits:
 
-**What remains.** The script passed twice for the developer. For a checker (a model) with three cores of a busy machine, no request failed, but two nodes were given up. Why was not traced, so the script stays.
-In two later runs, it passed on a busy machine with all cores, and with three of them its first deploy had not ended after 115 s.
+| cause | fix |
+| --- | --- |
+| The store took over 10 s for all the leases, and an emptied node has 10 s to exit. | A node reports how many leases it has yet to move. Its 10 s begin again whenever that has fallen. |
+| An order to take 32,768 ranges was given up after 5 s, and went on. The leader then read all their leases again, and ordered more. | An order gets its 5 s once more for each 2,048 ranges. |
+
+**What remains.** Ranges never merge, each costs several calls to the store, and a node sorts them all for each report. On three cores of a machine with a load of 150, the first deploy still took 141 s, and a step 35.
+No node was given up in the minute that was watched. So the test in `test/known` stays.
+
+**Tests:** `TestASmallFleetBeginsWithFewRangesWhateverItsMaximum`, transcript 106, `TestAnEmptiedNodeIsNotGivenUpWhileItMovesItsLeases` and `TestAnOrderForVeryManyRangesIsGivenTheTimeThatItNeeds`.

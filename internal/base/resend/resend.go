@@ -38,14 +38,15 @@ func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return race(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, addr) })
 }
 
-var furtherAttempts = [...]time.Duration{50 * time.Millisecond, 150 * time.Millisecond}
+// Each further attempt lasts until the next would begin, so the dials to a lost zone do not take three times the descriptors.
+const secondAttempt, attemptTime = 50 * time.Millisecond, 100 * time.Millisecond
 
 // race returns the first connection that an attempt makes, or the error of the first attempt.
 func race(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var winner atomic.Pointer[net.Conn]
-	attempt := func() error {
+	attempt := func(ctx context.Context) error {
 		conn, err := dial(ctx)
 		if err == nil && winner.CompareAndSwap(nil, &conn) {
 			cancel()
@@ -54,10 +55,14 @@ func race(ctx context.Context, dial func(context.Context) (net.Conn, error)) (ne
 		}
 		return err
 	}
-	for _, wait := range furtherAttempts {
-		defer time.AfterFunc(wait, func() { _ = attempt() }).Stop()
+	further := func() {
+		ctx, cancel := context.WithTimeout(ctx, attemptTime)
+		defer cancel()
+		_ = attempt(ctx) // The first attempt goes on.
 	}
-	if err := attempt(); winner.CompareAndSwap(nil, new(net.Conn)) {
+	defer time.AfterFunc(secondAttempt, further).Stop()
+	defer time.AfterFunc(secondAttempt+attemptTime, further).Stop()
+	if err := attempt(ctx); winner.CompareAndSwap(nil, new(net.Conn)) {
 		return nil, err
 	}
 	return *winner.Load(), nil

@@ -44,8 +44,14 @@ func New(t testing.TB) *Fleets {
 
 // Serve serves mux to an audience until the test ends.
 func (w *Fleets) Serve(audience cluster.Audience, mux *http.ServeMux) *Listener {
-	listener := &Listener{Listener: listenAtNewAddress()}
-	go func() { _ = rpc.Serve(w.t.Context(), listener, w.Cluster.Credentials(audience), mux) }()
+	listener := &Listener{Listener: listenAtNewAddress(), callers: map[string]bool{}}
+	handler := http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		listener.mu.Lock()
+		listener.callers[r.RemoteAddr] = true
+		listener.mu.Unlock()
+		mux.ServeHTTP(answer, r)
+	})
+	go func() { _ = rpc.Serve(w.t.Context(), listener, w.Cluster.Credentials(audience), handler) }()
 	w.t.Cleanup(listener.Cut)
 	return listener
 }
@@ -165,8 +171,9 @@ func Hangs(arrived chan<- *link.Request) Script {
 // Listener is a listener whose process can be made to seem dead.
 type Listener struct {
 	net.Listener
-	mu    sync.Mutex
-	conns []net.Conn
+	mu      sync.Mutex
+	conns   []net.Conn
+	callers map[string]bool
 }
 
 func (l *Listener) Accept() (net.Conn, error) {
@@ -184,6 +191,13 @@ func (l *Listener) Accepted() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return len(l.conns)
+}
+
+// Used counts the connections that have brought a request. A dial that is held up makes others, and closes them unused.
+func (l *Listener) Used() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.callers)
 }
 
 // HangUp closes the connections, and takes new ones.

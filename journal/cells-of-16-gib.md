@@ -47,6 +47,7 @@ writes a second during the first three steps. A sum over all of its rows was the
 | `backup restore` | 212 | |
 
 No process took over 1.6 GB. A restore compares its two copies in the cell's turn, which explains the 503. Requests are [now held](holding-requests.md) for that.
+With that, a cell of 5.7 GiB was restored, and no write failed. The longest waited 8 s. Purging a small cell of its range held up no write for over 0.1 s.
 
 ## What is left
 

@@ -34,3 +34,5 @@ the gateway cannot know for how long. The failover itself is no faster.
 - **The check then failed in another way.** No request was refused, but one socket closed. Its client was stuck in a long frame, since the gateway had stopped reading for a cell that was behind. The gateway pinged it all the
   same, and the client's library hung up when it could not write its pong within 5 s. Such a client now gets a pong, which needs no answer. The check's next run passed, with 19,803 requests.
 - **My first version lost the order of a cell's requests.** A waiter woke twice a second to look at its cell, and each time went to the back of the channel's queue. A test of tasks found mail starved, after the change had been merged.
+- **It could also have run a key's write twice.** I found that by reading. A cell keeps a key for the promised ten minutes and one more, so a late repeat that was held for two would have found none. A request with a key now keeps
+  its first window, and gets 503 after those 30 s. Keeping keys for 13 minutes would lift that, but purges and deleted cells' mail go by the same time.

@@ -16,6 +16,7 @@ func TestAHeldRequestRunsTwiceWithoutEachSafeguard(t *testing.T) {
 	const courier, test = "../protocol/courier", "TestARequestIsHeldForLongerOnlyWhereThatIsSafe"
 	mutant.MustFail(t, []mutant.Case{
 		{Removal: mutant.Removal{Safeguard: "a window that has closed stays closed", Old: "d.Left() <= 0", New: "false"}, Package: courier, Test: test},
+		{Removal: mutant.Removal{Safeguard: "no new window for a request with a key", Old: `"Idempotency-Key"`, New: `"None"`}, Package: courier, Test: test},
 		{Removal: mutant.Removal{Safeguard: "no new window for a request that may have taken effect", Old: "!so.unknown", New: "true"}, Package: courier, Test: test},
 	})
 }

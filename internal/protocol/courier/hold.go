@@ -29,6 +29,9 @@ func (d *delivery) holdOn(so *tally) bool {
 	// Safeguard: a window that has closed stays closed.
 	case d.Left() <= 0: // The cell may have forgotten an attempt, or this machine has been suspended and the client has long gone elsewhere.
 		return false
+	// Safeguard: no new window for a request with a key.
+	case d.request.Header.Get("Idempotency-Key") != "": // It may be a repeat, and its cell keeps a key for only one window beyond the promised time.
+		return true
 	}
 	// Safeguard: no new window for a request that may have taken effect.
 	if !so.unknown {

@@ -2,6 +2,7 @@ package courier_test
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func slowGauge(ctx context.Context) *bucket.Gauge {
 func TestARequestIsHeldForLongerOnlyWhereThatIsSafe(t *testing.T) {
 	t.Parallel()
 	postponed, between, lost := link.Postpone("migrating"), &link.Response{Outcome: link.Moved}, &link.Response{Outcome: link.Unknown}
-	const window = time.Hour
+	const window, keyed = time.Hour, "a repeat of a key that may be about to expire"
 	for name, c := range map[string]struct {
 		slowStore bool
 		replies   []*link.Response
@@ -61,6 +62,7 @@ func TestARequestIsHeldForLongerOnlyWhereThatIsSafe(t *testing.T) {
 		"postponed past its window":          {false, []*link.Response{postponed, postponed, postponed}, window * 2 / 3, link.Answered, 4},
 		"a failover on a slow store":         {true, []*link.Response{between, between, between}, window * 2 / 3, link.Answered, 4},
 		"a failover on a quick store":        {false, []*link.Response{between}, 0, link.Refused, 1},
+		keyed:                                {true, []*link.Response{postponed, between}, window * 2 / 3, link.Refused, 2},
 		"a plain refusal":                    {true, []*link.Response{{Outcome: link.Refused}}, 0, link.Refused, 1},
 		"a lost attempt, within its window":  {true, []*link.Response{lost, between}, window / 3, link.Answered, 3},
 		"a lost attempt, beyond its window":  {true, []*link.Response{lost, between}, window * 2 / 3, link.Unknown, 2},
@@ -84,7 +86,11 @@ func TestARequestIsHeldForLongerOnlyWhereThatIsSafe(t *testing.T) {
 			w.follow()
 			w.awaitRoute()
 			p := courier.Patience{Hold: 1, Stretched: time.Hour, Total: time.Hour, Window: window, Clock: machine, Losses: courier.MaxLosses}
-			got := w.courier("notes").Deliver(t.Context(), &link.Request{Cell: "a"}, p, granted)
+			request := &link.Request{Cell: "a"}
+			if name == keyed {
+				request.Header = http.Header{"Idempotency-Key": {"k"}}
+			}
+			got := w.courier("notes").Deliver(t.Context(), request, p, granted)
 			if got.Outcome != c.want || int(attempts.Load()) != c.attempts {
 				t.Errorf("got %v after %d attempts, want %v after %d", got.Outcome, attempts.Load(), c.want, c.attempts)
 			}

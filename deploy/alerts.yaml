@@ -87,6 +87,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The timers and mail of {{ $labels.fleet }} wait for a restore."}
+      - alert: SluiceFeedBehind
+        expr: max by (fleet) (sluice_fleet_feed_lag_seconds) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The consumer of the feed of {{ $labels.fleet }} is behind."}
       - alert: SluiceHostUnreachable
         expr: max by (host) (sluice_host_reachable) == 0
         for: 5m

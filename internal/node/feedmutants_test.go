@@ -12,7 +12,7 @@ func TestTheFeedGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"only the entries that were taken are removed", "positionIn(row).After(upTo)", "false", "TestAnEntryThatIsRefusedHoldsUpOnlyItsCell"},
 		{"a cell's waiting entries are bounded", "waiting >= room(c.Limits)", "waiting < 0", "TestAFullOutboxRefusesEntriesAndTellsOfAnyGap"},
 		{"an epoch is later than one that its cell has forgotten", "now.UnixMilli()", "1", replacements},
-		{"a restored file's own entries are dropped", "DELETE FROM _sluice_feed", "DELETE FROM _sluice_feed WHERE false", replacements},
+		{"a restored file's own entries are dropped", "`DELETE FROM _sluice_feed`", "`SELECT 1`", replacements},
 		{"only a purge drops the entries that wait", `next.Purge == ""`, `next.Purge != ""`, replacements},
 		{"a deleted cell stays until its entries are taken", `end.Kind != "" ||`, "", replacements},
 		{"a cell that is made again keeps the feed's timer", "c.DB.MayHave(feeddb.Tables)", "false", "TestADeletionIsToldThoughItsCellIsMadeAgainAndMoves"},

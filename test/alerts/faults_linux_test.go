@@ -98,6 +98,7 @@ func TestAlertsOnARealCluster(t *testing.T) {
 
 	t.Log("faults of fleets, a host and a gateway")
 	s.interruptRestore("notes", "drill", good)
+	mendConsumer := s.refuseFeed()
 	s.members["host3"].End(testcluster.StopHost)
 	// By default the release would fail no request, and SluiceAppErrors would have no cause.
 	s.Apply("name: failing\nnodes: 2\nrollout: {rehearse: 0s, canary: 50%}")
@@ -124,6 +125,7 @@ func TestAlertsOnARealCluster(t *testing.T) {
 		{"SluiceSlowRequests", "notes"},
 		{"SluiceRolloutBlocked", "failing waits for release_healthy"},
 		{"SluiceTimersAndMailHeld", "drill"},
+		{"SluiceFeedBehind", "notes"},
 	} {
 		p.awaitAlert(want[0], want[1], true)
 	}
@@ -133,8 +135,9 @@ func TestAlertsOnARealCluster(t *testing.T) {
 	s.Run("fleet", "delete", "huge", "--yes")
 	s.members["host3"].Start()
 	s.Run("backup", "cancel", "drill")
+	mendConsumer()
 	s.Run("rollback", "failing", "--wait")
-	for _, name := range []string{"SluiceBadRelease", "SluiceRolloutBlocked", "SluiceProcessDown", "SluiceHostUnreachable", "SluiceNoRoom", "SluiceTimersAndMailHeld"} {
+	for _, name := range []string{"SluiceBadRelease", "SluiceRolloutBlocked", "SluiceProcessDown", "SluiceHostUnreachable", "SluiceNoRoom", "SluiceTimersAndMailHeld", "SluiceFeedBehind"} {
 		p.awaitAlert(name, "", false)
 	}
 

@@ -40,6 +40,15 @@ var safeguards = []safeguard{
 	{"the end of a memo at a restore", "TestReadsOnSnapshotsThroughRestores", "nothing explains", []mutant.Removal{
 		{Safeguard: "a change from outside drops a memo", Old: "c.Foreign,", New: ""},
 	}},
+	{"a fresh snapshot for each question", "TestQuestionsAndTheFeedNoticeNoRollout", "(a removed member wrote|a stale answer): ", []mutant.Removal{
+		{Safeguard: "a real question is put each time", Old: "n.Questions.Put", New: "question.NewTranscript(nil, n.Questions.Put).Put"},
+	}},
+	{"the consumer's word", "TestQuestionsAndTheFeedThroughFaults", "a gap: ", []mutant.Removal{
+		{Safeguard: "only a 2xx takes entries", Old: "answer.StatusCode/100 != 2", New: "false"},
+	}},
+	{"the entries that a replaced cell inherits", "TestQuestionsAndTheFeedThroughFaults", "a lost entry: ", []mutant.Removal{
+		{Safeguard: "only a purge drops the entries that wait", Old: `next.Purge == ""`, New: `next.Purge != ""`},
+	}},
 	{"fresh evidence", "TestStaleObservation", "the rollout went on while the reports", []mutant.Removal{
 		{Safeguard: "evidence that is newer than the last move", Old: "n.Answers && v.HeardSinceBarrier(n.Node) && v.Since(n.Asked) < timing.Evidence", New: "n.Report != nil && timing.Evidence > 0"},
 	}},

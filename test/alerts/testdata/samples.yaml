@@ -208,6 +208,17 @@ tests:
             exp_annotations: {summary: "The timers and mail of a wait for a restore."}
   - interval: 1m
     input_series:
+      - {series: 'sluice_fleet_feed_lag_seconds{fleet="a"}', values: 0x9 60+60x20}
+      - {series: 'sluice_fleet_feed_lag_seconds{fleet="restarted"}', values: 0x9 60+60x2 1x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SluiceFeedBehind}
+      - eval_time: 15m
+        alertname: SluiceFeedBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, fleet: a}
+            exp_annotations: {summary: "The consumer of the feed of a is behind."}
+  - interval: 1m
+    input_series:
       - {series: 'sluice_host_reachable{host="a"}', values: 1x9 0x20}
       - {series: 'sluice_host_reachable{host="rebooted"}', values: 1x9 0x2 1x20}
     alert_rule_test:

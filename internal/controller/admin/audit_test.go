@@ -56,6 +56,16 @@ func TestRefusalsAreInTheAuditTrail(t *testing.T) {
 	}
 }
 
+func TestAPlanThatReadsCellsIsRecordedWithoutItsSQL(t *testing.T) {
+	w := newWorld(t)
+	_, _ = PlanRestore.Call(t.Context(), w.client, RestoreQuery{Ref: Ref{"notes"}, Where: "SELECT 'hunter2'"}) // No node holds a cell here.
+	w.edit(func() {
+		if last := w.deeds[len(w.deeds)-1]; !strings.HasPrefix(last, "notes: root: fleet restore --dry-run") || !strings.HasSuffix(last, "--where") {
+			t.Errorf("the last event is %q", last)
+		}
+	})
+}
+
 func TestATokenExpiresWithAllThatItHasMade(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	text, child, preview, due := NewToken(), NewToken(), NewPreviewToken("notes"), time.Now().Add(time.Hour)

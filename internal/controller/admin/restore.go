@@ -76,7 +76,12 @@ func (s *server) restoreQuery(q RestoreQuery) (restorer.Query, error) {
 	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where}, nil
 }
 
-func (q RestoreQuery) detail() string { return RequestFlags(q.RestoreRequest) }
+func (q RestoreQuery) detail() string {
+	if q.Where != "" {
+		return RequestFlags(q.RestoreRequest) + " --where"
+	}
+	return RequestFlags(q.RestoreRequest)
+}
 
 // RequestFlags spells which writes a restore undoes, as a command takes it.
 func RequestFlags(q fleet.RestoreRequest) string {
@@ -242,6 +247,15 @@ func writeListing(w io.Writer, head ListingLine, rows []restore.Row, letters []r
 
 func (s *server) mountRestore() {
 	serve(s, PlanRestore, looks(Admin), func(ctx context.Context, q RestoreQuery) (RestorePlan, error) {
+		if q.Where != "" { // Such a plan reads the cells.
+			d, err := newDeed(ctx, q.Fleet, "fleet restore --dry-run", q)
+			if err == nil {
+				err = s.record(ctx, d)
+			}
+			if err != nil {
+				return RestorePlan{}, err
+			}
+		}
 		listing, err := s.planRestore(ctx, q)
 		return listing.plan, err
 	})

@@ -137,6 +137,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What a request costs](request-cost.md) | [threads](threads.md) |
 | [Requests come before a node's other work](requests-first.md) |  |
 | [A preview whose migration was edited](resetting-previews.md) |  |
+| [One sweep, and commands for every cell](one-sweep.md) |  |
+| [A restore that the app can live with](named-restores.md) |  |
 | [A restore is a saved plan](restore-plans.md) |  |
 | [Restores](restores.md) | [restore-plans](restore-plans.md), [origins](origins.md), [mail-after-a-restore](mail-after-a-restore.md) |
 | [A release's judging outlasts its leader](bug-leaders-put-a-verdict-off.md) |  |

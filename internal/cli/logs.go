@@ -76,13 +76,13 @@ func logsCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
-// sources returns the running nodes that pass the filters, after the last few that have ended.
+// sources returns the running nodes that pass the filters, after the last few that have ended. With --lines 0, it leaves none out.
 func (v *logView) sources(ctx context.Context) ([]admin.LogSource, error) {
 	sources, err := admin.LogSources.Call(ctx, v.Client, admin.SourcesQuery{Ref: v.query.Ref, Pin: v.pin})
 	sources = slices.DeleteFunc(sources, func(s admin.LogSource) bool {
 		return v.query.Node != "" && s.Node != v.query.Node || v.release != 0 && s.Release != v.release
 	})
-	for len(sources) > endedLogs && sources[endedLogs].Ended {
+	for v.query.Lines > 0 && len(sources) > endedLogs && sources[endedLogs].Ended {
 		sources = sources[1:]
 	}
 	return sources, err

@@ -83,7 +83,7 @@ func TestOneFailedRequestIsFoundAfterThreeRollouts(t *testing.T) {
 	wantNoIDToDiffer(t, c)
 
 	about := "cell=alice request=" + id
-	for _, filter := range []string{"--request=" + id, "--request=" + trace, "--request=req-123", "--cell=alice"} {
+	for _, filter := range []string{"--request=" + id, "--request=" + trace, "--request=req-123", "--cell=alice", "--lines=0"} {
 		awaitLogs(t, c, []string{filter}, `"about to fail" `+about, `"a handler panicked" cell=alice error="out of stock" request=`+id, "followed/main.go", `"a request failed" `+about)
 	}
 	awaitLogs(t, c, []string{"--cell", "alice"}, `gateway-1 | `, "cell=alice request="+refused, "not a WebSocket handshake")

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -152,15 +153,15 @@ func keepAsking(c *testcluster.Cluster) (stop func()) {
 	}
 }
 
-// wantNoRoutineAlarms fails at a warning or an error that came in each of some rollouts, or that is about a handshake.
-// Any other may be right, since a busy machine can stall.
+// wantNoRoutineAlarms fails at a warning or an error that came in each of some rollouts.
+// Any other may be right: a busy machine can stall, and another test's cluster can call a port that it once had.
 func wantNoRoutineAlarms(t *testing.T, dir string, rollouts []time.Time) {
 	t.Helper()
 	files := append(testkit.Must(filepath.Glob(dir+"/logs/*.log")), testkit.Must(filepath.Glob(dir+"/host-*/nodes/*/output.log"))...)
 	if len(files) < 16 {
 		t.Fatalf("only these logs were found: %v", files)
 	}
-	came := map[string]map[int]bool{}
+	came, digits := map[string]map[int]bool{}, regexp.MustCompile(`\d+`)
 	for _, file := range files {
 		for text := range strings.Lines(string(testkit.Must(os.ReadFile(file)))) {
 			line := logs.Parse(strings.TrimSpace(text))
@@ -168,10 +169,11 @@ func wantNoRoutineAlarms(t *testing.T, dir string, rollouts []time.Time) {
 			if line.Level < slog.LevelWarn || rollout == 0 {
 				continue
 			}
-			if came[line.Message] == nil {
-				came[line.Message] = map[int]bool{}
+			kind := digits.ReplaceAllString(line.Message, "")
+			if came[kind] == nil {
+				came[kind] = map[int]bool{}
 			}
-			if came[line.Message][rollout] = true; len(came[line.Message]) == len(rollouts) || strings.Contains(text, "TLS handshake error") {
+			if came[kind][rollout] = true; len(came[kind]) == len(rollouts) {
 				t.Fatalf("a sound cluster logs in %s: %s", file, text)
 			}
 			t.Logf("%s: %s", file, text)

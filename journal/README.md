@@ -200,6 +200,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |
 | [Sealing the processes that run trials](seal.md) |  |
 | [Kubernetes without a registry or a cluster](kubernetes.md) |  |
+| [Following one request](follow-one-request.md) |  |
 | [An audit trail that nothing pushes out](audit-trail.md) |  |
 | [A fleet's own domains, and a gateway's stop](own-domains.md) |  |
 | [Changing the cluster's secret](changing-the-secret.md) |  |

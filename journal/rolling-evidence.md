@@ -15,7 +15,7 @@ of one such host add 1.45 s whatever is done, as long as one node moves at a tim
 
 ## The rule
 
-[The manual](../docs/rollouts.md#fresh-evidence) has it, and package `rolling` is all of it, as a pure function. Four points needed a reading:
+[The manual](../docs/rollouts.md#why-a-step-waits) has it, and package `rolling` is all of it, as a pure function. Four points needed a reading:
 
 - **An exit** cannot mean every exit, since an old node exits after each step. It is one that was not asked for, or a node that is given up. Only reports that were asked
   for after it count. An order of an earlier leader that turns up is treated alike, because its parties are unknown.

@@ -10,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestTheReadmeListsEachIssueThatHasATest(t *testing.T) {
+func TestTheManualListsEachIssueThatHasATest(t *testing.T) {
 	ids := func(pattern string, paths ...string) (found []string) {
 		for _, path := range paths {
 			for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(testkit.Must(os.ReadFile(path)), -1) {
@@ -19,10 +19,10 @@ func TestTheReadmeListsEachIssueThatHasATest(t *testing.T) {
 		}
 		return found
 	}
-	listed := ids(`(?m)^\| ([A-Z]\d+) \|`, "../../README.md")
+	listed := ids(`(?m)^\| ([A-Z]\d+) \|`, "../../docs/known-issues.md")
 	for _, id := range ids(`(?m)^func Test([A-Z]\d+)`, append(testkit.Must(filepath.Glob("*_test.go")), "../../internal/node/sockets/silence_test.go")...) {
 		if !slices.Contains(listed, id) {
-			t.Errorf("%s has a test, and no row in the README's known issues", id)
+			t.Errorf("%s has a test, and no row in docs/known-issues.md", id)
 		}
 	}
 }

@@ -1,0 +1,309 @@
+# Bugs, by area
+
+Each of these files records one bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are still open,
+and [the journal's index](README.md) has the design decisions.
+
+- [Saving and moving cells](#saving-and-moving-cells)
+- [The store](#the-store)
+- [Rollouts and rollbacks](#rollouts-and-rollbacks)
+- [Judging a release](#judging-a-release)
+- [Failures and clocks](#failures-and-clocks)
+- [Scaling and overload](#scaling-and-overload)
+- [Requests and sockets](#requests-and-sockets)
+- [Apps, SQL and migrations](#apps-sql-and-migrations)
+- [Timers, mail, tasks and work across cells](#timers-mail-tasks-and-work-across-cells)
+- [History, restores and backups](#history-restores-and-backups)
+- [Erasure](#erasure)
+- [Previews and security](#previews-and-security)
+- [Operating](#operating)
+- [Tests and independent checks](#tests-and-independent-checks)
+- [The source and the manual](#the-source-and-the-manual)
+
+## Saving and moving cells
+
+- [H13: After a failover, a node's copies reached 14 times its disk limit](bug-copies-pass-the-disk-limit.md)
+- [D7: A range of over 5 GiB stopped all compaction on its node](bug-huge-range-stops-compaction.md)
+- [J19: A sealed lane was read whole into memory](bug-lane-read-without-bound.md)
+- [D2: One large commit stalled its node](bug-large-commit-stalls-node.md)
+- [H2: One thing that held up a checkpoint stopped all of a node's writes](bug-one-thing-stops-all-writes.md)
+- [H9: Four paused uploads held up every deploy](bug-paused-uploads.md)
+- [N33: A hot cell made its neighbours' long requests fail](bug-split-throws-handlers-away.md)
+- [B18: A sound log looked damaged, a swap had no condition, and a relay took two contents](bug-three-faults-of-the-log.md)
+
+## The store
+
+- [B15: A copied cluster killed the original's nodes](bug-copy-kills-original-nodes.md)
+- [H4: A damaged list of drains, or leader's record, stopped every controller](bug-damaged-cluster-records.md)
+- [H11: One flipped bit in the store's index could not be mended](bug-damaged-store-index.md)
+- [X4: On an empty store, clients were told that their fleet did not exist](bug-empty-store-says-no-such-fleet.md)
+- [L19: A damaged catalog lost a range's history for good](bug-lost-catalog.md)
+- [L18: A fleet whose record was lost could be made again, empty](bug-lost-fleet-record.md)
+- [B10: A dead node's log was served without its lost end](bug-lost-log-end-is-served.md)
+- [L3: Moving the store lost writes, and fired timers twice](bug-moved-store.md)
+- [X11, X12, X13: Other stores, ordinary proxies and invalid frames](bug-other-stores-and-proxies.md)
+- [H5: After one start without its disk, the store refused everybody on the right data](bug-right-store-refused.md)
+- [S8: A second cluster on the same bucket took the first one down](bug-second-cluster-on-a-bucket.md)
+- [M8: Long sessions failed under a role, and `SlowDown` in a 200 was missed](bug-two-slips-on-s3.md)
+
+## Rollouts and rollbacks
+
+- [B17: A step followed an abandoned order, and a deposed leader's orders had effects](bug-abandoned-order-runs-late.md)
+- [B4: A rollback that was judged bad advised a rollback](bug-bad-rollback-advises-rollback.md)
+- [R3: A second deploy lifted a pause](bug-deploy-lifts-pause.md)
+- [N44: A drain waited out a watch if the old release could not start](bug-drain-of-a-release-that-cannot-start.md)
+- [R18: A drain waited out a canary's or a stage's watch](bug-drain-waits-out-watch.md)
+- [R11: A release that flooded the store held up its rollback](bug-flood-holds-up-rollback.md)
+- [R15: A generous `nodes.max` made rollouts give up healthy nodes](bug-large-max-breaks-rollouts.md)
+- [A paused leader's sweep could delete a program that the next had deployed](bug-late-sweep-deletes-program.md)
+- [R14: An old pause kept a fleet down after an upgrade](bug-old-pause-holds-stranded-cells.md)
+- [R13: Cells stayed on their host if the fleet grew during `--replace-hosts`](bug-replace-hosts-with-growth.md)
+- [N41: A rollback to a sound program was carried on to the one before](bug-rollback-goes-one-further.md)
+- [B1: A rollback to a program that writes a dropped column passed](bug-rollback-past-dropped-column.md)
+- [B3: A rollback silently brought back a rotated key](bug-rollback-revives-key.md)
+- [`rollback --to` printed a restore that undid a good release](bug-rollback-undoes-good-release.md)
+- [B2: A rollback waited at a manual stage](bug-rollback-waits-at-stage.md)
+- [N5: A forced migration with the same schema refused a rollback](bug-same-schema-refuses-rollback.md)
+- [A repeated rollback brought the bad release back](bug-second-rollback-returns-to-bad-release.md)
+- [R1, R2: A manual stage was passed without a promotion](bug-stage-edit.md)
+- [A new leader took a step on the report of a node that had been replaced](bug-step-on-a-fenced-nodes-report.md)
+- [P142: Steps began before every node had reported](bug-steps-on-older-reports.md)
+- [R5: Steps outran the gateways' complaint](bug-steps-outrun-gateways.md)
+- [A fenced node that could not be killed kept every rollout open](bug-unkillable-node-keeps-rollout-open.md)
+
+## Judging a release
+
+- [R10: A release whose `Admit` redirected everybody passed](bug-admit-redirects-all.md)
+- [R7: Another program's deploy ended the judging of a bad one](bug-another-program-ends-judging.md)
+- [B5: A check passed on a redirect to a sign-in page](bug-check-passes-on-redirect.md)
+- [U2, J30: `App.Check` stopped looking at cells long before they moved](bug-check-stops-before-the-move.md)
+- [N4: A setting that mended a bad one was judged bad, among cells that had always failed](bug-chronic-cells-stop-a-mending-setting.md)
+- [R6: A panic gave no verdict after a leader or a supervisor had restarted](bug-crash-without-verdict.md)
+- [R7: A program that shared a bad one's fault passed](bug-heir-of-a-bad-program-passes.md)
+- [A sound release was judged to crash, and a holder could miss a second crash](bug-killed-successors-blamed.md)
+- [Short-lived leaders put a verdict off without end](bug-leaders-put-a-verdict-off.md)
+- [K4: A stream over its share got 200, and a message over `limits.body` blamed the app](bug-limits-blame-the-wrong-party.md)
+- [B6: A change of leader ended a release's last minute of judging](bug-next-leader-stops-judging.md)
+- [R10: A release that needed more processor than the fleet had passed](bug-overloading-release-passes.md)
+- [A rehearsal missed the death of its successor, or blamed a trial that it never sent](bug-rehearsal-misses-a-death.md)
+- [R9: A rehearsal passed with nothing tried while the gateway was paused](bug-rehearsal-without-requests.md)
+- [R8: A repair gave cells to a release untried, although a peer could take them](bug-repair-skips-rehearsal.md)
+- [N46: A rollback that starts no node is not judged for errors](bug-rollback-to-staying-nodes-is-not-judged.md)
+- [R7: A change of settings dropped the rollback, or ended the judging](bug-setting-ends-judging.md)
+- [R7: Two changes of settings hid a bad program, and a rollback could undo only the setting](bug-two-settings-hide-a-program.md)
+
+## Failures and clocks
+
+- [J20: A cell that killed its node was not blamed on another host](bug-cell-kills-nodes-on-other-hosts.md)
+- [N22: A clock that was ahead for a moment delays mail and `ErrTaskLost` by as much](bug-clock-ahead-delays-rechecks.md)
+- [A host that got only small packets from the gateways was `Healthy`](bug-large-packets-lost-is-healthy.md)
+- [J37: Nothing noticed a change to the link's messages](bug-link-changes-unnoticed.md)
+- [A node whose app had leaked all its files refused its cells for good, and held up its own fix](bug-node-without-files.md)
+- [H3: One unreadable lease kept all of a lost machine's cells down](bug-one-lease-blocks-recovery.md)
+- [J5: A pause that stopped all of a node's clocks allowed stale reads](bug-pause-that-stops-a-nodes-clocks.md)
+- [N37: Lost nodes' cells do not come back on a store that queues only writes](bug-recovery-on-queued-writes.md)
+- [Nodes refused every request, and the fleet was `Healthy`](bug-refusals-are-healthy.md)
+- [H10: A replacement was started on the host whose disk hung](bug-replacement-on-a-hung-disk.md)
+- [After five minutes without a gateway, a fleet was `Healthy` and its rollout went on](bug-silent-gateways-become-healthy.md)
+- [L17, B11: A wrongly reported exit and a firewall allowed stale reads](bug-stale-read-after-inferred-exit.md)
+- [R5: A host that gateways could not reach was `Healthy`, and got every cell](bug-unreachable-host-is-healthy.md)
+- [N40: A drain, or a rollout, waited for ever for a node that cannot be killed](bug-waiting-for-unkillable-node.md)
+- [N73: A write just after a pause was dated before it](bug-write-after-a-pause-is-dated-early.md)
+- [N32: A clock that was ahead deleted history](bug-wrong-clock-deletes-history.md)
+
+## Scaling and overload
+
+- [R16: An idle fleet grew to its maximum, and a shrink lost tasks](bug-autoscaler-misreads-idle-fleet.md)
+- [D3, D4: A burst of timers or mail had requests refused](bug-bursts-refuse-requests.md)
+- [At the storage quota, deleting a row was refused, and so were keyed reads](bug-quota-refuses-deletions.md)
+- [D6: Uploads took a small node far past its memory](bug-uploads-pass-memory-limit.md)
+
+## Requests and sockets
+
+- [L22: A broken stream looked whole over HTTP/1.0](bug-broken-stream-looks-whole.md)
+- [B8: A socket closed cleanly although its messages were not saved](bug-clean-close-for-unsaved-messages.md)
+- [L9: `CloseSocket` cut a slow client off before its last messages](bug-close-cuts-off-queued-messages.md)
+- [A delivered message still filled its cell](bug-delivered-message-fills-cell.md)
+- [Steady downloads gave other cells' answers 504](bug-downloads-hold-up-answers.md)
+- [J5: A gateway whose clocks all stood still could repeat a write too late](bug-frozen-gateway-repeats-write.md)
+- [L27: A header just within its limit got 504, for a write that was saved](bug-header-within-limit-gets-504.md)
+- [A steady HTTP/2 client had its answers reset](bug-http2-answers-share-their-pace.md)
+- [N62: HTTP/2 refuses a header of many fields that is within the limits](bug-http2-header-limit.md)
+- [L5: A key was forgotten when its cell was deleted, replaced or restored](bug-key-forgotten-after-overwrite.md)
+- [B7: Two callers who used one key got each other's answer](bug-key-shared-between-callers.md)
+- [L8: Messages that had reached the gateway were dropped when their client left](bug-messages-lost-after-client-leaves.md)
+- [L24: `OnClose` never ran in an idle cell that moved after its gateway died](bug-onclose-never-runs-after-move.md)
+- [N74: `OnClose` is late in a cell that keeps moving](bug-onclose-waits-for-moves-to-end.md)
+- [`OnDrain` ran again before its own messages were sent](bug-ondrain-comes-early.md)
+- [An operator's key ran again after its cell was overwritten while damaged](bug-operators-key-after-damage.md)
+- [Messages to other clients closed a healthy one](bug-others-messages-close-a-socket.md)
+- [L5: A key whose answer had gone said the wrong thing of its request](bug-overwritten-key-misreports.md)
+- [U3: A gateway that woke from a pause reset a connection](bug-paused-gateway-resets-connection.md)
+- [B14: Recorded answers filled a cell](bug-recorded-answers-lock-cell.md)
+- [L11: A second run of `OnMessage` saw the bytes that the first had changed](bug-rerun-sees-changed-message.md)
+- [`OnDrain` never ran for a socket that kept getting signals](bug-signals-starve-drain.md)
+- [K1: Signals kept saved messages from a slow client](bug-signals-starve-saved-messages.md)
+- [K2: A stream was dropped if its first part took over two minutes](bug-slow-first-part-drops-stream.md)
+- [A stalled HTTP/2 client was never cut off](bug-stalled-http2-clients-keep-memory.md)
+- [K3: Clients that kept reading were cut off](bug-steady-readers-cut-off.md)
+- [A stopping gateway said that the fleet was gone](bug-stopping-gateway-says-fleet-is-gone.md)
+- [A URL in a request's query picked its cell](bug-url-in-query-picks-cell.md)
+
+## Apps, SQL and migrations
+
+- [An abandoned statement kept its core, while the fleet was `Healthy`](bug-abandoned-statement-keeps-a-core.md)
+- [D1: A backfill of large cells had tiny cells' requests refused](bug-backfill-refuses-other-cells.md)
+- [One request of a GORM app had every cell of its node answer 500](bug-closed-db-fails-other-cells.md)
+- [M5: An app with another driver named `sqlite3` died at its start](bug-driver-name.md)
+- [L26: A migration that had been forced out came back unnoticed](bug-forced-migration-comes-back.md)
+- [L26: An export that was ahead of the fleet was imported, and skipped a later migration](bug-import-ahead-of-fleet.md)
+- [B13: An import took files on which requests then failed](bug-import-takes-unusable-file.md)
+- [H6: A shrink or an export swelled an imported cell](bug-imported-cell-swells.md)
+- [A full-text index without content grew past `limits.cell`](bug-index-passes-cell-limit.md)
+- [L21: A call to the library as its handler returned was lost](bug-late-call.md)
+- [At the storage quota, a migration had every read refused](bug-migration-at-the-quota.md)
+- [`changes()` in a migration counted an index's own rows](bug-migration-counts-an-indexs-rows.md)
+- [H1: A nil pointer as an error killed node after node, and Goexit blocked timers](bug-nil-error-kills-node.md)
+- [M2: A working cell's export could not be imported](bug-own-export-refused.md)
+- [L1: A savepoint did not undo a deletion, a purge or a stream](bug-savepoint-keeps-delete.md)
+- [A panic in a Scanner or Valuer, or forgotten rows, suspended a cell for good](bug-scanner-suspends-cell.md)
+- [L2: Runs of one prepared statement had each other's arguments](bug-shared-statement.md)
+- [`sluicetest` changed requests, and deployed an edited migration](bug-sluicetest-differs.md)
+- [M1: Four corners of SQL](bug-sql-corners.md)
+- [N53: Times that are given as arguments sort wrongly](bug-times-sort-as-text.md)
+- [L4: Cells that aa98192 imported used each other's full-text index](bug-unmarked-virtual-tables.md)
+
+## Timers, mail, tasks and work across cells
+
+- [B9: A rollout lost the tasks of busy cells](bug-busy-cell-loses-task.md)
+- [A cell could not delete itself on a letter from itself](bug-delete-in-own-mail.md)
+- [B16: A deleted cell's task ran on](bug-deleted-cells-task-runs-on.md)
+- [An extra letter was not listed, since its sender had once been deleted](bug-extra-letter-unlisted.md)
+- [H12: The status never mentioned a letter that could not be delivered](bug-failing-mail-goes-unnamed.md)
+- [L25: A timer for a far-off time fired at once](bug-far-timer.md)
+- [H7: A cell's first mail, timer or task broke a savepoint under an open query](bug-first-mail-breaks-savepoints.md)
+- [Requests with heavy migrations starved mail](bug-heavy-migrations-starve-mail.md)
+- [A new node's heartbeats lost more tasks under a holder of fa2ef7c](bug-late-heartbeat-under-old-holder.md)
+- [N21: A recipient forgot a letter whose arrival was still in the history](bug-late-letter-of-old-run-is-forgotten.md)
+- [U5: A letter could reach a purged name's next user](bug-letter-reaches-next-user.md)
+- [L23: Tasks whose cells had moved were taken for lost, within their grace](bug-long-result-loses-task.md)
+- [U6: A missing letter could go unlisted](bug-missing-letter-unlisted.md)
+- [J18: A deleted or replaced cell forgot senders, and could get a letter twice](bug-overwritten-cell-forgets-senders.md)
+- [A partition between two nodes lost the tasks of moved cells](bug-partition-loses-tasks.md)
+- [A burst of tasks' progress had the cell's requests refused](bug-progress-burst-refuses-requests.md)
+- [N45: The status did not name timers that the quota held back](bug-quota-holds-timers-unseen.md)
+- [K5: A split ended tasks from `Go`, although no cell moved](bug-split-ends-go-task.md)
+- [The status said nothing of mail that could not reach its recipient](bug-stuck-mail-goes-unnamed.md)
+- [A task's transaction was refused in a burst](bug-transact-refused-in-a-burst.md)
+- [L23: A very busy cell lost the results of its moved tasks](bug-very-busy-cell-loses-results.md)
+
+## History, restores and backups
+
+- [A16: A backup could not be verified or restored over a slow link](bug-backup-fails-on-slow-link.md)
+- [J35: A backup was refused by a fleet that it fitted, and taken by one that it did not](bug-backup-fits-the-wrong-fleets.md)
+- [A10: A backup left out mail that was on its way](bug-backup-leaves-out-mail.md)
+- [A backup lost letters whose recipient was deleted meanwhile](bug-backup-lost-letter-to-deleted-cell.md)
+- [D5: `backup restore` overloaded its node](bug-backup-restore-overloads-node.md)
+- [A backup to a prefix with an empty segment exited 0, and could not be found](bug-backup-that-no-listing-shows.md)
+- [L10: One place took the backups of two fleets](bug-backups-mixed-fleets.md)
+- [A backup through a slow proxy was given up](bug-buffered-upload-looks-stalled.md)
+- [A backup's restore went on after `backup cancel`, over later writes](bug-cancelled-backup-restore-goes-on.md)
+- [A5: `cell restore --before-release` took back a cell that the release never wrote to](bug-cell-restore-of-untouched-cell.md)
+- [L15: A damaged cell was restored twice](bug-damaged-cell-restored-twice.md)
+- [U7: After a rollback to fa2ef7c, a repeat or an undo could miss an earlier restore](bug-forgotten-restore-is-repeated.md)
+- [O4, O5: Restores took forgotten records of mail for letters that were not had](bug-forgotten-spans-mislead-restores.md)
+- [A cancelled restore ran again under its key](bug-key-of-undone-restore-expires.md)
+- [A lost or damaged record of restores went unnoticed](bug-lost-record-of-restores.md)
+- [Letters were lost, and not listed, if an app of fa2ef7c served during a restore](bug-old-app-hides-restore-from-settling.md)
+- [N6: The repeat of a restore took a cell that had been given back](bug-repeat-takes-given-back-cell.md)
+- [A4: A repeated restore lost what had been written since](bug-repeated-restore-loses-writes.md)
+- [A repeated restore overwrote an import that its first run had left alone](bug-repeated-restore-overwrites-import.md)
+- [The rerun of an interrupted `backup restore` overwrote the cells that were in place](bug-rerun-of-backups-restore-overwrites.md)
+- [After a backup had been restored, a restore from history lost letters and listed none](bug-restore-across-backup-loses-mail.md)
+- [A fleet restore that 500 later ones had pushed out of the record ran again](bug-restore-beyond-the-record-runs-again.md)
+- [A restore judged a release by earlier releases' migrations](bug-restore-blames-earlier-migration.md)
+- [L13: `cell restore` did not do what it printed](bug-restore-does-not-do-what-it-prints.md)
+- [A15: Cells could go back after `--cancel` or `--wait` had returned](bug-restore-goes-on-after-cancel.md)
+- [A7: A restore lost letters that were on their way](bug-restore-loses-mail.md)
+- [A restore misread the deletions of an app that was built with fa2ef7c](bug-restore-misreads-old-deletions.md)
+- [N3: A restore missed cells that the repair of a migration had harmed](bug-restore-misses-bad-repair.md)
+- [A6: The restore that a rollback printed took fewer cells than it had counted](bug-restore-misses-rolled-back-releases.md)
+- [A11: A restore could not say which cells it takes](bug-restore-names-no-cells.md)
+- [A8: A restore raced the timers of the cells that it had restored](bug-restore-races-its-timers.md)
+- [A restore gave a deleted cell all its old mail again](bug-restore-redelivered-old-mail.md)
+- [A9: A restore brought back a cell that its user had deleted since](bug-restore-revives-deleted-account.md)
+- [A fleet restore of larger cells made no progress under repeated kills](bug-restore-stalls-under-kills.md)
+- [A restore took cells whose rows a migration had left as they were](bug-restore-takes-cells-a-migration-spared.md)
+- [A1: A restore took cells that the bad release had only read or kept up](bug-restore-takes-cells-only-read.md)
+- [After a restore had been undone, a first restore to a time left its cells alone](bug-restore-takes-undo-for-itself.md)
+- [A2, L14: A restore undid an operator's work](bug-restore-undoes-operators-work.md)
+- [N1: A restore to a time that was cancelled and run again left letters arrived and unsent](bug-resumed-restore-doubles-mail.md)
+- [L15: A gateway's retry revived a damaged cell that had been deleted](bug-retry-revives-damaged-cell.md)
+- [After a restore to too early a time, a deleted cell could not be restored to the right one](bug-too-early-restore-hides-deletion.md)
+- [U3: In the long audit, an undo beside backups took minutes](bug-undo-amid-backups-is-slow.md)
+- [L7: A restore's undo missed the writes that were made while it ran](bug-undo-misses-writes.md)
+- [A3: A restore's undo took cells that the restore had not](bug-undo-takes-other-cells.md)
+- [After the first of its two runs was undone, a restore did nothing](bug-undone-first-run-stays-finished.md)
+- [A wrong wall clock misled restores after it had been set right](bug-wrong-clock-misleads-restores.md)
+
+## Erasure
+
+- [The cleaning of R*Trees destroyed Geopoly tables](bug-cleaning-wipes-geopoly.md)
+- [J28: A long value kept the bytes of rows that its transaction had deleted](bug-deleted-bytes-after-long-value.md)
+- [B12: Words of deleted rows were in exports and backups](bug-deleted-words-in-exports.md)
+- [The export of a nearly full cell with a full-text index could not be imported](bug-export-keeps-freed-pages.md)
+- [L5: A key ran again once a purge had erased its cell's name](bug-key-runs-again-after-purge.md)
+- [A13: A compaction's late upload kept a purged cell in history](bug-late-part-outlasts-purge.md)
+- [A purge that waited for a minute brought its cell back](bug-late-purge-revives-cell.md)
+- [S7: An upload that landed late outlived its purge by up to an hour](bug-late-upload-outlives-purge.md)
+- [Beside a lost catalog, a purge erased the history of its name's next cell](bug-purge-erases-hidden-next-life.md)
+- [L20: A purge erased the history of its name's next cell](bug-purge-erases-next-life.md)
+- [A12, S6: No purge ended once many relays or nodes had come and gone](bug-purge-fails-in-old-fleet.md)
+- [A14: One stuck purge held up others, and named no cause](bug-purges-share-their-fate.md)
+- [J29: A relay could move a purged cell's batch past the purge's wait](bug-relay-moves-purged-batch.md)
+- [S4: Multipart uploads stayed on the host, past a purge](bug-uploads-stay-on-host.md)
+
+## Previews and security
+
+- [J38: A new leader forgave a preview token's uploads](bug-new-leader-forgives-uploads.md)
+- [A preview's lost node was recovered without end](bug-preview-recovered-without-end.md)
+- [A preview with large settings could not start](bug-preview-settings-too-long.md)
+- [L25: A preview slept through a timer that it had acknowledged](bug-preview-sleeps-through-timer.md)
+- [S2: A secret with spaces reached viewers](bug-secret-in-verdict.md)
+- [S1: The try of a preview's session could leave its object behind](bug-session-try-leaves-object.md)
+- [S3: Streams and calls outlived their token](bug-tokens-outlived-their-end.md)
+- [S1: A preview read its parent where sessions ignore their policy](bug-unconfined-session.md)
+- [An upload within `limits.body` killed a preview's node](bug-upload-kills-preview.md)
+- [J26: One wrong clock ended a preview's keys, or the preview](bug-wrong-clock-ends-preview.md)
+
+## Operating
+
+- [R17: A preview's edited migration was forced in, and a bad secret came back](bug-advice-that-does-not-work.md)
+- [X2, X3, X13: a fleet file that does something else than it says](bug-bare-numbers.md)
+- [H8: Commands about a cell hung when its host froze](bug-cell-commands-hang.md)
+- [L6: One `cell delete` deleted twice](bug-cell-delete-runs-twice.md)
+- [X6, X7: presses that did too much, or nothing](bug-dashboard-presses.md)
+- [M6: Four untruths of the dashboard](bug-dashboard-untruths.md)
+- [M7: A dead host could not be forgotten while another had its address](bug-dead-host-cannot-be-forgotten.md)
+- [L16, S5: A deleted fleet's node went on answering, and left objects](bug-deleted-fleet-answers.md)
+- [R12: `drain --wait` returned while the host served cells](bug-drain-returns-early.md)
+- [M4: An export said "saved" before it was](bug-export-not-flushed.md)
+- [N42, N43: What piles up in fleets' records](bug-fleet-records-pile-up.md)
+- [B19, R4: An order did something else, or twice, or vanished](bug-orders-do-something-else.md)
+- [H13: A `LIKE` outlasted its time, and a fleet file took gigabytes](bug-query-and-fleet-file-pass-limits.md)
+- [A retried CI job put its old commit over a newer one](bug-retried-deploy-brings-old-commit-back.md)
+- [R12: A repeated `env set --wait` exited 0 for a change that no cell had](bug-retried-wait-exits-0.md)
+- [X16: A supervisor exited with its nodes alive, although it was told to end them](bug-sigterm-undoes-stop-host.md)
+- [M3: A query's text, an alias as a key, and an edited session length](bug-three-small-untruths.md)
+- [An upgrade from fa2ef7c was judged bad in an app that sends mail](bug-upgrade-judged-bad-for-mail.md)
+- [L12: An unchanged repeat got 422 after the upgrade from aa98192](bug-upgrade-refuses-repeated-key.md)
+- [A wait for a restore or a purge had no ending if its fleet was deleted](bug-wait-has-no-ending-after-deletion.md)
+
+## Tests and independent checks
+
+- [CI starved its own clusters, and a test raced with its client](bug-ci-starved-its-clusters.md)
+- [U1: The probe once called a stalled MinIO unsound](bug-minio-probe-failed-once.md)
+- [Six safeguards had lost their tests](bug-mutants-survived.md)
+
+## The source and the manual
+
+- [M9: The documents disagreed with each other, or with the product](bug-documents-disagree.md)

@@ -75,6 +75,29 @@ func TestEveryCommandInTheDocsParses(t *testing.T) {
 	}
 }
 
+// A command in a sentence or a table may lack its arguments, so only its name and flags are checked.
+func TestEveryCommandThatTheDocsMentionExists(t *testing.T) {
+	mention, flagName := regexp.MustCompile("`sluice ([^`]+)`"), regexp.MustCompile(` --([\w-]+)`)
+	for path, page := range pages(t) {
+		if filepath.Base(path) == "CHANGELOG.md" {
+			continue // It also tells of commands that are gone.
+		}
+		for _, match := range mention.FindAllStringSubmatch(page, -1) {
+			root := newRoot()
+			root.InitDefaultHelpCmd()
+			cmd, rest, err := root.Find(strings.Fields(match[1]))
+			if err != nil || cmd.HasSubCommands() && len(rest) > 0 && regexp.MustCompile(`^[a-z]`).MatchString(rest[0]) {
+				t.Errorf("%s: %s: no such command", path, match[0])
+			}
+			for _, flag := range flagName.FindAllStringSubmatch(match[1], -1) {
+				if cmd.Flag(flag[1]) == nil {
+					t.Errorf("%s: %s: no flag --%s", path, match[0], flag[1])
+				}
+			}
+		}
+	}
+}
+
 func TestEveryFleetFileInTheDocsParses(t *testing.T) {
 	for path, page := range pages(t) {
 		for _, block := range blocks(page, "yaml") {

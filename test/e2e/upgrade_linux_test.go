@@ -175,7 +175,7 @@ func (s servingSite) restart(sluice string, machines ...*testcluster.Machine) {
 	}
 }
 
-// upgrade takes the steps of docs/operations.md.
+// upgrade takes the steps of docs/upgrading.md.
 func (s servingSite) upgrade(to build) {
 	s.t.Helper()
 	release := s.nodes()[0].Release

@@ -92,7 +92,7 @@ func TestAStoppedClusterIsUpgraded(t *testing.T) {
 	}
 }
 
-// upgrade takes the steps that docs/operations.md gives for a change of protocol, once every role has stopped.
+// upgrade takes the steps that docs/upgrading.md gives for a change of protocol, once every role has stopped.
 func (s *site) upgrade() {
 	s.Rig.Sluice = testcluster.Sluice(s.t)
 	for _, m := range s.Machines {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// This file has the rules of a rollback. docs/rollouts.md has the same table.
+// This file has the rules of a rollback. docs/rollbacks.md gives them to users.
 //
 //	target       The release that is named. Otherwise, the last earlier one that finished, is not bad, and has not been rolled back.
 //	automatic    Only from a deploy or a change of settings. A rollback never has RollbackOnFailure, so none follows another by itself.

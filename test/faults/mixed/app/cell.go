@@ -121,7 +121,7 @@ func fire(ctx context.Context, _ string, payload []byte) error {
 	return errors.Join(err, put(ctx, o, o.Value()), record(ctx, o, true))
 }
 
-// startTask follows the recipe for slow calls in docs/apps.md.
+// startTask follows the recipe for slow calls in docs/background.md.
 func startTask(ctx context.Context, o op.Op) error {
 	sluice.Go(ctx, func(ctx context.Context) {
 		select {

@@ -319,5 +319,6 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The node's parts](node-parts.md) |  |
 | [A package for each feature's tables](session-split.md) |  |
 | [Who owns what during a transaction](state-of-a-call.md) |  |
-| [A shorter manual](manual.md) |  |
+| [A shorter manual](manual.md) | [a-manual-for-newcomers](a-manual-for-newcomers.md) |
+| [A manual for newcomers](a-manual-for-newcomers.md) |  |
 | [What became of the manual's caveats](the-caveats.md) |  |

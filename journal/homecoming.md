@@ -27,10 +27,10 @@ On real processes, 8 hosts with 24 nodes came back 0.4 s apart, under traffic an
 | the second | 4 of 6 |
 
 **A wrong guess.** The first build took a node that was older than its host's return for a survivor. But a restarted host returns twice: the leader reaches it at its old address, and about a second later reads its new record and
-begins again. By then its replacements are older than that. In the second build, a recent replacement never counted as a survivor. The simulation's hosts only pause, and so did not show this.
+begins again. By then its replacements are older than that. A recent replacement now never counts as a survivor. The simulation's hosts only pause, and so did not show this.
 
 In the second build's other two runs, one and two hosts got no node. We guessed that the leader had noticed them too late. Its log showed the second return again: to begin a host's watch anew
-cancelled the starts that were under way there, and their nodes went elsewhere. A new record at the same address no longer ends the watch of a host that answers. That made the rule about replacements needless, and it is gone.
+cancelled the starts that were under way there, and their nodes went elsewhere. A new record at the same address no longer ends the watch of a host that answers.
 
 ## J20 stays open
 

@@ -34,9 +34,11 @@ func homecoming(f *diagnose.Fleet) (until time.Duration) {
 	return until
 }
 
-// outlasted reports whether a node has been up since before its host came back.
+// outlasted reports whether a node has been up since before its host came back. A host that is busy starting may miss
+// a watch and so arrive once more, and by then its first replacements are running.
 func outlasted(f *diagnose.Fleet, n *node) bool {
-	return n.Answers && !n.Gone() && n.Said().Uptime > f.Since(n.On.Arrived)
+	replacement := n.For != "" && !n.Planned && f.Since(n.Born) < timing.MostCrowding
+	return n.Answers && !n.Gone() && !replacement && n.Said().Uptime > f.Since(n.On.Arrived)
 }
 
 // hostIsAway reports whether a node's files may be on a silent host. A node that no host has listed may be on any that this leader has yet to hear.

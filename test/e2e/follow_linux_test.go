@@ -20,6 +20,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/logs"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/browser"
+	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
 const (
@@ -101,10 +102,9 @@ func TestOneFailedRequestIsFoundAfterThreeRollouts(t *testing.T) {
 		b.AwaitText("#traffic .legend", "release 4: ")
 		b.Evaluate(fmt.Sprintf(`document.getElementById("find-request").value = %q`, id))
 		b.Click("#search")
-		b.AwaitText("#found", "out of stock")
-		b.AwaitText("#found .place", "alice is served by notes-")
-		b.Click("[data-inspect]")
-		b.AwaitText("#found", "Tables: requests (")
+		// Like an operator, it searches again if the page says that a stalled host or node did not answer.
+		b.Await(`["out of stock", "alice is served by notes-", "Tables: requests ("].every((text) => document.getElementById("found").innerText.includes(text)) ||
+			document.querySelector(/Could not|not searched|no node/.test(document.getElementById("found").innerText) ? "#search" : "[data-inspect]")?.click()`)
 	})
 
 	c.Run("cell", "delete", fleet, "alice", "--purge", "--yes")
@@ -263,6 +263,17 @@ func followTrace(t *testing.T, over string) {
 		t.Errorf("a trace that is not sampled has %v, %v", spans, err)
 	}
 	awaitLogs(t, c, []string{"--request", id}, "did-mail cell=ledger-23", "did-timer", "did-task", "did-progress", "did-result", "did-transaction", "did-question cell=stock")
+}
+
+func TestAFailedRequestOfATypeScriptAppIsFound(t *testing.T) {
+	t.Parallel()
+	tsapp.Versions(t)
+	c, dir := testcluster.Start(t, rig.Options{}), tsapp.New(t)
+	tsapp.Write(dir, "src/index.ts", `export default { fetch() { console.log("about to fail"); throw new Error("out of stock"); } };`)
+	c.Apply("name: notes")
+	c.Run("deploy", fleet, dir, "--wait")
+	id := answered(c, post("/alice/order", "", nil)).Header.Get("Sluice-Request")
+	awaitLogs(t, c, []string{"--request", id}, `"about to fail" cell=alice request=`+id, "out of stock", "src/index.ts:1", `"a request failed"`)
 }
 
 func TestCollectorsNeedNoSecret(t *testing.T) {

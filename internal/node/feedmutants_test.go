@@ -1,6 +1,17 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"sluice.dev/sluice/internal/mutant"
+)
+
+func TestAPreviewReachesTheConsumerWithoutItsSafeguard(t *testing.T) {
+	mutant.MustFail(t, []mutant.Case{{
+		Removal: mutant.Removal{Safeguard: "a preview has no consumer", Old: `f.Parent != ""`, New: "false"},
+		Package: "../protocol/fleet", Test: "TestNoPreviewOrTestHasProductionsConsumer",
+	}})
+}
 
 func TestTheFeedGoesWrongWithoutEachSafeguard(t *testing.T) {
 	const replacements = "TestEachReplacementIsAnEntryThatBeginsAnEpoch"

@@ -122,6 +122,7 @@ func TestANewTypeScriptAppInstallsItsPackageFromAnArchive(t *testing.T) {
 	c.Must(os.Symlink(types, filepath.Join(dir, "node_modules/@types")))
 	run("node", filepath.Join(compiler, "bin/tsc"))
 	run("node", "--test")
+	run("node", writeAskingApp(dir))
 
 	c.Run("apply", "-f", filepath.Join(dir, "fleet.yaml"))
 	c.Run("deploy", fleet, dir, "--wait")

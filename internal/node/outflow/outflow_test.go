@@ -236,7 +236,9 @@ func TestEachReplacementIsAnEntryThatBeginsAnEpoch(t *testing.T) {
 		r.run("a", "INSERT INTO t VALUES (1)", "emit one")
 		file, past := r.RawFile("a"), Moment()
 		r.run("a", "INSERT INTO t VALUES (2)", "emit two")
-		r.RestoreCell("a", past)
+		if _, err := r.TryRestore("a", past); err != nil {
+			t.Fatal(err)
+		}
 		r.run("a", "emit three")
 		for _, cell := range []string{"a", "new"} {
 			Check(r.Overwrite(cell, io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), 0, overwrite.UnlessEmpty(true)))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,45 +14,45 @@ import (
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// One answer in ten is odd. A release that fails on that is told from noise only if every run gets the odd one.
-func TestEachRunOfARehearsalGetsTheSameAnswer(t *testing.T) {
-	var asked atomic.Int64
-	asking := func(failsOn string) App {
-		app := Notebook(RouteTable{"GET /notes": func(w http.ResponseWriter, r *http.Request) {
-			if answer, err := sluice.Ask(r.Context(), CellName(1), nil); err != nil || string(answer) == failsOn {
-				w.WriteHeader(http.StatusInternalServerError)
-			}
-		}})
-		app.OnAsk = func(context.Context, string, []byte) ([]byte, error) {
-			if asked.Add(1)%10 == 0 {
-				return []byte("odd"), nil
-			}
-			return []byte("usual"), nil
+// asking fails on an answer that has a word. Its cells answer "usual".
+func asking(failsOn string) App {
+	app := Notebook(RouteTable{"GET /notes": func(w http.ResponseWriter, r *http.Request) {
+		if answer, err := sluice.Ask(r.Context(), CellName(1), nil); err != nil || strings.Contains(string(answer), failsOn) {
+			w.WriteHeader(http.StatusInternalServerError)
 		}
-		return app
-	}
-	th := NewTheatre(t, asking("nothing"))
+	}})
+	app.OnAsk = func(context.Context, string, []byte) ([]byte, error) { return []byte("usual"), nil }
+	return app
+}
+
+// rehearseAsking returns a successor whose own questions all get one response.
+func rehearseAsking(t *testing.T, old, next App, response link.Response) (_ *Theatre, _ *Player, send func(int)) {
+	th := NewTheatre(t, old)
 	th.Fill(2)
-	send := func(int) { th.Must(http.MethodGet, CellName(0), "/notes", "") }
-	start := func(release int, app App, reaches bool) *Player {
-		next := th.Start(release, app)
-		next.Questions.Relay = func(ctx context.Context, r *link.Request, _ *engine.MovedError) *link.Response {
-			if response, err := th.Old.Questions.Receive(ctx, r); reaches && err == nil {
-				return response
+	to := th.Start(2, next)
+	to.Questions.Relay = func(context.Context, *link.Request, *engine.MovedError) *link.Response { return &response }
+	return th, to, func(int) { th.Must(http.MethodGet, CellName(0), "/notes", "") }
+}
+
+// The new release fails on an odd answer. The old one can excuse that only if its run gets that answer too, and does not ask again.
+func TestEachRunOfARehearsalGetsTheSameAnswer(t *testing.T) {
+	for oldFailsOn, wantFailure := range map[string]bool{"odd": false, "nothing": true} {
+		t.Run(oldFailsOn, func(t *testing.T) {
+			th, to, send := rehearseAsking(t, asking(oldFailsOn), asking("odd"), link.Response{Outcome: link.Answered, Status: http.StatusOK, Body: []byte("odd")})
+			defer th.Traffic(1, send)()
+			found := th.Await(control.RehearsalOrder{To: to.Identity, Requests: time.Hour}, func(r *control.Rehearsal) bool {
+				return len(r.Failures) > 0 || TallyOf(r, "GET /notes").Excused > 0 && !wantFailure
+			})
+			if len(found.Failures) > 0 != wantFailure {
+				t.Errorf("the rehearsal found %+v", found)
 			}
-			return &link.Response{Outcome: link.Refused, Reason: "cut off"}
-		}
-		return next
+		})
 	}
-	for release, reaches := range []bool{false, true} {
-		if found := th.Sample(start(2+release, asking("nothing"), reaches), false, 20, send); len(found.Failures) > 0 {
-			t.Errorf("a good release fails with %+v", found.Failures)
-		}
-	}
-	defer th.Traffic(1, send)()
-	bad := start(4, asking("odd"), true)
-	found := th.Await(control.RehearsalOrder{To: bad.Identity, Requests: time.Hour}, func(r *control.Rehearsal) bool { return len(r.Failures) > 0 })
-	if !strings.Contains(found.Failures[0].String(), "500") {
-		t.Errorf("the rehearsal found %+v", found.Failures)
+}
+
+func TestATrialWhoseQuestionHasNoAnswerIsVoid(t *testing.T) {
+	th, to, send := rehearseAsking(t, asking("odd"), asking("odd"), link.Response{Outcome: link.Refused, Reason: "cut off"})
+	if found := th.Sample(to, false, 5, send); len(found.Failures) > 0 || TallyOf(found, "GET /notes").Tried > 0 {
+		t.Errorf("the rehearsal found %+v", found)
 	}
 }

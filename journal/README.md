@@ -187,6 +187,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Interrupting LIKE](interrupting-patterns.md) |  |
 | [Equal schemas cost the same](equal-schemas.md) |  |
 | [Reads run side by side](reads-on-snapshots.md) |  |
+| [Questions between cells](questions.md) |  |
+| [The feed](the-feed.md) |  |
 | [Values in memory](memos.md) |  |
 | [Migrations that can be trusted](migrations.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |

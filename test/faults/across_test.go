@@ -56,6 +56,10 @@ func (r acrossRun) writeEveryCell(load *across.Load) {
 func (r acrossRun) verify() map[int]int {
 	r.converge()
 	r.stop()
+	// Stale answers may keep the last writes from ever succeeding, so they are named first.
+	if broken := slices.DeleteFunc(r.load.Record().Check(), across.MayYetBeMended); len(broken) > 0 {
+		r.t.Fatalf("%d promises are broken, such as %q", len(broken), broken[:min(len(broken), 10)])
+	}
 	r.writeEveryCell(r.load)
 	// A cell's next holder may not know yet that entries wait, so only the record can tell when all have come.
 	broken, _ := rig.Poll(r.Context(), func() ([]string, error) { return r.load.Record().Check(), nil }, func(broken []string) bool {

@@ -30,7 +30,7 @@ On real processes, 8 hosts with 24 nodes came back 0.4 s apart, under traffic an
 begins again. By then its replacements are older than that. A recent replacement now never counts as a survivor. The simulation's hosts only pause, and so did not show this.
 
 In the second build's other two runs, one and two hosts got no node. We guessed that the leader had noticed them too late. Its log showed the second return again: to begin a host's watch anew
-cancelled the starts that were under way there, and their nodes went elsewhere. A new record at the same address no longer ends the watch of a host that answers.
+cancelled the starts that were under way there, and their nodes went elsewhere. A new record at the same address no longer ends the watch of a host that answers. On a quiet machine, each host then got its nodes in three runs of three.
 
 ## J20 stays open
 

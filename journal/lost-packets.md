@@ -22,3 +22,15 @@ acknowledgements by less than that, so nothing is resent without need. Connectio
 No option shortens the second before a connection's first packet is resent. So a dial that has no answer makes two more attempts beside the first, after 50 and 150 ms.
 
 A lossy host is still to be named, because its calls to the store stay slow. So the connection for pulses keeps the kernel's own waits, at both ends.
+
+## Result
+
+The same script, three times on a quiet machine, on 14 cores. The build had [the roll call](roll-call.md) too, which was not timed alone with lost packets. Nor were the two changes here timed apart.
+
+| | sound hosts, s | one begins to lose packets, s | longest wait then, s |
+| --- | --- | --- | --- |
+| before | 4.3, 4.1, 3.9 | 16.1, 14.3, 17.0 | |
+| now | 4.1, 4.1, 4.2 | 4.9, 5.3, 5.5 | 0.17, 0.36, 2.5 |
+
+Two earlier runs on all 32 cores took 4.9 against 3.1, and 5.3 against 3.5. That is half as much again, where the target is a third. The last exit takes up to a second, against a quarter on sound hosts, probably for calls to the store.
+The wait of 2.5 s was not traced. What the earlier acknowledgements cost in processor time was not measured.

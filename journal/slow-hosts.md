@@ -95,6 +95,9 @@ A hog that runs for 2 s in 5 fills about nine whole seconds of thirty, where ten
 That caution is for lateness, which may be chance. Here both the cause and the harm are measured. So three seconds of thirty now name a host, if in each other work took its cores, far more than its peers', and its users waited.
 Two would empty a host for one burst of a neighbour's.
 
+The script's host was then named after 3.3 to 3.4 s, and 23 to 47 requests failed, in three runs. A fourth, alone on the machine, took 4.2 s and failed none. The hog that comes and goes was tried only in the judge's tests.
+With the notes app, whose waits there stay under half a second, naming took 6 to 12 s. Its writes take 28 ms everywhere, so we guess that the harm stands out only in some seconds.
+
 ## A slow gateway
 
 Gateways time the nodes, and nothing timed the gateways. They now answer pulses too, and the same judge compares them with each other and with the hosts, since a cluster may have only one.

@@ -41,7 +41,9 @@ var safeguards = []safeguard{
 		{Safeguard: "a change from outside drops a memo", Old: "c.Foreign,", New: ""},
 	}},
 	{"a fresh snapshot for each question", "TestQuestionsAndTheFeedNoticeNoRollout", "(a removed member wrote|a stale answer): ", []mutant.Removal{
-		{Safeguard: "a real question is put each time", Old: "n.Questions.Put", New: "question.NewTranscript(nil, n.Questions.Put).Put"},
+		// The preview is spared. It would keep its first answer, that there is no such cell, and the scenario would get no further.
+		{Safeguard: "a real question is put each time", Old: "n.Questions.Put",
+			New: "map[bool]question.Source{true: n.Questions.Put, false: question.NewTranscript(nil, n.Questions.Put).Put}[config.Confined]"},
 	}},
 	{"the consumer's word", "TestQuestionsAndTheFeedThroughFaults", "a gap: ", []mutant.Removal{
 		{Safeguard: "only a 2xx takes entries", Old: "answer.StatusCode/100 != 2", New: "false"},

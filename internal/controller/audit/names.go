@@ -16,6 +16,11 @@ import (
 // namesPrefix, followed by the hash of a cell's name, holds that name, or nothing once the cell has been purged.
 func namesPrefix(fleetID string) string { return "audit/cells/" + fleetID + "/" }
 
+// named is such a record. Its field is the one in which an event names a command's cell.
+type named struct {
+	Cell string `json:"cell"`
+}
+
 func hashOf(cell string) string {
 	sum := sha256.Sum256([]byte(cell))
 	return hex.EncodeToString(sum[:16])
@@ -28,14 +33,14 @@ func (t Trail) saveNames(ctx context.Context, entries []Entry) error {
 			cells = append(cells, e.Cell)
 		}
 	}
-	return eachName(entries[0].FleetID, cells, func(key, cell string) error { return t.setName(ctx, key, record.Record[string]{}, cell) })
+	return eachName(entries[0].FleetID, cells, func(key, cell string) error { return t.setName(ctx, key, record.Record[named]{}, cell) })
 }
 
 // ForgetCells takes the names of purged cells out of the store. Their entries stay.
 // Each record is emptied, since a deleted one could be made again by a repeat of its first write that lands late.
 func (t Trail) ForgetCells(ctx context.Context, fleetID string, cells []string) error {
 	return eachName(fleetID, cells, func(key, _ string) error {
-		switch current, err := record.Read[string](ctx, t.Store, key); {
+		switch current, err := record.Read[named](ctx, t.Store, key); {
 		case errors.Is(err, bucket.ErrNotFound):
 			return nil
 		case err == nil:
@@ -60,9 +65,9 @@ func eachName(fleetID string, cells []string, do func(key, cell string) error) e
 	return group.Wait()
 }
 
-func (t Trail) setName(ctx context.Context, key string, current record.Record[string], name string) (err error) {
-	for current.Value != name {
-		if current, err = record.Swap(ctx, t.Store, key, current, name); !errors.Is(err, record.ErrConflict) {
+func (t Trail) setName(ctx context.Context, key string, current record.Record[named], name string) (err error) {
+	for current.Value.Cell != name {
+		if current, err = record.Swap(ctx, t.Store, key, current, named{name}); !errors.Is(err, record.ErrConflict) {
 			return t.unlessDamaged(ctx, key, err)
 		}
 	}
@@ -86,9 +91,9 @@ func (t Trail) addNames(ctx context.Context, entries []Entry) error {
 		}
 	}
 	slices.Sort(keys)
-	names, _, err := readAll[string](ctx, t.Store, slices.Compact(keys))
+	names, _, err := readAll[named](ctx, t.Store, slices.Compact(keys))
 	for i, e := range entries {
-		entries[i].Cell = names[namesPrefix(e.FleetID)+e.CellHash]
+		entries[i].Cell = names[namesPrefix(e.FleetID)+e.CellHash].Cell
 	}
 	return err
 }

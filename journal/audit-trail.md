@@ -16,6 +16,9 @@ them, inherits that, and shares one object among calls that come together. The p
 **Cells' names.** A purge promises that the name leaves the store. Rewriting 400 days of objects for each purge is too dear, and would make the trail something that Sluice edits. Hashes alone cannot say whose cell
 was exported. So an entry has the hash, and the name is one small object that a purge empties. It is emptied and not deleted, since a late repeat of its first write would make a deleted one again. That costs each purge one read.
 
+The independent check of the promises then found the name of a cell that had never been made. An operator's `cell exec` had named it. That is meant: the attempt belongs in the trail.
+The check already lets events name a command's cell, which it knows by the field `cell`. The name's record was a bare string, and now has that field too, so the check passes over it as well.
+
 **Floods.** Anybody who reaches the port can be refused. One limit for all would let a stranger's flood hide the refusal that matters, so each token has its own 16 lines in a batch. In a simulated hour of
 36,000 refusals that all differ, the test allows 81 objects of 4 KiB. Every refusal is counted, and one by a named token in the middle is listed.
 

@@ -39,6 +39,7 @@ from a copy would not open. Whoever had the old file could read those secrets al
 - The first run of the whole thing lost the store at step 3, in every process. The AWS SDK's signer caches its signing key by the access key and the date, and only the secret key had changed. So everybody reported
   step 2 and went on signing with the old key. Each secret key now has its own signer.
 - The test with crashes passed in that same run, because it restarts every role at each step. Only the test in which nothing restarts found the fault.
+- A supervisor derived a secret for any key that was spelled like a limited one, and so overwrote a session that the tests' STS had issued. An existing test of previews showed that. Sessions are now left alone.
 - After step 3 the file looks as it does between rotations. A command that died before spreading it would, run again, have waited for ever. An empty file beside it now says that the step is unfinished.
   A field in the file itself would have been copied to the machines, and a command that was run there would have reported a rotation without making one.
 

@@ -28,7 +28,7 @@ func (c Config) With(k Keys) Config {
 	if len(k.Store.Pins) > 0 {
 		c.Store.Pin = k.Store.Pins[0] // A program of protocol 4 reads only this.
 	}
-	if k.Store.AccessKey != "" {
+	if k.Store.AccessKey != "" && c.Store.SessionToken == "" { // A session's token works only with the key that came with it.
 		c.Store.AccessKey, c.Store.SecretKey = k.Store.AccessKey, k.Store.SecretKey
 	}
 	return c

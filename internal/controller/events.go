@@ -123,7 +123,6 @@ func (j *journal) redacted(f fleet.Fleet) fleet.Fleet {
 
 // record is add for an event that must not be lost. It returns once this leader has saved it within its lease.
 func (j *journal) record(ctx context.Context, e fleet.Event) error {
-	var seq uint64
 	if e.Time.IsZero() {
 		e.Time = j.term.config.Calendar.Now()
 	}
@@ -131,11 +130,7 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 	if stored == nil { // An earlier leader may have recorded this very call.
 		return errEventsUnread
 	}
-	if i := slices.IndexFunc(events, func(other fleet.Event) bool { return e.Repeats(other) || e.Call != "" && e.SameOrder(other) }); i >= 0 {
-		seq = events[i].Seq
-	} else {
-		seq = j.add(e)
-	}
+	seq := j.addOnce(e, events)
 	for {
 		j.mu.Lock()
 		saved, saves := j.saved, j.saves
@@ -149,6 +144,21 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 			return err
 		}
 	}
+}
+
+// addOnce is add, unless the event's call is among the earlier events or has been added since. One command may make many attempts at once.
+func (j *journal) addOnce(e fleet.Event, earlier []fleet.Event) (seq uint64) {
+	isSame := func(other fleet.Event) bool { return e.Repeats(other) || e.Call != "" && e.SameOrder(other) }
+	if i := slices.IndexFunc(earlier, isSame); i >= 0 {
+		return earlier[i].Seq
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if i := slices.IndexFunc(j.own, isSame); i >= 0 {
+		return j.own[i].Seq
+	}
+	e.Time = j.term.config.Calendar.Now()
+	return j.append(e)
 }
 
 // keep is the only writer of the stored events. A damaged record is replaced, which costs only the events of earlier leaders.

@@ -65,6 +65,12 @@ An import uses the same marks. "The cell is not empty" cannot tell a finished fi
 The import meets its 15 s, and the longest write took 209 ms. It is not unnoticed, though: it has the pace of a backup's restore, which does not watch the store. Mail has that of
 `fleet migrate`, which nobody notices, but which begins at a sixteenth of its budget and so is slow in a small fleet.
 
+## What the tests found
+
+An import was once in the events twice. Its first calls leave together, and the leader looked for an earlier event and added its own under separate holds of a lock. It now does both under one.
+
+`TestCommandsForAllCellsNameThoseThatTheyLeaveOut` also failed once by its own fault. Its app had gained an `OnRestore` that adds a row a moment after the import, and its queries counted that. They now ask only for the file's row.
+
 ## Left open
 
 - Nothing was run at three million cells. The pace of `fleet migrate` is unchanged.

@@ -236,7 +236,7 @@ func TestCommandsForAllCellsNameThoseThatTheyLeaveOut(t *testing.T) {
 	startBulk(t, l, "query", `DELETE FROM log`).end(t, 2)
 	startBulk(t, l, "mail", "hello", "--prefix", "").end(t, 2)
 
-	failsInOne := `SELECT json(iif(text = '` + tenant(7) + `', '{', '1')) FROM log`
+	failsInOne := `SELECT json(iif(text = '` + tenant(7) + `', '{', '1')) FROM log WHERE kind = 'file'`
 	if got := startBulk(t, l, "query", failsInOne).end(t, 1); len(got.Rows) != 19 || len(got.Failures) != 1 || got.Failures[0].Cell != tenant(7) {
 		t.Errorf("the query came to %+v", got)
 	}
@@ -245,7 +245,7 @@ func TestCommandsForAllCellsNameThoseThatTheyLeaveOut(t *testing.T) {
 		t.Errorf("an answer that is not whole left %v", left)
 	}
 
-	const types = `SELECT text AS cell, -9007199254740993 AS a, 1.0 AS b, x'' AS c, NULL AS d, '' AS "e""" FROM log`
+	const types = `SELECT text AS cell, -9007199254740993 AS a, 1.0 AS b, x'' AS c, NULL AS d, '' AS "e""" FROM log WHERE kind = 'file'`
 	startBulk(t, l, "query", types, "--into", into).end(t, 0)
 	startBulk(t, l, "query", types, "--into", into).end(t, 2)
 	db := testkit.Must(sqlite3.OpenFlags(into, sqlite3.OPEN_READONLY))

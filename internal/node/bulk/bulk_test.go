@@ -155,6 +155,8 @@ func parcels(files map[string][]byte) io.Reader {
 }
 
 func TestARepeatedImportKeepsWhatWasWrittenSince(t *testing.T) {
+	// The process's encoder and decoder make their channels at first use, which must not be in a bubble of synctest.
+	Must(cellops.Chunk{Sum: sha256.Sum256([]byte("x")), Packed: cellops.Pack([]byte("x"))}.Unpack())
 	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
 		w.Expect(w.Request("taken", "/"), "200 n=1.")
 		raw, spool := w.RawFile("taken"), celldb.NewSpool(nil)

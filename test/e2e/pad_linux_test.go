@@ -99,6 +99,8 @@ func TestThePadInABrowser(t *testing.T) {
 	ada.Click(".cm-content")
 	ada.Press("Enter")
 	ada.Press("Enter")
+	ada.Await(`view.state.doc.lines === 3`)
+	ada.Evaluate(`view.contentDOM.blur()`) // From here on, only the script moves her cursor.
 	open(bob, "bob")
 	ada.AwaitText("#people", "bob")
 	bob.AwaitText("#people", "ada")

@@ -44,6 +44,7 @@ func startGuests(config launch.Config) (*guest.Runtime, error) {
 	supervisor := broker.NewDialer(os.NewFile(launch.GuestsFD, "guests"))
 	guests := guest.Config{
 		Output: os.Stderr, Limits: config.Limits, Cores: threads.Cores(), Spares: !config.Confined && !launch.Sealed(),
+		Expected: config.Guests - 1, // One of those may be for tasks.
 		Start: func(ctx context.Context) (launch.Guest, error) {
 			files, err := supervisor.Ask(ctx, "guest")
 			if err != nil {

@@ -82,6 +82,8 @@ type node struct {
 	handle *proc.Handle // nil if the process never needed watching
 	exited chan struct{}
 	roll   rollcall.Line
+	// guestCount has the running guests that this supervisor has started for the node.
+	guestCount atomic.Int64
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 }
@@ -169,7 +171,7 @@ func (s *Supervisor) supervise(n *node) {
 		s.guard(ctx, n)
 	}
 	if n.Guests != nil {
-		server := &guests.Server{Program: n.Guests, Node: n.Node.Name}
+		server := &guests.Server{Program: n.Guests, Node: n.Node.Name, Count: &n.guestCount}
 		if n.Confine != nil {
 			server.Allowance = &n.Confine.Allowance
 		}

@@ -93,6 +93,11 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	n := &node{home: s.home(o.Config.Node.Name), exited: make(chan struct{})}
 	o.Config.Node.Addr = net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(int(listener.Addr().(*net.TCPAddr).AddrPort().Port())))
 	o.Config.Dir, o.Config.Confined, o.Config.Traced = n.home.data(), o.Confined, s.config.Traced
+	for _, other := range trusted {
+		if other.FleetID == o.Config.FleetID {
+			o.Config.Guests = max(o.Config.Guests, int(other.guestCount.Load()))
+		}
+	}
 	n.saved = saved{
 		Format: savedFormat, Host: s.config.Name, Store: s.config.Store, Digest: o.Digest, Grant: rekey.GrantIn(o.Config.Store.AccessKey),
 		Process: host.Process{Node: o.Config.Node, FleetID: o.Config.FleetID, Fleet: o.Config.Fleet, Dir: o.Config.Dir},

@@ -28,6 +28,8 @@ type Outside interface {
 	Runtime
 	// Usage says what those processes use, which counts as the node's.
 	Usage() Usage
+	// Crowded reports whether enough events wait for those processes to keep them busy. It takes no lock.
+	Crowded() bool
 	// OnFault has tell called for each failure of the app's that no event has failed by. The cell may be empty. The line has no users' data.
 	OnFault(tell func(cell, line string))
 }

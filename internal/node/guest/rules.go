@@ -24,6 +24,11 @@ const (
 	// An event is no longer broken off for these causes once it has run again so often. So it ends, however often they come.
 	mostMoves, mostEjections = 3, 8
 
+	// The handlers' lane is crowded once so many events wait in it.
+	crowdedAt = 16
+	// companyPatience is how long a new node waits for its other guests, once the first has loaded.
+	companyPatience = time.Second
+
 	// A lane has at most spareGuests more than the node has cores, and at most one for each guestBytes of its memory.
 	spareGuests, guestBytes = 4, 64 << 20
 )

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -31,6 +32,8 @@ type Config struct {
 	Cores  int
 	// Spares keeps guests ready before they are needed. Without it, an event may have to wait for one to start.
 	Spares bool
+	// Expected is how many guests the handlers are likely to need as soon as the node has cells.
+	Expected int
 }
 
 // Runtime is an app.Outside.
@@ -48,6 +51,7 @@ type Runtime struct {
 	// stirred wakes a watchdog that has found nothing to watch.
 	stirred clock.Bell
 	host    hostcpu.Meter
+	crowded atomic.Bool
 	*metrics
 
 	mu              sync.Mutex
@@ -73,10 +77,25 @@ func Start(ctx context.Context, config Config) (*Runtime, error) {
 	r.work.Go(r.watch)
 	select {
 	case <-r.loaded:
+		r.startExpected()
 		return r, nil
 	case <-r.ctx.Done():
 		r.work.Wait()
 		return nil, context.Cause(r.ctx)
+	}
+}
+
+// startExpected starts further guests, and waits a while for them to load. Those that go unused are ended later, as any others are.
+func (r *Runtime) startExpected() {
+	expected, usual := min(r.config.Expected, r.config.Cores), 0
+	r.change(func() { usual, r.handlers.least = r.handlers.least, max(r.handlers.least, expected) })
+	defer r.change(func() { r.handlers.least = usual })
+	ctx, cancel := context.WithTimeout(r.ctx, companyPatience)
+	defer cancel()
+	for lacks := expected > usual; lacks && clock.Sleep(ctx, clock.System(), busyTick) == nil; {
+		r.change(func() {
+			lacks = len(r.handlers.guests) < expected || slices.ContainsFunc(r.handlers.guests, func(g *guest) bool { return !g.ready })
+		})
 	}
 }
 
@@ -131,11 +150,18 @@ func (r *Runtime) change(f func()) {
 	f()
 	r.handlers.dispatch()
 	r.tasks.dispatch()
+	r.noteCrowding()
 	if r.dozing {
 		r.dozing = false
 		r.stirred.Ring()
 	}
 }
+
+// noteCrowding needs mu.
+func (r *Runtime) noteCrowding() { r.crowded.Store(len(r.handlers.waiting) >= crowdedAt) }
+
+// Crowded implements app.Outside.
+func (r *Runtime) Crowded() bool { return r.crowded.Load() }
 
 // guests lists those of both lanes. It needs mu.
 func (r *Runtime) guests() []*guest {

@@ -43,6 +43,7 @@ func (r *Runtime) watch() {
 			r.weigh()
 		}
 		handlersBusy, tasksBusy := r.look(&r.handlers), r.look(&r.tasks)
+		r.noteCrowding()
 		if r.dozing = !handlersBusy && !tasksBusy; r.dozing {
 			timer.Reset(memoryTick)
 		} else {

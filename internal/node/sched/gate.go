@@ -43,6 +43,8 @@ type Gate struct {
 	watching     bool
 	lastAdmitted time.Time
 	runnable     [1]metrics.Sample
+	// crowded, if set, is as in app.Outside.
+	crowded func() bool
 	// simulated says that computing takes no time on the gate's clock.
 	simulated bool
 }
@@ -50,6 +52,23 @@ type Gate struct {
 // NewGate returns a gate that never has more than so many jobs inside.
 func NewGate(most int) *Gate {
 	return &Gate{few: min(2*threads.Cores(), most), most: most, called: make(chan struct{}, math.MaxInt32)}
+}
+
+// Heed has the gate admit nobody while an app in other processes is crowded. This process's cores are idle then, so all of a backlog
+// would come inside, where each job has a connection of SQLite's. Opening one takes several times as long as a request.
+func (g *Gate) Heed(crowded func() bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.crowded = crowded
+}
+
+// batch is how many jobs are admitted in a tick while there is room. An app in other processes looks crowded only once they have reached it.
+func (g *Gate) batch() int {
+	const cautious = 8
+	if g.crowded != nil {
+		return cautious
+	}
+	return g.front()
 }
 
 // Most is how many jobs may be inside at once.
@@ -171,6 +190,9 @@ func (g *Gate) Leave() {
 
 // hasRoom reports whether few jobs are inside, or some core has no goroutine waiting for it.
 func (g *Gate) hasRoom() bool {
+	if g.crowded != nil && g.crowded() {
+		return false
+	}
 	if g.inside < g.few {
 		return true
 	}
@@ -224,7 +246,7 @@ func (g *Gate) watch() {
 		time.Sleep(gateTick)
 		g.mu.Lock()
 		if g.hasRoom() {
-			g.admit(g.front())
+			g.admit(g.batch())
 		} else if time.Since(g.lastAdmitted) > gateStall {
 			g.admit(1)
 		}

@@ -56,6 +56,8 @@ type Config struct {
 	Confined bool `json:"confined,omitempty"`
 	// Traced says that the node's supervisor exports spans.
 	Traced bool `json:"traced,omitempty"`
+	// Guests is the most that a node of the fleet has on this host. The supervisor fills it in.
+	Guests int `json:"guests,omitempty"`
 
 	// held is set by Following.
 	held *atomic.Pointer[keyed]

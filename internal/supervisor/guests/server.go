@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"sluice.dev/sluice/internal/base/proc"
@@ -44,6 +45,8 @@ type Server struct {
 	Allowance *sandbox.Allowance
 	// Watcher, if set too, has guests sealed together with their node.
 	Watcher *sandbox.Watcher
+	// Count, if set, is kept at the number of running guests that are not confined.
+	Count *atomic.Int64
 
 	confined sync.WaitGroup
 }
@@ -83,7 +86,12 @@ func (s *Server) Start(ctx context.Context, nodeEnv []string) (launch.Guest, err
 	if s.Allowance == nil {
 		guest, err := pipes.start(cmd)
 		if err == nil {
-			go func() { _ = cmd.Wait() }() // Its node learns that it has ended.
+			count := cmp.Or(s.Count, new(atomic.Int64))
+			count.Add(1)
+			go func() {
+				defer count.Add(-1)
+				_ = cmd.Wait() // Its node learns that it has ended.
+			}()
 		}
 		return guest, err
 	}

@@ -18,7 +18,7 @@ import (
 
 var (
 	addr  = flag.String("addr", "", "the server's `address`")
-	dir   = flag.String("dir", "", "the `folder` in which all of the server's processes work")
+	dir   = flag.String("dir", "", "the `folder` below which all of the server's processes work")
 	cells = flag.Int("cells", 500, "how many cells there are")
 	rate  = flag.Float64("rate", 1000, "requests a second")
 	hold  = flag.Duration("hold", 8*time.Second, "how long to measure, after warming up for as long")

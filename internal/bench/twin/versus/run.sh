@@ -32,4 +32,4 @@ else
 	[[ $kind == go ]] && app=$dir/notes || app=$dir/app
 	"$dir/sluice" deploy notes "$app" --wait &>/dev/null
 fi
-echo "$kind cores=$cores rate=$rate $("$dir/versus" -addr "$addr" -dir "$dir/app" -rate "$rate")"
+echo "$kind cores=$cores rate=$rate $("$dir/versus" -addr "$addr" -dir "$dir" -rate "$rate")"

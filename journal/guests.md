@@ -75,9 +75,9 @@ The mixed app and the audit's ledger have twins too, and `-typescript` runs the 
 | on the twin | result |
 | --- | --- |
 | random faults on mixed work | passed 6 times of 6 |
-| mixed work through rollouts, restores and purges, and each fault of the catalogue | passed |
-| reads on snapshots through faults | Failed: an import was the leader's first call to a node, and the node's demand for proof of the store reached the operator as a final error. That has nothing to do with TypeScript. The command now tries again, and the test then passed. |
-| the audit's `TestReleases` | passed |
+| mixed work through rollouts and restores | passed |
+| reads on snapshots through faults, purges, and each fault of the catalogue | All three failed alike: a node's demand that the leader prove its store reached the operator of an import as a final error. That has nothing to do with TypeScript. The command now tries again, and what had failed then passed. |
+| the audit's `TestReleases` and `TestLargeWrites` | passed. `TestWarmCopies` was not run to its end |
 | its `TestPromises` and `TestCutsAndOldDisks` | Both failed at first, since the twin left the blobs out of a scan that fails on purpose. With the twin mended, they passed once and six times. |
 
 The audit's second app, for restores, has no twin. The bank's twin covers restores.

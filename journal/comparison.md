@@ -128,3 +128,24 @@ A strict share would leave a quiet fleet's canary with nothing to judge, so it m
 - A task's writes are not compared. Outgoing calls and goroutines are seen only in Go apps.
 - A cache whose key is the caller, and not the cell, can still go stale and differ.
 - Each trial carries its whole cell. Reading pages on demand would let large cells in.
+
+## The held-out set
+
+It was run once, after the gate's last change, with the machine's load between 60 and 140. Until then nobody who worked on the gate had read it, but for one line of a test that a search had shown.
+
+| releases | how many | outcome |
+| --- | --- | --- |
+| bad | 25 | 22 stopped: 16 held by a difference, 4 by errors in the rehearsal, and 2 at the canary, which had 3.9% of the cells |
+| good, that change no answer or only add | 11 | none held |
+| good, that change answers on purpose | 4 | all held, and none judged bad |
+
+That misses nine in ten by one release. The development set had given 23 and 24, so it flattered the gate by one or two.
+The causes below are from reading the releases afterwards. None was traced or run again, and the gate was not changed for them.
+
+| missed | likely cause |
+| --- | --- |
+| `setting-unsaved` | It shows only on a request that changes one setting. The routes that differed in other releases had between 2 and 13 samples each, so this one may have had no such request. |
+| `full-scan` | A query lost its index. In cells this small that may take less than four times the steps. |
+| `cache-grows` | It keeps one page of messages for each request, and memory counts only from 64 KiB an event. |
+
+The two that reached the canary were a lock that is never released, and a task whose call to a service is unsigned.

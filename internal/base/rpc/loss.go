@@ -22,5 +22,6 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
+	resend.After(resend.Soon, conn) // A setting of the listener would miss the connections that came before the server began.
 	return context.WithValue(ctx, connKey{}, conn)
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/direct"
-	"sluice.dev/sluice/internal/base/resend"
 )
 
 const protocolHeader = "Sluice-Protocol"
@@ -62,7 +61,6 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 	if err != nil {
 		return err
 	}
-	resend.After(resend.Soon, listener)
 	listener = direct.Listener(listener)
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)

@@ -76,6 +76,7 @@ func TestAGatewayIsUnreadyOnlyByTheAnswerToItsPresentTrouble(t *testing.T) {
 			var notes []Note
 			for range 4 {
 				time.Sleep(Pace)
+				synctest.Wait() // The gateway wakes at the same instant, and takes its turn first.
 				var err error
 				if notes, err = leader.Notes(t.Context()); answer {
 					err = leader.Answer(t.Context(), notes)

@@ -64,6 +64,9 @@ The last host, and not the giver's or the heir's report, ended the wait in nine 
 A rollout of 60 nodes had seemed half a second slower than in 0.3.0. In turn with it, at 4,000 requests a second, the roll call took 3.5, 4.5 and 3.8 s against 3.8, 5.2 and 3.6. So that is gone, though its cause was never found.
 With no watch a canary stands until it has had 20 requests. At low rates that takes from 0.2 to 3 s by chance, which hides differences of this size. Compare the phase `steps`.
 
+At default settings, 180 nodes took 24.9, 24.4 and 23.7 s, against 26.1, 24.3 and 23.5 for 0.3.0. In the quietest pair the steps gained 0.3 s, and the rehearsal, which now has the comparison, lost 0.7.
+The leader used 14.6 s there against 16.0, so it spends more during the rehearsal and the canary than on all the steps. That was not profiled.
+
 ## What went wrong
 
 The first version called the roll after every handoff and split. We took it that the gate reads only a node's storage and its faults. But a canary with too few requests is let through

@@ -64,8 +64,7 @@ The same gigabyte, with no traffic, after its merges had ended. These are counts
 
 The old figures come from the test with the shorter wait, so they may include some merging.
 
-Under the traffic of `agents`, with 1.3 GB on 130 MB of disks, a rollout read 1.9% of the disks and a rollback 3.7%, so the target of 1% is missed there. I have not traced those 2.5 and 4.8 MB. Warm copies
-fetch the pack that each handoff adds, and are counted too.
+Under the traffic of `agents`, with 1.3 GB on 130 MB of disks, a rollout read 1.9% of the disks and a rollback 3.7%, so the target of 1% is missed there. [They were traced later](#what-agents-reads).
 
 A fleet that fits is as it was. With 100,000 small cells, timed in turn with 7275b43 on a quiet machine, the longest wait after a node was killed was 0.64, 0.60 and 0.56 s against 0.58, 0.62 and 0.56. After the loss
 of a host it was 2.18, 2.25 and 2.18 s against 2.26, 2.33 and 2.18. That build had the rest of the day's changes too.
@@ -81,6 +80,24 @@ The fingerprint in a cell's header could not serve: it is random in a cell with 
 
 One node that restores no longer holds a step that adds a node, outside a rollout. Two still do, since that may be a storm. The simulation's audit of the gate allows exactly that.
 The nodes of one host now share 1 GB/s, whatever the store's budget. A lone copier used to be allowed that times the number of hosts.
+
+## What agents reads
+
+A build logged each read of a pack with its callers. These are MB, from one run of each row on a busy machine.
+
+| cells | rollout: nodes; warm copies | migration | rollback |
+| --- | --- | --- | --- |
+| 20,000, at first | 0.6; 5.1 | 0.5; 0.7 | **20.6**; 2.0 |
+| 20,000 | 0.4; 4.6 | 0.5; 1.4 | 1.7; 2.6 |
+| 60,000 | 0.03; 8.4 | 1.0; 4.0 | **15.7**; 3.1 |
+
+**Warm copies** fetch the packs that handoffs make of the tails. Those are new bytes, which they would have fetched later anyway. They are bounded by a node's tails of 16 MiB and not by its disk, so they miss the target only on small disks.
+Putting them off would improve the figure, and leave copies colder. It was not done.
+
+**A rollback's trial** runs real requests on a node that lacks the holder's files. At first it fetched one megabyte of a busy cell fifteen times. Trials now share up to 16 MiB of what they have fetched.
+That was not enough at 60,000 cells, where they needed 8 MB of large cells, and fetched that about twice. The cure would be to read from the holder's disk, in narrow slices. It was not built.
+
+At 60,000 cells the merges that follow the seeding read 19 GB in 12 minutes, for 4.7 GB of cells, and had not ended when the benchmark took them to have. Their 10 MB/s made `disks_read_percent` negative, so it says nothing at that size.
 
 ## What is left
 

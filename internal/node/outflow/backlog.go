@@ -65,6 +65,12 @@ func (b *backlog) next(l *line) *waiting {
 	return w
 }
 
+func (b *backlog) length(l *line) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(l.cells)
+}
+
 func (b *backlog) date(w *waiting, since time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -207,6 +207,23 @@ func TestAnEntryThatIsRefusedHoldsUpOnlyItsCell(t *testing.T) {
 	})
 }
 
+func TestARepeatDoesNotWaitOutTheRestOfEachRefusedCell(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.answer(http.StatusServiceUnavailable, "")
+		for i := range 15 {
+			r.run(CellName(i), "emit poison")
+		}
+		time.Sleep(time.Minute)
+		if posts, _ := r.counts(); posts > 620 {
+			t.Errorf("a consumer that is away has had %d POSTs in a minute", posts)
+		}
+		r.run("a", "emit sound")
+		time.Sleep(time.Second)
+		r.answer(http.StatusBadRequest, "poison")
+		r.expect(3*time.Second, "a", "A1:sound")
+	})
+}
+
 func TestAFullOutboxRefusesEntriesAndTellsOfAnyGap(t *testing.T) {
 	inRig(t, func(t *testing.T, r *rig) {
 		r.answer(http.StatusServiceUnavailable, "")

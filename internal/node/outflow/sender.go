@@ -94,7 +94,8 @@ func (s *Sender) sendFailed() {
 				continue
 			}
 			room, failures = max(weightOf(batch)/4, feeddb.Weight(0)), min(failures+1, 64)
-			if !s.rest(afterFailure.After(failures)) {
+			// The line's cells share the rest, or each would wait that long for every cell ahead of it.
+			if !s.rest(max(afterFailure.After(failures)/time.Duration(s.backlog.length(failed)), afterFailure.First)) {
 				return
 			}
 		}

@@ -308,6 +308,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A check of 0.4.0's upgrade, clock and verdicts](check-of-0.4.0.md) |  |
 | [A check of questions, the feed and the commands for all cells](check-across-cells.md) |  |
 | [A check of sick and heavy fleets](check-of-sick-and-heavy-fleets.md) |  |
+| [A check of operating a cluster](check-of-operating.md) |  |
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |
 | [The fault tests that changed since 0.3.0](changed-fault-tests.md) |  |

@@ -109,7 +109,7 @@ func serve(t *testing.T, flaw string) Target {
 }
 
 func TestFlawsOfAServerReachTheVerdict(t *testing.T) {
-	for flaw, want := range map[string]check.Rule{
+	flaws := map[string]check.Rule{
 		"none":             "",
 		"drops answers":    "",
 		"loses writes":     check.Lost,
@@ -119,7 +119,12 @@ func TestFlawsOfAServerReachTheVerdict(t *testing.T) {
 		"answers 502":      check.BadAnswer,
 		"closes sockets":   check.SocketClosed,
 		"repeats messages": check.SocketRepeated,
-	} {
+	}
+	// This process has both ends of each connection, and each client keeps all that it has once needed.
+	usual := inFlight
+	inFlight = make(chan struct{}, cap(usual)/2/len(flaws))
+	t.Cleanup(func() { inFlight = usual })
+	for flaw, want := range flaws {
 		t.Run(flaw, func(t *testing.T) {
 			t.Parallel()
 			c, sizes := NewClient(serve(t, flaw)), Sizes{{Every: 10, Bytes: 2 * bigNote}, {Every: 1, Bytes: 300}}

@@ -131,7 +131,7 @@ A strict share would leave a quiet fleet's canary with nothing to judge, so it m
 
 ## The held-out set
 
-It was run once, after the gate's last change, with the machine's load between 60 and 140. Until then nobody who worked on the gate had read it, but for one line of a test that a search had shown.
+It was run once, after the gate's last change, with the machine's load between 60 and 140. Until then nobody who worked on the gate had read it, but for a line or two that searches had shown.
 
 | releases | how many | outcome |
 | --- | --- | --- |

@@ -92,7 +92,17 @@ The traffic was 1,000 requests a second over 500 cells, a quarter of them writes
 | Sluice, TypeScript | 1.53, 1.46, 1.51 | 5.2, 5.0, 5.4 | 938, 883, 930 | 431, 435, 432 |
 | workerd | 1.05, 1.36, 1.13 | 16.4, 19.1, 13.7 | not measured | not measured |
 
-A fault in the script left out workerd's process, and Sluice's gateway and store. It has been mended since. The memory counts Node.js's shared pages once for each guest.
+A fault in the script left out workerd's process, and Sluice's gateway and store. With that mended, six more runs counted every process:
+
+| | median wait, ms | p99, ms | µs for a request | memory, MB |
+| --- | --- | --- | --- | --- |
+| Sluice, Go | 1.0 to 1.2 | 4.0 to 5.2 | 906 to 1,069 | 704 to 711 |
+| Sluice, TypeScript | 1.6 to 2.0 | 5.3 to 7.3 | 1,420 to 1,728 | 919 to 924 |
+| workerd | 1.3 to 2.4 | 21 to 59 | 484 to 626 | 298 to 300 |
+
+So a whole cluster with TypeScript takes about three times workerd's processor time and memory. The medians are alike, and its p99 is three to ten times shorter.
+
+The memory counts Node.js's shared pages once for each guest.
 The two do different work: workerd is one process with a local file, and Sluice has a gateway and saves each write to an object store, here its own with no added latency.
 
 ## `sluice dev`

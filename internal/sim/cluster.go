@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -62,6 +63,8 @@ func (c *controlled) record() fleet.Fleet {
 	return found.Value
 }
 
+var errNoStatus = errors.New("gives no status within a minute")
+
 // statusAt asks a controller for a fleet's status. The answer waits for a plan that has seen the latest record, so time goes on until then.
 func (c *controlled) statusAt(p *controllerProcess, name string) (fleet.Status, error) {
 	var status fleet.Status
@@ -72,7 +75,7 @@ func (c *controlled) statusAt(p *controllerProcess, name string) (fleet.Status, 
 		answered <- err
 	}()
 	if !c.RunUntil(time.Minute, func() bool { return len(answered) > 0 }) {
-		return fleet.Status{}, fmt.Errorf("%s gives no status", p.Name)
+		return fleet.Status{}, fmt.Errorf("%s %w", p.Name, errNoStatus)
 	}
 	return status, <-answered
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -157,7 +158,10 @@ func (b *testbed) serve(nodes int, rollout string) {
 func (b *testbed) status(name string) fleet.Status {
 	var s fleet.Status
 	if c := b.leader(); c != nil {
-		s, _ = b.statusAt(c, name) // An unknown fleet has the zero status.
+		var err error
+		if s, err = b.statusAt(c, name); errors.Is(err, errNoStatus) { // An unknown fleet has the zero status.
+			b.t.Error(err)
+		}
 	}
 	return s
 }

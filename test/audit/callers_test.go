@@ -117,15 +117,21 @@ func (c *client) beRejected(at *cell, r *rand.Rand) {
 }
 
 // The names of unmade cells begin with unmadePrefix, and with unadmittedPrefix if no request gets past App.Admit.
+// An operator's commands name only those with namedPrefix.
 const (
 	unmadePrefix     = "unmade-"
 	unadmittedPrefix = unmadePrefix + "unadmitted-"
+	namedPrefix      = unmadePrefix + "named-"
 )
 
 // trespass is rejected at one new name after another, and tries to repair some.
 func (a *auditor) trespass(ctx context.Context, r *rand.Rand) {
 	for turn := 0; sleep(ctx, upTo(r, 4**think)); turn++ {
-		at := a.add(&cell{Fleet: fleet, Name: unmadePrefix + a.id(), Unmade: true})
+		prefix := unmadePrefix
+		if turn%8 == 0 {
+			prefix = namedPrefix
+		}
+		at := a.add(&cell{Fleet: fleet, Name: prefix + a.id(), Unmade: true})
 		for range 4 {
 			a.beRejected(at, r)
 		}
@@ -133,7 +139,7 @@ func (a *auditor) trespass(ctx context.Context, r *rand.Rand) {
 		for range 2 {
 			a.errand(unadmitted, call{Op: Op{Kind: Set}, Keyed: r.IntN(2) == 0}).once(r, withBadToken(r))
 		}
-		if turn%8 == 0 {
+		if prefix == namedPrefix {
 			a.visit(at, "exec", `CREATE TABLE made(x)`)
 		}
 	}
@@ -148,8 +154,8 @@ func (a *auditor) searchStore(prefix string) {
 		if filepath.Ext(path) == ".log" {
 			data = unframed(data)
 		}
-		// The fleet's events name the cell of each command, in a field that no log or pack has.
-		data = bytes.ReplaceAll(data, []byte(`"cell":"`+prefix), nil)
+		// The events and the audit trail name the cell of each operator's command, in a field that no log or pack has.
+		data = bytes.ReplaceAll(data, []byte(`"cell":"`+namedPrefix), nil)
 		found = found || bytes.Contains(data, []byte("quiet-0"))
 		if i := bytes.Index(data, []byte(prefix)); i >= 0 {
 			a.Stored = append(a.Stored, path+": "+string(data[max(i-200, 0):min(i+200, len(data))]))

@@ -60,3 +60,21 @@ func TestTheAuditTrailOutlastsRoutineCommandsAPurgeAndItsFleet(t *testing.T) {
 	expect(export, "audit", fleet, "--cell", cell, "--by", "eve")
 	expect("root: fleet delete notes", "audit")
 }
+
+func TestAPurgeErasesANameThatOnlyACommandHasStored(t *testing.T) {
+	t.Parallel()
+	c, cell := testcluster.Start(t, rig.Options{}), markers.New()
+	c.ServeNotes(1)
+	store := testkit.Must(bucket.Open(testkit.Must(cluster.ReadContext(c.Rig.Context)).Store))
+	places := func() []string { return testkit.Must(markers.InStore(c.Context(), store, "", cell))[cell] }
+	if _, err := c.Rig.Run(c.Context(), "cell", "exec", fleet, cell, "CREATE TABLE made(x)"); err == nil {
+		t.Fatal("the command found a cell")
+	}
+	if found := places(); !strings.Contains(strings.Join(found, " "), "audit/cells/") {
+		t.Fatalf("the audit trail lacks the name, which is in %q", found)
+	}
+	c.Run("cell", "delete", fleet, cell, "--purge", "--yes", "--wait")
+	if found := places(); len(found) > 0 {
+		t.Errorf("the purged name is in %q", found)
+	}
+}

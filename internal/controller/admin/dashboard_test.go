@@ -46,6 +46,7 @@ func TestDashboardInABrowser(t *testing.T) {
 	w.epoch.Add(1)
 	w.condemn(markup)
 	b.AwaitText("#verdict", markup)
+	b.Await("location.host === %q", w.addrs[0])
 	b.AwaitText("#events", markup)
 	b.Click("#resume")
 	b.AwaitText("#question", markup)

@@ -26,6 +26,8 @@ type run struct {
 	planned int
 	// undid has the writes that it went back over, in each cell that it reached.
 	undid map[*modelCell][]write
+	// took has the latest serial when it reached each.
+	took map[*modelCell]int
 }
 
 // witness knows the cells' content and the commands, and nothing of lineages or of what nodes are asked.
@@ -82,6 +84,7 @@ func (w *witness) earlier(q fleet.RestoreRequest) []*run {
 //   - The first restore to a time takes each cell that is not as it was then.
 //   - After a finished run no cell is taken, unless the releases in question have been replaced since, or a run before it has been undone.
 //   - Otherwise a cell is taken if it has a write of theirs that no earlier run has undone, or has finished after.
+//     With Resume it is left, if such a write is older than a run that has taken the cell.
 //   - For nothing else is a cell taken that an earlier run has taken, or that was imported after one had looked at it.
 func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 	earlier := w.earlier(q)
@@ -95,12 +98,14 @@ func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 		return r.complete && alike(r) && !reopened
 	}
 	inTime := func(bad write, s cellops.Scope) bool { return s.Until.IsZero() || bad.at.Before(s.Until) }
+	inScope := func(bad write) bool {
+		return max(q.Scope.BeforeRelease, 1) <= bad.release && bad.release <= q.Scope.Through && inTime(bad, q.Scope)
+	}
 	missed := slices.ContainsFunc(c.content(), func(bad write) bool {
 		dealtWith := func(r *run) bool {
 			return slices.Contains(r.undid[c], bad) || finishes(r) && bad.serial < r.planned && inTime(bad, r.Scope)
 		}
-		inScope := max(q.Scope.BeforeRelease, 1) <= bad.release && bad.release <= q.Scope.Through && inTime(bad, q.Scope)
-		return inScope && !slices.ContainsFunc(earlier, dealtWith)
+		return inScope(bad) && !slices.ContainsFunc(earlier, dealtWith)
 	})
 	importedAfter := func(r *run) bool {
 		return slices.ContainsFunc(c.content(), func(file write) bool { return file.release == 0 && file.serial > r.planned })
@@ -116,10 +121,12 @@ func (w *witness) judge(q fleet.RestoreRequest, c *modelCell, taken bool) {
 	isFirst := !slices.ContainsFunc(w.runs, func(r *run) bool { return r.planned != 0 && (aimOf(r.RestoreRequest) == aimOf(q) || w.isForgotten(r)) })
 	completed := slices.ContainsFunc(earlier, func(r *run) bool { return r.complete && alike(r) })
 	resumes := q.Resume != 0 && slices.ContainsFunc(w.runs, func(r *run) bool {
-		return r.undid[c] != nil && (completed || w.isForgotten(r) || aimOf(r.RestoreRequest) == aimOf(q) && w.stands(r))
+		goesBackOver := slices.ContainsFunc(c.content(), func(bad write) bool { return inScope(bad) && bad.serial <= r.took[c] })
+		return r.undid[c] != nil && goesBackOver && (completed || w.isForgotten(r) || aimOf(r.RestoreRequest) == aimOf(q) && w.stands(r))
 	})
 	switch {
-	case missed && resumes: // The operator has asked for the cells of earlier runs to be left.
+	case missed && resumes:
+		expect(false, "the operator has asked for the cells of earlier runs to be left")
 	case !q.Scope.At.IsZero() && isFirst && (q.IncludeDeleted || !wasDeleted) && c.hasChanged(q.Scope):
 		expect(true, "it has changed since the time")
 	case finished && !replaced:
@@ -154,27 +161,32 @@ func (w *witness) command(asked fleet.RestoreRequest) {
 		w.asked = append(w.asked, asked)
 	}
 	plan := w.plan(q)
-	if plan.Contested != 0 { // The operator does as the refusal says, or leaves it at that.
+	refused := plan.Contested != 0
+	if refused { // The operator does as the refusal says, or leaves it at that.
 		w.tell("refused for restore", plan.Contested)
 		named := w.runs[slices.IndexFunc(w.runs, func(r *run) bool { return r.id == plan.Contested })]
-		if q.Again || !w.isForgotten(named) && (aimOf(named.RestoreRequest) != aimOf(q) || !w.stands(named)) {
+		tookNone := !slices.ContainsFunc(w.runs, func(r *run) bool {
+			return (r == named || named.complete) && slices.ContainsFunc(w.selected(q), func(c *modelCell) bool { return r.undid[c] != nil })
+		})
+		if q.Again || tookNone || !w.isForgotten(named) && (aimOf(named.RestoreRequest) != aimOf(q) || !w.stands(named)) {
 			w.t.Fatalf("%s\n%+v is refused for nothing", strings.Join(w.story, ""), q)
 		}
 		asked.Resume = plan.Contested
 		if q, err = w.all.Resolve(w.f, asked, w.now); err != nil {
 			w.t.Fatalf("%s\nthe advice of the refusal fails: %v", strings.Join(w.story, ""), err)
 		}
-		if plan = w.plan(q); q.Cell != nil || w.random.IntN(3) == 0 {
-			return
-		}
+		plan = w.plan(q)
 	}
 	if !slices.ContainsFunc(w.all.List, fleet.Restore.Running) {
 		w.judgePlan(q, plan)
 	}
+	if refused && (q.Cell != nil || w.random.IntN(3) == 0) {
+		return
+	}
 	id := w.begin(q, plan)
 	w.tell("restore", id, w.describe(q), "again", q.Again, "skip", q.SkipLaterWrites, "deleted", q.IncludeDeleted)
 	if id != 0 {
-		w.runs = append(w.runs, &run{RestoreRequest: q, id: id, undid: map[*modelCell][]write{}})
+		w.runs = append(w.runs, &run{RestoreRequest: q, id: id, undid: map[*modelCell][]write{}, took: map[*modelCell]int{}})
 	}
 }
 
@@ -186,6 +198,7 @@ func (w *witness) step(r *run) bool {
 		r.RestoreRequest, r.planned = stored.RestoreRequest, w.next()
 	}, func(c *modelCell, to int) {
 		w.tell("restore", r.id, "takes", c.name)
+		r.took[c] = w.serial
 		r.undid[c] = slices.DeleteFunc(append([]write{}, c.writes...), func(made write) bool { return made.step < to })
 	})
 	if now, _ := w.all.Get(r.id); went && !now.Running() {
@@ -269,7 +282,7 @@ func TestRepeatsKeepToTheirRule(t *testing.T) {
 			w.play()
 		}
 	}
-	if len(seen) != 7 {
+	if len(seen) != 8 {
 		t.Errorf("only these cases came up: %v", seen)
 	}
 	t.Log(seen)

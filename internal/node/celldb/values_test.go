@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"database/sql"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -99,6 +100,20 @@ func TestValuesAreThoseOfTheLibrarysDriver(t *testing.T) {
 	} {
 		compare(t, func(tx *sql.Tx) string { return inDetail(tx, true, query, args...) })
 	}
+}
+
+// The library's driver runs the text before the NUL.
+func TestAStatementWithANULInsideIsRefused(t *testing.T) {
+	testkit.Must(0, new(cell).transact(newPool(t), func(s *Session) error {
+		return s.RunApp(func(tx *sql.Tx) {
+			for _, query := range []string{"SELECT 1;\x00 SELECT 2", "SELECT 1\x00 WHERE false"} {
+				_, err := tx.Exec(query)
+				if queried := tx.QueryRow(query).Scan(new(int)); !errors.Is(err, errNUL) || !errors.Is(queried, errNUL) {
+					t.Errorf("%q: Exec got %v, and a query %v", query, err, queried)
+				}
+			}
+		})
+	}))
 }
 
 // The library's driver says so of every column that is declared INTEGER or TEXT.

@@ -50,6 +50,23 @@ func TestEachRunOfARehearsalGetsTheSameAnswer(t *testing.T) {
 	}
 }
 
+func TestATrialWhoseQuestionIsAnsweredPasses(t *testing.T) {
+	th, to, send := rehearseAsking(t, asking("odd"), asking("odd"), link.Response{})
+	to.Questions.Relay = func(ctx context.Context, r *link.Request, _ *engine.MovedError) *link.Response {
+		if response, err := th.Old.Questions.Receive(ctx, r); err == nil {
+			return response
+		}
+		return &link.Response{Outcome: link.Refused, Reason: "cut off"}
+	}
+	defer th.Traffic(1, send)()
+	found := th.Await(control.RehearsalOrder{To: to.Identity, Requests: time.Hour}, func(r *control.Rehearsal) bool {
+		return len(r.Failures) > 0 || TallyOf(r, "GET /notes").Tried > 0
+	})
+	if len(found.Failures) > 0 || TallyOf(found, "GET /notes").Excused > 0 {
+		t.Errorf("the rehearsal found %+v", found)
+	}
+}
+
 func TestATrialWhoseQuestionHasNoAnswerIsVoid(t *testing.T) {
 	th, to, send := rehearseAsking(t, asking("odd"), asking("odd"), link.Response{Outcome: link.Refused, Reason: "cut off"})
 	if found := th.Sample(to, false, 5, send); len(found.Failures) > 0 || TallyOf(found, "GET /notes").Tried > 0 {

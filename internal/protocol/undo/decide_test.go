@@ -152,7 +152,11 @@ func TestWhatIsUndoneIsNotUndoneAgain(t *testing.T) {
 		row{"2write 2write 3back:1", "take to:0"},
 		row{"2write 3write 3back:1", "take to:0"},
 		row{"2write 2back:0 2write", "take to:2"},
+		row{"2write 2back:0 2back:1 2write", "take to:0"},
 	)
+	migrated := releaseTwo
+	migrated.IncludeMigrated = true
+	expect(t, migrated, row{"2added 2write 3back:1", "take to:0"})
 }
 
 func TestAFindingNamesTheRestoresThatItWouldGoBackOver(t *testing.T) {

@@ -314,6 +314,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The fault tests that changed since 0.3.0](changed-fault-tests.md) |  |
 | [Are the tests that 0.4.0 changed as strict as before?](changed-tests-of-0.4.0.md) |  |
 | [Are the tests that changed for sick and heavy fleets as strict as before?](changed-tests-of-sick-and-heavy-fleets.md) |  |
+| [Are the tests that changed for work across cells and for operating as strict as before?](changed-tests-of-across-cells-and-operating.md) |  |
 
 ### The source and the manual
 

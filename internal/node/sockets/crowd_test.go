@@ -103,6 +103,24 @@ func TestACrowdGetsEachMessageOnceForAllItsSockets(t *testing.T) {
 	})
 }
 
+func TestACrowdThatFormsWhileAMessageIsBeingSavedGetsIt(t *testing.T) {
+	InWorld(t, Chat(), func(t *testing.T, w *World) {
+		w.Open("a", ann)
+		seat := seatOf(w, ann)
+		w.Store.Stalled.Store(true)
+		said := w.Attempt(w.Step("a", "/say", link.Socket{}, "hello"))
+		time.Sleep(100 * time.Millisecond)
+		sit(w, ann, seat)
+		time.AfterFunc(100*time.Millisecond, func() { w.Store.Stalled.Store(false) })
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if got := w.Sockets.Receive(ctx, crowdPoll(w, seat, 0, 0)).Messages; len(got) != 1 {
+			t.Errorf("the crowd got %v", got)
+		}
+		w.ExpectFrom(said, "200")
+	})
+}
+
 // flood has the crowd fetch enough for the outbox to be trimmed. Its floor follows, or stays at the start.
 func flood(w *World, seat link.Seat, follows bool) (texts []string) {
 	var after, floor uint64

@@ -71,7 +71,9 @@ func (s *Server) place(cell string, from link.Socket, poll chan *link.Response) 
 		}
 		return m
 	}
-	if m.take(from, poll); !m.plain || m.resume < m.hub.end {
+	m.take(from, poll)
+	// Safeguard: a poll gets what the pass under way has found.
+	if !m.plain || m.resume < m.hub.end || m.poll != nil && m.hub.pumping {
 		s.wantPass(m)
 	}
 	return m

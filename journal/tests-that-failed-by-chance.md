@@ -59,3 +59,15 @@ In none of them was a write seen to be lost, or an answer to be wrong. Four othe
 | a stranded cell beside another | It took any purge that was still under way for the stranded cell's. The other cell is imported just before its purge, which now lasts a minute. The test now asks whether the stranded cell's own markers are gone. | the test's |
 | a new key on SeaweedFS | That server takes 15 s to restart, and nodes had begun to refuse requests after 10. A node went by its last attempt to append, so it refused for up to half a second after the store was back. The test failed 3 times in 15. A request now waits for the next attempt (`TestNoRequestIsRefusedOnceARestartedStoreIsBack`). | the product's |
 | the same, again | It still failed once in 15. The likely cause is an append that the starting server left hanging. The test took 200 answers from any nodes as proof that all had resumed, which held only while requests waited for the store without limit. It now waits for every cell, and then checks all that it did. | the test's |
+
+## Repeating new tests alone
+
+Before 0.4.0, each package's new in-process tests were repeated for 40 s with `-test.cpu 1,2,8`, and then all its quick tests for 20 s, on 32 cores at loads of 60 to 230.
+That found the first three below. CI found the last, and had found the third too. The first two had passed in CI.
+
+| test | failed | cause | whose fault | afterwards |
+| --- | --- | --- | --- | --- |
+| both ends resend soon | 72 of 120 | The wait was set on the listener, so a connection that came before the server began kept Linux's own. It is now set on each connection. | the product's | 0 of 900 |
+| a cut-off gateway's readiness | 6 of 120 | The test and the gateway woke at one simulated instant, in either order. | the test's | 0 of 6,000 |
+| flaws of a server reach the verdict | 1 of about 150 | The bound on requests in flight counts one descriptor for each, and the test has both ends. Stopped for 3 s, it ran out of them 3 times in 3. | the test's | 0 of 3, stopped likewise |
+| clients that stall in a message | 3 of 52 | A crowd that formed while a pass waited for its proof was not served by that pass, and asked for no other. Its message waited for the cell's next event. The first guess, a fault in the gateway's sharing of memory, was wrong: a dump showed the message read, and every poll waiting. | the product's | 0 of 96 |

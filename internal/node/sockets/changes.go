@@ -62,11 +62,20 @@ type positions struct {
 	hubs   *Hubs
 	cell   string
 	tenure context.Context
+	// last is the socket that Hindmost has picked, and lastHad where that was then.
+	last    string
+	lastHad int64
 }
 
-func (p positions) Of(socket string) int64 { return p.hubs.position(p.cell, socket) }
+func (p *positions) Of(socket string) int64 {
+	// Safeguard: the hindmost socket stands for all others, though it overtakes them during a trim.
+	if socket == p.last {
+		return p.lastHad
+	}
+	return p.hubs.position(p.cell, socket)
+}
 
-func (p positions) Hindmost() []string {
+func (p *positions) Hindmost() []string {
 	p.hubs.mu.Lock()
 	defer p.hubs.mu.Unlock()
 	h := p.hubs.cells[p.cell]
@@ -82,5 +91,6 @@ func (p positions) Hindmost() []string {
 	if last == nil {
 		return h.unsure(p.tenure)
 	}
-	return append(h.unsure(p.tenure), last.socket.ID)
+	p.last, p.lastHad = last.socket.ID, last.had()
+	return append(h.unsure(p.tenure), p.last)
 }

@@ -109,7 +109,7 @@ func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
 		}
 	case socketdb.Of(c.DB).Touched():
 		hs.noteChanges(c.Cell, socketdb.Of(c.DB).Changed()...)
-		work, err = true, socketdb.OutboxOf(c.DB).Trim(positions{hs, c.Cell, c.View.Tenure()}, maxOutboxBytes)
+		work, err = true, socketdb.OutboxOf(c.DB).Trim(&positions{hubs: hs, cell: c.Cell, tenure: c.View.Tenure()}, maxOutboxBytes)
 	// Sockets that lost both their gateway and their node, or still need their OnClose, are found when their cell is next used or woken.
 	case socketdb.Of(c.DB).MayHaveAny() && !hs.has(c.Cell):
 		work, err = socketdb.Of(c.DB).HasAny(c.App.Has(app.OnClose))

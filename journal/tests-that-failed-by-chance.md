@@ -71,3 +71,7 @@ That found the first three below. CI found the last, and had found the third too
 | a cut-off gateway's readiness | 6 of 120 | The test and the gateway woke at one simulated instant, in either order. | the test's | 0 of 6,000 |
 | flaws of a server reach the verdict | 1 of about 150 | The bound on requests in flight counts one descriptor for each, and the test has both ends. Stopped for 3 s, it ran out of them 3 times in 3. | the test's | 0 of 3, stopped likewise |
 | clients that stall in a message | 3 of 52 | A crowd that formed while a pass waited for its proof was not served by that pass, and asked for no other. Its message waited for the cell's next event. The first guess, a fault in the gateway's sharing of memory, was wrong: a dump showed the message read, and every poll waiting. | the product's | 0 of 96 |
+
+Whole runs of the sockets' package at the lowest priority then showed **a loss**, which no release has had. In 2 runs of 9, `TestACrowdLosesAndRepeatsNothingThroughMoves` had a slow reader miss messages, or get half of one.
+A trim picked the socket that was furthest behind, and read its position again a moment later. If that socket had polled in between, the trim deleted what others still lacked. It now keeps the position by which it picked.
+Run alone, the test had passed 39 times in 39. With a sleep of 3 ms between the two reads it failed 15 times in 15, and with the fix 0 in 15.

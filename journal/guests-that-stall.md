@@ -57,6 +57,8 @@ Two faults showed only when the test was repeated on a busy machine:
   The guest now declines there, and the node asks again 10 ms later. Then 609 runs of 609 passed.
 - With the real limits, 2 runs of about 100 lost the neighbours, and the one whose output was kept had printed nothing. The guess was that a repeated interrupt had struck after the loop was over, so the guest now declines unless its thread has been
   busy for a second. A flood of repeats did not bring the fault out, so the cause is not proved. After both changes, 168 runs of 168 passed.
+- It came once more, in 29 runs on Node.js 20: a loop in a timer was failed, and 12 s later its guest was ended. About 1,000 runs with tracing did not show it again.
+  Reading found one window, in which a repeated interrupt saw a new spell with the old one's starting time. That is closed, but is not known to be the cause.
 
 ## What is left
 

@@ -92,8 +92,8 @@ export function onceIdle(f: () => void): void {
 
 function awaitIdle(): (() => void)[] {
   if (!whenIdle) {
+    busySince = performance.now(); // An interrupt can come in this call, and must not find the last spell's time.
     whenIdle = [];
-    busySince = performance.now();
     runAs(nobody, () => setImmediate(becomeIdle));
   }
   return whenIdle;

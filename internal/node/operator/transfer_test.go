@@ -150,7 +150,9 @@ func TestExportUnderWritesIsOneCommit(t *testing.T) {
 	w := NewWorld(t, Scripted(Blobs+`; CREATE TABLE total (n); INSERT INTO total VALUES (0)`))
 	const sum = `UPDATE total SET n = (SELECT total(id * length(v)) FROM t)`
 	w.Expect(w.Script("a", Megabyte, Megabyte, Megabyte, Megabyte, sum), "200 ")
-	slowDown(w, snapshot.TurnTime/2)
+	wrote := make(chan struct{}, 1)
+	defer close(wrote)
+	restartOn(w, pacedSnapshots{w.Kernel.Engine, wrote})
 	op := w.OperatorClient()
 	for range 3 {
 		exporting, done := context.WithCancel(t.Context())
@@ -162,6 +164,10 @@ func TestExportUnderWritesIsOneCommit(t *testing.T) {
 		writes := 0
 		for ; exporting.Err() == nil; writes++ {
 			w.Expect(w.Script("a", `UPDATE t SET v = randomblob(60000 + abs(random() % 9000)) WHERE abs(random() % 16) = 0`, sum), "200 ")
+			select {
+			case wrote <- struct{}{}:
+			default:
+			}
 		}
 		db, _ := plainSQLite(t, exported)
 		var verdict string
@@ -206,10 +212,13 @@ func TestSocketOutlivesAShrink(t *testing.T) {
 }
 
 // slowDown puts slowReads between the node and its engine.
-func slowDown(w *World, each time.Duration) {
+func slowDown(w *World, each time.Duration) { restartOn(w, slowReads{w.Kernel.Engine, each}) }
+
+// restartOn replaces the node with one that uses a wrapper of its engine.
+func restartOn(w *World, wrapper engine.Engine) {
 	config := launch.Config{Node: lease.Node{Name: w.Kernel.Name, Release: w.Release()}, Dir: w.T.TempDir(), Limits: w.Limits}
 	w.Close() // Two nodes on one engine would not take turns in a cell.
-	w.Node = Must(node.New(w.App, slowReads{w.Kernel.Engine, each}, config))
+	w.Node = Must(node.New(w.App, wrapper, config))
 	w.T.Cleanup(w.Close)
 }
 
@@ -234,4 +243,27 @@ func (s slowTxn) ReadAt(p []byte, offset int64) (int, error) {
 		time.Sleep(s.each * time.Duration(len(p)/snapshot.Chunk))
 	}
 	return s.Txn.ReadAt(p, offset)
+}
+
+// pacedSnapshots is an engine whose snapshots wait for a signal before each read of a whole chunk.
+type pacedSnapshots struct {
+	engine.Engine
+	next <-chan struct{}
+}
+
+func (p pacedSnapshots) Snapshot(ctx context.Context, cell string) (engine.Snapshot, error) {
+	s, err := p.Engine.Snapshot(ctx, cell)
+	return pacedSnapshot{s, p.next}, err
+}
+
+type pacedSnapshot struct {
+	engine.Snapshot
+	next <-chan struct{}
+}
+
+func (s pacedSnapshot) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) >= snapshot.Chunk {
+		<-s.next
+	}
+	return s.Snapshot.ReadAt(p, offset)
 }

@@ -281,7 +281,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What a request costs](request-cost.md) | [threads](threads.md) |
 | [The runs behind the first release's figures](first-release-figures.md) |  |
 | [Three million cells on real machines](full-size.md) |  |
-| [Full size on HTTPS, with warm copies](full-size-on-https.md) |  |
+| [Full size on HTTPS, with warm copies](full-size-on-https.md) | [full-size-with-a-roll-call](full-size-with-a-roll-call.md) |
+| [Full size with the roll call and the comparison](full-size-with-a-roll-call.md) |  |
 | [Thirty million cells on 1,000 nodes](thirty-million-cells.md) |  |
 | [What the fixes cost a rollout](cost-of-the-fixes.md) |  |
 | [What 0.4.0 has cost the rollout](cost-of-0.4.0.md) |  |

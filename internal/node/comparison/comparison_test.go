@@ -200,6 +200,9 @@ func seal(th *Theatre, release string) (addr string, stop func()) {
 			answer.Header.Set(host.ReachedOutHeader, fmt.Sprint(p.reachedOut.Load()-before))
 			return nil
 		}
+		// Otherwise the server closes the request's body as the answer begins, and a late read of that body cuts the answer short.
+		Check(http.NewResponseController(w).EnableFullDuplex())
+		defer r.Body.Close()
 		proxy.ServeHTTP(w, r)
 	}))
 	th.T.Cleanup(supervisor.Close)

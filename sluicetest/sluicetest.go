@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -152,6 +153,10 @@ func (f *Fleet) startGateway(config gateway.Config) (err error) {
 		}
 		if r.In.Header.Get("Origin") == "http://"+r.In.Host {
 			r.Out.Header.Set("Origin", "http://"+r.Out.Host)
+		}
+		// The server closes the body as the answer begins. A later read past its end would fail, and cut the answer short.
+		if r.Out.ContentLength > 0 {
+			r.Out.Body = io.NopCloser(io.LimitReader(r.Out.Body, r.Out.ContentLength))
 		}
 	}})
 	f.URL = f.front.URL

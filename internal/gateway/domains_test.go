@@ -58,6 +58,10 @@ func TestADomainLeadsToTheOneFleetThatHasIt(t *testing.T) {
 	becomes(http.StatusServiceUnavailable, "two fleets have this domain")
 	w.setDomains("notes")
 	becomes(http.StatusOK, "shop as")
+	// The record goes first, as with a real leader. Otherwise a request that is under way could find the fleet in the store again.
+	if err := w.Store.Delete(t.Context(), []string{fleet.Key("shop")}); err != nil {
+		t.Fatal(err)
+	}
 	w.Publisher.RemoveFleet("shop")
 	becomes(http.StatusNotFound, "Host")
 }

@@ -87,5 +87,5 @@ That found the first below. CI found the second. Repeating 816 of the quicker te
 | a quiet fleet's standing sample | once in CI, and once in a few hundred runs | The stand-in for the supervisor was a plain `httputil.ReverseProxy`. Go's server closes a request's body as the answer begins. The transport reads once more after the body's end, and if that comes later, it drops the connection in the middle of the answer. The real supervisor reads the whole answer first. With that read delayed by 8 ms, the test failed 50 times in 50. | the test's | 0 of 15 with the delay, and 0 of 60 without |
 | a domain leads to its one fleet | 1 of 54 in one batch | The test removed a fleet's routes and left its record, which a real leader ends first. A request that had just resolved the domain then found the fleet in the store again. With 20 ms between those two steps, the test failed 5 times in 10. | the test's | 0 of 100 with the delay, and 0 of 300 without |
 
-The proxy of `sluicetest` had the same shape, and no longer reads past a body's end. It was not seen to fail. Those in `internal/cli/dev.go` and the upgrade test's balancer are unchanged.
+The proxy of `sluicetest` had the same shape, and no longer reads past a body's end. It was not seen to fail. Nor was that of TypeScript's test kit, which now uses full duplex. The upgrade test's balancer is unchanged.
 `TestLargeCellGoesOutAndInAgain` also slows only transactions, so its export need no longer outlast a handler's time.

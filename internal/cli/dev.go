@@ -86,10 +86,16 @@ func announceDev(ctx context.Context, cmd *cobra.Command, g *globals, f dev.Flee
 		if err != nil {
 			return err
 		}
-		server := &http.Server{Handler: &httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
+		proxy := &httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(gateway)
 			r.Out.Host, r.Out.URL.RawQuery = host, r.In.URL.RawQuery
-		}}}
+		}}
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// Otherwise the answer's start closes the request's body, and a late read of that body cuts the answer short.
+			_ = http.NewResponseController(w).EnableFullDuplex()
+			defer r.Body.Close()
+			proxy.ServeHTTP(w, r)
+		})}
 		context.AfterFunc(ctx, func() { _ = server.Close() })
 		go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
 		address = "http://" + listener.Addr().String()

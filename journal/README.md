@@ -86,12 +86,14 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Exposure is a budget](exposure.md) |  |
 | [Where a step's time goes](step.md) | [rolling-evidence](rolling-evidence.md) |
 | [A step does not wait for the whole fleet](rolling-evidence.md) |  |
-| [A roll call by host](roll-call.md) |  |
+| [A roll call by host](roll-call.md) | [a-leader-of-1000-nodes](a-leader-of-1000-nodes.md) |
 | [Halving the rollout, on real machines](halving-the-rollout.md) | [wide-steps](wide-steps.md), [full-size-on-https](full-size-on-https.md) |
 | [What bounds a wide step](wide-steps.md) |  |
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |
+| [One starved process of the store](a-starved-store-process.md) |  |
+| [A default step that widens](a-default-step-that-widens.md) |  |
 | [Copies that wait while the byte budget changes](a-change-of-budget.md) |  |
 | [What a stop protects](stops-and-stranded-cells.md) |  |
 | [An order that nobody waits for](withdrawn-orders.md) |  |
@@ -152,6 +154,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [Sizing and balancing a fleet](autoscale.md) |  |
 | [What more nodes cannot share, and what fewer would lose](what-more-nodes-cannot-share.md) |  |
+| [Hot ranges when a fleet grows or shrinks](hot-ranges.md) |  |
 | [Quick relief for hot nodes and spikes](quick-relief.md) |  |
 | [Where an overloaded node keeps its queue](node-admission.md) | [requests-first](requests-first.md) |
 | [Requests come before a node's other work](requests-first.md) |  |
@@ -176,6 +179,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Pipelined messages, signals and streams](realtime.md) |  |
 | [One outbox for a cell, numbered by size](cell-sockets.md) |  |
 | [A gateway's sockets on one cell share a poll](crowds.md) |  |
+| [Crowds of connections](crowds-of-connections.md) |  |
 | [A clean close means that the messages are saved](clean-close.md) |  |
 
 ### Apps, SQL and migrations
@@ -192,6 +196,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Values in memory](memos.md) |  |
 | [Migrations that can be trusted](migrations.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
+| [What a backfill costs](cost-of-a-backfill.md) |  |
 | [Migrating idle cells](fleet-migrate.md) |  |
 | [Other tools' migration files](other-tools-migrations.md) |  |
 | [Importing other programs' files](other-programs-files.md) |  |
@@ -204,6 +209,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Mail between cells, and tasks that outlast a move](mail-and-tasks.md) |  |
 | [Whose silence loses a task](task-heartbeats.md) |  |
 | [One sweep, and commands for every cell](one-sweep.md) |  |
+| [Pacing an import](pacing-an-import.md) |  |
 
 ### TypeScript
 
@@ -279,11 +285,16 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A workload for heavy, uneven fleets](agents-workload.md) |  |
 | [Where the time went](speed.md) |  |
 | [What a request costs](request-cost.md) | [threads](threads.md) |
+| [What a request costs a node](cost-of-a-node.md) |  |
+| [Reading ahead of a scan](reading-ahead.md) |  |
+| [One busy cell slowed, and nobody saw it](one-busy-cell-slowed.md) |  |
+| [Figures of earlier builds](figures-of-earlier-builds.md) |  |
 | [The runs behind the first release's figures](first-release-figures.md) |  |
 | [Three million cells on real machines](full-size.md) |  |
 | [Full size on HTTPS, with warm copies](full-size-on-https.md) | [full-size-with-a-roll-call](full-size-with-a-roll-call.md) |
-| [Full size with the roll call and the comparison](full-size-with-a-roll-call.md) |  |
-| [Thirty million cells on 1,000 nodes](thirty-million-cells.md) |  |
+| [Full size with the roll call and the comparison](full-size-with-a-roll-call.md) | [full-size-of-0.4.0](full-size-of-0.4.0.md) |
+| [Thirty million cells on 1,000 nodes](thirty-million-cells.md) | [full-size-of-0.4.0](full-size-of-0.4.0.md) |
+| [Version 0.4.0 at full size, and at ten times that](full-size-of-0.4.0.md) |  |
 | [What the fixes cost a rollout](cost-of-the-fixes.md) |  |
 | [What 0.4.0 has cost the rollout](cost-of-0.4.0.md) |  |
 
@@ -310,6 +321,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A check of questions, the feed and the commands for all cells](check-across-cells.md) |  |
 | [A check of sick and heavy fleets](check-of-sick-and-heavy-fleets.md) |  |
 | [A check of operating a cluster](check-of-operating.md) |  |
+| [The audit of 0.4.0](audit-of-0.4.0.md) | each promise, its check, and what was found |
+| [The audit's third pass](audit-of-0.4.0-again.md) | why the second failed, late retries on a slow store, and the last runs |
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |
 | [The fault tests that changed since 0.3.0](changed-fault-tests.md) |  |

@@ -35,7 +35,7 @@ This is one run on a busy machine, with all three changes below. It shows where 
 
 ## What is left
 
-A killed node and a lost host have since been [timed beside 0.3.0](../docs/figures.md#failures). The first is about 0.1 s faster, and the second no faster.
+A killed node and a lost host have since been [timed beside 0.3.0](figures-of-earlier-builds.md). The first is about 0.1 s faster, and the second no faster.
 
 For a host, the limit is now the 1.5 s of silence, counted from the first question that goes unanswered. That can be 0.25 s after the cut. Counting from the first such question to *any* of the host's nodes
 was tried in the simulation, with six nodes on the host and five moments of the cut. Leases moved after 1.71 to 1.92 s with it and without, so it was not kept.

@@ -72,6 +72,10 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Judging a release
 
+- [A fix was blamed for a bad release's letters](bug-fix-blamed-for-old-letters.md)
+- [A comparison that did not finish let the release go on](bug-unfinished-comparison-passes.md)
+- [A node that got busy cells was taken for a leak](bug-busy-node-taken-for-a-leak.md)
+- [A goroutine of Sluice's own could pass for the app's leak](bug-own-goroutine-taken-for-a-leak.md)
 - [R10: A release whose `Admit` redirected everybody passed](bug-admit-redirects-all.md)
 - [R7: Another program's deploy ended the judging of a bad one](bug-another-program-ends-judging.md)
 - [B5: A check passed on a redirect to a sign-in page](bug-check-passes-on-redirect.md)

@@ -47,12 +47,22 @@ Other runs aimed at single promises, and these held:
 
 | promise | what happened | now |
 | --- | --- | --- |
-| An entry that is always refused holds up only its own cell. | With 40 such cells on two nodes, another cell whose POST had failed once waited 39.5 s. The node rested 2 s after each cell in its line of repeats. | The line's cells share that rest, down to 100 ms each, and the same cell waited 2.0 s. What is left is a known issue. |
-| `Ask` returns the text of `OnAsk`'s error. | TypeScript can only throw, which counts as a panic, and a panic's text goes only to the log. | The manual says so. |
-| A command with an earlier restore's key is that restore. | `--where` named a column that the rolled-back release had added. A restored cell lacks it, so the repeat exited 2. So did another restore, over a cell that it would have left alone. Neither changed anything. | A known issue. The plan is made before the key is looked at. |
+| An entry that is always refused holds up only its own cell. | With 40 such cells on two nodes, another cell whose POST had failed once waited 39.5 s. The node rested 2 s after each cell in its line of repeats. | The line's cells share that rest, down to 100 ms each, and the same cell waited 2.0 s. Such cells now have [a line of their own](the-feed.md#a-consumer-that-stays-away). |
+| `Ask` returns the text of `OnAsk`'s error. | TypeScript can only throw, which counts as a panic, and a panic's text goes only to the log. | The asker gets the text, and the log the stack. |
+| A command with an earlier restore's key is that restore. | `--where` named a column that the rolled-back release had added. A restored cell lacks it, so the repeat exited 2. So did another restore, over a cell that it would have left alone. Neither changed anything. | Mended: see below. |
 
 The first mend has a price. A consumer that is away now gets up to ten small repeats a second from a node with many waiting cells, in place of one in 2 s. Letting a cell's first repeat go to
 the front was considered, but that does not help a cell that fails twice. The test is `TestARepeatDoesNotWaitOutTheRestOfEachRefusedCell`.
+
+For `--where`, three mends were weighed:
+
+| option | verdict |
+| --- | --- |
+| A missing name means no row. | A typing error would then restore nothing and exit 0. |
+| The same, in cells that a restore has touched. | `added = 7 OR text = ''` would silently leave a harmed cell. |
+| **The node reports the missing name, and the leader refuses only if it would take that cell.** | Chosen, since the statement's answer cannot matter elsewhere. It covers deleted cells too. |
+
+A repeat under a key is also recognised before any cell is read. The test is `TestAStatementNeedsItsColumnsOnlyInCellsThatTheRestoreWouldTake`.
 
 ## The tester's wrong guesses
 
@@ -65,3 +75,24 @@ the front was considered, but that does not help a cell that fails twice. The te
 
 Wrong clocks, on which epochs depend. Damaged objects, a full disk, and programs of 0.3.0. Questions from tasks and sockets. A consumer over HTTPS, or one that hangs for 30 s.
 Mail between cells in a restore with `--where`. A search of the disks for a purged entry's bytes. Fleets of over 6,500 cells. The machine was busy, so no time here is a figure.
+
+## A second check
+
+Another independent tester (a model) followed the manual on `sluice up`, with one app in both languages and up to 2,000 cells. It too found no lost write, lost entry or stale answer.
+
+| what happened | now |
+| --- | --- |
+| After a failover during an outage of the consumer, the status showed no backlog while entries waited. | [The new holder searches for them.](the-feed.md#a-consumer-that-stays-away) |
+| `fleet mail` gave a Go app's error for each cell, but only "the handler panicked" for what TypeScript's `onMail` threw. | It gives the text. |
+| `fleet query --dry-run` passed a mistyped column without a word, and the query then failed in each cell. | Both name the column first. Neither refuses, since an imported file may have it. |
+| With `--where`, "It deletes 1 of them" followed the line about the cells that the restore leaves alone. | It follows the line about those that it takes. |
+| The manual filled a new index by mail, but its example had no `OnMail`. SQLite 3.40 could not read the example's index. | The example's test fills the index so, and the manual names the version. |
+| With `--at`, a `--where` on the undone release's column is refused if a cell that has changed never had that column. With `--before-release` it works. | Still refused, for the reasons above. The manual gives the way on. |
+| `admit(request, { ask })` threw, since a method needs its object. A restore that deletes a cell sends `restore`, and no `delete`. | Unchanged, and the manual says so. |
+
+These held:
+
+- `backup restore` and `fleet migrate` each reached all 2,003 cells, though the fleet grew and a node and the leader were killed meanwhile. A purge ended after the same.
+- 300 questions were all answered while nodes were killed.
+- The command that printed a query's 1.2 GB of rows used at most 182 MB of memory.
+- A consumer that hung for over 30 s showed in the status. A purged cell's waiting entries never arrived, and their bytes were left only in the index of `sluice store`, as the manual says.

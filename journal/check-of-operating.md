@@ -44,7 +44,7 @@ The checker found all 22 planted errors. The run `splits` passed without making 
 
 1. **Growth can gather hot cells on the new node.** Four cells whose hashes shared 16 bits needed about two cores, on nodes of one core. Splits and relief spread them over three nodes. The fleet then grew, and
    that step gave all four to one new node. That node refused most of their requests, so the fleet used less processor time, and shrank. This happened twice, and requests were still refused 90 s after the last fault.
-   `shrinkAfter` was 5 s. By reading: `urgentGrowth` calls `place.Skim`, which deals out shares of the key space and knows no loads. With no fault and no rollout, such a load settled after 79 s. This is not mended.
+   `shrinkAfter` was 5 s. By reading: `urgentGrowth` calls `place.Skim`, which deals out shares of the key space and knows no loads. With no fault and no rollout, such a load settled after 79 s. It has [since been mended](hot-ranges.md).
 2. **The rig's `damage` run can fail by its own doing.** It found a purged cell's bytes in a pack of another range. One of its faults overwrites a file with another file's bytes.
    A run with only that fault, which logged each such copy, failed the same way. The three files that it named were packs into which the rig had copied that cell. The first run had no such log, so there the cause is inferred. The check is unchanged.
 3. **One caller's refusals delay another's.** Expired tokens' commands and streams used up a controller's 20 prompt saves. A viewer's refused export then waited for the next batch, and was lost when the leader was killed.

@@ -25,3 +25,11 @@ The client cannot tell a handler's 4xx from one of `admit`. So after a lost try 
   the rollback and the killed node. It then disconnects both pages, kills and wipes the node, and reads the document in a new page.
 
 For the same reason, an open page undoes a restore of its document. The example says so.
+
+## A header that is cut short
+
+An independent tester (a model) closed the connection within the header of a 503, over plain HTTP. Chromium takes that for a whole answer with no body, and makes up the status 200 if the cut is in
+the first nine bytes. So `send` reported a success. Node.js refuses such an answer, which is why no test had seen it.
+
+Asking for any field at all would miss a 201 that is cut before its `Content-Length`, and asking for `Sluice-Node` would refuse a proxy's answers. A gateway writes the field that frames the body last.
+So an empty answer without one now counts as a broken connection. In Chromium, all seven cuts that the tester had tried then ended in `UnknownOutcomeError`.

@@ -45,6 +45,20 @@ Sockets that are not subscribed join no crowd, so each pass still looks at them,
 
 The fault suite's tests of mixed work, the audit's promises and the tests of sockets on real clusters were also run once with a crowd for every socket, and passed.
 
+## Waking a few at a time
+
+Go looks at the network only when a thread has nothing to run, or every 10 ms. A broadcast made 7,500 goroutines runnable together, so other cells' requests lay unread. The crowd now wakes eight, and yields.
+A chain in which each socket wakes the next was rejected, since one that is stuck in a write would break it.
+
+In [the rig with scripted nodes](crowds-of-connections.md), a gateway of 4 cores had 7,500 sockets over TLS, ten broadcasts and 500 other reads a second. Figures are p99 in ms.
+
+| | other cells' reads | a broadcast's way to its clients |
+| --- | --- | --- |
+| all at once | 45, 47, 48 | 66, 61, 61 |
+| **eight at a time** | 7, 7, 7 | 62, 62, 55 |
+
+The product also stops yielding after 100 ms, so that requests cannot starve a broadcast. The timed build lacked that bound.
+
 ## Longer messages
 
 A paste of 1.2 MB used to close an editor's socket, again at each reconnection. `limits.message` now goes up to 32 MiB. A client does not say how long its message will be, so the gateway sets the whole limit aside once 16 KiB have come.

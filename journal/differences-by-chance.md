@@ -17,7 +17,7 @@ Running every difference again in a fresh set would cover all such causes at onc
 difference whose one sample has since been replaced.
 
 These are left. A value that a process fixes at its start, such as its start time, can differ. A TypeScript guest that is started after the network is shut has no keys. A trial that runs out of time counts as a
-failure, but twelve of them take 24 s, which one set does not have.
+failure, but twelve of them take 24 s, which only [a second try](bug-unfinished-comparison-passes.md) has.
 
 ## TypeScript's `fetch`
 

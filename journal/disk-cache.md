@@ -95,7 +95,10 @@ A build logged each read of a pack with its callers. These are MB, from one run 
 Putting them off would improve the figure, and leave copies colder. It was not done.
 
 **A rollback's trial** runs real requests on a node that lacks the holder's files. At first it fetched one megabyte of a busy cell fifteen times. Trials now share up to 16 MiB of what they have fetched.
-That was not enough at 60,000 cells, where they needed 8 MB of large cells, and fetched that about twice. The cure would be to read from the holder's disk, in narrow slices. It was not built.
+That was not enough at 60,000 cells, where they needed 8 MB of large cells, and fetched that about twice. The cure would be to read from the holder's disk, in narrow slices.
+
+Commit 92b37548 has the trial link the holder's files. It has run once on real processes, and so has the build without it: `sluice bench agents --cells 20000 --nodes 4 --hosts 4 --rate 500 --turnover 0 --settle 0s --warmup 3s`, on a busy machine.
+Both runs counted. The rollback read 80 MB of packs with it and 83 without, which shows nothing: leaving out the settling was a mistake, since packs were still being read at about 50 MB a second before the step. So it is not in the product.
 
 At 60,000 cells the merges that follow the seeding read 19 GB in 12 minutes, for 4.7 GB of cells, and had not ended when the benchmark took them to have. Their 10 MB/s made `disks_read_percent` negative, so it says nothing at that size.
 

@@ -67,3 +67,46 @@ Held requests make each client open new TLS connections, and the generator itsel
 - A third cut gave no figure. It came before the benchmark had asked for it, so the step never saw its hosts go.
 - When traffic starts, its clients all connect at once, and p99.9 is up to 4 s for some seconds, at fa2ef7c too. A warm-up of 10 s mostly outlasts that, and one of 6 s does not.
   The restore's p99.9 of 2 s equals the one before it, so that run says nothing new of the restore's own share.
+
+## What the manual of 0.3.0 gave
+
+The next table is from an earlier build, in which a step did not yet wait for every node.
+
+| `sluice bench quillwell --existing` | target, s | seconds | p99.9, ms | 0.2.0, same machines, s |
+| --- | --- | --- | --- | --- |
+| `--steps rollout --watch 10s`, the default settings | 23 | **23.4**, 22.9, 22.7 | 138, 121, 112 | 39.0, 43.8; neither counted |
+| `--steps rollout`, with no watch | 7 | **8.09, 7.82, 7.82** | 138, 127, 149 | 11.5, 10.8, 10.9 |
+| the same, `--step-width auto` | 2.5 | **3.54, 3.65** | 225, **286** | 3.48 |
+| `--replace-hosts`, just after a lost zone has come back | 9 | **12.2, 10.1**, 8.74 | 170, 115, 128 | |
+| one host 80 ms away, its own cells included | a fifth more than with no watch | **12.2** | **328** | |
+| `--store-latency 100ms --store-tail` | 22 | **24.4** | 239 | |
+| `--store-s3-like` | 10 | **11.1** | 173 | |
+| `--steps migration`, which adds a column | 12 | **12.3** | 218 | |
+| `--steps rollback`, from a finished rollout | 3 | **3.30** | **342** | |
+| `--steps restore`: exactly 100,000 harmed cells | 30 | 9.23 | **2,027**, as just before it | |
+| † `--steps backfill`, which rewrites every row | a run that counts | 88.9 | **515** | |
+| † `--steps fleet-migrate` after that backfill | 180 | **343** | **1,267** | |
+| † the same after adding a column | 180 | 67.7 | 191 | |
+
+A † marks a run on other such machines, over plain HTTP, from before the last change to the migration's pace. With no watch a step takes
+about 35 ms, of which 25 are one append. While the benchmark's clients connect, in the seconds before a step is measured, p99.9 is up to 4 s.
+
+In that build a request cost **913** µs of processor time by the kernel's count, against a target of 450: 665 in nodes, 220 in gateways and 29 in the relay
+(`--steps steady --hold 65s`, one run). On the same machines 0.2.0 took 1,115: 810, 278 and 27.
+
+The rest was measured on earlier builds, against the targets of their time. A release that fails every request was stopped in 1.3 s,
+before it had a cell. One that fails writes reached 0.15% of the cells, and was rolled back in 0.7 s.
+
+**Thirty million cells** on 1,000 nodes and 556 cores rolled in 29.6 s just after the seeding, and then in 9.8 and 10.3 s, at
+`--step-width auto`. The target is 15. No request failed, but p99.9 was **520 to 605** ms, and over 300 without a rollout. Without
+the 300,000 WebSockets it took 10.0 s, and counted.
+
+### The store's bill
+
+Ten minutes of that traffic (`--steps bill --bill-over 10m`) come to **$3,267** a month at S3 Standard's prices, against a target
+of $3,000 and the first release's $95,700. They began just after the seeding, and $356 is for listings that come only hourly. They
+do not reach the hourly work or seven days of history, which together cost $440 on simulated time
+(`go test ./examples/notes -run Upkeep -hours 2 -v`), but include about $350 for packs. A lane costs $1,290, and 30 busy previews
+$710. A fleet of under four nodes has no lane, and pays up to $650 for each busy node. That run did not yet
+[record the ends of logs](../docs/store.md#an-empty-or-older-store), which by calculation adds about $180, nearly all of it for the previews.
+Nor did it keep [warm copies](../docs/scaling.md#warm-copies). They read each new pack and lease once, which at the 233 of each that a node writes in a simulated hour adds at most $27.

@@ -109,5 +109,6 @@ Gateways had processors to spare while connections took up to 2 s. Their [limit 
 
 - **A false alarm of damage.** Each time that the zone came back, four to six of its nodes logged "stored data is damaged", for a catalog of history that was missing. All 14 had been recovered over 22 s before.
   By our reading of the code, each was compacting under its old lease, whose catalog the new holder had replaced. No serving node logged that. The history of those ranges was not read back.
+  `TestAFencedNodeTakesNoReplacedCatalogForDamage` later bore that reading out. Only reads of cells had checked for a fence before they reported damage, and now every sighting does.
 - **Slow first seconds after the zone's return.** Before the second and third cuts, the warm-up's p99.9 was 3.0 and 2.5 s. In the ten other warm-ups it was under 0.1 s.
   The zone had come back and been filled again without traffic. The cause was not traced.

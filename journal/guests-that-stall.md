@@ -60,6 +60,24 @@ Two faults showed only when the test was repeated on a busy machine:
 - It came once more, in 29 runs on Node.js 20: a loop in a timer was failed, and 12 s later its guest was ended. About 1,000 runs with tracing did not show it again.
   Reading found one window, in which a repeated interrupt saw a new spell with the old one's starting time. That is closed, but is not known to be the cause.
 
+### The cause of that
+
+Those 12 s were the clue. They are the 2 s after which code that nobody waits for is interrupted, and the 10 s for which the node tries that. So the loop had been stopped, and a second spell had begun that no interrupt could end.
+
+We first suspected the inspector: a lost wake-up, or a termination that V8 cancels. The sources of both gave no such order of events. The cause is in Node.js's `processImmediate`. It moves on in its queue in a `finally`,
+which a terminated script skips. The next call begins at the same entry, finds it used, and throws, since there is no entry before it. Node.js calls again for as long as entries are outstanding, which is for ever.
+Each throw was blamed on the cancelled task, so nothing was printed.
+
+Two things stopped code there. Each was forced, on Node.js 20 and 24, and lost all five neighbours 12 to 17 s after the loop had failed.
+
+| way | case of the test | mend |
+| --- | --- | --- |
+| A repeat of the interrupt is accepted. `_fatalException` schedules an immediate that belongs to the stopped task, and that runs just as the repeats are read. | `with-repeats`, which fails without the guard | The guard of one second of wall time, which a starved guest could still pass, is gone. An interrupt names its spell, as a count of idle frames. |
+| The loop itself is in a callback of `setImmediate`. No test had that, and it failed each time. | `in-immediate` | In a guest with tasks, such a callback runs as a microtask of its immediate. |
+
+The runs that failed by chance left no trace, so that they took the first way is inferred from their timing and silence. Repairing Node.js's queue from inside the interrupt was considered. It needs private counters, and differs for the first entry.
+
 ## What is left
 
 A task's loop still delays its neighbours, by up to 15 s at the default limits. One that kills its process, fills its memory or blocks in a system call loses them.
+By our reading, so would a loop that Node.js itself calls straight from one of its own immediates.

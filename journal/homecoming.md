@@ -32,6 +32,18 @@ begins again. By then its replacements are older than that. A recent replacement
 In the second build's other two runs, one and two hosts got no node. We guessed that the leader had noticed them too late. Its log showed the second return again: to begin a host's watch anew
 cancelled the starts that were under way there, and their nodes went elsewhere. A new record at the same address no longer ends the watch of a host that answers. On a quiet machine, each host then got its nodes in three runs of three.
 
+## What the even spread costs
+
+Later, three runs in turn with 0.3.0, on five cores of a quiet machine at 300 requests a second. No request failed.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| from the last host's start until the last held request was answered, s | 2.5, 1.9, 2.2 | 3.4, 3.7, 2.7 |
+| nodes on each of the 8 hosts | 6, 6, 5, 4, 3, 0, 0, 0 | 3 |
+
+Version 0.3.0 is quicker because it does not wait for the last three hosts, and these cells are too small for their files to matter. In one run on a busy machine, the last recovery was ordered about 1.2 s after the leader had found the last host.
+By our reading, the rest is [the read lease](bug-stale-read-after-inferred-exit.md) of 1.6 s, since nobody witnessed the old nodes' exit, and up to 1 s in which gateways send what they held, oldest first.
+
 ## J20 stays open
 
 A cell that takes its host down is still not suspended. Giving strikes after a host's restart would pass its test, in which only processes die. On a real machine the black box is a mapping that is lost with the kernel,

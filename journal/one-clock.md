@@ -86,3 +86,61 @@ Each of these was run once on real processes, with clocks shifted in the process
 | One host ten days ahead and one ten days behind, from before their nodes started | 10 of 10 cells were read rightly at a date and at a distance. |
 | Then the store ten days ahead, and both controllers restarted | The same, for times before and after. |
 | Then every clock a day ahead, and set right | A date was refused, and a distance was right. After the manual's reset, dates from before and after were right. |
+
+## A clock that stayed behind
+
+Four runs of the simulation had nodes commit by a clock that was 5 to 11 s behind: `Controlled` and `Relayed` with seed 8103027, and `Careless` with 8103079 and 9106014. Two were traced, by logging each renewal.
+In the first, the leader's wall clock was 20 minutes behind. Its monotonic clock ran 1% slow, and then missed a pause of 5.8 s. So its dial lay between the two other clocks, and the middle of three was the dial itself.
+A wrong clock bounds the dial on one side only. That holds for the store's clock too, and for a dial that runs fast.
+
+Two rules mend it:
+
+- **A clock that is over a minute from the dial is no bound.** The dial then keeps to the other, if that is near. This ends drift, and makes up for short pauses.
+- **Two clocks that have gone on alike agree on the time that has passed,** however they are set (`afterPause`). This covers pauses of over a minute, and a clock that is under a minute behind.
+  It looks back two renewals, since in the traced run the pause came between the store's answer and its arrival.
+
+| option | why not |
+| --- | --- |
+| The nodes' `afterStep`, in the leader too. This was the first plan. | It does nothing for drift, or beside a store that is behind. And beside a store that is ahead, setting a slow leader's clock right would take the cluster's ahead for good. |
+| Let the hosts always vote | It needs two hosts, and they replace only the leader's clock, not the store's. |
+
+The four runs now pass. So did 300 new seeds each of `Controlled`, `Careless` and `Relayed`, and after the next section's changes 150 more each of `Controlled` and `Relayed`.
+
+One case cannot be told from a pause. Between two renewals, one of the two clocks is set right, and the other goes ahead by the same amount, to within two seconds. The cluster's clock then follows the one that is ahead.
+
+## Timers that ran early
+
+Three long runs of `test/faults` with seed 8102 reported early timers, on a machine that sometimes stood still with only its wall clock going on. Their logs were not kept. The guess was that the checker was wrong. It was, but so was Sluice.
+
+To have such pauses at will, Go's `time.Now` was edited for every process, the test's too, so that all wall clocks step together. Each row is one run of `TestMixedWorkNoticesNoRollout`, which reports at most three errors for each life of a cell.
+
+| steps | checker | Sluice | reports of an early timer |
+| --- | --- | --- | --- |
+| 3 s every 8.6 s | old | old | 35 |
+| 3 s every 8.6 s | new | old | 0 |
+| 70 s every 17 s | new | old | 3 |
+| 70 s every 17 s | new | new | 0 |
+
+**The checker** timed by the monotonic clock a timer that the app had set by the wall clock. It now uses the wall clock for timers, with no slack. Tasks sleep by the monotonic clock, and are still held to that.
+
+**Sluice** took a pause of over a minute for a wall clock that was ahead, until the calendar had caught up. A timer that was set meanwhile was moved back by the length of the pause. Reading showed two ways into that state. The runs do not say which was taken.
+
+- The pause fell inside a transaction, after its `CatchUp`. `SetTimer` now catches up too, before it moves a time.
+- `CatchUp` believed the leader's next order. But that may have been made before the pause, or by a leader that shared the pause and has not renewed its seat since. Commits were then dated too early as well.
+  Now an order that confirms the pause ends the wait at once, and one that denies it counts only after 2 s. The price is a wait of 2 to 4 s when a node's clock steps forward and the store's is ahead too.
+
+## A pause inside a transaction
+
+After those fixes, `Controlled` with seed 9207034 still had a commit that was 6.8 s early. The first guess was the leader's rule again, but a log of each dial showed the leader to be right.
+The node had been paused between `Begin` and `Commit`, and only `Begin` caught up. That date lies within the request, so it seemed harmless at first. But the handler goes on after the pause, and may store
+the time or another cell's answer. A restore to a time in the pause would then show what was only known later. So `Commit` now catches up too, which costs two readings of the clock.
+A pause after that point can still give the earlier date, but the handler has ended by then.
+
+The simulation checked the calendar before it called `Commit`, which no node could pass. It now checks when the commit is stamped. With that check alone the seed still fails.
+
+## Two limits that were looked at again
+
+Both stay. Neither alternative was built.
+
+- **Sluice's own timers on a host that is behind.** They could go by the calendar while the app's wait for the wall clock. But a cell has one wake time, so the node would keep opening every cell whose app has a timer between the two. It needs a second stored time.
+- **Timers under a guessed clock.** A host that agrees with the later of the two clocks may be the one that is right.

@@ -84,6 +84,10 @@ These ran on a machine that other work overloaded, at times fivefold.
 | ranges 40 s after growing from 1 node to 64, of 1,024, in one run | 128 | 1,024 |
 | lease reads for each letter, in the 10 s after a rollout of 32 nodes | 0.93, 0.93, 0.93 | 0.05, 0.04, 0.05 |
 
+[The figures for routes and splits](../docs/figures.md#routes-and-splits) repeat the last two cases with the tester's scripts, in four clusters at once, each on 6 or 10 cores of a quiet machine.
+In one, 5,000 cells mail each other at random, 400 times a second. In the other, a fleet of 3,000 cells grows. Its first 10 s are the calm after a move, and about 55 ranges then split each second.
+`test/heavy` has both cases in Go.
+
 ## Left open
 
 - A node that is hot during a rollout, even a paused one, is not relieved unless the fleet grows.

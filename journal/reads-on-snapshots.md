@@ -34,4 +34,15 @@ The first version failed 2 keyed reads in 300: `database/sql` ends its transacti
 [The figures](../docs/figures.md#one-busy-cell) have them. The first guess for a lone overloaded cell was that only reads would be refused. But with 5,600 reads a second offered to 8 cores, 7 to 13% of its writes
 got 503 too. That was not traced.
 
+An earlier build was timed in turn with 0.3.0, whose third run passed its time limit. Those reads came at a fixed rate, however many were unanswered, and computed for about 2.5 ms.
+On 2 cores, the reads that sleep missed their target then.
+
+| measure | target | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| reads that compute, a second, on 2 cores | | 366, 329 | 771, 749, 742 |
+| the same on 8 cores; cores used | 6.4 cores | 360, 320; 1.2 | 2,998, 2,774, 2,977; 7.4 to 7.9 |
+| reads that sleep, of 5,000 a second, on 2 cores | 5,000 | 393, 335 | **4,687, 4,300, 4,465**, and none refused |
+| the same on 8 cores | 5,000 | 399, 320 | 5,013, 4,992, 4,991 |
+| the cell's writes meanwhile, p99, ms | | 3,100 to 10,100 | 48 to 74 |
+
 Reads that spin for ever now take all of their node's cores before their cell is suspended, where they took two.

@@ -67,6 +67,20 @@ With no watch a canary stands until it has had 20 requests. At low rates that ta
 At default settings, 180 nodes took 24.9, 24.4 and 23.7 s, against 26.1, 24.3 and 23.5 for 0.3.0. In the quietest pair the steps gained 0.3 s, and the rehearsal, which now has the comparison, lost 0.7.
 The leader used 14.6 s there against 16.0, so it spends more during the rehearsal and the canary than on all the steps. That was not profiled.
 
+## A rollback, and slower stores
+
+The build d6e7f601 ran three times in turn with 0.3.0, on 180 nodes. [Figures](../docs/figures.md#180-nodes-on-one-machine) has the times. The machine grew quieter from run to run, which favours 0.4.0, since that ran second.
+
+- A rollback has five wide steps of 336 to 541 ms. The trace puts 226 to 407 ms of each in the append, which takes 23 in a narrow step. We guess that 36 handoffs at once run short of the 32 cores. The first start and the last exit take about 1 s more.
+- On the S3-like store, 179 steps took 45 to 52 ms each: 27 to 31 for the append, and 12 to 14 for reports.
+- The 100 ms store has no figure. Our own limit of 65 s for the whole benchmark, seeding included, ended every run of both versions.
+- On the usual store, the rollouts before those rollbacks took 10.3, 9.89 and 8.97 s, against 10.7, 11.2 and 9.62.
+
+## The append stays
+
+Each step waits for one append, so 180 steps cannot take under 4 s on a store of 20 ms. A giver could save its intent during earlier steps, and let the heir's first batch say where it took over.
+A fencer that found an intent would then have to fence both nodes. That changes the rule against two writers, so it needs a model first. It has been neither checked nor built.
+
 ## What went wrong
 
 The first version called the roll after every handoff and split. We took it that the gate reads only a node's storage and its faults. But a canary with too few requests is let through

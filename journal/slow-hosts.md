@@ -113,9 +113,72 @@ None was named, by the rule as it first was. A scratch build logged every verdic
 | a second such cluster, which was stopped before its seeded packs had been merged | 9 minutes |
 | about 55 tests of `test/e2e` and `test/faults`, each on three cores, with their pauses and partitions | |
 
-The target asks for 30 minutes of busy traffic, and this is less. Hosts that share their cores also suffer together, which real ones do not.
+The target asks for 30 minutes of busy traffic, and this is less. So 965eb886 later ran
+`sluice bench one-machine --nodes 8 --cells 5000 --rate 2000 --settle 0s --warmup 3s --hold 11m --steps seed,steady,rollout,migration,read-back` once, on four cores of a machine whose load reached 170.
+In those 33 minutes none of the six hosts was named, and none of 4 million requests failed. But hosts that share their cores suffer together, which real ones do not.
 
 In `TestNoHostIsNamedWhereAllAreLateNowAndThen`, 20 hosts are each late in up to nine seconds of ten, and none is named in 30 minutes. It leaves out the first 90 s, when the peers have no record yet to compare with.
+
+Real machines did worse. With 1,000 nodes on virtual machines that lost 8 to 27% of their time, hosts were emptied eight times in eight minutes. In all verdicts but one the pulses took 51 to 97 ms, and in most the users waited
+33 or 66 ms against 16. Each emptying moved about 18 nodes at once, and two held a rollout for 38 and 57 s. So the mildest symptom did more harm than good.
+
+A floor under the users' wait would not have been enough: two of those hosts had waits of 262 ms and 1 s, while the whole fleet was slow. So that symptom was removed, which leaves six. A pulse of 50 ms still has a host timed closely,
+and counts towards the three seconds that name a host whose cores are taken. A disk that lags a little names its host only if users wait 250 ms.
+This rule has not run on those machines, and the times to name a starved host were not taken again.
+
+## Emptying in turn
+
+Hosts with 61% of their processors taken would still be emptied as on those machines. One step moves every node with no copy, so the takers read from the store while they serve, and the gate waits until they have restored all.
+
+| option | verdict |
+| --- | --- |
+| Fewer nodes in each such step | Each step would wait for the last one's restore, while the host's other users suffer. Not built. |
+| Always copy first | A copy over a lossy link or from a stalled disk is the slowest way out. Not built. |
+| Let the rollout pass nodes that are restoring | It weakens the gate. Not built. |
+| **Drain the host, while only its processors are taken and its users hardly notice** | Chosen. |
+
+Such a host's nodes are ordinary successions: within the surge, after a copy, and in a rollout straight to the new release. Once even 3% of its requests wait 250 ms, and far longer than elsewhere, the rest go at once as before.
+That holds for the whole spell, so the plan does not flap. The planner's and the judge's tests show this. The simulation has no gateways, and so cannot, and **the gain at full size is not measured.**
+
+In three runs of the step `starved-host`, the host was named after 4.9, 3.4 and 6.8 s, and empty after 8.7, 4.5 and 8.5. No request failed, but none had in that benchmark before. We did not record which way it was emptied.
+The script with 23 to 47 failures was not run again, and nothing here should change them. Its node refuses requests that it has no processor for. It could ask gateways to hold them, but it cannot tell a neighbour from a flood, where that would make a storm of retries.
+
+## Queueing until relief comes
+
+A node refuses requests once it is a second behind. Beside 12 busy loops it gets there before its host is empty, which takes 5 to 7 s.
+
+| option | verdict |
+| --- | --- |
+| Name the host sooner | One burst of a neighbour's would empty it. Not built. |
+| The node bears a longer backlog while it gets little processor time | It cannot know whether anyone will take its cells. Where all hosts are starved, it would only refuse later. Not built. |
+| **The leader tells the node to bear one** | Chosen. The leader compares hosts, and knows whether it would empty this one. |
+
+One second in which the host stands out is enough, since a mistake moves no cell. The node then uses the 5 s that it allows after a failover. The leader stops 10 s after the emptying began, and the node 15 s later.
+
+The script of [Measuring](#measuring) ran three times on a quiet machine, with eight clusters at once on separate cores. Each request computes for about 4 ms.
+
+| fault | build | refused, of 3,000 | longest wait, s |
+| --- | --- | --- | --- |
+| 12 busy loops | 0.3.0 | 222, 185, 207 | 2.7, 2.7, 3.0 |
+| | nodes ignore the leader's word | 29, 73, 13 | 2.7, 3.2, 2.0 |
+| | they heed it | none | 3.8, 3.2, 1.8 |
+| the disk stalls for 2 s at a time | 0.3.0 | 297, 344, 361 | 4.3 |
+| | the word is only for starved hosts | **70, 26, 43** | 4.2, 4.2, 4.3 |
+
+The last row was a surprise: the manual said that no request failed on a stalled disk, in either version. We do not know how the earlier runs differed. By our reading, the whole node stands still when it touches its black box,
+which is a mapped file, and has 0.1 s between stalls for 0.24 s of work. So a stalling disk now gets the word too. [Figures](../docs/figures.md#a-slow-host) has the result.
+
+### A host that is only a little starved
+
+The same runs had 4 busy loops on a host with 3 of 12 nodes. No request failed in either version. The longest waits were 0.09 to 0.12 s, and 0.10 to 0.15 in 0.3.0.
+In two runs of three, the host was not named in 25 s. In the third it was named after 14.5 s, and its nodes left in three steps within 0.4 s. That is the first sight of emptying in turn on real processes.
+
+A rollout that began 3 s into that fault took 4.2, 4.2 and 3.9 s, against 4.0, 3.5 and 3.4 in 0.3.0. The host was named only afterwards, at 8.2, 23.4 and 13.8 s, and was empty 0.5 to 0.6 s later.
+
+## Silence is not health
+
+In seed 9207003 of `Sick`, a slow host went on to stand still altogether. It then showed no symptom, so after 30 s the leader said that it had been well through its probation. A probation now runs only in rounds in which the host answers.
+The simulation froze that host by accident: a fault that is switched off and on within a second runs twice. We left that as it is.
 
 ## Tests
 

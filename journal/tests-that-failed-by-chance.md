@@ -89,3 +89,41 @@ That found the first below. CI found the second. Repeating 816 of the quicker te
 
 The proxy of `sluicetest` had the same shape, and no longer reads past a body's end. It was not seen to fail. Nor was that of TypeScript's test kit, which now uses full duplex. The upgrade test's balancer is unchanged.
 `TestLargeCellGoesOutAndInAgain` also slows only transactions, so its export need no longer outlast a handler's time.
+
+## Repeating the tests of real clusters
+
+Every test of a real cluster but the audit's `TestRestores` was run at 870be305 as CI runs it, with up to four queues on the same nine cores, at loads of 55 to 270. So were the slow in-process tests and the
+race detector's, but for the simulation's. None failed. The 28 property tests draw new seeds in each run, so each was repeated, between 45 and 12,000 times, and 41 other tests with unseeded numbers for 15 s each. None failed.
+
+A wait that is near its limit fails next, so a scratch build logged each one that used over a quarter of its time. Most were purges and `fleet migrate`, which wait a fixed minute or so of their two, and took at most 74 s.
+`TestDevDeploysEachSave` once needed 99 s of 120 for its first deploy, which compiles 107 packages in a new folder. The whole test takes 31 to 41 s in CI, so it is unchanged.
+
+| test | failed | cause | changed |
+| --- | --- | --- | --- |
+| mixed work notices no rollout | once, at 20b305c3 | The node refused requests for want of processor time, just after each successor had started. Compilers and other clusters shared its three cores. It had passed in 12 CI runs of 12. It then passed in the next, and 3 times in 3 at 2cfba044 beside at most one other queue. | nothing |
+| random faults on lanes | once in CI | The test's process ended with no panic and no clean-up, 4 s after a host's disk had been corrupted. The first guess was that the supervisor had killed a PID from a damaged record. Its log showed those records refused, and only a node killed. At about that second, someone's script outside the tests sent SIGKILL to two PIDs that had ended 20 minutes before. The machine reuses its PIDs about every minute, so that is very probably the cause. | An isolated test that a signal ends now names the signal. |
+
+The 38 in-process tests that were added or changed from 870be305 to 2cfba044 were each repeated for 20 s, and again under the race detector where CI uses it, but for the simulation's. None failed.
+
+## A hog that let go
+
+In one CI run at af77ab4e, a confined node that held 140 MB of deleted files was not ended. The test's hog kept its files in a slice, and later used only that slice's length.
+So a collection after its loop closed them all, and the node was within its limit. A copy of the loop had 10 descriptors after a collection, and 710 with `runtime.KeepAlive`, 24 times each.
+
+Forcing that collection did not at first fail the test, in 3 runs at a load of 128. The supervisor's first look, after 500 ms, probably came while the hog was still writing.
+With that look put off to 6 s, the test failed as in CI 3 times in 3, and with `KeepAlive` 0 times in 3. Its limits and its workload are unchanged.
+
+## The last repeats before 0.4.0
+
+Each in-process test that was added or changed from 870be305 to 99538b57 was repeated for 25 or 30 s with its package's others, under `nice -n 19` with `-test.cpu` 2, 1 and 8 in turn, at loads of 30 to 180.
+The slowest ran only once or twice in that time.
+
+| test | failed | cause | changed |
+| --- | --- | --- | --- |
+| a sealed process's priority | every time under `nice -n 19`, as root | The sandbox set a niceness of 10, which raised the process above a supervisor that was nicer. | the product |
+| a release that needs too much processor | once, beside six busy loops on its three cores | The release was stopped for its latency, and the test wants it stopped for refusals. CI gives it cores of its own. | nothing |
+| the mutant "no cell moves while a difference waits" | no seed had found it out after 8 minutes of processor time | It takes out only the gate. The wait also ends the successors, so there is seldom a node to move to. With both taken out, seed 1 fails. | The test of each gate by itself now finds it out. |
+| the mutant "a deleted cell stays until its entries are taken" | it survived | Its test has a restore under way, which keeps the cell too. Since a new holder finds waiting entries at once, they were probably sent before the restore's end let the cell go. | A new test has the consumer away for an hour, with no restore. |
+| the mutant "waiting for every holder's findings" | at 99538b57, no seed had found it out after 3 minutes | The seeds found it out at 67657e85. Since then a comparison that ends early gets a second try, which probably hides it. | A test of the comparison's planner now finds it out, 20 times in 20. |
+
+All the other mutants were found out at 67657e85 or soon after, as were the nine that were added until 7250b6fc.

@@ -129,6 +129,10 @@ func TestSharingSearchAndAnalytics(t *testing.T) {
 	if got := s.query(queries[0]); got != "acme.plans" {
 		t.Errorf("the search finds %q", got)
 	}
+
+	testkit.Must(s.index.db.Exec(`DELETE FROM pages`))
+	s.Run("fleet", "mail", "wiki", "publish")
+	s.awaitEqual(pages...)
 }
 
 func TestTheManualShowsThisCode(t *testing.T) {

@@ -15,7 +15,9 @@ import (
 
 // target names cells afresh, since the checker needs them to begin empty.
 func (s *session) target(fleet string, cells int) traffic.Target {
-	return traffic.Target{Gateways: s.gateways, HTTPS: s.https, Host: s.host(fleet), Prefix: strings.ToLower(rand.Text()[:5]) + "-", Cells: cells}
+	return traffic.Target{
+		Gateways: s.gateways, HTTPS: s.https, HTTP2: s.HTTP2, Host: s.host(fleet), Prefix: strings.ToLower(rand.Text()[:5]) + "-", Cells: cells,
+	}
 }
 
 func (s *session) seed(ctx context.Context, r *Result) error {

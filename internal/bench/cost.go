@@ -15,6 +15,9 @@ import (
 // readersAtOnce bounds how many processes are asked for their usage together.
 const readersAtOnce = 16
 
+// shortestSpending is long beside the 10 ms in which the kernel counts processor time.
+const shortestSpending = 2 * time.Second
+
 // servingRoles are those whose work counts toward the cost of a request.
 var servingRoles = []string{"node", "gateway", "relay"}
 

@@ -34,8 +34,8 @@ func (s *session) useGateways(urls []string) error {
 	if err != nil {
 		return err
 	}
-	if !secure && (s.HTTPS || s.GatewayRoots != "") {
-		return errors.New("its gateways do not use HTTPS: give --https=false, and no --gateway-ca")
+	if !secure && (s.HTTPS || s.HTTP2 || s.GatewayRoots != "") {
+		return errors.New("its gateways do not use HTTPS: give --https=false, and no --gateway-ca or --http2")
 	}
 	s.gateways, s.HTTPS = addrs, secure
 	if secure {
@@ -46,7 +46,9 @@ func (s *session) useGateways(urls []string) error {
 
 // startSecureGateway gives the traffic of a workload with HTTPS a gateway of its own, since that of `sluice up` has no certificate.
 func (s *session) startSecureGateway(ctx context.Context, local *rig.Cluster) (stop func() error, _ error) {
-	if !s.HTTPS {
+	if s.HTTP2 && !s.HTTPS {
+		return nil, errors.New("--http2 needs --https")
+	} else if !s.HTTPS {
 		return func() error { return nil }, nil
 	}
 	gateway, err := local.StartSecureGateway(ctx, "*.localhost", "*."+s.Fleet+".localhost")

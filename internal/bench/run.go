@@ -48,6 +48,7 @@ var Steps = map[string]Step{
 	"migration":        {"deploy a release with a migration under traffic", anywhere, (*session).migration},
 	"backfill":         {"deploy a release whose migration rewrites every row, under traffic", anywhere, (*session).backfill},
 	"fleet-migrate":    {"after migration or backfill, time `fleet migrate` under traffic", anywhere, (*session).fleetMigrate},
+	"fleet-query":      {"time a `fleet query` that reads every note, under traffic", anywhere, (*session).fleetQuery},
 	"migrated":         {"after migration and read-back, check that every cell has been migrated", anywhere, (*session).migrated},
 	"steady":           {"send traffic for the --hold time", anywhere, (*session).steady},
 	"bill":             {"send traffic for the --bill-over time, and price what the store does", anywhere, (*session).bill},

@@ -22,7 +22,7 @@ func (s *session) reads(ctx context.Context, r *Result) error {
 func (s *session) hold(ctx context.Context, r *Result, load traffic.Load) error {
 	var spent spending
 	t, err := s.underTraffic(ctx, load, 0, func() (err error) {
-		spent, err = s.spendingOver(ctx, s.Hold-aftermath)
+		spent, err = s.spendingOver(ctx, max(s.Hold-aftermath, shortestSpending))
 		return err
 	})
 	if err != nil {

@@ -61,7 +61,7 @@ func (s *session) now(ctx context.Context) moment {
 
 func (s *session) load() traffic.Load {
 	load := traffic.Standard(s.Rate)
-	load.Writes, load.Gateways = s.Writes, s.Gateways
+	load.Writes, load.Gateways, load.Failover = s.Writes, s.Gateways, s.Failover
 	if s.Subscribers {
 		load.SubscribeEvery = s.CellsPerSubscriber
 	}
@@ -76,7 +76,7 @@ func (s *session) during(ctx context.Context, load traffic.Load, f func() error)
 	loads := map[string]traffic.Load{s.host(s.Fleet): load}
 	for i := range min(s.Awake, s.Previews) {
 		little := traffic.Standard(previewRate)
-		little.Gateways = load.Gateways
+		little.Gateways, little.Failover = load.Gateways, load.Failover
 		loads[s.host(s.previewName(i))] = little
 	}
 	err := s.Crew.Start(ctx, loads)
@@ -166,8 +166,8 @@ func (r *Result) describe(t trial) {
 	if spared := t.fleet.Spared; spared.Count > 0 {
 		r.headline("others_p999_ms", "wait of cells that lost no node, p99.9", ms(spared.Quantile(0.999)))
 		r.headline("others_sent_p999_ms", "the same once on a connection, p99.9", ms(t.fleet.SparedSent.Quantile(0.999)))
-		r.add("connections", "new connections", float64(t.fleet.Connecting.Count))
-		r.add("connecting_max_ms", "time to make one, longest", ms(t.fleet.Connecting.Max))
+		r.add("connections", "requests that waited for a connection", float64(t.fleet.Connecting.Count))
+		r.add("connecting_max_ms", "that wait, longest", ms(t.fleet.Connecting.Max))
 		r.add("others_max_ms", "wait of cells that lost no node, longest", ms(spared.Max))
 	}
 	r.add("lag_p999_ms", "sent late by the generator, p99.9", ms(t.fleet.Lag.Quantile(0.999)))

@@ -50,8 +50,12 @@ type Workload struct {
 	CellsPerSubscriber int `json:"cellsPerSubscriber"`
 	// HTTPS says that clients use it. A cluster that is started for it has TLS between its processes too.
 	HTTPS bool `json:"https,omitempty"`
+	// HTTP2, which needs HTTPS, says that their requests use it in place of HTTP/1.1.
+	HTTP2 bool `json:"http2,omitempty"`
 	// Gateways, unless zero, is how many of the cluster's get the traffic.
 	Gateways int `json:"gateways,omitempty"`
+	// Failover says that a gateway gets no requests while it fails its health check.
+	Failover bool `json:"failover,omitempty"`
 	// Settle is how long traffic runs after the seeding. A fleet in service does not have all its data in its logs, as a new one may.
 	Settle time.Duration `json:"settle"`
 	// Warmup is how long traffic runs before anything is measured. Its second half gives the steady rates.
@@ -70,6 +74,8 @@ type Workload struct {
 	Watch        time.Duration `json:"watch"`
 	StepWidth    string        `json:"stepWidth"`
 	ReplaceHosts bool          `json:"replaceHosts,omitempty"`
+	// Upgrade gives a rollout's deploy the flag of that name.
+	Upgrade bool `json:"upgrade,omitempty"`
 	// CopyBudget is the fleet file's rollout.bytesPerSecond, unless it is empty.
 	CopyBudget string `json:"copyBudget,omitempty"`
 }

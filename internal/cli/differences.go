@@ -56,6 +56,9 @@ func acceptCommand(g *globals) *cobra.Command {
 
 // acceptAdvice names the release, so that the command accepts no later one's differences.
 func acceptAdvice(s fleet.Status) string {
+	if c := s.Rollout.Comparison; c != nil && !c.Differs() {
+		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. To compare again, roll back and deploy again.", s.Name, s.Release)
+	}
 	return fmt.Sprintf("If this is meant, go on with `sluice rollout accept %s --if-release %d`. If not, deploy a fix or roll back.", s.Name, s.Release)
 }
 
@@ -64,8 +67,11 @@ func printComparison(w io.Writer, c *fleet.Comparison) {
 	switch {
 	case c == nil:
 		return
-	case len(c.Differences) > 0:
+	case c.Differs():
 		fmt.Fprintf(w, "It differs from release %d (samples compared: %d):\n", c.With, c.Samples)
+		printDifferences(w, *c)
+	case len(c.Differences) > 0:
+		fmt.Fprintf(w, "The comparison with release %d did not finish in two tries (samples compared: %d). Hosts may be too busy, or rollout.rehearse too short:\n", c.With, c.Samples)
 		printDifferences(w, *c)
 	case c.Samples > 0:
 		fmt.Fprintf(w, "No difference from release %d was found (samples compared: %d).\n", c.With, c.Samples)

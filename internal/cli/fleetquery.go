@@ -82,8 +82,9 @@ func describeWeight(name string, w cellops.Weight, q cellops.BatchQuery) string 
 	if w.ColdBytes > 0 {
 		cold = fmt.Sprintf("Up to %s of that is cold, and is read from the store.", fleet.Bytes(w.ColdBytes))
 	}
-	return fmt.Sprintf("%s: the query is for %d cell%s, with %s in all. %s%s", name, w.Cells, textIf(w.Cells != 1, "s"), fleet.Bytes(w.Bytes), cold,
-		textIf(!q.At.IsZero(), " What has changed since that time is read from the history in the store."))
+	return fmt.Sprintf("%s: the query is for %d cell%s, with %s in all. %s%s%s", name, w.Cells, textIf(w.Cells != 1, "s"), fleet.Bytes(w.Bytes), cold,
+		textIf(!q.At.IsZero(), " What has changed since that time is read from the history in the store."),
+		textIf(w.Lacks != "", "\nIt fails in any cell that has only what the app's migrations make: "+printable(w.Lacks)))
 }
 
 func (f *fleetQuery) sink(s session, r *bulkRun) (rowSink, error) {

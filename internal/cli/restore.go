@@ -114,6 +114,9 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 	if r.list {
 		return printListing(s, func(see func(admin.ListingLine) error) error { return s.ListPlan(ctx, query, see) })
 	}
+	if r.where != "" && !r.dryRun {
+		query.ForKey = r.key
+	}
 	plan, err := admin.PlanRestore.Call(ctx, s.Client, query)
 	if err != nil {
 		return err
@@ -328,13 +331,13 @@ func describePlan(p admin.RestorePlan) string {
 	default:
 		add(true, "The restore takes %s of %s%s, and makes each as it was before %s wrote to it: %d of them will also lose later writes.", cells(p.Cells), p.Fleet, named, p.Scope.Releases(), p.Later)
 	}
+	add(p.Deleted > 0, "It deletes %d of them, which did not exist then.", p.Deleted)
 	add(p.Cells > 0, "It undoes every write to those cells since then, good ones too%s. Whoever lost access by such a write gets it back, unless the app's OnRestore mends that.",
 		textIf(p.Scope.BeforeRelease != 0, ", also those made under "+p.Scope.Releases()))
 	if p.Unmatched != nil {
 		add(*p.Unmatched > 0, "It leaves alone %s in which --where returns no row.", cells(*p.Unmatched))
 	}
 	add(p.Cells > 1 && p.Selection == "" && p.Undo == 0, "To take only the cells that were harmed, add --where SQL.")
-	add(p.Deleted > 0, "It deletes %d of them, which did not exist then.", p.Deleted)
 	add(p.KeepLaterWrites > 0, "It leaves alone %s that would lose later writes.", cells(p.KeepLaterWrites))
 	add(p.MigratedOnly > 0, "It leaves alone %s whose schema was only added to; --include-migrated takes those too.", cells(p.MigratedOnly))
 	add(p.OriginUnknown > 0, "It leaves alone %s whose commits do not say who made them; --include-unknown takes those too.", cells(p.OriginUnknown))

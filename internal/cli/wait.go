@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,15 +95,17 @@ type released struct {
 	fleet.Status
 }
 
-// say shows the result. For a rollback, it first counts what is left to be undone.
+// say shows the result. For a rollback it also counts what is left to be undone, which takes seconds in a large fleet, so the headline comes first.
 func (r released) say(ctx context.Context, s session, rollback *admin.Receipt, format string, args ...any) error {
+	if !s.json {
+		if err := say(s, r, format, args...); err != nil {
+			return err
+		}
+	}
 	if rollback != nil {
 		r.Undo = planUndo(ctx, s, *rollback, r.Done)
 	}
-	return show(s, r, func(w io.Writer) {
-		fmt.Fprintf(w, format+"\n", args...)
-		r.Undo.print(w)
-	})
+	return show(s, r, r.Undo.print)
 }
 
 const rolledOut = "every cell is on the release and the old nodes are gone"

@@ -136,7 +136,10 @@ func (c *Controller) lead(ctx context.Context, won *leader.Term) error {
 	c.newestEpoch.Store(max(won.Epoch, t.laterEpoch.Load()))
 	err := context.Cause(t.ctx)
 	if !errors.Is(err, leader.ErrDeposed) {
-		won.Resign(ctx)
+		// One that was paused has heard no host either, and has nobody to stand back for.
+		if deposed := won.Resign(ctx); deposed && errors.Is(err, errCutOff) {
+			return leader.ErrDeposed
+		}
 	}
 	return err
 }

@@ -126,11 +126,14 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 	if e.Time.IsZero() {
 		e.Time = j.term.config.Calendar.Now()
 	}
-	events, stored := j.all(ctx)
-	if stored == nil { // An earlier leader may have recorded this very call.
-		return errEventsUnread
+	seq, repeats := j.repeated(e)
+	if !repeats {
+		events, stored := j.all(ctx)
+		if stored == nil { // An earlier leader may have recorded this very call.
+			return errEventsUnread
+		}
+		seq = j.addOnce(e, events)
 	}
-	seq := j.addOnce(e, events)
 	for {
 		j.mu.Lock()
 		saved, saves := j.saved, j.saves
@@ -144,6 +147,18 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 			return err
 		}
 	}
+}
+
+// repeated finds the call of an event among this leader's. It spares each page of a command for all cells a copy of all events.
+func (j *journal) repeated(e fleet.Event) (seq uint64, found bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, other := range slices.Backward(j.own) {
+		if e.Repeats(other) {
+			return other.Seq, true
+		}
+	}
+	return 0, false
 }
 
 // addOnce is add, unless the event's call is among the earlier events or has been added since. One command may make many attempts at once.

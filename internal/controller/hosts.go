@@ -184,7 +184,7 @@ func (h *hostTable) readRoster() error {
 		m.Member, m.client, m.stop, m.announced = member, client, stop, h.term.now()
 		h.term.spawn(func() { h.watch(ctx, m, member.Name, client) })
 		if h.term.config.Pulse != nil {
-			h.term.spawn(func() { m.pulses.take(ctx, h.term, &h.mu, member.Addr) })
+			h.term.spawn(func() { m.pulses.take(ctx, h.term, &h.mu, member.Addr, func() { h.askNodes(m) }) })
 		}
 	}
 	if err == nil && len(members) < len(h.sorted) {

@@ -12,7 +12,6 @@ import (
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
-	"sluice.dev/sluice/internal/protocol/lane"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -58,6 +57,11 @@ func (r *runner) listen() {
 			name, from := n.Name, n.LogNext()
 			r.term.spawn(func() { r.watchLog(n, name, from) })
 		}
+		if r.known.Stuck(n) && !n.Probe.Begun {
+			n.Probe.Begun = true
+			name := n.Name
+			r.term.spawn(func() { r.probe(n, name) })
+		}
 		if r.known.LookingUp(n) {
 			name := n.Name
 			r.term.spawn(func() { r.readNumber(n, name) })
@@ -73,7 +77,7 @@ func (r *runner) listen() {
 
 func (r *runner) order(n *observe.Node) control.Order {
 	head := r.decision.Head
-	head.Target, head.Clock = n.Name, r.term.config.Calendar.Read()
+	head.Target, head.Clock = n.Name, r.term.config.Calendar.Tell()
 	return head
 }
 
@@ -84,10 +88,10 @@ type question struct {
 }
 
 // pose makes a node's next question, unless it has one.
-func (r *runner) pose(n *observe.Node, l *link, relays []string) {
+func (r *runner) pose(n *observe.Node, l *link) {
 	if o := r.known; len(l.next) == 0 {
 		order := o.Asking(n, r.order(n))
-		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], relays
+		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], r.relaysFor(n)
 		order.Comparison = r.decision.Memo.Comparison().Orders[n.Name]
 		order.Migrate = r.migrating.orderFor(n)
 		order.Atlas = r.atlasFor(n, l)
@@ -102,18 +106,14 @@ func (r *runner) pose(n *observe.Node, l *link, relays []string) {
 
 // askAll has nodes asked for their reports now. It makes all their questions at once, or the last would queue behind the first answers.
 func (r *runner) askAll(nodes []*observe.Node) {
-	relays, posed := map[uint64][]string{}, make(map[*link]bool, len(nodes))
+	posed := make(map[*link]bool, len(nodes))
 	for _, n := range nodes {
 		switch l := r.links[n]; {
 		case l == nil, posed[l]:
 		case !l.resting:
 			l.again = true
 		default:
-			group := lane.Group(n.Name, r.known.Record.Progress.Size)
-			if relays[group] == nil {
-				relays[group] = r.relaysFor(n)
-			}
-			r.pose(n, l, relays[group])
+			r.pose(n, l)
 			posed[l] = true
 			l.poke.Ring()
 		}
@@ -124,8 +124,9 @@ func (r *runner) askAll(nodes []*observe.Node) {
 func (r *runner) poll(n *observe.Node, l *link) {
 	t, o := r.term, r.known
 	for failures := 0; l.ctx.Err() == nil; {
-		if len(l.next) == 0 {
-			r.note(func() { r.pose(n, l, r.relaysFor(n)) })
+		outOfTurn := len(l.next) > 0
+		if !outOfTurn {
+			r.note(func() { r.pose(n, l) })
 		}
 		q := <-l.next
 		order, asked := q.order, q.asked
@@ -161,6 +162,9 @@ func (r *runner) poll(n *observe.Node, l *link) {
 				r.wake.Ring()
 			}
 			failures, pause, l.hurried = 0, asked+o.PollPause(n)-o.Now, false
+			if outOfTurn {
+				pause -= o.Stagger(n)
+			}
 		})
 		if r.policy.Confined { // Its code could otherwise have itself asked without a pause.
 			t.sleep(l.ctx, timing.PollHurried, nil)

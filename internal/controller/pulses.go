@@ -2,10 +2,13 @@ package controller
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -43,8 +46,9 @@ func (p *pulses) endRound(now time.Duration) slowhost.Reading {
 }
 
 // take times the process at addr until ctx ends. The first answer after a silence is not timed, since it has waited for the host's return and for a new connection.
-func (p *pulses) take(ctx context.Context, t *term, guard *sync.Mutex, addr string) {
-	var overslept time.Duration
+// It calls overdue when a timed answer is much later than the last.
+func (p *pulses) take(ctx context.Context, t *term, guard *sync.Mutex, addr string, overdue func()) {
+	var overslept, lastTook time.Duration
 	for answers := false; ctx.Err() == nil; {
 		guard.Lock()
 		p.round.Overslept = max(p.round.Overslept, overslept)
@@ -52,7 +56,13 @@ func (p *pulses) take(ctx context.Context, t *term, guard *sync.Mutex, addr stri
 			p.sent = t.now()
 		}
 		guard.Unlock()
+		stop := func() bool { return false }
+		if answers {
+			stop = t.config.Clock.AfterFunc(2*lastTook+timing.PulseOverdue, overdue)
+		}
 		vitals, took, err := t.config.timePulse(ctx, addr)
+		stop()
+		lastTook = took
 
 		guard.Lock()
 		switch p.sent = 0; {
@@ -70,6 +80,30 @@ func (p *pulses) take(ctx context.Context, t *term, guard *sync.Mutex, addr stri
 		}
 		overslept = t.config.oversleep(ctx, rest)
 	}
+}
+
+// askNodes has a host's nodes asked for reports now. A node's silence counts from its first
+// question that goes unanswered, and in a large fleet or a rollout the next may be a second away.
+func (h *hostTable) askNodes(m *machine) {
+	h.mu.Lock()
+	byFleet := m.byFleet // It is replaced, and never changed.
+	h.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(byFleet)) {
+		// Safeguard: asking the nodes of a host whose pulse is overdue.
+		if r := h.term.runner(byFleet[id][0].Fleet); r != nil && r.id == id {
+			r.askProcesses(byFleet[id])
+		}
+	}
+}
+
+func (r *runner) askProcesses(processes []host.Process) {
+	r.note(func() {
+		nodes := make([]*observe.Node, len(processes))
+		for i, p := range processes {
+			nodes[i] = r.known.Node(p.Node.Name)
+		}
+		r.askAll(nodes)
+	})
 }
 
 func (c *Config) timePulse(ctx context.Context, addr string) (_ host.Vitals, took time.Duration, _ error) {

@@ -13,7 +13,12 @@ func (r *runner) relaysFor(n *observe.Node) []string {
 	if r.policy.Confined {
 		return nil
 	}
-	return lane.Choose(r.id, n.Name, r.known.Record.Progress.Size, r.term.hosts.relays())
+	size := r.known.Record.Progress.Size
+	group := lane.Group(n.Name, size)
+	if r.relays[group] == nil {
+		r.relays[group] = lane.Choose(r.id, n.Name, size, r.term.hosts.relays())
+	}
+	return r.relays[group]
 }
 
 // relaysInUse returns the addresses of those that are some node's first choice.

@@ -60,6 +60,8 @@ type runner struct {
 	sealer     sealer
 	strays     strays
 	chart      chart.Chart
+	// relays has those that have been chosen for each group of nodes since the last pass. Choosing looks at every host.
+	relays map[uint64][]string
 	// tracer follows the rollout that is under way, or is nil.
 	tracer *trace.Tracer
 	// masked is the newest release whose secrets known.Mask hides.
@@ -73,7 +75,7 @@ func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r := &runner{
 		term: t, name: name, id: f.ID, wake: clock.NewBell(), board: board{changed: make(chan struct{})},
 		data:  record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock}.InBulk(),
-		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{}, trying: make(chan struct{}, 1),
+		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{}, relays: map[uint64][]string{}, trying: make(chan struct{}, 1),
 	}
 	if f.Parent != "" {
 		r.policy = observe.Policy{Confined: true, Sleeps: true, Lifetime: t.config.Cluster.Store.Session() * 3 / 4}
@@ -154,6 +156,7 @@ func (r *runner) pass() time.Duration {
 		o.Mask, r.masked = fleet.NewVault(t.config.Cluster).Mask(current.Value).Replace, newest
 	}
 	o.Recorded(current.Value)
+	clear(r.relays)
 	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
 	o.LeaderInDoubt = t.hosts.lastJudge().DoubtsLeader()
 	r.strays.survey(o)

@@ -65,7 +65,7 @@ func (g *gatewayTable) timeOnly(members []cluster.Member) {
 			ctx, stop := context.WithCancel(g.term.ctx)
 			timed := &timedGateway{addr: m.Addr, stop: stop}
 			g.timed[m.Name] = timed
-			g.term.spawn(func() { timed.pulses.take(ctx, g.term, &g.mu, m.Addr) })
+			g.term.spawn(func() { timed.pulses.take(ctx, g.term, &g.mu, m.Addr, func() {}) })
 		}
 	}
 }

@@ -66,6 +66,7 @@ func newTerm(ctx context.Context, c *Controller, won *leader.Term) *term {
 	t.controllers = newRole("controller", t.store, cluster.ControllersPrefix)
 	t.gateways = &gatewayTable{term: t, role: newRole("gateway", t.store, cluster.GatewaysPrefix), timed: map[string]*timedGateway{}}
 	t.roles = []*role{newRole("store", t.store, cluster.StoresPrefix), t.controllers, t.gateways.role}
+	t.routes.StoreLatency = t.store.Latency
 	t.routes.Mount(t.mux, c.Wake)
 	return t
 }

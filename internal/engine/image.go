@@ -24,7 +24,7 @@ type Rehearser interface {
 	// Lend has another node copy a range's packs, with long tails folded in. It only makes images cheaper.
 	Lend(ctx context.Context, of keyspace.Range, to lease.Node) error
 	// Open makes a copy of an image from any node of the fleet. ctx bounds its reads.
-	Open(ctx context.Context, image Image) Copy
+	Open(ctx context.Context, image Image) ImageCopy
 	// Vacant reports whether the node holds no range.
 	Vacant() bool
 }
@@ -71,6 +71,13 @@ type Copy interface {
 	Reading
 	// Apply changes the copy, in memory. It must not overlap a read.
 	Apply(patch.Patch)
+}
+
+// ImageCopy is a Copy that reads an image's pieces.
+type ImageCopy interface {
+	Copy
+	// Fetched returns how many of the cell's bytes its reads have fetched, with those that they fetched ahead.
+	Fetched() int64
 }
 
 // Tail has the commits of a cell that are in no pack.

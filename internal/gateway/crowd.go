@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,11 +132,25 @@ func (c *crowd) fetch(ctx context.Context) bool {
 		c.hungry.Ring()
 		return ctx.Err() != nil
 	}
-	c.publish(newParcel(response.Messages, memory.Move()))
+	ringInTurn(c.publish(newParcel(response.Messages, memory.Move())))
 	return true
 }
 
-func (c *crowd) publish(p *parcel) {
+// ringInTurn wakes a few seats at a time. Go looks at the network only when a thread has nothing
+// to run, so thousands of seats that were woken together would keep every request unread until they had all written.
+func ringInTurn(seats []*seat) {
+	// On a gateway that requests keep busy, a broadcast gives way to them only for longestYield.
+	const ringsAtOnce, longestYield = 8, 100 * time.Millisecond
+	began := time.Now()
+	for i, s := range seats {
+		if s.bell.Ring(); (i+1)%ringsAtOnce == 0 && time.Since(began) < longestYield {
+			runtime.Gosched()
+		}
+	}
+}
+
+// publish returns the seats whose bells are to be rung.
+func (c *crowd) publish(p *parcel) (roused []*seat) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p.isForAll() {
@@ -144,18 +159,21 @@ func (c *crowd) publish(p *parcel) {
 		default:
 		}
 		for _, s := range c.seats {
-			s.wake()
+			if s.rouse() {
+				roused = append(roused, s)
+			}
 		}
 	} else {
 		c.hungry.Ring()
 		for i := range p.pieces {
-			if s := c.seats[p.pieces[i].To]; s != nil {
-				s.wake()
+			if s := c.seats[p.pieces[i].To]; s != nil && s.rouse() {
+				roused = append(roused, s)
 			}
 		}
 	}
 	c.feed.add(p)
 	c.sweepSoon()
+	return roused
 }
 
 // hindmost returns the crowd's Floor, and the number of the first parcel that a seat still reads.

@@ -41,11 +41,19 @@ func (s *seat) next(had uint64) (piece link.Message, _ seatState) {
 
 // wake needs the crowd's lock.
 func (s *seat) wake() {
-	if s.state == waiting {
-		s.crowd.feed.skipAll(&s.cursor)
-		s.state = reading
+	if s.rouse() {
 		s.bell.Ring()
 	}
+}
+
+// rouse is wake for a caller that rings the bell later. It reports whether the seat was waiting.
+func (s *seat) rouse() bool {
+	if s.state != waiting {
+		return false
+	}
+	s.crowd.feed.skipAll(&s.cursor)
+	s.state = reading
+	return true
 }
 
 func (s *seat) rise() {

@@ -13,6 +13,7 @@ func TestACrowdGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"a seat is void once its socket has polled again", "m.seat != from.Crowding.Seat", "false", "TestASeatThatIsTakenLateIsVoid"},
 		{"a poll gets what the pass under way has found", "m.hub.pumping", "false", "TestACrowdThatFormsWhileAMessageIsBeingSavedGetsIt"},
 		{"the hindmost socket stands for all others, though it overtakes them during a trim", "socket == p.last", "false", "TestATrimKeepsWhatASocketLacksThoughTheHindmostOvertakesIt"},
+		{"a socket that has ended gets no message", "socket.Phase != socketdb.Ended", "true", "TestASocketThatHasEndedGetsNoMessageWhileItAwaitsOnClose"},
 		{"a crowd ends with its life", "h.life != poll.Crowding.Seat.Life", "false", ends},
 		{"a crowd does not outlast a socket that was taken from it", "m.seat.Life == h.life", "false", ends},
 	})

@@ -9,14 +9,18 @@ import (
 func TestAHeldRequestIsRefusedWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a wait behind Sluice's own work does not count", "q.heldUp.Load() == 0", "true", "TestARequestOutwaitsALargeCommitOnASlowStore"},
+		{"a starved node queues requests until its host is emptied", "order.ReliefExpected", "false", "TestBacklogOfAStarvedHostIsNotRefusedWhileReliefIsExpected"},
 	})
 }
 
 func TestAHeldRequestRunsTwiceWithoutEachSafeguard(t *testing.T) {
 	const courier, test = "../protocol/courier", "TestARequestIsHeldForLongerOnlyWhereThatIsSafe"
 	mutant.MustFail(t, []mutant.Case{
-		{Removal: mutant.Removal{Safeguard: "a window that has closed stays closed", Old: "d.Left() <= 0", New: "false"}, Package: courier, Test: test},
-		{Removal: mutant.Removal{Safeguard: "no new window for a request with a key", Old: `"Idempotency-Key"`, New: `"None"`}, Package: courier, Test: test},
+		{Removal: mutant.Removal{Safeguard: "a window that has closed stays closed", Old: "d.request.TimeLeft(so.unknown) <= 0", New: "false"}, Package: courier, Test: test},
+		{Removal: mutant.Removal{Safeguard: "no new window for a request with a key", Old: "d.keyed()", New: "false"}, Package: courier, Test: test},
+		{Removal: mutant.Removal{Safeguard: "no extension for a request with a key", Old: "!d.keyed()", New: "true"}, Package: courier, Test: "TestALostAttemptIsRetriedLateOnlyIfItsCellStillKnowsIt"},
+		{Removal: mutant.Removal{Safeguard: "no extension once an older node has had an attempt", Old: "!l.old", New: "true"}, Package: "../protocol/link", Test: "TestAnExtensionIsForRetriesAndEndsAtAnOlderNode"},
+		{Removal: mutant.Removal{Safeguard: "an extended request is remembered for longer", Old: " + r.extension()", New: ""}, Package: "./request", Test: "TestAnExtendedRequestTakesEffectOnceThoughItsRetryIsLate"},
 		{Removal: mutant.Removal{Safeguard: "no new window for a request that may have taken effect", Old: "!so.unknown", New: "true"}, Package: courier, Test: test},
 	})
 }

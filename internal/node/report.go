@@ -48,12 +48,16 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	if err != nil {
 		return report, err
 	}
+	// Safeguard: a starved node queues requests until its host is emptied.
+	if order.ReliefExpected {
+		n.Kernel.Scheduler.Gate.CatchUp()
+	}
 	n.introduce(order.Successor)
 	if order.Restores != nil {
 		n.Holds.Restores.Hear(*order.Restores)
 	}
 	if order.FeedURL != nil {
-		n.Outflow.Consumer.SetURL(*order.FeedURL)
+		n.Outflow.SetURL(*order.FeedURL)
 		n.Features.Overwriter.HasConsumer.Store(*order.FeedURL != "")
 	}
 	report.Feed = n.Outflow.Report()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/hugepages"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
@@ -57,6 +58,7 @@ func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	if launch.Sealed() {
 		return sealed.Serve(context.Background(), runtime, config, listener)
 	}
+	go hugepages.Merge(context.Background())
 	config.FeedSecret = os.Getenv(feed.SecretName)
 	blackbox.TraceCrashes(config.Dir)
 	var removeTempDir func()
@@ -110,6 +112,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
 	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
 	n.Outflow.Consumer.Fleet, n.Outflow.Consumer.Secret = config.Fleet, config.FeedSecret
+	n.Outflow.Consumer.OfPreview = config.Confined
 	if !config.Confined {
 		view := routes.OfOwnFleet(n.life, data, config.Depth)
 		n.routes = view

@@ -83,6 +83,29 @@ func TestTheHostsSetRightAFirstLeaderWhoseClockIsBehind(t *testing.T) {
 	})
 }
 
+func TestTheClusterKeepsTimeThroughALeadersPauseBesideAClockThatIsBehind(t *testing.T) {
+	for name, step := range map[string]func(*testbed){
+		"the leader's": func(b *testbed) { b.leader().StepWall(-20 * time.Minute) },
+		"the store's":  func(b *testbed) { b.storeAhead.Store(int64(-20 * time.Minute)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(b *testbed) {
+				step(b)
+				for _, pause := range []time.Duration{time.Second, time.Second, 7 * time.Second, 5 * time.Minute} {
+					b.Run(2 * time.Second)
+					for _, c := range b.controllers {
+						c.Suspend(pause)
+					}
+					b.Run(pause + 2*time.Second)
+					if told := b.leader().Time(); told.Dispute != "" || told.At.Sub(b.wall()).Abs() > 1500*time.Millisecond {
+						t.Fatalf("after a pause of %v the leader says %+v at %v", pause, told, b.wall())
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestOneWrongClockEndsNoPreview(t *testing.T) {
 	for name, step := range map[string]func(*testbed){
 		"the leader's": func(b *testbed) { b.leader().StepWall(day) },

@@ -44,7 +44,7 @@ func newChronicle(s *simulation, cells []string, depth int) *chronicle {
 	return &chronicle{simulation: s, cells: cells, depth: depth, keep: keep, landmarks: map[string][]landmark{}}
 }
 
-// noteStamp records what history must say of a write that is about to be committed.
+// noteStamp records what history must say of a write that is stamped now.
 func (s *simulation) noteStamp(e *owner.Engine, txn engine.Txn, id uint64) {
 	s.checkCalendar(e)
 	stamp := cellops.Stamp{At: max(e.Time().Now().Unix(), txn.Stamped()), Release: txn.Release()}
@@ -52,10 +52,17 @@ func (s *simulation) noteStamp(e *owner.Engine, txn engine.Txn, id uint64) {
 }
 
 // commitNoted commits a change, and notes its stamp. One that is logged is stamped then, which is later if it is stalled.
+// A large one is stamped first, as soon as the calendar has caught up.
 func (s *simulation) commitNoted(e *owner.Engine, txn engine.Txn, id uint64, change *engine.Change) (engine.Proof, error) {
-	s.noteStamp(e, txn, id)
+	if s.tuning.IsLarge(change) {
+		if err := e.Time().CatchUp(e.Context()); err != nil {
+			return nil, err
+		}
+		s.noteStamp(e, txn, id)
+		return txn.Commit(change)
+	}
 	proof, err := txn.Commit(change)
-	if err == nil && !s.tuning.IsLarge(change) {
+	if err == nil {
 		s.noteStamp(e, txn, id)
 	}
 	return proof, err

@@ -22,6 +22,10 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"checking an order before its method", "n.CheckOrder(o.head())", "error(nil)"}, "protocol/control", "TestARefusedOrderNeverReachesItsMethod"},
 		{removal{"the faults of a release that was rolled back excuse only the rollback", "&& !rollsBack:", "&& false:"}, "protocol/evidence", "TestTheFaultsOfAReleaseThatWasRolledBackExcuseOnlyTheRollback"},
 		{removal{"checking the epoch of any call", "rpc.CheckLeader(n.checkEpoch, operations)", "operations"}, "node", "TestADeposedLeadersCallsHaveNoEffect"},
+		// The wait also ends the successors, so the seeds seldom need this gate.
+		{removal{"no cell moves while a difference waits", "return f.roll.Differing", "return nil"}, "controller/plan", "TestEachGateByItselfKeepsAStepFromBeingTaken"},
+		// A comparison that ends early gets a second try, which hides this from most seeds.
+		{removal{"waiting for every holder's findings", "h.ended == 0 ||", "h.found == nil ||"}, "controller/plan/comparison", "TestALostHolderDoesNotLetAReleasePassUncompared"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

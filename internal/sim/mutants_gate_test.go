@@ -16,9 +16,7 @@ func init() {
 		foundBy string
 	}{
 		{removal{"a step that stops at its stage", "firstRanges(s.rangesOf(source, left.stride.share), left.stop.toStage)", "s.rangesOf(source, left.stride.share)"}, "TestSeeds/Careless"},
-		{removal{"no cell moves while a difference waits", "return f.roll.Differing", "return nil"}, "TestSeeds/Compared"},
 		{removal{"no step before the comparison has ended", "return f.roll.Comparing", "return nil"}, "TestSeeds/Compared"},
-		{removal{"waiting for every holder's findings", "h.ended == 0 ||", "h.found == nil ||"}, "TestSeeds/Compared"},
 		{removal{"rescuing only stranded cells", "p.KeepsDying(n)", "p.CannotRun(n.Release)"}, "TestTranscripts/46"},
 		{removal{"running nodes before a rescue", " && len(p.peersFor(n, n.Release)) == 0", ""}, "TestTranscripts/89"},
 		{removal{"fleets that take turns to start nodes", "h.OthersStarting >=", "0 >="}, "TestManyFleetsThatDeployAtOnceTakeTurnsToStartNodes"},

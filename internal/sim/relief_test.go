@@ -20,6 +20,8 @@ type costs struct {
 	// even is the cores that are spread over the key space, and cells has those of single cells.
 	even  float64
 	cells map[keyspace.Hash]float64
+	// gets is the most of its core that a node gets. If that is not all, the node refuses the rest.
+	gets float64
 	// restoring says which nodes report cells that are restoring.
 	restoring func(*node) bool
 	meters    map[*node]*meter
@@ -27,15 +29,15 @@ type costs struct {
 
 // meter is what one node has used.
 type meter struct {
-	at, cpu time.Duration
-	busy    map[keyspace.Range]time.Duration
+	at, cpu, refused time.Duration
+	busy             map[keyspace.Range]time.Duration
 }
 
 // modelledCells is how many cells the ranges share, so that a range of depth 12 has one.
 const modelledCells = 4096
 
 func (b *testbed) modelCosts(even float64) *costs {
-	c := &costs{even: even, cells: map[keyspace.Hash]float64{}, restoring: func(*node) bool { return false }, meters: map[*node]*meter{}}
+	c := &costs{even: even, gets: 1, cells: map[keyspace.Hash]float64{}, restoring: func(*node) bool { return false }, meters: map[*node]*meter{}}
 	b.set(func() { b.tamper = c.report })
 	return c
 }
@@ -63,7 +65,11 @@ func (c *costs) report(n *node, r *control.Report) error {
 		m.busy[l.Range] += time.Duration(c.of(l.Range) * elapsed)
 		l.Busy, l.Requests, l.Cells = m.busy[l.Range], uint64(r.Uptime.Seconds()), int(modelledCells*l.Range.Share())
 	}
-	m.at, m.cpu = r.Uptime, m.cpu+time.Duration(min(asked, 1)*elapsed)
+	m.at, m.cpu = r.Uptime, m.cpu+time.Duration(min(asked, c.gets)*elapsed)
+	if c.gets < 1 {
+		m.refused += time.Duration(max(asked-c.gets, 0) * elapsed)
+		r.Traffic.Requests, r.Usage.Shed = r.Traffic.Requests+uint64(m.cpu.Microseconds()), uint64(m.refused.Microseconds())
+	}
 	if r.Usage.CPU = m.cpu; c.restoring(n) && asked > 0 {
 		r.Storage.Restoring = 1
 	}
@@ -312,7 +318,7 @@ func init() {
 		{removal{"relief waits for no copy", " && !s.Relieves()", ""}, "TestNodesThatAreHotFromCostlyRequestsAreRelievedTogether"},
 		{removal{"a handoff on demand waits for no copy", "move.OnDemand", "false"}, "TestAHandoffOnDemandWaitsForNoCopy"},
 		{removal{"no relief for a burst", "d.Since(n.Strain.Began) >= least", "n.Overloaded()"}, "TestBurstsThatWanderAreNotChased"},
-		{removal{"relief overloads no taker", "t.cpu+p.cpu <= r.ceiling && ", ""}, "TestReliefMakesNoOtherNodeHot"},
+		{removal{"relief overloads no taker", "t.cpu+p.cpu <= ceiling", "ceiling > 0"}, "TestReliefMakesNoOtherNodeHot"},
 		{removal{"a viral cell keeps its node", "len(others) > 0", "false"}, "TestAViralCellGetsANodeToItselfAndKeepsIt"},
 		{removal{"only relief passes any number of restoring nodes", "step.Relieves()", "step != nil"}, "TestASpikeGetsManyNodesAtOnceAndThenHoldsARollout"},
 		{removal{"no balancing on a host that is being emptied", " && n.On.Sound()", ""}, "TestReliefGivesNothingToAHostThatIsBeingDrained"},

@@ -57,6 +57,9 @@ func TestEachSafeguardOfTheRollCallIsMissed(t *testing.T) {
 	cases := []mutant.Case{{
 		Removal: mutant.Removal{Safeguard: "full reports until the canary has passed", Old: "rollout.Passed == 0", New: "false"},
 		Package: ".", Test: "TestBadReleaseStopsAtTheCanary",
+	}, {
+		Removal: mutant.Removal{Safeguard: "asking the nodes of a host whose pulse is overdue", Old: "r.id == id", New: "false"},
+		Package: ".", Test: "TestALostZonesNodesAreGivenUpTogether",
 	}}
 	for _, m := range []struct{ safeguard, with, without, test string }{
 		{"a roll call counts only for the step before it", "nonce <= o.Barrier", "false", "TestARollCallFromBeforeAMoveEndedCountsForNothing"},

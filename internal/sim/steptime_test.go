@@ -55,6 +55,7 @@ func TestMeasureSteps(t *testing.T) {
 		distance      time.Duration
 	}{
 		{"plain", "watch: 0s", fastStore, 0},
+		{"default", "", fastStore, 0},
 		{"far", "watch: 0s", fastStore, 80 * time.Millisecond},
 		{"auto", "watch: 0s, step: auto", fastStore, 0},
 		{"slow", "watch: 0s", slowStore, 0},

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/relay"
@@ -223,5 +226,48 @@ func TestAHostThatStallsBrieflyLosesNoNode(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Between a rollout's steps nodes are polled up to a second apart, and a node's silence counts only from its next question.
+func TestALostZonesNodesAreGivenUpTogether(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(1)
+		defer s.End()
+		s.ailments = ailments{}
+		newTestbed(t, s).run(20, func(b *testbed) {
+			b.fullSize(160, "watch: 0s, rehearse: 0s", fastStore)
+			b.deploy("good2", fleet.Options{})
+			b.awaitHandoffs(60)
+			zone := b.hosts[:7]
+			b.awaitHandoffIn(zone) // That step never ends, so no roll call follows it.
+			b.cutOff(zone)
+			lost := slices.DeleteFunc(b.holders(), func(n *node) bool { return !slices.Contains(zone, n.on) })
+			b.Run(timing.Pulse + timing.PulseOverdue + timing.CutOff + 2*timing.BusyTick)
+			b.set(func() {
+				waiting := slices.DeleteFunc(slices.Clone(lost), func(n *node) bool { return b.sent["recover "+n.Name] > 0 })
+				if len(lost) == 0 || len(waiting) > 0 {
+					t.Errorf("no recovery has been ordered for %d of %d lost nodes", len(waiting), len(lost))
+				}
+			})
+		})
+	})
+}
+
+// awaitHandoffIn returns as soon as a node on one of some hosts is ordered to hand its cells over.
+func (b *testbed) awaitHandoffIn(hosts []*supervisor) {
+	b.t.Helper()
+	var ordered atomic.Bool
+	usual := b.Fate
+	b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
+		if m.Verb == "handoff" && slices.ContainsFunc(hosts, func(h *supervisor) bool { return h.Name == m.To.Host }) {
+			ordered.Store(true)
+		}
+		return usual(m, random)
+	}
+	if !b.RunUntil(time.Minute, ordered.Load) {
+		b.t.Fatal("no step took a node of those hosts")
 	}
 }

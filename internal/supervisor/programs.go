@@ -29,6 +29,8 @@ import (
 const (
 	programPath     = "/host/program"
 	maxProgramBytes = 2 << 30
+	// Linux caches a file in pieces as large as the writes that made it. With hugePageBytes at a time, nodes run their code from huge pages.
+	hugePageBytes = 2 << 20
 	// A source is given up once it has sent nothing for this long.
 	peerPatience  = 2 * time.Second
 	storePatience = 15 * time.Second
@@ -207,7 +209,8 @@ func unpack(path string, compressed io.Reader, digest string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(frames.Decompress(frames.Limit(file, maxProgramBytes), compressed), file.Close()); err != nil {
+	pages := bufio.NewWriterSize(struct{ io.Writer }{file}, hugePageBytes)
+	if err := errors.Join(frames.Decompress(frames.Limit(pages, maxProgramBytes), compressed), pages.Flush(), file.Close()); err != nil {
 		return err
 	}
 	return verify(path, digest) // It is the file that will run, and not the bytes that were sent to it.

@@ -107,6 +107,7 @@ func hog(what string) error {
 		}
 	}
 	time.Sleep(time.Minute)
+	runtime.KeepAlive(kept) // Otherwise a collection closes the files, and frees the memory.
 	return fmt.Errorf("still alive with %d things", len(kept))
 }
 

@@ -281,3 +281,17 @@ func TestASocketThatWasShutDownSendsNothingOnceConnected(t *testing.T) {
 		_ = syscall.Close(socket)
 	}
 }
+
+func TestASealedProcessHasLowPriorityUnlessItsOrderSaysOtherwise(t *testing.T) {
+	h := sealingHost(t)
+	niceness := func(pid int) int { return 20 - testkit.Must(syscall.Getpriority(syscall.PRIO_PROCESS, pid)) }
+	for keep, want := range map[bool]int{false: max(niceness(0), 10), true: niceness(0)} {
+		order := h.sealOrder(fmt.Sprint("keeps-", keep))
+		order.KeepPriority = keep
+		p := h.seal(order)
+		testkit.Must(askSealed(p, "knows", ""))
+		if got := niceness(p.PID); got != want {
+			t.Errorf("with KeepPriority %v, its niceness is %d, want %d", keep, got, want)
+		}
+	}
+}

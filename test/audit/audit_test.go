@@ -103,6 +103,7 @@ func newAuditor(t *testing.T, scratch string, cluster *testcluster.Cluster) *aud
 	a.program = ledger(t, "")
 	a.client = &client{
 		record: &record{Began: time.Now(), FaultsBegan: math.MaxInt64, Kills: map[int][]span{}, Witnessed: map[string]int{}},
+		clock:  stopwatch{read: time.Now, fail: t.Errorf},
 		http:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}},
 	}
 	t.Cleanup(a.http.CloseIdleConnections)

@@ -20,7 +20,7 @@ import (
 	"github.com/coder/websocket"
 )
 
-// record is all that clients sent and got back. Times are since Began.
+// record is all that clients sent and got back. Times are since Began, by the wall clock: see stopwatch.
 type record struct {
 	Began time.Time
 	// FaultsBegan is the first moment at which a request might fail.
@@ -132,11 +132,14 @@ type client struct {
 	gateways []string
 	http     *http.Client
 	ids      atomic.Int64
+	clock    stopwatch
+	// leeway is how much longer than patience send waits for an answer.
+	leeway time.Duration
 	// seen has each release of the main fleet that has answered.
 	seen sync.Map
 }
 
-func (c *client) now() time.Duration { return time.Since(c.Began) }
+func (c *client) now() time.Duration { return c.clock.since(c.Began) }
 func (c *client) id() string         { return strconv.FormatInt(c.ids.Add(1), 10) }
 
 func hash(data []byte) []byte {
@@ -191,7 +194,7 @@ func (c *client) identify(h http.Header, k *call, as guise) {
 // send makes and records one request.
 func (c *client) send(at *cell, k *call, body []byte, gateway int, as guise) (t try) {
 	t.Start, t.guise, t.Gateway = c.now(), as, gateway
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience+c.leeway)
 	defer cancel()
 	r := c.request(ctx, at, gateway, http.MethodPost, "/op", body)
 	if k.Get != "" {

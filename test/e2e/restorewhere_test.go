@@ -28,3 +28,26 @@ func TestARestoreTakesOnlyTheCellsThatItsStatementFinds(t *testing.T) {
 	n.restore("--undo", "1")
 	n.expect("good bad", "harmed")
 }
+
+func TestAStatementNeedsItsColumnsOnlyInCellsThatTheRestoreWouldTake(t *testing.T) {
+	n := openNotebook(t)
+	n.write("good", "first", "second", "later")
+	n.deploy("v2")
+	n.write("bad", "first", "second", "later")
+	for _, cell := range []string{"first", "second"} {
+		n.Run("cell", "exec", fleet, cell, "ALTER TABLE notes ADD COLUMN added DEFAULT 7")
+	}
+	n.Run("rollback", fleet, "--wait")
+	n.Run("cell", "restore", fleet, "first", "--before-release", "2")
+	where := []string{"--before-release", "2", "--where", "SELECT 1 FROM notes WHERE added = 7"}
+	wantRefusal(t, n.Cluster, `in the cell "later"`, append([]string{"fleet", "restore", fleet, "--yes"}, where...)...)
+
+	n.Run("cell", "restore", fleet, "later", "--before-release", "2")
+	n.mustSay(n.restore(append(where, "--key", "job")...), "restored 1 cell")
+	n.expect("good", "first", "second", "later")
+	n.mustSay(n.restore(where...), "nothing was changed")
+
+	n.restore("--undo", "2") // The cell that lacks the column could be taken again.
+	n.mustSay(n.restore(append(where, "--key", "job")...), "nothing was changed")
+	n.expect("good bad", "later")
+}

@@ -52,5 +52,14 @@ func BenchmarkCommandsForAllCells(b *testing.B) {
 	measure("import", command("import", files))
 	measure("import again", command("import", files))
 	measure("query", command("query", `SELECT count(*), max(text) FROM log`, "--prefix", "t-", "--into", into))
+	then := nextSecond().Format(time.RFC3339)
 	measure("mail", command("mail", "hello", "--prefix", "t-"))
+
+	// The restore takes the letter back from each tenant whose number is even.
+	const parityIs = `SELECT 1 FROM log WHERE kind = 'file' AND substr(text, -1) % 2 = `
+	measure("restore half", func() { c.Run(fleetRestore("--at", then, "--where", parityIs+"0")...) })
+	right, err := rig.JSON[struct{ Rows []any }](b.Context(), c.Rig.CLI, "fleet", "query", notes, parityIs+`(SELECT count(*) FROM log WHERE kind = 'mail')`)
+	if err != nil || len(right.Rows) != *bulkCells {
+		b.Fatalf("after the restore, %d of %d cells have the letters that they should: %v", len(right.Rows), *bulkCells, err)
+	}
 }

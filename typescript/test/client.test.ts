@@ -126,3 +126,25 @@ test("leaving a stream closes it, and what is no stream is thrown", async (t) =>
   assert.equal((await follow(url).next()).done, true);
   await assert.rejects(follow(url, { method: "POST" }).next(), /only a GET/);
 });
+
+// Node.js refuses a header that is cut short, so these end each as Chromium does.
+const cutHeader =
+  (head: string): Step =>
+  (answer) =>
+    answer.socket?.end(`HTTP/1.1 ${head}\r\n\r\n`);
+
+test("a header that was cut short is no answer", async (t) => {
+  const write = await serve(t, cutHeader("200 OK"), cutHeader("201 Created\r\nSluice-Node: n"), fromApp(201));
+  assert.equal(await (await send(write.url, { method: "POST" })).text(), "body");
+
+  const eventStream = { "Content-Type": "text/event-stream" };
+  const stream = await serve(t, cutHeader("200 OK"), cutHeader("200 OK\r\nContent-Type: text/event-stream"), (a) =>
+    a.writeHead(200, eventStream).end(),
+  );
+  assert.deepEqual([(await follow(stream.url).next()).done, stream.seen.length], [true, 3]);
+
+  for (const [method, status] of Object.entries({ POST: 200, DELETE: 204, HEAD: 200 })) {
+    const empty = await serve(t, (answer) => answer.writeHead(status).end());
+    assert.deepEqual([(await send(empty.url, { method })).status, empty.seen.length], [status, 1]);
+  }
+});

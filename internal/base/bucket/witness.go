@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket/wire"
@@ -68,7 +69,8 @@ func OpenWitness(ctx context.Context, c Config, path string, worth ...string) (*
 			return nil, err
 		}
 	}
-	if err := w.advance(ctx); err != nil {
+	// A full disk is met only after the store has passed. Run warns of it, and saves the file once there is room.
+	if err := w.advance(ctx); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return nil, err
 	}
 	return w, nil

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"sync"
@@ -25,14 +26,19 @@ type Calendar struct {
 	dial dial
 	// hosts has what each host's wall clock last read.
 	hosts map[string]dial
+	// sightings are those of the last two calls of Lead. A pause can come between the store's reading and the wall clock's, which spoils one.
+	sightings [2]sighting
 	// wrong has the clocks that the log last called wrong.
 	wrong map[string]bool
-	// told counts the leader's Readings.
+	// told counts the leader's Readings that were not Unsure.
 	told uint64
+	// ledSteps has what steps returned at each of the sightings.
+	ledSteps [2]time.Duration
 
 	// explained is the time.Duration that steps returned before the last CatchUp, and catchingUp has room for one of those.
 	explained  atomic.Int64
 	catchingUp chan struct{}
+	storeClock func(context.Context) (Span, error)
 }
 
 // NewCalendar returns one that is not set. It logs when another clock begins or ceases to differ from it.
@@ -56,6 +62,15 @@ func (c *Calendar) Now() time.Time {
 // Read is Now for a leader that tells others. It is zero until the calendar is set.
 func (c *Calendar) Read() Reading { return c.current().Reading }
 
+// Tell is Read for a leader's order to a node.
+func (c *Calendar) Tell() Reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	told := c.dial.at(c.clock.Now()).Reading
+	told.Unsure = c.steps()-c.ledSteps[0] > noticedStep
+	return told
+}
+
 // ForTimers returns the time by which timers are set and fire. An app reads its host's wall clock, and must not find a timer early. So this
 // is the wall clock, unless that is over Tolerance ahead of the cluster's.
 func (c *Calendar) ForTimers() time.Time {
@@ -65,12 +80,21 @@ func (c *Calendar) ForTimers() time.Time {
 
 // Meant puts a time that the app gives on the timers' clock. One that the app has worked out from time.Now, which its monotonic
 // reading shows, is as wrong as the wall clock. Any other is a date, and stays as it is.
-func (c *Calendar) Meant(at time.Time) time.Time {
+// A wall clock that seems wrong may only have counted a pause, so Meant can wait for CatchUp.
+func (c *Calendar) Meant(ctx context.Context, at time.Time) (time.Time, error) {
 	if isDate := at == at.Round(0); isDate { //nolint:staticcheck // Only == compares monotonic readings.
-		return at
+		return at, nil
 	}
-	wall := c.wall().Round(0)
-	return at.Add(c.current().forTimers(wall).Sub(wall))
+	for {
+		wall := c.wall().Round(0)
+		stepped := c.stepped() // Before the dial is read, since another CatchUp may end meanwhile.
+		if wrongBy := wall.Sub(c.current().forTimers(wall)); wrongBy == 0 || !stepped {
+			return at.Add(-wrongBy), nil
+		}
+		if err := c.CatchUp(ctx); err != nil {
+			return at, err
+		}
+	}
 }
 
 // Offset is how far the timers' time is ahead of the cluster's, to a hundredth of a second.
@@ -88,7 +112,9 @@ func (c *Calendar) current() dial {
 func (c *Calendar) Follow(told Reading) {
 	if !told.At.IsZero() {
 		c.change(func(d dial, wall time.Time) dial {
-			c.told++
+			if !told.Unsure {
+				c.told++
+			}
 			return d.following(told, wall)
 		})
 	}
@@ -120,7 +146,12 @@ func (c *Calendar) Lead(store Span) {
 		for _, host := range c.hosts {
 			hosts = append(hosts, host.at(d.tick).At)
 		}
+		for _, then := range c.sightings {
+			d = d.afterPause(then, store, wall)
+		}
 		d = d.leading(store, d.vote(wall, hosts))
+		c.sightings = [...]sighting{c.sightings[1], {d.At, wall, store}}
+		c.ledSteps = [...]time.Duration{c.ledSteps[1], c.steps()}
 		c.compare("the store's", store.narrowed(wall), d)
 		return d
 	})

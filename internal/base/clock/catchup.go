@@ -14,12 +14,19 @@ const (
 // steps adds up the wall clock's steps forward, from an arbitrary origin.
 func (c *Calendar) steps() time.Duration { return c.clock.Wary() - c.clock.Now() }
 
-func (c *Calendar) stepped() bool { return c.steps()-time.Duration(c.explained.Load()) > noticedStep }
+func (c *Calendar) stepped() bool {
+	return c.storeClock != nil && c.steps()-time.Duration(c.explained.Load()) > noticedStep
+}
+
+// AskStoreBy gives CatchUp a way to read the store's clock. It must be called before any CatchUp, which does nothing otherwise.
+func (c *Calendar) AskStoreBy(storeClock func(context.Context) (Span, error)) {
+	c.storeClock = storeClock
+}
 
 // CatchUp returns at once, unless the wall clock has stepped forward. That may be all that shows of a hypervisor's pause,
 // and the calendar would then date what follows before the pause. So CatchUp asks the store's clock. If that has moved
-// on too, the leader's next word settles it, and with no leader the calendar goes by the two that agree.
-func (c *Calendar) CatchUp(ctx context.Context, storeClock func(context.Context) (Span, error)) error {
+// on too, the leader's word settles it, and with no leader the calendar goes by the two that agree.
+func (c *Calendar) CatchUp(ctx context.Context) error {
 	if !c.stepped() {
 		return nil
 	}
@@ -31,7 +38,7 @@ func (c *Calendar) CatchUp(ctx context.Context, storeClock func(context.Context)
 	}
 	for c.stepped() {
 		steps := c.steps()
-		store, err := storeClock(ctx)
+		store, err := c.storeClock(ctx)
 		if err != nil {
 			return err
 		}
@@ -51,9 +58,17 @@ func (c *Calendar) settle(ctx context.Context, store Span, step time.Duration) e
 	if witnessed == present {
 		return nil
 	}
-	for c.clock.Now()-present.tick < leaderSpeaksWithin {
-		if err := Sleep(ctx, c.clock, listenEvery); err != nil || c.toldSince(told) {
+	// The leader's first words may be older than the pause, or the leader may have shared it and not know yet. So only a later word denies it.
+	for heard := present.tick; c.clock.Now()-heard < leaderSpeaksWithin; {
+		if err := Sleep(ctx, c.clock, listenEvery); err != nil {
 			return err
+		}
+		if words := c.words(); words != told {
+			d := c.current()
+			if witnessed.at(d.tick).At.Sub(d.At) <= transit || d.tick-present.tick >= leaderSpeaksWithin {
+				return nil
+			}
+			heard, told = d.tick, words
 		}
 	}
 	c.change(func(d dial, _ time.Time) dial {
@@ -65,8 +80,8 @@ func (c *Calendar) settle(ctx context.Context, store Span, step time.Duration) e
 	return nil
 }
 
-func (c *Calendar) toldSince(told uint64) bool {
+func (c *Calendar) words() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.told != told
+	return c.told
 }

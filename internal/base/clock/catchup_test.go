@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -20,42 +21,98 @@ func (s *stepping) wall() time.Time     { return time.Now().Round(0).Add(s.step)
 
 func (*stepping) AfterFunc(d time.Duration, f func()) func() bool { return time.AfterFunc(d, f).Stop }
 
+// dateAhead is what a store says whose clock is so far ahead of the test's.
+func dateAhead(by time.Duration) Span {
+	date := time.Now().Round(0).Add(by).Truncate(time.Second)
+	return Span{date, date.Add(time.Second)}
+}
+
 func TestAStepOfTheWallClockMovesACalendarOnlyIfItWasAPause(t *testing.T) {
 	for name, c := range map[string]struct {
 		wall, store time.Duration
 		// leader is how far ahead the leader's clock is, unless there is none.
 		leader *time.Duration
-		want   time.Duration
-		waits  bool
+		// stale says that a word from before the step comes first.
+		stale bool
+		want  time.Duration
+		waits bool
 	}{
 		"no step":                              {store: day},
 		"the host's clock alone":               {wall: day},
 		"a pause, with a leader":               {wall: day, store: day, leader: new(day), want: day},
 		"a pause, with no leader":              {wall: day, store: day, want: day, waits: true},
 		"a pause, and a store that is ahead":   {wall: time.Hour, store: day, want: time.Hour, waits: true},
-		"a machine that has the store as well": {wall: day, store: day, leader: new(time.Duration(0))},
+		"a machine that has the store as well": {wall: day, store: day, leader: new(time.Duration(0)), waits: true},
+		"a pause, an old order, and a new one": {wall: day, store: day, stale: true, leader: new(day), want: day},
+		"a pause, an old order, and no leader": {wall: day, store: day, stale: true, want: day, waits: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			machine := &stepping{origin: time.Now()}
 			calendar := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
 			calendar.Follow(Reading{At: machine.wall()})
 			machine.step = c.wall
-			if c.leader != nil {
-				time.AfterFunc(100*ms, func() { calendar.Follow(Reading{At: time.Now().Round(0).Add(*c.leader)}) })
+			if c.stale {
+				time.AfterFunc(50*ms, func() { calendar.Follow(Reading{At: time.Now().Round(0)}) })
+			}
+			for at := 100 * ms; c.leader != nil && at < 4*time.Second; at += time.Second {
+				defer time.AfterFunc(at, func() { calendar.Follow(Reading{At: time.Now().Round(0).Add(*c.leader)}) }).Stop()
 			}
 			asked := 0
+			calendar.AskStoreBy(func(context.Context) (Span, error) {
+				asked++
+				return dateAhead(c.store), nil
+			})
 			for range 2 {
-				if err := calendar.CatchUp(t.Context(), func(context.Context) (Span, error) {
-					asked++
-					date := time.Now().Round(0).Add(c.store).Truncate(time.Second)
-					return Span{date, date.Add(time.Second)}, nil
-				}); err != nil {
+				if err := calendar.CatchUp(t.Context()); err != nil {
 					t.Fatal(err)
 				}
 			}
 			got, waited := calendar.Now().Sub(time.Now().Round(0)), machine.Now() >= leaderSpeaksWithin
 			if got != c.want || waited != c.waits || (asked == 1) != (c.wall != 0) {
 				t.Errorf("%s: it is %v ahead, after %v and %d calls to the store", name, got, machine.Now(), asked)
+			}
+		})
+	}
+}
+
+func TestALeaderDeniesNoPauseUntilItHasReadTheStoresClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := &stepping{origin: time.Now()}
+		leader := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
+		node := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
+		node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(day), nil })
+		leader.Lead(dateAhead(0))
+		node.Follow(leader.Tell())
+		machine.step = day
+		for at := 100 * ms; at < 5*time.Second; at += time.Second {
+			defer time.AfterFunc(at, func() { node.Follow(leader.Tell()) }).Stop()
+		}
+		if err := node.CatchUp(t.Context()); err != nil || !node.Now().Equal(machine.wall()) {
+			t.Errorf("the node is %v behind: %v", machine.wall().Sub(node.Now()), err)
+		}
+		leader.Lead(dateAhead(day))
+		leader.Lead(dateAhead(day))
+		if leader.Tell().Unsure {
+			t.Error("the leader stays unsure")
+		}
+	})
+}
+
+func TestATimerThatIsSetJustAfterAStepKeepsItsDistance(t *testing.T) {
+	const step = 5 * time.Minute
+	withMonotonic := time.Now() // In a bubble it has no such reading.
+	for name, store := range map[string]time.Duration{"a pause": step, "a wrong clock": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &stepping{origin: time.Now()}
+			calendar := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
+			calendar.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(store), nil })
+			calendar.Follow(Reading{At: machine.wall()})
+			machine.step = step
+			appsNow := withMonotonic.Add(machine.wall().Sub(withMonotonic))
+			due, err := calendar.Meant(t.Context(), appsNow.Add(time.Hour))
+			err = errors.Join(err, calendar.CatchUp(t.Context()))
+			if left := due.Sub(calendar.ForTimers()); err != nil || left.Round(10*time.Second) != time.Hour {
+				t.Errorf("after %s, a timer for an hour from now has %v to wait: %v", name, left, err)
 			}
 		})
 	}
@@ -70,5 +127,40 @@ func TestAStoreThatTellsNoTimeConfirmsNoPause(t *testing.T) {
 func TestASlowAnswerOfTheStoreConfirmsNoPause(t *testing.T) {
 	if got := reads(0).afterStep(Span{noon, noon.Add(25 * time.Second)}, 20*time.Second); got != reads(0) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALeaderMakesUpForAPauseAndForNothingElse(t *testing.T) {
+	const pause, little = 5 * time.Minute, 20 * time.Second
+	// Each pair has how far the store's clock and the wall clock are ahead of the monotonic one at a renewal. At the first, both were right.
+	for name, c := range map[string]struct {
+		renewals [][2]time.Duration
+		want     time.Duration
+	}{
+		"a pause, with the leader behind":          {[][2]time.Duration{{0, -day}, {pause, pause - day}}, pause},
+		"a pause, with the store behind":           {[][2]time.Duration{{-day, 0}, {pause - day, pause}}, pause},
+		"a pause, with the store ahead":            {[][2]time.Duration{{day, 0}, {pause + day, pause}}, pause},
+		"a pause, with the leader a little behind": {[][2]time.Duration{{0, -little}, {little / 2, -little / 2}}, little / 2},
+		"a pause as long as the leader is behind":  {[][2]time.Duration{{0, -pause}, {pause, 0}}, pause},
+		"a pause after the store has answered":     {[][2]time.Duration{{0, -day}, {0, pause - day}, {pause, pause - day}}, pause},
+		"the leader steps a little":                {[][2]time.Duration{{0, 900 * ms}, {0, 1800 * ms}, {0, 2700 * ms}}, 0},
+		"it is set right, with the store ahead":    {[][2]time.Duration{{day, -day}, {day, 0}}, 0},
+		"it steps ahead, with the store ahead":     {[][2]time.Duration{{day, -day}, {day, -pause}}, 0},
+		"both are set right at once":               {[][2]time.Duration{{-day, -day}, {0, 0}}, 0},
+		"one is set right as the other goes wrong": {[][2]time.Duration{{-pause, 0}, {0, day}}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &stepping{origin: time.Now()}
+			calendar := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
+			for _, ahead := range append([][2]time.Duration{{}}, c.renewals...) {
+				time.Sleep(500 * ms)
+				machine.step = ahead[1]
+				calendar.Lead(dateAhead(ahead[0]))
+			}
+			told := calendar.Read()
+			if got := told.At.Sub(time.Now().Round(0)); (got-c.want).Abs() >= time.Second || c.want != 0 && told.Dispute != Undisputed {
+				t.Errorf("%s: it has moved by %v, want %v; the dispute is %q", name, got, c.want, told.Dispute)
+			}
+		})
 	}
 }

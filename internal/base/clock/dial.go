@@ -22,6 +22,8 @@ type Reading struct {
 	At time.Time `json:"at"`
 	// Dispute says why At may be far from the true time.
 	Dispute Dispute `json:"dispute,omitempty"`
+	// Unsure says that the leader's wall clock has stepped forward since it last read the store's. It may have missed a pause, so it denies none.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Dispute is how the store's clock and the leader's differ from the cluster's.
@@ -90,6 +92,7 @@ func (d dial) following(told Reading, wall time.Time) dial {
 }
 
 // leading is the rule of the leader. Of the dial, the store's clock and the wall clock, it goes by the one in the middle. So one wrong clock changes nothing.
+// A clock that is far from the dial bounds it on one side only, and the dial could drift as far. So it then goes by the other alone, if that is near.
 func (d dial) leading(store Span, wall time.Time) dial {
 	store = store.narrowed(wall)
 	early, late := store, instant(wall)
@@ -103,6 +106,12 @@ func (d dial) leading(store Span, wall time.Time) dial {
 	next := d.within(Span{early.From, late.To})
 	near := func(s Span) bool { return s.distance(next.At) <= Tolerance }
 	switch {
+	case near(early) && !near(late):
+		next = next.within(early)
+	case near(late) && !near(early):
+		next = next.within(late)
+	}
+	switch {
 	case near(early) && near(late):
 		next.Dispute = Undisputed
 	case !near(late) && (d.Dispute == Guessed || d.resumed && !near(early) || next.At.Sub(d.At) > Tolerance):
@@ -111,6 +120,26 @@ func (d dial) leading(store Span, wall time.Time) dial {
 		next.Dispute = Deserted
 	}
 	return next
+}
+
+// sighting is what the leader's dial, the store's clock and the leader's wall clock read at one moment.
+type sighting struct {
+	dial, wall time.Time
+	store      Span
+}
+
+// afterPause is the rule of a leader whose monotonic clock may have missed a pause. If the store's clock and the wall clock have gone on alike
+// since a sighting, and further than the dial, that much time has passed, however wrongly either is set. But the dial does not pass both.
+func (d dial) afterPause(then sighting, store Span, wall time.Time) dial {
+	passed, least, most := wall.Sub(then.wall), store.From.Sub(then.store.To), store.To.Sub(then.store.From)
+	if then.store == (Span{}) || passed < least || passed > most || least-d.At.Sub(then.dial) <= noticedStep {
+		return d
+	}
+	missed := then.dial.Add(passed).Sub(d.At)
+	if missed = min(missed, max(store.From.Sub(d.At), wall.Sub(d.At))); missed > 0 {
+		d.At = d.At.Add(missed)
+	}
+	return d
 }
 
 // afterStep is the rule of a node whose wall clock has stepped forward, and that hears no leader. The step was a pause, which

@@ -67,6 +67,10 @@ func TestTheLeadersRule(t *testing.T) {
 		"both jump ahead, but not alike":              {reads(0), 2 * day, day, guessed(reads(day))},
 		"both jump back":                              {reads(0), -day, -day, deserted(losing(0, day))},
 		"the monotonic clock has run fast":            {reads(5 * ms), 0, 0, losing(5*ms, 5*ms)},
+		"it has run slow, beside a leader far behind": {reads(-6 * time.Second), 0, -day, reads(0)},
+		"it has run slow, beside a store far behind":  {reads(-6 * time.Second), -day, 0, reads(0)},
+		"it has run fast, beside a leader far ahead":  {reads(6 * time.Second), 0, day, losing(6*time.Second, 5*time.Second)},
+		"it has run fast, beside a store far ahead":   {reads(6 * time.Second), day, 0, losing(6*time.Second, 6*time.Second)},
 		"both are set right again":                    {deserted(losing(0, day)), 0, 0, reads(0)},
 		"a restart":                                   {resumed(-day), 0, 0, reads(0)},
 		"a quick restart, with the store ahead":       {resumed(-5 * time.Second), day, 0, reads(0)},
@@ -175,10 +179,11 @@ func TestOneClockThatJumpsAboutMovesNoCalendar(t *testing.T) {
 func TestATimerThatIsSetFromAWrongClockKeepsItsDistance(t *testing.T) {
 	c := Local()
 	c.Follow(Reading{At: time.Now().Add(-day).Round(0)})
-	if left := c.Meant(time.Now().Add(time.Hour)).Round(0).Sub(c.ForTimers()); left.Round(10*time.Minute) != time.Hour {
+	due, err := c.Meant(t.Context(), time.Now().Add(time.Hour))
+	if left := due.Round(0).Sub(c.ForTimers()); err != nil || left.Round(10*time.Minute) != time.Hour {
 		t.Errorf("a timer for an hour from now has %v to wait", left)
 	}
-	if got := c.Meant(noon); !got.Equal(noon) {
+	if got, err := c.Meant(t.Context(), noon); err != nil || !got.Equal(noon) {
 		t.Errorf("a timer for %v is set for %v", noon, got)
 	}
 }

@@ -14,9 +14,6 @@ import (
 	"sluice.dev/sluice/internal/base/threads"
 )
 
-// mostBytes keeps a call short, since nothing can interrupt it.
-const mostBytes = 64 << 10
-
 // Conn returns a connection whose calls are direct, or conn itself if that is no TCP or Unix stream. What is read may start a long
 // computation, which only the monitor thread can preempt. So reads are direct only while a timer keeps waking that thread.
 func Conn(conn net.Conn) net.Conn {

@@ -1,4 +1,4 @@
-// Package direct reads and writes TCP connections without telling Go's scheduler of each system call.
+// Package direct reads and writes TCP connections, and reads cached files, without telling Go's scheduler of each system call.
 //
 // The scheduler assumes that any call may block. So each one wakes its monitor thread, which then polls every 20 µs, and
 // hands the caller's work to another thread if the kernel runs something else meanwhile. A socket of Go's never blocks,

@@ -66,3 +66,17 @@ func TestOneProofHoldsForEveryServerAtThatPlace(t *testing.T) {
 		t.Error("a server at another place wanted no proof")
 	}
 }
+
+func TestACallWithoutABodyIsSentAgainAfterItsProof(t *testing.T) {
+	slate, run := bucket.Slate(bucket.NewMemory()), rand.Text()
+	at := func(place string) rpc.Credentials {
+		return rpc.Credentials{Token: "the same", Place: place + run}.On(slate)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/started", func(http.ResponseWriter, *http.Request) {})
+	answer, err := rpc.NewClient(at("there")).Stream(t.Context(), serve(t, rpc.Serve, at("here"), mux), "/started", http.NoBody)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer.Close()
+}

@@ -87,7 +87,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	}
 	c.credentials.Prove(request.Context(), request.URL.Host)
 	again := request.Clone(request.Context())
-	if request.Body != nil {
+	if request.Body != nil && request.Body != http.NoBody {
 		if request.GetBody == nil {
 			return response, nil
 		}

@@ -5,8 +5,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"sluice.dev/sluice/internal/base/direct"
 )
 
 // File is an open file that may have holes. They read as zeros, and take no room.
@@ -36,12 +39,36 @@ func open(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	direct.NoReadAhead(file)
+	return &osFile{File: file}, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	mu    sync.Mutex
+	reads run
+}
 
-func (f osFile) Pages(size int64) (pages Pages, err error) {
+// ReadAt reads ahead in the kernel's place.
+func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	f.mu.Lock()
+	f.reads = f.reads.after(Span{offset, offset + int64(n)})
+	ahead := f.reads.ahead()
+	f.mu.Unlock()
+	if err == nil && ahead.Len() > 0 {
+		direct.ReadAhead(f.File, ahead.From, ahead.Len())
+	}
+	return n, err
+}
+
+// ReadCached fills p if that takes no disk, and reports whether it has.
+func ReadCached(file File, p []byte, offset int64) bool {
+	f, ok := file.(*osFile)
+	return ok && direct.ReadCached(f.File, p, offset)
+}
+
+func (f *osFile) Pages(size int64) (pages Pages, err error) {
 	for s := (Span{}); s.To < size; {
 		if s.From, err = f.Seek(s.To, unix.SEEK_DATA); err == nil {
 			s.To, err = f.Seek(s.From, unix.SEEK_HOLE)

@@ -4,4 +4,4 @@ package sparse
 
 import "errors"
 
-func (osFile) Punch(Span) error { return errors.ErrUnsupported }
+func (*osFile) Punch(Span) error { return errors.ErrUnsupported }

@@ -21,13 +21,17 @@ const (
 	quietCores = 0.015
 	quietTick  = time.Second
 
+	// One that uses less than lightCores is looked at every lightTick. A look wakes two threads, and at each tick that is a twentieth of its time.
+	lightCores = 0.25
+	lightTick  = 3 * tick
 	// Threads are fitted to be busy for aimedShare of the time. Above fullShare in a window there are to be more, and above
 	// burstShare in a tick there are to be all.
 	aimedShare, fullShare, burstShare = 0.4, 0.55, 0.8
 	// A process that needs more than mostFitted threads has all. With fewer it would save a sixth, but its slowest requests would wait two to four times as long.
 	mostFitted = 2
-	// queuedTicks in a row with goroutines waiting are a burst too. On a crowded machine, a thread gets no such share.
-	queuedTicks = 5
+	// queuedTicks in a row with leastQueue goroutines waiting for each thread are a burst too. On a crowded machine, a thread gets
+	// no such share. A single request often has two goroutines ready.
+	queuedTicks, leastQueue = 5, 3
 
 	// A look that is late by leastStall or more, while the process computed, shows that one goroutine kept the others waiting. The process
 	// then has all threads for stallRatio times as long, up to longestHold. So such waits take up little of the time.
@@ -52,26 +56,32 @@ type sample struct {
 
 // governor decides how many threads a process has.
 type governor struct {
-	threads int
-	quiet   bool
+	threads      int
+	quiet, light bool
 	// hold is how much longer it keeps all threads, whatever the load.
 	hold time.Duration
 	// elapsed and cpu are those of the window so far.
 	elapsed, cpu time.Duration
-	// queued counts the last samples that had a goroutine waiting for each thread.
+	// queued counts the last samples that had a queue.
 	queued int
 }
 
 func newGovernor() governor { return governor{threads: all, hold: startTime} }
 
 func (g *governor) interval() time.Duration {
-	if g.quiet {
+	switch {
+	case g.quiet:
 		return quietTick
+	case g.light:
+		return lightTick
 	}
 	return tick
 }
 
 func (g *governor) hurry() { g.widen(hurryTime) }
+
+// excuse is for a stall that a collection has caused. That is over, and shows nothing about the app's handlers.
+func (g *governor) excuse() { g.hold = min(g.hold, window) }
 
 func (g *governor) widen(hold time.Duration) {
 	*g = governor{threads: all, quiet: g.quiet, hold: max(g.hold, hold)}
@@ -79,7 +89,7 @@ func (g *governor) widen(hold time.Duration) {
 
 func (g *governor) note(s sample) {
 	g.hold = max(g.hold-s.elapsed, 0)
-	if g.queued++; g.threads == all || s.runnable < g.threads {
+	if g.queued++; g.threads == all || s.runnable < leastQueue*g.threads {
 		g.queued = 0
 	}
 	if hold := g.pressure(s); hold > 0 {
@@ -108,6 +118,7 @@ func (g *governor) pressure(s sample) time.Duration {
 // fit follows a window in which the process used so many cores.
 func (g *governor) fit(used float64, s sample) {
 	g.quiet = used < quietCores || g.quiet && used < 2*quietCores
+	g.light = used < lightCores
 	least := 1 + int(s.scanBytes/scanBytesPerThread)
 	wanted := max(int(math.Ceil(used/aimedShare)), least)
 	switch {

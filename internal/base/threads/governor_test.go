@@ -51,11 +51,14 @@ func TestOneLookAtABurstBringsAllThreads(t *testing.T) {
 	} {
 		g := settled(0.1)
 		g.note(c.s)
-		if run(g, 0.1, c.hold-2*tick); g.threads != all {
-			t.Errorf("%s: within %v it has %d threads", name, c.hold, g.threads)
+		var held time.Duration
+		for g.threads == all && held < time.Minute {
+			s := using(g, 0.1)
+			g.note(s)
+			held += s.elapsed
 		}
-		if run(g, 0.1, window+3*tick); g.threads != 1 {
-			t.Errorf("%s: after %v it is %+v", name, c.hold, *g)
+		if held < c.hold || held > c.hold+window || g.threads != 1 {
+			t.Errorf("%s: it kept all threads for %v, want %v, and then is %+v", name, held, c.hold, *g)
 		}
 	}
 }
@@ -77,6 +80,29 @@ func TestALastingQueueBringsAllThreadsOnACrowdedMachine(t *testing.T) {
 	}
 	if g.threads != all {
 		t.Fatalf("%+v", *g)
+	}
+}
+
+func TestTheGoroutinesOfOneRequestAreNoQueue(t *testing.T) {
+	g := settled(0.3)
+	s := using(g, 0.3)
+	s.runnable = 2
+	for range 2 * queuedTicks {
+		if g.note(s); g.threads != 1 {
+			t.Fatalf("%+v", *g)
+		}
+	}
+}
+
+func TestALighterLoadIsLookedAtLessOften(t *testing.T) {
+	for cores, want := range map[float64]time.Duration{0.001: quietTick, 0.1: lightTick, 0.3: tick} {
+		if got := settled(cores).interval(); got != want {
+			t.Errorf("using %v cores: every %v, want %v", cores, got, want)
+		}
+	}
+	g := settled(0.1)
+	if g.note(using(g, 1)); g.interval() != tick {
+		t.Errorf("after a burst: every %v", g.interval())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 )
 
 func TestCoresStayWhileThreadsChange(t *testing.T) {
@@ -39,6 +40,21 @@ func TestALookReadsTheRuntime(t *testing.T) {
 	runtime.GC()
 	if s := new(process).look(0); s.cpu <= 0 || s.scanBytes <= 0 || s.cores < 1 {
 		t.Fatalf("%+v", s)
+	}
+}
+
+func TestAStallInACollectionIsNotHeldAgainstTheApp(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	stall := sample{elapsed: 30 * time.Millisecond, late: 10 * time.Millisecond, cpu: 12 * time.Millisecond}
+	for collects, want := range map[bool]time.Duration{false: 2 * time.Second, true: window} {
+		var p process
+		g := settled(0.1)
+		if p.look(0); collects {
+			runtime.GC()
+		}
+		if p.obey(g, stall); g.threads != all || g.hold != want {
+			t.Errorf("with a collection %v: %+v, want a hold of %v", collects, *g, want)
+		}
 	}
 }
 

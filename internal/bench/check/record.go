@@ -54,7 +54,7 @@ const (
 type Op struct {
 	// Due is when the client meant to send it, and Sent is no later than its first byte left.
 	Due, Sent, End Time
-	// Connecting is how long after Sent it had a connection, if it had to make one.
+	// Connecting is how long after Sent it had a connection, if none was idle.
 	Connecting time.Duration
 	Write      WriteID
 	Cell       uint32

@@ -118,6 +118,9 @@ func reapUntilDone(tests *exec.Cmd) int {
 	for {
 		var status syscall.WaitStatus
 		if pid, _ := syscall.Wait4(-1, &status, 0, nil); pid == tests.Process.Pid {
+			if status.Signaled() {
+				fmt.Fprintln(os.Stderr, "a signal has ended the tests:", status.Signal())
+			}
 			return status.ExitStatus()
 		}
 	}

@@ -23,6 +23,8 @@ type Target struct {
 	Gateways []string `json:"gateways"`
 	// HTTPS is nil if they speak plain HTTP.
 	HTTPS *HTTPS `json:"https,omitempty"`
+	// HTTP2, which needs HTTPS, has requests use that in place of HTTP/1.1.
+	HTTP2 bool `json:"http2,omitempty"`
 	// Host is the fleet's host name, such as notes.localhost.
 	Host string `json:"host"`
 	// The cells are named by Prefix and a number below Cells.
@@ -46,6 +48,8 @@ type Client struct {
 	turn   atomic.Uint64
 	// inUse is the Gateways of the load that is being sent.
 	inUse atomic.Uint64
+	// well has the gateways that pass their health checks, under a load with Failover.
+	well atomic.Pointer[[]*pool]
 	// counts holds the most notes that each cell is known to have.
 	counts []atomic.Uint32
 	warmth warmth
@@ -57,7 +61,7 @@ func NewClient(t Target) *Client {
 	t.Timeout = cmp.Or(t.Timeout, time.Minute)
 	c := &Client{target: t, counts: make([]atomic.Uint32, t.Cells), warmth: warmth{until: map[uint32]check.Time{}}}
 	for _, addr := range t.Gateways {
-		c.pools = append(c.pools, &pool{addr: addr, secure: t.HTTPS.config(t.Host)})
+		c.pools = append(c.pools, newPool(addr, t))
 	}
 	return c
 }
@@ -73,6 +77,9 @@ func (c *Client) Close() {
 func (c *Client) Name(cell uint32) string { return c.target.Prefix + strconv.Itoa(int(cell)) }
 
 func (c *Client) gateway() *pool {
+	if well := c.well.Load(); well != nil && len(*well) > 0 {
+		return (*well)[c.turn.Add(1)%uint64(len(*well))]
+	}
 	return c.pools[c.turn.Add(1)%cmp.Or(c.inUse.Load(), uint64(len(c.pools)))]
 }
 

@@ -43,6 +43,8 @@ type Load struct {
 	SubscribeEvery int `json:"subscribeEvery"`
 	// Gateways, unless zero, is how many of the target's get the load.
 	Gateways int `json:"gateways"`
+	// Failover leaves out a gateway while it fails its health check, as a load balancer would.
+	Failover bool `json:"failover,omitempty"`
 	// With a Day, the rate rises from a twentieth of Rate to all of it and falls again in that time.
 	Day time.Duration `json:"day"`
 	// WorkingSet, if it has cells, takes the place of the hot set. It is for the agents app.
@@ -80,6 +82,10 @@ func (c *Client) Start(ctx context.Context, load Load) (stop func(), err error) 
 		c.inUse.Store(0)
 		return nil, err
 	}
+	stopChecks := func() {}
+	if load.Failover {
+		stopChecks = c.checkHealth(ctx)
+	}
 	sending, stopSending := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	requests.Go(func() {
@@ -101,6 +107,7 @@ func (c *Client) Start(ctx context.Context, load Load) (stop func(), err error) 
 		requests.Wait()
 		unsubscribe()
 		c.inUse.Store(0)
+		stopChecks()
 	}), nil
 }
 

@@ -118,7 +118,9 @@ func (s *subscriber) await(ctx context.Context, seq uint32) {
 func (c *Client) dialLive(ctx context.Context, cell, after uint32) (*websocket.Conn, error) {
 	gateway := c.gateway()
 	client := &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.dial(ctx) },
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return dial(ctx, gateway.addr, gateway.secure)
+		},
 	}}
 	// The pool has made the connection secure already, if it is to be.
 	url := fmt.Sprintf("ws://%s/%s/live?after=%d", c.target.Host, c.Name(cell), after)

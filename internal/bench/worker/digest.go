@@ -50,7 +50,7 @@ type Digest struct {
 	Spared Histogram `json:"spared"`
 	// SparedSent has the same without the generator's share: they count from when a request had a connection to leave on.
 	SparedSent Histogram `json:"sparedSent"`
-	// Connecting is how long new connections took, their handshakes included.
+	// Connecting has the waits of requests that found no idle connection.
 	Connecting Histogram `json:"connecting"`
 	// Lag is how late requests were sent: the generator's own part in the waits.
 	Lag Histogram `json:"lag"`

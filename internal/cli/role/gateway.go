@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/hugepages"
 	"sluice.dev/sluice/internal/base/otlp"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/threads"
@@ -39,6 +40,7 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 	life, end := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer end()
 	threads.Follow(life, 0)
+	go hugepages.Merge(life)
 	c.stopping = ctx.Done()
 	defer context.AfterFunc(ctx, func() {
 		slog.Info("failing the health check before stopping", "delay", g.StopDelay)
@@ -107,5 +109,5 @@ func (g Gateway) tls(p *process) (*tls.Config, error) {
 		}
 		return nil
 	})
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: set.Get}, nil
+	return set.Config(), nil
 }

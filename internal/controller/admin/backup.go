@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -221,10 +222,11 @@ func (s *server) transferClient(ctx context.Context, name string, pin Pin) (*rpc
 	if f, err := s.Controller.Fleet(name); err == nil && f.Parent != "" {
 		return nil, invalid("a preview has no backups, and takes no command for all its cells: query, export or import them one at a time")
 	}
-	client, err := s.nodeClient(ctx, name)
+	f, err := s.fleetWithCells(ctx, name)
 	if err != nil {
 		return nil, err
 	}
+	client := s.transfers.share(ctx, f.ID, func() *rpc.Client { return rpc.NewClient(s.Cluster.Credentials(cluster.Nodes(f.ID))) })
 	return client, s.checkPin(pin, name) // The client can reach only the fleet that had the name just now.
 }
 

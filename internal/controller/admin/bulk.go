@@ -44,7 +44,8 @@ func parseFileStream(r *http.Request) bulkCall[fileStream] {
 func (s *server) mountBulk() {
 	serve(s, weighPath, touches(Admin, "fleet query"), s.weigh)
 	serveStream(s, queryRangePath, touches(Admin, "fleet query"), func(ctx context.Context, c bulkCall[cellops.BatchQuery], w io.Writer) error {
-		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, f fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+			c.Order.ColdBytesPerSecond = coldShare(f)
 			return rpc.Open(ctx, n.Client, n.Addr, cellops.QueryRangePath, c.Order)
 		})
 	})
@@ -60,6 +61,12 @@ func (s *server) mountBulk() {
 		})
 	})
 	serveExchange(s, importFilesPath, touches(Admin, "fleet import"), cellsPatience, parseFileStream, s.importFiles)
+}
+
+// coldShare divides half of a fleet's byte budget among the nodes that one query keeps at work. The rest is kept for repairs and rollouts.
+func coldShare(f fleet.Fleet) int64 {
+	budget, _ := f.Spec.Rollout.ByteBudget(0)
+	return max(budget/2/int64(min(max(f.Progress.Size, 1), bulkCalls)), 1)
 }
 
 func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cellops.Weight, _ error) {

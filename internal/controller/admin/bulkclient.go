@@ -69,7 +69,7 @@ func (b *Bulk) Weigh(ctx context.Context, q cellops.BatchQuery) (total cellops.W
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		weighed.Add(w.Ranges...)
-		total = cellops.Weight{Cells: total.Cells + w.Cells, Bytes: total.Bytes + w.Bytes, ColdBytes: total.ColdBytes + w.ColdBytes, Columns: w.Columns}
+		total = cellops.Weight{Cells: total.Cells + w.Cells, Bytes: total.Bytes + w.Bytes, ColdBytes: total.ColdBytes + w.ColdBytes, Columns: w.Columns, Lacks: w.Lacks}
 		return w.Ranges, nil
 	}
 	_, err = sweep.Run(ctx, clock.System(), sweep.Job{
@@ -123,7 +123,7 @@ func (b *Bulk) run(ctx context.Context, plan sweep.Plan, visit func(context.Cont
 	plan.AtOnce = bulkCalls
 	var unseen error
 	_, err := sweep.Run(ctx, clock.System(), sweep.Job{
-		Plan: plan, Layout: b.layout.ForSweep,
+		Plan: plan, Layout: b.layout.ForSweep, Fixed: true,
 		Visit: func(ctx context.Context, o sweep.Order) ([]keyspace.Range, error) { return nil, visit(ctx, o.Range) },
 		Skip: func(span keyspace.Range, cause string) {
 			unseen = cmp.Or(unseen, b.see(span, cellops.Page{Damage: cause}))

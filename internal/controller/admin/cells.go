@@ -112,17 +112,25 @@ const (
 	previewCellPage = 1000
 )
 
+// fleetWithCells refuses a fleet whose nodes the caller cannot call.
+func (s *server) fleetWithCells(ctx context.Context, name string) (fleet.Fleet, error) {
+	f, err := s.Controller.Fleet(name)
+	switch {
+	case err != nil:
+		return f, err
+	case !callerOf(ctx).owns(f):
+		return f, fleet.ErrUnknown
+	case len(f.Releases) == 0 || f.Deleted:
+		return f, fleet.ConflictError(name + " has no cells: it has no release yet, or is being deleted")
+	}
+	return f, nil
+}
+
 // nodeClient returns a client for a fleet's nodes, whose idle connections are dropped when ctx ends.
 func (s *server) nodeClient(ctx context.Context, name string) (*rpc.Client, error) {
-	f, err := s.Controller.Fleet(name)
+	f, err := s.fleetWithCells(ctx, name)
 	if err != nil {
 		return nil, err
-	}
-	if !callerOf(ctx).owns(f) {
-		return nil, fleet.ErrUnknown
-	}
-	if len(f.Releases) == 0 || f.Deleted {
-		return nil, fleet.ConflictError(name + " has no cells: it has no release yet, or is being deleted")
 	}
 	client := rpc.NewClient(s.Cluster.Credentials(cluster.Nodes(f.ID)))
 	context.AfterFunc(ctx, client.Close)

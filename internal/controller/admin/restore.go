@@ -60,6 +60,8 @@ type RestoreQuery struct {
 	Names []string `json:"names,omitempty"`
 	// Where, unless empty, limits it to the cells in which this statement returns a row.
 	Where string `json:"where,omitempty"`
+	// ForKey is the key under which the restore is to begin, if the operator has given one.
+	ForKey string `json:"forKey,omitempty"`
 	// WithLetters also counts the letters that it would break, which means opening every cell.
 	WithLetters bool `json:"withLetters,omitempty"`
 }
@@ -73,7 +75,7 @@ func (s *server) restoreQuery(q RestoreQuery) (restorer.Query, error) {
 			return restorer.Query{}, invalid("%v", err)
 		}
 	}
-	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where}, nil
+	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where, ForKey: q.ForKey}, nil
 }
 
 func (q RestoreQuery) detail() string {

@@ -74,6 +74,7 @@ type server struct {
 	refusals    *audit.Refusals
 	store       record.Store
 	peers       *rpc.Client
+	transfers   sharedClients
 	vault       fleet.Vault
 	credentials rpc.Credentials
 	// Preview tokens queue apart, so that their slow uploads cannot hold up an operator's.

@@ -35,6 +35,8 @@ func (c *Client) Await(ctx context.Context, r Receipt, see func(fleet.Status)) (
 		switch {
 		case status.Deleting:
 			return true, deleted
+		case status.Release == r.Release && status.AwaitsAcceptance && !status.Rollout.Comparison.Differs():
+			return true, EndingDiffers.Because(fmt.Errorf("release %d waits to be accepted: %v", r.Release, status.Rollout.Comparison))
 		case status.Release == r.Release && status.AwaitsAcceptance:
 			return true, EndingDiffers.Because(fmt.Errorf("release %d differs from release %d, and waits for that to be accepted", r.Release, status.Rollout.Comparison.With))
 		case status.Release == r.Release && status.Verdict == "":

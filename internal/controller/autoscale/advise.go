@@ -17,6 +17,8 @@ type Advice struct {
 	Recommendation
 	// Relief is for nodes that are overloaded, and Balance for the rest.
 	Relief, Balance Changes
+	// Heat is for the steps that add or remove a node.
+	Heat Heat
 }
 
 // Changes are moves and splits of ranges.
@@ -45,6 +47,7 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 	}
 	serving := d.Nodes.Filter(func(n *node) bool { return n.Serving() })
 	found, nodes := samples(serving, func(n *node) (observe.Pair, bool) { return n.Usage, isRecent(d, n.Usage) }), len(serving)
+	a.Heat = a.Heat.with(samples(serving, func(n *node) (observe.Pair, bool) { return newLoads(d, n) }), meanDemand(found)*float64(nodes))
 	if a.sizedAt == 0 {
 		// The size in the record stands until the load says otherwise, however many nodes happen to be up.
 		found, nodes = nil, f.Progress.Size
@@ -69,6 +72,15 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 type node = diagnose.Node
 
 func isRecent(d *diagnose.Fleet, p observe.Pair) bool { return d.Since(p.Asked) < timing.Evidence }
+
+// newLoads returns the newest two reports with the loads of a node's ranges, and whether they have just come and show one set of ranges.
+func newLoads(d *diagnose.Fleet, n *node) (observe.Pair, bool) {
+	p := n.Loads
+	if n.Spans(n.Strain.Costs) {
+		p = n.Strain.Costs
+	}
+	return p, n.Spans(p) && isRecent(d, p)
+}
 
 // unmoved reports whether no range has moved to or from a node for some time. A move distorts a node's load while its caches fill.
 func unmoved(d *diagnose.Fleet, n *node, calm time.Duration) bool {

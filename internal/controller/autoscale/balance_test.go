@@ -51,3 +51,17 @@ func TestAStrayRequestIsNotBlamedForABusyNode(t *testing.T) {
 		t.Errorf("the moves are %+v, and the splits %v", moves, splits)
 	}
 }
+
+func TestReliefPartsCellsThatEachCostMoreThanTheAim(t *testing.T) {
+	samples := nodesUsing(0, 1.3, 0.05)
+	loads := samples[0].After.Storage.Loads
+	for i := range loads {
+		loads[i].Requests, loads[i].Busy = 0, 0
+		if i < 2 {
+			loads[i].Cells, loads[i].Busy = 1, Window
+		}
+	}
+	if moves := Relieve(testSpec(2, 2).Autoscale, samples[:1], samples[1:]); len(moves) != 1 || len(moves[0].Ranges) != 1 {
+		t.Errorf("the moves are %+v", moves)
+	}
+}

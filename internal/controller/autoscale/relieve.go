@@ -57,7 +57,7 @@ func (r relief) shed(giver Sample, takers []taker) (moves []Move) {
 	if len(parts) < 2 {
 		return nil
 	}
-	reason := fmt.Sprintf("%s uses %.0f%% of its processor time", giver.Node, 100*giver.cpu())
+	reason := fmt.Sprintf("%s is asked for %.0f%% of its processor time", giver.Node, 100*left)
 	viral := parts[0].Cells <= 1 && parts[0].cpu >= r.viral
 	if viral {
 		reason, parts = fmt.Sprintf("one cell, in range %s, needs %s to itself", parts[0].Range, giver.Node), parts[1:]
@@ -89,10 +89,13 @@ func (r relief) shed(giver Sample, takers []taker) (moves []Move) {
 // roomFor returns the index of the emptiest taker that has room for a range, or -1.
 func (r relief) roomFor(p part, takers []taker) int {
 	fullness := func(t taker) float64 { return t.cpu/r.ceiling + t.cells/r.mostCells }
-	best := -1
+	best, ceiling := -1, r.ceiling
+	if p.Cells <= 1 { // No split can make it fit.
+		ceiling = timing.Relieved
+	}
 	for i, t := range takers {
 		// Safeguard: relief overloads no taker.
-		fits := t.cpu+p.cpu <= r.ceiling && t.cells+float64(p.Cells) <= r.mostCells
+		fits := t.cpu+p.cpu <= ceiling && t.cells+float64(p.Cells) <= r.mostCells
 		if fits && (best < 0 || fullness(t) < fullness(takers[best])) {
 			best = i
 		}

@@ -39,6 +39,9 @@ func usable(samples []Sample, span time.Duration) []Sample {
 // cpu is the share of the node's cores that it used.
 func (s Sample) cpu() float64 { return observe.Pair{Before: &s.Before, After: &s.After}.CPU() }
 
+// demand is what it would have used if it had refused nothing.
+func (s Sample) demand() float64 { return observe.Pair{Before: &s.Before, After: &s.After}.Demand() }
+
 func (s Sample) shed() float64 { return float64(s.After.Usage.Shed - s.Before.Usage.Shed) }
 
 // memory is the share that the node's load takes of what its program leaves. More nodes would not lessen the program's own.

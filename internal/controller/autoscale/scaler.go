@@ -16,7 +16,7 @@ const (
 	// growAfter is how long the fleet must have been too small.
 	growAfter = 4 * time.Second
 	// surgeAfter takes the place of growAfter once the average node is overloaded. The fleet then grows for the
-	// load that it will have after surgeAhead, if that goes on rising as it has, but to at most mostDemand times its size.
+	// load that it will have after surgeAhead, if that goes on rising as it has, but to at most timing.MostDemand times its size.
 	surgeAfter, surgeAhead = 2 * time.Second, 4 * time.Second
 	// longestGap between complete samples still counts as unbroken evidence.
 	longestGap = 5 * time.Second
@@ -70,13 +70,13 @@ func (s *streak) extend(holds bool, now time.Duration) time.Duration {
 	return now - s.since
 }
 
-// load is a whole fleet's. CPU and memory are in whole nodes.
-type load struct{ cpu, memory, cells, rate float64 }
+// load is a whole fleet's. CPU, demand and memory are in whole nodes.
+type load struct{ cpu, demand, memory, cells, rate float64 }
 
 func loadOf(samples []Sample) load {
 	var l load
 	for _, s := range samples {
-		l = load{l.cpu + s.cpu(), l.memory + s.memory(), l.cells + float64(s.After.Storage.Cells), l.rate + s.requests()/s.interval().Seconds()}
+		l = load{l.cpu + s.cpu(), l.demand + s.demand(), l.memory + s.memory(), l.cells + float64(s.After.Storage.Cells), l.rate + s.requests()/s.interval().Seconds()}
 	}
 	return l
 }
@@ -84,7 +84,7 @@ func loadOf(samples []Sample) load {
 func (l load) towards(next load, elapsed time.Duration) load {
 	share := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
 	mix := func(from, to float64) float64 { return from + share*(to-from) }
-	return load{mix(l.cpu, next.cpu), mix(l.memory, next.memory), next.cells, mix(l.rate, next.rate)}
+	return load{mix(l.cpu, next.cpu), mix(l.demand, next.demand), mix(l.memory, next.memory), next.cells, mix(l.rate, next.rate)}
 }
 
 func wholeNodes(nodes float64) int { return int(math.Ceil(min(nodes, math.MaxInt32) - 1e-9)) }
@@ -157,12 +157,9 @@ func (s *Scaler) surge(now time.Duration, aim fleet.Autoscale, latest load, samp
 	}
 	// The average is behind a steady rise by the time constant of its smoothing.
 	expected := latest
-	expected.cpu = max(latest.cpu-s.load.cpu, 0) * float64(surgeAhead) / float64(smoothing)
-	for _, sample := range samples {
-		expected.cpu += sample.demand()
-	}
+	expected.cpu = latest.demand + max(latest.cpu-s.load.cpu, 0)*float64(surgeAhead)/float64(smoothing)
 	need := expected.need(aim, growMargin, s.Zone)
-	return Recommendation{min(need.Size, mostDemand*s.nodes), "the nodes were overloaded, and by the trend " + need.Reason}
+	return Recommendation{min(need.Size, timing.MostDemand*s.nodes), "the nodes were overloaded, and by the trend " + need.Reason}
 }
 
 // growForQueues goes by the median node: one hot node calls for a move, not for more nodes.
@@ -182,7 +179,9 @@ func (s *Scaler) growForQueues(now time.Duration, aim fleet.Autoscale, samples [
 }
 
 func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool, oldestTask time.Duration) {
-	need := s.load.need(aim, shrinkMargin, s.Zone)
+	asked := s.load
+	asked.cpu = asked.demand // Relief needs room for what is being refused.
+	need := asked.need(aim, shrinkMargin, s.Zone)
 	if now < s.queueUntil && s.queueRate > 0 {
 		if size := wholeNodes(shrinkMargin * s.load.rate / s.queueRate); size > need.Size {
 			need = Recommendation{size, fmt.Sprintf("requests queued at %.0f a second for each node", s.queueRate)}

@@ -15,8 +15,6 @@ const (
 	// A range is charged at most unexplained times what its transactions took. A node that is busy with something
 	// else, such as a goroutine of the app, would otherwise have all its time put down to a few stray requests.
 	unexplained = 20
-	// mostDemand bounds what refused requests are taken to add to a node's load.
-	mostDemand = 4
 )
 
 // part is a range, with the share of its node's cores that it costs.
@@ -25,9 +23,13 @@ type part struct {
 	cpu float64
 }
 
-// demand is the share of its cores that the node would have used if it had refused nothing.
-func (s Sample) demand() float64 {
-	return s.cpu() * min(1+s.shed()/max(s.requests(), 1), mostDemand)
+// meanDemand is zero without a usable sample.
+func meanDemand(samples []Sample) (mean float64) {
+	samples = usable(samples, 0)
+	for _, s := range samples {
+		mean += s.demand() / float64(len(samples))
+	}
+	return mean
 }
 
 // parts divides the node's demand among its ranges, by the time that their transactions took. The costliest comes first.

@@ -30,13 +30,19 @@ type Fleet struct {
 	// LeavesFlood says that a rollback is taking cells from a release which cannot keep up with saving. That
 	// may well be the release's own doing, and then it slows every node's saves until its last cell has left.
 	LeavesFlood bool
+	// Unsaved says that some holder cannot save, or was given up for that and has yet to be recovered.
+	// StoreInDoubt says that nodes on most hosts have lately had that trouble too, so that a new one is likely to.
+	Unsaved, StoreInDoubt bool
 	// Widespread is when most holders were last in trouble at once.
 	Widespread time.Duration
 
 	// drainsUnheard says that a drained host has never answered this leader.
 	drainsUnheard bool
-	hosts         map[string]*Host
-	nodes         map[string]*Node
+	// replacing says that the newest release is on its way to replace the others. A pause from before it was
+	// made only delays that: whoever deployed it has not asked for cells to stay with a release that cannot serve them.
+	replacing bool
+	hosts     map[string]*Host
+	nodes     map[string]*Node
 }
 
 // Of diagnoses a fleet. Widespread is that of the last diagnosis.
@@ -46,6 +52,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 		Charges: o.Losses.Charges(o.Now, o.Deployed, o.Ready),
 		hosts:   make(map[string]*Host, len(o.Hosts)), nodes: make(map[string]*Node, len(o.Nodes)),
 	}
+	d.replacing = !o.Record.PausedAtNewest() && o.Record.Progress.Verdict(d.Newest.Number) == ""
 	for i, h := range o.Hosts {
 		d.Hosts[i], d.hosts[h.Name] = d.host(h), &d.Hosts[i]
 		if h.Drained {
@@ -61,7 +68,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	for i, seen := range o.Nodes {
 		n := &nodes[i]
 		*n = Node{Node: seen, On: d.Host(seen.Host), Answers: seen.Report != nil && !seen.Garbled && o.Since(seen.SilentSince) < timing.NoAnswer}
-		n.CannotSave = d.cannotSave(seen)
+		n.CannotSave = o.CannotSave(seen)
 		d.Nodes[i], d.nodes[n.Name] = n, n
 		if n.Holds() {
 			d.Holders = append(d.Holders, n)
@@ -80,10 +87,16 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	if o.Surveyed {
 		d.Widespread = d.widespread()
 	}
+	d.Unsaved = d.Holders.Any((*Node).Storeless)
+	d.StoreInDoubt = d.Unsaved && d.mostHostsStoreless()
 	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
 	for _, n := range d.Nodes {
 		n.State, n.Symptom = d.state(n)
-		n.Evicted = d.evicts(n)
+		if d.evicts(n) {
+			// Safeguard: a mildly slow host is emptied step by step.
+			n.Eased = n.On.Slow.Mild
+			n.Evicted = !n.Eased
+		}
 	}
 	return d
 }
@@ -131,18 +144,12 @@ func (d *Fleet) widespread() time.Duration {
 // In a flood each node's lag comes and goes, as it refuses writes and takes them again.
 func (d *Fleet) floods(n *Node) bool {
 	lagged := d.Lagged[n.Release]
-	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing()
-}
-
-// replacing reports whether the newest release is on its way to replace the others. A pause from before
-// it was made only delays that: whoever deployed it has not asked for cells to stay with a release that cannot serve them.
-func (d *Fleet) replacing() bool {
-	return !d.Record.PausedAtNewest() && d.Record.Progress.Verdict(d.Newest.Number) == ""
+	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing
 }
 
 // Broken reports whether a release is known to be bad or not to run, and a later one is on its way to replace it.
 func (d *Fleet) Broken(number int) bool {
-	if number >= d.Newest.Number || !d.replacing() {
+	if number >= d.Newest.Number || !d.replacing {
 		return false
 	}
 	return d.Record.Progress.Verdict(number) != "" || d.CannotRun(number)

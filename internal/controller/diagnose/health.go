@@ -161,7 +161,7 @@ func (d *Fleet) Shown(n *observe.Node) fleet.NodeState {
 		return fleet.NodeRetiring
 	case n.Report == nil && !n.Holds():
 		return fleet.NodeStarting
-	case n.Report == nil || d.cannotSave(n) || d.Since(n.SilentSince) >= timing.Suspect:
+	case n.Report == nil || d.CannotSave(n) || d.Since(n.SilentSince) >= timing.Suspect:
 		return fleet.NodeSuspect
 	case n.Holds():
 		return fleet.NodeServing

@@ -41,6 +41,8 @@ type Node struct {
 	Symptom    Symptom
 	// Evicted says that it is to hand its cells to a node of its own release, on a host that is not slow.
 	Evicted bool
+	// Eased says that it is to leave a mildly slow host, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
+	Eased bool
 }
 
 // Symptom is the case against a node, which is lost once that has Lasted for its Limit.
@@ -109,6 +111,9 @@ func (d *Fleet) holderSymptom(n *Node) Symptom {
 	const storeless, outOfReach = "it cannot reach the store", "it reaches the store but cannot be reached"
 	switch {
 	// It answers, and says that it cannot save.
+	// Safeguard: no holder is blamed for a key that the leader cannot get either.
+	case n.Answers && d.Excused(n.Node):
+		return Symptom{}
 	case n.Answers && shared: // It tries the store only once in a heartbeat, so the last one of its replacement's proves nothing.
 		return Symptom{storeless, cause, still, timing.Straggling, timing.Straggling + timing.Heartbeat}
 	case n.Answers:
@@ -137,8 +142,15 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), timing.Exit + d.Trips(timing.OrderTrips), 0}
 	case n.Report == nil && n.On.State == Silent:
 		return Symptom{silent, blame.Blameless, d.Since(n.Born), timing.Dead, 0}
+	// Safeguard: no new node is blamed for a key that the leader cannot get either.
+	case (n.Report == nil || n.Answers) && d.Excused(n.Node):
+		return Symptom{}
 	case n.Report == nil:
-		return Symptom{"it did not become ready", blame.Unready, d.fair(d.Since(n.Born)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
+		cause := blame.Unready
+		if d.StoreInDoubt {
+			cause = blame.Storeless
+		}
+		return Symptom{"it did not become ready", cause, d.fair(d.Since(n.Born)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
 	case !n.Answers:
 		return Symptom{silent, blame.Blameless, d.fair(d.Since(n.SilentSince)), timing.Dead, 0}
 	case n.CannotSave:
@@ -149,6 +161,9 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		limit := timing.Taker.After(tries) + d.Trips(2*timing.LagTrips)
 		if d.shared() {
 			limit = max(limit, timing.Straggling)
+		}
+		if d.StoreInDoubt {
+			limit = max(limit, timing.Taker.Most)
 		}
 		return Symptom{"it cannot reach the store, and holds nothing", blame.Storeless, d.fair(n.Report.Storage.LogLag), limit, 0}
 	case !n.Current():

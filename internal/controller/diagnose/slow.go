@@ -8,7 +8,7 @@ import (
 
 // This file has what follows for a fleet from package slowhost's verdicts.
 
-// evicts reports whether a holder is to leave its slow host now, on its own release. One that has nowhere to go is treated
+// evicts reports whether a holder is to leave its slow host. One that has nowhere to go is treated
 // like any other node, so that it holds up no rollout, drain or scaling.
 func (d *Fleet) evicts(n *Node) bool {
 	if !n.On.Slow.Vacate || !n.Holds() || n.Gone() || d.Broken(n.Release) || d.CannotStart(n.Release) {

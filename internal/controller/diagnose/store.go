@@ -4,14 +4,41 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-func (d *Fleet) cannotSave(n *observe.Node) bool {
-	// Safeguard: excusing the lag that a slow store causes.
-	return n.Said().Storage.LogLag >= timing.Lag+d.Trips(timing.LagTrips)
+// Storeless reports whether all that is wrong with a node is that it cannot save, or whether it was given up for that.
+func (n *Node) Storeless() bool {
+	if n.Gone() {
+		return n.Cause == blame.Storeless && n.Damage == ""
+	}
+	return n.Answers && n.CannotSave
+}
+
+// mostHostsStoreless reports whether most of the holders' hosts have lately had a node that could not save. A store
+// that fails only some keys shows in no other way: the leader's own record, and most calls, may be as quick as ever.
+func (d *Fleet) mostHostsStoreless() bool {
+	troubled := map[string]bool{}
+	for _, n := range d.Nodes.Filter((*Node).Storeless) {
+		troubled[n.Host] = true
+	}
+	for _, l := range d.Losses {
+		if l.Cause == blame.Storeless && d.Since(l.At) < timing.Memory {
+			troubled[l.Host] = true
+		}
+	}
+	var hosts, witnesses int
+	for _, h := range d.Hosts {
+		if troubled[h.Name] {
+			witnesses++
+		}
+		if troubled[h.Name] || h.Holders > 0 {
+			hosts++
+		}
+	}
+	return witnesses > 1 && 2*witnesses > hosts
 }
 
 // StoreTrouble returns a reading that shows what is wrong with the store, or the zero one. The leader and each of the holders' hosts

@@ -80,7 +80,9 @@ func (r reading) saved() fleet.MemoryReading {
 	return fleet.MemoryReading{Uptime: r.at, Bytes: r.bytes}
 }
 
-func readingOf(saved fleet.MemoryReading) reading { return reading{saved.Uptime, saved.Bytes} }
+func readingOf(saved fleet.MemoryReading) reading {
+	return reading{at: saved.Uptime, bytes: saved.Bytes}
+}
 
 // resumedGrowth returns what earlier leaders saw of a node's memory.
 func (t *Trial) resumedGrowth(node string) growth {

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/control"
@@ -11,6 +12,7 @@ import (
 
 // A leak and a cache that warms look the same until the cache is full. So growth only holds
 // the rollout, until it stops, comes close to the limit, or has kept its pace for leakLasts.
+// A node that gets busy cells grows too, by its queues and its unpacked commits. While it has room, the release's other nodes decide whether to hold.
 const (
 	// A rise is by a tenth and by leastRise. It takes fewestRises, and leastGrowth in all, to count as growth.
 	leastRise, leastGrowth, fewestRises = 4 << 20, 32 << 20, 3
@@ -22,12 +24,16 @@ const (
 	mostOutgrown = 1
 	// overLasts lets one large request pass.
 	overLasts, quietLasts = time.Second, 3 * time.Second
+	// A node is busy with busyFactor times the requests of its release's median node. It has room below roomyBelow of its limit.
+	busyFactor, roomyBelow = 3, 0.25
 )
 
 // growth follows a node's memory while its ranges stay the same. The live heap is known only
 // after each collection, and those get rarer as it grows, so a leak shows as ever longer stairs.
 type growth struct {
 	ranges uint64
+	// settled is this leader's first reading with those ranges.
+	settled reading
 	// The present spell runs from first to last, and its last rise began at before.
 	first, before, last, now reading
 	rises                    int
@@ -41,6 +47,12 @@ type growth struct {
 type reading struct {
 	at    time.Duration
 	bytes int64
+	// requests counts those that have arrived. A hearing does not keep it.
+	requests uint64
+}
+
+func (r reading) rateTo(later reading) float64 {
+	return (float64(later.requests) - float64(r.requests)) / max(later.at-r.at, slice).Seconds()
 }
 
 func (r reading) paceTo(later reading) float64 {
@@ -48,7 +60,10 @@ func (r reading) paceTo(later reading) float64 {
 }
 
 func (g growth) with(r *control.Report) growth {
-	now := reading{r.Uptime, min(max(r.Usage.MemoryBytes, 0), 1<<50)}
+	now := reading{r.Uptime, min(max(r.Usage.MemoryBytes, 0), 1<<50), r.Traffic.Arrived}
+	if g.settled.at == 0 || g.ranges != r.Storage.RangesVersion {
+		g.settled = now
+	}
 	g.now, g.limit, g.outgrown = now, r.Usage.MemoryLimit, r.Usage.Outgrown
 	if g.limit <= 0 || now.bytes <= g.limit {
 		g.overSince = 0
@@ -67,6 +82,12 @@ func (g growth) with(r *control.Report) growth {
 
 func (g growth) fast() bool {
 	return g.first.paceTo(g.last)*fastWithin.Seconds() >= float64(g.limit-g.last.bytes)
+}
+
+// isBusyWithRoom reports whether the present spell came with far more requests a second than usual, and has left the node room.
+func (g growth) isBusyWithRoom(usual float64) bool {
+	counted := usual > 0 && g.first.at >= g.settled.at
+	return counted && g.first.rateTo(g.last) >= busyFactor*usual && float64(g.now.bytes) < roomyBelow*float64(g.limit)
 }
 
 // isOver reports whether the node is over its limit, or keeps within that only by replacing guests.
@@ -108,8 +129,27 @@ func (c Case) memory() (worst Finding) {
 		}
 	}
 	slices.Sort(names)
+	usual := sync.OnceValue(t.usualRate)
 	for _, name := range names {
-		worst = worst.or(t.nodes[name].memory.finding(name))
+		g := t.nodes[name].memory
+		if found := g.finding(name); found.Outcome != Doubtful || !g.isBusyWithRoom(usual()) {
+			worst = worst.or(found)
+		}
 	}
 	return worst
+}
+
+// usualRate is the requests a second of the new release's median node, among those that get any. It is zero if none does.
+func (t *Trial) usualRate() float64 {
+	var rates []float64
+	for _, s := range t.nodes {
+		if rate := s.memory.settled.rateTo(s.memory.now); s.release == t.New && rate > 0 {
+			rates = append(rates, rate)
+		}
+	}
+	if len(rates) == 0 {
+		return 0
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
 }

@@ -163,11 +163,12 @@ func (t *Term) renew(ctx context.Context) error {
 	return nil
 }
 
-// Resign lets a standby take over at once, if the store answers. Hold must have returned.
-func (t *Term) Resign(ctx context.Context) {
+// Resign lets a standby take over at once, if the store answers. Hold must have returned. It reports whether one has taken over already.
+func (t *Term) Resign(ctx context.Context) (deposed bool) {
 	ctx, cancel := clock.WithTimeout(context.WithoutCancel(ctx), t.store.Clock, hiccup+t.seat.Value.Grace)
 	defer cancel()
-	_, _ = t.swap(ctx, t.store, t.seat, seat{Leader: t.Leader, Vacant: true}) // Else the standby waits.
+	found, _ := t.swap(ctx, t.store, t.seat, seat{Leader: t.Leader, Vacant: true}) // Else the standby waits.
+	return found.Value.Epoch > t.Epoch
 }
 
 // age is that of the newest renewal. The caller holds mu.

@@ -202,6 +202,22 @@ func (o *Fleet) allButStranded() bool {
 
 func (n *Node) servesAll() bool { return n.Serving() && len(n.Owed) == 0 }
 
+// covering returns the node's ranges that cover some, or all of its ranges if none are named.
+// A command for all cells asks this for each range of the fleet, so it must not look at each of the node's.
+func (n *Node) covering(some []keyspace.Range) (found []keyspace.Range) {
+	if len(some) == 0 || len(n.Ranges) == 0 {
+		return n.Ranges
+	}
+	for _, r := range some {
+		for ; r >= n.Ranges[0] && r != 0; r = r.Parent() { // A range sorts after its parent.
+			if _, has := slices.BinarySearch(n.Ranges, r); has {
+				found = append(found, r)
+			}
+		}
+	}
+	return found
+}
+
 // HoldersOf returns the holders of the ranges that cover some, or of all if none are named, and those
 // of the ranges that are stranded. It reports whether that accounts for them all.
 func (o *Fleet) HoldersOf(only []keyspace.Range) (holders map[keyspace.Range]lease.Node, stranded cellops.Damaged, complete bool) {
@@ -212,8 +228,8 @@ func (o *Fleet) HoldersOf(only []keyspace.Range) (holders map[keyspace.Range]lea
 		return holders, stranded, false
 	}
 	for _, n := range o.Nodes {
-		for _, r := range n.Ranges {
-			if n.servesAll() && wanted(r) {
+		if n.servesAll() {
+			for _, r := range n.covering(only) {
 				holders[r] = n.Node
 			}
 		}

@@ -3,6 +3,8 @@ package observe
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sluice.dev/sluice/internal/controller/timing"
 )
 
@@ -25,4 +27,11 @@ func (o *Fleet) PollPause(n *Node) time.Duration {
 		perNode = timing.PollPerNodeOnRoll
 	}
 	return min(max(time.Duration(len(o.Nodes))*perNode, timing.PollFast), timing.PollSlow)
+}
+
+// Stagger is how much sooner than usual a node is polled after it was asked together with others.
+// Otherwise a large fleet's reports would go on coming all at once, and hold up a step each time.
+func (o *Fleet) Stagger(n *Node) time.Duration {
+	const places = 1024
+	return (o.PollPause(n) - timing.PollFast) * time.Duration(xxhash.Sum64String(n.Name)%places) / places
 }

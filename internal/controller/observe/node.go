@@ -41,6 +41,7 @@ type Node struct {
 	SilentSince time.Duration
 	Garbled     bool
 	Log         LogWatch
+	Probe       Probe
 	Outcomes
 	// Refusals takes the requests that the node refused as its failures.
 	Refusals Outcomes
@@ -225,7 +226,7 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	}
 	cause := blame.Crashed
 	// A node that cannot reach the store may well give up.
-	switch outside := p.Killed || o.StoreSteady == 0; {
+	switch outside := p.Killed || o.StoreSteady == 0 || o.storeFailed(n); {
 	case unheard: // It has panicked while nobody led.
 	case n.Report == nil && outside:
 		cause = blame.Interrupted

@@ -52,6 +52,24 @@ func (p Pair) RangeRates() map[keyspace.Range]float64 {
 	return byRange
 }
 
+// RateOfRanges returns the sum of RangeRates, if the reports have counted just these ranges.
+func (p Pair) RateOfRanges(ranges []keyspace.Range) (perSecond float64, ok bool) {
+	before, after, span := p.span()
+	was, is := before.Storage.Loads, after.Storage.Loads
+	same := func(l control.RangeLoad, r keyspace.Range) bool { return l.Range == r }
+	if !slices.EqualFunc(is, ranges, same) || len(was) > 0 && !slices.EqualFunc(was, ranges, same) {
+		return 0, false
+	}
+	var requests uint64
+	for i := range is {
+		requests += is[i].Requests
+		if len(was) > 0 && is[i].Requests >= was[i].Requests {
+			requests -= was[i].Requests
+		}
+	}
+	return float64(requests) / span, true
+}
+
 // Counted reports whether a node's Census is newer than both the deploy and the last change of its ranges.
 func (o *Fleet) Counted(n *Node) bool {
 	return n.Census != nil && n.Census.Nonce > n.Changed && n.censusAsked >= o.Deployed
@@ -71,10 +89,15 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 		order.Successor, n.hint = n.hint, nil
 	}
 	order.LiveTaskNodes, order.RetryFailedFor = o.runningTasks(n.Said().TaskNodes), o.mayMendWork()
-	order.FeedURL = new(o.Record.FeedURL())
+	order.FeedURL, order.ReliefExpected = new(o.Record.FeedURL()), o.expectsRelief(n)
 	o.askEvidence(n, &order)
 	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
 	return order
+}
+
+func (o *Fleet) expectsRelief(n *Node) bool {
+	at, found := slices.BinarySearchFunc(o.Hosts, n.Host, func(h Host, name string) int { return cmp.Compare(h.Name, name) })
+	return found && o.Hosts[at].Slow.ReliefExpected
 }
 
 // Answered takes in the outcome of Asking. It reports whether the report is good, and whether a plan
@@ -234,7 +257,7 @@ func (o *Fleet) Gathering() time.Duration {
 	if len(o.unheard) == 0 || o.gathering == 0 {
 		return 0
 	}
-	return timing.Round - o.Since(o.gathering)
+	return max(timing.Round, time.Duration(len(o.Nodes))*timing.RoundPerNode) - o.Since(o.gathering)
 }
 
 // count adds the requests since a node's last report to its release's tally.

@@ -18,7 +18,7 @@ type Strain struct {
 	Moved, TookOver time.Duration
 }
 
-// Overloaded reports whether the node uses nearly all of its processor time.
+// Overloaded reports whether the node is asked for nearly all of its processor time.
 func (n *Node) Overloaded() bool { return n.Strain.Began != 0 }
 
 // CPU returns the share of its cores that the node used between the two reports, or zero if that is unknown.
@@ -27,6 +27,16 @@ func (p Pair) CPU() float64 {
 		return 0
 	}
 	return float64(p.After.Usage.CPU-p.Before.Usage.CPU) / float64(p.After.Uptime-p.Before.Uptime) / p.After.Usage.Cores
+}
+
+// Demand is the share of its cores that the node would have used if it had refused nothing. On a busy host a node may never get all of them.
+func (p Pair) Demand() float64 {
+	cpu := p.CPU()
+	if cpu == 0 {
+		return 0
+	}
+	shed, served := p.After.Usage.Shed-p.Before.Usage.Shed, p.After.Traffic.Requests-p.Before.Traffic.Requests
+	return cpu * min(1+float64(shed)/float64(max(served, 1)), timing.MostDemand)
 }
 
 // Spans reports whether both of a pair of the node's reports are newer than the last change of its ranges.
@@ -46,10 +56,10 @@ func (o *Fleet) wantsLoads(n *Node) bool {
 // followStrain takes in the node's newest report.
 func (o *Fleet) followStrain(n *Node, withLoads bool) {
 	s := &n.Strain
-	switch cpu := n.Usage.CPU(); {
-	case cpu < timing.Relieved || !n.Holds():
+	switch demand := n.Usage.Demand(); {
+	case demand < timing.Relieved || !n.Holds():
 		s.Began, s.Costs = 0, Pair{}
-	case cpu >= timing.Overloaded:
+	case demand >= timing.Overloaded:
 		s.Began = cmp.Or(s.Began, o.Now)
 	}
 	switch costs := s.Costs; {

@@ -118,6 +118,16 @@ func TestNoStepIsTakenOnTheWordOfANodeThatMayBeFenced(t *testing.T) {
 	}
 }
 
+func TestANodeThatMayBeFencedIsSoonAskedAgainUnlessItsLogStalls(t *testing.T) {
+	s := rolling()
+	stalled := &s.node("a2").Report.Storage
+	stalled.MayBeFenced, stalled.LogLag = true, 600*time.Millisecond
+	s.node("a3").Report.Storage.MayBeFenced = true
+	if d := s.plan(); !slices.Contains(d.Ask, "a3") || slices.Contains(d.Ask, "a2") {
+		t.Errorf("%v are asked", d.Ask)
+	}
+}
+
 type forEver struct{}
 
 func (forEver) String() string { return "for ever" }

@@ -157,7 +157,7 @@ func (v *view) serve() Decision {
 	repairs := repair.Plan(f, pool, repair.Input{
 		Rollout: roll, Size: size.Nodes, StepPending: last.pending, Rehearsed: v.rehearser.Rehearses(f.Newest.Number),
 	}, v.memo.Repair)
-	maker := steps.Maker{Fleet: f, Pool: pool, Rehearser: v.rehearser}
+	maker := steps.Maker{Fleet: f, Pool: pool, Rehearser: v.rehearser, Heat: v.advice.Heat}
 	wanted := maker.List(steps.Goal{Rollout: roll, Size: size, Claimed: last.arriving, Relief: v.advice.Relief.Moves, Balance: v.advice.Balance.Moves})
 	if len(wanted) == 0 && v.drowsy(roll) {
 		wanted = append(wanted, v.stepToSleep())

@@ -39,6 +39,8 @@ type Plan struct {
 	Failure           string
 	// Contested is the latest earlier restore that has taken a cell which the operator may or may not want taken again, or zero. Such a plan is refused.
 	Contested int
+	// Undecided says why --where could not be run in a cell that would otherwise be taken. Such a plan is refused.
+	Undecided string
 }
 
 // Add takes in what was found in one range.
@@ -55,7 +57,14 @@ func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest, earlier fleet.Pr
 				p.Contested = max(p.Contested, run)
 			}
 		}
-		p.Entries = append(p.Entries, Entry{Cell: cellops.IDOf(f.Cell), Decision: f.Decision, Take: f.Verdict == cellops.Take && !skipped, Name: f.Cell})
+		take := f.Verdict == cellops.Take && !skipped
+		if f.Lacks != "" {
+			if p.Unmatched++; take || f.Verdict == cellops.Unreadable {
+				p.Undecided = cmp.Or(p.Undecided, f.Lacks)
+			}
+			continue
+		}
+		p.Entries = append(p.Entries, Entry{Cell: cellops.IDOf(f.Cell), Decision: f.Decision, Take: take, Name: f.Cell})
 		p.Failure = cmp.Or(p.Failure, f.Failure)
 	}
 }

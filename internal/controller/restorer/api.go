@@ -25,6 +25,8 @@ type Query struct {
 	Single  bool
 	// Where limits it to the cells in which this statement returns a row. It may quote users' data, so only those cells' IDs are saved.
 	Where string
+	// ForKey is the Key of the order that a Preview is for, if the operator has given one.
+	ForKey string
 }
 
 func digest(data []byte) string {
@@ -83,6 +85,12 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
 	var matched restore.Plan
 	if q.Where != "" {
+		// A repeat does what the first attempt did, so it reads no cell. Those may no longer have the statement's columns.
+		repeat := Order{Query: Query{Request: p.Request, Names: q.Names, Where: q.Where}, Key: q.ForKey}
+		if first, begun := all.WithKey(repeat.key(), s.Now()); begun {
+			p.Same = first
+			return p, nil
+		}
 		if matched, cells, err = s.matching(ctx, q); err != nil || len(cells) == 0 {
 			p.Plan = matched
 			return p, err
@@ -114,6 +122,9 @@ func (s *Restorer) matching(ctx context.Context, q Query) (plan restore.Plan, ce
 		return plan, nil, errWhereTooEarly
 	}
 	plan, err = survey(ctx, s.each(func(string) {}), cellops.Find{Question: all.Question(f, request), Where: q.Where}, named, request, all.Precedents(f, request))
+	if err == nil && plan.Undecided != "" {
+		return plan, nil, fleet.InvalidError(plan.Undecided)
+	}
 	for _, e := range plan.Entries {
 		cells = append(cells, selected{e.Cell, e.Name})
 	}

@@ -10,10 +10,15 @@ import (
 // HarmRounds is how many rounds' waits are compared together.
 const HarmRounds = 3
 
+// leastWait is the shortest that can be a Harm.
+const leastWait = 25 * ms
+
 // Harm says that a share of the requests to a host's nodes wait far longer than the same share of their fleet's others. The zero Harm is none.
 type Harm struct {
 	Share           float64
 	Here, Elsewhere time.Duration
+	// Severe says that this share, or a smaller one, waits noticeably long.
+	Severe bool
 }
 
 func (h Harm) String() string {
@@ -22,7 +27,7 @@ func (h Harm) String() string {
 
 // Harms compares the waits of one fleet's requests, by host.
 func Harms(waits map[string]evidence.Histogram) map[string]Harm {
-	const fewest, leastWait = 3, 25 * ms
+	const fewest = 3
 	var all evidence.Histogram
 	for _, some := range waits {
 		all = all.Plus(some)
@@ -30,12 +35,12 @@ func Harms(waits map[string]evidence.Histogram) map[string]Harm {
 	harms := map[string]Harm{}
 	for name, here := range waits {
 		elsewhere := all.Without(here)
-		for _, share := range []float64{0.5, 0.1, 0.03} {
+		for _, share := range []float64{0.03, 0.1, 0.5} { // The largest that stands out is told.
 			// A quantile is the upper end of a bucket, and its lower end is half of that.
-			h := Harm{share, here.Quantile(1-share) / 2, elsewhere.Quantile(1 - share)}
+			h := Harm{Share: share, Here: here.Quantile(1-share) / 2, Elsewhere: elsewhere.Quantile(1 - share)}
 			if enough := share*float64(min(here.Count(), elsewhere.Count())) >= fewest; enough && h.Here >= max(2*h.Elsewhere, leastWait) {
+				h.Severe = harms[name].Severe || h.Here >= noticeable
 				harms[name] = h
-				break
 			}
 		}
 	}

@@ -29,6 +29,11 @@ type Verdict struct {
 	// Vacate says that its nodes are to leave, as far as other hosts have room. Otherwise Kept may say why they stay.
 	Vacate bool
 	Kept   string
+	// Mild says that so far only its processors are taken, and its users hardly notice. To move all its cells at once would harm them more.
+	Mild bool
+	// ReliefExpected says that other work takes its processors or its disk stalls, and that it will be emptied within seconds if its users wait.
+	// Its nodes then queue requests that they would otherwise refuse. It needs no Cause.
+	ReliefExpected bool
 	// Harm is what its users suffer. Without a Cause, it is told only once it has lasted.
 	Harm Harm
 }
@@ -42,7 +47,7 @@ func (v Verdict) Ailing() bool { return v.Named() && v.Probation == 0 }
 // Detail says what is wrong with a named host, and what is done about it.
 func (v Verdict) Detail() string {
 	if !v.Ailing() {
-		return "it is well again, and on probation for " + v.Probation.Round(time.Second).String()
+		return "it is on probation, and must be well for another " + v.Probation.Round(time.Second).String()
 	}
 	detail := v.Sign
 	if v.Harm.Share > 0 {
@@ -65,9 +70,9 @@ type Judge struct {
 type record struct {
 	Verdict
 	reading Reading
-	// shown and stoodOut have the rounds of each symptom, and harmed those in which its users suffered.
-	shown, stoodOut [symptomCount]rounds
-	harmed          rounds
+	// shown and stoodOut have the rounds of each symptom. In those of harmed its users suffered, and in those of hesitated a pulse was a little late.
+	shown, stoodOut   [symptomCount]rounds
+	harmed, hesitated rounds
 	// stalled and late are sums in which older rounds count less: of the supervisor's stalls, and of the worst pulses.
 	stalled, late time.Duration
 	// spells counts the times that it was named. The last began at named, and it was last slow at ailed. It was last to be emptied from vacated.
@@ -89,7 +94,7 @@ func (j Judge) Of(name string) Verdict {
 // Suspects reports whether a host should be timed closely. A few pulses a second would miss most of a lossy network's losses.
 func (j Judge) Suspects(name string) bool {
 	r := j.hosts[name]
-	return r != nil && (r.shown[aLittleLate]|r.harmed).inLast(shortRun) > 0
+	return r != nil && (r.hesitated|r.harmed).inLast(shortRun) > 0
 }
 
 // Next returns the judge after one more round, which has a reading of every host. Now is never zero.
@@ -120,6 +125,7 @@ func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 
 func (r *record) takeIn(reading Reading) {
 	r.reading, r.harmed = reading, r.harmed.then(reading.Harm.Share > 0)
+	r.hesitated = r.hesitated.then(reading.Worst >= hesitation)
 	r.stalled, r.late = r.stalled*3/4+reading.Vitals.Stalled, r.late*3/4+reading.Worst
 }
 
@@ -152,21 +158,21 @@ func (r *record) worstSymptom(peers [symptomCount][]int) (worst *symptom) {
 		unusual := i == diskFails || shown >= 3*medianOfOthers(peers[i], shown)+shortEnough
 		switch {
 		case (!r.stoodOut[i].persists() || !unusual) && (i != coresTaken || !r.starved()):
-		case r.Named() && s == r.symptom: // Even a mild one, since a host that has been emptied has no users to be harmed.
+		case r.Named() && s == r.symptom: // Even without its leastHarm, since a host that has been emptied has no users to be harmed.
 			return s
-		case worst == nil && (!s.mild || r.reading.Harm.Share > 0):
+		case worst == nil && r.reading.Harm.Here >= s.leastHarm:
 			worst = s
 		}
 	}
 	return worst
 }
 
-// starved reports whether other work has taken the host's cores while its users suffered, in a few rounds, and has lately come back.
+// starved reports whether other work has taken the host's cores while its users or its pulses waited, in a few rounds, and has lately come back.
 // Both the cause and the harm are measured, so that needs fewer rounds than lateness, which may be chance.
 func (r *record) starved() bool {
 	taken := r.stoodOut[coresTaken]
 	// Safeguard: one burst of other work does not make a host slow.
-	return (taken&r.harmed).inLast(longRun) >= starvedEnough && taken.inLast(shortRun) > 0
+	return (taken&(r.harmed|r.hesitated)).inLast(longRun) >= starvedEnough && taken.inLast(shortRun) > 0
 }
 
 // sentence names a host that has a symptom, and otherwise lets its probation run.
@@ -175,6 +181,10 @@ func (r *record) sentence(now time.Duration, s *symptom) {
 	case s != nil:
 		r.name(now, s)
 	case r.Named():
+		// Safeguard: silence does not shorten a probation.
+		if !r.reading.heard() {
+			r.ailed = min(r.ailed+Round, now)
+		}
 		// Safeguard: probation that grows.
 		if r.Probation = r.ailed + Probation.After(r.spells) - now; r.Probation <= 0 {
 			r.Verdict = Verdict{}
@@ -193,8 +203,10 @@ func (r *record) name(now time.Duration, s *symptom) {
 		if now-r.ailed > forgiven {
 			r.spells = 0
 		}
-		r.spells, r.named = r.spells+1, now
+		r.spells, r.named, r.Mild = r.spells+1, now, true
 	}
+	// Safeguard: a host whose users suffer is emptied at once.
+	r.Mild = r.Mild && s == &symptoms[coresTaken] && !r.reading.Harm.Severe
 	if r.ailed, r.Probation = now, 0; !s.shownBy(&r.reading) {
 		return
 	}

@@ -22,10 +22,14 @@ func stopped(r *Reading)  { r.Worst, r.Vitals.Stalled = 800*ms, 780*ms }
 func stalling(r *Reading) { r.Vitals.DiskWait = 900 * ms }
 func failing(r *Reading)  { r.Vitals.DiskError = "input/output error" }
 func hogged(r *Reading)   { r.Vitals.Taken = 920 * ms }
-func harmed(r *Reading)   { r.Harm = Harm{0.5, time.Second, 16 * ms} }
+func harmed(r *Reading)   { r.Harm = Harm{0.5, time.Second, 16 * ms, true} }
 func loaded(r *Reading)   { r.Vitals.Own = 7 * time.Second }
 func silent(r *Reading)   { r.Least, r.Worst = 0, 0 }
 func drained(r *Reading)  { r.Drained = true }
+
+func hesitant(r *Reading) { r.Worst, r.Vitals.Stalled = 95*ms, 80*ms }
+func lagging(r *Reading)  { r.Vitals.DiskWait = 150 * ms }
+func irked(r *Reading)    { r.Harm = Harm{0.5, 66 * ms, 16 * ms, false} }
 
 func both(a, b fault) fault { return func(r *Reading) { a(r); b(r) } }
 
@@ -118,14 +122,84 @@ func TestAHostIsNamedAtTheSecondBurstOfOtherWork(t *testing.T) {
 	}
 }
 
+func TestAStarvedHostWhosePulsesWaitIsNamedAtItsUsersFirstWait(t *testing.T) {
+	c := cluster{hosts: 4}
+	c.run(2, both(hogged, hesitant))
+	c.run(1, both(hogged, irked))
+	c.expect(t, "after three seconds", "h0", "h0")
+}
+
+func TestAStarvedHostIsMildUntilItsUsersSuffer(t *testing.T) {
+	c := cluster{hosts: 4}
+	for i, users := range []fault{irked, harmed, irked} {
+		c.run(3, both(hogged, users))
+		if c.expect(t, "while it is starved", "h0", "h0"); c.Of("h0").Mild != (i == 0) {
+			t.Errorf("in part %d the verdict is %+v", i, c.Of("h0"))
+		}
+	}
+	for _, spoilsCopies := range []fault{lossy, delayed, stopped, stalling, failing} {
+		c := cluster{hosts: 4}
+		if c.run(4, spoilsCopies); c.Of("h0").Mild {
+			t.Errorf("the verdict is %+v", c.Of("h0"))
+		}
+	}
+}
+
+func TestReliefIsExpectedOnlyWhereAStarvedHostWouldBeEmptied(t *testing.T) {
+	starved := both(hogged, harmed)
+	for name, test := range map[string]struct {
+		hosts, rounds int
+		faults        []fault
+		want          bool
+	}{
+		"before it is named":         {4, 1, []fault{hogged}, true},
+		"when its disk first stalls": {4, 1, []fault{stalling}, true},
+		"while it is emptied":        {4, 8, []fault{starved}, true},
+		"long after that began":      {4, 20, []fault{starved}, false},
+		"in a flood of its own":      {4, 2, []fault{both(loaded, harmed)}, false},
+		"with a hot cell":            {4, 2, []fault{harmed}, false},
+		"with only one other host":   {2, 1, []fault{starved}, false},
+		"while the others are busy":  {3, 1, []fault{starved, loaded, loaded}, false},
+		"while all hosts are hogged": {3, 1, []fault{starved, hogged, hogged}, false},
+	} {
+		c := cluster{hosts: test.hosts}
+		if c.run(test.rounds, test.faults...); c.Of("h0").ReliefExpected != test.want || c.Of("h1").ReliefExpected {
+			t.Errorf("%s, the verdicts are %+v and %+v", name, c.Of("h0"), c.Of("h1"))
+		}
+	}
+}
+
+func TestASilentHostStaysOnProbation(t *testing.T) {
+	c := cluster{hosts: 4}
+	c.run(4, stopped)
+	c.run(120, silent)
+	c.run(25)
+	c.expect(t, "soon after its silence", "h0", "h0")
+	c.run(10)
+	c.expect(t, "once it has been well for long enough", "", "")
+}
+
+func TestHarmIsSevereIfSomeWaitLongThoughMostDoNot(t *testing.T) {
+	var here, elsewhere evidence.Histogram
+	here[evidence.BucketOf(100*ms)], elsewhere[evidence.BucketOf(10*ms)] = 100, 500
+	for _, long := range []uint64{0, 10} {
+		here[evidence.BucketOf(time.Second)] = long
+		if h := Harms(map[string]evidence.Histogram{"here": here, "a": elsewhere})["here"]; h.Share != 0.5 || h.Severe != (long > 0) {
+			t.Errorf("with %d long waits, the harm is %#v", long, h)
+		}
+	}
+}
+
 func TestASoundHostIsNotNamed(t *testing.T) {
 	for name, faults := range map[string][]fault{
-		"with a hot cell":                          {harmed},
-		"beside work that does not harm its users": {hogged},
-		"under its own load":                       {both(both(stopped, harmed), loaded)},
-		"while it is silent":                       {silent},
-		"with a slow leader":                       {lossy, lossy, lossy},
-		"on cores that all share":                  {both(hogged, harmed), hogged, hogged},
+		"with a hot cell":                           {harmed},
+		"beside work that does not harm its users":  {hogged},
+		"under its own load":                        {both(both(stopped, harmed), loaded)},
+		"with a hot cell on a virtual machine":      {both(hesitant, harmed)},
+		"with a busy disk that users hardly notice": {both(lagging, irked)},
+		"while it is silent":                        {silent},
+		"with a slow leader":                        {lossy, lossy, lossy},
+		"on cores that all share":                   {both(hogged, harmed), hogged, hogged},
 	} {
 		c := cluster{hosts: 3}
 		c.run(60, faults...)

@@ -58,9 +58,9 @@ type symptom struct {
 	// A host shows the symptom if its measure is at least floor. It stands out if that is also factor times its peers' median.
 	floor  time.Duration
 	factor int
-	// mild says that a sound host may show it too, so that it names only a host whose users are harmed.
-	mild bool
-	say  func(*Reading, time.Duration) string
+	// leastHarm, unless zero, says that a sound host may show the symptom too. It then names only a host whose users wait that long.
+	leastHarm time.Duration
+	say       func(*Reading, time.Duration) string
 }
 
 // The symptoms. The first that fits gives the cause.
@@ -71,21 +71,23 @@ const (
 	alwaysLate
 	oftenLate
 	diskLags
-	aLittleLate
 	symptomCount
 )
 
 var symptoms = [symptomCount]symptom{
-	diskFails:  {fleet.SlowDisk, failingTime, Round, 0, false, sayFailure},
-	diskStalls: {fleet.SlowDisk, diskTime, 300 * ms, 4, false, sayShare("its disk takes no write for %d%% of the time")},
-	coresTaken: {fleet.SlowProcessor, takenTime, 600 * ms, 2, true, sayShare("other work takes %d%% of its processors")},
+	diskFails:  {fleet.SlowDisk, failingTime, Round, 0, 0, sayFailure},
+	diskStalls: {fleet.SlowDisk, diskTime, 300 * ms, 4, 0, sayShare("its disk takes no write for %d%% of the time")},
+	coresTaken: {fleet.SlowProcessor, takenTime, 600 * ms, 2, leastWait, sayShare("other work takes %d%% of its processors")},
 	// Zones are a few milliseconds apart at most.
-	alwaysLate: {fleet.SlowNetwork, func(r *Reading) time.Duration { return r.Least }, 20 * ms, 4, false, sayTime("every answer takes %s or more")},
+	alwaysLate: {fleet.SlowNetwork, func(r *Reading) time.Duration { return r.Least }, 20 * ms, 4, 0, sayTime("every answer takes %s or more")},
 	// Linux sends a lost packet again after 200 ms.
-	oftenLate:   {fleet.SlowNetwork, worstTime, 150 * ms, 4, false, sayTime("answers take up to %s")},
-	diskLags:    {fleet.SlowDisk, diskTime, 100 * ms, 4, true, sayShare("its disk takes no write for %d%% of the time")},
-	aLittleLate: {fleet.SlowNetwork, worstTime, 50 * ms, 4, true, sayTime("answers take up to %s")},
+	oftenLate: {fleet.SlowNetwork, worstTime, 150 * ms, 4, 0, sayTime("answers take up to %s")},
+	diskLags:  {fleet.SlowDisk, diskTime, 100 * ms, 4, noticeable, sayShare("its disk takes no write for %d%% of the time")},
 }
+
+// hesitation is the time of a pulse from which its host is timed closely. It is no symptom: a busy virtual machine often takes
+// so long, and its users lose less by that than by an emptying.
+const hesitation = 50 * ms
 
 func failingTime(r *Reading) time.Duration {
 	if r.Vitals.DiskError == "" {

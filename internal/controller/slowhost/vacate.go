@@ -16,6 +16,8 @@ const (
 	mostBusy = 0.75
 	// A host's slowness has left with its cells if it ended within followWithin of its emptying. Those cells are then left alone for followRest.
 	followWithin, followRest = 20 * time.Second, 10 * time.Minute
+	// reliefTime is how long an emptying should take. A host that has nodes after that may keep them, for lack of room elsewhere.
+	reliefTime = 10 * time.Second
 )
 
 // vacate decides which slow hosts are to be emptied. One stays so through its probation, unless too few others are left.
@@ -27,8 +29,7 @@ func vacate(now time.Duration, all []*record) {
 		switch {
 		case !r.Named() || r.reading.Drained:
 			r.Vacate = false
-		// Safeguard: two hosts that stay.
-		case len(slices.DeleteFunc(slices.Clone(sound), func(other *record) bool { return other == r })) < leastLeft:
+		case r.indispensable(sound):
 			r.Vacate, r.Kept = false, "fewer than two sound hosts would be left"
 		case r.Ailing() && !r.Vacate:
 			if r.Kept = r.objection(now, inService, sound); r.Kept == "" {
@@ -36,7 +37,30 @@ func vacate(now time.Duration, all []*record) {
 				r.Vacate, r.vacated = true, now
 			}
 		}
+		r.ReliefExpected = r.expectsRelief(now, inService, sound)
 	}
+}
+
+func (r *record) indispensable(sound []*record) bool {
+	// Safeguard: two hosts that stay.
+	return len(r.others(sound)) < leastLeft
+}
+
+func (r *record) others(all []*record) []*record {
+	return slices.DeleteFunc(slices.Clone(all), func(other *record) bool { return other == r })
+}
+
+// expectsRelief needs only one round, since a starved node has a backlog long before its host is named.
+func (r *record) expectsRelief(now time.Duration, inService, sound []*record) bool {
+	switch {
+	case (r.stoodOut[coresTaken] | r.stoodOut[diskStalls]).inLast(shortRun) == 0:
+		return false
+	case r.Vacate:
+		// Safeguard: no long queues on a host whose emptying does not end.
+		return now-r.vacated < reliefTime
+	}
+	// Safeguard: no long queues on a host that would not be emptied.
+	return !r.indispensable(sound) && r.objection(now, inService, r.others(sound)) == ""
 }
 
 func count(all []*record, fits func(*record) bool) (n int) {
@@ -72,7 +96,7 @@ func (r *record) objection(now time.Duration, inService, sound []*record) string
 // looksSlow includes a host that is about to be named. Hosts that turn slow together are not all named in one round.
 func (r *record) looksSlow() bool {
 	for s := range symptoms {
-		if !symptoms[s].mild && r.shown[s].recurs() || r.stoodOut[s].recurs() && r.reading.Harm.Share > 0 {
+		if symptoms[s].leastHarm == 0 && r.shown[s].recurs() || r.stoodOut[s].recurs() && r.reading.Harm.Share > 0 {
 			return true
 		}
 	}

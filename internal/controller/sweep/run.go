@@ -24,6 +24,8 @@ type Job struct {
 	Plan
 	// Layout is asked before each round of orders. It may be out of date, if visits fail where it is wrong.
 	Layout func() Layout
+	// Fixed says that Layout never changes. A node then gets its next order as soon as one has ended, and not in the next round.
+	Fixed bool
 	// Visit carries out an order, and runs beside other visits. An error ends the job, unless it is from [Again] or is [ErrSplit].
 	// covered is as in [Sweep.End], and is for a node that answers for all its ranges at once.
 	Visit func(context.Context, Order) (covered []keyspace.Range, _ error)
@@ -57,7 +59,8 @@ func Run(ctx context.Context, c clock.Clock, job Job) (Progress, error) {
 	defer cancel(nil)
 	var mu sync.Mutex
 	sweep, ended := New(job.Plan), clock.NewBell()
-	visit := func(o Order) {
+	var visit func(Order)
+	visit = func(o Order) {
 		covered, err := job.Visit(ctx, o)
 		if endsJob(o, err) {
 			cancel(err)
@@ -65,6 +68,11 @@ func Run(ctx context.Context, c clock.Clock, job Job) (Progress, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		sweep.End(o, covered, err, c.Now())
+		if job.Fixed && ctx.Err() == nil {
+			if next, found := sweep.BeginAfter(o, c.Now()); found {
+				visits.Go(func() { visit(next) })
+			}
+		}
 		ended.Ring()
 	}
 	for {

@@ -56,6 +56,8 @@ type Sweep struct {
 	split    map[keyspace.Range]bool
 	underWay map[keyspace.Range]string
 	setbacks map[keyspace.Range]setback
+	// queued has each node's ranges that were due when Begin last looked at them.
+	queued map[string][]keyspace.Range
 }
 
 type setback struct {
@@ -71,7 +73,7 @@ func New(plan Plan) *Sweep {
 	}
 	plan.PerNode, plan.AtOnce = cmp.Or(plan.PerNode, OrdersPerNode), cmp.Or(plan.AtOnce, math.MaxInt)
 	s := &Sweep{
-		plan: plan, done: NewSet(),
+		plan: plan, done: NewSet(), queued: map[string][]keyspace.Range{},
 		split: map[keyspace.Range]bool{}, underWay: map[keyspace.Range]string{}, setbacks: map[keyspace.Range]setback{},
 	}
 	for span := keyspace.At(plan.From, keyspace.MaxDepth); span != keyspace.Root; span = span.Parent() {
@@ -92,6 +94,7 @@ func (s *Sweep) Begin(holders []Holder, now time.Duration) (orders []Order) {
 	for i, h := range holders {
 		if busy[h.Name] < s.plan.PerNode && len(s.underWay) < s.plan.AtOnce {
 			due[i] = s.due(h.Ranges, now)
+			s.queued[h.Name] = due[i]
 		}
 	}
 	for level := range s.plan.PerNode {
@@ -106,6 +109,16 @@ func (s *Sweep) Begin(holders []Holder, now time.Duration) (orders []Order) {
 		}
 	}
 	return orders
+}
+
+// BeginAfter returns an order to take the place of one that has ended, from those that Begin had no room for at the same node.
+func (s *Sweep) BeginAfter(ended Order, now time.Duration) (_ Order, found bool) {
+	for name := ended.Node.Name; len(s.queued[name]) > 0; s.queued[name] = s.queued[name][1:] {
+		if due := s.due(s.queued[name][:1], now); len(due) > 0 {
+			return s.order(ended.Node, due[0], ended.Holders), true
+		}
+	}
+	return Order{}, false
 }
 
 func (s *Sweep) order(node lease.Node, span keyspace.Range, holders int) Order {

@@ -44,6 +44,7 @@ func TestEachRangeIsVisitedOnceFromAnOutdatedLayout(t *testing.T) {
 			_, err := Run(t.Context(), clock.System(), Job{
 				Plan:   Plan{PerNode: 2, AtOnce: 5},
 				Layout: func() Layout { return layout },
+				Fixed:  seed%2 == 0,
 				Skip:   func(span keyspace.Range, _ string) { note(span) },
 				Visit: func(_ context.Context, o Order) ([]keyspace.Range, error) {
 					count(o, 1)
@@ -93,4 +94,19 @@ func TestEveryNodeGetsAnOrderBeforeAnyGetsTwo(t *testing.T) {
 	if len(nodes) != 4 {
 		t.Errorf("orders went to %v", nodes)
 	}
+}
+
+func TestACommandForManyRangesDoesNotWaitForRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const atOnce, visit = 200, 10 * time.Millisecond
+		ranges, began := keyspace.Level(14), time.Now()
+		layout := Layout{Holders: dealt(ranges, 250)}
+		_, err := Run(t.Context(), clock.System(), Job{
+			Plan: Plan{AtOnce: atOnce}, Layout: func() Layout { return layout }, Fixed: true,
+			Visit: func(context.Context, Order) ([]keyspace.Range, error) { time.Sleep(visit); return nil, nil },
+		})
+		if took, least := time.Since(began), time.Duration(len(ranges))*visit/atOnce; err != nil || took > least*3/2 {
+			t.Errorf("visits that need %v of the simulated time took %v: %v", least, took, err)
+		}
+	})
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// Pulse is the time between two pulses to a host. A suspect gets them PulseClosely apart. PulsePerHost bounds the cost of many of either.
 	Pulse, PulseClosely, PulsePerHost = 250 * ms, 25 * ms, 4 * ms
+	// A pulse is overdue once it has taken twice as long as the last, and PulseOverdue more. That only has the host's nodes asked for reports.
+	PulseOverdue = 50 * ms
 	// A standby times up to SoundedHosts for Sounding, to tell whether it would do better than the leader.
 	SoundedHosts, Sounding = 8, time.Second
 	// QuickSoundings is how often it is asked before the wait of Resound doubles.

@@ -20,6 +20,8 @@ const (
 	Wedged = 10 * time.Second
 	// Straggling is the grace after most nodes were in trouble at once. They come back one by one.
 	Straggling = 10 * time.Second
+	// Excuse is the grace after the store has failed a key that a node waits for. The node may wait so long before it repeats a call.
+	Excuse = 30 * time.Second
 	// Exit is for a node that was told to retire.
 	Exit = 10 * time.Second
 	// Replacement is what a node needs to start, so one is started this long before another's time is up.
@@ -155,12 +157,14 @@ const (
 	PollFast, PollSlow, PollPerNode = 250 * ms, time.Second, 1500 * time.Microsecond
 	// PollPerNodeOnRoll takes the place of PollPerNode between the steps of a rollout, for the nodes that answer its roll calls.
 	PollPerNodeOnRoll = 5 * ms
-	// Round is how long plans give way to the reports that follow a step.
-	Round = 20 * ms
+	// Round is how long plans give way to the reports that follow a step. The slowest of more nodes is slower, so a large fleet gets RoundPerNode.
+	Round, RoundPerNode = 20 * ms, 40 * time.Microsecond
 	// PollHurried is the pause between reports that a step waits for.
 	PollHurried = 15 * ms
 	// A suspect's log is looked at likewise, by the number of suspects.
 	LookFast, LookSlow, LookPerNode = 200 * ms, 600 * ms, 5 * ms
+	// A key that a node waits for is asked for ProbeCalls times, or as often as fits in Probe. A failing store still answers some calls.
+	ProbeCalls, Probe = 8, 400 * ms
 	// Takers together have RequestsPerNode under way at the store for each node of the fleet, and at least LeastRequests.
 	// An append waits behind them all, so this bounds what a lost zone costs healthy cells.
 	RequestsPerNode, LeastRequests = 8, 384

@@ -97,6 +97,16 @@ func (w *Writer) reanchor(ctx context.Context) {
 // anchored reports whether the store is known to have had the log lately. The caller holds mu.
 func (w *Writer) anchored() bool { return w.store.Clock.Wary()-w.anchor.at < AnchorLasts(w.store) }
 
+// Checking returns the number after that of the slot that a check must find before a batch counts as saved, or zero if no batch waits for that.
+func (w *Writer) Checking() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) == 0 || !w.queue[0].landed {
+		return 0
+	}
+	return w.anchor.next
+}
+
 // checkKept fails if the node is being fenced, or the store has lost its record or the slot before
 // next. It passes over corrupt objects: a node that lives on may yet put their commits in packs.
 func checkKept(ctx context.Context, s record.Store, node string, next uint64) error {

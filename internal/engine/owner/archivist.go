@@ -35,9 +35,9 @@ func (a *archivist) retention() history.Retention {
 // that of the fresh ones among layers, which are all the lease's packs or none.
 func (a *archivist) revise(ctx context.Context, current lease.Record, layers []pack.Layer, fetch pack.Fetch) (history.Revision, error) {
 	catalog, err := a.volumes.catalog(ctx, current.Value.History)
-	if errors.Is(err, record.ErrDamaged) {
+	if err = a.damage.note(ctx, err); errors.Is(err, record.ErrDamaged) {
 		// The cells themselves are whole, and must go on being compacted.
-		a.Log.Error("a range's earlier history cannot be read until its catalog is put back", "range", current.Value.Range, "error", a.damage.note(err))
+		a.Log.Error("a range's earlier history cannot be read until its catalog is put back", "range", current.Value.Range, "error", err)
 		catalog, err = history.StandIn(current.Value.History), nil
 	}
 	if err != nil {

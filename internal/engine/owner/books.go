@@ -74,19 +74,9 @@ func (b *books) startLoading(h *holding) *task {
 	}
 	if h.loading == nil {
 		packs, inherited := h.record.Value.Packs, h.legacy
-		h.loading = startTask(func() error { return b.confirm(h.tenure, b.loadIndexes(h, packs, inherited)) })
+		h.loading = startTask(func() error { return b.damage.note(h.tenure, b.loadIndexes(h, packs, inherited)) })
 	}
 	return h.loading
-}
-
-// confirm reports damage only if the node has not been fenced: its successor may rightly have deleted what it missed.
-func (b *books) confirm(ctx context.Context, err error) error {
-	if errors.Is(err, record.ErrDamaged) {
-		if fenced := b.journal.Unfenced(ctx, b.clock.Wary()); fenced != nil {
-			return fenced
-		}
-	}
-	return b.damage.note(err)
 }
 
 func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) error {

@@ -34,7 +34,11 @@ type block struct {
 	reused bool
 }
 
-const blockOverhead = 192
+const (
+	blockOverhead = 192
+	// A cell is busy once its tail has busyTail commits.
+	busyTail = 8
+)
 
 // cachedBlocks has one cell's, by number. Most cells have only one, and a large one has few of its many.
 type cachedBlocks struct {
@@ -112,11 +116,15 @@ func (c *cache) put(of *cell, run patch.Extent) {
 func (c *cache) add(b *block) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.insert(b)
+	c.shrink()
+}
+
+func (c *cache) insert(b *block) {
 	c.remove(b.cell.cached.get(b.number))
 	b.cell.cached.set(b.number, b)
 	b.place, c.blocks = len(c.blocks), append(c.blocks, b)
 	c.bytes += int64(cap(b.data)) + blockOverhead
-	c.shrink()
 }
 
 // apply brings a cell's cached blocks up to date with its next commit. It looks only at those that the commit changes.
@@ -133,12 +141,24 @@ func (c *cache) apply(of *cell, p patch.Patch) {
 		c.bytes += int64(cap(b.data))
 	}
 	of.cached.end = min(of.cached.end, p.Size/pack.SliceSize+1)
+	c.insertGrowth(of, p)
 	for _, e := range p.Extents {
 		for b := range of.cached.within(e.Offset, e.End()) {
 			copy(b.data[max(e.Offset-b.offset(), 0):], e.Data[max(b.offset()-e.Offset, 0):])
 		}
 	}
 	c.shrink()
+}
+
+// insertGrowth adds the blocks, as yet of zeros, by which a commit lengthens a busy cell.
+// The next commit is likely to read them, and a miss goes through the cell's whole tail.
+func (c *cache) insertGrowth(of *cell, p patch.Patch) {
+	if len(of.tail) < busyTail || p.Size-p.Keep > pack.BlockSize {
+		return
+	}
+	for offset := roundUp(p.Keep, pack.SliceSize); offset < p.Size; offset += pack.SliceSize {
+		c.insert(&block{cell: of, number: offset / pack.SliceSize, data: make([]byte, min(p.Size-offset, pack.SliceSize)), read: true})
+	}
 }
 
 // dropChanged takes the place of apply for a large commit, whose copying would keep every other cell from the cache.

@@ -101,7 +101,7 @@ func (c *compactor) try(h *holding) {
 	defer job.end(h)
 	began := c.clock.Now()
 	if err := c.runBesideTurn(h, job); err != nil && job.ctx.Err() == nil {
-		c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(err))
+		c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(job.ctx, err))
 		now := c.clock.Now()
 		changeRest([]*holding{h}, func(r *rest) { r.extend(now + max(restAfterFailure, restPerFailedWork*(now-began))) })
 	}

@@ -120,7 +120,7 @@ func (c *copier) fetch(job copyJob) (err error) {
 	}
 	err = c.fromStore(p)
 	if errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.table.packs(), p) {
-		return c.damage.note(fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key()))
+		return c.damage.note(c.ctx, fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key()))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine/nodelog"
 )
 
 // damageShows is how long damage is reported after it was last met.
@@ -15,9 +17,10 @@ const damageShows = 30 * time.Second
 
 // damageWatch remembers the last missing or corrupt object that the node met.
 type damageWatch struct {
-	clock clock.Clock
-	log   *slog.Logger
-	last  atomic.Pointer[sighting]
+	clock   clock.Clock
+	log     *slog.Logger
+	journal *nodelog.Writer
+	last    atomic.Pointer[sighting]
 }
 
 type sighting struct {
@@ -25,13 +28,19 @@ type sighting struct {
 	at      time.Duration
 }
 
-// note returns err, and keeps it for the reports if it is record.ErrDamaged.
-func (w *damageWatch) note(err error) error {
-	if errors.Is(err, record.ErrDamaged) {
-		now := w.clock.Now()
-		if last := w.last.Swap(&sighting{err.Error(), now}); last == nil || now-last.at > damageShows {
-			w.log.Error("refusing to serve from damaged data", "error", err)
-		}
+// note returns err, and keeps it for the reports if it is record.ErrDamaged. A node that has been fenced gets
+// the error of its log instead, since its successor may rightly have deleted what it missed.
+func (w *damageWatch) note(ctx context.Context, err error) error {
+	if !errors.Is(err, record.ErrDamaged) {
+		return err
+	}
+	// Safeguard: no damage is reported by a fenced node.
+	if fenced := w.journal.Unfenced(ctx, w.clock.Wary()); fenced != nil {
+		return fenced
+	}
+	now := w.clock.Now()
+	if last := w.last.Swap(&sighting{err.Error(), now}); last == nil || now-last.at > damageShows {
+		w.log.Error("refusing to serve from damaged data", "error", err)
 	}
 	return err
 }

@@ -79,7 +79,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	if c.Calendar == nil {
 		c.Calendar = clock.Local()
 	}
-	l := &life{Config: c, clock: c.Store.Clock, damage: &damageWatch{clock: c.Store.Clock, log: c.Log}}
+	l := &life{Config: c, clock: c.Store.Clock}
 	l.Store = c.Store.InBulk() // The log has its own, so that its record waits behind no lease.
 	l.ctx, l.stop = context.WithCancelCause(ctx)
 	started, table := l.clock.Now(), newTable()
@@ -92,6 +92,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace})
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
+	l.damage = &damageWatch{clock: l.clock, log: c.Log, journal: journal}
 	l.number = newNumber(c.Node.Release, journal)
 	l.departures = &departures{life: l, byNode: map[string]*departed{}}
 	local := shelf.New(c.Disk, l.clock, c.DiskBytes)
@@ -129,6 +130,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	go janitor.run()
 	go janitor.sweepSpools()
 	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	c.Calendar.AskStoreBy(l.storeClock)
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},
 		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler},
@@ -197,16 +199,16 @@ func (e *Engine) Begin(ctx context.Context, cell string) (engine.Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.Calendar.CatchUp(ctx, e.storeClock); err != nil {
+	if err := e.Calendar.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	return txn, nil
 }
 
 // storeClock reads the store's clock off an answer.
-func (e *Engine) storeClock(ctx context.Context) (clock.Span, error) {
-	return bucket.Dated(ctx, e.clock, func(ctx context.Context) error {
-		if _, err := e.Store.Get(ctx, nodelog.StateKey(e.Node.Name)); !errors.Is(err, bucket.ErrNotFound) {
+func (l *life) storeClock(ctx context.Context) (clock.Span, error) {
+	return bucket.Dated(ctx, l.clock, func(ctx context.Context) error {
+		if _, err := l.Store.Get(ctx, nodelog.StateKey(l.Node.Name)); !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
 		return nil

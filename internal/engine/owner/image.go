@@ -100,7 +100,7 @@ func (e *Engine) Vacant() bool {
 }
 
 // Open implements engine.Engine.
-func (e *Engine) Open(ctx context.Context, image engine.Image) engine.Copy {
+func (e *Engine) Open(ctx context.Context, image engine.Image) engine.ImageCopy {
 	library := e.books.library
 	if dir := e.receiver.dirOf(image.Holder); dir != "" {
 		for _, piece := range image.Pieces {
@@ -127,13 +127,15 @@ type copyOfCell struct {
 	read   func(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error)
 	ahead  lookAhead
 	// blocks may overlap. The one that was read last is last.
-	blocks []patch.Extent
+	blocks  []patch.Extent
+	fetched int64
 }
 
 func (c *copyOfCell) Info() cellops.Info      { return c.image.Info }
 func (c *copyOfCell) Age() time.Duration      { return c.image.Age }
 func (c *copyOfCell) Stamped() int64          { return 0 }
 func (c *copyOfCell) Tenure() context.Context { return c.ctx }
+func (c *copyOfCell) Fetched() int64          { return c.fetched }
 
 func (c *copyOfCell) ReadAt(p []byte, offset int64) (read int, _ error) {
 	for read < len(p) {
@@ -164,6 +166,7 @@ func (c *copyOfCell) block(at, length int64) (patch.Extent, error) {
 	if err != nil {
 		return patch.Extent{}, err
 	}
+	c.fetched += int64(len(data))
 	if len(c.blocks) == maxCopyBlocks {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}

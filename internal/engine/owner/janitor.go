@@ -60,13 +60,22 @@ func (j *janitor) readLeases() ([]lease.Record, error) {
 }
 
 func (j *janitor) round() error {
-	still, err := j.stillLogs()
+	still, err := nodelog.Survey(j.ctx, j.Store)
+	if err == nil {
+		still, err = j.stillAfter(stillFor, still)
+	}
 	if err != nil || len(still) == 0 {
 		return err
 	}
 	// Whether to give up a node that holds a range is for the controller to say.
+	began := j.clock.Now()
 	leases, err := j.readLeases()
 	if err != nil {
+		return err
+	}
+	// A store that has held up the leases may have held up the logs too, so their nodes get as long again.
+	// Safeguard: a second look at logs that stood still.
+	if still, err = j.stillAfter(min(j.clock.Now()-began, stillFor), still); err != nil {
 		return err
 	}
 	for _, l := range leases {
@@ -87,12 +96,9 @@ func (j *janitor) round() error {
 	return group.Wait()
 }
 
-func (j *janitor) stillLogs() (map[string]string, error) {
-	before, err := nodelog.Survey(j.ctx, j.Store)
-	if err == nil {
-		err = clock.Sleep(j.ctx, j.clock, stillFor)
-	}
-	if err != nil {
+// stillAfter returns those logs of a survey that have not grown after a pause.
+func (j *janitor) stillAfter(pause time.Duration, before map[string]string) (map[string]string, error) {
+	if err := clock.Sleep(j.ctx, j.clock, pause); err != nil {
 		return nil, err
 	}
 	after, err := nodelog.Survey(j.ctx, j.Store)

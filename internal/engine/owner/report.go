@@ -29,7 +29,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(), Damage: r.damage.recent(),
 	}
 	s.LogNext, s.LogLag = r.journal.Progress()
-	s.MayBeFenced = r.journal.LeaseLapsed()
+	s.LogChecking, s.MayBeFenced = r.journal.Checking(), r.journal.LeaseLapsed()
 	if seen := r.Store.Bucket.Gauge().Health(); seen.Trouble() != "" {
 		s.Store = seen
 	}

@@ -140,7 +140,7 @@ func (s *settler) follow(h *holding) {
 	select {
 	case granted := <-l.moved:
 		for err := s.adopt(h, granted); err != nil && h.tenure.Err() == nil; err = s.adopt(h, granted) {
-			s.Log.Warn("could not read the pack of an inherited tail", "range", h.span, "error", s.damage.note(err))
+			s.Log.Warn("could not read the pack of an inherited tail", "range", h.span, "error", s.damage.note(h.tenure, err))
 			_ = clock.Sleep(h.tenure, s.clock, restAfterFailure) // The loop's condition sees the error.
 		}
 	case <-h.tenure.Done():

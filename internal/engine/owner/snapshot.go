@@ -219,7 +219,7 @@ func (s *cellSnapshot) load(ctx context.Context, at, length int64) (none patch.E
 		case run.Data != nil:
 			return run, nil
 		case failure != nil && (samePacks || ctx.Err() != nil):
-			return none, b.confirm(ctx, failure)
+			return none, b.damage.note(ctx, failure)
 		case changed:
 			return s.rebuild(ctx, at, length)
 		}

@@ -206,7 +206,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	case errors.Is(err, nodelog.ErrNoLog):
 		return nil // The node never started, and none of these leases names it.
 	case err != nil:
-		return t.damage.note(err)
+		return t.damage.note(t.ctx, err)
 	case len(o.Moves) == 0:
 		return discardLog(t.life, o.Lost, remains)
 	}
@@ -390,7 +390,7 @@ func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error)
 				}
 				err = errors.Join(err, failure)
 			}
-			return l.damage.note(err)
+			return l.damage.note(l.ctx, err)
 		})
 	}
 	return group.Wait()

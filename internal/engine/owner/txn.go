@@ -177,7 +177,7 @@ func (t *txn) lockWindow(at, length int64) error {
 			return nil
 		case h == t.holding && revision == h.record.Revision || t.ctx.Err() != nil:
 			t.holding.mu.Unlock()
-			return b.confirm(t.ctx, failure)
+			return b.damage.note(t.ctx, failure)
 		}
 		// Otherwise the packs were replaced during the read.
 	}
@@ -187,6 +187,10 @@ func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {
 	lock := t.lock
 	if change != nil {
 		if err := wellFormed(change); err != nil {
+			return nil, err
+		}
+		// A handler that was paused may have written what it learnt afterwards.
+		if err := t.books.Calendar.CatchUp(t.ctx); err != nil {
 			return nil, err
 		}
 		if t.books.IsLarge(change) {

@@ -96,7 +96,7 @@ func (v *volumes) catalog(ctx context.Context, h lease.History) (all history.Cat
 			continue
 		}
 		switch earlier, err := v.catalog(ctx, lease.History{Catalog: volume.Parts[0]}); {
-		case errors.Is(v.damage.note(err), record.ErrDamaged):
+		case errors.Is(v.damage.note(ctx, err), record.ErrDamaged):
 			all = append(all, volume)
 		case err != nil:
 			return nil, err

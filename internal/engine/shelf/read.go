@@ -35,14 +35,20 @@ func (f *sharedFile) Close() error {
 	return nil
 }
 
+// keptFile returns a copy's file if the shelf has kept it open, or nil. The caller closes it.
+func (s *Shelf) keptFile(c *local) *sharedFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.opened = s.clock.Now()
+	if c.file != nil {
+		c.file.users.Add(1)
+	}
+	return c.file
+}
+
 // withFile calls use with a copy's file. If the shelf has not kept that open, it calls open.
 func (s *Shelf) withFile(c *local, open func(name string) (sparse.File, error), use func(sparse.File) error) error {
-	var file *sharedFile
-	s.locked(func() {
-		if c.opened, file = s.clock.Now(), c.file; file != nil {
-			file.users.Add(1)
-		}
-	})
+	file := s.keptFile(c)
 	if file == nil {
 		opened, err := open(c.pack.FileName())
 		if err != nil {
@@ -106,12 +112,25 @@ func (s *Shelf) readBytes(c *local, inMemory []byte, span sparse.Span) ([]byte, 
 		return nil, ErrHung
 	}
 	data := make([]byte, span.Len())
+	if s.readCached(c, data, span.From) {
+		return data, nil
+	}
 	return data, s.start(&s.hungReads, func() {}, func(func()) error {
 		return s.withFile(c, s.disk.Open, func(file sparse.File) error {
 			_, err := io.ReadFull(io.NewSectionReader(file, span.From, span.Len()), data)
 			return err
 		})
 	}).await()
+}
+
+// readCached reads what the kernel has in memory. That cannot hang, so it needs no errand.
+func (s *Shelf) readCached(c *local, data []byte, offset int64) bool {
+	file := s.keptFile(c)
+	if file == nil {
+		return false
+	}
+	defer file.Close()
+	return sparse.ReadCached(file.File, data, offset)
 }
 
 // Use says that some bytes of p are in use, so that their pages outlast those which are not.

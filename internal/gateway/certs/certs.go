@@ -79,10 +79,12 @@ type index struct {
 	fallback *tls.Certificate
 	// byName has the certificates of each name or wildcard, of which the first expires last.
 	byName map[string][]*tls.Certificate
+	// tickets has the key of session tickets.
+	tickets *tls.Config
 }
 
 func newIndex(certificates []*tls.Certificate) *index {
-	x := &index{fallback: certificates[0], byName: map[string][]*tls.Certificate{}}
+	x := &index{fallback: certificates[0], byName: map[string][]*tls.Certificate{}, tickets: ticketKeys(certificates)}
 	slices.SortStableFunc(certificates, func(a, b *tls.Certificate) int { return b.Leaf.NotAfter.Compare(a.Leaf.NotAfter) })
 	for _, certificate := range certificates {
 		for _, name := range certificate.Leaf.DNSNames {

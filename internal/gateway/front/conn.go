@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sluice.dev/sluice/internal/base/handshake"
 )
 
 const (
@@ -101,7 +103,7 @@ func (c *conn) serve() net.Conn {
 func (c *conn) shakeHands(secure *tls.Conn) bool {
 	// A deadline that cannot be set means a closed connection, which the next read reports.
 	_ = secure.SetDeadline(time.Now().Add(c.listener.server.ReadHeaderTimeout))
-	err := handshake(secure)
+	err := handshake.Run(context.Background(), secure)
 	_ = secure.SetDeadline(time.Time{})
 	state := secure.ConnectionState()
 	c.blank.TLS = &state

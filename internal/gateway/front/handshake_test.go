@@ -18,7 +18,7 @@ import (
 func TestHandshakesTakeTurnsAndSlowClientsKeepNone(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
-	turns := max(threads.Cores()/4, 1)
+	turns := max(threads.Cores()*3/4, 1)
 	synctest.Test(t, func(t *testing.T) {
 		var computing atomic.Int64
 		computed := make(chan struct{}, 1)

@@ -36,6 +36,7 @@ type Server struct {
 	holds      *hold.Holds
 	// reading paces queries and the checks of files.
 	reading *restore.Pace
+	cold    coldPace
 	// mailing is held for each page of letters, and guards writing.
 	mailing *semaphore.Weighted
 	writing *command.Pace
@@ -48,7 +49,7 @@ func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Wr
 	return &Server{
 		kernel: k, copier: copier, overwriter: overwriter, holds: holds, reading: reading,
 		mailing: semaphore.NewWeighted(1), writing: command.NewPace(k.Scheduler.Gate),
-		importing: semaphore.NewWeighted(parallelImports), checking: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		importing: semaphore.NewWeighted(parallelImports), checking: semaphore.NewWeighted(parallelChecks(runtime.GOMAXPROCS(0))),
 	}
 }
 

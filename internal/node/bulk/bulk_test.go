@@ -18,6 +18,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 var all = cellops.Batch{Range: keyspace.Root}
@@ -92,6 +93,15 @@ func TestAQueryNamesTheCellsThatCannotAnswerIt(t *testing.T) {
 		for sql, want := range map[string]string{`DELETE FROM counter`: "must not write", `SELEKT 1`: "syntax", `SELECT 1; SELECT 2`: "one statement", ``: "one statement"} {
 			_, err := w.Bulk.Weigh(t.Context(), cellops.Weighing{BatchQuery: cellops.BatchQuery{Batch: all, SQL: sql}})
 			ExpectRefusal(t, err, http.StatusBadRequest, want)
+		}
+		lacks := func(sql string, asStored bool) string {
+			return Must(w.Bulk.Weigh(t.Context(), cellops.Weighing{BatchQuery: cellops.BatchQuery{Batch: all, SQL: sql, AsStored: asStored}})).Lacks
+		}
+		if got := lacks(`SELECT m FROM counter`, false); !strings.HasSuffix(got, "no such column: m") {
+			t.Errorf("a mistyped query lacks %q", got)
+		}
+		if got := lacks(`SELECT n FROM counter`, false) + lacks(`SELECT n FROM counter`, true); got != "" {
+			t.Errorf("a sound query lacks %q", got)
 		}
 	})
 }
@@ -179,4 +189,25 @@ func TestARepeatedImportKeepsWhatWasWrittenSince(t *testing.T) {
 		send(cellops.ImportTerms{Key: "3", Replace: true}, map[string][]byte{"a": file})
 		w.Expect(w.Request("a", "/read"), "200 n=2.")
 	})
+}
+
+func TestAQueryOfColdCellsKeepsToItsBudget(t *testing.T) {
+	const cells = 20
+	th := NewTheatre(t, Notebook(nil), func(l *launch.Limits) { l.DiskBytes = 1 })
+	th.Fill(cells)
+	th.Pack()
+	q := cellops.BatchQuery{Batch: all, SQL: `PRAGMA integrity_check`}
+	Eventually(t, "the holder knows that its cells are cold", func() bool {
+		weight := Must(th.Old.Bulk.Weigh(t.Context(), cellops.Weighing{BatchQuery: q}))
+		q.ColdBytesPerSecond = weight.ColdBytes
+		return weight.ColdBytes == weight.Bytes
+	})
+	began, read := time.Now(), 0
+	for more := true; more; more = q.After != "" {
+		page := Must(th.Old.Bulk.Query(t.Context(), q))
+		read, q.After = read+page.Done, page.Next
+	}
+	if took := time.Since(began); read != cells || took < time.Second/2 {
+		t.Errorf("%d cells, whose bytes are a second's budget, were read in %v", read, took)
+	}
 }

@@ -24,6 +24,10 @@ import (
 // parallelImports is how many files a node takes in at once, from all streams.
 const parallelImports = 32
 
+// parallelChecks is how many of those may use the processor. Half of a large node's cores would be too many, since its host's other nodes
+// count the same cores as theirs. journal/pacing-an-import.md has the rivals.
+func parallelChecks(cores int) int64 { return int64(min(max(cores/2, 1), 2)) }
+
 var errOccupied = command.Refuse(http.StatusConflict, errors.New("the cell is not empty, and has not had this file: --replace overwrites it"))
 
 // tally is a page that several goroutines fill.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
@@ -31,8 +32,11 @@ var (
 
 // Weigh refuses a query that no cell could answer. It reads no cell.
 func (s *Server) Weigh(ctx context.Context, q cellops.Weighing) (w cellops.Weight, err error) {
-	if w.Columns, err = s.columns(ctx, q.BatchQuery); err != nil {
+	if w.Columns, err = s.columns(ctx, q.BatchQuery); err != nil && !celldb.LacksName(err) {
 		return w, command.Refuse(http.StatusBadRequest, err)
+	}
+	if err != nil && q.Migrates() {
+		w.Lacks = err.Error()
 	}
 	for _, span := range slices.Compact(slices.Sorted(slices.Values(append(q.Ranges, q.Range)))) {
 		images, err := s.images(ctx, cellops.Batch{Range: span, Prefix: q.Prefix})
@@ -52,7 +56,7 @@ func (s *Server) Weigh(ctx context.Context, q cellops.Weighing) (w cellops.Weigh
 	return w, nil
 }
 
-// columns compiles a query in a new cell. It returns none if the stored cells may have other tables than that.
+// columns compiles a query in a new cell.
 func (s *Server) columns(ctx context.Context, q cellops.BatchQuery) ([]string, error) {
 	db, err := s.kernel.Pool.Open(ctx, nil, 0)
 	if err != nil {
@@ -64,14 +68,11 @@ func (s *Server) columns(ctx context.Context, q cellops.BatchQuery) ([]string, e
 			return nil, err
 		}
 	}
-	switch columns, err := db.QueryColumns(ctx, q.SQL); {
-	case celldb.LacksName(err): // A handler or an imported file may have brought it.
-		return nil, nil
-	case err == nil && len(columns) == 0:
+	columns, err := db.QueryColumns(ctx, q.SQL)
+	if err == nil && len(columns) == 0 {
 		return nil, errors.New("a query must return columns")
-	default:
-		return columns, err
 	}
+	return columns, err
 }
 
 // subject is a cell that a query reads. Without an image, its past is read.
@@ -139,7 +140,14 @@ func (s *Server) queryCell(ctx context.Context, q cellops.BatchQuery, of subject
 		outcome, unread, err := s.queryCopy(ctx, q, past)
 		return outcome, cmp.Or(unread, err)
 	}
-	outcome, unread, err := s.queryCopy(ctx, q, s.kernel.Engine.Open(ctx, *of.image))
+	image := s.kernel.Engine.Open(ctx, *of.image)
+	if of.image.Cold && q.ColdBytesPerSecond > 0 {
+		if err := clock.Sleep(ctx, clock.System(), s.cold.restAt(time.Now())); err != nil {
+			return none, err
+		}
+		defer func() { s.cold.charge(image.Fetched(), q.ColdBytesPerSecond, time.Now()) }()
+	}
+	outcome, unread, err := s.queryCopy(ctx, q, image)
 	if unread == nil {
 		return outcome, err
 	}

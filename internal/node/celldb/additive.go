@@ -87,19 +87,14 @@ func watchFrom(c *conn, h hints) (*migrationWatch, error) {
 			return nil, err
 		}
 	}
-	// Reading the columns costs almost half as much as a small migration, and only one that fills a new column needs them.
-	if !h.updates || h.replaces {
-		return w, c.run(`SELECT name FROM sqlite_schema t WHERE `+isAppTable, func(row *sqlite3.Stmt) bool {
-			w.had[strings.ToLower(row.ColumnText(0))] = nil
-			return true
-		})
-	}
 	tables, err := c.appTables()
-	for name, t := range tables {
-		w.had[name] = nil
-		for _, column := range t.columns {
-			w.had[name] = append(w.had[name], strings.ToLower(column.name))
+	for _, t := range tables {
+		var columns []string
+		// Only a migration that fills a new column needs them. What a virtual table holds is in its shadow tables.
+		if h.updates && !h.replaces && !t.virtual && err == nil {
+			columns, err = c.columnsOf(t.name)
 		}
+		w.had[strings.ToLower(t.name)] = columns
 	}
 	return w, err
 }

@@ -8,33 +8,31 @@ import (
 
 // appTable is one of the app's.
 type appTable struct {
-	name string
-	// columns leaves out those that are generated. A virtual table has none here: what it holds is in its shadow tables.
-	columns []column
+	name    string
+	virtual bool
 }
 
-type column struct {
-	name string
-	// fallback is the SQL of its default value.
-	fallback string
-}
-
-// isAppTable is the condition on a row t of sqlite_schema.
-const isAppTable = `t.type = 'table' AND t.name NOT GLOB 'sqlite_*' AND t.name NOT GLOB '` + reservedPrefix + `*'`
-
-// appTables returns the app's tables by their names in lower case.
-func (c *conn) appTables() (map[string]appTable, error) {
-	tables := map[string]appTable{}
-	err := c.run(`SELECT t.name, c.name, coalesce(c.dflt_value, 'NULL')
-		FROM sqlite_schema t LEFT JOIN pragma_table_info(iif(t.rootpage > 0, t.name, ''), 'main') c
-		WHERE `+isAppTable, func(row *sqlite3.Stmt) bool {
-		name := row.ColumnText(0)
-		t := appTable{name, tables[strings.ToLower(name)].columns}
-		if row.ColumnType(1) != sqlite3.NULL {
-			t.columns = append(t.columns, column{row.ColumnText(1), row.ColumnText(2)})
+func (c *conn) appTables() (tables []appTable, _ error) {
+	const query = `SELECT name, type, rootpage FROM sqlite_schema` // Each change of the schema has it compiled again, which conditions would slow.
+	err := c.run(query, func(row *sqlite3.Stmt) bool {
+		if name := row.ColumnText(0); row.ColumnText(1) == "table" && !strings.HasPrefix(name, "sqlite_") && !strings.HasPrefix(name, reservedPrefix) {
+			tables = append(tables, appTable{name, row.ColumnInt64(2) <= 0})
 		}
-		tables[strings.ToLower(name)] = t
 		return true
 	})
 	return tables, err
+}
+
+// columnsOf returns the names of a table's columns in lower case, without those that are generated.
+// The function pragma_table_info costs several times as much as the statement.
+func (c *conn) columnsOf(table string) (columns []string, _ error) {
+	rows, _, err := c.raw.Prepare(`PRAGMA main.table_info(` + sqlite3.QuoteIdentifier(table) + `)`)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Step() {
+		columns = append(columns, strings.ToLower(rows.ColumnText(1)))
+	}
+	return columns, rows.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"runtime/pprof"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
@@ -64,7 +65,7 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		return nil, err
 	}
 	c.relocatable = relocatable == 1
-	c.db = sql.OpenDB(new(appConn))
+	c.db = openAppDB()
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
 	err = c.raw.Exec(fmt.Sprintf(`PRAGMA page_size=%d; PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF;
@@ -75,6 +76,17 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		c.raw.CreateFunction(timeFunction, 1, sqlite3.DIRECTONLY, fixTime))
 }
 
+// openAppDB keeps the goroutine that a sql.DB starts from inheriting the caller's profiler labels.
+// A comparison would take that goroutine for one that the app's handler has left behind.
+func openAppDB() *sql.DB {
+	opened := make(chan *sql.DB)
+	go func() {
+		pprof.SetGoroutineLabels(context.Background())
+		opened <- sql.OpenDB(new(appConn))
+	}()
+	return <-opened
+}
+
 // beginForApp does not rely on what an earlier cell has left of db. A library can take that out of its transaction, and limit or close it.
 func (c *conn) beginForApp(ctx context.Context) (*sql.Tx, error) {
 	c.db.SetMaxOpenConns(0)
@@ -82,7 +94,7 @@ func (c *conn) beginForApp(ctx context.Context) (*sql.Tx, error) {
 		return tx, nil
 	}
 	_ = c.db.Close()
-	c.db = sql.OpenDB(new(appConn))
+	c.db = openAppDB()
 	return c.db.BeginTx(ctx, nil)
 }
 

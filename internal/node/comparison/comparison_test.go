@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -350,6 +351,24 @@ func TestARouteWithNoSampleIsNamed(t *testing.T) {
 	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
 	if !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "GET /summary", Why: compare.NoSample}) {
 		t.Errorf("the gaps are %v", found.Findings.Gaps())
+	}
+}
+
+func TestARoundSaysWhichRoutesItStillOwesATrial(t *testing.T) {
+	th := quietShop(t, "")
+	order, _ := orderFor(th, "", "")
+	silent := Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	order.Set.New = silent.Addr().String()
+	found := await(th, order, func(found *control.Comparison) bool { return found.Began })
+	if tried, named := found.Tried["GET /summary"]; tried || !named {
+		t.Errorf("with a process that has not started, it has tried %v", found.Tried)
+	}
+	order, _ = orderFor(th, "", "renamed")
+	order.For, order.Extra = time.Nanosecond, time.Hour
+	found = await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
+	if slices.Contains(slices.Collect(maps.Values(found.Tried)), false) || !found.Tried["OnTimer cleanup"] || found.Confirming != "" || spots(found) == nil {
+		t.Errorf("with extra time, it has tried %v, is confirming %q, and has found %q", found.Tried, found.Confirming, spots(found))
 	}
 }
 

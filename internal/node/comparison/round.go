@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	// A holder that is first at a set waits up to primeWait for a read, and has primeReads admitted.
 	primeWait, primeReads = time.Second, 4
 	// overtime is how long after its time a round still begins routes that have had no trial, and patience when it ends whatever it is doing.
+	// An order's Extra adds to both.
 	overtime, patience = 500 * time.Millisecond, 5 * time.Second
 	// From each of an order's ranges, a round takes so many cells that have timers, and as many others.
 	cellsPerRange = 2
@@ -50,6 +52,7 @@ type round struct {
 // startRound begins once the last round, if any, has ended.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
 	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}}}
+	r.found.Tried = map[string]bool{}
 	r.trio = newTrio(r)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(svc.kernel.Context())
@@ -83,7 +86,7 @@ func (r *round) cutShort() (stopped bool) {
 func (r *round) report() (report *control.Comparison) {
 	r.with(func(found *control.Comparison) {
 		report = new(*found)
-		report.Findings = compare.Findings{}
+		report.Findings, report.Tried = compare.Findings{}, maps.Clone(found.Tried)
 		report.Findings.Add(found.Findings)
 	})
 	return report
@@ -92,26 +95,31 @@ func (r *round) report() (report *control.Comparison) {
 // errOverdue ends a round whose last trials are slow. What it has found stands.
 var errOverdue = errors.New("the comparison is overdue")
 
-func (r *round) work(ctx context.Context) error {
+func (r *round) work(ctx context.Context) (err error) {
 	ordered := time.Now()
+	r.service.samples.beginRound()
+	r.owe(r.service.samples.shownRoutes()...)
 	for _, p := range r.trio.processes() {
 		if err := p.AwaitStart(ctx); err != nil {
 			return err
 		}
 		r.with(func(found *control.Comparison) { found.Began = true })
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+patience, errOverdue)
+	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
 	defer cancel()
 	// A slow start comes out of the round's time, but leaves it at least half.
 	r.began, r.spent = time.Now(), ledger{}
 	r.until = r.began.Add(r.order.For - min(r.began.Sub(ordered), r.order.For/2))
-	r.service.samples.beginRound()
-	defer r.noteUntried()
+	defer func() {
+		if untried := r.noteUntried(); err == nil {
+			r.oweOnly(untried)
+		}
+	}()
 	r.sampleCells(ctx)
+	r.owe(r.service.samples.shownRoutes()...)
 	for {
-		var err error
 		switch late := time.Since(r.until); {
-		case late < overtime && r.service.samples.has(r.spent, late >= 0):
+		case late < overtime+r.order.Extra && r.service.samples.has(r.spent, late >= 0):
 			err = r.takeTurn(ctx)
 		case late >= 0:
 			return r.trio.compareLeftovers(ctx)
@@ -124,8 +132,26 @@ func (r *round) work(ctx context.Context) error {
 	}
 }
 
-// noteUntried notes the routes that have had no trial in the set, and those that the node knows of and has no sample of.
-func (r *round) noteUntried() {
+// owe says that the round is unfinished until some routes have had a trial.
+func (r *round) owe(routes ...string) {
+	r.with(func(found *control.Comparison) {
+		for _, route := range routes {
+			if !found.Tried[route] {
+				found.Tried[route] = false
+			}
+		}
+	})
+}
+
+// oweOnly lets the other routes off: another holder has tried them, or they have no sample any more.
+func (r *round) oweOnly(routes []string) {
+	r.with(func(found *control.Comparison) {
+		maps.DeleteFunc(found.Tried, func(route string, tried bool) bool { return !tried && !slices.Contains(routes, route) })
+	})
+}
+
+// noteUntried notes and returns the routes that have had no trial in the set. It also notes those that the node knows of and has no sample of.
+func (r *round) noteUntried() (routes []string) {
 	note := func(route string, why compare.Skip) {
 		r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
 	}
@@ -133,18 +159,20 @@ func (r *round) noteUntried() {
 	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
 		r.spent[s.route]++
 		note(s.shownRoute(), compare.NoTime)
+		routes = append(routes, s.shownRoute())
 	}
 	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
 		if known.Work == evidence.Requests && !all.hasRoute(known.Route) {
 			note(known.Route, compare.NoSample)
 		}
 	}
+	return routes
 }
 
 // next returns nil if no sample is to be tried now.
 func (r *round) next() *sample {
 	late := time.Since(r.until)
-	if late >= overtime {
+	if late >= overtime+r.order.Extra {
 		return nil
 	}
 	return r.service.samples.take(r.spent, late >= 0)

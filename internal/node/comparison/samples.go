@@ -24,6 +24,8 @@ const (
 	maxSorts, perSort = 32, 4
 	// refresh is how often a sort replaces a sample that no round has tried.
 	refresh = time.Second
+	// A tail of more commits is slow to measure, so a sort that lacks room measures one in each refresh.
+	longTail = 256
 	// An event with a longer body is not kept.
 	maxBodyBytes = 256 << 10
 	// Anybody can make up paths, so refused requests cannot name the last routes.
@@ -90,8 +92,9 @@ type slot struct {
 
 // sort has samples of one sortKey, the oldest first.
 type sort struct {
-	slots  []slot
-	filled time.Time
+	slots []slot
+	// filled is when it last kept a sample, and crowded when one last lacked room.
+	filled, crowded time.Time
 	// taken counts what the present round has.
 	taken int
 }
@@ -134,7 +137,7 @@ func (all *samples) offer(s sample) {
 	defer all.mu.Unlock()
 	so := all.sortOf(&s, key)
 	at := so.spare(s.trial.Cell, now)
-	if at < 0 {
+	if at < 0 || len(s.image.Tail) > longTail && now.Sub(so.crowded) < refresh {
 		return
 	}
 	const besidesBodies = 2 << 10
@@ -147,6 +150,7 @@ func (all *samples) offer(s sample) {
 		total -= so.slots[at].bytes
 	}
 	if total > all.maxBytes || total > all.maxBytes/2 && total > all.bytes && len(so.slots) > 0 {
+		so.crowded = now
 		return
 	}
 	if at < len(so.slots) {
@@ -224,6 +228,21 @@ func (all *samples) take(spent ledger, onlyUntriedRoutes bool) *sample {
 	best.slots[at].taken = true
 	best.taken++
 	return best.slots[at].sample
+}
+
+// shownRoutes returns those that have a sample.
+func (all *samples) shownRoutes() (names []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range all.routes {
+		for _, so := range r.sorts {
+			if len(so.slots) > 0 {
+				names = append(names, so.slots[0].shownRoute())
+				break
+			}
+		}
+	}
+	return names
 }
 
 // hasRoute reports whether a route has ever been offered a sample.

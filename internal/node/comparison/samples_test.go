@@ -3,7 +3,11 @@ package comparison
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -74,4 +78,28 @@ func TestAHolderTriesWhatItsSetHasHadLeastOf(t *testing.T) {
 	if all.take(spent, true).route != "GET /rare" || all.has(spent, true) || all.take(spent, false).route != "GET /usual" {
 		t.Error("the routes were taken in another order")
 	}
+}
+
+func TestASortThatLacksRoomMeasuresALongTailOncePerRefresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := samples{maxBytes: 1 << 20}
+		keeps := func(cell, commits, bytes int) bool {
+			s := sampleOf("POST /", "/", "200", cell, 0)
+			s.image.Tail = make(engine.Tail, commits)
+			s.image.Tail[0].Extents = []patch.Extent{{Data: make([]byte, bytes)}}
+			before := all.bytes
+			all.offer(s)
+			return all.bytes > before
+		}
+		if keeps(1, longTail+1, 2<<20) || keeps(1, longTail+1, 1) {
+			t.Error("a long tail was kept without room, or measured again at once")
+		}
+		if !keeps(2, longTail, 1) {
+			t.Error("a short tail had to wait too")
+		}
+		time.Sleep(refresh)
+		if !keeps(1, longTail+1, 1) {
+			t.Error("a long tail that fits was never kept")
+		}
+	})
 }

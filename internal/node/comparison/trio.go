@@ -86,8 +86,12 @@ func (t *trio) settle(route string, observe func() (compare.Observation, error))
 			} else if seen.Compared || seen.Skip != "" {
 				doubts = found.Findings.Note(route, seen)
 			}
+			if len(doubts) > 0 {
+				found.Confirming = route
+			}
 		})
 	}
+	t.round.with(func(found *control.Comparison) { found.Tried[route], found.Confirming = true, "" })
 	return nil
 }
 
@@ -197,6 +201,7 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 		if key := [2]string{made.route, made.trial.Cell}; !t.surveyed[key] {
 			t.surveyed[key] = true
 			t.round.service.samples.offer(made)
+			t.round.owe(made.route)
 		}
 	}
 	if s.trial.Task != sealed.Migrate && all[1].Migrations != all[0].Migrations {

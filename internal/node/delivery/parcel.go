@@ -41,12 +41,15 @@ type Parcel struct {
 	Stamped int64
 	// Hastened says that a new release has cut short the letters' wait after a failure. It travels in HastenedHeader.
 	Hastened bool
+	// Retried says that the first letter has failed before. It travels in RetriedHeader.
+	Retried bool
 }
 
 // These travel beside the body.
 const (
 	StampedHeader  = "Sluice-Stamped"
 	HastenedHeader = "Sluice-Hastened"
+	RetriedHeader  = "Sluice-Retried"
 	// ReleaseHeader has the release of the node that sends the parcel.
 	ReleaseHeader = "Sluice-Release"
 )
@@ -59,7 +62,20 @@ func (p Parcel) header(release int) http.Header {
 	if p.Hastened {
 		h.Set(HastenedHeader, "true")
 	}
+	if p.Retried {
+		h.Set(RetriedHeader, "true")
+	}
 	return h
+}
+
+// Blame says which release a parcel with that header is evidence on, at a node of some release. It returns zero for none.
+// A later release's node may retry a letter that an earlier release posted, so only first tries count against the sender.
+func Blame(h http.Header, receiver int) (release int) {
+	sender, _ := strconv.Atoi(h.Get(ReleaseHeader))
+	if h.Get(HastenedHeader) != "" || sender > receiver && h.Get(RetriedHeader) != "" {
+		return 0
+	}
+	return max(sender, receiver)
 }
 
 func (p Parcel) encode() []byte {

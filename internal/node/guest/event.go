@@ -3,6 +3,7 @@ package guest
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -178,10 +179,19 @@ func (e *event) takeDone(f *wire.Frame) error {
 
 // failureOf makes a plain error of what the app threw, where throwing is how it reports a result.
 func (e *event) failureOf(crash *app.Crash) error {
-	if t, _ := e.Closure.(task); t.hasResult || e.Kind == app.OnCheck || e.Kind == app.OnTransact {
-		return thrownError(crash.Text)
+	logStack := func(message string) { // The asker or the operator gets only the text.
+		e.guest.runtime.log(app.SubjectOf(e.host), slog.LevelError, message, slog.Any("error", crash), slog.String("stack", crash.Stack))
 	}
-	return crash
+	switch t, _ := e.Closure.(task); {
+	case e.Kind == app.OnAsk:
+		logStack("onAsk threw")
+	case e.Kind == app.OnMail && e.Name == "": // The letter is from `fleet mail`.
+		logStack("onMail threw")
+	case t.hasResult, e.Kind == app.OnCheck, e.Kind == app.OnTransact:
+	default:
+		return crash
+	}
+	return thrownError(crash.Text)
 }
 
 // conclude finishes the event, once the effects that it has not waited for are over.

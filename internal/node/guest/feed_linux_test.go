@@ -14,7 +14,7 @@ func TestAGuestEmits(t *testing.T) {
 		var taken printed
 		consumer := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, post *http.Request) { Must(io.Copy(&taken, post.Body)) }))
 		defer consumer.Close()
-		r.Outflow.Consumer.SetURL(consumer.URL)
+		r.Outflow.SetURL(consumer.URL)
 		read := r.call("a", "emit", "unwanted")
 		read.Header.Set("Only-Reads", "1")
 		r.Expect(read, "500")

@@ -34,6 +34,7 @@ func (g *guest) interrupt() {
 		}
 		g.culprit = holder
 	}
-	number := binary.LittleEndian.AppendUint32(nil, g.culprit)
-	go func() { _, _ = g.process.Interrupts.Write(number) }() // If the guest has ended, so has the code.
+	word := binary.LittleEndian.AppendUint32(nil, g.culprit)
+	word = binary.LittleEndian.AppendUint32(word, uint32(g.spell))
+	go func() { _, _ = g.process.Interrupts.Write(word) }() // If the guest has ended, so has the code.
 }

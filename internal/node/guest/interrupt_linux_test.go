@@ -11,7 +11,7 @@ import (
 
 func TestATaskThatKeepsTheThreadHarmsOnlyItself(t *testing.T) {
 	testkit.Slow(t)
-	for _, name := range []string{"at-once", "after-await", "in-timer", "on-promises", "blocked", "in-pattern", "in-transaction"} {
+	for _, name := range []string{"at-once", "after-await", "in-timer", "in-immediate", "with-repeats", "on-promises", "blocked", "in-pattern", "in-transaction"} {
 		t.Run(name, func(t *testing.T) {
 			onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 				const neighbours = 5

@@ -16,6 +16,8 @@ func TestAGuestAsksAndAnswers(t *testing.T) {
 		r.ExpectFrom(waiting, "200")
 
 		r.Expect(r.call("a", "ask", "b note"), "200 failed: SluiceError: OnAsk failed")
+		r.Expect(r.call("a", "ask", "b riddle"), "200 failed: SluiceError: OnAsk failed: no such question")
+		r.awaitOutput("index.ts:")
 		r.Expect(r.call("a", "ask", "b log"), "200 b tells a [saved, before, after]")
 	})
 }

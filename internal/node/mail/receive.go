@@ -53,11 +53,11 @@ func (s *Service) onArrival(r *link.Request, from string, j delivery.Job) delive
 			// Safeguard: a letter arrives no earlier than it was sent.
 			c.View.StampNoEarlier(second)
 		}
-		if r.Header.Get(delivery.HastenedHeader) != "" {
+		own := s.kernel.Engine.Release()
+		if blamed := delivery.Blame(r.Header, own); blamed == 0 {
 			c.View.Conduct.Excuse()
-		}
-		if release, _ := strconv.Atoi(r.Header.Get(delivery.ReleaseHeader)); release > s.kernel.Engine.Release() {
-			c.View.Conduct.SentBy(release, from)
+		} else if blamed != own {
+			c.View.Conduct.SentBy(blamed, from)
 		}
 		return run(c)
 	}

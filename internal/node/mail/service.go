@@ -128,7 +128,8 @@ func (c *carrier) run() {
 				if err := kernel.Prove(s.kernel.Context(), proof); err != nil {
 					f.Reason = err.Error()
 				} else {
-					f.Receipt = s.sender.Send(s.kernel.Context(), f.to.Name, link.Mail, delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped, Hastened: f.to.Hastened}, w)
+					parcel := delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped, Hastened: f.to.Hastened, Retried: f.to.Failures > 0}
+					f.Receipt = s.sender.Send(s.kernel.Context(), f.to.Name, link.Mail, parcel, w)
 				}
 				s.bytes.Add(-int64(f.weight))
 				s.delivered.Add(uint64(f.Taken))

@@ -13,7 +13,8 @@ type backlog struct {
 	mu    sync.Mutex
 	cells map[string]*waiting
 	// failed has the cells whose last try has failed, so that an entry which the consumer refuses holds up no other cell's.
-	fresh, failed line
+	// refused has those that fail by themselves while the consumer takes other entries, so that they hold up no other cell's repeat.
+	fresh, failed, refused line
 }
 
 type line struct {
@@ -30,11 +31,17 @@ type waiting struct {
 	noted bool
 	// failure is that of its last try.
 	failure error
+	// takenAtRefusal is Sender.Taken as of the last POST that had only this cell and failed, if one has since the cell's last success.
+	takenAtRefusal *uint64
+	// refused says that the consumer has taken other entries between two such POSTs.
+	refused bool
 }
 
 func newBacklog() *backlog {
-	return &backlog{cells: map[string]*waiting{}, fresh: line{joined: clock.NewBell()}, failed: line{joined: clock.NewBell()}}
+	return &backlog{cells: map[string]*waiting{}, fresh: newLine(), failed: newLine(), refused: newLine()}
 }
+
+func newLine() line { return line{joined: clock.NewBell()} }
 
 func (l *line) join(w *waiting) {
 	l.cells = append(l.cells, w)
@@ -42,14 +49,14 @@ func (l *line) join(w *waiting) {
 }
 
 // note adds a cell, unless it is there.
-func (b *backlog) note(cell string, now time.Time) {
+func (b *backlog) note(cell string, since time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if w := b.cells[cell]; w != nil {
 		w.noted = true
 		return
 	}
-	b.cells[cell] = &waiting{cell: cell, since: now}
+	b.cells[cell] = &waiting{cell: cell, since: since}
 	b.fresh.join(b.cells[cell])
 }
 
@@ -77,11 +84,25 @@ func (b *backlog) date(w *waiting, since time.Time) {
 	w.since = since
 }
 
+// blame notes the failure of a POST that had only one cell. taken is Sender.Taken.
+func (b *backlog) blame(w *waiting, taken uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.refused = w.refused || w.takenAtRefusal != nil && *w.takenAtRefusal != taken
+	w.takenAtRefusal = &taken
+}
+
 // settle ends a cell's try. If that has succeeded, rest is when the first entry was made that still waits, or zero.
 func (b *backlog) settle(w *waiting, rest time.Time, failure error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if failure == nil {
+		w.takenAtRefusal, w.refused = nil, false
+	}
 	switch w.failure = failure; {
+	case w.refused:
+		// Safeguard: cells that the consumer keeps refusing hold up no repeat.
+		b.refused.join(w)
 	case failure != nil:
 		// Safeguard: a cell that has failed has a line of its own.
 		b.failed.join(w)

@@ -22,17 +22,19 @@ type Consumer struct {
 	Fleet string
 	// Secret, unless empty, signs each POST.
 	Secret string
+	// OfPreview says that there will never be a URL, so entries are dropped at once.
+	OfPreview bool
 	// Transport is nil for http.DefaultTransport.
 	Transport http.RoundTripper
 
 	mu  sync.Mutex
 	url string
-	// told, unless nil, is closed at the next call of SetURL.
+	// told, unless nil, is closed at the next call of setURL.
 	told chan struct{}
 }
 
-// SetURL takes feed.url from an order of the leader's. It is empty if the fleet has none.
-func (c *Consumer) SetURL(url string) {
+// setURL takes feed.url from an order of the leader's. It is empty if the fleet has none.
+func (c *Consumer) setURL(url string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.url = url; c.told != nil {
@@ -65,6 +67,9 @@ func (c *Consumer) awaitURL(ctx context.Context) (string, error) {
 
 // take returns nil once the entries may be removed. Its errors are for the fleet's status, and so have neither the URL's query nor the consumer's words.
 func (c *Consumer) take(ctx context.Context, entries []feed.Entry, now func() time.Time) error {
+	if c.OfPreview {
+		return nil
+	}
 	to, err := c.awaitURL(ctx)
 	if to == "" {
 		return err

@@ -224,6 +224,30 @@ func TestARepeatDoesNotWaitOutTheRestOfEachRefusedCell(t *testing.T) {
 	})
 }
 
+func TestARepeatDoesNotWaitForCellsThatTheConsumerKeepsRefusing(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		const refused = 100
+		r.answer(http.StatusBadRequest, "poison")
+		for i := range refused {
+			r.run(CellName(i), "emit poison")
+		}
+		for range 30 {
+			r.run("busy", "emit sound")
+			time.Sleep(time.Second)
+		}
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("a", "emit sound")
+		r.expect(250*time.Millisecond, "a", "")
+		r.answer(http.StatusBadRequest, "poison")
+		r.expect(time.Second/2, "a", "A1:sound")
+		r.answer(0, "")
+		time.Sleep(3 * time.Second)
+		for i := range refused {
+			r.expect(0, CellName(i), "A1:poison")
+		}
+	})
+}
+
 func TestAFullOutboxRefusesEntriesAndTellsOfAnyGap(t *testing.T) {
 	inRig(t, func(t *testing.T, r *rig) {
 		r.answer(http.StatusServiceUnavailable, "")
@@ -274,6 +298,16 @@ func TestEachReplacementIsAnEntryThatBeginsAnEpoch(t *testing.T) {
 		}
 		r.run("a", "emit again")
 		r.expect(time.Second, "a", all+" E1:again")
+	})
+}
+
+func TestADeletedCellOutlastsALongOutageOfTheConsumer(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("a", "emit one", "delete")
+		time.Sleep(time.Hour)
+		r.answer(0, "")
+		r.expect(time.Minute, "a", "A1:one B1:delete")
 	})
 }
 
@@ -331,5 +365,37 @@ func TestEntriesAreDroppedOnlyOnceTheLeaderHasSaidThatThereIsNoConsumer(t *testi
 		tellNone(1)
 		r.tell("http://localhost/feed")
 		r.expect(time.Second, "a", "A2:kept")
+	})
+}
+
+func TestAPreviewDropsItsEntriesWithoutWaitingForTheLeader(t *testing.T) {
+	InWorld(t, emitter(), func(_ *testing.T, w *World) {
+		w.Outflow.Consumer.OfPreview = true
+		for range 10 {
+			w.Expect(w.Script("a", "emit "+strings.Repeat("x", 150_000)), "200 .")
+			time.Sleep(150 * time.Millisecond)
+		}
+	}, func(l *launch.Limits) { l.CellBytes = 1 << 20 })
+}
+
+// The cells' timers are minutes away when they move.
+func TestANewHolderReportsAndSendsWhatWaitsWithoutItsTimer(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("a", "emit one")
+		r.run("gone", "emit one", "delete")
+		time.Sleep(10 * time.Minute)
+		for _, move := range []func(){r.RollOut, r.Crash} {
+			move()
+			r.connect()
+			commits := r.Commits("a")
+			time.Sleep(time.Second)
+			if said := r.tell("http://localhost/feed"); said.Cells != 2 || said.Lag < 10*time.Minute || said.Failure == "" || r.Commits("a") != commits {
+				t.Errorf("the node reports %+v, after %d commits", said, r.Commits("a")-commits)
+			}
+		}
+		r.answer(0, "")
+		r.expect(3*time.Second, "a", "A1:one")
+		r.expect(0, "gone", "A1:one B1:delete")
 	})
 }

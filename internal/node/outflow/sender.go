@@ -19,7 +19,7 @@ const (
 	gatherTime = 100 * time.Millisecond
 	// A POST takes no further entry once its entries weigh postWeight.
 	postWeight = 256 << 10
-	// maxPosts bounds a node's first tries that are under way. One more POST may be a repeat.
+	// maxPosts bounds a node's first tries that are under way. Two more POSTs may be repeats.
 	maxPosts = 4
 )
 
@@ -34,13 +34,18 @@ type Sender struct {
 
 	kernel  *kernel.Live
 	backlog *backlog
+	// gained rings when the engine's Gains have risen, and gains is their last value.
+	gained clock.Bell
+	gains  atomic.Uint64
 }
 
 // Start returns a sender that works until the kernel stops.
 func Start(k *kernel.Live) *Sender {
-	s := &Sender{kernel: k, backlog: newBacklog()}
+	s := &Sender{kernel: k, backlog: newBacklog(), gained: clock.NewBell()}
+	go s.inherit()
 	go s.sendFresh()
-	go s.sendFailed()
+	go s.sendAgain(&s.backlog.failed)
+	go s.sendAgain(&s.backlog.refused)
 	return s
 }
 
@@ -54,10 +59,10 @@ func (s *Sender) Committed(c *kernel.Call) {
 // Report says what waits.
 func (s *Sender) Report() control.Feed { return s.backlog.report(s.kernel.Calendar.Now()) }
 
-// await returns true once a cell has joined the line and then some time has passed, or false once the kernel has stopped.
-func (s *Sender) await(l *line, then time.Duration) bool {
+// await returns true once a bell has rung and then some time has passed, or false once the kernel has stopped.
+func (s *Sender) await(bell clock.Bell, then time.Duration) bool {
 	select {
-	case <-l.joined:
+	case <-bell:
 	case <-s.kernel.Context().Done():
 	}
 	return s.rest(then)
@@ -69,7 +74,7 @@ func (s *Sender) rest(d time.Duration) bool {
 
 func (s *Sender) sendFresh() {
 	fresh, posts := &s.backlog.fresh, make(chan struct{}, maxPosts)
-	for s.await(fresh, gatherTime) {
+	for s.await(fresh.joined, gatherTime) {
 		for full := true; full; {
 			posts <- struct{}{}
 			var batch []part
@@ -82,20 +87,22 @@ func (s *Sender) sendFresh() {
 	}
 }
 
-// sendFailed makes its POSTs smaller while they fail. So a consumer that is away gets one entry now and then, and an entry that it refuses is soon sent alone.
-func (s *Sender) sendFailed() {
-	failed, room, failures := &s.backlog.failed, int64(postWeight), 0
-	for s.await(failed, afterFailure.First) {
+// sendAgain makes its POSTs smaller while they fail. So a consumer that is away gets one entry now and then, and an entry that it refuses is soon sent alone.
+func (s *Sender) sendAgain(failed *line) {
+	room, failures := int64(postWeight), 0
+	for s.await(failed.joined, afterFailure.First) {
 		for full := true; full; {
 			var batch []part
 			batch, full = s.gather(failed, room)
-			if s.send(batch) {
+			taken := s.send(batch)
+			left := s.backlog.length(failed)
+			if taken || left == 0 {
 				room, failures = min(2*room, postWeight), 0
 				continue
 			}
 			room, failures = max(weightOf(batch)/4, feeddb.Weight(0)), min(failures+1, 64)
 			// The line's cells share the rest, or each would wait that long for every cell ahead of it.
-			if !s.rest(max(afterFailure.After(failures)/time.Duration(s.backlog.length(failed)), afterFailure.First)) {
+			if !s.rest(max(afterFailure.After(failures)/time.Duration(left), afterFailure.First)) {
 				return
 			}
 		}
@@ -166,6 +173,9 @@ func (s *Sender) send(batch []part) bool {
 	if err := s.Consumer.take(s.kernel.Context(), entries, s.kernel.Calendar.Now); err != nil {
 		s.Failed.Add(1)
 		s.complain(saved[0].of.cell, err)
+		if len(saved) == 1 {
+			s.backlog.blame(saved[0].of, s.Taken.Load())
+		}
 		for _, p := range saved {
 			s.backlog.settle(p.of, time.Time{}, err)
 		}

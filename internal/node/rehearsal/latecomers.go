@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
@@ -150,7 +151,10 @@ func (svc *Service) serveLatecomers(w http.ResponseWriter, r *http.Request) {
 		a.trying.Lock()
 		defer a.trying.Unlock()
 		for t, ok := a.take(); ok; t, ok = a.take() {
+			began, waited := time.Now(), svc.kernel.Scheduler.Gate.Waited()
 			svc.tryLatecomer(t)
+			// The node serves by now. Without a rest, Go would run trials for 10 ms each time that a request had to wait for anything.
+			time.Sleep(restAfter(time.Since(began), svc.kernel.Scheduler.Gate.Waited()-waited, firstRest))
 		}
 	}()
 }

@@ -89,7 +89,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	case keep == keepKey:
 		a = reply.Answer{}
 	}
-	name, lifetime := reply.AttemptName(q.ID), link.IDLifetime
+	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
 		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
@@ -118,7 +118,7 @@ func (q *Attempt) ending(c *kernel.Call, a reply.Answer, effect bool) (ending, e
 }
 
 func (q *Attempt) fence(c *kernel.Call) error {
-	return answers.Remember(c, reply.AttemptName(q.ID), reply.Answer{}, link.IDLifetime)
+	return answers.Remember(c, reply.AttemptName(q.ID), reply.Answer{}, q.Lifetime())
 }
 
 // recall finds what this request, or another with its key, has left in the cell.

@@ -169,6 +169,18 @@ func TestSlowOriginalStillFindsItsRetry(t *testing.T) {
 	w.Expect(w.Request("a", "/read"), "200 n=1.")
 }
 
+func TestAnExtendedRequestTakesEffectOnceThoughItsRetryIsLate(t *testing.T) {
+	w := NewWorld(t, Counter(nil))
+	skipped := skippable(w)
+	original := w.Request("a", "/")
+	original.Extended = true
+	w.Expect(original, "200 n=1.")
+	skipped.Add(int64(link.RetryWindow + link.Extension))
+	w.Expect(w.Request("a", "/"), "200 n=2.")
+	w.Expect(Retried(original), "200 n=1.")
+	w.Expect(w.Request("a", "/read"), "200 n=2.")
+}
+
 func TestRetryStartsNoSecondTask(t *testing.T) {
 	var handlers atomic.Int64
 	w := NewWorld(t, App{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

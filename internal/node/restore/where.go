@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
@@ -21,6 +22,7 @@ const maxWhereTime = 20 * time.Second
 var errSlowWhere = fmt.Errorf("it took %v and was stopped", maxWhereTime)
 
 // narrow keeps the findings of the cells in which a statement returns a row, and counts the others.
+// It also keeps those of cells that lack one of its names, since only the controller knows whether the restore would leave them anyway.
 func (rs *Restorer) narrow(ctx context.Context, found cellops.Found, where string) (cellops.Found, error) {
 	matches := make([]bool, len(found.Findings))
 	reads, ctx := errgroup.WithContext(ctx)
@@ -28,7 +30,10 @@ func (rs *Restorer) narrow(ctx context.Context, found cellops.Found, where strin
 	for i, f := range found.Findings {
 		rs.Pace.GiveWay(ctx)
 		reads.Go(func() (err error) {
-			matches[i], err = rs.hasRow(ctx, f.Cell, where)
+			if matches[i], err = rs.hasRow(ctx, f.Cell, where); celldb.LacksName(err) {
+				matches[i], found.Findings[i].Lacks = true, err.Error()
+				return nil
+			}
 			return err
 		})
 	}

@@ -84,7 +84,7 @@ func (g *Gate) Inside() int {
 // Waited adds up all waits at the gate.
 func (g *Gate) Waited() time.Duration { return time.Duration(g.waited.Load()) }
 
-// CatchUp notes that a request has come which a gateway had held. The node may then fall further behind for a while.
+// CatchUp lets the node fall further behind for a while. It is for a backlog that will soon end: a failover's, or that of a host which is about to be emptied.
 func (g *Gate) CatchUp() { g.held.Store(new(time.Now())) }
 
 func (g *Gate) catchingUp() bool {

@@ -13,6 +13,7 @@ import (
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
@@ -185,6 +186,31 @@ func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
 			t.Error("the same overload is still borne long after the failover")
 		}
 		time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter, and must not outlive the bubble.
+	})
+}
+
+func TestBacklogOfAStarvedHostIsNotRefusedWhileReliefIsExpected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }}))
+		w.Kernel.Scheduler.Gate.Resize(1, 1)
+		for _, expected := range []bool{true, false} {
+			Must(w.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: w.Kernel.Name}, ReliefExpected: expected}))
+			var backlog []<-chan *link.Response
+			for i := range 8 {
+				backlog = append(backlog, w.Attempt(w.Request(fmt.Sprint(i), "/slow")))
+				time.Sleep(400 * time.Millisecond)
+			}
+			refused := 0
+			for _, done := range backlog {
+				if (<-done).Outcome == link.Refused {
+					refused++
+				}
+			}
+			if (refused == 0) != expected {
+				t.Errorf("relief expected: %v, and %d requests were refused", expected, refused)
+			}
+			time.Sleep(sched.CatchUpTime)
+		}
 	})
 }
 

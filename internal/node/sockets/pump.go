@@ -113,7 +113,9 @@ func (s *Server) deliver(h *hub, p *pass) {
 // serve gives a member what a pass has for it.
 func (s *Server) serve(m *member, at place, p *pass) {
 	h, socket := m.hub, m.socket
-	if socket.Phase != socketdb.Overrun && (m.poll != nil || at.waits(p.end)) {
+	// A restore ends sockets, and the numbers of the messages then begin again.
+	// Safeguard: a socket that has ended gets no message.
+	if socket.Phase != socketdb.Overrun && socket.Phase != socketdb.Ended && (m.poll != nil || at.waits(p.end)) {
 		m.unread, m.unreadFrom = p.batches[at.position], at.position
 	}
 	switch {

@@ -74,7 +74,7 @@ func (l *Loop) Run() {
 				}
 				if err != nil && !kernel.IsMoved(err) {
 					l.kernel.Complain("a timer has to wait", cell, err)
-					_ = clock.Sleep(l.kernel.Context(), clock.System(), Retry.First)
+					_ = clock.Sleep(l.kernel.Context(), l.kernel.Clock, Retry.First)
 				}
 				busy.Delete(cell)
 			}()
@@ -99,7 +99,7 @@ func (l *Loop) awaitShortBacklog(underWay *atomic.Int64) {
 
 // tick waits for a Tick. It is the node's only one, so it also has the memory watched.
 func (l *Loop) tick() error {
-	if err := clock.Sleep(l.kernel.Context(), clock.System(), Tick); err != nil {
+	if err := clock.Sleep(l.kernel.Context(), l.kernel.Clock, Tick); err != nil {
 		return err
 	}
 	l.kernel.WatchMemory()

@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -17,7 +18,13 @@ func Set(c *kernel.Call, name string, at time.Time, payload []byte) error {
 	if strings.HasPrefix(name, timerdb.Own) {
 		return errOwnName
 	}
-	timer := timerdb.Timer{Name: name, Due: dueAt(c.Calendar.Meant(at)), Payload: payload}
+	if err := c.View.AwaitStore(func(ctx context.Context) (err error) {
+		at, err = c.Calendar.Meant(ctx, at)
+		return err
+	}); err != nil {
+		return err
+	}
+	timer := timerdb.Timer{Name: name, Due: dueAt(at), Payload: payload}
 	c.Leave(keyOf(c, timer))
 	return c.DB.ForApp(func() error { return timerdb.Of(c.DB).Set(timer) })
 }

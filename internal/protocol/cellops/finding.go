@@ -93,4 +93,6 @@ type Finding struct {
 	Restores []int `json:"restores,omitempty"`
 	// Failure says why the cell is Unreadable. It names no cell.
 	Failure string `json:"failure,omitempty"`
+	// Lacks, unless empty, says that the cell lacks a table or column of the order's Where. It names the cell.
+	Lacks string `json:"lacks,omitempty"`
 }

@@ -41,6 +41,8 @@ type BatchQuery struct {
 	At time.Time `json:"at,omitzero"`
 	// AsStored leaves out the migrations that a cell has yet to get. Otherwise they are applied to the copy that is read.
 	AsStored bool `json:"asStored,omitempty"`
+	// ColdBytesPerSecond, unless zero, is the node's share of what queries may read of cold cells. The controller sets it.
+	ColdBytesPerSecond int64 `json:"coldBytesPerSecond,omitempty"`
 }
 
 // Migrates reports whether the statement sees each cell with all of the app's migrations.
@@ -61,6 +63,8 @@ type Weight struct {
 	ColdBytes int64 `json:"coldBytes"`
 	// Columns are the query's, if they follow from the app's migrations.
 	Columns []string `json:"columns,omitempty"`
+	// Lacks says which of the query's names those migrations do not make. A handler or an imported file may have brought it.
+	Lacks string `json:"lacks,omitempty"`
 }
 
 // Mark is what a cell keeps of a letter or a file that came to many cells, so that a repeat passes it over.

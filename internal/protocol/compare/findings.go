@@ -34,6 +34,8 @@ const (
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
 	Exits Kind = "exits"
+	// Unfinished is a route that may differ, since two tries have not got through a sample of it.
+	Unfinished Kind = "unfinished"
 )
 
 // Skip says why a sample, or its answer's body, was not compared.

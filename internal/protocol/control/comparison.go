@@ -20,6 +20,8 @@ type ComparisonOrder struct {
 	Set SealedSet `json:"set"`
 	// For is how long the holder begins samples. Routes that have had no trial get a moment more.
 	For time.Duration `json:"for"`
+	// Extra lengthens that moment, and the time in which the last trial must end.
+	Extra time.Duration `json:"extra,omitempty"`
 	// Ranges are some of the holder's. A few of their cells are sampled even if no event comes.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }
@@ -33,4 +35,8 @@ type Comparison struct {
 	// Broken says that the holder has stopped early, because a process failed to answer.
 	Broken   bool             `json:"broken,omitempty"`
 	Findings compare.Findings `json:"findings,omitempty"`
+	// Tried is true for each route of which the holder has ended a trial, and false for each that it still owes one.
+	Tried map[string]bool `json:"tried,omitempty"`
+	// Confirming is the route of a sample that looked different, and whose repeats have not ended.
+	Confirming string `json:"confirming,omitempty"`
 }

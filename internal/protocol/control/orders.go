@@ -107,6 +107,8 @@ type ReportOrder struct {
 	LiveTaskNodes []string `json:"liveTaskNodes,omitempty"`
 	// RetryFailedFor, unless zero, is a release that may have mended failed timers and mail. The node tries those at once, one time for each release.
 	RetryFailedFor int `json:"retryFailedFor,omitempty"`
+	// ReliefExpected says that the node's host is starved or stalls, and is about to be emptied. The node bears a longer backlog for a while.
+	ReliefExpected bool `json:"reliefExpected,omitempty"`
 	// FeedURL, unless nil, is where the node is to send entries. If it is empty, they are dropped.
 	FeedURL *string `json:"feedUrl,omitempty"`
 	// Atlas, unless nil, has the routes of all the fleet's ranges. See package routes.

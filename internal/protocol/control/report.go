@@ -99,6 +99,8 @@ type Storage struct {
 	// oldest unsaved commit or heartbeat has waited.
 	LogNext uint64        `json:"logNext"`
 	LogLag  time.Duration `json:"logLag,omitempty"`
+	// LogChecking, unless zero, says that the node must read slot LogChecking-1 before LogNext counts as saved.
+	LogChecking uint64 `json:"logChecking,omitempty"`
 	// FallenBehind says that the node is written more than it can save or pack.
 	FallenBehind bool `json:"fallenBehind,omitempty"`
 	// Store is what the node's own calls show of the store. It is left out while they show no trouble.

@@ -147,7 +147,7 @@ func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.R
 }
 
 // Deliver returns an answer; or Refused, if the request had no effect and never will; or
-// else Unknown. It sets the request's Node, Retried, Held and Window.
+// else Unknown. It sets the request's Node, Retried, Held, Extended and Window.
 func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience, reserve link.Reserve) *link.Response {
 	d := delivery{Courier: c, Patience: p, request: request, reserve: reserve, hash: keyspace.HashOf(request.Cell)}
 	d.begin()
@@ -217,6 +217,7 @@ func (d *delivery) begin() {
 func (d *delivery) openWindow() {
 	if d.opened = time.Now(); d.Window > 0 {
 		d.request.Window, d.windowEnds = d, d.Clock.Wary()+d.Window
+		d.request.Extended = d.needsExtension()
 	}
 }
 
@@ -258,9 +259,13 @@ func (d *delivery) attempt(ctx context.Context, hint *routes.Hint) (reply *link.
 func (d *delivery) watch(ctx context.Context, hint *routes.Hint, abandon context.CancelCauseFunc) (stop func()) {
 	var supervised atomic.Bool
 	began := d.opened // The supervisor may outlive this attempt, and the next may begin anew.
+	total := d.Total
+	if d.request.Extended {
+		total += link.Extension
+	}
 	supervise := func() {
 		if !supervised.Swap(true) {
-			abandon(d.supervise(ctx, hint, began))
+			abandon(d.supervise(ctx, hint, began, total))
 		}
 	}
 	unfollow := context.AfterFunc(hint.Current, supervise)
@@ -285,7 +290,7 @@ func (c *Courier) awaitLastReply(attempt context.Context, sent *routes.Hint) {
 }
 
 // supervise returns once an attempt should be abandoned, with the reason.
-func (d *delivery) supervise(ctx context.Context, sent *routes.Hint, began time.Time) error {
+func (d *delivery) supervise(ctx context.Context, sent *routes.Hint, began time.Time, total time.Duration) error {
 	for {
 		hint, silence := d.view.Find(d.hash), d.nodes.Silence(sent.Node.Addr)
 		if silence >= liveSilence {
@@ -295,7 +300,7 @@ func (d *delivery) supervise(ctx context.Context, sent *routes.Hint, began time.
 		case d.rerouted(sent, hint):
 			d.awaitLastReply(ctx, sent)
 			return errRerouted
-		case time.Since(began) >= d.Total:
+		case time.Since(began) >= total:
 			return errOverdue
 		case silence >= liveSilence:
 			d.view.Doubt(hint, d.hash, silence)

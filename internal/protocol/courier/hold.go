@@ -1,10 +1,14 @@
 package courier
 
-import "time"
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/link"
+)
 
 const (
 	// longestHold is how long Ask holds a request while the store is slow, or its node postpones it.
-	longestHold = 2 * time.Minute
+	longestHold = link.RetryWindow + link.Extension
 	// failoverTrips is about twice as many calls to the store as follow each other when a host is lost.
 	failoverTrips = 24
 )
@@ -27,10 +31,10 @@ func (d *delivery) holdOn(so *tally) bool {
 	case hold == d.Hold:
 		return true
 	// Safeguard: a window that has closed stays closed.
-	case d.Left() <= 0: // The cell may have forgotten an attempt, or this machine has been suspended and the client has long gone elsewhere.
+	case d.request.TimeLeft(so.unknown) <= 0: // The cell may have forgotten an attempt, or this machine has been suspended and the client has long gone elsewhere.
 		return false
 	// Safeguard: no new window for a request with a key.
-	case d.request.Header.Get("Idempotency-Key") != "": // It may be a repeat, and its cell keeps a key for only one window beyond the promised time.
+	case d.keyed(): // It may be a repeat, and its cell keeps a key for only one window beyond the promised time.
 		return true
 	}
 	// Safeguard: no new window for a request that may have taken effect.
@@ -38,4 +42,12 @@ func (d *delivery) holdOn(so *tally) bool {
 		d.openWindow()
 	}
 	return true
+}
+
+func (d *delivery) keyed() bool { return d.request.Header.Get("Idempotency-Key") != "" }
+
+// needsExtension reports whether the request would be held for longer than usual if its node were lost now.
+func (d *delivery) needsExtension() bool {
+	// Safeguard: no extension for a request with a key.
+	return d.Stretched > 0 && !d.keyed() && failoverTrips*d.view.StoreLatency() > HoldTime
 }

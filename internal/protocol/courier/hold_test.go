@@ -98,6 +98,46 @@ func TestARequestIsHeldForLongerOnlyWhereThatIsSafe(t *testing.T) {
 	}
 }
 
+func TestALostAttemptIsRetriedLateOnlyIfItsCellStillKnowsIt(t *testing.T) {
+	t.Parallel()
+	const window = time.Hour
+	for name, c := range map[string]struct {
+		// latency is what the leader says of the store, and late how long after its window the request could be retried.
+		latency, late time.Duration
+		header        http.Header
+		want          link.Outcome
+	}{
+		"on a slow store":      {5 * time.Second, time.Second, nil, link.Answered},
+		"beyond its extension": {5 * time.Second, link.Extension, nil, link.Unknown},
+		"on a quick store":     {20 * time.Millisecond, time.Second, nil, link.Unknown},
+		"with a key":           {5 * time.Second, time.Second, http.Header{"Idempotency-Key": {"k"}}, link.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, machine := newWorld(t), &suspendable{Clock: clock.System()}
+			w.Store.Bucket = seemsSlow{w.Store.Bucket, nil} // The gateway has seen nothing itself.
+			w.Publisher.StoreLatency = func() time.Duration { return c.latency }
+			w.AddFleet("notes")
+			w.Lead()
+			w.Holder(1, func(_ context.Context, r *link.Request) *link.Response {
+				if r.Retried {
+					return couriertest.Answer("")
+				}
+				if c.want == link.Answered && !r.Extended {
+					t.Error("the first attempt's node is not told to remember it for longer")
+				}
+				machine.slept.Add(int64(window + c.late))
+				return &link.Response{Outcome: link.Unknown}
+			})
+			w.follow()
+			w.awaitRoute()
+			p := courier.Patience{Hold: 1, Stretched: time.Hour, Total: time.Hour, Window: window, Clock: machine, Losses: courier.MaxLosses}
+			if got := w.courier("notes").Deliver(t.Context(), &link.Request{Cell: "a", Header: c.header}, p, granted); got.Outcome != c.want {
+				t.Errorf("got %+v, want %v", got, c.want)
+			}
+		})
+	}
+}
+
 func (w *world) awaitRoute() {
 	view := testkit.Must(w.table.Fleet("notes"))
 	testkit.Eventually(w.t, "the route is known", func() bool { return view.Find(0).Node.Addr != "" })

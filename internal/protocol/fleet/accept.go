@@ -112,7 +112,12 @@ func (c Comparison) Accepting(routes Routes) Comparison {
 
 // Holds reports whether the comparison keeps a release from its first cell until a person has accepted its differences.
 func (c *Comparison) Holds(r Release, policy Policy) bool {
-	return c != nil && c.Unaccepted > 0 && !r.Urgent && policy.Compare == HoldOnDifference
+	return c != nil && c.Unaccepted > 0 && r.WaitsIfItDiffers(policy)
+}
+
+// WaitsIfItDiffers reports false if the release's differences are only reported.
+func (r Release) WaitsIfItDiffers(policy Policy) bool {
+	return !r.Urgent && policy.Compare == HoldOnDifference
 }
 
 // AwaitsAcceptance reports whether the newest release waits for its differences to be accepted.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 
 	"sluice.dev/sluice/internal/protocol/compare"
 )
@@ -22,12 +23,20 @@ type Comparison struct {
 	Omitted string `json:"omitted,omitempty"`
 }
 
+// Differs reports whether a difference was found. A route that is only unfinished waits like one, but is none.
+func (c *Comparison) Differs() bool {
+	return slices.ContainsFunc(c.Differences, func(d compare.Difference) bool { return d.Kind != compare.Unfinished })
+}
+
 // String names the first difference, and counts the others.
 func (c *Comparison) String() string {
 	if len(c.Differences) == 0 {
 		return fmt.Sprintf("it does not differ from release %d", c.With)
 	}
 	text := fmt.Sprintf("it differs from release %d: %v", c.With, c.Differences[0])
+	if first := c.Differences[0]; first.Kind == compare.Unfinished {
+		text = fmt.Sprintf("its comparison with release %d did not finish in two tries: %s", c.With, first.Route)
+	}
 	if more := len(c.Differences) - 1 + c.More; more > 0 {
 		text += fmt.Sprintf(", and %d more", more)
 	}

@@ -278,6 +278,8 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 	// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
 	nodeNow := l.nodeNow()
 	request.expected, request.toOldNode = 0, l.old
+	// Safeguard: no extension once an older node has had an attempt.
+	request.Extended = request.Extended && !l.old
 	if !l.epoch.IsZero() { // A node that tells no time cannot decode it.
 		request.expected = nodeNow
 	}

@@ -125,6 +125,7 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.inbound(r.Inbound)
 	e.header(r.Header)
 	crowding := r.Socket.Crowding != Crowding{} && !r.toOldNode
+	crowding = crowding || r.Extended // A field is sent if any later one is.
 	if r.expected > 0 || r.doubt > 0 || crowding {
 		e.uint(uint64(max(r.expected, 0)))
 	}
@@ -133,6 +134,9 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	}
 	if crowding {
 		e.crowding(r.Socket.Crowding)
+	}
+	if r.Extended {
+		e.bool(true)
 	}
 	return r.Body, nil
 }
@@ -162,6 +166,7 @@ func decodeRequest(head []byte) (*Request, error) {
 	if d.More() {
 		r.Socket.Crowding = d.crowding()
 	}
+	r.Extended = d.More() && d.bool()
 	return r, d.Finish()
 }
 

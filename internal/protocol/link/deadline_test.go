@@ -66,3 +66,21 @@ func TestANodeLearnsItsGatewaysWallClock(t *testing.T) {
 		t.Errorf("a clock that is a day behind was taken to be %v behind", behind)
 	}
 }
+
+func TestAnExtensionIsForRetriesAndEndsAtAnOlderNode(t *testing.T) {
+	_, addr := serve(t, echo)
+	_, older := serve(t, echo)
+	client := NewClient(credentials)
+	client.Do(t.Context(), older, new(Request), granted)
+	client.link(older).old = true
+	request := &Request{Window: left(-time.Minute), Extended: true}
+	for i, attempt := range []struct {
+		addr string
+		want Outcome
+	}{{addr, Refused}, {addr, Answered}, {older, Refused}, {addr, Refused}} {
+		request.Retried = i > 0
+		if got := client.Do(t.Context(), attempt.addr, request, granted); got.Outcome != attempt.want {
+			t.Errorf("attempt %d got %+v, want %v", i, got, attempt.want)
+		}
+	}
+}

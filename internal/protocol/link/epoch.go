@@ -43,8 +43,10 @@ func (r *Request) left(nodeWall time.Time) time.Duration {
 	if !r.Retried {
 		r.firstSent = nodeWall
 	}
+	// No attempt is on its way for longer than a RetryWindow, since an older node's record of a later one must outlast it.
+	left := min(r.TimeLeft(r.Retried), max(r.Window.Left(), RetryWindow))
 	if r.firstSent.IsZero() || nodeWall.IsZero() {
-		return r.Window.Left()
+		return left
 	}
-	return min(r.Window.Left(), r.firstSent.Add(latestRetry).Sub(nodeWall))
+	return min(left, r.firstSent.Add(latestRetry+r.extension()).Sub(nodeWall))
 }

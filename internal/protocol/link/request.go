@@ -14,6 +14,8 @@ const (
 	RetryWindow = 30 * time.Second
 	// IDLifetime is how long a cell must remember a Request.ID.
 	IDLifetime = RetryWindow + RetryWindow/2
+	// Extension is how much longer the ID of an Extended request is remembered, and so how much later it may be retried.
+	Extension = 90 * time.Second
 	// ShortBytes is the size of the longest body for which no memory is reserved.
 	ShortBytes = chunkBytes
 )
@@ -33,6 +35,9 @@ type Request struct {
 	Retried bool
 	// Held says that the request has waited a second or more for its cell to have a node. Many others will have too.
 	Held bool
+	// Extended says that the store is so slow that a failover could outlast the RetryWindow. It must be set before the first attempt.
+	// An attempt at a node that does not know of it clears it.
+	Extended bool
 	// NoStream says that the gateway has no room for another stream of this cell. A plain request that opens one is to be Refused.
 	NoStream bool
 	// Window, unless nil, is the request's RetryWindow. Only a gateway has it.

@@ -12,3 +12,24 @@ func (r *Request) WindowAge() time.Duration {
 	}
 	return 0
 }
+
+// TimeLeft returns how much longer an attempt may begin. Retried is as in Request. It needs a Window.
+func (r *Request) TimeLeft(retried bool) time.Duration {
+	if retried {
+		return r.Window.Left() + r.extension()
+	}
+	return r.Window.Left()
+}
+
+// Lifetime is how long a cell must remember the request's ID.
+func (r *Request) Lifetime() time.Duration {
+	// Safeguard: an extended request is remembered for longer.
+	return IDLifetime + r.extension()
+}
+
+func (r *Request) extension() time.Duration {
+	if r.Extended {
+		return Extension
+	}
+	return 0
+}

@@ -111,12 +111,7 @@ func (p *Publisher) Introduce(fleetID string, nodes []lease.Node) (awaited []str
 		p.record(change{fleet: f.Name})
 	}
 	p.mu.Unlock()
-	for _, n := range nodes {
-		if !p.followers.allReach(n.Name) {
-			awaited = append(awaited, n.Name)
-		}
-	}
-	return awaited
+	return p.followers.awaited(nodes)
 }
 
 func (f *followers) greeted(_ context.Context, news greetings) error {
@@ -133,19 +128,21 @@ func (f *followers) greeted(_ context.Context, news greetings) error {
 	return nil
 }
 
-// allReach is false while the cluster has gateways and none follows the leader.
-func (f *followers) allReach(node string) bool {
+// awaited names the nodes that some gateway has not lately reached. That is all of them while the cluster has gateways and none follows the leader.
+func (f *followers) awaited(nodes []lease.Node) (names []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	known := f.left.IsZero()
+	var following []*watcher
 	for _, g := range f.gateways {
-		if !g.follows() {
-			continue
+		if g.follows() {
+			following = append(following, g)
 		}
-		if time.Since(g.reached[node]) >= greetingTime {
-			return false
-		}
-		known = true
 	}
-	return known
+	unknown, stale := len(following) == 0 && !f.left.IsZero(), time.Now().Add(-greetingTime)
+	for _, n := range nodes {
+		if unknown || slices.ContainsFunc(following, func(g *watcher) bool { return !g.reached[n.Name].After(stale) }) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }

@@ -25,6 +25,9 @@ const (
 
 // Publisher is the leader's table. Its setters never block, and publish only what differs.
 type Publisher struct {
+	// StoreLatency, unless nil, is what followers are told of the store. It is set before Mount.
+	StoreLatency func() time.Duration
+
 	mu sync.Mutex
 	// Both have every fleet: by its name, and by its ID.
 	fleets, byID map[string]*published
@@ -169,7 +172,11 @@ func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) 
 	case <-time.After(watchTime):
 	case <-ctx.Done():
 	}
-	return p.since(order.Version), nil
+	delta := p.since(order.Version)
+	if p.StoreLatency != nil {
+		delta.StoreLatency = p.StoreLatency()
+	}
+	return delta, nil
 }
 
 func (p *Publisher) changeAfter(known Version) <-chan struct{} {

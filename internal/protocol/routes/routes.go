@@ -5,6 +5,7 @@ package routes
 
 import (
 	"strings"
+	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -54,6 +55,8 @@ type Delta struct {
 	Whole   bool         `json:"whole,omitempty"`
 	Fleets  []FleetDelta `json:"fleets,omitempty"`
 	Removed []string     `json:"removed,omitempty"`
+	// StoreLatency is how long the store has lately taken to answer the leader. A gateway seldom asks it anything.
+	StoreLatency time.Duration `json:"storeLatency,omitempty"`
 }
 
 // Version is a point in one publisher's history.

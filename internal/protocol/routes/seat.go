@@ -45,5 +45,7 @@ func (v *View) StoreAway() bool {
 	return v.table.dataOf(v.Fleet().ID).Bucket.Gauge().Health().Silence >= bucket.SlowestStore
 }
 
-// StoreLatency is how long the store has lately taken to answer this process.
-func (v *View) StoreLatency() time.Duration { return v.table.dataOf(v.Fleet().ID).Latency() }
+// StoreLatency is how long the store has lately taken to answer this process, or the leader.
+func (v *View) StoreLatency() time.Duration {
+	return max(v.table.store.Latency(), time.Duration(v.table.storeLatency.Load()))
+}

@@ -37,6 +37,8 @@ type Table struct {
 	log    *slog.Logger
 	// leader is the address of the leader that answered the last watch, or nil.
 	leader atomic.Pointer[string]
+	// storeLatency is that of the last Delta.
+	storeLatency atomic.Int64
 	// tried ends once the first attempt to follow a leader has succeeded or failed.
 	tried     context.Context
 	markTried context.CancelFunc
@@ -126,6 +128,7 @@ func (t *Table) greet(delta Delta) {
 }
 
 func (t *Table) apply(delta Delta) {
+	t.storeLatency.Store(int64(delta.StoreLatency))
 	t.mu.Lock()
 	if delta.Whole {
 		for _, v := range t.views {

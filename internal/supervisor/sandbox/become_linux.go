@@ -26,7 +26,7 @@ func become(p plan) error {
 		name string
 		run  func() error
 	}{
-		{"lower the priority", yield},
+		{"lower the priority", func() error { return yield(p.Limits) }},
 		{"drop privileges", dropPrivileges},
 		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.Code, p.WatcherFD != 0) }},
 		{"set limits", func() error { return setLimits(p.Limits) }},
@@ -42,18 +42,22 @@ func become(p plan) error {
 	return fmt.Errorf("cannot run the program: %w", syscall.Exec(p.Path, p.Args, p.Env))
 }
 
-// yield makes the process the last to get the CPU, and the first to go when memory runs out.
-func yield() error {
+// yield makes the process the first to go when memory runs out, and the last to get the CPU unless it is to keep its priority.
+func yield(l Limits) error {
 	// These files are missing or read-only on some machines, and isolation does not rest on them.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	if l.KeepPriority {
+		return nil
+	}
 	if session, _ := unix.Getsid(0); session == os.Getpid() {
 		// Where the scheduler groups by session, a thread's own niceness counts only within its session.
 		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
 	}
-	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, niceness); !errors.Is(err, unix.EACCES) {
+	// The kernel gives 20 less the niceness.
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || 20-priority >= niceness {
 		return err
 	}
-	return nil // It is lower already.
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 }
 
 // dropPrivileges leaves root an ordinary owner of files. With no_new_privs, exec grants no capability back.

@@ -52,7 +52,9 @@ type checker struct {
 	place map[int64]int64
 	// seen is how long clients had seen the journal to be, and releases the newest that had answered.
 	seen, releases highWater
-	found          []Violation
+	// seenByWall is seen, by the wall clock.
+	seenByWall highWater
+	found      []Violation
 }
 
 // Check returns the rules that the record breaks. It calls excused with the times between which a socket closed.
@@ -62,15 +64,18 @@ func (l *Life) Check(excused func(from, to check.Time) bool) []Violation {
 		c.tries[a.ID] = append(c.tries[a.ID], a)
 		if a.Outcome == check.OK {
 			c.seen = append(c.seen, sighting{a.End, a.At})
+			c.seenByWall = append(c.seenByWall, sighting{a.WallEnd, a.At})
 		}
 		c.releases = append(c.releases, sighting{a.End, int64(a.Release)})
 	}
 	for _, s := range l.Streams {
 		for i, m := range s.Messages {
 			c.seen = append(c.seen, sighting{m.Arrived, s.From + int64(i) + 1})
+			c.seenByWall = append(c.seenByWall, sighting{m.WallArrived, s.From + int64(i) + 1})
 		}
 	}
 	c.seen.settle()
+	c.seenByWall.settle()
 	c.releases.settle()
 
 	// Nothing can be played from a journal that has others' entries.
@@ -105,9 +110,7 @@ func (c *checker) checkJournal() {
 		case len(tries) == 0 || tries[0].Kind.Reads():
 			c.broken(Foreign, "%+v", e)
 		case e.Later:
-			if due := tries[0].Sent.Add(tries[0].Delay); c.seen.before(due) >= e.At {
-				c.broken(EarlyTimer, "%+v was seen before %v", e, due)
-			}
+			c.checkDelay(e, tries[0])
 		case c.place[e.ID] != 0:
 			c.broken(Twice, "%+v is at %d and at %d", tries, c.place[e.ID], e.At)
 		default:
@@ -120,6 +123,18 @@ func (c *checker) checkJournal() {
 				c.broken(OutOfOrder, "%+v is at %d, and %d was seen before it was sent", tries, e.At, seen)
 			}
 		}
+	}
+}
+
+// checkDelay demands that no client saw an entry before its delay had passed, by the clock that the app had count it.
+// A timer is set for a time of the wall clock, and a task sleeps by the monotonic one.
+func (c *checker) checkDelay(e op.Entry, first Attempt) {
+	sent, seen := first.Sent, c.seen
+	if first.Kind == op.Timer {
+		sent, seen = first.WallSent, c.seenByWall
+	}
+	if due := sent.Add(first.Delay); seen.before(due) >= e.At {
+		c.broken(EarlyTimer, "%+v, of a %s with a delay of %v, was seen before %v", e, first.Kind, first.Delay, due)
 	}
 }
 

@@ -68,6 +68,9 @@ func (l *Life) try(id int64) *Attempt {
 	return nil
 }
 
+// delayByAPause gives an attempt a delay of an hour, which then passes by the wall clock alone.
+func (a *Attempt) delayByAPause() { a.Delay, a.WallSent = time.Hour, a.WallSent.Add(-time.Hour) }
+
 func (l *Life) add(id int64, later bool) {
 	l.Final.Journal = append(l.Final.Journal, op.Entry{At: int64(len(l.Final.Journal) + 1), ID: id, Later: later})
 }
@@ -76,6 +79,11 @@ func TestEachPlantedErrorIsFound(t *testing.T) {
 	life := script(t)
 	if found := life.Check(never); len(found) > 0 {
 		t.Fatalf("the true record breaks rules: %v", found)
+	}
+	paused := life.clone()
+	paused.try(12).delayByAPause()
+	if found := paused.Check(never); len(found) > 0 {
+		t.Errorf("a timer that fell due in a pause of the machine breaks rules: %v", found)
 	}
 	// The script's operations have the IDs 1 to 13, and those on its socket 21 and 22.
 	for _, planted := range []struct {
@@ -104,6 +112,8 @@ func TestEachPlantedErrorIsFound(t *testing.T) {
 		{"an undone timer that fires", StrayTimer, func(l *Life, _ *Stream) { l.add(6, true) }},
 		{"a cancelled timer that fires", StrayTimer, func(l *Life, _ *Stream) { l.add(7, true) }},
 		{"a timer that fires early", EarlyTimer, func(l *Life, _ *Stream) { l.try(12).Delay = time.Hour }},
+		{"a task that ends early", EarlyTimer, func(l *Life, _ *Stream) { l.try(13).Delay = time.Hour }},
+		{"a task that counts a pause", EarlyTimer, func(l *Life, _ *Stream) { l.try(13).delayByAPause() }},
 		{"a timer that never fires", LostTimer, func(l *Life, _ *Stream) { l.try(8).Key++ }},
 		{"a flipped bit", WrongContent, func(l *Life, _ *Stream) { l.Final.Items.CRC ^= 1 }},
 		{"an imported item that is gone", WrongContent, func(l *Life, _ *Stream) { l.Initial = []op.Op{{Key: 30, Tag: 3}} }},

@@ -98,7 +98,7 @@ func (c *client) do(o op.Op, how manner) Attempt {
 		transport = c.sluggish
 	}
 
-	a := Attempt{Op: o, Sent: traffic.Now(), Outcome: check.Unknown}
+	a := Attempt{Op: o, Sent: traffic.Now(), WallSent: wallNow(), Outcome: check.Unknown}
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		defer response.Body.Close()
@@ -108,7 +108,7 @@ func (c *client) do(o op.Op, how manner) Attempt {
 			a.interpret(response, answer, how.stranger)
 		}
 	}
-	if a.End = traffic.Now(); err != nil {
+	if a.End, a.WallEnd = traffic.Now(), wallNow(); err != nil {
 		a.Detail = err.Error()
 		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 			a.Outcome = check.Refused

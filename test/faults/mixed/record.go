@@ -8,6 +8,7 @@ package mixed
 
 import (
 	"hash/crc32"
+	"time"
 
 	"sluice.dev/sluice/internal/bench/check"
 	"sluice.dev/sluice/test/faults/mixed/op"
@@ -38,7 +39,9 @@ type Attempt struct {
 	op.Op
 	OnSocket  bool
 	Sent, End check.Time
-	Outcome   check.Outcome
+	// WallSent and WallEnd are the same moments by the wall clock.
+	WallSent, WallEnd check.Time
+	Outcome           check.Outcome
 	// Detail is what was wrong with an attempt that is not OK.
 	Detail string
 	// These are the answer's.
@@ -72,8 +75,11 @@ type Stream struct {
 // Message is an announcement as it arrived.
 type Message struct {
 	Digest
-	Arrived check.Time
+	Arrived, WallArrived check.Time
 }
+
+// wallNow reads the clock that timers go by. The other times of a record are by the monotonic one, which misses a pause of the machine.
+func wallNow() check.Time { return check.Time(time.Now().UnixNano()) }
 
 // Content is what a cell's file holds.
 type Content struct {

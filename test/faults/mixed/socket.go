@@ -89,7 +89,7 @@ func (s *socket) listen(stalls bool, between func()) {
 			}
 			return
 		}
-		s.stream.Messages = append(s.stream.Messages, Message{sum, traffic.Now()})
+		s.stream.Messages = append(s.stream.Messages, Message{sum, traffic.Now(), wallNow()})
 		var e op.Entry
 		_, _ = fmt.Fscan(bytes.NewReader(message), &e.At, &e.ID) // The checker compares the whole.
 		s.announced.Store(e.ID, true)
@@ -99,7 +99,7 @@ func (s *socket) listen(stalls bool, between func()) {
 
 // send does not wait for the operation to take effect. It reports whether the socket is still open.
 func (s *socket) send(o op.Op) bool {
-	s.record(Attempt{Op: o, Sent: traffic.Now(), Outcome: check.Unknown, OnSocket: true})
+	s.record(Attempt{Op: o, Sent: traffic.Now(), WallSent: wallNow(), Outcome: check.Unknown, OnSocket: true})
 	s.stream.Sent = append(s.stream.Sent, o.ID)
 	return s.conn.Write(s.ctx, websocket.MessageBinary, encode(o)) == nil
 }

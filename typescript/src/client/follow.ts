@@ -1,4 +1,4 @@
-import { backoff, isEventStream, send, sleep, type SendOptions } from "./send.js";
+import { backoff, isEventStream, isUnframed, send, sleep, type SendOptions } from "./send.js";
 
 /** A server-sent event. Its `id` is the last that the stream has given, and its `type` is "message" unless it has another. */
 export interface ReceivedEvent {
@@ -54,8 +54,8 @@ class Parser {
   }
 }
 
-/** Yields the events of one connection, and returns whether the app has completed the stream. */
-async function* eventsOf(body: ReadableStream, parser: Parser): AsyncGenerator<ReceivedEvent, boolean> {
+/** Yields the events of one connection, and returns whether the app has completed the stream. A header that `mayBeCut` is whole if text follows it. */
+async function* eventsOf(body: ReadableStream, parser: Parser, mayBeCut: boolean): AsyncGenerator<ReceivedEvent, boolean> {
   const silence = new AbortController();
   const reader = body.pipeThrough(new TextDecoderStream(), { signal: silence.signal }).getReader();
   try {
@@ -66,8 +66,9 @@ async function* eventsOf(body: ReadableStream, parser: Parser): AsyncGenerator<R
       const piece = await reader.read().catch(() => undefined);
       clearTimeout(timer);
       if (!piece || piece.done) {
-        return piece !== undefined;
+        return piece !== undefined && !mayBeCut;
       }
+      mayBeCut = false;
       yield* parser.take(piece.value);
     }
   } finally {
@@ -105,7 +106,8 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
       throw new Error(`the answer is no stream of events, and has the status ${answer.status}`, { cause: answer });
     }
     const parser = new Parser(lastId);
-    if (yield* eventsOf(answer.body, parser)) {
+    const mayBeCut = answer.type !== "cors" && isUnframed(answer); // Another origin's page cannot see that a stream is chunked.
+    if (yield* eventsOf(answer.body, parser, mayBeCut)) {
       return;
     }
     if (parser.lastId !== lastId) {

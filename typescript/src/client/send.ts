@@ -50,6 +50,24 @@ export function isEventStream(answer: Response): boolean {
 }
 
 /**
+ * Over plain HTTP, Chromium takes a header that was cut short for a whole answer with an empty body, and may make up its status.
+ * A gateway ends each header with the field that frames the body, so an empty answer without that field was cut.
+ */
+export function isUnframed({ url, status, headers }: Response): boolean {
+  const framed = Boolean(headers.get("Content-Length")) || /chunked$/i.test(headers.get("Transfer-Encoding") ?? "");
+  return url.startsWith("http:") && ![0, 204, 304].includes(status) && !framed; // An opaque answer has the status 0.
+}
+
+/** Returns once all of an answer's body has come. */
+async function awaitWhole(answer: Response, method: string): Promise<void> {
+  const { byteLength } = await answer.clone().arrayBuffer();
+  const needsNoFraming = method === "HEAD" && (answer.type === "cors" || answer.headers.has("Date"));
+  if (byteLength === 0 && isUnframed(answer) && !needsNoFraming) {
+    throw new TypeError("the answer's header was cut short");
+  }
+}
+
+/**
  * What one try says. An `outcome` is that of the request, whichever try ran it. The others are about this try alone: it was `rejected` for good
  * before its key was looked up, or `refused` for now, or its fate is `unknown`.
  */
@@ -97,7 +115,7 @@ export async function send(input: string | URL | Request, options: SendOptions =
     try {
       const answer = await fetch(request, { body, signal: request.signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy });
       if (!isEventStream(answer)) {
-        await answer.clone().arrayBuffer();
+        await awaitWhole(answer, request.method);
       }
       last = answer;
     } catch (error) {

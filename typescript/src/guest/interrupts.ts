@@ -1,8 +1,9 @@
 // Stops a task's code that will not give up the thread, so that the tasks beside it can go on. A second thread waits for the node's word.
+import timers from "node:timers";
 import { Worker } from "node:worker_threads";
 import { isMidway } from "./channel.js";
 import { noteCancelled } from "./run.js";
-import { hogsThread, nobody, resume, runAs } from "./thread.js";
+import { hogsThread, nobody, resume, runAs, runningEvent } from "./thread.js";
 
 const interruptsFD = 7;
 const hook = "sluice.unwind";
@@ -16,12 +17,12 @@ const watcherScript = `
   const { readSync } = require("node:fs");
   const { Session } = require("node:inspector");
   const { parentPort, workerData: step } = require("node:worker_threads");
-  const event = Buffer.alloc(4);
+  const word = Buffer.alloc(8);
   let session;
-  while (readSync(${interruptsFD}, event) === event.length) {
+  while (readSync(${interruptsFD}, word) === word.length) {
     if (!session) (session = new Session()).connectToMainThread();
     Atomics.store(step, 0, ${Step.asked});
-    session.post("Runtime.evaluate", { expression: "globalThis[Symbol.for('${hook}')](" + event.readUInt32LE() + ")" });
+    session.post("Runtime.evaluate", { expression: "globalThis[Symbol.for('${hook}')](" + [word.readUInt32LE(0), word.readUInt32LE(4)] + ")" });
     while (Atomics.wait(step, 0, ${Step.asked}) !== "not-equal");
     if (Atomics.load(step, 0) === ${Step.unwound}) {
       session.post("Runtime.terminateExecution");
@@ -44,9 +45,9 @@ function isBetweenCallbacks(): boolean {
   return /node:internal\/(async_hooks|promise_hooks|process\/task_queues)/.test(interrupted);
 }
 
-function unwind(event: number): void {
+function unwind(event: number, spell: number): void {
   // The node repeats its word, so that can come when the loop is over.
-  if (!hogsThread(event) || isMidway() || isBetweenCallbacks()) {
+  if (!hogsThread(event, spell) || isMidway() || isBetweenCallbacks()) {
     reach(Step.declined);
     return;
   }
@@ -60,6 +61,26 @@ function unwind(event: number): void {
 }
 
 let watcher: Worker | undefined;
+
+/**
+ * Has the app's callbacks of setImmediate run as microtasks, once this guest has tasks. Node.js moves on in its queue of immediates in a
+ * `finally`, which stopped code skips. It would then lose the rest of that queue, or fail at the same entry for ever.
+ */
+export function shieldImmediates(): void {
+  globalThis.setImmediate = timers.setImmediate = new Proxy(timers.setImmediate, {
+    apply(schedule, _, [callback, ...args]: [(...args: unknown[]) => void, ...unknown[]]) {
+      if (!watcher || runningEvent() === nobody || typeof callback !== "function") {
+        return schedule(callback, ...args);
+      }
+      const immediate = schedule(() => {
+        queueMicrotask(() => {
+          callback.apply(immediate, args);
+        });
+      });
+      return immediate;
+    },
+  });
+}
 
 /** Starts the second thread, unless it runs. If it fails, the node ends the whole process in place of an interrupt. */
 export function takeInterrupts(): void {

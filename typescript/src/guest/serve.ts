@@ -6,6 +6,7 @@ import { listen, queue, send } from "./channel.js";
 import { labelConsole } from "./console.js";
 import { handle, kindsOf } from "./events.js";
 import { describe } from "./failure.js";
+import { shieldImmediates } from "./interrupts.js";
 import { admitStandIns } from "./light.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
@@ -26,6 +27,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
     connectThroughNode();
   }
   followCallbacks();
+  shieldImmediates();
   containFailures();
   labelConsole();
   withholdCalls();

@@ -24,7 +24,8 @@ let received = nobody;
 let yielded = nobody;
 /** What is to be done when the thread comes free. It is set while that is awaited. */
 let whenIdle: (() => void)[] | undefined;
-let busySince = 0;
+/** Counts the times that the node has been told that the thread is free. */
+let spell = 0;
 
 export function followCallbacks(): void {
   createHook({
@@ -54,9 +55,9 @@ function announce(): void {
   }
 }
 
-/** Reports whether an event's code runs now, and the thread has not been free for a second. */
-export function hogsThread(event: number): boolean {
-  return running === event && announced === event && whenIdle !== undefined && performance.now() - busySince > 1000;
+/** Reports whether an event's code runs now, and the thread has not been free since the node saw that spell. */
+export function hogsThread(event: number, seenSpell: number): boolean {
+  return running === event && announced === event && spell === seenSpell;
 }
 
 /** Tells the node that the thread is free, after code was stopped. The callback that would have done so may have gone with that code. */
@@ -92,7 +93,6 @@ export function onceIdle(f: () => void): void {
 
 function awaitIdle(): (() => void)[] {
   if (!whenIdle) {
-    busySince = performance.now(); // An interrupt can come in this call, and must not find the last spell's time.
     whenIdle = [];
     runAs(nobody, () => setImmediate(becomeIdle));
   }
@@ -102,6 +102,7 @@ function awaitIdle(): (() => void)[] {
 function becomeIdle(): void {
   const waiting = whenIdle ?? [];
   whenIdle = undefined;
+  spell = (spell + 1) >>> 0;
   announced = nobody;
   yielded = received;
   queue(new Writer(Type.idle, yielded));

@@ -11,6 +11,7 @@ function table({ differences, unaccepted = 0 }) {
 }
 
 function headline(release, { differences, samples, with: old }) {
+  if (differences?.every((d) => d.kind === "unfinished")) return `The comparison of releases ${old} and ${release} did not finish in two tries`;
   if (differences) return `Release ${release} differs from release ${old}`;
   return samples ? `No difference between releases ${old} and ${release} was found` : `Nothing of release ${release} was compared`;
 }

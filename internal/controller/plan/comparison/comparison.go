@@ -6,6 +6,8 @@
 //
 // A set in which a process ends is started again, since a purge or a kill may have ended it. If the new release's process
 // alone ends twice, that is a difference. If a set keeps failing in any other way, it is left out, and the result says so.
+//
+// A comparison that runs out of time gets a second try, and holds the release if that does too. See unfinished.go.
 package comparison
 
 import (
@@ -44,8 +46,10 @@ type Memo struct {
 	release, old int
 	began        time.Duration
 	sets         []set
-	// holders has those that held cells when it began, by name.
+	// holders has those that held cells when it began, and the heirs of any that was lost, by name.
 	holders map[string]holder
+	// first is set during the second try.
+	first *firstTry
 	// result is kept until the record has it.
 	result *fleet.Comparison
 }
@@ -95,12 +99,12 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 		m, ask = m.follow(f)
 	}
 	if m.result == nil && m.isOver(f) {
-		m = Memo{release: m.release, result: m.sumUp(f)}
+		m = m.endTry(f)
 	}
 	if m.result != nil {
 		return Outcome{Result: m.result, Memo: m}
 	}
-	return Outcome{Waiting: comparing{m.release, m.old}, Ask: ask, Memo: m}
+	return Outcome{Waiting: comparing{m.release, m.old, m.first != nil}, Ask: ask, Memo: m}
 }
 
 // begin compares a release with the one that has most holders. A broken release's answers are no standard.
@@ -122,18 +126,26 @@ func begin(f *diagnose.Fleet, release int) Memo {
 	if m.sets = placeSets(f, counts[m.old]); m.sets == nil {
 		return Memo{release: m.release, result: &fleet.Comparison{With: m.old, Omitted: "no host has room for sealed processes"}}
 	}
+	m.enlist(f)
+	return m
+}
+
+// enlist gives a set to each of the old release's holders that has none. It changes m.holders.
+func (m Memo) enlist(f *diagnose.Fleet) {
 	for _, n := range f.Holders {
-		if n.Release == m.old && !n.Gone() {
+		if _, has := m.holders[n.Name]; !has && n.Release == m.old && !n.Gone() {
 			m.holders[n.Name] = holder{set: len(m.holders) % len(m.sets)}
 		}
 	}
-	return m
 }
 
 // follow takes in what holders and hosts have said, and gives each holder its order.
 func (m Memo) follow(f *diagnose.Fleet) (_ Memo, ask []string) {
 	last := m.Orders
 	m.Orders, m.holders, m.sets = map[string]*control.ComparisonOrder{}, maps.Clone(m.holders), slices.Clone(m.sets)
+	if m.first != nil || m.anyLost(f) {
+		m.enlist(f)
+	}
 	oldAnswers := make([]bool, len(m.sets))
 	for name, h := range m.holders {
 		if n := f.Running(name); n != nil && last[name] != nil {
@@ -143,19 +155,21 @@ func (m Memo) follow(f *diagnose.Fleet) (_ Memo, ask []string) {
 			oldAnswers[h.set] = true
 		}
 	}
+	addresses, started := make([]control.SealedSet, len(m.sets)), make([]bool, len(m.sets))
 	for i, s := range m.sets {
 		m.sets[i] = m.mend(f, s, oldAnswers[i])
+		addresses[i], started[i] = m.addresses(f, m.sets[i])
 	}
 	rehearse := f.Record.Spec.Rollout.Rehearse
 	for _, name := range slices.Sorted(maps.Keys(m.holders)) {
 		h, n := m.holders[name], f.Running(name)
-		addrs, ready := m.addresses(f, m.sets[h.set])
+		addrs, ready := addresses[h.set], started[h.set]
 		switch order := last[name]; {
 		case n == nil || m.sets[h.set].over():
 		case !ready:
 			m.holders[name] = holder{set: h.set}
 		case order == nil || order.Set != addrs:
-			m.Orders[name] = &control.ComparisonOrder{Set: addrs, For: max(rehearse-overtime, rehearse/2), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)]}
+			m.Orders[name] = &control.ComparisonOrder{Set: addrs, For: max(rehearse-overtime, rehearse/2), Extra: m.extra(), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)]}
 			m.holders[name], ask = holder{set: h.set, ordered: f.Now}, append(ask, name)
 		default:
 			m.Orders[name] = order
@@ -174,6 +188,33 @@ func (h holder) heard(found *control.Comparison, order *control.ComparisonOrder,
 	return h
 }
 
+func (h holder) finished() bool { return h.found != nil && !h.found.Comparing && !h.found.Broken }
+
+// reports returns each holder's last, of both tries.
+func (m Memo) reports() (all []*control.Comparison) {
+	if m.first != nil {
+		all = reportsOf(m.first.holders)
+	}
+	return append(all, reportsOf(m.holders)...)
+}
+
+func reportsOf(holders map[string]holder) (all []*control.Comparison) {
+	for _, name := range slices.Sorted(maps.Keys(holders)) {
+		if found := holders[name].found; found != nil {
+			all = append(all, found)
+		}
+	}
+	return all
+}
+
+func (m Memo) findings() compare.Findings {
+	all := compare.Findings{}
+	for _, found := range m.reports() {
+		all.Add(found.Findings)
+	}
+	return all
+}
+
 func (m Memo) isOver(f *diagnose.Fleet) bool {
 	if m.isLate(f) {
 		return true
@@ -184,25 +225,21 @@ func (m Memo) isOver(f *diagnose.Fleet) bool {
 		}
 		// A holder learns that a process has ended before its host is asked again.
 		// Safeguard: waiting for every holder's findings.
-		if h.ended == 0 || h.found.Broken && m.lastAsked(f, m.sets[h.set]) <= h.ended {
+		if h.ended == 0 || h.found.Broken && m.lastAsked(f, m.sets[h.set]) <= h.ended+m.exitLag() {
 			return false
 		}
 	}
-	return true
+	return !m.awaitsHeir(f)
 }
 
 func (m Memo) isLate(f *diagnose.Fleet) bool {
-	return f.Since(m.began) >= f.Record.Spec.Rollout.Rehearse+patience
+	return f.Since(m.began) >= f.Record.Spec.Rollout.Rehearse+m.extra()+patience
 }
 
-func (m Memo) sumUp(f *diagnose.Fleet) *fleet.Comparison {
-	all, result := compare.Findings{}, &fleet.Comparison{With: m.old}
+func (m Memo) sumUp(f *diagnose.Fleet, unfinished []string) *fleet.Comparison {
+	all, result := m.findings(), &fleet.Comparison{With: m.old}
 	for _, name := range slices.Sorted(maps.Keys(m.holders)) {
-		found := m.holders[name].found
-		if found != nil {
-			all.Add(found.Findings)
-		}
-		if found == nil || found.Comparing || found.Broken {
+		if !m.holders[name].finished() {
 			result.Omitted = name + " did not finish"
 		}
 	}
@@ -219,6 +256,9 @@ func (m Memo) sumUp(f *diagnose.Fleet) *fleet.Comparison {
 		exits := compare.Difference{Route: "Process", Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer}
 		result.Differences = slices.Insert(result.Differences, 0, exits)
 	}
+	for _, route := range unfinished {
+		result.Differences = append(result.Differences, compare.Difference{Route: route, Spot: compare.Spot{Kind: compare.Unfinished}})
+	}
 	for i := range result.Gaps {
 		result.Gaps[i].Route = f.Mask(result.Gaps[i].Route)
 	}
@@ -233,11 +273,18 @@ func (m Memo) sumUp(f *diagnose.Fleet) *fleet.Comparison {
 	return result
 }
 
-type comparing struct{ release, old int }
+type comparing struct {
+	release, old int
+	again        bool
+}
 
 func (r comparing) String() string {
+	text := fmt.Sprintf("release %d is being compared with release %d", r.release, r.old)
 	if _, dry := observe.DryRunOf(r.release); dry {
-		return fmt.Sprintf("the program is being compared with release %d", r.old)
+		text = fmt.Sprintf("the program is being compared with release %d", r.old)
 	}
-	return fmt.Sprintf("release %d is being compared with release %d", r.release, r.old)
+	if r.again {
+		text += " again, since the first try did not finish"
+	}
+	return text
 }

@@ -71,7 +71,7 @@ func (s *stage) step() {
 func (s *stage) finish(t *testing.T) *fleet.Comparison {
 	t.Helper()
 	for s.step(); s.Result == nil; s.step() {
-		if s.Waiting == nil || s.Now > time.Minute {
+		if s.Waiting == nil || s.Now > time.Minute+2*s.Memo.extra() {
 			t.Fatalf("after %v it waits for %v", s.Now, s.Waiting)
 		}
 	}

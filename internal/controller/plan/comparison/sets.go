@@ -26,6 +26,8 @@ type set struct {
 	restarts, newExits int
 	// failure, if set, says why the set has been given up.
 	failure string
+	// exited says that its last failure was a process that ended by itself.
+	exited bool
 }
 
 func (s set) newKeepsExiting() bool { return s.newExits >= exitsToDiffer }
@@ -36,6 +38,8 @@ func (s set) over() bool { return s.failure != "" }
 type Process struct {
 	Name, Host string
 	Release    int
+	// KeepPriority is as in host.SealOrder.
+	KeepPriority bool
 }
 
 // Processes returns all that are wanted now.
@@ -51,7 +55,7 @@ func (m Memo) Processes(f *observe.Fleet) (all []Process) {
 // processes returns the old one, the new one, and the old one again. No name is used twice, even by another leader.
 func (m Memo) processes(f *observe.Fleet, s set) (three [3]Process) {
 	for i, release := range [...]int{m.old, m.release, m.old} {
-		three[i] = Process{fmt.Sprintf("%s-c%d-e%d-%d-%d-%d", f.Record.Name, m.release, f.Epoch, s.number, s.restarts, i), s.host, release}
+		three[i] = Process{fmt.Sprintf("%s-c%d-e%d-%d-%d-%d", f.Record.Name, m.release, f.Epoch, s.number, s.restarts, i), s.host, release, m.first != nil}
 	}
 	return three
 }
@@ -98,13 +102,22 @@ func (m Memo) lastAsked(f *diagnose.Fleet, s set) time.Duration {
 	return min(seen[0].Asked, seen[1].Asked, seen[2].Asked)
 }
 
-// mend starts a set again if it has failed, on the next host if its own has refused it. oldAnswers
+func answers(f *diagnose.Fleet, host string) bool {
+	return slices.ContainsFunc(f.Hosts, func(h diagnose.Host) bool { return h.Name == host && h.Silent == 0 })
+}
+
+// mend starts a set again if it has failed, on the next host if its own has refused it. A host that is down uses up none of its starts. oldAnswers
 // says that the old release has got as far as serving trials. Until then, it may yet fail to start as the new one has.
 func (m Memo) mend(f *diagnose.Fleet, s set, oldAnswers bool) set {
 	seen := m.seen(f, s)
 	var failure string
 	switch refusal := cmp.Or(seen[0].Refusal, seen[1].Refusal, seen[2].Refusal); {
 	case s.over():
+		return s
+	case refusal != "" && !answers(f, s.host):
+		if hosts := roomy(f); len(hosts) > 0 {
+			s.host, s.number = hosts[s.number%maxSets%len(hosts)], s.number+maxSets
+		}
 		return s
 	case refusal != "":
 		failure = fmt.Sprintf("host %s runs no sealed process: %s", s.host, refusal)
@@ -121,6 +134,7 @@ func (m Memo) mend(f *diagnose.Fleet, s set, oldAnswers bool) set {
 	default:
 		return s
 	}
+	s.exited = slices.ContainsFunc(seen[:], func(p observe.SealedProcess) bool { return p.Exit != "" && !p.Dismissed })
 	if s.restarts++; s.restarts == maxStarts || s.newKeepsExiting() {
 		s.failure = failure
 	}

@@ -82,6 +82,10 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 		// A node that wakes from a pause reports its ranges before it has found out whether it still has them.
 		case n.Report.Storage.MayBeFenced && !f.LeavesFlood:
 			stale.Add(mayBeFenced{n.Name})
+			// A gateway's new link can end a taker's read lease, which one append renews. When the store stalls, all nodes lose theirs.
+			if n.Report.Storage.LogLag < timing.Heartbeat/4 {
+				r.Ask = append(r.Ask, n.Name)
+			}
 		// Safeguard: the restore gate.
 		case n.Report.Storage.Restoring > 0:
 			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})

@@ -42,61 +42,52 @@ func Deal(ranges []keyspace.Range, takers []*node) []control.Move {
 	return moves
 }
 
-// Skim gives each of some new nodes up to a share of the key space, off the top of the donors that have the most.
-// No donor is left with less than such a node gets, or with nothing. Each donor's transfers are listed together.
-func Skim(holders []*node, share float64, takers ...*node) (transfers []fleet.Transfer) {
-	donors := make([]*donor, len(holders))
-	for i, n := range holders {
-		donors[i] = &donor{n.Name, n.Ranges, n.Share}
+// Skim gives each of some new nodes up to a share of the hot ranges' cost, and then of the key space. No donor is left
+// with nothing. Each donor's transfers are listed together.
+func Skim(holders []*node, heatOf HeatOf, share float64, takers ...*node) []fleet.Transfer {
+	var d dealing
+	donors := handsOf(heatOf, holders...)
+	for _, to := range handsOf(heatOf, takers...) {
+		d.skimHot(to, donors, share)
+		d.skimPlain(to, donors, share-to.share)
 	}
 	first := map[string]int{}
-	for _, to := range takers {
-		for _, t := range skimFor(to, donors, share) {
-			transfers, first[t.From] = append(transfers, t), cmp.Or(first[t.From], len(first)+1)
-		}
+	for _, t := range d {
+		first[t.From] = cmp.Or(first[t.From], len(first)+1)
 	}
-	slices.SortStableFunc(transfers, func(a, b fleet.Transfer) int { return cmp.Compare(first[a.From], first[b.From]) })
-	return transfers
+	slices.SortStableFunc(d, func(a, b fleet.Transfer) int { return cmp.Compare(first[a.From], first[b.From]) })
+	return d
 }
 
-// donor is what a holder has left.
-type donor struct {
-	Name   string
-	Ranges []keyspace.Range
-	Share  float64
-}
-
-// skimFor takes one new node's ranges from the donors.
-func skimFor(to *node, donors []*donor, share float64) []fleet.Transfer {
+// skimPlain gives a new node up to a share of the key space, off the top of the donors that have the most. No donor is left with less than the new node gets.
+func (d *dealing) skimPlain(to *hand, donors []*hand, share float64) {
 	// Of equal donors the last come first, because a rollout reaches them last.
-	donors = slices.SortedStableFunc(slices.Values(donors), func(a, b *donor) int { return cmp.Compare(a.Share, b.Share) })
+	donors = slices.SortedStableFunc(slices.Values(donors), func(a, b *hand) int { return cmp.Compare(a.share, b.share) })
 	slices.Reverse(donors)
 	donors = donors[:min(len(donors), timing.Peers)]
 	var total, level float64
 	for i, donor := range donors {
-		if i > 0 && donor.Share <= level {
+		if i > 0 && donor.share <= level {
 			donors = donors[:i]
 			break
 		}
-		total += donor.Share
+		total += donor.share
 		level = max((total-share)/float64(i+1), total/float64(i+2))
 	}
 
-	var transfers []fleet.Transfer
 	var owed float64
 	for _, donor := range donors {
-		owed += donor.Share - level
-		keep := len(donor.Ranges)
-		for keep > 1 && donor.Ranges[keep-1].Share()/2 <= owed {
+		owed += donor.share - level
+		keep := len(donor.plain)
+		for keep > 1 && donor.plain[keep-1].Share()/2 <= owed {
 			keep--
-			owed -= donor.Ranges[keep].Share()
+			owed -= donor.plain[keep].Share()
 		}
-		if keep < len(donor.Ranges) {
-			transfers = append(transfers, fleet.Transfer{From: donor.Name, To: to.Name, Ranges: donor.Ranges[keep:]})
-			donor.Ranges, donor.Share = donor.Ranges[:keep:keep], donor.Share-observe.ShareOf(donor.Ranges[keep:])
+		if keep < len(donor.plain) {
+			d.give(donor, to, donor.plain[keep:]...)
+			donor.plain = donor.plain[:keep]
 		}
 	}
-	return transfers
 }
 
 // Peers returns the least loaded holders of a release that are well, and staying. It leaves out one node, if that is not nil.

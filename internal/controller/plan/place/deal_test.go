@@ -50,7 +50,7 @@ func TestSkimEmptiesNoDonor(t *testing.T) {
 		_, nodes := drawNodes(t)
 		share := 1 / float64(rapid.IntRange(2, 64).Draw(t, "size"))
 		var taken float64
-		for _, transfer := range Skim(nodes, share, &node{Node: &observe.Node{}}) {
+		for _, transfer := range Skim(nodes, func(keyspace.Range) float64 { return 0 }, share, &node{Node: &observe.Node{}}) {
 			donor := nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.Name == transfer.From })]
 			taken += observe.ShareOf(transfer.Ranges)
 			if len(donor.Held(transfer.Ranges)) != len(transfer.Ranges) || len(transfer.Ranges) == len(donor.Ranges) {

@@ -110,6 +110,7 @@ func (p *Pool) Fill(needs []Need) []Offer {
 	for i, need := range needs {
 		offers[i] = Offer{Need: need, Node: p.take(need, meant[need.Source], func(n *node) bool { return !p.misplaced(n, need) })}
 	}
+	p.spares = slices.DeleteFunc(p.spares, p.Taken)
 	for i, need := range needs {
 		if offers[i].Node != nil {
 			continue
@@ -133,7 +134,9 @@ func (p *Pool) misplaced(n *node, need Need) bool {
 
 // borrow takes a spare that was not meant for the need, or returns nil.
 func (p *Pool) borrow(need Need) *node {
-	p.spares = slices.DeleteFunc(p.spares, p.Taken)
+	if len(p.spares) == 0 {
+		return nil
+	}
 	preferred := p.preferred(need)
 	n := p.take(need, p.spares, func(n *node) bool {
 		source, borrows := p.f.Node(n.For), need.Urgent && (!p.lent[n.Host] || preferred != nil)
@@ -141,7 +144,8 @@ func (p *Pool) borrow(need Need) *node {
 		return free && (preferred == nil || n.Host == preferred.Name)
 	})
 	if n != nil {
-		p.lent[n.Host] = true
+		at := slices.Index(p.spares, n)
+		p.lent[n.Host], p.spares = true, slices.Delete(p.spares, at, at+1)
 	}
 	return n
 }
@@ -180,6 +184,11 @@ func (p *Pool) hasBetterHost(need Need, h *host) bool {
 func (p *Pool) start(need Need) Offer {
 	f := p.f
 	if need.succeeds() && !need.Source.Evicted && (p.surge >= p.bounds.Surge || f.Host(need.Prefer).SoonBack()) {
+		return Offer{Need: need}
+	}
+	// No step could use the node yet, and its start would only give the store more to do.
+	// Safeguard: no successor starts while a holder cannot save.
+	if need.succeeds() && f.Unsaved && !need.Awaited && !need.Source.Evicted {
 		return Offer{Need: need}
 	}
 	failures := f.Charges.Releases[need.Release].StartFailures

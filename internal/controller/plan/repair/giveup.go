@@ -18,7 +18,7 @@ import (
 
 // recoveries fences the lost holders that have takers. It passes no gate: it is how unknown health becomes known again.
 func (p planner) recoveries(replacements []place.Offer) (actions []action.Action) {
-	guesses := max(timing.Guesses, len(p.Holders)/timing.GuessParts) - p.Holders.Count(func(n *node) bool { return mayServe(n) && n.BeingFenced() })
+	guesses := p.mostGuesses() - p.Holders.Count(func(n *node) bool { return mayServe(n) && n.BeingFenced() })
 	takeovers := max(timing.Takeovers, len(p.Holders)/timing.TakeoverParts) - p.Moving
 	for _, r := range replacements {
 		lost := r.Source
@@ -48,6 +48,9 @@ func (p planner) recoveries(replacements []place.Offer) (actions []action.Action
 	}
 	return actions
 }
+
+// mostGuesses is how many nodes that may still serve are given up at once.
+func (p planner) mostGuesses() int { return max(timing.Guesses, len(p.Holders)/timing.GuessParts) }
 
 func recovers(a action.Action) bool { return a.Kind == action.Recover }
 

@@ -61,10 +61,18 @@ func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 // release, unless that is broken and the allowance lets its cure have them.
 func (p planner) replacements() (needs []place.Need) {
 	allowance := p.Rollout.Allowance
+	// While the store is in doubt, a few replacements find out whether new nodes fare any better.
+	scouts := p.mostGuesses() - p.Holders.Count(func(n *node) bool { return n.Gone() && n.Storeless() })
 	for _, n := range p.Holders {
 		// Safeguard: waiting for a dead node's number.
 		if n.State < diagnose.Suspect || p.recovering(n) || p.NumberInDoubt(n.Node) {
 			continue
+		}
+		// Safeguard: few replacements while the store is in doubt.
+		if p.StoreInDoubt && n.Storeless() && !n.Gone() {
+			if scouts--; scouts < 0 {
+				continue
+			}
 		}
 		r := place.Need{Release: n.Release, Source: n, Prefer: n.Host, Urgent: true, Awaited: true, Why: fmt.Sprintf("to replace %s: %s", n.Name, n.Symptom.Why)}
 		line := p.Charges.Lines[n.Line]

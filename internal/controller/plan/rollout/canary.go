@@ -36,16 +36,24 @@ func weights(n *node) []weight {
 	return all
 }
 
+// rateOf returns the requests a second of all a node's ranges. Each plan before a canary asks that of every holder, so it weighs ranges only if they have changed.
+func rateOf(n *node) (perSecond float64) {
+	if rate, ok := n.Loads.RateOfRanges(n.Ranges); ok {
+		return rate
+	}
+	for _, w := range weights(n) {
+		perSecond += w.perSecond
+	}
+	return perSecond
+}
+
 // canary picks the ranges that a canary gets next, if it has room for some share of the key space.
 func canary(f *diagnose.Fleet, candidates []weight, room float64) []keyspace.Range {
 	policy := f.Record.Spec.Rollout
 	left := canaryRoom{share: room, begins: !f.Holders.Any(f.IsNew), proving: float64(policy.Thresholds.MinRequests) / timing.Growth.Seconds()}
 	var gets float64
 	for _, n := range f.Holders {
-		held, perSecond := float64(n.Said().Storage.Cells), 0.0
-		for _, w := range weights(n) {
-			perSecond += w.perSecond
-		}
+		held, perSecond := float64(n.Said().Storage.Cells), rateOf(n)
 		left.cells += float64(policy.Canary) * held
 		left.perSecond += float64(policy.Canary) * perSecond
 		if f.IsNew(n) {

@@ -61,7 +61,7 @@ func (m Maker) urgentGrowth(donors []*node, share float64, offers []place.Offer)
 			takers = append(takers, o.Node)
 		}
 	}
-	transfers := place.Skim(donors, share, takers...)
+	transfers := place.Skim(donors, m.Heat.Of, share, takers...)
 	relieves := slices.ContainsFunc(transfers, func(t fleet.Transfer) bool { return canBeRelieved(f.Node(t.From)) })
 	if !relieves || slices.ContainsFunc(transfers, func(t fleet.Transfer) bool { return f.Node(t.From).Release != f.Node(t.To).Release }) {
 		return nil

@@ -16,7 +16,7 @@ func (m Maker) evictions() []Step {
 	var needs []place.Need
 	for _, n := range m.Fleet.Holders {
 		if n.Evicted && !m.Fleet.Leaving(n) {
-			needs = append(needs, place.Need{Release: n.Release, Source: n, Avoid: n.Host, Awaited: true, Why: "to empty " + n.Host + ", which is slow"})
+			needs = append(needs, leavingSlowHost(n))
 		}
 	}
 	if len(needs) == 0 {
@@ -37,6 +37,10 @@ func (m Maker) evictions() []Step {
 		joint.Unready = nil
 	}
 	return []Step{joint}
+}
+
+func leavingSlowHost(n *node) place.Need {
+	return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Awaited: n.Evicted, Why: "to empty " + n.Host + ", which is slow"}
 }
 
 // Evicts reports whether a step, which may be nil, only takes cells off slow hosts and keeps them on their release.

@@ -69,7 +69,7 @@ func (m Maker) growth(goal Goal) []Step {
 	if need.Prefer != "" {
 		donors = donors.Filter(func(n *node) bool { return n.Host == offers[ready].Node.Host })
 	}
-	transfers := place.Skim(donors, 1/float64(size.Nodes), offers[ready].Node)
+	transfers := place.Skim(donors, m.Heat.Of, 1/float64(size.Nodes), offers[ready].Node)
 	if len(transfers) == 0 {
 		return []Step{{Unready: noSpareRange{}}}
 	}

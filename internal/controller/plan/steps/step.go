@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"sluice.dev/sluice/internal/controller/action"
+	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/plan/health"
 	"sluice.dev/sluice/internal/controller/plan/place"
@@ -30,6 +31,7 @@ type Maker struct {
 	Fleet     *diagnose.Fleet
 	Pool      *place.Pool
 	Rehearser *rehearse.Planner
+	Heat      autoscale.Heat
 }
 
 // Succession is the step that gives all the cells of an offer's source to its node.
@@ -47,10 +49,7 @@ func (m Maker) Succession(purpose fleet.Purpose, o place.Offer) Step {
 
 // dispersal empties a node into its peers.
 func (m Maker) dispersal(purpose fleet.Purpose, n *node, why string) Step {
-	var transfers []fleet.Transfer
-	for _, move := range place.Deal(n.Ranges, place.Peers(m.Fleet, n.Release, n)) {
-		transfers = append(transfers, fleet.Transfer{From: n.Name, To: move.To.Name, Ranges: move.Ranges})
-	}
+	transfers := place.Disperse(n, place.Peers(m.Fleet, n.Release, n), m.Heat.Of)
 	if len(transfers) == 0 {
 		return Step{Unready: noPeer{n.Name}}
 	}

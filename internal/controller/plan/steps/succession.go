@@ -70,14 +70,14 @@ func (m Maker) going(roll *rollout.State) []*node {
 	f := m.Fleet
 	var leading, broken, drained, superseded, rest []*node
 	for _, n := range f.Holders {
-		must := rollsAlone(n, roll) || n.On.Drained || f.Expiring(n)
+		must := rollsAlone(n, roll) || n.On.Drained || n.Eased || f.Expiring(n)
 		switch {
 		case !must || m.seenTo(n, roll):
 		case roll.Parted.Leads(n) && roll.Allowance.StopAhead():
 			leading = append(leading, n)
 		case f.Broken(n.Release):
 			broken = append(broken, n)
-		case n.On.Drained:
+		case n.On.Drained, n.Eased:
 			drained = append(drained, n)
 		case n.Release != f.Record.Progress.LastCompleted():
 			superseded = append(superseded, n)
@@ -90,7 +90,7 @@ func (m Maker) going(roll *rollout.State) []*node {
 		acrossHosts(rest)
 	}
 	if roll.Allowance.StopAhead() && roll.Steps == 0 { // The first cells stand until they have had enough requests, so the busiest go first.
-		slices.SortStableFunc(rest, func(a, b *node) int { return cmp.Compare(math.Round(b.Loads.Rate()), math.Round(a.Loads.Rate())) })
+		highestFirst(rest, func(n *node) float64 { return math.Round(n.Loads.Rate()) }, func(_, _ *node) int { return 0 })
 	}
 	return slices.Concat(leading, broken, drained, superseded, rest)
 }
@@ -99,14 +99,35 @@ func (m Maker) going(roll *rollout.State) []*node {
 // packing and exiting all take a host's processors, so a wide step should not do that several times over on one.
 // A node's place depends only on the nodes after it, so the order stays the same as the first ones go.
 func acrossHosts(nodes []*node) {
-	onHost, remaining := map[string]int{}, make(map[*node]int, len(nodes))
-	for _, n := range slices.Backward(nodes) {
+	onHost := map[string]float64{}
+	remaining := func(n *node) float64 {
 		onHost[n.Host]++
-		remaining[n] = onHost[n.Host]
+		return onHost[n.Host]
 	}
-	slices.SortStableFunc(nodes, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(remaining[b], remaining[a]), cmp.Compare(a.Host, b.Host))
+	highestFirst(nodes, remaining, func(a, b *node) int { return cmp.Compare(a.Host, b.Host) })
+}
+
+// highestFirst sorts nodes by rank, then by tie, and then as they were. Each plan sorts
+// the whole fleet, so it ranks each node only once, from the last to the first.
+func highestFirst(nodes []*node, rank func(*node) float64, tie func(a, b *node) int) {
+	type ranked struct {
+		node  *node
+		rank  float64
+		place int
+	}
+	all := make([]ranked, len(nodes))
+	for i, n := range slices.Backward(nodes) {
+		all[i] = ranked{n, rank(n), i}
+	}
+	slices.SortFunc(all, func(a, b ranked) int {
+		if a.rank != b.rank {
+			return cmp.Compare(b.rank, a.rank)
+		}
+		return cmp.Or(tie(a.node, b.node), a.place-b.place)
 	})
+	for i, r := range all {
+		nodes[i] = r.node
+	}
 }
 
 // rollsAlone reports whether a node's cells are to go to a node of the newest release that has no others.
@@ -133,6 +154,8 @@ func (m Maker) successor(n *node, roll *rollout.State, otherHost string) place.N
 		return place.Need{Release: newest.Number, Source: n, Prefer: n.Host, Why: "to succeed " + n.Name}
 	case n.On.Drained:
 		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to drain " + n.Host}
+	case n.Eased:
+		return leavingSlowHost(n)
 	case n.Said().Spent:
 		return place.Need{Release: n.Release, Source: n, Prefer: n.Host, Why: "to be rid of the temporary files of " + n.Name}
 	}

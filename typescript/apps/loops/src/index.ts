@@ -1,4 +1,5 @@
 // Tasks that keep the thread, and tasks beside them. POST /CELL/NAME starts the task of that name, with the body as its input.
+import { createHook, executionAsyncResource } from "node:async_hooks";
 import { existsSync } from "node:fs";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import type { App, Cell, Task } from "sluice";
@@ -8,6 +9,8 @@ function spin(): never {
     // It never ends.
   }
 }
+
+const stall = (): string => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200);
 
 const log = (cell: Cell, line: string): unknown => cell.sql.run("INSERT INTO log VALUES (?)", line);
 
@@ -25,6 +28,21 @@ const tasks = {
   "at-once": spin,
   "after-await": (task: Task) => task.progress("part").then(spin),
   "in-timer": () => new Promise<void>(() => setTimeout(spin)),
+  "in-immediate": () =>
+    new Promise<void>(() => {
+      setImmediate(() => undefined);
+      setImmediate(spin);
+    }),
+  // The node's repeats pile up while the loop is being stopped. They then arrive as Node.js begins an immediate of the same task's.
+  "with-repeats": () =>
+    new Promise<void>(() =>
+      setTimeout(() => {
+        process.once("uncaughtExceptionMonitor", stall);
+        const next = setImmediate(() => undefined);
+        createHook({ before: () => executionAsyncResource() === next && stall() }).enable();
+        spin();
+      }),
+    ),
   async "on-promises"() {
     for (;;) {
       await Promise.resolve();

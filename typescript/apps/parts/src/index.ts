@@ -47,9 +47,15 @@ export default {
     log(cell, `timer ${name} ${payload.toString()}`);
   },
   onMail(from, payload, cell) {
+    if (payload.toString() === "riddle") {
+      throw new Error("no such letter");
+    }
     log(cell, `mail ${from} ${payload.toString("hex")}`);
   },
   async onAsk(from, payload, cell) {
+    if (payload.toString() === "riddle") {
+      throw new Error("no such question");
+    }
     await cases[payload.toString()]?.(cell, "b log", new Request("http://localhost/"));
     return `${cell.name} tells ${from} ${logOf(cell)}`;
   },

@@ -1,0 +1,87 @@
+// Package handshake limits how many handshakes of TLS compute at once. When requests are held, clients open connections
+// by the thousand, and their handshakes would otherwise keep every request that has a connection waiting.
+package handshake
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+)
+
+// Turns lets some handshakes compute at a time. A handshake has a turn from the end of one read until it next
+// reads or writes, so a peer that is slow to send or to receive keeps no other waiting.
+type Turns struct {
+	computing chan struct{}
+	// door lets only one new handshake queue for a turn. So a handshake that has begun does not wait behind the whole crowd again.
+	door chan struct{}
+}
+
+// NewTurns leaves a quarter of a process's cores to its other work.
+func NewTurns(cores int) Turns {
+	return Turns{computing: make(chan struct{}, max(cores*3/4, 1)), door: make(chan struct{}, 1)}
+}
+
+// Server returns the server's end of a connection, which must be given to Run before any other use.
+func (t Turns) Server(raw net.Conn, config *tls.Config) *tls.Conn {
+	return tls.Server(&conn{Conn: raw, turns: t}, config)
+}
+
+// Client is Server for the other end.
+func (t Turns) Client(raw net.Conn, config *tls.Config) *tls.Conn {
+	return tls.Client(&conn{Conn: raw, turns: t, speaksFirst: true}, config)
+}
+
+// Run runs a connection's handshake. It takes turns if the connection came from Turns.
+func Run(ctx context.Context, secure *tls.Conn) error {
+	if c, rationed := secure.NetConn().(*conn); rationed {
+		defer c.endTurn()
+		defer c.shaken.Store(true)
+		if c.speaksFirst {
+			c.takeTurn()
+		}
+	}
+	return secure.HandshakeContext(ctx)
+}
+
+// conn is what TLS reads and writes.
+type conn struct {
+	net.Conn
+	turns              Turns
+	speaksFirst, begun bool
+	hasTurn, shaken    atomic.Bool
+}
+
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.endTurn()
+	n, err := c.Conn.Read(p)
+	if n > 0 && !c.shaken.Load() {
+		c.takeTurn()
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) takeTurn() {
+	if c.begun {
+		c.turns.computing <- struct{}{}
+	} else {
+		c.turns.door <- struct{}{}
+		c.turns.computing <- struct{}{}
+		<-c.turns.door
+	}
+	c.begun = true
+	c.hasTurn.Store(true)
+}
+
+func (c *conn) endTurn() {
+	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
+		<-c.turns.computing
+	}
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/sim/world"
+)
+
+// starveStoreProcess changes the fate of the calls for a twelfth of the fleet's keys, until mend is called. The leader's own record is elsewhere.
+func (b *testbed) starveStoreProcess(starve func(*world.Fate, *rand.Rand)) (mend func()) {
+	usual, mended := b.Fate, false
+	b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
+		f := usual(m, random)
+		b.set(func() {
+			if !mended && m.To == b.store && strings.HasPrefix(m.Subject, b.prefix) && xxhash.Sum64String(m.Subject)%12 == 0 {
+				starve(&f, random)
+			}
+		})
+		return f
+	}
+	return func() { b.set(func() { mended = true }) }
+}
+
+// The limits are on simulated time.
+func TestAStarvedStoreProcessOnlyDelaysARollout(t *testing.T) {
+	const nodes = 24
+	for name, starve := range map[string]func(*world.Fate, *rand.Rand){
+		"late":    func(f *world.Fate, random *rand.Rand) { f.There += between(random, 4*time.Second, 20*time.Second) },
+		"failing": func(f *world.Fate, random *rand.Rand) { f.Lost = random.IntN(5) > 0 },
+		"silent":  func(f *world.Fate, _ *rand.Rand) { f.Lost = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 6, func(b *testbed) {
+				b.serveMany(nodes, "watch: 0s")
+				b.deploy("good2", fleet.Options{})
+				b.await("a few steps", time.Minute, func() bool { return b.record().Progress.Rollout.Steps >= 3 })
+				mend := b.starveStoreProcess(starve)
+				b.askFor(3 * time.Minute)
+				mend()
+				b.awaitEnd(time.Minute)
+				if extra := len(b.allNodes()) - 2*nodes; extra > 0 {
+					t.Errorf("%d more nodes were started than the rollout needs", extra)
+				}
+				if b.shareOn(2) != 1 {
+					t.Errorf("the release has %v of the cells", b.shareOn(2))
+				}
+				started := len(b.allNodes())
+				if b.Run(time.Minute); len(b.allNodes()) != started {
+					t.Error("a node was replaced in the minute after the rollout")
+				}
+			})
+		})
+	}
+}

@@ -55,8 +55,11 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		return nil, nil
 	}
 	p := &Program{
-		Dir:   filepath.Join(nodeDir, "guests"),
-		Flags: []string{"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8"},
+		Dir: filepath.Join(nodeDir, "guests"),
+		Flags: []string{
+			"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8",
+			"--zero-fill-buffers", // Freed memory has other cells' data.
+		},
 	}
 	manifest, err := bundle.Unpack(path, p.codeDir())
 	if err != nil {

@@ -1,7 +1,8 @@
+import { AsyncResource } from "node:async_hooks";
 import { SluiceError, type ErrorCode } from "../error.js";
 import { call, queue } from "./channel.js";
 import { describe } from "./failure.js";
-import { onceIdle } from "./thread.js";
+import { onceIdle, runAs } from "./thread.js";
 import { Type, Writer, type Reader } from "./wire.js";
 
 /** The runs that the node waits for, by their events' numbers. */
@@ -29,6 +30,9 @@ export function errorOf({ code, message }: Status): SluiceError {
 /** One run of one event. */
 export class Run {
   readonly id: number;
+  /** May refuse a call, by throwing. */
+  beforeCall: (() => void) | undefined;
+  #scope: AsyncResource | undefined;
   /** Why the run can no longer call the node. */
   #over: string | undefined;
   #abort: AbortController | undefined;
@@ -38,6 +42,13 @@ export class Run {
   constructor(id: number) {
     this.id = id;
     runs.set(id, this);
+  }
+
+  /** Runs `f` as this event's code, in an asynchronous context that no other event has. */
+  enter(f: () => void): void {
+    runAs(this.id, () => {
+      (this.#scope ??= new AsyncResource("sluice.event")).runInAsyncScope(f);
+    });
   }
 
   get abortSignal(): AbortSignal {
@@ -59,6 +70,7 @@ export class Run {
 
   /** Returns the reply, after its status. */
   call(frame: Writer): Reader {
+    this.beforeCall?.();
     const reply = call(frame);
     const status = readStatus(reply);
     if (status?.code === "ended") {
@@ -96,7 +108,7 @@ export class Run {
       this.finish(failure);
       this.#last = failure;
       this.#failed = true;
-      this.#abort?.abort(thrown);
+      this.enter(() => this.#abort?.abort(thrown));
     }
   }
 
@@ -105,7 +117,10 @@ export class Run {
     runs.delete(this.id);
     noteCancelled(this.id);
     this.#over ??= "the node has ended this run of the handler, and undone its work";
-    (this.#abort ??= new AbortController()).abort(new SluiceError("ended", this.#over));
+    const [abort, reason] = [(this.#abort ??= new AbortController()), new SluiceError("ended", this.#over)];
+    this.enter(() => {
+      abort.abort(reason);
+    });
   }
 }
 

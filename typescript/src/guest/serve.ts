@@ -2,6 +2,7 @@
 import { syncBuiltinESMExports } from "node:module";
 import type { App } from "../index.js";
 import { settle } from "./awaits.js";
+import { unpoolBuffers } from "./buffers.js";
 import { listen, queue, send } from "./channel.js";
 import { labelConsole } from "./console.js";
 import { handle, kindsOf } from "./events.js";
@@ -12,7 +13,7 @@ import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
 import { cancelled, noteCancelled, Run, runs } from "./run.js";
 import { withholdCalls } from "./sealed.js";
-import { background, followCallbacks, nobody, onceIdle, ownerOf, receive, runAs, runningEvent } from "./thread.js";
+import { background, followCallbacks, goOnWith, nobody, onceIdle, receive, runAs, runningEvent } from "./thread.js";
 import { connectThroughNode, stepped } from "./tunnel.js";
 import { Type, version, Writer, type Reader } from "./wire.js";
 
@@ -22,6 +23,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   listen((frames) => {
     take(app, frames);
   });
+  unpoolBuffers();
   admitStandIns();
   if (process.env.SLUICE_GUEST_TUNNEL) {
     connectThroughNode();
@@ -73,7 +75,7 @@ function take(app: App | undefined, frames: Reader[]): void {
   for (const frame of frames) {
     if (frame.type === Type.cancel) {
       noteCancelled(frame.event);
-      runAs(frame.event, () => runs.get(frame.event)?.cancel());
+      runs.get(frame.event)?.cancel();
     }
   }
   for (const frame of frames) {
@@ -86,7 +88,8 @@ function take(app: App | undefined, frames: Reader[]): void {
     } else if (frame.type === Type.event && app) {
       receive(frame.event);
       if (!cancelled.has(frame.event)) {
-        runAs(frame.event, () => void handle(app, new Run(frame.event), frame));
+        const run = new Run(frame.event);
+        run.enter(() => void handle(app, run, frame));
       }
     }
   }
@@ -98,7 +101,8 @@ function containFailures(): void {
     blame(runningEvent(), thrown);
   });
   process.on("unhandledRejection", (thrown, promise) => {
-    blame(ownerOf(promise), thrown);
+    goOnWith(promise); // The app's own listeners come next.
+    blame(runningEvent(), thrown);
   });
   process.exit = (): never => {
     const error = new Error("the app called process.exit, in a process that serves other cells too");

@@ -1,7 +1,7 @@
 import { setImmediate } from "node:timers/promises";
-import { deserialize } from "node:v8";
 import type { Cell, Payload, Task, TaskFunction } from "../index.js";
 import { begin, transactionOf } from "./awaits.js";
+import { deserialize } from "./buffers.js";
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import { takeInterrupts } from "./interrupts.js";
 import { errorOf, type Run } from "./run.js";

@@ -33,14 +33,15 @@ export function followCallbacks(): void {
       resource[owner] = running;
     },
     before() {
-      running = ownerOf(executionAsyncResource());
-      announce();
+      goOnWith(executionAsyncResource());
     },
   }).enable();
 }
 
-export function ownerOf(resource: object): number {
-  return (resource as Owned)[owner] ?? nobody;
+/** Takes the code that runs from now on for that of a resource's owner. */
+export function goOnWith(resource: object): void {
+  running = (resource as Owned)[owner] ?? nobody;
+  announce();
 }
 
 export function runningEvent(): number {

@@ -39,9 +39,22 @@ function bytesOf(value: unknown): Uint8Array | undefined {
   return value instanceof ArrayBuffer ? new Uint8Array(value) : undefined;
 }
 
+const firstBytes = 256;
+let pool = new ArrayBuffer(0);
+let poolUsed = 0;
+
+/** Returns room for a frame's beginning. The app never gets a frame, so frames can share a pool. */
+function firstRoom(): Buffer {
+  if (poolUsed === pool.byteLength) {
+    [pool, poolUsed] = [new ArrayBuffer(32 * firstBytes), 0];
+  }
+  poolUsed += firstBytes;
+  return Buffer.from(pool, poolUsed - firstBytes, firstBytes);
+}
+
 /** Builds one frame. A value of the wrong type throws before anything is sent. */
 export class Writer {
-  #buffer = Buffer.allocUnsafe(256);
+  #buffer = firstRoom();
   #size = headBytes;
 
   constructor(type: (typeof Type)[keyof typeof Type], event: number) {
@@ -101,6 +114,12 @@ export class Writer {
     const size = Buffer.byteLength(value);
     const at = this.uint(size).#grow(size);
     this.#buffer.write(value, at);
+    return this;
+  }
+
+  latin1(value: string): this {
+    const at = this.uint(value.length).#grow(value.length);
+    this.#buffer.write(value, at, "latin1");
     return this;
   }
 

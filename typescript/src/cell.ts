@@ -40,7 +40,7 @@ export interface Cell extends Context {
   readonly sql: Sql;
   /** The client's address and port, in `fetch`. It is empty anywhere else. */
   readonly remoteAddress: string;
-  /** Runs `f` in a savepoint: if it throws, or its promise is rejected, what was done meanwhile is undone. */
+  /** Runs `f` in a savepoint: if it throws, or its promise is rejected, what it did is undone. Await one before the next begins. */
   transactionSync<T>(f: () => T): T;
 
   /**

@@ -1,13 +1,28 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import { SluiceError } from "../error.js";
 import type { Sql } from "../index.js";
 import type { Memos } from "./memos.js";
 import type { Run } from "./run.js";
 
-/** A run's savepoints, which must end in the opposite order of their beginnings. */
+interface Savepoint {
+  readonly run: Run;
+  /** A `shared` one is open, and code outside it has used the cell since it began. */
+  state: "open" | "shared" | "kept" | "undone";
+}
+
+/** The savepoints whose functions have begun the code that runs now. */
+const enclosing = new AsyncLocalStorage<readonly Savepoint[]>();
+
+function isThenable(value: unknown): value is PromiseLike<unknown> {
+  return typeof (value as Partial<PromiseLike<unknown>> | null | undefined)?.then === "function";
+}
+
+/** A run's savepoints. Each is kept or undone whole, and takes no other code's work with it. Where that cannot be, the whole run fails. */
 export class Savepoints {
   readonly #run: Run;
   readonly #sql: Sql;
   readonly #memos: Memos;
-  #depth = 0;
+  readonly #open: Savepoint[] = [];
 
   constructor(run: Run, sql: Sql, memos: Memos) {
     this.#run = run;
@@ -16,43 +31,77 @@ export class Savepoints {
   }
 
   get isOpen(): boolean {
-    return this.#depth > 0;
+    return this.#open.length > 0;
   }
 
   around<T>(f: () => T): T {
+    const outer = enclosing.getStore() ?? [];
+    if (this.#open.some((open) => !outer.includes(open))) {
+      this.#fail(overlap());
+    }
+    this.#run.beforeCall ??= () => {
+      this.#noteUse();
+    };
     this.#sql.run("SAVEPOINT part");
-    const depth = ++this.#depth;
+    const savepoint: Savepoint = { run: this.#run, state: "open" };
+    this.#open.push(savepoint);
     const keep = <Kept>(result: Kept): Kept => {
-      this.#end(depth, () => this.#sql.run("RELEASE part"));
+      this.#end(savepoint, "kept", () => this.#sql.run("RELEASE part"));
       return result;
     };
-    const undo = (error: unknown): never => {
-      this.#end(depth, () => {
+    const undo = (cause: unknown): never => {
+      this.#end(savepoint, "undone", () => {
+        if (savepoint.state === "shared") {
+          throw new Error("a transactionSync has failed while code outside it used the cell: await it before that code begins", { cause });
+        }
         this.#sql.run("ROLLBACK TO part; RELEASE part");
         this.#memos.forgetUsed();
       });
-      throw error;
+      throw cause;
     };
-    let result: T;
+    let result: T | Promise<unknown>;
     try {
-      result = f();
+      result = enclosing.run([...outer, savepoint], () => {
+        const returned = f();
+        return isThenable(returned) ? new Promise((resolve, reject) => void returned.then(resolve, reject)) : returned;
+      });
     } catch (error) {
       return undo(error);
     }
     return result instanceof Promise ? (result.then(keep, undo) as T) : keep(result);
   }
 
-  /** If a savepoint cannot end as it should, the whole run fails, whatever the app catches. */
-  #end(depth: number, end: () => void): void {
-    try {
-      if (depth !== this.#depth) {
-        throw new Error("two calls of transactionSync overlap: await one before the next begins");
+  #noteUse(): void {
+    const within = enclosing.getStore() ?? [];
+    if (within.some(({ run, state }) => run === this.#run && state === "undone")) {
+      throw new SluiceError("ended", "the transactionSync that began this code has failed, and has been undone");
+    }
+    for (const open of this.#open) {
+      if (!within.includes(open)) {
+        open.state = "shared";
       }
-      this.#depth--;
-      end();
-    } catch (error) {
-      this.#run.fail(error);
-      throw error;
     }
   }
+
+  #end(savepoint: Savepoint, state: "kept" | "undone", end: () => void): void {
+    try {
+      if (savepoint !== this.#open.pop()) {
+        throw overlap();
+      }
+      end();
+      savepoint.state = state;
+    } catch (error) {
+      this.#fail(error);
+    }
+  }
+
+  /** Fails the run, whatever the app catches. */
+  #fail(error: unknown): never {
+    this.#run.fail(error);
+    throw error;
+  }
+}
+
+function overlap(): Error {
+  return new Error("two calls of transactionSync overlap: await one before the next begins");
 }

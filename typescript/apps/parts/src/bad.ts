@@ -47,6 +47,14 @@ const misdeeds: Record<string, Case> = {
   async overlap(cell) {
     await Promise.allSettled([cell.transactionSync(() => setImmediate()), cell.transactionSync(() => setImmediate())]);
   },
+  async "overlap-within"(cell) {
+    await Promise.allSettled([cell.transactionSync(() => setImmediate()), cell.transactionSync(() => Promise.reject(new Error("on purpose")))]);
+  },
+  async "write-beside-savepoint"(cell) {
+    const failing = cell.transactionSync(() => Promise.reject(new Error("on purpose")));
+    log(cell, "beside");
+    await Promise.allSettled([failing]);
+  },
   "endless-answer"() {
     const pull = (stream: ReadableStreamDefaultController): void => {
       stream.enqueue(new Uint8Array(1 << 16));

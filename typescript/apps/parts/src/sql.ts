@@ -161,6 +161,44 @@ export const sqlCases: Record<string, Case> = {
     assert.throws(() => Array.from({ length: 300 }, () => sql.exec(endless, -1)), /have rows left/);
   },
 
+  async "savepoints-that-await"(cell) {
+    const step = async (line: string): Promise<void> => {
+      await setImmediate();
+      log(cell, line);
+      assert.notEqual(line, "bad");
+    };
+    const outer = cell.transactionSync(async () => {
+      await step("a");
+      await assert.rejects(cell.transactionSync(() => step("bad")));
+      await cell.transactionSync(() => step("b"));
+    });
+    log(cell, "beside");
+    await outer;
+    assert.equal(logOf(cell), "[beside, a, b]");
+  },
+
+  async "rest-of-an-undone-savepoint"(cell) {
+    let rest = Promise.resolve();
+    const failing = cell.transactionSync(() => {
+      rest = setImmediate().then(log.bind(null, cell, "the other half"));
+      return Promise.all([rest, Promise.reject(new Error("on purpose"))]);
+    });
+    await assert.rejects(failing, /on purpose/);
+    await assert.rejects(rest, { code: "ended" });
+    assert.equal(logOf(cell), "[]");
+  },
+
+  async "savepoint-with-a-thenable"(cell) {
+    const query = {
+      then(_: unknown, reject: (error: Error) => void) {
+        log(cell, "undone");
+        reject(new Error("on purpose"));
+      },
+    };
+    await assert.rejects(Promise.resolve(cell.transactionSync(() => query)), /on purpose/);
+    assert.equal(logOf(cell), "[]");
+  },
+
   async savepoints(cell) {
     const failing = (): never => {
       log(cell, "undone");

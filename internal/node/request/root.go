@@ -22,16 +22,29 @@ func SplitURI(uri string) (prefix, rest string) {
 // cell. Left alone, a router's own redirect would lead to another cell, and a cookie would go to all of them.
 func rootInCell(h http.Header, uri string) {
 	prefix, _ := SplitURI(uri)
-	if to := h["Location"]; len(to) > 0 && strings.HasPrefix(to[0], "/") && !strings.HasPrefix(to[0], "//") {
-		h.Set("Location", strings.ReplaceAll(prefix, `\`, "%5C")+to[0]) // A browser takes /\ for the start of a host.
+	bare := !strings.HasPrefix(uri[len(prefix):], "/")
+	if to := h["Location"]; len(to) > 0 {
+		h.Set("Location", rootLocation(to[0], strings.ReplaceAll(prefix, `\`, "%5C"), bare)) // A browser takes /\ for the start of a host.
 	}
 	if lines := h["Set-Cookie"]; lines != nil {
 		rooted := make([]string, len(lines))
 		for i, line := range lines {
-			rooted[i] = rootCookie(line, strings.ReplaceAll(prefix, ";", "%3B"), !strings.HasPrefix(uri[len(prefix):], "/"))
+			rooted[i] = rootCookie(line, strings.ReplaceAll(prefix, ";", "%3B"), bare)
 		}
 		h["Set-Cookie"] = rooted
 	}
+}
+
+// rootLocation leaves alone a URL with a scheme or a host. bare says that the URI's path is only the cell's, which a relative path would replace.
+func rootLocation(to, prefix string, bare bool) string {
+	end := strings.IndexAny(to, ":/?#")
+	switch {
+	case strings.HasPrefix(to, "/") && !strings.HasPrefix(to, "//"):
+		return prefix + to
+	case !bare, to == "", end == 0, end > 0 && to[end] == ':':
+		return to
+	}
+	return prefix + "/" + to
 }
 
 // rootCookie leaves alone a cookie that is meant for the whole host: one with a Domain, or with the name's

@@ -1,6 +1,7 @@
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import type { Outcome } from "./events.js";
 import { requestOf, textOf } from "./light.js";
+import { inCell } from "./location.js";
 import type { Run } from "./run.js";
 import { Type, typeName, type Reader } from "./wire.js";
 
@@ -26,12 +27,12 @@ function readRequest(frame: Reader): [Request | Response, string] {
   }
 }
 
-function sendHead(run: Run, status: number, headers: Headers): void {
+function sendHead({ run, cell }: Occasion, url: string, status: number, headers: Headers): void {
   const fields = [...headers];
   const frame = run.frame(Type.head).uint(status);
   frame.uint(2 * fields.length);
   for (const [name, value] of fields) {
-    frame.text(name).bytes(Buffer.from(value, "latin1"));
+    frame.text(name).latin1(name === "location" ? inCell(value, url, cell) : value);
   }
   run.tell(frame);
 }
@@ -48,13 +49,13 @@ function headersOf(answer: Response): Headers {
 }
 
 /** Sends an answer, but for the last part of its body, which it returns. */
-function sendAnswer(run: Run, answer: Response): Outcome | Promise<Outcome> {
+function sendAnswer(occasion: Occasion, url: string, answer: Response): Outcome | Promise<Outcome> {
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
-  sendHead(run, answer.status, headersOf(answer));
+  sendHead(occasion, url, answer.status, headersOf(answer));
   const text = textOf(answer);
-  return text !== undefined && text.length < partBytes ? { data: text } : sendBody(run, answer);
+  return text !== undefined && text.length < partBytes ? { data: text } : sendBody(occasion.run, answer);
 }
 
 async function sendBody(run: Run, answer: Response): Promise<Outcome> {
@@ -79,19 +80,18 @@ async function sendBody(run: Run, answer: Response): Promise<Outcome> {
 }
 
 export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
-  const { app, run } = occasion;
   const [request, remoteAddress] = readRequest(frame);
   if (request instanceof Response) {
-    return Promise.resolve(sendAnswer(run, request));
+    return Promise.resolve(sendAnswer(occasion, request.url, request));
   }
   return CellContext.lend(
     occasion,
     async (cell) => {
-      const answer: unknown = await app.fetch(request, cell);
+      const answer: unknown = await occasion.app.fetch(request, cell);
       if (!(answer instanceof Response)) {
         throw new TypeError(`fetch must return a Response, and returned ${typeName(answer)}`);
       }
-      return sendAnswer(run, answer);
+      return sendAnswer(occasion, request.url, answer);
     },
     remoteAddress,
   );
@@ -103,11 +103,10 @@ export async function isReadOnly({ app }: Occasion, frame: Reader): Promise<Outc
 }
 
 export async function admitRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
-  const { app, run } = occasion;
   const [request, remoteAddress] = readRequest(frame);
-  const verdict = request instanceof Response ? request : await app.admit?.(request, new RunContext(occasion, remoteAddress));
+  const verdict = request instanceof Response ? request : await occasion.app.admit?.(request, new RunContext(occasion, remoteAddress));
   if (verdict instanceof Response) {
-    return sendAnswer(run, verdict);
+    return sendAnswer(occasion, request.url, verdict);
   }
   if (typeof verdict === "string") {
     return { ok: true, caller: verdict };
@@ -115,6 +114,6 @@ export async function admitRequest(occasion: Occasion, frame: Reader): Promise<O
   if (typeof verdict?.caller !== "string") {
     throw new TypeError(`admit must return the caller's name or a Response, and returned ${typeName(verdict)}`);
   }
-  sendHead(run, 0, new Headers(verdict.headers));
+  sendHead(occasion, request.url, 0, new Headers(verdict.headers));
   return { ok: true, caller: verdict.caller };
 }

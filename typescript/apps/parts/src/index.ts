@@ -1,6 +1,7 @@
 // An app that uses every part of the package, well and badly. POST /CELL/NAME runs the case of that name, and the body is its argument.
 import { inspect } from "node:util";
 import type { App } from "sluice";
+import { apartCases, apartTasks } from "./apart.js";
 import { badCases } from "./bad.js";
 import { effectCases, tasks } from "./effects.js";
 import { log, logOf, type Case } from "./log.js";
@@ -9,6 +10,7 @@ import { sqlCases } from "./sql.js";
 const cases: Record<string, Case> = {
   ...effectCases,
   ...badCases,
+  ...apartCases,
   async print(_cell, text) {
     console.log("got %s", text, { count: 1 });
     await new Promise((resolve) => setTimeout(resolve));
@@ -30,7 +32,7 @@ const cases: Record<string, Case> = {
 
 export default {
   migrations: ["CREATE TABLE log (line TEXT NOT NULL); CREATE TABLE things (id INTEGER PRIMARY KEY, value UNIQUE, at DATETIME, done BOOLEAN)"],
-  tasks,
+  tasks: { ...tasks, ...apartTasks },
   readOnly: (request) => request.headers.has("only-reads"),
 
   admit(request) {

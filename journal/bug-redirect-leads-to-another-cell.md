@@ -1,0 +1,18 @@
+# A redirect that was made from `request.url` led to another cell
+
+**Found by** three independent testers (models): of TypeScript apps, of a newcomer's path, and of suspected faults.
+
+**How it showed.** An app trimmed a trailing slash with a 308. A POST to `/alice/notes/` was saved in a cell called `notes`.
+
+**Cause.** `request.url` has the real host and the path without the cell. The node put the cell back only into a `Location` that begins with `/`.
+Go's `r.URL` has no host, so Go apps did not have that fault. Both languages had another: from `/alice`, with no slash, a relative `Location` replaced the cell's name.
+
+**Fix.** The guest puts the cell into a full URL on the request's host. It leaves one that begins with the cell's name, as a `Referer` does, unless the app's own path begins with that word too.
+The node puts the cell before a relative path, if the request's path was only the cell's.
+
+**Not taken.** A mark in `request.url` that derived URLs would inherit. `Request` refuses a URL with a user's name, and another spelling of the host breaks checks of `Origin`.
+
+**Cost.** `new URL("/bob/", request.url)` cannot be told from `new URL("/login/", request.url)`. So a TypeScript app that means another cell must now write `/../bob/` or `//HOST/bob/`.
+In a cell that is itself called `login`, the second URL leads to that cell's root. A path has no such doubt.
+
+**Tests:** `TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell`, `TestARelativeRedirectStaysInItsCell`.

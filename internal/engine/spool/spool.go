@@ -2,9 +2,11 @@
 //
 // A spool is a nameless file on the node's disk. The pieces of it that a full disk does not take stay in memory, and beyond
 // a few of them go to the store. So a full disk makes such work slower, and does not stop it.
+// Each page on the disk has a checksum in memory, so damage there fails the work and reaches no cell or copy.
 package spool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,8 +40,8 @@ type Overflow struct {
 // File is a spool. It is safe for concurrent use.
 type File struct {
 	mu sync.Mutex
-	// local has every piece that spilled lacks. It may be shorter than size, and the rest is then zeros.
-	local   Local
+	// local has every piece that spilled lacks.
+	local   checked
 	spilled *spill
 	size    int64
 }
@@ -67,7 +69,7 @@ func New(ctx context.Context, create func() (Local, error), overflow Overflow) (
 	} else if err != nil {
 		return nil, err
 	}
-	f := &File{local: local, spilled: &spill{ctx: ctx, Overflow: overflow}}
+	f := &File{local: checked{local: local}, spilled: &spill{ctx: ctx, Overflow: overflow}}
 	context.AfterFunc(ctx, func() {
 		_ = local.Close() // Nothing in it is needed any more.
 		f.mu.Lock()
@@ -118,11 +120,13 @@ func (f *File) readPart(part []byte, at int64) error {
 	if f.spilled.has(at / pieceBytes) {
 		return f.spilled.read(part, at)
 	}
-	n, err := f.local.ReadAt(part, at)
-	if errors.Is(err, io.EOF) {
-		clear(part[n:])
-		return nil
+	from, to := pagesAround(at, len(part))
+	if to-from == int64(len(part)) {
+		return f.local.read(part, at)
 	}
+	pages := make([]byte, to-from)
+	err := f.local.read(pages, from)
+	copy(part, pages[at-from:])
 	return err
 }
 
@@ -142,30 +146,44 @@ func (f *File) Write(p []byte) (int, error) {
 
 func (f *File) writePart(part []byte, at int64) error {
 	f.size = max(f.size, at+int64(len(part)))
-	if number := at / pieceBytes; !f.spilled.has(number) {
-		// Safeguard: a spool that outgrows its disk.
-		if _, err := f.local.WriteAt(part, at); !isFull(err) {
-			return err
-		}
-		piece := make([]byte, pieceBytes)
-		if err := f.readPart(piece, number*pieceBytes); err != nil {
-			return err
-		}
-		if err := f.spilled.add(number, piece); err != nil {
-			return err
-		}
+	if f.spilled.has(at / pieceBytes) {
+		return f.spilled.write(part, at)
 	}
-	return f.spilled.write(part, at)
+	pages, from, err := f.local.widen(part, at)
+	if err != nil {
+		return err
+	}
+	// Safeguard: a spool that outgrows its disk.
+	if err := f.local.write(pages, from); !isFull(err) {
+		return err
+	}
+	return f.spillWith(pages, from)
+}
+
+// spillWith takes a piece off the disk, with the pages of it that the disk had no room for.
+func (f *File) spillWith(pages []byte, at int64) error {
+	piece, start := make([]byte, pieceBytes), at%pieceBytes
+	end := start + int64(copy(piece[start:], pages))
+	if err := cmp.Or(f.local.read(piece[:start], at-start), f.local.read(piece[end:], at-start+end)); err != nil {
+		return err
+	}
+	return f.spilled.add(at/pieceBytes, piece)
 }
 
 // Truncate sets the spool's size. What it adds is zeros.
 func (f *File) Truncate(size int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	shrinks := size < f.size
-	f.size = size
-	if !shrinks {
+	if size >= f.size {
+		f.size = size
 		return nil
 	}
-	return errors.Join(f.local.Truncate(size), f.spilled.cut(size))
+	_, end := pagesAround(size, 0)
+	if size < end {
+		if err := f.writePart(make([]byte, end-size), size); err != nil {
+			return err
+		}
+	}
+	f.size = size
+	return errors.Join(f.local.cut(end), f.spilled.cut(size))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"maps"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -19,19 +20,19 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 )
 
-// The black box is a file of 64-bit words. Its head has its version, the release and whether the node was over its memory.
-// Then come maxSuspects of a cell's hash, an event, strikes and the end of its suspension, and the slots, each a cell's hash
-// and an event. The first TaskSlots are for cells that have tasks running, and the rest for handlers.
+// The black box is a file of records, each some 64-bit words and one more that checks them. The first three are its version, the release
+// and whether the node was over its memory. Then come maxSuspects of a cell's hash, an event, strikes and the end of its suspension, and
+// the slots, each a cell's hash and an event. The first TaskSlots are for cells that have tasks running, and the rest for handlers.
 const (
 	FileName       = launch.BlackBoxFile
-	version        = 3
-	releaseWord    = 1
-	overMemoryWord = 2
+	version        = 4
+	releaseWord    = 2
+	overMemoryWord = 4
 	maxSuspects    = 256
-	suspectWords   = 4
-	slotWords      = 2
+	suspectWords   = 5
+	slotWords      = 3
 	TaskSlots      = 4096
-	firstSuspect   = 3
+	firstSuspect   = 6
 	firstSlot      = firstSuspect + suspectWords*maxSuspects
 	noBlackBox     = "a cell that crashes this node will not be known to its successor"
 
@@ -75,7 +76,8 @@ type Sighting struct {
 // Open begins an empty box in dir, with so many slots for handlers. Without the file it still keeps its suspects in memory.
 func Open(dir string, release, slots int) *Box {
 	b := &Box{words: make([]byte, 8*(firstSlot+slotWords*(TaskSlots+slots))), release: release, suspects: map[keyspace.Hash]suspect{}}
-	b.put(0, version, uint64(release))
+	b.put(0, version)
+	b.put(releaseWord, uint64(release))
 	if err := b.mapTo(filepath.Join(dir, FileName)); err != nil {
 		slog.Warn(noBlackBox, "error", err)
 	}
@@ -98,7 +100,7 @@ func (b *Box) mapTo(path string) error {
 	return err
 }
 
-// put gives up the file if a damaged disk makes the mapping fault. The zero box notes nothing.
+// put writes a record. It gives up the file if a damaged disk makes the mapping fault. The zero box notes nothing.
 func (b *Box) put(word int, values ...uint64) {
 	if b.words == nil {
 		return
@@ -113,6 +115,27 @@ func (b *Box) put(word int, values ...uint64) {
 	for i, value := range values {
 		binary.LittleEndian.PutUint64(b.words[8*(word+i):], value)
 	}
+	binary.LittleEndian.PutUint64(b.words[8*(word+len(values)):], checkOf(values))
+}
+
+// checkOf changes with any one value, since the factor is odd. It is zero for a record of zeros.
+func checkOf(values []uint64) (check uint64) {
+	for _, value := range values {
+		check = bits.RotateLeft64((check^value)*0x9e3779b97f4a7c15, 31)
+	}
+	return check
+}
+
+// recordAt returns a record of so many values. One that the disk has damaged, or that the death cut short, is all zeros, and so blames nobody.
+func recordAt(words []byte, word, count int) []uint64 {
+	values := make([]uint64, count+1)
+	for i := range values {
+		values[i] = binary.LittleEndian.Uint64(words[8*(word+i):])
+	}
+	if values[count] != checkOf(values[:count]) {
+		clear(values)
+	}
+	return values[:count]
 }
 
 // Set notes what runs in a slot, or a zero cell for nothing.
@@ -210,23 +233,23 @@ func Examine(r launch.Remains, release int) map[keyspace.Hash]Sighting {
 }
 
 func decode(words []byte, release int, d Death) map[keyspace.Hash]Sighting {
-	get := func(word int) uint64 { return binary.LittleEndian.Uint64(words[8*word:]) }
+	get := func(word int) uint64 { return recordAt(words, word, 1)[0] }
 	if len(words) < 8*firstSlot || get(0) != version {
 		return nil
 	}
 	found := map[keyspace.Hash]Sighting{}
 	for word := firstSuspect; word < firstSlot; word += suspectWords {
-		if strikes := get(word + 2); strikes > 0 {
-			found[keyspace.Hash(get(word))] = Sighting{strikes: strikes, event: EventID(get(word + 1)), until: time.UnixMilli(int64(get(word + 3)))}
+		if r := recordAt(words, word, suspectWords-1); r[2] > 0 {
+			found[keyspace.Hash(r[0])] = Sighting{event: EventID(r[1]), strikes: r[2], until: time.UnixMilli(int64(r[3]))}
 		}
 	}
 	tasks, handlers := map[keyspace.Hash]EventID{}, map[keyspace.Hash]EventID{}
 	for slot := range (len(words)/8 - firstSlot) / slotWords {
-		word, kind := firstSlot+slotWords*slot, handlers
+		r, kind := recordAt(words, firstSlot+slotWords*slot, slotWords-1), handlers
 		if slot < TaskSlots {
 			kind = tasks
 		}
-		kind[keyspace.Hash(get(word))] = EventID(get(word + 1))
+		kind[keyspace.Hash(r[0])] = EventID(r[1])
 	}
 	for cell, event := range d.blame(handlers, tasks, get(overMemoryWord) != 0) {
 		before := found[cell]

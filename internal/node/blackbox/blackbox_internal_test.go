@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 func FuzzDecodeBlackBox(f *testing.F) {
@@ -20,4 +21,25 @@ func FuzzDecodeBlackBox(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestNoFlippedBitAddsToACellsStrikes(t *testing.T) {
+	const suspected, running = 7, 9
+	box := Open(t.TempDir(), 1, 1)
+	box.Inherit(map[keyspace.Hash]Sighting{suspected: {strikes: 1}})
+	box.Set(0, running, 8)
+	for _, death := range []Death{{}, deathOf(launch.Remains{Killed: true})} {
+		sound := decode(box.words, 1, death)
+		for _, span := range [][2]int{{0, firstSuspect + suspectWords}, {firstSlot, firstSlot + slotWords}} {
+			for bit := 64 * span[0]; bit < 64*span[1]; bit++ {
+				box.words[bit/8] ^= 1 << (bit % 8)
+				for cell, seen := range decode(box.words, 1, death) {
+					if seen.strikes > sound[cell].strikes {
+						t.Fatalf("bit %d gives the cell %d %d strikes", bit, cell, seen.strikes)
+					}
+				}
+				box.words[bit/8] ^= 1 << (bit % 8)
+			}
+		}
+	}
 }

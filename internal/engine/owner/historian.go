@@ -74,7 +74,7 @@ func (r *historian) gather(ctx context.Context, s subject) (snapshot, error) {
 		return snapshot{}, r.table.awaitMove(ctx, h)
 	}
 	d := snapshot{Record: history.Record{Layers: h.layers}, holding: h, lease: h.record}
-	tail, shown := h.tail, proof{journal: r.books.journal, committedAt: r.clock.Wary()}
+	tail, shown := h.tail, h.proofOf(proof{journal: r.books.journal, committedAt: r.clock.Wary()})
 	var inherited []patch.Delta
 	if h.legacy != nil {
 		// Safeguard: a past with the inherited tail.

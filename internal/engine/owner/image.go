@@ -57,9 +57,11 @@ func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted fu
 	h.mu.Lock()
 	layers, closed, partial := h.layers, h.closed(), h.stock.partial
 	for _, c := range h.cells {
+		// A cell that is left out shows something too: that it is gone, or is not as wanted.
+		// Safeguard: an image that is saved.
+		shown.savedBy = max(shown.savedBy, c.savedBy)
 		if c.size > 0 && wanted(c.info()) {
-			// Safeguard: an image that is saved.
-			images, shown.savedBy = append(images, h.image(e.life, c)), max(shown.savedBy, c.savedBy)
+			images = append(images, h.image(e.life, c))
 		}
 	}
 	h.mu.Unlock()
@@ -72,7 +74,7 @@ func (e *Engine) UnsavedImages(ctx context.Context, of keyspace.Range, wanted fu
 		images[i].Cold = partial && !e.books.library.hasAll(images[i].Pieces)
 	}
 	shown.committedAt = e.clock.Wary()
-	return images, shown, nil
+	return images, h.proofOf(shown), nil
 }
 
 // hasAll reports whether all of a cell's pieces are on the disk.

@@ -251,6 +251,9 @@ type commitProof struct {
 	noted *task
 }
 
+// proofOf completes the proof for a read of many of h's cells.
+func (h *holding) proofOf(shown proof) commitProof { return commitProof{shown, shown.savedBy, h.noted} }
+
 func (p commitProof) Wait(ctx context.Context) error { return p.waitFor(ctx, p.savedBy) }
 
 func (p commitProof) WaitForApp(ctx context.Context) error { return p.waitFor(ctx, p.neededBy) }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -93,15 +94,9 @@ func failed(cell string, cause error) cellops.CellOutcome {
 
 // scan is command.Scan with the kernel's own errors, by which a damaged cell can be told from a busy node.
 func scan[T any](ctx context.Context, k *kernel.Live, cell string, read func(*celldb.Session) (T, error)) (T, error) {
-	job := kernel.Job[T]{Run: func(c *kernel.Call) (none T, _ error) {
-		if kernel.IsEmpty(c.View.Info()) {
-			return none, command.ErrEmptyCell
-		}
-		return read(c.DB)
-	}}
-	result, proof, err := kernel.Read(ctx, k, sched.Background, cell, kernel.ReadJob[T]{Job: job, Scans: true})
-	if err == nil {
-		err = command.ForOperator(nil, kernel.Prove(ctx, proof), false)
+	result, refusal, err := command.Peruse(ctx, k, sched.Background, cell, func(c *kernel.Call) (T, error) { return read(c.DB) })
+	if errors.Is(err, kernel.ErrUnproved) {
+		err = command.ForOperator(nil, err, false)
 	}
-	return result, err
+	return result, cmp.Or(err, refusal)
 }

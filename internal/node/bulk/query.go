@@ -133,12 +133,7 @@ func (s *Server) Query(ctx context.Context, q cellops.BatchQuery) (page cellops.
 
 func (s *Server) queryCell(ctx context.Context, q cellops.BatchQuery, of subject) (none cellops.CellOutcome, _ error) {
 	if of.image == nil {
-		past, err := s.kernel.Engine.Past(ctx, of.cell, cellops.Point{At: q.At})
-		if err != nil {
-			return none, err
-		}
-		outcome, unread, err := s.queryCopy(ctx, q, past)
-		return outcome, cmp.Or(unread, err)
+		return s.queryPast(ctx, q, of.cell)
 	}
 	image := s.kernel.Engine.Open(ctx, *of.image)
 	if of.image.Cold && q.ColdBytesPerSecond > 0 {
@@ -151,8 +146,20 @@ func (s *Server) queryCell(ctx context.Context, q cellops.BatchQuery, of subject
 	if unread == nil {
 		return outcome, err
 	}
-	// Compaction may have taken the image's packs. It leaves a snapshot's.
+	// Compaction may have taken the image's packs. It leaves a snapshot's, and the past follows it.
+	if !q.At.IsZero() {
+		return s.queryPast(ctx, q, of.cell)
+	}
 	return scan(ctx, s.kernel, of.cell, func(db *celldb.Session) (cellops.CellOutcome, error) { return s.rowsOf(ctx, q, db) })
+}
+
+func (s *Server) queryPast(ctx context.Context, q cellops.BatchQuery, cell string) (none cellops.CellOutcome, _ error) {
+	past, err := s.kernel.Engine.Past(ctx, cell, cellops.Point{At: q.At})
+	if err != nil {
+		return none, err
+	}
+	outcome, unread, err := s.queryCopy(ctx, q, past)
+	return outcome, cmp.Or(unread, err)
 }
 
 // queryCopy tells the failure to read the copy from that of the statement.

@@ -76,12 +76,18 @@ func Scan[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell st
 		return none, refusal
 	}
 	k.Stats.Visit()
+	result, refusal, err := Peruse(ctx, k, class, cell, run)
+	return result, ForOperator(refusal, err, false)
+}
+
+// Peruse is Scan with its errors apart, as Operate has them.
+func Peruse[T any](ctx context.Context, k *kernel.Live, class sched.Class, cell string, run func(*kernel.Call) (T, error)) (_ T, refusal, err error) {
 	v, proof, err := kernel.Read(ctx, k, class, cell, kernel.ReadJob[verdict[T]]{Job: jobOf(unlessEmpty(run)), Scans: true})
 	// Safeguard: an operator's read waits for the commits that it shows.
 	if err == nil {
 		err = kernel.Prove(ctx, proof)
 	}
-	return v.result, ForOperator(v.refusal, err, false)
+	return v.result, v.refusal, err
 }
 
 func unlessEmpty[T any](run func(*kernel.Call) (T, error)) func(*kernel.Call) (T, error) {

@@ -19,7 +19,7 @@ func (g *Gateway) fleetFor(r *http.Request) (string, error) {
 	}
 	// A probe must not wait for the store, and nor need a host that no fleet can have.
 	if host := hostName(r.Host); g.table.HasDomain(host) || fleet.IsDomain(host) && r.URL.Path != telemetry.HealthPath {
-		return g.table.Owner(host)
+		return g.table.Owner(r.Context(), host)
 	}
 	return "", routes.ErrUnknownFleet
 }

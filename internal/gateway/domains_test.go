@@ -2,10 +2,15 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -72,4 +77,47 @@ func TestAGatewayThatStartsWithNoLeaderFindsADomainInTheStore(t *testing.T) {
 	w.start(Config{})
 	w.expect(w.postTo("app.example.com", "/a"), http.StatusOK, "notes as")
 	w.expect(w.postTo("other.example.com", "/a"), http.StatusServiceUnavailable, "no controller leads")
+}
+
+func TestAStaleTableNeverPicksADomainsFleet(t *testing.T) {
+	t.Parallel()
+	const host = "app.example.com"
+	w := newWorld(t)
+	w.addNamed("notes", host)
+	w.addNamed("shop")
+	w.Lead()
+	w.start(Config{})
+	w.expect(w.postTo(host, "/a"), http.StatusOK, "notes as")
+
+	followed := w.Publisher
+	w.Publisher = routes.NewPublisher() // The gateway follows a leader that has been deposed.
+	w.setDomains("notes")
+	w.setDomains("shop", host)
+	time.Sleep(fleet.DomainWait)
+	if got := w.postTo(host, "/a"); got.status != http.StatusServiceUnavailable && !strings.HasPrefix(got.body, "shop") {
+		t.Errorf("after the move, got %d %s", got.status, got.body)
+	}
+	w.Publisher = followed
+	w.setDomains("shop", host)
+	testkit.Eventually(t, "the new fleet answers", func() bool { return strings.HasPrefix(w.postTo(host, "/a").body, "shop") })
+}
+
+// withoutFleets is a store that fails to read fleets' records.
+type withoutFleets struct{ bucket.Bucket }
+
+func (b withoutFleets) Get(ctx context.Context, key string) (bucket.Object, error) {
+	if strings.HasPrefix(key, cluster.FleetsPrefix) {
+		return bucket.Object{}, errors.New("cut off")
+	}
+	return b.Bucket.Get(ctx, key)
+}
+
+func TestAGatewayThatIsCutOffFromTheStoreServesADomainByTheLeader(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.addNamed("notes", "app.example.com")
+	w.Lead()
+	w.Store.Bucket = withoutFleets{w.Store.Bucket}
+	w.start(Config{})
+	w.expect(w.postTo("app.example.com", "/a"), http.StatusOK, "notes as")
 }

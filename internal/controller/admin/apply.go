@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -14,7 +16,8 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 	if err := checkFileName(c); err != nil {
 		return Receipt{}, err
 	}
-	return s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
+	movesDomains := len(c.With.Domains) > 0 // This stands for a repeat, whose first try may only just have been saved.
+	receipt, err := s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
 		// A repeat of a request that was applied gets its receipt, whoever has the domains by now.
 		taken := s.checkDomains(c.With)
 		return s.update(ctx, c.With.Name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
@@ -22,9 +25,14 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 				return f, taken
 			}
 			deedOf(ctx).changes = f.ChangesBy(c.With)
+			movesDomains = !slices.Equal(f.Spec.Domains, c.With.Domains)
 			return s.applied(callerOf(ctx), f, c)
 		})
 	})
+	if err == nil && movesDomains {
+		err = clock.Sleep(ctx, s.store.Clock, fleet.DomainWait)
+	}
+	return receipt, err
 }
 
 func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string, error) {

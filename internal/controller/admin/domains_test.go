@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/mutant"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -20,6 +21,7 @@ func (w *world) tryApply(text string) error {
 }
 
 func TestNoFleetOrPreviewTakesAnothersDomain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.apply("name: notes\ndomains: [notes.example.com, notes.example.test]")
 	for domains, want := range map[string]string{
@@ -40,7 +42,10 @@ func TestNoFleetOrPreviewTakesAnothersDomain(t *testing.T) {
 		t.Errorf("a preview has the domains %v", got)
 	}
 
-	w.apply("name: notes")
+	dropped := time.Now()
+	if w.apply("name: notes"); time.Since(dropped) < fleet.DomainLease {
+		t.Error("a domain's drop was answered while gateways could still send it to the fleet")
+	}
 	var winners atomic.Int32
 	var group sync.WaitGroup
 	for i := range 20 {

@@ -4,6 +4,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+)
+
+// A gateway sends a domain's requests to a fleet only for DomainLease after it began a read of the fleet's record that had the domain.
+// A change of domains is answered DomainWait after it is saved, which outlasts that on any sound clock.
+const (
+	DomainLease = 3 * time.Second
+	DomainWait  = DomainLease + DomainLease/20
 )
 
 const (

@@ -12,6 +12,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // surveyRest bounds the store's work for clients who ask for unknown domains while no controller leads.
@@ -42,30 +43,46 @@ func (d domainIndex) remove(f *Fleet) {
 // HasDomain reports whether a fleet is known to have the domain. It reads nothing.
 func (t *Table) HasDomain(domain string) bool { return len(t.owners(domain)) > 0 }
 
-// Owner returns the name of the fleet that has a domain, or ErrUnknownFleet.
-func (t *Table) Owner(domain string) (string, error) {
-	owners, confirmed := t.owners(domain), true
-	if len(owners) == 0 && !t.Following() {
+// Owner returns the name of the fleet that has a domain, or ErrUnknownFleet. It heeds every change that was answered before the call.
+func (t *Table) Owner(ctx context.Context, domain string) (string, error) {
+	asked := t.store.Clock.Wary()
+	if name, err := t.confirmedOwner(ctx, domain, asked); name != "" || err != nil {
+		return name, err
+	}
+	if !t.Following() {
 		if t.survey.unlessRecent(t.readFleets); !t.HasDomain(domain) {
 			<-t.tried.Done()
 		}
 	}
-	if len(owners) == 0 {
-		confirmed = t.Following()
-		owners = t.owners(domain)
-	}
-	switch {
-	case len(owners) == 1:
-		return owners[0], nil
-	case len(owners) == 0 && confirmed:
+	if t.Following() && asked-time.Duration(t.watchedAt.Load()) < fleet.DomainLease && !t.HasDomain(domain) {
 		return "", ErrUnknownFleet
-	case len(owners) == 0:
-		return "", errDomainUnconfirmed
 	}
-	for _, name := range owners {
-		_, _ = t.Fleet(name) // This reads again any that the leader does not publish, and may have deleted.
+	if name, err := t.confirmedOwner(ctx, domain, asked); name != "" || err != nil {
+		return name, err
 	}
-	return "", errDomainDisputed
+	return "", errDomainUnconfirmed
+}
+
+// confirmedOwner returns the one of the table's fleets for a domain that does have it, if any.
+func (t *Table) confirmedOwner(ctx context.Context, domain string, asked time.Duration) (owner string, doubt error) {
+	for _, name := range t.owners(domain) {
+		v, err := t.Fleet(name) // This reads again any that the leader does not publish, and may have deleted.
+		if err != nil {
+			continue
+		}
+		switch has, err := v.hasDomain(ctx, domain, asked); {
+		case err != nil:
+			doubt = err
+		case has && owner != "":
+			return "", errDomainDisputed
+		case has:
+			owner = name
+		}
+	}
+	if owner != "" {
+		return owner, nil
+	}
+	return "", doubt
 }
 
 func (t *Table) owners(domain string) []string {

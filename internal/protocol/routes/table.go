@@ -37,6 +37,8 @@ type Table struct {
 	log    *slog.Logger
 	// leader is the address of the leader that answered the last watch, or nil.
 	leader atomic.Pointer[string]
+	// watchedAt is when the last watch that was answered began, by clock.Wary. The table has all that the leader had published by then.
+	watchedAt atomic.Int64
 	// storeLatency is that of the last Delta.
 	storeLatency atomic.Int64
 	// tried ends once the first attempt to follow a leader has succeeded or failed.
@@ -100,6 +102,7 @@ func (t *Table) follow(ctx context.Context) {
 
 func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 	for patience := wholePatience; ; patience = watchPatience {
+		began := t.store.Clock.Wary()
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.greeter.gateway, t.prober.unreached()})
 		cancel()
@@ -107,6 +110,7 @@ func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 			return err
 		}
 		t.apply(delta)
+		t.watchedAt.Store(int64(began))
 		*known = delta.Version
 		if t.leader.Swap(&addr) == nil {
 			t.log.Info("following the leader's routes", "addr", addr)

@@ -22,6 +22,7 @@ type View struct {
 	reread, waking pace
 	leaseReads     atomic.Uint64
 	damaged        atomic.Pointer[[]string]
+	domains        domainLease
 	// calls belongs to the goroutine that follows the leader.
 	calls calls
 

@@ -12,8 +12,8 @@ import (
 // It is for what is slow to build from the cell's rows, such as a parsed document.
 //
 // A value outlasts the cell's transactions. So a handler that changes the rows must change the value too, or call [Forget].
-// All of a cell's values are dropped when a transaction that has used one is undone, when the cell moves, and when anything but the
-// app changes it, such as a restore. A ROLLBACK TO of the handler's own drops none. A rehearsal gets values of its own.
+// All of a cell's values are dropped when a transaction that has used one is undone, wholly or to a savepoint, when the cell moves,
+// and when anything but the app changes it, such as a restore. A rehearsal gets values of its own.
 //
 // Requests that App.ReadOnly names get other values than handlers that write. They share those until the cell's next commit, and must not change them.
 //

@@ -84,7 +84,7 @@ func (a *access) compile(c *conn, query string) (p prepared, _ error) {
 		return p, errors.Join(errSeveralStatements, statement.Close())
 	}
 	a.session.pool.statements.note(query)
-	p.Stmt, p.fills = statement, slices.Clone(c.policy.fills)
+	p.Stmt, p.fills, p.rollsBack = statement, slices.Clone(c.policy.fills), c.policy.rollsBack
 	for i := range p.BindCount() {
 		p.parameters = append(p.parameters, p.BindName(i+1))
 	}

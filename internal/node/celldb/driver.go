@@ -33,8 +33,9 @@ var (
 type prepared struct {
 	*sqlite3.Stmt
 	parameters []string
-	// fills is what the policy saw when it was compiled.
-	fills []string
+	// fills and rollsBack are what the policy saw when it was compiled.
+	fills     []string
+	rollsBack bool
 }
 
 // check fails if a parameter would be left NULL. database/sql counts arguments only if all parameters are plain.
@@ -114,7 +115,8 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
-		if err := conn.script(query); err != nil {
+		err := conn.script(query)
+		if conn.session.noteRollback(conn.policy.rollsBack); err != nil {
 			return err
 		}
 		conn.session.pool.statements.note(query)
@@ -196,6 +198,7 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 		}
 	}
 	c.deletions.added.note(l.fills...)
+	c.session.noteRollback(l.rollsBack)
 	if err := l.start(either{s.access.session.ctx, ctx}, c.times, args); err != nil {
 		return nil, errors.Join(err, s.stop(c, l))
 	}
@@ -220,6 +223,7 @@ func (l *loan) start(ctx context.Context, times timeForm, args []driver.NamedVal
 }
 
 func (s *appStmt) stop(c *conn, l *loan) error {
+	c.session.noteRollback(l.rollsBack) // A query takes effect at some time after its start.
 	err := l.stop()
 	if s.idle != nil || s.closed {
 		return errors.Join(err, s.access.giveBack(c, l))

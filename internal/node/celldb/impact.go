@@ -1,6 +1,10 @@
 package celldb
 
-import "sluice.dev/sluice/internal/protocol/cellops"
+import (
+	"cmp"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
 
 // Impact says what a session has done to the data that the app can see.
 type Impact struct {
@@ -29,6 +33,8 @@ type appRun struct {
 	scheduled bool
 }
 
+func (r appRun) wroteRows(c *conn) bool { return c.raw.TotalChanges()-r.rowsBefore > r.ownRows }
+
 // hidingChanges runs f, which is no statement of the app's and so must not show in changes(), and counts the rows that it changes.
 func (c *conn) hidingChanges(f func(*conn) error) (rows int64, _ error) {
 	before, last := c.raw.TotalChanges(), c.raw.Changes()
@@ -41,6 +47,9 @@ func (c *conn) hidingChanges(f func(*conn) error) (rows int64, _ error) {
 func (s *Session) beginRun(c *conn) (err error) {
 	s.run = appRun{running: true, rowsBefore: c.raw.TotalChanges()}
 	c.machine.setChanges(0)
+	if err := c.raw.CacheFlush(); err != nil { // What Sluice has written so far must not pass for the app's.
+		return err
+	}
 	c.policy.appDDL, s.content.watched, s.content.altered = false, true, false
 	c.times, err = timeFormOf(c)
 	return err
@@ -48,12 +57,11 @@ func (s *Session) beginRun(c *conn) (err error) {
 
 // endRun works out whether the app's code has changed anything. Its cursors must be closed.
 func (s *Session) endRun(c *conn) (err error) {
-	changed := s.run.scheduled || c.raw.TotalChanges()-s.run.rowsBefore > s.run.ownRows
-	// SQLite also counts a row that gets the values it had, and one that a savepoint takes back. Its pages show the truth, unless
-	// a virtual table is holding writes in memory. The commit does not write them again, so this adds only a comparison.
-	// If Sluice has written too, its pages differ, and the count decides.
-	if changed && !s.mayHaveVirtualTables(c) {
-		err = c.raw.CacheFlush()
+	changed := s.run.scheduled || s.run.wroteRows(c)
+	// SQLite also counts a row that gets the values it had, and one that a savepoint takes back. Its pages show the truth.
+	// The commit does not write them again, so this adds only a comparison.
+	if changed {
+		err = s.showPages(c)
 		changed = s.content.altered
 	}
 	if !changed && err == nil && c.policy.appDDL {
@@ -62,6 +70,36 @@ func (s *Session) endRun(c *conn) (err error) {
 	s.run.running, s.content.watched = false, false
 	s.impact.Changed = s.impact.Changed || changed
 	return err
+}
+
+// showPages has SQLite write the pages that it has changed, until one is seen to differ.
+func (s *Session) showPages(c *conn) error {
+	if err := c.raw.CacheFlush(); err != nil || s.content.altered || !s.run.wroteRows(c) || !s.mayHaveVirtualTables(c) {
+		return err
+	}
+	return cmp.Or(c.flushVirtualTables(), c.raw.CacheFlush())
+}
+
+// unwatched runs f, whose pages are not to pass for the app's. They do while a statement is under way, since SQLite holds back the pages that it is on.
+func (s *Session) unwatched(c *conn, f func() error) error {
+	if !s.content.watched || s.content.altered || s.run.scheduled || s.forApp.Load() > 0 || c.isMidStatement() {
+		return f()
+	}
+	if err := s.showPages(c); err != nil {
+		return err
+	}
+	s.content.watched = false
+	defer func() { s.content.watched = true }()
+	return cmp.Or(f(), c.raw.CacheFlush())
+}
+
+func (c *conn) isMidStatement() bool {
+	for statement := range c.raw.Stmts() {
+		if statement.Busy() {
+			return true
+		}
+	}
+	return false
 }
 
 // own runs f, which is Sluice's own work on a feature's tables.
@@ -77,6 +115,8 @@ func (s *Session) own(c *conn, t Tables, f func(SQL) error) error {
 
 // ForApp runs f, whose writes to Sluice's own tables the app has asked for and will notice, such as setting its timer.
 func (s *Session) ForApp(f func() error) error {
+	s.forApp.Add(1)
+	defer s.forApp.Add(-1)
 	before := s.RowsChanged()
 	err := f()
 	if s.RowsChanged() != before {

@@ -72,6 +72,7 @@ func TestOnlyARealChangeIsTheAppsWrite(t *testing.T) {
 		{"a write that only a trigger makes", withTrigger, `INSERT INTO shelf VALUES ('c')`, true},
 		{"a write before a savepoint that is undone", library, `DELETE FROM tags; SAVEPOINT s; DELETE FROM books; ROLLBACK TO s`, true},
 		{"a counter that is reset", withCounter, `DELETE FROM sqlite_sequence`, true},
+		{"an update to the same values beside a virtual table", withSearch, `UPDATE tags SET uses = 1`, false},
 		{"a search", withSearch, `SELECT rowid FROM words('old')`, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -156,6 +157,38 @@ func TestAWriteIsToldFromTheMigrationBeforeIt(t *testing.T) {
 		did := impactOf(t, p, cell, func(s *Session) error { return s.RunApp(func(tx *sql.Tx) { testkit.Must(tx.Exec(script)) }) })
 		if want := (Impact{Migrations: cellops.SchemaAdded, Changed: changed}); did != want {
 			t.Errorf("%s: got %+v, want %+v", script, did, want)
+		}
+	}
+}
+
+func TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem(t *testing.T) {
+	p := newPool(t)
+	for _, order := range []string{"app own", "own app", "own app own", "cursor app own", "app cursor own"} {
+		for script, changed := range map[string]bool{`UPDATE tags SET uses = 2`: true, `UPDATE tags SET uses = 1`: false} {
+			if !changed && strings.Contains(order, "cursor") {
+				continue // The count of rows decides there.
+			}
+			did := impactOf(t, p, seeded(t, p, library), func(s *Session) error {
+				return s.RunApp(func(tx *sql.Tx) {
+					for i, step := range strings.Fields(order) {
+						switch step {
+						case "app":
+							testkit.Must(tx.Exec(script))
+						case "cursor":
+							rows := testkit.Must(tx.Query(`SELECT * FROM tags`))
+							defer rows.Close()
+							rows.Next()
+						default:
+							if err := Features.SetTimer(s, order[i:]); err != nil {
+								t.Error(err)
+							}
+						}
+					}
+				})
+			})
+			if did.Changed != changed {
+				t.Errorf("%s, %s: the session says %+v", order, script, did)
+			}
 		}
 	}
 }

@@ -28,6 +28,8 @@ type policy struct {
 	denied string
 	// fills has the tables that the app's present call may insert into or update.
 	fills []string
+	// rollsBack says that the app's present call has compiled a ROLLBACK TO.
+	rollsBack bool
 	// sawDDL says that compiled statements may no longer fit the schema. The options in the cell's optionTables count as part of that.
 	sawDDL       bool
 	optionTables []string
@@ -67,6 +69,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 		return sqlite3.AUTH_OK
 	}
 	p.appDDL = p.appDDL || ddl
+	p.rollsBack = p.rollsBack || action == sqlite3.AUTH_SAVEPOINT && first == "ROLLBACK"
 	if (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && !slices.Contains(p.fills, first) {
 		p.fills = append(p.fills, first)
 	}

@@ -51,6 +51,8 @@ type Session struct {
 	overfilledBy int
 	// migratedRows is the opposite of SchemaOnly.
 	migratedRows bool
+	// rollbacks is as in Rollbacks, and forApp counts the calls of ForApp that are under way.
+	rollbacks, forApp atomic.Int64
 
 	mu            sync.Mutex
 	conn          *conn
@@ -143,7 +145,7 @@ func (p *Pool) explainPanic(value any) error {
 // asApp is use for SQL that the app wrote.
 func (s *Session) asApp(f func(*conn) error) error {
 	return s.use(func(c *conn) error {
-		c.policy.restricted, c.policy.denied, c.policy.fills = true, "", nil
+		c.policy.restricted, c.policy.denied, c.policy.fills, c.policy.rollsBack = true, "", nil, false
 		defer func() { c.policy.restricted = false }()
 		err := f(c)
 		c.deletions.added.note(c.policy.fills...)
@@ -244,6 +246,15 @@ func (s *Session) lend(f func(*sql.Tx)) error {
 	defer a.end()
 	f(tx)
 	return nil
+}
+
+// Rollbacks rises whenever the app may have gone back to a savepoint. It runs no SQL.
+func (s *Session) Rollbacks() int64 { return s.rollbacks.Load() }
+
+func (s *Session) noteRollback(mayHave bool) {
+	if mayHave {
+		s.rollbacks.Add(1)
+	}
 }
 
 // Wrote reports whether a statement has tried to write since Migrate.

@@ -44,7 +44,7 @@ func (s *Session) Read(t Tables, f func(SQL) error) error {
 		if found, err := s.has(c, t); !found {
 			return err
 		}
-		return s.own(c, t, f)
+		return s.unwatched(c, func() error { return s.own(c, t, f) })
 	})
 }
 
@@ -53,14 +53,16 @@ func (s *Session) Write(t Tables, f func(SQL) error) error {
 	return s.use(func(c *conn) error {
 		defer c.raw.SetLastInsertRowID(c.raw.LastInsertRowID())
 		s.touched |= t.Feature
-		found, err := s.has(c, t)
-		if !found && err == nil {
-			err = s.makeTables(c, t)
-		}
-		if err != nil {
-			return err
-		}
-		return s.own(c, t, f)
+		return s.unwatched(c, func() error {
+			found, err := s.has(c, t)
+			if !found && err == nil {
+				err = s.makeTables(c, t)
+			}
+			if err != nil {
+				return err
+			}
+			return s.own(c, t, f)
+		})
 	})
 }
 

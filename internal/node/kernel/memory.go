@@ -21,6 +21,8 @@ type callMemory struct {
 	once sync.Once
 	// weighed is how many of the bytes that the call has read are counted in some value's weight.
 	weighed atomic.Int64
+	// rollbacksBefore is the session's count when the call got the memory, and rollbacksSeen when it last asked for a value.
+	rollbacksBefore, rollbacksSeen atomic.Int64
 }
 
 // Memory implements app.Host.
@@ -32,6 +34,8 @@ func (h Host) Memory() app.Memory {
 	m := State[callMemory](c)
 	m.once.Do(func() {
 		m.call, m.Memory = c, memo.Passing(c.Context())
+		m.rollbacksBefore.Store(c.DB.Rollbacks())
+		m.rollbacksSeen.Store(m.rollbacksBefore.Load())
 		_ = c.WhileAppRuns(func() error { // A goroutine that has outlived its handler keeps nothing.
 			m.Memory = c.memory()
 			return nil
@@ -55,6 +59,10 @@ func (c *Call) memory() *memo.Memory {
 }
 
 func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
+	// A snapshot has nothing to undo, and its values are shared.
+	if now := m.call.DB.Rollbacks(); m.rollbacksSeen.Swap(now) != now && !m.call.View.isSnapshot() {
+		m.Clear()
+	}
 	return m.Memory.Value(m.call.Context(), key, func() (any, int64, error) {
 		value, err := load()
 		if err == nil { // A load that ignores the errors of its SQL must leave nothing to other readers.
@@ -74,6 +82,10 @@ func (v *View) bytesRead() int64 {
 // noteCommit tells the memos of a call that has taken effect. The change may be nil.
 func (k *Live) noteCommit(c *Call, change *engine.Change) {
 	commit := memo.Commit{Cell: c.Cell, Used: c.usedMemory, Foreign: c.StaysEmpty || c.replaced}
+	// A value that was loaded after a rollback is not kept either: the handler may have gone on to change the one that it had before.
+	if m := StateIfAny[callMemory](c); m != nil && m.rollbacksBefore.Load() != c.DB.Rollbacks() {
+		commit.Used = nil
+	}
 	if change != nil {
 		o := change.Origin
 		seen := o.Maker == cellops.ByApp && o.Impact != cellops.Replaced || o.Maker == cellops.ByUpkeep && o.Impact == cellops.NoImpact ||

@@ -83,7 +83,7 @@ func (s *Store) ForReaders(event, tenure context.Context, cell string, commit ui
 // Commit is what a Store must know of a transaction that has taken effect.
 type Commit struct {
 	Cell string
-	// Used is what ForWriter has given the transaction, or nil.
+	// Used is what ForWriter has given the transaction, or nil. It is also nil if a part of the transaction has been undone since.
 	Used *Memory
 	// Wrote says that the cell has changed, and Foreign that the app's own code has not seen all of that change.
 	Wrote, Foreign bool

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -204,4 +205,57 @@ func TestNoRehearsalLeavesAMemoToTheNodeThatGetsTheCell(t *testing.T) {
 	if got, want := th.Send(http.MethodPost, "a", "/", ""), fmt.Sprintf("200 n=%d.", sent.Load()+1); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
+}
+
+func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
+	const save, undo, add = "SAVEPOINT s", "ROLLBACK TO s", "UPDATE counter SET n = n + 1"
+	var loads int
+	stepwise := App{Migrations: Counter(nil).Migrations, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		row := func() *count {
+			c := new(count)
+			Check(sluice.Tx(ctx).QueryRow(`SELECT n FROM counter`).Scan(&c.n))
+			return c
+		}
+		memo := func() *count {
+			return Must(sluice.Memo(ctx, "count", func() (*count, error) { loads++; return row(), nil }))
+		}
+		var held *count
+		for _, step := range r.URL.Query()["do"] {
+			switch step {
+			case "hold":
+				held = memo()
+			case "count":
+				held.n++
+			case "compare":
+				fmt.Fprintf(w, "off by %d.", memo().n-row().n)
+			default:
+				Must(sluice.Tx(ctx).Exec(step))
+			}
+		}
+	})}
+	InWorld(t, stepwise, func(t *testing.T, w *World) {
+		do := func(want string, steps ...string) {
+			t.Helper()
+			w.Expect(w.Request("a", "/?"+url.Values{"do": steps}.Encode()), want)
+		}
+		for _, steps := range [][]string{
+			{"hold", save, add, "count", undo},
+			{"hold", save, add, "count", undo}, // Its statements are compiled by now.
+			{save, add, "hold", "count", undo + "; RELEASE s"},
+			{"hold", save, undo, "compare", add, "count"},
+		} {
+			do("200", steps...)
+			do("200 off by 0.", "compare")
+		}
+		do("200 off by 0.", "hold", save, add, "count", undo, "compare")
+		do("200 off by 0.", save, add, "hold", undo, "compare")
+
+		loads = 0
+		do("200", save, add, undo, "hold")
+		do("200", save, add, undo)
+		if do("200 off by 0.", "compare"); loads != 1 {
+			t.Errorf("rollbacks that came before any use of the memo had it loaded %d times", loads)
+		}
+	})
 }

@@ -117,6 +117,16 @@ func (m *Memory) Forget(key string) {
 	}
 }
 
+// Clear forgets every value.
+func (m *Memory) Clear() {
+	m.store.mu.Lock()
+	defer m.store.mu.Unlock()
+	for _, v := range m.values {
+		m.weigh(-v.bytes)
+	}
+	clear(m.values)
+}
+
 // weigh adds to what the memory weighs, and keeps its store within the budget. It needs the store's mu.
 func (m *Memory) weigh(bytes int64) {
 	s := m.store

@@ -48,7 +48,8 @@ func Emit(c *kernel.Call, payload []byte) error {
 		}
 		e.Kind, e.Payload = feed.Gap, nil
 	}
-	if err := c.DB.ForApp(func() error { return outbox.Append(end, e) }); err != nil {
+	// No restore takes an entry back, so this is no change to the app's data.
+	if err := outbox.Append(end, e); err != nil {
 		return err
 	}
 	return refusal

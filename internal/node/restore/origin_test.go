@@ -49,6 +49,9 @@ func diarist() App {
 			Check(c.DB.ForApp(func() error { return timerdb.Of(c.DB).Set(timerdb.Timer{Name: argument, Due: due}) }))
 		case "mail":
 			Check(c.Mail(argument, nil))
+		case "emit":
+			Must(sluice.Tx(r.Context()).Exec(`UPDATE log SET text = text`))
+			Check(sluice.Emit(r.Context(), []byte("seen")))
 		case "start":
 			Check(c.Start("task", func(context.Context) ([]byte, error) {
 				time.Sleep(20 * time.Second)
@@ -79,6 +82,8 @@ func diarist() App {
 			return From(ctx).Delete(false)
 		case "writes":
 			Note(ctx, "bad")
+		case "touches":
+			Must(sluice.Tx(ctx).Exec(`UPDATE log SET text = text`))
 		}
 		return nil
 	}
@@ -221,6 +226,8 @@ var episodes = []episode{
 	{name: "reader", want: "untouched: old later"},
 	{name: "a timer that fails", before: asking("/timer/fails"), want: "untouched: old later"},
 	{name: "a timer that does nothing", before: asking("/timer/idle"), want: "untouched: old later"},
+	{name: "a timer whose update changes nothing", before: asking("/timer/touches"), want: "untouched: old later"},
+	{name: "an entry for the feed", during: asking("/emit"), want: "untouched: old later"},
 	{name: "a sweep", want: "untouched: old later", before: func(w *World, cell string) {
 		for range 2 * answerdb.HeavyCount {
 			w.Expect(w.Script(cell, `UPDATE seeds SET x = x + 1`), "200 ")
@@ -238,6 +245,7 @@ var episodes = []episode{
 
 	{name: "a write", during: jotting("bad"), want: "take loses: old"},
 	{name: "a write and no later one", during: jotting("bad"), after: sendingKeyed("GET", "/", `SELECT 1`, "200"), want: "take: old"},
+	{name: "a write and a later entry for the feed", during: jotting("bad"), after: asking("/emit"), want: "take: old"},
 	{name: "a write to a new cell", isNew: true, during: jotting("bad"), want: "take loses: none"},
 	{name: "a timer that is set", during: asking("/timer/fails"), want: "take loses: old"},
 	{name: "a letter that is sent", during: asking("/mail/nobody"), want: "take loses: old"},

@@ -1,0 +1,14 @@
+# A memo kept what a savepoint's rollback undid
+
+**Found by** an independent tester of admitted limits (a model).
+
+**How it showed.** A handler changed a row and its memo, or merely loaded the memo, inside a savepoint that it rolled back. The row had 100, the next request was told -400, and a deposit of 1000 saved 600.
+
+**Cause.** The memory of any transaction that commits was kept. The manual asked for `Forget`, which a handler cannot know to call for a helper's memo. TypeScript had the same fault with a `ROLLBACK TO` in SQL.
+
+**Fix.** The session counts the app's `ROLLBACK TO` statements as they run, also those that were compiled earlier. After one, a transaction that has used a memo loads its values again, and leaves none to the next.
+Keeping what was loaded after the rollback was considered, but the handler may go on to change the value that it held before. Both languages go through this one place.
+
+**Cost.** Each such transaction has all of its cell's memos loaded again.
+
+**Test.** `TestAMemoKeepsNothingThatASavepointUndid`.

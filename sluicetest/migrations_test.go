@@ -2,6 +2,7 @@ package sluicetest_test
 
 import (
 	"fmt"
+	"io/fs"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -39,8 +40,19 @@ func TestAFolderOfMigrationsLeavesOutItsDownFiles(t *testing.T) {
 	fleet := sluicetest.New(t, sluice.App{Handler: routes{}, Migrations: testkit.Must(sluice.ReadMigrations(folder))})
 	expect(t, fleet, "/ada/notes", "200 first second")
 
-	folder["db/11_odd.sql"] = &fstest.MapFile{Data: []byte("-- atlas:checkpoint\n")}
-	if _, err := sluice.ReadMigrations(folder); !strings.Contains(fmt.Sprint(err), "db/11_odd.sql: line 1") {
+	folder["db/11_odd.up.sql"] = &fstest.MapFile{Data: []byte("-- atlas:checkpoint\n")}
+	if _, err := sluice.ReadMigrations(folder); !strings.Contains(fmt.Sprint(err), "db/11_odd.up.sql: line 1") {
 		t.Errorf("a file that is refused: %v", err)
+	}
+}
+
+func TestALinkedFolderOfMigrationsIsRefused(t *testing.T) {
+	_, err := sluice.ReadMigrations(fstest.MapFS{
+		"1_notes/migration.sql": {Data: []byte(notes[0])},
+		"2_tags":                {Data: []byte(".shared"), Mode: fs.ModeSymlink},
+		".shared/migration.sql": {Data: []byte(`CREATE TABLE tags (name)`)},
+	})
+	if !strings.Contains(fmt.Sprint(err), "2_tags is a link to a folder") {
+		t.Errorf("got %v", err)
 	}
 }

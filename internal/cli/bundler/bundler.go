@@ -85,10 +85,11 @@ func Build(dir string) (Result, error) {
 		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true,
 		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": banner},
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
-		Loader: map[string]api.Loader{".sql": api.LoaderText, ".html": api.LoaderText, ".wasm": api.LoaderBinary},
+		Loader: map[string]api.Loader{".html": api.LoaderText, ".wasm": api.LoaderBinary},
 		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) {
 			resolveOwnImports(build, dir)
 			resolveBrowserScripts(build, dir)
+			loadSQL(build)
 		}}},
 	})
 	if len(built.Errors) > 0 {

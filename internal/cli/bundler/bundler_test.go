@@ -84,3 +84,17 @@ func TestTheManualsExamplesHaveTheRightTypes(t *testing.T) {
 		t.Errorf("%v: %s", err, output)
 	}
 }
+
+func TestSQLIsDecodedOrRefused(t *testing.T) {
+	const wide = "\xff\xfeS\x00E\x00L\x00E\x00C\x00T\x00 \x007\x007\x00"
+	for _, app := range []string{smallApp, `import first from "../sql/2_first.sql"; export default { fetch() {}, migrations: [first] };`} {
+		built, err := bundler.Build(appWith(t, map[string]string{"src/index.ts": app, "sql/2_first.sql": wide}))
+		if err != nil || !bytes.Contains(built.Bundle, []byte(`"SELECT 77"`)) {
+			t.Errorf("%s: UTF-16 is not decoded: %v", app, err)
+		}
+		_, err = bundler.Build(appWith(t, map[string]string{"src/index.ts": app, "sql/2_first.sql": "SELECT 'Caf\xe9'"}))
+		if !strings.Contains(fmt.Sprint(err), "2_first.sql: line 1 is not UTF-8") {
+			t.Errorf("%s: Windows-1252 gives %v", app, err)
+		}
+	}
+}

@@ -79,7 +79,7 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 						return err
 					}
 				}
-				return after(c, number)
+				return cmp.Or(c.forgetMigration(), after(c, number))
 			})
 		}
 		if err == nil && number < last {
@@ -181,6 +181,22 @@ func (c *conn) migrate(script string, afterStatement func()) error {
 	}
 	_, err := c.raw.Config(sqlite3.DBCONFIG_LEGACY_ALTER_TABLE, false)
 	return err
+}
+
+// forgetMigration drops what one has left in the connection. The next must find the same, whether it runs at once or in a later release.
+func (c *conn) forgetMigration() error {
+	defer c.raw.SetLastInsertRowID(0)
+	defer c.machine.setChanges(0)
+	if !c.policy.tainted {
+		return nil
+	}
+	var drops string
+	// A virtual table has no root page, and takes its own tables with it.
+	err := c.run(`SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
+		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(row.ColumnText(1)))
+		return true
+	})
+	return cmp.Or(err, c.raw.Exec(drops))
 }
 
 func (s *Session) enforceForeignKeys(on bool) error {

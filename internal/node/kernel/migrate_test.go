@@ -26,7 +26,7 @@ func TestEveryBadEndingOfAMigrationCounts(t *testing.T) {
 		"foreign keys": {`INSERT INTO c SELECT n FROM counter`, "500 migration", []int{2, 3, 4}},
 		"timeout":      {`WITH RECURSIVE r(i) AS (SELECT n FROM counter UNION ALL SELECT i FROM r WHERE i > 0) SELECT max(i) FROM r`, "500 ", []int{3}},
 		"full":         {`CREATE TABLE secret AS SELECT zeroblob(2e6) FROM counter`, "200 n=1.", []int{3}},
-		"full a while": {`CREATE TABLE secret AS SELECT zeroblob(2e6); DROP TABLE secret`, "200 n=1.", nil},
+		"full a while": {`CREATE TABLE secret AS SELECT zeroblob(2e6); DROP TABLE secret` + "\n-- migrate:down", "200 n=1.", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := NewWorld(t, Counter(nil), func(l *launch.Limits) { l.CellBytes = 1 << 20 })

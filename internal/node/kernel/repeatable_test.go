@@ -64,7 +64,7 @@ func TestAReadWaitsForAMigrationThatMightNotBeRepeatedExactly(t *testing.T) {
 		"a backfill":           AddColumn + `; UPDATE counter SET starred = random()`,
 		"a seeded table":       `CREATE TABLE salt (s); INSERT INTO salt VALUES (random())`,
 		"a copied table":       `CREATE TABLE salt AS SELECT random()`,
-		"a dropped table":      `CREATE TABLE t (a); DROP TABLE t`,
+		"a dropped table":      `CREATE TABLE t (a); DROP TABLE t` + "\n-- migrate:down",
 		"an index of old rows": `CREATE INDEX by_n ON counter (n)`,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -202,7 +202,7 @@ func TestEmptiedCellShrinksAndKeepsTheRest(t *testing.T) {
 
 func TestSocketOutlivesAShrink(t *testing.T) {
 	app := Chat()
-	app.Migrations = append(app.Migrations, Blobs+";"+Megabyte+`; DROP TABLE t`)
+	app.Migrations = append(app.Migrations, Blobs+";"+Megabyte+"; DROP TABLE t\n-- migrate:down")
 	w := NewWorld(t, app)
 	w.Open("a", "s")
 	w.Say("a", "before")

@@ -20,11 +20,15 @@ func tokens(sql string) (kept []string) {
 	sql = strings.ReplaceAll(strings.TrimPrefix(sql, "\ufeff"), "\r\n", "\n")
 	for _, t := range token.FindAllString(sql+"\n;", -1) {
 		empty := t == ";" && (len(kept) == 0 || kept[len(kept)-1] == ";")
-		if !empty && !strings.HasPrefix(t, "--") && !strings.HasPrefix(t, "/*") {
+		if !empty && !isComment(t) {
 			kept = append(kept, t)
 		}
 	}
 	return kept
+}
+
+func isComment(token string) bool {
+	return strings.HasPrefix(token, "--") || strings.HasPrefix(token, "/*")
 }
 
 func digest(tokens []string) Digest {

@@ -1,9 +1,9 @@
 package migration
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -12,61 +12,58 @@ import (
 
 // These patterns match paths in lower case.
 var (
-	// versioned finds the version that begins the name of a file, or of a folder that has one migration.
-	versioned = regexp.MustCompile(`(?:^|/)v?(\d+(?:[._-]\d+)*)[^/]*$|(?:^|/)v?(\d+(?:[._-]\d+)*)[^/]*/(?:up|migration)\.sql$`)
 	// downFile has the names that golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway give to a file that undoes another.
 	downFile = regexp.MustCompile(`(?:^|[./])(?:down|undo|rollback)\.sql$|(?:^|/)\d+\.undo\.[^/]*$|(?:^|/)u\d[\d._]*__[^/]*$`)
 	// downTwin matches a name such as 3-tags-down.sql. That undoes 3-tags-up.sql if there is one, but 4_scale_down.sql is a migration.
 	downTwin = regexp.MustCompile(`^(.*[_-])down\.sql$`)
-	program  = regexp.MustCompile(`\.(?:go|[cm]?js|ts|py|rb|java|rs|fizz)$`)
-	// dashedMoment is Diesel's later spelling of a version, which it sorts among those without dashes.
-	dashedMoment = regexp.MustCompile(`^(\d{4})-(\d\d)-(\d\d)-(\d{6})`)
-	digits       = regexp.MustCompile(`\d+`)
+	// unrunnable has programs and templates, and the other endings that golang-migrate takes.
+	unrunnable = regexp.MustCompile(`\.(?:go|[cm]?[jt]s|py|rb|java|rs|sh|fizz|sql\.(?:txt|tmpl))$|\.up\.\w+$`)
 )
 
-// Order picks the migrations from the paths of a folder's files, and sorts them by their versions, as numbers.
-// It leaves out the files that undo a migration, and those that are not SQL.
-func Order(paths []string) (ordered []string, _ error) {
-	versions := map[string][]string{}
+// Folder has the files of a folder and its subfolders, by their paths. It needs the text of those for which IsRead holds.
+type Folder map[string]string
+
+// IsRead reports whether the text of a file has a say in what runs.
+func IsRead(file string) bool {
+	return isSQL(file) || isSQL(strings.TrimSuffix(file, flywaySettings)) || isIndex(file)
+}
+
+// IsNumbered reports whether a file is SQL that has a version, as a migration has.
+func IsNumbered(file string) bool { return isSQL(file) && versionIn(file) != nil }
+
+const flywaySettings = ".conf"
+
+func isSQL(file string) bool { return strings.EqualFold(path.Ext(file), ".sql") }
+
+// Order returns the paths of the migrations, in the order in which the folder's own tool runs them. It leaves out the
+// files that undo a migration, and those that are not SQL. It fails if it cannot tell whether, or when, the tool runs a file.
+func (f Folder) Order() ([]string, error) {
+	paths := slices.Sorted(maps.Keys(f))
+	var picked []string
 	for _, p := range paths {
-		name := strings.ToLower(p)
-		version := versionIn(name)
-		switch {
-		case version != nil && program.MatchString(name):
-			return nil, fmt.Errorf("%s is a migration that is not SQL, and cells would skip it", p)
-		case path.Ext(name) != ".sql", undoes(name, paths):
-		case version == nil:
-			return nil, fmt.Errorf("%s has no place in the order: begin its name with a number, or take it out of the folder", p)
+		switch name := strings.ToLower(p); {
+		case !isSQL(p) && versionIn(p) != nil && unrunnable.MatchString(name):
+			return nil, fmt.Errorf("%s is a migration that is not SQL, or whose name does not end with .sql, and cells would skip it", p)
+		case !isSQL(p), undoes(name, paths):
+		case strings.Contains(f[p+flywaySettings], "shouldExecute"):
+			return nil, fmt.Errorf("%s makes its migration conditional, and a cell runs each: keep only the files that are to run", p+flywaySettings)
 		default:
-			ordered, versions[p] = append(ordered, p), version
+			picked = append(picked, p)
 		}
 	}
-	if len(ordered) == 0 {
+	if len(picked) == 0 {
 		return nil, errors.New("the folder has no migration whose name ends with .sql")
 	}
-	compare := func(a, b string) int { return slices.CompareFunc(versions[a], versions[b], compareNumbers) }
-	slices.SortStableFunc(ordered, compare)
-	for i, p := range ordered[1:] {
-		if compare(ordered[i], p) == 0 {
-			return nil, fmt.Errorf("%s and %s have the same version", ordered[i], p)
-		}
+	if i := slices.IndexFunc(paths, isIndex); i >= 0 {
+		return f.orderByIndex(paths[i], picked)
 	}
-	return ordered, nil
+	if err := checkNoLostIndex(paths); err != nil {
+		return nil, err
+	}
+	return f.orderByNames(picked)
 }
 
 func undoes(name string, paths []string) bool {
 	twin := downTwin.FindStringSubmatch(name)
 	return downFile.MatchString(name) || twin != nil && slices.ContainsFunc(paths, func(p string) bool { return strings.EqualFold(p, twin[1]+"up.sql") })
 }
-
-// versionIn returns the numbers of a path's version, without leading zeros, or nil.
-func versionIn(name string) (numbers []string) {
-	if match := versioned.FindStringSubmatch(name); match != nil {
-		for _, number := range digits.FindAllString(dashedMoment.ReplaceAllString(match[1]+match[2], "$1$2$3$4"), -1) {
-			numbers = append(numbers, strings.TrimLeft(number, "0"))
-		}
-	}
-	return numbers
-}
-
-func compareNumbers(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }

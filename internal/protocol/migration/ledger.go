@@ -13,6 +13,8 @@ type List struct {
 	Scripts []Digest `json:"scripts,omitempty"`
 	// Whole has the digests with the scripts' Down parts, if any has one. Version 0.3.0 ran those too.
 	Whole []Digest `json:"whole,omitempty"`
+	// Reversals has the numbers of those that drop what the one before has copied data into, as the file that undoes that one would.
+	Reversals []int `json:"reversals,omitempty"`
 	// Schemas has the schema that each leaves in an empty database, up to the first that fails there. Tried says that it is final.
 	Schemas []Digest `json:"schemas,omitempty"`
 	Tried   bool     `json:"tried,omitempty"`
@@ -22,6 +24,7 @@ type List struct {
 func (l List) Bounded() List {
 	l.Scripts = l.Scripts[:min(len(l.Scripts), MaxCompared)]
 	l.Whole = l.Whole[:min(len(l.Whole), len(l.Scripts))]
+	l.Reversals = l.Reversals[:min(len(l.Reversals), len(l.Scripts))]
 	l.Schemas = l.Schemas[:min(len(l.Schemas), len(l.Scripts))]
 	return l
 }
@@ -103,7 +106,7 @@ func (l Ledger) Objection(list List) (objection string, settled bool) {
 		case e.admits(list.Scripts[i]):
 		case !e.Failed && i < len(list.Whole) && e.admits(list.Whole[i]):
 			return fmt.Sprintf("migration %d has a Down part, which cells have run too since release %d, so those that skip it would differ: "+
-				"delete the comment that marks the part, so that every cell runs it, and append what is missing", i+1, e.Release), true
+				"move the comment that marks the part to the end, so that every cell runs it, and append what is missing", i+1, e.Release), true
 		case !e.Failed:
 			return fmt.Sprintf("migration %d is not the one that cells may have applied since release %d%s, and they would skip it: put that one back and append the change",
 				i+1, e.Release, l.origin(list.Scripts[i])), true
@@ -116,6 +119,13 @@ func (l Ledger) Objection(list List) (objection string, settled bool) {
 		default:
 			return fmt.Sprintf("migration %d repairs that of release %d, but leaves another schema than cells have where that passed: end with the same, and append the change",
 				i+1, e.Release), true
+		}
+	}
+	// A later release may well drop what an earlier one has filled, and a new fleet has no data to lose.
+	for _, number := range list.Reversals {
+		if len(l) > 0 && number-1 > len(l) {
+			return fmt.Sprintf("migration %d drops what migration %d has just copied data into, as a file that undoes it would: "+
+				"leave it out, or end it with the line `-- migrate:down` if it is meant to run", number, number-1), true
 		}
 	}
 	return "", settled

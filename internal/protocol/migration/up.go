@@ -14,14 +14,20 @@ import (
 
 // Read takes an app's migrations as they are written. It returns the SQL that cells run for each, and a List that is yet to be tried.
 func Read(written []string) (scripts []string, list List, _ error) {
+	var before []action
 	for i, text := range written {
-		script, err := Up(text)
+		script, marked, err := readUp(text)
 		if err != nil {
 			return nil, List{}, fmt.Errorf("migration %d: %w", i+1, err)
 		}
 		scripts = append(scripts, script)
 		if i < MaxCompared {
 			list.Scripts, list.Whole = append(list.Scripts, OfScript(script)), append(list.Whole, OfScript(text))
+			actions := actionsOf(script)
+			if !marked && dropsMovedData(before, actions) {
+				list.Reversals = append(list.Reversals, i+1)
+			}
+			before = actions
 		}
 	}
 	if slices.Equal(list.Whole, list.Scripts) {
@@ -63,24 +69,48 @@ func textOf(comment string) string {
 // Up returns a migration without the Down parts that other tools' files have. Lines keep their numbers.
 // It fails if it cannot tell what the file's own tool would run, or if SQLite would pass over some of the file without an error.
 func Up(file string) (string, error) {
-	file, _, err := transform.String(unicode.BOMOverride(transform.Nop), file)
-	if err != nil {
+	script, _, err := readUp(file)
+	return script, err
+}
+
+// Text returns a file of SQL in UTF-8. Only its comments may have bytes that are in no known encoding.
+func Text(file string) (string, error) {
+	file, _, err := transform.String(unicode.BOMOverride(transform.Nop), strings.TrimPrefix(file, "\ufeff"))
+	switch {
+	case err != nil:
 		return "", err
-	}
-	if strings.Contains(file, "\x00") {
+	case strings.Contains(file, "\x00"):
 		return "", errors.New("it has a zero byte, where SQLite would stop reading: save it as UTF-8")
+	case utf8.ValidString(file):
+		return file, nil
+	}
+	for _, at := range token.FindAllStringIndex(file, -1) {
+		if t := file[at[0]:at[1]]; !isComment(t) && !utf8.ValidString(t) {
+			return "", fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", 1+strings.Count(file[:at[0]], "\n"))
+		}
+	}
+	return file, nil
+}
+
+// readUp is Up that also reports whether the file marks a Down part. Its other SQL is then meant to run, whatever it does.
+func readUp(file string) (script string, marksDown bool, err error) {
+	if file, err = Text(file); err != nil {
+		return "", false, err
 	}
 	r := upReader{downTwins: map[string]bool{}}
 	end := 0
 	for _, at := range token.FindAllStringIndex(file, -1) {
 		r.keep(file[end:at[0]])
 		if err := r.take(file[at[0]:at[1]]); err != nil {
-			return "", err
+			return "", false, err
 		}
 		end = at[1]
 	}
 	r.keep(file[end:])
-	return r.up.String(), nil
+	if !r.marksDown {
+		err = checkReversals(r.up.String())
+	}
+	return r.up.String(), r.marksDown, err
 }
 
 // upReader takes a file's tokens in order, and collects its Up parts.
@@ -88,8 +118,8 @@ type upReader struct {
 	up strings.Builder
 	// lines counts those that have ended.
 	lines int
-	// down says that the reader is in a Down part, and marked that it has seen a marker.
-	down, marked bool
+	// down says that the reader is in a Down part, marked that it has seen a marker, and marksDown that of a Down part.
+	down, marked, marksDown bool
 	// last is the latest token of SQL that is kept.
 	last string
 	// statement has the tokens of the one that has begun, in lower case.
@@ -116,8 +146,6 @@ func (r *upReader) take(token string) (err error) {
 	case r.down:
 	case strings.HasPrefix(token, "/*"):
 		r.noteHeading(token)
-	case !utf8.ValidString(token):
-		err = fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", r.lines+1)
 	default:
 		err = r.takeSQL(token)
 	}
@@ -140,6 +168,7 @@ func (r *upReader) takeComment(comment string) error {
 			r.up.WriteString(";") // An earlier Up part may lack its last.
 		}
 		r.down, r.marked, r.doubt, r.suspicion, r.statement = down, true, nil, nil, nil
+		r.marksDown = r.marksDown || down
 	case r.down, harmless.MatchString(text):
 	default:
 		for _, u := range unsupported {

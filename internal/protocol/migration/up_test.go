@@ -122,7 +122,7 @@ func TestAFleetThatRanADownPartIsToldSo(t *testing.T) {
 	if why := objection(file, file); !strings.Contains(why, "migration 1 has a Down part, which cells have run too") {
 		t.Errorf("the same file: %q", why)
 	}
-	if why := objection(file, strings.Replace(file, "-- +goose Down", "", 1)); why != "" {
+	if why := objection(file, strings.Replace(file, "-- +goose Down", "", 1)+"\n-- +goose Down"); why != "" {
 		t.Errorf("the cure: %q", why)
 	}
 	if why := objection("CREATE TABLE t (a)", file); why != "" {
@@ -144,7 +144,7 @@ func TestSQLUnderAFreeCommentAboutUndoingIsRefused(t *testing.T) {
 				}
 			}
 			// The cure is no edit to cells that have run both parts.
-			if cured, err := Up(up + "\n" + undo); err != nil || OfScript(cured) != OfScript(up+comment+"\n"+undo) {
+			if cured, err := Up(up + "\n" + undo + "\n-- migrate:down"); err != nil || OfScript(cured) != OfScript(up+comment+"\n"+undo) {
 				t.Errorf("without %q: %q, %v", comment, cured, err)
 			}
 		}

@@ -91,12 +91,19 @@ func build(ctx context.Context, name, dir, pkg, ldflags string) (Program, error)
 	defer os.RemoveAll(scratch)
 	out := filepath.Join(scratch, "app")
 	// Without DWARF the program is smaller to ship, and its stack traces are the same.
-	cmd := exec.CommandContext(ctx, "go", "build", "-ldflags", "-w "+ldflags, "-o", out, pkg)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOOS=linux") // Hosts run Linux, whatever this machine does.
-	if output, err := cmd.CombinedOutput(); err != nil {
+	if output, err := goCommand(ctx, dir, "build", "-ldflags", "-w "+ldflags, "-o", out, pkg).CombinedOutput(); err != nil {
 		return Program{}, fmt.Errorf("go build %s: %w\n%s", name, err, bytes.TrimSpace(output))
 	}
+	if err := checkEmbeddedMigrations(ctx, out, dir, pkg); err != nil {
+		return Program{}, fmt.Errorf("%s: %w", name, err)
+	}
 	return read(name, out)
+}
+
+func goCommand(ctx context.Context, dir string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOOS=linux") // Hosts run Linux, whatever this machine does.
+	return cmd
 }
 
 func read(name, path string) (Program, error) {

@@ -1,0 +1,34 @@
+package celldb
+
+import (
+	"database/sql"
+	"testing"
+)
+
+func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
+	const scratch = `CREATE TEMP TABLE IF NOT EXISTS scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
+		INSERT INTO log SELECT n FROM scratch`
+	migrations := []string{
+		`CREATE TABLE log (n)`, scratch, scratch,
+		`CREATE TEMP TRIGGER doubles AFTER INSERT ON log BEGIN UPDATE log SET n = 2 * n; END; CREATE TEMP VIEW v AS SELECT 1;
+			CREATE VIRTUAL TABLE temp.words USING fts5(text); INSERT INTO words VALUES ('a')`,
+		`INSERT INTO log VALUES (last_insert_rowid() + changes())`,
+	}
+	p := newPool(t)
+	for name, step := range map[string]int{"busy": 1, "idle": len(migrations)} {
+		c, got := new(cell), ""
+		for n := step; n <= len(migrations); n += step {
+			c.migrations = migrations[:n]
+			impactOf(t, p, c, func(s *Session) error {
+				return s.RunApp(func(tx *sql.Tx) {
+					if err := tx.QueryRow(`SELECT concat(group_concat(n), ' and ', (SELECT count(*) FROM temp.sqlite_schema WHERE name != 'sqlite_sequence')) FROM log`).Scan(&got); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		}
+		if got != "1,1,0 and 0" {
+			t.Errorf("the %s cell has the rows and temporary objects %s", name, got)
+		}
+	}
+}

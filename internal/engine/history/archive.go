@@ -1,8 +1,10 @@
 package history
 
 import (
+	"errors"
 	"slices"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
@@ -88,6 +90,9 @@ func (a *Archiver) writeChapter(s packed) error {
 	}
 	for _, number := range s.overwritten() {
 		strokes, err := s.undo(number, a.Fetch)
+		if errors.Is(err, record.ErrDamaged) {
+			strokes, err = s.undoSinceReplaced(number, a.Fetch, err)
+		}
 		if err == nil && len(strokes) > 0 {
 			err = open()
 			a.draft.add(number, pack.EncodeStrokes(strokes)...)
@@ -214,6 +219,23 @@ func (s packed) undo(number int64, fetch pack.Fetch) (strokes []pack.Stroke, _ e
 		f.apply(step)
 	}
 	return strokes, nil
+}
+
+// undoSinceReplaced is undo for a damaged window, if a step has kept nothing of it. The past before that step is
+// marked as lost. Otherwise the range of a cell that an operator has mended could never be compacted again.
+func (s packed) undoSinceReplaced(number int64, fetch pack.Fetch, damage error) ([]pack.Stroke, error) {
+	for i, steps := range slices.Backward(s.steps) {
+		cut := slices.IndexFunc(steps, func(step pack.Step) bool { return step.Keep <= number*pack.BlockSize })
+		if cut < 0 {
+			continue
+		}
+		since := packed{fresh: s.fresh[i:], steps: s.steps[i:]}
+		lost := pack.Stroke{Back: len(slices.Concat(since.steps...)) - 1 - cut, Lost: true}
+		strokes, err := since.undo(number, fetch)
+		strokes = slices.DeleteFunc(strokes, func(stroke pack.Stroke) bool { return stroke.Back >= lost.Back })
+		return slices.Insert(strokes, 0, lost), err
+	}
+	return nil, damage
 }
 
 // touchedSlices returns the slices of a window in which its steps may replace bytes, in a cell that had the given size.

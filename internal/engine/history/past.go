@@ -84,6 +84,9 @@ func (p Past) undo(window []byte, number int64, read Read) error {
 		for i, b := range batch {
 			r.leave(b.episode + 1)
 			for _, s := range slices.Backward(strokes[i]) {
+				if s.Lost && r.reaches(s) {
+					return damaged(b.part, "the cell was damaged when it was replaced, so its past before that is lost")
+				}
 				r.undo(s)
 			}
 		}
@@ -120,9 +123,13 @@ func (r *rewinder) cut(count int) {
 	}
 }
 
-// undo ignores a stroke from before the last episode's first step.
+// reaches is false for a stroke from before the last episode's first step, which is not undone.
+func (r *rewinder) reaches(s pack.Stroke) bool {
+	return s.Back < len(r.episodes[len(r.episodes)-1].steps)
+}
+
 func (r *rewinder) undo(s pack.Stroke) {
-	if s.Back < len(r.episodes[len(r.episodes)-1].steps) {
+	if r.reaches(s) {
 		r.cut(s.Back + 1)
 		patch.Patch{Keep: r.offset + pack.BlockSize, Extents: s.Extents}.ApplyWindow(r.window, r.offset)
 	}

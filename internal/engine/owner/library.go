@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -157,6 +158,10 @@ func (l *library) eachPack(n int, which func(int) lease.Pack, read func(int) err
 func (l *library) cellBytes(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error) {
 	if from >= to {
 		return nil, nil
+	}
+	pieces = pack.Surviving(pieces, from)
+	if slices.ContainsFunc(tail, func(p patch.Patch) bool { return p.Keep <= from }) {
+		pieces = nil
 	}
 	saved := make([]patch.Patch, len(pieces))
 	var stored []int // Of a large cell's many pieces, few have a block in any one window.

@@ -14,6 +14,8 @@ import (
 const (
 	plain byte = iota
 	compressed
+	// lost has only the place of a Stroke that is Lost. A reader that does not know it finds damage, which is right.
+	lost
 )
 
 const (

@@ -169,7 +169,12 @@ func (w *writer) compactCell(pieces []Piece, first, end int64, fetch Fetch) erro
 // compactBlock returns the encoded merge of one window.
 func compactBlock(pieces []Piece, number int64, fetch Fetch) (encoded, error) {
 	has := func(p Piece) bool { _, ok := p.Block(number); return ok }
-	pieces = pieces[slices.IndexFunc(pieces, has):]
+	pieces = Surviving(pieces, number*BlockSize)
+	first := slices.IndexFunc(pieces, has)
+	if first < 0 {
+		return encoded{}, nil
+	}
+	pieces = pieces[first:]
 	end := min((number+1)*BlockSize, pieces[0].Size)
 	changed := slices.ContainsFunc(pieces[1:], func(p Piece) bool { return has(p) || p.Keep < end })
 	if block, _ := pieces[0].Block(number); !changed && !block.Unwieldy() {

@@ -36,6 +36,16 @@ func Pieces(layers []Layer, cell string) []Piece {
 	return pieces
 }
 
+// Surviving leaves out the pieces of which a later one keeps nothing from an offset on. Damage to those must not harm what has replaced them.
+func Surviving(pieces []Piece, offset int64) []Piece {
+	for i := len(pieces) - 1; i > 0; i-- {
+		if pieces[i].Keep <= offset {
+			return pieces[i:]
+		}
+	}
+	return pieces
+}
+
 // Cells lists the cells of r that the layers mention, in the order of an index.
 func Cells(layers []Layer, r keyspace.Range) []string {
 	var entries []*Entry

@@ -28,6 +28,8 @@ type Trail struct {
 
 // Stroke is what one step wrote in one window.
 type Stroke struct {
+	// Lost, in history, says that what the step replaced was damaged. Only a window's first stroke can have it.
+	Lost bool
 	// Back counts the steps that follow it.
 	Back    int
 	Extents []patch.Extent
@@ -129,6 +131,9 @@ func (e EncodedSteps) Decode() (steps []Step, _ error) {
 // EncodeStrokes returns as many blocks as the strokes of one window take.
 func EncodeStrokes(strokes []Stroke) (blocks [][]byte) {
 	raw := append(make([]byte, 0, min(128*len(strokes), BlockSize)), plain)
+	if len(strokes) > 0 && strokes[0].Lost {
+		blocks, strokes = append(blocks, codec.AppendInt([]byte{lost}, strokes[0].Back)), strokes[1:]
+	}
 	for _, s := range strokes {
 		end := len(raw)
 		raw = patch.AppendSparse(patch.AppendSparse(codec.AppendInt(raw, s.Back), s.Extents), s.kept)
@@ -144,9 +149,14 @@ func EncodeStrokes(strokes []Stroke) (blocks [][]byte) {
 
 // Strokes parses the verified bytes of a block from EncodeStrokes.
 func (b Block) Strokes(data []byte) (strokes []Stroke, _ error) {
+	if data[0] == lost {
+		r := codec.NewReader(data[1:])
+		strokes = []Stroke{{Back: int(r.Int()), Lost: true}}
+		return strokes, b.finish(r)
+	}
 	r := expand(data)
 	for r.More() {
-		strokes = append(strokes, Stroke{int(r.Int()), b.readExtents(r), b.readExtents(r)})
+		strokes = append(strokes, Stroke{Back: int(r.Int()), Extents: b.readExtents(r), kept: b.readExtents(r)})
 	}
 	return strokes, b.finish(r)
 }

@@ -69,6 +69,8 @@ type part struct {
 	bytes int64
 	// changed has the hashes of the cells that differ from the last backup's.
 	changed map[keyspace.Hash]bool
+	// stamped has each copy's cellops.Parcel.Stamped.
+	stamped map[keyspace.Hash]int64
 	// mail sums up that of each copy that has any.
 	mail   map[string]cellops.MailPrint
 	unread map[string]string
@@ -153,7 +155,7 @@ func (c *creator) copyRange(ctx context.Context, span keyspace.Range) error {
 	if err != nil {
 		return err
 	}
-	return c.keep(ctx, span, part{changed: changed, mail: map[string]cellops.MailPrint{}, unread: map[string]string{}}, nil, got)
+	return c.keep(ctx, span, part{changed: changed, stamped: map[keyspace.Hash]int64{}, mail: map[string]cellops.MailPrint{}, unread: map[string]string{}}, nil, got)
 }
 
 // known returns the copies of a range's cells that the archive has, and which of them differ from the last backup's.
@@ -245,7 +247,7 @@ func (c *creator) read(ctx context.Context, query cellops.RangeQuery, kept map[s
 	}
 	for try := 1; ; try++ {
 		err := c.fleet.Read(ctx, query, func(parcels io.Reader) error {
-			got = &intake{Archive: c.Archive, kept: kept, mail: map[string]cellops.MailPrint{}, unread: map[string]string{}}
+			got = &intake{Archive: c.Archive, kept: kept, stamped: map[keyspace.Hash]int64{}, mail: map[string]cellops.MailPrint{}, unread: map[string]string{}}
 			return got.readAll(ctx, parcels)
 		})
 		if err != nil || len(got.unread) == 0 && got.damage == "" || try == readTries {
@@ -274,6 +276,7 @@ func (c *creator) keep(ctx context.Context, span keyspace.Range, p part, others 
 			entries[name] = e
 		}
 	}
+	maps.Copy(p.stamped, got.stamped)
 	maps.Copy(p.mail, got.mail)
 	maps.Copy(p.unread, got.unread)
 	return c.savePart(ctx, span, p, slices.Collect(maps.Values(entries)), got.saved)
@@ -312,8 +315,9 @@ func (c *creator) split(ctx context.Context, span keyspace.Range) error {
 	}
 	for _, half := range span.Halves() {
 		outside := func(name string) bool { return !half.Contains(keyspace.HashOf(name)) }
-		p := part{changed: maps.Clone(whole.changed), mail: maps.Clone(whole.mail), unread: maps.Clone(whole.unread)}
+		p := part{changed: maps.Clone(whole.changed), stamped: maps.Clone(whole.stamped), mail: maps.Clone(whole.mail), unread: maps.Clone(whole.unread)}
 		maps.DeleteFunc(p.changed, func(hash keyspace.Hash, _ bool) bool { return !half.Contains(hash) })
+		maps.DeleteFunc(p.stamped, func(hash keyspace.Hash, _ int64) bool { return !half.Contains(hash) })
 		maps.DeleteFunc(p.mail, func(name string, _ cellops.MailPrint) bool { return outside(name) })
 		maps.DeleteFunc(p.unread, func(name, _ string) bool { return outside(name) })
 		if err := c.savePart(ctx, half, p, slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return outside(e.Cell) }), 0); err != nil {

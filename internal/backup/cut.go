@@ -35,6 +35,8 @@ const (
 	mostFreeRounds = 4
 	// mostPausedRounds bounds the rest. One fails only if a node has missed the pause, as a new one may.
 	mostPausedRounds = 40
+	// remnantLife is the least time for which a deleted cell shows its last receipts. A round that takes longer may miss a letter's arrival.
+	remnantLife = 10 * time.Minute
 	// pauseRepeat is how soon a new node hears of the pause.
 	pauseRepeat = 250 * time.Millisecond
 	// surveyedAtOnce is how many ranges one call asks about, and parallelSurveys how many calls go at once.
@@ -45,6 +47,7 @@ const (
 // Why a backup may be no cut.
 const (
 	neverQuiet      = "mail did not come to rest although its delivery was paused: run the command again"
+	livesUnknown    = "it took over ten minutes, and an app of Sluice 0.4.0 cannot say which cells were deleted and made again meanwhile: rebuild the app"
 	restoresUnknown = "the record of restores is damaged, so it may also have part of a restore: mend what `sluice status` names, and run the command again"
 )
 
@@ -122,12 +125,23 @@ func outdated(copies map[string]cellops.MailPrint, now cellops.RangeMail) (names
 	return names
 }
 
-// gone lists the copied cells of a range that no longer exist. Each may have sent or had a letter first, of which nothing is left.
-func gone(copied []keyspace.Hash, now cellops.RangeMail) []keyspace.Hash {
-	return slices.DeleteFunc(slices.Clone(copied), func(cell keyspace.Hash) bool {
-		_, present := slices.BinarySearch(now.Present, cell)
-		return present
+// gone lists the copied cells of a range that no longer exist, or whose names may be other cells' by now.
+// Each may have sent or had a letter first, of which nothing is left.
+func gone(copies part, now cellops.RangeMail) []keyspace.Hash {
+	return slices.DeleteFunc(slices.Clone(copies.cells), func(cell keyspace.Hash) bool {
+		i, present := slices.BinarySearch(now.Present, cell)
+		return present && (i >= len(now.Begun) || now.Begun[i] <= copies.stamped[cell])
 	})
+}
+
+// tellsLivesApart reports whether every node has said when its cells began.
+func (s survey) tellsLivesApart() bool {
+	for _, found := range s {
+		if len(found.Begun) < len(found.Present) {
+			return false
+		}
+	}
+	return true
 }
 
 // forgetfulSenders returns the cells whose letters have arrived, but which have no record of sending any. Each has a number
@@ -154,15 +168,24 @@ func (s survey) forgetfulSenders() map[keyspace.Hash]uint64 {
 // cutter makes a creator's copies a cut.
 type cutter struct {
 	*creator
-	// latest is the last survey.
-	latest survey
+	clock clock.Clock
+	// latest is the last survey, which began at surveyed by clock.Wary.
+	latest   survey
+	surveyed time.Duration
+	// paused says that the delivery of mail is.
+	paused bool
 	// forgetful has the forgetfulSenders as they were when they were last read.
 	forgetful map[keyspace.Hash]uint64
 }
 
 // cut returns why the copies could not be made a cut, or nothing.
 func (c *creator) cut(ctx context.Context) (lack string, _ error) {
-	return (&cutter{creator: c}).rounds(ctx)
+	cutter := &cutter{creator: c, clock: clock.System()}
+	lack, err := cutter.rounds(ctx)
+	if lack == "" && !cutter.latest.tellsLivesApart() && time.Since(c.Began) >= remnantLife {
+		lack = livesUnknown
+	}
+	return lack, err
 }
 
 func (c *cutter) rounds(ctx context.Context) (lack string, _ error) {
@@ -184,6 +207,7 @@ func (c *cutter) rounds(ctx context.Context) (lack string, _ error) {
 		return "", err
 	}
 	defer resume()
+	c.paused = true
 	if err := c.survey(ctx); err != nil {
 		return "", err
 	}
@@ -197,7 +221,7 @@ func (c *cutter) rounds(ctx context.Context) (lack string, _ error) {
 
 // round takes the latest survey for its first. It reports whether no letter arrived, and how many cells it read.
 func (c *cutter) round(ctx context.Context) (quiet bool, read int, _ error) {
-	first := c.latest
+	first, began := c.latest, c.surveyed
 	if err := c.survey(ctx); err != nil {
 		return false, 0, err
 	}
@@ -215,14 +239,15 @@ func (c *cutter) round(ctx context.Context) (quiet bool, read int, _ error) {
 	arrivedAfter := c.latest.receivedSince(second)
 	// Safeguard: no letter that a deleted cell has had waits in a backup.
 	repeats := c.latest.wouldRepeat(second)
-	return !arrivedBefore && !arrivedAfter && !repeats, read, nil
+	unseen := !c.paused && c.clock.Wary()-began >= remnantLife
+	return !arrivedBefore && !arrivedAfter && !repeats && !unseen, read, nil
 }
 
 func (c *cutter) readOutdated(ctx context.Context) (read int, _ error) {
 	work := map[keyspace.Range]selection{}
 	for span, part := range c.parts {
 		names := slices.DeleteFunc(outdated(part.mail, c.latest[span]), func(name string) bool { return part.unread[name] != "" })
-		if hashes := gone(part.cells, c.latest[span]); len(names)+len(hashes) > 0 {
+		if hashes := gone(part, c.latest[span]); len(names)+len(hashes) > 0 {
 			work[span] = selection{names, hashes}
 		}
 	}
@@ -246,7 +271,7 @@ func (c *cutter) readOutdated(ctx context.Context) (read int, _ error) {
 
 // survey asks about each of the creator's parts, and splits those that the fleet has split.
 func (c *cutter) survey(ctx context.Context) error {
-	next := survey{}
+	next, began := survey{}, c.clock.Wary()
 	for {
 		var wanted []keyspace.Range
 		for span := range c.parts {
@@ -255,7 +280,7 @@ func (c *cutter) survey(ctx context.Context) error {
 			}
 		}
 		if len(wanted) == 0 {
-			c.latest = next
+			c.latest, c.surveyed = next, began
 			return nil
 		}
 		slices.Sort(wanted)

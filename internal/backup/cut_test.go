@@ -33,6 +33,8 @@ type account struct {
 	Sent, Booked, Had map[string]int
 	// Deleted says that it is only a remnant.
 	Deleted bool
+	// Begun is when it was made, and stands for the time of its last commit too.
+	Begun int64
 }
 
 func runOf(from, to string) int64 { return int64(xxhash.Sum64String(from + " " + to)) }
@@ -139,7 +141,7 @@ func (f *mailFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 	for _, name := range f.in(q.Range) {
 		if !f.cells[name].Deleted && (len(q.Only) == 0 || slices.Contains(q.Only, name)) {
 			file := testkit.Must(json.Marshal(f.cells[name]))
-			_ = out.Parcel(cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Bytes: int64(len(file)), Mail: f.cells[name].mail(name).Print})
+			_ = out.Parcel(cellops.Parcel{Cell: name, Print: sha256.Sum256(file), Bytes: int64(len(file)), Mail: f.cells[name].mail(name).Print, Stamped: f.cells[name].Begun})
 			_ = out.Chunk(cellops.Chunk{Sum: sha256.Sum256(file), Packed: cellops.Pack(file)})
 		}
 	}
@@ -158,19 +160,22 @@ func (f *mailFleet) SurveyMail(_ context.Context, ranges cellops.MailSurvey) (ad
 		} else if f.random.IntN(10) == 0 { // Its node did not answer.
 			continue
 		}
-		found := cellops.RangeMail{Cells: map[string]cellops.MailState{}}
+		found, begun := cellops.RangeMail{Cells: map[string]cellops.MailState{}}, map[keyspace.Hash]int64{}
 		for _, name := range f.in(span) {
 			if state := f.cells[name].mail(name); state.Print != 0 {
 				found.Cells[name] = state
 			}
 			if !f.cells[name].Deleted {
-				found.Present = append(found.Present, keyspace.HashOf(name))
+				begun[keyspace.HashOf(name)] = f.cells[name].Begun
 			}
 		}
-		slices.Sort(found.Present)
-		found.Version = sha256.Sum256(fmt.Append(nil, found.Cells, found.Present))
+		found.Present = slices.Sorted(maps.Keys(begun))
+		for _, cell := range found.Present {
+			found.Begun = append(found.Begun, begun[cell])
+		}
+		found.Version = sha256.Sum256(fmt.Append(nil, found.Cells, found.Present, found.Begun))
 		if found.Version == ranges[span] {
-			found.Cells, found.Present = nil, nil
+			found.Cells, found.Present, found.Begun = nil, nil, nil
 		}
 		answer.Ranges[span] = found
 	}
@@ -320,6 +325,23 @@ func TestABackupHasNoOlderCopyOfASenderWhoseNameIsUsedAgain(t *testing.T) {
 			f.script = map[int]func(){look: func() { f.cells[to].Had[from], f.cells[from] = 1, newAccount() }}
 			if _, cells := f.backUp(t); cells[to].Had[from] > 0 && cells[from].Writes > 0 {
 				t.Fatalf("before look %d: %s is from after its letter, and %s from before it", look, to, from)
+			}
+		}
+	}
+}
+
+// The recipient's remnant has expired, and neither of its cells has mail.
+func TestABackupHasNoOlderCopyOfARecipientWhoseNameIsUsedAgain(t *testing.T) {
+	const firstSurvey = 5
+	for look := 1; look <= firstSurvey; look++ {
+		for i := range 11 {
+			f, from, to := newMailFleet(1, 0, 0), fmt.Sprint("trader", i), fmt.Sprint("trader", i+1)
+			f.script = map[int]func(){look: func() {
+				f.cells[from].Sent[to], f.cells[from].Booked[to], f.cells[to] = 1, 1, newAccount()
+				f.cells[to].Begun = 700
+			}}
+			if _, cells := f.backUp(t); cells[from].Sent[to] > 0 && cells[to].Begun == 0 {
+				t.Fatalf("before look %d: %s is from after its letter, and %s from before it", look, from, to)
 			}
 		}
 	}

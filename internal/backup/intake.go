@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // blobBytes bounds the objects that hold cells' chunks.
@@ -19,6 +20,7 @@ type intake struct {
 	kept    map[string]entry
 	entries []entry
 	mail    map[string]cellops.MailPrint
+	stamped map[keyspace.Hash]int64
 	unread  map[string]string
 	damage  cellops.RangeDamage
 	saved   int64
@@ -33,6 +35,7 @@ func (in *intake) readAll(ctx context.Context, parcels io.Reader) error {
 			in.unread[p.Cell] = p.Failure
 			return nil
 		}
+		in.stamped[keyspace.HashOf(p.Cell)] = p.Stamped
 		if p.Mail != 0 {
 			in.mail[p.Cell] = p.Mail
 		}

@@ -37,6 +37,8 @@ type Image struct {
 	Holder lease.Node
 	Pieces []Piece
 	Tail   Tail
+	// Stamped is the Unix second of the cell's last commit. The cell has not been made, deleted or replaced after the second Begun.
+	Stamped, Begun int64
 	// Cold says that the holder keeps only a working set on its disk, and that some of the cell is not in it. Only Images and UnsavedImages set it.
 	Cold bool
 }

@@ -78,6 +78,8 @@ type cell struct {
 	owesClose bool
 	// stamped is the second of its last commit.
 	stamped int64
+	// begun is no earlier than the second of its last commit that kept nothing of its file.
+	begun int64
 	// savedBy is the number after that of the slot with its last commit.
 	savedBy uint64
 	// neededBy is the same for its last commit that is not engine.Change.Repeatable.
@@ -93,6 +95,9 @@ func (c *cell) info() cellops.Info {
 
 func (c *cell) become(d patch.Delta) {
 	c.commit, c.size, c.wake, c.schema, c.owesClose, c.stamped = d.To, d.Size, d.Wake, d.Schema, d.OwesClose, d.At
+	if d.Keep == 0 {
+		c.begun = d.At
+	}
 	// Safeguard: a schema's id that follows each commit.
 	c.schemaID = d.SchemaID
 }

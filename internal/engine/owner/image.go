@@ -20,7 +20,7 @@ const maxCopyBlocks = 32
 
 // image lacks its pieces, which are in the holding's present layers. The caller has mu.
 func (h *holding) image(l *life, c *cell) engine.Image {
-	return engine.Image{Info: c.info(), Age: l.clock.Now() - h.origin, Holder: l.Node, Tail: slices.Clip(c.tail)}
+	return engine.Image{Info: c.info(), Age: l.clock.Now() - h.origin, Holder: l.Node, Tail: slices.Clip(c.tail), Stamped: c.stamped, Begun: min(c.begun, c.stamped)}
 }
 
 func (t *txn) Image() (engine.Image, bool) {

@@ -36,8 +36,8 @@ const (
 	maxImageRead = 8 << 20
 	// parallelWrites is how many cells of a backup a node takes in at once, from all streams. A request waits behind no more than these.
 	parallelWrites = 32
-	// printPrefix sets apart the prints of files that keep their mail, so that no backup takes over a copy which lacks it.
-	printPrefix = "with mail"
+	// printPrefix sets apart the prints of files that keep their mail and entries, so that no backup takes over a copy which lacks those.
+	printPrefix = "with mail and entries"
 )
 
 // errNoSuchLoad has the stream sent again, since only the leader knows whether the load has ended or the node has yet to hear of it.
@@ -135,7 +135,7 @@ func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops
 
 // prepare returns the file to send, unless the cell is as it was known.
 func (r rangeReader) prepare(ctx context.Context, image engine.Image, known cellops.Known) (file celldb.Spool, p cellops.Parcel, err error) {
-	p.Cell, p.Commit = image.Info.Name, image.Info.Commit
+	p.Cell, p.Commit, p.Stamped = image.Info.Name, image.Info.Commit, image.Stamped
 	file, size := r.spool, image.Info.Bytes
 	if size <= maxImageRead {
 		_, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(r.kernel.Engine.Open(ctx, image), 0, size), r.buffer)
@@ -224,11 +224,12 @@ func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() 
 // It waits while the node is overloaded, since a refusal would have the whole stream sent again.
 func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) error {
 	wake, err := cellfile.FirstTimer(ctx, b.kernel.Pool, file, p.Bytes)
-	if err != nil {
+	waiting, unread := cellfile.WaitingEntries(ctx, b.kernel.Pool, file, p.Bytes)
+	if err := cmp.Or(err, unread); err != nil {
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
 	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
-	o.BackupAge, o.BackupCommit = terms.BackupAge(time.Now()), p.Commit
+	o.BackupAge, o.BackupCommit, o.Waiting = terms.BackupAge(time.Now()), p.Commit, waiting
 	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
 	objection := func(empty bool) error {
 		if terms.OfLoad && b.holds.Restores.Load() != terms.Key {

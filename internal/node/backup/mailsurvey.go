@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -62,7 +63,7 @@ func (b *Server) surveyMail(ctx context.Context, survey cellops.MailSurvey) (map
 				return err
 			}
 			if found.Version == known {
-				found.Cells, found.Present = nil, nil
+				found.Cells, found.Present, found.Begun = nil, nil, nil
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -83,6 +84,7 @@ func (b *Server) surveyRange(ctx context.Context, span keyspace.Range) (cellops.
 	}
 	earlier, now := b.surveyor.recall(span), &surveyedRange{make(map[cellops.Info]cellops.MailState, len(images))}
 	answer, version := cellops.RangeMail{Cells: map[string]cellops.MailState{}}, sha256.New()
+	begun := make(map[keyspace.Hash]int64, len(images))
 	for _, image := range images {
 		state, known := earlier.cells[image.Info]
 		if !known {
@@ -93,7 +95,7 @@ func (b *Server) surveyRange(ctx context.Context, span keyspace.Range) (cellops.
 		}
 		now.cells[image.Info] = state
 		if !celldb.IsRemnant(image.Info.Bytes) {
-			answer.Present = append(answer.Present, keyspace.HashOf(image.Info.Name))
+			begun[keyspace.HashOf(image.Info.Name)] = image.Begun
 		}
 		if state.Print != 0 {
 			answer.Cells[image.Info.Name] = state
@@ -101,8 +103,11 @@ func (b *Server) surveyRange(ctx context.Context, span keyspace.Range) (cellops.
 		}
 	}
 	b.surveyor.remember(span, now)
-	slices.Sort(answer.Present)
-	fmt.Fprint(version, answer.Present)
+	answer.Present = slices.Sorted(maps.Keys(begun))
+	for _, cell := range answer.Present {
+		answer.Begun = append(answer.Begun, begun[cell])
+	}
+	fmt.Fprint(version, answer.Present, answer.Begun)
 	answer.Version = cellops.Sum(version.Sum(nil))
 	return answer, nil
 }

@@ -1,7 +1,9 @@
 package overwrite
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
@@ -24,7 +26,23 @@ func (w *Writer) entriesFor(c *kernel.Call, next Content) (entries []feed.Entry)
 	if next.Purge == "" {
 		entries, _, _ = outbox.First(math.MaxInt64) // As above.
 	}
-	return append(entries, feed.Entry{Position: feeddb.NewEpoch(end.Position, now), Kind: next.kind(), At: now})
+	last := end.Position
+	if entries = withUnaccounted(entries, next.Waiting, last); len(entries) > 0 && entries[len(entries)-1].After(last) {
+		last = entries[len(entries)-1].Position
+	}
+	return append(entries, feed.Entry{Position: feeddb.NewEpoch(last, now), Kind: next.kind(), At: now})
+}
+
+// withUnaccounted adds to a cell's waiting entries those of its backup, unless the position of its last entry shows
+// that it has made them itself. The consumer may have had some, and skips those as it does any repeat.
+func withUnaccounted(own, ofBackup []feed.Entry, last feed.Position) []feed.Entry {
+	for _, e := range ofBackup {
+		if e.Epoch != last.Epoch || e.After(last) {
+			own = append(own, e)
+		}
+	}
+	slices.SortStableFunc(own, func(a, b feed.Entry) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq)) })
+	return slices.CompactFunc(own, func(a, b feed.Entry) bool { return a.Position == b.Position })
 }
 
 func (o Content) kind() feed.Kind {

@@ -23,6 +23,7 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/upkeep"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/feed"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -89,6 +90,8 @@ type Content struct {
 	// Any other file inherits what the cell has had.
 	BackupAge    int64
 	BackupCommit uint64
+	// Waiting has the feed's entries that waited in the cell when its backup was made.
+	Waiting []feed.Entry
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *answerdb.Answer

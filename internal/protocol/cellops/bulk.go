@@ -68,6 +68,8 @@ type Parcel struct {
 	Same  bool
 	// Commit is as BackupCommit in Origin. It means nothing to another fleet.
 	Commit uint64
+	// Stamped is no later than the Unix second of the file's last commit.
+	Stamped int64
 	// Bytes is the size of the file as it is sent: without sockets, recorded answers or deleted rows.
 	Bytes int64
 	// Mail sums up the file's waiting mail, and its record of what it has sent and received.

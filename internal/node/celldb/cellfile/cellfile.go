@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
@@ -14,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/feed"
 )
 
 // Catalog is for celldb.NewPool. It has all tables that have a celldb.Feature.
@@ -30,6 +32,20 @@ func FirstTimer(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int6
 	return timer.Due, err
 }
 
+// WaitingEntries returns those that a cell's file has for the feed.
+func WaitingEntries(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) ([]feed.Entry, error) {
+	if features, err := celldb.FeaturesOf(file); err != nil || features&celldb.Feed == 0 {
+		return nil, err
+	}
+	s, err := p.Open(ctx, file, size)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	entries, _, err := feeddb.Of(s).First(math.MaxInt64)
+	return entries, err
+}
+
 // Import is Pool.Import that also returns when the file's first timer is due.
 func Import(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64, rules celldb.ImportRules) (_, wake int64, err error) {
 	size, err = p.Import(ctx, file, size, rules)
@@ -42,7 +58,7 @@ func Import(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64, 
 
 // Shed makes a copy of a cell's file fit for a backup, and returns its new size.
 func Shed(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (int64, error) {
-	return p.Shed(ctx, file, size, append([]string{answerdb.MarksTable}, maildb.TableNames...), func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
+	return p.Shed(ctx, file, size, append([]string{answerdb.MarksTable, feeddb.Tables.Name}, maildb.TableNames...), func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
 }
 
 // MailState sums up the mail of a cell's file. It reads only the header of one that has never had to do with mail.

@@ -1,6 +1,7 @@
 package outflow
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -70,6 +71,13 @@ func (b *backlog) next(l *line) *waiting {
 	w := l.cells[0]
 	l.cells[0], l.cells, w.noted = nil, l.cells[1:], false
 	return w
+}
+
+// putBack undoes next.
+func (b *backlog) putBack(l *line, w *waiting) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.cells = slices.Insert(l.cells, 0, w)
 }
 
 func (b *backlog) length(l *line) int {

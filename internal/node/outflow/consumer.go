@@ -2,6 +2,7 @@ package outflow
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,22 @@ import (
 // postTime is how long the consumer may take over one POST.
 const postTime = 30 * time.Second
 
+// defaultTransport is made at first use, by when the app may have changed http.DefaultTransport, as to trust its own authority.
+var defaultTransport = sync.OnceValue(func() http.RoundTripper { return WithPings(http.DefaultTransport) })
+
+// WithPings returns a transport that gives up a silent HTTP/2 connection within a POST's time. The POST's timeout ends
+// only its stream, so each repeat would take the same dead connection. A transport of the app's own making is left as it is.
+func WithPings(base http.RoundTripper) http.RoundTripper {
+	standard, ok := base.(*http.Transport)
+	if !ok {
+		return base
+	}
+	pinging := standard.Clone()
+	pinging.HTTP2 = cmp.Or(pinging.HTTP2, &http.HTTP2Config{})
+	pinging.HTTP2.SendPingTimeout, pinging.HTTP2.PingTimeout = postTime/2, postTime/3
+	return pinging
+}
+
 // Consumer is the server that a fleet's feed.url names.
 type Consumer struct {
 	Fleet string
@@ -24,7 +41,7 @@ type Consumer struct {
 	Secret string
 	// OfPreview says that there will never be a URL, so entries are dropped at once.
 	OfPreview bool
-	// Transport is nil for http.DefaultTransport.
+	// Transport is nil for http.DefaultTransport, with pings.
 	Transport http.RoundTripper
 
 	mu  sync.Mutex
@@ -87,7 +104,7 @@ func (c *Consumer) take(ctx context.Context, entries []feed.Entry, now func() ti
 		feed.Sign(r.Header, c.Secret, body, now())
 	}
 	// Safeguard: a redirect takes no entry.
-	client := http.Client{Transport: c.Transport, Timeout: postTime, CheckRedirect: stayPut}
+	client := http.Client{Transport: cmp.Or(c.Transport, defaultTransport()), Timeout: postTime, CheckRedirect: stayPut}
 	answer, err := client.Do(r)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return fmt.Errorf("the consumer does not answer: %w", failure.Err)

@@ -126,6 +126,7 @@ func weightOf(batch []part) (weight int64) {
 
 // gather reads the entries of a line's first cells. It reports whether it has stopped for lack of room or time.
 func (s *Sender) gather(l *line, room int64) (batch []part, full bool) {
+	shrunk := room < postWeight
 	for began := time.Now(); room > 0 && time.Since(began) < gatherTime; {
 		w := s.backlog.next(l)
 		if w == nil {
@@ -137,6 +138,16 @@ func (s *Sender) gather(l *line, room int64) (batch []part, full bool) {
 			continue
 		}
 		s.backlog.date(w, p.entries[0].At)
+		// A POST that is to be smaller passes its room only for a lone entry. Or else a long one would keep it from shrinking.
+		overflows := shrunk && p.weight > room
+		if overflows && len(p.entries) == 1 && len(batch) > 0 {
+			s.backlog.putBack(l, w)
+			break
+		}
+		// While a gap waits behind others, it stands for later refusals too. Once it is first, the outbox has room again.
+		if last := len(p.entries) - 1; last > 0 && (overflows || p.entries[last].Kind == feed.Gap) {
+			p.entries, p.weight = p.entries[:last], p.weight-feeddb.Weight(len(p.entries[last].Payload))
+		}
 		p.of, room = w, room-p.weight
 		batch = append(batch, p)
 	}

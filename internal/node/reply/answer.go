@@ -63,6 +63,10 @@ func Own(from Stamp, status int, reason string) Answer {
 
 // Response uses up the answer. Another attempt of the same request gets it as if for the first time.
 func (a Answer) Response(to *link.Request) *link.Response {
+	// What Shortened has left of a success is for a client that repeats its key. One that expects a first answer would take it for the app's.
+	if reason := a.Header.Get("Sluice-Error"); reason != "" && a.Status < http.StatusBadRequest && a.RequestID == to.ID {
+		a = Own(a.Stamp, http.StatusGatewayTimeout, reason)
+	}
 	if a.Header == nil {
 		a.Header = http.Header{}
 	}

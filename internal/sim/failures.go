@@ -1,6 +1,10 @@
 package sim
 
-import "sluice.dev/sluice/internal/protocol/fleet"
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
 
 // keepsFailing reports whether a release's program cannot serve, and has shown
 // that often enough for a controller to know: by two crashes, or three failed starts.
@@ -20,4 +24,10 @@ func (c *controlled) keepsFailing(r fleet.Release) bool {
 		}
 	})
 	return c.cannotServe(r.Digest) && (crashes >= 2 || misstarts >= 3)
+}
+
+// hasLasted reports whether a node lives, and has outlived those of a crash loop.
+func (c *controlled) hasLasted(name string) bool {
+	n := c.node(name)
+	return n != nil && !n.Dead() && c.Now()-n.born >= 30*time.Second
 }

@@ -154,21 +154,26 @@ func (a orderAudit) Recover(ctx context.Context, o control.RecoverOrder) error {
 	return end(a.Node.Recover(ctx, o))
 }
 
-// holderNames lists the nodes that leases name, but for those of some releases.
-func (c *controlled) holderNames(except map[int]bool) (names []string) {
+// holderNames lists the nodes that leases name, but for some. Except may be nil.
+func (c *controlled) holderNames(except map[string]bool) (names []string) {
 	for _, l := range c.leases(c.depth) {
-		if !except[c.releaseOf(l)] {
+		if !except[l.Holder.Name] {
 			names = append(names, l.Holder.Name)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// waived has the superseded releases that were judged bad, or have shown that they cannot keep a node up. The gate asks nothing of their nodes.
-func (c *controlled) waived(f fleet.Fleet) map[int]bool {
-	waived := map[int]bool{}
-	for _, r := range f.Releases {
-		waived[r.Number] = r.Number < f.Newest().Number && (f.Verdict(r) != "" || c.keepsFailing(r))
+// waived has the holders of which the gate asks nothing. Their release is superseded. It was judged bad, or
+// it has shown that it cannot keep a node up, and the holder has not lasted either.
+func (c *controlled) waived(f fleet.Fleet) map[string]bool {
+	waived := map[string]bool{}
+	for _, l := range c.leases(c.depth) {
+		if _, known := waived[l.Holder.Name]; known {
+			continue
+		}
+		r, known := f.Release(c.releaseOf(l))
+		waived[l.Holder.Name] = known && r.Number < f.Newest().Number && (f.Verdict(r) != "" || c.keepsFailing(r) && !c.hasLasted(l.Holder.Name))
 	}
 	return waived
 }
@@ -232,7 +237,7 @@ func (c *controlled) objection(f fleet.Fleet, step *fleet.Claim, fresh bool) err
 	}
 	for _, l := range leases {
 		holder := l.Holder.Name
-		if since := max(lastStep, o.changed[holder]); o.clear[holder] < since && !waived[c.releaseOf(l)] {
+		if since := max(lastStep, o.changed[holder]); o.clear[holder] < since && !waived[holder] {
 			if restoring[holder] = true; o.unmoving[holder] >= since && len(restoring) <= mayRestore {
 				continue
 			}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/plan"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/sim/world"
 )
@@ -17,6 +19,16 @@ func init() {
 		{"a host's refusals of concurrent starts count once", "l.At-l.Age <= last", "last < 0"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m), test
+	}
+	for _, m := range []struct {
+		removal
+		foundBy string
+	}{
+		{removal{"a host's fault is not its release's", "untried.all == 0", "true"}, "TestHostsThatRefuseStartsTakeNoCellsPastAStage"},
+		{removal{"a release that fails to start is tried on other hosts", "p.untried(need), ", ""}, "TestALoneNodeWhoseReleaseNoLongerStartsIsRescued"},
+		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},
+	} {
+		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
 	}
 }
 
@@ -66,6 +78,91 @@ func TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage(t *testing.T)
 						t.Errorf("the cells of %s have not been recovered", n.Name)
 					}
 				}
+			})
+		})
+	}
+}
+
+// addRefusingHosts adds empty hosts that can start no node.
+func (b *testbed) addRefusingHosts(count int) {
+	for range count {
+		h := b.addHost()
+		b.set(func() { h.cannotFetch = true })
+	}
+}
+
+func (b *testbed) awaitRefusedStarts(release, count int) {
+	b.t.Helper()
+	b.await("refused starts", 2*time.Minute, func() (enough bool) {
+		b.set(func() { enough = b.refusedStarts[release] >= count })
+		return enough
+	})
+}
+
+func TestARunningNodeIsWaitedForWhateverHasFailedToStart(t *testing.T) {
+	for name, fail := range map[string]func(*testbed){
+		"one new host refuses":           func(b *testbed) { b.addRefusingHosts(1) },
+		"most hosts are new, and refuse": func(b *testbed) { b.addRefusingHosts(4) },
+		"no host has the program": func(b *testbed) {
+			b.set(func() { b.spoil = map[string]string{good: missing} })
+			b.holders()[1].kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(b *testbed) {
+				b.serve(6, "watch: 0s, rehearse: 0s")
+				b.Run(30 * time.Second)
+				fail(b)
+				b.awaitRefusedStarts(1, 8)
+				restoring := b.holders()[0]
+				b.set(func() {
+					b.tamper = func(n *node, r *control.Report) error {
+						if n == restoring {
+							r.Storage.Restoring = 9
+						}
+						return nil
+					}
+				})
+				b.Run(time.Second)
+				b.deploy("good2", fleet.Options{})
+				b.Run(5 * time.Second)
+				b.expectShare(2, 0)
+				b.awaitReason(plan.NoCellsRestoring, time.Second)
+				b.set(func() { b.tamper = nil })
+				b.await("every cell on release 2", 30*time.Second, func() bool { return b.shareOn(2) == 1 })
+			})
+		})
+	}
+}
+
+// Balancing has tried only hosts that refuse. When the last old node dies, its own host can still start another.
+func TestHostsThatRefuseStartsTakeNoCellsPastAStage(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		b.serve(2, "watch: 0s, rehearse: 0s, stages: [{percent: 50, manual: true}]")
+		b.addRefusingHosts(3)
+		b.awaitRefusedStarts(1, 8)
+		b.deploy("good2", fleet.Options{})
+		b.await("the stage", time.Minute, func() bool { return b.shareOn(2) >= 0.5 })
+		b.Run(time.Second)
+		old := b.nodesWhere(func(n *node) bool { return n.Release == 1 })
+		for _, n := range old {
+			n.kill()
+		}
+		b.awaitRecovery(20*time.Second, old...)
+		b.expectShare(2, 0.5)
+	})
+}
+
+func TestALoneNodeWhoseReleaseNoLongerStartsIsRescued(t *testing.T) {
+	for _, behaviour := range []string{abort, unready, missing} {
+		t.Run(behaviour, func(t *testing.T) {
+			scenario(t, 8, func(b *testbed) {
+				b.serve(1, "")
+				b.set(func() { b.spoil = map[string]string{good: behaviour} })
+				b.holders()[0].kill()
+				b.Run(time.Second)
+				b.deploy("mended", fleet.Options{})
+				t.Logf("mended in %s", b.awaitDone("notes", time.Minute))
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
@@ -21,6 +22,7 @@ type node struct {
 	*world.Process
 	lease.Node
 	Name string
+	born time.Duration
 	// ready is closed once engine is set.
 	ready  chan struct{}
 	engine *owner.Engine
@@ -38,7 +40,7 @@ type node struct {
 
 func (s *simulation) newNode(name, host string, release int) *node {
 	return &node{
-		Process: s.Spawn(name, host), Node: lease.Node{Name: name, Addr: name, Release: release}, Name: name,
+		Process: s.Spawn(name, host), Node: lease.Node{Name: name, Addr: name, Release: release}, Name: name, born: s.Now(),
 		ready: make(chan struct{}), queues: map[string]chan struct{}{}, app: app{active: s.Now()},
 	}
 }

@@ -41,8 +41,21 @@ func newOperator(s *simulation, depth int) *operator {
 }
 
 // runControlled is one seeded run of the controller and the engine together.
-func runControlled(s *simulation) error {
+func runControlled(s *simulation) error { return newOperator(s, 3).run() }
+
+// runRefusing is runControlled with two more hosts, which refuse every start.
+func runRefusing(s *simulation) error {
 	c := newOperator(s, 3)
+	for range 2 {
+		h := c.addHost()
+		c.set(func() { h.cannotFetch = true })
+	}
+	c.moreNodes = 3
+	return c.run()
+}
+
+func (c *operator) run() error {
+	s := c.simulation
 	c.resize(2 + c.random.IntN(2))
 	s.Run(100 * time.Millisecond)
 	c.deploy()

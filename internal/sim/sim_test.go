@@ -44,6 +44,7 @@ type seeded struct {
 var scenarios = []seeded{
 	{"Reckless", 125, runReckless},
 	{"Controlled", 50, runControlled},
+	{"Refusing", 6, runRefusing},
 	{"Careless", 20, runCareless},
 	{"Rehearsed", 20, runRehearsed},
 	{"Compared", 12, runCompared},

@@ -128,6 +128,15 @@ type Charges struct {
 	Lines    map[string]Line
 	// Rebuffs counts each node's successors that were Isolated.
 	Rebuffs map[string]int
+	// misstarted has when each host last failed to start each release, as far as that still counts.
+	misstarted map[placement]time.Duration
+}
+
+// Misstarted reports whether a host has a part in a release's present run of misstarts.
+func (c Charges) Misstarted(host string, release int) bool {
+	at, failed := c.misstarted[placement{host, release}]
+	run := c.Releases[release].Misstarts
+	return failed && run.Count > 0 && at >= run.First
 }
 
 // refusals has the time of each host's last refusal that counted against each release.
@@ -149,7 +158,7 @@ func (r refusals) repeats(l Loss) bool {
 // Charges sums up the record. A failed start stops counting against its release once another node of it has
 // become ready since that start began, and against its host once a new release is deployed.
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
-	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}}
+	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]time.Duration{}}
 	refused := refusals{}
 	for _, l := range r {
 		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
@@ -166,6 +175,9 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 			counts := rule.misstart && !refused.repeats(l)
 			if counts && l.Cause == Refused {
 				refused[placement{l.Host, l.Release}] = l.At
+			}
+			if rule.misstart {
+				c.misstarted[placement{l.Host, l.Release}] = l.At
 			}
 			release.Misstarts, release.StartFailures = release.Misstarts.with(l, counts), release.StartFailures.with(l, rule.fatal)
 		}

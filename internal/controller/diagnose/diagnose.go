@@ -41,8 +41,10 @@ type Fleet struct {
 	// replacing says that the newest release is on its way to replace the others. A pause from before it was
 	// made only delays that: whoever deployed it has not asked for cells to stay with a release that cannot serve them.
 	replacing bool
-	hosts     map[string]*Host
-	nodes     map[string]*Node
+	// unstartable has the answers of CannotStart.
+	unstartable map[int]bool
+	hosts       map[string]*Host
+	nodes       map[string]*Node
 }
 
 // Of diagnoses a fleet. Widespread is that of the last diagnosis.
@@ -86,6 +88,10 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	}
 	if o.Surveyed {
 		d.Widespread = d.widespread()
+	}
+	d.unstartable = make(map[int]bool, len(d.Charges.Releases))
+	for number := range d.Charges.Releases {
+		d.unstartable[number] = d.cannotStart(number)
 	}
 	d.Unsaved = d.Holders.Any((*Node).Storeless)
 	d.StoreInDoubt = d.Unsaved && d.mostHostsStoreless()
@@ -145,43 +151,4 @@ func (d *Fleet) widespread() time.Duration {
 func (d *Fleet) floods(n *Node) bool {
 	lagged := d.Lagged[n.Release]
 	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing
-}
-
-// Broken reports whether a release is known to be bad or not to run, and a later one is on its way to replace it.
-func (d *Fleet) Broken(number int) bool {
-	if number >= d.Newest.Number || !d.replacing {
-		return false
-	}
-	return d.Record.Progress.Verdict(number) != "" || d.CannotRun(number)
-}
-
-// CannotRun reports whether a release's nodes keep crashing, or failing to start.
-func (d *Fleet) CannotRun(number int) bool {
-	return d.Charges.Releases[number].Crashing.Count >= timing.Crashes || d.CannotStart(number)
-}
-
-// CannotStart reports whether a release's nodes keep failing to start.
-func (d *Fleet) CannotStart(number int) bool {
-	return d.Charges.Releases[number].Misstarts.Count >= timing.Misstarts
-}
-
-// KeepsDying reports whether a holder has exited, as the last of several in a row that died young with the same ranges.
-func (d *Fleet) KeepsDying(n *Node) bool { return n.Exited != 0 && d.Charges.Lines[n.Line].InLoop() }
-
-// CannotKeep reports whether a holder's release cannot keep a node up for its cells. One that is only silent or cannot save may
-// be up, and shows nothing of the kind, unless its release no longer starts, its line keeps hanging, or its replacement has died.
-func (d *Fleet) CannotKeep(n *Node) bool {
-	if cannotRun := d.CannotRun(n.Release); !cannotRun || n.Exited != 0 || d.CannotStart(n.Release) {
-		return cannotRun
-	}
-	return slices.ContainsFunc(d.Losses, func(l blame.Loss) bool {
-		switch l.Cause {
-		case blame.Hung:
-			return l.Line == n.Line && l.At != n.Condemned
-		case blame.Crashed, blame.Quit, blame.Killed, blame.Stillborn:
-			release, _ := d.Record.Release(l.Release)
-			return l.For == n.Name && (l.Release == n.Release || d.Record.Renumbers(n.Release, release))
-		}
-		return false
-	})
 }

@@ -11,7 +11,7 @@ import (
 // evicts reports whether a holder is to leave its slow host. One that has nowhere to go is treated
 // like any other node, so that it holds up no rollout, drain or scaling.
 func (d *Fleet) evicts(n *Node) bool {
-	if !n.On.Slow.Vacate || !n.Holds() || n.Gone() || d.Broken(n.Release) || d.CannotStart(n.Release) {
+	if !n.On.Slow.Vacate || !n.Holds() || n.Gone() || d.WrittenOff(n) || d.CannotStart(n.Release) {
 		return false
 	}
 	succeeds := func(spare *Node) bool {

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -115,6 +116,13 @@ func (n *Node) Holds() bool { return len(n.Ranges) > 0 }
 // reportsRanges reports whether the node has said that it serves a range. A lease may still name one that has handed over all it had.
 func (n *Node) reportsRanges() bool {
 	return slices.Contains(slices.Collect(maps.Values(n.serves)), true)
+}
+
+// EmptiedBy reports whether one of some transfers takes all the node's ranges.
+func (n *Node) EmptiedBy(transfers []fleet.Transfer) bool {
+	return slices.ContainsFunc(transfers, func(t fleet.Transfer) bool {
+		return t.From == n.Name && (len(t.Ranges) == 0 || len(t.Ranges) == len(n.Ranges))
+	})
 }
 
 // Serving reports whether the node holds ranges and is not gone.

@@ -17,12 +17,13 @@ func (o *Fleet) noteFailedWork(n *Node) {
 // mayMendWork returns the newest release, once that has every cell, if work that failed under an earlier one may be waiting for its next try. Otherwise it returns zero.
 func (o *Fleet) mayMendWork() int {
 	maps.DeleteFunc(o.workFailed, func(_ int, at time.Duration) bool { return o.Since(at) >= timing.Retried })
-	if !o.Done() {
+	if !o.Reached() {
 		return 0
 	}
 	newest := o.Record.Newest().Number
 	// Only an earlier leader would know what failed before this one took over.
-	mayWait := o.Now < o.unseenFailuresUntil && len(o.Record.Releases) > 1 && o.Wall.Sub(o.Record.Progress.Rollout.Ended) < timing.Retried
+	lately := !o.Done() || o.Wall.Sub(o.Record.Progress.Rollout.Ended) < timing.Retried
+	mayWait := o.Now < o.unseenFailuresUntil && len(o.Record.Releases) > 1 && lately
 	for release := range o.workFailed {
 		mayWait = mayWait || release < newest
 	}

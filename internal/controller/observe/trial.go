@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
@@ -54,7 +55,8 @@ func (o *Fleet) Pardons(release int) int {
 func (o *Fleet) followTrial() {
 	newest, saved := o.Record.Newest(), &o.Record.Progress
 	if o.Trial == nil || o.Trial.New != newest.Number {
-		if o.Trial != nil { // The trial that ends here may be the incumbent's.
+		last := o.Trial
+		if last != nil { // The trial that ends here may be the incumbent's.
 			o.followIncumbent()
 		}
 		o.Trial, o.Checks, o.Rehearsed = o.newTrial(newest.Number, o.Predecessor()), Checks{}, map[string]*control.Rehearsal{}
@@ -64,6 +66,9 @@ func (o *Fleet) followTrial() {
 			// Safeguard: a baseline that outlasts its leader.
 			o.Trial.Inherit(saved.Baseline)
 			o.trialJudged = o.takeUp(o.Trial)
+		} else if last != nil && last.Old != 0 && last.Old == o.Trial.Old && !o.keepsCells(last.Old) {
+			// Safeguard: a baseline that outlasts a superseded release.
+			o.Trial.Inherit(last.Baseline())
 		}
 	}
 	o.followIncumbent()
@@ -80,6 +85,13 @@ func (o *Fleet) followTrial() {
 	if o.Restoring && o.Incumbent != nil && (newest.SkipsStops() || o.Incumbent.CountsChronic) {
 		o.restartMinute()
 	}
+}
+
+// keepsCells reports whether a release will still have a node with cells once the claimed step is over.
+func (o *Fleet) keepsCells(release int) bool {
+	return slices.ContainsFunc(o.Nodes, func(n *Node) bool {
+		return n.Release == release && n.Serving() && !n.EmptiedBy(o.Record.Progress.Transfers())
+	})
 }
 
 func (o *Fleet) newTrial(release, old int) *judge.Trial {
@@ -119,7 +131,12 @@ func (o *Fleet) followIncumbent() {
 	}
 }
 
-// Done reports whether the record says that the newest release has reached every cell.
+// Reached reports whether the record says that the newest release has reached every cell.
+func (o *Fleet) Reached() bool {
+	return o.Done() || o.Record.Progress.Reached(o.Record.Newest().Number)
+}
+
+// Done reports whether the record says that the old nodes are gone too.
 func (o *Fleet) Done() bool {
 	rollout := &o.Record.Progress.Rollout
 	return rollout.Release == o.Record.Newest().Number && !rollout.Ended.IsZero()
@@ -133,7 +150,7 @@ func (o *Fleet) JudgedAfterwards() bool { return o.Predecessor() != 0 && !o.Conf
 func (o *Fleet) Compared() bool { return o.JudgedAfterwards() && !o.Record.Newest().SkipsStops() }
 
 // OnTrial reports whether the newest release is being judged, or will be again if its verdict is lifted.
-func (o *Fleet) OnTrial() bool { return !o.Done() || o.Incumbent != nil }
+func (o *Fleet) OnTrial() bool { return !o.Reached() || o.Incumbent != nil }
 
 // evidenceDue reports whether a node's next report is to have evidence. Only a node that has just got its cells is in a hurry.
 func (o *Fleet) evidenceDue(n *Node) bool {
@@ -151,7 +168,7 @@ func (o *Fleet) askEvidence(n *Node, order *control.ReportOrder) {
 	if !t.Concerns(n.Release) || !o.OnTrial() {
 		return
 	}
-	isNew, rolling := n.Release == t.New, o.Record.Progress.Rollout.Ended.IsZero() && !o.Record.Newest().SkipsStops()
+	isNew, rolling := n.Release == t.New, !o.Reached() && !o.Record.Newest().SkipsStops()
 	order.Inspect = isNew && rolling && t.Old != 0
 	if o.evidenceDue(n) {
 		n.faults.asked = n.faults.heard

@@ -17,7 +17,7 @@ func TestAFencedNodeThatCannotBeKilledKeepsNoRolloutOpen(t *testing.T) {
 		s.node("a0").Release, s.node("a1").Release = 2, 2
 		stuck := s.add("stuck", 1, 0)
 		stuck.Condemned, stuck.Orders[action.Recover].Again = now-fenced, now-fenced
-		if d := s.plan(); (d.Progress != nil && d.Progress.Reached(2)) != ends {
+		if d := s.plan(); (d.Progress != nil && !d.Progress.Rollout.Ended.IsZero()) != ends {
 			t.Errorf("%s after the fence, the plan is %q, because %q", fenced, s.outline(d), d.Reason)
 		}
 	}

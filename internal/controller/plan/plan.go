@@ -169,15 +169,15 @@ func (v *view) serve() Decision {
 	// Repairs go ahead, and steps pass the gates.
 	known.last, known.repairing = last, len(repairs.Moves) > 0
 	choice := v.choose(known, wanted, pool.Refusal())
-	finished, leftOver := roll.Finished(v.settled(last), pool.Taken)
+	finish := roll.Finished(v.settled(last), pool.Taken)
 
 	next = roll.Record(next)
 	next.Size, next.SizeReason = size.Nodes, size.Why
 	if !last.pending && f.Unknown+f.Moving == 0 && f.Damage == "" {
 		next = f.Record.Forget(next, v.inUse)
 	}
-	next.Baseline = rollout.Baseline(f, next.Baseline, choice.claim, finished)
-	next = v.drowse(v.record(next, roll, wanted, choice, last, finished), choice.claim, last, repairs.Stillborn)
+	next.Baseline = rollout.Baseline(f, next.Baseline, choice.claim, finish.Completed)
+	next = v.drowse(v.record(next, roll, wanted, choice, last, finish), choice.claim, last, repairs.Stillborn)
 	var renumberings []action.Action
 	if mayOrder && !last.pending { // The targets of a pending step would fall below the floor of what they are to take.
 		renumberings = roll.Renumberings()
@@ -207,7 +207,7 @@ func (v *view) serve() Decision {
 		d.Phase = fleet.Paused
 	}
 	d.Conditions, closed = v.gates.shown(&known, choice.held)
-	d.Reason = size.Explain(cmp.Or(halt, closed, wait.Text(leftOver)))
+	d.Reason = size.Explain(cmp.Or(halt, closed, wait.Text(finish.LeftOver)))
 	return d
 }
 
@@ -261,12 +261,15 @@ func (v *view) settled(last claimed) bool {
 }
 
 // record returns progress with the step that was chosen, or with the rollout's end.
-func (v *view) record(next fleet.Progress, roll *rollout.State, wanted []steps.Step, c choice, last claimed, finished bool) fleet.Progress {
+func (v *view) record(next fleet.Progress, roll *rollout.State, wanted []steps.Step, c choice, last claimed, finish rollout.Finish) fleet.Progress {
 	if v.settled(last) && roll.Parted.Extra() == 0 {
 		next.Parted = nil
 	}
+	if finish.Completed {
+		next = roll.Complete(next)
+	}
 	switch {
-	case finished:
+	case finish.Ended:
 		next = roll.End(next)
 	case c.claim != nil:
 		next.Claim, next.Next = c.claim, nil
@@ -295,7 +298,7 @@ func (v *view) phase(roll *rollout.State) (fleet.Phase, string) {
 		return fleet.Paused, fmt.Sprintf("%s: %v", DifferencesAccepted, saved.Rollout.Comparison)
 	case done && enough:
 		return fleet.Ready, ""
-	case done, saved.LastCompleted() == 0 && !roll.HasOld:
+	case done, v.Predecessor() == 0 && !roll.HasOld:
 		return fleet.Provisioning, ""
 	case roll.Promotion != nil:
 		return fleet.Paused, ""

@@ -504,8 +504,8 @@ func TestHealthFollowsWhatUsersGet(t *testing.T) {
 func TestPeersTakeASilentHoldersCellsBeforeAnUntriedReleaseDoes(t *testing.T) {
 	s := steady(2, 4)
 	s.deploy(fleet.Release{})
-	for range timing.Misstarts {
-		s.Losses = s.Losses.With(blame.Loss{Cause: blame.Stillborn, At: now - 20*time.Second, Release: 1, Host: "h1"})
+	for i := range timing.Misstarts {
+		s.Losses = s.Losses.With(blame.Loss{Cause: blame.Stillborn, At: now - 20*time.Second, Release: 1, Host: fmt.Sprint("h", i%2)})
 	}
 	s.spare("b1", 2, "a1")
 	silence(s.node("a1"), 20*time.Second, false)

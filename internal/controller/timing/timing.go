@@ -81,7 +81,7 @@ const (
 	Memory = time.Minute
 	// A node that dies Young is part of a loop. A kill is seldom the release's doing, so it must come sooner.
 	Young, KilledYoung = 15 * time.Second, 3 * time.Second
-	// A release cannot run after so many Crashes, or Misstarts, in a run. Fewer may be one host's fault.
+	// A release cannot run after so many Crashes, or Misstarts, in a run, unless hosts explain those.
 	Crashes, Misstarts = 2, 3
 	// Reruns is how often a rehearsal begins again because its nodes were killed. More kills than that are no chance, as when a trial takes all memory.
 	Reruns = 3

@@ -58,8 +58,8 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 	}
 	for _, n := range holders {
 		switch outdated := staleness(f, n); {
-		// A broken release's troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
-		case f.Broken(n.Release) && !n.Fenced():
+		// Its troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
+		case f.WrittenOff(n) && !n.Fenced():
 		case n.Gone():
 			unheld.Add(unrecovered{n.Name, len(n.Ranges)})
 		case outdated != nil:
@@ -103,12 +103,12 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 }
 
 // unreached says why users' requests may not be getting to the nodes, so that their reports show too little. That holds no way
-// out: neither a rollback that skips the stops, nor the replacement of a broken release.
+// out: neither a rollback that skips the stops, nor the replacement of a node that is written off.
 func unreached(f *diagnose.Fleet) wait.Reason {
 	if f.Newest.SkipsStops() {
 		return nil
 	}
-	matters := func(n *diagnose.Node) bool { return n.Holds() && !f.Broken(n.Release) || f.Gateways.Await(n.Node) }
+	matters := func(n *diagnose.Node) bool { return n.Holds() && !f.WrittenOff(n) || f.Gateways.Await(n.Node) }
 	if n := f.Nodes.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && matters(n) }); n != nil {
 		return outOfReach{f.Gateways.Complainer(n.Node), n.Name}
 	}

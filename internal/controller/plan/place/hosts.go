@@ -30,7 +30,8 @@ func (p *Pool) pickHost(need Need) (*host, wait.Reason) {
 	if p.f.Turn.Barred != "" {
 		return nil, barred{p.f.Turn.Barred}
 	}
-	if h := p.preferred(need); h != nil {
+	// Safeguard: a release that fails to start is tried on other hosts.
+	if h := cmp.Or(p.untried(need), p.preferred(need)); h != nil {
 		return h, nil
 	}
 	inZone := byZone(p.hosts, func(h *host) int { return h.Own })
@@ -65,6 +66,29 @@ func (p *Pool) preferred(need Need) *host {
 	}
 	// Safeguard: a node that starts at its warm copy.
 	return p.atCopy(need)
+}
+
+// untried returns a host on which to try a release that keeps failing to start, or nil. A repair or a drain
+// must know whether it starts anywhere, and a host that has cells of the fleet shows the most.
+func (p *Pool) untried(need Need) (best *host) {
+	leaves := need.Source != nil && need.Source.On.Drained
+	if !need.Urgent && !leaves || p.f.YetToTry(p.host(need.Prefer), need.Release) && p.usable(p.host(need.Prefer), need) {
+		return nil
+	}
+	better := func(a, b *host) bool {
+		return cmp.Or(cmp.Compare(need.stateOf(a), need.stateOf(b)), cmp.Compare(min(b.Holders, 1), min(a.Holders, 1)), cmp.Compare(a.Own, b.Own)) < 0
+	}
+	var avoided *host
+	for i := range p.hosts {
+		switch h := &p.hosts[i]; {
+		case !p.f.YetToTry(h, need.Release) || objectionOf(p.f, h, need) != diagnose.NoObjection:
+		case h.Name == need.Avoid:
+			avoided = h
+		case best == nil || better(h, best):
+			best = h
+		}
+	}
+	return cmp.Or(best, avoided)
 }
 
 func (p *Pool) usable(h *host, need Need) bool {

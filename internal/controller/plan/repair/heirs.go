@@ -29,7 +29,7 @@ func (p planner) inheritances() (found []inheritance) {
 		silent := !heir.Answers && heir.Exited == 0
 		untried := !heir.BeingFenced() && !heir.Fenced()
 		ranges := giver.Held(t.Ranges)
-		if silent && untried && heir.Moved() && !heir.Holds() && len(ranges) > 0 && !p.Broken(heir.Release) {
+		if silent && untried && heir.Moved() && !heir.Holds() && len(ranges) > 0 && !p.Failing(heir.Release) {
 			found = append(found, inheritance{giver, heir, ranges})
 		}
 	}

@@ -58,7 +58,7 @@ func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 }
 
 // replacements asks for a node in place of each suspect holder. It keeps the ranges on their
-// release, unless that is broken and the allowance lets its cure have them.
+// release, unless that is failing and the allowance lets its cure have them.
 func (p planner) replacements() (needs []place.Need) {
 	allowance := p.Rollout.Allowance
 	// While the store is in doubt, a few replacements find out whether new nodes fare any better.
@@ -97,7 +97,7 @@ func (p planner) replacements() (needs []place.Need) {
 // curable reports whether a repair may give a release's cells to the newest. That rehearses nothing, so unless
 // the newest has served them before, it is only for cells that their own release is failing to keep a node up for.
 func (p planner) curable(release int, failing bool) bool {
-	return p.Broken(release) && (p.Newest.SkipsStops() || failing)
+	return p.Failing(release) && (p.Newest.SkipsStops() || failing)
 }
 
 // leftToPeers reports whether a lost node's release no longer starts, but has running nodes that can take its cells.
@@ -113,7 +113,7 @@ func (p planner) rescues(n *node) bool {
 	noTaker := p.CannotStart(n.Release) && len(p.peersFor(n, n.Release)) == 0
 	// Safeguard: rescuing only stranded cells.
 	stranded := p.KeepsDying(n) || noTaker
-	return stranded && p.Broken(n.Release) && p.Rollout.Allowance.MayRescue()
+	return stranded && p.Failing(n.Release) && p.Rollout.Allowance.MayRescue()
 }
 
 // mayDraw reports whether a repair may draw on the allowance. While a stop lies ahead, that is right only if no other move may be going on.

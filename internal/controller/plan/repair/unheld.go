@@ -61,7 +61,7 @@ func (p planner) releaseFor(floor int) int {
 	release := max(floor, p.Record.Progress.LastCompleted())
 	cure := p.curable(release, p.CannotRun(release)) && p.mayDraw()
 	direct := len(p.Holders) == 0 && !p.Rehearsed // A step would only move them again.
-	stranded := p.Broken(release) && p.CannotStart(release) && len(place.Peers(p.Fleet, release, nil)) == 0
+	stranded := p.Failing(release) && p.CannotStart(release) && len(place.Peers(p.Fleet, release, nil)) == 0
 	allowance := p.Rollout.Allowance
 	if release == 0 || (direct || cure) && allowance.RepairMayMove(release) || stranded && allowance.MayRescue() {
 		return p.Newest.Number

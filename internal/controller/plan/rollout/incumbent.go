@@ -26,8 +26,8 @@ func judgeIncumbent(f *diagnose.Fleet) fleet.Progress {
 	if finding.Outcome >= judge.Doubtful {
 		until = f.JudgedFor(2 * timing.Aftercare)
 	}
-	// A rollback takes the incumbent's nodes from it, so nothing is learnt until it has ended.
-	rollingBack := f.Newest.SkipsStops() && !f.Done()
+	// A rollback takes the incumbent's nodes from it, so nothing is learnt until it has every cell.
+	rollingBack := f.Newest.SkipsStops() && !f.Reached()
 	verdict := finding.Verdict()
 	if verdict == "" && !f.Wall.Before(until) && !rollingBack {
 		return p.EndTrial()

@@ -20,6 +20,7 @@ type Phase int
 // The phases.
 const (
 	Ended              Phase = iota // The release is on every cell, and the old nodes are gone.
+	Ending                          // It is on every cell, and is judged as the incumbent.
 	Rejected                        // It has a verdict.
 	Paused                          // An operator has paused the rollout.
 	AwaitingAcceptance              // It differs from the old release, and has taken no step.
@@ -122,8 +123,10 @@ func Assess(f *diagnose.Fleet, p fleet.Progress, rehearser *rehearse.Planner, la
 		// Any more are a verdict, which is saved itself.
 		s.Crashes = min(c.StandingCrashes(), limits.Crashes)
 	}
-	if !s.Ended.IsZero() {
-		s.aftercare(c)
+	if f.Reached() {
+		if s.aftercare(c); s.Ended.IsZero() {
+			s.Phase = Ending
+		}
 		return s
 	}
 	s.Rollout, s.Rehearsal = rehearser.Judge(s.Rollout, s.Verdict != "")

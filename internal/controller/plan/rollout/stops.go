@@ -21,7 +21,7 @@ func (s *State) nextStop() (fleet.Stage, bool) { return s.stopAfter(s.Passed) }
 
 func (s *State) stopAfter(passed int) (fleet.Stage, bool) {
 	stages := s.f.Record.Stages()
-	first := s.f.Record.Progress.LastCompleted() == 0 && s.Steps == 0
+	first := s.f.Predecessor() == 0 && s.Steps == 0
 	// With no older cells left there is nothing to shield, but a canary that has taken them all is still watched.
 	pointless := !s.HasOld && (first || passed > 0)
 	switch {

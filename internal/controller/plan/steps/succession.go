@@ -25,7 +25,7 @@ func (m Maker) successions(roll *rollout.State) (steps []Step) {
 	}
 	for i, n := range going {
 		needs[i] = m.successor(n, roll, otherHosts[n])
-		needs[i].Awaited = m.Fleet.Broken(n.Release) || m.Fleet.Newest.RollbackTo != 0 && roll.Open()
+		needs[i].Awaited = m.Fleet.Failing(n.Release) || m.Fleet.Newest.RollbackTo != 0 && roll.Open()
 	}
 	offers := m.Pool.Fill(needs)
 	for _, o := range offers {
@@ -75,7 +75,7 @@ func (m Maker) going(roll *rollout.State) []*node {
 		case !must || m.seenTo(n, roll):
 		case roll.Parted.Leads(n) && roll.Allowance.StopAhead():
 			leading = append(leading, n)
-		case f.Broken(n.Release):
+		case f.Failing(n.Release):
 			broken = append(broken, n)
 		case n.On.Drained, n.Eased:
 			drained = append(drained, n)

@@ -1,0 +1,101 @@
+package diagnose
+
+import (
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/blame"
+	"sluice.dev/sluice/internal/controller/timing"
+)
+
+// This file says which releases do not run, and which of their nodes cannot serve for that reason.
+
+// replaced reports whether a later release is on its way to replace one.
+func (d *Fleet) replaced(number int) bool { return number < d.Newest.Number && d.replacing }
+
+// Failing reports whether a release that is being replaced is known to be bad, or not to run. Many of its nodes may still serve.
+func (d *Fleet) Failing(number int) bool {
+	return d.replaced(number) && (d.Record.Progress.Verdict(number) != "" || d.CannotRun(number))
+}
+
+// WrittenOff reports whether a holder of a release that is being replaced cannot serve, for that release's fault.
+// No step waits for such a node, since only steps can end its troubles.
+func (d *Fleet) WrittenOff(n *Node) bool {
+	if !d.Failing(n.Release) {
+		return false
+	}
+	doomed := d.Charges.Lines[n.Line].InLoop() && d.Since(n.Born) < timing.Young
+	// Safeguard: only nodes that cannot serve are excused.
+	return d.Record.Progress.Verdict(n.Release) != "" || doomed || n.Gone() && d.CannotKeep(n)
+}
+
+// Broken reports whether a release is Failing, and all its holders are WrittenOff. It is then no standard for the next.
+func (d *Fleet) Broken(number int) bool {
+	serves := func(n *Node) bool { return n.Release == number && !d.WrittenOff(n) }
+	// Safeguard: a release is a standard while a node of it serves.
+	return d.Failing(number) && !d.Holders.Any(serves)
+}
+
+// CannotRun reports whether a release's nodes keep crashing, or failing to start.
+func (d *Fleet) CannotRun(number int) bool {
+	return d.Charges.Releases[number].Crashing.Count >= timing.Crashes || d.CannotStart(number)
+}
+
+// CannotStart reports whether a release's nodes keep failing to start, and faults of hosts do not explain that. Either no host
+// is left to try, or it has failed on several, and on several or all of those that have cells of the fleet.
+// New hosts alone prove nothing, since any number of them may share one fault.
+func (d *Fleet) CannotStart(number int) bool { return d.unstartable[number] }
+
+func (d *Fleet) cannotStart(number int) bool {
+	if !d.keepsMisstarting(number) {
+		return false
+	}
+	// Each pair counts all such hosts, and those that have cells of the fleet.
+	var failed, untried struct{ all, inUse int }
+	for i := range d.Hosts {
+		if h := &d.Hosts[i]; d.Charges.Misstarted(h.Name, number) {
+			failed.all, failed.inUse = failed.all+1, failed.inUse+min(h.Holders, 1)
+		} else if d.YetToTry(h, number) {
+			untried.all, untried.inUse = untried.all+1, untried.inUse+min(h.Holders, 1)
+		}
+	}
+	witnessed := failed.inUse >= timing.Misstarts || failed.all >= timing.Misstarts && failed.inUse > 0 && untried.inUse == 0
+	// Safeguard: a host's fault is not its release's.
+	return untried.all == 0 || witnessed
+}
+
+func (d *Fleet) keepsMisstarting(number int) bool {
+	return d.Charges.Releases[number].Misstarts.Count >= timing.Misstarts
+}
+
+// YetToTry reports whether a release keeps failing to start, and a start on this host would show whose fault that is.
+func (d *Fleet) YetToTry(h *Host, number int) bool {
+	if !d.keepsMisstarting(number) {
+		return false
+	}
+	if h.State != Up || h.Drained || d.Charges.Hosts[h.Name].Shunned.Count > 0 || d.Charges.Misstarted(h.Name, number) {
+		return false
+	}
+	starting := func(n *Node) bool { return n.Host == h.Name && n.Release == number && n.Report == nil && !n.Gone() }
+	return h.Objection(d.Confined) == NoObjection || d.Nodes.Any(starting)
+}
+
+// KeepsDying reports whether a holder has exited, as the last of several in a row that died young with the same ranges.
+func (d *Fleet) KeepsDying(n *Node) bool { return n.Exited != 0 && d.Charges.Lines[n.Line].InLoop() }
+
+// CannotKeep reports whether a holder's release cannot keep a node up for its cells. One that is only silent or cannot save may
+// be up, and shows nothing of the kind, unless its release no longer starts, its line keeps hanging, or its replacement has died.
+func (d *Fleet) CannotKeep(n *Node) bool {
+	if cannotRun := d.CannotRun(n.Release); !cannotRun || n.Exited != 0 || d.CannotStart(n.Release) {
+		return cannotRun
+	}
+	return slices.ContainsFunc(d.Losses, func(l blame.Loss) bool {
+		switch l.Cause {
+		case blame.Hung:
+			return l.Line == n.Line && l.At != n.Condemned
+		case blame.Crashed, blame.Quit, blame.Killed, blame.Stillborn:
+			release, _ := d.Record.Release(l.Release)
+			return l.For == n.Name && (l.Release == n.Release || d.Record.Renumbers(n.Release, release))
+		}
+		return false
+	})
+}

@@ -1,0 +1,41 @@
+# One bad host opened the gate
+
+**Found by** an independent tester of scaling and the gate (a model), at 870be305.
+
+## How it showed
+
+A new, empty host could not reach the store, so it could not fetch the program. The fleet was healthy. At the next deploy, a release that deletes rows
+was not compared, and 96 of 120 cells lost rows. In another run, ten steps began while three nodes were restoring.
+
+## Cause
+
+There were two mistakes.
+
+- Balancing tried the empty host every 5 s, and each refusal counted against the release. Only a start that succeeds clears that count, and a fleet at rest starts nothing else.
+  So the serving release "could not start". [An earlier fix](misplaced-blame.md) had covered only refusals that came at once.
+- A release that could not start, or had crashed twice in a minute, was broken as a whole. The gate, the comparison and the sampling of requests then passed over all its nodes, even those that served.
+
+## Fix
+
+Failed starts are the release's fault only if hosts do not explain them: no host is left to try, or the hosts that have the fleet's cells have failed too.
+After three failures, a repair or a drain goes to a host that has not been tried, so that this is found out. That answers the earlier objection to such a rule, that every try might go to one host.
+
+The gate now excuses single nodes (`WrittenOff`): one that is dead and that its release cannot replace, or the young node of a crash loop. A release is no standard for the
+comparison only if that holds for all its nodes. A verdict still excuses a whole release.
+
+| option | verdict |
+| --- | --- |
+| Count each host once, or ask for most hosts. | Several new hosts can share one fault, and can outnumber the old ones. Not built. |
+| Always try every host. | Built first. One node on eight hosts, whose program never became ready, was rescued after 136 simulated seconds. |
+| **Stop sooner once the hosts with the fleet's cells have failed too.** | Chosen. |
+
+## Cost
+
+A fix for a release that crashes now and then waits for that release's live nodes, and is compared with them.
+If all the hosts that had a fleet's cells are lost and its release no longer starts, each other host is tried before the cells go to the next release.
+
+## Tests
+
+In internal/sim: `TestARunningNodeIsWaitedForWhateverHasFailedToStart`, `TestHostsThatRefuseStartsTakeNoCellsPastAStage`, `TestALoneNodeWhoseReleaseNoLongerStartsIsRescued`,
+and the seeds of `Refusing`. The oracle now excuses nodes, not releases. In internal/controller/plan: `TestCrashesExcuseOnlyTheNodesThatCannotServe` and
+`TestAReleaseThatCrashesIsAStandardWhileItsNodesServe`.

@@ -18,7 +18,7 @@ There were two mistakes.
 ## Fix
 
 Failed starts are the release's fault only if hosts do not explain them: no host is left to try, or the hosts that have the fleet's cells have failed too.
-After three failures, a repair or a drain goes to a host that has not been tried, so that this is found out. That answers the earlier objection to such a rule, that every try might go to one host.
+After three failures, a repair or a drain goes to a host that has not been tried, so that this is found out. That answers the earlier objection to such a rule, that every try might go to one host. The rule on refusals that come at once is gone.
 
 The gate now excuses single nodes (`WrittenOff`): one that is dead and that its release cannot replace, or the young node of a crash loop. A release is no standard for the
 comparison only if that holds for all its nodes. A verdict still excuses a whole release.

@@ -13,17 +13,11 @@ import (
 )
 
 func init() {
-	const test = "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"
-	for _, m := range []removal{
-		{"a misstart needs a refusal", "isRefusal(err)", "true"},
-		{"a host's refusals of concurrent starts count once", "l.At-l.Age <= last", "last < 0"},
-	} {
-		mutants, scripted[m.safeguard] = append(mutants, m), test
-	}
 	for _, m := range []struct {
 		removal
 		foundBy string
 	}{
+		{removal{"a misstart needs a refusal", "isRefusal(err)", "true"}, "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"},
 		{removal{"a host's fault is not its release's", "untried.all == 0", "true"}, "TestHostsThatRefuseStartsTakeNoCellsPastAStage"},
 		{removal{"a release that fails to start is tried on other hosts", "p.untried(need), ", ""}, "TestALoneNodeWhoseReleaseNoLongerStartsIsRescued"},
 		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},

@@ -139,27 +139,15 @@ func (c Charges) Misstarted(host string, release int) bool {
 	return failed && run.Count > 0 && at >= run.First
 }
 
-// refusals has the time of each host's last refusal that counted against each release.
-type refusals map[placement]time.Duration
-
 type placement struct {
 	host    string
 	release int
-}
-
-// repeats reports whether a start was under way when its host refused another of the release. A fault of the
-// host's own fails all such starts together, so they say no more about the release than one does.
-func (r refusals) repeats(l Loss) bool {
-	last, known := r[placement{l.Host, l.Release}]
-	// Safeguard: a host's refusals of concurrent starts count once.
-	return l.Cause == Refused && known && l.At-l.Age <= last
 }
 
 // Charges sums up the record. A failed start stops counting against its release once another node of it has
 // become ready since that start began, and against its host once a new release is deployed.
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
 	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]time.Duration{}}
-	refused := refusals{}
 	for _, l := range r {
 		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
 		if l.Age < rule.young {
@@ -172,14 +160,10 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 			release.Crashes, release.Crashing = release.Crashes+1, release.Crashing.with(l, true)
 		}
 		if l.At-l.Age >= ready[l.Release] {
-			counts := rule.misstart && !refused.repeats(l)
-			if counts && l.Cause == Refused {
-				refused[placement{l.Host, l.Release}] = l.At
-			}
 			if rule.misstart {
 				c.misstarted[placement{l.Host, l.Release}] = l.At
 			}
-			release.Misstarts, release.StartFailures = release.Misstarts.with(l, counts), release.StartFailures.with(l, rule.fatal)
+			release.Misstarts, release.StartFailures = release.Misstarts.with(l, rule.misstart), release.StartFailures.with(l, rule.fatal)
 		}
 		if l.At > deployed || !rule.misstart {
 			host = Host{host.Shunned.with(l, rule.shun), host.Doubted.with(l, rule.doubt)}

@@ -53,22 +53,11 @@ func TestFailedStartsStopCounting(t *testing.T) {
 	}
 }
 
-func TestAHostsRefusalsCountOnceForEachTry(t *testing.T) {
-	refusal := func(host string, second int) Loss {
-		return Loss{Cause: Refused, At: now + time.Duration(second)*time.Second, Age: 2 * time.Second, Release: 1, Host: host}
-	}
-	for name, c := range map[string]struct {
-		Record
-		want int
-	}{
-		"starts at once on one host":    {Record{refusal("a", 0), refusal("a", 0), refusal("a", 1)}, 1},
-		"starts at once on three hosts": {Record{refusal("a", 0), refusal("b", 0), refusal("c", 1)}, 3},
-		"one start after another":       {Record{refusal("a", 0), refusal("a", 3), refusal("a", 6)}, 3},
-		"starts that always overlap":    {Record{refusal("a", 0), refusal("a", 1), refusal("a", 3), refusal("a", 4), refusal("a", 6)}, 3},
-		"programs that exit at once":    {repeated(3, Stillborn, 0), 3},
-	} {
-		if got := c.Charges(now+6*time.Second, 0, nil).Releases[1].Misstarts.Count; got != c.want {
-			t.Errorf("%s: %d misstarts, want %d", name, got, c.want)
+func TestOnlyThePresentRunOfMisstartsCountsAgainstAHost(t *testing.T) {
+	r := Record{{Cause: Refused, At: now - 2*timing.Memory, Release: 1, Host: "earlier"}, {Cause: Refused, At: now, Release: 1, Host: "now"}, {Cause: Refused, At: now, Release: 2, Host: "other"}}
+	for _, host := range []string{"earlier", "now", "other"} {
+		if got := r.Charges(now, 0, nil).Misstarted(host, 1); got != (host == "now") {
+			t.Errorf("that %q has failed to start release 1 is %v", host, got)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func runRolling(s *simulation) error {
 	go s.traffic(client, cells, c.depth, 300*time.Millisecond)
 	for end := s.Now() + 10*time.Second; s.Now() < end && s.oracle.err() == nil; s.Run(spread(c.random, time.Second)) {
 		c.reviveControllers()
-		if f := c.record(); f.Progress.Reached(f.Newest().Number) || f.Progress.Verdict(f.Newest().Number) != "" {
+		if f := c.record(); f.RolloutEnded() || f.Progress.Verdict(f.Newest().Number) != "" {
 			c.release(fmt.Sprint("program", c.Now()))
 			s.Run(between(c.random, 500*time.Millisecond, time.Second))
 		}

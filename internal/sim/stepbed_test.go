@@ -47,7 +47,7 @@ func (b *testbed) awaitEnd(limit time.Duration) {
 	b.t.Helper()
 	b.await("end of the rollout", limit, func() bool {
 		f := b.record()
-		return f.Progress.Reached(f.Newest().Number)
+		return f.RolloutEnded()
 	})
 }
 

@@ -76,6 +76,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 			d.Holders = append(d.Holders, n)
 		}
 		if n.Gone() {
+			n.On.Lost += min(len(n.Ranges), 1)
 			continue
 		}
 		n.On.Own++

@@ -27,6 +27,8 @@ type Host struct {
 	Away time.Duration
 	// Own counts the fleet's nodes there, and Holders those that hold ranges.
 	Own, Holders int
+	// Lost counts the holders there that are gone.
+	Lost int
 }
 
 func (d *Fleet) host(h observe.Host) Host {

@@ -52,10 +52,11 @@ func (d *Fleet) cannotStart(number int) bool {
 	// Each pair counts all such hosts, and those that have cells of the fleet.
 	var failed, untried struct{ all, inUse int }
 	for i := range d.Hosts {
-		if h := &d.Hosts[i]; d.Charges.Misstarted(h.Name, number) {
-			failed.all, failed.inUse = failed.all+1, failed.inUse+min(h.Holders, 1)
+		h := &d.Hosts[i]
+		if inUse := min(h.Holders+h.Lost, 1); d.Charges.Misstarted(h.Name, number) {
+			failed.all, failed.inUse = failed.all+1, failed.inUse+inUse
 		} else if d.YetToTry(h, number) {
-			untried.all, untried.inUse = untried.all+1, untried.inUse+min(h.Holders, 1)
+			untried.all, untried.inUse = untried.all+1, untried.inUse+inUse
 		}
 	}
 	witnessed := failed.inUse >= timing.Misstarts || failed.all >= timing.Misstarts && failed.inUse > 0 && untried.inUse == 0

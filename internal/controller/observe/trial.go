@@ -137,10 +137,7 @@ func (o *Fleet) Reached() bool {
 }
 
 // Done reports whether the record says that the old nodes are gone too.
-func (o *Fleet) Done() bool {
-	rollout := &o.Record.Progress.Rollout
-	return rollout.Release == o.Record.Newest().Number && !rollout.Ended.IsZero()
-}
+func (o *Fleet) Done() bool { return o.Record.RolloutEnded() }
 
 // JudgedAfterwards reports whether the newest release is still judged once it has reached every cell.
 // That takes a release to compare it with, and to go back to.

@@ -157,6 +157,11 @@ func (f Fleet) Newest() Release {
 	return f.Releases[len(f.Releases)-1]
 }
 
+// RolloutEnded reports whether the newest release has every cell, and the old nodes are gone.
+func (f Fleet) RolloutEnded() bool {
+	return f.Progress.Rollout.Release == f.Newest().Number && !f.Progress.Rollout.Ended.IsZero()
+}
+
 // PausedAtNewest reports whether an operator has paused the newest release itself, or the unfinished rollout of its program.
 func (f Fleet) PausedAtNewest() bool {
 	newest := f.Newest().Number

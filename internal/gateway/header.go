@@ -13,6 +13,9 @@ const (
 	headerNode     = "Sluice-Node"
 	headerRelease  = "Sluice-Release"
 	headerReplayed = "Sluice-Replayed"
+	headerTried    = "Sluice-Tried"
+	// With headerMarkedEnd a client asks that a whole stream of events end in a mark, and the gateway agrees.
+	headerMarkedEnd = "Sluice-Marked-End"
 )
 
 // withheld reports whether a field with this canonical name belongs to one connection, or to Sluice.
@@ -50,7 +53,7 @@ func copyAnswer(to, from http.Header, preview bool) (trailers http.Header) {
 	for name, values := range from {
 		name, late := strings.CutPrefix(name, http.TrailerPrefix)
 		name = http.CanonicalHeaderKey(name)
-		stamp := name == headerError || name == headerNode || name == headerRelease || name == headerReplayed
+		stamp := name == headerError || name == headerNode || name == headerRelease || name == headerReplayed || name == headerTried
 		if (late || !stamp) && (withheld(name) || listed(hopByHop, name)) {
 			continue
 		}
@@ -98,6 +101,9 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 		answer[allowOrigin] = origin // A page that sends credentials does not accept "*".
 		answer.Set("Access-Control-Allow-Credentials", "true")
 		answer.Add("Vary", "Origin")
+	}
+	if answer[allowOrigin] != nil && answer[headerTried] != nil {
+		answer.Add("Access-Control-Expose-Headers", headerTried)
 	}
 	if answer[allowOrigin] != nil {
 		answer.Add("Access-Control-Expose-Headers", "Retry-After, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)

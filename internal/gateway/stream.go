@@ -44,6 +44,7 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	if kind, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); kind == sse.ContentType {
 		s.events = sse.NewWriter(w, len(response.Body) > 0 && !bytes.HasSuffix(response.Body, []byte("\n")))
 	}
+	w.Header().Del("Connection") // After "close", Node.js would take a broken stream for a whole one.
 	s.resetOnClose(true)
 	defer s.attend()()
 	if l.tenant.respond(w, r, response, memory); r.Method != http.MethodHead {
@@ -102,6 +103,9 @@ func (s *stream) run(slot *quota.Share) {
 	}
 	s.resetOnClose(false)
 	s.deadline(stallTime)
+	if s.events != nil && s.w.Header()[headerMarkedEnd] != nil {
+		_ = s.events.End() // A client that lacks it connects again.
+	}
 }
 
 func (s *stream) follow() {

@@ -130,3 +130,44 @@ func TestACellHearsOfAStreamWhoseFirstPartIsSlow(t *testing.T) {
 	response.Body.Close()
 	w.stop()
 }
+
+// Node.js takes the end of a connection that was announced for the end of its answer.
+func TestOnlyAWholeStreamEndsAsOneForNodeJS(t *testing.T) {
+	for code, want := range map[int]string{1000: "data: one\n\n:end\n", 1011: "data: one\n\n"} {
+		t.Run(fmt.Sprint(code), func(t *testing.T) {
+			t.Parallel()
+			w, cell := started(t), newEchoCell()
+			cell.outbox = []link.Message{{Seq: 2, Data: []byte("one")}, {Seq: 4, Close: code}}
+			w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
+				if r.Socket.Op != 0 {
+					return streaming(cell)(ctx, r)
+				}
+				return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}, "Content-Type": {"text/event-stream"}}}
+			})
+			request := w.request("notes", "/a", "")
+			request.Header.Set("Sluice-Marked-End", "true")
+			response := testkit.Must(w.client.Do(request))
+			defer response.Body.Close()
+			if got, _ := io.ReadAll(response.Body); string(got) != want || response.Header.Get("Sluice-Marked-End") == "" {
+				t.Errorf("the client got %q, after %q", got, response.Header)
+			}
+			w.stop()
+		})
+	}
+}
+
+func TestAStoppingGatewayDoesNotAnnounceTheEndOfAStreamsConnection(t *testing.T) {
+	w, cell := newWorld(t), newEchoCell()
+	w.AddFleet("notes")
+	w.Lead()
+	stopping := make(chan struct{})
+	w.start(Config{Stopping: stopping, StopDelay: time.Hour})
+	w.Holder(1, streaming(cell))
+	close(stopping)
+	response := testkit.Must(w.client.Do(w.request("notes", "/a", "")))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || response.Close {
+		t.Errorf("the status is %d, and the connection is to close: %v", response.StatusCode, response.Close)
+	}
+	w.stop()
+}

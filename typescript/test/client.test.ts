@@ -37,7 +37,7 @@ test("every try of a write has the same key and the same body", async (t) => {
   const answer = await send(url, { method: "POST", body });
   assert.deepEqual([answer.status, await answer.text(), seen.length], [201, "body", 5]);
   assert.equal(new Set(seen.map((s) => JSON.stringify(s))).size, 1);
-  assert.match(JSON.stringify(seen[0]), /"idempotency-key":"[0-9a-f]{32}".*é/);
+  assert.match(JSON.stringify(seen[0]), /"idempotency-key":"sluice-[0-9a-f]{32}".*é/);
 
   await send(new Request(url, { method: "DELETE" }));
   await send(url, { method: "PUT", headers: { "Idempotency-Key": "mine" } });
@@ -49,7 +49,7 @@ test("every try of a write has the same key and the same body", async (t) => {
 });
 
 test("an answer that another try would not change is returned", async (t) => {
-  for (const step of [fromApp(503), fromApp(429), fromSluice(500), fromSluice(422), fromSluice(503, { "Sluice-Replayed": "true" })]) {
+  for (const step of [fromApp(503), fromApp(429), fromSluice(500), fromSluice(413), fromSluice(503, { "Sluice-Replayed": "true" })]) {
     const { url, seen } = await serve(t, step);
     assert.equal((await send(url, { method: "POST" })).ok, false);
     assert.equal(seen.length, 1);
@@ -63,7 +63,8 @@ test("no try begins before Retry-After, or once the key may have expired", async
   assert.ok(performance.now() - began >= 1000);
 
   const late = await serve(t, fromSluice(503, { "Retry-After": "540" }));
-  assert.equal((await send(late.url, { method: "POST", patience: Infinity })).status, 503);
+  await assert.rejects(send(late.url, { method: "POST", patience: Infinity }), UnknownOutcomeError);
+  assert.equal(late.seen.length, 1);
 
   const wokenAt = Date.now() + 11 * 60_000;
   const asleep = await serve(t, (answer) => [t.mock.method(Date, "now", () => wokenAt), lost(answer)]);
@@ -147,4 +148,67 @@ test("a header that was cut short is no answer", async (t) => {
     const empty = await serve(t, (answer) => answer.writeHead(status).end());
     assert.deepEqual([(await send(empty.url, { method })).status, empty.seen.length], [status, 1]);
   }
+});
+
+test("a failure is not taken for the write's, if fetch may have sent that before", async (t) => {
+  const redirect = answering(303, { Location: "/shown" });
+  for (const steps of [
+    [redirect, fromApp(404)],
+    [redirect, fromSluice(500, { "Sluice-Replayed": "true" })],
+    [fromSluice(503, { "Retry-After": "100" })],
+    [fromSluice(422)],
+    [answering(401, { "Sluice-Node": "n", "Sluice-Tried": "true" })],
+  ]) {
+    await assert.rejects(send((await serve(t, ...steps)).url, { method: "POST" }), UnknownOutcomeError);
+  }
+  assert.equal((await send((await serve(t, redirect, fromApp(200))).url, { method: "POST" })).status, 200);
+  assert.equal((await send((await serve(t, redirect, fromApp(404))).url)).status, 404);
+  assert.equal((await send((await serve(t, fromSluice(422))).url, { method: "PUT", headers: { "Idempotency-Key": "mine" } })).status, 422);
+});
+
+test("a write that is redirected keeps its body", async (t) => {
+  const { url, seen } = await serve(t, answering(308, { Location: "/moved" }), fromApp(200));
+  assert.equal((await send(url, { method: "POST", body: "note" })).status, 200);
+  assert.equal(seen[1]?.body, "note");
+});
+
+test("a form that is sent again has the same bytes", async (t) => {
+  const { url, seen } = await serve(t, fromApp(200));
+  const body = new FormData();
+  body.set("note", "é\r\n--sluice-form-0-\r\n");
+  body.set("file", new Blob([Uint8Array.of(0, 128, 255)]));
+  const init = { method: "POST", body, headers: { "Idempotency-Key": "mine" } };
+  await send(url, init);
+  await send(new Request(url, init));
+  assert.deepEqual(seen[0], seen[1]);
+  assert.equal(seen[0]?.headers["content-type"], "multipart/form-data; boundary=sluice-form-1-");
+  assert.match(seen[0].body, /^--sluice-form-1-\r\n.*é\r\n--sluice-form-0-\r\n\r\n--sluice-form-1-\r\n.*\0..\r\n--sluice-form-1---(\r\n)?$/s);
+});
+
+test("a stream that lacks its promised mark has been cut", async (t) => {
+  const marked = { ...events, "Sluice-Marked-End": "true", Connection: "close" };
+  const { url, seen } = await serve(
+    t,
+    (answer) => answer.writeHead(200, marked).write("id: 1\ndata: a\n\n", () => answer.socket?.end()),
+    (answer) => answer.writeHead(200, marked).end("data: b\n\n:end\n"),
+  );
+  const got = [];
+  for await (const event of follow(url)) {
+    got.push(event.data);
+  }
+  assert.deepEqual([got, seen.length, seen[0]?.headers["sluice-marked-end"]], [["a", "b"], 2, "true"]);
+});
+
+test("an empty body is not whole if its header states a length", async (t) => {
+  const { url } = await serve(t, fromApp(200));
+  const cut = Object.defineProperty(new Response("", { headers: { "Content-Length": "4" } }), "url", { value: url });
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(cut), { times: 1 });
+  assert.equal(await (await send(url, { method: "POST" })).text(), "body");
+});
+
+test("a connection that falls silent does not outlast the patience", { timeout: 60_000 }, async (t) => {
+  const silences: Step[] = [() => undefined, (answer) => answer.writeHead(200, { "Content-Length": "9" }).write("half")];
+  await Promise.all(
+    silences.map(async (step) => assert.rejects(send((await serve(t, step)).url, { method: "POST", patience: 1 }), UnknownOutcomeError)),
+  );
 });

@@ -43,6 +43,7 @@ type Server struct {
 	OnRejected func(r *link.Request, status int)
 
 	Counts Counts
+	tried  request.Tried
 }
 
 // Counts says what has become of the attempts that have come.
@@ -144,6 +145,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		if err != nil {
 			return nil, err
 		}
+		s.tried.Note(r, rejection)
 		if rejection != nil {
 			s.Counts.Rejected.Add(1)
 			if s.OnRejected != nil {

@@ -3,6 +3,7 @@ package request
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 const (
+	keyHeader = "Idempotency-Key"
 	// A cell does not age while no node holds it, and a preview mostly sleeps. So its keys also end by the wall clock,
 	// as it does itself. No other fleet's may: a clock that is wrong would have a write applied twice.
 	previewKeyLifetime = time.Hour
@@ -24,6 +26,8 @@ type key struct {
 	stem string
 	// owner stands for the caller. It is empty on a release without Admit.
 	owner string
+	// random says that no two senders can have chosen the key. So it is one request's, even if Admit names another caller for its repeat.
+	random bool
 	// digests say what the request was.
 	digests digests
 }
@@ -55,12 +59,12 @@ func decodeDigests(recorded string) (d digests) {
 
 // keyOf returns the zero key if the request has none. admitted says that the app has an Admit, which named caller.
 func keyOf(r *link.Request, admitted bool, caller string) (k key) {
-	text := r.Header.Get("Idempotency-Key")
+	text := r.Header.Get(keyHeader)
 	if text == "" || r.Socket.Op != 0 {
 		return k
 	}
 	line := []string{r.Method, r.URI}
-	k.stem = reply.KeyPrefix + reply.Digest(nil, text)
+	k.stem, k.random = reply.KeyPrefix+reply.Digest(nil, text), isRandom(text)
 	k.digests.credentials = reply.Digest(r.Body, append(line, credentials(r.Header)...)...)
 	k.digests.headers = reply.Digest([]byte(k.digests.credentials), stableHeaders(r.Header)...) // The body is hashed only once for both.
 	if admitted {
@@ -70,6 +74,35 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 		k.digests.bare = reply.Digest(r.Body, line...)
 	}
 	return k
+}
+
+// isRandom reports whether a key has the form that sluice/client gives its own: a prefix, and 128 bits in hexadecimal.
+func isRandom(text string) bool {
+	digits, found := strings.CutPrefix(text, "sluice-")
+	return found && len(digits) == 32 && strings.Trim(digits, "0123456789abcdef") == ""
+}
+
+// onward is the key of the request that follows a redirect of k's. Clients send that with the first one's headers.
+func (k key) onward() key {
+	k.stem = reply.KeyPrefix + reply.Digest([]byte(k.stem), "redirected", "")
+	return k
+}
+
+// follows reports whether r is what a client may send next, after the answer a.
+func follows(r *link.Request, a reply.Answer) bool {
+	location := a.Header.Get("Location")
+	if a.Status/100 != 3 || location == "" {
+		return false
+	}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return true
+	}
+	asked, err := url.ParseRequestURI(r.URI)
+	if err != nil || a.Status == http.StatusSeeOther || a.Status < http.StatusSeeOther && r.Method == http.MethodPost {
+		return false
+	}
+	to, err := asked.Parse(location)
+	return err == nil && to.Path == asked.Path && to.RawQuery == asked.RawQuery
 }
 
 // name is what a request's answer is recorded under. It has the request's id
@@ -89,7 +122,7 @@ func (k key) claims(name, requestID string) (claims, own bool) {
 		return true, false
 	}
 	own = strings.HasPrefix(rest, k.owner)
-	return own || rest[min(reply.DigestBytes, len(rest)):] == requestID, own
+	return own || k.random || rest[min(reply.DigestBytes, len(rest)):] == requestID, own
 }
 
 // matches reports whether a recorded digest is that of the same request.

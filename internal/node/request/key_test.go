@@ -42,3 +42,58 @@ func TestARepeatMayDifferInWhatClientsAndProxiesVary(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatFollowsARedirectMayKeepItsKey(t *testing.T) {
+	redirect := func(to string, status int) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, to, status) }
+	}
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{
+		"/moved": redirect("/new?a=1", http.StatusPermanentRedirect), "/form": redirect("/shown", http.StatusSeeOther),
+	}))
+	send := func(cell, method, path string) *link.Request {
+		r := Keyed(w.Request(cell, path), "k")
+		r.Method = method
+		return r
+	}
+	for range 2 {
+		w.Expect(send("a", http.MethodPost, "/moved"), "308")
+		w.Expect(send("a", http.MethodPost, "/other"), "422")
+		w.Expect(send("a", http.MethodPost, "/new?a=1"), "200 n=2.")
+
+		w.Expect(send("b", http.MethodPost, "/form"), "303")
+		w.Expect(send("b", http.MethodPost, "/shown"), "422")
+		w.Expect(send("b", http.MethodGet, "/shown"), "200 n=2.")
+	}
+}
+
+// tokenApp names the caller by a header, and rejects the token "old".
+func tokenApp() App {
+	app := Counter(nil)
+	app.Admit = func(w http.ResponseWriter, r *http.Request) (string, bool) {
+		return r.Header.Get("Token"), r.Header.Get("Token") != "old"
+	}
+	return app
+}
+
+var randomKey = "sluice-" + strings.Repeat("5a", 16)
+
+func TestARandomKeyHoldsThoughItsCallerChanges(t *testing.T) {
+	w := NewWorld(t, tokenApp())
+	for cell, first := range map[string]string{"a": "", "b": "guest"} {
+		w.Expect(with(Keyed(w.Request(cell, "/"), randomKey), "Token", first), "200 n=1.")
+		w.Expect(with(Keyed(w.Request(cell, "/"), randomKey), "Token", "ada"), "422")
+		w.Expect(with(Keyed(w.Request(cell, "/"), randomKey), "Token", first), "200 n=1.")
+	}
+}
+
+func TestARejectionSaysThatItsKeyHasBeenAdmittedBefore(t *testing.T) {
+	w := NewWorld(t, tokenApp())
+	for _, want := range []string{"", "true"} {
+		for range 2 {
+			if got := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "403").Header.Get("Sluice-Tried"); got != want {
+				t.Errorf("Sluice-Tried is %q, want %q", got, want)
+			}
+		}
+		w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "ada"), "200 n=1.")
+	}
+}

@@ -73,6 +73,8 @@ type past struct {
 	reply.Answer
 	// keyKept says that a repeat of it has left only its key, and fenced that one of its own attempts has left a fence.
 	keyKept, fenced bool
+	// key is what a keyed request is to be recorded under.
+	key key
 }
 
 // remember records what the cell must keep of a request that has run.
@@ -91,7 +93,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	}
 	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
 	if q.keyed() {
-		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
+		name, lifetime = before.key.name(q.ID), reply.KeyLifetime
 		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
 	}
 	// A retry's record must stop the attempts that are still on their way.
@@ -124,7 +126,7 @@ func (q *Attempt) fence(c *kernel.Call) error {
 // recall finds what this request, or another with its key, has left in the cell.
 func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 	if q.keyed() {
-		p, err = q.recallKey(c)
+		p, err = q.recallKey(c, q.key)
 		if err != nil {
 			return past{}, err
 		}
@@ -142,14 +144,15 @@ func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 	return p, errors.Join(q.held.Grow(int64(len(p.Body))), q.reserve(p.Answer))
 }
 
-func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
-	records, err := q.claimed(c)
+func (q *Attempt) recallKey(c *kernel.Call, k key) (p past, _ error) {
+	p.key = k
+	records, err := q.claimed(c, k)
 	if err != nil {
 		return p, err
 	}
 	reused := false
 	for _, record := range records {
-		_, own := q.key.claims(string(record.ID), q.ID)
+		_, own := k.claims(string(record.ID), q.ID)
 		switch a, err := reply.DecodeKeyed(record.Record); {
 		case err != nil:
 			return p, err
@@ -159,6 +162,9 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case a.IsStub() && q.Retried: // It has no request's id, and Admit may have named another caller in the first attempt.
 			return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
+			if follows(q.Request, a) {
+				return q.recallKey(c, k.onward())
+			}
 			reused = true
 		case a.Status == 0:
 			p.keyKept = true
@@ -173,12 +179,12 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 }
 
 // claimed returns the records under the request's key that are its business: the cell's, and then those that a purge has taken out.
-func (q *Attempt) claimed(c *kernel.Call) (records []answerdb.Answer, _ error) {
+func (q *Attempt) claimed(c *kernel.Call, k key) (records []answerdb.Answer, _ error) {
 	foreign := func(name []byte) bool {
-		claims, _ := q.key.claims(string(name), q.ID)
+		claims, _ := k.claims(string(name), q.ID)
 		return !claims
 	}
-	names, err := answerdb.Of(c.DB).Names([]byte(q.key.stem), c.View.BeganAge)
+	names, err := answerdb.Of(c.DB).Names([]byte(k.stem), c.View.BeganAge)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +195,7 @@ func (q *Attempt) claimed(c *kernel.Call) (records []answerdb.Answer, _ error) {
 		}
 		records = append(records, answerdb.Answer{ID: name, Record: record})
 	}
-	purged, err := c.Purged([]byte(q.key.stem))
+	purged, err := c.Purged([]byte(k.stem))
 	return append(records, slices.DeleteFunc(purged, func(a answerdb.Answer) bool { return foreign(a.ID) })...), err
 }
 

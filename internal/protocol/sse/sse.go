@@ -76,3 +76,11 @@ func (w *Writer) Ping() error {
 	}
 	return w.Raw([]byte(":\n"))
 }
+
+// End writes the comment that marks a whole stream.
+func (w *Writer) End() error {
+	if w.midLine {
+		return w.Raw([]byte("\n:end\n"))
+	}
+	return w.Raw([]byte(":end\n"))
+}

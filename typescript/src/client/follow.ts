@@ -10,10 +10,15 @@ export interface ReceivedEvent {
 /** A gateway sends a comment every 20 s, so a stream that is silent for this long has lost its connection. */
 const silenceMillis = 50_000;
 
+/** Asks the gateway to mark the end of a whole stream. After a proxy's `Connection: close`, Node.js takes any end for the right one. */
+const markedEnd = "Sluice-Marked-End";
+
 /** Takes the text of one connection, as https://html.spec.whatwg.org/multipage/server-sent-events.html defines it. */
 class Parser {
   /** The id of the last event that has come whole. */
   lastId: string;
+  /** Whether the last line was the gateway's mark of a whole stream. */
+  marked = false;
   #id: string;
   #type = "";
   #data: string[] = [];
@@ -29,6 +34,7 @@ class Parser {
     this.#afterCR = text.endsWith("\r");
     this.#line += first;
     for (const next of others) {
+      this.marked = this.#line === ":end";
       if (this.#line) {
         this.#takeField(this.#line);
       } else {
@@ -92,6 +98,9 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
   }
   const headers = new Headers(options.headers);
   headers.set("Accept", "text/event-stream");
+  if (!("origin" in globalThis)) {
+    headers.set(markedEnd, "true"); // A browser needs no mark, and would have to ask the app before it sent this to another origin.
+  }
   let lastId = options.after ?? "";
   for (let failures = 1; ; failures++) {
     const resuming = new Headers(headers);
@@ -107,7 +116,7 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
     }
     const parser = new Parser(lastId);
     const mayBeCut = answer.type !== "cors" && isUnframed(answer); // Another origin's page cannot see that a stream is chunked.
-    if (yield* eventsOf(answer.body, parser, mayBeCut)) {
+    if ((yield* eventsOf(answer.body, parser, mayBeCut)) && (parser.marked || !answer.headers.has(markedEnd))) {
       return;
     }
     if (parser.lastId !== lastId) {

@@ -1,6 +1,6 @@
 /** The options of `fetch`, and one more. */
 export interface SendOptions extends RequestInit {
-  /** For how many milliseconds further tries may begin. The default is a minute, and the most for a write is eight. */
+  /** For how many milliseconds to go on trying, or waiting on a silent connection. The default is a minute, and the most for a write is eight. */
   readonly patience?: number;
 }
 
@@ -19,6 +19,10 @@ export class UnknownOutcomeError extends Error {
 const defaultPatience = 60_000;
 /** A cell knows a key for ten minutes, and a try may be on its way for a while. */
 const keyMillis = 8 * 60_000;
+/** A try may wait until the patience ends, but within these bounds. A gateway holds no request for longer, at the default limits. */
+const [shortestTry, longestTry] = [5000, 180_000];
+/** `fetch` does not show an upload's progress, so a try also gets the time of the slowest upload that a gateway takes. */
+const slowestBytesPerMilli = 4;
 
 /** Resolves after so many milliseconds, unless the signal aborts. */
 export async function sleep(millis: number, signal: AbortSignal | null | undefined): Promise<void> {
@@ -40,9 +44,11 @@ export function backoff(failures: number): number {
   return Math.min(100 * 2 ** failures, 5000) * (0.5 + Math.random() / 2);
 }
 
-/** `crypto.randomUUID` is missing on pages without HTTPS. */
+/** By this form, a cell knows a key for one that no other sender has. It then holds even if the sender's cookie changes between tries. */
+const randomKey = /^sluice-[0-9a-f]{32}$/;
+
 function newKey(): string {
-  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  return "sluice-" + Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 export function isEventStream(answer: Response): boolean {
@@ -58,18 +64,57 @@ export function isUnframed({ url, status, headers }: Response): boolean {
   return url.startsWith("http:") && ![0, 204, 304].includes(status) && !framed; // An opaque answer has the status 0.
 }
 
+/** Reports whether an answer whose body is empty has said that it has one. Compression makes a few bytes of nothing. */
+function lacksBody({ url, status, headers }: Response): boolean {
+  const stated = Number(headers.get("Content-Length"));
+  return url.startsWith("http:") && ![204, 205, 304].includes(status) && stated > (headers.has("Content-Encoding") ? 32 : 0);
+}
+
 /** Returns once all of an answer's body has come. */
-async function awaitWhole(answer: Response, method: string): Promise<void> {
-  const { byteLength } = await answer.clone().arrayBuffer();
-  const needsNoFraming = method === "HEAD" && (answer.type === "cors" || answer.headers.has("Date"));
-  if (byteLength === 0 && isUnframed(answer) && !needsNoFraming) {
+async function awaitWhole(answer: Response, method: string, onProgress: () => void): Promise<void> {
+  const reader = answer.clone().body?.getReader();
+  let empty = true;
+  onProgress();
+  while (reader && !(await reader.read()).done) {
+    empty = false;
+    onProgress();
+  }
+  const cut =
+    method === "HEAD" ? isUnframed(answer) && answer.type !== "cors" && !answer.headers.has("Date") : isUnframed(answer) || lacksBody(answer);
+  if (empty && cut) {
     throw new TypeError("the answer's header was cut short");
+  }
+}
+
+/** In Node.js, a request passes on its caller's abort only until it is collected. */
+const requests = new WeakMap<Response, Request>();
+
+/** Makes one try, and gives it up after so many milliseconds of silence. */
+async function tryOnce(request: Request, body: Blob | null, silence: number): Promise<Response> {
+  const stop = new AbortController();
+  const abort = (): void => {
+    stop.abort(request.signal.aborted ? request.signal.reason : new DOMException("no answer came in time", "TimeoutError"));
+  };
+  request.signal.onabort = abort;
+  let timer = setTimeout(abort, silence + (body?.size ?? 0) / slowestBytesPerMilli);
+  try {
+    const answer = await fetch(request, { body, signal: stop.signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy });
+    requests.set(answer, request);
+    if (!isEventStream(answer)) {
+      await awaitWhole(answer, request.method, () => {
+        clearTimeout(timer);
+        timer = setTimeout(abort, silence);
+      });
+    }
+    return answer;
+  } finally {
+    clearTimeout(timer);
   }
 }
 
 /**
  * What one try says. An `outcome` is that of the request, whichever try ran it. The others are about this try alone: it was `rejected` for good
- * before its key was looked up, or `refused` for now, or its fate is `unknown`.
+ * before its key was looked up, or `refused` for now, or its fate is `unknown`. A refusal may be that of a repeat which `fetch` has made by itself.
  */
 type Meaning = "outcome" | "rejected" | "refused" | "unknown";
 
@@ -83,6 +128,43 @@ function meaningOf({ status, headers }: Response): Meaning {
   }
   // A failure of the app's may be admit's. Any other is a proxy's.
   return headers.has("Sluice-Node") || status < 500 ? "rejected" : "unknown";
+}
+
+/**
+ * Reports whether a failure may follow a write that took effect within the same call of `fetch`. That follows redirects,
+ * and a browser or a proxy sends a request again unasked if its connection breaks.
+ */
+function mayHideEffect({ status, headers, redirected }: Response, key: string): boolean {
+  const keyIsUsed = status === 422 && headers.has("Sluice-Error") && !headers.has("Sluice-Replayed") && randomKey.test(key);
+  return status >= 400 && (redirected || keyIsUsed || headers.has("Sluice-Tried"));
+}
+
+/** Gives an encoded form a boundary that depends only on its content, in its header too. A repeat must have the same bytes, and `fetch` chooses by chance. */
+function withSteadyBoundary(body: ArrayBuffer, headers: Headers): Blob {
+  const [, random] = /^multipart\/form-data; ?boundary=([\w-]+)$/.exec(headers.get("Content-Type") ?? "") ?? [];
+  if (!random) {
+    return new Blob([body]);
+  }
+  const text = new TextDecoder("latin1").decode(body); // It has a character for each byte.
+  const taken = new Set(text.match(/sluice-form-\d+-/g));
+  let steady = "sluice-form-0-";
+  for (let n = 1; taken.has(steady); n++) {
+    steady = `sluice-form-${n}-`;
+  }
+  const parts: (ArrayBuffer | string)[] = [];
+  let from = 0;
+  for (const { index } of text.matchAll(new RegExp(`^--${random}`, "gm"))) {
+    parts.push(body.slice(from, index), `--${steady}`);
+    from = index + `--${random}`.length;
+  }
+  headers.set("Content-Type", `multipart/form-data; boundary=${steady}`);
+  return new Blob([...parts, body.slice(from)]);
+}
+
+/** Returns what each try sends. It is a Blob, since Node.js cannot send an ArrayBuffer a second time, after a redirect. */
+async function bodyOf(request: Request, { body }: SendOptions): Promise<Blob> {
+  const bytes = await request.arrayBuffer();
+  return body === undefined || body instanceof FormData ? withSteadyBoundary(bytes, request.headers) : new Blob([bytes]);
 }
 
 /**
@@ -102,7 +184,7 @@ export async function send(input: string | URL | Request, options: SendOptions =
       throw new TypeError("a write needs an Idempotency-Key, so that must not be empty, and the mode must not be no-cors");
     }
   }
-  const body = writes ? await request.arrayBuffer() : null; // A form would get a new boundary for each try.
+  const body = writes ? await bodyOf(request, options) : null;
   const patience = Math.min(options.patience ?? defaultPatience, writes ? keyMillis : Infinity);
   // One clock stands still while the machine sleeps, and the other can be set back.
   const [wall, steady] = [Date.now(), performance.now()];
@@ -111,19 +193,11 @@ export async function send(input: string | URL | Request, options: SendOptions =
   let inDoubt = false;
   request.signal.throwIfAborted();
   for (let failures = 1; ; failures++) {
-    let last: unknown;
-    try {
-      const answer = await fetch(request, { body, signal: request.signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy });
-      if (!isEventStream(answer)) {
-        await awaitWhole(answer, request.method);
-      }
-      last = answer;
-    } catch (error) {
-      last = error;
-    }
+    const silence = Math.min(Math.max(timeLeft(), shortestTry), longestTry);
+    let last = await tryOnce(request, body, silence).catch((error: unknown) => error);
     const answer = last instanceof Response ? last : undefined;
     const meaning = answer ? meaningOf(answer) : "unknown";
-    inDoubt = writes && meaning !== "outcome" && (inDoubt || meaning === "unknown");
+    inDoubt = (answer && mayHideEffect(answer, key)) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
 
     const pause = 1000 * (Number(answer?.headers.get("Retry-After")) || 0) + backoff(failures);
     if ((meaning === "refused" || meaning === "unknown") && pause < timeLeft()) {
@@ -136,7 +210,7 @@ export async function send(input: string | URL | Request, options: SendOptions =
         last = reason;
       }
     }
-    if (inDoubt) {
+    if (writes && inDoubt) {
       throw new UnknownOutcomeError(key, last);
     }
     if (last instanceof Response) {

@@ -1,0 +1,11 @@
+# `follow` took a cut stream for a whole one
+
+**Found by** an independent tester of TypeScript apps (a model).
+
+**How it showed.** After a gateway's `SIGTERM`, 20 of 20 loops in Node.js ended without an error.
+
+**Cause.** A stopping gateway answers with `Connection: close`. Node.js then takes any end of the connection for the body's.
+
+**Fix.** A stream's answer never has that header. A proxy may add it, so outside browsers `follow` also sends `Sluice-Marked-End`. A gateway that repeats this header ends a whole stream with the comment `:end`, and `follow` connects again without that.
+
+**Tests:** `TestAStoppingGatewayDoesNotAnnounceTheEndOfAStreamsConnection`, `TestOnlyAWholeStreamEndsAsOneForNodeJS`, and one in `typescript/test/client.test.ts`.

@@ -1,0 +1,29 @@
+# `send` reported saved writes as failed, and saved one twice
+
+**Found by** two independent testers (models), of TypeScript apps and of the clients.
+
+**How it showed.** In four ways, each with the write saved.
+
+**Cause.** `send` took one call of `fetch` for one try of one unchanging request.
+
+| what happened | `send` returned |
+| --- | --- |
+| The app redirected, and the GET kept the key. | 422 |
+| A form was sent again, with a new boundary. | 422 |
+| Chromium sent a POST again by itself, after a reused connection broke. | the second answer's 503 or 401 |
+| A cut answer set a cookie, so `admit` named another caller for the repeat. | 200, with two orders saved |
+
+**Fix.** On both sides:
+
+- A node records the request that follows a redirect under a key of its own. A failure after a redirect is an `UnknownOutcomeError`. The body is a `Blob`, since Node.js 20 could not send an `ArrayBuffer` again after a 308.
+- A form's boundary depends only on its content.
+- `send`'s keys have a form by which a node knows them for random. Such a key holds for every caller, and its 422 is an `UnknownOutcomeError`.
+- So is a 503 that outlasts the patience, and a rejection with `Sluice-Tried`. A node sets that if it has lately admitted the same random key.
+
+**Not taken.** A look at the cell for each rejection: strangers could then make a node read any cell. Every 401 as unknown: no page could ask its user to sign in.
+
+**What is left.** A node has the admitted keys only in memory. If the cell moves between a browser's two sendings, and `admit` rejects the second, `send` returns that rejection.
+
+**Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to 131,072 hashes.
+
+**Tests:** `TestAClientThatFollowsARedirectMayKeepItsKey`, `TestARandomKeyHoldsThoughItsCallerChanges`, `TestARejectionSaysThatItsKeyHasBeenAdmittedBefore`, and three in `typescript/test/client.test.ts`.

@@ -115,6 +115,7 @@ func CloseJob(id string) kernel.Job[reply.Answer] {
 			case socket.Farewell && !c.App.Has(app.OnClose):
 				return answerOf(c, http.StatusOK), socketdb.Of(c.DB).End(id)
 			case err == nil && c.App.Has(app.OnClose):
+				kernel.State[closing](c).id = id
 				err = runSocketApp(c, kernel.NewEvent("OnClose", id, 0), func(ctx context.Context) error {
 					return c.Notify(ctx, app.Event{Kind: app.OnClose, Name: id})
 				})

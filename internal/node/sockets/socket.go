@@ -58,11 +58,15 @@ func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
 	return id, err
 }
 
+// closing is the state of a call of OnClose. Its socket has ended, but still has its row, for the sake of its state.
+type closing struct{ id string }
+
 // ListOpen implements sluice.Sockets.
 func ListOpen(c *kernel.Call) (open []string, _ error) {
 	all, err := socketdb.Of(c.DB).All()
+	ended := kernel.StateIfAny[closing](c)
 	for _, socket := range all {
-		if socket.Phase == socketdb.Open {
+		if socket.Phase == socketdb.Open && (ended == nil || ended.id != socket.ID) {
 			open = append(open, socket.ID)
 		}
 	}

@@ -1,5 +1,6 @@
 /**
  * - `constraint`: a statement broke a constraint, such as UNIQUE.
+ * - `several-statements`: a call that returns rows, or has arguments, was given more than one statement.
  * - `read-only`: `onAsk`, or the handler of a request that `readOnly` has named, tried to write.
  * - `no-socket`: the cell has no such socket, or no longer has it.
  * - `not-websocket`: `accept` was called for an ordinary request.
@@ -13,6 +14,7 @@
  */
 export type ErrorCode =
   | "constraint"
+  | "several-statements"
   | "read-only"
   | "no-socket"
   | "not-websocket"

@@ -19,7 +19,7 @@ export interface Sql {
   get<T extends object = Row>(query: string, ...args: SqlArguments): T | undefined;
   /** Runs a statement to its end, or a script of several that has no arguments. */
   run(query: string, ...args: SqlArguments): Changes;
-  /** Runs a statement, and returns a cursor that fetches its rows a page at a time. Use it for a large result. */
+  /** Runs a statement, and returns a cursor that fetches its rows a page at a time. Use it for a large result. A write's rows come at once. */
   exec<T extends object = Row>(query: string, ...args: SqlArguments): Cursor<T>;
 }
 

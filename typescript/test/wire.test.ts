@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { describe, placeIn } from "../src/guest/failure.js";
+import { runInNewContext } from "node:vm";
+import { withFailure, placeIn } from "../src/guest/failure.js";
 import { Reader, Splitter, Type, Writer } from "../src/guest/wire.js";
 
 test("a frame has the bytes of the manual's example", () => {
-  const frame = new Writer(Type.query, 7).text("SELECT ?").flag(false).uint(1).text("").value(-2).frame();
-  const example = "1e000000 1a 07000000 08000000 53454c454354203f 00 01000000 00000000 01 feffffffffffffff";
+  const frame = new Writer(Type.query, 7).text("SELECT ?").flag(false).flag(false).uint(1).text("").value(-2).frame();
+  const example = "1f000000 1a 07000000 08000000 53454c454354203f 00 00 01000000 00000000 01 feffffffffffffff";
   assert.equal(frame.toString("hex"), example.replaceAll(" ", ""));
 });
 
@@ -56,6 +57,13 @@ test("whatever is thrown can be described", () => {
     [unprintable, "a value that cannot be printed"],
   ];
   for (const [thrown, text] of table) {
-    assert.equal(new Reader(describe(new Writer(Type.fail, 1), thrown).frame()).text(), text);
+    assert.equal(new Reader(withFailure(new Writer(Type.fail, 1), thrown).frame()).text(), text);
+  }
+});
+
+test("a message that quotes a long text is no long work", () => {
+  for (const quoted of ["\n".repeat(300_000), "\n at " + "(/".repeat(150_000)]) {
+    const find = () => placeIn(`Error: ${quoted}x\n    at /app/src/index.ts:7:1`);
+    assert.equal(runInNewContext("find()", { find }, { timeout: 10_000 }), "index.ts:7");
   }
 });

@@ -12,9 +12,14 @@ var ErrAgain = errors.New("the event was broken off, and is to run again")
 // ErrProcessLost is what a Runtime returns for a task whose process has ended. The task then counts as lost, and not as failed.
 var ErrProcessLost = errors.New("the process that ran the task has ended")
 
+// ErrSeveralStatements refuses a script that Host.Query has not run.
+var ErrSeveralStatements = errors.New("multiple statements in one call can have no rows and no arguments")
+
 // Rows is one run of a statement from Host.Query. It is not safe for concurrent use. The end of the event closes it.
 type Rows interface {
 	Columns() []string
+	// Writes reports whether the statement may change the cell.
+	Writes() bool
 	// Read calls each with the next rows, until each returns false or the statement ends. A value is nil, or an int64,
 	// float64, string or []byte. The slice is used again for the next row.
 	Read(each func(row []any) (more bool)) (ended bool, err error)

@@ -32,6 +32,8 @@ type Manifest struct {
 	Migrations []string
 	// Kinds are those of the events that the app takes.
 	Kinds Kind
+	// NamesPages says that the app gives every page its Content-Type, so that an answer without one is none.
+	NamesPages bool
 }
 
 // Has reports whether the app takes events of a kind.
@@ -49,9 +51,9 @@ type Host interface {
 
 	// SQL returns the cell's transaction, or nil if the event has none. The node ends it.
 	SQL() *sql.Tx
-	// Query begins a statement in that transaction, with SQLite's own types in place of Go's. It also runs a script that has no arguments.
+	// Query begins a statement in that transaction, with SQLite's own types in place of Go's. If script is set, it also runs several that have no arguments.
 	// It must not be called once Run has returned.
-	Query(query string, args []driver.NamedValue) (Rows, error)
+	Query(query string, args []driver.NamedValue, script bool) (Rows, error)
 	// Fetching reports whether a statement or an effect is waiting for the cell's bytes.
 	Fetching() bool
 	// Memory returns the values that the app keeps for the cell, or nil if the event has no transaction.

@@ -5,6 +5,8 @@ import (
 	"database/sql/driver"
 	"errors"
 	"io"
+
+	"sluice.dev/sluice/internal/node/app"
 )
 
 // Direct runs an app's statements without database/sql, so their values are SQLite's own five types.
@@ -22,23 +24,27 @@ type Rows struct {
 	// loan is nil once the run has ended.
 	loan    *loan
 	columns []string
+	writes  bool
 	row     []any
 	result  result
 }
 
-// Query begins a statement. A script of several statements, which takes no arguments, is run at once and has no rows.
-func (d *Direct) Query(query string, args []driver.NamedValue) (*Rows, error) {
+// Query begins a statement. If script is set, it also takes several without arguments. They are run at once, and have no rows.
+func (d *Direct) Query(query string, args []driver.NamedValue, script bool) (*Rows, error) {
 	r := &Rows{statement: appStmt{access: &d.access, query: query, closed: true}}
 	err := r.statement.access.use(func(c *conn) (err error) {
 		if r.statement.idle, err = r.statement.access.borrow(c, query); err != nil {
 			return err
 		}
 		if r.loan, err = r.statement.start(context.Background(), c, args); err == nil {
-			r.columns = r.loan.rows.columns()
+			r.columns, r.writes = r.loan.rows.columns(), !r.loan.ReadOnly()
 		}
 		return err
 	})
-	if errors.Is(err, errSeveralStatements) && len(args) == 0 {
+	if errors.Is(err, errSeveralStatements) {
+		if !script || len(args) > 0 {
+			return nil, app.ErrSeveralStatements
+		}
 		var ran driver.Result
 		ran, err = (&appConn{r.statement.access}).ExecContext(context.Background(), query, nil)
 		r.result, _ = ran.(result)
@@ -49,6 +55,9 @@ func (d *Direct) Query(query string, args []driver.NamedValue) (*Rows, error) {
 
 // Columns implements app.Rows.
 func (r *Rows) Columns() []string { return r.columns }
+
+// Writes implements app.Rows.
+func (r *Rows) Writes() bool { return r.writes }
 
 // Changes implements app.Rows.
 func (r *Rows) Changes() (rows, lastRowID int64) { return r.result.rows, r.result.id }

@@ -1,6 +1,9 @@
 package guest_test
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 
@@ -58,6 +61,59 @@ func TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell(t *testing.T) {
 		} {
 			if got := r.Expect(r.call(c.cell, "redirect", c.to), "308").Header.Get("Location"); got != c.want {
 				t.Errorf("in %s, %s leads to %s, want %s", c.cell, c.to, got, c.want)
+			}
+		}
+	})
+}
+
+func TestOneCellsUncaughtErrorNeverReachesAnother(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		service := Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer service.Close()
+		go func() {
+			if conn, err := service.Accept(); err == nil {
+				defer conn.Close()
+				_, _ = io.Copy(conn, conn) // It ends with the guest.
+			}
+		}()
+		charge := func(cell, card string) {
+			r.Expect(r.call(cell, "start", fmt.Sprintf("charge %d,%s,%s", service.Addr().(*net.TCPAddr).Port, card, r.gate)), "200 ok")
+		}
+		charge("alice", "good")
+		r.awaitOutput(`msg="read good" cell=alice`)
+		charge("bob", "4242")
+		r.awaitLog("bob", "[result charge this code can never end, since an error that nothing caught has taken what it waits for; the log has the error]")
+		r.openGate()
+		r.awaitLog("alice", "[result charge charged]")
+		if r.awaitOutput("declined 4242"); r.output.has(`4242" cell=alice`) {
+			t.Error("a line about bob is logged as alice's")
+		}
+		for name, class := range map[string]string{"throw-later": "", "throw-later-in-transaction": " SluiceError:"} {
+			r.Expect(r.call(name, "start", name), "200 ok")
+			r.awaitLog(name, "[result "+name+class+" nothing caught an error at shared.ts:22; the log has its text]")
+			r.awaitOutput(`msg="Error: a secret" cell=` + name + " ")
+		}
+	})
+}
+
+func TestALineNamesItsCellLongAfterItsEvent(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "print-late", r.gate), "200 ok")
+		for range 300 {
+			r.Expect(r.call("b", "nothing", ""), "200 ok")
+		}
+		r.openGate()
+		r.awaitOutput(`msg="long after" cell=a`)
+		r.awaitOutput(`failed outside any handler" cell=a`)
+	})
+}
+
+func TestBytesWithoutATypeAreNoPage(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		const text = "text/plain; charset=utf-8"
+		for body, want := range map[string]string{"<html><script>": text, `<?xml version="1.0"?><svg>`: text, "GIF89a": "image/gif"} {
+			if got := r.Expect(r.call("a", "echo", body), "201").Header.Get("Content-Type"); got != want {
+				t.Errorf("%s became %s", body, got)
 			}
 		}
 	})

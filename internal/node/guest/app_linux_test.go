@@ -5,6 +5,8 @@ import (
 	"compress/gzip"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -58,16 +60,23 @@ func TestARequestAndItsAnswerPassWhole(t *testing.T) {
 }
 
 func TestAnAnswerFromFetchIsNotLabelledAsStillCompressed(t *testing.T) {
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	Must(zipper.Write([]byte("plain")))
+	Check(zipper.Close())
+	encoded := map[string]string{"": "plain", "gzip": zipped.String(), "zstd": "\x28\xb5\x2f\xfd\x20\x05\x29\x00\x00plain", "unknown": "other"}
 	inRig(t, func(t *testing.T, r *rig) {
-		service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Encoding", "gzip")
-			body := gzip.NewWriter(w)
-			Must(body.Write([]byte("plain")))
-			Check(body.Close())
+		service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+			w.Header().Set("Content-Encoding", q.URL.RawQuery)
+			Must(w.Write([]byte(encoded[q.URL.RawQuery])))
 		}))
 		defer service.Close()
-		if a := r.Expect(r.call("a", "relay", service.URL), "200 plain"); a.Header.Get("Content-Encoding") != "" {
-			t.Errorf("the answer's header is %q", a.Header)
+		for coding := range encoded {
+			for _, name := range []string{"relay", "relay-copy", "relay-bytes"} {
+				if a := r.Expect(r.call("a", name, service.URL+"?"+coding), "200"); string(a.Body) != encoded[a.Header.Get("Content-Encoding")] {
+					t.Errorf("%s of %s: the answer is %q, with the header %q", name, coding, a.Body, a.Header)
+				}
+			}
 		}
 	})
 }
@@ -170,5 +179,29 @@ func TestAnAppThatCannotLoadSaysWhy(t *testing.T) {
 				t.Errorf("%s: got %v, want %q", source, err, want)
 			}
 		}
+	})
+}
+
+func TestAReleaseThatSpeaksTheFirstVersionStillRuns(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.Copy(t, "parts")
+		for _, edit := range [][3]string{
+			{"wire.js", "version = 2", "version = 1"},
+			{"sql.js", `.flag(wanted === "changes")`, ""},
+			{"sql.js", "writes = reply.flag()", "writes = false"},
+			{"thread.js", ".text(cell).flag(rehearsing)", ""},
+		} {
+			path := "node_modules/sluice/dist/guest/" + edit[0]
+			before, after, found := strings.Cut(string(Must(os.ReadFile(filepath.Join(dir, path)))), edit[1])
+			if !found {
+				t.Fatalf("%s has no %s", path, edit[1])
+			}
+			tsapp.Write(dir, path, before+edit[2]+after)
+		}
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "checked", "savepoints"), "200 ok")
+		r.Expect(r.call("a", "print", ""), "200 ok")
+		r.awaitOutput(`msg="Error: no stock" cell=a`)
 	})
 }

@@ -209,7 +209,7 @@ func (e *event) serve(f *wire.Frame) []byte {
 	case e.closed, e.host == nil:
 		err = errEnded
 	case f.Type == wire.Query:
-		err = e.cursors.query(e.host, f, w)
+		err = e.cursors.query(e.host, e.guest.version, f, w)
 	case f.Type == wire.More:
 		err = e.cursors.more(f.Uint(), w)
 	case f.Type == wire.Effect:

@@ -23,10 +23,11 @@ type guest struct {
 	runtime *Runtime
 	lane    *lane
 	process launch.Guest
-	// calls belongs to the goroutine that is in read.
-	calls  *bufio.Reader
-	output *output
-	tunnel *tunnel
+	// calls and the protocol's version belong to the goroutine that is in read.
+	calls   *bufio.Reader
+	version uint32
+	output  *output
+	tunnel  *tunnel
 
 	// Runtime.mu guards the rest.
 

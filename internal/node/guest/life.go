@@ -68,10 +68,10 @@ func (r *Runtime) failedToStart(l *lane, err error) {
 
 // greet takes in a guest's first frame.
 func (g *guest) greet(f *wire.Frame) error {
-	if version := f.Uint(); version != wire.Version {
-		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host version %d: use the package of the cluster's version of Sluice", version, wire.Version)
+	if g.version = f.Uint(); g.version < wire.FirstVersion || g.version > wire.Version {
+		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host version %d: use the package of the cluster's version of Sluice", g.version, wire.Version)
 	}
-	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts()}, f.Texts()
+	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true}, f.Texts()
 	if err := f.Finish(); err != nil {
 		return err
 	}

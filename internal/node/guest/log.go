@@ -13,7 +13,7 @@ import (
 func (g *guest) log(f *wire.Frame) {
 	name, message, stack := f.Text(), f.Text(), f.Text()
 	g.runtime.mu.Lock()
-	subject := g.recall(f.Event).Subject
+	subject := g.readSubject(f)
 	g.runtime.mu.Unlock()
 	var level slog.Level
 	if f.Finish() != nil || level.UnmarshalText([]byte(name)) != nil {
@@ -24,6 +24,17 @@ func (g *guest) log(f *wire.Frame) {
 		more = append(more, slog.String("stack", stack))
 	}
 	g.runtime.log(subject, level, message, more...)
+}
+
+// readSubject takes the last fields of a frame whose event the node may have forgotten. It needs Runtime.mu.
+func (g *guest) readSubject(f *wire.Frame) (subject app.Subject) {
+	if g.version > wire.FirstVersion {
+		subject = app.Subject{Cell: f.Text(), Rehearsed: f.Flag()}
+	}
+	if past := g.recall(f.Event); past.id == f.Event {
+		return past.Subject
+	}
+	return subject
 }
 
 func (r *Runtime) log(subject app.Subject, level slog.Level, message string, more ...slog.Attr) {

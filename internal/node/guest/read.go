@@ -56,21 +56,22 @@ func (g *guest) note(f *wire.Frame) error {
 	case wire.Memory:
 		g.grownBytes = max(f.Int(), 0)
 	case wire.Fault:
-		g.noteFault(f.Event, readCrash(f))
+		g.noteFault(f)
 	default:
 		return wire.ErrMalformed
 	}
 	return f.Finish()
 }
 
-func (g *guest) noteFault(id uint32, crash *app.Crash) {
+func (g *guest) noteFault(f *wire.Frame) {
+	crash := readCrash(f)
 	if !g.ready {
 		slog.Error("the app failed to load", "error", crash, "stack", crash.Stack)
 		g.end(ending{label: "died", line: "failed to load" + crash.At(), said: crash.Text})
 		return
 	}
 	const line = "the app's code failed outside any handler"
-	subject := g.recall(id).Subject
+	subject := g.readSubject(f)
 	g.runtime.log(subject, slog.LevelError, line, slog.Any("error", crash), slog.String("stack", crash.Stack))
 	g.runtime.fault(subject.Cell, line+crash.At())
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A page ends with the row that takes it past pageBytes.
+	// A page ends with the row that takes it past pageBytes, but not with its first: a statement that has only one must not stay open.
 	pageBytes = 48 << 10
 	// mostCursors bounds an event's statements that have rows left.
 	mostCursors = 256
@@ -28,8 +28,8 @@ type cursors struct {
 }
 
 // query begins a statement, and adds its columns and its first page to the reply.
-func (c *cursors) query(host app.Host, f *wire.Frame, reply *wire.Writer) error {
-	text, firstOnly, count := f.Text(), f.Flag(), f.Count()
+func (c *cursors) query(host app.Host, version uint32, f *wire.Frame, reply *wire.Writer) error {
+	text, firstOnly, script, count := f.Text(), f.Flag(), version == wire.FirstVersion || f.Flag(), f.Count()
 	if count > mostArguments {
 		return fmt.Errorf("a statement may have %d arguments, not %d", mostArguments, count)
 	}
@@ -43,12 +43,15 @@ func (c *cursors) query(host app.Host, f *wire.Frame, reply *wire.Writer) error 
 	if len(c.open) >= mostCursors {
 		return errTooManyCursors
 	}
-	rows, err := host.Query(text, args)
+	rows, err := host.Query(text, args, script)
 	if err != nil {
 		return err
 	}
+	if reply.Texts(rows.Columns()); version > wire.FirstVersion {
+		reply.Flag(rows.Writes())
+	}
 	c.last++
-	return c.page(c.last, rows, firstOnly, reply.Texts(rows.Columns()))
+	return c.page(c.last, rows, firstOnly, reply)
 }
 
 // more adds a statement's next page to the reply.
@@ -64,6 +67,7 @@ func (c *cursors) more(number uint32, reply *wire.Writer) error {
 // page keeps the statement open if it has rows left that are wanted.
 func (c *cursors) page(number uint32, rows app.Rows, firstOnly bool, reply *wire.Writer) error {
 	var unreadable error
+	count := 0
 	ended, err := rows.Read(func(row []any) bool {
 		reply.Flag(true)
 		for i, value := range row {
@@ -74,7 +78,8 @@ func (c *cursors) page(number uint32, rows app.Rows, firstOnly bool, reply *wire
 			}
 			reply.Value(value)
 		}
-		return !firstOnly && reply.Len() < pageBytes
+		count++
+		return !firstOnly && (count == 1 || reply.Len() < pageBytes)
 	})
 	if err != nil {
 		return err

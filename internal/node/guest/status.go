@@ -22,6 +22,7 @@ var codes = []struct {
 	code string
 }{
 	{errEnded, "ended"},
+	{app.ErrSeveralStatements, "several-statements"},
 	{app.ErrReadOnly, "read-only"},
 	{app.ErrNoSocket, "no-socket"},
 	{app.ErrNotWebSocket, "not-websocket"},

@@ -10,7 +10,7 @@ import (
 // queries is the state of a call whose app has used Host.Query during the present event.
 type queries struct{ direct *celldb.Direct }
 
-func (h Host) Query(query string, args []driver.NamedValue) (rows app.Rows, _ error) {
+func (h Host) Query(query string, args []driver.NamedValue, script bool) (rows app.Rows, _ error) {
 	c := h.Call
 	if c.Tx == nil {
 		return nil, app.ErrNoTransaction
@@ -20,7 +20,7 @@ func (h Host) Query(query string, args []driver.NamedValue) (rows app.Rows, _ er
 		if q.direct == nil {
 			q.direct = c.DB.Direct()
 		}
-		rows, err = q.direct.Query(query, args)
+		rows, err = q.direct.Query(query, args, script)
 		return err
 	})
 	return rows, err

@@ -25,6 +25,8 @@ type recorder struct {
 	err   error
 	// flushed says that the app believes a part to have left, and streams that the body goes on in a socket.
 	flushed, streams bool
+	// namesPages is as in app.Manifest.
+	namesPages bool
 }
 
 type field struct {
@@ -89,7 +91,7 @@ func (w *recorder) answer(from reply.Stamp, to *link.Request) (reply.Answer, err
 		h[f.name] = f.values
 	}
 	if _, set := h["Content-Type"]; !set && len(w.body) > 0 && (!w.streams || w.status != http.StatusOK) && h["Content-Encoding"] == nil {
-		h.Set("Content-Type", http.DetectContentType(w.body))
+		h.Set("Content-Type", w.guessType())
 	}
 	rootInCell(h, to.URI)
 	if declared := h["Content-Length"]; len(declared) > 0 && to.Method != http.MethodHead && reply.AllowsBody(w.status) {
@@ -101,6 +103,14 @@ func (w *recorder) answer(from reply.Stamp, to *link.Request) (reply.Answer, err
 		return reply.Answer{}, errors.New("the answer's header is too large")
 	}
 	return reply.Answer{Stamp: from, Status: w.status, Header: h, Body: w.body}, nil
+}
+
+func (w *recorder) guessType() string {
+	guess := http.DetectContentType(w.body)
+	if w.namesPages && (strings.HasPrefix(guess, "text/html") || strings.HasPrefix(guess, "text/xml")) { // A browser runs the scripts of both.
+		return "text/plain; charset=utf-8"
+	}
+	return guess
 }
 
 // trailers returns those that the app declared in time or marked as such, named as a link carries them.

@@ -137,7 +137,7 @@ func (q *Attempt) recorder(header http.Header) *recorder {
 	if header == nil {
 		header = http.Header{}
 	}
-	return &recorder{header: header, limit: q.program.Limits.BodyBytes, held: q.held}
+	return &recorder{header: header, limit: q.program.Limits.BodyBytes, held: q.held, namesPages: q.program.App.NamesPages}
 }
 
 // CallApp runs the handler. It neither replays an answer nor records one.

@@ -59,6 +59,7 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		Flags: []string{
 			"--enable-source-maps", fmt.Sprint("--max-old-space-size=", max(limits.MemoryBytes/2>>20, 32)), "--max-semi-space-size=8",
 			"--zero-fill-buffers", // Freed memory has other cells' data.
+			"--expose-gc",         // By a collection, a guest finds the events that can never end.
 		},
 	}
 	manifest, err := bundle.Unpack(path, p.codeDir())

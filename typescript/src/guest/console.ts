@@ -2,7 +2,7 @@
 import { Console } from "node:console";
 import { syncBuiltinESMExports } from "node:module";
 import { send } from "./channel.js";
-import { background, nobody, runningEvent } from "./thread.js";
+import { background, nobody, runningOwner, withOwner } from "./thread.js";
 import { Type, Writer } from "./wire.js";
 
 /** A longer line is not cut, since that could leave half a secret, which could not be masked. */
@@ -10,9 +10,9 @@ const longestBytes = 60 << 10;
 
 type Level = "info" | "warn" | "error";
 
-function print(level: Level, text: string): void {
-  const event = runningEvent();
-  if (event === nobody || event === background) {
+export function print(level: Level, text: string): void {
+  const owner = runningOwner();
+  if (owner === nobody || owner === background) {
     (level === "info" ? process.stdout : process.stderr).write(text);
     return;
   }
@@ -20,7 +20,7 @@ function print(level: Level, text: string): void {
   const line = bytes > longestBytes ? `a line of ${String(bytes)} bytes was left out` : text.trimEnd();
   const stackAt = line.search(/\n {4}at |$/);
   const [message, stack] = [line.slice(0, stackAt), line.slice(stackAt + 1)];
-  send(new Writer(Type.log, event).text(level).text(message.toWellFormed()).text(stack.toWellFormed()));
+  send(withOwner(new Writer(Type.log, owner.id).text(level).text(message.toWellFormed()).text(stack.toWellFormed()), owner));
 }
 
 /** Replaces the methods of the global console. */

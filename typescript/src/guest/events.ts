@@ -2,7 +2,7 @@
 import type { App, Cell, Payload, RestoreCause } from "../index.js";
 import { CellContext, SignalContext, type Occasion } from "./contexts.js";
 import { admitRequest, isReadOnly, serveRequest } from "./http.js";
-import { errorOf, readStatus, type Run, type Status } from "./run.js";
+import { errorOf, readStatus, Run, type Status } from "./run.js";
 import { runTask, runTransaction } from "./tasks.js";
 import { Type, Writer, type Reader } from "./wire.js";
 
@@ -81,19 +81,25 @@ export function kindsOf(app: App): string[] {
   return app.onShutdown ? [...taken, "shutdown"] : taken;
 }
 
-async function shutDown(app: App): Promise<Outcome> {
+async function shutDown({ app }: Occasion): Promise<Outcome> {
   await app.onShutdown?.();
   return {};
 }
 
-/** Gives an event to the app, and ends its run. */
-export async function handle(app: App, run: Run, frame: Reader): Promise<void> {
+/** Gives an event to the app. */
+export function handle(app: App, frame: Reader): void {
+  const [member, handler] = kinds.get(frame.text()) ?? [];
+  const [cell, caller, rehearsing] = handler ? [frame.text(), frame.text(), frame.flag()] : ["", "", false];
+  const run = new Run({ id: frame.event, cell, rehearsing }, member === "tasks" || member === "onAsk");
+  run.enter(() => {
+    run.ending = runToEnd(handler ?? shutDown, { app, run, cell, caller, rehearsing }, frame);
+  });
+}
+
+async function runToEnd(handler: Handler, occasion: Occasion, frame: Reader): Promise<void> {
+  const { run } = occasion;
   try {
-    const handler = kinds.get(frame.text())?.[1];
-    const outcome = await (handler
-      ? handler({ app, run, cell: frame.text(), caller: frame.text(), rehearsing: frame.flag() }, frame)
-      : shutDown(app));
-    const { ok = false, caller = "", data = "" } = outcome;
+    const { ok = false, caller = "", data = "" } = await handler(occasion, frame);
     run.finish(new Writer(Type.done, run.id).flag(ok).text(caller).bytes(data));
   } catch (thrown) {
     run.fail(thrown);

@@ -37,23 +37,12 @@ function sendHead({ run, cell }: Occasion, url: string, status: number, headers:
   run.tell(frame);
 }
 
-/** The body of an answer from `fetch` has been decompressed, although its headers still describe what was sent. */
-function headersOf(answer: Response): Headers {
-  if (answer.type === "default" || !/^(?:(?:x-gzip|gzip|deflate|br)(?:\s*,\s*|$))+$/i.test(answer.headers.get("content-encoding") ?? "")) {
-    return answer.headers;
-  }
-  const headers = new Headers(answer.headers);
-  headers.delete("content-encoding");
-  headers.delete("content-length");
-  return headers;
-}
-
 /** Sends an answer, but for the last part of its body, which it returns. */
 function sendAnswer(occasion: Occasion, url: string, answer: Response): Outcome | Promise<Outcome> {
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
-  sendHead(occasion, url, answer.status, headersOf(answer));
+  sendHead(occasion, url, answer.status, answer.headers);
   const text = textOf(answer);
   return text !== undefined && text.length < partBytes ? { data: text } : sendBody(occasion.run, answer);
 }

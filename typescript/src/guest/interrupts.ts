@@ -3,7 +3,7 @@ import timers from "node:timers";
 import { Worker } from "node:worker_threads";
 import { isMidway } from "./channel.js";
 import { noteCancelled } from "./run.js";
-import { hogsThread, nobody, resume, runAs, runningEvent } from "./thread.js";
+import { hogsThread, nobody, resume, runAs, runningOwner } from "./thread.js";
 
 const interruptsFD = 7;
 const hook = "sluice.unwind";
@@ -69,7 +69,7 @@ let watcher: Worker | undefined;
 export function shieldImmediates(): void {
   globalThis.setImmediate = timers.setImmediate = new Proxy(timers.setImmediate, {
     apply(schedule, _, [callback, ...args]: [(...args: unknown[]) => void, ...unknown[]]) {
-      if (!watcher || runningEvent() === nobody || typeof callback !== "function") {
+      if (!watcher || runningOwner() === nobody || typeof callback !== "function") {
         return schedule(callback, ...args);
       }
       const immediate = schedule(() => {

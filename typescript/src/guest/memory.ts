@@ -10,7 +10,7 @@ function usedBytes(): number {
 
 // An object that nothing refers to is finalized after the next full collection.
 const collections = new FinalizationRegistry<number>((loadedBytes) => {
-  send(new Writer(Type.memory, nobody).int(usedBytes() - loadedBytes));
+  send(new Writer(Type.memory, nobody.id).int(usedBytes() - loadedBytes));
   collections.register({}, loadedBytes);
 });
 

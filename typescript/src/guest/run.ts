@@ -1,8 +1,8 @@
 import { AsyncResource } from "node:async_hooks";
 import { SluiceError, type ErrorCode } from "../error.js";
 import { call, queue } from "./channel.js";
-import { describe } from "./failure.js";
-import { onceIdle, runAs } from "./thread.js";
+import { withFailure } from "./failure.js";
+import { onceIdle, runAs, type Owner } from "./thread.js";
 import { Type, Writer, type Reader } from "./wire.js";
 
 /** The runs that the node waits for, by their events' numbers. */
@@ -30,6 +30,11 @@ export function errorOf({ code, message }: Status): SluiceError {
 /** One run of one event. */
 export class Run {
   readonly id: number;
+  readonly owner: Owner;
+  /** Whether the text of its failure goes to the app, which may save it. */
+  readonly tellsApp: boolean;
+  /** Settles when the app's function has. */
+  ending: Promise<void> | undefined;
   /** May refuse a call, by throwing. */
   beforeCall: (() => void) | undefined;
   #scope: AsyncResource | undefined;
@@ -39,14 +44,16 @@ export class Run {
   #last: Writer | undefined;
   #failed = false;
 
-  constructor(id: number) {
-    this.id = id;
-    runs.set(id, this);
+  constructor(owner: Owner, tellsApp: boolean) {
+    this.id = owner.id;
+    this.owner = owner;
+    this.tellsApp = tellsApp;
+    runs.set(this.id, this);
   }
 
   /** Runs `f` as this event's code, in an asynchronous context that no other event has. */
   enter(f: () => void): void {
-    runAs(this.id, () => {
+    runAs(this.owner, () => {
       (this.#scope ??= new AsyncResource("sluice.event")).runInAsyncScope(f);
     });
   }
@@ -104,7 +111,7 @@ export class Run {
   /** Ends the run as a failure, even if it has just finished. The first failure counts. */
   fail(thrown: unknown): void {
     if (!this.#failed && runs.has(this.id)) {
-      const failure = describe(new Writer(Type.fail, this.id), thrown);
+      const failure = withFailure(new Writer(Type.fail, this.id), thrown);
       this.finish(failure);
       this.#last = failure;
       this.#failed = true;

@@ -2,7 +2,7 @@
 import { existsSync } from "node:fs";
 import { send } from "./channel.js";
 import { runs } from "./run.js";
-import { runningEvent } from "./thread.js";
+import { runningOwner } from "./thread.js";
 import { Type, Writer } from "./wire.js";
 
 /** These keep a frame within what any node takes. */
@@ -23,7 +23,7 @@ export function withholdCalls(): void {
     if (!existsSync(mark)) {
       return real(input, init);
     }
-    const event = runningEvent();
+    const event = runningOwner().id;
     const request = new Request(input, init);
     if (!request.url.startsWith("http")) {
       return real(request);

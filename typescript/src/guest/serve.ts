@@ -1,20 +1,21 @@
 // The entry of a guest. `sluice deploy` bundles a call of `serve` with the app, so apps do not import this.
-import { syncBuiltinESMExports } from "node:module";
 import type { App } from "../index.js";
 import { settle } from "./awaits.js";
 import { unpoolBuffers } from "./buffers.js";
-import { listen, queue, send } from "./channel.js";
+import { listen, queue } from "./channel.js";
 import { labelConsole } from "./console.js";
+import { disownSharedConnections } from "./connections.js";
 import { handle, kindsOf } from "./events.js";
-import { describe } from "./failure.js";
+import { describeDecodedBodies } from "./fetched.js";
 import { shieldImmediates } from "./interrupts.js";
 import { admitStandIns } from "./light.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
-import { cancelled, noteCancelled, Run, runs } from "./run.js";
+import { cancelled, noteCancelled, runs } from "./run.js";
 import { withholdCalls } from "./sealed.js";
-import { background, followCallbacks, goOnWith, nobody, onceIdle, receive, runAs, runningEvent } from "./thread.js";
+import { background, followCallbacks, nobody, onceIdle, receive, runAs } from "./thread.js";
 import { connectThroughNode, stepped } from "./tunnel.js";
+import { blame, containFailures } from "./uncaught.js";
 import { Type, version, Writer, type Reader } from "./wire.js";
 
 /** Loads the app, and serves its events until the node ends the process. */
@@ -25,10 +26,12 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   });
   unpoolBuffers();
   admitStandIns();
+  describeDecodedBodies();
   if (process.env.SLUICE_GUEST_TUNNEL) {
     connectThroughNode();
   }
   followCallbacks();
+  disownSharedConnections();
   shieldImmediates();
   containFailures();
   labelConsole();
@@ -38,7 +41,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
       .then(async (module) => {
         app = appIn(module);
         await warmUp();
-        const hello = new Writer(Type.hello, nobody).uint(version).texts(kindsOf(app));
+        const hello = new Writer(Type.hello, nobody.id).uint(version).texts(kindsOf(app));
         hello.texts(app.migrations ?? []).texts(typeof app.readOnly === "object" ? app.readOnly.map((method) => method.toUpperCase()) : []);
         reportMemory();
         onceIdle(() => {
@@ -88,35 +91,8 @@ function take(app: App | undefined, frames: Reader[]): void {
     } else if (frame.type === Type.event && app) {
       receive(frame.event);
       if (!cancelled.has(frame.event)) {
-        const run = new Run(frame.event);
-        run.enter(() => void handle(app, run, frame));
+        handle(app, frame);
       }
     }
-  }
-}
-
-/** Has what would end the process fail only the event whose code caused it. */
-function containFailures(): void {
-  process.on("uncaughtException", (thrown) => {
-    blame(runningEvent(), thrown);
-  });
-  process.on("unhandledRejection", (thrown, promise) => {
-    goOnWith(promise); // The app's own listeners come next.
-    blame(runningEvent(), thrown);
-  });
-  process.exit = (): never => {
-    const error = new Error("the app called process.exit, in a process that serves other cells too");
-    runs.get(runningEvent())?.fail(error);
-    throw error;
-  };
-  syncBuiltinESMExports();
-}
-
-function blame(event: number, thrown: unknown): void {
-  const run = runs.get(event);
-  if (run) {
-    run.fail(thrown);
-  } else if (!cancelled.has(event)) {
-    send(describe(new Writer(Type.fault, event), thrown));
   }
 }

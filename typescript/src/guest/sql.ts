@@ -1,3 +1,4 @@
+import { SluiceError } from "../error.js";
 import type { Changes, Cursor, Row, Sql, SqlArguments, SqlValue } from "../index.js";
 import type { Run } from "./run.js";
 import { Type, type Reader } from "./wire.js";
@@ -5,6 +6,9 @@ import { Type, type Reader } from "./wire.js";
 function isNamed(argument: unknown): argument is Record<string, unknown> {
   return typeof argument === "object" && argument !== null && [Object.prototype, null].includes(Object.getPrototypeOf(argument) as object | null);
 }
+
+/** Only a call that wants no rows may have several statements. */
+type Wanted = "rows" | "first row" | "changes";
 
 /** One run of a statement, which holds a page of its rows. */
 class Statement {
@@ -16,8 +20,12 @@ class Statement {
   /** The node's number for the statement, or zero once that has no more pages. */
   #cursor = 0;
 
-  constructor(run: Run, query: string, args: SqlArguments, firstOnly: boolean) {
-    const frame = run.frame(Type.query).text(query).flag(firstOnly);
+  constructor(run: Run, query: string, args: SqlArguments, wanted: Wanted) {
+    const frame = run
+      .frame(Type.query)
+      .text(query)
+      .flag(wanted === "first row")
+      .flag(wanted === "changes");
     const [first] = args;
     if (args.length === 1 && isNamed(first)) {
       const named = Object.entries(first);
@@ -34,12 +42,19 @@ class Statement {
     const reply = run.call(frame);
     this.#run = run;
     this.columns = reply.texts();
+    const writes = reply.flag();
     this.#takePage(reply);
+    // No savepoint can begin or end while a write has rows left, and Drizzle closes no cursor.
+    while (writes && wanted === "rows" && this.#cursor !== 0) {
+      this.#fetchPage();
+    }
+  }
+
+  #fetchPage(): void {
+    this.#takePage(this.#run.call(this.#run.frame(Type.more).uint(this.#cursor)));
   }
 
   #takePage(reply: Reader): void {
-    this.#page = [];
-    this.#next = 0;
     while (reply.flag()) {
       this.#page.push(this.columns.map(() => reply.value()));
     }
@@ -51,7 +66,8 @@ class Statement {
 
   next(): SqlValue[] | undefined {
     if (this.#next >= this.#page.length && this.#cursor !== 0) {
-      this.#takePage(this.#run.call(this.#run.frame(Type.more).uint(this.#cursor)));
+      [this.#page, this.#next] = [[], 0];
+      this.#fetchPage();
     }
     return this.#page[this.#next++];
   }
@@ -78,11 +94,22 @@ function asObject(values: SqlValue[], columns: readonly string[]): Row {
   return row;
 }
 
+type Source = Pick<Statement, "columns" | "next" | "close">;
+
+/** Stands for a script that `exec` has run, as Drizzle's `run` has it do. */
+const unreadable: Source = {
+  columns: [],
+  next() {
+    throw new SluiceError("several-statements", "several statements have been run, but their rows cannot be read: make a call for each");
+  },
+  close: () => undefined,
+};
+
 class Rows<T> implements Cursor<T> {
-  readonly #statement: Statement;
+  readonly #statement: Source;
   readonly #shape: (values: SqlValue[], columns: readonly string[]) => unknown;
 
-  constructor(statement: Statement, shape: (values: SqlValue[], columns: readonly string[]) => unknown) {
+  constructor(statement: Source, shape: (values: SqlValue[], columns: readonly string[]) => unknown) {
     this.#statement = statement;
     this.#shape = shape;
   }
@@ -120,11 +147,21 @@ class Rows<T> implements Cursor<T> {
 
 export function sqlOf(run: Run): Sql {
   return {
-    all: (query, ...args) => new Rows<never>(new Statement(run, query, args, false), asObject).toArray(),
-    get: (query, ...args) => new Rows<never>(new Statement(run, query, args, true), asObject).next().value,
-    exec: (query, ...args) => new Rows(new Statement(run, query, args, false), asObject),
+    all: (query, ...args) => new Rows<never>(new Statement(run, query, args, "rows"), asObject).toArray(),
+    get: (query, ...args) => new Rows<never>(new Statement(run, query, args, "first row"), asObject).next().value,
+    exec(query, ...args) {
+      try {
+        return new Rows(new Statement(run, query, args, "rows"), asObject);
+      } catch (error) {
+        if (!(error instanceof SluiceError && error.code === "several-statements")) {
+          throw error;
+        }
+        new Statement(run, query, args, "changes").close();
+        return new Rows(unreadable, asObject);
+      }
+    },
     run(query, ...args) {
-      const statement = new Statement(run, query, args, false);
+      const statement = new Statement(run, query, args, "changes");
       while (statement.next()) {
         // Its changes come after its last row.
       }

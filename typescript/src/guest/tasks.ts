@@ -35,7 +35,7 @@ class TaskContext extends RunContext implements Task {
       },
     ).then(ownTurn);
     if (status?.code === "thrown") {
-      await lastRun; // This throws the very error that f did.
+      await Promise.race([lastRun, Promise.resolve()]); // This throws the very error that f did, unless that came from a callback.
     }
     if (status) {
       throw errorOf(status);

@@ -4,24 +4,35 @@ import { setImmediate } from "node:timers";
 import { queue, send } from "./channel.js";
 import { Type, Writer } from "./wire.js";
 
-/** Stands for an event's number in this package's own code. */
-export const nobody = 0;
-/** Stands for an event's number in code that the app began as it loaded. */
-export const background = 0xffffffff;
+/** The event that some code belongs to. It lasts as long as any of that code may run, which can be longer than the node remembers it. */
+export interface Owner {
+  readonly id: number;
+  readonly cell: string;
+  readonly rehearsing: boolean;
+}
+
+/** Owns this package's own code. */
+export const nobody: Owner = { id: 0, cell: "", rehearsing: false };
+/** Owns the code that the app began as it loaded, or that may be any event's. */
+export const background: Owner = { id: 0xffffffff, cell: "", rehearsing: false };
+
+export function withOwner(frame: Writer, { cell, rehearsing }: Owner): Writer {
+  return frame.text(cell).flag(rehearsing);
+}
 
 const owner = Symbol("event");
 
 /** A promise, a timer or the like, which belongs to the event whose code made it. */
 interface Owned {
-  [owner]?: number;
+  [owner]?: Owner;
 }
 
 /** Whose code runs now, and whose the node takes to be running. */
 let running = nobody;
-let announced = nobody;
+let announced = nobody.id;
 /** The last event that has come, and the last that the node knows to have let go of the thread. */
-let received = nobody;
-let yielded = nobody;
+let received = nobody.id;
+let yielded = nobody.id;
 /** What is to be done when the thread comes free. It is set while that is awaited. */
 let whenIdle: (() => void)[] | undefined;
 /** Counts the times that the node has been told that the thread is free. */
@@ -33,32 +44,35 @@ export function followCallbacks(): void {
       resource[owner] = running;
     },
     before() {
-      goOnWith(executionAsyncResource());
+      goOnAs(ownerOf(executionAsyncResource()));
     },
   }).enable();
 }
 
-/** Takes the code that runs from now on for that of a resource's owner. */
-export function goOnWith(resource: object): void {
-  running = (resource as Owned)[owner] ?? nobody;
+export function ownerOf(resource: object): Owner {
+  return (resource as Owned)[owner] ?? nobody;
+}
+
+export function goOnAs(next: Owner): void {
+  running = next;
   announce();
 }
 
-export function runningEvent(): number {
+export function runningOwner(): Owner {
   return running;
 }
 
 function announce(): void {
-  if (running !== nobody && running !== announced) {
-    announced = running;
-    send(new Writer(Type.enter, running));
+  if (running !== nobody && running.id !== announced) {
+    announced = running.id;
+    send(new Writer(Type.enter, announced));
     awaitIdle();
   }
 }
 
 /** Reports whether an event's code runs now, and the thread has not been free since the node saw that spell. */
 export function hogsThread(event: number, seenSpell: number): boolean {
-  return running === event && announced === event && spell === seenSpell;
+  return running.id === event && announced === event && spell === seenSpell;
 }
 
 /** Tells the node that the thread is free, after code was stopped. The callback that would have done so may have gone with that code. */
@@ -68,7 +82,7 @@ export function resume(): void {
 
 /** Notes that an event has come. Unless other code has the thread, the node takes this event's to have it. */
 export function receive(event: number): void {
-  if (announced === nobody && received === yielded) {
+  if (announced === nobody.id && received === yielded) {
     announced = event;
   }
   received = event;
@@ -76,12 +90,12 @@ export function receive(event: number): void {
 }
 
 /** Runs `f`, and all that it begins, as an event's code. */
-export function runAs(event: number, f: () => void): void {
+export function runAs<T>(event: Owner, f: () => T): T {
   const before = running;
   running = event;
   try {
     announce();
-    f();
+    return f();
   } finally {
     running = before;
   }
@@ -104,7 +118,7 @@ function becomeIdle(): void {
   const waiting = whenIdle ?? [];
   whenIdle = undefined;
   spell = (spell + 1) >>> 0;
-  announced = nobody;
+  announced = nobody.id;
   yielded = received;
   queue(new Writer(Type.idle, yielded));
   for (const f of waiting) {

@@ -24,7 +24,7 @@ export function stepped(frame: Reader): void {
 
 async function step(name: string, connection: number, data: Payload = ""): Promise<Buffer> {
   const call = nextNumber();
-  send(new Writer(Type.step, nobody).uint(call).text(name).uint(connection).bytes(data));
+  send(new Writer(Type.step, nobody.id).uint(call).text(name).uint(connection).bytes(data));
   const frame = await new Promise<Reader>((resolve) => underWay.set(call, resolve));
   const status = readStatus(frame);
   if (status) {

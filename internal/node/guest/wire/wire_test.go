@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-var example, _ = hex.DecodeString(strings.ReplaceAll("1e000000 1a 07000000 08000000 53454c454354203f 00 01000000 00000000 01 feffffffffffffff", " ", ""))
+var example, _ = hex.DecodeString(strings.ReplaceAll("1f000000 1a 07000000 08000000 53454c454354203f 00 00 01000000 00000000 01 feffffffffffffff", " ", ""))
 
 func TestAFrameHasTheBytesOfTheManualsExample(t *testing.T) {
-	if got := New(Query, 7).Text("SELECT ?").Flag(false).Uint(1).Text("").Value(int64(-2)).Frame(); !bytes.Equal(got, example) {
+	if got := New(Query, 7).Text("SELECT ?").Flag(false).Flag(false).Uint(1).Text("").Value(int64(-2)).Frame(); !bytes.Equal(got, example) {
 		t.Errorf("got %x", got)
 	}
 }

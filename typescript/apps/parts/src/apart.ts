@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { Task } from "sluice";
-import type { Case } from "./log.js";
+import { pass, type Case } from "./log.js";
 
 const user = new AsyncLocalStorage<string>();
 
@@ -33,6 +33,12 @@ export const apartCases: Record<string, Case> = {
     };
     console.log(`${name} has signed in`);
     return name === "waiter" ? new Promise(() => undefined) : before;
+  },
+  "print-late"(_, gate) {
+    void pass(gate).then(() => {
+      console.log("long after");
+      throw new Error("too late");
+    });
   },
   redirect: (_, to, request) => new Response(null, { status: 308, headers: { location: to.replace("ORIGIN", new URL(request.url).origin) } }),
 };

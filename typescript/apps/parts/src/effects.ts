@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { setTimeout } from "node:timers/promises";
 import type { Cell, SluiceError, Task } from "sluice";
 import { log, logOf, pass, type Case } from "./log.js";
+import { sharedTasks } from "./shared.js";
 
 /** The lines of the log, after a mark that says how many were loaded. */
 function remembered(cell: Cell): string[] {
@@ -20,6 +21,7 @@ function remember(cell: Cell, line: string): string {
 }
 
 export const tasks = {
+  ...sharedTasks,
   remember: (task: Task, line: string) => task.transact((cell) => remember(cell, line)),
   count: async (task: Task, input: Map<string, bigint>) => {
     await Promise.all(["1", "2", "3"].map((part) => task.progress(part)));
@@ -87,6 +89,8 @@ export const effectCases: Record<string, Case> = {
     return new Response(await request.arrayBuffer(), { status: 201, headers });
   },
   relay: (_, url) => fetch(url),
+  "relay-copy": (_, url) => fetch(url).then((answer) => new Response(answer.body, answer)),
+  "relay-bytes": (_, url) => fetch(url).then(async (answer) => new Response(await answer.clone().arrayBuffer(), answer.clone())),
   nap: () => setTimeout(5),
   "answer-503"(cell) {
     log(cell, "undone");

@@ -123,7 +123,21 @@ export const sqlCases: Record<string, Case> = {
   scripts(cell) {
     cell.sql.run("INSERT INTO log VALUES ('a;'); INSERT INTO log VALUES ('b')");
     assert.throws(() => cell.sql.run("INSERT INTO log VALUES (?); SELECT 1", "c"), /multiple statements/);
+    for (const call of ["all", "get"] as const) {
+      assert.throws(() => cell.sql[call]("DELETE FROM log; SELECT 1"), /multiple statements/);
+    }
+    assert.throws(() => cell.sql.exec("DELETE FROM things; SELECT 1").toArray(), /several statements/);
+    assert.deepEqual(cell.sql.all("SELECT ';' AS a; -- one statement"), [{ a: ";" }]);
     assert.equal(logOf(cell), "[a;, b]");
+  },
+
+  "long-last-rows"(cell) {
+    for (let i = 0; i < 300; i++) {
+      cell.sql.exec("SELECT zeroblob(50000)").next();
+    }
+    cell.transactionSync(() => cell.sql.exec("INSERT INTO things (at) VALUES (1) RETURNING zeroblob(50000)").next());
+    const rows = cell.transactionSync(() => cell.sql.exec(`${numbers} INSERT INTO things (at) SELECT i FROM n RETURNING zeroblob(50000)`, 9));
+    assert.equal(rows.toArray().length, 9);
   },
 
   errors({ sql }) {

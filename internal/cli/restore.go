@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -345,6 +346,7 @@ func describePlan(p admin.RestorePlan) string {
 	add(p.Imported > 0, "It leaves alone %s imported since.", cells(p.Imported))
 	add(p.AlreadyUndone > 0, "It leaves alone %s that an earlier restore has taken back.", cells(p.AlreadyUndone))
 	add(p.Spared > 0 && p.Undo == 0, "It leaves alone %s that had only other writes.", cells(p.Spared))
+	add(p.KeepMigration > 0, "It leaves in %s what a migration of %s may have done there. That ran %s.", cells(p.KeepMigration), p.Scope.Releases(), restore.CureKeptMigration)
 	add(p.Unreadable > 0, "It cannot read the past of %s.", cells(p.Unreadable))
 	if p.BrokenLetters != nil {
 		add(*p.BrokenLetters > 0, "It breaks %s, of which only the sending or only the arrival is undone; --list names them.", lettersCount(*p.BrokenLetters))

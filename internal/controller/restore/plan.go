@@ -52,7 +52,7 @@ func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest, earlier fleet.Pr
 		}
 		skipped := q.SkipLaterWrites && f.LosesLater
 		if run := earlier.RunAmong(f.Restores); f.Verdict == cellops.Take && (run != 0 || earlier.Finished) {
-			f.Decision = cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: run}
+			f.Decision = cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: run, KeepsMigration: f.KeepsMigration}
 			if !skipped && !earlier.AreMeant() {
 				p.Contested = max(p.Contested, run)
 			}
@@ -106,6 +106,9 @@ func (p Plan) Moves() (moves []cellops.Move) {
 func (p Plan) Reach() cellops.Reach {
 	r := cellops.Reach{Spared: p.Spared}
 	for _, e := range p.Entries {
+		if e.KeepsMigration {
+			r.KeepMigration++
+		}
 		switch {
 		case e.Take:
 			r.Cells++
@@ -134,6 +137,9 @@ func (p Plan) Reach() cellops.Reach {
 	return r
 }
 
+// CureKeptMigration ends a sentence about cells that have cellops.Decision.KeepsMigration.
+const CureKeptMigration = "with a write, which --include-unknown undoes too, or in an import, whose file must be imported again"
+
 // WhyLeft says why the plan of a single cell does not take it.
 func (p Plan) WhyLeft(s cellops.Scope) string {
 	var e Entry
@@ -143,6 +149,8 @@ func (p Plan) WhyLeft(s cellops.Scope) string {
 	switch {
 	case len(p.Unknown) > 0:
 		return "there is no such cell, and there was none then"
+	case e.KeepsMigration:
+		return "it ran a migration of " + s.Releases() + ", to unknown effect, " + CureKeptMigration
 	case e.Verdict == cellops.MigratedOnly:
 		return s.Releases() + " only added to its schema, which --include-migrated undoes"
 	case e.Verdict == cellops.Unattributed:
@@ -174,6 +182,7 @@ const (
 	GotUndoneMail    Mark = "got-undone-mail"
 	OriginUnknown    Mark = "origin-unknown"
 	Revives          Mark = "revives"
+	KeepsMigration   Mark = "keeps-migration"
 )
 
 var verdictMarks = map[cellops.Verdict]Mark{
@@ -248,6 +257,9 @@ func (e Entry) row(gotMail bool) Row {
 	}
 	if e.OriginUnknown {
 		row.Marks = append(row.Marks, OriginUnknown)
+	}
+	if e.KeepsMigration {
+		row.Marks = append(row.Marks, KeepsMigration)
 	}
 	if gotMail {
 		row.Marks = append(row.Marks, GotUndoneMail)

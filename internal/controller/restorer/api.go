@@ -109,7 +109,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 
 var errWhereTooEarly = fleet.ConflictError("--where looks at the cells as they are now, and the release may yet harm more: wait until the rollout has reached every cell")
 
-// matching returns the cells that a query's writes have touched, and in which its Where returns a row.
+// matching returns the cells that a query's writes have touched, and in which its Where returns a row, or did for the restore that it resumes.
 func (s *Restorer) matching(ctx context.Context, q Query) (plan restore.Plan, cells selection, _ error) {
 	all, _, _, _ := s.look()
 	f, _ := s.Fleet.Record()
@@ -121,7 +121,12 @@ func (s *Restorer) matching(ctx context.Context, q Query) (plan restore.Plan, ce
 	if s.belowFloor(f.RestoreFloor(request.Scope)) {
 		return plan, nil, errWhereTooEarly
 	}
-	plan, err = survey(ctx, s.each(func(string) {}), cellops.Find{Question: all.Question(f, request), Where: q.Where}, named, request, all.Precedents(f, request))
+	if first, resumes := all.Resumed(request); resumes {
+		cells, err = s.selection(ctx, first)
+		return plan, cells, err
+	}
+	find := cellops.Find{Question: all.Question(f, request), Where: q.Where, KnowsLacks: true}
+	plan, err = survey(ctx, s.each(func(string) {}), find, named, request, all.Precedents(f, request))
 	if err == nil && plan.Undecided != "" {
 		return plan, nil, fleet.InvalidError(plan.Undecided)
 	}

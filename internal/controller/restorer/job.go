@@ -222,11 +222,11 @@ func (s *Restorer) question(r fleet.Restore) cellops.Question {
 	return all.Question(f, r.RestoreRequest)
 }
 
-func (j *job) selection(ctx context.Context, r fleet.Restore) (cells selection, _ error) {
+func (s *Restorer) selection(ctx context.Context, r fleet.Restore) (cells selection, _ error) {
 	if r.Cell != nil {
-		return selection{{*r.Cell, j.nameOf(*r.Cell)}}, nil
+		return selection{{*r.Cell, s.nameOf(*r.Cell)}}, nil
 	}
-	ids, err := loadList[cellops.CellID](ctx, j.Store, j.id, r.Selected)
+	ids, err := loadList[cellops.CellID](ctx, s.Store, r.Number, r.Selected)
 	for _, id := range ids {
 		cells = append(cells, selected{id: id})
 	}

@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/letters"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 const secretName = "alice@example.com"
@@ -42,8 +43,11 @@ type stage struct {
 	orders    int
 	// share is the last order's part of the byte budget.
 	share int64
-	// lastRestore is that of the fleet's record.
+	// lastRestore and progress are those of the fleet's record.
 	lastRestore int
+	progress    fleet.Progress
+	// releases follow the first three.
+	releases []fleet.Release
 }
 
 func newStage(t *testing.T) *stage {
@@ -106,7 +110,8 @@ func (s *stage) node(name string) http.Handler {
 func (s *stage) Record() (fleet.Fleet, uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return fleet.Fleet{Name: "notes", LastRestore: s.lastRestore, Spec: fleet.DefaultSpec(), Releases: []fleet.Release{{Number: 1}, {Number: 2}, {Number: 3, RollbackTo: 1}}}, 1
+	releases := append([]fleet.Release{{Number: 1}, {Number: 2}, {Number: 3, RollbackTo: 1}}, s.releases...)
+	return fleet.Fleet{Name: "notes", LastRestore: s.lastRestore, Spec: fleet.DefaultSpec(), Releases: releases, Progress: s.progress}, 1
 }
 
 func (s *stage) Nodes() (nodes Nodes) {
@@ -285,5 +290,18 @@ func TestNoIDIsGivenAgainOnceTheRecordIsLost(t *testing.T) {
 	}
 	if next := s.begin(s.lead(2)); next <= id {
 		t.Errorf("restore %d follows restore %d", next, id)
+	}
+}
+
+func TestANodeThatCannotFindLateMigrationsIsNotBelieved(t *testing.T) {
+	s := newStage(t)
+	s.releases = []fleet.Release{{Number: 4, Digest: "bad"}, {Number: 5, Digest: "bad"}, {Number: 6, Digest: "mended"}}
+	s.progress.Migrations = migration.Ledger{}.With(4, migration.List{Scripts: []migration.Digest{1}}).With(6, migration.List{Scripts: []migration.Digest{2}})
+	r := s.lead(1)
+	for through, want := range map[int]error{4: errLateMigrations, 5: nil} {
+		scope := cellops.Scope{Point: cellops.Point{BeforeRelease: 4}, Through: through}
+		if _, err := r.Preview(t.Context(), Query{Request: fleet.RestoreRequest{Scope: scope}}, false); !errors.Is(err, want) {
+			t.Errorf("through release %d: %v", through, err)
+		}
 	}
 }

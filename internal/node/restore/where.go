@@ -23,14 +23,14 @@ var errSlowWhere = fmt.Errorf("it took %v and was stopped", maxWhereTime)
 
 // narrow keeps the findings of the cells in which a statement returns a row, and counts the others.
 // It also keeps those of cells that lack one of its names, since only the controller knows whether the restore would leave them anyway.
-func (rs *Restorer) narrow(ctx context.Context, found cellops.Found, where string) (cellops.Found, error) {
+func (rs *Restorer) narrow(ctx context.Context, found cellops.Found, o cellops.Find) (cellops.Found, error) {
 	matches := make([]bool, len(found.Findings))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelFindings)
 	for i, f := range found.Findings {
 		rs.Pace.GiveWay(ctx)
 		reads.Go(func() (err error) {
-			if matches[i], err = rs.hasRow(ctx, f.Cell, where); celldb.LacksName(err) {
+			if matches[i], err = rs.hasRow(ctx, f.Cell, o.Where); o.KnowsLacks && celldb.LacksName(err) {
 				matches[i], found.Findings[i].Lacks = true, err.Error()
 				return nil
 			}

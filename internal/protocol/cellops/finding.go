@@ -1,6 +1,7 @@
 package cellops
 
 import (
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/migration"
@@ -16,6 +17,9 @@ type Question struct {
 	EarlierMigrations int `json:"earlierMigrations,omitempty"`
 	// Repairs has those of them that the releases have changed in place, and that are therefore their work after all.
 	Repairs []migration.Repair `json:"repairs,omitempty"`
+	// Withdrawn has the releases' migrations that the newest release lacks or has repaired, with all the releases that have had them.
+	// They are the work of those that brought them, whichever has run them. Any other would only run again in a cell that went back.
+	Withdrawn []migration.Repair `json:"withdrawn,omitempty"`
 	// Until, if set, leaves out the cells that had no such write before its second began, and those that were imported from then on.
 	// With Undo it does only the latter.
 	Until time.Time `json:"until,omitzero"`
@@ -25,6 +29,13 @@ type Question struct {
 	IncludeMigrated bool `json:"includeMigrated,omitempty"`
 	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
+	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did.
+	IncludeUnknown bool `json:"includeUnknown,omitempty"`
+}
+
+// ReachesLaterReleases reports whether a cell may have run one of the releases' migrations under a later one.
+func (q Question) ReachesLaterReleases() bool {
+	return slices.ContainsFunc(q.Withdrawn, func(r migration.Repair) bool { return r.Last > max(q.Through, q.BeforeRelease) })
 }
 
 // Start returns a point that is no later than any step which bears on the question.
@@ -55,9 +66,11 @@ const (
 	Unattributed
 	// Unreadable means that the cell's history is damaged or has expired.
 	Unreadable
+	// Doubted means that nothing speaks for taking the cell but Decision.KeepsMigration.
+	Doubted
 )
 
-var verdictNames = []string{"untouched", "take", "migratedOnly", "alreadyUndone", "staysDeleted", "imported", "unattributed", "unreadable"}
+var verdictNames = []string{"untouched", "take", "migratedOnly", "alreadyUndone", "staysDeleted", "imported", "unattributed", "unreadable", "doubted"}
 
 func (v Verdict) String() string { return nameOf(verdictNames, v) }
 
@@ -81,6 +94,8 @@ type Decision struct {
 	Revives bool `json:"revives,omitempty"`
 	// OriginUnknown says that a commit which would be undone has no origin. It may be an operator's, or have changed nothing.
 	OriginUnknown bool `json:"originUnknown,omitempty"`
+	// KeepsMigration says that a Withdrawn migration, whose effect is not known, stays in the cell. It ran in an import, or in one commit with a write.
+	KeepsMigration bool `json:"keepsMigration,omitempty"`
 	// UndoneBy is the ID of the earlier restore, with AlreadyUndone.
 	UndoneBy int `json:"undoneBy,omitempty"`
 }

@@ -44,6 +44,8 @@ type Reach struct {
 	OriginUnknown   int `json:"originUnknown"`
 	KeepLaterWrites int `json:"skippedForLaterWrites"`
 	Unreadable      int `json:"unreadable"`
+	// KeepMigration counts the cells, taken or not, that have Decision.KeepsMigration.
+	KeepMigration int `json:"keepMigration,omitempty"`
 }
 
 // Tally counts what a restore has done, earlier attempts included.

@@ -70,6 +70,8 @@ type Find struct {
 	Names []string `json:"names,omitempty"`
 	// Where, unless empty, is a statement that only reads. It leaves out the cells in which it returns no row.
 	Where string `json:"where,omitempty"`
+	// KnowsLacks says that the sender reads Finding.Lacks. One that does not would take such a cell for a match.
+	KnowsLacks bool `json:"knowsLacks,omitempty"`
 }
 
 // Found answers a Find.
@@ -82,6 +84,8 @@ type Found struct {
 	Unmatched int `json:"unmatched,omitempty"`
 	// Unknown has the names of cells that do not exist, and did not at the point or since.
 	Unknown []string `json:"unknown,omitempty"`
+	// KnowsWithdrawn says that the node reads Question.Withdrawn. One of Sluice 0.4.0 does not.
+	KnowsWithdrawn bool `json:"knowsWithdrawn,omitempty"`
 }
 
 // Move is one cell of a restore's plan: the state in which it was found, and the one that it goes back to.

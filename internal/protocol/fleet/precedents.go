@@ -59,16 +59,27 @@ func (q RestoreRequest) ContestedBy(run int) error {
 		"To leave those and take the rest, add --resume %[1]d. To take them too, add --again", run)
 }
 
-// CheckNodes refuses a request that needs to know which restores each cell has had, if the fleet's nodes cannot tell.
-// By themselves they leave a cell that is as an earlier run left it, but not one that a later restore has given back.
+// CheckNodes refuses a request that may go back over an earlier restore, if the fleet's nodes cannot tell which restores a cell has had.
 func (p Precedents) CheckNodes(f Fleet) error {
-	_, mayBeGivenBack := p.all.latest(func(r Restore) bool {
-		return len(p.Runs) > 0 && r.Number > p.Runs[0] && r.Planned() && !slices.Contains(p.Runs, r.Number)
-	})
-	if f.Progress.IsUpgraded() || p.Finished || !mayBeGivenBack && !p.request.Again {
+	if same, found := p.all.Same(p.request); f.Progress.IsUpgraded() || p.Finished || found && same.Running() && same.Planned() { // It would only join that.
 		return nil
 	}
-	return conflict("to run a restore once more, %s must be on a program that was built with Sluice %s; nothing was changed", f.Name, build.Version)
+	if earlier, found := p.all.latest(func(r Restore) bool { return p.mayGoBackOver(f, r) }); found {
+		return conflict("to go back over restore %d, or on from it, %s must be on a program that was built with Sluice %s; nothing was changed", earlier.Number, f.Name, build.Version)
+	}
+	return nil
+}
+
+// mayGoBackOver leaves out the restore that the request undoes.
+func (p Precedents) mayGoBackOver(f Fleet, r Restore) bool {
+	q, since := p.request, p.request.Scope.At
+	if release, found := f.Release(q.Scope.BeforeRelease); found {
+		since = release.Created
+	} else if undone, found := p.all.Get(q.Undo); found {
+		since = undone.Began
+	}
+	otherCell := r.Cell != nil && q.Cell != nil && !r.sameCells(q)
+	return r.Planned() && r.Number != q.Undo && !otherCell && (r.Running() || !r.Ended.Before(since))
 }
 
 // IsUpgraded reports whether no cell is on a program of the previous version.

@@ -193,9 +193,10 @@ func (all Restores) resolveUndo(f Fleet, q RestoreRequest, now time.Time) (Resto
 func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	question := cellops.Question{
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
-		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted,
+		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, IncludeUnknown: q.IncludeUnknown,
 	}
 	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
+	question.Withdrawn = f.withdrawnMigrations(q.Scope, question.EarlierMigrations)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -216,6 +217,31 @@ func (f Fleet) EarlierMigrations(s cellops.Scope) (count int, _ []migration.Repa
 		count = min(f.MigrationsOf(before), len(ledger))
 	}
 	return count, ledger[:count].Repairs(s.BeforeRelease, max(s.Through, s.BeforeRelease))
+}
+
+// withdrawnMigrations is for cellops.Question.Withdrawn.
+func (f Fleet) withdrawnMigrations(s cellops.Scope, earlier int) []migration.Repair {
+	if s.BeforeRelease == 0 {
+		return nil
+	}
+	f.Progress.Migrations = f.Progress.Migrations.AsBrought() // A release that never had every cell is counted by the ledger.
+	ledger, newest, counts := f.Progress.Migrations, f.Newest().Number, map[int]int{}
+	for number := s.BeforeRelease; number <= newest; number++ {
+		counts[number] = len(ledger) // One that is forgotten may have had any.
+		if r, found := f.Release(number); found {
+			counts[number] = f.MigrationsOf(r)
+		}
+	}
+	return ledger.Withdrawn(s.BeforeRelease, max(s.Through, s.BeforeRelease), newest, earlier, func(release int) int { return counts[release] })
+}
+
+// Resumed returns the restore whose cells a request that has been resolved is limited to, if it goes on with one that had the same selection.
+// A statement would no longer find the cells that have gone back, and those may have to go back again with their senders.
+func (all Restores) Resumed(q RestoreRequest) (Restore, bool) {
+	r, found := all.latest(func(r Restore) bool {
+		return r.sameWrites(q) && r.sameCells(q) && (r.Number == q.Resume || r.Planned() && all.stands(r))
+	})
+	return r, found && !q.Again && (r.Number == q.Resume || !r.Complete())
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.

@@ -72,3 +72,43 @@ func (l Ledger) Repairs(first, last int) (repairs []Repair) {
 func (e Entry) Agrees(other Entry) bool {
 	return slices.ContainsFunc(e.Scripts, func(script Digest) bool { return e.admits(script) && other.admits(script) })
 }
+
+// Withdrawn returns the scripts that the releases from first to last have brought, and that the newest lacks, each with a
+// run of the releases from first on that may have had it. earlier counts the migrations before first, and countOf those of any release.
+func (l Ledger) Withdrawn(first, last, newest, earlier int, countOf func(release int) int) (runs []Repair) {
+	for i, e := range l {
+		versions := e.versions()
+		scriptOf := func(release int) Digest {
+			if at := versionOf(versions, release); at >= 0 && (release < first || i < countOf(release)) {
+				return versions[at].Script
+			}
+			return 0
+		}
+		brought := map[Digest]bool{}
+		for release := first; release < newest; release++ {
+			script := scriptOf(release)
+			if release <= last && script != 0 && script != scriptOf(newest) && (i >= earlier || script != scriptOf(first-1)) {
+				brought[script] = true
+			}
+			switch n := len(runs) - 1; {
+			case !brought[script]:
+			case n >= 0 && runs[n].Migration == i+1 && runs[n].Last == release-1:
+				runs[n].Last = release
+			default:
+				runs = append(runs, Repair{Migration: i + 1, First: release, Last: release})
+			}
+		}
+	}
+	return runs
+}
+
+// AsBrought returns the ledger in which each entry's Release is the first to have had its place, whoever has repaired it since.
+func (l Ledger) AsBrought() Ledger {
+	l = slices.Clone(l)
+	for i, e := range l {
+		if len(e.Versions) > 0 {
+			l[i].Release = e.Versions[0].Release
+		}
+	}
+	return l
+}

@@ -34,3 +34,24 @@ func TestALedgerKnowsWhichReleasesHaveRepairedWhat(t *testing.T) {
 		t.Errorf("without versions: got %v", got)
 	}
 }
+
+func TestALedgerKnowsWhichReleasesHaveHadAScriptThatIsWithdrawn(t *testing.T) {
+	// Release 2 brings two migrations, 4 goes back to 1, 5 is 2 again, and 6 repairs one of them.
+	var l Ledger
+	lists := [][]Digest{1: {1}, {1, 20, 30}, {1, 20, 30}, {1}, {1, 20, 30}, {1, 21, 30}}
+	for release := 1; release < len(lists); release++ {
+		l = l.With(release, List{Scripts: lists[release]})
+	}
+	for scope, want := range map[[2]int][]Repair{
+		{2, 3}: nil,
+		{2, 4}: {{2, 2, 3}, {3, 2, 3}},
+		{2, 6}: {{2, 2, 3}, {2, 5, 5}},
+		{3, 6}: nil,
+		{5, 6}: {{2, 5, 5}},
+	} {
+		release, newest := scope[0], scope[1]
+		if got := l.Withdrawn(release, release, newest, len(lists[release-1]), func(r int) int { return len(lists[r]) }); !slices.Equal(got, want) {
+			t.Errorf("release %d, under release %d: got %v, want %v", release, newest, got, want)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (t tree) decide(q cellops.Question) cellops.Decision {
 	case q.Undo != 0:
 		return t.undoRestore(q)
 	case q.BeforeRelease != 0:
-		return t.undoReleases(q)
+		return t.withDoubts(t.undoReleases(q), q)
 	}
 	t = t.throughIdleRestores()
 	d := t.undoSince(q)
@@ -91,8 +91,7 @@ func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 	migrates := func(s cellops.Step) bool { return onlyMigrates(s, q) }
 	later := func(s cellops.Step) bool { return isWrite(s) && !isOfReleases(s, q) }
 	doubted := func(s cellops.Step) bool { return harms(s) && isUnknown(s) }
-	// An import, or a deletion that is not the releases' own, has left nothing of what came before it.
-	ends := func(s cellops.Step) bool { return s.Impact == cellops.Replaced && later(s) }
+	ends := func(s cellops.Step) bool { return endsCell(s, q) }
 	current := t.after(t.last(t.lineage, ends))
 
 	first := t.first(current, harms)
@@ -223,6 +222,11 @@ func isOfReleases(s cellops.Step, q cellops.Question) bool {
 	return isReleases(s) && q.BeforeRelease <= s.Release && s.Release <= max(q.Through, q.BeforeRelease)
 }
 
+// endsCell reports whether a step is an import, or a deletion that is not the releases' own. It has left nothing of what came before it.
+func endsCell(s cellops.Step, q cellops.Question) bool {
+	return s.Impact == cellops.Replaced && isWrite(s) && !isOfReleases(s, q)
+}
+
 func isBefore(s cellops.Step, q cellops.Question) bool {
 	return q.Until.IsZero() || s.At < q.Until.Unix()
 }
@@ -231,6 +235,9 @@ func isInScope(s cellops.Step, q cellops.Question) bool { return isOfReleases(s,
 
 // isHarm reports whether a step is one of those that a restore to before a release is for.
 func isHarm(s cellops.Step, q cellops.Question) bool {
+	if isBefore(s, q) && (migratedLate(s, q) || q.IncludeUnknown && hidesMigration(s, q) && s.Impact != cellops.Replaced) {
+		return true
+	}
 	s.Impact = ownImpact(s, q)
 	return isInScope(s, q) && changesData(s)
 }
@@ -254,10 +261,8 @@ func ownImpact(s cellops.Step, q cellops.Question) cellops.Impact {
 		return s.Impact
 	}
 	own := tailImpact(s, has-q.EarlierMigrations)
-	had, existed := s.SchemaBefore.Migrations()
 	for _, r := range q.Repairs {
-		ran := (!existed || had < r.Migration) && r.Migration <= has
-		if ran && r.First <= s.Release && s.Release <= r.Last {
+		if ran(s, r) {
 			own = max(own, headImpact(s, has-r.Migration+1))
 		}
 	}

@@ -104,6 +104,8 @@ type Options struct {
 	// Dir is kept after the run. The default is a temporary folder, which is not.
 	Dir   string
 	Fleet string
+	// Unsealed says that the hosts cannot seal a process, so that releases must go out uncompared.
+	Unsealed bool
 	// Crew defaults to one worker in this process.
 	Crew worker.Crew
 	// Progress is told what is going on, and Finished is given each step's result.
@@ -270,6 +272,9 @@ func (s *session) apply(ctx context.Context, watch time.Duration) error {
 		fmt.Sprintf("name: %q", s.Fleet),
 		fmt.Sprintf("nodes: {min: %d, max: %d}", s.Nodes, max(s.Nodes, s.MaxNodes)),
 		fmt.Sprintf("rollout:\n  watch: %v", watch),
+	}
+	if s.Unsealed {
+		lines = append(lines, "  rehearseWrites: never")
 	}
 	for _, optional := range [][2]string{{"  step: ", s.StepWidth}, {"  bytesPerSecond: ", s.CopyBudget}, {"limits: ", s.Limits}, {"autoscale: ", s.Autoscale}} {
 		if optional[1] != "" {

@@ -22,7 +22,7 @@ func demoCommand(g *globals) *cobra.Command {
 			o.Progress = cmd.ErrOrStderr()
 			w, cannotSeal := bench.Demo(), sandbox.CheckSeal()
 			badStep := slices.Index(w.Steps, "rollout") + 1
-			if cannotSeal == nil {
+			if o.Unsealed = cannotSeal != nil; !o.Unsealed {
 				w.Steps = slices.Insert(w.Steps, badStep, "damaging-writes")
 			}
 			result, err := bench.Run(cmd.Context(), w, o)

@@ -56,8 +56,11 @@ func acceptCommand(g *globals) *cobra.Command {
 
 // acceptAdvice names the release, so that the command accepts no later one's differences.
 func acceptAdvice(s fleet.Status) string {
-	if c := s.Rollout.Comparison; c != nil && !c.Differs() {
-		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. To compare again, roll back and deploy again.", s.Name, s.Release)
+	if c := s.Rollout.Comparison; c != nil && c.Unseen() > 0 {
+		return "To see the rest, release it again with --accept for each route whose differences are meant. If any is not, deploy a fix or roll back."
+	} else if c != nil && !c.Differs() {
+		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. To compare again, roll back and deploy again. "+
+			"To compare no release of this fleet, set `rollout.rehearseWrites: never`.", s.Name, s.Release)
 	}
 	return fmt.Sprintf("If this is meant, go on with `sluice rollout accept %s --if-release %d`. If not, deploy a fix or roll back.", s.Name, s.Release)
 }
@@ -71,15 +74,20 @@ func printComparison(w io.Writer, c *fleet.Comparison) {
 		fmt.Fprintf(w, "It differs from release %d (samples compared: %d):\n", c.With, c.Samples)
 		printDifferences(w, *c)
 	case len(c.Differences) > 0:
-		fmt.Fprintf(w, "The comparison with release %d did not finish in two tries (samples compared: %d). Hosts may be too busy, or rollout.rehearse too short:\n", c.With, c.Samples)
+		fmt.Fprintf(w, "It may differ from release %d (samples compared: %d):\n", c.With, c.Samples)
 		printDifferences(w, *c)
+	case c.Off != "":
+		fmt.Fprintf(w, "It was not compared, since %s.\n", printable(c.Off))
 	case c.Samples > 0:
 		fmt.Fprintf(w, "No difference from release %d was found (samples compared: %d).\n", c.With, c.Samples)
 	default:
 		fmt.Fprintln(w, "Nothing was compared with the old release.")
 	}
 	for _, gap := range c.Gaps {
-		fmt.Fprintf(w, "Not compared: %s, since %s.\n", printable(gap.Route), printable(string(gap.Why)))
+		fmt.Fprintf(w, "Not compared: %s%s, since %s.\n", textIf(gap.Partly, "some samples of "), printable(gap.Route), printable(string(gap.Why)))
+	}
+	if c.Unfinished != "" {
+		fmt.Fprintf(w, "The comparison did not finish: %s.\n", printable(c.Unfinished))
 	}
 	if c.Omitted != "" {
 		fmt.Fprintf(w, "Samples were left out: %s.\n", printable(c.Omitted))

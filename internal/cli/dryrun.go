@@ -34,7 +34,7 @@ func dryRun(ctx context.Context, s session, change admin.Change[admin.Program], 
 	case result.Verdict != "":
 		err = admin.EndingVerdict.Because(fmt.Errorf("a release of this program would be judged bad: %s", result.Verdict))
 	case result.Differs && result.Comparison != nil && !result.Comparison.Differs():
-		err = admin.EndingDiffers.Because(errors.New("the comparison did not finish, so a release of this program could wait: try again, or deploy it with --accept ROUTE"))
+		err = admin.EndingDiffers.Because(errors.New("the comparison did not finish, so a release of this program would wait: try again, or deploy it with --accept ROUTE"))
 	case result.Differs:
 		err = admin.EndingDiffers.Because(errors.New("a release of this program would wait for its differences to be accepted: if they are meant, deploy it with --accept ROUTE"))
 	}

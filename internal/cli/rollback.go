@@ -29,7 +29,7 @@ func rollbackCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&r.secrets, "secrets", false, "also bring back the secrets that it had")
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "only say what would change, and exit 1 if it would be refused")
 	cmd.Flags().BoolVar(&r.force, "force", false, "do not try a release first that lacks migrations which cells have applied")
-	addUnusedAccept(cmd, "a rollback")
+	r.accept.add(cmd, "accept differences on this `route`, or on all, if the release has never passed every stop; may be repeated")
 	return r.waiting.addFlags(r.ordering.addFlags(cmd), rolledOut)
 }
 

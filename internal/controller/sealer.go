@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,10 +60,15 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 		return sealed, err
 	}
 	return func() {
+		var pid int
 		for ctx.Err() == nil {
 			asked := t.now()
 			sealed, err := give()
-			seen := observe.SealedProcess{Addr: sealed.Addr, Exit: sealed.Exit, Dismissed: sealed.Dismissed, Asked: asked}
+			seen := observe.SealedProcess{Addr: sealed.Addr, Exit: sealed.Exit, Dismissed: sealed.Dismissed, HostFull: host.IsFullOfSealed(err), Asked: asked}
+			// A host forgets a process at a purge, or when it restarts, and the next order then starts another.
+			if pid = cmp.Or(pid, sealed.PID); err == nil && sealed.PID != pid {
+				seen.Exit, seen.Dismissed = "its host has ended it", true
+			}
 			r.learn(func() {
 				if sealed.LastWords != "" {
 					seen.Exit += "; logged: " + r.known.Mask(sealed.LastWords)

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -18,10 +21,15 @@ import (
 // Each program whose name begins with this answers reads in a way of its own.
 const differing = "differs"
 
+// A program whose name ends in one of these answers so slowly that a difference gets too few repeats, or that no trial ends.
+const slowly, tooSlowly = "-slowly", "-never"
+
 // comparisons is what a simulation keeps if its controllers compare releases. The simulation's mu guards it.
 type comparisons struct {
-	// sealed has the program of each sealed process that runs, by its name, which is also its address.
+	// sealed has the program of each sealed process that runs, by its name, which is also its address. It is empty for one that a purge has ended.
 	sealed map[string]string
+	// refusals has the error with which each host, by its address, refuses to start one.
+	refusals map[string]error
 	// rounds has each holder's last.
 	rounds map[*node]round
 	// accepted has the releases whose differences the operator has seen and accepted.
@@ -42,15 +50,17 @@ func (c *controlled) sealer(from *world.Process) func(context.Context, string, h
 	return func(ctx context.Context, addr string, o host.SealOrder) (host.Sealed, error) {
 		r, name := remoteHost{from, c.host(addr)}, o.Config.Node.Name
 		return world.Call(ctx, r.message("seal", name), func(ctx context.Context) (host.Sealed, error) {
-			err := r.to.fetch(ctx, o.FetchOrder)
+			sealed, err := host.Sealed{Addr: name}, r.to.fetch(ctx, o.FetchOrder)
 			c.set(func() {
 				if o.End {
 					delete(c.compared.sealed, name)
-				} else if err == nil {
+				} else if program, known := c.compared.sealed[name]; known && program == "" {
+					sealed.Exit, sealed.Dismissed = "its fleet has purged a cell", true
+				} else if err = cmp.Or(err, c.compared.refusals[addr]); err == nil {
 					c.compared.sealed[name] = o.Digest
 				}
 			})
-			return host.Sealed{Addr: name}, err
+			return sealed, err
 		})
 	}
 }
@@ -71,10 +81,16 @@ func (s *simulation) compare(n *node, order *control.ComparisonOrder, r *control
 		}
 		old, next, elapsed := s.compared.sealed[order.Set.Old], s.compared.sealed[order.Set.New], now-s.compared.rounds[n].began
 		broken, route := old == "" || next == "", &compare.Route{Compared: 1}
-		if !broken && differ(old, next) && elapsed >= order.For/2 {
+		r.Comparison = &control.Comparison{Set: order.Set, Began: true, Broken: broken, Comparing: !broken && elapsed < order.For, Findings: compare.Findings{readRoute: route}}
+		switch {
+		case strings.HasSuffix(next, tooSlowly):
+			r.Comparison.Findings, r.Comparison.Owed = nil, []string{readRoute}
+		case broken || !differ(old, next) || elapsed < order.For/2:
+		case strings.HasSuffix(next, slowly): // Each holder has a path of its own, so that their runs do not add up.
+			route.Counts = []compare.Count{{Spot: compare.Spot{Path: r.Node, Kind: compare.Value}, Samples: 1, Differed: 1}}
+		default:
 			route.Counts = []compare.Count{{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: compare.Repeats}}
 		}
-		r.Comparison = &control.Comparison{Set: order.Set, Began: true, Broken: broken, Comparing: !broken && elapsed < order.For, Findings: compare.Findings{readRoute: route}}
 	})
 }
 
@@ -86,14 +102,13 @@ func (s *simulation) uncompared(was, is lease.Lease) (err error) {
 	f, _ := s.exposure.fleet("")
 	to, found := f.Newest(), f.Progress.Rollout.Comparison
 	from, _ := f.Release(was.Floor)
-	if to.Number != is.Floor || to.RollbackTo != 0 || s.cannotServe(from.Digest) {
+	if to.Number != is.Floor || to.SkipsStops() || s.cannotServe(from.Digest) || f.Progress.Verdict(from.Number) != "" {
 		return nil
 	}
 	if found == nil {
 		return fmt.Errorf("release %d took range %s before it was compared", to.Number, is.Range)
 	}
-	standard, _ := f.Release(found.With)
-	differs := len(found.Differences) > 0 || found.Omitted == "" && differ(standard.Digest, to.Digest)
+	differs := len(found.Differences) > 0 || differ(from.Digest, to.Digest)
 	s.set(func() {
 		if differs && !to.Urgent && !to.Accept.Has(readRoute) && !s.compared.accepted[to.Number] {
 			err = fmt.Errorf("release %d took range %s, and nobody has accepted its differences", to.Number, is.Range)
@@ -102,9 +117,9 @@ func (s *simulation) uncompared(was, is lease.Lease) (err error) {
 	return err
 }
 
-// runCompared is one seeded run in which releases differ, leaders die, and the operator accepts some differences and not others.
+// runCompared is one seeded run in which releases differ, comparisons meet faults, leaders die, and the operator accepts some differences and not others.
 func runCompared(s *simulation) error {
-	s.compared = &comparisons{sealed: map[string]string{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
+	s.compared = &comparisons{sealed: map[string]string{}, refusals: map[string]error{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
 	s.set(func() { s.rate = 50 })
 	c, policy := newOperator(s, 5), fleet.DefaultSpec().Rollout
 	policy.Rehearse = between(c.random, 200*time.Millisecond, 2*time.Second)
@@ -127,7 +142,7 @@ func runCompared(s *simulation) error {
 
 func (c *operator) review(policy fleet.Policy) {
 	program := fmt.Sprint(differing, c.Now())
-	switch c.random.IntN(12) {
+	switch c.random.IntN(15) {
 	case 0, 1, 2:
 		c.release(program)
 	case 3:
@@ -141,9 +156,48 @@ func (c *operator) review(policy fleet.Policy) {
 		c.accept()
 	case 7:
 		c.change("resume", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Resume(true) })
+	case 8, 9, 10:
+		c.releaseAmidFault(program, policy)
 	default:
 		c.blunder(policy)
 	}
+}
+
+// releaseAmidFault hinders a release's comparison for a while.
+func (c *operator) releaseAmidFault(program string, policy fleet.Policy) {
+	refuse := func(with error) {
+		c.set(func() {
+			for _, h := range c.hosts {
+				c.compared.refusals[h.Name] = with
+			}
+		})
+	}
+	lasts := between(c.random, policy.Rehearse, 15*time.Second)
+	switch c.random.IntN(4) {
+	case 0:
+		refuse(&rpc.Error{Status: pick(c.random, []int{host.StatusFullOfSealed, http.StatusUnprocessableEntity}), Message: "refused"})
+		defer refuse(nil)
+		c.release(program)
+	case 1:
+		c.release(program + pick(c.random, []string{slowly, tooSlowly}))
+	case 2:
+		c.release(program)
+		for pause := policy.Rehearse / 3; lasts > pause; lasts -= pause {
+			c.Run(pause)
+			c.set(func() {
+				for name := range c.compared.sealed {
+					c.compared.sealed[name] = ""
+				}
+			})
+		}
+	case 3:
+		for _, n := range c.liveNodes() {
+			n.Kill()
+		}
+		c.Run(between(c.random, 0, time.Second))
+		c.release(program)
+	}
+	c.Run(lasts)
 }
 
 // accept does nothing unless the newest release waits for that.

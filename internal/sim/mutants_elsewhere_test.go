@@ -26,6 +26,15 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"no cell moves while a difference waits", "return f.roll.Differing", "return nil"}, "controller/plan", "TestEachGateByItselfKeepsAStepFromBeingTaken"},
 		// A comparison that ends early gets a second try, which hides this from most seeds.
 		{removal{"waiting for every holder's findings", "h.ended == 0 ||", "h.found == nil ||"}, "controller/plan/comparison", "TestALostHolderDoesNotLetAReleasePassUncompared"},
+		{removal{"comparing a rollback to a release that is not known to be good", "f.Newest.SkipsStops()", "f.Newest.RollbackTo != 0"}, "controller/plan/comparison", "TestARollbackToAReleaseThatIsNotKnownToBeGoodIsCompared"},
+		{removal{"comparing again only once the fleet is well", "s.isWell()", "true"}, "controller/plan/comparison", "TestAReleaseThatComesInAFailoverIsComparedAfterIt"},
+		{removal{"a failover does not turn the comparison off", "s.Holders.Any(s.isDue)", "s.Holders.Any(func(n *diagnose.Node) bool { return s.isDue(n) && !n.Gone() })"}, "controller/plan/comparison", "TestAReleaseThatComesInAFailoverIsComparedAfterIt"},
+		{removal{"findings outlast their set", "m.past.with(t.reportOf(name)...)", "m.past.with()"}, "controller/plan/comparison", "TestFindingsAndTimeAddUpAcrossPurges"},
+		{removal{"a purge uses up no start", "seen[0].Dismissed || seen[1].Dismissed || seen[2].Dismissed", "false"}, "controller/plan/comparison", "TestFindingsAndTimeAddUpAcrossPurges"},
+		{removal{"fleets that take turns to be compared", "case full &&", "case false &&"}, "controller/plan/comparison", "TestAFleetWaitsForItsTurnAtHostsThatAreFull"},
+		{removal{"a route that nobody has tried is unfinished", "e.untried()", "e[:0].untried()"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
+		{removal{"a comparison that holders did not finish is unfinished", "if tooMuch {", "if tooMuch && false {"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
+		{removal{"a doubt is unfinished", "Doubts()...", "Doubts()[:0]..."}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})
 	}

@@ -89,7 +89,7 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 		return p, nil
 	}
 	if s.seals.running() >= mostSealed {
-		return nil, refuse(http.StatusUnprocessableEntity, "host %s already runs its limit of %d sealed processes", s.config.Name, mostSealed)
+		return nil, refuse(host.StatusFullOfSealed, "host %s already runs its limit of %d sealed processes", s.config.Name, mostSealed)
 	}
 	port, err := s.listen()
 	if err != nil {

@@ -59,7 +59,7 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 		case preview.Trial.Failure != "":
 			return f, preview.Trial.Refusal(f.Name, plan)
 		}
-		return f.ApplyRollback(plan, s.now()), nil
+		return fleet.Order{Accept: c.Accept}.Mark(f, f.ApplyRollback(plan, s.now())), c.Accept.Check()
 	})
 	receipt.Trial = preview.Trial
 	return receipt, err

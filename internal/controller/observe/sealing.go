@@ -17,5 +17,7 @@ type SealedProcess struct {
 	Exit, Refusal string
 	// Dismissed says that the exit was no fault of its own.
 	Dismissed bool
-	Asked     time.Duration
+	// HostFull says that the refusal was only for want of a free place.
+	HostFull bool
+	Asked    time.Duration
 }

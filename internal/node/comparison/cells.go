@@ -2,35 +2,46 @@ package comparison
 
 import (
 	"context"
+	"errors"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 )
 
 // load returns a sample whose trial has its cell's bytes. A client's request gets the cell as it is now,
-// if the state that it found is on another node or has been compacted away.
+// if the state that it found is on another node or has been compacted away. Any other event is then no sample any more.
 func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sample, skip compare.Skip) {
 	skip = compare.CellUnread
 	if !s.inherited {
 		skip = svc.read(ctx, &s, maxBytes)
 	}
-	if skip != compare.CellUnread || !request.IsClients(s.trial.Request) {
+	if skip != compare.CellUnread {
 		return s, skip
 	}
 	var present glance
 	_, proof, err := kernel.Commit(ctx, svc.kernel, sched.Background, s.trial.Cell, kernel.Job[bool]{
 		Blind: true, Observer: &present, Run: func(*kernel.Call) (bool, error) { return true, nil },
 	})
+	if _, moved := errors.AsType[*engine.MovedError](err); moved {
+		return s, compare.NoSample
+	}
 	if err != nil || !present.ok {
 		return s, skip
 	}
 	s.image, s.proof, s.inherited = present.image, proof, false
 	skip = svc.read(ctx, &s, maxBytes)
+	if skip == "" && !request.IsClients(s.trial.Request) && s.trial.Task != sealed.Migrate {
+		return s, compare.NoSample
+	}
 	return s, skip
 }
+
+// largestCell is the size of the largest that is ever tried.
+func (svc *Service) largestCell() int64 { return max(smallCellBytes, svc.samples.maxBytes) }
 
 // glance is a kernel.Observer that keeps the image of its job's cell.
 type glance struct {
@@ -45,8 +56,11 @@ func (g *glance) BeforeCommit(_ *kernel.Call, txn engine.Txn, _ *engine.Change) 
 
 // read gives a sample's trial the bytes of its image.
 func (svc *Service) read(ctx context.Context, s *sample, maxBytes int64) compare.Skip {
-	if s.image.Info.Bytes > maxBytes {
+	if s.image.Info.Bytes > svc.largestCell() {
 		return compare.CellTooLarge
+	}
+	if s.image.Info.Bytes > maxBytes {
+		return compare.NoTime
 	}
 	if s.proof != nil && s.proof.Wait(ctx) != nil {
 		return compare.CellUnread

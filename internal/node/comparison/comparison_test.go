@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -361,14 +360,34 @@ func TestARoundSaysWhichRoutesItStillOwesATrial(t *testing.T) {
 	defer silent.Close()
 	order.Set.New = silent.Addr().String()
 	found := await(th, order, func(found *control.Comparison) bool { return found.Began })
-	if tried, named := found.Tried["GET /summary"]; tried || !named {
-		t.Errorf("with a process that has not started, it has tried %v", found.Tried)
+	if !slices.Contains(found.Owed, "GET /summary") {
+		t.Errorf("with a process that has not started, it owes %v", found.Owed)
 	}
 	order, _ = orderFor(th, "", "renamed")
 	order.For, order.Extra = time.Nanosecond, time.Hour
 	found = await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
-	if slices.Contains(slices.Collect(maps.Values(found.Tried)), false) || !found.Tried["OnTimer cleanup"] || found.Confirming != "" || spots(found) == nil {
-		t.Errorf("with extra time, it has tried %v, is confirming %q, and has found %q", found.Tried, found.Confirming, spots(found))
+	if len(found.Owed) > 0 || !found.Findings.HasTried("OnTimer cleanup") || found.Findings.Doubts() != nil || spots(found) == nil {
+		t.Errorf("with extra time, it owes %v, doubts %v, and has found %q", found.Owed, found.Findings.Doubts(), spots(found))
+	}
+}
+
+func TestAPurgeTakesNoFindingsFromARound(t *testing.T) {
+	th := quietShop(t, "")
+	order, _ := orderFor(th, "", "renamed")
+	await(th, order, func(found *control.Comparison) bool { return spots(found) != nil })
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	if found := th.Old.Comparison.Obey(&order); spots(found) == nil || len(found.Owed) > 0 {
+		t.Errorf("it has found %q, and owes %q", spots(found), found.Owed)
+	}
+}
+
+func TestARoundThatGoesOnGivesItsLastMomentsToRoutesThatAreNotSettled(t *testing.T) {
+	th := quietShop(t, "")
+	order, _ := orderFor(th, "", "")
+	order.For, order.Extra, order.Settled = time.Nanosecond, time.Hour, []string{"GET /summary"}
+	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
+	if found.Findings.HasTried("GET /summary") || !found.Findings.HasTried("POST /orders") {
+		t.Error("it has tried the wrong routes")
 	}
 }
 

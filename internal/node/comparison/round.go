@@ -38,21 +38,32 @@ type round struct {
 	trio    *trio
 	stop    context.CancelFunc
 	ended   chan struct{}
-	// began is when all three processes had started, and until when the round stops beginning samples.
-	began, until time.Time
+	// ordered is when the order first came, began when all three processes had started, and until when the round stops beginning samples.
+	ordered, began, until time.Time
 	// spent is as of this holder's last turn.
 	spent ledger
 
 	mu    sync.Mutex
 	found control.Comparison
+	// tried is true for each route of which a trial has ended, and false for each that is still owed one.
+	tried map[string]bool
 	// stopped says that the round has ended before its work had.
 	stopped bool
 }
 
-// startRound begins once the last round, if any, has ended.
+// startRound begins once the last round, if any, has ended. If a purge has stopped that in the same order, the new one goes on from there.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
 	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}}}
-	r.found.Tried = map[string]bool{}
+	r.ordered, r.tried = time.Now(), map[string]bool{}
+	if last != nil && last.order.Set == order.Set {
+		<-last.ended
+		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
+	}
+	resumes := len(order.Settled)+len(r.found.Findings) > 0
+	if !resumes {
+		svc.samples.dropMade()
+	}
+	r.owe(svc.samples.shownRoutes()...)
 	r.trio = newTrio(r)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(svc.kernel.Context())
@@ -86,19 +97,22 @@ func (r *round) cutShort() (stopped bool) {
 func (r *round) report() (report *control.Comparison) {
 	r.with(func(found *control.Comparison) {
 		report = new(*found)
-		report.Findings, report.Tried = compare.Findings{}, maps.Clone(found.Tried)
+		report.Findings, report.Owed = compare.Findings{}, []string{}
 		report.Findings.Add(found.Findings)
+		for _, route := range slices.Sorted(maps.Keys(r.tried)) {
+			if !r.tried[route] {
+				report.Owed = append(report.Owed, route)
+			}
+		}
 	})
 	return report
 }
 
-// errOverdue ends a round whose last trials are slow. What it has found stands.
+// errOverdue ends a round whose last trials are slow. What it has found stands, and its report says what is left.
 var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) (err error) {
-	ordered := time.Now()
 	r.service.samples.beginRound()
-	r.owe(r.service.samples.shownRoutes()...)
 	for _, p := range r.trio.processes() {
 		if err := p.AwaitStart(ctx); err != nil {
 			return err
@@ -108,11 +122,14 @@ func (r *round) work(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
 	defer cancel()
 	// A slow start comes out of the round's time, but leaves it at least half.
-	r.began, r.spent = time.Now(), ledger{}
-	r.until = r.began.Add(r.order.For - min(r.began.Sub(ordered), r.order.For/2))
+	r.began, r.spent = time.Now(), r.service.samples.headStart(r.order.Settled)
+	r.until = r.began.Add(r.order.For - min(r.began.Sub(r.ordered), r.order.For/2))
 	defer func() {
-		if untried := r.noteUntried(); err == nil {
-			r.oweOnly(untried)
+		if errors.Is(context.Cause(ctx), errOverdue) {
+			err = nil
+		}
+		if err == nil {
+			r.noteUntried()
 		}
 	}()
 	r.sampleCells(ctx)
@@ -134,24 +151,17 @@ func (r *round) work(ctx context.Context) (err error) {
 
 // owe says that the round is unfinished until some routes have had a trial.
 func (r *round) owe(routes ...string) {
-	r.with(func(found *control.Comparison) {
+	r.with(func(*control.Comparison) {
 		for _, route := range routes {
-			if !found.Tried[route] {
-				found.Tried[route] = false
+			if !r.tried[route] {
+				r.tried[route] = false
 			}
 		}
 	})
 }
 
-// oweOnly lets the other routes off: another holder has tried them, or they have no sample any more.
-func (r *round) oweOnly(routes []string) {
-	r.with(func(found *control.Comparison) {
-		maps.DeleteFunc(found.Tried, func(route string, tried bool) bool { return !tried && !slices.Contains(routes, route) })
-	})
-}
-
-// noteUntried notes and returns the routes that have had no trial in the set. It also notes those that the node knows of and has no sample of.
-func (r *round) noteUntried() (routes []string) {
+// noteUntried notes the routes that have had no trial in the set. It also notes those that the node knows of and has no sample of.
+func (r *round) noteUntried() {
 	note := func(route string, why compare.Skip) {
 		r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
 	}
@@ -159,14 +169,12 @@ func (r *round) noteUntried() (routes []string) {
 	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
 		r.spent[s.route]++
 		note(s.shownRoute(), compare.NoTime)
-		routes = append(routes, s.shownRoute())
 	}
 	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
 		if known.Work == evidence.Requests && !all.hasRoute(known.Route) {
 			note(known.Route, compare.NoSample)
 		}
 	}
-	return routes
 }
 
 // next returns nil if no sample is to be tried now.
@@ -228,12 +236,13 @@ const (
 	largeCells     = "(large cells)"
 )
 
-// maxCellBytes is the size of the largest cell that may be tried now. Large ones get a quarter of the set's time, in the round's first half.
-func (r *round) maxCellBytes() int64 {
-	if r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2 {
+// maxCellBytes is the size of the largest cell that may be tried now. Large ones get a quarter of the set's time, in the round's first half,
+// and beyond that only a route's first trial.
+func (r *round) maxCellBytes(route string) int64 {
+	if r.spent[route] > 0 && (r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2) {
 		return smallCellBytes
 	}
-	return max(smallCellBytes, r.service.samples.maxBytes)
+	return r.service.largestCell()
 }
 
 func (r *round) awaitReads(ctx context.Context) []*sample {

@@ -270,9 +270,24 @@ func (all *samples) reads(cell string, most int) (found []*sample) {
 	return found
 }
 
-// beginRound drops the samples that the last round made, and forgets which it has taken.
+// headStart returns a ledger by which some shown routes have had a trial.
+func (all *samples) headStart(shown []string) ledger {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	spent := ledger{}
+	for name := range all.routes {
+		if slices.Contains(shown, name) { // A name with a tag stands for only one of the paths that are shown alike.
+			spent[name] = time.Nanosecond
+		}
+	}
+	return spent
+}
+
+// dropMade drops the samples that rounds have made.
+func (all *samples) dropMade() { all.drop(func(s *sample) bool { return s.served == "" }) }
+
+// beginRound forgets which samples the last round has taken.
 func (all *samples) beginRound() {
-	all.drop(func(s *sample) bool { return s.served == "" })
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -74,24 +75,21 @@ func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Ca
 
 // settle counts what observe sees, and repeats that for as long as a difference is in doubt.
 func (t *trio) settle(route string, observe func() (compare.Observation, error)) error {
+	first, err := observe()
+	if err != nil {
+		return err
+	}
 	var doubts []compare.Spot
-	for run := 0; run == 0 || len(doubts) > 0 && run < compare.Repeats; run++ {
+	t.round.with(func(found *control.Comparison) {
+		doubts, t.round.tried[route] = found.Findings.Note(route, first), true
+	})
+	for run := 1; len(doubts) > 0 && run < compare.MostRuns; run++ {
 		seen, err := observe()
 		if err != nil {
 			return err
 		}
-		t.round.with(func(found *control.Comparison) {
-			if run > 0 {
-				doubts = found.Findings.NoteRepeat(route, seen, doubts)
-			} else if seen.Compared || seen.Skip != "" {
-				doubts = found.Findings.Note(route, seen)
-			}
-			if len(doubts) > 0 {
-				found.Confirming = route
-			}
-		})
+		t.round.with(func(found *control.Comparison) { doubts = found.Findings.NoteRepeat(route, first, seen, doubts) })
 	}
-	t.round.with(func(found *control.Comparison) { found.Tried[route], found.Confirming = true, "" })
 	return nil
 }
 
@@ -109,7 +107,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err er
 			return 0, err
 		}
 	}
-	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes())
+	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(kept.route))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
 	return len(s.trial.File), t.settle(route, func() (compare.Observation, error) {
@@ -165,10 +163,15 @@ func renamed(t sealed.Trial, cell string) sealed.Trial {
 }
 
 func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (all results, seen compare.Observation, err error) {
+	began := time.Now()
 	if all, err = t.run(ctx, s.trial, callers); err != nil {
 		return all, seen, err
 	}
 	seen = all.runs(s.served).Compare(words)
+	// The old release has served the real event in a tenth of that time, so its processes may have been starved.
+	if seen.Skip == compare.FailsAnyway && s.served != "" && time.Since(began) >= 2*s.trial.Patience {
+		seen.Skip = compare.NoTime
+	}
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
 	}
@@ -201,7 +204,7 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 		if key := [2]string{made.route, made.trial.Cell}; !t.surveyed[key] {
 			t.surveyed[key] = true
 			t.round.service.samples.offer(made)
-			t.round.owe(made.route)
+			t.round.owe(made.shownRoute())
 		}
 	}
 	if s.trial.Task != sealed.Migrate && all[1].Migrations != all[0].Migrations {

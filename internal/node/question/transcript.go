@@ -11,7 +11,8 @@ import (
 // A transcript takes no further question once it has maxExchanges, or maxTranscriptBytes.
 const maxExchanges, maxTranscriptBytes = 256, 8 << 20
 
-var errTranscriptFull = errors.New("the trial asks too many questions")
+// ErrTranscriptFull is the error for a further question.
+var ErrTranscriptFull = errors.New("the trial asks too many questions")
 
 // Exchange is a question with its answer. It travels in gob, between programs of different releases.
 type Exchange struct {
@@ -50,7 +51,7 @@ func (t *Transcript) Put(ctx context.Context, q Question) (Answer, error) {
 		size += len(e.Payload) + len(e.Data)
 	}
 	if len(had) >= maxExchanges || size >= maxTranscriptBytes {
-		return Answer{}, errTranscriptFull
+		return Answer{}, ErrTranscriptFull
 	}
 	answer, err := t.source(ctx, q)
 	if err == nil {

@@ -53,7 +53,9 @@ func (p Process) TryAnswering(ctx context.Context, t Trial, answers *question.Tr
 			return result, err
 		}
 		for _, q := range result.Questions {
-			if _, err := answers.Put(ctx, q); err != nil {
+			if _, err := answers.Put(ctx, q); errors.Is(err, question.ErrTranscriptFull) {
+				return Result{Outcome: compare.Outcome{Skip: compare.AsksTooMuch}}, nil
+			} else if err != nil {
 				return Result{Outcome: compare.Outcome{Skip: compare.CellUnread}}, context.Cause(ctx)
 			}
 		}

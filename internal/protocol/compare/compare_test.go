@@ -160,9 +160,12 @@ func TestWhatIsNotComparedIsSaid(t *testing.T) {
 			t.Errorf("%s: %v", route, doubts)
 		}
 	}
+	found.Note("some large cells", Observation{Compared: true})
+	found.Note("some large cells", Observation{Skip: CellTooLarge})
 	want := []Gap{
-		{"a bug", FailsAnyway}, {"a hidden error", NeedsNetwork}, {"a new cache", NeedsNetwork}, {"a service", NeedsNetwork},
-		{"a stale token", OutOfDate}, {"an export", BodyTooLarge}, {"an image", BodyNotText}, {"no bytes", CellUnread},
+		{"a bug", FailsAnyway, false}, {"a hidden error", NeedsNetwork, false}, {"a new cache", NeedsNetwork, false}, {"a service", NeedsNetwork, false},
+		{"a stale token", OutOfDate, false}, {"an export", BodyTooLarge, false}, {"an image", BodyNotText, false}, {"no bytes", CellUnread, false},
+		{"some large cells", CellTooLarge, true},
 	}
 	if got := found.Gaps(); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
@@ -183,9 +186,10 @@ func TestTheWayBack(t *testing.T) {
 
 // sample counts a sample as a holder does, and returns how many runs that took.
 func sample(f Findings, run func() Runs) (runs int) {
-	doubts := f.Note("GET /a", run().Compare(program))
-	for runs = 1; len(doubts) > 0 && runs < Repeats; runs++ {
-		doubts = f.NoteRepeat("GET /a", run().Compare(program), doubts)
+	first := run().Compare(program)
+	doubts := f.Note("GET /a", first)
+	for runs = 1; len(doubts) > 0 && runs < MostRuns; runs++ {
+		doubts = f.NoteRepeat("GET /a", first, run().Compare(program), doubts)
 	}
 	return runs
 }
@@ -232,8 +236,8 @@ func TestChanceIsNoDifference(t *testing.T) {
 			found := Findings{}
 			for range 100 {
 				sample(found, func() Runs { return Runs{outcome(), outcome(), outcome(), "200"} })
-				if len(found.Differences()) > 0 {
-					t.Fatalf("at %d%%: %v", percent, found.Differences())
+				if held := append(found.Differences(), found.Doubts()...); len(held) > 0 {
+					t.Fatalf("at %d%%: %v", percent, held)
 				}
 			}
 		}
@@ -276,7 +280,7 @@ func TestCallsInTheBackgroundHideNoDifference(t *testing.T) {
 	}
 }
 
-func TestADoubtThatCallsKeptFromBeingSettledIsAGap(t *testing.T) {
+func TestADoubtThatCallsKeptFromBeingSettledStays(t *testing.T) {
 	found, runs := Findings{}, 0
 	sample(found, func() Runs {
 		old := jsonAnswer(`{"id":1}`)
@@ -284,8 +288,21 @@ func TestADoubtThatCallsKeptFromBeingSettledIsAGap(t *testing.T) {
 		runs++
 		return Runs{old, jsonAnswer(`{}`), old, "200"}
 	})
-	if got, want := found.Gaps(), []Gap{{"GET /a", NeedsNetwork}}; !slices.Equal(got, want) {
+	if got, want := fmt.Sprint(found.Doubts()), "[GET /a: body.id: unfinished (1 of 1 samples)]"; got != want {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestASampleThatDiffersOnlyInSomeRunsIsADifferenceAndOneStrayRunIsNone(t *testing.T) {
+	for every, want := range map[int]int{2: 1, 5: 1, 1000: 0} {
+		found, runs := Findings{}, 0
+		sample(found, func() Runs {
+			runs++
+			return Runs{Old: jsonAnswer(`false`), New: jsonAnswer(fmt.Sprint(runs%every == 1)), Again: jsonAnswer(`false`)}
+		})
+		if len(found.Differences()) != want || found.Doubts() != nil {
+			t.Errorf("once in %d runs: got %+v", every, found["GET /a"])
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
 	Exits Kind = "exits"
-	// Unfinished is a route that may differ, since two tries have not got through a sample of it.
+	// Unfinished is a route that may differ, since no sample of it has been tried, or one that looked different has not had its repeats.
 	Unfinished Kind = "unfinished"
 )
 
@@ -49,6 +49,7 @@ const (
 	NoSample     Skip = "no recent request was kept"
 	NoTime       Skip = "no time was left"
 	CellTooLarge Skip = "the cell is too large"
+	AsksTooMuch  Skip = "it asks too many questions, or other ones each time"
 	CellUnread   Skip = "the cell could not be read"
 	BodyNotText  Skip = "the body is not text"
 	BodyTooLarge Skip = "the body is too large"
@@ -71,6 +72,8 @@ type Count struct {
 	// Differed counts the runs in which the new release was the odd one out, and Noisy those in which an old one was. Both include repeats.
 	Differed int `json:"differed,omitempty"`
 	Noisy    int `json:"noisy,omitempty"`
+	// Agreed counts the repeats, of samples that had differed, in which all three agreed.
+	Agreed int `json:"agreed,omitempty"`
 }
 
 // A release that does the same is the odd one out in at most a third of the runs that have one. One that differs is
@@ -82,6 +85,9 @@ const (
 	Repeats            = 12
 )
 
+// MostRuns bounds those of a sample that differs only now and then.
+const MostRuns = 8 * Repeats
+
 func (c Count) logOdds() float64 {
 	return float64(c.Differed)*math.Log(byChange/byChance) + float64(c.Noisy)*math.Log((1-byChange)/(1-byChance))
 }
@@ -89,16 +95,14 @@ func (c Count) logOdds() float64 {
 // Certain reports whether noise is ruled out.
 func (c Count) Certain() bool { return c.logOdds() >= math.Log(certainOdds) }
 
-// doubtful reports whether a difference is likelier than noise, but not yet certain.
-func (c Count) doubtful() bool { return c.logOdds() > 0 && !c.Certain() }
-
-// doubtsAnswer is doubtful, for any spot but the use of the network itself.
-func (c Count) doubtsAnswer() bool { return c.Spot != network && c.doubtful() }
+// doubtful reports whether a difference is likelier than noise, but not yet certain. It takes Repeats repeats that agree to put one run that
+// differed down to chance. The measure is a sum, so counts that are not in doubt add up to one that is not.
+func (c Count) doubtful() bool { return c.logOdds() > float64(c.Agreed)/Repeats && !c.Certain() }
 
 // These bound Findings.
 const (
 	MaxRoutes = 128
-	maxSpots  = 64
+	maxSpots  = 256
 	// OtherRoutes stands for those past MaxRoutes.
 	OtherRoutes = "(other routes)"
 )
@@ -109,7 +113,14 @@ type Route struct {
 	Compared int          `json:"compared,omitempty"`
 	Skipped  map[Skip]int `json:"skipped,omitempty"`
 	Counts   []Count      `json:"counts,omitempty"`
+	// Blank counts the samples that ran and left nothing to compare, as when there is no migration to run.
+	Blank int `json:"blank,omitempty"`
+	// Crowded says that a spot has differed for which Counts had no room.
+	Crowded bool `json:"crowded,omitempty"`
 }
+
+// MayPass reports whether another trial of the sample could be compared.
+func (s Skip) MayPass() bool { return s == NoTime || s == CellUnread }
 
 func (r *Route) skip(why Skip, samples int) {
 	if r.Skipped == nil {
@@ -125,8 +136,9 @@ func (r *Route) add(more Count) Count {
 		i, r.Counts = len(r.Counts), append(r.Counts, Count{Spot: more.Spot})
 	} else if i < 0 {
 		noisiest := slices.MinFunc(r.Counts, func(a, b Count) int { return cmp.Compare(a.logOdds(), b.logOdds()) })
+		r.Crowded = r.Crowded || min(more.logOdds(), noisiest.logOdds()) > 0
 		if more.logOdds() <= noisiest.logOdds() {
-			return more
+			return Count{Spot: more.Spot}
 		}
 		i = slices.Index(r.Counts, noisiest)
 		r.Counts[i] = Count{Spot: more.Spot}
@@ -135,7 +147,7 @@ func (r *Route) add(more Count) Count {
 	if c.Differed == 0 {
 		c.Old, c.New = more.Old, more.New
 	}
-	c.Samples, c.Differed, c.Noisy = c.Samples+more.Samples, c.Differed+more.Differed, c.Noisy+more.Noisy
+	c.Samples, c.Differed, c.Noisy, c.Agreed = c.Samples+more.Samples, c.Differed+more.Differed, c.Noisy+more.Noisy, c.Agreed+more.Agreed
 	return *c
 }
 
@@ -160,6 +172,8 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 	}
 	if seen.Compared {
 		r.Compared++
+	} else if seen.Skip == "" {
+		r.Blank++
 	}
 	for _, c := range seen.Counts {
 		c.Samples = c.Differed
@@ -170,38 +184,52 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 	return doubts
 }
 
-// NoteRepeat counts further runs of a sample, and returns those of its doubts that are left.
-func (f Findings) NoteRepeat(route string, seen Observation, doubts []Spot) (left []Spot) {
-	r := f.route(route)
-	for _, c := range seen.Counts {
-		if r.add(c).doubtful() && c.Differed > 0 && slices.Contains(doubts, c.Spot) {
+// NoteRepeat counts further runs of a sample whose first runs have raised doubts. It returns the doubts that the sample has now.
+func (f Findings) NoteRepeat(route string, first, seen Observation, doubts []Spot) (left []Spot) {
+	r, counts := f.route(route), slices.Clone(seen.Counts)
+	// Runs whose answers a call kept from being compared settle no doubt about those.
+	void := first.Compared && !seen.Compared || seen.Skip.MayPass() || slices.Contains(seen.Counts, Count{Spot: network, Differed: 1})
+	for _, at := range doubts {
+		switch {
+		case slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Spot == at }):
+		case at == network: // A call that does not repeat was made by something in the background, such as an exporter of traces.
+			counts = append(counts, Count{Spot: at, Noisy: 1})
+		case void:
+			counts = append(counts, Count{Spot: at})
+		default:
+			counts = append(counts, Count{Spot: at, Agreed: 1})
+		}
+	}
+	for _, c := range counts {
+		if r.add(c).doubtful() && (c.Differed > 0 || slices.Contains(doubts, c.Spot)) {
 			left = append(left, c.Spot)
 		}
 	}
-	// A call that does not repeat was made by something in the background, such as an exporter of traces.
-	if slices.Contains(doubts, network) && !slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Spot == network }) {
-		r.add(Count{Spot: network, Noisy: 1})
+	return left
+}
+
+// HasTried reports whether a sample of a route has been compared, or has shown that it never could be.
+func (f Findings) HasTried(route string) bool {
+	r := f[route]
+	if r == nil && len(f) >= MaxRoutes-1 {
+		r = f[OtherRoutes]
 	}
-	// Gaps must know of a void repeat, even if no first run was void.
-	if seen.Skip == NeedsNetwork && r.Compared > 0 && r.Skipped[NeedsNetwork] == 0 {
-		r.skip(NeedsNetwork, 1)
+	if r == nil {
+		return false
 	}
-	// Runs whose answers a call kept from being compared settle no doubt about those.
-	if seen.Skip == NeedsNetwork || slices.Contains(seen.Counts, Count{Spot: network, Differed: 1}) {
-		for _, c := range r.Counts {
-			if c.doubtsAnswer() && slices.Contains(doubts, c.Spot) && !slices.Contains(left, c.Spot) {
-				left = append(left, c.Spot)
-			}
+	for why := range r.Skipped {
+		if why != NoSample && !why.MayPass() {
+			return true
 		}
 	}
-	return left
+	return r.Compared+r.Blank > 0
 }
 
 // Add adds other findings, and shares no memory with them.
 func (f Findings) Add(other Findings) {
 	for _, name := range slices.Sorted(maps.Keys(other)) {
 		to, from := f.route(name), cmp.Or(other[name], &Route{})
-		to.Compared += from.Compared
+		to.Compared, to.Blank, to.Crowded = to.Compared+from.Compared, to.Blank+from.Blank, to.Crowded || from.Crowded
 		for why, samples := range from.Skipped {
 			to.skip(why, samples)
 		}
@@ -225,8 +253,8 @@ type Difference struct {
 // String is like "GET /cart: body.lines: type: a list, now null (3 of 40 samples)".
 func (d Difference) String() string {
 	parts := []string{d.Route, d.Path, string(d.Kind)}
-	if d.Path == string(d.Kind) {
-		parts = parts[:2]
+	if d.Path == string(d.Kind) || d.Path == "" {
+		parts = slices.Delete(parts, 1, 2)
 	}
 	if d.Old != "" {
 		parts = append(parts, d.Old+", now "+d.New)
@@ -238,34 +266,53 @@ func (d Difference) String() string {
 func (f Findings) Differences() (all []Difference) {
 	for name, r := range f {
 		for _, c := range r.Counts {
-			if c.Path = withoutTags(c.Path); c.Certain() {
-				all = append(all, Difference{name, c.Spot, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)})
+			if c.Certain() {
+				all = append(all, r.difference(name, c))
 			}
 		}
 	}
+	return inOrder(all)
+}
+
+// Doubts returns the spots that have differed, and are neither certain nor put down to chance. Each is of the kind Unfinished.
+func (f Findings) Doubts() (all []Difference) {
+	for name, r := range f {
+		for _, c := range r.Counts {
+			// A few goroutines may be a pool's, and no repeat is made for them.
+			if c.doubtful() && c.Kind != LeftBehind {
+				all = append(all, r.difference(name, Count{Spot: Spot{c.Path, Unfinished}, Old: c.Old, New: c.New, Samples: c.Samples}))
+			}
+		}
+		if r.Crowded {
+			all = append(all, r.difference(name, Count{Spot: Spot{"(further paths)", Unfinished}}))
+		}
+	}
+	return inOrder(all)
+}
+
+func (r *Route) difference(name string, c Count) Difference {
+	return Difference{name, Spot{withoutTags(c.Path), c.Kind}, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)}
+}
+
+func inOrder(all []Difference) []Difference {
 	slices.SortFunc(all, func(a, b Difference) int {
 		return cmp.Or(cmp.Compare(a.Route, b.Route), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Kind, b.Kind), cmp.Compare(b.Samples, a.Samples))
 	})
 	return slices.CompactFunc(all, func(a, b Difference) bool { return a.Route == b.Route && a.Spot == b.Spot })
 }
 
-// Gap is a route of which no sample was compared, or whose bodies were not, or where calls left a difference in doubt.
+// Gap is a route of which samples, or their bodies, were not compared.
 type Gap struct {
 	Route string `json:"route"`
 	Why   Skip   `json:"why"`
+	// Partly says that other samples of the route were compared in full.
+	Partly bool `json:"partly,omitempty"`
 }
 
 // Gaps returns them in the order of their routes, each with its commonest reason.
 func (f Findings) Gaps() (all []Gap) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		r := f[name]
-		if r.Compared > 0 && r.Skipped[NeedsNetwork] > 0 && slices.ContainsFunc(r.Counts, Count.doubtsAnswer) {
-			all = append(all, Gap{name, NeedsNetwork})
-			continue
-		}
-		if len(r.Skipped) == 0 || r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge] {
-			continue
-		}
 		// What one holder has found says more than what others had no sample or no time for.
 		weight := func(why Skip) int {
 			if why == NoSample || why == NoTime {
@@ -273,8 +320,13 @@ func (f Findings) Gaps() (all []Gap) {
 			}
 			return r.Skipped[why]
 		}
+		if len(r.Skipped) == 0 {
+			continue
+		}
 		why := slices.MaxFunc(slices.Collect(maps.Keys(r.Skipped)), func(a, b Skip) int { return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a, b)) })
-		all = append(all, Gap{name, why})
+		if weight(why) > 0 || !f.HasTried(name) {
+			all = append(all, Gap{Route: name, Why: why, Partly: r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge]})
+		}
 	}
 	return all
 }

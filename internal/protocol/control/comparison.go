@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -22,6 +23,8 @@ type ComparisonOrder struct {
 	For time.Duration `json:"for"`
 	// Extra lengthens that moment, and the time in which the last trial must end.
 	Extra time.Duration `json:"extra,omitempty"`
+	// Settled has the routes that earlier orders for the same comparison have dealt with. The others go first.
+	Settled []string `json:"settled,omitempty"`
 	// Ranges are some of the holder's. A few of their cells are sampled even if no event comes.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }
@@ -35,8 +38,17 @@ type Comparison struct {
 	// Broken says that the holder has stopped early, because a process failed to answer.
 	Broken   bool             `json:"broken,omitempty"`
 	Findings compare.Findings `json:"findings,omitempty"`
-	// Tried is true for each route of which the holder has ended a trial, and false for each that it still owes one.
-	Tried map[string]bool `json:"tried,omitempty"`
-	// Confirming is the route of a sample that looked different, and whose repeats have not ended.
-	Confirming string `json:"confirming,omitempty"`
+	// Owed has the routes of which the holder has a sample and has ended no trial. It is nil if that is unknown, as with a node of 0.4.0.
+	Owed []string `json:"owed,omitzero"`
+}
+
+// Untried returns the routes of which the holder has a sample that has yet to be tried. It reports false if there may be others.
+func (c *Comparison) Untried() (routes []string, known bool) {
+	routes = slices.Clone(c.Owed)
+	for name, route := range c.Findings {
+		if route != nil && route.Skipped[compare.NoTime]+route.Skipped[compare.CellUnread] > 0 {
+			routes = append(routes, name)
+		}
+	}
+	return routes, c.Owed != nil || !c.Comparing && !c.Broken
 }

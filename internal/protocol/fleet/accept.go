@@ -138,6 +138,9 @@ func (o Order) AcceptDifferences(f Fleet) (Fleet, error) {
 		return f, conflict("no differences of release %d have been shown, so none were accepted", release)
 	case f.Progress.Rollout.Comparison.Unaccepted == 0:
 		return f, nil
+	case f.Progress.Rollout.Comparison.Unseen() > 0:
+		return f, conflict("release %d has %d more differences than can be shown, so none were accepted: release it again with --accept for each route that you have checked, and the rest will show",
+			release, f.Progress.Rollout.Comparison.Unseen())
 	}
 	accepted := f.Progress.Rollout.Comparison.Accepting(Routes{AllRoutes})
 	f.Progress = f.Progress.After(o.Seen.Release, Accepted{})

@@ -8,6 +8,9 @@ import (
 )
 
 // Comparison is what came of comparing a release with the one that it replaces. It has no user's value.
+//
+// The releases are the same, they differ, the comparison is off, or it is unfinished. What it has left unfinished is among its
+// Differences, and so waits to be accepted as they do. A rollout has none if it was plain from the start that the comparison is off.
 type Comparison struct {
 	// With is the older release, and Samples counts those that were compared.
 	With    int `json:"with,omitempty"`
@@ -15,13 +18,30 @@ type Comparison struct {
 	// Differences has the first of them, and More counts the rest.
 	Differences []compare.Difference `json:"differences,omitempty"`
 	More        int                  `json:"more,omitempty"`
-	// Unaccepted counts those that nobody has accepted. They come first.
+	// Unaccepted counts those that nobody has accepted. They come first, and may reach into More.
 	Unaccepted int `json:"unaccepted,omitempty"`
 	// Gaps has the routes that had samples, and were not compared.
 	Gaps []compare.Gap `json:"gaps,omitempty"`
-	// Omitted, if set, says why some or all of the holders' samples were not run.
+	// Omitted, if set, says why a few holders' samples were not run, in a comparison that finished without them.
 	Omitted string `json:"omitted,omitempty"`
+	// Unfinished, if set, says why some of the Differences are of that kind.
+	Unfinished string `json:"unfinished,omitempty"`
+	// Off, if set, says why the release needs no comparison.
+	Off string `json:"off,omitempty"`
 }
+
+// waiting returns the differences that are shown, and that nobody has accepted.
+func (c *Comparison) waiting() []compare.Difference {
+	return c.Differences[:min(c.Unaccepted, len(c.Differences))]
+}
+
+// WaitsUnfinished reports whether something is unfinished that nobody has accepted.
+func (c *Comparison) WaitsUnfinished() bool {
+	return slices.ContainsFunc(c.waiting(), func(d compare.Difference) bool { return d.Kind == compare.Unfinished })
+}
+
+// Unseen counts the differences that nobody has accepted, and that the record has no room for.
+func (c *Comparison) Unseen() int { return c.Unaccepted - len(c.waiting()) }
 
 // Differs reports whether a difference was found. A route that is only unfinished waits like one, but is none.
 func (c *Comparison) Differs() bool {
@@ -35,7 +55,7 @@ func (c *Comparison) String() string {
 	}
 	text := fmt.Sprintf("it differs from release %d: %v", c.With, c.Differences[0])
 	if first := c.Differences[0]; first.Kind == compare.Unfinished {
-		text = fmt.Sprintf("its comparison with release %d did not finish in two tries: %s", c.With, first.Route)
+		text = fmt.Sprintf("its comparison with release %d did not finish (%s): %s", c.With, c.Unfinished, first.Route)
 	}
 	if more := len(c.Differences) - 1 + c.More; more > 0 {
 		text += fmt.Sprintf(", and %d more", more)

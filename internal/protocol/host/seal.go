@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,6 +63,15 @@ type Sealed struct {
 // status 422 and the reason, or with 404 if it speaks protocol 4.
 func Seal(ctx context.Context, client *rpc.Client, addr string, o SealOrder) (Sealed, error) {
 	return rpc.Call[Sealed](ctx, client, addr, SealPath, o)
+}
+
+// StatusFullOfSealed refuses a SealOrder that the host will take once other sealed processes have ended.
+const StatusFullOfSealed = http.StatusTooManyRequests
+
+// IsFullOfSealed reports whether an error of Seal has that status.
+func IsFullOfSealed(err error) bool {
+	refusal, ok := errors.AsType[*rpc.Error](err)
+	return ok && refusal.Status == StatusFullOfSealed
 }
 
 // SealedAnswer is what a sealed process has answered.

@@ -11,7 +11,7 @@ function table({ differences, unaccepted = 0 }) {
 }
 
 function headline(release, { differences, samples, with: old }) {
-  if (differences?.every((d) => d.kind === "unfinished")) return `The comparison of releases ${old} and ${release} did not finish in two tries`;
+  if (differences?.every((d) => d.kind === "unfinished")) return `The comparison of releases ${old} and ${release} did not finish`;
   if (differences) return `Release ${release} differs from release ${old}`;
   return samples ? `No difference between releases ${old} and ${release} was found` : `Nothing of release ${release} was compared`;
 }
@@ -19,7 +19,12 @@ function headline(release, { differences, samples, with: old }) {
 export function differences({ release, rollout, awaitsAcceptance }) {
   const c = rollout?.comparison;
   if (!c) return h("div");
-  const gaps = [...(c.gaps ?? []).map((gap) => `Not compared: ${gap.route}, since ${gap.why}.`), ...c.omitted ? [`Samples were left out: ${c.omitted}.`] : []];
+  const gaps = [
+    ...(c.gaps ?? []).map((gap) => `Not compared: ${gap.partly ? "some samples of " : ""}${gap.route}, since ${gap.why}.`),
+    c.off && `It was not compared, since ${c.off}.`,
+    c.unfinished && `The comparison did not finish: ${c.unfinished}.`,
+    c.omitted && `Samples were left out: ${c.omitted}.`,
+  ].filter(Boolean);
   return h(`section.banner.${awaitsAcceptance ? "Paused" : ""}`, null,
     h("b", null, headline(release, c)), h("span.muted", null, ` · ${plural(c.samples, "sample")} compared`),
     !!awaitsAcceptance && h("p", null, "No cell moves until the differences are accepted. If they are not meant, deploy a fix or roll back."),

@@ -1,40 +1,36 @@
-// Package comparison decides where a new release is compared with the old one, and what has come of that.
+// Package comparison decides where a new release is compared with the old ones, and what has come of that.
 //
 // Before a rollout's first step, and while its requests are rehearsed, a few hosts each run a set of three sealed processes.
-// Every holder is given a set, and runs its standing sample there. A set runs one trial at a time, so the sets are the fleet's
-// budget, however many holders there are. The holders' findings are added up, and the sum is saved in the rollout's record.
+// Every holder is given a set that has its own release, and runs its standing sample there. A set runs one trial at a time, so the
+// sets are the fleet's budget, however many holders there are. The holders' findings are added up, and saved in the rollout's record.
 //
-// A set in which a process ends is started again, since a purge or a kill may have ended it. If the new release's process
-// alone ends twice, that is a difference. If a set keeps failing in any other way, it is left out, and the result says so.
+// A comparison is the same, differs, is off, or is unfinished. Missing evidence never passes:
 //
-// A comparison that runs out of time gets a second try, and holds the release if that does too. See unfinished.go.
+//	comparison.go  when it is off, and when it is tried again
+//	try.go         one try: what each holder is told, and when all have ended
+//	sets.go        where the sealed processes run, and what follows if they do not
+//	evidence.go    what the reports of all tries have shown, and what they have not
+//	result.go      what the record says
 package comparison
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
-	"slices"
 	"time"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/plan/health"
 	"sluice.dev/sluice/internal/controller/plan/wait"
-	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 const (
-	// A holder may begin rare routes for this long after its time. Its time is that much less than the rehearsal's.
-	overtime = 500 * time.Millisecond
-	// patience is how long past the rehearsal's time a comparison may last, with its starts and restarts.
-	patience = 30 * time.Second
-	// sampledRanges is how many of a holder's ranges give cells that no event has brought.
-	sampledRanges = 8
-	// maxDifferences bounds the record.
-	maxDifferences = 50
+	// An unfinished comparison gets fewestTries. It gets up to mostTries if faults keep disturbing them.
+	fewestTries, mostTries = 2, 4
+	// longestRest is how long the next try waits for the fleet to be well. If it has to begin without that, it is the last.
+	longestRest = 2 * time.Minute
 )
 
 // Memo is what is kept from one plan to the next. Losing it only makes the comparison start over.
@@ -42,24 +38,14 @@ type Memo struct {
 	// Orders has the order that each holder's polls are to carry, by its name.
 	Orders map[string]*control.ComparisonOrder
 
-	// release is compared with old, since began.
-	release, old int
-	began        time.Duration
-	sets         []set
-	// holders has those that held cells when it began, and the heirs of any that was lost, by name.
-	holders map[string]holder
-	// first is set during the second try.
-	first *firstTry
+	release int
+	// try is the latest. ended is when it did, if the next has yet to begin.
+	try   try
+	ended time.Duration
+	// past has the last report on each order that no longer stands.
+	past evidence
 	// result is kept until the record has it.
 	result *fleet.Comparison
-}
-
-// holder is one's part in the comparison.
-type holder struct {
-	set int
-	// ordered is when it got its present order. found is its last report on that, and ended is when that first said that it had stopped.
-	ordered, ended time.Duration
-	found          *control.Comparison
 }
 
 // Outcome is where the comparison of the newest release stands.
@@ -78,7 +64,8 @@ func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
 	switch {
 	case r.Comparison != nil && reflect.DeepEqual(r.Comparison, f.Record.Progress.Rollout.Comparison):
 		return Outcome{Result: r.Comparison}
-	case r.Steps > 0 || f.Newest.RollbackTo != 0:
+	// Safeguard: comparing a rollback to a release that is not known to be good.
+	case r.Steps > 0 || f.Newest.SkipsStops():
 		return Outcome{}
 	}
 	return Of(f, f.Newest.Number, last)
@@ -92,199 +79,130 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
 		return Outcome{}
 	case m.release != release:
-		m = begin(f, release)
+		m = Memo{release: release}
 	}
 	var ask []string
 	if m.result == nil {
-		m, ask = m.follow(f)
-	}
-	if m.result == nil && m.isOver(f) {
-		m = m.endTry(f)
+		m, ask = m.advance(subjectOf(f, release))
 	}
 	if m.result != nil {
-		return Outcome{Result: m.result, Memo: m}
+		return Outcome{Result: m.result, Memo: Memo{release: release, result: m.result}}
 	}
-	return Outcome{Waiting: comparing{m.release, m.old, m.first != nil}, Ask: ask, Memo: m}
+	return Outcome{Waiting: comparing{release, m.try.with, m.try.number > 1, m.ended != 0}, Ask: ask, Memo: m}
 }
 
-// begin compares a release with the one that has most holders. A broken release's answers are no standard.
-func begin(f *diagnose.Fleet, release int) Memo {
-	m, counts := Memo{release: release, began: f.Now, holders: map[string]holder{}}, map[int]int{}
-	for _, n := range f.Holders {
-		if n.Release != m.release && !n.Gone() && !f.Broken(n.Release) {
-			if counts[n.Release]++; counts[n.Release] > counts[m.old] {
-				m.old = n.Release
-			}
-		}
+// advance begins, follows or ends a try.
+func (m Memo) advance(s subject) (_ Memo, ask []string) {
+	if why := s.whyOff(); why != "" {
+		m.past = m.past.with(m.try.reports()...)
+		m.result = m.sumUp(s, fleet.Comparison{Off: why})
+		return m, nil
 	}
-	if m.old == 0 {
-		return Memo{release: m.release, result: &fleet.Comparison{Omitted: "no sound release holds cells"}}
+	switch {
+	case m.try.number == 0:
+		m.try = m.try.next(s)
+	case m.ended == 0:
+	// Safeguard: comparing again only once the fleet is well.
+	case s.isWell():
+		m.try, m.ended = m.try.next(s), 0
+	case s.Since(m.ended) >= longestRest:
+		m.try, m.ended = m.try.next(s), 0
+		m.try.last = true
+	default:
+		return m, nil
 	}
-	if f.Holders.Any(func(n *diagnose.Node) bool { return n.Release == m.old && n.Report != nil && !n.Report.IsCurrent() }) {
-		return Memo{release: m.release, result: &fleet.Comparison{With: m.old, Omitted: fmt.Sprintf("release %d was built with Sluice %s", m.old, build.Previous)}}
-	}
-	if m.sets = placeSets(f, counts[m.old]); m.sets == nil {
-		return Memo{release: m.release, result: &fleet.Comparison{With: m.old, Omitted: "no host has room for sealed processes"}}
-	}
-	m.enlist(f)
-	return m
-}
-
-// enlist gives a set to each of the old release's holders that has none. It changes m.holders.
-func (m Memo) enlist(f *diagnose.Fleet) {
-	for _, n := range f.Holders {
-		if _, has := m.holders[n.Name]; !has && n.Release == m.old && !n.Gone() {
-			m.holders[n.Name] = holder{set: len(m.holders) % len(m.sets)}
-		}
-	}
-}
-
-// follow takes in what holders and hosts have said, and gives each holder its order.
-func (m Memo) follow(f *diagnose.Fleet) (_ Memo, ask []string) {
-	last := m.Orders
-	m.Orders, m.holders, m.sets = map[string]*control.ComparisonOrder{}, maps.Clone(m.holders), slices.Clone(m.sets)
-	if m.first != nil || m.anyLost(f) {
-		m.enlist(f)
-	}
-	oldAnswers := make([]bool, len(m.sets))
-	for name, h := range m.holders {
-		if n := f.Running(name); n != nil && last[name] != nil {
-			m.holders[name] = h.heard(n.Said().Comparison, last[name], f.Now)
-		}
-		if found := m.holders[name].found; found != nil && found.Began {
-			oldAnswers[h.set] = true
-		}
-	}
-	addresses, started := make([]control.SealedSet, len(m.sets)), make([]bool, len(m.sets))
-	for i, s := range m.sets {
-		m.sets[i] = m.mend(f, s, oldAnswers[i])
-		addresses[i], started[i] = m.addresses(f, m.sets[i])
-	}
-	rehearse := f.Record.Spec.Rollout.Rehearse
-	for _, name := range slices.Sorted(maps.Keys(m.holders)) {
-		h, n := m.holders[name], f.Running(name)
-		addrs, ready := addresses[h.set], started[h.set]
-		switch order := last[name]; {
-		case n == nil || m.sets[h.set].over():
-		case !ready:
-			m.holders[name] = holder{set: h.set}
-		case order == nil || order.Set != addrs:
-			m.Orders[name] = &control.ComparisonOrder{Set: addrs, For: max(rehearse-overtime, rehearse/2), Extra: m.extra(), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)]}
-			m.holders[name], ask = holder{set: h.set, ordered: f.Now}, append(ask, name)
-		default:
-			m.Orders[name] = order
-			if h.ended == 0 && f.Since(h.ordered) >= order.For {
-				ask = append(ask, name)
-			}
-		}
+	if m, ask = m.follow(s); m.try.isOver(s) {
+		return m.endTry(s), nil
 	}
 	return m, ask
 }
 
-func (h holder) heard(found *control.Comparison, order *control.ComparisonOrder, now time.Duration) holder {
-	if found != nil && found.Set == order.Set {
-		h.found, h.ended = found, wait.Since(h.ended, now, !found.Comparing)
+// endTry gives the result, unless another try may add to it.
+func (m Memo) endTry(s subject) Memo {
+	t := m.try
+	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
+	m.try.holders = nil
+	result := m.sumUp(s, t.shortfall(s, m.past))
+	last := t.last || t.number >= mostTries || t.number >= fewestTries && !t.disturbed || t.newKeepsExiting() || !s.mayBeHeld()
+	if last || result.Omitted == "" && !result.WaitsUnfinished() {
+		m.result = result
 	}
-	return h
+	return m
 }
 
-func (h holder) finished() bool { return h.found != nil && !h.found.Comparing && !h.found.Broken }
-
-// reports returns each holder's last, of both tries.
-func (m Memo) reports() (all []*control.Comparison) {
-	if m.first != nil {
-		all = reportsOf(m.first.holders)
-	}
-	return append(all, reportsOf(m.holders)...)
+// subject is a fleet, with the release that is being compared.
+type subject struct {
+	*diagnose.Fleet
+	release fleet.Release
 }
 
-func reportsOf(holders map[string]holder) (all []*control.Comparison) {
-	for _, name := range slices.Sorted(maps.Keys(holders)) {
-		if found := holders[name].found; found != nil {
-			all = append(all, found)
+func subjectOf(f *diagnose.Fleet, number int) subject {
+	release, _ := f.Release(number)
+	return subject{f, release}
+}
+
+// mayBeHeld reports false if the operator has said that no finding is to hold the release. Nothing is then waited for.
+func (s subject) mayBeHeld() bool {
+	return s.release.WaitsIfItDiffers(s.Record.Spec.Rollout) && !s.release.Accept.Has(fleet.AllRoutes)
+}
+
+// excuse says why a holder of an older release has no part in the comparison, or is empty.
+func (s subject) excuse(n *diagnose.Node) string {
+	switch {
+	case s.Broken(n.Release):
+		return fmt.Sprintf("it replaces release %d, which is judged bad or cannot serve", n.Release)
+	case n.Report != nil && !n.Report.IsCurrent() && (s.release.Upgrade || s.Record.Progress.Upgraded != 0):
+		return fmt.Sprintf("it upgrades release %d, which keeps no samples", n.Release)
+	}
+	return ""
+}
+
+// isDue reports whether a holder's cells must not go to the release uncompared. One that is gone will have heirs.
+func (s subject) isDue(n *diagnose.Node) bool {
+	return n.Release != s.release.Number && s.excuse(n) == ""
+}
+
+// whyOff is empty unless it is known that no sound release has cells.
+func (s subject) whyOff() string {
+	// Safeguard: a failover does not turn the comparison off.
+	if s.Unknown > 0 || s.unheldShare() > 0 || s.Holders.Any(s.isDue) {
+		return ""
+	}
+	if n := s.Holders.Find(func(n *diagnose.Node) bool { return s.excuse(n) != "" }); n != nil {
+		return s.excuse(n)
+	}
+	return "no sound release has cells"
+}
+
+// unheldShare is the part of the key space that waits for a node of a sound older release.
+func (s subject) unheldShare() (share float64) {
+	for r, floor := range s.Unheld {
+		if heir := max(floor, s.Record.Progress.LastCompleted()); heir != 0 && heir != s.release.Number && !s.Broken(heir) {
+			share += r.Share()
 		}
 	}
-	return all
+	return share
 }
 
-func (m Memo) findings() compare.Findings {
-	all := compare.Findings{}
-	for _, found := range m.reports() {
-		all.Add(found.Findings)
-	}
-	return all
-}
-
-func (m Memo) isOver(f *diagnose.Fleet) bool {
-	if m.isLate(f) {
-		return true
-	}
-	for name, h := range m.holders {
-		if f.Running(name) == nil || m.sets[h.set].over() {
-			continue
-		}
-		// A holder learns that a process has ended before its host is asked again.
-		// Safeguard: waiting for every holder's findings.
-		if h.ended == 0 || h.found.Broken && m.lastAsked(f, m.sets[h.set]) <= h.ended+m.exitLag() {
-			return false
-		}
-	}
-	return !m.awaitsHeir(f)
-}
-
-func (m Memo) isLate(f *diagnose.Fleet) bool {
-	return f.Since(m.began) >= f.Record.Spec.Rollout.Rehearse+m.extra()+patience
-}
-
-func (m Memo) sumUp(f *diagnose.Fleet, unfinished []string) *fleet.Comparison {
-	all, result := m.findings(), &fleet.Comparison{With: m.old}
-	for _, name := range slices.Sorted(maps.Keys(m.holders)) {
-		if !m.holders[name].finished() {
-			result.Omitted = name + " did not finish"
-		}
-	}
-	for _, route := range all {
-		result.Samples += route.Compared
-	}
-	result.Differences, result.Gaps = all.Differences(), all.Gaps()
-	for _, s := range m.sets {
-		if s.failure != "" {
-			result.Omitted = s.failure
-		}
-	}
-	if slices.ContainsFunc(m.sets, set.newKeepsExiting) {
-		exits := compare.Difference{Route: "Process", Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer}
-		result.Differences = slices.Insert(result.Differences, 0, exits)
-	}
-	for _, route := range unfinished {
-		result.Differences = append(result.Differences, compare.Difference{Route: route, Spot: compare.Spot{Kind: compare.Unfinished}})
-	}
-	for i := range result.Gaps {
-		result.Gaps[i].Route = f.Mask(result.Gaps[i].Route)
-	}
-	for i, d := range result.Differences {
-		result.Differences[i].Route, result.Differences[i].Path = f.Mask(d.Route), f.Mask(d.Path)
-	}
-	// Those that wait come first, so the rest can be cut off.
-	release, _ := f.Release(m.release)
-	*result = result.Accepting(release.Accept)
-	shown := min(len(result.Differences), maxDifferences)
-	result.Differences, result.More, result.Unaccepted = result.Differences[:shown], len(result.Differences)-shown, min(result.Unaccepted, shown)
-	return result
+func (s subject) isWell() bool {
+	return health.Check(s.Fleet, health.Memo{}).Good() && anyAnswers(s.Fleet)
 }
 
 type comparing struct {
-	release, old int
-	again        bool
+	release, old   int
+	again, resting bool
 }
 
 func (r comparing) String() string {
-	text := fmt.Sprintf("release %d is being compared with release %d", r.release, r.old)
+	name := fmt.Sprint("release ", r.release)
 	if _, dry := observe.DryRunOf(r.release); dry {
-		text = fmt.Sprintf("the program is being compared with release %d", r.old)
+		name = "the program"
 	}
-	if r.again {
-		text += " again, since the first try did not finish"
+	switch {
+	case r.resting:
+		return name + " will be compared again once the fleet is well, since the last try did not finish"
+	case r.again:
+		return fmt.Sprintf("%s is being compared with release %d again, since the last try did not finish", name, r.old)
 	}
-	return text
+	return fmt.Sprintf("%s is being compared with release %d", name, r.old)
 }

@@ -41,7 +41,7 @@ func newStage(hosts, holders int) *stage {
 	}
 	for i := range holders {
 		n := &observe.Node{Node: lease.Node{Name: fmt.Sprint("node", i), Release: 1}, Host: "host0", Report: &control.Report{Protocol: 5}}
-		n.Ranges = []keyspace.Range{keyspace.Root}
+		n.Ranges, n.Share = []keyspace.Range{keyspace.Root}, 1/float64(holders)
 		s.Nodes = append(s.Nodes, n)
 	}
 	return s
@@ -59,7 +59,7 @@ func (s *stage) step() {
 		s.Sealing.Processes[p.Name] = seen
 	}
 	for _, n := range s.Nodes {
-		n.Report = &control.Report{Protocol: 5}
+		n.Report, n.Asked = &control.Report{Protocol: n.Report.Protocol, Nonce: s.Barrier + 1}, s.Now
 		if order := s.Memo.Orders[n.Name]; order != nil {
 			found := s.holder(n.Name, order)
 			found.Set, n.Report.Comparison = order.Set, &found
@@ -70,8 +70,9 @@ func (s *stage) step() {
 // finish checks that no step may be taken until there is a result, and that no process is left then.
 func (s *stage) finish(t *testing.T) *fleet.Comparison {
 	t.Helper()
+	began := s.Now
 	for s.step(); s.Result == nil; s.step() {
-		if s.Waiting == nil || s.Now > time.Minute+2*s.Memo.extra() {
+		if s.Waiting == nil || s.Now > began+longestRest+time.Second {
 			t.Fatalf("after %v it waits for %v", s.Now, s.Waiting)
 		}
 	}
@@ -138,16 +139,15 @@ func TestProcessesThatDoNotRun(t *testing.T) {
 		return running(p)
 	}
 	for name, c := range map[string]struct {
-		host    func(Process) observe.SealedProcess
-		omitted string
-		held    bool
+		host         func(Process) observe.SealedProcess
+		why, heldFor string
 	}{
-		"the new release alone": {exiting(func(p Process) bool { return p.Release == 2 }), "release 2 does not run sealed: exit status 1", true},
-		"the new one, once":     {exiting(func(p Process) bool { return strings.HasSuffix(p.Name, "-0-1") }), "", false},
-		"two purges":            {purging, "", false},
-		"both releases":         {exiting(func(Process) bool { return true }), "release 1 does not run sealed: exit status 1", false},
-		"one host":              {refusing("host1"), "", false},
-		"every host":            {refusing("host0 host1"), "host host1 runs no sealed process: no seccomp", false},
+		"the new release alone": {exiting(func(p Process) bool { return p.Release == 2 }), "release 2 does not run sealed: exit status 1", "Process exits exits; " + forAll},
+		"the new one, once":     {exiting(func(p Process) bool { return strings.HasSuffix(p.Name, "-0-1") }), "", ""},
+		"two purges":            {purging, "", ""},
+		"both releases":         {exiting(func(Process) bool { return true }), "release 1 does not run sealed: exit status 1", forAll},
+		"one host":              {refusing("host1"), "", ""},
+		"every host":            {refusing("host0 host1"), "host host0 runs no sealed process: no seccomp", forAll},
 	} {
 		s := newStage(2, 2)
 		s.host, s.holder = c.host, func(name string, order *control.ComparisonOrder) control.Comparison {
@@ -155,7 +155,7 @@ func TestProcessesThatDoNotRun(t *testing.T) {
 			found.Broken = s.Sealing.Processes[order.Set.New].Exit != ""
 			return found
 		}
-		if got := s.finish(t); got.Omitted != c.omitted || (got.Unaccepted > 0) != c.held {
+		if got := s.finish(t); got.Unfinished != c.why || heldFor(got) != c.heldFor {
 			t.Errorf("%s: got %+v, and it waits for %v", name, got, s.Waiting)
 		}
 	}
@@ -170,17 +170,7 @@ func TestANewReleaseThatEndsAtItsStartIsNoDifferenceUntilTheOldOneHasStarted(t *
 		}
 		return running(p)
 	}
-	if got := s.finish(t); got.Differences != nil {
-		t.Errorf("got %+v", got)
-	}
-}
-
-func TestAHolderThatNeverEndsIsNamed(t *testing.T) {
-	s := newStage(1, 2)
-	s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
-		return control.Comparison{Comparing: name == "node1"}
-	}
-	if got := s.finish(t); got.Omitted != "node1 did not finish" {
+	if got := s.finish(t); got.Differs() {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -192,7 +182,6 @@ func TestNothingIsSealed(t *testing.T) {
 		"for a preview":               func(s *stage) { s.Sealing.On = false },
 		"without a rehearsal":         func(s *stage) { s.Record.Spec.Rollout.Rehearse = 0 },
 		"once cells have moved":       func(s *stage) { s.Record.Progress.Rollout.Steps = 1 },
-		"for a watched rollback":      func(s *stage) { s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched = 1, true },
 		"for a rollback":              func(s *stage) { s.Record.Releases[1].RollbackTo = 1 },
 	} {
 		s := newStage(2, 2)
@@ -203,27 +192,33 @@ func TestNothingIsSealed(t *testing.T) {
 	}
 }
 
-func TestADifferenceThatWaitsIsNeverAmongThoseCutOff(t *testing.T) {
+func TestNobodyAcceptsADifferenceThatIsCutOff(t *testing.T) {
 	var counts []compare.Count
-	for i := range maxDifferences + 1 {
+	for i := range maxDifferences/2 + 1 {
 		counts = append(counts, compare.Count{Spot: compare.Spot{Path: fmt.Sprint("body.key", i), Kind: compare.Missing}, Differed: compare.Repeats})
 	}
-	s := newStage(1, 1)
-	s.Record.Releases[1].Accept = fleet.Routes{"GET /a"}
-	s.holder = func(string, *control.ComparisonOrder) control.Comparison {
-		return control.Comparison{Began: true, Findings: compare.Findings{"GET /a": {Compared: 1, Counts: counts}, "GET /z": {Compared: 1, Counts: counts[:1]}}}
-	}
-	if got := s.finish(t); got.Unaccepted != 1 || got.Differences[0].Route != "GET /z" || len(got.Differences) != maxDifferences || got.More != 2 {
-		t.Errorf("got %+v", got)
+	for unseen, accept := range map[int]fleet.Routes{0: {"GET /a", "GET /b"}, 3: nil} {
+		s := newStage(1, 1)
+		s.Record.ID, s.Record.Releases[1].Accept = "id", accept
+		s.holder = always(control.Comparison{Findings: compare.Findings{"GET /a": {Counts: counts}, "GET /b": {Counts: counts}, "GET /z": {Counts: counts[:1]}}})
+		got := s.finish(t)
+		if got.Unseen() != unseen || (got.Differences[0].Route == "GET /z") != (unseen == 0) || len(got.Differences) != maxDifferences || got.More != 3 {
+			t.Errorf("got %+v", got)
+		}
+		if _, err := (fleet.Order{Seen: s.Record.Seen()}).AcceptDifferences(s.Record); (err != nil) != (unseen > 0) {
+			t.Errorf("accepting, with %d unseen: %v", unseen, err)
+		}
 	}
 }
 
 // Such a program keeps no sample, and would never answer the order.
-func TestAProgramOfThePreviousProtocolIsNotWaitedFor(t *testing.T) {
-	s := newStage(2, 2)
-	s.Nodes[0].Report.Protocol = 4
-	if s.step(); s.Result == nil || s.Result.Omitted != "release 1 was built with Sluice 0.3.0" || len(s.Sealing.Processes) > 0 {
-		t.Errorf("got %+v", s.Outcome)
+func TestAProgramOfProtocol4IsReplacedUncomparedOnlyByAnUpgrade(t *testing.T) {
+	for want, upgrade := range map[string]bool{"": true, forAll: false} {
+		s := newStage(2, 1)
+		s.Nodes[0].Report.Protocol, s.Record.Releases[1].Upgrade = 4, upgrade
+		if got := s.finish(t); heldFor(got) != want || (got.Off != "") != upgrade || s.Now > time.Second {
+			t.Errorf("after %v: got %+v", s.Now, *got)
+		}
 	}
 }
 

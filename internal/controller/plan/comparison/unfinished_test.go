@@ -13,33 +13,55 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
+func differing(runs int) compare.Findings {
+	return compare.Findings{"GET /a": {Compared: 1, Counts: []compare.Count{{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: runs}}}}
+}
+
+var (
+	owed    = []string{"GET /a"}
+	idle    = control.Comparison{Owed: []string{}}
+	owing   = control.Comparison{Began: true, Comparing: true, Owed: owed}
+	same    = control.Comparison{Owed: []string{}, Findings: differing(0)}
+	differs = control.Comparison{Owed: []string{}, Findings: differing(compare.Repeats)}
+)
+
+// heldFor lists what a release waits for.
+func heldFor(c *fleet.Comparison) string {
+	var all []string
+	for _, d := range c.Differences[:c.Unaccepted] {
+		all = append(all, strings.Join(strings.Fields(d.Route+" "+d.Path+" "+string(d.Kind)), " "))
+	}
+	return strings.Join(all, "; ")
+}
+
+const (
+	forValue, forDoubt = "GET /a body value", "GET /a body unfinished"
+	forRoute, forAll   = "GET /a unfinished", everyRoute + " unfinished"
+)
+
+func always(found control.Comparison) func(string, *control.ComparisonOrder) control.Comparison {
+	return func(string, *control.ComparisonOrder) control.Comparison { return found }
+}
+
+func (s *stage) run(d time.Duration) {
+	for end := s.Now + d; s.Now < end; {
+		s.step()
+	}
+}
+
 func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 	type reports = [2]control.Comparison
-	differing := func(runs int) compare.Findings {
-		return compare.Findings{"GET /a": {Compared: 1, Counts: []compare.Count{{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: runs}}}}
+	skipping := func(why compare.Skip) control.Comparison {
+		return control.Comparison{Findings: compare.Findings{"GET /a": {Skipped: map[compare.Skip]int{why: 1}}}}
 	}
-	owed, tried := map[string]bool{"GET /a": false}, map[string]bool{"GET /a": true}
 	var (
-		idle       = control.Comparison{}
-		silent     = control.Comparison{Comparing: true}
-		starting   = control.Comparison{Comparing: true, Tried: owed}
-		outOfTime  = control.Comparison{Tried: owed}
-		cutShort   = control.Comparison{Broken: true, Tried: owed}
-		cutLate    = control.Comparison{Broken: true, Tried: tried}
-		confirming = control.Comparison{Broken: true, Tried: tried, Confirming: "GET /a", Findings: differing(2)}
-		same       = control.Comparison{Tried: tried}
-		differs    = control.Comparison{Tried: tried, Findings: differing(compare.Repeats)}
-		owesOther  = control.Comparison{Tried: map[string]bool{"GET /b": false}}
+		silent    = control.Comparison{Comparing: true}
+		outOfTime = control.Comparison{Owed: owed}
+		cutShort  = control.Comparison{Broken: true, Owed: []string{}, Findings: differing(0)}
+		doubting  = control.Comparison{Findings: differing(2)}
+		halfSure  = control.Comparison{Findings: differing(compare.Repeats / 2)}
+		owesOther = control.Comparison{Owed: []string{"GET /b"}}
 	)
-	const unfinished, different = "its comparison with release 1 did not finish in two tries: ", "it differs from release 1: GET /a: body: value (1 of 1 samples)"
-	secondRefused := func(s *stage) {
-		s.host = func(p Process) observe.SealedProcess {
-			if p.KeepPriority {
-				return observe.SealedProcess{Refusal: "it is leaving"}
-			}
-			return running(p)
-		}
-	}
 	for name, c := range map[string]struct {
 		first, second reports
 		change        func(*stage)
@@ -47,18 +69,22 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 		heldFor       string
 	}{
 		"no traffic":                     {first: reports{idle, idle}},
-		"another holder tried the route": {first: reports{cutShort, same}},
-		"only the last trials were slow": {first: reports{cutLate, cutLate}},
-		"starved once":                   {first: reports{starting, starting}, second: reports{same, same}, again: true},
-		"starved once, and differs":      {first: reports{cutShort, idle}, second: reports{differs, idle}, again: true, heldFor: different},
-		"starved twice":                  {first: reports{starting, idle}, second: reports{cutShort, idle}, again: true, heldFor: unfinished + "GET /a"},
-		"no time for a route":            {first: reports{outOfTime, idle}, second: reports{outOfTime, idle}, again: true, heldFor: unfinished + "GET /a"},
-		"no holder gets anywhere":        {first: reports{silent, silent}, second: reports{silent, silent}, again: true, heldFor: unfinished + everyRoute},
-		"a doubt that goes":              {first: reports{confirming, same}, second: reports{same, same}, again: true},
-		"a doubt that stays":             {first: reports{confirming, same}, second: reports{confirming, same}, again: true, heldFor: unfinished + "GET /a"},
-		"the first try's difference":     {first: reports{differs, owesOther}, second: reports{idle, idle}, again: true, heldFor: different},
-		"no second set":                  {first: reports{cutShort, cutShort}, change: secondRefused, heldFor: unfinished + "GET /a"},
-		"the route is accepted":          {first: reports{cutShort, idle}, change: func(s *stage) { s.Record.Releases[1].Accept = fleet.Routes{"GET /a"} }},
+		"another holder tried the route": {first: reports{outOfTime, same}},
+		"a route that needs the network": {first: reports{skipping(compare.NeedsNetwork), outOfTime}},
+		"starved once":                   {first: reports{owing, owing}, second: reports{same, same}, again: true},
+		"each is cut short once":         {first: reports{cutShort, same}, second: reports{same, cutShort}, again: true},
+		"one is cut short, and differs":  {first: reports{cutShort, same}, second: reports{differs, same}, again: true, heldFor: forValue},
+		"one is cut short twice":         {first: reports{cutShort, same}, second: reports{cutShort, same}, again: true, heldFor: forAll},
+		"no holder gets anywhere":        {first: reports{silent, silent}, second: reports{silent, silent}, again: true, heldFor: forAll},
+		"no time for a route":            {first: reports{outOfTime, idle}, second: reports{outOfTime, skipping(compare.NoSample)}, again: true, heldFor: forRoute},
+		"no time, as 0.4.0 says it":      {first: reports{skipping(compare.NoTime), idle}, second: reports{skipping(compare.NoTime), idle}, again: true, heldFor: forRoute},
+		"cells that cannot be read":      {first: reports{skipping(compare.CellUnread), idle}, second: reports{skipping(compare.CellUnread), idle}, again: true, heldFor: forRoute},
+		"a sample that has been purged":  {first: reports{outOfTime, idle}, second: reports{idle, idle}, again: true},
+		"a doubt that stays":             {first: reports{doubting, same}, second: reports{doubting, same}, again: true, heldFor: forDoubt},
+		"a doubt whose sample has gone":  {first: reports{doubting, same}, second: reports{same, same}, again: true, heldFor: forDoubt},
+		"doubts that add up":             {first: reports{halfSure, same}, second: reports{halfSure, same}, again: true, heldFor: forValue},
+		"the first try's difference":     {first: reports{differs, owesOther}, second: reports{idle, idle}, again: true, heldFor: forValue},
+		"the route is accepted":          {first: reports{doubting, outOfTime}, change: func(s *stage) { s.Record.Releases[1].Accept = owed }},
 		"urgent":                         {first: reports{cutShort, idle}, change: func(s *stage) { s.Record.Releases[1].Urgent = true }},
 		"compare: report":                {first: reports{cutShort, idle}, change: func(s *stage) { s.Record.Spec.Rollout.Compare = fleet.ReportOnDifference }},
 	} {
@@ -73,149 +99,150 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 			}
 			return said[node[len(node)-1]-'0']
 		}
-		var heldFor string
-		if got := s.finish(t); got.Unaccepted > 0 {
-			heldFor = got.String()
+		var held string
+		if got := s.finish(t); got.Holds(s.Record.Newest(), s.Record.Spec.Rollout) {
+			held = heldFor(got)
 		}
-		if heldFor != c.heldFor || again != c.again {
-			t.Errorf("%s: it is held for %q, and a second try is %v", name, heldFor, again)
+		if held != c.heldFor || again != c.again {
+			t.Errorf("%s: it is held for %q, and a second try is %v", name, held, again)
 		}
 	}
 }
 
-func TestAnExitThatItsHostReportsLateIsNotTakenForALackOfTime(t *testing.T) {
-	s, started := newStage(1, 1), map[string]time.Duration{}
-	s.holder = func(string, *control.ComparisonOrder) control.Comparison { return control.Comparison{Broken: true} }
-	s.host = func(p Process) observe.SealedProcess {
-		if started[p.Name] = cmp.Or(started[p.Name], s.Now); s.Now > started[p.Name]+5*time.Second {
-			return observe.SealedProcess{Addr: p.Name, Exit: "exit status 1"}
+func TestOneLateHolderOfManyHoldsOnlyForWhatNobodyElseHasTried(t *testing.T) {
+	for want, late := range map[string]control.Comparison{
+		"":                     owing,
+		"GET /rare unfinished": {Comparing: true, Owed: []string{"GET /a", "GET /rare"}},
+		forAll:                 {Comparing: true},
+	} {
+		s := newStage(4, 32)
+		s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
+			if name == "node1" {
+				return late
+			}
+			return same
 		}
-		return running(p)
-	}
-	if got := s.finish(t); got.Unaccepted > 0 || got.Omitted != "release 1 does not run sealed: exit status 1" {
-		t.Errorf("got %+v", *got)
+		if got := s.finish(t); heldFor(got) != want || got.Omitted+got.Unfinished != "node1 did not finish" {
+			t.Errorf("got %+v, want a hold for %q", *got, want)
+		}
 	}
 }
 
 func TestALostHolderDoesNotLetAReleasePassUncompared(t *testing.T) {
-	tried := map[string]bool{"GET /a": true}
-	var (
-		owing   = control.Comparison{Comparing: true, Tried: map[string]bool{"GET /a": false}}
-		same    = control.Comparison{Tried: tried}
-		differs = finding(compare.Count{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: compare.Repeats})("", nil)
-	)
-	differs.Tried = tried
-	const inFirstTry, inSecondTry = time.Second, 40 * time.Second
-	for name, c := range map[string]struct {
-		holders        int
-		lostAt, heirAt time.Duration
-		// others is what holders find that get their order after the loss.
-		others  control.Comparison
-		heldFor compare.Kind
-	}{
-		"a new node finds the difference": {1, inFirstTry, 3 * time.Second, differs, compare.Value},
-		"a new node finds none":           {1, inFirstTry, 3 * time.Second, same, ""},
-		"no node comes":                   {1, inFirstTry, 0, same, compare.Unfinished},
-		"an idle holder inherits":         {2, inFirstTry, 0, differs, compare.Value},
-		"the route is not asked again":    {2, inFirstTry, 0, control.Comparison{}, ""},
-		"starved, and then lost":          {2, inSecondTry, 0, control.Comparison{}, compare.Unfinished},
-	} {
-		s := newStage(1, c.holders)
+	for want, heirFinds := range map[string]control.Comparison{forValue: differs, "": same, forRoute: idle} {
+		s := newStage(1, 1)
 		heir := *s.Nodes[0]
-		heir.Name = "heir"
+		heir.Name, s.holder = "heir", always(owing)
+		s.run(time.Second)
+		s.Nodes[0].Exited = s.Now
+		s.run(time.Minute)
+		s.Nodes, s.holder = []*observe.Node{&heir}, always(heirFinds)
+		if got := s.finish(t); heldFor(got) != want {
+			t.Errorf("got %+v, want a hold for %q", *got, want)
+		}
+	}
+}
+
+func TestAReleaseThatComesInAFailoverIsComparedAfterIt(t *testing.T) {
+	s := newStage(1, 1)
+	heir := *s.Nodes[0]
+	heir.Name, s.Nodes[0].Exited, s.holder = "heir", 1, always(differs)
+	s.run(time.Minute)
+	s.Nodes = []*observe.Node{&heir}
+	if got := s.finish(t); heldFor(got) != forValue {
+		t.Errorf("got %+v", *got)
+	}
+}
+
+func TestAFleetThatNeverGetsWellComesToWaitForAPerson(t *testing.T) {
+	s := newStage(1, 1)
+	s.Nodes[0].Exited = 1
+	if got := s.finish(t); heldFor(got) != forAll || got.Unfinished != "node0 was lost" {
+		t.Errorf("got %+v", *got)
+	}
+}
+
+func TestHostsThatAreSilentForAWhileChangeNoResult(t *testing.T) {
+	for _, from := range []time.Duration{0, time.Second} {
+		for want, found := range map[string]control.Comparison{"": same, forValue: differs} {
+			s := newStage(3, 3)
+			hosts := s.Hosts
+			s.holder = always(owing)
+			s.run(from)
+			s.Hosts, s.host = nil, func(Process) observe.SealedProcess { return observe.SealedProcess{Refusal: "connection refused"} }
+			s.run(2 * time.Minute)
+			s.Hosts, s.host, s.holder = hosts, running, always(found)
+			if got := s.finish(t); got.Samples == 0 || heldFor(got) != want {
+				t.Errorf("got %+v, want samples, and a hold for %q", *got, want)
+			}
+		}
+	}
+}
+
+func TestAFleetWaitsForItsTurnAtHostsThatAreFull(t *testing.T) {
+	for want, full := range map[string]time.Duration{forValue: 5 * time.Minute, forAll: 2*longestQueue + time.Minute} {
+		s := newStage(2, 4)
+		s.host = func(Process) observe.SealedProcess { return observe.SealedProcess{Refusal: "full", HostFull: true} }
+		s.run(full)
+		s.host, s.holder = running, always(differs)
+		if got := s.finish(t); heldFor(got) != want {
+			t.Errorf("after %v: got %+v", full, *got)
+		}
+	}
+}
+
+func TestFindingsAndTimeAddUpAcrossPurges(t *testing.T) {
+	for want, runs := range map[string]int{"": 0, forValue: compare.Repeats / 4} {
+		s, started := newStage(1, 1), map[string]time.Duration{}
 		s.host = func(p Process) observe.SealedProcess {
-			if s.Now == c.lostAt {
-				s.Nodes = slices.DeleteFunc(s.Nodes, func(n *observe.Node) bool { return n.Name == "node0" })
-			} else if s.Now == c.heirAt && len(s.Nodes) == 0 {
-				s.Nodes = append(s.Nodes, &heir)
+			if started[p.Name] = cmp.Or(started[p.Name], s.Now); s.Since(started[p.Name]) >= time.Second {
+				return observe.SealedProcess{Addr: p.Name, Exit: "its host has ended it", Dismissed: true}
 			}
 			return running(p)
 		}
-		s.holder = func(node string, _ *control.ComparisonOrder) control.Comparison {
-			if node == "node0" {
-				return owing
-			} else if s.Memo.holders[node].ordered > c.lostAt {
-				return c.others
-			}
-			return control.Comparison{}
+		var settled []string
+		s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+			settled = order.Settled
+			return control.Comparison{Began: true, Comparing: s.Since(started[order.Set.Old]) < order.For, Owed: []string{}, Findings: differing(runs)}
 		}
-		var heldFor compare.Kind
-		if got := s.finish(t); got.Unaccepted > 0 {
-			heldFor = got.Differences[0].Kind
-		}
-		if heldFor != c.heldFor {
-			t.Errorf("%s: it is held for %q, want %q", name, heldFor, c.heldFor)
+		if got := s.finish(t); heldFor(got) != want || s.Now > 10*time.Second || !slices.Equal(settled, owed) {
+			t.Errorf("after %v, with %q settled: got %+v, want a hold for %q", s.Now, settled, *got, want)
 		}
 	}
 }
 
-func TestACrashOfEveryHostChangesNoResult(t *testing.T) {
-	differs := finding(compare.Count{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: compare.Repeats})
-	for want, heir := range map[compare.Kind]func(string, *control.ComparisonOrder) control.Comparison{"": finding(), compare.Value: differs} {
-		s := newStage(3, 3)
-		hosts, next := s.Hosts, *s.Nodes[0]
-		next.Name = "heir"
-		s.holder = func(string, *control.ComparisonOrder) control.Comparison {
-			return control.Comparison{Comparing: true, Tried: map[string]bool{"GET /a": false}}
-		}
-		for range 5 {
-			s.step()
-		}
-		s.Hosts = nil
-		s.host = func(Process) observe.SealedProcess { return observe.SealedProcess{Refusal: "connection refused"} }
-		for range 10 {
-			s.step()
-		}
-		s.Hosts, s.Nodes, s.host = hosts, []*observe.Node{&next}, running
+func TestEachHolderIsComparedWithItsOwnRelease(t *testing.T) {
+	for _, old := range []int{1, 2} {
+		s := newStage(1, 2)
+		s.Record.Releases, s.Record.Progress.Rollout.Release, s.Nodes[1].Release = append(s.Record.Releases, fleet.Release{Number: 3}), 3, 2
 		s.holder = func(name string, order *control.ComparisonOrder) control.Comparison {
-			found := heir(name, order)
-			found.Tried = map[string]bool{"GET /a": true}
-			return found
+			if s.Node(name).Release == old && slices.Contains(s.Memo.Processes(s.Fleet), Process{Name: order.Set.Old, Host: "host0", Release: old}) {
+				return differs
+			}
+			return same
 		}
-		got := s.finish(t)
-		if got.Samples == 0 || (got.Unaccepted > 0) != (want != "") || want != "" && got.Differences[0].Kind != want {
-			t.Errorf("got %+v, want samples, and a hold for %q", got, want)
+		if got := s.finish(t); heldFor(got) != forValue || got.With != old || got.Samples != 2 {
+			t.Errorf("got %+v, want a difference from release %d", *got, old)
 		}
 	}
 }
 
-func TestASetThatHostsRefusedTakesPartInTheSecondTry(t *testing.T) {
-	s := newStage(3, 3)
-	heir := *s.Nodes[0]
-	heir.Name = "heir"
-	s.host = func(p Process) observe.SealedProcess {
-		if strings.HasPrefix(p.Name, "shop-c2-e0-1-") {
-			return observe.SealedProcess{Refusal: "connection refused"}
+func TestARepairIsNotCompared(t *testing.T) {
+	for _, judgedAfter := range []time.Duration{0, time.Minute} {
+		s := newStage(1, 2)
+		s.holder = always(owing)
+		s.run(judgedAfter)
+		s.Record.Progress = s.Record.Progress.After(1, fleet.Judged{Verdict: "errors"})
+		if s.step(); s.Result == nil || s.Result.Unaccepted > 0 || !strings.Contains(s.Result.Off, "judged bad") || len(s.Sealing.Processes) > 0 {
+			t.Errorf("got %+v", s.Outcome)
 		}
-		return running(p)
-	}
-	s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
-		return control.Comparison{Comparing: name != "heir", Tried: map[string]bool{"GET /a": name == "heir"}}
-	}
-	for i := range 20 {
-		if s.step(); i == 10 {
-			s.Nodes = nil
-		}
-	}
-	s.Nodes = []*observe.Node{&heir}
-	if got := s.finish(t); got.Unaccepted > 0 {
-		t.Errorf("a sound release is held: %v", got)
 	}
 }
 
-func TestAHolderThatDiedBeforeTheSecondTryOwesNothing(t *testing.T) {
-	s := newStage(1, 2)
-	s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
-		if name == "node0" {
-			return control.Comparison{Broken: true, Tried: map[string]bool{"GET /rare": false}}
-		}
-		return control.Comparison{Tried: map[string]bool{"GET /a": true}}
-	}
-	for s.Memo.first == nil && s.Result == nil {
-		s.step()
-	}
-	s.Nodes = s.Nodes[1:]
-	if got := s.finish(t); got.Unaccepted > 0 {
-		t.Errorf("a sound release is held: %v", got)
+func TestARollbackToAReleaseThatIsNotKnownToBeGoodIsCompared(t *testing.T) {
+	s := newStage(1, 1)
+	s.Record.Releases[1].RollbackTo, s.Record.Releases[1].Watched, s.holder = 1, true, always(differs)
+	if got := s.finish(t); heldFor(got) != forValue {
+		t.Errorf("got %+v", *got)
 	}
 }

@@ -1,0 +1,56 @@
+package comparison
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// maxDifferences bounds the record.
+const maxDifferences = 300
+
+// sumUp adds what has been found to a comparison that says what has not.
+func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
+	var found []compare.Difference
+	if m.try.newKeepsExiting() {
+		found = append(found, compare.Difference{Route: "Process", Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer})
+	}
+	// What is noise beside one old release may be a difference from another.
+	all, each := compare.Findings{}, m.past.byRelease()
+	for _, old := range slices.Sorted(maps.Keys(each)) {
+		differences := each[old].Differences()
+		if len(differences) > 0 && (result.With == 0 || old == m.try.with) {
+			result.With = old
+		}
+		found = append(found, differences...)
+		all.Add(each[old])
+	}
+	result.With, result.Gaps = cmp.Or(result.With, m.try.with), all.Gaps()
+	for _, route := range all {
+		result.Samples += route.Compared
+	}
+	for i := range result.Gaps {
+		result.Gaps[i].Route = s.Mask(result.Gaps[i].Route)
+	}
+	result.Differences = masked(s, append(found, result.Differences...))
+	// Those that wait come first, so that they are the last to be cut off.
+	result = result.Accepting(s.release.Accept)
+	shown := min(len(result.Differences), maxDifferences)
+	result.Differences, result.More = result.Differences[:shown], len(result.Differences)-shown
+	return &result
+}
+
+// masked returns differences without secrets, and each only once.
+func masked(s subject, all []compare.Difference) (shown []compare.Difference) {
+	had := map[compare.Difference]bool{}
+	for _, d := range all {
+		d.Route, d.Path = s.Mask(d.Route), s.Mask(d.Path)
+		if key := (compare.Difference{Route: d.Route, Spot: d.Spot}); !had[key] {
+			shown, had[key] = append(shown, d), true
+		}
+	}
+	return shown
+}

@@ -1,0 +1,188 @@
+package comparison
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/controller/plan/health"
+	"sluice.dev/sluice/internal/controller/plan/wait"
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
+)
+
+const (
+	// A holder may begin rare routes for this long after its time. Its time is that much less than the rehearsal's.
+	overtime = 500 * time.Millisecond
+	// patience is how long past the rehearsal's time a try may last, with its starts and restarts.
+	patience = 30 * time.Second
+	// extraTime is what each try after the first has for routes that have had no trial, and for settling doubts.
+	extraTime = 25 * time.Second
+	// exitLag is how long a host may take to say that a process has ended, once a holder has noticed.
+	exitLag = 3 * time.Second
+	// A holder that has been interrupted is asked for its findings after each askPause, since the next interruption loses what it has not told.
+	askPause = 200 * time.Millisecond
+	// sampledRanges is how many of a holder's ranges give cells that no event has brought.
+	sampledRanges = 8
+)
+
+// try is one attempt to have every holder run its samples.
+//
+// The first runs at low priority, so that users do not notice it. A host with no idle processor starves it.
+// Later ones run at the priority of a node, and have more time.
+type try struct {
+	number int
+	// last says that none is to follow, whatever comes of it.
+	last bool
+	// with is the old release that has most cells.
+	with int
+	// Its time runs from clocked, which is later than began if it has had to queue behind other fleets.
+	began, clocked time.Duration
+	sets           []set
+	hosts          map[string]rebuffs
+	// holders has those that were due when it began, by name. unheld is the share of the key space that had none.
+	holders map[string]holder
+	unheld  float64
+	// disturbed says that the fleet has not been well throughout.
+	disturbed bool
+	health    health.Memo
+}
+
+// holder is one's part in a try.
+type holder struct {
+	set   int
+	share float64
+	// worked is how long it has had in earlier starts of its set.
+	worked time.Duration
+	// ordered is when it got its present order. found is its last report on that, and ended is when that first said that it had stopped.
+	ordered, ended time.Duration
+	found          *control.Comparison
+}
+
+// next begins the try that follows t.
+func (t try) next(s subject) try {
+	next := try{number: t.number + 1, with: t.with, began: s.Now, clocked: s.Now, holders: map[string]holder{}, hosts: map[string]rebuffs{}, unheld: s.unheldShare()}
+	next.disturbed = next.unheld > 0 || s.Unknown > 0
+	due, counts, shares := s.Holders.Filter(s.isDue), map[int]int{}, map[int]float64{}
+	for _, n := range due {
+		counts[n.Release]++
+		if shares[n.Release] += n.Share; shares[n.Release] >= shares[next.with] {
+			next.with = n.Release
+		}
+	}
+	for _, old := range slices.Sorted(maps.Keys(counts)) {
+		first, sets := len(next.sets), setsFor(s, counts[old], len(due))
+		next.sets = append(next.sets, slices.Repeat([]set{{old: old}}, sets)...)
+		for _, n := range due {
+			if n.Release == old {
+				next.holders[n.Name] = holder{set: first + len(next.holders)%sets, share: n.Share}
+			}
+		}
+	}
+	return next
+}
+
+func (t try) extra() time.Duration {
+	if t.number == 1 {
+		return 0
+	}
+	return extraTime
+}
+
+// follow takes in what holders and hosts have said, and gives each holder its order.
+func (m Memo) follow(s subject) (_ Memo, ask []string) {
+	last, t := m.Orders, &m.try
+	m.Orders, t.holders, t.sets, t.hosts = map[string]*control.ComparisonOrder{}, maps.Clone(t.holders), slices.Clone(t.sets), maps.Clone(t.hosts)
+	t.listen(s, last)
+	t.tendSets(s)
+	addresses, started := make([]control.SealedSet, len(t.sets)), make([]bool, len(t.sets))
+	for i := range t.sets {
+		addresses[i], started[i] = t.addresses(s, i)
+	}
+	names := slices.Sorted(maps.Keys(t.holders))
+	for _, name := range names {
+		if h, order := t.holders[name], last[name]; order != nil && order.Set != addresses[h.set] && !finished(h.found) {
+			// Safeguard: findings outlast their set.
+			m.past = m.past.with(t.reportOf(name)...)
+			t.holders[name] = h.interrupted(s.Now)
+		}
+	}
+	settled := sync.OnceValue(func() map[int][]string { return m.past.settledRoutes(s) })
+	for _, name := range names {
+		h, n := t.holders[name], s.Running(name)
+		switch order := last[name]; {
+		case n == nil || !started[h.set] || finished(h.found):
+		case order == nil || order.Set != addresses[h.set]:
+			whole := max(s.Record.Spec.Rollout.Rehearse-overtime, s.Record.Spec.Rollout.Rehearse/2)
+			m.Orders[name] = &control.ComparisonOrder{
+				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: t.extra(), Settled: settled()[t.sets[h.set].old],
+				Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
+			}
+			h.ordered = s.Now
+			t.holders[name], ask = h, append(ask, name)
+		default:
+			m.Orders[name] = order
+			if h.ended == 0 && (s.Since(h.ordered) >= order.For || h.worked > 0 && s.Since(n.Asked) >= askPause) {
+				ask = append(ask, name)
+			}
+		}
+	}
+	return m, ask
+}
+
+// listen takes in the holders' reports on their orders, and notes any fault.
+func (t *try) listen(s subject, orders map[string]*control.ComparisonOrder) {
+	t.health = health.Check(s.Fleet, t.health).Memo
+	t.disturbed = t.disturbed || s.Since(t.health.UnknownSince) >= timing.Suspect
+	for name, h := range t.holders {
+		n := s.Running(name)
+		if n == nil {
+			t.disturbed = t.disturbed || !finished(h.found)
+		} else if found := n.Said().Comparison; found != nil && orders[name] != nil && found.Set == orders[name].Set {
+			h.found, h.ended = found, wait.Since(h.ended, s.Now, !found.Comparing)
+			t.holders[name] = h
+		}
+	}
+}
+
+// interrupted returns the holder as it waits for another order.
+func (h holder) interrupted(now time.Duration) holder {
+	next := holder{set: h.set, share: h.share, worked: max(h.worked, 1)}
+	if h.found != nil && h.found.Began {
+		next.worked += now - h.ordered
+	}
+	return next
+}
+
+func (t try) reportOf(name string) []report {
+	h := t.holders[name]
+	if h.found == nil {
+		return nil
+	}
+	return []report{{name, t.sets[h.set].old, h.found}}
+}
+
+// reports returns each holder's last.
+func (t try) reports() (all []report) {
+	for _, name := range slices.Sorted(maps.Keys(t.holders)) {
+		all = append(all, t.reportOf(name)...)
+	}
+	return all
+}
+
+func (t try) isOver(s subject) bool {
+	if s.Since(t.clocked) >= s.Record.Spec.Rollout.Rehearse+t.extra()+patience {
+		return true
+	}
+	for name, h := range t.holders {
+		if s.Running(name) == nil || t.sets[h.set].over {
+			continue
+		}
+		// Safeguard: waiting for every holder's findings.
+		if h.ended == 0 || h.found.Broken && t.lastAsked(s, h.set) <= h.ended+exitLag {
+			return false
+		}
+	}
+	return true
+}

@@ -94,7 +94,7 @@ func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 	for _, name := range slices.Sorted(maps.Keys(t.holders)) {
 		h := t.holders[name]
 		set := t.sets[h.set]
-		if all[set.old] += h.share; done[name] {
+		if all[set.old] += h.share; done[name] || s.Broken(set.old) {
 			continue
 		}
 		if late[set.old] += h.share; s.Running(name) == nil {
@@ -111,6 +111,7 @@ func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 
 // shortfall returns a comparison that has only what the evidence lacks, once a try has ended.
 func (t try) shortfall(s subject, e evidence) (c fleet.Comparison) {
+	e = slices.DeleteFunc(slices.Clone(e), func(r report) bool { return s.Broken(r.old) })
 	why, tooMuch := t.absence(s, e)
 	// Safeguard: a route that nobody has tried is unfinished.
 	routes := e.untried()

@@ -246,3 +246,16 @@ func TestARollbackToAReleaseThatIsNotKnownToBeGoodIsCompared(t *testing.T) {
 		t.Errorf("got %+v", *got)
 	}
 }
+
+func TestACanaryThatIsJudgedBadMeanwhileOwesNothing(t *testing.T) {
+	s := newStage(1, 2)
+	s.Record.Releases, s.Record.Progress.Rollout.Release, s.Nodes[1].Release = append(s.Record.Releases, fleet.Release{Number: 3}), 3, 2
+	s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
+		return map[string]control.Comparison{"node0": same, "node1": owing}[name]
+	}
+	s.run(time.Second)
+	s.Record.Progress = s.Record.Progress.After(2, fleet.Judged{Verdict: "crashes"})
+	if got := s.finish(t); got.Unaccepted > 0 || got.Samples != 1 {
+		t.Errorf("got %+v", *got)
+	}
+}

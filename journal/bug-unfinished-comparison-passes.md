@@ -1,56 +1,49 @@
 # A comparison that did not finish let the release go on
 
-[An independent tester (a model)](audit-of-0.4.0.md) saw 8 of 12 releases that differed reach every cell on busy hosts. Sealed processes have a tenth of a node's claim on the processors.
-The comparison ran out of time, and the controller looked only at the differences that it had found.
+Independent testers (models) of the gate, of the guards and of shared causes got a release that deletes rows onto every cell of 0.4.0, with exit code 0. [An earlier one](audit-of-0.4.0.md) saw the same on busy hosts, in 8 of 12 deploys.
 
-## The rule
-
-A holder reports the routes that it still owes a trial, and the route of a difference that it is confirming. A route is unfinished if one holder owes it and none has tried it, or if its confirming was cut short.
-That brings a second try, at a node's priority and with 25 s more for such routes. What is unfinished after that is a row in the table of differences, so `accept`, `--accept`, the alert and the dashboard work as they did.
-
-| other option, not built | why not |
+| trigger | what went wrong |
 | --- | --- |
-| Hold if no sample was compared. | This was the first guess. In each of the three misses below, 2 or 4 samples had been compared. A difference needs twelve runs to be certain. |
-| Hold if any holder did not finish. | Among hundreds of holders one may always be late, though others have tried its routes. |
-| Always run at a node's priority. | Every deploy would take a core from the users of up to four hosts. Slow routes would still be left out. |
-| Hold after the first try. | A busy cluster would need a person for each deploy. |
+| A route takes 0.4 s. | Time ran out before the twelfth repeat, and the doubt was dropped. |
+| Users purge cells. | Each purge ended the sealed processes, and all findings went with them. |
+| Eight fleets deploy together. | A full host counted as a failed start, and three of those ended the comparison. |
+| A node or the store is away, or the deploy comes in a failover. | Time ran on, or one look at the fleet was the final result. |
+| A release replaces one at its canary. | Only the release with most nodes was compared. In a tie that could be the canary's. |
+| `rollback --to` names a release that was held. | No rollback was compared. |
 
-## On real processes
+## The cause
 
-A whole cluster of two hosts and two nodes shared two cores with loops that only spin, on a machine with a load of 100 to 170. The release is `test/e2e/testdata/till`, whose `GET /cart` differs.
-Each entry has three dry runs at the default `rehearse`.
+The gate asked only whether a difference had been found. Each way of finding nothing was a pass.
 
-| loops | before | after |
-| --- | --- | --- |
-| 16 | found 3 times, on 4, 4 and 4 samples. Twice, one of the two routes was left out | found 3 times, on 60, 52 and 40 samples |
-| 50 | **missed 3 times**, on 4, 2 and 4 samples | found 3 times, on 10, 10 and 8 samples |
+## The fix
 
-All six later runs took a second try. A release that never gets through its start when sealed used to go on by the same fault. It was now held after 95 s, and went on once accepted. A fleet with no traffic took no second try.
+The controller keeps the last report on every order, and asks what those reports leave unknown: a route that nobody has tried, a doubt that is neither certain nor put down to chance, or holders that did not finish.
+If anything is, it tries again once the fleet is well. What is still unknown becomes rows in the table of differences, so `accept`, `--accept`, the alert and `--wait` need no second rule.
+The comparison is off only in the cases that the manual lists. Each holder is compared with its own release.
 
-The first version held a sound release when the tests ran on three busy cores. Its old release exits when sealed, which should only be reported. In both tries the holder said that it had stopped before the host had cleared up and reported the exit.
-The second try now waits up to 15 s for that report.
+`internal/controller/plan/comparison/unfinished_test.go` has a test for each trigger, and each of the nine new safeguards has a mutant. The simulation's `Compared` now has hosts that refuse, purges, slow routes and lost nodes.
+Its oracle used to excuse any comparison that had left samples out. It now judges each range by the programs that it moves between.
 
-## A holder that dies
+| other option | why not |
+| --- | --- |
+| Hold if no sample was compared. | Misses on busy hosts had 2 or 4 samples. A difference needs twelve runs. |
+| Hold if any holder did not finish. | Among hundreds, one may always be late. Those with under a tenth of the cells are excused, if others have tried their routes. |
+| Always run at a node's priority. | Every deploy would take a core from the users of up to four hosts. |
+| A second try with a list of excuses. | This was built first, and replaced. It still passed a release if hosts refused its sets, if no holder was up, or if the second try missed the sample that was in doubt. Three of the testers' scripts still failed on it. |
+| Compare all holders with the release that has most cells. | A route that only the canary's release has would differ in every later release. |
 
-At first, a holder that had gone owed nothing. An independent reviewer (a model) killed a fleet's only holder during the comparison. A counter that counted down then went live with nothing compared, and gave 25 wrong answers.
+## A wrong first version
 
-Now the nodes that inherit the cells join in, and the comparison waits for one if no holder is left. What a lost holder owed brings the second try.
-To hold the release for those routes was weighed and not built: any crash would then need a person, for samples that a crash a second earlier loses too.
+It held a sound release in 2 of 4 runs of `TestRandomFaultsOnMixedWork`, for a timer's route. A sample whose state could no longer be read had used up its route's turn, and a route could be owed whose sample had found no room.
+Such a trial now costs its route nothing, and a route's first sample is always kept.
 
-These ran once each on real processes, with five writes a second to one cell. The release hung as it started sealed, until the second try. No answer was wrong.
+## The cost
 
-| fault | held after | on |
-| --- | --- | --- |
-| Both releases' nodes are killed in the first try. | 42 s | 11 samples that differ |
-| They are killed in the second try. | 44 s | 16 |
-| Both controllers are killed in the second try. | 50 s | 12 |
-
-With a release that hung in both tries, the first two were held as `unfinished` after 95 s. A new leader starts over, so the third was still comparing at 130 s.
+- A fleet whose hosts cannot seal, or whose app does not start sealed, waits at each deploy until its operator turns the comparison off.
+- A node that dies in the seconds of a comparison holds the release, if nobody else gets a request for one of its routes.
+- A second try adds the rehearsal's time to a deploy.
+- A run that differs by chance costs twelve repeats, where it cost one.
 
 ## What is left
 
-- One sample finishes a route, so a starved first try that just gets through is thin.
-- A route that only a lost holder had sampled is not compared, unless it is asked for again in time.
-- A holder owes nothing if its host has refused its set three times. The result says so.
-- A trial in which the old release runs out of time counts as tried, with the gap `the old release fails too`.
-- If processes hang as they start, the second try begins only after 35 s.
+One sample finishes a route. A node that is lost before the comparison has asked it takes its samples along unnoticed.

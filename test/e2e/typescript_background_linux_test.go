@@ -99,8 +99,11 @@ export default { fetch: () => new Response("hello") };`, filepath.Join(t.TempDir
 	c.Run("deploy", fleet, dir, "--wait")
 	tsapp.Edit(t, dir, "hello", "goodbye")
 	testkit.Eventually(t, "a dry run gives the cause", func() bool {
-		said := c.Run("deploy", fleet, dir, "--dry-run")
-		t.Log(said)
+		out, err := c.Rig.Run(t.Context(), "deploy", fleet, dir, "--dry-run")
+		said := string(out)
+		if t.Log(said); err == nil {
+			t.Fatal("the dry run passed with nothing compared")
+		}
 		return strings.Contains(said, "release 1 does not run sealed") && strings.Contains(said, "failed to load at index.ts:2")
 	})
 }

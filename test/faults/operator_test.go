@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/bench/rig"
@@ -131,9 +132,16 @@ func (r *run) buildReleases(app string, flaws []string) {
 
 var errUnsettled = errors.New("the newest release needed the operator")
 
-// tend returns the fleet's status, having done what only an operator can: get it past a verdict.
+// tend returns the fleet's status, having done what only an operator can: get it past a verdict, or past the loss of samples.
 func (r *run) tend(ctx context.Context) (fleet.Status, error) {
 	s, err := status(ctx, r.Lab, notes)
+	// A route that only a lost node had a sample of waits for a person. A wait for any other reason is still a failure to converge.
+	if c := s.Rollout.Comparison; s.AwaitsAcceptance && !c.Differs() && strings.HasSuffix(c.Unfinished, "was lost, with its samples") {
+		r.count(outcomes, "samples lost in a comparison")
+		logf(r.t, "  release %d waits: %v", s.Release, c)
+		r.try("rollout", "accept", notes, "--if-release", fmt.Sprint(s.Release))
+		return s, errUnsettled
+	}
 	if err != nil || s.Verdict == "" && !s.Done {
 		return s, err
 	}

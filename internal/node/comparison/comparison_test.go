@@ -3,6 +3,7 @@ package comparison_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -188,6 +189,10 @@ func seal(th *Theatre, release string) (addr string, stop func()) {
 	go func() { Check(sealed.Serve(ctx, p.app(), launch.Config{Limits: th.Limits}, listener)) }()
 	transport := new(http.Transport)
 	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/weigh" && !p.is("weighed") { // That collects the whole test's garbage twice, which a starved machine takes long over.
+			_ = gob.NewEncoder(w).Encode(compare.Weight{})
+			return
+		}
 		if !strings.HasPrefix(r.URL.Path, host.OpenPrefix) && !p.cut.Load() {
 			closing := Must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+listener.Addr().String()+host.ClosingPath, http.NoBody))
 			if answer, err := transport.RoundTrip(closing); err == nil {
@@ -415,7 +420,7 @@ func TestMemoryThatEachEventKeepsIsADifferenceAndACacheIsNone(t *testing.T) {
 	testkit.Slow(t)
 	th := quietShop(t, "")
 	round := func(old, next string) []string {
-		order, _ := orderFor(th, old, next)
+		order, _ := orderFor(th, old+" weighed", next+" weighed")
 		return spots(await(th, order, everyRouteTried))
 	}
 	if got := slices.Concat(round("", "caches-much"), round("hoards", "hoards")); got != nil {
@@ -519,5 +524,17 @@ func TestRoutesForWhichNoTimeIsLeftAreNamed(t *testing.T) {
 	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
 	if !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "GET /summary", Why: compare.NoTime}) {
 		t.Errorf("the gaps are %v", found.Findings.Gaps())
+	}
+}
+
+func TestASampleWhoseCellHasGoneLeavesItsRoutesTrialToAnother(t *testing.T) {
+	th := quietShop(t, "")
+	th.Old.Comparison.OfferLostTimer("GET /summary", "ada")
+	for range 8 { // Sorts take their turns at random.
+		order, _ := orderFor(th, "", "")
+		order.For, order.Extra, order.Settled = time.Nanosecond, time.Hour, []string{"POST /orders", "GET /rates", "OnMail", "Migrations"}
+		if found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing }); !found.Findings.HasTried("GET /summary") {
+			t.Fatal("the route was not tried")
+		}
 	}
 }

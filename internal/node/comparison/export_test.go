@@ -1,5 +1,15 @@
 package comparison
 
+import (
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
+)
+
+// OfferLostTimer gives a route a sample whose cell's state can no longer be read.
+func (svc *Service) OfferLostTimer(route, cell string) {
+	svc.samples.offer(sample{route: route, served: compare.Succeeds, inherited: true, trial: sealed.Trial{Task: sealed.Replay, Cell: cell}})
+}
+
 // SampledCells returns the cells that the standing sample has anything of.
 func (svc *Service) SampledCells() map[string]bool {
 	cells := map[string]bool{}

@@ -210,8 +210,11 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 			return err
 		}
 		began := time.Now()
-		cellBytes, err := r.trio.compare(ctx, next)
-		if r.charge(turn.Spent, began, next.route); cellBytes > smallCellBytes {
+		cellBytes, skip, err := r.trio.compare(ctx, next)
+		if !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
+			r.charge(turn.Spent, began, next.route)
+		}
+		if cellBytes > smallCellBytes {
 			r.charge(turn.Spent, began, largeCells)
 		}
 		if err != nil || time.Now().After(ends) {

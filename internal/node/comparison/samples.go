@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -42,7 +43,7 @@ type sample struct {
 	// served is how the event ended, if it was real. answerBytes is the length of its answer.
 	served      compare.Ending
 	answerBytes int
-	// inherited says that another node has served it, so that it has no image. kept is when a node first kept it.
+	// inherited says that it has no image, since another node has served it or there was no room. kept is when a node first kept it.
 	inherited bool
 	kept      time.Time
 	bytes     int64
@@ -120,6 +121,22 @@ type route struct {
 	sorts map[sortKey]*sort
 }
 
+// first returns one of the route's samples, or nil.
+func (r *route) first() *sample {
+	for _, so := range r.sorts {
+		if len(so.slots) > 0 {
+			return so.slots[0].sample
+		}
+	}
+	return nil
+}
+
+// isNeededIn reports whether a sample is kept even without room. It must be its route's first, and either a round's own or a small request.
+func (s *sample) isNeededIn(r *route) bool {
+	small := request.IsClients(s.trial.Request) && len(s.trial.Request.Body) <= maxBequestBodyBytes
+	return (s.served == "" || small) && r.first() == nil
+}
+
 // samples keeps a few of each sort, so that no volume of other traffic hides a route, a status, a parameter or a size.
 type samples struct {
 	// Samples share half of maxBytes. The first of each sort may use the rest.
@@ -137,7 +154,8 @@ func (all *samples) offer(s sample) {
 	defer all.mu.Unlock()
 	so := all.sortOf(&s, key)
 	at := so.spare(s.trial.Cell, now)
-	if at < 0 || len(s.image.Tail) > longTail && now.Sub(so.crowded) < refresh {
+	needed := len(so.slots) == 0 && s.isNeededIn(all.routes[s.route])
+	if at < 0 || !needed && len(s.image.Tail) > longTail && now.Sub(so.crowded) < refresh {
 		return
 	}
 	const besidesBodies = 2 << 10
@@ -149,9 +167,14 @@ func (all *samples) offer(s sample) {
 	if at < len(so.slots) {
 		total -= so.slots[at].bytes
 	}
-	if total > all.maxBytes || total > all.maxBytes/2 && total > all.bytes && len(so.slots) > 0 {
+	switch tail := s.image.Tail.Bytes; {
+	case total <= all.maxBytes && (total <= all.maxBytes/2 || total <= all.bytes || len(so.slots) == 0):
+	case !needed:
 		so.crowded = now
 		return
+	case s.served != "": // The request will meet its cell as that is by then.
+		total, s.bytes = total-tail(), s.bytes-tail()
+		s.image, s.proof, s.inherited = engine.Image{}, nil, true
 	}
 	if at < len(so.slots) {
 		so.slots = slices.Delete(so.slots, at, at+1)
@@ -235,21 +258,18 @@ func (all *samples) shownRoutes() (names []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
-		for _, so := range r.sorts {
-			if len(so.slots) > 0 {
-				names = append(names, so.slots[0].shownRoute())
-				break
-			}
+		if s := r.first(); s != nil {
+			names = append(names, s.shownRoute())
 		}
 	}
 	return names
 }
 
-// hasRoute reports whether a route has ever been offered a sample.
+// hasRoute reports whether a route has a sample.
 func (all *samples) hasRoute(name string) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.routes[name] != nil
+	return all.routes[name] != nil && all.routes[name].first() != nil
 }
 
 // reads returns up to so many requests that only read and were served, each of another route. The cell may be empty for any.

@@ -91,6 +91,9 @@ func TestASortThatLacksRoomMeasuresALongTailOncePerRefresh(t *testing.T) {
 			all.offer(s)
 			return all.bytes > before
 		}
+		if !keeps(0, 1, 2<<20) || all.bytes > all.maxBytes {
+			t.Error("a route's only request was not kept, or was kept with a state that had no room")
+		}
 		if keeps(1, longTail+1, 2<<20) || keeps(1, longTail+1, 1) {
 			t.Error("a long tail was kept without room, or measured again at once")
 		}

@@ -73,11 +73,11 @@ func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Ca
 	return all, err
 }
 
-// settle counts what observe sees, and repeats that for as long as a difference is in doubt.
-func (t *trio) settle(route string, observe func() (compare.Observation, error)) error {
+// settle counts what observe sees, and repeats that for as long as a difference is in doubt. It returns the first run's Skip.
+func (t *trio) settle(route string, observe func() (compare.Observation, error)) (compare.Skip, error) {
 	first, err := observe()
 	if err != nil {
-		return err
+		return compare.NoTime, err
 	}
 	var doubts []compare.Spot
 	t.round.with(func(found *control.Comparison) {
@@ -86,31 +86,31 @@ func (t *trio) settle(route string, observe func() (compare.Observation, error))
 	for run := 1; len(doubts) > 0 && run < compare.MostRuns; run++ {
 		seen, err := observe()
 		if err != nil {
-			return err
+			return first.Skip, err
 		}
 		t.round.with(func(found *control.Comparison) { doubts = found.Findings.NoteRepeat(route, first, seen, doubts) })
 	}
-	return nil
+	return first.Skip, nil
 }
 
-// compare returns the size of the cell that it has sent.
-func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err error) {
+// compare returns the size of the cell that it has sent, and why the sample was not compared, if it was not.
+func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ compare.Skip, err error) {
 	t.answers = question.NewTranscript(nil, t.round.service.Ask)
 	route := kept.shownRoute()
 	if kept.trial.Task == sealed.Admit {
 		_, err := t.compareAdmit(ctx, route, kept, kept.served)
-		return 0, err
+		return 0, "", err
 	}
 	callers := [3]sealed.Caller{kept.trial.Caller, kept.trial.Caller, kept.trial.Caller}
 	if request.IsClients(kept.trial.Request) {
 		if callers, err = t.compareAdmit(ctx, admitRoute, kept, compare.Admitted); err != nil {
-			return 0, err
+			return 0, "", err
 		}
 	}
 	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(kept.route))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
-	return len(s.trial.File), t.settle(route, func() (compare.Observation, error) {
+	skipped, err := t.settle(route, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
@@ -130,6 +130,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, err er
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
 		return seen.With(back), err
 	})
+	return len(s.trial.File), skipped, err
 }
 
 // observe runs a sample once. The processes meet a cell's states out of order, and no write lasts, so whatever an app remembers of a cell by its
@@ -183,7 +184,7 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
-	err = t.settle(route, func() (_ compare.Observation, err error) {
+	_, err = t.settle(route, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {

@@ -119,8 +119,8 @@ type Route struct {
 	Crowded bool `json:"crowded,omitempty"`
 }
 
-// MayPass reports whether another trial of the sample could be compared.
-func (s Skip) MayPass() bool { return s == NoTime || s == CellUnread }
+// SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
+func (s Skip) SaysNothing() bool { return s == NoTime || s == CellUnread || s == NoSample }
 
 func (r *Route) skip(why Skip, samples int) {
 	if r.Skipped == nil {
@@ -188,7 +188,7 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 func (f Findings) NoteRepeat(route string, first, seen Observation, doubts []Spot) (left []Spot) {
 	r, counts := f.route(route), slices.Clone(seen.Counts)
 	// Runs whose answers a call kept from being compared settle no doubt about those.
-	void := first.Compared && !seen.Compared || seen.Skip.MayPass() || slices.Contains(seen.Counts, Count{Spot: network, Differed: 1})
+	void := first.Compared && !seen.Compared || seen.Skip.SaysNothing() || slices.Contains(seen.Counts, Count{Spot: network, Differed: 1})
 	for _, at := range doubts {
 		switch {
 		case slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Spot == at }):
@@ -218,7 +218,7 @@ func (f Findings) HasTried(route string) bool {
 		return false
 	}
 	for why := range r.Skipped {
-		if why != NoSample && !why.MayPass() {
+		if !why.SaysNothing() {
 			return true
 		}
 	}

@@ -123,7 +123,7 @@ func (m Memo) endTry(s subject) Memo {
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past))
-	last := t.last || t.number >= mostTries || t.number >= fewestTries && !t.disturbed || t.newKeepsExiting() || !s.mayBeHeld()
+	last := t.last || t.number >= mostTries || t.number >= fewestTries && !t.metFault() || t.newKeepsExiting() || !s.mayBeHeld()
 	if last || result.Omitted == "" && !result.WaitsUnfinished() {
 		m.result = result
 	}

@@ -19,7 +19,7 @@ const (
 	maxExits, exitsToDiffer = 3, 2
 	// A host that has refused a set is asked again after about retryPause, until it has refused maxRefusals.
 	retryPause, maxRefusals = time.Second, 3
-	// longestQueue is how long a try's time stands still while other fleets' sets fill the hosts.
+	// longestQueue is how long a comparison's time stands still while other fleets' sets fill the hosts.
 	longestQueue = 10 * time.Minute
 )
 
@@ -178,7 +178,7 @@ func (t *try) noteRefusal(s subject, host string, full bool) {
 	case full && s.mayBeHeld() && s.Since(t.began) < longestQueue:
 		counts.full, t.clocked = counts.full+1, s.Now
 	default:
-		counts.refused++
+		counts.refused, t.disturbed = counts.refused+1, true
 	}
 	t.hosts[host] = counts
 }

@@ -1,6 +1,7 @@
 package comparison
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -37,14 +38,14 @@ type try struct {
 	last bool
 	// with is the old release that has most cells.
 	with int
-	// Its time runs from clocked, which is later than began if it has had to queue behind other fleets.
+	// began is when the first try did. This one's time runs from clocked, which moves on while it queues behind other fleets.
 	began, clocked time.Duration
 	sets           []set
 	hosts          map[string]rebuffs
 	// holders has those that were due when it began, by name. unheld is the share of the key space that had none.
 	holders map[string]holder
 	unheld  float64
-	// disturbed says that the fleet has not been well throughout.
+	// disturbed says that a node or a host has had a fault.
 	disturbed bool
 	health    health.Memo
 }
@@ -62,7 +63,7 @@ type holder struct {
 
 // next begins the try that follows t.
 func (t try) next(s subject) try {
-	next := try{number: t.number + 1, with: t.with, began: s.Now, clocked: s.Now, holders: map[string]holder{}, hosts: map[string]rebuffs{}, unheld: s.unheldShare()}
+	next := try{number: t.number + 1, with: t.with, began: cmp.Or(t.began, s.Now), clocked: s.Now, holders: map[string]holder{}, hosts: map[string]rebuffs{}, unheld: s.unheldShare()}
 	next.disturbed = next.unheld > 0 || s.Unknown > 0
 	due, counts, shares := s.Holders.Filter(s.isDue), map[int]int{}, map[int]float64{}
 	for _, n := range due {
@@ -169,6 +170,11 @@ func (t try) reports() (all []report) {
 		all = append(all, t.reportOf(name)...)
 	}
 	return all
+}
+
+// metFault reports whether a try that is over has lacked anything but time.
+func (t try) metFault() bool {
+	return t.disturbed || slices.ContainsFunc(t.reports(), func(r report) bool { return r.found.Broken })
 }
 
 func (t try) isOver(s subject) bool {

@@ -180,7 +180,7 @@ func TestHostsThatAreSilentForAWhileChangeNoResult(t *testing.T) {
 }
 
 func TestAFleetWaitsForItsTurnAtHostsThatAreFull(t *testing.T) {
-	for want, full := range map[string]time.Duration{forValue: 5 * time.Minute, forAll: 2*longestQueue + time.Minute} {
+	for want, full := range map[string]time.Duration{forValue: 5 * time.Minute, forAll: longestQueue + time.Minute} {
 		s := newStage(2, 4)
 		s.host = func(Process) observe.SealedProcess { return observe.SealedProcess{Refusal: "full", HostFull: true} }
 		s.run(full)

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -86,9 +87,18 @@ func announceDev(ctx context.Context, cmd *cobra.Command, g *globals, f dev.Flee
 		if err != nil {
 			return err
 		}
+		fleetURL, ownURL := address, "http://"+listener.Addr().String()
 		proxy := &httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(gateway)
 			r.Out.Host, r.Out.URL.RawQuery = host, r.In.URL.RawQuery
+			if r.In.Header.Get("Origin") == ownURL {
+				r.Out.Header.Set("Origin", fleetURL)
+			}
+		}, ModifyResponse: func(answer *http.Response) error {
+			if path, found := strings.CutPrefix(answer.Header.Get("Location"), fleetURL+"/"); found {
+				answer.Header.Set("Location", ownURL+"/"+path)
+			}
+			return nil
 		}}
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// Otherwise the answer's start closes the request's body, and a late read of that body cuts the answer short.
@@ -98,7 +108,7 @@ func announceDev(ctx context.Context, cmd *cobra.Command, g *globals, f dev.Flee
 		})}
 		context.AfterFunc(ctx, func() { _ = server.Close() })
 		go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
-		address = "http://" + listener.Addr().String()
+		address = ownURL
 	}
 	return report(cmd, g, map[string]string{"fleet": f.Name, "url": address, "context": f.ContextFile}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s answers at %s/CELL/PATH. Interrupt this command to stop it.\n", f.Name, address)

@@ -9,7 +9,8 @@ import (
 
 const askingApp = `export default {
   migrations: ["CREATE TABLE t (n)"],
-  async fetch(_request, cell) {
+  async fetch(request, cell) {
+    if (cell.name === "page") return Response.redirect(new URL("/" + (request.headers.get("origin") === new URL(request.url).origin), request.url));
     cell.emit(JSON.stringify(await cell.ask("team", "hello").then(String, (error) => error.code)));
     return new Response();
   },
@@ -27,7 +28,9 @@ const payloads = () => ["team", "doc"].map((cell) => fleet.entries.find((entry) 
 while (payloads().includes(undefined)) {
   await setTimeout(20);
 }
+const page = await fleet.fetch("/page/", { headers: { origin: fleet.url }, redirect: "manual" });
 await fleet.stop();
+assert.equal(page.headers.get("location"), fleet.url + "/page/true");
 assert.deepEqual(payloads(), ["no-cell", "hello doc"]);`
 
 // writeAskingApp adds an app that asks and emits to a folder that has the package, and returns the script that tests it.

@@ -21,8 +21,20 @@ import (
 const (
 	defaultNodeJS = ">=20"
 	guestModule   = "sluice/guest"
-	// The app is imported once the guest can report what it throws as it loads.
-	entryScript = `import { serve } from "` + guestModule + `"; serve(() => import(%s));`
+	startModule   = "sluice:start"
+	// The app's import is static. Under import(), esbuild makes each module a function, and those of a cycle await each other for ever.
+	entryScript = `import { loaded } from "` + startModule + `"; import * as app from %s; loaded(app);`
+	// startScript runs before the app, so that the guest can report what that throws as it loads. The guest takes code for that of the
+	// resource which was entered last. A worker thread runs the same bundle, and must not use the guest's pipes.
+	startScript = `import { AsyncResource } from "node:async_hooks";
+import { isMainThread } from "node:worker_threads";
+import { serve } from "` + guestModule + `";
+export let loaded = () => {};
+if (isMainThread) {
+  let loading;
+  serve(() => new Promise((resolve) => ([loaded, loading] = [resolve, new AsyncResource("sluice.load")])));
+  loading.runInAsyncScope(() => {});
+}`
 	// banner gives packages in CommonJS what a module lacks.
 	banner = `import { createRequire as sluiceCreateRequire } from "node:module"; ` +
 		`Object.assign(globalThis, { require: sluiceCreateRequire("/app/"), __dirname: "/app", __filename: "/app/` + bundle.Script + `" });`
@@ -87,6 +99,7 @@ func Build(dir string) (Result, error) {
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
 		Loader: map[string]api.Loader{".html": api.LoaderText, ".wasm": api.LoaderBinary},
 		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) {
+			resolveStart(build, dir)
 			resolveOwnImports(build, dir)
 			resolveBrowserScripts(build, dir)
 			loadSQL(build)
@@ -130,6 +143,15 @@ func entryOf(dir string, pkg packageFile) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("%s has no %s: set \"main\" in its package.json to the file that exports the app", dir, candidates[0])
+}
+
+func resolveStart(build api.PluginBuild, dir string) {
+	build.OnResolve(api.OnResolveOptions{Filter: "^" + startModule + "$"}, func(api.OnResolveArgs) (api.OnResolveResult, error) {
+		return api.OnResolveResult{Namespace: "sluice", Path: "/node_modules/sluice/start.js"}, nil
+	})
+	build.OnLoad(api.OnLoadOptions{Filter: ".", Namespace: "sluice"}, func(api.OnLoadArgs) (api.OnLoadResult, error) {
+		return api.OnLoadResult{Contents: new(startScript), ResolveDir: dir}, nil
+	})
 }
 
 // resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses native addons.

@@ -205,3 +205,21 @@ func TestAReleaseThatSpeaksTheFirstVersionStillRuns(t *testing.T) {
 		r.awaitOutput(`msg="Error: no stock" cell=a`)
 	})
 }
+
+func TestAnAppMayHaveACycleOfImportsAndAWorkerThread(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/key.ts", `export const key = await Promise.resolve(21);`)
+		tsapp.Write(dir, "src/users.ts", `import { key } from "./key"; import { double } from "./posts"; export const half = () => key, answer = () => double();`)
+		tsapp.Write(dir, "src/posts.ts", `import { half } from "./users"; export const double = () => 2 * half();`)
+		tsapp.Write(dir, "src/index.ts", `
+			import { once } from "node:events";
+			import { isMainThread, parentPort, Worker } from "node:worker_threads";
+			import { answer } from "./users";
+			if (!isMainThread) setTimeout(() => parentPort.postMessage(answer()), 300);
+			export default { fetch: async () => Response.json(await once(new Worker(new URL(import.meta.url)), "message")) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 [42]")
+	})
+}

@@ -9,6 +9,11 @@ import (
 // process that ran it was stalled by another cell. The node undoes the event's work, and delivers it again within the same time limit.
 var ErrAgain = errors.New("the event was broken off, and is to run again")
 
+// StalledError is ErrAgain for a task's transaction, which no other process can run. The node lets its cell go on, and delivers it again once Over is closed.
+type StalledError struct{ Over <-chan struct{} }
+
+func (StalledError) Error() string { return "other code keeps the task's process busy" }
+
 // ErrProcessLost is what a Runtime returns for a task whose process has ended. The task then counts as lost, and not as failed.
 var ErrProcessLost = errors.New("the process that ran the task has ended")
 

@@ -19,6 +19,8 @@ var errTooManyAwaits = fmt.Errorf("the app has %d MiB of calls under way: await 
 type transaction struct {
 	guest *guest
 	call  uint32
+	// putOff counts the times that it has given its cell back. Runtime.mu guards it.
+	putOff int
 }
 
 // Name implements app.Closure.
@@ -68,7 +70,7 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		}
 		ctx = a.asking
 	case "transact":
-		effect = app.Effect{Op: app.Transact, Closure: transaction{e.guest, call}}
+		effect = app.Effect{Op: app.Transact, Closure: &transaction{guest: e.guest, call: call}}
 	}
 	if err := f.Finish(); err != nil {
 		return err

@@ -36,6 +36,7 @@ type event struct {
 	// Runtime.mu guards these. The guest is sent on placed, and done is closed once the result is set.
 	guest               *guest
 	id                  uint32
+	began               time.Time
 	placed              chan *guest
 	done                chan struct{}
 	finished, brokenOff bool
@@ -48,8 +49,10 @@ type event struct {
 	// mu guards the rest, and is held while the host or the answer is used.
 	mu     sync.Mutex
 	closed bool
-	// answering says that the answer has been begun.
+	// head waits for the rest of the answer. answering says that Answer has been written to, and answered is set once it is whole.
+	head      *head
 	answering bool
+	answered  *app.Outcome
 	cursors   cursors
 	awaits    awaits
 }
@@ -86,7 +89,7 @@ func (e *event) frame() []byte {
 	switch closure := e.Closure.(type) {
 	case task:
 		return w.Text(closure.function).Bytes(closure.input).Frame()
-	case transaction:
+	case *transaction:
 		return w.Uint(closure.call).Frame()
 	}
 	if e.Request.Target != nil {
@@ -128,6 +131,9 @@ func (e *event) close() (app.Outcome, error) {
 	defer e.mu.Unlock()
 	e.closed = true
 	if e.Kind == app.OnAdmit && e.answering && errors.Is(e.failure, app.ErrAgain) { // No transaction would undo that answer.
+		if e.answered != nil {
+			return *e.answered, nil
+		}
 		return app.Outcome{}, errors.New("the app's process was lost in the middle of its answer")
 	}
 	return e.outcome, e.failure
@@ -170,7 +176,8 @@ func (e *event) takeDone(f *wire.Frame) error {
 	if err := f.Finish(); err != nil {
 		return err
 	}
-	if e.Answer != nil && len(outcome.Result) > 0 {
+	e.answered = &outcome
+	if e.writeHead(); e.Answer != nil && len(outcome.Result) > 0 {
 		_ = e.writeBody(outcome.Result) // The node knows why an answer cannot be sent.
 	}
 	e.conclude(outcome, nil)

@@ -51,6 +51,10 @@ type guest struct {
 	// held and paused are as in sighting. threadCPU is the thread's at the last look.
 	held, threadCPU time.Duration
 	paused          bool
+	shares          shares
+	// spellSeen is the time of the first look at this spell. spellOver, if anything waits for that, is closed at its end.
+	spellSeen time.Time
+	spellOver chan struct{}
 	// interrupted is when the guest was first told to stop some code, and heldAtInterrupt what held was at the first time in this spell.
 	interrupted     time.Time
 	heldAtInterrupt time.Duration
@@ -72,6 +76,14 @@ func (g *guest) holder() uint32 {
 		return g.sent
 	}
 	return g.entered
+}
+
+// endSpell notes that the thread has come free, or is gone. It needs Runtime.mu.
+func (g *guest) endSpell() {
+	if g.spell++; g.spellOver != nil {
+		close(g.spellOver)
+		g.spellOver = nil
+	}
 }
 
 // pastEvent is what is remembered of an event that has ended.
@@ -99,7 +111,7 @@ func (g *guest) recall(id uint32) pastEvent {
 func (g *guest) place(e *event) {
 	g.sent++
 	g.retired = g.retired || g.sent >= lastEvent
-	e.guest, e.id = g, g.sent
+	e.guest, e.id, e.began = g, g.sent, time.Now()
 	g.events[e.id] = e
 	e.placed <- g
 }

@@ -58,7 +58,7 @@ func (r *Runtime) startGuest(l *lane) {
 func (r *Runtime) failedToStart(l *lane, err error) {
 	l.failures++
 	l.restUntil = time.Now().Add(startRetry.After(min(l.failures, 64)))
-	hasOther := slices.ContainsFunc(l.guests, func(g *guest) bool { return g.ready && !g.retired && g.held < stalledAfter })
+	hasOther := slices.ContainsFunc(l.guests, func(g *guest) bool { return g.ready && !g.retired }) // A busy one comes free, or is ended.
 	if r.manifest.Kinds == 0 || l.failures >= mostFailures && l.isWanted() && !hasOther {
 		r.stop(err)
 	} else if r.ctx.Err() == nil {
@@ -132,6 +132,7 @@ func (g *guest) end(why ending) {
 	r, holder := g.runtime, g.holder()
 	r.spentCPU += g.meter.cpu()
 	g.ended = true
+	g.endSpell()
 	g.lane.remove(g)
 	g.tunnel.closeAll()
 	r.running.Dec()

@@ -52,7 +52,7 @@ func (g *guest) note(f *wire.Frame) error {
 		g.entered = f.Event
 	case wire.Idle:
 		g.entered, g.yielded = nobody, f.Event
-		g.spell++
+		g.endSpell()
 	case wire.Memory:
 		g.grownBytes = max(f.Int(), 0)
 	case wire.Fault:

@@ -22,7 +22,13 @@ func putRequest(w *wire.Writer, q *app.Request) *wire.Writer {
 	return w.Text(q.Method).Flag(q.TLS).Text(q.Host).Text(q.Target.RequestURI()).Text(q.RemoteAddr).Texts(fields).Bytes(q.Body)
 }
 
-// takeHead sets the answer's header, and its status unless that is zero. A field replaces the one that the event "admit" has set, unless both can hold.
+// head begins an answer. Its fields are names and values in turn.
+type head struct {
+	status int
+	fields []string
+}
+
+// takeHead writes nothing yet, so that an event without a transaction can still run again.
 func (e *event) takeHead(f *wire.Frame) error {
 	status, fields := int(f.Uint()), f.Texts()
 	switch err := f.Finish(); {
@@ -33,8 +39,17 @@ func (e *event) takeHead(f *wire.Frame) error {
 	case status != 0 && (status < http.StatusOK || status > 999):
 		return fmt.Errorf("an answer cannot have the status %d", status)
 	}
+	e.head = &head{status, fields}
+	return nil
+}
+
+// writeHead sets the answer's header, and its status unless that is zero. A field replaces the one that the event "admit" has set, unless both can hold.
+func (e *event) writeHead() {
+	if e.head == nil || e.answering {
+		return
+	}
 	e.answering = true
-	header := e.Answer.Header()
+	header, status, fields := e.Answer.Header(), e.head.status, e.head.fields
 	for i := 0; i < len(fields); i += 2 {
 		if fields[i] = http.CanonicalHeaderKey(fields[i]); fields[i] != "Set-Cookie" && fields[i] != "Vary" {
 			delete(header, fields[i])
@@ -46,7 +61,6 @@ func (e *event) takeHead(f *wire.Frame) error {
 	if status != 0 {
 		e.Answer.WriteHeader(status)
 	}
-	return nil
 }
 
 func (e *event) takeBody(f *wire.Frame) error {
@@ -58,7 +72,7 @@ func (e *event) takeBody(f *wire.Frame) error {
 }
 
 func (e *event) writeBody(part []byte) error {
-	if !e.answering {
+	if e.writeHead(); !e.answering {
 		return wire.ErrMalformed
 	}
 	_, err := e.Answer.Write(part)

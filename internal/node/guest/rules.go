@@ -16,6 +16,8 @@ const (
 	shrinkAfter                = time.Minute
 	// homePatience is how long an event waits for the guest that has its cell's memo, before it goes to any.
 	homePatience = 50 * time.Millisecond
+	// transactPatience is how long a task's transaction holds its cell while other code has the thread.
+	transactPatience = 500 * time.Millisecond
 	// interruptPatience is how much longer code may keep the thread, once its guest has been told to interrupt it.
 	interruptPatience = 10 * time.Second
 	// loadTime is how long the app may take to load.
@@ -43,6 +45,8 @@ type sighting struct {
 	// Held is how long the thread has run or been blocked since it was last free. Waits for a processor do not count,
 	// so a busy host makes no guest look stalled.
 	Held time.Duration
+	// Own is the part of Held that the code which has the thread has had, without its waits for the store, and without pauses. Only that makes it guilty.
+	Own time.Duration
 	// Resisted is the part of Held since the guest was first told to interrupt that code.
 	Resisted time.Duration
 	// SinceInterrupt is the time since the guest's first interrupt, if it has had one.
@@ -101,6 +105,10 @@ func (s sighting) sparingBystanders(kill verdict) verdict {
 	return kill
 }
 
+// isWorthUndoing reports whether an event is to begin again that had run for so long when its guest stalled. It first waits as long as it would
+// lose, since both count against its time. So a brief stall never costs a slow handler all that it has done.
+func isWorthUndoing(hadRun, stall time.Duration) bool { return stall >= hadRun }
+
 // mostGuests is the size of the largest lane.
 func mostGuests(cores int, memoryBytes int64) int {
 	return max(3, min(cores+spareGuests, int(memoryBytes/guestBytes)))
@@ -117,17 +125,17 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 			loading++
 		}
 	}
-	left := len(l.Guests)
+	left, hogTime := len(l.Guests), max(l.HogTime, hoggedAfter)
 	verdicts = make([]verdict, left)
 	for i := len(l.Guests) - 1; i >= 0; i-- {
 		switch g := l.Guests[i]; {
 		case !g.Ready && g.Unused >= loadTime:
 			verdicts[i] = killLoading
-		case g.Held >= hoggedAfter && g.Paused && g.Events == 0:
+		case g.Paused && (g.Held >= hoggedAfter && g.Events == 0 || g.Held >= hogTime+interruptPatience):
 			verdicts[i] = dismiss
-		case g.Held >= hoggedAfter && !g.Awaited:
+		case !g.Awaited && (g.Own >= hoggedAfter && (g.Bystanders == 0 || g.Resisted > 0) || g.Own >= hogTime):
 			verdicts[i] = g.sparingBystanders(killStray)
-		case g.Held >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Held >= max(l.HogTime, hoggedAfter) && g.Events > 1:
+		case g.Own >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Own >= hogTime && g.Events > 1:
 			verdicts[i] = g.sparingBystanders(killHog)
 		case g.Retired && g.Events == 0:
 			verdicts[i] = dismiss

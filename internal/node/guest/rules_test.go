@@ -1,9 +1,12 @@
 package guest
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/node/app"
 )
 
 func TestWhatBecomesOfALanesGuests(t *testing.T) {
@@ -13,8 +16,8 @@ func TestWhatBecomesOfALanesGuests(t *testing.T) {
 		unused   = sighting{Ready: true, Unused: time.Hour}
 		busy     = sighting{Ready: true, Events: 1, Awaited: true, Held: 20 * time.Millisecond}
 		fetching = sighting{Ready: true, Events: 1, Awaited: true, Fetching: true}
-		stalled  = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Second}
-		hogged   = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Hour}
+		stalled  = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Second, Own: time.Second}
+		hogged   = sighting{Ready: true, Events: 1, Awaited: true, Held: time.Hour, Own: time.Hour}
 	)
 	for name, c := range map[string]struct {
 		guests []sighting
@@ -22,25 +25,29 @@ func TestWhatBecomesOfALanesGuests(t *testing.T) {
 		want   []verdict
 		starts bool
 	}{
-		"a spare is started":                       {[]sighting{free}, 0, []verdict{keep}, true},
-		"one that loads counts as the spare":       {[]sighting{free, loading}, 0, []verdict{keep, keep}, false},
-		"a short queue starts none":                {[]sighting{busy, busy}, busyTick, []verdict{keep, keep}, false},
-		"a lasting queue starts one":               {[]sighting{busy, busy}, time.Second, []verdict{keep, keep}, true},
-		"but not more than there are cores":        {[]sighting{busy, busy, busy}, time.Second, []verdict{keep, keep, keep}, false},
-		"unused ones go, but for two":              {[]sighting{free, unused, unused}, 0, []verdict{keep, keep, dismiss}, false},
-		"a stalled one is emptied and made up for": {[]sighting{stalled, free}, 0, []verdict{evacuate, keep}, true},
-		"a long computation is left alone":         {[]sighting{hogged, hogged, hogged, free}, busyTick, []verdict{evacuate, evacuate, evacuate, keep}, false},
-		"unless such have every guest":             {[]sighting{hogged, hogged, hogged, stalled}, busyTick, []verdict{evacuate, evacuate, killHog, evacuate}, true},
-		"or it holds up events that cannot move":   {[]sighting{{Ready: true, Events: 2, Awaited: true, Held: time.Hour}, free}, 0, []verdict{killHog, keep}, true},
-		"a loop that nobody waits for is ended":    {[]sighting{{Ready: true, Held: hoggedAfter}, free}, 0, []verdict{killStray, keep}, true},
-		"a task's loop is stopped by itself":       {[]sighting{{Ready: true, Events: 2, Bystanders: 1, Awaited: true, Held: time.Hour}, free}, 0, []verdict{interrupt, keep}, true},
-		"or with its guest, if that fails":         {[]sighting{{Ready: true, Events: 1, Bystanders: 1, Held: time.Hour, Resisted: time.Minute}, free}, 0, []verdict{killStray, keep}, true},
-		"no task waits for ever on stopped code":   {[]sighting{{Ready: true, Retired: true, Events: 1, SinceInterrupt: time.Hour}, free}, 0, []verdict{killInterrupted, keep}, true},
-		"a paused one is ended without blame":      {[]sighting{{Ready: true, Held: hoggedAfter, Paused: true}, free}, 0, []verdict{dismiss, keep}, true},
-		"a fetch that holds up nobody stays":       {[]sighting{fetching, free}, 0, []verdict{keep, keep}, false},
-		"one that does is broken off":              {[]sighting{fetching, busy}, busyTick, []verdict{eject, keep}, false},
-		"a retired one first finishes its events":  {[]sighting{{Ready: true, Retired: true, Events: 1}, {Ready: true, Retired: true}}, 0, []verdict{keep, dismiss}, true},
-		"one that never finishes loading is ended": {[]sighting{{Unused: loadTime}, free}, 0, []verdict{killLoading, keep}, false},
+		"a spare is started":                        {[]sighting{free}, 0, []verdict{keep}, true},
+		"one that loads counts as the spare":        {[]sighting{free, loading}, 0, []verdict{keep, keep}, false},
+		"a short queue starts none":                 {[]sighting{busy, busy}, busyTick, []verdict{keep, keep}, false},
+		"a lasting queue starts one":                {[]sighting{busy, busy}, time.Second, []verdict{keep, keep}, true},
+		"but not more than there are cores":         {[]sighting{busy, busy, busy}, time.Second, []verdict{keep, keep, keep}, false},
+		"unused ones go, but for two":               {[]sighting{free, unused, unused}, 0, []verdict{keep, keep, dismiss}, false},
+		"a stalled one is emptied and made up for":  {[]sighting{stalled, free}, 0, []verdict{evacuate, keep}, true},
+		"a long computation is left alone":          {[]sighting{hogged, hogged, hogged, free}, busyTick, []verdict{evacuate, evacuate, evacuate, keep}, false},
+		"unless such have every guest":              {[]sighting{hogged, hogged, hogged, stalled}, busyTick, []verdict{evacuate, evacuate, killHog, evacuate}, true},
+		"or it holds up events that cannot move":    {[]sighting{{Ready: true, Events: 2, Awaited: true, Held: time.Hour, Own: time.Hour}, free}, 0, []verdict{killHog, keep}, true},
+		"a loop that nobody waits for is ended":     {[]sighting{{Ready: true, Held: hoggedAfter, Own: hoggedAfter}, free}, 0, []verdict{killStray, keep}, true},
+		"a task's loop is stopped by itself":        {[]sighting{{Ready: true, Events: 2, Bystanders: 1, Awaited: true, Held: time.Hour, Own: time.Hour}, free}, 0, []verdict{interrupt, keep}, true},
+		"or with its guest, if that fails":          {[]sighting{{Ready: true, Events: 1, Bystanders: 1, Held: time.Hour, Own: time.Hour, Resisted: time.Minute}, free}, 0, []verdict{killStray, keep}, true},
+		"no task waits for ever on stopped code":    {[]sighting{{Ready: true, Retired: true, Events: 1, SinceInterrupt: time.Hour}, free}, 0, []verdict{killInterrupted, keep}, true},
+		"code that has just got the thread is left": {[]sighting{{Ready: true, Events: 2, Bystanders: 2, Held: time.Hour, Own: busyTick}, free}, 0, []verdict{evacuate, keep}, true},
+		"a task that was given up keeps its time":   {[]sighting{{Ready: true, Events: 1, Bystanders: 1, Held: hoggedAfter, Own: hoggedAfter}, free}, 0, []verdict{evacuate, keep}, true},
+		"waits for the store are no loop":           {[]sighting{stalled, stalled, stalled, {Ready: true, Events: 1, Awaited: true, Held: time.Hour}}, busyTick, []verdict{evacuate, evacuate, evacuate, evacuate}, false},
+		"a long pause is no task's fault":           {[]sighting{{Ready: true, Events: 2, Bystanders: 1, Awaited: true, Held: time.Hour, Paused: true}, free}, 0, []verdict{dismiss, keep}, true},
+		"a paused one is ended without blame":       {[]sighting{{Ready: true, Held: hoggedAfter, Paused: true}, free}, 0, []verdict{dismiss, keep}, true},
+		"a fetch that holds up nobody stays":        {[]sighting{fetching, free}, 0, []verdict{keep, keep}, false},
+		"one that does is broken off":               {[]sighting{fetching, busy}, busyTick, []verdict{eject, keep}, false},
+		"a retired one first finishes its events":   {[]sighting{{Ready: true, Retired: true, Events: 1}, {Ready: true, Retired: true}}, 0, []verdict{keep, dismiss}, true},
+		"one that never finishes loading is ended":  {[]sighting{{Unused: loadTime}, free}, 0, []verdict{killLoading, keep}, false},
 	} {
 		lane := laneSighting{Guests: c.guests, Least: 2, Cores: 3, Most: 4, Wanted: c.waited > 0, Backlogged: c.waited, HogTime: time.Minute, Grace: time.Minute}
 		if got, starts := judgeLane(lane); !slices.Equal(got, c.want) || starts != c.starts {
@@ -74,5 +81,29 @@ func TestWhichGuestGoesForItsMemory(t *testing.T) {
 		if which, kill := judgeMemory(c.guests, 800); which != c.which || kill != c.kill {
 			t.Errorf("%s: got %d and %v", name, which, kill)
 		}
+	}
+}
+
+func TestALateLookDoesNotChargeOneEventsTimeToTheNext(t *testing.T) {
+	var s shares
+	s.add(1, busyTick)
+	s.add(1, time.Second)
+	s.add(2, time.Minute)
+	s.add(1, busyTick)
+	if s.of[1] != time.Second+2*busyTick || s.of[2] != busyTick {
+		t.Errorf("the shares are %v", s.of)
+	}
+}
+
+func TestANodeWithABusyGuestOutlivesItsSupervisor(t *testing.T) {
+	var stopped error
+	r := &Runtime{ctx: t.Context(), stop: func(cause error) { stopped = cause }, manifest: app.Manifest{Kinds: app.OnRequest}}
+	l := &lane{guests: []*guest{{ready: true, held: time.Second}}, waiting: []*event{{}}, failures: mostFailures}
+	if r.failedToStart(l, errors.New("no supervisor")); stopped != nil {
+		t.Error("the node has stopped")
+	}
+	l.guests = nil
+	if r.failedToStart(l, errors.New("no supervisor")); stopped == nil {
+		t.Error("the node goes on without a guest")
 	}
 }

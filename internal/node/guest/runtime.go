@@ -118,7 +118,7 @@ func (r *Runtime) Run(ctx context.Context, given app.Event, host app.Host) (app.
 	switch closure := given.Closure.(type) {
 	case task:
 		l = &r.tasks
-	case transaction:
+	case *transaction:
 		l, e.only = &r.tasks, closure.guest
 	}
 	return r.deliver(l, e)

@@ -3,6 +3,7 @@ package guest
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/node/app"
@@ -96,29 +97,34 @@ func (r *Runtime) look(l *lane) (busy bool) {
 
 // sight needs Runtime.mu.
 func (g *guest) sight() sighting {
-	holder := g.holder()
+	holder, e := g.holder(), g.calling
+	fetching := e != nil && e.host != nil && e.host.Fetching()
 	switch {
 	case holder == nobody, g.watchedSpell != g.spell:
 		g.watchedSpell, g.held, g.heldAtInterrupt, g.threadCPU, g.paused = g.spell, 0, 0, 0, false
+		g.shares, g.spellSeen = shares{}, time.Now()
 	default:
 		cpu, state := g.meter.thread()
 		g.paused = state == paused
+		var spent time.Duration
 		switch {
 		case g.threadCPU == 0: // Most spells are over before a second look, so the first reads nothing.
 		case state != runnable:
-			g.held += max(cpu-g.threadCPU, busyTick)
+			spent = max(cpu-g.threadCPU, busyTick)
 		default:
-			g.held += max(cpu-g.threadCPU, 0)
+			spent = max(cpu-g.threadCPU, 0)
+		}
+		if g.held += spent; !fetching && !g.paused {
+			g.shares.add(holder, spent)
 		}
 		g.threadCPU = max(cpu, g.threadCPU, 1)
 	}
 	if len(g.events) > 0 || g.usedFor != g.sent {
 		g.used, g.usedFor = time.Now(), g.sent
 	}
-	e := g.calling
 	seen := sighting{
-		Ready: g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
-		Fetching: g.threadCPU != 0 && e != nil && !e.finished && e.host != nil && e.Reruns < mostEjections && e.host.Fetching(),
+		Ready: g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Own: g.shares.of[holder], Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
+		Fetching: g.threadCPU != 0 && fetching && !e.finished && e.Reruns < mostEjections,
 	}
 	if seen.isStalled() {
 		seen.Bystanders = g.bystanders()
@@ -134,14 +140,35 @@ func (g *guest) sight() sighting {
 
 // evacuate has the events that a stalled guest keeps waiting begin again in another. It needs Runtime.mu.
 func (g *guest) evacuate() {
-	holder := g.holder()
+	holder, stall := g.holder(), time.Since(g.spellSeen)
 	for id, e := range g.events {
+		if !isWorthUndoing(g.spellSeen.Sub(e.began), stall) {
+			continue
+		}
+		if id != holder {
+			g.putOff(e)
+		}
 		// Safeguard: moving the events that a stalled guest keeps waiting.
 		if (id != holder || g.paused) && e.isMovable() && e.Reruns < mostMoves {
 			e.breakOff(app.ErrAgain)
 			g.runtime.reruns.Inc()
 		}
 	}
+	g.lane.waiting = slices.DeleteFunc(g.lane.waiting, g.putOff)
+}
+
+// putOff breaks off a task's transaction that the guest keeps waiting, since that holds its cell. It reports whether it has. It needs Runtime.mu.
+func (g *guest) putOff(e *event) bool {
+	t, _ := e.Closure.(*transaction)
+	if t == nil || t.guest != g || g.held < transactPatience || t.putOff >= mostEjections {
+		return false
+	}
+	if t.putOff++; g.spellOver == nil {
+		g.spellOver = make(chan struct{})
+	}
+	e.breakOff(app.StalledError{Over: g.spellOver})
+	g.runtime.reruns.Inc()
+	return true
 }
 
 // weigh keeps the guests' memory within the node's limit. It needs mu.

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -35,7 +36,8 @@ func (r Refusal) Error() string { return string(r) }
 // isRefusal reports whether a job's failure is passed to its caller as it is.
 func isRefusal(err error) bool {
 	_, refusal := errors.AsType[Refusal](err)
-	return refusal || errors.Is(err, sched.ErrOverloaded) || errors.Is(err, errCellUnfit)
+	_, stalled := errors.AsType[app.StalledError](err)
+	return refusal || stalled || errors.Is(err, sched.ErrOverloaded) || errors.Is(err, errCellUnfit)
 }
 
 // crowdedError means that a job found its cell full, and that it may fit once what Sluice keeps there has made room.

@@ -111,6 +111,22 @@ func commitInOwnTurn(ctx context.Context, k *kernel.Live, cell string, j kernel.
 	return kernel.CommitInTurn(ctx, k, turn, j)
 }
 
+// commitBetweenStalls is commitInOwnTurn, but holds no turn while the app's process is stalled.
+func commitBetweenStalls(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[error]) (error, engine.Proof, error) {
+	for {
+		failure, proof, err := commitInOwnTurn(ctx, k, cell, j)
+		stall, stalled := errors.AsType[app.StalledError](err)
+		if !stalled {
+			return failure, proof, err
+		}
+		select {
+		case <-stall.Over:
+		case <-ctx.Done():
+			return nil, nil, context.Cause(ctx)
+		}
+	}
+}
+
 // Transact implements sluice.Transact.
 func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 	task := kernel.StateIfAny[running](c)
@@ -125,7 +141,7 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 	pprof.SetGoroutineLabels(context.Background())
 	defer pprof.SetGoroutineLabels(ctx)
 	k.Stats.Touch()
-	failure, proof, err := commitInOwnTurn(ctx, k, c.Cell, kernel.Job[error]{
+	failure, proof, err := commitBetweenStalls(ctx, k, c.Cell, kernel.Job[error]{
 		Run: func(in *kernel.Call) (error, error) {
 			if err := task.outlived(in); err != nil {
 				return nil, err

@@ -99,7 +99,20 @@ async function afterwards(): Promise<void> {
   }
 }
 
+/** Is told of each request that is admitted. */
+export const admissions = new EventTarget();
+
 export const badCases: Record<string, Case> = {
+  async "spin-after-admit"(_, user) {
+    console.log("waiting for", user);
+    await new Promise((resolve) => {
+      admissions.addEventListener(user, resolve);
+    });
+    for (let hop = 0; hop < 20; hop++) {
+      await Promise.resolve();
+    }
+    spin();
+  },
   "spin-afterwards"() {
     void afterwards().then(spin);
   },
@@ -107,6 +120,9 @@ export const badCases: Record<string, Case> = {
     void afterwards().then(() => {
       log(cell, "late");
     });
+  },
+  stall() {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 400);
   },
   leak() {
     leaked.push(Buffer.alloc(8 << 20, 1));

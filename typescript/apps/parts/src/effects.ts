@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { existsSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import type { Cell, SluiceError, Task } from "sluice";
 import { log, logOf, pass, type Case } from "./log.js";
@@ -46,6 +47,19 @@ export const tasks = {
   wait: async (_: Task, gate: string) => {
     await pass(gate);
     return "passed";
+  },
+  "wait-in-transaction": (task: Task, gate: string) =>
+    task.transact(async (cell) => {
+      log(cell, "transacted");
+      await pass(gate);
+      return "passed";
+    }),
+  compute: (_: Task, gate: string) => {
+    console.log("computing");
+    while (!existsSync(gate)) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+    }
+    return "computed";
   },
   untilAborted: async (task: Task) => {
     console.log("waiting to be aborted");

@@ -2,7 +2,7 @@
 import { inspect } from "node:util";
 import type { App } from "sluice";
 import { apartCases, apartTasks } from "./apart.js";
-import { badCases } from "./bad.js";
+import { admissions, badCases } from "./bad.js";
 import { effectCases, tasks } from "./effects.js";
 import { log, logOf, type Case } from "./log.js";
 import { sqlCases } from "./sql.js";
@@ -37,6 +37,7 @@ export default {
 
   admit(request) {
     const user = request.headers.get("user") ?? "";
+    admissions.dispatchEvent(new Event(user));
     return user === "mallory" ? new Response("go away", { status: 401 }) : { caller: user, headers: { "set-cookie": "a=1", "x-from": "admit" } };
   },
 

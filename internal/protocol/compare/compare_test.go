@@ -17,7 +17,7 @@ import (
 )
 
 func program(word string) bool {
-	return strings.Contains("items id total at lines tags scores amount ship nightly session name bob link", word)
+	return strings.Contains("orders items id total at lines tags scores amount ship nightly session name bob link", word)
 }
 
 func answer(contentType, body string) Outcome {

@@ -16,8 +16,10 @@ import (
 type (
 	// object has keys that may be users' data.
 	object = map[string]any
-	// record has keys that Sluice or the app's schema has chosen.
+	// record has keys that Sluice has chosen.
 	record map[string]any
+	// row has the names of columns, which an app may let its users choose.
+	row map[string]any
 	// blob is bytes that are not text.
 	blob string
 	// tally is a number of things that is no user's value.
@@ -57,8 +59,10 @@ func typeOf(tree any) string {
 type place struct {
 	parent *place
 	// step is a key, or "[]". among is the object that the key came from, if that may be a user's.
-	step   string
-	among  object
+	step  string
+	among object
+	// isRow says that the steps from here are columns.
+	isRow  bool
 	places map[string]*place
 	// These have the values found here. varies says that the old runs differ in one, and differs that only the new run does.
 	was, now, again []any
@@ -110,6 +114,8 @@ func (w walk) path(p *place) string {
 		return p.step
 	case p.parent.parent == nil && p.parent.step == headerRoot:
 		return headerRoot + "." + w.words.header(p.step)
+	case p.parent.isRow:
+		return w.path(p.parent) + "." + w.words.schemaName(p.step)
 	case p.among != nil:
 		return w.path(p.parent) + "." + w.words.step(p.step, p.among)
 	case p.step == items:
@@ -157,6 +163,9 @@ func (w walk) visit(p *place, depth int, was, now, again any) {
 		w.visitKeys(p, depth, was, was, keysOf(now), keysOf(again))
 	case record:
 		w.visitKeys(p, depth, nil, was, keysOf(now), keysOf(again))
+	case row:
+		p.isRow = true
+		w.visitKeys(p, depth, nil, was, now.(row), again.(row))
 	default:
 		p.note(was, now, again)
 	}

@@ -61,7 +61,15 @@ func (spells Words) step(key string, among object) string {
 
 func tagged(key string) string { return fmt.Sprintf("%s#%02x", hidden, byte(xxhash.Sum64String(key))) }
 
-var tags = regexp.MustCompile(`\*#[0-9a-f]{0,2}`)
+// schemaName is Show for a table or a column. Its tag has two bytes, since a table's covers all of its columns.
+func (spells Words) schemaName(name string) string {
+	if spells.Show(name) != hidden {
+		return name
+	}
+	return fmt.Sprintf("%s#%04x", hidden, uint16(xxhash.Sum64String(name)))
+}
+
+var tags = regexp.MustCompile(`\*#[0-9a-f]{0,4}`)
 
 // withoutTags returns a path as it is shown.
 func withoutTags(path string) string { return tags.ReplaceAllString(path, hidden) }

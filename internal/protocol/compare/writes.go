@@ -20,11 +20,12 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 		maps.Copy(changed, run.Tables)
 	}
 	for _, name := range slices.Sorted(maps.Keys(changed)) {
+		root := "rows." + words.schemaName(name)
 		if table, ok := r.New.Tables[name]; ok && table.Columns == nil {
-			o.differs(Spot{"rows." + name, Missing}, "", "")
+			o.differs(Spot{root, Missing}, "", "")
 			continue
 		}
-		each("rows."+name, func(run Outcome) any { return run.Tables[name].tree() })
+		each(root, func(run Outcome) any { return run.Tables[name].tree() })
 	}
 	each("timers.set", func(run Outcome) any { return timersTree(run.Timers) })
 	each("timers.cancelled", func(run Outcome) any { return r.cancelledTree(run) })
@@ -46,7 +47,7 @@ func (t Table) tree() record {
 func rowsTree(columns []string, rows [][]any) []any {
 	list := make([]any, len(rows))
 	for i := range list {
-		list[i] = record{}
+		list[i] = row{}
 	}
 	for at, name := range columns {
 		values := make([]any, len(rows))
@@ -54,7 +55,7 @@ func rowsTree(columns []string, rows [][]any) []any {
 			values[i] = valueTree(row[at])
 		}
 		for i, value := range sorted(values) {
-			list[i].(record)[name] = value
+			list[i].(row)[name] = value
 		}
 	}
 	return list

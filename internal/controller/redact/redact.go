@@ -18,8 +18,10 @@ import (
 const quotedName = `"(?:[^"\\]|\\.)*"`
 
 var (
-	quoted  = regexp.MustCompile(quotedName)
-	mention = regexp.MustCompile(`\bcell(?:s such as)? ` + quotedName + `(?:, ` + quotedName + `)*`)
+	quoted = regexp.MustCompile(quotedName)
+	// listed is a name, or what an earlier purge has left of one.
+	listed  = `(?:` + quotedName + `|` + regexp.QuoteMeta(purged) + `)`
+	mention = regexp.MustCompile(`\bcell(?:s such as)? ` + listed + `(?:, ` + listed + `)*`)
 )
 
 const (

@@ -45,3 +45,17 @@ func TestTheLogNamesNoCell(t *testing.T) {
 		t.Errorf("the log has %s", got)
 	}
 }
+
+func TestAVerdictsCellsCanBePurgedInAnyOrder(t *testing.T) {
+	for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
+		verdict := `errors; in cells such as "a", "b", "c"`
+		for cell := range strings.SplitSeq(order, "") {
+			var names Names
+			names.Add([]string{cell})
+			verdict = names.Text(verdict)
+		}
+		if verdict != `errors; in cells such as (purged), (purged), (purged)` {
+			t.Errorf("in the order %s: %s", order, verdict)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/observe"
@@ -47,7 +48,8 @@ func (r *runner) removeFleet(ctx context.Context) error {
 	if err := errors.Join(t.deleteOrphans(), t.config.Credentials.Revoke(ctx, prefix)); err != nil {
 		return err
 	}
-	t.hosts.deleteLogs(ctx, r.id)
+	notice := &deletionNotice{term: t, fleetID: r.id}
+	notice.deliver(ctx)
 	if err := t.deleteObjects(ctx, r.id); err != nil {
 		return err
 	}
@@ -68,7 +70,7 @@ func (r *runner) removeFleet(ctx context.Context) error {
 	if err := t.unmark(ctx, r.name); err != nil {
 		return err
 	}
-	t.spawn(func() { t.sweepDeleted(r.id) })
+	t.spawn(func() { t.finishDeletion(notice) })
 	return r.amend(t.ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
 		return f.AfterRemoval(fleet.NewID(), fleet.NewVault(t.config.Cluster), t.config.Calendar.Now()), nil
 	})
@@ -88,16 +90,33 @@ func (t *term) resumeSweeps() {
 		t.config.Log.Error("cannot list the deleted fleets", "error", err)
 	}
 	for _, info := range listed {
-		t.spawn(func() { t.sweepDeleted(strings.TrimPrefix(info.Key, cluster.DeletedPrefix)) })
+		notice := &deletionNotice{term: t, fleetID: strings.TrimPrefix(info.Key, cluster.DeletedPrefix)}
+		t.spawn(func() { t.finishDeletion(notice) })
+	}
+}
+
+// finishDeletion keeps the note of a deleted fleet until neither a host nor the store can have anything of it.
+func (t *term) finishDeletion(notice *deletionNotice) {
+	delivered := clock.NewBell()
+	t.spawn(func() {
+		for !notice.deliver(t.ctx) {
+			if !t.sleep(t.ctx, timing.RetellDeletion, nil) {
+				return
+			}
+		}
+		delivered.Ring()
+	})
+	if t.sweepDeleted(notice.fleetID) && t.await(t.ctx, delivered) {
+		_ = t.store.Delete(t.ctx, []string{cluster.DeletedPrefix + notice.fleetID}) // If it stays, the next leader sweeps again.
 	}
 }
 
 // sweepDeleted deletes what lands after a fleet's deletion: late writes, and those of nodes and relays that were paused.
 // A silent host may have such a process, so the sweeps begin again when the last one has come back or been forgotten.
-func (t *term) sweepDeleted(fleetID string) {
+func (t *term) sweepDeleted(fleetID string) (finished bool) {
 	for sweeps := 0; sweeps < timing.LateSweeps; {
 		if !t.sleep(t.ctx, timing.LateSweep.After(sweeps+1), nil) {
-			return
+			return false
 		}
 		if t.deleteObjects(t.ctx, fleetID) == nil {
 			sweeps++
@@ -105,13 +124,13 @@ func (t *term) sweepDeleted(fleetID string) {
 		if sweeps == timing.LateSweeps && t.hosts.anySilent() {
 			for t.hosts.anySilent() {
 				if !t.sleep(t.ctx, timing.Resync, nil) {
-					return
+					return false
 				}
 			}
 			sweeps = 0
 		}
 	}
-	_ = t.store.Delete(t.ctx, []string{cluster.DeletedPrefix + fleetID}) // If it stays, the next leader sweeps again.
+	return true
 }
 
 func (h *hostTable) anySilent() bool {
@@ -131,15 +150,34 @@ func (t *term) deleteOrphans() error {
 	})
 }
 
-// deleteLogs has every host that answers delete the logs of a fleet. The others let them expire.
-func (h *hostTable) deleteLogs(ctx context.Context, fleetID string) {
-	ctx, cancel := h.term.timeout(ctx, timing.HostSilent)
+// deletionNotice has each host delete the logs and warm copies of a fleet. They may have cells whose purges the host has missed.
+type deletionNotice struct {
+	term    *term
+	fleetID string
+	// taken has the names of the hosts that have done so.
+	taken sync.Map
+}
+
+// deliver reports whether every host has taken the notice. One that is forgotten meanwhile erases by itself, before it joins again.
+func (n *deletionNotice) deliver(ctx context.Context) bool {
+	t := n.term
+	ctx, cancel := t.timeout(ctx, timing.HostSilent)
 	defer cancel()
-	hosts, _ := h.observe(nil)
-	_ = each(slices.DeleteFunc(hosts, silent), allAtOnce, func(seen observe.Host) error {
-		client, _ := h.reach(seen.Name)
-		return client.Remove(ctx, host.NodeOrder{Order: h.term.hostOrder(seen.Name), Purge: fleetID})
+	hosts, _ := t.hosts.observe(nil)
+	hosts = slices.DeleteFunc(hosts, func(seen observe.Host) bool {
+		_, taken := n.taken.Load(seen.Name)
+		return taken
 	})
+	anyAway := slices.ContainsFunc(hosts, silent)
+	err := each(slices.DeleteFunc(hosts, silent), allAtOnce, func(seen observe.Host) error {
+		client, _ := t.hosts.reach(seen.Name)
+		err := client.Remove(ctx, host.NodeOrder{Order: t.hostOrder(seen.Name), Purge: n.fleetID})
+		if err == nil {
+			n.taken.Store(seen.Name, nil)
+		}
+		return err
+	})
+	return err == nil && !anyAway
 }
 
 // orphan reports whether a process's fleet has been deleted. Another may have its name by now.

@@ -342,6 +342,8 @@ func (s *Supervisor) Remove(ctx context.Context, o host.NodeOrder) error {
 			h := s.home(left.name)
 			if record, err := checked.ReadFile[saved](h.saved()); err == nil && record.Removed {
 				failed = cmp.Or(failed, os.RemoveAll(string(h)))
+			} else {
+				failed = cmp.Or(failed, scrubLog(h.log(), anyCell))
 			}
 		}
 	}

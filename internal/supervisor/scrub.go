@@ -3,24 +3,18 @@ package supervisor
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"net/http"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/protocol/logs"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
-
-// cellField finds where a node's line, as text or as JSON, names a cell: its own, or the one that mail is for or from.
-var cellField = regexp.MustCompile(`(?: (cell|to|handler)=|"(cell|to|handler)":)("(?:[^"\\]|\\.)*"|\S+)`)
 
 const erasedLine = "(purged)"
 
@@ -76,10 +70,12 @@ func (s *Supervisor) ScrubAll(ctx context.Context) error {
 	// Safeguard: no warm copies on a host that was forgotten.
 	err := s.copies.EraseAll(ctx)
 	for _, entry := range listDir(s.homes()) {
-		err = errors.Join(err, scrubLog(s.home(entry.name).log(), func(string) bool { return true }), s.deleteFilesIfExited(entry.name))
+		err = errors.Join(err, scrubLog(s.home(entry.name).log(), anyCell), s.deleteFilesIfExited(entry.name))
 	}
 	return err
 }
+
+func anyCell(string) bool { return true }
 
 // scrubLog overwrites lines where they stand, so that the writer loses nothing and readers keep their place.
 func scrubLog(path string, doomed func(cell string) bool) (err error) {
@@ -105,7 +101,7 @@ func scrubLog(path string, doomed func(cell string) bool) (err error) {
 	// The first line may have lost the field that names its cell.
 	cut, changed := at > 0, false
 	for line := range bytes.Lines(text) {
-		if words := bytes.TrimSuffix(line, []byte("\n")); cut || slices.ContainsFunc(cellsIn(words), doomed) {
+		if words := bytes.TrimSuffix(line, []byte("\n")); cut || slices.ContainsFunc(logs.CellsIn(string(words)), doomed) {
 			blank := bytes.Repeat([]byte(" "), len(words))
 			copy(blank, erasedLine)
 			if _, err := file.WriteAt(blank, at); err != nil {
@@ -119,25 +115,4 @@ func scrubLog(path string, doomed func(cell string) bool) (err error) {
 		return nil
 	}
 	return file.Sync()
-}
-
-// cellsIn returns the cells that a line is about. It is about none unless it has the field cell.
-func cellsIn(line []byte) (cells []string) {
-	if !bytes.Contains(line, []byte(" cell=")) && !bytes.Contains(line, []byte(`"cell":`)) {
-		return nil
-	}
-	for _, match := range cellField.FindAllSubmatch(line, -1) {
-		field, value := string(match[1])+string(match[2]), string(match[3])
-		if len(match[2]) > 0 {
-			_ = json.Unmarshal(match[3], &value) // What is no string stays as it is.
-		} else if unquoted, err := strconv.Unquote(value); err == nil && value[0] == '"' {
-			value = unquoted
-		}
-		if sender, isMail := strings.CutPrefix(value, "OnMail "); field != "handler" {
-			cells = append(cells, value)
-		} else if isMail {
-			cells = append(cells, sender)
-		}
-	}
-	return cells
 }

@@ -58,3 +58,27 @@ func TestAScrubDeletesTheFilesOfANodeThatHasExited(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubbingFindsACellWhateverElseItsLineHas(t *testing.T) {
+	long := strings.Repeat("x", 256)
+	lines := []string{
+		`{"msg":"private","to":["bob","eve"],"cell":"ada"}`,
+		`{"msg":"private to=bob","handler":7,"cell":"ada"}`,
+		`{"msg": "private", "cell" : "\u0061da"}`,
+		`{"msg":"private","cell":"ada","cell":"B7"}`,
+		`{"msg":"private","user":{"cell":"ada"}}`,
+		`{"msg":"private","cell":42}`,
+		`2027/01/01 00:00:00 {"cell":"ada","msg":"private, and cut sh`,
+		`cell=ada msg=private`,
+		`msg="private to=" cell=ada error="it failed"`,
+		`msg=private cell=other from=ada`,
+		`msg=private cell=other handler="OnAsk ada"`,
+		`msg=private cell=other handler="OnMail ` + long[:200] + `" from=` + long,
+	}
+	path := filepath.Join(t.TempDir(), "output.log")
+	testkit.Must(0, os.WriteFile(path, []byte("msg=stays from=ada\n"+strings.Join(lines, "\n")), 0o600))
+	testkit.Must(0, scrubLog(path, func(cell string) bool { return cell == "ada" || cell == "42" || cell == long }))
+	if got := string(testkit.Must(os.ReadFile(path))); strings.Contains(got, "private") || !strings.Contains(got, "stays") {
+		t.Errorf("the log is\n%s", got)
+	}
+}

@@ -126,9 +126,8 @@ func (s *server) masked(found LogsFound, f fleet.Fleet, sources []LogSource) Log
 		found.More, found.Missing = false, append(found.Missing, "Lines of releases that have left the fleet's history are left out.")
 	}
 	mask := s.vault.Mask(f)
-	for i, e := range found.Entries {
-		found.Entries[i].Line = mask.Replace(e.Line)
-		found.Entries[i].Explain()
+	for i := range found.Entries {
+		found.Entries[i].Explain(mask)
 	}
 	return found
 }

@@ -10,7 +10,7 @@ import (
 
 // copyMasked copies a log through mask. It holds back the end of an unfinished line, which may be the start of a secret.
 func copyMasked(w io.Writer, log io.Reader, mask *strings.Replacer) error {
-	const longestMasked = 4 * fleet.MaxEnvBytes // Quoting makes up to four bytes of one.
+	const longestMasked = 7 * fleet.MaxEnvBytes // Quoting twice makes up to seven bytes of one.
 	chunk := make([]byte, 32<<10)
 	for held := ""; ; {
 		n, readErr := log.Read(chunk)

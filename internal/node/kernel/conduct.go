@@ -188,7 +188,7 @@ var stuckLine = "a handler is stuck: " + errStuck.Error()
 // Hanging logs and counts the handlers that have newly begun to hang, and returns all that do.
 func (k *Live) Hanging() (calls []evidence.Call) {
 	for _, v := range k.Running.newlyStuck() {
-		v.complain(k, "a handler is stuck", errStuck, "handler", v.Event.String())
+		v.complain(k, "a handler is stuck", errStuck, v.Event.fields()...)
 	}
 	for _, v := range k.Running.overdue() {
 		c := &v.Conduct

@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/logs"
 )
 
 const (
@@ -37,11 +38,28 @@ type Event struct {
 	ID blackbox.EventID
 	// Kind and name describe it in the log, such as POST and a path.
 	Kind, Name string
+	// fromCell says that Name is another cell's.
+	fromCell bool
 }
 
 // NewEvent returns the event that a callback's kind, its subject's name and a number identify.
 func NewEvent(kind, name string, number uint64) Event {
-	return Event{blackbox.EventID(xxhash.Sum64String(kind) ^ xxhash.Sum64String(name) + number), kind, name}
+	return Event{ID: blackbox.EventID(xxhash.Sum64String(kind) ^ xxhash.Sum64String(name) + number), Kind: kind, Name: name}
+}
+
+// NewEventFrom is NewEvent for what another cell has sent.
+func NewEventFrom(kind, cell string, number uint64) Event {
+	e := NewEvent(kind, cell, number)
+	e.fromCell = true
+	return e
+}
+
+// fields describe the event in a line of the log. Another cell's name has a field of its own, by which a purge finds the line.
+func (e Event) fields() []any {
+	if e.fromCell {
+		return []any{"handler", e.String(), logs.FromKey, e.Name}
+	}
+	return []any{"handler", e.String()}
 }
 
 func (e Event) String() string { return strings.TrimSpace(fmt.Sprintf("%s %.200s", e.Kind, e.Name)) }

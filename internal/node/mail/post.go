@@ -139,7 +139,7 @@ func (p *Post) LetterJob(from string, letter maildb.Letter) delivery.Job {
 		}
 		c.Resume(delivery.LetterKey(from, c.Cell, letter.Postmark))
 		c.View.Conduct.Heard(letter.Payload)
-		return reply.Answer{Status: http.StatusOK}, c.RunApp(kernel.NewEvent("OnMail", from, uint64(letter.Origin+letter.Seq)), func(ctx context.Context) error {
+		return reply.Answer{Status: http.StatusOK}, c.RunApp(kernel.NewEventFrom("OnMail", from, uint64(letter.Origin+letter.Seq)), func(ctx context.Context) error {
 			if err := maildb.InboxOf(c.DB).Receive(from, letter.Postmark, c.View.Age(), link.IDLifetime, p.era(c)); err != nil {
 				return err
 			}

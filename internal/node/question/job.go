@@ -72,7 +72,7 @@ func callApp(c *kernel.Call, r *link.Request) (answer []byte, _ error) {
 	if isRehearsed(r) {
 		conduct.Excuse()
 	}
-	err := c.RunApp(kernel.NewEvent(eventKind, from, xxhash.Sum64(r.Body)), func(ctx context.Context) error {
+	err := c.RunApp(kernel.NewEventFrom(eventKind, from, xxhash.Sum64(r.Body)), func(ctx context.Context) error {
 		c.ForbidWrites() // A copy is no snapshot.
 		out, err := c.Deliver(ctx, app.Event{Kind: app.OnAsk, Name: from, Data: r.Body})
 		if err == nil {

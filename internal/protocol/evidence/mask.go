@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,14 +14,18 @@ const (
 	minMaskedBytes = 6
 )
 
-// Mask replaces each line of each secret, as it is, as %q or slog write it, and as both do.
+// Mask replaces each line of each secret, as it is, and as up to two of %q, slog and JSON in turn write it.
 // It finds only lines that are whole, so it must come before any other change to a text.
 func Mask(secrets []string) *strings.Replacer {
 	texts := map[string]bool{}
 	for _, secret := range secrets {
 		for line := range strings.Lines(secret) {
 			if line = strings.TrimSpace(line); len(line) >= minMaskedBytes {
-				texts[line], texts[escaped(line)], texts[escaped(escaped(line))] = true, true, true
+				for _, once := range spellings(line) {
+					for _, twice := range spellings(once) {
+						texts[twice] = true
+					}
+				}
 			}
 		}
 	}
@@ -32,7 +37,18 @@ func Mask(secrets []string) *strings.Replacer {
 	return strings.NewReplacer(pairs...)
 }
 
-func escaped(text string) string {
-	quoted := strconv.Quote(text)
-	return quoted[1 : len(quoted)-1]
+// These turn a string of package json into one of slog's JSON, and into one of JavaScript's JSON.stringify.
+var (
+	asSlog       = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">", `\b`, `\u0008`, `\f`, `\u000c`)
+	asJavaScript = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">", `\u2028`, "\u2028", `\u2029`, "\u2029")
+)
+
+// spellings returns a text, and what each way of quoting it has between the quotes.
+func spellings(text string) []string {
+	inner := func(quoted string) string { return quoted[1 : len(quoted)-1] }
+	marshalled, _ := json.Marshal(text) // Every string can be written.
+	inJSON := inner(string(marshalled))
+	all := []string{text, inner(strconv.Quote(text)), inJSON, asSlog.Replace(inJSON), asJavaScript.Replace(inJSON)}
+	slices.Sort(all)
+	return slices.Compact(all)
 }

@@ -16,6 +16,8 @@ const (
 	CellKey    = "cell"
 	RequestKey = "request"
 	TraceKey   = "trace"
+	// FromKey names the cell that a letter or a question comes from.
+	FromKey = "from"
 	// AliasKey has the request's X-Request-Id.
 	AliasKey = "x_request_id"
 )
@@ -53,6 +55,17 @@ func Parse(text string) Line {
 		line.take(slog.LevelKey)
 	}
 	return line
+}
+
+// Masked hides secrets in the parts of a line. Masking its text is not enough, since Parse decodes any spelling of them.
+func (l Line) Masked(mask *strings.Replacer) Line {
+	l.Message, l.Fields = mask.Replace(l.Message), slices.Clone(l.Fields)
+	for i, field := range l.Fields {
+		if l.Fields[i].Key = mask.Replace(field.Key); field.Value.Kind() == slog.KindString {
+			l.Fields[i].Value = slog.StringValue(mask.Replace(field.Value.String()))
+		}
+	}
+	return l
 }
 
 // Field returns the value of the first field that has a key, or nothing.
@@ -96,21 +109,28 @@ func jsonFields(text string) (fields []slog.Attr, ok bool) {
 func textFields(text string) (fields []slog.Attr, whole bool) {
 	for whole = true; text != ""; text = strings.TrimLeft(text, " ") {
 		word, _, _ := strings.Cut(text, " ")
-		key, value, found := strings.Cut(word, "=")
+		key, _, found := strings.Cut(word, "=")
 		if !found || key == "" {
 			text, whole = text[len(word):], false
 			continue
 		}
-		text = text[len(key)+1:]
-		if quoted, err := strconv.QuotedPrefix(text); err == nil && quoted[0] == '"' {
-			text = text[len(quoted):]
-			value, _ = strconv.Unquote(quoted) // QuotedPrefix has checked it.
-		} else {
-			text = text[len(value):]
-		}
+		var value string
+		value, text = textValue(text[len(key)+1:])
 		fields = append(fields, slog.String(key, value))
 	}
 	return fields, whole
+}
+
+// textValue returns the word or the quoted string with which a text begins.
+func textValue(text string) (value, rest string) {
+	if strings.HasPrefix(text, `"`) {
+		if quoted, err := strconv.QuotedPrefix(text); err == nil {
+			value, _ = strconv.Unquote(quoted) // QuotedPrefix has checked it.
+			return value, text[len(quoted):]
+		}
+	}
+	value, _, _ = strings.Cut(text, " ")
+	return value, text[len(value):]
 }
 
 // TimeOf returns the time with which a record of package slog begins. It is much faster than Parse.

@@ -66,3 +66,10 @@ func TestAMergeKeepsTheNewestWithinItsRoom(t *testing.T) {
 		t.Errorf("%d entries are over the bytes allowed", len(found.Entries))
 	}
 }
+
+func TestExplainingDecodesNoSecret(t *testing.T) {
+	e := Entry{Line: `{"time":"2027-01-01T00:00:01Z","msg":"db:\/\/hunter2","dsn":"db:\/\/hunter2"}`}
+	if e.Explain(strings.NewReplacer("db://hunter2", "***")); e.Message != "***" || e.Fields["dsn"] != "***" {
+		t.Errorf("got %+v", e)
+	}
+}

@@ -57,9 +57,10 @@ type Entry struct {
 	Fields  map[string]string `json:"fields,omitempty"`
 }
 
-// Explain takes the entry's line apart.
-func (e *Entry) Explain() {
-	line := Parse(e.Line)
+// Explain hides the secrets in the entry's line, and takes it apart.
+func (e *Entry) Explain(mask *strings.Replacer) {
+	e.Line = mask.Replace(e.Line)
+	line := Parse(e.Line).Masked(mask)
 	if e.Message = line.Message; line.Time.IsZero() {
 		return
 	}

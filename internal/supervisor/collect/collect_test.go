@@ -80,3 +80,10 @@ func TestNodesMetricsAreServedTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardingDecodesNoSecret(t *testing.T) {
+	got := forwarded(t, t.TempDir(), `{"time":"2027-01-01T00:00:01Z","msg":"\u0068unter22","\u0068unter22":"\u0068unter22"}`)
+	if strings.Count(got, "***") != 3 {
+		t.Errorf("got %s", got)
+	}
+}

@@ -60,7 +60,7 @@ func (f *Forwarder) follow(ctx context.Context, n Node) error {
 			continue
 		}
 		skipped := max(next.Offset-mark.Offset-int64(len(lines)), 0)
-		if err := f.write(ctx, n, mask.Replace(string(lines)), skipped); err != nil {
+		if err := f.write(ctx, n, mask, string(lines), skipped); err != nil {
 			return err
 		}
 		mark = next
@@ -110,14 +110,14 @@ func (b bookmark) read(file *os.File, complete bool) (lines []byte, next bookmar
 }
 
 // write gives each line the fields fleet and node, which no app can forge.
-func (f *Forwarder) write(ctx context.Context, n Node, lines string, skippedBytes int64) error {
+func (f *Forwarder) write(ctx context.Context, n Node, mask *strings.Replacer, lines string, skippedBytes int64) error {
 	var batch bytes.Buffer
 	format := f.Format(&batch).WithAttrs([]slog.Attr{slog.String("fleet", n.Fleet), slog.String("node", n.Name)})
 	if skippedBytes > 0 {
 		slog.New(format).Warn("a part of the node's log was not forwarded", "bytes", skippedBytes)
 	}
-	for text := range strings.Lines(lines) {
-		if err := format.Handle(ctx, n.recordOf(strings.TrimRight(text, " \r\n"))); err != nil {
+	for text := range strings.Lines(mask.Replace(lines)) {
+		if err := format.Handle(ctx, n.recordOf(strings.TrimRight(text, " \r\n"), mask)); err != nil {
 			return err
 		}
 	}
@@ -129,8 +129,8 @@ func (f *Forwarder) write(ctx context.Context, n Node, lines string, skippedByte
 
 var ownKeys = []string{"fleet", "node", slog.TimeKey, slog.LevelKey, slog.MessageKey}
 
-func (n Node) recordOf(text string) slog.Record {
-	line := logs.Parse(text)
+func (n Node) recordOf(text string, mask *strings.Replacer) slog.Record {
+	line := logs.Parse(text).Masked(mask)
 	if line.Time.IsZero() {
 		return slog.NewRecord(time.Now(), slog.LevelInfo, text, 0)
 	}

@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/controller/redact"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -30,8 +31,6 @@ func eventsKey(fleetID string) string { return "meta/events/" + fleetID }
 type journal struct {
 	term          *term
 	name, id, key string
-	// audited is the Seq up to which events are in the audit trail. It belongs to keep.
-	audited uint64
 	// close ends ctx and stops the saving, so that the events of a deleted fleet stay deleted.
 	ctx             context.Context
 	close           context.CancelFunc
@@ -43,6 +42,8 @@ type journal struct {
 	own    []fleet.Event
 	count  uint64
 	purged redact.Names
+	// unaudited has the calls that the audit trail lacks. Unlike the events, it is never trimmed.
+	unaudited []audit.Entry
 	// orders has the events in the fleet's receipts. ordersDue says that they have yet to be compared with the rest.
 	orders    []fleet.Event
 	ordersDue bool
@@ -72,6 +73,9 @@ func (j *journal) append(e fleet.Event) (seq uint64) {
 	t.metrics.events.WithLabelValues(e.Kind).Inc()
 	j.count++
 	e.Seq, e.Message = t.Epoch<<32|j.count, j.purged.Text(e.Message)
+	if e.By != "" {
+		j.unaudited = append(j.unaudited, audit.EntryOf(j.name, j.id, e))
+	}
 	if j.own = append(j.own, e); j.count%fleet.KeptEvents == 0 {
 		j.own = fleet.TrimEvents(j.own)
 	}
@@ -132,7 +136,10 @@ func (j *journal) record(ctx context.Context, e fleet.Event) error {
 		if stored == nil { // An earlier leader may have recorded this very call.
 			return errEventsUnread
 		}
-		seq = j.addOnce(e, events)
+		var err error
+		if seq, err = j.addOnce(e, events); err != nil {
+			return err
+		}
 	}
 	for {
 		j.mu.Lock()
@@ -162,18 +169,21 @@ func (j *journal) repeated(e fleet.Event) (seq uint64, found bool) {
 }
 
 // addOnce is add, unless the event's call is among the earlier events or has been added since. One command may make many attempts at once.
-func (j *journal) addOnce(e fleet.Event, earlier []fleet.Event) (seq uint64) {
+func (j *journal) addOnce(e fleet.Event, earlier []fleet.Event) (seq uint64, _ error) {
 	isSame := func(other fleet.Event) bool { return e.Repeats(other) || e.Call != "" && e.SameOrder(other) }
 	if i := slices.IndexFunc(earlier, isSame); i >= 0 {
-		return earlier[i].Seq
+		return earlier[i].Seq, nil
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if i := slices.IndexFunc(j.own, isSame); i >= 0 {
-		return j.own[i].Seq
+		return j.own[i].Seq, nil
+	}
+	if e.Kind == "cell" && len(j.unaudited) >= mostUnaudited {
+		return 0, errTrailBehind
 	}
 	e.Time = j.term.config.Calendar.Now()
-	return j.append(e)
+	return j.append(e), nil
 }
 
 // keep is the only writer of the stored events. A damaged record is replaced, which costs only the events of earlier leaders.
@@ -182,7 +192,7 @@ func (j *journal) keep() {
 	j.all(j.ctx) // Operators want the events most when the store is away, so they are read now.
 	for t.await(j.ctx, j.unsaved) && t.sleep(j.ctx, timing.SaveEvents, j.urgent) {
 		events, stored := j.all(j.ctx)
-		if stored == nil || !t.Valid() || j.audit(events) != nil {
+		if stored == nil || !t.Valid() || j.audit() != nil {
 			j.unsaved.Ring()
 			continue
 		}

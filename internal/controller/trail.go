@@ -1,14 +1,22 @@
 package controller
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/audit"
-	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-const expireTrailEvery = time.Hour
+const (
+	expireTrailEvery = time.Hour
+	entriesInBatch   = 1000
+	// Commands on a fleet's cells are refused while mostUnaudited calls wait for the trail. They cannot keep an order out.
+	mostUnaudited = 4 * entriesInBatch
+)
+
+var errTrailBehind = &rpc.Error{Status: http.StatusServiceUnavailable, Message: "too many calls are waiting for their entries in the audit trail"}
 
 func (t *term) trail() audit.Trail { return audit.Trail{Store: t.store} }
 
@@ -20,14 +28,19 @@ func (t *term) expireTrail() {
 	}
 }
 
-// audit adds this leader's new events to the audit trail. keep does that before it stores them,
-// so the trail has every call that the stored events have, and a later leader copies any order that both lack.
-func (j *journal) audit(events []fleet.Event) error {
-	t := j.term
-	fresh := slices.DeleteFunc(slices.Clone(events), func(e fleet.Event) bool { return e.Seq <= max(j.audited, t.Epoch<<32) })
-	err := t.trail().Add(j.ctx, audit.EntriesOf(j.name, j.id, fresh))
-	if err == nil && len(fresh) > 0 {
-		j.audited = fresh[len(fresh)-1].Seq
+// audit adds the calls so far to the audit trail. keep does that before it stores their events, so the trail
+// has every call whose event counts as saved, and a later leader copies any order that both lack.
+func (j *journal) audit() error {
+	j.mu.Lock()
+	waiting := j.unaudited
+	j.mu.Unlock()
+	for batch := range slices.Chunk(waiting, entriesInBatch) {
+		if err := j.term.trail().Add(j.ctx, batch); err != nil {
+			return err
+		}
+		j.mu.Lock()
+		j.unaudited = slices.Clone(j.unaudited[len(batch):])
+		j.mu.Unlock()
 	}
-	return err
+	return nil
 }

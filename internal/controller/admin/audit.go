@@ -91,8 +91,11 @@ func (s *server) noteRefusal(ctx context.Context, command string, in any, err er
 		f, _ := s.Controller.Fleet(ref.fleetName()) // There may be none.
 		e.Fleet, e.FleetID = ref.fleetName(), f.ID
 	}
-	if cell, ok := in.(cellNamer); ok {
-		e.Cell = cell.cellName()
+	switch in := in.(type) {
+	case cellNamer:
+		e.Cell = in.cellName()
+	case CellPurge:
+		e.CellHash = audit.HashOf(in.Cell)
 	}
 	s.refusals.Note(e)
 }

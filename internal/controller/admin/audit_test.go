@@ -100,3 +100,18 @@ func TestATokenExpiresWithAllThatItHasMade(t *testing.T) {
 		t.Errorf("the trail has\n%s", got)
 	}
 }
+
+func TestAPurgeIsTiedToItsCellByTheHashAlone(t *testing.T) {
+	w, order := newWorld(t), CellPurge{PurgeRef{Ref: Ref{"notes"}}, "alice"}
+	d, err := newDeed(t.Context(), "notes", "cell delete --purge", order)
+	w.must(err)
+	if e := audit.EntryOf("notes", "id", d.event); e.CellHash != audit.HashOf("alice") || strings.Contains(fmt.Sprint(d.event), "alice") {
+		t.Errorf("the event %+v has the entry %+v", d.event, e)
+	}
+	_, err = PurgeCell.Call(t.Context(), w.clientWith(w.token("wall", Viewer, "")), order)
+	found := 0
+	w.must(w.client.ReadAudit(t.Context(), "notes", audit.Filter{Cell: "alice", By: "wall"}, func(page audit.Page) { found += len(page.Entries) }))
+	if found != 1 {
+		t.Errorf("a purge got %v, and the cell has %d refusals", err, found)
+	}
+}

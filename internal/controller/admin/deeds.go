@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -104,6 +105,9 @@ func newDeed(ctx context.Context, fleetName, command string, in any) (*deed, err
 		if err := keyspace.CheckName(e.Cell); e.Cell != "" && err != nil {
 			return nil, invalid("%v", err)
 		}
+	}
+	if purge, ok := in.(CellPurge); ok {
+		e.CellHash = audit.HashOf(purge.Cell)
 	}
 	e.Message = e.By + ": " + command
 	return &deed{fleet: fleetName, event: e}, nil

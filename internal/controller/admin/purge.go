@@ -31,7 +31,7 @@ type PurgeRef struct {
 	Purge purge.ID `json:"purge"`
 }
 
-// CellPurge asks for a cell to be deleted and erased. It is no CellRef, so that its event never has the name.
+// CellPurge asks for a cell to be deleted and erased. It is no CellRef, so that its event has only the hash of the name.
 type CellPurge struct {
 	PurgeRef
 	Cell string `json:"cell"`

@@ -135,3 +135,24 @@ func TestAFloodOfRefusalsIsCountedAndHidesNobodyElses(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trail := newTrail()
+		refusals := NewRefusals(trail)
+		note := func(e Entry) {
+			e.Time, e.Refused = time.Now(), "no"
+			refusals.Note(e)
+			time.Sleep(time.Millisecond)
+		}
+		for i := range 3 * saveBurst {
+			note(Entry{Action: "/v1/status", From: "the job's"})
+			note(Entry{By: "crawler", Action: "cell query", Cell: fmt.Sprint(i)})
+		}
+		for _, e := range []Entry{{By: "eve", Cell: "alice"}, {From: "a stranger's", Cell: "bob"}} {
+			if note(e); len(trail.all(t, "", Filter{Cell: e.Cell})) != 1 {
+				t.Errorf("%+v has to wait", e)
+			}
+		}
+	})
+}

@@ -33,14 +33,18 @@ type Entry struct {
 	Count   int    `json:"count,omitempty"`
 }
 
-// EntriesOf returns an entry for each of a fleet's events that tells of a call.
-func EntriesOf(name, id string, events []fleet.Event) (entries []Entry) {
-	for _, e := range events {
-		if e.By != "" {
-			entries = append(entries, Entry{Time: e.Time.UTC(), By: e.By, Fleet: name, FleetID: id, Action: strings.TrimPrefix(e.Message, e.By+": "), Cell: e.Cell, Call: e.Call})
-		}
+// EntryOf returns the entry for one of a fleet's events that tells of a call.
+func EntryOf(name, id string, e fleet.Event) Entry {
+	action := strings.TrimPrefix(e.Message, e.By+": ")
+	return Entry{Time: e.Time.UTC(), By: e.By, Fleet: name, FleetID: id, Action: action, Cell: e.Cell, CellHash: e.CellHash, Call: e.Call}
+}
+
+func (e Entry) withoutName() Entry {
+	if e.Cell != "" {
+		// Safeguard: an audit entry has no cell's name.
+		e.Cell, e.CellHash = "", HashOf(e.Cell)
 	}
-	return entries
+	return e
 }
 
 // Filter picks entries. The zero Filter picks all.
@@ -54,7 +58,7 @@ type Filter struct {
 
 func (f Filter) picks(e Entry) bool {
 	token, _, _ := strings.Cut(e.By, " ")
-	return !e.Time.Before(f.Since) && (f.By == "" || f.By == token) && (f.Cell == "" || hashOf(f.Cell) == e.CellHash) && (!f.OnlyRefused || e.Refused != "")
+	return !e.Time.Before(f.Since) && (f.By == "" || f.By == token) && (f.Cell == "" || HashOf(f.Cell) == e.CellHash) && (!f.OnlyRefused || e.Refused != "")
 }
 
 // isWithin reports whether name is that of a fleet or of one of its previews. Every name is within the empty one.

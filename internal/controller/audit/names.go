@@ -21,7 +21,8 @@ type named struct {
 	Cell string `json:"cell"`
 }
 
-func hashOf(cell string) string {
+// HashOf returns the CellHash of a cell.
+func HashOf(cell string) string {
 	sum := sha256.Sum256([]byte(cell))
 	return hex.EncodeToString(sum[:16])
 }
@@ -29,11 +30,12 @@ func hashOf(cell string) string {
 func (t Trail) saveNames(ctx context.Context, entries []Entry) error {
 	var cells []string
 	for _, e := range entries {
-		if e.Cell != "" && !slices.Contains(cells, e.Cell) {
+		if e.Cell != "" {
 			cells = append(cells, e.Cell)
 		}
 	}
-	return eachName(entries[0].FleetID, cells, func(key, cell string) error { return t.setName(ctx, key, record.Record[named]{}, cell) })
+	slices.Sort(cells)
+	return eachName(entries[0].FleetID, slices.Compact(cells), func(key, cell string) error { return t.setName(ctx, key, record.Record[named]{}, cell) })
 }
 
 // ForgetCells takes the names of purged cells out of the store. Their entries stay.
@@ -60,7 +62,7 @@ func eachName(fleetID string, cells []string, do func(key, cell string) error) e
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for _, cell := range cells {
-		group.Go(func() error { return do(namesPrefix(fleetID)+hashOf(cell), cell) })
+		group.Go(func() error { return do(namesPrefix(fleetID)+HashOf(cell), cell) })
 	}
 	return group.Wait()
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// A refusal is saved at once. After saveBurst saves in quick succession, those of each saveEvery are saved together.
+	// A refusal is saved at once. After saveBurst saves in quick succession for one pace, those of each saveEvery are saved together.
 	saveBurst = 20
 	saveEvery = time.Minute
 	// linesEach bounds one token's entries in a batch. Callers without a token count as one.
@@ -21,14 +22,19 @@ const (
 	Others = "other calls"
 )
 
+// isLike reports whether two refusals are of one kind.
+func (e Entry) isLike(other Entry) bool {
+	other.Time, other.Count = e.Time, e.Count
+	return e == other
+}
+
 // tally counts refusals that are alike. A caller who floods it hides only the details of its own.
 type tally map[string][]Entry
 
 func (t tally) add(e Entry) {
 	lines := t[e.By]
 	for i, line := range lines {
-		line.Time, line.Count = e.Time, 0
-		if line == e || i == linesEach {
+		if e.isLike(line) || i == linesEach {
 			lines[i].Count++
 			return
 		}
@@ -40,35 +46,70 @@ func (t tally) add(e Entry) {
 	t[e.By] = append(lines, e)
 }
 
+// pace bounds the saves that some refusals can cause.
+type pace struct {
+	*rate.Limiter
+	// due says that a save has yet to begin.
+	due bool
+}
+
+// allowance is one token's. Repeats have a pace of their own, so that a job with a revoked token does not hold up the other callers without one.
+type allowance struct {
+	news, repeats pace
+	// kinds has the latest that were new.
+	kinds []Entry
+}
+
+func newAllowance() *allowance {
+	fresh := func() pace { return pace{Limiter: rate.NewLimiter(rate.Every(saveEvery), saveBurst)} }
+	return &allowance{news: fresh(), repeats: fresh()}
+}
+
+func (a *allowance) paceOf(e Entry) *pace {
+	if slices.ContainsFunc(a.kinds, e.isLike) {
+		return &a.repeats
+	}
+	a.kinds = append(a.kinds[max(len(a.kinds)-linesEach+1, 0):], e)
+	return &a.news
+}
+
 // Refusals saves them in a trail, at a cost that is bounded however many there are. It stores no cell's name, since a stranger could make up any number.
 type Refusals struct {
 	trail Trail
-	pace  *rate.Limiter
 	// saving is held for a save, so that a store that is away has only one waiting.
 	saving sync.Mutex
 
 	mu      sync.Mutex
 	unsaved tally
+	// allowances is by Entry.By.
+	allowances map[string]*allowance
 }
 
 // NewRefusals returns those of one controller.
 func NewRefusals(t Trail) *Refusals {
-	return &Refusals{trail: t, pace: rate.NewLimiter(rate.Every(saveEvery), saveBurst), unsaved: tally{}}
+	return &Refusals{trail: t, unsaved: tally{}, allowances: map[string]*allowance{}}
 }
 
 // Note does not wait for the store.
 func (r *Refusals) Note(e Entry) {
+	e = e.withoutName()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.unsaved) == 0 {
-		// Safeguard: refusals are saved at a bounded pace.
-		time.AfterFunc(r.pace.Reserve().Delay(), r.Save)
-	}
 	r.unsaved.add(e)
+	if r.allowances[e.By] == nil {
+		r.allowances[e.By] = newAllowance()
+	}
+	if p := r.allowances[e.By].paceOf(e); !p.due {
+		p.due = true
+		// Safeguard: refusals are saved at a bounded pace.
+		time.AfterFunc(p.Reserve().Delay(), func() { r.save(p) })
+	}
 }
 
 // Save returns once all that have been noted are in the store, or else in the log.
-func (r *Refusals) Save() {
+func (r *Refusals) Save() { r.save(new(pace)) }
+
+func (r *Refusals) save(cause *pace) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	var entries []Entry
@@ -77,6 +118,7 @@ func (r *Refusals) Save() {
 		entries = append(entries, lines...)
 	}
 	clear(r.unsaved)
+	cause.due = false
 	r.mu.Unlock()
 	if len(entries) == 0 {
 		return

@@ -44,10 +44,7 @@ func (t Trail) Add(ctx context.Context, entries []Entry) error {
 func (t Trail) saveBatch(ctx context.Context, topic string, entries []Entry) error {
 	entries = slices.SortedStableFunc(slices.Values(entries), byTime)
 	for i, e := range entries {
-		if e.Cell != "" {
-			// Safeguard: an audit entry has no cell's name.
-			entries[i].Cell, entries[i].CellHash = "", hashOf(e.Cell)
-		}
+		entries[i] = e.withoutName()
 	}
 	key := firstKeyAt(entries[len(entries)-1].Time) + "_" + topic + "_" + rand.Text()[:10]
 	_, err := record.Swap(ctx, t.Store, key, record.Record[[]Entry]{}, entries)

@@ -23,6 +23,8 @@ type Event struct {
 	Call string `json:"call,omitempty"`
 	// Cell is kept out of Message, which is logged.
 	Cell string `json:"cell,omitempty"`
+	// CellHash stands for the cell of a purge, as in the audit trail.
+	CellHash string `json:"cellHash,omitempty"`
 }
 
 // Text is the message with the cell's name.
@@ -35,7 +37,7 @@ func (e Event) Text() string {
 
 // Repeats reports whether e tells of another attempt at the call that other tells of. A caller chooses Call, so that holds only briefly.
 func (e Event) Repeats(other Event) bool {
-	return e.Call != "" && e.Call == other.Call && e.Message == other.Message && e.Cell == other.Cell && e.Time.Sub(other.Time) < time.Minute
+	return e.Call != "" && e.Call == other.Call && e.Message == other.Message && e.Cell == other.Cell && e.CellHash == other.CellHash && e.Time.Sub(other.Time) < time.Minute
 }
 
 // SameOrder reports whether two events are copies of one receipt's.

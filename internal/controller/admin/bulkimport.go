@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 
 	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -83,8 +82,7 @@ func (f CellFile) read(key string, see func(chunk []byte) error) (_ cellops.Sum,
 		return cellops.Sum{}, 0, err
 	}
 	defer file.Close()
-	sum, chunk := sha256.New(), new(bytes.Buffer)
-	sum.Write([]byte(strconv.Quote(key)))
+	sum, chunk := cellops.FileHash(key), new(bytes.Buffer)
 	for {
 		chunk.Reset()
 		n, err := chunk.ReadFrom(io.LimitReader(file, cellops.ChunkBytes))

@@ -78,7 +78,7 @@ func (s *Server) Offer(ctx context.Context, offer cellops.Offer) (cellops.Page, 
 }
 
 func (s *Server) offerTo(ctx context.Context, cell string, offer cellops.Offer, t *tally) error {
-	had, err := scan(ctx, s.kernel, cell, func(db *celldb.Session) (bool, error) { return answerdb.Of(db).HasMark(offer.Files[cell]) })
+	had, err := scan(ctx, s.kernel, cell, func(db *celldb.Session) (bool, error) { return answerdb.Of(db).HasHadFile(offer.Files[cell]) })
 	switch {
 	case had || command.IsPassing(err):
 		return t.note(ctx, cell, err, func(p *cellops.Page) { p.Had++ })
@@ -144,7 +144,7 @@ func (s *Server) importFile(ctx context.Context, terms cellops.ImportTerms, p ce
 	if err != nil {
 		return err
 	}
-	content.Mark = cellops.Mark(p.Print[:])
+	content.Mark, content.Once = cellops.Mark(p.Print[:]), true
 	objection := func(empty bool) error {
 		if !empty && !terms.Replace {
 			return errOccupied

@@ -102,7 +102,7 @@ func (s *Server) letterJob(letter cellops.Circular) kernel.Job[receipt] {
 		c.View.Conduct.Excuse() // An operator's mistake in the payload says nothing of the release.
 		c.View.Conduct.Heard(letter.Payload)
 		err := c.RunApp(kernel.NewEvent("OnMail", "", binary.BigEndian.Uint64(letter.Mark[:])), func(ctx context.Context) error {
-			if err := answerdb.Of(c.DB).AddMark(letter.Mark); err != nil {
+			if err := answerdb.Of(c.DB).AddMark(letter.Mark[:]); err != nil {
 				return err
 			}
 			return c.Notify(ctx, app.Event{Kind: app.OnMail, Data: letter.Payload})

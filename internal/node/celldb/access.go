@@ -74,7 +74,7 @@ func (a *access) compile(c *conn, query string) (p prepared, _ error) {
 	if err := checkNoNUL(query); err != nil {
 		return p, err
 	}
-	statement, rest, err := c.raw.Prepare(query)
+	statement, rest, err := c.prepareForApp(query)
 	switch {
 	case err != nil:
 		return p, err

@@ -73,7 +73,7 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 	_, defensive := c.raw.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	return c, errors.Join(err, defensive, fts5.Register(c.raw), rtree.Register(c.raw), c.raw.SetAuthorizer(c.policy.authorize),
 		c.raw.CreateFunction("total_changes", 0, sqlite3.INNOCUOUS, c.totalChanges),
-		c.raw.CreateFunction(timeFunction, 1, sqlite3.DIRECTONLY, fixTime))
+		c.raw.CreateFunction(timeFunction, 1, sqlite3.DIRECTONLY, fixTime), c.raw.CreateFunction(timeFunction, 2, sqlite3.DIRECTONLY, fixTime))
 }
 
 // openAppDB keeps the goroutine that a sql.DB starts from inheriting the caller's profiler labels.

@@ -67,10 +67,11 @@ func (f *fileCopy) compact(ctx context.Context) error {
 		return nil
 	}
 	behind := spoolTail{f.file, f.size}
-	f.size, err = s.rebuild(behind)
+	size, err := s.rebuild(behind)
 	if err != nil {
 		return err
 	}
+	f.size = size
 	if _, err := io.Copy(io.NewOffsetWriter(f.file, 0), io.NewSectionReader(behind, 0, f.size)); err != nil {
 		return err
 	}

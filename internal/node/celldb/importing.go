@@ -59,7 +59,7 @@ func (p *Pool) Import(ctx context.Context, file Spool, size int64, rules ImportR
 	err = result.checkAdopted(from, rules, shapes, s.Migrations())
 	// Whoever forces an import for another reason must have heard of its times too.
 	if from == otherProgram && !rules.Force && (err == nil || errors.Is(err, ErrUnfit)) {
-		err = errors.Join(err, result.use(checkFixedTimes))
+		err = errors.Join(err, result.use(checkTimes))
 	}
 	return changes.Size, err
 }

@@ -11,32 +11,42 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// These GLOB patterns match a date with a time.
-const anyTime, zonedTime = `'????-??-??[T ]??:??:??*'`, `'????-??-??[T ]??:??:??*[Z+-]*'`
+// These are conditions on a text v.
+const (
+	zonedTime = `v GLOB '????-??-??[T ]??:??:??*[Z+-]*'`
+	// anyTime has a year and a time of day, in whatever form.
+	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND v NOT GLOB '??:??*'`
+	// The rest are the forms of SQLite itself, and of cells.
+	inSQLitesForm = `v GLOB '????-??-??[T ]??:??*' AND substr(v, 17) NOT GLOB '*[^.:0-9]*'`
+	inFixedForm   = `v GLOB '????-??-??T??:??:??.?????????Z'`
+	inGivenForm   = `(v GLOB '????-??-??T??:??:??*Z' OR v GLOB '????-??-??T??:??:??*[+-]??:??') AND v NOT GLOB '*.*0[Z+-]*' AND v NOT GLOB '* *'`
+)
 
 // stampedBySQLite matches the default of a column that SQLite fills with the time, in its own form.
 var stampedBySQLite = regexp.MustCompile(`(?i)current_timestamp|datetime|strftime`)
 
-// checkFixedTimes fails if another program's driver has left times that the app's arguments would not equal, or sort among.
+// checkTimes fails if another program's driver has left times that the app's arguments would not equal, or sort among.
 // It passes those that a column's default may have written, since the app's own cells have them too.
-func checkFixedTimes(c *conn) error {
-	if form, err := timeFormOf(c); form != fixedForm {
+func checkTimes(c *conn) error {
+	form, err := timeFormOf(c)
+	if err != nil {
 		return err
 	}
-	cures, err := conversions(c, func(declared, byDefault string) string {
+	foreign := anyTime + ` AND NOT (` + map[timeForm]string{fixedForm: inFixedForm, givenForm: inGivenForm}[form] + `)`
+	cures, err := conversions(c, form, func(declared, byDefault string) string {
 		switch {
 		case !timeDeclaration.MatchString(declared):
 			return ""
 		case stampedBySQLite.MatchString(byDefault):
-			return `v GLOB ` + zonedTime + ` AND v != ` + timeFunction + `(v)`
+			return foreign + ` AND NOT (` + inSQLitesForm + `)`
 		}
-		return `v GLOB ` + anyTime + ` AND v != ` + timeFunction + `(v)`
+		return foreign
 	})
 	if err != nil || cures == "" {
 		return err
 	}
 	return fmt.Errorf("%w: it has times in another form than a time.Time is stored in, and comparisons would miss them. "+
-		"Force the import, and then run each of these with cell exec: %s", ErrUnfit, cures)
+		"Force the import, and then run each of these with cell exec, which convert those that begin as 2027-01-31 does: %s", ErrUnfit, cures)
 }
 
 // reformExport gives an export the form of its new fleet's cells, so that a query means the same in all of them. It fails if the
@@ -46,7 +56,7 @@ func reformExport(c *conn, want timeForm) error {
 	if err != nil || form == want {
 		return err
 	}
-	cures, err := conversions(c, func(string, string) string { return `v GLOB ` + zonedTime })
+	cures, err := conversions(c, fixedForm, func(string, string) string { return zonedTime })
 	if err != nil {
 		return err
 	}
@@ -57,8 +67,8 @@ func reformExport(c *conn, want timeForm) error {
 		"and import it again: PRAGMA %s = %s; %s", ErrUnfit, form, want, timesPragma, fixedForm, cures)
 }
 
-// conversions returns the statements that put some columns in the fixed form: those with a text v that meets the condition for the column's type and default.
-func conversions(c *conn, conditionFor func(declared, byDefault string) string) (string, error) {
+// conversions returns the statements that put some columns in a form: those with a text v that meets the condition for the column's type and default.
+func conversions(c *conn, form timeForm, conditionFor func(declared, byDefault string) string) (string, error) {
 	type candidate struct{ table, column, condition string }
 	var candidates []candidate
 	err := c.run(`SELECT t.name, c.name, c.type, c.dflt_value FROM pragma_table_list AS t, pragma_table_info(t.name) AS c WHERE t.type = 'table' AND t.name NOT GLOB 'sqlite_*'`,
@@ -68,11 +78,12 @@ func conversions(c *conn, conditionFor func(declared, byDefault string) string) 
 			}
 			return true
 		})
+	arguments := map[timeForm]string{givenForm: ", 'given'"}[form]
 	assignments := map[string][]string{}
 	for _, at := range candidates {
 		found, asking := c.number(fmt.Sprintf(`SELECT 1 FROM (SELECT %s AS v FROM %s) WHERE typeof(v) = 'text' AND %s LIMIT 1`, at.column, at.table, at.condition))
 		if err = errors.Join(err, asking); found > 0 {
-			assignments[at.table] = append(assignments[at.table], at.column+" = "+timeFunction+"("+at.column+")")
+			assignments[at.table] = append(assignments[at.table], at.column+" = "+timeFunction+"("+at.column+arguments+")")
 		}
 	}
 	var cures []string

@@ -13,13 +13,15 @@ const (
 	reservedNames  = "names that start with " + reservedPrefix + " are Sluice's own"
 )
 
-const managedPragma = "Sluice manages PRAGMA "
+const managedPragma, dataVersion = "Sluice manages PRAGMA ", "data_version"
 
 // policy decides, as a statement is compiled, what an app's SQL may do, and
 // notes what it may leave behind in the connection.
 type policy struct {
 	// restricted is set while the app's SQL is compiled or run.
 	restricted bool
+	// compilesDataVersion is set while a statement of the app's that mentions that pragma is compiled. FTS5 compiles its own as the app's runs.
+	compilesDataVersion bool
 	// migrating is set while that SQL is a migration.
 	migrating bool
 	// times is the argument of the timesPragma, if that migration has one.
@@ -58,7 +60,11 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 	p.sawDDL = p.sawDDL || ddl || action == sqlite3.AUTH_INSERT && slices.Contains(p.optionTables, first)
 	// FTS5 asks this to learn of other connections' writes. Each session gets a new answer, so it reads its list of segments again.
 	// It names the schema. The plain form would only tell the app of other cells' transactions.
-	if action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, "data_version") {
+	if action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, dataVersion) {
+		if schema != "" && p.compilesDataVersion {
+			p.denied = managedPragma + dataVersion
+			return sqlite3.AUTH_DENY
+		}
 		// Safeguard: FTS5 hears that the file has changed.
 		if schema != "" {
 			return sqlite3.AUTH_OK

@@ -5,15 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 )
 
 // script runs any number of the app's statements. None may have a parameter, which SQLite would take for NULL.
 // SQLite's own limit on parameters cannot see to that: it would also stop the statements that a virtual table runs.
 func (c *conn) script(statements string) error {
+	if mentions(statements, dataVersion) {
+		return c.stepwise(statements, func() {})
+	}
 	if err := checkScript(statements); err != nil {
 		return err
 	}
 	return c.raw.Exec(statements)
+}
+
+// prepareForApp compiles the first of the app's statements.
+func (c *conn) prepareForApp(statements string) (_ *sqlite3.Stmt, rest string, _ error) {
+	c.policy.compilesDataVersion = mentions(statements, dataVersion)
+	defer func() { c.policy.compilesDataVersion = false }()
+	return c.raw.Prepare(statements)
 }
 
 // maxStepwise bounds the work of running a script stepwise, since all the rest of it is copied for each statement.
@@ -25,7 +37,7 @@ func (c *conn) stepwise(statements string, after func()) error {
 		return err
 	}
 	for copied := 0; copied < maxStepwise; copied += len(statements) {
-		stmt, rest, err := c.raw.Prepare(statements)
+		stmt, rest, err := c.prepareForApp(statements)
 		if stmt == nil {
 			return err
 		}

@@ -1,10 +1,10 @@
 package celldb
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"regexp"
-	"strings"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -75,11 +75,14 @@ func (f timeForm) read(stored any, c reading) any {
 	return asDeclared(stored, c.declared)
 }
 
-// fixTime is timeFunction. It leaves a value that is not the text of a date with a time as it is.
+// fixTime is timeFunction. It leaves a value that is not the text of a date with a time as it is. A second argument may ask for the givenForm.
 func fixTime(call sqlite3.Context, args ...sqlite3.Value) {
 	if args[0].Type() == sqlite3.TEXT {
 		t, isTime := timeIn(args[0].Text())
 		if text, err := fixedText(t); err == nil && isTime {
+			if len(args) > 1 && timeForm(args[1].Text()) == givenForm {
+				text = t.UTC().Format(time.RFC3339Nano)
+			}
 			call.ResultText(text)
 			return
 		}
@@ -87,15 +90,17 @@ func fixTime(call sqlite3.Context, args ...sqlite3.Value) {
 	call.ResultValue(args[0])
 }
 
-// timeIn reads the forms in which SQLite and Go's drivers write a date with a time. One without a zone is in UTC.
+// writtenTime has, in its groups: the date, the hour and minute, the rest of the time, and the two parts of the offset. Go puts a zone's name after that.
+var writtenTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:Z|UTC|([+-]\d\d)(?::?(\d\d))?(?: \S+)?)?(?: m=\S+)?$`)
+
+// timeIn reads the forms in which SQLite and its drivers write a date with a time. One without a zone is in UTC.
 func timeIn(text string) (time.Time, bool) {
-	text, _, _ = strings.Cut(text, " m=")
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime + "Z07:00", time.DateTime + " -0700 MST", time.DateTime} {
-		if t, err := time.Parse(layout, text); err == nil {
-			return t, true
-		}
+	m := writtenTime.FindStringSubmatch(text)
+	if m == nil {
+		return time.Time{}, false
 	}
-	return time.Time{}, false
+	t, err := time.Parse(time.RFC3339, m[1]+"T"+m[2]+cmp.Or(m[3], ":00")+cmp.Or(m[4], "+00")+":"+cmp.Or(m[5], "00"))
+	return t, err == nil
 }
 
 // timeFormOf needs SQL only if the session may have changed the form.

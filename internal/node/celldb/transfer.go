@@ -72,6 +72,17 @@ func (c *conn) dropTransient(kept []string) error {
 	return err
 }
 
+// lacksDefinition reports whether SQLite cannot make a table again, as one of a forced import that names another program's collation or function.
+func lacksDefinition(err error) bool { return errors.Is(err, sqlite3.ERROR) }
+
+// copyPages takes the place of a rebuild. The copy keeps its free pages.
+func (f *fileCopy) copyPages(ctx context.Context, from *io.SectionReader) (err error) {
+	if f.size, err = io.Copy(io.NewOffsetWriter(f.file, 0), io.NewSectionReader(from, 0, from.Size())); err != nil {
+		return err
+	}
+	return f.edit(ctx, func(s *Session) error { return s.dropTransient() })
+}
+
 // Export writes a cell's file as an ordinary SQLite file that has only live rows, and returns its size.
 func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool) (int64, error) {
 	s, err := p.Open(ctx, file, file.Size())
@@ -83,14 +94,17 @@ func (p *Pool) Export(ctx context.Context, file *io.SectionReader, to Spool) (in
 		return 0, err
 	}
 	size, err := s.rebuild(to)
+	exported := fileCopy{p, to, size}
+	if lacksDefinition(err) {
+		err = exported.copyPages(ctx, file)
+	}
 	if err != nil {
 		return 0, err
 	}
-	exported := fileCopy{p, to, size}
 	if err := exported.clean(ctx); err != nil {
 		return 0, err
 	}
-	if err := exported.compact(ctx); err != nil {
+	if err := exported.compact(ctx); err != nil && !lacksDefinition(err) {
 		return 0, err
 	}
 	if err := exported.zeroUnused(ctx); err != nil {

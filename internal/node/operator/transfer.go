@@ -45,7 +45,8 @@ func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	size, err := io.Copy(spool, io.LimitReader(r.Body, limit+1))
+	sum := cellops.FileHash("")
+	size, err := io.Copy(spool, io.TeeReader(io.LimitReader(r.Body, limit+1), sum))
 	switch {
 	case errors.As(err, new(*fs.PathError)):
 		return overwrite.ImportRefusal(err)
@@ -58,5 +59,6 @@ func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	o.Mark = cellops.Mark(sum.Sum(nil))
 	return op.overwriter.Transact(ctx, op.kernel, sched.Request, terms.Cell, o, overwrite.UnlessEmpty(terms.Replace))
 }

@@ -80,8 +80,9 @@ type Content struct {
 	Key       string
 	MayRepeat bool
 	Receipt   []byte
-	// Mark, unless zero, is given to the cell. One that has it already is left as it is.
+	// Mark, unless zero, is that of an imported file. With Once, a cell that has had that file is left as it is.
 	Mark cellops.Mark
+	Once bool
 	// OfLoad is as in cellops.WriteTerms.
 	OfLoad bool
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
@@ -107,11 +108,11 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 		return false
 	}
 	receipt, _ := c.Recall(o.keyName()) // A damaged cell has none. Any other failure ends the transaction.
-	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key) || o.Mark != cellops.Mark{} && hasMark(c, o.Mark)
+	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key) || o.Once && hasMark(c, o.Mark)
 }
 
 func hasMark(c *kernel.Call, mark cellops.Mark) bool {
-	has, _ := answerdb.Of(c.DB).HasMark(mark) // As in hasTakenEffect.
+	has, _ := answerdb.Of(c.DB).HasHadFile(mark) // As in hasTakenEffect.
 	return has
 }
 
@@ -133,7 +134,11 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if o.BackupAge != 0 || o.Restore != 0 {
 		b.Mail = maildb.Correspondence{}
 	}
-	b.Restore, b.Mark = cmp.Or(o.Restore, b.Restore), o.Mark
+	b.Restore = cmp.Or(o.Restore, b.Restore)
+	if o.Mark != (cellops.Mark{}) {
+		b.Marks, _ = answerdb.Of(c.DB).MarksToInherit() // As in hasTakenEffect.
+		b.Marks = append(b.Marks, o.Mark[:])
+	}
 	b.Entries = w.entriesFor(c, o)
 	if b.Restored = restoredTimer(c, o); b.Restored.Due != 0 {
 		wake = b.Restored.Due

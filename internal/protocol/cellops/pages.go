@@ -2,9 +2,12 @@ package cellops
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/gob"
+	"hash"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,6 +72,13 @@ type Weight struct {
 
 // Mark is what a cell keeps of a letter or a file that came to many cells, so that a repeat passes it over.
 type Mark [16]byte
+
+// FileHash returns the hash whose sum begins with the Mark of a file that is imported under a key.
+func FileHash(key string) hash.Hash {
+	sum := sha256.New()
+	sum.Write([]byte(strconv.Quote(key)))
+	return sum
+}
 
 // Circular is one letter for each cell of a batch.
 type Circular struct {

@@ -10,7 +10,6 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
-	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
 
@@ -23,8 +22,8 @@ type Inheritance struct {
 	// Entries are those that wait for the feed's consumer. ForFeed says that a deleted cell must stay for those that it has already.
 	Entries []feed.Entry
 	ForFeed bool
-	// Mark, unless zero, is that of the file.
-	Mark cellops.Mark
+	// Marks are given to the file, in order.
+	Marks [][]byte
 	// Restored, unless zero, is set among the file's timers.
 	Restored timerdb.Timer
 }
@@ -45,8 +44,8 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 				return err
 			}
 		}
-		if b.Mark != (cellops.Mark{}) {
-			if err := answerdb.Of(s).AddMark(b.Mark); err != nil {
+		for _, mark := range b.Marks {
+			if err := answerdb.Of(s).AddMark(mark); err != nil {
 				return err
 			}
 		}

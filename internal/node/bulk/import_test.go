@@ -1,0 +1,45 @@
+package bulk_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"testing"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+func exportOf(w *World, cell string) []byte {
+	return Must(io.ReadAll(Must(w.OperatorClient().Export(w.T.Context(), cell))))
+}
+
+func TestACellKnowsEachFileThatItHasHad(t *testing.T) {
+	w := NewWorld(t, Counter(nil))
+	w.Expect(w.Request("donor", "/"), "200 n=1.")
+	file := exportOf(w, "donor")
+	sum := sha256.Sum256(append([]byte(`""`), file...))
+	offer := cellops.Offer{Range: keyspace.Root, Files: map[string]cellops.Mark{"a": cellops.Mark(sum[:])}, Replace: true}
+	give := func(file []byte, then string) {
+		t.Helper()
+		Check(w.OperatorClient().Import(t.Context(), cellops.ImportTerms{Cell: "a", Replace: true}, bytes.NewReader(file)))
+		w.Expect(w.Request("a", "/"), then)
+		expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+1")
+	}
+	give(file, "200 n=2.")
+	give(exportOf(w, "a"), "200 n=3.")
+	give(file, "200 n=2.") // To import one cell is to mean it.
+}
+
+func TestAnImportNamesTheCellsThatPassTheQuota(t *testing.T) {
+	roomy := NewWorld(t, Scripted(Blobs))
+	roomy.Expect(roomy.Script("donor", `INSERT INTO t VALUES (1, randomblob(150000))`), "200 ")
+	w := NewWorld(t, Scripted(Blobs), func(l *launch.Limits) { l.StoredBytes = 100 << 10 })
+	page, err := w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1"}, parcels(map[string][]byte{"a": exportOf(roomy, "donor")}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectPage(t, page, "0+0 a:the storage quota is used up…")
+}

@@ -57,6 +57,13 @@ func runSuite(ctx context.Context, patterns []string) (passed bool, _ error) {
 	if err := errors.Join(onlyErr, exceptErr, timesErr); err != nil {
 		return false, err
 	}
+	needed := uint64(partRunBytes)
+	if len(patterns) == 0 && *only == "" {
+		needed = wholeRunBytes
+	}
+	if err := checkRoom(os.TempDir(), needed); err != nil && !*list {
+		return false, err
+	}
 	if len(patterns) == 0 {
 		patterns = []string{"./..."}
 	}

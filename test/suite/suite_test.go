@@ -121,3 +121,12 @@ func TestTimesAreSavedAndReadBack(t *testing.T) {
 		t.Errorf("read %s", got)
 	}
 }
+
+func TestADiskWithoutRoomIsRefused(t *testing.T) {
+	if err := checkRoom(t.TempDir(), 1); err != nil {
+		t.Error(err)
+	}
+	if err := checkRoom(t.TempDir(), 1<<62); err == nil || !strings.Contains(err.Error(), "GiB free") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -34,9 +34,9 @@ const controllerCount = 2
 
 // member is a process to keep running.
 type member struct {
-	kind      kind
-	name, log string
-	args      []string
+	kind           kind
+	name, dir, log string
+	args           []string
 	// sockets stay open here between its lives, so that nothing else takes their ports.
 	sockets []*os.File
 }
@@ -145,10 +145,10 @@ func (l *layout) place(o Options) error {
 
 func (l *layout) add(k kind, number int, args ...string) *member {
 	name := fmt.Sprintf("%s-%d", k.stem, number)
-	m := &member{kind: k, name: name, log: filepath.Join(l.dir, "logs", name+".log")}
+	m := &member{kind: k, name: name, dir: filepath.Join(l.dir, name), log: filepath.Join(l.dir, "logs", name+".log")}
 	m.args = append([]string{k.command, "--name", name, "--cluster", l.configFile()}, args...)
 	if k != gateways {
-		m.args = append(m.args, "--dir", filepath.Join(l.dir, name))
+		m.args = append(m.args, "--dir", m.dir)
 	}
 	l.members = append(l.members, m)
 	return m

@@ -62,6 +62,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer layout.close()
+	if err := checkRoom(layout.of(stores)); err != nil {
+		return err
+	}
 	keeper, err := newKeeper(o.Log)
 	if err != nil {
 		return err
@@ -88,6 +91,7 @@ func Run(ctx context.Context, o Options) (err error) {
 // startAll returns once a leader lists every process. The controllers start last, so
 // that the leader's first look finds every host, and the first fleet is spread over all.
 func startAll(ctx context.Context, l *layout, k *keeper) error {
+	defer time.AfterFunc(slowStart, func() { tellOfSlowStart(k.log, l.members) }).Stop()
 	_, objects, err := l.config.Connect(ctx)
 	if err != nil {
 		return err

@@ -30,9 +30,14 @@ func (f Fleet) FormatVerdict(isCurrent, hasServed bool) string {
 	return ""
 }
 
-// checkReturn refuses a rollback to a release from before the upgrade.
+// spansUpgrade reports whether the fleet went to format 3 after one release, and no later than another. The first one's cells are then on an old program.
+func (f Fleet) spansUpgrade(from, to int) bool {
+	return from < f.Progress.Upgraded && f.Progress.Upgraded <= to
+}
+
+// checkReturn refuses a rollback to a release from before the upgrade, or to one that has been refused for its format since.
 func (f Fleet) checkReturn(target Release) error {
-	if target.Number < f.Progress.Upgraded {
+	if upgraded := f.Progress.Upgraded; target.Number < upgraded || upgraded != 0 && isAboutFormat(f.Verdict(target)) {
 		return conflict("%s, and deploy that", f.cannotRead(fmt.Sprint("release ", target.Number)))
 	}
 	return nil

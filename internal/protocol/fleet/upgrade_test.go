@@ -53,3 +53,20 @@ func TestAnUpgradeNeedsNoForceAndEndsRollbacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldProgramNeverTakesANumberAboveTheUpgrade(t *testing.T) {
+	f := Fleet{ID: "id"}.Deploy("old", "", Options{}, time.Time{})
+	f.Progress = f.Progress.After(1, Completed{}).After(1, Cleared{})
+	f = f.Deploy("new", "", Options{Upgrade: true}, time.Time{})
+	f.Progress.Upgraded = 2
+	f = f.Deploy("old", "", Options{}, time.Time{})
+
+	untried, err := f.Deploy("new", "", Options{}, time.Time{}).Rollback(3, time.Time{})
+	if err != nil || untried.Renumbers(1, untried.Newest()) {
+		t.Errorf("the old nodes may take the number of a rollback to their program, or it got %v", err)
+	}
+	f.Progress = f.Progress.After(3, Judged{Verdict: f.FormatVerdict(false, true)})
+	if _, err := f.Deploy("new", "", Options{}, time.Time{}).Rollback(3, time.Time{}); err == nil || !strings.Contains(err.Error(), "release 3 cannot read format 3") {
+		t.Errorf("a rollback to the refused release got %v", err)
+	}
+}

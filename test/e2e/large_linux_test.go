@@ -109,7 +109,7 @@ func TestABackfillWhoseNodesAreKilledTakesEffectOnce(t *testing.T) {
 }
 
 func TestTheLastReleasesLargeCommitsAreRecoveredAndMerged(t *testing.T) {
-	ours, released := album(t, ""), appOfLastRelease(t, "album")
+	ours, released := album(t, ""), appOfFormat2(t, "album")
 	c := testcluster.Start(t, rig.Options{Hosts: 2, Args: []string{"--store-s3-like"}})
 	c.Apply(fmt.Sprintf("name: %s\nnodes: 1\nrollout: {watch: 0s, rehearse: 0s}\n", fleet))
 	c.Run("deploy", fleet, released, "--wait")

@@ -170,9 +170,9 @@ func TestARotationChangesABucketsKeysOnceTheyWork(t *testing.T) {
 
 func TestNoRotationBeginsBesideANodeOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	p := servePayments(t, appOfLastRelease(t, "payments"))
+	p := servePayments(t, appOfFormat2(t, "payments"))
 	before := clusterFileOf(p.Cluster).Keyring()
-	if _, err := p.Rig.Run(p.Context(), "cluster", "rotate"); err == nil || !strings.Contains(err.Error(), "library of Sluice "+lastRelease) || clusterFileOf(p.Cluster).Keyring() != before {
+	if _, err := p.Rig.Run(p.Context(), "cluster", "rotate"); err == nil || !strings.Contains(err.Error(), "library of Sluice "+lastOfFormat2) || clusterFileOf(p.Cluster).Keyring() != before {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	version "sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/bench/traffic"
@@ -17,9 +18,9 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-// appOfLastRelease builds an app of testdata with that release's library.
-func appOfLastRelease(t *testing.T, name string) string {
-	source, program := testcluster.SourceOfVersion(t, lastRelease), filepath.Join(t.TempDir(), name)
+// appOfFormat2 builds an app of testdata with the library of lastOfFormat2.
+func appOfFormat2(t *testing.T, name string) string {
+	source, program := testcluster.SourceOfVersion(t, lastOfFormat2), filepath.Join(t.TempDir(), name)
 	if err := os.CopyFS(filepath.Join(source, name), os.DirFS("testdata/"+name)); err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +38,7 @@ func killNodeOf(c *testcluster.Cluster, release int) {
 func TestNodesOfBothProtocolsExchangeMailAndAreRecovered(t *testing.T) {
 	t.Parallel()
 	const senders = 16
-	p := servePayments(t, appOfLastRelease(t, "payments"))
+	p := servePayments(t, appOfFormat2(t, "payments"))
 	p.Apply(fmt.Sprintf("name: %s\nnodes: 4\nenv: {CLOSED: %q}\nrollout: {watch: 0s, stages: [{percent: 50, watch: 0s, manual: true}]}\n", fleet, p.closed))
 	p.Await(fleet, func(s rig.Status) bool { return s.Ready() && s.Nodes == 4 })
 	payAll := func(id string) {
@@ -54,7 +55,7 @@ func TestNodesOfBothProtocolsExchangeMailAndAreRecovered(t *testing.T) {
 	payAll("1")
 	p.Run("deploy", fleet, testcluster.Program(t, paymentsApp, ""), "--upgrade")
 	testcluster.Await(p.Cluster, func() (string, error) { return p.Run("status", fleet), nil }, func(s string) bool { return strings.Contains(s, "waits for an operator to promote") })
-	if status := p.Run("status", fleet); !strings.Contains(status, lastRelease) || !strings.Contains(status, "0.4.0") {
+	if status := p.Run("status", fleet); !strings.Contains(status, lastOfFormat2) || !strings.Contains(status, version.Version) {
 		t.Errorf("the status does not name both versions:\n%s", status)
 	}
 	payAll("2")
@@ -73,9 +74,9 @@ func TestNodesOfBothProtocolsExchangeMailAndAreRecovered(t *testing.T) {
 	wantAll("1 2 3 4")
 }
 
-func TestNoProgramOfTheLastReleaseFollowsANewOneThatHasHadCells(t *testing.T) {
+func TestNoProgramOfFormat2FollowsANewOneThatHasHadCells(t *testing.T) {
 	t.Parallel()
-	released := buildOfVersion(t, lastRelease)
+	released := buildOfVersion(t, lastOfFormat2)
 	faulty := func(fault string) string {
 		return testcluster.Program(t, "./examples/notes", rig.Notes{Version: fault, Fault: fault}.LinkerFlags())
 	}
@@ -135,7 +136,7 @@ func TestAPreviewIsUpgradedWithoutAFlagAndNeverGoesBack(t *testing.T) {
 		t.Skip("this machine cannot confine: ", err)
 	}
 	t.Parallel()
-	released := buildOfVersion(t, lastRelease)
+	released := buildOfVersion(t, lastOfFormat2)
 	c := testcluster.Start(t, rig.Options{})
 	c.ServeNotes(1)
 	create := []string{"preview", "create", fleet, "pr", "--wait"}
@@ -180,13 +181,15 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 	if code, said := retired.Try(buildOfVersion(t, "0.2.0").sluice); code != 1 || !strings.Contains(said, "protocol") {
 		t.Errorf("a controller of protocol 3 has exit code %d:\n%s", code, said)
 	}
-	standby.Sluice = buildOfVersion(t, lastRelease).sluice
-	s.Join(standby)
+	standby.Sluice = buildOfVersion(t, lastOfFormat2).sluice
+	released := s.Add("controller", "released")
+	released.Sluice = buildOfVersion(t, lastRelease).sluice
+	s.Join(standby, released)
 
 	current.Stop()
 	time.Sleep(5 * time.Second) // A standby takes a seat that was given up at once, and any other within 3 s.
-	if strings.Contains(standby.Log(), "leading") {
-		t.Fatalf("a controller of protocol 4 has led:\n%s", standby.Log())
+	if said := standby.Log() + released.Log(); strings.Contains(said, "leading") {
+		t.Fatalf("a controller of protocol 4 or 5 has led:\n%s", said)
 	}
 	s.Join(current)
 	s.Run("env", "set", fleet, "A=1", "--wait")
@@ -194,7 +197,7 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 
 func TestAnUpgradeWaitsForEveryHostAndShowsWhatIsLeft(t *testing.T) {
 	t.Parallel()
-	released := buildOfVersion(t, lastRelease)
+	released := buildOfVersion(t, lastOfFormat2)
 	s := testcluster.NewSite(t, testcluster.SiteOptions{OneAddress: true})
 	for _, role := range []string{"store", "controller", "gateway", "supervisor"} {
 		if m := s.Add(role, role+"-1"); role == "supervisor" {
@@ -206,12 +209,12 @@ func TestAnUpgradeWaitsForEveryHostAndShowsWhatIsLeft(t *testing.T) {
 	s.Apply("name: notes\nnodes: 1\nrollout: {watch: 0s}")
 	s.Run("deploy", fleet, released.notes, "--wait")
 	for _, p := range testkit.Must(rig.JSON[[]struct{ Role, Build string }](s.Context(), s.Rig.CLI, "ps")) {
-		if old := p.Role == "supervisor" || p.Role == "node"; old != (p.Build == lastRelease) {
+		if old := p.Role == "supervisor" || p.Role == "node"; old != (p.Build == lastOfFormat2) {
 			t.Errorf("the %s is shown as %q", p.Role, p.Build)
 		}
 	}
 	for _, shown := range []string{s.Run("hosts"), s.Run("status", fleet)} {
-		if !strings.Contains(shown, lastRelease) {
+		if !strings.Contains(shown, lastOfFormat2) {
 			t.Errorf("the last release is not named in\n%s", shown)
 		}
 	}

@@ -12,14 +12,21 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-// lastRelease is the version whose running clusters must upgrade unnoticed.
-const lastRelease = "0.3.0"
+// Running clusters of these versions must upgrade unnoticed.
+const (
+	lastRelease   = "0.4.0"
+	lastOfFormat2 = "0.3.0"
+)
+
+func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) { upgradeUnnoticed(t, lastRelease) }
+
+func TestAClusterOfFormat2IsUpgradedUnnoticed(t *testing.T) { upgradeUnnoticed(t, lastOfFormat2) }
 
 // The fleet "notes" is under checked traffic from beginning to end, and has enough nodes to use relays.
-// The fleet "past" has a history that the last release wrote, with a bad release in it.
-func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) {
+// The fleet "past" has a history that the version wrote, with a bad release in it.
+func upgradeUnnoticed(t *testing.T, version string) {
 	t.Parallel()
-	released, ours := buildOfVersion(t, lastRelease), thisBuild(t)
+	released, ours := buildOfVersion(t, version), thisBuild(t)
 	harmful := filepath.Join(t.TempDir(), "notes")
 	if err := rig.BuildNotes(t.Context(), filepath.Dir(released.sluice), harmful, rig.Notes{Version: "bad", Fault: "overwrite"}); err != nil {
 		t.Fatal(err)
@@ -27,23 +34,33 @@ func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) {
 	s := serveSite(t, released)
 	s.Apply("name: notes\nnodes: 4\nrollout: {watch: 0s}\n")
 	s.Await(fleet, func(status rig.Status) bool { return status.Ready() && status.Nodes == 4 })
-	past := writePast(s, released.notes, harmful)
+	past := writePast(s, released, harmful)
 
 	s.upgradeRoles(ours)
 	past.wantHistory("with the roles upgraded")
 	past.write("later", "by the old app under the new roles")
 
-	serving := s.nodes()
-	wantRefusal(t, s.Cluster, "--upgrade", "deploy", fleet, ours.notes, "--wait")
-	s.wantStillRunning(serving)
-	s.wantVersion(released.name)
+	var flags []string
+	if version == lastOfFormat2 {
+		serving := s.nodes()
+		wantRefusal(t, s.Cluster, "--upgrade", "deploy", fleet, ours.notes, "--wait")
+		s.wantStillRunning(serving)
+		s.wantVersion(released.name)
+		flags = []string{"--upgrade"}
+	}
 
-	s.rebuildApp(ours, "--upgrade")
-	s.Run("deploy", pastFleet, ours.notes, "--upgrade", "--wait")
+	s.rebuildApp(ours, flags...)
+	s.Run(append([]string{"deploy", pastFleet, ours.notes, "--wait"}, flags...)...)
 	past.wantHistory("with the app rebuilt")
 	past.write("later", "by the rebuilt app")
 
-	wantRefusal(t, s.Cluster, "cannot read", "rollback", fleet, "--wait")
+	if version == lastOfFormat2 {
+		wantRefusal(t, s.Cluster, "cannot read", "rollback", fleet, "--wait")
+	} else {
+		s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
+		s.wantVersion(released.name)
+		s.subscribed(func() { s.Run("deploy", fleet, ours.notes, "--wait") })
+	}
 	s.subscribed(func() { s.Run("env", "set", fleet, "A=1", "--wait") })
 	s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
 	s.wantVersion(ours.name)
@@ -71,15 +88,19 @@ var pastCells = []string{"harmed", "only-read", "untouched", "later"}
 const allNotes = "SELECT group_concat(text, '|') FROM notes"
 
 // writePast has release 2 blank one cell's notes and only read another's. Release 3 is the rollback.
-func writePast(s servingSite, good, harmful string) *recordedPast {
+func writePast(s servingSite, good build, harmful string) *recordedPast {
 	p := &recordedPast{site: s}
 	s.Apply("name: past\nnodes: 2\nrollout: {watch: 0s}\n")
-	s.Run("deploy", pastFleet, good, "--wait")
+	s.Run("deploy", pastFleet, good.notes, "--wait")
 	for _, cell := range pastCells {
 		p.post(cell, "first")
 	}
 	p.record()
-	s.Run("deploy", pastFleet, harmful, "--wait")
+	deploy := []string{"deploy", pastFleet, harmful, "--wait"}
+	if good.name != lastOfFormat2 { // That one compares no releases.
+		deploy = append(deploy, "--accept", "all")
+	}
+	s.Run(deploy...)
 	p.post("harmed", "second")
 	// The answer to a request with a key is saved in its cell, though the app changed nothing.
 	s.Do(testcluster.Request{Fleet: pastFleet, Method: http.MethodPut, Path: "/only-read/notes", Header: http.Header{"Idempotency-Key": {"k"}}})

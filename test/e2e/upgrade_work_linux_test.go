@@ -14,7 +14,7 @@ import (
 // Version 0.2.0 no longer runs, but its backups are still on people's disks.
 func TestBackupsOfEarlierVersionsAreRestored(t *testing.T) {
 	t.Parallel()
-	for version, lacksMail := range map[string]bool{"0.2.0": true, lastRelease: false} {
+	for version, lacksMail := range map[string]bool{"0.2.0": true, lastOfFormat2: false, lastRelease: false} {
 		t.Run(version, func(t *testing.T) {
 			earlier, folder := buildOfVersion(t, version), t.TempDir()
 			old := testcluster.Start(t, rig.Options{Sluice: earlier.sluice})
@@ -38,7 +38,7 @@ func TestBackupsOfEarlierVersionsAreRestored(t *testing.T) {
 
 func TestAKeyTakesEffectOnceAcrossARebuildOfTheApp(t *testing.T) {
 	t.Parallel()
-	c := startMeter(t, appOfLastRelease(t, "meter"), "")
+	c := startMeter(t, appOfFormat2(t, "meter"), "")
 	expect := func(key, uid string, status int, count string) {
 		t.Helper()
 		header := http.Header{"Idempotency-Key": {key}, "Authorization": {"app"}, "X-Uid": {uid}}
@@ -57,9 +57,9 @@ func TestAKeyTakesEffectOnceAcrossARebuildOfTheApp(t *testing.T) {
 	}
 }
 
-func TestALetterThatWaitedUnderTheLastReleaseIsDeliveredAfterARestore(t *testing.T) {
+func TestALetterThatWaitedUnderFormat2IsDeliveredAfterARestore(t *testing.T) {
 	t.Parallel()
-	p := servePayments(t, appOfLastRelease(t, "payments"))
+	p := servePayments(t, appOfFormat2(t, "payments"))
 	p.pay("ann", "bob", "1")
 	p.awaitLog("bob", "got", "1")
 	p.close()
@@ -74,10 +74,16 @@ func TestALetterThatWaitedUnderTheLastReleaseIsDeliveredAfterARestore(t *testing
 	p.awaitLog("bob", "got", "1 2")
 }
 
-// The restore is held to a byte rate at which it would take minutes, until the controllers have been upgraded.
 func TestARestoreThatTheLastReleaseBeganIsFinishedByThisOne(t *testing.T) {
+	finishRestoreOf(t, lastRelease)
+}
+
+func TestARestoreThatFormat2BeganIsFinishedByThisOne(t *testing.T) { finishRestoreOf(t, lastOfFormat2) }
+
+// The restore is held to a byte rate at which it would take minutes, until the controllers have been upgraded.
+func finishRestoreOf(t *testing.T, version string) {
 	t.Parallel()
-	released, ours := buildOfVersion(t, lastRelease), thisBuild(t)
+	released, ours := buildOfVersion(t, version), thisBuild(t)
 	s := serveSite(t, released)
 	const count, file = 16, "name: past\nnodes: 2\nrollout: {watch: 0s, bytesPerSecond: %s}\n"
 	each := func(method, body string, status int, want string) {

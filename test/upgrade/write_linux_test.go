@@ -90,7 +90,11 @@ func (s *site) write(old build) {
 	s.Apply(fleetFile(stuck, splitAt, "1h"))
 	testcluster.Await(s.Cluster, func() (string, error) { return s.Run("events", stuck), nil }, func(events string) bool { return strings.Contains(events, "splitting") })
 	s.Await(stuck, func(status rig.Status) bool { return status.Ready() && status.Nodes == splitAt })
-	s.Run("deploy", stuck, old.bad)
+	if old.version < "0.4.0" {
+		s.Run("deploy", stuck, old.bad)
+	} else {
+		s.Run("deploy", stuck, old.bad, "--accept", "all") // Else the comparison would hold it, before any verdict.
+	}
 	s.Await(stuck, func(status rig.Status) bool {
 		s.fill(stuck, "third")
 		return status.Phase == "Paused" && strings.Contains(s.Run("rollout", "history", stuck), "Bad")

@@ -8,8 +8,8 @@ import (
 
 const (
 	// Version is this build's, in an app too. The changelog has an entry for each.
-	Version = "0.4.0"
-	// Previous is the only other version that can run beside this one.
+	Version = "0.5.0"
+	// Previous is the last version of the previous stored format, and the oldest that can run beside this one.
 	Previous = "0.3.0"
 )
 

@@ -16,9 +16,9 @@ func TestAProcessIsNamedByItsVersionsNumber(t *testing.T) {
 	}
 }
 
-func TestTheChangelogBeginsWithTheseVersions(t *testing.T) {
+func TestTheChangelogBeginsWithThisVersion(t *testing.T) {
 	entries := strings.Split(string(testkit.Must(os.ReadFile("../../../CHANGELOG.md"))), "\n## ")
-	if !strings.HasPrefix(entries[1], Version) || !strings.HasPrefix(entries[2], Previous) {
-		t.Errorf("its first entries are %.20q and %.20q", entries[1], entries[2])
+	if !strings.HasPrefix(entries[1], Version) {
+		t.Errorf("its first entry is %.20q", entries[1])
 	}
 }

@@ -1,6 +1,11 @@
 package rpc
 
-import "testing"
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+)
 
 func TestBuildsWorkTogetherIfTheyShareAProtocol(t *testing.T) {
 	for _, c := range []struct {
@@ -21,5 +26,16 @@ func TestBuildsWorkTogetherIfTheyShareAProtocol(t *testing.T) {
 		if (protocols{1, 2}).overlap(stated) {
 			t.Errorf("%q was accepted", stated)
 		}
+	}
+}
+
+func TestThisVersionHasAProtocolOfItsOwn(t *testing.T) {
+	changelog, err := os.ReadFile("../../../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	newest := regexp.MustCompile(`(?m)^Protocols? .*?(\d+), format`).FindAllStringSubmatch(string(changelog), 2)
+	if newest[0][1] != fmt.Sprint(Protocol) || newest[1][1] != fmt.Sprint(Protocol-1) {
+		t.Errorf("this build speaks protocol %d, and the changelog begins with %q", Protocol, newest)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type Client struct {
 	credentials Credentials
 	http        *http.Client
 	answerBytes int64
+	// exact, unless nil, is as in Exact.
+	exact func(path string) bool
 }
 
 // NewClient returns a client that keeps its connections open.
@@ -65,6 +68,13 @@ func (c *Client) Limit(answerBytes int64) *Client {
 	return &limited
 }
 
+// Exact returns a client on the same connections that states only the newest protocol in calls to some paths. An older server then refuses them.
+func (c *Client) Exact(at func(path string) bool) *Client {
+	exact := *c
+	exact.exact = at
+	return &exact
+}
+
 // RoundTrip sends another caller's request to one of the client's servers, and adds no credentials.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
@@ -80,6 +90,9 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme = c.credentials.Scheme()
 	c.credentials.Authorize(request.Header)
+	if c.exact != nil && c.exact(request.URL.Path) {
+		request.Header.Set(ProtocolHeader, strconv.Itoa(Protocol))
+	}
 	stateLeaderEpoch(request)
 	response, err := c.http.Do(request)
 	if err != nil || response.StatusCode != StatusUnproved {

@@ -15,12 +15,13 @@ import (
 	"sluice.dev/sluice/internal/base/direct"
 )
 
-const protocolHeader = "Sluice-Protocol"
+// ProtocolHeader has its sender's Protocols.
+const ProtocolHeader = "Sluice-Protocol"
 
 // Authorize adds the token, the protocol versions and the place to a request's header.
 func (c Credentials) Authorize(header http.Header) {
 	header.Set("Authorization", "Bearer "+c.Now().Token)
-	header.Set(protocolHeader, Protocols())
+	header.Set(ProtocolHeader, Protocols())
 	if c.Place != "" {
 		header.Set(callerHeader, c.Place+" "+life)
 		if shared := sharedWith(c.Place); len(shared) > 0 {
@@ -71,7 +72,7 @@ func ServeOpen(ctx context.Context, listener net.Listener, c Credentials, handle
 		ErrorLog:          log.New(serverLog{}, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// A browser or a scraper states no version.
-			if stated := r.Header.Get(protocolHeader); stated != "" && !SharesProtocol(stated) {
+			if stated := r.Header.Get(ProtocolHeader); stated != "" && !SharesProtocol(stated) {
 				http.Error(w, fmt.Sprintf("the caller speaks Sluice protocol %.20s and the server protocol %s: upgrade the older of the two",
 					stated, Protocols()), http.StatusUpgradeRequired)
 				return

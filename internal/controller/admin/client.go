@@ -64,7 +64,7 @@ type leaderAt struct {
 // NewClient returns a client of the cluster that a context file names.
 func NewClient(c cluster.Context) *Client {
 	return &Client{
-		Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials), scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
+		Patience: 30 * time.Second, rpc: rpc.NewClient(c.Credentials).Exact(needsOneVersion), scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
 		oneAddress: len(c.Admin) == 1, addrs: slices.Clone(c.Admin),
 	}
 }

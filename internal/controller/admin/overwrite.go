@@ -15,8 +15,6 @@ import (
 const (
 	importPath                              = "/v1/cells/import-once"
 	deleteCell Endpoint[cellDeletion, None] = "/v1/cells/delete-once"
-	// takesKeys always answers true. A command of protocol 4 asks it before it sends a key.
-	takesKeys Endpoint[Ref, bool] = "/v1/cells/takes-keys"
 )
 
 // cellDeletion has a key, under which it takes effect once.
@@ -76,7 +74,6 @@ func sayingDoubt(err error) error {
 var errNoKey = invalid("this call needs a key that is the same in each attempt")
 
 func (s *server) mountOverwrites() {
-	serve(s, takesKeys, looks(Admin).orPreviewToken(ownPreview), func(context.Context, Ref) (bool, error) { return true, nil })
 	serve(s, deleteCell, acts(Admin, "cell delete"), func(ctx context.Context, d cellDeletion) (None, error) {
 		if d.Key == "" {
 			return None{}, errNoKey

@@ -33,7 +33,7 @@ var leastRole = map[string]Role{
 	string(Delete): Admin, string(Drain): Admin, string(AddToken): Admin, string(RevokeToken): Admin,
 	string(CreateToken): Admin, string(ListTokens): Admin, string(DeleteToken): Admin, string(readAudit): Admin, string(CheckKeyring): Admin,
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,
-	string(takesKeys): Admin, string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
+	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
 	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,

@@ -94,7 +94,7 @@ func NewServer(c Config) http.Handler {
 	s := newServer(c)
 	front := http.NewServeMux()
 	front.Handle("GET "+dashboard.Path, dashboard.Handler())
-	front.Handle("/", forwarder{c.Controller, rpc.NewClient(s.credentials), s.authenticate(s.routes.handler())})
+	front.Handle("/", forwarder{c.Controller, rpc.NewClient(s.credentials), s.authenticate(refuseOtherVersions(s.routes.handler()))})
 	return front
 }
 

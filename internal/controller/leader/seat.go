@@ -29,6 +29,9 @@ func isTaken(err error) bool {
 // with no name, whose epoch is above any that has been used. Last is what it returned before.
 func readSeat(ctx context.Context, s record.Store, last record.Record[seat]) (record.Record[seat], error) {
 	found, err := record.Read[seat](ctx, s, cluster.LeaderKey)
+	if err == nil && found.Value.older && (!last.Value.older || found.Value.Leader != last.Value.Leader) {
+		return unlessUsurped(ctx, s, found, last)
+	}
 	if !errors.Is(err, record.ErrDamaged) && !errors.Is(err, bucket.ErrNotFound) {
 		return found, err
 	}
@@ -45,7 +48,7 @@ func readSeat(ctx context.Context, s record.Store, last record.Record[seat]) (re
 			return last, nil
 		}
 	}
-	used, failure := newestEpoch(ctx, s)
+	used, _, failure := newestEpoch(ctx, s)
 	if used = max(used, last.Value.Epoch); failure != nil || missing && used == 0 {
 		return found, failure
 	}
@@ -57,24 +60,34 @@ func readSeat(ctx context.Context, s record.Store, last record.Record[seat]) (re
 	return found, nil
 }
 
+// unlessUsurped returns the seat of an earlier version's controller, as vacant if that one cannot work on the fleets. It has then taken a seat that was missing or corrupt.
+func unlessUsurped(ctx context.Context, s record.Store, found, last record.Record[seat]) (record.Record[seat], error) {
+	used, shutsOutOlder, err := newestEpoch(ctx, s)
+	if shutsOutOlder {
+		epoch := max(used, found.Value.Epoch, last.Value.Epoch) + unrecordedEpochs
+		found.Value = seat{Leader: cluster.Leader{Epoch: epoch}, Vacant: true, Clock: found.Value.Clock}
+	}
+	return found, err
+}
+
 // newestEpoch returns the last that a leader has saved in a fleet's record, as each does when it begins.
-func newestEpoch(ctx context.Context, s record.Store) (newest uint64, _ error) {
+func newestEpoch(ctx context.Context, s record.Store) (newest uint64, shutsOutOlder bool, _ error) {
 	listed, err := s.List(ctx, cluster.FleetsPrefix, "")
 	var mu sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for _, info := range listed {
 		reads.Go(func() error {
-			found, err := record.Read[fleet.Fleet](ctx, s, info.Key)
+			found, err := record.Read[fleet.LastLeader](ctx, s, info.Key)
 			if errors.Is(err, record.ErrDamaged) {
 				return nil
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			newest = max(newest, found.Value.Progress.Epoch)
+			newest, shutsOutOlder = max(newest, found.Value.Epoch()), shutsOutOlder || found.Value.ShutsOutOlder()
 			return err
 		})
 	}
 	err = errors.Join(err, reads.Wait())
-	return newest, err
+	return newest, shutsOutOlder, err
 }

@@ -17,12 +17,14 @@ type seat struct {
 	Grace time.Duration
 	// Clock is the cluster's time when the record was written. The next leader goes on from it.
 	Clock clock.Reading
+	// older says that a controller of an earlier version wrote the record.
+	older bool
 }
 
-// storedSeat keeps a controller of protocol 4 from ever leading after one of protocol 5. It would drop from a
-// fleet's record what it does not know, such as the fleet's format, and could then give cells to a program that cannot read them.
+// storedSeat keeps a controller of an earlier version from taking the seat after one of this version, whose fleets it could not work on.
 //
-// Such a controller reads OldVacant and OldGrace. To it the seat is never vacant, and its leader has a century to renew it.
+// To such a controller the seat is never vacant, and its leader has OldGrace to renew it. One of protocol 4 knows only OldVacant
+// and OldGrace. One of protocol 5 goes by those too, unless OldGrace is just a century.
 type storedSeat struct {
 	cluster.Leader
 	Vacant    bool          `json:"resigned,omitempty"`
@@ -32,16 +34,21 @@ type storedSeat struct {
 	OldGrace  time.Duration `json:"grace,omitempty"`
 }
 
-const century = 100 * 365 * 24 * time.Hour
+const (
+	century = 100 * 365 * 24 * time.Hour
+	// shutOut is the OldGrace that this version writes.
+	shutOut = century + 1
+)
 
 func (s seat) MarshalJSON() ([]byte, error) {
-	return json.Marshal(storedSeat{Leader: s.Leader, Vacant: s.Vacant, Grace: s.Grace, Clock: s.Clock, OldGrace: century})
+	return json.Marshal(storedSeat{Leader: s.Leader, Vacant: s.Vacant, Grace: s.Grace, Clock: s.Clock, OldGrace: shutOut})
 }
 
 func (s *seat) UnmarshalJSON(data []byte) error {
 	var stored storedSeat
 	err := json.Unmarshal(data, &stored)
-	if *s = (seat{stored.Leader, stored.Vacant, stored.Grace, stored.Clock}); stored.OldGrace != century {
+	*s = seat{stored.Leader, stored.Vacant, stored.Grace, stored.Clock, stored.OldGrace < shutOut}
+	if stored.OldGrace < century || stored.OldGrace > shutOut {
 		s.Vacant, s.Grace = stored.OldVacant, stored.OldGrace
 	}
 	return err

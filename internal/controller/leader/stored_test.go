@@ -16,6 +16,13 @@ type oldSeat struct {
 	Grace  time.Duration `json:"grace,omitempty"`
 }
 
+// seatOfProtocol5 is the record as Sluice 0.4.0 has it.
+type seatOfProtocol5 struct {
+	oldSeat
+	Resigned     bool          `json:"resigned,omitempty"`
+	RenewalGrace time.Duration `json:"renewalGrace,omitempty"`
+}
+
 func readAs[T any](t *testing.T, written any) (read T) {
 	t.Helper()
 	if err := json.Unmarshal(testkit.Must(json.Marshal(written)), &read); err != nil {
@@ -24,13 +31,21 @@ func readAs[T any](t *testing.T, written any) (read T) {
 	return read
 }
 
-func TestTheSeatPassesFromProtocol4To5AndNeverBack(t *testing.T) {
+func TestTheSeatPassesFromEarlierVersionsAndNeverBack(t *testing.T) {
 	leader := cluster.Leader{Member: cluster.Member{Name: "c1"}, Epoch: 7}
 	for _, s := range []seat{{Leader: leader}, {Leader: leader, Vacant: true}, {Leader: leader, Grace: time.Second}} {
 		if got := readAs[seat](t, s); got != s {
 			t.Errorf("%+v is read as %+v", s, got)
 		}
-		if got := readAs[seat](t, oldSeat{s.Leader, s.Vacant, s.Grace}); got != s {
+		older := s
+		older.older = true
+		if got := readAs[seat](t, seatOfProtocol5{oldSeat{Leader: leader, Grace: century}, s.Vacant, s.Grace}); got != older {
+			t.Errorf("%+v of protocol 5 is read as %+v", s, got)
+		}
+		if got := readAs[seatOfProtocol5](t, s); got.Grace == century {
+			t.Errorf("a standby of protocol 5 takes %+v for a record of its own version", s)
+		}
+		if got := readAs[seat](t, oldSeat{s.Leader, s.Vacant, s.Grace}); got != older {
 			t.Errorf("%+v of protocol 4 is read as %+v", s, got)
 		}
 		if got := readAs[oldSeat](t, s); got.Leader != leader || got.Vacant || takeOverAfter+got.Grace < century {

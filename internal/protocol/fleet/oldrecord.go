@@ -12,6 +12,7 @@ func (f *Fleet) UnmarshalJSON(data []byte) error {
 	const unset = -1
 	*f = Fleet{Spec: Spec{History: unset}}
 	err := json.Unmarshal(data, (*plain)(f))
+	f.Progress.takeOldEpoch()
 	if f.Spec.History == unset {
 		if f.Spec.History = 0; f.Spec.Nodes != (Nodes{}) {
 			f.Spec.History = defaultHistory

@@ -13,7 +13,9 @@ import (
 type Progress struct {
 	// Epoch is that of the last leader to work on the fleet. A new leader writes it
 	// first of all, so that no swap that an older one had prepared can land.
-	Epoch uint64 `json:"epoch,omitempty"`
+	Epoch uint64 `json:"leaderEpoch,omitempty"`
+	// OldEpoch is zero except in the store.
+	OldEpoch oldEpoch `json:"epoch"`
 	// Provisioned is set before any node starts. From then on a missing lease is lost data.
 	Provisioned bool `json:"provisioned,omitempty"`
 	// Size is the number of nodes that the fleet is meant to have.

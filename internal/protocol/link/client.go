@@ -73,6 +73,8 @@ type link struct {
 	near bool
 	// old says that the node speaks protocol 4.
 	old bool
+	// speaks is the node's newest protocol, or zero for one before 6. A node refuses a request that has a field of a later one.
+	speaks int
 }
 
 // Do makes one attempt. If ctx ends first, the outcome is Unknown or Unreached.
@@ -198,7 +200,7 @@ func (l *link) handshake(ctx context.Context, conn net.Conn, credentials rpc.Cre
 	}
 	hello, err := (&frameReader{in: in}).read()
 	l.epoch, l.near = parseEpoch(response.Header, hello.stamp), isNear(response.Header, thisMachine())
-	l.old = response.Header[machineHeader] == nil
+	l.old, l.speaks = response.Header[machineHeader] == nil, rpc.NewestProtocol(response.Header)
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
 
@@ -279,7 +281,7 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 	nodeNow := l.nodeNow()
 	request.expected, request.toOldNode = 0, l.old
 	// Safeguard: no extension once an older node has had an attempt.
-	request.Extended = request.Extended && !l.old
+	request.Extended = request.Extended && l.speaks >= 6
 	if !l.epoch.IsZero() { // A node that tells no time cannot decode it.
 		request.expected = nodeNow
 	}

@@ -72,7 +72,7 @@ func TestAnExtensionIsForRetriesAndEndsAtAnOlderNode(t *testing.T) {
 	_, older := serve(t, echo)
 	client := NewClient(credentials)
 	client.Do(t.Context(), older, new(Request), granted)
-	client.link(older).old = true
+	client.link(older).speaks = 0
 	request := &Request{Window: left(-time.Minute), Extended: true}
 	for i, attempt := range []struct {
 		addr string

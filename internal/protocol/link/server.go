@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/workers"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -130,7 +131,7 @@ func (s *Server) upgrade(rw http.ResponseWriter, r *http.Request) {
 	wall, began := s.wall(), s.uptime() // The gateway takes the two for one moment.
 	// The gateway sends nothing before it has this, so nothing is left in the server's buffer.
 	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n"+
-		wallHeader+": "+formatWall(wall)+"\r\n"+machineHeader+": "+s.machine+"\r\n\r\n")
+		wallHeader+": "+formatWall(wall)+"\r\n"+machineHeader+": "+s.machine+"\r\n"+rpc.ProtocolHeader+": "+rpc.Protocols()+"\r\n\r\n")
 	w := newWire(conn, conn, s.uptime)
 	w.sender = parseEpoch(r.Header, began)
 	if err == nil {

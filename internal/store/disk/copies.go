@@ -11,6 +11,8 @@ import (
 // A corrupt block hides which keys it had, so they could only be guessed to be absent. The index therefore has a second copy of all
 // that cannot be worked out again, bodies aside, in mirrorSpace. The copies are written in one batch, and never share a table.
 
+var wholeIndex = pebble.KeyRange{Start: []byte{0}, End: []byte(aboveAll)}
+
 // tableSpans divide the index into bodies, first copies and second copies.
 var tableSpans = []pebble.KeyRange{
 	{Start: []byte{0}, End: []byte{inlineSpace + 1}},

@@ -81,7 +81,10 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	}
 	err := makeDir(fs, s.bodies)
 	if err == nil {
-		s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender.needed)
+		err = reconcile(fs, fs.PathJoin(dir, "index"), log)
+	}
+	if err == nil {
+		s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender)
 		s.db, err = pebble.Open(fs.PathJoin(dir, "index"), s.mender.options)
 	}
 	if err != nil {
@@ -109,11 +112,11 @@ func (s *Store) Close() error {
 	return s.db.Close()
 }
 
-func indexOptions(fs vfs.FS, log *slog.Logger, metDamage *atomic.Bool) *pebble.Options {
+func indexOptions(fs vfs.FS, log *slog.Logger, m *mender) *pebble.Options {
 	// A compaction that meets damage is tried again at once, and its complaints would fill the disk.
 	damaged, failed := &rate.Sometimes{Interval: time.Minute}, &rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 resting{twinning{fs}, &m.stuck},
 		Logger:             indexLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          512 << 20,
@@ -127,12 +130,12 @@ func indexOptions(fs vfs.FS, log *slog.Logger, metDamage *atomic.Bool) *pebble.O
 		EventListener: &pebble.EventListener{
 			// Pebble's default is to exit. The read fails, and other objects stay available.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				metDamage.Store(true)
+				m.needed.Store(true)
 				damaged.Do(func() { log.Error("the store's index is damaged", "file", info.Path, "error", info.Details) })
 			},
 			BackgroundError: func(err error) {
 				if isCorrupt(err) {
-					metDamage.Store(true)
+					m.needed.Store(true)
 				}
 				failed.Do(func() { log.Error("the upkeep of the store's index has failed", "error", err) })
 			},

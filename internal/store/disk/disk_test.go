@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -198,6 +199,14 @@ func TestDamagedIndexIsRefused(t *testing.T) {
 	}
 }
 
+// isTwinOfALog is false for a twin that has outlived its log.
+func isTwinOfALog(path string) bool {
+	return slices.ContainsFunc(testkit.Must(filepath.Glob(filepath.Dir(path)+"/*.log")), func(log string) bool {
+		twin, _ := twinOf(filepath.Base(log))
+		return twin == filepath.Base(path)
+	})
+}
+
 func TestSpaceIsReclaimed(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, vfs.Default, dir)
@@ -228,7 +237,7 @@ func TestSpaceIsReclaimed(t *testing.T) {
 	testkit.Eventually(t, "only write-ahead logs are large", func() bool {
 		var used int64
 		_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-			if err == nil && !info.IsDir() && filepath.Ext(path) != ".log" {
+			if err == nil && !info.IsDir() && filepath.Ext(path) != ".log" && !isTwinOfALog(path) {
 				used += info.Size()
 			}
 			return nil

@@ -30,6 +30,8 @@ type mender struct {
 	options *pebble.Options
 	// needed says that Pebble has met damage.
 	needed atomic.Bool
+	// stuck says that the last try found an entry of which no copy can be read.
+	stuck atomic.Bool
 	// replacing keeps reads from the moment in which Pebble has dropped the old tables, and does not show the new ones yet.
 	replacing sync.RWMutex
 }
@@ -46,7 +48,14 @@ func (s *Store) keepMending(ctx context.Context) {
 
 // mend holds up all writes while it rewrites, so it first tries beside them whether all entries can be read.
 func (s *Store) mend() {
-	if !s.mender.needed.Load() || s.eachMirrored(func(_, _ []byte) error { return nil }) != nil {
+	if !s.mender.needed.Load() {
+		return
+	}
+	stuck := s.eachMirrored(func(_, _ []byte) error { return nil }) != nil
+	if s.mender.stuck.Store(stuck); stuck {
+		if s.bloated(tableSpans[0]) {
+			s.warn(s.submit("", func(*group) error { return s.rewriteBodies() }))
+		}
 		return
 	}
 	// The group's other changes are committed afterwards, and so apply on top.
@@ -133,6 +142,11 @@ func (s *Store) rewrite() error {
 			return s.eachMirrored(func(key, value []byte) error { return set(secondCopy.key(key), value) })
 		})
 	}
+	return s.replace(wholeIndex, fills...)
+}
+
+// replace puts a table from each of fills in the place of a span of the index, which must cut no table.
+func (s *Store) replace(span pebble.KeyRange, fills ...func(set visitor) error) error {
 	var drafts []string
 	defer func() {
 		for _, draft := range drafts {
@@ -147,7 +161,7 @@ func (s *Store) rewrite() error {
 	}
 	s.mender.replacing.Lock()
 	defer s.mender.replacing.Unlock()
-	_, err = s.db.IngestAndExcise(context.Background(), slices.Clone(drafts), nil, nil, pebble.KeyRange{Start: []byte{0}, End: []byte(aboveAll)})
+	_, err := s.db.IngestAndExcise(context.Background(), slices.Clone(drafts), nil, nil, span)
 	return err
 }
 

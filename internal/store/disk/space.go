@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -51,13 +53,17 @@ func (s *Store) measureSpace() {
 func (s *Store) tidy(ctx context.Context) {
 	s.warn(s.sweep(ctx))
 	every(ctx, tidyPeriod, func() {
-		first, last := []byte{0}, []byte(aboveAll)
-		used, err := s.db.EstimateDiskUsage(first, last)
-		if err == nil && int64(used) > 2*s.Summary().IndexBytes+slackBytes {
-			err = s.db.Compact(ctx, first, last, false)
+		if !s.mender.stuck.Load() && s.bloated(wholeIndex) {
+			s.warn(s.db.Compact(ctx, wholeIndex.Start, wholeIndex.End, false))
 		}
-		s.warn(err)
 	})
+}
+
+// bloated reports whether a span of the index takes far more room than all that is live.
+func (s *Store) bloated(span pebble.KeyRange) bool {
+	used, err := s.db.EstimateDiskUsage(span.Start, span.End)
+	s.warn(err)
+	return int64(used) > 2*s.Summary().IndexBytes+slackBytes
 }
 
 // sweep removes the files of earlier lives that the index does not name.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket/wire"
 )
@@ -26,6 +27,9 @@ func (s *server) administer(r *request) (reply, error) {
 		return reply{}, s.setFaults(body)
 	case "GET " + wire.KeyringPath:
 		return s.keyring()
+	case "POST " + wire.HaltPath:
+		s.probation.halted.Store(new(time.Now()))
+		return reply{}, nil
 	case "POST " + wire.RevokePath:
 		return reply{}, s.revoke(r, string(body))
 	}

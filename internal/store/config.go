@@ -2,6 +2,7 @@
 package store
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -24,6 +25,8 @@ type Config struct {
 	// The rest are optional.
 	// Processes is how many share the bucket, and with it the limits of an S3-like store.
 	Processes int
+	// Halt, unless nil, posts to wire.HaltPath at each of them.
+	Halt func(context.Context) error
 	// Worth, unless empty, has parts of the keys whose loss matters, which may follow any prefix. Until it has one, the store tells no client its position:
 	// it may have been started without its disk, and that client would then refuse the right data.
 	Worth []string

@@ -88,6 +88,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) serveBucket(w http.ResponseWriter, r *request, arrived time.Time) {
 	todo, err := s.prepare(r)
+	if err == nil {
+		if err = s.admit(r.Context(), todo.writes); err != nil && todo.abandon != nil {
+			todo.abandon()
+		}
+	}
 	if err != nil {
 		todo = action{run: func() (reply, error) { return reply{}, err }}
 	}
@@ -137,6 +142,7 @@ func (s *server) prepare(r *request) (action, error) {
 	if err := s.checkHistory(r); err != nil {
 		return action{}, err
 	}
+	s.probation.hear(r)
 	if key != "" {
 		if err := checkKey(r.who, key); err != nil {
 			return action{}, err
@@ -158,6 +164,7 @@ func (s *server) checkHistory(r *request) error {
 			refusal := fail(http.StatusServiceUnavailable, wire.CodeBehind,
 				"a client has seen commit "+seen.String()+", which this store lacks: its disk was lost, or replaced by an older copy")
 			if r.who == root && s.behind.CompareAndSwap(nil, refusal) {
+				s.haltOthers()
 				s.config.Log.Error("refusing every request until restarted on the right data", "dir", s.config.Dir, "reason", refusal.Message)
 			}
 			return refusal
@@ -183,10 +190,10 @@ func (s *server) send(w http.ResponseWriter, answer reply, err error) {
 		}
 		answer, _ = document(refused.status, refused) // strings always marshal
 	}
-	// A client must not adopt the position of a store that is behind.
+	// A client must not adopt the position of a store that is behind, or may be.
 	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind {
 		var position wire.Position // The zero one tells a client only what kind of store this is.
-		if s.worthy.Load() {
+		if s.worthy.Load() && s.probation.over() {
 			position = s.disk.Position()
 		}
 		w.Header()[wire.PositionHeader] = []string{position.String()}

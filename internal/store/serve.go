@@ -27,7 +27,8 @@ type server struct {
 	// behind is the answer to every request, once the store is known to have lost commits.
 	behind atomic.Pointer[failure]
 	// worthy says that the store has had a key of Config.Worth since it started.
-	worthy atomic.Bool
+	worthy    atomic.Bool
+	probation probation
 	// open is read-locked by each handler, and locked for good before the disk closes.
 	open sync.RWMutex
 }
@@ -48,6 +49,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s := &server{config: c, disk: objects, injector: injector{serving: ctx, processes: c.Processes}, counters: counters{sums: map[Series]Counts{}}}
 	s.injector.set(c.Faults)
 	s.findWorth()
+	s.beginProbation()
 	if c.Metrics != nil {
 		err = c.Metrics.Register(s)
 	}
@@ -75,9 +77,13 @@ func (s *server) findWorth() {
 
 // noteWorth precedes each write of a key.
 func (s *server) noteWorth(key string) {
-	if !s.worthy.Load() && slices.ContainsFunc(s.config.Worth, func(part string) bool { return strings.Contains(strings.TrimPrefix(key, s.config.Prefix), part) }) {
+	if !s.worthy.Load() && s.hasWorth(key) {
 		s.worthy.Store(true)
 	}
+}
+
+func (s *server) hasWorth(key string) bool {
+	return slices.ContainsFunc(s.config.Worth, func(part string) bool { return strings.Contains(strings.TrimPrefix(key, s.config.Prefix), part) })
 }
 
 func (s *server) readiness() error {

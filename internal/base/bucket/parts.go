@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"sluice.dev/sluice/internal/base/bucket/wire"
 )
 
 // A store of several processes has an object on each, which shows when one of them has started without its disk. A witness that
 // is new has no other way to tell. The objects are first all made empty, and only then filled: so if one is filled, all must exist.
-const partsPrefix = "meta/parts/"
+const partsPrefix = wire.PartsPrefix
 
 // partKey is a key whose home is e.
 func (c *client) partKey(e *endpoint) string {

@@ -21,7 +21,7 @@ import (
 
 const (
 	witnessFormat = 1
-	witnessPrefix = "meta/witnesses/"
+	witnessPrefix = wire.WitnessPrefix
 	witnessPeriod = time.Second
 )
 
@@ -175,7 +175,8 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 		}
 	}
 	if len(w.awaited) > 0 {
-		return 0, nil
+		_, err := w.client.List(ctx, w.key(), "") // A store that has restarted waits for some witness's call.
+		return 0, err
 	}
 	key, count := w.key(), w.last.Count
 	etag := w.etag

@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/bucket/wire"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
 )
@@ -27,10 +30,18 @@ func (s Store) Run(ctx context.Context, c Common) error {
 			return err
 		}
 		root := p.cluster.Store
+		processes, err := bucket.OpenAdmin(root)
+		if err != nil {
+			return err
+		}
+		halt := func(ctx context.Context) error {
+			_, err := processes.Call(ctx, http.MethodPost, wire.HaltPath, nil)
+			return err
+		}
 		p.Go(func() error {
 			return store.Serve(p.ctx, p.listener, store.Config{
 				Dir: p.self.Dir, Bucket: root.Bucket, AccessKey: root.AccessKey, SecretKey: root.SecretKey,
-				Faults: s.Faults, Worth: cluster.WorthPrefixes(), Prefix: root.Prefix, Processes: len(root.Endpoints),
+				Faults: s.Faults, Worth: cluster.WorthPrefixes(), Prefix: root.Prefix, Processes: len(root.Endpoints), Halt: halt,
 				SecretKeys: p.storeSecretKeys, Keyring: func() ([]byte, error) { return json.Marshal(p.cluster.Keyring()) },
 				TLS: secure, Log: slog.Default(), Metrics: p.metrics, OnServing: p.ready.set,
 			})

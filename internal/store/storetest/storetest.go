@@ -39,13 +39,20 @@ func StartAt(t testing.TB, dir, addr string, worth ...string) Server {
 // StartUnder is StartAt for a cluster that has a prefix.
 func StartUnder(t testing.TB, dir, addr, prefix string, worth ...string) Server {
 	t.Helper()
+	return StartWith(t, dir, addr, func(c *store.Config) { c.Worth, c.Prefix = worth, prefix })
+}
+
+// StartWith runs the store in dir, on addr, as adjust has set it up.
+func StartWith(t testing.TB, dir, addr string, adjust func(*store.Config)) Server {
+	t.Helper()
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		t.Fatal(err)
 	}
 	addr = listener.Addr().String()
 	server, client := Config(dir, addr)
-	server.Worth, server.Prefix, client.Prefix = worth, prefix, prefix
+	adjust(&server)
+	client.Prefix = server.Prefix
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- store.Serve(ctx, listener, server) }()

@@ -26,8 +26,17 @@ const (
 	StatsPath   = AdminPrefix + "stats"
 	FaultsPath  = AdminPrefix + "faults"
 	KeyringPath = AdminPrefix + "keyring"
+	// HaltPath is how a process that is behind keeps the others from taking writes, for a moment.
+	HaltPath = AdminPrefix + "halt"
 	// RevokePath takes a prefix as its body.
 	RevokePath = AdminPrefix + "revoke"
+)
+
+// WitnessPrefix begins the keys of controllers' witnesses, and PartsPrefix those that they leave on each process of a store that has several.
+// A process that starts with such a key takes no fleet's write until a witness has called it about the former, and so has shown its position.
+const (
+	WitnessPrefix = "meta/witnesses/"
+	PartsPrefix   = "meta/parts/"
 )
 
 // Position is a point in a store's history.

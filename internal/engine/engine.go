@@ -57,6 +57,8 @@ type Engine interface {
 	// Doubt says that the machine's clocks may have stood still. Nothing that was saved or sent before now is then
 	// proof for a later transaction, or for Holds. It never waits.
 	Doubt()
+	// OnSaved has note told how far the node's log is saved, as in control.RecoverOrder, before any Proof that rests on that is in.
+	OnSaved(note func(logNext uint64))
 	// Renew returns nil once the store has shown that the node was not fenced when the call began. Other calls go on meanwhile, on the proofs that they have.
 	Renew(ctx context.Context) error
 	// Cells lists the cells, other than empty ones, of the ranges that it returns:

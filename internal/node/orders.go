@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 
+	"sluice.dev/sluice/internal/node/blackbox"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // Handoff first rehearses the cells that were written since their turn, if an order for that stands.
@@ -36,14 +38,16 @@ func (n *Node) Acquire(ctx context.Context, order control.AcquireOrder) error {
 	return n.Engine.Acquire(ctx, order)
 }
 
-// Recover first learns whether a cell killed the lost node. One that was only cut off or frozen blames none.
+// Recover first learns how far the lost node's log was saved, and whether a cell killed that node. One that was only cut off or frozen blames none.
 func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
-	if order.Exited || order.Killed {
-		n.Kernel.Running.Inherit(order.Dir, order.Killed)
-	}
+	var remains launch.Remains
 	if order.Remains != "" {
-		n.Kernel.Running.InheritRemains(order.Remains.Unpack())
+		remains = order.Remains.Unpack()
+	} else if order.Dir != "" && (order.Exited || order.Killed) {
+		remains = launch.ReadRemains(order.Dir, order.Killed)
 	}
+	n.Kernel.Running.InheritRemains(remains)
+	order.LogNext = max(order.LogNext, blackbox.LogNext(remains, order.Lost))
 	return n.Engine.Recover(ctx, order)
 }
 

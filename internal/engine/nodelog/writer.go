@@ -31,6 +31,8 @@ type Writer struct {
 	hedge *hedger
 	// lookout has its own lock, which may be taken under mu.
 	lookout *lookout
+	// testimony has its own lock, which is never taken under mu.
+	testimony testimony
 	// lanePace is how long relays take.
 	lanePace pace
 	// unanchored rings when a batch waits for the anchor.

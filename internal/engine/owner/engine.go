@@ -221,6 +221,9 @@ func (e *Engine) Holds(ctx context.Context, cell string) error { return e.books.
 // Gains implements engine.Engine.
 func (e *Engine) Gains() uint64 { return e.table.gained() }
 
+// OnSaved implements engine.Engine.
+func (e *Engine) OnSaved(note func(logNext uint64)) { e.books.journal.TestifyTo(note) }
+
 // Doubt implements engine.Engine.
 func (e *Engine) Doubt() { e.books.journal.EndLease() }
 

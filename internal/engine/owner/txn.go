@@ -238,6 +238,7 @@ func (p proof) Wait(ctx context.Context) error {
 	if err := p.journal.Saved(ctx, p.savedBy); err != nil {
 		return err
 	}
+	p.journal.Testify(p.savedBy)
 	return p.journal.Unfenced(ctx, p.committedAt)
 }
 

@@ -20,19 +20,20 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 )
 
-// The black box is a file of records, each some 64-bit words and one more that checks them. The first three are its version, the release
-// and whether the node was over its memory. Then come maxSuspects of a cell's hash, an event, strikes and the end of its suspension, and
+// The black box is a file of records, each some 64-bit words and one more that checks them. The first four are its version, the release,
+// whether the node was over its memory, and the hash of its name with the end of its log. Then come maxSuspects of a cell's hash, an event, strikes and the end of its suspension, and
 // the slots, each a cell's hash and an event. The first TaskSlots are for cells that have tasks running, and the rest for handlers.
 const (
 	FileName       = launch.BlackBoxFile
 	version        = 4
 	releaseWord    = 2
 	overMemoryWord = 4
+	logWord        = 6
 	maxSuspects    = 256
 	suspectWords   = 5
 	slotWords      = 3
 	TaskSlots      = 4096
-	firstSuspect   = 6
+	firstSuspect   = 9
 	firstSlot      = firstSuspect + suspectWords*maxSuspects
 	noBlackBox     = "a cell that crashes this node will not be known to its successor"
 

@@ -60,6 +60,7 @@ func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live,
 	handlers := k.Scheduler.Gate.Most() + k.Scheduler.GateOf(sched.Question).Most()
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
 	k.Running.mostLingering = lingeringEach * k.Scheduler.Gate.Most() // Questions have places of their own, but no more memory for this.
+	e.OnSaved(func(logNext uint64) { k.Running.NoteLogNext(k.Name, logNext) })
 	k.Stamp = k.stampNow
 	if config.Traced {
 		k.Spans.TurnOn()

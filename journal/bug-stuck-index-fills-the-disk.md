@@ -13,4 +13,6 @@ In one run of the test that showed the bug, the index had 14 MiB for 12 MB of ob
 
 **What is left.** The entries themselves are lost, and calls that need them fail until their objects are put back. Listings over them fail for good. Tables of entries pile up, and Pebble stops writes at 1,000 layers of them, so such a store must be replaced.
 
-**Test.** `TestAnIndexThatCannotBeMendedStillFreesDeletedBodies`.
+**A wrong guess.** A test within the package, with 64 MiB of deleted bodies, passed without the fix. At that size Pebble still found turns for the bodies.
+
+**Tests.** `TestH11ADamagedEntryStopsTheIndexsCompaction`, `TestRewritingTheBodiesOfAStuckIndexLosesNothingMore`.

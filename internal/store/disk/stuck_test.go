@@ -3,16 +3,12 @@ package disk
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"sync"
 	"testing"
 
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestAnIndexThatCannotBeMendedStillFreesDeletedBodies(t *testing.T) {
+func TestRewritingTheBodiesOfAStuckIndexLosesNothingMore(t *testing.T) {
 	t.Parallel()
 	l := newLayered(t)
 	s := l.spoilt(t, map[byte]int{summarySpace: 400, mirrorSpace: 400})
@@ -26,24 +22,14 @@ func TestAnIndexThatCannotBeMendedStillFreesDeletedBodies(t *testing.T) {
 	if len(lost) == 0 {
 		t.Fatal("no entry is corrupt in both copies")
 	}
-	var keys []string
-	var writers sync.WaitGroup
-	for i := range 2 * slackBytes / blockBytes {
-		key := fmt.Sprint("log/", i)
-		keys = append(keys, key)
-		writers.Go(func() { testkit.Must(0, put(s, Write{Key: key}, make([]byte, blockBytes))) })
+	for range 5 {
+		check(t, errors.Join(put(s, Write{Key: "log"}, make([]byte, blockBytes)), s.db.Flush()))
 	}
-	writers.Wait()
-	check(t, errors.Join(s.db.Flush(), s.Delete("", keys...)))
-	testkit.Eventually(t, "the tables are small", func() bool {
-		var used int64
-		for _, table := range testkit.Must(filepath.Glob(filepath.Join(s.mender.dir, "index", "*.sst"))) {
-			if info, err := os.Stat(table); err == nil {
-				used += info.Size()
-			}
-		}
-		return used < slackBytes+1<<20
-	})
+	check(t, s.submit("", func(*group) error { return s.rewriteBodies() }))
+	if used := testkit.Must(s.db.EstimateDiskUsage(tableSpans[0].Start, tableSpans[0].End)); used > 2*blockBytes {
+		t.Errorf("the bodies take %d bytes", used)
+	}
+	l.objects["log"] = make([]byte, blockBytes)
 	for key, want := range l.objects {
 		if _, got, err := get(s, key); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s has %d bytes, %v", key, len(got), err)

@@ -98,8 +98,10 @@ func (g Gateway) tls(p *process) (*tls.Config, error) {
 		return nil, nil
 	}
 	set := &certs.Set{Main: g.Certificate, Dir: g.CertDir}
-	if err := set.Load(); err != nil {
+	if err := set.Load(); !set.Usable() {
 		return nil, err
+	} else if err != nil {
+		slog.Warn("cannot read a certificate, and starts without it", "err", err)
 	}
 	p.Go(func() error {
 		for clock.Sleep(p.ctx, p.store.Clock, 10*time.Second) == nil {

@@ -51,6 +51,11 @@ func (s *Set) Load() error {
 	return errors.Join(failures...)
 }
 
+// Usable reports whether Load has found enough to serve with. A bad pair in Dir is one domain's trouble, while Main is everybody's.
+func (s *Set) Usable() bool {
+	return s.index.Load() != nil && (s.Main == Pair{} || s.loaded[s.Main] != nil)
+}
+
 func (s *Set) pairs() (pairs []Pair, _ error) {
 	if s.Main != (Pair{}) {
 		pairs = append(pairs, s.Main)
@@ -70,7 +75,7 @@ func (s *Set) pairs() (pairs []Pair, _ error) {
 	return pairs, err
 }
 
-// Get is for tls.Config.GetCertificate, once Load has succeeded.
+// Get is for tls.Config.GetCertificate, once the set is Usable.
 func (s *Set) Get(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return s.index.Load().pick(hello), nil
 }

@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/controller/redact"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -112,7 +113,11 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	c.Mount(p.mux)
 	rpc.Handle(p.mux, controller.SoundPath, c.Sound)
 	p.servePeers()
-	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer})
-	p.Go(func() error { return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api) })
+	refusals := audit.NewRefusals(audit.Trail{Store: p.store})
+	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer, Refusals: refusals})
+	p.Go(func() error {
+		defer refusals.Close()
+		return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api)
+	})
 	return c.Run(p.ctx)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -65,6 +66,8 @@ type Config struct {
 	Bucket bucket.Bucket
 	// Issuer, unless nil, is asked whether a preview could get credentials before one is created.
 	Issuer bucket.Issuer
+	// Refusals, unless nil, takes the place of the server's own, so that its owner can save them as the process ends.
+	Refusals *audit.Refusals
 }
 
 type server struct {
@@ -113,7 +116,7 @@ func newServer(c Config) *server {
 		creating:       map[string]int{},
 	}
 	s.sweeper = &sweeper{store: s.store, pace: rate.Sometimes{Interval: sweepEvery}}
-	s.refusals = audit.NewRefusals(audit.Trail{Store: s.store})
+	s.refusals = cmp.Or(c.Refusals, audit.NewRefusals(audit.Trail{Store: s.store}))
 	s.mountLeader()
 	s.mountChanges()
 	s.mountQueries()

@@ -156,3 +156,18 @@ func TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAControllerThatStopsSavesTheRefusalsThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trail := newTrail()
+		refusals := NewRefusals(trail)
+		for i := range saveBurst + 1 {
+			refusals.Note(Entry{Time: time.Now(), By: "eve", Cell: fmt.Sprint(i), Refused: "no"})
+			time.Sleep(time.Millisecond)
+		}
+		before := len(trail.all(t, "", Filter{}))
+		if refusals.Close(); before != saveBurst || len(trail.all(t, "", Filter{})) != before+1 {
+			t.Errorf("%d refusals were saved at once, or the last never", before)
+		}
+	})
+}

@@ -15,8 +15,9 @@ const (
 	saveBurst = 20
 	saveEvery = time.Minute
 	// linesEach bounds one token's entries in a batch. Callers without a token count as one.
-	linesEach    = 16
-	savePatience = 10 * time.Minute
+	linesEach     = 16
+	savePatience  = 10 * time.Minute
+	closePatience = 2 * time.Second
 
 	// Others is the Action of the entry that counts a caller's refusals beyond linesEach.
 	Others = "other calls"
@@ -76,6 +77,9 @@ func (a *allowance) paceOf(e Entry) *pace {
 // Refusals saves them in a trail, at a cost that is bounded however many there are. It stores no cell's name, since a stranger could make up any number.
 type Refusals struct {
 	trail Trail
+	// ctx ends when no save may wait any longer.
+	ctx    context.Context
+	giveUp context.CancelFunc
 	// saving is held for a save, so that a store that is away has only one waiting.
 	saving sync.Mutex
 
@@ -87,7 +91,8 @@ type Refusals struct {
 
 // NewRefusals returns those of one controller.
 func NewRefusals(t Trail) *Refusals {
-	return &Refusals{trail: t, unsaved: tally{}, allowances: map[string]*allowance{}}
+	ctx, giveUp := context.WithCancel(context.Background())
+	return &Refusals{trail: t, ctx: ctx, giveUp: giveUp, unsaved: tally{}, allowances: map[string]*allowance{}}
 }
 
 // Note does not wait for the store.
@@ -109,6 +114,12 @@ func (r *Refusals) Note(e Entry) {
 // Save returns once all that have been noted are in the store, or else in the log.
 func (r *Refusals) Save() { r.save(new(pace)) }
 
+// Close is Save for a controller that ends, and cannot wait long for the store.
+func (r *Refusals) Close() {
+	defer time.AfterFunc(closePatience, r.giveUp).Stop()
+	r.Save()
+}
+
 func (r *Refusals) save(cause *pace) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
@@ -123,7 +134,7 @@ func (r *Refusals) save(cause *pace) {
 	if len(entries) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), savePatience)
+	ctx, cancel := context.WithTimeout(r.ctx, savePatience)
 	defer cancel()
 	if err := r.trail.saveBatch(ctx, refusalsTopic, entries); err != nil {
 		for _, e := range entries {

@@ -12,11 +12,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/rollcall"
@@ -86,6 +88,9 @@ type node struct {
 	guestCount atomic.Int64
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
+	// keyring names the keys that the node is known to have. Once the node is listed, rekeying guards it.
+	keyring  cluster.Keyring
+	rekeying sync.Mutex
 }
 
 func (n *node) kill() { n.signal(syscall.SIGKILL) }

@@ -106,6 +106,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		// Its broker goes through the proxy for it.
 		n.Confine, o.Config.Store.Proxies = confinementOf(o), nil
 	}
+	n.keyring = s.keyring()
 	o.Config = s.withOwnKeys(o.Config, n.keyHolder())
 	if !o.Confined {
 		o.Config.RollSocket = n.home.rollSocket()

@@ -50,4 +50,4 @@ With TLS and a preview, one rotation and one rollout failed none of 1,947.
 
 ## What is left
 
-A connection that was opened to a node with the old secret stays open until that node is replaced. A node of 0.3.0 cannot take new keys, so the command refuses to begin beside one.
+Connections that were opened with the old secret stayed open, until [a later fix](bug-old-secret-keeps-connections.md). A node of 0.3.0 cannot take new keys, so the command refuses to begin beside one.

@@ -89,11 +89,21 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // of the store, it gives that and sends the request again, unless its body can be read only once.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme = c.credentials.Scheme()
-	c.credentials.Authorize(request.Header)
+	release := c.credentials.KeepAuthorized(request.Context(), request.Header, request.URL.Host)
 	if c.exact != nil && c.exact(request.URL.Path) {
 		request.Header.Set(ProtocolHeader, strconv.Itoa(Protocol))
 	}
 	stateLeaderEpoch(request)
+	response, err := c.doWithProof(request)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	response.Body = releasing(response.Body, release)
+	return response, nil
+}
+
+func (c *Client) doWithProof(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	if err != nil || response.StatusCode != StatusUnproved {
 		return response, err

@@ -32,17 +32,27 @@ func (c Credentials) Authorize(header http.Header) {
 
 // Authorizes reports whether a request's header has a token that is accepted.
 func (c Credentials) Authorizes(header http.Header) bool {
+	return c.accepts(header.Get("Authorization"))
+}
+
+func (c Credentials) accepts(authorization string) bool {
 	return slices.ContainsFunc(c.Tokens(), func(token string) bool {
-		return subtle.ConstantTimeCompare([]byte(header.Get("Authorization")), []byte("Bearer "+token)) == 1
+		return subtle.ConstantTimeCompare([]byte(authorization), []byte("Bearer "+token)) == 1
 	})
 }
 
-// Guard keeps from handler all callers but those that have the token, and the same store.
+// Guard keeps from handler all callers but those that have the token, and the same store. A call ends when its token lapses.
 func (c Credentials) Guard(handler http.Handler) http.Handler {
 	handler = c.sameStoreOnly(handler)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !c.Authorizes(r.Header) {
+		done, ok := c.admit(r)
+		if !ok {
 			http.Error(w, "wrong or missing credentials", http.StatusUnauthorized)
+			return
+		}
+		defer done()
+		if r.URL.Path == renewPath {
+			takeRenewal(r)
 			return
 		}
 		handler.ServeHTTP(w, r)

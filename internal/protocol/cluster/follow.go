@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/rpc"
 )
 
 // rereadEvery is how soon a role finds that its cluster file has other keys.
@@ -77,6 +78,7 @@ func (c Config) Adopt(file Config) (changed bool, _ error) {
 		return false, errUnrelatedFile
 	}
 	c.keys.Store(&file)
+	rpc.EndLapsedCalls()
 	return true, nil
 }
 

@@ -74,6 +74,7 @@ func (c Config) MountKeys(mux *http.ServeMux) {
 		if old := c.held.Load(); old.version != r.Over || !c.held.CompareAndSwap(old, &keyed{old.With(r.Keys), old.version + 1}) {
 			return &rpc.Error{Status: http.StatusConflict, Message: "the node has had other keys meanwhile"}
 		}
+		rpc.EndLapsedCalls()
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -123,7 +124,9 @@ func (c *Client) link(addr string) *link {
 }
 
 func (c *Client) run(addr string, l *link) {
-	if l.err = l.connect(c.credentials, addr, c.epoch); l.err != nil {
+	authorized := http.Header{}
+	defer c.credentials.KeepAuthorized(context.Background(), authorized, addr)()
+	if l.err = l.connect(c.credentials, addr, authorized, c.epoch); l.err != nil {
 		c.links.Delete(addr)
 		close(l.ready)
 		return
@@ -135,23 +138,23 @@ func (c *Client) run(addr string, l *link) {
 	l.close(err)
 }
 
-func (l *link) connect(credentials rpc.Credentials, addr string, own epoch) error {
+func (l *link) connect(credentials rpc.Credentials, addr string, authorized http.Header, own epoch) error {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTime)
 	defer cancel()
-	err := l.connectAs(ctx, credentials, addr, own)
+	err := l.connectAs(ctx, credentials, addr, authorized, own)
 	if errors.Is(err, errUnproved) {
 		credentials.Prove(ctx, addr) // The next connection is then accepted.
 	}
 	return err
 }
 
-func (l *link) connectAs(ctx context.Context, credentials rpc.Credentials, addr string, own epoch) error {
+func (l *link) connectAs(ctx context.Context, credentials rpc.Credentials, addr string, authorized http.Header, own epoch) error {
 	conn, err := credentials.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	in, hello, err := l.handshake(ctx, conn, credentials, own)
+	in, hello, err := l.handshake(ctx, conn, authorized, own)
 	if !stop() {
 		return errSilent
 	}
@@ -170,13 +173,13 @@ func (l *link) connectAs(ctx context.Context, credentials rpc.Credentials, addr 
 var errUnproved = errors.New("the node wants proof of the store")
 
 // handshake returns the node's side of conn, after its first frame.
-func (l *link) handshake(ctx context.Context, conn net.Conn, credentials rpc.Credentials, own epoch) (io.Reader, frame, error) {
+func (l *link) handshake(ctx context.Context, conn net.Conn, authorized http.Header, own epoch) (io.Reader, frame, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+path, nil)
 	if err != nil {
 		return nil, frame{}, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, wallHeader: {formatWall(own.at(uptime.Now()))}}
-	credentials.Authorize(request.Header)
+	maps.Copy(request.Header, authorized)
 	if err := request.Write(conn); err != nil {
 		return nil, frame{}, err
 	}

@@ -78,6 +78,9 @@ func (r *runner) listen() {
 func (r *runner) order(n *observe.Node) control.Order {
 	head := r.decision.Head
 	head.Target, head.Clock = n.Name, r.term.config.Calendar.Tell()
+	if head.History != nil {
+		head.History = new(r.restorer.Notice().History(*head.History))
+	}
 	return head
 }
 

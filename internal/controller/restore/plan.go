@@ -206,6 +206,8 @@ type Outcome string
 const (
 	Restored    Outcome = "restored"
 	NotRestored Outcome = "not-restored"
+	// OutcomeUnknown is for a restore that the history no longer reaches.
+	OutcomeUnknown Outcome = "unknown"
 )
 
 // Row is one cell of a listing.

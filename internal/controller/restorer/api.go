@@ -352,5 +352,12 @@ func (s *Restorer) Report(ctx context.Context, id int) (report Report, err error
 		return report, err
 	}
 	report.Rows = restore.Outcomes(entries, report.Letters, named)
+	if f, _ := s.Fleet.Record(); !r.Running() && r.Began.Before(f.HistorySince(s.Now())) { // Only its commits show which cells it has reached.
+		for i, row := range report.Rows {
+			if row.Action == restore.Restore && row.Outcome == restore.NotRestored {
+				report.Rows[i].Outcome = restore.OutcomeUnknown
+			}
+		}
+	}
 	return report, nil
 }

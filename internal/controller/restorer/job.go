@@ -302,14 +302,18 @@ func (j *job) showProgress(r fleet.Restore, p restore.Progress) {
 // settle runs once no node will restore another cell.
 func (j *job) settle(ctx context.Context, r fleet.Restore) (fleet.Restore, error) {
 	each := j.each(j.explain)
-	breaks, err := mail.Settle(ctx, each, j.id, mailPlan(r.RestoreRequest, j.moves))
+	breaks, settled, err := mail.Settle(ctx, each, j.id, mailPlan(r.RestoreRequest, j.moves))
 	if err != nil {
 		return r, fmt.Errorf("its mail is not settled: %w", err)
 	}
 	// Orders that were cut short have not said how far they got.
-	if r.Cancelled {
-		if r.Restored, err = j.countRestored(ctx, each, r); err != nil {
+	if r.Cancelled || settled < r.Restored {
+		var purged int
+		if r.Restored, purged, err = j.countRestored(ctx, each, r); err != nil {
 			return r, err
+		}
+		if unread := r.Restored - purged - settled; unread > 0 {
+			r.Failure = fmt.Sprintf("the mail of %d restored cells is not settled, since their past can no longer be read", unread)
 		}
 	}
 	for i := range breaks {
@@ -322,7 +326,7 @@ func (j *job) settle(ctx context.Context, r fleet.Restore) (fleet.Restore, error
 	return restore.AfterSettling(r, restore.CountLetters(breaks), saved), nil
 }
 
-func (j *job) countRestored(ctx context.Context, each mail.Each, r fleet.Restore) (count int, _ error) {
+func (j *job) countRestored(ctx context.Context, each mail.Each, r fleet.Restore) (count, purged int, _ error) {
 	ids := make([]cellops.CellID, len(j.moves))
 	for i, m := range j.moves {
 		ids[i] = m.Cell
@@ -333,5 +337,5 @@ func (j *job) countRestored(ctx context.Context, each mail.Each, r fleet.Restore
 			count++
 		}
 	}
-	return max(count, r.Restored), err
+	return max(count, r.Restored), len(ids) - len(named), err
 }

@@ -40,7 +40,9 @@ type stage struct {
 	stalled, deaf, stranded bool
 	// unsettled makes the holder fail to settle mail.
 	unsettled bool
-	orders    int
+	// named says that the cell has not been purged.
+	named  bool
+	orders int
 	// share is the last order's part of the byte budget.
 	share int64
 	// lastRestore and progress are those of the fleet's record.
@@ -103,7 +105,14 @@ func (s *stage) node(name string) http.Handler {
 		})
 		return letters.ChangesAnswer{Done: len(o.Moves)}, err
 	})
-	rpc.Handle(mux, cellops.NameCellsPath, func(context.Context, cellops.NameCells) ([]cellops.NamedCell, error) { return nil, nil })
+	rpc.Handle(mux, cellops.NameCellsPath, func(context.Context, cellops.NameCells) (cells []cellops.NamedCell, _ error) {
+		s.locked(func() {
+			if s.named {
+				cells = []cellops.NamedCell{{Name: secretName}}
+			}
+		})
+		return cells, nil
+	})
 	return mux
 }
 
@@ -303,5 +312,20 @@ func TestANodeThatCannotFindLateMigrationsIsNotBelieved(t *testing.T) {
 		if _, err := r.Preview(t.Context(), Query{Request: fleet.RestoreRequest{Scope: scope}}, false); !errors.Is(err, want) {
 			t.Errorf("through release %d: %v", through, err)
 		}
+	}
+}
+
+func TestARestoreKeepsItsHistoryAndFailsIfThatIsGone(t *testing.T) {
+	s := newStage(t)
+	s.locked(func() { s.named = true })
+	r := s.lead(1)
+	id := s.begin(r)
+	if kept := r.Notice().History(time.Minute); kept < 24*time.Hour {
+		t.Errorf("nodes keep %v during the restore", kept)
+	}
+	s.locked(func() { s.stalled = false }) // The holder then reports no changes to the mail of the cell that it has restored.
+	s.await(r, id, "1 cells restored (the mail of 1 restored cells is not settled")
+	if kept := r.Notice().History(time.Minute); kept != time.Minute {
+		t.Errorf("nodes keep %v after the restore", kept)
 	}
 }

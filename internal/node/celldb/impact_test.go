@@ -100,6 +100,7 @@ func TestAMigrationOnlyAddsUnlessItChangesWhatTheCellHad(t *testing.T) {
 		{"a virtual table", library, `CREATE VIRTUAL TABLE find USING fts5(text)`, added},
 		{"a dropped index", library, `DROP INDEX by_price`, added},
 		{"a repair that finds no row", library, `UPDATE books SET title = '?' WHERE title = ''`, added},
+		{"a repair that changes no value", library, `CREATE TABLE more (x); UPDATE tags SET uses = coalesce(uses, 0)`, added},
 		{"a new table that is renamed", library, `CREATE TABLE a (x, y); ALTER TABLE a DROP y; ALTER TABLE a RENAME TO b; CREATE TABLE c (x); DROP TABLE c`, added},
 		{"a table with rows", library, `CREATE TABLE copy (x); INSERT INTO copy SELECT title FROM books`, added},
 		{"a column that is filled", library, `ALTER TABLE books ADD slug; UPDATE books SET slug = upper(title)`, added},

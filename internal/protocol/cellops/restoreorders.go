@@ -3,6 +3,7 @@ package cellops
 import (
 	"context"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -39,6 +40,16 @@ func WhileLoading() Notice { return Notice{Version: 1, HoldsAll: true} }
 
 // WithoutRecord ends the hold of WhileLoading, and no other. It stands for a leader that cannot read the record.
 func WithoutRecord() Notice { return Notice{Version: 2} }
+
+// History returns how much of it nodes are to keep, given the fleet's own. Nothing expires while a restore may be under way,
+// since that reads the states which its cells go back to once more, when it settles their mail.
+func (n Notice) History(own time.Duration) time.Duration {
+	const longerThanAnyRestore = 366 * 24 * time.Hour
+	if len(n.Holds) > 0 || n.Version == WhileLoading().Version && own > 0 {
+		return own + longerThanAnyRestore
+	}
+	return own
+}
 
 // Hold is one restore in a Notice.
 type Hold struct {

@@ -47,12 +47,14 @@ type Plan struct {
 
 // Preview returns the letters that a plan would leave missing or extra if it were carried out now. It changes nothing.
 func Preview(ctx context.Context, each Each, plan Plan) ([]letters.Break, error) {
-	return rounds{each, letters.Scope{Preview: true}}.run(ctx, plan)
+	breaks, _, err := rounds{each, letters.Scope{Preview: true}}.run(ctx, plan)
+	return breaks, err
 }
 
 // Settle queues the letters that a restore owes, and returns those that it leaves missing or extra. The restore must
-// have taken all the cells that it will take, and must still hold their mail. Cells that it has not taken are passed over.
-func Settle(ctx context.Context, each Each, id int, plan Plan) ([]letters.Break, error) {
+// have taken all the cells that it will take, and must still hold their mail. Cells that it has not taken are passed over,
+// and so are those whose past can no longer be read. settled counts the others.
+func Settle(ctx context.Context, each Each, id int, plan Plan) (_ []letters.Break, settled int, _ error) {
 	return rounds{each, letters.Scope{Restore: id}}.run(ctx, plan)
 }
 
@@ -61,10 +63,15 @@ type rounds struct {
 	scope letters.Scope
 }
 
-func (r rounds) run(ctx context.Context, plan Plan) ([]letters.Break, error) {
+func (r rounds) run(ctx context.Context, plan Plan) (_ []letters.Break, cells int, _ error) {
 	changes, err := r.askRestored(ctx, plan.Moves)
 	if err != nil {
-		return nil, fmt.Errorf("comparing the cells' mail: %w", err)
+		return nil, 0, fmt.Errorf("comparing the cells' mail: %w", err)
+	}
+	for i, c := range changes { // The parts of one cell's follow each other.
+		if i == 0 || c.Cell != changes[i-1].Cell {
+			cells++
+		}
 	}
 	letters.Locate(changes, r.locate(ctx, letters.Unlocated(changes)))
 	pairs, breaks := letters.Join(changes, plan.ToOneTime)
@@ -75,16 +82,16 @@ func (r rounds) run(ctx context.Context, plan Plan) ([]letters.Break, error) {
 	for some := range slices.Chunk(pairs, perPass) {
 		answered, err := r.askRecipients(ctx, some, moves)
 		if err != nil {
-			return nil, fmt.Errorf("asking what recipients have had: %w", err)
+			return nil, 0, fmt.Errorf("asking what recipients have had: %w", err)
 		}
 		more, err := r.orderSenders(ctx, answered, moves)
 		if err != nil {
-			return nil, fmt.Errorf("settling with senders: %w", err)
+			return nil, 0, fmt.Errorf("settling with senders: %w", err)
 		}
 		breaks = append(breaks, more...)
 	}
 	slices.SortFunc(breaks, letters.Break.Compare)
-	return breaks, nil
+	return breaks, cells, nil
 }
 
 func (r rounds) askRestored(ctx context.Context, moves []letters.Move) ([]letters.Changes, error) {

@@ -43,7 +43,7 @@ func TestEachLetterIsListedOnceThroughPartsAndRepeats(t *testing.T) {
 		return breaks, nil
 	})
 
-	breaks, err := Settle(t.Context(), eachTwice(t, mux), 3, Plan{Moves: []letters.Move{{Cell: hub.Cell}}})
+	breaks, _, err := Settle(t.Context(), eachTwice(t, mux), 3, Plan{Moves: []letters.Move{{Cell: hub.Cell}}})
 	kinds := map[letters.Kind]int{}
 	for _, b := range breaks {
 		kinds[b.Kind]++

@@ -10,7 +10,8 @@
 All else is refused by name. To follow the tool in silence would have changed the list under fleets that have run it. Drizzle's, Diesel's and dbmate's rules were read in their sources.
 A Go program cannot see what `go:embed` left out, so the command that builds one compares `go list` with the folder.
 A `TEMP` object, which a later migration saw only in a cell that ran both at once, now ends with its migration.
+It stays if a later one uses it without making it: a tester (a model) showed that to drop those broke new cells of an app that had worked. `last_insert_rowid()` carries over for the same reason.
 
-**Cost.** Some folders that 0.4.0 took need a file renamed or moved, and Drizzle's needs `//go:embed all:`. A migration that reads an earlier one's `TEMP` table now fails in every cell.
+**Cost.** Some folders that 0.4.0 took need a file renamed or moved, and Drizzle's needs `//go:embed all:`.
 
 **Test.** `TestAFolderThatItsToolMayRunOtherwiseIsRefused`, `TestAToolsOwnListSaysWhatRuns`, `TestALinkedFolderOfMigrationsIsRefused`, `TestMigrationsThatGoLeavesOutAreNamed`, `TestSQLIsDecodedOrRefused` and `TestAMigrationLeavesNothingInTheConnection`.

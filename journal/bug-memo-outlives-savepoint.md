@@ -6,7 +6,8 @@
 
 **Cause.** The memory of any transaction that commits was kept. The manual asked for `Forget`, which a handler cannot know to call for a helper's memo. TypeScript had the same fault with a `ROLLBACK TO` in SQL.
 
-**Fix.** The session counts the app's `ROLLBACK TO` statements as they run, also those that were compiled earlier. After one, a transaction that has used a memo loads its values again, and leaves none to the next.
+**Fix.** The session counts the app's `ROLLBACK TO` statements as they run, also those that were compiled earlier. After one, a transaction loads again the values that came from a table whose writes were undone, and leaves none to the next.
+The first fix loaded every value again. A tester of it (a model) showed that a helper's unrelated savepoint then gave the handler two copies, and 5 of 10 edits were lost.
 Keeping what was loaded after the rollback was considered, but the handler may go on to change the value that it held before. Both languages go through this one place.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.

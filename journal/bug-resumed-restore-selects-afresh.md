@@ -7,5 +7,6 @@
 **Cause.** `bob` had been mended, so he no longer matched, and only selected cells can be drawn in by mail.
 
 **Fix.** A restore that goes on with an unfinished one of the same selection takes that one's saved list of cells, and does not run the statement.
+With `--before-release` that takes `--resume`. The first fix did not ask for it, and a tester (a model) showed that a cell which no longer matched was then taken.
 
 **Test.** `TestAResumedRestoreKeepsItsFirstSelection`.

@@ -9,6 +9,7 @@
 **Fix.** A script without a Down marker is refused if it takes back its own work before that has served: see `reversal.go`. A table's rebuild reads what it drops, or renames it, and so passes.
 The way past is a marker as the last line. That is a comment, so it changes no digest, and fleets that have run the script can add it.
 A file of its own that drops what the one before has filled is also ordinary history, a release later. So only the ledger objects, and only when both are new to a fleet that has cells.
+The first version looked ahead from every insert. A tester (a model) showed that a seed of 60,000 then kept its node from starting, so inserts get one pass.
 
 **Cost and limits.** A plain scratch table of rows to delete is refused, since it reads exactly as an archive with its Down part does. An unmarked Down part still runs if it reads as sound work:
 an `UPDATE` that reverses another, a second rebuild, or rows that are copied back. The comparison is the guard there.

@@ -75,7 +75,7 @@ func parseCellNames(text []byte) (names []string, err error) {
 // takenCells returns the names that the same listing would not have as comments in its text form.
 func takenCells(rows []restore.Row) (names []string) {
 	for _, row := range rows {
-		if row.Action != restore.Leave && row.Outcome != restore.NotRestored {
+		if row.Action != restore.Leave && !row.Outcome.MayBeMissed() {
 			names = append(names, row.Cell)
 		}
 	}

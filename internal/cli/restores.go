@@ -107,7 +107,7 @@ func printListingLine(w io.Writer, line admin.ListingLine) error {
 
 func describeRow(row restore.Row) string {
 	var marks []string
-	missed := row.Action == restore.Restore && row.Outcome == restore.NotRestored
+	missed := row.Action == restore.Restore && row.Outcome.MayBeMissed()
 	if missed {
 		marks = append(marks, string(row.Outcome))
 	}

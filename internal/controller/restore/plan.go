@@ -138,7 +138,7 @@ func (p Plan) Reach() cellops.Reach {
 }
 
 // CureKeptMigration ends a sentence about cells that have cellops.Decision.KeepsMigration.
-const CureKeptMigration = "with a write, which --include-unknown undoes too, or in an import, whose file must be imported again"
+const CureKeptMigration = "with a write, which --include-unknown undoes too unless it made the cell, or in an import, whose file must be imported again"
 
 // WhyLeft says why the plan of a single cell does not take it.
 func (p Plan) WhyLeft(s cellops.Scope) string {
@@ -209,6 +209,9 @@ const (
 	// OutcomeUnknown is for a restore that the history no longer reaches.
 	OutcomeUnknown Outcome = "unknown"
 )
+
+// MayBeMissed reports whether a restore that has begun is not known to have taken the cell.
+func (o Outcome) MayBeMissed() bool { return o == NotRestored || o == OutcomeUnknown }
 
 // Row is one cell of a listing.
 type Row struct {

@@ -21,10 +21,6 @@ func (s *Session) ChangedSchema() bool {
 
 // changedSchema reports true if it fails.
 func (s *Session) changedSchema(c *conn) (bool, error) {
-	var committed header // SQLite writes the first page only when it commits.
-	if _, err := s.content.ReadAt(committed[:], 0); err != nil {
-		return true, err
-	}
 	cookie, err := c.number(`PRAGMA schema_version`)
-	return err != nil || uint32(cookie) != committed.uint32(atSchemaCookie), err
+	return err != nil || uint32(cookie) != s.cookie, err
 }

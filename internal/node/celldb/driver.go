@@ -33,9 +33,9 @@ var (
 type prepared struct {
 	*sqlite3.Stmt
 	parameters []string
-	// fills and rollsBack are what the policy saw when it was compiled.
-	fills     []string
-	rollsBack bool
+	// fills and touches are what the policy saw when it was compiled.
+	fills   []string
+	touches touches
 }
 
 // check fails if a parameter would be left NULL. database/sql counts arguments only if all parameters are plain.
@@ -116,7 +116,7 @@ func (c *appConn) ExecContext(ctx context.Context, query string, args []driver.N
 	return c.access.exec(func(conn *conn) error {
 		conn.raw.SetInterrupt(either{conn.session.ctx, ctx})
 		err := conn.script(query)
-		if conn.session.noteRollback(conn.policy.rollsBack); err != nil {
+		if conn.session.tables.run(conn.policy.touches); err != nil {
 			return err
 		}
 		conn.session.pool.statements.note(query)
@@ -198,7 +198,7 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 		}
 	}
 	c.deletions.added.note(l.fills...)
-	c.session.noteRollback(l.rollsBack)
+	c.session.tables.run(l.touches)
 	if err := l.start(either{s.access.session.ctx, ctx}, c.times, args); err != nil {
 		return nil, errors.Join(err, s.stop(c, l))
 	}
@@ -223,7 +223,6 @@ func (l *loan) start(ctx context.Context, times timeForm, args []driver.NamedVal
 }
 
 func (s *appStmt) stop(c *conn, l *loan) error {
-	c.session.noteRollback(l.rollsBack) // A query takes effect at some time after its start.
 	err := l.stop()
 	if s.idle != nil || s.closed {
 		return errors.Join(err, s.access.giveBack(c, l))

@@ -142,6 +142,20 @@ func TestAMigrationOnlyAddsUnlessItChangesWhatTheCellHad(t *testing.T) {
 	}
 }
 
+func TestAChangeOfSchemaShowsBesideAWriteOfSluicesThatIsUndone(t *testing.T) {
+	p := newPool(t)
+	did := impactOf(t, p, seeded(t, p, library), func(s *Session) error {
+		return s.RunApp(func(tx *sql.Tx) {
+			testkit.Must(tx.Exec(`ALTER TABLE tags RENAME uses TO n; SAVEPOINT s`))
+			testkit.Must(0, s.Write(Tables{Name: "_sluice_more", Create: `CREATE TABLE _sluice_more (a)`, Feature: Feed}, func(SQL) error { return nil }))
+			testkit.Must(tx.Exec(`ROLLBACK TO s`))
+		})
+	})
+	if !did.Changed {
+		t.Errorf("the session says %+v", did)
+	}
+}
+
 func TestMigrationsChangeNothingInANewCell(t *testing.T) {
 	cell := &cell{migrations: []string{library, `DELETE FROM books WHERE id = 1; DROP TABLE tags`}}
 	did := impactOf(t, newPool(t), cell, func(*Session) error { return nil })

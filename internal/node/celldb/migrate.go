@@ -79,7 +79,7 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 						return err
 					}
 				}
-				return cmp.Or(c.forgetMigration(), after(c, number))
+				return cmp.Or(c.dropTemporary(migrations[number:]), after(c, number))
 			})
 		}
 		if err == nil && number < last {
@@ -183,17 +183,19 @@ func (c *conn) migrate(script string, afterStatement func()) error {
 	return err
 }
 
-// forgetMigration drops what one has left in the connection. The next must find the same, whether it runs at once or in a later release.
-func (c *conn) forgetMigration() error {
-	defer c.raw.SetLastInsertRowID(0)
-	defer c.machine.setChanges(0)
+// dropTemporary drops what a migration has left in the connection, since the next must find the same whether it runs at once or in a later release.
+// It keeps what one of the later scripts would fail without: no cell can have run those apart.
+func (c *conn) dropTemporary(later []string) error {
 	if !c.policy.tainted {
 		return nil
 	}
 	var drops string
 	// A virtual table has no root page, and takes its own tables with it.
-	err := c.run(`SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
-		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(row.ColumnText(1)))
+	err := c.run(`SELECT type, name, name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema) FROM temp.sqlite_schema
+		WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
+		if name, hidesAnother := row.ColumnText(1), row.ColumnBool(2); hidesAnother || !migration.Borrows(later, name) {
+			drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(name))
+		}
 		return true
 	})
 	return cmp.Or(err, c.raw.Exec(drops))

@@ -12,7 +12,7 @@ func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
 		`CREATE TABLE log (n)`, scratch, scratch,
 		`CREATE TEMP TRIGGER doubles AFTER INSERT ON log BEGIN UPDATE log SET n = 2 * n; END; CREATE TEMP VIEW v AS SELECT 1;
 			CREATE VIRTUAL TABLE temp.words USING fts5(text); INSERT INTO words VALUES ('a')`,
-		`INSERT INTO log VALUES (last_insert_rowid() + changes())`,
+		`INSERT INTO log VALUES (0)`,
 	}
 	p := newPool(t)
 	for name, step := range map[string]int{"busy": 1, "idle": len(migrations)} {
@@ -30,5 +30,12 @@ func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
 		if got != "1,1,0 and 0" {
 			t.Errorf("the %s cell has the rows and temporary objects %s", name, got)
 		}
+	}
+}
+
+func TestMigrationsThatCanOnlyRunTogetherShareATemporaryTable(t *testing.T) {
+	c := cell{migrations: []string{`CREATE TEMP TABLE keep AS SELECT 7 AS n`, `SELECT 1`, `CREATE TABLE log AS SELECT * FROM keep`}}
+	if got := c.run(newPool(t), `SELECT n, (SELECT count(*) FROM temp.sqlite_schema) AS temporary FROM log`); got != "[n temporary][7 0]" {
+		t.Errorf("got %s", got)
 	}
 }

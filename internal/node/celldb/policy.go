@@ -30,8 +30,8 @@ type policy struct {
 	denied string
 	// fills has the tables that the app's present call may insert into or update.
 	fills []string
-	// rollsBack says that the app's present call has compiled a ROLLBACK TO.
-	rollsBack bool
+	// touches has those of what that call has compiled.
+	touches touches
 	// sawDDL says that compiled statements may no longer fit the schema. The options in the cell's optionTables count as part of that.
 	sawDDL       bool
 	optionTables []string
@@ -75,7 +75,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 		return sqlite3.AUTH_OK
 	}
 	p.appDDL = p.appDDL || ddl
-	p.rollsBack = p.rollsBack || action == sqlite3.AUTH_SAVEPOINT && first == "ROLLBACK"
+	p.touches = p.touches.with(action, first, second)
 	if (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && !slices.Contains(p.fills, first) {
 		p.fills = append(p.fills, first)
 	}

@@ -51,8 +51,8 @@ type Session struct {
 	overfilledBy int
 	// migratedRows is the opposite of SchemaOnly.
 	migratedRows bool
-	// rollbacks is as in Rollbacks, and forApp counts the calls of ForApp that are under way.
-	rollbacks, forApp atomic.Int64
+	// forApp counts the calls of ForApp that are under way.
+	forApp atomic.Int64
 
 	mu            sync.Mutex
 	conn          *conn
@@ -61,7 +61,8 @@ type Session struct {
 	failure       error // lasts for the rest of the session
 	writeRefusal  error // is from ForbidWrites
 	changesBefore int64
-	askedDeletion bool // a savepoint may have undone that
+	cookie        uint32 // of the schema, as SQLite's present transaction found it
+	askedDeletion bool   // a savepoint may have undone that
 	// added has the features that the session may have created, and touched those that it has written to.
 	added, touched Feature
 	// made has the tables that Sluice has made in SQLite's present transaction, and toMake is from MakeFirst.
@@ -69,6 +70,7 @@ type Session struct {
 	// tallies has what SQL.Tally and SQL.Note have added, by the number of the feature's bit.
 	tallies [8]tally
 	run     appRun
+	tables  tableLog
 	impact  Impact
 	// cleaned is what Clean leaves in the header, if it has run.
 	cleaned *traces
@@ -145,7 +147,7 @@ func (p *Pool) explainPanic(value any) error {
 // asApp is use for SQL that the app wrote.
 func (s *Session) asApp(f func(*conn) error) error {
 	return s.use(func(c *conn) error {
-		c.policy.restricted, c.policy.denied, c.policy.fills, c.policy.rollsBack = true, "", nil, false
+		c.policy.restricted, c.policy.denied, c.policy.fills, c.policy.touches = true, "", nil, nil
 		defer func() { c.policy.restricted = false }()
 		err := f(c)
 		c.deletions.added.note(c.policy.fills...)
@@ -195,7 +197,7 @@ func (s *Session) Err() error { return s.use(func(*conn) error { return nil }) }
 func (s *Session) begin() error {
 	return s.use(func(c *conn) error {
 		err := c.run(`BEGIN`, nil)
-		s.inTransaction, s.made = err == nil, nil
+		s.inTransaction, s.made, s.cookie = err == nil, nil, s.committedHeader().uint32(atSchemaCookie)
 		return err
 	})
 }
@@ -246,15 +248,6 @@ func (s *Session) lend(f func(*sql.Tx)) error {
 	defer a.end()
 	f(tx)
 	return nil
-}
-
-// Rollbacks rises whenever the app may have gone back to a savepoint. It runs no SQL.
-func (s *Session) Rollbacks() int64 { return s.rollbacks.Load() }
-
-func (s *Session) noteRollback(mayHave bool) {
-	if mayHave {
-		s.rollbacks.Add(1)
-	}
 }
 
 // Wrote reports whether a statement has tried to write since Migrate.

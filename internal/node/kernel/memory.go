@@ -34,8 +34,9 @@ func (h Host) Memory() app.Memory {
 	m := State[callMemory](c)
 	m.once.Do(func() {
 		m.call, m.Memory = c, memo.Passing(c.Context())
-		m.rollbacksBefore.Store(c.DB.Rollbacks())
-		m.rollbacksSeen.Store(m.rollbacksBefore.Load())
+		count, _ := c.DB.Rollbacks(0)
+		m.rollbacksBefore.Store(count)
+		m.rollbacksSeen.Store(count)
 		_ = c.WhileAppRuns(func() error { // A goroutine that has outlived its handler keeps nothing.
 			m.Memory = c.memory()
 			return nil
@@ -59,18 +60,27 @@ func (c *Call) memory() *memo.Memory {
 }
 
 func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
-	// A snapshot has nothing to undo, and its values are shared.
-	if now := m.call.DB.Rollbacks(); m.rollbacksSeen.Swap(now) != now && !m.call.View.isSnapshot() {
-		m.Clear()
+	db := m.call.DB
+	// Other values stay, since the handler may hold one and go on to change it. A snapshot has nothing to undo, and its values are shared.
+	count, undone := db.Rollbacks(m.rollbacksSeen.Load())
+	if m.rollbacksSeen.Store(count); len(undone) > 0 && !m.call.View.isSnapshot() {
+		m.ForgetReadFrom(undone)
 	}
-	return m.Memory.Value(m.call.Context(), key, func() (any, int64, error) {
-		value, err := load()
+	value, tables, err := m.Memory.Value(m.call.Context(), key, func() (value any, _ memo.Source, err error) {
+		tables := db.TablesRead(func() { value, err = load() })
 		if err == nil { // A load that ignores the errors of its SQL must leave nothing to other readers.
-			err = m.call.DB.Err()
+			err = db.Err()
 		}
 		read := m.call.View.bytesRead()
-		return value, read - m.weighed.Swap(read), err
+		return value, memo.Source{Bytes: read - m.weighed.Swap(read), Tables: tables}, err
 	})
+	db.NoteRead(tables) // Another value may be built from this one.
+	return value, err
+}
+
+func (m *callMemory) hasRolledBack() bool {
+	count, _ := m.call.DB.Rollbacks(0)
+	return count != m.rollbacksBefore.Load()
 }
 
 func (v *View) bytesRead() int64 {
@@ -82,8 +92,8 @@ func (v *View) bytesRead() int64 {
 // noteCommit tells the memos of a call that has taken effect. The change may be nil.
 func (k *Live) noteCommit(c *Call, change *engine.Change) {
 	commit := memo.Commit{Cell: c.Cell, Used: c.usedMemory, Foreign: c.StaysEmpty || c.replaced}
-	// A value that was loaded after a rollback is not kept either: the handler may have gone on to change the one that it had before.
-	if m := StateIfAny[callMemory](c); m != nil && m.rollbacksBefore.Load() != c.DB.Rollbacks() {
+	// The handler may have changed any value for work that it then gave up, or have gone on with one that was forgotten.
+	if c.usedMemory != nil && State[callMemory](c).hasRolledBack() {
 		commit.Used = nil
 	}
 	if change != nil {

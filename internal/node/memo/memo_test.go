@@ -227,6 +227,10 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 				held = memo()
 			case "count":
 				held.n++
+			case "same":
+				if memo() != held {
+					t.Error("a rollback of other tables has given the handler a second copy")
+				}
 			case "compare":
 				fmt.Fprintf(w, "off by %d.", memo().n-row().n)
 			default:
@@ -250,6 +254,9 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 		}
 		do("200 off by 0.", "hold", save, add, "count", undo, "compare")
 		do("200 off by 0.", save, add, "hold", undo, "compare")
+
+		do("200 off by 0.", "hold", save, "SAVEPOINT s", add, "count", "RELEASE s", undo, "compare")
+		do("200 off by 0.", "hold", add, "count", save, "CREATE TABLE tags (a); INSERT INTO tags VALUES (1)", undo, "compare", add, "count", "same")
 
 		loads = 0
 		do("200", save, add, undo, "hold")

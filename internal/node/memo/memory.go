@@ -3,6 +3,7 @@ package memo
 import (
 	"container/list"
 	"context"
+	"slices"
 
 	"sluice.dev/sluice/internal/node/app"
 )
@@ -36,24 +37,31 @@ type value struct {
 	loaded  bool
 	content any
 	bytes   int64
+	tables  []string
+}
+
+// Source is what a load has read of its cell.
+type Source struct {
+	Bytes  int64
+	Tables []string
 }
 
 func (m *Memory) Token() uint64            { return m.token }
 func (m *Memory) Context() context.Context { return m.ctx }
 
-// Value is given a load that also says how many of the cell's bytes it has read. It stops waiting for another's when ctx ends.
-func (m *Memory) Value(ctx context.Context, key string, load func() (_ any, read int64, _ error)) (any, error) {
+// Value is given a load that also says what it has read, and returns those tables. It stops waiting for another's when ctx ends.
+func (m *Memory) Value(ctx context.Context, key string, load func() (any, Source, error)) (_ any, tables []string, _ error) {
 	for {
 		v, isNew := m.find(key)
 		if isNew {
 			if err := m.fill(key, v, load); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		select {
 		case <-v.settled:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, nil, context.Cause(ctx)
 		}
 		if !v.loaded {
 			continue
@@ -61,7 +69,7 @@ func (m *Memory) Value(ctx context.Context, key string, load func() (_ any, read
 		if sized, ok := v.content.(app.Sized); ok {
 			m.resize(key, v, int64(sized.MemoBytes()))
 		}
-		return v.content, nil
+		return v.content, v.tables, nil
 	}
 }
 
@@ -79,12 +87,13 @@ func (m *Memory) find(key string) (_ *value, isNew bool) {
 }
 
 // fill leaves the key free for the next event if load fails or panics.
-func (m *Memory) fill(key string, v *value, load func() (any, int64, error)) error {
+func (m *Memory) fill(key string, v *value, load func() (any, Source, error)) error {
+	var read Source
 	defer close(v.settled)
 	defer func() {
 		m.store.mu.Lock()
 		defer m.store.mu.Unlock()
-		if !v.loaded && m.values[key] == v {
+		if v.tables = read.Tables; !v.loaded && m.values[key] == v {
 			delete(m.values, key)
 		}
 	}()
@@ -92,7 +101,7 @@ func (m *Memory) fill(key string, v *value, load func() (any, int64, error)) err
 	if err == nil {
 		v.content, v.loaded = content, true
 		if _, sized := content.(app.Sized); !sized {
-			m.resize(key, v, copies*read)
+			m.resize(key, v, copies*read.Bytes)
 		}
 	}
 	return err
@@ -117,14 +126,16 @@ func (m *Memory) Forget(key string) {
 	}
 }
 
-// Clear forgets every value.
-func (m *Memory) Clear() {
+// ForgetReadFrom forgets the values that were loaded from any of some tables, or from none that is known.
+func (m *Memory) ForgetReadFrom(tables []string) {
 	m.store.mu.Lock()
 	defer m.store.mu.Unlock()
-	for _, v := range m.values {
-		m.weigh(-v.bytes)
+	for key, v := range m.values {
+		if len(v.tables) == 0 || slices.ContainsFunc(v.tables, func(table string) bool { return slices.Contains(tables, table) }) {
+			delete(m.values, key)
+			m.weigh(-v.bytes)
+		}
 	}
-	clear(m.values)
 }
 
 // weigh adds to what the memory weighs, and keeps its store within the budget. It needs the store's mu.

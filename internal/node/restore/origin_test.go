@@ -468,7 +468,7 @@ func TestAReleaseThatRepairsAMigrationIsJudgedByThatOneOnly(t *testing.T) {
 }
 
 func TestAMigrationIsJudgedByItselfHoweverManyFollowIt(t *testing.T) {
-	const changes, adds = `UPDATE log SET text = upper(text)`, `CREATE TABLE IF NOT EXISTS more (x)`
+	const changes, adds = `UPDATE log SET text = text || '!'`, `CREATE TABLE IF NOT EXISTS more (x)`
 	for _, following := range []int{12, 13, 14, 70} {
 		for _, c := range []struct {
 			first, rest string

@@ -241,7 +241,8 @@ func (all Restores) Resumed(q RestoreRequest) (Restore, bool) {
 	r, found := all.latest(func(r Restore) bool {
 		return r.sameWrites(q) && r.sameCells(q) && (r.Number == q.Resume || r.Planned() && all.stands(r))
 	})
-	return r, found && !q.Again && (r.Number == q.Resume || !r.Complete())
+	goesOn := q.Resume != 0 || q.Scope.BeforeRelease == 0
+	return r, found && !q.Again && (r.Number == q.Resume || goesOn && !r.Complete())
 }
 
 // Same returns the latest restore that stands, and was asked to do the same as a request that has been resolved.
@@ -267,10 +268,19 @@ func (all Restores) finished(q RestoreRequest) (Restore, bool) {
 }
 
 // repeated returns the finished restore that has left a request nothing to do, if there is one.
-// Only one kind can have left something: it ran while its releases could still write, and those have been replaced since.
+// One can have left something only if its releases could still write, or their migrations still run, and those have been replaced since.
 func (all Restores) repeated(f Fleet, q RestoreRequest) (Restore, bool) {
 	r, found := all.finished(q)
-	return r, found && (r.Scope.Until.IsZero() || !f.hasReplaced(q.Scope))
+	return r, found && (r.Scope.Until.IsZero() || !f.hasReplaced(q.Scope)) && !f.hasWithdrawnSince(q.Scope, r.Began)
+}
+
+// hasWithdrawnSince reports whether a migration of a scope's releases outlasted them, and has been withdrawn after a time.
+func (f Fleet) hasWithdrawnSince(s cellops.Scope, t time.Time) bool {
+	earlier, _ := f.EarlierMigrations(s)
+	return slices.ContainsFunc(f.withdrawnMigrations(s, earlier), func(run migration.Repair) bool {
+		next, _ := f.Release(run.Last + 1)
+		return run.Last > s.Through && next.Created.After(t)
+	})
 }
 
 // hasReplaced reports whether a scope is that of some releases, and a later one has been asked for.

@@ -496,8 +496,23 @@ func TestAResumedRestoreKeepsItsFirstSelection(t *testing.T) {
 	o.end(1)
 	expect("the repeat of a complete one", q, false)
 	o.edit(1, func(r *Restore) { r.Cancelled = true })
-	expect("the same command", q, true)
+	expect("the same command, which says nothing of going on", q, false)
 	expect("with --resume", RestoreRequest{Scope: q.Scope, Selection: q.Selection, Resume: 1}, true)
 	expect("with --again", RestoreRequest{Scope: q.Scope, Selection: q.Selection, Again: true}, false)
 	expect("another statement", RestoreRequest{Scope: q.Scope, Selection: "other", Resume: 1}, false)
+}
+
+func TestARestoreHasWorkAgainOnceAMigrationIsWithdrawn(t *testing.T) {
+	o := newOperator(t)
+	q := RestoreRequest{Scope: before(2)}
+	o.f.Progress.Migrations = migration.Ledger{}.With(2, migration.List{Scripts: []migration.Digest{1}})
+	o.begin(q, 0, "1 <nil>")
+	o.end(1)
+	o.begin(q, 1, "1 <nil>")
+	o.now = o.now.Add(time.Minute)
+	o.f.Releases = append(o.f.Releases, Release{Number: 4, Digest: "mended", Created: o.now})
+	o.f.Progress.Migrations = o.f.Progress.Migrations.With(4, migration.List{Scripts: []migration.Digest{2}})
+	o.begin(q, 1, "2 <nil>")
+	o.end(2)
+	o.begin(q, 2, "2 <nil>")
 }

@@ -3,25 +3,42 @@ package migration
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // This file finds a Down part by what it does: it takes back an earlier statement whose work has served no purpose meanwhile.
 
 // checkReversals fails if a script takes back one of its own statements.
 func checkReversals(script string) error {
-	actions := actionsOf(script)
-	for i, a := range actions {
-		if undo, found := reversalOf(actions, i); found {
-			return fmt.Errorf("line %d takes back what line %d did to %s, as SQL that undoes a migration does: write `-- migrate:down` on a line "+
-				"where that SQL begins, to skip it, or as the last line, if all is meant to run or cells have already run it", actions[undo].line, a.line, a.on)
-		}
+	if !mayTakeBack(script) {
+		return nil
 	}
-	return nil
+	actions := actionsOf(script)
+	did, undo, found := idleDelete(actions)
+	for i := 0; i < len(actions) && !found; i++ {
+		did = i
+		undo, found = reversalOf(actions, i)
+	}
+	if !found {
+		return nil
+	}
+	return fmt.Errorf("line %d takes back what line %d did to %s, as SQL that undoes a migration does: write `-- migrate:down` on a line "+
+		"where that SQL begins, to skip it, or as the last line, if all is meant to run or cells have already run it", actions[undo].line, actions[did].line, actions[did].on)
+}
+
+// mayTakeBack spares most long scripts the parsing.
+func mayTakeBack(script string) bool {
+	script = strings.ToLower(script)
+	return strings.Contains(script, "drop") || strings.Contains(script, "delete") || strings.Contains(script, "rename")
 }
 
 // dropsMovedData reports whether a script drops a table or column into which the one before it has copied data, and takes that nowhere else.
-func dropsMovedData(before, script []action) bool {
-	both := slices.Concat(before, script)
+func dropsMovedData(earlier, script string) bool {
+	if !mayTakeBack(script) {
+		return false
+	}
+	before := actionsOf(earlier)
+	both := slices.Concat(before, actionsOf(script))
 	for i, made := range before {
 		if made.verb != "create" || !slices.ContainsFunc(before[i:], func(a action) bool { return copiesInto(a, made.on) }) {
 			continue
@@ -43,19 +60,18 @@ func copiesInto(a action, o object) bool {
 // reversalOf returns the index of the action that takes back another.
 func reversalOf(actions []action, i int) (undo int, found bool) {
 	a, later := actions[i], actions[i+1:]
-	isScratch := func() bool {
-		return slices.ContainsFunc(actions, func(b action) bool { return b.on == a.on && b.temporary })
-	}
 	undo = -1
 	switch a.verb {
 	case "create":
 		undo = idleDrop(a, later)
 	case "rename":
 		undo = renamingBack(a, later)
-	case "insert":
-		undo = idleDelete(a, later)
 	}
-	return i + 1 + undo, undo >= 0 && a.on.kind != "" && !isScratch()
+	return i + 1 + undo, undo >= 0 && a.on.kind != "" && !isScratch(actions, a.on)
+}
+
+func isScratch(actions []action, o object) bool {
+	return slices.ContainsFunc(actions, func(a action) bool { return a.on == o && a.temporary })
 }
 
 // idleDrop finds the statement that drops what another has made, unless that was of use in between.
@@ -114,17 +130,30 @@ func renamingBack(renamed action, later []action) int {
 	return end
 }
 
-// idleDelete finds the statement that deletes the rows which another has inserted, before anything has read them.
-func idleDelete(insert action, later []action) int {
-	for i, a := range later {
-		switch {
-		case a.on != insert.on && a.mentions(insert.on.name) && a.on.kind == "table", a.on == insert.on && !a.writesRows():
-			return -1
-		case a.on == insert.on && a.verb == "delete" && deletesRowsOf(a, insert):
-			return i
+// idleDelete finds a statement that deletes the rows which another has inserted, before anything has read them.
+func idleDelete(actions []action) (insert, deletion int, found bool) {
+	const mostCompared = 32 // A seed may have very many statements of both kinds.
+	unread := map[string][]int{}
+	for i, a := range actions {
+		for _, word := range a.rest {
+			if word != a.on.name && a.on.kind == "table" {
+				delete(unread, word)
+			}
+		}
+		switch inserts := unread[a.on.name]; a.verb {
+		case "insert":
+			unread[a.on.name] = append(inserts, i)
+		case "delete":
+			for _, j := range inserts[max(len(inserts)-mostCompared, 0):] {
+				if deletesRowsOf(a, actions[j]) && !isScratch(actions, a.on) {
+					return j, i, true
+				}
+			}
+		case "create", "drop", "rename":
+			delete(unread, a.on.name)
 		}
 	}
-	return -1
+	return 0, 0, false
 }
 
 // deletesRowsOf reports whether a DELETE has no condition, or asks only for values that an INSERT has given.

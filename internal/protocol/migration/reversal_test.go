@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -90,5 +91,14 @@ func TestAReleaseMayNotMoveDataAndDropItUnasked(t *testing.T) {
 		if why != "" {
 			t.Errorf("%s: %s", name, why)
 		}
+	}
+}
+
+// A check that took time by the square of the statements would outlast the test's limit.
+func TestALongSeedIsCheckedInOnePass(t *testing.T) {
+	pair := actionsOf("INSERT INTO a VALUES (1); INSERT INTO b VALUES (2)")
+	seed := append(slices.Repeat(pair, 100_000), actionsOf("DELETE FROM b")...)
+	if _, deletion, found := idleDelete(seed); !found || deletion != len(seed)-1 {
+		t.Errorf("got %d, %v", deletion, found)
 	}
 }

@@ -14,7 +14,6 @@ import (
 
 // Read takes an app's migrations as they are written. It returns the SQL that cells run for each, and a List that is yet to be tried.
 func Read(written []string) (scripts []string, list List, _ error) {
-	var before []action
 	for i, text := range written {
 		script, marked, err := readUp(text)
 		if err != nil {
@@ -23,11 +22,9 @@ func Read(written []string) (scripts []string, list List, _ error) {
 		scripts = append(scripts, script)
 		if i < MaxCompared {
 			list.Scripts, list.Whole = append(list.Scripts, OfScript(script)), append(list.Whole, OfScript(text))
-			actions := actionsOf(script)
-			if !marked && dropsMovedData(before, actions) {
+			if i > 0 && !marked && dropsMovedData(scripts[i-1], script) {
 				list.Reversals = append(list.Reversals, i+1)
 			}
-			before = actions
 		}
 	}
 	if slices.Equal(list.Whole, list.Scripts) {

@@ -235,7 +235,7 @@ func isInScope(s cellops.Step, q cellops.Question) bool { return isOfReleases(s,
 
 // isHarm reports whether a step is one of those that a restore to before a release is for.
 func isHarm(s cellops.Step, q cellops.Question) bool {
-	if isBefore(s, q) && (migratedLate(s, q) || q.IncludeUnknown && hidesMigration(s, q) && s.Impact != cellops.Replaced) {
+	if lateImpact(s, q) == cellops.DataChanged || isIncluded(s, q) {
 		return true
 	}
 	s.Impact = ownImpact(s, q)
@@ -244,7 +244,7 @@ func isHarm(s cellops.Step, q cellops.Question) bool {
 
 // onlyMigrates reports whether a step is the releases', and only added to the schema.
 func onlyMigrates(s cellops.Step, q cellops.Question) bool {
-	return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded
+	return isInScope(s, q) && ownImpact(s, q) == cellops.SchemaAdded || lateImpact(s, q) == cellops.SchemaAdded
 }
 
 // NeedsLongTails reports whether a step cannot be judged by what its commit carries: see cellops.Origin.

@@ -21,20 +21,35 @@ func isImport(s cellops.Step) bool {
 	return s.Maker == cellops.ByOperator && s.Impact == cellops.Replaced && s.Exists && s.BackupAge == 0
 }
 
-// migratedLate reports whether one of the migrations has changed the cell's data under a later release.
-func migratedLate(s cellops.Step, q cellops.Question) bool {
+func ranWithdrawn(s cellops.Step, q cellops.Question) bool {
+	return !isOfReleases(s, q) && slices.ContainsFunc(q.Withdrawn, func(r migration.Repair) bool { return ran(s, r) })
+}
+
+// lateImpact is that of the migrations in a later release's step.
+func lateImpact(s cellops.Step, q cellops.Question) cellops.Impact {
 	has, _ := s.Schema.Migrations()
-	return s.Maker == cellops.ByMigration && !isOfReleases(s, q) && slices.ContainsFunc(q.Withdrawn, func(r migration.Repair) bool {
+	changed := func(r migration.Repair) bool {
 		// A migration that fills what an earlier one of the same releases has added changes nothing that the cell had.
 		return ran(s, r) && headImpact(s, has-r.Migration+1) == cellops.DataChanged &&
 			(r.Migration <= q.EarlierMigrations || tailImpact(s, has-q.EarlierMigrations) == cellops.DataChanged)
-	})
+	}
+	switch {
+	case s.Maker != cellops.ByMigration || !isBefore(s, q) || !ranWithdrawn(s, q):
+		return cellops.NoImpact
+	case slices.ContainsFunc(q.Withdrawn, changed):
+		return cellops.DataChanged
+	}
+	return cellops.SchemaAdded
 }
 
 // hidesMigration reports whether one of them has run in somebody else's write, whose step does not say what it did.
 func hidesMigration(s cellops.Step, q cellops.Question) bool {
-	hadData := isImport(s) || s.Existed && s.Impact == cellops.DataChanged && isWrite(s) && !isUnknown(s)
-	return hadData && !isOfReleases(s, q) && slices.ContainsFunc(q.Withdrawn, func(r migration.Repair) bool { return ran(s, r) })
+	return (isImport(s) || s.Impact == cellops.DataChanged && isWrite(s) && !isUnknown(s)) && ranWithdrawn(s, q)
+}
+
+// isIncluded reports whether such a step is to be undone all the same. One that made its cell is not, since that would delete it.
+func isIncluded(s cellops.Step, q cellops.Question) bool {
+	return q.IncludeUnknown && isBefore(s, q) && hidesMigration(s, q) && s.Existed && !isImport(s)
 }
 
 // withDoubts adds to a decision whether it leaves such a step in the cell. To take the cell could lose its writes for nothing, or delete an imported one.

@@ -18,9 +18,9 @@ func TestAMigrationIsOfTheReleaseThatBroughtItWhoeverRunsIt(t *testing.T) {
 	}{
 		{"3migrated 3write", "take to:0 +loses", false, "take to:0 +loses"},
 		{"3migrated 4back:0", "alreadyUndone by:1", false, "alreadyUndone by:1"},
-		{"3added", "untouched", false, "untouched"},
+		{"3added", "migratedOnly to:0", false, "migratedOnly to:0"},
 		{"4migrated", "untouched", false, "untouched"},
-		{"new 3write", "untouched", false, "untouched"},
+		{"new 3write", "doubted", true, "doubted"},
 		{"3write", "doubted", true, "take to:0 +loses"},
 		{"2exec", "doubted", true, "take to:0 +loses"},
 		{"new 2import", "doubted", true, "doubted"},

@@ -1,0 +1,145 @@
+package celldb
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// touch is one use that a statement makes of a table or a savepoint. kind is reads, writes, or SQLite's word for what is done to a savepoint.
+type touch struct{ kind, name string }
+
+const reads, writes = "reads", "writes"
+
+// touches has those of some statements, in order.
+type touches []touch
+
+// with takes the authorizer's arguments.
+func (all touches) with(action sqlite3.AuthorizerActionCode, first, second string) touches {
+	t := touch{writes, first}
+	switch action {
+	case sqlite3.AUTH_SAVEPOINT:
+		return append(all, touch{first, strings.ToLower(second)})
+	case sqlite3.AUTH_READ:
+		t.kind = reads
+	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+	default:
+		return all
+	}
+	t.name = strings.ToLower(t.name)
+	for _, earlier := range slices.Backward(all) {
+		if earlier == t {
+			return all
+		} else if earlier.kind != reads && earlier.kind != writes {
+			break
+		}
+	}
+	return append(all, t)
+}
+
+// tableLog says which tables the app has read, and in which a ROLLBACK TO has undone its writes.
+type tableLog struct {
+	open []savepoint
+	// read is nil until somebody asks. It has the count of statements at each table's latest read, and undone that of rollbacks.
+	read, undone          map[string]int64
+	statements, rollbacks int64
+}
+
+type savepoint struct {
+	name string
+	// written leaves out what was written since a later one began, until that ends.
+	written []string
+}
+
+// run is told of statements as they begin.
+func (l *tableLog) run(all touches) {
+	l.statements++
+	for _, t := range all {
+		switch {
+		case t.kind == reads && l.read != nil:
+			l.read[t.name] = l.statements
+		case t.kind == writes:
+			l.write(t.name)
+		case t.kind == "BEGIN":
+			l.open = append(l.open, savepoint{name: t.name})
+		case t.kind == "RELEASE":
+			written, _ := l.end(t.name)
+			l.write(written...)
+		case t.kind == "ROLLBACK":
+			l.rollBack(t.name)
+		}
+	}
+}
+
+func (l *tableLog) write(tables ...string) {
+	for _, table := range tables {
+		if last := len(l.open) - 1; last >= 0 && !slices.Contains(l.open[last].written, table) {
+			l.open[last].written = append(l.open[last].written, table)
+		}
+	}
+}
+
+// end closes the latest savepoint of a name and all after it, and returns the tables that were written in them.
+func (l *tableLog) end(name string) (written []string, found bool) {
+	for i, s := range slices.Backward(l.open) {
+		if written = append(written, s.written...); s.name == name {
+			l.open = l.open[:i]
+			return written, true
+		}
+	}
+	return nil, false
+}
+
+func (l *tableLog) rollBack(name string) {
+	l.rollbacks++
+	written, found := l.end(name)
+	if found {
+		l.open = append(l.open, savepoint{name: name})
+	}
+	if l.undone == nil {
+		l.undone = map[string]int64{}
+	}
+	for _, table := range written {
+		l.undone[table] = l.rollbacks
+	}
+}
+
+func tablesAfter(counts map[string]int64, count int64) (tables []string) {
+	for table, at := range counts {
+		if at > count {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// Rollbacks counts the app's ROLLBACK TO statements. It also returns the tables whose writes were undone by those after the first so many.
+func (s *Session) Rollbacks(after int64) (count int64, undone []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tables.rollbacks, tablesAfter(s.tables.undone, after)
+}
+
+// TablesRead returns those that the app reads while f runs.
+func (s *Session) TablesRead(f func()) []string {
+	s.mu.Lock()
+	if s.tables.read == nil {
+		s.tables.read = map[string]int64{}
+	}
+	before := s.tables.statements
+	s.mu.Unlock()
+	f()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return tablesAfter(s.tables.read, before)
+}
+
+// NoteRead tells TablesRead of tables whose rows the app has got in another way.
+func (s *Session) NoteRead(tables []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, table := range tables {
+		s.tables.run(touches{{reads, table}})
+	}
+}

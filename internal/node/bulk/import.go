@@ -30,6 +30,8 @@ func parallelChecks(cores int) int64 { return int64(min(max(cores/2, 1), 2)) }
 
 var errOccupied = command.Refuse(http.StatusConflict, errors.New("the cell is not empty, and has not had this file: --replace overwrites it"))
 
+var errReplaced = command.Refuse(http.StatusConflict, errors.New("the cell has had this file, and another since: --replace with a new --key goes back to this one"))
+
 // tally is a page that several goroutines fill.
 type tally struct {
 	mu   sync.Mutex
@@ -78,10 +80,17 @@ func (s *Server) Offer(ctx context.Context, offer cellops.Offer) (cellops.Page, 
 }
 
 func (s *Server) offerTo(ctx context.Context, cell string, offer cellops.Offer, t *tally) error {
-	had, err := scan(ctx, s.kernel, cell, func(db *celldb.Session) (bool, error) { return answerdb.Of(db).HasHadFile(offer.Files[cell]) })
+	type past struct{ had, replaced bool }
+	file, err := scan(ctx, s.kernel, cell, func(db *celldb.Session) (past, error) {
+		had, err := answerdb.Of(db).HasHadFile(offer.Files[cell])
+		replaced, asking := answerdb.Of(db).HasReplacedFile(offer.Files[cell])
+		return past{had, replaced}, cmp.Or(err, asking)
+	})
 	switch {
-	case had || command.IsPassing(err):
+	case file.had || command.IsPassing(err):
 		return t.note(ctx, cell, err, func(p *cellops.Page) { p.Had++ })
+	case file.replaced: // This may be a rerun of the first import, or be meant to undo the second.
+		return t.note(ctx, cell, errReplaced, nil)
 	case offer.Replace || errors.Is(err, command.ErrEmptyCell): // A damaged cell can be replaced too.
 		return t.note(ctx, cell, nil, func(p *cellops.Page) { p.Cells = append(p.Cells, cellops.CellOutcome{Cell: cell}) })
 	}

@@ -31,6 +31,11 @@ func TestACellKnowsEachFileThatItHasHad(t *testing.T) {
 	give(file, "200 n=2.")
 	give(exportOf(w, "a"), "200 n=3.")
 	give(file, "200 n=2.") // To import one cell is to mean it.
+
+	w.Expect(w.Request("a", "/"), "200 n=3.")
+	other := parcels(map[string][]byte{"a": exportOf(w, "a")})
+	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1", Replace: true}, other)), "1+0")
+	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+0 a:the cell has had this file, and another since…")
 }
 
 func TestAnImportNamesTheCellsThatPassTheQuota(t *testing.T) {

@@ -34,6 +34,7 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"fleets that take turns to be compared", "case full &&", "case false &&"}, "controller/plan/comparison", "TestAFleetWaitsForItsTurnAtHostsThatAreFull"},
 		{removal{"a route that nobody has tried is unfinished", "e.untried()", "e[:0].untried()"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 		{removal{"a comparison that holders did not finish is unfinished", "if tooMuch {", "if tooMuch && false {"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
+		{removal{"a fleet that has lost its samples is not a quiet one", "!tooMuch &&", "false &&"}, "controller/plan/comparison", "TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers"},
 		{removal{"a doubt is unfinished", "Doubts()...", "Doubts()[:0]..."}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})

@@ -54,6 +54,8 @@ func serveSealed(config launch.Config) error {
 		case "dial":
 			_, err := net.Dial("tcp", string(body))
 			fmt.Fprint(w, err)
+		case "resolve":
+			fmt.Fprint(w, sandboxtest.ActAsResolver())
 		case "run":
 			fmt.Fprint(w, exec.Command("/bin/true").Run())
 		case "write":
@@ -293,5 +295,16 @@ func TestASealedProcessHasLowPriorityUnlessItsOrderSaysOtherwise(t *testing.T) {
 		if got := niceness(p.PID); got != want {
 			t.Errorf("with KeepPriority %v, its niceness is %d, want %d", keep, got, want)
 		}
+	}
+}
+
+func TestASealedProcessCanMakeTheCallsOfTheCLibrarysResolverWhileItIsOpen(t *testing.T) {
+	h := sealingHost(t)
+	p := h.seal(h.sealOrder("trial"))
+	if answer := testkit.Must(askSealed(p, "open/resolve", "")); string(answer.Body) != "<nil>" {
+		t.Errorf("while open: %s", answer.Body)
+	}
+	if answer := testkit.Must(askSealed(p, "resolve", "")); answer.ReachedOut == 0 {
+		t.Errorf("once shut: %s", answer.Body)
 	}
 }

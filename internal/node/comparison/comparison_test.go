@@ -538,3 +538,34 @@ func TestASampleWhoseCellHasGoneLeavesItsRoutesTrialToAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAMigrationIsTriedOnEachCellOfASmallFleet(t *testing.T) {
+	th := NewTheatre(t, new(process).app(), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+	for i := range 20 {
+		send(th, "GET", fmt.Sprint("idle-", i), "/summary", "guest")
+	}
+	send(th, "POST", "ada", "/orders", "owner")
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	order, _ := orderFor(th, "", "backfill")
+	order.Ranges = nil
+	await(th, order, func(found *control.Comparison) bool {
+		return slices.Contains(spots(found), "Migrations: rows.orders.removed: length")
+	})
+}
+
+func TestAProcessLosesTheNetworkWhileAnotherIsStillStarting(t *testing.T) {
+	th := quietShop(t, "")
+	order, _ := orderFor(th, "", "")
+	silent := Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	order.Set.New = silent.Addr().String()
+	th.Old.Comparison.Obey(&order)
+	client := rpc.NewClient(TheatreCredentials)
+	defer client.Close()
+	again := sealed.Process{Client: client, Addr: order.Set.Again}
+	Eventually(t, "the old release's network is shut", func() bool {
+		turn := Must(again.AwaitTurn(t.Context()))
+		Check(again.Yield(t.Context(), turn))
+		return !turn.Open
+	})
+}

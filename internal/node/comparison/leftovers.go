@@ -10,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
-// compareLeftovers counts the goroutines that the set's trials have left behind. A holder that has run no event asks nothing, since that shuts the network.
+// compareLeftovers counts the goroutines that the set's trials have left behind. A holder that has run no event asks nothing.
 func (t *trio) compareLeftovers(ctx context.Context) (err error) {
 	if len(t.met) == 0 {
 		return nil

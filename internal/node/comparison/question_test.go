@@ -2,6 +2,7 @@ package comparison_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"net/http"
@@ -73,5 +74,38 @@ func TestAnAppThatAsksInEveryHandlerIsCompared(t *testing.T) {
 				t.Errorf("got %q, want %q", got, want)
 			}
 		})
+	}
+}
+
+func TestADatedQuestionIsPutOnceAndAsARehearsal(t *testing.T) {
+	var asked [2]atomic.Int64
+	dated := func(prefix string) App {
+		return App{
+			Migrations: []string{`CREATE TABLE t (n)`},
+			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodPost {
+					fmt.Fprint(w, prefix, string(Must(sluice.Ask(r.Context(), "team", []byte(rand.Text())))))
+				}
+			}),
+			OnAsk: func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+				if prefix == "live" {
+					asked[map[bool]int{true: 1}[sluice.Rehearsing(ctx)]].Add(1)
+				}
+				return []byte("1"), nil
+			},
+		}
+	}
+	th := NewTheatre(t, dated("live"), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+	th.Must(http.MethodPut, "team", "/", "")
+	th.Must(http.MethodPost, "ada", "/", "")
+	start := func(prefix string) string {
+		listener := Must(net.Listen("tcp", "127.0.0.1:0"))
+		go func() { Check(sealed.Serve(t.Context(), dated(prefix), launch.Config{Limits: th.Limits}, listener)) }()
+		return listener.Addr().String()
+	}
+	order := control.ComparisonOrder{For: time.Nanosecond, Extra: time.Hour, Set: control.SealedSet{Old: start("1"), New: start("2"), Again: start("1")}}
+	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
+	if len(spots(found)) != 1 || asked[0].Load() != 1 || asked[1].Load() != 1 {
+		t.Errorf("it found %q, with %d real questions and %d rehearsed", spots(found), asked[0].Load(), asked[1].Load())
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/sealed"
-	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -22,13 +20,9 @@ const (
 	turnTime, lapTime = 50 * time.Millisecond, time.Second
 	// idleTick is how often a holder that has no sample looks for one.
 	idleTick = 20 * time.Millisecond
-	// A holder that is first at a set waits up to primeWait for a read, and has primeReads admitted.
-	primeWait, primeReads = time.Second, 4
 	// overtime is how long after its time a round still begins routes that have had no trial, and patience when it ends whatever it is doing.
 	// An order's Extra adds to both.
 	overtime, patience = 500 * time.Millisecond, 5 * time.Second
-	// From each of an order's ranges, a round takes so many cells that have timers, and as many others.
-	cellsPerRange = 2
 )
 
 // round is a holder's work with one set.
@@ -113,11 +107,8 @@ var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) (err error) {
 	r.service.samples.beginRound()
-	for _, p := range r.trio.processes() {
-		if err := p.AwaitStart(ctx); err != nil {
-			return err
-		}
-		r.with(func(found *control.Comparison) { found.Began = true })
+	if err := r.trio.open(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
 	defer cancel()
@@ -199,11 +190,6 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		defer cancel()
 		err = errors.Join(err, r.trio.old.Yield(ctx, turn))
 	}()
-	if turn.Open && r.service.kernel.App.Has(app.OnAdmit) {
-		if err := r.trio.prime(ctx, r.awaitReads(ctx)); err != nil {
-			return err
-		}
-	}
 	ends := time.Now().Add(min(turnTime, lapTime/time.Duration(turn.Waiting+1)))
 	for next := r.next(); next != nil; next = r.next() {
 		if err := r.weighOnce(ctx, next, turn.Spent); err != nil {
@@ -246,29 +232,6 @@ func (r *round) maxCellBytes(route string) int64 {
 		return smallCellBytes
 	}
 	return r.service.largestCell()
-}
-
-func (r *round) awaitReads(ctx context.Context) []*sample {
-	for {
-		reads := r.service.samples.reads("", primeReads)
-		if len(reads) > 0 || time.Since(r.began) >= primeWait || clock.Sleep(ctx, clock.System(), idleTick) != nil {
-			return reads
-		}
-	}
-}
-
-// sampleCells takes a few cells that no event has brought, so that even a quiet fleet's migrations and timers are tried.
-func (r *round) sampleCells(ctx context.Context) {
-	for _, of := range r.order.Ranges {
-		picked := map[bool]int{}
-		images, proof, _ := r.service.kernel.Engine.UnsavedImages(ctx, of, func(cell cellops.Info) bool { // A range that has moved has none.
-			picked[cell.Wake != 0]++
-			return picked[cell.Wake != 0] <= cellsPerRange
-		})
-		for _, image := range images {
-			r.service.samples.offer(migrationOf(sample{image: image, proof: proof}))
-		}
-	}
 }
 
 // migrationOf returns a sample that only migrates the cell of another.

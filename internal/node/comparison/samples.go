@@ -69,6 +69,8 @@ func (s *sample) sortKey() sortKey {
 			name, _, _ := strings.Cut(parameter, "=")
 			key.parameters += xxhash.Sum64String(name)
 		}
+	} else if s.route == migrationsRoute { // Any cell may have data that the others lack.
+		key.parameters = xxhash.Sum64String(s.trial.Cell)
 	}
 	return key
 }

@@ -20,7 +20,7 @@ import (
 
 // These name the routes that are no handler's.
 const (
-	admitRoute      = "Admit"
+	admitRoute      = compare.AdmitRoute
 	timerRoute      = "OnTimer"
 	migrationsRoute = "Migrations"
 )

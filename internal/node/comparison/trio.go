@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"sluice.dev/sluice/internal/engine/patch"
+	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
@@ -45,21 +44,6 @@ type results [3]sealed.Result
 
 func (r results) runs(served compare.Ending) compare.Runs {
 	return compare.Runs{Old: r[0].Outcome, New: r[1].Outcome, Again: r[2].Outcome, Served: served}
-}
-
-func (t *trio) prime(ctx context.Context, reads []*sample) error {
-	var group errgroup.Group
-	for _, p := range t.processes() {
-		group.Go(func() error {
-			for _, read := range reads {
-				if err := p.Prime(ctx, read.trial.Request); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // run gives a trial to each process, one after the other: package compare relies on the new run being between the old ones.
@@ -208,7 +192,8 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 			t.round.owe(made.shownRoute())
 		}
 	}
-	if s.trial.Task != sealed.Migrate && all[1].Migrations != all[0].Migrations {
+	// A cell that its event found empty shows nothing of what migrations do to data.
+	if s.trial.Task != sealed.Migrate && all[1].Migrations != all[0].Migrations && !kernel.IsEmpty(s.image.Info) {
 		offerOnce()
 	}
 	for _, name := range all[0].Waiting {

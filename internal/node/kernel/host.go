@@ -50,7 +50,7 @@ type Host struct{ Call *Call }
 
 func (h Host) Cell() string     { return h.Call.Cell }
 func (h Host) Caller() string   { return h.Call.Caller }
-func (h Host) Rehearsing() bool { return h.Call.Rehearsing() }
+func (h Host) Rehearsing() bool { return h.Call.Rehearsing() || h.Cause().Rehearsed }
 func (h Host) SQL() *sql.Tx     { return h.Call.Tx }
 
 func (h Host) Cause() tracing.Cause { return h.Call.View.Cause() }

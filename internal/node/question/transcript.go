@@ -18,6 +18,8 @@ var ErrTranscriptFull = errors.New("the trial asks too many questions")
 type Exchange struct {
 	Question
 	Answer
+	// Varies says that the app words the question anew in each run, as with the time. So the answer stands for one other question to that cell.
+	Varies bool
 }
 
 // Transcript gives each run of a trial the answer that the first has had. It is safe for concurrent use.
@@ -26,11 +28,13 @@ type Transcript struct {
 
 	mu  sync.Mutex
 	had []Exchange
+	// used has the index of each exchange whose answer has been given.
+	used map[int]bool
 }
 
 // NewTranscript returns one that begins with some exchanges, and has source answer any other question.
 func NewTranscript(had []Exchange, source Source) *Transcript {
-	return &Transcript{source: source, had: slices.Clip(had)}
+	return &Transcript{source: source, had: slices.Clip(had), used: map[int]bool{}}
 }
 
 // Exchanges returns all so far. The caller must not change them.
@@ -42,12 +46,11 @@ func (t *Transcript) Exchanges() []Exchange {
 
 // Put is a [Source]. It ignores who asks, since a comparison may run a trial under a made-up name.
 func (t *Transcript) Put(ctx context.Context, q Question) (Answer, error) {
+	if answer, known := t.recall(q); known {
+		return answer, nil
+	}
 	had, size := t.Exchanges(), 0
 	for _, e := range had {
-		// Safeguard: each run of a trial gets the same answer.
-		if e.To == q.To && bytes.Equal(e.Payload, q.Payload) {
-			return e.Answer, nil
-		}
 		size += len(e.Payload) + len(e.Data)
 	}
 	if len(had) >= maxExchanges || size >= maxTranscriptBytes {
@@ -57,7 +60,46 @@ func (t *Transcript) Put(ctx context.Context, q Question) (Answer, error) {
 	if err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.had = append(t.had, Exchange{q, answer})
+		t.used[len(t.had)] = true
+		t.had = append(t.had, Exchange{Question: q, Answer: answer})
 	}
 	return answer, err
+}
+
+func (t *Transcript) recall(q Question) (_ Answer, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found := -1
+	for i, e := range t.had {
+		// Safeguard: each run of a trial gets the same answer.
+		if e.To == q.To && bytes.Equal(e.Payload, q.Payload) {
+			found = i
+			break
+		}
+		if found < 0 && e.Varies && e.To == q.To && !t.used[i] {
+			found = i
+		}
+	}
+	if found < 0 {
+		return Answer{}, false
+	}
+	t.used[found] = true
+	return t.had[found].Answer, true
+}
+
+// Used counts the exchanges whose answers have been given.
+func (t *Transcript) Used() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.used)
+}
+
+// MarkVarying sets Varies in all but the first so many exchanges.
+func (t *Transcript) MarkVarying(first int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.had = slices.Clone(t.had)
+	for i := first; i < len(t.had); i++ {
+		t.had[i].Varies = true
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"net/http"
 	"time"
 
@@ -89,6 +90,8 @@ type Result struct {
 	Migrated, Wrote engine.Tail
 	// Waiting names the cell's first timer of each kind.
 	Waiting []string
+	// Answered counts those of the trial's Answers that the run has used.
+	Answered int
 	// Questions, if there are any, have ended the run for lack of their answers.
 	Questions []question.Question
 }
@@ -152,6 +155,18 @@ func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
 	result, said, err := ask[Result](ctx, p, tryPath, t)
 	result.ReachedOut, result.Restless = result.ReachedOut || said.ReachedOut > 0, said.Unasked > 0
 	return result, err
+}
+
+// Shut takes the network from the process for good, as any call does that is not open.
+func (p Process) Shut(ctx context.Context) error {
+	turn, err := p.AwaitTurn(ctx)
+	if err != nil {
+		return err
+	}
+	if turn.Open { // No trial has run, so there are no leftovers to lose.
+		_, err = p.Leftovers(ctx)
+	}
+	return errors.Join(err, p.Yield(ctx, Turn{Number: turn.Number}))
 }
 
 // Leftovers counts, for each route, the trials whose goroutines still run seconds later. It counts no trial twice.

@@ -124,7 +124,9 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 	ctx, calls := noteCalls(ctx)
 	if t.Task == RunTasks {
 		last, open := s.last, new(openQuestions)
-		result.Outcome = s.runTasks(ctx, calls, question.NewTranscript(t.Answers, open.note))
+		answers := question.NewTranscript(t.Answers, open.note)
+		result.Outcome = s.runTasks(ctx, calls, answers)
+		result.Answered = answers.Used()
 		if result.Questions = open.list(); len(result.Questions) > 0 { // The trial will come again.
 			s.last = last
 		}

@@ -36,7 +36,8 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	r := &run{Trial: t, cell: &cell{ctx: ctx, name: t.Cell, age: t.Age, file: t.File}, held: s.memory.Reserve()}
 	defer r.held.Release()
 	open := new(openQuestions)
-	r.Set = features.NewForCopy(r.cell, question.NewTranscript(t.Answers, open.note))
+	answers := question.NewTranscript(t.Answers, open.note)
+	r.Set = features.NewForCopy(r.cell, answers)
 	r.kernel = s.copies.Open(ctx, s.program, r, r.cell)
 	defer r.kernel.Close()
 	for _, p := range t.After {
@@ -55,7 +56,7 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	if s.last = nil; len(r.tasks) > 0 {
 		s.last = r
 	}
-	result.Migrations, result.Questions = len(s.program.App.Migrations), open.list()
+	result.Migrations, result.Answered, result.Questions = len(s.program.App.Migrations), answers.Used(), open.list()
 	return result
 }
 

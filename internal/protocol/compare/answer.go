@@ -2,6 +2,7 @@ package compare
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/csv"
 	"io"
@@ -17,8 +18,12 @@ const MaxBodyBytes = 1 << 20
 
 // Clients and caches act on the values of these headers. Of any other, such as one with the release's version, only the presence counts.
 var meaningfulHeaders = []string{
-	"Access-Control-Allow-Credentials", "Access-Control-Allow-Origin", "Cache-Control", "Content-Disposition", "Location",
+	"Access-Control-Allow-Credentials", "Access-Control-Allow-Origin", "Access-Control-Allow-Private-Network", "Access-Control-Max-Age",
+	"Cache-Control", "Content-Disposition", "Location",
 }
+
+// The values of these are sets of names, whose order does not count.
+var setHeaders = []string{"Access-Control-Allow-Headers", "Access-Control-Allow-Methods", "Access-Control-Expose-Headers"}
 
 // These come and go with the body's spelling.
 var incidentalHeaders = []string{"Content-Encoding", "Content-Length", "Date"}
@@ -28,7 +33,7 @@ const headerRoot = "header"
 
 // header is step for the name of a header, which a program may spell in lower case. A name that headerTree knows is no user's.
 func (spells Words) header(name string) string {
-	known := name == "Content-Type" || name == "Set-Cookie" || slices.Contains(meaningfulHeaders, name)
+	known := name == "Content-Type" || name == "Set-Cookie" || slices.Contains(meaningfulHeaders, name) || slices.Contains(setHeaders, name)
 	if known || spells.Show(name) != hidden || spells.Show(strings.ToLower(name)) != hidden {
 		return name
 	}
@@ -50,7 +55,7 @@ func (r Runs) compareAnswers(o *Observation, words Words) {
 	case was.form == binary:
 		o.Skip = BodyNotText
 	case was.form == text:
-		compareTexts(o, was.words, now.words, again.words)
+		compareTexts(o, was.text, now.text, again.text)
 	default:
 		w.compare("body", was.tree, now.tree, again.tree)
 	}
@@ -59,6 +64,28 @@ func (r Runs) compareAnswers(o *Observation, words Words) {
 func mediaType(h http.Header) string {
 	media, _, _ := mime.ParseMediaType(h.Get("Content-Type")) // One that is malformed is as none.
 	return media
+}
+
+// contentType has the charset unless that is UTF-8, which all but a browser assume. It is empty for the type of a handler that names none.
+func contentType(h http.Header) string {
+	media, parameters, _ := mime.ParseMediaType(h.Get("Content-Type"))
+	switch charset := strings.ToLower(parameters["charset"]); {
+	case media == "text/html" || cmp.Or(charset, "utf-8") != "utf-8":
+		return media + ";" + charset
+	case media == "text/plain":
+		return ""
+	}
+	return media
+}
+
+// setOf spells the names in a header's list in one way. Only a method's case counts.
+func setOf(header, list string) string {
+	if header != "Access-Control-Allow-Methods" {
+		list = strings.ToLower(list)
+	}
+	names := strings.Fields(strings.ReplaceAll(list, ",", " "))
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ",")
 }
 
 func headerTree(h http.Header) record {
@@ -74,12 +101,24 @@ func headerTree(h http.Header) record {
 			tree[name] = strings.Join(values, ", ")
 		}
 	}
-	if media := mediaType(h); media != "" && !strings.HasPrefix(media, "text/plain") { // That is what a handler gets that names none.
-		tree["Content-Type"] = media
+	for _, name := range setHeaders {
+		if values := h[name]; values != nil {
+			tree[name] = setOf(name, strings.Join(values, ","))
+		}
+	}
+	if kind := contentType(h); kind != "" {
+		tree["Content-Type"] = kind
 	}
 	cookies := object{}
 	for _, c := range (&http.Response{Header: h}).Cookies() {
-		cookies[c.Name] = record{"Path": c.Path, "Domain": c.Domain, "Secure": c.Secure, "HttpOnly": c.HttpOnly, "SameSite": number(int64(c.SameSite)), "MaxAge": number(int64(c.MaxAge))}
+		attributes := record{
+			"Path": c.Path, "Domain": c.Domain, "Secure": c.Secure, "HttpOnly": c.HttpOnly, "Partitioned": c.Partitioned,
+			"SameSite": number(int64(c.SameSite)), "MaxAge": number(int64(c.MaxAge)), "Expires": number(c.Expires.Unix()),
+		}
+		if earlier, has := cookies[c.Name]; has { // It is for another path or domain.
+			attributes["earlier"] = earlier
+		}
+		cookies[c.Name] = attributes
 	}
 	if len(cookies) > 0 {
 		tree["Set-Cookie"] = cookies
@@ -102,13 +141,17 @@ const (
 type body struct {
 	form     form
 	tree     any
-	words    []string
+	text     string
 	tooLarge bool
 }
 
 func readBody(o Outcome) body {
 	data := o.Body
-	if o.Header.Get("Content-Encoding") == "gzip" && len(data) > 0 {
+	switch coding := strings.ToLower(o.Header.Get("Content-Encoding")); {
+	case len(data) == 0, coding == "", coding == "identity":
+	case coding != "gzip":
+		return body{form: binary}
+	default:
 		inflating, err := gzip.NewReader(bytes.NewReader(data))
 		if err == nil {
 			data, err = io.ReadAll(io.LimitReader(inflating, MaxBodyBytes+1))
@@ -133,13 +176,13 @@ func readBody(o Outcome) body {
 	case !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0 || strings.Contains(media, "protobuf") || strings.Contains(media, "grpc"):
 		return body{form: binary}
 	case media == "text/html":
-		return body{form: text, words: visibleWords(data)}
+		return body{form: text, text: visibleText(data)}
 	case media == "text/csv":
 		if tree, ok := parseCSV(data); ok {
 			return body{form: tabular, tree: tree}
 		}
 	}
-	return body{form: text, words: wordsOf(string(data))}
+	return body{form: text, text: string(data)}
 }
 
 func parseJSONLines(data []byte) (list []any, _ bool) {

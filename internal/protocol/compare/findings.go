@@ -107,6 +107,9 @@ const (
 	OtherRoutes = "(other routes)"
 )
 
+// AdmitRoute is the route of App.Admit. Each sample of a request that was admitted is tried there first.
+const AdmitRoute = "Admit"
+
 // Route is what the samples of one route have shown.
 type Route struct {
 	// Compared counts the samples that were, and Skipped those that were not, or not in full.

@@ -5,25 +5,63 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 )
 
-// wordsOf splits a text at all but letters and digits.
-func wordsOf(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+// A text is read in three ways, each with spots of its own. So a token with random punctuation hides no change of a word or a number.
+var readings = []struct {
+	path  string
+	split func(text string) []string
+}{
+	{"body.words", func(text string) []string { return strings.FieldsFunc(text, endsWord) }},
+	{"body.numbers", numbersOf},
+	{"body.signs", wordsAndSignsOf},
 }
 
-// visibleWords leaves out a page's markup, scripts and styles, which change with most releases.
-func visibleWords(page []byte) (words []string) {
+// endsWord is false for letters, digits, and marks such as accents and vowel signs.
+func endsWord(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) }
+
+// numbersOf returns each run of digits with what is joined to it, such as a sign, a currency or a fraction, unless letters come before a digit.
+func numbersOf(text string) (numbers []string) {
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`=:;"'<>`, r) }) {
+		if strings.ContainsFunc(field, unicode.IsDigit) && !strings.ContainsFunc(strings.TrimRightFunc(field, isNoDigit), unicode.IsLetter) {
+			numbers = append(numbers, strings.TrimRight(field, ".,!?"))
+		}
+	}
+	return numbers
+}
+
+func isNoDigit(r rune) bool { return !unicode.IsDigit(r) }
+
+// wordsAndSignsOf returns the words, and each other character but spaces by itself.
+func wordsAndSignsOf(text string) (all []string) {
+	for field := range strings.FieldsSeq(text) {
+		for field != "" {
+			length := strings.IndexFunc(field, endsWord)
+			if length < 0 {
+				length = len(field)
+			} else if length == 0 {
+				_, length = utf8.DecodeRuneInString(field)
+			}
+			all, field = append(all, field[:length]), field[length:]
+		}
+	}
+	return all
+}
+
+// visibleText leaves out a page's markup, scripts and styles, which change with most releases.
+func visibleText(page []byte) string {
+	var text []byte
 	inCode := false
 	for tokens := html.NewTokenizer(bytes.NewReader(page)); ; {
 		switch kind := tokens.Next(); kind {
 		case html.ErrorToken:
-			return words
+			return string(text)
 		case html.TextToken:
 			if !inCode {
-				words = append(words, wordsOf(string(tokens.Text()))...)
+				text = append(append(text, tokens.Text()...), ' ')
 			}
 		default:
 			name, _ := tokens.TagName()
@@ -32,9 +70,23 @@ func visibleWords(page []byte) (words []string) {
 	}
 }
 
-// compareTexts finds the words that both old runs have and the new one lacks, or has in another order. Words that it adds are no difference.
-func compareTexts(o *Observation, was, now, again []string) {
-	missing, order := Spot{"body.words", Missing}, Spot{"body.words", Order}
+// compareTexts counts a difference only in the first reading that shows one.
+func compareTexts(o *Observation, was, now, again string) {
+	if was == now && was == again {
+		return
+	}
+	for _, reading := range readings {
+		var seen Observation
+		compareWords(&seen, reading.path, reading.split(was), reading.split(now), reading.split(again))
+		if *o = o.With(seen); slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Differed > 0 }) {
+			return
+		}
+	}
+}
+
+// compareWords finds the words that both old runs have and the new one lacks, or has in another order. Words that it adds are no difference.
+func compareWords(o *Observation, path string, was, now, again []string) {
+	missing, order := Spot{path, Missing}, Spot{path, Order}
 	counts := map[string][3]int{}
 	for run, words := range [][]string{was, now, again} {
 		for _, word := range words {

@@ -64,8 +64,8 @@ func rules(pid uint32) []rule {
 			unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC,
 			unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW,
 		}},
-		// This is F_SETFL for O_NONBLOCK, as Node.js asks for it.
-		{unix.SYS_IOCTL, 1, whole, []uint32{fionbio}},
+		// This is F_SETFL for O_NONBLOCK, as Node.js asks for it, and the number of bytes that wait to be read.
+		{unix.SYS_IOCTL, 1, whole, []uint32{fionbio, unix.TIOCINQ}},
 		// MSG_FASTOPEN would connect a socket anew.
 		{unix.SYS_SENDTO, 3, unix.MSG_FASTOPEN, []uint32{0}},
 		{unix.SYS_SETSOCKOPT, 1, whole, []uint32{unix.SOL_SOCKET, unix.IPPROTO_TCP}},
@@ -87,7 +87,7 @@ func verdict(action uint32) unix.SockFilter {
 	return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
 }
 
-// when runs body, which must end in a verdict, if the loaded word equals value.
+// when runs body if the loaded word equals value. What follows sees any word that body has loaded.
 func when(value uint32, body ...unix.SockFilter) []unix.SockFilter {
 	return append([]unix.SockFilter{{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: value, Jf: uint8(len(body))}}, body...)
 }
@@ -106,6 +106,13 @@ func filter(pid uint32, watched bool) []unix.SockFilter {
 	if watched {
 		reachesOut = verdict(unix.SECCOMP_RET_USER_NOTIF)
 		all = append(all, rule{unix.SYS_SENDMSG, 2, unix.MSG_FASTOPEN, []uint32{0}}) // The helper needs it to reach the watcher.
+		// The C library's resolver sends its two queries in one call, and gives up a server whose socket cannot be made to report errors.
+		all = append(all, rule{unix.SYS_SENDMMSG, 3, unix.MSG_FASTOPEN, []uint32{0}})
+		option := func(level, name uint32) []unix.SockFilter {
+			return append([]unix.SockFilter{load(argumentsOffset + 8)}, when(level, append([]unix.SockFilter{load(argumentsOffset + 16)}, when(name, allowed)...)...)...)
+		}
+		reportErrors := slices.Concat(option(unix.IPPROTO_IP, unix.IP_RECVERR), option(unix.IPPROTO_IPV6, unix.IPV6_RECVERR))
+		program = append(program, when(unix.SYS_SETSOCKOPT, append(reportErrors, load(callOffset))...)...)
 	}
 	program = slices.Concat(program, when(unix.SYS_SOCKET, reachesOut), when(unix.SYS_CONNECT, reachesOut))
 	for _, r := range all {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -109,10 +110,21 @@ func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 	return why, tooMuch
 }
 
+// lostAllSamples reports whether the old release has served requests, though its present holders have neither had nor inherited one.
+func (t try) lostAllSamples(s subject, e evidence) bool {
+	served := s.Tallies[t.with].All
+	hasHad := func(n *diagnose.Node) bool { return n.Release == t.with && n.Said().Traffic.Requests > 0 }
+	return served.Requests > served.Errors && !s.Broken(t.with) && !s.Holders.Any(hasHad) && !e.byRelease()[t.with].HasTried(compare.AdmitRoute)
+}
+
 // shortfall returns a comparison that has only what the evidence lacks, once a try has ended.
 func (t try) shortfall(s subject, e evidence) (c fleet.Comparison) {
 	e = slices.DeleteFunc(slices.Clone(e), func(r report) bool { return s.Broken(r.old) })
 	why, tooMuch := t.absence(s, e)
+	// Safeguard: a fleet that has lost its samples is not a quiet one.
+	if !tooMuch && t.lostAllSamples(s, e) {
+		why, tooMuch = "each node that has had requests was lost, with its samples", true
+	}
 	// Safeguard: a route that nobody has tried is unfinished.
 	routes := e.untried()
 	// Safeguard: a comparison that holders did not finish is unfinished.

@@ -24,8 +24,8 @@ const (
 	exitLag = 3 * time.Second
 	// A holder that has been interrupted is asked for its findings after each askPause, since the next interruption loses what it has not told.
 	askPause = 200 * time.Millisecond
-	// sampledRanges is how many of a holder's ranges give cells that no event has brought.
-	sampledRanges = 8
+	// sampledRanges is how many of a holder's ranges its order names.
+	sampledRanges = 64
 )
 
 // try is one attempt to have every holder run its samples.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -257,5 +258,15 @@ func TestACanaryThatIsJudgedBadMeanwhileOwesNothing(t *testing.T) {
 	s.Record.Progress = s.Record.Progress.After(2, fleet.Judged{Verdict: "crashes"})
 	if got := s.finish(t); got.Unaccepted > 0 || got.Samples != 1 {
 		t.Errorf("got %+v", *got)
+	}
+}
+
+func TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers(t *testing.T) {
+	for want, found := range map[string]control.Comparison{forAll: idle, "": {Findings: compare.Findings{compare.AdmitRoute: {Compared: 1}}}} {
+		s := newStage(1, 1)
+		s.Tallies[1], s.holder = judge.Tally{All: judge.Counts{Requests: 100}}, always(found)
+		if got := s.finish(t); heldFor(got) != want {
+			t.Errorf("got %+v, want a hold for %q", *got, want)
+		}
 	}
 }

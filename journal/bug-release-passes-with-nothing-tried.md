@@ -1,0 +1,10 @@
+# A release got its canary with no request tried
+
+An independent tester of the known issues (a model) kept requests from a busy fleet for 14 s, killed its node, and deployed a release that fails every read. The rehearsal got no request, and the comparison's samples had died with the node. Users got about 20 errors.
+
+A fleet without users must be able to deploy, so an empty comparison passed. But the leader knows how many requests each release has served. If the old one has served some, and its present nodes have neither had nor inherited one, the comparison is now unfinished.
+Making the rehearsal wait for traffic was the other option. That would hang a quiet fleet's deploys, although its samples are at hand.
+
+So a quiet fleet's first deploy after a crash of all its nodes needs a request, or `rollout accept`. A new leader does not know of the lost nodes' requests, and still takes such a fleet for one without users.
+
+`TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers` shows it.

@@ -11,7 +11,7 @@ func TestTheTrailFailsWithoutEachSafeguard(t *testing.T) {
 	const flood = "TestAFloodOfRefusalsIsCountedAndHidesNobodyElses"
 	var cases []mutant.Case
 	for _, m := range []struct{ safeguard, old, new, test string }{
-		{"an audit entry has no cell's name", `= "", HashOf(e.Cell)`, "= e.Cell, hashOf(e.Cell)", "TestAnErasedNameLeavesTheStoreAndItsEntriesStay"},
+		{"an audit entry has no cell's name", `= "", HashOf(e.Cell)`, "= e.Cell, HashOf(e.Cell)", "TestAnErasedNameLeavesTheStoreAndItsEntriesStay"},
 		{"refusals are saved at a bounded pace", "p.Reserve().Delay()", "0", flood},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.old, New: m.new}, Package: ".", Test: m.test})

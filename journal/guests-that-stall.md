@@ -77,6 +77,8 @@ Two things stopped code there. Each was forced, on Node.js 20 and 24, and lost a
 
 The runs that failed by chance left no trace, so that they took the first way is inferred from their timing and silence. Repairing Node.js's queue from inside the interrupt was considered. It needs private counters, and differs for the first entry.
 
+With those mends, and [a watchdog that times each event by itself](bug-watchdog-blames-the-wrong-code.md), 675 runs of 675 passed: nine kinds of loop, 25 times each, on Node.js 20, 22 and 24, on a busy machine.
+
 ## What is left
 
 A task's loop still delays its neighbours, by up to 15 s at the default limits. One that kills its process, fills its memory or blocks in a system call loses them.

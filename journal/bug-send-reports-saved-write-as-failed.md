@@ -15,12 +15,15 @@
 
 **Fix.** On both sides:
 
-- A node records the request that follows a redirect under a key of its own. A failure after a redirect is an `UnknownOutcomeError`. The body is a `Blob`, since Node.js 20 could not send an `ArrayBuffer` again after a 308.
+- A redirect that wrote nothing does not use up its key, and a GET ignores a key of `send`'s. A failure after a redirect is an `UnknownOutcomeError`. The body is a `Blob`, since Node.js 20 could not send an `ArrayBuffer` again after a 308.
 - A form's boundary depends only on its content.
 - `send`'s keys have a form by which a node knows them for random. Such a key holds for every caller, and its 422 is an `UnknownOutcomeError`.
 - So is a 503 that outlasts the patience, and a rejection with `Sluice-Tried`. A node sets that if it has lately admitted the same random key.
 
 **Not taken.** A look at the cell for each rejection: strangers could then make a node read any cell. Every 401 as unknown: no page could ask its user to sign in.
+
+**A wrong fix.** The request after a redirect first got a key of its own, derived from the client's. A second tester (a model) showed that this saved writes twice: when the redirect had written too,
+and when a full cell had dropped the redirect's record. Now a key has at most one record of a write, under the name that it always had.
 
 **What is left.** A node has the admitted keys only in memory. If the cell moves between a browser's two sendings, and `admit` rejects the second, `send` returns that rejection.
 

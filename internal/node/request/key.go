@@ -3,7 +3,6 @@ package request
 import (
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,8 @@ import (
 
 const (
 	keyHeader = "Idempotency-Key"
+	// detourMark ends the name of a redirect that wrote nothing. That does not use up its key, which a client sends on to the new URL.
+	detourMark = "/detour/"
 	// A cell does not age while no node holds it, and a preview mostly sleeps. So its keys also end by the wall clock,
 	// as it does itself. No other fleet's may: a clock that is wrong would have a write applied twice.
 	previewKeyLifetime = time.Hour
@@ -60,7 +61,8 @@ func decodeDigests(recorded string) (d digests) {
 // keyOf returns the zero key if the request has none. admitted says that the app has an Admit, which named caller.
 func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	text := r.Header.Get(keyHeader)
-	if text == "" || r.Socket.Op != 0 {
+	// A random key is a write's. A read has it only because it follows that write's redirect.
+	if text == "" || r.Socket.Op != 0 || isRandom(text) && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
 		return k
 	}
 	line := []string{r.Method, r.URI}
@@ -82,29 +84,6 @@ func isRandom(text string) bool {
 	return found && len(digits) == 32 && strings.Trim(digits, "0123456789abcdef") == ""
 }
 
-// onward is the key of the request that follows a redirect of k's. Clients send that with the first one's headers.
-func (k key) onward() key {
-	k.stem = reply.KeyPrefix + reply.Digest([]byte(k.stem), "redirected", "")
-	return k
-}
-
-// follows reports whether r is what a client may send next, after the answer a.
-func follows(r *link.Request, a reply.Answer) bool {
-	location := a.Header.Get("Location")
-	if a.Status/100 != 3 || location == "" {
-		return false
-	}
-	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		return true
-	}
-	asked, err := url.ParseRequestURI(r.URI)
-	if err != nil || a.Status == http.StatusSeeOther || a.Status < http.StatusSeeOther && r.Method == http.MethodPost {
-		return false
-	}
-	to, err := asked.Parse(location)
-	return err == nil && to.Path == asked.Path && to.RawQuery == asked.RawQuery
-}
-
 // name is what a request's answer is recorded under. It has the request's id
 // too, because Admit may name another caller in the gateway's next attempt.
 func (k key) name(requestID string) []byte {
@@ -122,7 +101,8 @@ func (k key) claims(name, requestID string) (claims, own bool) {
 		return true, false
 	}
 	own = strings.HasPrefix(rest, k.owner)
-	return own || k.random || rest[min(reply.DigestBytes, len(rest)):] == requestID, own
+	recordedID := strings.TrimSuffix(rest[min(reply.DigestBytes, len(rest)):], k.digests.headers+detourMark)
+	return own || k.random || recordedID == requestID, own
 }
 
 // matches reports whether a recorded digest is that of the same request.

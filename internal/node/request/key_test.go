@@ -44,25 +44,27 @@ func TestARepeatMayDifferInWhatClientsAndProxiesVary(t *testing.T) {
 }
 
 func TestAClientThatFollowsARedirectMayKeepItsKey(t *testing.T) {
-	redirect := func(to string, status int) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, to, status) }
-	}
-	w := NewWorld(t, Counter(map[string]http.HandlerFunc{
-		"/moved": redirect("/new?a=1", http.StatusPermanentRedirect), "/form": redirect("/shown", http.StatusSeeOther),
-	}))
+	app := Counter(map[string]http.HandlerFunc{"/form": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/form", http.StatusFound) }})
+	mux := http.NewServeMux()
+	mux.Handle("/", app.Handler)
+	mux.Handle("/oldest", http.RedirectHandler("/old", http.StatusPermanentRedirect))
+	mux.Handle("/old", http.RedirectHandler("/new", http.StatusTemporaryRedirect))
+	app.Handler = mux
+	w := NewWorld(t, app)
 	send := func(cell, method, path string) *link.Request {
-		r := Keyed(w.Request(cell, path), "k")
+		r := Keyed(w.Request(cell, path), randomKey)
 		r.Method = method
 		return r
 	}
 	for range 2 {
-		w.Expect(send("a", http.MethodPost, "/moved"), "308")
+		w.Expect(send("a", http.MethodPost, "/oldest"), "308")
+		w.Expect(send("a", http.MethodPost, "/old"), "307")
+		w.Expect(send("a", http.MethodPost, "/new"), "200 n=1.")
 		w.Expect(send("a", http.MethodPost, "/other"), "422")
-		w.Expect(send("a", http.MethodPost, "/new?a=1"), "200 n=2.")
 
-		w.Expect(send("b", http.MethodPost, "/form"), "303")
-		w.Expect(send("b", http.MethodPost, "/shown"), "422")
-		w.Expect(send("b", http.MethodGet, "/shown"), "200 n=2.")
+		w.Expect(send("b", http.MethodPatch, "/form"), "302")
+		w.Expect(with(send("b", http.MethodPatch, "/form"), "Cookie", "flash=added"), "422")
+		w.Expect(send("b", http.MethodGet, "/read"), "200 n=1.")
 	}
 }
 

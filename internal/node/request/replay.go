@@ -73,8 +73,6 @@ type past struct {
 	reply.Answer
 	// keyKept says that a repeat of it has left only its key, and fenced that one of its own attempts has left a fence.
 	keyKept, fenced bool
-	// key is what a keyed request is to be recorded under.
-	key key
 }
 
 // remember records what the cell must keep of a request that has run.
@@ -93,7 +91,10 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	}
 	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
 	if q.keyed() {
-		name, lifetime = before.key.name(q.ID), reply.KeyLifetime
+		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
+		if !effect && e.status/100 == 3 {
+			name = append(name, q.key.digests.headers+detourMark...)
+		}
 		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
 	}
 	// A retry's record must stop the attempts that are still on their way.
@@ -126,7 +127,7 @@ func (q *Attempt) fence(c *kernel.Call) error {
 // recall finds what this request, or another with its key, has left in the cell.
 func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 	if q.keyed() {
-		p, err = q.recallKey(c, q.key)
+		p, err = q.recallKey(c)
 		if err != nil {
 			return past{}, err
 		}
@@ -144,27 +145,24 @@ func (q *Attempt) recall(c *kernel.Call) (p past, err error) {
 	return p, errors.Join(q.held.Grow(int64(len(p.Body))), q.reserve(p.Answer))
 }
 
-func (q *Attempt) recallKey(c *kernel.Call, k key) (p past, _ error) {
-	p.key = k
-	records, err := q.claimed(c, k)
+func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
+	records, err := q.claimed(c)
 	if err != nil {
 		return p, err
 	}
 	reused := false
 	for _, record := range records {
-		_, own := k.claims(string(record.ID), q.ID)
+		_, own := q.key.claims(string(record.ID), q.ID)
 		switch a, err := reply.DecodeKeyed(record.Record); {
 		case err != nil:
 			return p, err
 		case q.overslept(a):
+		case bytes.HasSuffix(record.ID, []byte(detourMark)) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
 		case a.IsStub() && q.Retried: // It has no request's id, and Admit may have named another caller in the first attempt.
 			return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
-			if follows(q.Request, a) {
-				return q.recallKey(c, k.onward())
-			}
 			reused = true
 		case a.Status == 0:
 			p.keyKept = true
@@ -179,12 +177,12 @@ func (q *Attempt) recallKey(c *kernel.Call, k key) (p past, _ error) {
 }
 
 // claimed returns the records under the request's key that are its business: the cell's, and then those that a purge has taken out.
-func (q *Attempt) claimed(c *kernel.Call, k key) (records []answerdb.Answer, _ error) {
+func (q *Attempt) claimed(c *kernel.Call) (records []answerdb.Answer, _ error) {
 	foreign := func(name []byte) bool {
-		claims, _ := k.claims(string(name), q.ID)
+		claims, _ := q.key.claims(string(name), q.ID)
 		return !claims
 	}
-	names, err := answerdb.Of(c.DB).Names([]byte(k.stem), c.View.BeganAge)
+	names, err := answerdb.Of(c.DB).Names([]byte(q.key.stem), c.View.BeganAge)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +193,7 @@ func (q *Attempt) claimed(c *kernel.Call, k key) (records []answerdb.Answer, _ e
 		}
 		records = append(records, answerdb.Answer{ID: name, Record: record})
 	}
-	purged, err := c.Purged([]byte(k.stem))
+	purged, err := c.Purged([]byte(q.key.stem))
 	return append(records, slices.DeleteFunc(purged, func(a answerdb.Answer) bool { return foreign(a.ID) })...), err
 }
 

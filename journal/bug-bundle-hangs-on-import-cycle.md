@@ -8,6 +8,6 @@
 
 **Fix.** A first module begins to serve, on the main thread only. The app's import is static.
 
-**What is left.** esbuild still wraps what the app itself loads by `import()`, so by our reading such a cycle hangs there.
+**What is left.** esbuild still wraps what the app itself loads by `import()`, so such a cycle still hangs if any `import()` reaches it. A second tester (a model) has shown that.
 
 **Tests:** `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`.

@@ -7,7 +7,8 @@
 **Cause.** `request.url` has the real host and the path without the cell. The node put the cell back only into a `Location` that begins with `/`.
 Go's `r.URL` has no host, so Go apps did not have that fault. Both languages had another: from `/alice`, with no slash, a relative `Location` replaced the cell's name.
 
-**Fix.** The guest puts the cell into a full URL on the request's host. It leaves one that begins with the cell's name, as a `Referer` does, unless the app's own path begins with that word too.
+**Fix.** The guest puts the cell into a full URL on the request's host. It leaves one that begins with the cell's name, as a `Referer` does, unless the app's own path begins with that word as often.
+The same page on another port, or with or without `www`, counts too. A guest does not know the fleet's other domains, so a URL on one of those is sent as it is.
 The node puts the cell before a relative path, if the request's path was only the cell's.
 
 **Not taken.** A mark in `request.url` that derived URLs would inherit. `Request` refuses a URL with a user's name, and another spelling of the host breaks checks of `Origin`.

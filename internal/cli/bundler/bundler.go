@@ -26,9 +26,11 @@ const (
 	entryScript = `import { loaded } from "` + startModule + `"; import * as app from %s; loaded(app);`
 	// startScript runs before the app, so that the guest can report what that throws as it loads. The guest takes code for that of the
 	// resource which was entered last. A worker thread runs the same bundle, and must not use the guest's pipes.
+	// It has a pool of buffers of its own, which would mix cells' data as the main thread's would.
 	startScript = `import { AsyncResource } from "node:async_hooks";
 import { isMainThread } from "node:worker_threads";
 import { serve } from "` + guestModule + `";
+Buffer.poolSize = 0;
 export let loaded = () => {};
 if (isMainThread) {
   let loading;

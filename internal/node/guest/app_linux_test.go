@@ -216,10 +216,10 @@ func TestAnAppMayHaveACycleOfImportsAndAWorkerThread(t *testing.T) {
 			import { once } from "node:events";
 			import { isMainThread, parentPort, Worker } from "node:worker_threads";
 			import { answer } from "./users";
-			if (!isMainThread) setTimeout(() => parentPort.postMessage(answer()), 300);
+			if (!isMainThread) setTimeout(() => parentPort.postMessage([answer(), Buffer.from("abc").buffer.byteLength]), 300);
 			export default { fetch: async () => Response.json(await once(new Worker(new URL(import.meta.url)), "message")) };`)
 		r := emptyRig(t)
 		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		r.Expect(r.call("a", "", ""), "200 [42]")
+		r.Expect(r.call("a", "", ""), "200 [[42,3]]")
 	})
 }

@@ -35,13 +35,14 @@ func rootInCell(h http.Header, uri string) {
 	}
 }
 
-// rootLocation leaves alone a URL with a scheme or a host. bare says that the URI's path is only the cell's, which a relative path would replace.
+// rootLocation leaves alone a URL with a scheme or a host, and a relative one that names the cell.
+// bare says that the URI's path is only the cell's, which a relative path would replace.
 func rootLocation(to, prefix string, bare bool) string {
 	end := strings.IndexAny(to, ":/?#")
 	switch {
 	case strings.HasPrefix(to, "/") && !strings.HasPrefix(to, "//"):
 		return prefix + to
-	case !bare, to == "", end == 0, end > 0 && to[end] == ':':
+	case !bare, to == "", end == 0, end > 0 && to[end] == ':', strings.HasPrefix("/"+strings.TrimPrefix(to, "./"), prefix+"/"):
 		return to
 	}
 	return prefix + "/" + to

@@ -12,6 +12,7 @@ func TestARelativeRedirectStaysInItsCell(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{"/ada", "notes", "/ada/notes"},
 		{"/ada?a=/", "./notes?at=1:2", "/ada/notes?at=1:2"},
+		{"/ada", "ada/", "/ada/"},
 		{"/ada", "./", "/ada/"},
 		{"/ada", "?page=2", "/ada?page=2"},
 		{"/ada", "../bob/", "/bob/"},

@@ -17,12 +17,18 @@ function isThenable(value: unknown): value is PromiseLike<unknown> {
   return typeof (value as Partial<PromiseLike<unknown>> | null | undefined)?.then === "function";
 }
 
+/** A builder, such as Drizzle's, is a thenable that has run nothing yet, and will run one statement. */
+function isBuilder(value: object): boolean {
+  return "execute" in value;
+}
+
 /** A run's savepoints. Each is kept or undone whole, and takes no other code's work with it. Where that cannot be, the whole run fails. */
 export class Savepoints {
   readonly #run: Run;
   readonly #sql: Sql;
   readonly #memos: Memos;
   readonly #open: Savepoint[] = [];
+  #uses = 0;
 
   constructor(run: Run, sql: Sql, memos: Memos) {
     this.#run = run;
@@ -62,8 +68,10 @@ export class Savepoints {
     let result: T | Promise<unknown>;
     try {
       result = enclosing.run([...outer, savepoint], () => {
+        const usesBefore = this.#uses;
         const returned = f();
-        return isThenable(returned) ? new Promise((resolve, reject) => void returned.then(resolve, reject)) : returned;
+        const awaits = isThenable(returned) && (this.#uses > usesBefore || !isBuilder(returned));
+        return awaits ? new Promise((resolve, reject) => void returned.then(resolve, reject)) : returned;
       });
     } catch (error) {
       return undo(error);
@@ -72,6 +80,7 @@ export class Savepoints {
   }
 
   #noteUse(): void {
+    this.#uses++;
     const within = enclosing.getStore() ?? [];
     if (within.some(({ run, state }) => run === this.#run && state === "undone")) {
       throw new SluiceError("ended", "the transactionSync that began this code has failed, and has been undone");

@@ -96,7 +96,9 @@ function asObject(values: SqlValue[], columns: readonly string[]): Row {
 
 type Source = Pick<Statement, "columns" | "next" | "close">;
 
-/** Stands for a script that `exec` has run, as Drizzle's `run` has it do. */
+const mayHaveRows = /\b(?:select|returning|pragma|explain)\b|(?:^|;)\s*values\b/i;
+
+/** Stands for a script that `exec` has run, as Drizzle's `run` has it do, if that may have had rows. */
 const unreadable: Source = {
   columns: [],
   next() {
@@ -156,8 +158,8 @@ export function sqlOf(run: Run): Sql {
         if (!(error instanceof SluiceError && error.code === "several-statements")) {
           throw error;
         }
-        new Statement(run, query, args, "changes").close();
-        return new Rows(unreadable, asObject);
+        const script = new Statement(run, query, args, "changes");
+        return new Rows(mayHaveRows.test(query) ? unreadable : script, asObject);
       }
     },
     run(query, ...args) {

@@ -127,6 +127,7 @@ export const sqlCases: Record<string, Case> = {
       assert.throws(() => cell.sql[call]("DELETE FROM log; SELECT 1"), /multiple statements/);
     }
     assert.throws(() => cell.sql.exec("DELETE FROM things; SELECT 1").toArray(), /several statements/);
+    assert.deepEqual(cell.sql.exec("INSERT INTO things (at) VALUES (1); DELETE FROM things").toArray(), []);
     assert.deepEqual(cell.sql.all("SELECT ';' AS a; -- one statement"), [{ a: ";" }]);
     assert.equal(logOf(cell), "[a;, b]");
   },
@@ -210,6 +211,21 @@ export const sqlCases: Record<string, Case> = {
       },
     };
     await assert.rejects(Promise.resolve(cell.transactionSync(() => query)), /on purpose/);
+    assert.equal(logOf(cell), "[]");
+  },
+
+  async "savepoint-with-a-builder"(cell) {
+    const execute = () => Promise.reject(new Error("on purpose"));
+    const builder = { execute, then: (_: unknown, reject: () => void) => execute().catch(reject) };
+    assert.equal(
+      cell.transactionSync(() => builder),
+      builder,
+    );
+    const afterWrite = cell.transactionSync(() => {
+      log(cell, "undone");
+      return builder;
+    });
+    await assert.rejects(Promise.resolve(afterWrite), /on purpose/);
     assert.equal(logOf(cell), "[]");
   },
 

@@ -21,8 +21,8 @@ The controller keeps the last report on every order, and asks what those reports
 If anything is, it tries again once the fleet is well. What is still unknown becomes rows in the table of differences, so `accept`, `--accept`, the alert and `--wait` need no second rule.
 The comparison is off only in the cases that the manual lists. Each holder is compared with its own release.
 
-`internal/controller/plan/comparison/unfinished_test.go` has a test for each trigger, and each of the nine new safeguards has a mutant. The simulation's `Compared` now has hosts that refuse, purges, slow routes and lost nodes.
-Its oracle used to excuse any comparison that had left samples out. It now judges each range by the programs that it moves between.
+`internal/controller/plan/comparison/unfinished_test.go` has a test for each trigger, and each of the nine new safeguards has a mutant. The simulation's new scenario `Hindered` has hosts that refuse, purges, slow routes and lost nodes.
+The oracle used to excuse any comparison that had left samples out. It now judges each range by the programs that it moves between.
 
 | other option | why not |
 | --- | --- |

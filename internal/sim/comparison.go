@@ -102,13 +102,13 @@ func (s *simulation) uncompared(was, is lease.Lease) (err error) {
 	f, _ := s.exposure.fleet("")
 	to, found := f.Newest(), f.Progress.Rollout.Comparison
 	from, _ := f.Release(was.Floor)
-	if to.Number != is.Floor || to.SkipsStops() || s.cannotServe(from.Digest) || f.Progress.Verdict(from.Number) != "" {
+	if to.Number != is.Floor || to.SkipsStops() || s.cannotServe(from.Digest) {
 		return nil
 	}
 	if found == nil {
 		return fmt.Errorf("release %d took range %s before it was compared", to.Number, is.Range)
 	}
-	differs := len(found.Differences) > 0 || differ(from.Digest, to.Digest)
+	differs := len(found.Differences) > 0 || differ(from.Digest, to.Digest) && f.Progress.Verdict(from.Number) == ""
 	s.set(func() {
 		if differs && !to.Urgent && !to.Accept.Has(readRoute) && !s.compared.accepted[to.Number] {
 			err = fmt.Errorf("release %d took range %s, and nobody has accepted its differences", to.Number, is.Range)
@@ -117,13 +117,26 @@ func (s *simulation) uncompared(was, is lease.Lease) (err error) {
 	return err
 }
 
-// runCompared is one seeded run in which releases differ, comparisons meet faults, leaders die, and the operator accepts some differences and not others.
-func runCompared(s *simulation) error {
+// runCompared is one seeded run in which releases differ, leaders die, and the operator accepts some differences and not others.
+func runCompared(s *simulation) error { return runReviewing(s, (*operator).review) }
+
+// runHindered is runCompared with faults that are aimed at the comparisons.
+func runHindered(s *simulation) error {
+	return runReviewing(s, func(c *operator, policy fleet.Policy) {
+		if c.random.IntN(3) == 0 {
+			c.releaseAmidFault(fmt.Sprint(differing, c.Now()), policy)
+		} else {
+			c.review(policy)
+		}
+	})
+}
+
+func runReviewing(s *simulation, act func(*operator, fleet.Policy)) error {
 	s.compared = &comparisons{sealed: map[string]string{}, refusals: map[string]error{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
 	s.set(func() { s.rate = 50 })
 	c, policy := newOperator(s, 5), fleet.DefaultSpec().Rollout
 	policy.Rehearse = between(c.random, 200*time.Millisecond, 2*time.Second)
-	if err := c.beCareless(policy, (*operator).review); err != nil {
+	if err := c.beCareless(policy, act); err != nil {
 		return err
 	}
 	c.release(differing + "-last")
@@ -142,7 +155,7 @@ func runCompared(s *simulation) error {
 
 func (c *operator) review(policy fleet.Policy) {
 	program := fmt.Sprint(differing, c.Now())
-	switch c.random.IntN(15) {
+	switch c.random.IntN(12) {
 	case 0, 1, 2:
 		c.release(program)
 	case 3:
@@ -156,8 +169,6 @@ func (c *operator) review(policy fleet.Policy) {
 		c.accept()
 	case 7:
 		c.change("resume", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Resume(true) })
-	case 8, 9, 10:
-		c.releaseAmidFault(program, policy)
 	default:
 		c.blunder(policy)
 	}

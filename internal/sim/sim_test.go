@@ -48,6 +48,7 @@ var scenarios = []seeded{
 	{"Careless", 20, runCareless},
 	{"Rehearsed", 20, runRehearsed},
 	{"Compared", 12, runCompared},
+	{"Hindered", 6, runHindered},
 	{"Rolling", 6, runRolling},
 	{"Sick", 8, runSick},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},

@@ -22,9 +22,22 @@ const (
 	bequestPath = "/comparison/samples"
 	// A sample is handed on if its body is within maxBequestBodyBytes, until it is maxAge old.
 	maxBequestBodyBytes, maxAge = 8 << 10, 7 * 24 * time.Hour
-	// A node takes no bequest for so long after a purge, since the giver may have sent it before its own purge.
+	// A node takes no sample of a cell for so long after its purge, since the giver may have sent it before its own purge.
 	purgeShadow = time.Minute
 )
+
+// purge is one that the node has made. has knows its cells by their hashes only.
+type purge struct {
+	at  time.Time
+	has func(cell string) bool
+}
+
+func (p purge) isOld() bool { return time.Since(p.at) >= purgeShadow }
+
+// hasJustPurged needs mu.
+func (svc *Service) hasJustPurged(cell string) bool {
+	return slices.ContainsFunc(svc.purges, func(p purge) bool { return !p.isOld() && p.has(cell) })
+}
 
 // bequeathed is a sample as it travels, in gob.
 type bequeathed struct {
@@ -86,11 +99,11 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 		}
 		svc.mu.Lock()
 		defer svc.mu.Unlock()
-		// Safeguard: no sample of a purged cell is inherited.
-		if time.Since(svc.forgot) < purgeShadow {
-			return
-		}
 		for _, b := range list {
+			// Safeguard: no sample of a purged cell is inherited.
+			if svc.hasJustPurged(b.Trial.Cell) {
+				continue
+			}
 			svc.samples.offer(sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)})
 		}
 	})

@@ -172,6 +172,7 @@ func (p *process) app() App {
 		"new-column":    `ALTER TABLE orders ADD COLUMN note`,
 		"unused-column": `ALTER TABLE orders ADD COLUMN spare`,
 		"large":         `CREATE TABLE ballast AS SELECT randomblob(5000000) AS bytes`,
+		"drops-column":  `ALTER TABLE orders DROP COLUMN buyer`,
 		"backfill":      `UPDATE orders SET buyer = NULL`,
 	} {
 		if p.is(release) {
@@ -331,11 +332,12 @@ func TestTheTimersOfCellsThatHadNoRequestAreTried(t *testing.T) {
 	}
 }
 
-func TestSamplesGoToACellsNextHolderUnlessThatHasJustPurged(t *testing.T) {
+func TestSamplesGoToACellsNextHolderUnlessThatHasJustPurgedIt(t *testing.T) {
 	th := quietShop(t, "")
 	purged, next := th.Start(1, new(process).app()), th.Start(1, new(process).app())
 	purged.Comparison.Forget(func(cell string) bool { return cell == "ada" })
-	if th.Old.Comparison.Bequeath(t.Context(), control.Move{To: purged.Identity, Ranges: EveryCell}); len(purged.Comparison.SampledCells()) > 0 {
+	next.Comparison.Forget(func(cell string) bool { return cell == "carol" })
+	if th.Old.Comparison.Bequeath(t.Context(), control.Move{To: purged.Identity, Ranges: EveryCell}); purged.Comparison.SampledCells()["ada"] {
 		t.Error("samples came after a purge")
 	}
 	Check(th.HandOff(next))
@@ -567,5 +569,14 @@ func TestAProcessLosesTheNetworkWhileAnotherIsStillStarting(t *testing.T) {
 		turn := Must(again.AwaitTurn(t.Context()))
 		Check(again.Yield(t.Context(), turn))
 		return !turn.Open
+	})
+}
+
+func TestADroppedColumnIsADifference(t *testing.T) {
+	th := quietShop(t, "")
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	order, _ := orderFor(th, "", "drops-column")
+	await(th, order, func(found *control.Comparison) bool {
+		return slices.Contains(spots(found), "Migrations: rows.orders.buyer: missing")
 	})
 }

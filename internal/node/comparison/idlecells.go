@@ -19,7 +19,7 @@ func (r *round) sampleCells(ctx context.Context) {
 	cells, ranges, err := e.Cells(ctx)
 	chosen := chooseCells(cells, r.service.largestCell())
 	if err != nil || len(chosen) > 0 {
-		r.owe(migrationsRoute)
+		r.owe(duty{route: migrationsRoute})
 	}
 	for _, name := range chosen {
 		hash := keyspace.HashOf(name)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,16 +38,22 @@ type round struct {
 
 	mu    sync.Mutex
 	found control.Comparison
-	// tried is true for each route of which a trial has ended, and false for each that is still owed one.
-	tried map[string]bool
+	// tried is true for each duty that a trial has met, and false for each that is still owed one.
+	tried map[duty]bool
 	// stopped says that the round has ended before its work had.
 	stopped bool
+}
+
+// duty is to try a sample of a shown route, of an event that was refused or of one that was not.
+type duty struct {
+	route   string
+	refused bool
 }
 
 // startRound begins once the last round, if any, has ended. If a purge has stopped that in the same order, the new one goes on from there.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
 	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}}}
-	r.ordered, r.tried = time.Now(), map[string]bool{}
+	r.ordered, r.tried = time.Now(), map[duty]bool{}
 	if last != nil && last.order.Set == order.Set {
 		<-last.ended
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
@@ -57,7 +62,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 	if !resumes {
 		svc.samples.dropMade()
 	}
-	r.owe(svc.samples.shownRoutes()...)
+	r.oweAll()
 	r.trio = newTrio(r)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(svc.kernel.Context())
@@ -93,9 +98,12 @@ func (r *round) report() (report *control.Comparison) {
 		report = new(*found)
 		report.Findings, report.Owed = compare.Findings{}, []string{}
 		report.Findings.Add(found.Findings)
-		for _, route := range slices.Sorted(maps.Keys(r.tried)) {
-			if !r.tried[route] {
-				report.Owed = append(report.Owed, route)
+		for d, tried := range r.tried {
+			if !tried {
+				report.Owed = append(report.Owed, d.route)
+			}
+			if !tried && !d.refused {
+				report.OwedServed = append(report.OwedServed, d.route)
 			}
 		}
 	})
@@ -124,7 +132,7 @@ func (r *round) work(ctx context.Context) (err error) {
 		}
 	}()
 	r.sampleCells(ctx)
-	r.owe(r.service.samples.shownRoutes()...)
+	r.oweAll()
 	for {
 		switch late := time.Since(r.until); {
 		case late < overtime+r.order.Extra && r.service.samples.has(r.spent, late >= 0):
@@ -140,15 +148,19 @@ func (r *round) work(ctx context.Context) (err error) {
 	}
 }
 
-// owe says that the round is unfinished until some routes have had a trial.
-func (r *round) owe(routes ...string) {
+// owe says that the round is unfinished until a duty has been met.
+func (r *round) owe(d duty) {
 	r.with(func(*control.Comparison) {
-		for _, route := range routes {
-			if !r.tried[route] {
-				r.tried[route] = false
-			}
+		if !r.tried[d] {
+			r.tried[d] = false
 		}
 	})
+}
+
+func (r *round) oweAll() {
+	for _, s := range r.service.samples.onePerSort() {
+		r.owe(duty{s.shownRoute(), s.served.Refuses()})
+	}
 }
 
 // noteUntried notes the routes that have had no trial in the set. It also notes those that the node knows of and has no sample of.
@@ -157,8 +169,13 @@ func (r *round) noteUntried() {
 		r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
 	}
 	all := &r.service.samples
+	if all.isCrowded() {
+		r.with(func(found *control.Comparison) {
+			found.Findings.Add(compare.Findings{compare.OtherRoutes: {Crowded: true}})
+		})
+	}
 	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
-		r.spent[s.route]++
+		r.spent[account(s.route, s.served)]++
 		note(s.shownRoute(), compare.NoTime)
 	}
 	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
@@ -197,8 +214,11 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		}
 		began := time.Now()
 		cellBytes, skip, err := r.trio.compare(ctx, next)
-		if !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
-			r.charge(turn.Spent, began, next.route)
+		if own := account(next.route, next.served); !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
+			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
+				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
+			}
+			r.charge(turn.Spent, began, own)
 		}
 		if cellBytes > smallCellBytes {
 			r.charge(turn.Spent, began, largeCells)

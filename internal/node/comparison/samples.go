@@ -29,8 +29,8 @@ const (
 	longTail = 256
 	// An event with a longer body is not kept.
 	maxBodyBytes = 256 << 10
-	// Anybody can make up paths, so refused requests cannot name the last routes.
-	maxRefusedRoutes = compare.MaxRoutes / 2
+	// Anybody can make up paths, so refused requests can name only the first routes, and paths with users' words a few more.
+	maxRefusedRoutes, maxTaggedRoutes = 64, 128
 )
 
 // sample is an event, with its cell as the event found it. It does not change once it is kept.
@@ -147,6 +147,14 @@ type samples struct {
 	mu     sync.Mutex
 	routes map[string]*route
 	bytes  int64
+	// crowded says that one of the app's own routes has had no room.
+	crowded bool
+}
+
+func (all *samples) isCrowded() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.crowded
 }
 
 // offer keeps a copy of s if there is room. It waits for nothing but mu.
@@ -191,8 +199,12 @@ func (all *samples) offer(s sample) {
 
 // sortOf renames the sample's route if there are too many. The caller has mu.
 func (all *samples) sortOf(s *sample, key sortKey) *sort {
-	if all.routes[s.route] == nil && (len(all.routes) >= compare.MaxRoutes || s.served.Refuses() && len(all.routes) >= maxRefusedRoutes) {
+	switch count := len(all.routes); {
+	case all.routes[s.route] != nil:
+	case s.served.Refuses() && count >= maxRefusedRoutes, count >= maxTaggedRoutes && s.route != s.shownRoute():
 		s.route = compare.OtherRoutes
+	case count >= compare.MaxRoutes:
+		s.route, all.crowded = compare.OtherRoutes, true
 	}
 	r := all.routes[s.route]
 	if r == nil {
@@ -214,14 +226,23 @@ func (all *samples) sortOf(s *sample, key sortKey) *sort {
 // ledger is the time that each route has had in a set, from all of its holders.
 type ledger = map[string]time.Duration
 
+// account is a sample's in the ledger. A route's refusals have one of their own, so that they take no turn from its other samples.
+func account(route string, served compare.Ending) string {
+	if served.Refuses() {
+		return route + " (refused)"
+	}
+	return route
+}
+
 // next returns the least tried sort of the route that has had the least time, or nil if no sample is left. The caller has mu.
 func (all *samples) next(spent ledger, onlyUntriedRoutes bool) (best *sort) {
 	var least time.Duration
 	for name, r := range all.routes {
-		if onlyUntriedRoutes && spent[name] > 0 {
-			continue
-		}
-		for _, so := range r.sorts {
+		for key, so := range r.sorts {
+			name := account(name, key.served)
+			if onlyUntriedRoutes && spent[name] > 0 {
+				continue
+			}
 			waiting := slices.ContainsFunc(so.slots, func(s slot) bool { return !s.taken })
 			if waiting && (best == nil || cmp.Or(cmp.Compare(spent[name], least), cmp.Compare(so.taken, best.taken)) < 0) {
 				least, best = spent[name], so
@@ -255,16 +276,18 @@ func (all *samples) take(spent ledger, onlyUntriedRoutes bool) *sample {
 	return best.slots[at].sample
 }
 
-// shownRoutes returns those that have a sample.
-func (all *samples) shownRoutes() (names []string) {
+// onePerSort returns a sample of each.
+func (all *samples) onePerSort() (found []*sample) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
-		if s := r.first(); s != nil {
-			names = append(names, s.shownRoute())
+		for _, so := range r.sorts {
+			if len(so.slots) > 0 {
+				found = append(found, so.slots[0].sample)
+			}
 		}
 	}
-	return names
+	return found
 }
 
 // hasRoute reports whether a route has a sample.
@@ -299,7 +322,7 @@ func (all *samples) headStart(shown []string) ledger {
 	spent := ledger{}
 	for name := range all.routes {
 		if slices.Contains(shown, name) { // A name with a tag stands for only one of the paths that are shown alike.
-			spent[name] = time.Nanosecond
+			spent[name], spent[account(name, "400")] = time.Nanosecond, time.Nanosecond
 		}
 	}
 	return spent

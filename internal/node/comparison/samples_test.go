@@ -106,3 +106,23 @@ func TestASortThatLacksRoomMeasuresALongTailOncePerRefresh(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalTakesNoTurnFromARoutesOtherSamples(t *testing.T) {
+	all := samples{maxBytes: 1 << 20}
+	all.offer(sampleOf("POST /a", "/a", "400", 0, 0))
+	refusal := all.take(nil, true)
+	all.offer(sampleOf("POST /a", "/a", "200", 0, 0))
+	if !all.has(ledger{account(refusal.route, refusal.served): 1}, true) {
+		t.Error("the route counts as tried")
+	}
+}
+
+func TestEachOfAnAppsRoutesHasASampleOrTheRoundSaysSo(t *testing.T) {
+	all := samples{maxBytes: 32 << 20}
+	for i := range compare.MaxRoutes + 1 {
+		route := fmt.Sprint("GET /", i)
+		if all.offer(sampleOf(route, "/", "200", 0, 0)); all.hasRoute(route) == all.isCrowded() || i < 1000 && all.isCrowded() {
+			t.Fatalf("at %s, crowded is %t", route, all.isCrowded())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package comparison
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,8 +22,8 @@ import (
 // These name the routes that are no handler's.
 const (
 	admitRoute      = compare.AdmitRoute
-	timerRoute      = "OnTimer"
-	migrationsRoute = "Migrations"
+	timerRoute      = compare.TimerRoute
+	migrationsRoute = compare.MigrationsRoute
 )
 
 // Service keeps a node's standing sample, and compares releases on it when the controller says so. It is a kernel.Sampler.
@@ -36,8 +37,8 @@ type Service struct {
 	mu sync.Mutex
 	// round is the last, or nil.
 	round *round
-	// forgot is when cells were last purged.
-	forgot time.Time
+	// purges has those within purgeShadow of the last.
+	purges []purge
 }
 
 // New returns a Service that calls sealed processes through client.
@@ -70,7 +71,7 @@ func (svc *Service) Forget(purged func(cell string) bool) {
 		svc.round.stop()
 		<-svc.round.ended
 	}
-	svc.forgot = time.Now()
+	svc.purges = append(slices.DeleteFunc(svc.purges, purge.isOld), purge{time.Now(), purged})
 	svc.samples.drop(func(s *sample) bool { return purged(s.trial.Cell) })
 }
 

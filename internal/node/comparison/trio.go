@@ -58,14 +58,21 @@ func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Ca
 }
 
 // settle counts what observe sees, and repeats that for as long as a difference is in doubt. It returns the first run's Skip.
-func (t *trio) settle(route string, observe func() (compare.Observation, error)) (compare.Skip, error) {
+func (t *trio) settle(route string, served compare.Ending, observe func() (compare.Observation, error)) (compare.Skip, error) {
 	first, err := observe()
 	if err != nil {
 		return compare.NoTime, err
 	}
 	var doubts []compare.Spot
 	t.round.with(func(found *control.Comparison) {
-		doubts, t.round.tried[route] = found.Findings.Note(route, first), true
+		doubts = found.Findings.Note(route, first)
+		// A sample that has gone is owed no longer.
+		if !first.Skip.SaysNothing() || first.Skip == compare.NoSample {
+			t.round.tried[duty{route, served.Refuses()}] = true
+		}
+		if !first.Skip.SaysNothing() && served.Refuses() {
+			found.Findings.Add(compare.Findings{route: {Refused: 1}})
+		}
 	})
 	for run := 1; len(doubts) > 0 && run < compare.MostRuns; run++ {
 		seen, err := observe()
@@ -91,10 +98,10 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 			return 0, "", err
 		}
 	}
-	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(kept.route))
+	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(account(kept.route, kept.served)))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
-	skipped, err := t.settle(route, func() (compare.Observation, error) {
+	skipped, err := t.settle(route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
@@ -168,7 +175,7 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
-	_, err = t.settle(route, func() (_ compare.Observation, err error) {
+	_, err = t.settle(route, served, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
@@ -189,7 +196,7 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 		if key := [2]string{made.route, made.trial.Cell}; !t.surveyed[key] {
 			t.surveyed[key] = true
 			t.round.service.samples.offer(made)
-			t.round.owe(made.shownRoute())
+			t.round.owe(duty{route: made.shownRoute()})
 		}
 	}
 	// A cell that its event found empty shows nothing of what migrations do to data.

@@ -70,7 +70,7 @@ func (r *run) noteWrites(result *Result, earlier []byte) error {
 				if err != nil {
 					return err
 				}
-				if gone := before.columns[name] != nil && table.Columns == nil; gone && !result.DeletesCell || len(table.Written)+len(table.Removed) > 0 {
+				if gone := before.columns[name] != nil && table.Columns == nil; gone && !result.DeletesCell || len(table.Dropped)+len(table.Written)+len(table.Removed) > 0 {
 					result.Tables[name] = table
 				}
 			}
@@ -101,6 +101,8 @@ func changedRows(name string, columns []string, before, after contents) (table c
 	for _, column := range columns {
 		if slices.Contains(before.columns[name], column) && slices.Contains(after.columns[name], column) {
 			table.Columns = append(table.Columns, column)
+		} else if slices.Contains(before.columns[name], column) && after.columns[name] != nil {
+			table.Dropped = append(table.Dropped, column)
 		}
 	}
 	if table.Columns == nil {

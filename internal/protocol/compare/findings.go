@@ -101,7 +101,7 @@ func (c Count) doubtful() bool { return c.logOdds() > float64(c.Agreed)/Repeats 
 
 // These bound Findings.
 const (
-	MaxRoutes = 128
+	MaxRoutes = 1024
 	maxSpots  = 256
 	// OtherRoutes stands for those past MaxRoutes.
 	OtherRoutes = "(other routes)"
@@ -109,6 +109,9 @@ const (
 
 // AdmitRoute is the route of App.Admit. Each sample of a request that was admitted is tried there first.
 const AdmitRoute = "Admit"
+
+// MigrationsRoute is that of the migrations, and TimerRoute begins those of timers.
+const MigrationsRoute, TimerRoute = "Migrations", "OnTimer"
 
 // Route is what the samples of one route have shown.
 type Route struct {
@@ -118,6 +121,8 @@ type Route struct {
 	Counts   []Count      `json:"counts,omitempty"`
 	// Blank counts the samples that ran and left nothing to compare, as when there is no migration to run.
 	Blank int `json:"blank,omitempty"`
+	// Refused counts those among Compared and Skipped whose real event had been refused, and which said something.
+	Refused int `json:"refused,omitempty"`
 	// Crowded says that a spot has differed for which Counts had no room.
 	Crowded bool `json:"crowded,omitempty"`
 }
@@ -212,20 +217,26 @@ func (f Findings) NoteRepeat(route string, first, seen Observation, doubts []Spo
 }
 
 // HasTried reports whether a sample of a route has been compared, or has shown that it never could be.
-func (f Findings) HasTried(route string) bool {
-	r := f[route]
-	if r == nil && len(f) >= MaxRoutes-1 {
-		r = f[OtherRoutes]
+func (f Findings) HasTried(route string) bool { return f.of(route).tried() > 0 }
+
+// HasTriedServed is HasTried for the samples of events that had not been refused. A refusal says little of what a route does.
+func (f Findings) HasTriedServed(route string) bool { return f.of(route).tried() > f.of(route).Refused }
+
+func (f Findings) of(route string) *Route {
+	if f[route] == nil && len(f) >= MaxRoutes-1 {
+		route = OtherRoutes
 	}
-	if r == nil {
-		return false
-	}
-	for why := range r.Skipped {
-		if !why.SaysNothing() {
-			return true
+	return cmp.Or(f[route], &Route{})
+}
+
+func (r *Route) tried() int {
+	count := r.Compared + r.Blank
+	for why, samples := range r.Skipped {
+		if !why.SaysNothing() && why != BodyNotText && why != BodyTooLarge { // Those two are among Compared.
+			count += samples
 		}
 	}
-	return r.Compared+r.Blank > 0
+	return count
 }
 
 // Add adds other findings, and shares no memory with them.
@@ -233,6 +244,7 @@ func (f Findings) Add(other Findings) {
 	for _, name := range slices.Sorted(maps.Keys(other)) {
 		to, from := f.route(name), cmp.Or(other[name], &Route{})
 		to.Compared, to.Blank, to.Crowded = to.Compared+from.Compared, to.Blank+from.Blank, to.Crowded || from.Crowded
+		to.Refused += from.Refused
 		for why, samples := range from.Skipped {
 			to.skip(why, samples)
 		}

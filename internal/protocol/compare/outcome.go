@@ -71,6 +71,8 @@ type Call struct {
 type Table struct {
 	// Columns are those of the old schema that the table still has. Nil says that the table is gone.
 	Columns []string
+	// Dropped are those that it has lost.
+	Dropped []string
 	// Written has the rows that were not there before, in Columns. A value is nil, an int64, a float64, a string or a []byte.
 	Written [][]any
 	// Removed has the rows that are no longer there.

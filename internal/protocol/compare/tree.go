@@ -98,7 +98,7 @@ const maxDepth = 12
 type walk struct {
 	*Observation
 	words Words
-	// unordered says that the order of a list's items is no difference.
+	// unordered says that the order of an outermost list's items is no difference.
 	unordered bool
 }
 
@@ -124,9 +124,10 @@ func (w walk) path(p *place) string {
 	return w.path(p.parent) + "." + p.step
 }
 
-func (w walk) spot(p *place, kind Kind) Spot {
+func (w walk) spot(p *place, kind Kind) Spot { return spotAt(w.path(p), kind) }
+
+func spotAt(path string, kind Kind) Spot {
 	const maxPathBytes = 200
-	path := w.path(p)
 	return Spot{strings.ToValidUTF8(path[:min(len(path), maxPathBytes)], ""), kind}
 }
 
@@ -228,7 +229,7 @@ func (w walk) compareValues(p *place) {
 	case !p.differs:
 	case !reordered(p.now):
 		w.differs(w.spot(p, Value), "", "")
-	case !w.unordered:
+	case !w.unordered || list.list() != nil:
 		w.differs(w.spot(list, Order), "", "")
 	}
 }

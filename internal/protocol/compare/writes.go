@@ -2,6 +2,7 @@ package compare
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"math"
@@ -15,6 +16,9 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 	each := func(root string, treeOf func(Outcome) any) {
 		w.compare(root, treeOf(r.Old), treeOf(r.New), treeOf(r.Again))
 	}
+	wholes := func(root string, listOf func(Outcome) []any) {
+		w.compareWholes(root, [3][]any{listOf(r.Old), listOf(r.New), listOf(r.Again)})
+	}
 	changed := map[string]Table{}
 	for _, run := range []Outcome{r.New, r.Again, r.Old} {
 		maps.Copy(changed, run.Tables)
@@ -26,15 +30,25 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 			continue
 		}
 		each(root, func(run Outcome) any { return run.Tables[name].tree() })
+		wholes(root+".written", func(run Outcome) []any { return wholeRows(run.Tables[name].Columns, run.Tables[name].Written) })
+		wholes(root+".removed", func(run Outcome) []any { return wholeRows(run.Tables[name].Columns, run.Tables[name].Removed) })
+		for _, column := range r.New.Tables[name].Dropped {
+			if !slices.Contains(r.Old.Tables[name].Dropped, column) {
+				o.differs(Spot{root + "." + words.schemaName(column), Missing}, "", "")
+			}
+		}
 	}
 	each("timers.set", func(run Outcome) any { return timersTree(run.Timers) })
 	each("timers.cancelled", func(run Outcome) any { return r.cancelledTree(run) })
-	each("mail", func(run Outcome) any { return lettersTree(run.Letters) })
-	each("feed", func(run Outcome) any { return payloadsTree(run.Entries) })
+	wholes("timers.set", func(run Outcome) []any { return wholeTimers(run.Timers) })
 	each("tasks", func(run Outcome) any { return tally(run.Tasks) })
 	each("sockets.closed", func(run Outcome) any { return tally(run.Closes) })
 	each("cell.deleted", func(run Outcome) any { return run.DeletesCell })
 	w.unordered = false
+	each("mail", func(run Outcome) any { return lettersTree(run.Letters) })
+	wholes("mail", func(run Outcome) []any { return lettersTree(run.Letters) })
+	each("feed", func(run Outcome) any { return payloadsTree(run.Entries) })
+	wholes("feed", func(run Outcome) []any { return payloadsTree(run.Entries) })
 	each("sockets.sent", func(run Outcome) any { return payloadsTree(run.Sent) })
 	each("sockets.broadcast", func(run Outcome) any { return payloadsTree(run.Broadcast) })
 }
@@ -57,6 +71,31 @@ func rowsTree(columns []string, rows [][]any) []any {
 		for i, value := range sorted(values) {
 			list[i].(row)[name] = value
 		}
+	}
+	return list
+}
+
+// maxWholeRows bounds the memory that a holder spends on a second look at one table's rows.
+const maxWholeRows = 10_000
+
+// wholeRows returns none if there are too many.
+func wholeRows(columns []string, rows [][]any) (list []any) {
+	if len(rows) > maxWholeRows {
+		return nil
+	}
+	for _, values := range rows {
+		whole := row{}
+		for at, name := range columns {
+			whole[name] = valueTree(values[at])
+		}
+		list = append(list, whole)
+	}
+	return list
+}
+
+func wholeTimers(timers []Timer) (list []any) {
+	for _, t := range timers {
+		list = append(list, record{"name": t.Name, "due": number(t.Due.UnixMilli()), "payload": payloadTree(t.Payload)})
 	}
 	return list
 }
@@ -108,7 +147,9 @@ func payloadsTree(payloads [][]byte) []any {
 	return list
 }
 
+// lettersTree keeps the order of each recipient's letters, which is all that is promised.
 func lettersTree(letters []Letter) []any {
+	letters = slices.SortedStableFunc(slices.Values(letters), func(a, b Letter) int { return cmp.Compare(a.To, b.To) })
 	list := make([]any, len(letters))
 	for i, letter := range letters {
 		list[i] = record{"to": letter.To, "payload": payloadTree(letter.Payload)}

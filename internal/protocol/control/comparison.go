@@ -40,6 +40,8 @@ type Comparison struct {
 	Findings compare.Findings `json:"findings,omitempty"`
 	// Owed has the routes of which the holder has a sample and has ended no trial. It is nil if that is unknown, as with a node of 0.4.0.
 	Owed []string `json:"owed,omitzero"`
+	// OwedServed is Owed for the samples of events that had not been refused.
+	OwedServed []string `json:"owedServed,omitempty"`
 }
 
 // Untried returns the routes of which the holder has a sample that has yet to be tried. It reports false if there may be others.

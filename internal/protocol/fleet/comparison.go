@@ -62,3 +62,18 @@ func (c *Comparison) String() string {
 	}
 	return text
 }
+
+// Suspects returns the routes that a comparison which begins now has to try, since they have kept the last rollout from its first step.
+func (p Progress) Suspects() (routes []string) {
+	switch r := p.Rollout; {
+	case r.Steps > 0 || p.Verdict(r.Release) != "":
+	case r.Comparison == nil:
+		return r.Suspects
+	default:
+		for _, d := range r.Comparison.waiting() {
+			routes = append(routes, d.Route)
+		}
+	}
+	slices.Sort(routes)
+	return slices.Compact(routes)
+}

@@ -65,6 +65,8 @@ type Rollout struct {
 	Sampled bool `json:"sampled,omitempty"`
 	// Comparison is set once the release has been compared with the one that it replaces.
 	Comparison *Comparison `json:"comparison,omitempty"`
+	// Suspects has the routes that have differed so far, or did in a release that was held. The comparison is unfinished until it has tried them.
+	Suspects []string `json:"suspects,omitempty"`
 	// Unproven says what evidence it lacked when it reached every cell, until that has come.
 	Unproven string `json:"unproven,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.

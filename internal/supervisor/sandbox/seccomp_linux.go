@@ -112,7 +112,9 @@ func filter(pid uint32, watched bool) []unix.SockFilter {
 			return append([]unix.SockFilter{load(argumentsOffset + 8)}, when(level, append([]unix.SockFilter{load(argumentsOffset + 16)}, when(name, allowed)...)...)...)
 		}
 		reportErrors := slices.Concat(option(unix.IPPROTO_IP, unix.IP_RECVERR), option(unix.IPPROTO_IPV6, unix.IPV6_RECVERR))
-		program = append(program, when(unix.SYS_SETSOCKOPT, append(reportErrors, load(callOffset))...)...)
+		// Node.js's fetch throws if it cannot set a connection's type of service.
+		typeOfService := slices.Concat(option(unix.IPPROTO_IP, unix.IP_TOS), option(unix.IPPROTO_IPV6, unix.IPV6_TCLASS))
+		program = append(program, when(unix.SYS_SETSOCKOPT, append(slices.Concat(reportErrors, typeOfService), load(callOffset))...)...)
 	}
 	program = slices.Concat(program, when(unix.SYS_SOCKET, reachesOut), when(unix.SYS_CONNECT, reachesOut))
 	for _, r := range all {

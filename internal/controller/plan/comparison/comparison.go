@@ -16,6 +16,7 @@ package comparison
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -39,6 +40,8 @@ type Memo struct {
 	Orders map[string]*control.ComparisonOrder
 
 	release int
+	// inherited has the record's suspects, as they were when the comparison began.
+	inherited []string
 	// try is the latest. ended is when it did, if the next has yet to begin.
 	try   try
 	ended time.Duration
@@ -79,7 +82,7 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
 		return Outcome{}
 	case m.release != release:
-		m = Memo{release: release}
+		m = Memo{release: release, inherited: f.Record.Progress.Suspects()}
 	}
 	var ask []string
 	if m.result == nil {
@@ -89,6 +92,14 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 		return Outcome{Result: m.result, Memo: Memo{release: release, result: m.result}}
 	}
 	return Outcome{Waiting: comparing{release, m.try.with, m.try.number > 1, m.ended != 0}, Ask: ask, Memo: m}
+}
+
+// Suspects returns what the record of a rollout that has no result yet is to say, so that no later leader or release forgets a difference.
+func (m Memo) Suspects(f *diagnose.Fleet, saved []string) []string {
+	routes := append(m.past.with(m.try.reports()...).suspects(subjectOf(f, m.release)), saved...)
+	slices.Sort(routes)
+	routes = slices.Compact(routes)
+	return routes[:min(len(routes), maxDifferences)]
 }
 
 // advance begins, follows or ends a try.
@@ -122,7 +133,7 @@ func (m Memo) endTry(s subject) Memo {
 	t := m.try
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
-	result := m.sumUp(s, t.shortfall(s, m.past))
+	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
 	last := t.last || t.number >= mostTries || t.number >= fewestTries && !t.metFault() || t.newKeepsExiting() || !s.mayBeHeld()
 	if last || result.Omitted == "" && !result.WaitsUnfinished() {
 		m.result = result

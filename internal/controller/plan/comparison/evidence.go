@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -16,6 +17,8 @@ const (
 	lateShare = 0.1
 	// everyRoute is what is unfinished if too few holders have finished to say.
 	everyRoute = "(every route)"
+	// processRoute is where a release differs that does not run sealed.
+	processRoute = "Process"
 )
 
 // report is a holder's last on one order. old is the holder's release.
@@ -48,12 +51,12 @@ func (e evidence) byRelease() map[int]compare.Findings {
 
 // settledRoutes returns, for each old release, the routes that need no further trial.
 func (e evidence) settledRoutes(s subject) map[int][]string {
-	all := map[int][]string{}
+	all, untried := map[int][]string{}, e.untried()
 	for old, found := range e.byRelease() {
 		doubts := found.Doubts()
 		for _, route := range slices.Sorted(maps.Keys(found)) {
 			inDoubt := slices.ContainsFunc(doubts, func(d compare.Difference) bool { return d.Route == route })
-			if s.release.Accept.Has(s.Mask(route)) || found.HasTried(route) && !inDoubt {
+			if s.release.Accept.Has(s.Mask(route)) || found.HasTried(route) && untried[route] == nil && !inDoubt {
 				all[old] = append(all[old], route)
 			}
 		}
@@ -61,24 +64,46 @@ func (e evidence) settledRoutes(s subject) map[int][]string {
 	return all
 }
 
-// untried returns the routes that a holder still had a sample of when it last said, and that nobody has tried.
-func (e evidence) untried() []string {
-	latest, open := map[string]report{}, map[string]bool{}
+// untried returns the routes that a holder still had a sample of when it last said, and that nobody has tried. Each has those holders.
+func (e evidence) untried() map[string][]string {
+	latest, open := map[string]report{}, map[string][]string{}
 	for _, r := range e {
 		if _, known := r.found.Untried(); known {
 			latest[r.holder] = r
 		}
 	}
 	findings := e.byRelease()
-	for _, r := range latest {
+	for name, r := range latest {
 		routes, _ := r.found.Untried()
-		for _, route := range routes {
-			if !findings[r.old].HasTried(route) {
-				open[route] = true
-			}
+		served := slices.DeleteFunc(slices.Clone(r.found.OwedServed), findings[r.old].HasTriedServed)
+		for _, route := range append(slices.DeleteFunc(routes, findings[r.old].HasTried), served...) {
+			open[route] = append(open[route], name)
 		}
 	}
-	return slices.Sorted(maps.Keys(open))
+	return open
+}
+
+// suspects returns the routes, as they are shown, that have looked different to some holder.
+func (e evidence) suspects(s subject) (routes []string) {
+	for _, r := range e {
+		for _, d := range r.found.Findings.Differences() {
+			routes = append(routes, s.Mask(d.Route))
+		}
+	}
+	return routes
+}
+
+// uncleared returns the suspects that nobody has tried. Holders make the samples of some routes themselves, and owe those if they still can.
+func (e evidence) uncleared(s subject, suspects []string) []string {
+	tried := map[string]bool{processRoute: true, everyRoute: true, compare.OtherRoutes: true}
+	for _, found := range e.byRelease() {
+		for route := range found {
+			tried[s.Mask(route)] = tried[s.Mask(route)] || found.HasTried(route)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(suspects), func(route string) bool {
+		return tried[route] || route == compare.MigrationsRoute || strings.HasPrefix(route, compare.TimerRoute)
+	})
 }
 
 // absence says why some of a try's cells have had no holder that finished, in any try. It reports whether too much is unknown for that.
@@ -118,7 +143,7 @@ func (t try) lostAllSamples(s subject, e evidence) bool {
 }
 
 // shortfall returns a comparison that has only what the evidence lacks, once a try has ended.
-func (t try) shortfall(s subject, e evidence) (c fleet.Comparison) {
+func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Comparison) {
 	e = slices.DeleteFunc(slices.Clone(e), func(r report) bool { return s.Broken(r.old) })
 	why, tooMuch := t.absence(s, e)
 	// Safeguard: a fleet that has lost its samples is not a quiet one.
@@ -126,7 +151,8 @@ func (t try) shortfall(s subject, e evidence) (c fleet.Comparison) {
 		why, tooMuch = "each node that has had requests was lost, with its samples", true
 	}
 	// Safeguard: a route that nobody has tried is unfinished.
-	routes := e.untried()
+	untried := e.untried()
+	routes := append(slices.Sorted(maps.Keys(untried)), e.uncleared(s, suspects)...)
 	// Safeguard: a comparison that holders did not finish is unfinished.
 	if tooMuch {
 		routes = []string{everyRoute}
@@ -143,8 +169,12 @@ func (t try) shortfall(s subject, e evidence) (c fleet.Comparison) {
 		c.Omitted = why
 		return c
 	}
-	if i := slices.IndexFunc(e, func(r report) bool { return s.Running(r.holder) == nil && !finished(r.found) }); i >= 0 {
-		why = cmp.Or(why, e[i].holder+" was lost, with its samples")
+	// One that a running holder owes, or that is in doubt, is unfinished for another reason.
+	isNoLoss := func(d compare.Difference) bool {
+		return d.Path != "" || slices.ContainsFunc(untried[d.Route], func(holder string) bool { return s.Running(holder) != nil })
+	}
+	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
+		why = "each node that knew these routes was lost, with its samples"
 	}
 	c.Unfinished = cmp.Or(why, "trials took too long, or their cells could not be read")
 	return c

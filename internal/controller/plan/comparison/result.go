@@ -16,7 +16,7 @@ const maxDifferences = 300
 func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
 	var found []compare.Difference
 	if m.try.newKeepsExiting() {
-		found = append(found, compare.Difference{Route: "Process", Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer})
+		found = append(found, compare.Difference{Route: processRoute, Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer})
 	}
 	// What is noise beside one old release may be a difference from another.
 	all, each := compare.Findings{}, m.past.byRelease()

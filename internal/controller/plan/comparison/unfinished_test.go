@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -56,12 +57,13 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 		return control.Comparison{Findings: compare.Findings{"GET /a": {Skipped: map[compare.Skip]int{why: 1}}}}
 	}
 	var (
-		silent    = control.Comparison{Comparing: true}
-		outOfTime = control.Comparison{Owed: owed}
-		cutShort  = control.Comparison{Broken: true, Owed: []string{}, Findings: differing(0)}
-		doubting  = control.Comparison{Findings: differing(2)}
-		halfSure  = control.Comparison{Findings: differing(compare.Repeats / 2)}
-		owesOther = control.Comparison{Owed: []string{"GET /b"}}
+		silent      = control.Comparison{Comparing: true}
+		outOfTime   = control.Comparison{Owed: owed}
+		cutShort    = control.Comparison{Broken: true, Owed: []string{}, Findings: differing(0)}
+		doubting    = control.Comparison{Findings: differing(2)}
+		halfSure    = control.Comparison{Findings: differing(compare.Repeats / 2)}
+		onlyRefusal = control.Comparison{Owed: owed, OwedServed: owed, Findings: compare.Findings{"GET /a": {Compared: 1, Refused: 1}}}
+		owesOther   = control.Comparison{Owed: []string{"GET /b"}}
 	)
 	for name, c := range map[string]struct {
 		first, second reports
@@ -80,6 +82,7 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 		"no time for a route":            {first: reports{outOfTime, idle}, second: reports{outOfTime, skipping(compare.NoSample)}, again: true, heldFor: forRoute},
 		"no time, as 0.4.0 says it":      {first: reports{skipping(compare.NoTime), idle}, second: reports{skipping(compare.NoTime), idle}, again: true, heldFor: forRoute},
 		"cells that cannot be read":      {first: reports{skipping(compare.CellUnread), idle}, second: reports{skipping(compare.CellUnread), idle}, again: true, heldFor: forRoute},
+		"only a refusal was tried":       {first: reports{onlyRefusal, idle}, second: reports{onlyRefusal, idle}, again: true, heldFor: forRoute},
 		"a sample that has been purged":  {first: reports{outOfTime, idle}, second: reports{idle, idle}, again: true},
 		"a doubt that stays":             {first: reports{doubting, same}, second: reports{doubting, same}, again: true, heldFor: forDoubt},
 		"a doubt whose sample has gone":  {first: reports{doubting, same}, second: reports{same, same}, again: true, heldFor: forDoubt},
@@ -267,6 +270,29 @@ func TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers(t *testing.T) {
 		s.Tallies[1], s.holder = judge.Tally{All: judge.Counts{Requests: 100}}, always(found)
 		if got := s.finish(t); heldFor(got) != want {
 			t.Errorf("got %+v, want a hold for %q", *got, want)
+		}
+	}
+}
+
+func TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease(t *testing.T) {
+	for want, found := range map[string]control.Comparison{forRoute: idle, "": same} {
+		s, stillComparing := newStage(1, 1), differs
+		stillComparing.Comparing = true
+		s.holder = always(stillComparing)
+		s.run(time.Second)
+		s.Record.Progress.Rollout.Suspects = s.Memo.Suspects(diagnose.Of(s.Fleet, 0), nil)
+		s.Memo, s.holder = Memo{}, always(found)
+		if got := s.finish(t); heldFor(got) != want {
+			t.Errorf("the next leader got %+v, want a hold for %q", *got, want)
+		}
+
+		s = newStage(1, 1)
+		s.holder = always(differs)
+		s.finish(t)
+		s.Record.Releases, s.holder = append(s.Record.Releases, fleet.Release{Number: 3}), always(found)
+		s.Record.Progress.Rollout = fleet.Rollout{Release: 3, Suspects: s.Record.Progress.Suspects()}
+		if got := s.finish(t); heldFor(got) != want {
+			t.Errorf("the next release got %+v, want a hold for %q", *got, want)
 		}
 	}
 }

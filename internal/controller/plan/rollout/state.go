@@ -109,7 +109,7 @@ func (s *State) Ask() (names []string) {
 func Begin(f *diagnose.Fleet) fleet.Progress {
 	next := judgeIncumbent(f).WithHearings(f.Hearings)
 	if next.Rollout.Release != f.Newest.Number {
-		next.Rollout, next.Next = fleet.Rollout{Release: f.Newest.Number, Began: f.Wall}, nil
+		next.Rollout, next.Next = fleet.Rollout{Release: f.Newest.Number, Suspects: next.Suspects(), Began: f.Wall}, nil
 	}
 	return next
 }
@@ -135,6 +135,7 @@ func Assess(f *diagnose.Fleet, p fleet.Progress, rehearser *rehearse.Planner, la
 	if s.Verdict == "" {
 		compared := comparison.Plan(f, s.Rollout, last.Comparison)
 		s.Comparison, s.Comparing, s.askCompared, s.Memo.Comparison = compared.Result, compared.Waiting, compared.Ask, compared.Memo
+		s.Suspects = compared.Memo.Suspects(f, s.Suspects)
 		s.Differing = wait.If(s.awaitsAcceptance(), s.Comparison)
 	}
 	gaps := s.gaps(c)

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ActAsResolver makes the calls by which the C library looks a name up, and sends nothing.
+// ActAsResolver makes the calls by which the C library looks a name up and Node.js prepares a fetch, and sends nothing.
 func ActAsResolver() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
 	if err != nil {
@@ -20,5 +20,5 @@ func ActAsResolver() error {
 	if unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_TTL, 1) == nil {
 		err = errors.New("an option that no resolver needs was set")
 	}
-	return errors.Join(err, unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_RECVERR, 1))
+	return errors.Join(err, unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_RECVERR, 1), unix.SetsockoptInt(socket, unix.IPPROTO_IP, unix.IP_TOS, 0))
 }

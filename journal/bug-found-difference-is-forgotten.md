@@ -1,0 +1,8 @@
+# A difference that had been found was forgotten
+
+An independent tester of the gate's fixes (a model) killed a fleet's node while a release was held, and then changed a setting. The same program reached every cell, since no node had a sample of its route any more. Killing the node and the leader during a comparison did the same.
+
+Findings were only in the leader's memory, and then in one rollout's record. The record now keeps the routes that have differed, from the moment that a holder is certain, and hands them to the next rollout if no step was taken. A comparison that has not tried them is unfinished.
+Holding the same program outright was the other option, but a setting may be the fix. The cost is that a fix waits if its route's samples are lost and nobody calls it.
+
+`TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease` shows it.

@@ -35,7 +35,7 @@ func devCommand(g *globals) *cobra.Command {
 			if _, err := os.ReadDir(o.App); err != nil {
 				return badInput("%w", err)
 			}
-			o.Dir = filepath.Join(o.App, ".sluice")
+			o.Dir = filepath.Join(o.App, devDir)
 			if o.Once {
 				if o.Dir, err = os.MkdirTemp("", "sluice-test-"); err != nil {
 					return err

@@ -126,7 +126,7 @@ func noteRun(cmd *cobra.Command, ran *bool) {
 
 // contextPath is the file that names the cluster.
 func (g *globals) contextPath() string {
-	return cmp.Or(g.context, os.Getenv("SLUICE_CONTEXT"), ".sluice/context.json")
+	return cmp.Or(g.context, os.Getenv("SLUICE_CONTEXT"), localContext())
 }
 
 // report prints a command's result: as JSON if that was asked for, else through text.

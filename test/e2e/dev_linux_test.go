@@ -69,6 +69,14 @@ func TestDevDeploysEachSave(t *testing.T) {
 			}
 			read := func() string { return send(http.MethodGet) }
 			send(http.MethodPost)
+			if kept := testkit.Must(os.ReadDir(filepath.Join(dir, ".sluice"))); len(kept) != 1 || kept[0].Name() != "dev" {
+				t.Errorf("sluice up would find %v", kept)
+			}
+			status := exec.Command(sluice, "status", "hello")
+			status.Dir, status.Env = dir, append(os.Environ(), "SLUICE_CONTEXT=")
+			if said, err := status.CombinedOutput(); !strings.Contains(string(said), "release 1") {
+				t.Errorf("a command in the app's folder ends with %v: %s", err, said)
+			}
 
 			source := string(testkit.Must(os.ReadFile(filepath.Join(dir, edit.file))))
 			tsapp.Write(dir, edit.file, source+"}")

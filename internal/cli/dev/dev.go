@@ -63,6 +63,7 @@ func Run(ctx context.Context, o Options) error {
 	defer r.children.Wait()
 	defer stop()
 	if err = r.startCluster(running, stop); err == nil {
+		defer os.Remove(r.ContextFile) // Otherwise it would hide that of another cluster in the folder.
 		err = r.deployEachChange(running)
 	}
 	if ctx.Err() != nil {

@@ -68,12 +68,12 @@ func TestOnlyTheDifferencesThatWereSeenAreAccepted(t *testing.T) {
 	}
 }
 
-func TestAcceptedRoutesAndHasteLastAsLongAsTheirRollout(t *testing.T) {
+func TestAcceptedRoutesAndHasteAreForOneReleaseAlone(t *testing.T) {
 	set := func(o Order, f Fleet) Release {
 		return testkit.Must(o.Release(f, func(f Fleet) (Fleet, error) { return f.EditEnv(Edit{Set: map[string]string{"A": "1"}}, time.Time{}) })).Newest()
 	}
 	f := testkit.Must(deployUnder(Order{Accept: Routes{"GET /a"}}, settledShop(), "v2", Options{Urgent: true}))
-	if r := set(Order{Accept: Routes{"GET /b", "GET /a"}}, f); !r.Urgent || !slices.Equal(r.Accept, Routes{"GET /a", "GET /b"}) {
+	if r := set(Order{Accept: Routes{"GET /b"}}, f); r.Urgent || !slices.Equal(r.Accept, Routes{"GET /b"}) {
 		t.Errorf("a setting during the rollout made %+v", r)
 	}
 	if r := testkit.Must(deployUnder(Order{}, f, "v3", Options{})).Newest(); r.Urgent || r.Accept != nil {

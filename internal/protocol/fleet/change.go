@@ -54,12 +54,8 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	if f.Progress.State(newest.Number).Standing != Settled {
 		next.Options, next.OptionsOf = newest.Options, cmp.Or(newest.OptionsOf, newest.Number)
 	}
-	// Haste and accepted routes are for the rollout alone.
-	if f.Progress.Reached(newest.Number) {
-		next.Urgent = false
-	} else {
-		next.Accept = newest.Accept
-	}
+	// Haste and accepted routes were granted to the deploy, and not to this change. A program needs Upgrade only until it has every cell.
+	next.Urgent, next.Upgrade = false, next.Upgrade && !f.Progress.Reached(newest.Number)
 	return f.add(next, now), nil
 }
 

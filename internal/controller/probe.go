@@ -32,19 +32,29 @@ func (r *runner) probe(n *observe.Node, name string) {
 	}
 }
 
-// storeAnswers reports whether the store answers several calls in a row for a key, which need not exist.
+// storeAnswers reports whether the store answers most calls for a key, which need not exist. A node repeats a call that
+// fails, so a few errors do not explain its wait. One call that hangs does.
 func (r *runner) storeAnswers(key string) bool {
-	t := r.term
-	for calls, began := 0, t.now(); calls < timing.ProbeCalls && t.now()-began < timing.Probe; calls++ {
+	t, began := r.term, r.term.now()
+	for answered, failed := 0, 0; failed < timing.ProbeCalls; {
 		ctx, cancel := t.stretchedTimeout(r.ctx, timing.Lag, timing.LagTrips)
 		body, err := r.data.Bucket.Open(ctx, key, 0, 0)
 		if err == nil {
 			err = body.Close()
 		}
-		cancel()
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		hung := ctx.Err() != nil
+		switch cancel(); {
+		case err == nil, errors.Is(err, bucket.ErrNotFound):
+			answered++
+		// Safeguard: a stray error of the store excuses no node.
+		case hung:
 			return false
+		default:
+			failed++
+		}
+		if answered == timing.ProbeCalls || failed == 0 && t.now()-began >= timing.Probe {
+			return true
 		}
 	}
-	return true
+	return false
 }

@@ -58,3 +58,29 @@ func TestAStarvedStoreProcessOnlyDelaysARollout(t *testing.T) {
 		})
 	}
 }
+
+func init() {
+	m := removal{"a stray error of the store excuses no node", "case hung:", "case hung, err != nil:"}
+	mutants, scripted[m.safeguard] = append(mutants, m), "TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace"
+}
+
+func TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(3, "")
+		b.Run(time.Minute)
+		lost, leader, usual, calls := b.holders()[0], b.leader(), b.Fate, 0
+		b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
+			f := usual(m, random)
+			if m.From == leader.Process && m.To == b.store && strings.Contains(m.Subject, lost.Name) {
+				b.set(func() {
+					if calls++; calls%7 == 0 {
+						f.Lost, f.Reset = true, time.Millisecond
+					}
+				})
+			}
+			return f
+		}
+		b.Cut(lost.Host, "store", time.Hour)
+		b.awaitRecovery(15*time.Second, lost)
+	})
+}

@@ -299,3 +299,20 @@ func TestLoneNodeSplitsOnlyForSize(t *testing.T) {
 		}
 	}
 }
+
+func TestShrinksThatAreHeldBackDoNotPileUp(t *testing.T) {
+	var s Scaler
+	var last Recommendation
+	for second := range 350 {
+		nodes := 16
+		if second >= 300 {
+			nodes = 8
+		}
+		if s, last = s.Next(time.Duration(second)*time.Second, testSpec(1, 20), nodes, spreadOver(nodes, demand{})); last.Size < 8 {
+			t.Fatalf("after %d s, %d nodes are to become %d", second, nodes, last.Size)
+		}
+	}
+	if last.Size != 8 {
+		t.Errorf("the size is to be %d", last.Size)
+	}
+}

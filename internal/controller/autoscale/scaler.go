@@ -190,7 +190,8 @@ func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool, o
 	if !s.ample.on || need.Size >= s.peak.Size {
 		s.peak = need
 	}
-	ample := need.Size < s.current.Size && !queueing
+	// The next shrink is timed from when the last has been carried out, or several would pile up behind a rollout.
+	ample := need.Size < s.current.Size && s.nodes <= s.current.Size && !queueing
 	if need.Size == s.current.Size {
 		s.current = need
 	}

@@ -101,7 +101,9 @@ func laterReleases(f *diagnose.Fleet) map[int]bool {
 			continue
 		}
 		passed[n.Release] = min(f.Record.Progress.State(n.Release).Passed, stops)
-		if release, _ := f.Record.Release(n.Release); n.Release <= proven || release.SkipsStops() {
+		release, _ := f.Record.Release(n.Release)
+		// Safeguard: an urgent release has no stop but its canary.
+		if n.Release <= proven || release.SkipsStops() || release.Urgent && passed[n.Release] > 0 {
 			passed[n.Release] = stops
 		}
 		fewest = min(fewest, passed[n.Release])

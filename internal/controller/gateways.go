@@ -39,10 +39,5 @@ func (t *term) nameCutOff(alone []cutoff.Note) {
 
 // nodeAnswers reports whether a node of any fleet answers this leader.
 func (t *term) nodeAnswers(name string) bool {
-	return slices.ContainsFunc(t.runners(), func(r *runner) bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		n := r.diagnosis.Running(name)
-		return n != nil && n.Answers
-	})
+	return slices.ContainsFunc(t.runners(), func(r *runner) bool { return r.answers(name) })
 }

@@ -25,6 +25,8 @@ type pulses struct {
 	vitals, counted host.Vitals
 	// busy is the share of its processor time that was in use when that was last sampled.
 	busy float64
+	// copyingUntil is when the last sign that its nodes copy files will be outdated.
+	copyingUntil time.Duration
 	// rest is the time between two pulses.
 	rest time.Duration
 	// waits are those of its users, in the last rounds.

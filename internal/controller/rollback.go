@@ -19,7 +19,7 @@ import (
 // This file tries a rollback whose target lacks migrations, in two ways. The SQL that the target has run is compiled for the
 // newer schema, which covers its writes without running its code. Then it answers a sample of requests on copies of cells.
 
-// TryRollback takes timing.RollbackTrial at most, once the leader has heard from the nodes and any other trial has ended.
+// TryRollback begins once the leader has heard from the nodes and any other trial has ended.
 func (c *Controller) TryRollback(ctx context.Context, name string, plan fleet.RollbackPlan) (fleet.RollbackTrial, error) {
 	r, err := c.runner(name)
 	if err != nil {
@@ -42,11 +42,9 @@ func (r *runner) tryRollback(ctx context.Context, plan fleet.RollbackPlan) (tria
 	case <-ctx.Done():
 		return trial, context.Cause(ctx)
 	}
-	limited, cancel := r.term.timeout(ctx, timing.RollbackTrial)
-	defer cancel()
-	r.tryStatements(limited, plan.Release(), &trial)
+	r.tryStatements(ctx, plan.Release(), &trial)
 	if trial.Failure == "" {
-		r.tryRequests(limited, plan.Release(), &trial)
+		r.tryRequests(ctx, plan.Release(), &trial)
 	}
 	if r.ctx.Err() != nil {
 		return trial, fleet.ErrNotLeader
@@ -72,24 +70,31 @@ func (r *runner) newestSchema(release fleet.Release, wanted func(*diagnose.Node)
 // tryStatements adds to a trial whether the release's SQL fits the newer schema.
 func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial *fleet.RollbackTrial) {
 	// Without the saved statements the node assumes that the release uses more, so an error can only make the trial stricter.
-	reading, cancel := r.term.timeout(ctx, timing.RollbackTrial/2)
+	reading, cancel := r.term.timeout(ctx, timing.Lag)
 	_, statements, _ := r.allStatements(reading)
 	cancel()
 	order := control.FitOrder{Statements: statements[release.CodeID()]}
 	var fitter control.Fitter
+	var asked string
 	r.note(func() {
 		order.Migrations = r.known.Record.MigrationsOf(release)
 		if n := r.newestSchema(release, func(*diagnose.Node) bool { return true }); n != nil {
 			fitter, _ = r.link(n.Node).Node.(control.Fitter)
+			asked = n.Name
 		}
 	})
 	if fitter == nil {
 		trial.Skipped = append(trial.Skipped, "its SQL was not checked: no node that runs has those migrations")
 		return
 	}
+	ctx, cancel = r.term.timeout(ctx, timing.RollbackTrial)
+	defer cancel()
 	fit, err := fitter.Fit(ctx, order)
+	for err != nil && r.term.sleep(ctx, timing.Settle, nil) && r.answers(asked) {
+		fit, err = fitter.Fit(ctx, order)
+	}
 	if err != nil {
-		trial.Skipped = append(trial.Skipped, fmt.Sprintf("its SQL was not checked: %.300v", err))
+		r.cutShort(trial, asked, fmt.Sprintf("its SQL was not checked: %.300v", err))
 		return
 	}
 	trial.Statements = fit.Tried
@@ -99,6 +104,24 @@ func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial
 	case len(fit.Gone) > 0:
 		gone := evidence.Printable(strings.Join(fit.Gone, ", "), control.MaxCauseBytes)
 		trial.Skipped = append(trial.Skipped, "SQL that it never ran was not checked, and would fail if it uses what is gone: "+gone)
+	}
+}
+
+// answers reports whether a node runs, and answers the leader.
+func (r *runner) answers(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.diagnosis.Running(name)
+	return n != nil && n.Answers
+}
+
+// cutShort notes a part of a trial that has no result. That holds the rollback, unless the node of the release that it leaves has failed meanwhile.
+func (r *runner) cutShort(trial *fleet.RollbackTrial, node, why string) {
+	// Safeguard: an unfinished trial holds a rollback.
+	if r.answers(node) {
+		trial.Failure, trial.Unfinished = why, true
+	} else {
+		trial.Skipped = append(trial.Skipped, why)
 	}
 }
 
@@ -130,9 +153,12 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 		trial.Skipped = append(trial.Skipped, "no request was tried: no node serves cells with those migrations")
 		return
 	}
+	ctx, cancel := r.term.timeout(ctx, r.term.record(r.name).Value.Spec.Rollout.Thresholds.ReadyTimeout+timing.RollbackTrial)
+	defer cancel()
 	var result fleet.DryRun
-	for !result.Done && r.ctx.Err() == nil && r.term.sleep(ctx, timing.PollHurried, nil) {
+	for lost := false; !result.Done && !lost && r.ctx.Err() == nil && r.term.sleep(ctx, timing.PollHurried, nil); {
 		r.note(func() {
+			lost = r.diagnosis.Running(holder.Name) == nil
 			if last := r.decision.Memo.DryRun; last.ID == id {
 				result = last.Result
 			}
@@ -143,8 +169,8 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 	for _, route := range result.Routes {
 		trial.Requests += route.Tried
 	}
-	if !result.Done && trial.Requests == 0 {
-		trial.Skipped = append(trial.Skipped, "no request was tried in time: "+result.Reason)
+	if !result.Done {
+		r.cutShort(trial, holder.Name, "its requests were not tried in time: "+result.Reason)
 	}
 }
 
@@ -156,16 +182,20 @@ func (r *runner) rollBack(ctx context.Context, a action.Action) error {
 	if tried.Unchanged {
 		refusal = fmt.Errorf("release %d has the same program and settings", tried.Target)
 	}
+	var skipped []string
 	if refusal == nil && tried.MissingMigrations > 0 {
 		trial, err := r.tryRollback(ctx, tried)
 		if err != nil {
 			return err
 		}
-		refusal = trial.Refusal(r.name, tried)
+		refusal, skipped = trial.Refusal(r.name, tried), trial.Skipped
+	}
+	for _, part := range skipped {
+		r.events.add(fleet.Event{Kind: "rollback", Release: a.Release, Message: fmt.Sprintf("in the trial of release %d, %s", tried.Target, part)})
 	}
 	return r.amend(ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
-		switch {
-		case f.Newest().Number != a.Release || f.Progress.Verdict(a.Release) == "" || !f.Newest().RollbackOnFailure:
+		switch _, owed := f.OwedRollback(); {
+		case f.Newest().Number != a.Release || !owed:
 			return f, nil
 		case refusal != nil:
 			return r.events.redacted(f.WithholdRollback(refusal)), nil

@@ -168,6 +168,7 @@ func (r *runner) pass() time.Duration {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)
 	}
+	t.hosts.noteCopying(o.CopyingHosts())
 	r.listen()
 	r.tendRestores()
 	r.tendPurges()

@@ -71,6 +71,7 @@ func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (readings []slowh
 	for i, m := range h.sorted {
 		readings[i] = m.pulses.endRound(now)
 		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
+		readings[i].Copying = now < m.pulses.copyingUntil
 	}
 	h.judge = before.Next(now, readings)
 	suspects := slices.DeleteFunc(slices.Clone(h.sorted), func(m *machine) bool { return !h.judge.Suspects(m.Name) })
@@ -84,6 +85,20 @@ func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (readings []slowh
 		}
 	}
 	return readings, events
+}
+
+// noteCopying takes in the hosts on which some fleet's nodes are copying files.
+func (h *hostTable) noteCopying(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, m := range h.sorted {
+		if slices.Contains(names, m.Name) {
+			m.pulses.copyingUntil = h.term.now() + timing.Evidence
+		}
+	}
 }
 
 func verdictNews(was, is slowhost.Verdict) string {

@@ -29,6 +29,8 @@ type supervisor struct {
 	memory, nodeMemory int64
 	// cannotFetch has it refuse every start, as if it had lost the store and its programs.
 	cannotFetch bool
+	// stopping says that keepStopping is due to run again.
+	stopping bool
 	// callsNoRoll makes it a supervisor of protocol 4.
 	callsNoRoll bool
 }

@@ -90,14 +90,19 @@ func (s *simulation) allowAilments() {
 
 // slowDown makes a machine slow in one way, in place of any other.
 func (c *controlled) slowDown(machine, how string) {
-	was, _ := c.ailmentOf(machine)
-	if c.set(func() { c.ailments[machine] = how }); how == stopping && was != stopping {
-		c.keepStopping(c.host(machine))
+	if c.set(func() { c.ailments[machine] = how }); how != stopping {
+		return
+	}
+	// A second series of pauses could fill the gaps of the first.
+	h, already := c.host(machine), false
+	if c.set(func() { already, h.stopping = h.stopping, true }); !already {
+		c.keepStopping(h)
 	}
 }
 
 func (c *controlled) keepStopping(h *supervisor) {
 	if how, _ := c.ailmentOf(h.Name); how != stopping {
+		c.set(func() { h.stopping = false })
 		return
 	}
 	for _, p := range append(processesOf(c.nodesWhere(func(n *node) bool { return n.on == h && !n.Dead() })), h.Process) {

@@ -50,6 +50,7 @@ func (s *Supervisor) pulse(ctx context.Context, _ struct{}) (v host.Vitals, _ er
 	rpc.ShowLoss(ctx)
 	s.vitals.add(func(sums *host.Vitals) { v = *sums })
 	v.Uptime, v.Cores, v.DiskWait = time.Since(s.vitals.began), runtime.GOMAXPROCS(0), s.device.waited()
+	v.Fetched = s.copies.Fetched()
 	if err := s.DiskFault(); err != nil {
 		v.DiskError = err.Error()
 	}

@@ -24,6 +24,7 @@ const (
 	Hung                     // It fell silent on a host that answers.
 	Storeless                // It could not save.
 	Isolated                 // It and the node whose cells it was to take could not reach each other.
+	Unreachable              // A gateway could not reach it.
 )
 
 // rules says what each cause is held against.
@@ -47,6 +48,7 @@ var rules = [...]struct {
 	Hung:        {young: timing.Young, tries: 3},
 	Storeless:   {doubt: true},
 	Isolated:    {doubt: true},
+	Unreachable: {doubt: true},
 }
 
 const (

@@ -79,7 +79,9 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 			n.On.Lost += min(len(n.Ranges), 1)
 			continue
 		}
-		n.On.Own++
+		if n.On.Own++; d.longUnreached(n) {
+			n.On.State = max(n.On.State, Doubted)
+		}
 		if n.Holds() {
 			n.On.Holders++
 			d.Serving++
@@ -99,7 +101,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
 	for _, n := range d.Nodes {
 		n.State, n.Symptom = d.state(n)
-		if d.evicts(n) {
+		if n.ShutOut = d.shutOut(n); d.evicts(n) {
 			// Safeguard: a mildly slow host is emptied step by step.
 			n.Eased = n.On.Slow.Mild
 			n.Evicted = !n.Eased

@@ -43,6 +43,8 @@ type Node struct {
 	Evicted bool
 	// Eased says that it is to leave a mildly slow host, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
 	Eased bool
+	// ShutOut says the same of a host that some gateway cannot reach.
+	ShutOut bool
 }
 
 // Symptom is the case against a node, which is lost once that has Lasted for its Limit.
@@ -168,6 +170,8 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		return Symptom{"it cannot reach the store, and holds nothing", blame.Storeless, d.fair(n.Report.Storage.LogLag), limit, 0}
 	case !n.Current():
 		return Symptom{}
+	case d.longUnreached(n) && !n.Moved():
+		return Symptom{Why: d.Gateways.Complainer(n.Node) + " cannot reach it", Cause: blame.Unreachable}
 	}
 	for _, t := range d.Record.Progress.Transfers() {
 		if from := d.Node(t.From); t.To == n.Name && from != nil && from.cannotHand() {

@@ -120,8 +120,5 @@ func (d *Fleet) GoingToSleep() bool {
 	return claim != nil && claim.Purpose == fleet.ForSleep
 }
 
-// Unreached reports whether a node answers the controller, and some gateway cannot reach it.
-func (d *Fleet) Unreached(n *Node) bool { return n.Answers && !n.Gone() && !d.Gateways.Reach(n.Node) }
-
 // Saves reports whether a node's log is being watched, and grows.
 func (n *Node) Saves() bool { return n.Log.Moved && n.Log.Looked-n.Log.Seen < timing.CutOff }

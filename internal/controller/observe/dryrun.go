@@ -49,9 +49,9 @@ type DryRun struct {
 // RollbackTrial names the one node whose requests are sampled.
 type RollbackTrial struct{ Holder string }
 
-// DryRunning reports whether a dry run is wanted.
+// DryRunning reports whether a dry run is wanted. The leader itself ends the trial of a rollback.
 func (o *Fleet) DryRunning() bool {
-	return o.DryRun.asked != 0 && !o.DryRun.Told && o.Since(o.DryRun.asked) < timing.Abandoned
+	return o.DryRun.asked != 0 && !o.DryRun.Told && (o.DryRun.Trial != nil || o.Since(o.DryRun.asked) < timing.Abandoned)
 }
 
 // AskDryRun prolongs the dry run of a request, or begins one with an ID. It reports false if another client's comes first.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,16 +30,21 @@ func (o *Fleet) HeardGateways(unreached []string, silent time.Duration) {
 	if silent >= timing.Suspect {
 		o.Gateways.Away = o.Now
 	}
+	for _, n := range o.Nodes {
+		if n.UnreachedSince = cmp.Or(n.UnreachedSince, o.Now); o.Gateways.Reach(n) {
+			n.UnreachedSince = 0
+		}
+	}
 }
 
-// Newcomers returns the nodes of a release that is rolling out which are ready, and have yet to get cells. A rollback that skips the stops does not wait for the gateways.
+// Newcomers returns the nodes that are ready, and have yet to get cells. A rollback that skips the stops does not wait for the gateways.
 func (o *Fleet) Newcomers() (nodes []lease.Node) {
 	newest := o.Record.Newest()
-	if o.Done() || newest.SkipsStops() {
+	if newest.SkipsStops() && !o.Reached() {
 		return nil
 	}
 	for _, n := range o.Nodes {
-		if n.Release == newest.Number && n.Report != nil && !n.Gone() && !n.Holds() && n.Retiring == 0 {
+		if !n.OnDryRun() && n.Report != nil && !n.Gone() && !n.Holds() && n.Retiring == 0 {
 			nodes = append(nodes, n.Node)
 		}
 	}

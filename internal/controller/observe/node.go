@@ -41,8 +41,10 @@ type Node struct {
 	// Garbled says that the node answers all the same.
 	SilentSince time.Duration
 	Garbled     bool
-	Log         LogWatch
-	Probe       Probe
+	// UnreachedSince is since when some gateway has been unable to reach it, or zero.
+	UnreachedSince time.Duration
+	Log            LogWatch
+	Probe          Probe
 	Outcomes
 	// Refusals takes the requests that the node refused as its failures.
 	Refusals Outcomes
@@ -94,6 +96,8 @@ type Node struct {
 	lookup     lookup
 	// successor is the last node that was told to copy all of its ranges, and foretold the last that it has been told to expect.
 	successor, foretold *Node
+	// copiesFrom is the host of the node whose files it was last told to copy.
+	copiesFrom string
 	// hint goes with its next question.
 	hint *lease.Node
 	// explained says that the last order to change the node's ranges is known to have ended.

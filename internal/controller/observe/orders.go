@@ -124,6 +124,7 @@ func (o *Fleet) Begin(a action.Action) Order {
 	var doing string
 	switch a.Kind {
 	case action.Prepare:
+		n.copiesFrom = order.Peer.Host
 		if order.copied = n.Report.Storage.CopiedBytes; !n.Holds() && len(a.Ranges) == len(order.Peer.Ranges) {
 			n.For, order.Peer.successor = a.Other, n
 		}

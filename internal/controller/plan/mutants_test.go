@@ -10,8 +10,16 @@ func TestEachSafeguardIsMissed(t *testing.T) {
 	var cases []mutant.Case
 	for _, m := range []struct{ safeguard, with, without, test string }{
 		{"a release is a standard while a node of it serves", "!d.Holders.Any(serves)", "serves != nil", "TestAReleaseThatCrashesIsAStandardWhileItsNodesServe"},
+		{"spreading only to a host with room for the cells", "objectionOf(f, h, need)", "objectionOf(f, h, Need{})", "TestBalancingOnlyImproves"},
+		{"no step takes cells out of reach", "f.MayLoseUsers(from, to)", "false", "TestBalancingOnlyImproves"},
+		{"cells leave a host that gateways cannot reach", "d.longUnreached(n)", "false", "TestCellsLeaveAHostThatGatewaysCannotReach"},
+		{"a copy is not thrown away for a host that is not to be emptied", "!need.Urgent", "false", "TestACopyGoesOnAtAHostThatIsNotToBeEmptied"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: ".", Test: m.test})
 	}
+	cases = append(cases, mutant.Case{
+		Removal: mutant.Removal{Safeguard: "copying cells does not make a host slow", Old: "r.copies()", New: "false"},
+		Package: "../slowhost", Test: "TestCopyingExcusesAHostOnlyWhileItLasts",
+	})
 	mutant.MustFail(t, cases)
 }

@@ -62,6 +62,8 @@ func (v Verdict) Detail() string {
 // Judge remembers the last rounds. The zero Judge has seen none.
 type Judge struct {
 	hosts map[string]*record
+	// judged is when the last round ended.
+	judged time.Duration
 	// These have the rounds in which most hosts that were heard were late, and in which fewer than half of all were prompt.
 	mostLate, mostAmiss rounds
 }
@@ -100,7 +102,7 @@ func (j Judge) Suspects(name string) bool {
 // Next returns the judge after one more round, which has a reading of every host. Now is never zero.
 func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 	next := Judge{
-		hosts:    make(map[string]*record, len(readings)),
+		hosts: make(map[string]*record, len(readings)), judged: now,
 		mostLate: j.mostLate.then(most(readings, (*Reading).late)), mostAmiss: j.mostAmiss.then(mostAmiss(readings)),
 	}
 	all := make([]*record, len(readings))
@@ -117,7 +119,7 @@ func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 		peers[s] = compare(s, all)
 	}
 	for _, r := range all {
-		r.sentence(now, r.worstSymptom(peers))
+		r.sentence(now, now-j.judged, r.worstSymptom(peers))
 	}
 	vacate(now, all)
 	return next
@@ -175,15 +177,15 @@ func (r *record) starved() bool {
 	return (taken&(r.harmed|r.hesitated)).inLast(longRun) >= starvedEnough && taken.inLast(shortRun) > 0
 }
 
-// sentence names a host that has a symptom, and otherwise lets its probation run.
-func (r *record) sentence(now time.Duration, s *symptom) {
+// sentence names a host that has a symptom, and otherwise lets its probation run. The round has lasted for span.
+func (r *record) sentence(now, span time.Duration, s *symptom) {
 	switch {
 	case s != nil:
 		r.name(now, s)
 	case r.Named():
 		// Safeguard: silence does not shorten a probation.
 		if !r.reading.heard() {
-			r.ailed = min(r.ailed+Round, now)
+			r.ailed = min(r.ailed+span, now)
 		}
 		// Safeguard: probation that grows.
 		if r.Probation = r.ailed + Probation.After(r.spells) - now; r.Probation <= 0 {

@@ -329,3 +329,26 @@ func TestHarmIsAWaitFarLongerThanElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyingExcusesAHostOnlyWhileItLasts(t *testing.T) {
+	for _, symptom := range []fault{delayed, lossy, stalling} {
+		c := cluster{hosts: 6}
+		c.run(40, both(symptom, func(r *Reading) { r.Copying = true }))
+		c.run(10, both(symptom, func(r *Reading) { r.Vitals.Fetched = 10 << 20 }))
+		c.expect(t, "during the copy", "", "")
+		c.run(5, symptom)
+		c.expect(t, "after it", "h0", "h0")
+	}
+}
+
+func TestASilentHostIsNotTakenBack(t *testing.T) {
+	c := cluster{hosts: 6}
+	c.run(5, delayed)
+	for range 100 {
+		c.now += Round // The leader's rounds are late.
+		c.run(1, silent)
+	}
+	c.expect(t, "after a long silence", "h0", "h0")
+	c.run(5, silent, delayed)
+	c.expect(t, "once another is slow", "h0 h1", "h0 h1")
+}

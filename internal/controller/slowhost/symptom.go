@@ -27,6 +27,8 @@ type Reading struct {
 	// Vitals cover the time since the round before.
 	Vitals host.Vitals
 	Harm   Harm
+	// Copying says that its nodes are fetching or sending cells' files at BriskCopy or more.
+	Copying bool
 }
 
 // Timed takes in one pulse.
@@ -43,6 +45,13 @@ func (r *Reading) ownCores() float64 { return share(r.Vitals.Own, r.Vitals.Sampl
 
 // loaded reports whether the host's own work is enough to explain a delay. Its cells would take that with them.
 func (r *Reading) loaded() bool { return 2*r.ownCores() > float64(r.Vitals.Cores) }
+
+// BriskCopy is the bytes a second from which a copy may explain a host's delays. A link or a disk that is failing carries less.
+const BriskCopy = 1 << 20
+
+func (r *Reading) copies() bool {
+	return r.Copying || float64(r.Vitals.Fetched) >= BriskCopy*max(r.Vitals.Uptime, Round).Seconds()
+}
 
 func share(part, whole time.Duration) float64 { return float64(part) / float64(max(whole, 1)) }
 
@@ -123,6 +132,10 @@ func (s *symptom) standsOut(r *Reading, measures []time.Duration) bool {
 	}
 	// Safeguard: a host's own load does not make it slow.
 	if r.loaded() {
+		return false
+	}
+	// Safeguard: copying cells does not make a host slow.
+	if r.copies() && s.cause != fleet.SlowProcessor {
 		return false
 	}
 	return len(measures) > 1 && s.measure(r) >= time.Duration(s.factor)*medianOfOthers(measures, s.measure(r))

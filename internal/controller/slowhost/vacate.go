@@ -124,7 +124,7 @@ func makeWay(inService []*record) {
 	if count(inService, func(r *record) bool { return r.Vacate }) < mostVacant(inService) {
 		return
 	}
-	if i := slices.IndexFunc(inService, func(r *record) bool { return r.Vacate && !r.Ailing() }); i >= 0 {
+	if i := slices.IndexFunc(inService, func(r *record) bool { return r.Vacate && !r.Ailing() && r.reading.heard() }); i >= 0 {
 		inService[i].Verdict = Verdict{}
 	}
 }

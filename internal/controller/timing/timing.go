@@ -22,6 +22,8 @@ const (
 	Straggling = 10 * time.Second
 	// Excuse is the grace after the store has failed a key that a node waits for. The node may wait so long before it repeats a call.
 	Excuse = 30 * time.Second
+	// OutOfReach is how long a gateway may fail to reach a node before another host is tried.
+	OutOfReach = 10 * time.Second
 	// Exit is for a node that was told to retire.
 	Exit = 10 * time.Second
 	// Replacement is what a node needs to start, so one is started this long before another's time is up.
@@ -107,8 +109,8 @@ const (
 	SamplingEnd = 1500 * ms
 	// Abandoned is how long a dry run outlasts its client's last question.
 	Abandoned = 10 * time.Second
-	// A rollback that needs a trial waits RollbackTrial for it at most, in which one node's requests are sampled for RollbackSample.
-	RollbackTrial, RollbackSample = 2 * time.Second, 500 * ms
+	// A rollback that needs a trial gives each part of it RollbackTrial, besides its node's start. One node's requests are sampled for RollbackSample.
+	RollbackTrial, RollbackSample = 5 * time.Second, 500 * ms
 	// SaveStatements is the least time between two saves of the SQL that a fleet's releases have run.
 	SaveStatements = time.Second
 	// A copy is worth making again after CopyOld, and is no head start any more after CopyStale.

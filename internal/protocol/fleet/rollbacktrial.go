@@ -15,14 +15,19 @@ type RollbackTrial struct {
 	Requests   int `json:"requests"`
 	// Failure says why the target does not work, if it does not.
 	Failure string `json:"failure,omitempty"`
+	// Unfinished says that Failure only tells of a part that could be tried, and has no result.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Skipped says what could not be tried, and why. That is no failure, since the fleet may be in no state for a trial.
 	Skipped []string `json:"skipped,omitempty"`
 }
 
-// Refusal returns the error for a rollback that has failed its trial, or nil.
+// Refusal returns the error for a rollback whose trial has failed or is unfinished, or nil.
 func (t RollbackTrial) Refusal(fleetName string, plan RollbackPlan) error {
 	if t.Failure == "" {
 		return nil
+	} else if t.Unfinished {
+		return conflict("release %d lacks %s that cells may have applied, and its trial on them did not finish (%s), so nothing was changed. "+
+			"Try again, or go back untried with `sluice rollback %s --to %d --force`", plan.Target, plan.missing(), t.Failure, fleetName, plan.Target)
 	}
 	return conflict("release %d lacks %s that cells may have applied, and fails on them (%s), so nothing was changed. "+
 		"Deploy a fix, or go back all the same with `sluice rollback %s --to %d --force`, and then restore the cells",
@@ -64,16 +69,28 @@ func (p RollbackPlan) Sentences() (sentences []string) {
 	return sentences
 }
 
-// WithholdRollback says in the newest release's verdict why it is not rolled back, although its deploy asked for that. It is not tried again.
+// OwedRollback returns the latest bad release whose deploy asked for a rollback, unless one has followed, or a later release has reached every cell.
+func (f Fleet) OwedRollback() (Release, bool) {
+	for _, r := range slices.Backward(f.Releases) {
+		switch {
+		case r.RollbackOnFailure && f.Verdict(r) != "":
+			return r, f.Progress.CompletedBefore(r.Number) != 0
+		case r.RollbackTo != 0, f.Progress.Reached(r.Number):
+			return Release{}, false
+		}
+	}
+	return Release{}, false
+}
+
+// WithholdRollback says in the verdict of each release that is owed a rollback why it gets none. It is not tried again.
 func (f Fleet) WithholdRollback(why error) Fleet {
 	f.Releases = slices.Clone(f.Releases)
-	f.Releases[len(f.Releases)-1].RollbackOnFailure = false
-	f.Progress = f.Progress.EditVerdicts(func(s State) string {
-		if s.Release != f.Newest().Number {
-			return s.Verdict
-		}
-		return s.Verdict + "; it was not rolled back: " + why.Error()
-	})
+	for bad, owed := f.OwedRollback(); owed; bad, owed = f.OwedRollback() {
+		f.Releases[slices.IndexFunc(f.Releases, func(r Release) bool { return r.Number == bad.Number })].RollbackOnFailure = false
+		state := f.Progress.State(bad.Number)
+		state.Verdict += "; it was not rolled back: " + why.Error()
+		f.Progress = f.Progress.with(state)
+	}
 	return f
 }
 

@@ -32,6 +32,8 @@ type Vitals struct {
 	Sampled time.Duration `json:"sampled"`
 	Own     time.Duration `json:"own"`
 	Taken   time.Duration `json:"taken"`
+	// Fetched counts the bytes that it has read for warm copies.
+	Fetched int64 `json:"fetched,omitempty"`
 }
 
 // Since returns the sums over the time since earlier vitals. They are zero if the supervisor has restarted meanwhile.
@@ -41,5 +43,6 @@ func (v Vitals) Since(earlier Vitals) Vitals {
 	}
 	v.Uptime, v.Stalled, v.DiskWait = v.Uptime-earlier.Uptime, v.Stalled-earlier.Stalled, v.DiskWait-earlier.DiskWait
 	v.Sampled, v.Own, v.Taken = v.Sampled-earlier.Sampled, v.Own-earlier.Own, v.Taken-earlier.Taken
+	v.Fetched -= earlier.Fetched
 	return v
 }

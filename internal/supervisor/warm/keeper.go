@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -32,6 +33,7 @@ type Config struct {
 type Keeper struct {
 	config  Config
 	ordered clock.Bell
+	fetched atomic.Int64
 
 	// mu guards all below. No I/O is done under it.
 	mu      sync.Mutex
@@ -53,6 +55,9 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return k
 }
+
+// Fetched counts the bytes of packs that it has read from the store.
+func (k *Keeper) Fetched() int64 { return k.fetched.Load() }
 
 func (k *Keeper) locked(do func()) {
 	k.mu.Lock()

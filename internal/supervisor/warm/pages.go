@@ -108,6 +108,7 @@ func (k *Keeper) download(ctx context.Context, r *refresh, p lease.Pack, span sp
 			if _, err := io.ReadFull(body, buffer[:chunk.Len()]); err != nil {
 				return err
 			}
+			k.fetched.Add(chunk.Len())
 			return k.write(r, p, chunk, buffer, lacking)
 		}
 		if chunk.From == span.From {

@@ -160,8 +160,11 @@ func (p *Pool) take(need Need, spares diagnose.Nodes, free func(*node) bool) *no
 }
 
 func (p *Pool) suits(n *node, need Need) bool {
+	// To begin a copy again elsewhere is as much as to empty the host, so it has the same limits.
+	// Safeguard: a copy is not thrown away for a host that is not to be emptied.
+	invested := !need.Urgent && !n.On.Slow.Vacate && (n.Orders[action.Prepare].UnderWay || len(n.Copies) > 0)
 	switch {
-	case p.taken[n], n.Release != need.Release, p.hasBetterHost(need, n.On):
+	case p.taken[n], n.Release != need.Release, !invested && p.hasBetterHost(need, n.On):
 		return false
 	case !need.Urgent:
 		return n.Host != need.Avoid && !n.On.Drained && !p.bounds.Claimed[n]

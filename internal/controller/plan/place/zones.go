@@ -67,16 +67,20 @@ func Spread(f *diagnose.Fleet) (Need, bool) {
 		return cmp.Or(cmp.Compare(a.Holders, b.Holders), cmp.Compare(inZone[a.Zone], inZone[b.Zone]))
 	}
 	crowded := slices.MaxFunc(f.Holders, func(a, b *node) int { return fuller(a.On, b.On) })
+	need := Need{Release: crowded.Release, Source: crowded, Avoid: crowded.Host, Why: "to spread the fleet over its hosts"}
+	successor := f.Nodes.Find(func(n *node) bool { return n.For == crowded.Name && n.Idle() && n.Retiring == 0 })
 	emptiest := crowded.On
 	for i := range f.Hosts {
 		// A host that has just become full by starting the successor is still the one.
 		h := &f.Hosts[i]
-		room := hasRoom(f, h) || h.Own > h.Holders && h.Sound()
+		// Safeguard: spreading only to a host with room for the cells.
+		room := h.Sound() && (objectionOf(f, h, need) == diagnose.NoObjection || successor != nil && successor.On == h)
 		if room && h.State != diagnose.Doubted && fuller(h, emptiest) < 0 {
 			emptiest = h
 		}
 	}
 	more := crowded.On.Holders - emptiest.Holders
 	uneven := more > 1 || more == 1 && inZone[crowded.On.Zone] > inZone[emptiest.Zone]+1
-	return Need{Release: crowded.Release, Source: crowded, Prefer: emptiest.Name, Avoid: crowded.Host, Why: "to spread the fleet over its hosts"}, uneven
+	need.Prefer = emptiest.Name
+	return need, uneven
 }

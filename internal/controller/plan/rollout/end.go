@@ -86,17 +86,20 @@ func Baseline(f *diagnose.Fleet, saved *fleet.Baseline, claim *fleet.Claim, comp
 	switch {
 	case f.Trial == nil, !f.JudgedAfterwards(), f.Reached():
 	case saved != nil && saved.Release != f.Trial.Old: // The predecessor never ended its own trial, and so sets no standard.
+	case saved == nil && f.Moved() >= 1: // No step took the last of them.
+		return f.Trial.Baseline()
 	case completed, claim != nil && claim.Purpose == fleet.ForRollout && !f.Holders.Any(staysOld):
 		return f.Trial.Baseline()
 	}
 	return saved
 }
 
-// Undo rolls a bad release back, if its deploy asked for that.
-func Undo(f *diagnose.Fleet) []action.Action {
-	verdict := f.Record.Progress.Verdict(f.Newest.Number)
-	if verdict == "" || !f.Newest.RollbackOnFailure || f.Predecessor() == 0 {
+// Undo rolls a bad release back, if its deploy asked for that. A later release may be the cure, but only while it goes on by itself.
+func (s *State) Undo() []action.Action {
+	bad, owed := s.f.Record.OwedRollback()
+	// Safeguard: a halted release does not cancel a rollback.
+	if !owed || bad.Number != s.Release && !s.Halted() {
 		return nil
 	}
-	return []action.Action{{Kind: action.Rollback, Release: f.Newest.Number, Why: verdict}}
+	return []action.Action{{Kind: action.Rollback, Release: s.Release, Why: s.f.Record.Verdict(bad)}}
 }

@@ -65,12 +65,21 @@ func (m Maker) step(purpose fleet.Purpose, why string, transfers ...fleet.Transf
 			s.Unready = copying{from.Name, to.Name}
 		} else if !from.Answers || !health.Heard(f, to) {
 			s.Unready = unheard{from.Name, to.Name}
-		} else if purpose != fleet.ForDrain && f.Gateways.Await(to.Node) {
+		} else if awaitsGateways(f, from, to) {
 			s.Unready = ungreeted{to.Name}
 		}
 		s.Unrehearsed = cmp.Or(s.Unrehearsed, m.Rehearser.Unrehearsed(from, to, from.Held(t.Ranges)))
 	}
 	return s
+}
+
+// awaitsGateways reports whether cells must stay until the gateways have reached their target. A change of release needs the word of all.
+func awaitsGateways(f *diagnose.Fleet, from, to *node) bool {
+	if to.Release != from.Release {
+		return f.Gateways.Await(to.Node)
+	}
+	// Safeguard: no step takes cells out of reach.
+	return f.MayLoseUsers(from, to)
 }
 
 // copiesFrom reports whether a node's cells are copied before they move. A copy from a slow host or an overloaded node could take longer than its users should wait.

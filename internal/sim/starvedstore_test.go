@@ -60,8 +60,31 @@ func TestAStarvedStoreProcessOnlyDelaysARollout(t *testing.T) {
 }
 
 func init() {
-	m := removal{"a stray error of the store excuses no node", "case hung:", "case hung, err != nil:"}
-	mutants, scripted[m.safeguard] = append(mutants, m), "TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace"
+	stray := removal{"a stray error of the store excuses no node", "case hung:", "case hung, err != nil:"}
+	stalled := removal{"a recovery that keeps failing moves to another host", "n.Source != nil", "false"}
+	mutants = append(mutants, stray, stalled)
+	scripted[stray.safeguard], scripted[stalled.safeguard] = "TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace", "TestARecoveryLeavesHostsThatLackAPartOfTheStore"
+}
+
+func TestARecoveryLeavesHostsThatLackAPartOfTheStore(t *testing.T) {
+	for name, reset := range map[string]time.Duration{"calls hang": 0, "calls are reset": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(b *testbed) {
+				b.serve(3, "")
+				b.Run(20 * time.Second)
+				lost, usual := b.holders()[0], b.Fate
+				b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
+					f := usual(m, random)
+					if m.From.Host == lost.Host && m.To == b.store && strings.Contains(m.Subject, lost.Name) {
+						f.Lost, f.Reset = true, reset
+					}
+					return f
+				}
+				lost.kill()
+				b.awaitRecovery(30*time.Second, lost)
+			})
+		})
+	}
 }
 
 func TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace(t *testing.T) {

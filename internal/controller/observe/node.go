@@ -80,6 +80,7 @@ type Node struct {
 	// Swept says that its log needs no deleting, and Damage why it could not be recovered.
 	Swept  bool
 	Damage string
+	Stalls Stalls
 
 	// serves has the node's ranges, and whether it reports each. It first reported one at servingSince.
 	serves       map[keyspace.Range]bool

@@ -224,6 +224,7 @@ func (o *Fleet) conclude(order Order, err error) {
 			// The takers may have been below the floor. A record that a fencer has read is final.
 			// Safeguard: reading the number again after a refusal.
 			n.lookup = unread
+			o.recoveryFailed(order)
 		}
 	case action.Renumber:
 		if n.lookup = unread; ok {

@@ -221,6 +221,8 @@ var (
 	// Taker is for an empty node that cannot save. A recovery's own swaps delay its log on an
 	// overloaded store, so each one that fails earns the next more time.
 	Taker = backoff.Policy{First: Dead, Most: 40 * time.Second}
+	// Recovering is how long a recovery may keep failing on one host before another is tried. It grows, since the store may be at fault.
+	Recovering = backoff.Policy{First: 10 * time.Second, Most: 5 * time.Minute}
 	// Retry follows an order that failed, Repoll a report, and Rewatch a host's watch.
 	Retry   = backoff.Policy{First: 250 * ms, Most: 2 * time.Second}
 	Repoll  = backoff.Policy{First: PollHurried, Most: PollSlow}

@@ -32,10 +32,16 @@ func (n Need) stateOf(h *host) diagnose.HostState {
 	switch {
 	case n.shuns(h):
 		return max(h.State, diagnose.Slow)
-	case n.Urgent && h.Late:
+	case n.Urgent && h.Late, n.stalledOn(h):
 		return max(h.State, diagnose.Doubted)
 	}
 	return h.State
+}
+
+// stalledOn reports whether the need is for a recovery that has kept failing on a host.
+func (n Need) stalledOn(h *host) bool {
+	// Safeguard: a recovery that keeps failing moves to another host.
+	return n.Source != nil && n.Source.Stalls.On(h.Name)
 }
 
 // shuns reports whether a host is too slow for the need. One that is not to be emptied keeps its nodes through a rollout.

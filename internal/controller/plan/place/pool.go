@@ -174,13 +174,14 @@ func (p *Pool) suits(n *node, need Need) bool {
 	return n.Answers || !hostAway
 }
 
-// hasBetterHost reports whether a host is too slow for a need, and a sound one has room.
+// hasBetterHost reports whether a host is too slow for a need or has failed it, and another has room.
 func (p *Pool) hasBetterHost(need Need, h *host) bool {
-	if !need.shuns(h) {
+	unfit := func(h *host) bool { return need.shuns(h) || need.stalledOn(h) }
+	if !unfit(h) {
 		return false
 	}
 	best, _ := p.pickHost(need)
-	return best != nil && !need.shuns(best)
+	return best != nil && !unfit(best)
 }
 
 // start starts a node for a need, unless it is too early for that. Its offer has no node yet.

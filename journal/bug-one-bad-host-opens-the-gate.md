@@ -29,8 +29,17 @@ comparison only if that holds for all its nodes. A verdict still excuses a whole
 | Always try every host. | Built first. One node on eight hosts, whose program never became ready, was rescued after 136 simulated seconds. |
 | **Stop sooner once the hosts with the fleet's cells have failed too.** | Chosen. |
 
+## The first fix was not enough
+
+Another tester (a model) cut all hosts off from the store for a minute, and killed a node. No host was left to try, so the release was blamed. When the cut ended, only the next release was tried,
+and it got every cell although it was held for a difference. No count of failures can tell a release's fault from one that all hosts share.
+
+The count now only says when to look. Cells move on a controlled trial: a node of the next release starts, and the old release then fails on the same host while that node stays well.
+If the old release starts instead, it keeps its cells. Until then it also remains the standard for the comparison. `TestAFaultOfAllHostsTakesNoCellsPastAStage` shows it.
+
 ## Cost
 
+A rescue takes one more start of the old release: 50 ms in the simulation if that exits, and `readyTimeout` if it never becomes ready. It also needs room for that node, as a rollout does.
 A fix for a release that crashes now and then waits for that release's live nodes, and is compared with them.
 If all the hosts that had a fleet's cells are lost and its release no longer starts, each other host is tried before the cells go to the next release.
 

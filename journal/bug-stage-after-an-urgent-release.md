@@ -18,4 +18,3 @@ An urgent release that has passed its canary counts as having passed every stop,
 ## Tests
 
 `TestTheReleasesAfterAnUrgentOneShareAStage`, and both seeds in `TestRunsThatOnceFailed`, in internal/sim. Only the second seed still failed just before the fix.
-The scenario has since got new faults, and its seed 31 is kept too.

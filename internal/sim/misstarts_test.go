@@ -20,6 +20,7 @@ func init() {
 		{removal{"a misstart needs a refusal", "isRefusal(err)", "true"}, "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"},
 		{removal{"a host's fault is not its release's", "untried.all == 0", "true"}, "TestHostsThatRefuseStartsTakeNoCellsPastAStage"},
 		{removal{"a release that fails to start is tried on other hosts", "p.untried(need), ", ""}, "TestALoneNodeWhoseReleaseNoLongerStartsIsRescued"},
+		{removal{"a release must fail to start where the next has started", " && d.Charges.MisstartedSince(h.Name, number, witness.Ready)", ""}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
 		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
@@ -160,4 +161,27 @@ func TestALoneNodeWhoseReleaseNoLongerStartsIsRescued(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFaultOfAllHostsTakesNoCellsPastAStage(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(2, "watch: 0s, rehearse: 0s, stages: [{percent: 50, manual: true}]")
+		b.deploy("good2", fleet.Options{})
+		b.await("the stage", time.Minute, func() bool { return b.shareOn(2) >= 0.5 })
+		b.Run(time.Second)
+		refuse := func(refuses bool) {
+			for _, h := range b.hosts {
+				b.set(func() { h.cannotFetch = refuses })
+			}
+		}
+		refuse(true)
+		old := b.nodesWhere(func(n *node) bool { return n.Release == 1 })
+		for _, n := range old {
+			n.kill()
+		}
+		b.Run(30 * time.Second)
+		refuse(false)
+		b.awaitRecovery(20*time.Second, old...)
+		b.expectShare(2, 0.5)
+	})
 }

@@ -130,15 +130,22 @@ type Charges struct {
 	Lines    map[string]Line
 	// Rebuffs counts each node's successors that were Isolated.
 	Rebuffs map[string]int
-	// misstarted has when each host last failed to start each release, as far as that still counts.
-	misstarted map[placement]time.Duration
+	// misstarted has when each host's last failed start of each release began and ended, as far as that still counts.
+	misstarted map[placement]attempt
 }
+
+type attempt struct{ began, failed time.Duration }
 
 // Misstarted reports whether a host has a part in a release's present run of misstarts.
 func (c Charges) Misstarted(host string, release int) bool {
-	at, failed := c.misstarted[placement{host, release}]
+	last, failed := c.misstarted[placement{host, release}]
 	run := c.Releases[release].Misstarts
-	return failed && run.Count > 0 && at >= run.First
+	return failed && run.Count > 0 && last.failed >= run.First
+}
+
+// MisstartedSince is Misstarted for a start that began no sooner than some instant.
+func (c Charges) MisstartedSince(host string, release int, since time.Duration) bool {
+	return c.Misstarted(host, release) && c.misstarted[placement{host, release}].began >= since
 }
 
 type placement struct {
@@ -149,7 +156,7 @@ type placement struct {
 // Charges sums up the record. A failed start stops counting against its release once another node of it has
 // become ready since that start began, and against its host once a new release is deployed.
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
-	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]time.Duration{}}
+	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]attempt{}}
 	for _, l := range r {
 		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
 		if l.Age < rule.young {
@@ -163,7 +170,7 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 		}
 		if l.At-l.Age >= ready[l.Release] {
 			if rule.misstart {
-				c.misstarted[placement{l.Host, l.Release}] = l.At
+				c.misstarted[placement{l.Host, l.Release}] = attempt{l.At - l.Age, l.At}
 			}
 			release.Misstarts, release.StartFailures = release.Misstarts.with(l, rule.misstart), release.StartFailures.with(l, rule.fatal)
 		}

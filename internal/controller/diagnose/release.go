@@ -31,8 +31,9 @@ func (d *Fleet) WrittenOff(n *Node) bool {
 // Broken reports whether a release is Failing, and all its holders are WrittenOff. It is then no standard for the next.
 func (d *Fleet) Broken(number int) bool {
 	serves := func(n *Node) bool { return n.Release == number && !d.WrittenOff(n) }
+	proven := d.Record.Progress.Verdict(number) != "" || !d.HostsInDoubt(number)
 	// Safeguard: a release is a standard while a node of it serves.
-	return d.Failing(number) && !d.Holders.Any(serves)
+	return d.Failing(number) && proven && !d.Holders.Any(serves)
 }
 
 // CannotRun reports whether a release's nodes keep crashing, or failing to start.
@@ -40,7 +41,7 @@ func (d *Fleet) CannotRun(number int) bool {
 	return d.Charges.Releases[number].Crashing.Count >= timing.Crashes || d.CannotStart(number)
 }
 
-// CannotStart reports whether a release's nodes keep failing to start, and faults of hosts do not explain that. Either no host
+// CannotStart reports whether a release's nodes keep failing to start, and the faults of a few hosts do not explain that. Either no host
 // is left to try, or it has failed on several, and on several or all of those that have cells of the fleet.
 // New hosts alone prove nothing, since any number of them may share one fault.
 func (d *Fleet) CannotStart(number int) bool { return d.unstartable[number] }
@@ -78,6 +79,34 @@ func (d *Fleet) YetToTry(h *Host, number int) bool {
 	}
 	starting := func(n *Node) bool { return n.Host == h.Name && n.Release == number && n.Report == nil && !n.Gone() }
 	return h.Objection(d.Confined) == NoObjection || d.Nodes.Any(starting)
+}
+
+// HostsInDoubt reports whether a release that is being replaced cannot start, and a fault that all hosts share may explain that.
+// The doubt ends when it fails to start beside a Witness. Until then its cells do not go to an untried release.
+func (d *Fleet) HostsInDoubt(number int) bool {
+	if !d.CannotStart(number) || !d.replaced(number) || d.Newest.SkipsStops() {
+		return false
+	}
+	return !d.Nodes.Any(func(n *Node) bool { return d.Witness(n, number) && d.misstartedBeside(n, number) })
+}
+
+// misstartedBeside reports whether a release has failed to start since a witness became ready: on its host, or on any if that has no more room.
+func (d *Fleet) misstartedBeside(witness *Node, number int) bool {
+	return slices.ContainsFunc(d.Hosts, func(h Host) bool {
+		// Safeguard: a release must fail to start where the next has started.
+		return (h.Name == witness.Host || !d.HasRoomBeside(witness)) && d.Charges.MisstartedSince(h.Name, number, witness.Ready)
+	})
+}
+
+// HasRoomBeside reports whether a node's host could run another, whatever has lately failed to start there.
+func (d *Fleet) HasRoomBeside(n *Node) bool {
+	unblamed := Host{Host: n.On.Host}
+	return unblamed.Objection(d.Confined) == NoObjection
+}
+
+// Witness reports whether a node of the newest release shows that its host can start one, although an older release has begun to fail at that.
+func (d *Fleet) Witness(n *Node, older int) bool {
+	return d.IsNew(n) && n.IsWell() && n.Born >= d.Charges.Releases[older].Misstarts.First
 }
 
 // KeepsDying reports whether a holder has exited, as the last of several in a row that died young with the same ranges.

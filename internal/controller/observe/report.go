@@ -263,7 +263,7 @@ func (o *Fleet) Gathering() time.Duration {
 // count adds the requests since a node's last report to its release's tally.
 func (o *Fleet) count(n *Node, report *control.Report) {
 	if n.Report == nil {
-		if o.Ready[n.Release] = o.Now; o.Pardons(n.Release) > 0 {
+		if n.Ready, o.Ready[n.Release] = o.Now, o.Now; o.Pardons(n.Release) > 0 {
 			return // What a release did before it was pardoned must not count against it again.
 		}
 	}

@@ -32,11 +32,15 @@ func TestOnlyStrandedCellsSkipTheirRehearsal(t *testing.T) {
 		change func(*scene)
 		taker  string
 	}{
-		"it is only silent":             {func(*scene) {}, "a1"},
-		"a successor crashed":           {lose(1, blame.Loss{Cause: blame.Crashed, Release: 2, For: "a0"}), "a1"},
-		"it has exited":                 {func(s *scene) { s.node("a0").Exited = now }, "b0"},
-		"its replacement crashed":       {lose(1, blame.Loss{Cause: blame.Crashed, Release: 1, For: "a0"}), "b0"},
-		"its release no longer starts":  {lose(3, blame.Loss{Cause: blame.Unready, Release: 1, Host: "h0"}), "b0"},
+		"it is only silent":       {func(*scene) {}, "a1"},
+		"a successor crashed":     {lose(1, blame.Loss{Cause: blame.Crashed, Release: 2, For: "a0"}), "a1"},
+		"it has exited":           {func(s *scene) { s.node("a0").Exited = now }, "b0"},
+		"its replacement crashed": {lose(1, blame.Loss{Cause: blame.Crashed, Release: 1, For: "a0"}), "b0"},
+		"its release no longer starts": {func(s *scene) {
+			lose(3, blame.Loss{Cause: blame.Unready, Release: 1, Host: "h0"})(s)
+			s.node("b0").Born, s.node("b0").Ready = now-time.Second, now-time.Second
+		}, "b0"},
+		"or its host starts nothing":    {lose(3, blame.Loss{Cause: blame.Unready, Release: 1, Host: "h0"}), ""},
 		"the node before it hung too":   {lose(1, blame.Loss{Cause: blame.Hung, Release: 1, Line: "a0"}), "b0"},
 		"a node with other ranges hung": {lose(1, blame.Loss{Cause: blame.Hung, Release: 1, Line: "a9"}), "a1"},
 	} {

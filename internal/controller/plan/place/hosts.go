@@ -61,6 +61,9 @@ func (p *Pool) pickHost(need Need) (*host, wait.Reason) {
 
 // preferred returns the host that a need prefers, or else the one with a warm copy of its cells, if either can be used.
 func (p *Pool) preferred(need Need) *host {
+	if need.Only != "" {
+		return p.host(need.Only)
+	}
 	if h := p.host(need.Prefer); p.usable(h, need) {
 		return h
 	}
@@ -72,7 +75,7 @@ func (p *Pool) preferred(need Need) *host {
 // must know whether it starts anywhere, and a host that has cells of the fleet shows the most.
 func (p *Pool) untried(need Need) (best *host) {
 	leaves := need.Source != nil && need.Source.On.Drained
-	if !need.Urgent && !leaves || p.f.YetToTry(p.host(need.Prefer), need.Release) && p.usable(p.host(need.Prefer), need) {
+	if need.Only != "" || !need.Urgent && !leaves || p.f.YetToTry(p.host(need.Prefer), need.Release) && p.usable(p.host(need.Prefer), need) {
 		return nil
 	}
 	better := func(a, b *host) bool {

@@ -15,13 +15,15 @@ type Need struct {
 	Source *node
 	// Prefer is the host to use if it has room, and Avoid is one not to use.
 	Prefer, Avoid string
+	// Only, unless empty, is the one host to use. It is tried whatever has failed before.
+	Only string
 	// Urgent lets the node go on any host at all, if it must, and ignores the surge limit.
 	Urgent bool
 	// Awaited says that users suffer until the node runs, so its start does not wait for those of other fleets.
 	Awaited bool
-	// NotBefore delays the start.
-	NotBefore time.Duration
-	Why       string
+	// NotBefore delays the start. StartedSince rules out the spares that are older.
+	NotBefore, StartedSince time.Duration
+	Why                     string
 }
 
 // succeeds reports whether the node is to take all the cells of one that is well, which then exits.

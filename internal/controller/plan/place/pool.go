@@ -164,7 +164,7 @@ func (p *Pool) suits(n *node, need Need) bool {
 	// Safeguard: a copy is not thrown away for a host that is not to be emptied.
 	invested := !need.Urgent && !n.On.Slow.Vacate && (n.Orders[action.Prepare].UnderWay || len(n.Copies) > 0)
 	switch {
-	case p.taken[n], n.Release != need.Release, !invested && p.hasBetterHost(need, n.On):
+	case p.taken[n], n.Release != need.Release, n.Born < need.StartedSince, !invested && p.hasBetterHost(need, n.On):
 		return false
 	case !need.Urgent:
 		return n.Host != need.Avoid && !n.On.Drained && !p.bounds.Claimed[n]
@@ -213,7 +213,7 @@ func (p *Pool) start(need Need) Offer {
 		from = max(from, p.homecoming)
 	}
 	p.surge++
-	if f.Now < from {
+	if f.Now < from && need.Only == "" || f.Now < need.NotBefore {
 		return Offer{Need: need}
 	}
 	if !need.Awaited && h.BusyStarting() {

@@ -31,6 +31,8 @@ func (p planner) recoveries(replacements []place.Offer) (actions []action.Action
 			continue
 		case takeovers <= 0, mayServe(lost) && guesses <= 0: // Too many are being recovered.
 			continue
+		case r.StartedSince != 0: // Its own release may yet start.
+			continue
 		case draws && !p.mayDraw(): // Its cells would go to the newest release, while others may be doing so.
 			continue
 		}

@@ -48,6 +48,7 @@ type planner struct {
 // Plan returns a fleet's repairs, and takes the nodes that they need from the pool. Last is the Memo of the Repairs before.
 func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 	p := planner{f, in}
+	p.retry(pool)
 	replacements := pool.Fill(p.replacements())
 	// Safeguard: recovering an heir beside its giver.
 	heirs := p.recoverHeirs(pool)
@@ -80,7 +81,7 @@ func (p planner) replacements() (needs []place.Need) {
 		case !known: // Its record is damaged. Every holder has reached the last completed release.
 			r.Release = cmp.Or(p.Record.Progress.LastCompleted(), p.Newest.Number)
 		case p.rescues(n), p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n)) && allowance.RepairMayMove(n.Release):
-			r.Release, allowance = p.Newest.Number, allowance.After(n.Share)
+			r.Release, r.StartedSince, allowance = p.Newest.Number, p.witnessesFrom(n.Release), allowance.After(n.Share)
 		case n.Exited != 0:
 			r.NotBefore = n.Exited + timing.Restart.After(line.Strikes-1)
 		}

@@ -41,7 +41,8 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	}
 	r.Memo.TakerReady = wait.Since(last.TakerReady, p.Now, len(takers) > 0)
 	ripe := complete || p.Since(r.Memo.TakerReady) >= timing.Provision
-	if len(takers) == 0 || !ripe || p.Moving+p.Arriving > 0 {
+	inDoubt := release > p.ownRelease(floor) && p.HostsInDoubt(p.ownRelease(floor))
+	if len(takers) == 0 || !ripe || inDoubt || p.Moving+p.Arriving > 0 {
 		return r
 	}
 	moves := place.Deal(p.unheldAt(floor), takers)
@@ -56,9 +57,12 @@ func (p planner) unheldAt(floor int) []keyspace.Range {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Unheld)), func(r keyspace.Range) bool { return p.Unheld[r] != floor })
 }
 
+// ownRelease returns the release that unheld ranges with some floor stay on, if it runs.
+func (p planner) ownRelease(floor int) int { return max(floor, p.Record.Progress.LastCompleted()) }
+
 // releaseFor returns the release that is to serve unheld ranges with some floor.
 func (p planner) releaseFor(floor int) int {
-	release := max(floor, p.Record.Progress.LastCompleted())
+	release := p.ownRelease(floor)
 	cure := p.curable(release, p.CannotRun(release)) && p.mayDraw()
 	direct := len(p.Holders) == 0 && !p.Rehearsed // A step would only move them again.
 	stranded := p.Failing(release) && p.CannotStart(release) && len(place.Peers(p.Fleet, release, nil)) == 0
@@ -84,5 +88,8 @@ func (p planner) providers(release, floor int) []place.Need {
 	}
 	// Ranges with no floor have never been served, so no user is waiting for them.
 	need := place.Need{Release: release, Urgent: true, Awaited: floor > 0, Why: why}
+	if own := p.ownRelease(floor); release > own {
+		need.StartedSince = p.witnessesFrom(own)
+	}
 	return slices.Repeat([]place.Need{need}, max(missing, 0))
 }

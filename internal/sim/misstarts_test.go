@@ -18,8 +18,6 @@ func init() {
 		foundBy string
 	}{
 		{removal{"a misstart needs a refusal", "isRefusal(err)", "true"}, "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"},
-		{removal{"a host's fault is not its release's", "untried.all == 0", "true"}, "TestHostsThatRefuseStartsTakeNoCellsPastAStage"},
-		{removal{"a release that fails to start is tried on other hosts", "p.untried(need), ", ""}, "TestALoneNodeWhoseReleaseNoLongerStartsIsRescued"},
 		{removal{"a release must fail to start where the next has started", " && d.Charges.MisstartedSince(h.Name, number, witness.Ready)", ""}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
 		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},
 	} {

@@ -10,6 +10,8 @@ func TestEachSafeguardIsMissed(t *testing.T) {
 	var cases []mutant.Case
 	for _, m := range []struct{ safeguard, with, without, test string }{
 		{"a release is a standard while a node of it serves", "!d.Holders.Any(serves)", "serves != nil", "TestAReleaseThatCrashesIsAStandardWhileItsNodesServe"},
+		{"a host's fault is not its release's", "untried.all == 0", "true", "TestAReleaseThatOneHostRefusesIsTriedOnAnother"},
+		{"a release that fails to start is tried on other hosts", "p.untried(need), ", "", "TestAReleaseThatOneHostRefusesIsTriedOnAnother"},
 		{"spreading only to a host with room for the cells", "objectionOf(f, h, need)", "objectionOf(f, h, Need{})", "TestBalancingOnlyImproves"},
 		{"no step takes cells out of reach", "f.MayLoseUsers(from, to)", "false", "TestBalancingOnlyImproves"},
 		{"cells leave a host that gateways cannot reach", "d.longUnreached(n)", "false", "TestCellsLeaveAHostThatGatewaysCannotReach"},

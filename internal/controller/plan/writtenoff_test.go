@@ -46,3 +46,17 @@ func TestAReleaseThatCrashesIsAStandardWhileItsNodesServe(t *testing.T) {
 		t.Error("it does not count as broken with all its nodes dead")
 	}
 }
+
+func TestAReleaseThatOneHostRefusesIsTriedOnAnother(t *testing.T) {
+	s := steady(2, 4)
+	s.node("a1").Exited = now
+	for range 9 {
+		s.Losses = s.Losses.With(blame.Loss{Cause: blame.Refused, At: now - 20*time.Second, Release: 1, Host: "h1"})
+	}
+	if diagnose.Of(&s.Fleet, 0).CannotStart(1) {
+		t.Error("it counts as unable to start")
+	}
+	if got := s.outline(s.plan()); got != "start r1 on h0" {
+		t.Errorf("the plan is %q", got)
+	}
+}

@@ -16,7 +16,9 @@ An `apply` that changes domains is answered a little over 3 s after it is saved.
 | The leader's answers renew the lease | A deposed leader answers too. The leader does read the record for a gateway that cannot, which is right whoever leads. |
 | Read the record for each request | That needs no clock, but adds a round trip to the store to every request. |
 
-**Cost.** Such an `apply` takes 3 s. Each gateway makes two GETs a second for each fleet whose domains have traffic. A request after 3 quiet seconds waits for them, and so may any request on a store that takes over 1.5 s for a call.
-A gateway that reaches neither the store nor the leader refuses own domains with 503, as all do while the fleet's record is damaged. Names under the cluster's domain are not affected.
+**A fault of the fix.** A damaged or lost record took its fleet's domains down, as a tester of the fix (a model) showed. Such a fleet now keeps the domains that the gateway knows of, unless a sound record has them. Each renewal reads every fleet's record meanwhile.
 
-**Tests.** `TestAStaleTableNeverPicksADomainsFleet`, `TestAGatewayThatIsCutOffFromTheStoreServesADomainByTheLeader`, `TestNoFleetOrPreviewTakesAnothersDomain`.
+**Cost.** Such an `apply` takes 3 s. Each gateway makes two GETs a second for each fleet whose domains have traffic. A request after 3 quiet seconds waits for them, and so may any request on a store that takes over 1.5 s for a call.
+A gateway that reaches neither the store nor the leader refuses own domains with 503. Names under the cluster's domain are not affected.
+
+**Tests.** `TestAFleetWhoseRecordIsDamagedKeepsTheDomainsThatNoOtherHas`, `TestAStaleTableNeverPicksADomainsFleet`, `TestAGatewayThatIsCutOffFromTheStoreServesADomainByTheLeader`, `TestNoFleetOrPreviewTakesAnothersDomain`.

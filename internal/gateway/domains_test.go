@@ -121,3 +121,17 @@ func TestAGatewayThatIsCutOffFromTheStoreServesADomainByTheLeader(t *testing.T) 
 	w.start(Config{})
 	w.expect(w.postTo("app.example.com", "/a"), http.StatusOK, "notes as")
 }
+
+func TestAFleetWhoseRecordIsDamagedKeepsTheDomainsThatNoOtherHas(t *testing.T) {
+	w := newWorld(t)
+	w.addNamed("notes", "kept.example.com", "moved.example.com")
+	w.Lead()
+	w.Publisher = routes.NewPublisher() // The gateway hears of nothing that follows.
+	w.addNamed("shop", "moved.example.com")
+	testkit.Must(w.Store.Bucket.Put(t.Context(), fleet.Key("notes"), []byte("damaged"), bucket.Condition{}))
+	w.start(Config{})
+	w.expect(w.postTo("kept.example.com", "/a"), http.StatusOK, "notes as")
+	if got := w.postTo("moved.example.com", "/a"); strings.HasPrefix(got.body, "notes") {
+		t.Errorf("the domain that has moved gets %d %s", got.status, got.body)
+	}
+}

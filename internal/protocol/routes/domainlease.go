@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,7 +88,7 @@ func (v *View) renewLease() *domainsRead {
 	l.underWay = read
 	go func() {
 		defer close(read.done)
-		read.domains, read.err = v.table.fetchDomains(fleetName{v.Fleet().Name, v.Fleet().ID})
+		read.domains, read.err = v.table.fetchDomains(domainsQuery{v.Fleet().Name, v.Fleet().ID, v.Fleet().Domains})
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.ended, l.underWay = read, nil; read.err == nil {
@@ -97,14 +98,16 @@ func (v *View) renewLease() *domainsRead {
 	return read
 }
 
-// fleetName tells a fleet from earlier and later ones of its name.
-type fleetName struct {
+// domainsQuery asks for a fleet's domains.
+type domainsQuery struct {
 	Name string `json:"name"`
 	ID   string `json:"id"`
+	// Known is Fleet.Domains as the gateway has it.
+	Known string `json:"known"`
 }
 
 // fetchDomains reads the store. If that takes long it has the leader read it too, since the gateway alone may be cut off.
-func (t *Table) fetchDomains(of fleetName) ([]string, error) {
+func (t *Table) fetchDomains(of domainsQuery) ([]string, error) {
 	ctx, cancel := context.WithTimeout(t.life, readPatience+bucket.SlowestStore)
 	defer cancel()
 	found := make(chan []string, 2)
@@ -131,15 +134,34 @@ func (t *Table) fetchDomains(of fleetName) ([]string, error) {
 	}
 }
 
-func readDomains(ctx context.Context, store record.Store, of fleetName) ([]string, error) {
+func readDomains(ctx context.Context, store record.Store, of domainsQuery) ([]string, error) {
 	found, err := fleet.ReadNewest(ctx, store, of.Name)
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && found.Value.ID != of.ID {
 		return nil, nil
 	}
+	if errors.Is(err, record.ErrDamaged) {
+		return unclaimed(ctx, store, strings.Fields(of.Known))
+	}
 	return found.Value.Spec.Domains, err
+}
+
+// unclaimed returns those of some domains that no sound record has. A fleet whose record is damaged goes on serving them.
+func unclaimed(ctx context.Context, store record.Store, domains []string) ([]string, error) {
+	var mu sync.Mutex
+	err := eachFleet(ctx, store, func(name string) error {
+		found, err := fleet.ReadNewest(ctx, store, name)
+		if errors.Is(err, record.ErrDamaged) || errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		domains = slices.DeleteFunc(domains, func(domain string) bool { return slices.Contains(found.Value.Spec.Domains, domain) })
+		return err
+	})
+	return domains, err
 }
 
 // MountDomains reads fleets' domains for the Peers audience. It answers from the store, so it is right even after the leader is deposed.
 func MountDomains(mux *http.ServeMux, store record.Store) {
-	rpc.Handle(mux, domainsPath, func(ctx context.Context, of fleetName) ([]string, error) { return readDomains(ctx, store, of) })
+	rpc.Handle(mux, domainsPath, func(ctx context.Context, of domainsQuery) ([]string, error) { return readDomains(ctx, store, of) })
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -106,20 +107,25 @@ func (s *survey) unlessRecent(job func()) {
 	}
 }
 
-// readFleets reads the record of every fleet but previews, which have no domains. A failure leaves some domains unconfirmed.
+// readFleets reads the record of every fleet that may have domains.
 func (t *Table) readFleets() {
 	ctx, cancel := context.WithTimeout(t.life, readPatience+3*t.store.Latency())
 	defer cancel()
+	_ = eachFleet(ctx, t.store, func(name string) error { // A failure leaves some domains unconfirmed.
+		_, err := t.readFleet(name)
+		return err
+	})
+}
+
+// eachFleet calls read, many times at once, with the name of every fleet but previews, which have no domains.
+func eachFleet(ctx context.Context, store record.Store, read func(name string) error) error {
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads / 2)
-	_ = t.store.Walk(ctx, cluster.FleetsPrefix, "", func(info bucket.Info) error {
+	err := store.Walk(ctx, cluster.FleetsPrefix, "", func(info bucket.Info) error {
 		if name := strings.TrimPrefix(info.Key, cluster.FleetsPrefix); !strings.Contains(name, ".") {
-			reads.Go(func() error {
-				_, err := t.readFleet(name)
-				return err
-			})
+			reads.Go(func() error { return read(name) })
 		}
 		return ctx.Err()
 	})
-	_ = reads.Wait()
+	return errors.Join(err, reads.Wait())
 }

@@ -6,6 +6,8 @@
 
 **Cause.** A repeat had a quarter of the failed POST's weight for its room. The short entries fitted in that, and the last entry of a POST may pass its room.
 
-**Fix.** A POST that is to be smaller passes its room only for a lone entry. So each repeat is smaller than the last, until the refused entry is alone.
+**Fix.** A repeat passes its room only for a lone entry. So each repeat is smaller than the last, until the refused entry is alone.
+
+**A fault of the fix.** It first applied only once the room was below the usual, which a quarter of 1 MiB is not. A tester of the fix (a model) found that.
 
 **Test.** `TestALongEntryThatIsRefusedHoldsUpOnlyItsCell`.

@@ -42,7 +42,7 @@ func TestALongEntryThatIsRefusedHoldsUpOnlyItsCell(t *testing.T) {
 			r.Attempt(r.Script(CellName(i), "emit beside"))
 		}
 		time.Sleep(50 * time.Millisecond)
-		r.run("bad", "emit before", "emit long"+strings.Repeat("x", 150_000))
+		r.run("bad", "emit before", "emit long"+strings.Repeat("x", 1<<20-100))
 		r.expect(5*time.Second, "bad", "A1:before")
 		for i := range 20 {
 			r.expect(0, CellName(i), "A1:beside")

@@ -126,7 +126,7 @@ func weightOf(batch []part) (weight int64) {
 
 // gather reads the entries of a line's first cells. It reports whether it has stopped for lack of room or time.
 func (s *Sender) gather(l *line, room int64) (batch []part, full bool) {
-	shrunk := room < postWeight
+	repeats := l != &s.backlog.fresh
 	for began := time.Now(); room > 0 && time.Since(began) < gatherTime; {
 		w := s.backlog.next(l)
 		if w == nil {
@@ -138,8 +138,8 @@ func (s *Sender) gather(l *line, room int64) (batch []part, full bool) {
 			continue
 		}
 		s.backlog.date(w, p.entries[0].At)
-		// A POST that is to be smaller passes its room only for a lone entry. Or else a long one would keep it from shrinking.
-		overflows := shrunk && p.weight > room
+		// A repeat passes its room only for a lone entry. Or else a long one would keep it from shrinking.
+		overflows := repeats && p.weight > room
 		if overflows && len(p.entries) == 1 && len(batch) > 0 {
 			s.backlog.putBack(l, w)
 			break

@@ -8,6 +8,9 @@
 
 **Fix.** A backup keeps the outbox. Its restore sends those entries at their old positions, ahead of `restore`, unless the replaced cell shows that it made them itself. A consumer that has had them skips them as repeats.
 
+**What that missed.** A tester of the fix (a model) showed that deleted and purged cells still lost theirs, with the `delete` or `purge` itself. The backup's index now has those entries, and no file.
+A restore sends them with one more `delete`, unless the name is in use.
+
 **Cost.** The first backup after an upgrade reads every cell afresh. Backups of 0.4.0 still lack the entries.
 
-**Test.** `TestEntriesThatWaitedInABackupAreSentAfterItsRestore`.
+**Tests.** `TestABackupKeepsTheEntriesOfADeletedCell`, `TestEntriesThatWaitedInABackupAreSentAfterItsRestore`.

@@ -75,7 +75,11 @@ type entry struct {
 	Chunks []chunk     `json:"chunks"`
 	// Commit is as in cellops.Parcel.
 	Commit uint64 `json:"commit,omitempty"`
+	// So is Waiting.
+	Waiting []byte `json:"waiting,omitempty"`
 }
+
+func (e entry) isDeleted() bool { return len(e.Waiting) > 0 }
 
 // chunk says where a piece of a cell is.
 type chunk struct {

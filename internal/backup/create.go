@@ -267,7 +267,7 @@ func (c *creator) keep(ctx context.Context, span keyspace.Range, p part, others 
 	}
 	entries := byCell(got.entries)
 	for name, e := range entries {
-		if e.Print != got.kept[name].Print {
+		if e.Print != got.kept[name].Print && !e.isDeleted() {
 			p.changed[keyspace.HashOf(name)] = true
 		}
 	}
@@ -295,7 +295,9 @@ func (c *creator) savePart(ctx context.Context, span keyspace.Range, p part, ent
 	}
 	p.index, p.cells, p.bytes = index, nil, 0
 	for _, e := range entries {
-		p.cells, p.bytes = append(p.cells, keyspace.HashOf(e.Cell)), p.bytes+e.Bytes
+		if !e.isDeleted() {
+			p.cells, p.bytes = append(p.cells, keyspace.HashOf(e.Cell)), p.bytes+e.Bytes
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -167,7 +167,11 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f T
 			}
 		}
 		r := restorer{a, f, replace, map[cellops.Sum][]byte{}}
-		return r.write(ctx, span, entries)
+		if err := r.write(ctx, span, slices.DeleteFunc(slices.Clone(entries), entry.isDeleted)); err != nil {
+			return err
+		}
+		r.replace = false // What a deleted cell has left replaces nothing.
+		return r.write(ctx, span, slices.DeleteFunc(entries, func(e entry) bool { return !e.isDeleted() }))
 	})
 }
 
@@ -198,7 +202,7 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
 	out := cellops.NewParcelWriter(buffered)
 	for _, e := range entries {
-		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit}); err != nil {
+		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit, Waiting: e.Waiting}); err != nil {
 			return err
 		}
 		for _, piece := range e.Chunks {

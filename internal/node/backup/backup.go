@@ -79,7 +79,7 @@ func (b *Server) readRange(ctx context.Context, q cellops.RangeQuery, w io.Write
 	for _, name := range q.Only {
 		only[name] = true
 	}
-	images, err := b.kernel.Engine.Images(ctx, q.Range, func(cell cellops.Info) bool { return !kernel.IsEmpty(cell) && (len(only) == 0 || only[cell.Name]) })
+	images, err := b.kernel.Engine.Images(ctx, q.Range, func(cell cellops.Info) bool { return len(only) == 0 || only[cell.Name] })
 	if errors.Is(err, record.ErrDamaged) {
 		return cellops.NewParcelWriter(w).Damaged(redact.OneLine(err.Error()))
 	} else if err != nil {
@@ -105,9 +105,13 @@ func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	file, parcel, err := r.prepare(ctx, image, known)
+	if errors.Is(err, command.ErrEmptyCell) {
+		parcel = cellops.Parcel{Cell: image.Info.Name}
+		if parcel.Waiting, err = r.leftBy(ctx, image); len(parcel.Waiting) == 0 && err == nil {
+			return nil
+		}
+	}
 	switch {
-	case errors.Is(err, command.ErrEmptyCell):
-		return nil
 	case command.IsGone(err), ctx.Err() != nil:
 		return err
 	case err != nil:
@@ -135,6 +139,9 @@ func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops
 
 // prepare returns the file to send, unless the cell is as it was known.
 func (r rangeReader) prepare(ctx context.Context, image engine.Image, known cellops.Known) (file celldb.Spool, p cellops.Parcel, err error) {
+	if kernel.IsEmpty(image.Info) {
+		return nil, p, command.ErrEmptyCell
+	}
 	p.Cell, p.Commit, p.Stamped = image.Info.Name, image.Info.Commit, image.Stamped
 	file, size := r.spool, image.Info.Bytes
 	if size <= maxImageRead {
@@ -223,6 +230,9 @@ func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() 
 // PutBack makes a cell what it once was, mail included. It is migrated at its next request, as it would have been then.
 // It waits while the node is overloaded, since a refusal would have the whole stream sent again.
 func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) error {
+	if len(p.Waiting) > 0 {
+		return b.putBackDeleted(ctx, p, terms)
+	}
 	wake, err := cellfile.FirstTimer(ctx, b.kernel.Pool, file, p.Bytes)
 	waiting, unread := cellfile.WaitingEntries(ctx, b.kernel.Pool, file, p.Bytes)
 	if err := cmp.Or(err, unread); err != nil {
@@ -230,12 +240,16 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 	}
 	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
 	o.BackupAge, o.BackupCommit, o.Waiting = terms.BackupAge(time.Now()), p.Commit, waiting
-	// It is raised in the cell's turn, so no write that follows the end of the load is overwritten.
 	objection := func(empty bool) error {
-		if terms.OfLoad && b.holds.Restores.Load() != terms.Key {
-			return errNoSuchLoad
-		}
-		return overwrite.UnlessEmpty(terms.Replace)(empty)
+		return cmp.Or(b.checkLoad(terms), overwrite.UnlessEmpty(terms.Replace)(empty))
 	}
 	return command.WhileBusy(ctx, func() error { return b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection) })
+}
+
+// checkLoad is called in the cell's turn, so no write that follows the end of the load is overwritten.
+func (b *Server) checkLoad(terms cellops.WriteTerms) error {
+	if terms.OfLoad && b.holds.Restores.Load() != terms.Key {
+		return errNoSuchLoad
+	}
+	return nil
 }

@@ -1,7 +1,10 @@
 package outflow_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 func TestEntriesThatWaitedInABackupAreSentAfterItsRestore(t *testing.T) {
@@ -27,5 +31,26 @@ func TestEntriesThatWaitedInABackupAreSentAfterItsRestore(t *testing.T) {
 		r.answer(0, "")
 		r.expect(time.Minute, "lost", "A2:one A3:two B1:restore")
 		r.expect(0, "a", "A1:taken A2:one A3:two A4:later B1:restore")
+	})
+}
+
+func TestABackupKeepsTheEntriesOfADeletedCell(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("a", "emit bill", "delete")
+		mux, stream := http.NewServeMux(), httptest.NewRecorder()
+		r.Backups.Mount(mux)
+		query := bytes.NewReader(Must(json.Marshal(cellops.RangeQuery{Range: keyspace.Root})))
+		mux.ServeHTTP(stream, httptest.NewRequestWithContext(t.Context(), http.MethodPost, cellops.ReadRangePath, query))
+		r.run("used", "INSERT INTO t VALUES (7)")
+		Check(cellops.ReadParcels(stream.Body, func(p cellops.Parcel, _ func() (cellops.Chunk, error)) error {
+			for _, p.Cell = range []string{"lost", "used"} {
+				Check(r.Backups.PutBack(t.Context(), p, nil, cellops.WriteTerms{Key: "k", Replace: true}))
+			}
+			return nil
+		}))
+		r.answer(0, "")
+		r.expect(time.Minute, "lost", "A1:bill B1:delete C1:delete")
+		r.Expect(r.Script("used", "SELECT n FROM t"), "200 7.")
 	})
 }

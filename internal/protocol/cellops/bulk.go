@@ -74,6 +74,8 @@ type Parcel struct {
 	Bytes int64
 	// Mail sums up the file's waiting mail, and its record of what it has sent and received.
 	Mail MailPrint
+	// Waiting, unless empty, says that the cell is deleted, and has no file. These entries of its feed are all that is left, as feed.Encode has them.
+	Waiting []byte
 	// Failure says why the cell could not be read.
 	Failure string
 }

@@ -15,4 +15,4 @@ In one run of the test that showed the bug, the index had 14 MiB for 12 MB of ob
 
 **A wrong guess.** A test within the package, with 64 MiB of deleted bodies, passed without the fix. At that size Pebble still found turns for the bodies.
 
-**Tests.** `TestH11ADamagedEntryStopsTheIndexsCompaction`, `TestRewritingTheBodiesOfAStuckIndexLosesNothingMore`.
+**Tests.** `TestAnIndexThatCannotBeMendedFillsNoDiskAndTakesNoCore`, `TestRewritingTheBodiesOfAStuckIndexLosesNothingMore`.

@@ -28,6 +28,6 @@ While `IngestAndExcise` replaces the index, a reader can find neither the old ta
 The first tester's case, in which no node started, now serves all 300 cells. What the second copy costs a PUT is not known:
 `BenchmarkPut` ran three times on each side, but on a machine so disturbed that 500 writers made from 671 to 13,552 PUTs a second before the change, and from 2,145 to 10,966 after.
 
-**Still open.** The last row. `TestH11ADamagedEntryStopsTheIndexsCompaction` in `test/known` flips a bit in every file that has an ETag, so it now spoils both copies, and still fails.
+**The last row** was [mended later](bug-stuck-index-fills-the-disk.md).
 
 **Tests.** `TestACorruptBlockOfEntriesLosesNothingAndIsMended`, `TestEachCopyMakesUpForTheOther`, `TestMendingKeepsTheSoundBodiesBeneathACorruptTable`, `TestNoObjectIsAbsentWhileTheIndexIsReplaced`, `TestAStoreThatKeptOneCopyGetsItsSecond`.

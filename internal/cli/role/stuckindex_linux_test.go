@@ -1,4 +1,4 @@
-package known
+package role_test
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestH11ADamagedEntryStopsTheIndexsCompaction(t *testing.T) {
+func TestAnIndexThatCannotBeMendedFillsNoDiskAndTakesNoCore(t *testing.T) {
 	t.Parallel()
 	s := testcluster.NewSite(t, testcluster.SiteOptions{StoreOnDisk: true})
 	store := s.Add("store", "store")
@@ -92,5 +92,7 @@ func TestH11ADamagedEntryStopsTheIndexsCompaction(t *testing.T) {
 			size += info.Size()
 		}
 	}
-	testkit.KnownIssue(t, size >= 150<<20 || used >= 3, "for 12 MB of objects the index has %d MiB of tables, and the idle store used %.1f s of a core in 10 s", size>>20, used)
+	if size >= 150<<20 || used >= 3 {
+		t.Errorf("for 12 MB of objects the index has %d MiB of tables, and the idle store used %.1f s of a core in 10 s", size>>20, used)
+	}
 }

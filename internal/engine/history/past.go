@@ -34,6 +34,16 @@ type replay struct {
 	count int
 }
 
+// PiecesOf returns the Pieces that a window needs. There are none if Finish keeps nothing of them.
+func (p Past) PiecesOf(number int64) []pack.Piece {
+	offset := number * pack.BlockSize
+	if slices.ContainsFunc(p.tail, func(t patch.Patch) bool { return t.Keep <= offset }) ||
+		slices.ContainsFunc(p.partly.steps[:p.partly.count], func(s pack.Step) bool { return s.Keep <= offset }) {
+		return nil
+	}
+	return p.Pieces
+}
+
 // Finish makes a window of the past from that of Pieces, cut or filled to the size that it is to have.
 func (p Past) Finish(window []byte, number int64, fetch pack.Fetch, read Read) error {
 	patches := p.tail

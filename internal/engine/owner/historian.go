@@ -180,7 +180,7 @@ type pastReader struct {
 
 func (p *pastReader) window(ctx context.Context, number int64) ([]byte, error) {
 	library := p.books.library
-	window, err := library.cellBytes(ctx, p.past.Pieces, nil, number*pack.BlockSize, min((number+1)*pack.BlockSize, p.past.Info.Bytes))
+	window, err := library.cellBytes(ctx, p.past.PiecesOf(number), nil, number*pack.BlockSize, min((number+1)*pack.BlockSize, p.past.Info.Bytes))
 	if err == nil {
 		err = p.past.Finish(window, number, library.fetchBlocks(ctx), p.archivist.volumes.reader(ctx))
 	}

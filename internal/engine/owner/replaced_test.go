@@ -68,12 +68,12 @@ func TestDamageToWhatWasReplacedHarmsOnlyThePastBeforeThat(t *testing.T) {
 			if goOn(); !bytes.Equal(contentOf(e.Open(ctx, onlyImage(t, e))), last.Apply(mended.Apply(nil))) {
 				t.Fatal("the mended cell is wrong")
 			}
+			if !bytes.Equal(contentOf(succeed(e.Past(ctx, "a", after))), mended.Apply(nil)) {
+				t.Error("the mended cell's past is wrong")
+			}
 		}
 		if h.lease().Value.Packs[0] == damaged {
 			t.Error("the range has not been compacted")
-		}
-		if !bytes.Equal(contentOf(succeed(e.Past(ctx, "a", after))), mended.Apply(nil)) {
-			t.Error("the mended cell's past is wrong")
 		}
 		if _, err := io.ReadAll(io.NewSectionReader(succeed(e.Past(ctx, "a", before)), 0, size)); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("a read of the damaged past got %v", err)

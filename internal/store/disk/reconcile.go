@@ -9,7 +9,6 @@ import (
 	"iter"
 	"log/slog"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,9 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// reconcile mends an index's logs and manifest from their twins, before Pebble reads them.
+// reconcile mends an index's logs and manifest from their twins, before Pebble reads them. One that is missing is made again.
+// If a crash had only interrupted its deletion, Pebble deletes it once more.
 //
-// It deletes the twins that a crash has left alone, and Pebble's record of its options. That has no checksum, and is written afresh at each start.
+// It deletes Pebble's record of its options. That has no checksum, and is written afresh at each start.
 func reconcile(fs vfs.FS, dir string, log *slog.Logger) error {
 	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -30,14 +30,10 @@ func reconcile(fs vfs.FS, dir string, log *slog.Logger) error {
 	}
 	defer lock.Close()
 	names, err := fs.List(dir)
-	paired := map[string]bool{}
 	for _, name := range names {
-		if twin, has := twinOf(name); has && slices.Contains(names, twin) {
-			paired[twin], err = true, errors.Join(err, mendFromTwin(fs, fs.PathJoin(dir, name), fs.PathJoin(dir, twin), log))
-		}
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, twinPrefix) && !paired[name] || strings.HasPrefix(name, "OPTIONS-") {
+		if original, isTwin := originalOf(name); isTwin {
+			err = errors.Join(err, mendFromTwin(fs, fs.PathJoin(dir, original), fs.PathJoin(dir, name), log))
+		} else if strings.HasPrefix(name, "OPTIONS-") {
 			err = errors.Join(err, fs.Remove(fs.PathJoin(dir, name)))
 		}
 	}

@@ -24,6 +24,15 @@ func twinOf(name string) (string, bool) {
 	return twinPrefix + strings.ToLower(strings.ReplaceAll(name, ".", "-")), strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST-")
 }
 
+// originalOf is the inverse of twinOf.
+func originalOf(twin string) (string, bool) {
+	name, isTwin := strings.CutPrefix(twin, twinPrefix)
+	if number, isLog := strings.CutSuffix(name, "-log"); isLog {
+		return number + ".log", isTwin
+	}
+	return strings.ToUpper(name), isTwin
+}
+
 // headSum also covers the frame's place, since a file that is used again has its earlier frames after its end.
 func headSum(name string, offset int64, head []byte) uint64 {
 	return xxhash.Sum64(append(binary.BigEndian.AppendUint64([]byte(name), uint64(offset)), head[:16]...))

@@ -23,6 +23,7 @@ func TestDamageToAnyFileOfTheIndexButItsTablesLosesNothing(t *testing.T) {
 		check(t, put(s, Write{Key: fmt.Sprint(i)}, content(1)))
 	}
 	harms := map[string]func([]byte) []byte{"its second half is gone": func(data []byte) []byte { return data[:len(data)/2] }}
+	harms["it is missing"] = func([]byte) []byte { return nil }
 	for _, mille := range []int{0, 200, 450, 900, 1000} {
 		harms[fmt.Sprint("a bit flips at ", mille, " per mille")] = func(data []byte) []byte { data[(len(data)-1)*mille/1000] ^= 1; return data }
 	}
@@ -37,7 +38,10 @@ func TestDamageToAnyFileOfTheIndexButItsTablesLosesNothing(t *testing.T) {
 			if len(data) == 0 {
 				continue
 			}
-			testkit.Must(testkit.Must(left.Create(path, vfs.WriteCategoryUnspecified)).Write(harm(data)))
+			check(t, left.Remove(path))
+			if data = harm(data); data != nil {
+				testkit.Must(testkit.Must(left.Create(path, vfs.WriteCategoryUnspecified)).Write(data))
+			}
 			after, err := Open(left, "/store", 4, quiet)
 			if err != nil {
 				t.Errorf("%s, where %s: %v", name, how, err)

@@ -76,7 +76,7 @@ type entry struct {
 	// Commit is as in cellops.Parcel.
 	Commit uint64 `json:"commit,omitempty"`
 	// So is Waiting.
-	Waiting []byte `json:"waiting,omitempty"`
+	Waiting string `json:"waiting,omitempty"`
 }
 
 func (e entry) isDeleted() bool { return len(e.Waiting) > 0 }

@@ -21,15 +21,16 @@ import (
 var errInUse = errors.New("the deleted cell's name is in use")
 
 // leftBy returns cellops.Parcel.Waiting for a deleted cell.
-func (b *Server) leftBy(ctx context.Context, image engine.Image) ([]byte, error) {
+func (b *Server) leftBy(ctx context.Context, image engine.Image) (string, error) {
 	entries, err := b.waitingIn(ctx, image)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	for i := range entries {
 		entries[i].Cell = image.Info.Name
 	}
-	return feed.Encode(entries)
+	lines, err := feed.Encode(entries)
+	return string(lines), err
 }
 
 func (b *Server) waitingIn(ctx context.Context, image engine.Image) ([]feed.Entry, error) {
@@ -50,7 +51,7 @@ func (b *Server) waitingIn(ctx context.Context, image engine.Image) ([]feed.Entr
 
 // putBackDeleted has a deleted cell send its entries, by deleting it again. A cell that has its name by now is left alone.
 func (b *Server) putBackDeleted(ctx context.Context, p cellops.Parcel, terms cellops.WriteTerms) error {
-	waiting, err := feed.Decode(p.Waiting)
+	waiting, err := feed.Decode([]byte(p.Waiting))
 	if err != nil {
 		return command.Refuse(http.StatusBadRequest, err)
 	}

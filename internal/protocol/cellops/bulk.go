@@ -75,7 +75,7 @@ type Parcel struct {
 	// Mail sums up the file's waiting mail, and its record of what it has sent and received.
 	Mail MailPrint
 	// Waiting, unless empty, says that the cell is deleted, and has no file. These entries of its feed are all that is left, as feed.Encode has them.
-	Waiting []byte
+	Waiting string
 	// Failure says why the cell could not be read.
 	Failure string
 }

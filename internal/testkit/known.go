@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// KnownIssue ends the test of a row in docs/known-issues.md, once its set-up has worked. The test is
+// KnownIssue ends the test of one of the README's known issues, once its set-up has worked. The test is
 // skipped if the bug showed, and passes if it did not, because some show only in most runs.
 func KnownIssue(t testing.TB, showed bool, format string, args ...any) {
 	t.Helper()

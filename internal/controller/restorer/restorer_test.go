@@ -40,6 +40,8 @@ type stage struct {
 	stalled, deaf, stranded bool
 	// unsettled makes the holder fail to settle mail.
 	unsettled bool
+	// unmatched says that no statement returns a row in the cell.
+	unmatched bool
 	// named says that the cell has not been purged.
 	named  bool
 	orders int
@@ -82,8 +84,13 @@ func (s *stage) node(name string) http.Handler {
 		return err
 	})
 	rpc.HandleCommand(mux, cellops.NarrowHoldPath, func(context.Context, cellops.NarrowHold) error { return nil })
-	rpc.Handle(mux, cellops.FindPath, func(context.Context, cellops.Find) (cellops.Found, error) {
-		return cellops.Found{Findings: []cellops.Finding{{Cell: secretName, Decision: cellops.Decision{Verdict: cellops.Take}}}}, nil
+	rpc.Handle(mux, cellops.FindPath, func(_ context.Context, o cellops.Find) (found cellops.Found, _ error) {
+		s.locked(func() {
+			if o.Where == "" || !s.unmatched {
+				found.Findings = []cellops.Finding{{Cell: secretName, Decision: cellops.Decision{Verdict: cellops.Take}}}
+			}
+		})
+		return found, nil
 	})
 	rpc.Handle(mux, cellops.TakeBackPath, func(_ context.Context, o cellops.TakeBack) (tally cellops.Tally, err error) {
 		s.locked(func() {
@@ -167,6 +174,10 @@ func (s *stage) lead(epoch uint64) *Restorer {
 // begin returns once the restore has given an order to take the cell back.
 func (s *stage) begin(r *Restorer) int {
 	query := Query{Request: fleet.RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{BeforeRelease: 2}}}, Names: []string{secretName}}
+	return s.beginFor(r, query)
+}
+
+func (s *stage) beginFor(r *Restorer, query Query) int {
 	id, err := r.Begin(s.t.Context(), Order{Query: query, Key: "key"})
 	if err != nil {
 		s.t.Fatal(err)
@@ -327,5 +338,22 @@ func TestARestoreKeepsItsHistoryAndFailsIfThatIsGone(t *testing.T) {
 	s.await(r, id, "1 cells restored (the mail of 1 restored cells is not settled")
 	if kept := r.Notice().History(time.Minute); kept != time.Minute {
 		t.Errorf("nodes keep %v after the restore", kept)
+	}
+}
+
+func TestAResumedRestoreTakesACellThatItsStatementNoLongerFinds(t *testing.T) {
+	s := newStage(t)
+	s.progress.Upgraded = 1
+	r := s.lead(1)
+	query := Query{Request: fleet.RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{BeforeRelease: 2}}}, Where: "SELECT 1 FROM harm"}
+	id := s.beginFor(r, query)
+	if _, err := r.Cancel(t.Context(), id, false); err != nil {
+		t.Fatal(err)
+	}
+	s.await(r, id, "cancelled after 0 of 1")
+	s.locked(func() { s.unmatched = true })
+	query.Request.Resume = id
+	if p, err := r.Preview(t.Context(), query, false); err != nil || len(p.Plan.Moves()) != 1 {
+		t.Errorf("the plan is %+v: %v", p.Plan, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const archiving = "CREATE TABLE IF NOT EXISTS archive (id); INSERT INTO archive SELECT id FROM log WHERE done; DELETE FROM log WHERE done;"
@@ -94,11 +95,24 @@ func TestAReleaseMayNotMoveDataAndDropItUnasked(t *testing.T) {
 	}
 }
 
-// A check that took time by the square of the statements would outlast the test's limit.
+// One pass takes well under a second. A check that took time by the square of the statements would need many minutes.
 func TestALongSeedIsCheckedInOnePass(t *testing.T) {
 	pair := actionsOf("INSERT INTO a VALUES (1); INSERT INTO b VALUES (2)")
 	seed := append(slices.Repeat(pair, 100_000), actionsOf("DELETE FROM b")...)
 	if _, deletion, found := idleDelete(seed); !found || deletion != len(seed)-1 {
 		t.Errorf("got %d, %v", deletion, found)
+	}
+	answer := make(chan bool, 1)
+	go func() { // Without its last statement the seed is sound, and no search ends early.
+		_, _, found := idleDelete(seed[:len(seed)-1])
+		answer <- found
+	}()
+	select {
+	case found := <-answer:
+		if found {
+			t.Error("a seed that deletes nothing is refused")
+		}
+	case <-time.After(time.Minute):
+		t.Error("the check of a sound seed has not ended after a minute")
 	}
 }

@@ -64,18 +64,22 @@ func FuzzReceive(f *testing.F) {
 // stubApp returns a folder with stand-ins for the two modules that mark an app, which are slow to build.
 func stubApp(t *testing.T) string {
 	dir := t.TempDir()
-	for name, text := range map[string]string{
+	writeFiles(t, dir, map[string]string{
 		"go.mod":           "module " + Module + "\nrequire " + sqliteModule + " v0.0.0\nreplace " + sqliteModule + " => ./sqlite\n",
 		"main.go":          "package main\nimport _ \"" + sqliteModule + "\"\nfunc main() {}\n",
 		"sqlite/go.mod":    "module " + sqliteModule + "\n",
 		"sqlite/sqlite.go": "package sqlite\n",
-	} {
+	})
+	return dir
+}
+
+func writeFiles(t *testing.T, dir string, files map[string]string) {
+	for name, text := range files {
 		path := filepath.Join(dir, name)
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return dir
 }
 
 func TestBuildsOfOneCommitHaveOneSource(t *testing.T) {
@@ -145,5 +149,19 @@ func TestAProgramIsForLinuxWhereverItIsBuilt(t *testing.T) {
 	}
 	if _, err := Load(t.Context(), "app", ""); err == nil || !strings.Contains(err.Error(), "GOOS=linux") {
 		t.Errorf("loading an executable for macOS gave %v", err)
+	}
+}
+
+func TestABuildThatLeavesOutAMigrationIsRefused(t *testing.T) {
+	testkit.Slow(t)
+	dir := stubApp(t)
+	writeFiles(t, dir, map[string]string{
+		"main.go":         "package sluice\nimport _ \"" + sqliteModule + "\"\n//go:noinline\nfunc ReadMigrations(interface{}) {}\n",
+		"app/main.go":     "package main\nimport (\"embed\"; \"" + Module + "\")\n//go:embed db\nvar db embed.FS\nfunc main() { sluice.ReadMigrations(db) }\n",
+		"app/db/1_a.sql":  "",
+		"app/db/_2_b.sql": "",
+	})
+	if _, err := Load(t.Context(), filepath.Join(dir, "app"), ""); err == nil || !strings.Contains(err.Error(), "db/_2_b.sql is among the migrations") {
+		t.Errorf("got %v", err)
 	}
 }

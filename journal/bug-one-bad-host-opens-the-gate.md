@@ -37,9 +37,12 @@ and it got every cell although it was held for a difference. No count of failure
 The count now only says when to look. Cells move on a controlled trial: a node of the next release starts, and the old release then fails on the same host while that node stays well.
 If the old release starts instead, it keeps its cells. Until then it also remains the standard for the comparison. `TestAFaultOfAllHostsTakesNoCellsPastAStage` shows it.
 
+A third tester (a model) found that this trial could lock a fix out. On hosts with room for just the fleet, the fix's nodes took every place, so one of them now makes way (`TestARescueNeedsNoRoomToSpare`).
+And with a `readyTimeout` of over a minute, the failed starts were forgotten before the trial had ended. They now last in proportion to the time that they took (`TestARescueOutlastsALongReadyTimeout`).
+
 ## Cost
 
-A rescue takes one more start of the old release: 50 ms in the simulation if that exits, and `readyTimeout` if it never becomes ready. It also needs room for that node, as a rollout does.
+A rescue takes one more start of the old release: 50 ms in the simulation if that exits, and `readyTimeout` if it never becomes ready.
 A fix for a release that crashes now and then waits for that release's live nodes, and is compared with them.
 If all the hosts that had a fleet's cells are lost and its release no longer starts, each other host is tried before the cells go to the next release.
 

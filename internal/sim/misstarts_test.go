@@ -18,7 +18,7 @@ func init() {
 		foundBy string
 	}{
 		{removal{"a misstart needs a refusal", "isRefusal(err)", "true"}, "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"},
-		{removal{"a release must fail to start where the next has started", " && d.Charges.MisstartedSince(h.Name, number, witness.Ready)", ""}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
+		{removal{"a release must fail to start where the next has started", "d.Charges.MisstartedSince(witness.Host, number, witness.Ready)", "true"}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
 		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
@@ -182,4 +182,37 @@ func TestAFaultOfAllHostsTakesNoCellsPastAStage(t *testing.T) {
 		b.awaitRecovery(20*time.Second, old...)
 		b.expectShare(2, 0.5)
 	})
+}
+
+func TestARescueNeedsNoRoomToSpare(t *testing.T) {
+	for name, c := range map[string]struct{ hosts, room int }{"one place": {1, 1}, "one on each host": {3, 1}, "two on each": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, c.hosts, func(b *testbed) {
+				for _, h := range b.hosts {
+					h.edit(func() { h.maxNodes = c.room })
+				}
+				b.serve(c.hosts*c.room, "")
+				b.expectRescue(abort, 45*time.Second)
+			})
+		})
+	}
+}
+
+func TestARescueOutlastsALongReadyTimeout(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(3, "watch: 0s, thresholds: {readyTimeout: 65s}")
+		b.expectRescue(unready, 3*65*time.Second)
+	})
+}
+
+// expectRescue spoils the first release, kills its nodes, and expects a fix to get every cell.
+func (b *testbed) expectRescue(behaviour string, within time.Duration) {
+	b.t.Helper()
+	b.set(func() { b.spoil = map[string]string{good: behaviour} })
+	for _, n := range b.liveNodes() {
+		n.kill()
+	}
+	b.Run(8 * time.Second)
+	b.deploy("mended", fleet.Options{})
+	b.t.Logf("mended in %s", b.awaitDone("notes", within))
 }

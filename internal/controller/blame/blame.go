@@ -85,6 +85,8 @@ type Run struct {
 	First, Last time.Duration
 	// What describes the last.
 	What string
+	// slack is how much longer than timing.Memory it lasts.
+	slack time.Duration
 }
 
 func (r Run) with(l Loss, counts bool) Run {
@@ -94,11 +96,11 @@ func (r Run) with(l Loss, counts bool) Run {
 	if r = r.at(l.At); r.Count == 0 {
 		r.First = l.At
 	}
-	return Run{r.Count + 1, r.First, l.At, l.What}
+	return Run{r.Count + 1, r.First, l.At, l.What, 0}
 }
 
 func (r Run) at(now time.Duration) Run {
-	if now-r.Last > timing.Memory {
+	if now-r.Last > timing.Memory+r.slack {
 		r.Count = 0
 	}
 	return r
@@ -173,6 +175,9 @@ func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration
 				c.misstarted[placement{l.Host, l.Release}] = attempt{l.At - l.Age, l.At}
 			}
 			release.Misstarts, release.StartFailures = release.Misstarts.with(l, rule.misstart), release.StartFailures.with(l, rule.fatal)
+			if l.Cause == Unready { // The next start takes as long to fail, and may follow one that was called off.
+				release.Misstarts.slack = 2 * l.Age
+			}
 		}
 		if l.At > deployed || !rule.misstart {
 			host = Host{host.Shunned.with(l, rule.shun), host.Doubted.with(l, rule.doubt)}

@@ -263,7 +263,8 @@ func (o *Fleet) Gathering() time.Duration {
 // count adds the requests since a node's last report to its release's tally.
 func (o *Fleet) count(n *Node, report *control.Report) {
 	if n.Report == nil {
-		if n.Ready, o.Ready[n.Release] = o.Now, o.Now; o.Pardons(n.Release) > 0 {
+		n.Ready, n.ReadyBefore = o.Now, o.Ready[n.Release]
+		if o.Ready[n.Release] = o.Now; o.Pardons(n.Release) > 0 {
 			return // What a release did before it was pardoned must not count against it again.
 		}
 	}

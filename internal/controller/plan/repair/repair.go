@@ -49,7 +49,7 @@ type planner struct {
 func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 	p := planner{f, in}
 	p.retry(pool)
-	replacements := pool.Fill(p.replacements())
+	replacements := pool.Fill(p.makingWay(p.replacements()))
 	// Safeguard: recovering an heir beside its giver.
 	heirs := p.recoverHeirs(pool)
 	r := p.provide(pool, last)

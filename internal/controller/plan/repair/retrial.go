@@ -1,12 +1,13 @@
 package repair
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/plan/place"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // This file finds out whether a release that starts nowhere is at fault, or the hosts are. The repair starts a
@@ -18,21 +19,30 @@ func (p planner) retry(pool *place.Pool) {
 		if !p.HostsInDoubt(r.Number) {
 			continue
 		}
-		if witnesses := p.Nodes.Filter(func(n *node) bool { return p.Witness(n, r.Number) }); len(witnesses) > 0 {
-			pool.FillOne(p.retrial(r.Number, cmp.Or(witnesses.Find(p.HasRoomBeside), witnesses[0])))
+		need := place.Need{Release: r.Number, Urgent: true, Awaited: true, Why: fmt.Sprintf("to see whether release %d starts, now that release %d has", r.Number, p.Newest.Number)}
+		if witness := p.Nodes.Find(func(n *node) bool { return p.Witness(n, r.Number) && p.HasRoomBeside(n) }); witness != nil {
+			pool.FillOne(p.beside(witness, need))
+		} else if p.NeedsRoomForTrial(r.Number) {
+			pool.FillOne(need)
 		}
 	}
 }
 
-func (p planner) retrial(release int, witness *node) place.Need {
-	need := place.Need{Release: release, Urgent: true, Awaited: true, Why: fmt.Sprintf("to see whether release %d starts, now that %s has", release, witness.Name)}
-	if p.HasRoomBeside(witness) {
-		need.Only = witness.Host
-	}
+func (p planner) beside(witness *node, need place.Need) place.Need {
+	need.Only = witness.Host
 	if failed := p.Charges.Hosts[witness.Host].Shunned.Last; failed >= witness.Ready { // The last try was cut short.
 		need.NotBefore = failed + timing.Shun.First
 	}
 	return need
+}
+
+// makingWay leaves out one of the needs for a witness, while a trial needs its place.
+func (p planner) makingWay(needs []place.Need) []place.Need {
+	i := slices.IndexFunc(needs, func(need place.Need) bool { return need.StartedSince != 0 })
+	if i < 0 || !slices.ContainsFunc(p.Record.Releases, func(r fleet.Release) bool { return p.NeedsRoomForTrial(r.Number) }) {
+		return needs
+	}
+	return slices.Delete(needs, i, i+1)
 }
 
 // witnessesFrom returns the instant before which no node that is to take a release's cells may have started, or zero.

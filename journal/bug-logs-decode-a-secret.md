@@ -5,5 +5,6 @@
 **Cause.** The mask knew only Go's quoting. A search and `--forward-logs` parsed each line after masking it.
 
 **Fix.** The mask also knows the JSON of `encoding/json`, `slog` and JavaScript, and any two ways of quoting in turn. JSON has more spellings than a list can hold, so whatever Sluice decodes is masked again.
+A second tester (a model) showed that `console.log({key})` quotes in yet another way, if the secret has both `"` and `\`. The mask knows that too.
 
-**Tests.** `TestASecretIsMaskedInJSON`, `TestExplainingDecodesNoSecret`, `TestForwardingDecodesNoSecret`.
+**Tests.** `TestASecretIsMaskedAsNodeJSQuotesIt`, `TestASecretIsMaskedInJSON`, `TestExplainingDecodesNoSecret`, `TestForwardingDecodesNoSecret`.

@@ -32,4 +32,10 @@ func TestOneDomainsBadCertificateKeepsNoGatewayFromStarting(t *testing.T) {
 	if start(certs.Pair{CertFile: dir + "/keyless.crt", KeyFile: dir + "/sound.key"}) == nil {
 		t.Error("it starts without the cluster's own certificate")
 	}
+	own := t.TempDir() + "/own"
+	selfsigned.Write(own, time.Hour, "c.test")
+	testkit.Must(0, os.RemoveAll(dir))
+	if err := start(certs.Pair{CertFile: own + ".crt", KeyFile: own + ".key"}); err != nil {
+		t.Errorf("without the folder: %v", err)
+	}
 }

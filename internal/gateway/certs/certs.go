@@ -29,11 +29,11 @@ type Set struct {
 // Load reads the files again. It goes on past a pair that is bad, and keeps what that last had, since a renewal writes its two files one at a time.
 func (s *Set) Load() error {
 	pairs, err := s.pairs()
-	if err != nil {
+	if err != nil && s.Usable() { // Dir may only be away for a moment.
 		return err
 	}
 	var certificates []*tls.Certificate
-	var failures []error
+	failures := []error{err}
 	loaded := map[Pair]*tls.Certificate{}
 	for _, pair := range pairs {
 		certificate, err := tls.LoadX509KeyPair(pair.CertFile, pair.KeyFile)

@@ -2,10 +2,12 @@ package evidence
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 	minMaskedBytes = 6
 )
 
-// Mask replaces each line of each secret, as it is, and as up to two of %q, slog and JSON in turn write it.
+// Mask replaces each line of each secret, as it is, and as up to two of %q, slog, JSON and console.log in turn write it.
 // It finds only lines that are whole, so it must come before any other change to a text.
 func Mask(secrets []string) *strings.Replacer {
 	texts := map[string]bool{}
@@ -49,6 +51,23 @@ func spellings(text string) []string {
 	marshalled, _ := json.Marshal(text) // Every string can be written.
 	inJSON := inner(string(marshalled))
 	all := []string{text, inner(strconv.Quote(text)), inJSON, asSlog.Replace(inJSON), asJavaScript.Replace(inJSON)}
+	all = append(all, inspected(text), strings.ReplaceAll(inspected(text), `'`, `\'`))
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// inspected is how Node.js's util.inspect writes a text between quotes of a kind that the text lacks. If it has all three kinds, each ' is escaped too.
+func inspected(text string) string {
+	var written strings.Builder
+	for _, r := range text {
+		switch named := strings.IndexRune("\\\b\t\n\f\r", r); {
+		case named >= 0:
+			written.Write([]byte{'\\', `\btnfr`[named]})
+		case unicode.IsControl(r):
+			fmt.Fprintf(&written, `\x%02X`, r)
+		default:
+			written.WriteRune(r)
+		}
+	}
+	return written.String()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -31,5 +32,16 @@ func TestASecretIsMaskedInJSON(t *testing.T) {
 		if shown := Mask([]string{secret}).Replace(log.String()); strings.Contains(shown, "hunter2") {
 			t.Error(shown)
 		}
+	}
+}
+
+func TestASecretIsMaskedAsNodeJSQuotesIt(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip(err)
+	}
+	secrets := []string{`{"hunter2":"a\nb"}`, "hunter2'\"`", "hunter2\"\x1b\t\v\u0085\x7f"}
+	logged, err := exec.CommandContext(t.Context(), "node", append([]string{"-e", "console.log(process.argv)"}, secrets...)...).Output()
+	if shown := Mask(secrets).Replace(string(logged)); err != nil || strings.Count(shown, masked) != len(secrets) {
+		t.Error(shown, err)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sluice.dev/sluice/internal/supervisor/warm"
 )
 
 func TestADiskThatHangsOffersNoRoom(t *testing.T) {
@@ -34,7 +36,7 @@ func TestADiskThatHangsOffersNoRoom(t *testing.T) {
 func TestAPulseTellsOfADiskThatStallsOrFails(t *testing.T) {
 	for failure, want := range map[syscall.Errno]string{syscall.EIO: "input/output error", syscall.EROFS: "read-only file system", syscall.ENOSPC: "", syscall.ENOENT: ""} {
 		synctest.Test(t, func(t *testing.T) {
-			s, thawed := &Supervisor{}, make(chan struct{})
+			s, thawed := &Supervisor{copies: new(warm.Keeper)}, make(chan struct{})
 			go s.device.run(t.Context(), func() error {
 				<-thawed
 				return &fs.PathError{Op: "write", Err: failure}

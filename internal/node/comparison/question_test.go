@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -77,35 +78,58 @@ func TestAnAppThatAsksInEveryHandlerIsCompared(t *testing.T) {
 	}
 }
 
-func TestADatedQuestionIsPutOnceAndAsARehearsal(t *testing.T) {
-	var asked [2]atomic.Int64
-	dated := func(prefix string) App {
-		return App{
-			Migrations: []string{`CREATE TABLE t (n)`},
-			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.Method == http.MethodPost {
-					fmt.Fprint(w, prefix, string(Must(sluice.Ask(r.Context(), "team", []byte(rand.Text())))))
+// datedAsker asks some questions, in other words each time, and gives the last one's answer.
+func datedAsker(onAsk func(context.Context), questions ...string) App {
+	return App{
+		Migrations: []string{`CREATE TABLE t (n)`},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost {
+				return
+			}
+			var answer []byte
+			for _, q := range questions {
+				answer = Must(sluice.Ask(r.Context(), "team", []byte(strings.ReplaceAll(q, "NOW", rand.Text()))))
+				if !strings.HasPrefix(q, string(answer)) && !strings.Contains(q, "NOW") {
+					panic("that is another question's answer")
 				}
-			}),
-			OnAsk: func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
-				if prefix == "live" {
-					asked[map[bool]int{true: 1}[sluice.Rehearsing(ctx)]].Add(1)
-				}
-				return []byte("1"), nil
-			},
-		}
+			}
+			fmt.Fprint(w, string(answer))
+		}),
+		OnAsk: func(ctx context.Context, _ string, q []byte) ([]byte, error) {
+			onAsk(ctx)
+			return []byte(strings.Fields(string(q))[0]), nil
+		},
 	}
-	th := NewTheatre(t, dated("live"), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
-	th.Must(http.MethodPut, "team", "/", "")
-	th.Must(http.MethodPost, "ada", "/", "")
-	start := func(prefix string) string {
-		listener := Must(net.Listen("tcp", "127.0.0.1:0"))
-		go func() { Check(sealed.Serve(t.Context(), dated(prefix), launch.Config{Limits: th.Limits}, listener)) }()
-		return listener.Addr().String()
-	}
-	order := control.ComparisonOrder{For: time.Nanosecond, Extra: time.Hour, Set: control.SealedSet{Old: start("1"), New: start("2"), Again: start("1")}}
-	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
-	if len(spots(found)) != 1 || asked[0].Load() != 1 || asked[1].Load() != 1 {
-		t.Errorf("it found %q, with %d real questions and %d rehearsed", spots(found), asked[0].Load(), asked[1].Load())
+}
+
+func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
+	for name, c := range map[string]struct {
+		questions []string
+		spots     int
+		tried     bool
+		mostPut   int64
+	}{
+		"same":  {[]string{"price NOW"}, 0, true, 10},
+		"added": {[]string{"shelf", "price NOW"}, 0, true, 10},
+		"wrong": {[]string{"stock NOW"}, 1, true, 10 * compare.Repeats},
+		"two":   {[]string{"stock NOW" + strings.Repeat("x", 1e6), "price NOW"}, 0, false, 32}, // The padding soon fills the transcript.
+	} {
+		t.Run(name, func(t *testing.T) {
+			var asked [2]atomic.Int64
+			count := func(ctx context.Context) { asked[map[bool]int{true: 1}[sluice.Rehearsing(ctx)]].Add(1) }
+			th := NewTheatre(t, datedAsker(count, "price NOW"), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+			th.Must(http.MethodPut, "team", "/", "")
+			th.Must(http.MethodPost, "ada", "/", "")
+			start := func(questions ...string) string {
+				listener, app := Must(net.Listen("tcp", "127.0.0.1:0")), datedAsker(func(context.Context) {}, questions...)
+				go func() { Check(sealed.Serve(t.Context(), app, launch.Config{Limits: th.Limits}, listener)) }()
+				return listener.Addr().String()
+			}
+			set := control.SealedSet{Old: start("price NOW"), New: start(c.questions...), Again: start("price NOW")}
+			found := await(th, control.ComparisonOrder{For: time.Nanosecond, Extra: time.Hour, Set: set}, func(found *control.Comparison) bool { return !found.Comparing })
+			if len(spots(found)) != c.spots || asked[0].Load() != 1 || asked[1].Load() > c.mostPut || found.Findings.HasTried("POST /") != c.tried {
+				t.Errorf("it found %q, with %d real questions and %d rehearsed", spots(found), asked[0].Load(), asked[1].Load())
+			}
+		})
 	}
 }

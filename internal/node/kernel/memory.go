@@ -48,7 +48,7 @@ func (h Host) Memory() app.Memory {
 func (c *Call) memory() *memo.Memory {
 	v := c.View
 	switch live, isLive := c.kernel.(*Live); {
-	case !isLive:
+	case !isLive, v.Cause().Rehearsed: // What the app loads in a rehearsal may be a stub.
 	case v.isSnapshot():
 		// Safeguard: readers do not share the writer's memos.
 		return live.Memos.ForReaders(v.ctx, v.Tenure(), c.Cell, v.Info().Commit)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -259,4 +260,40 @@ func TestOnlyARealQuestionIsEvidence(t *testing.T) {
 			t.Errorf("%d errors are counted", w.Traffic().Errors)
 		}
 	})
+}
+
+func TestARehearsedQuestionLeavesNoMemo(t *testing.T) {
+	app := player()
+	app.OnAsk = func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+		return sluice.Memo(ctx, "rate", func() ([]byte, error) { return fmt.Append(nil, sluice.Rehearsing(ctx)), nil })
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		w.Expect(w.Script("b", add), "200")
+		for _, rehearsed := range []bool{true, false, true} {
+			if a := Must(w.Questions.Put(t.Context(), question.Question{From: "a", To: "b", Rehearsed: rehearsed})); string(a.Data) != fmt.Sprint(rehearsed) {
+				t.Errorf("rehearsed is %v, and was %s when the memo was loaded", rehearsed, a.Data)
+			}
+		}
+	})
+}
+
+func TestAnAnswerStandsInOnlyWhereThatIsUnambiguous(t *testing.T) {
+	of := func(what string) question.Question { return question.Question{To: "shop", Payload: []byte(what)} }
+	none := func(context.Context, question.Question) (question.Answer, error) { return question.Answer{}, io.EOF }
+	varies := func(e question.Exchange) bool { return e.Varies }
+
+	two := question.NewTranscript([]question.Exchange{{Question: of("price at 1")}, {Question: of("stock at 1")}}, none)
+	if two.MarkVarying(0); slices.ContainsFunc(two.Exchanges(), varies) {
+		t.Error("two questions to one cell can get each other's answers")
+	}
+
+	holder := question.NewTranscript([]question.Exchange{{Question: of("price")}}, none)
+	holder.MarkVarying(0)
+	if _, err := question.NewTranscript(holder.Exchanges(), none).Put(t.Context(), of("price")); err == nil {
+		t.Error("a run goes on, though a question that was taken to vary has come again")
+	}
+	holder.NoteAsked(of("price"))
+	if holder.MarkVarying(0); slices.ContainsFunc(holder.Exchanges(), varies) {
+		t.Error("a question that has come again is still taken to vary")
+	}
 }

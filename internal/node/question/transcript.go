@@ -22,6 +22,11 @@ type Exchange struct {
 	Varies bool
 }
 
+func (e Exchange) answers(q Question) bool {
+	// Safeguard: each run of a trial gets the same answer.
+	return e.To == q.To && bytes.Equal(e.Payload, q.Payload)
+}
+
 // Transcript gives each run of a trial the answer that the first has had. It is safe for concurrent use.
 type Transcript struct {
 	source Source
@@ -30,6 +35,8 @@ type Transcript struct {
 	had []Exchange
 	// used has the index of each exchange whose answer has been given.
 	used map[int]bool
+	// exact says that no answer may stand for another question any more, since it could go to the wrong one.
+	exact bool
 }
 
 // NewTranscript returns one that begins with some exchanges, and has source answer any other question.
@@ -71,8 +78,10 @@ func (t *Transcript) recall(q Question) (_ Answer, known bool) {
 	defer t.mu.Unlock()
 	found := -1
 	for i, e := range t.had {
-		// Safeguard: each run of a trial gets the same answer.
-		if e.To == q.To && bytes.Equal(e.Payload, q.Payload) {
+		if e.answers(q) {
+			if e.Varies { // It does not, so another question may have had this answer.
+				return Answer{}, false
+			}
 			found = i
 			break
 		}
@@ -94,12 +103,43 @@ func (t *Transcript) Used() int {
 	return len(t.used)
 }
 
-// MarkVarying sets Varies in all but the first so many exchanges.
+// MarkVarying sets Varies in all but the first so many exchanges. Two to one cell could not be told apart, so it then marks none.
 func (t *Transcript) MarkVarying(first int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.had = slices.Clone(t.had)
-	for i := first; i < len(t.had); i++ {
+	for i := first; i < len(t.had) && !t.exact; i++ {
 		t.had[i].Varies = true
+		if slices.ContainsFunc(t.had[:i], func(e Exchange) bool { return e.Varies && e.To == t.had[i].To }) {
+			t.stopVarying()
+		}
+	}
+}
+
+// NoteAsked takes back every mark if a question that had one has come again in the same words.
+func (t *Transcript) NoteAsked(q Question) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slices.ContainsFunc(t.had, func(e Exchange) bool { return e.Varies && e.answers(q) }) {
+		t.stopVarying()
+	}
+}
+
+// stopVarying needs mu.
+func (t *Transcript) stopVarying() {
+	t.exact, t.had = true, slices.Clone(t.had)
+	for i := range t.had {
+		t.had[i].Varies = false
+	}
+}
+
+// DropVarying forgets the marked exchanges. The others count as used.
+func (t *Transcript) DropVarying() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.had = slices.DeleteFunc(slices.Clone(t.had), func(e Exchange) bool { return e.Varies })
+	clear(t.used)
+	for i := range t.had {
+		t.used[i] = true
 	}
 }

@@ -46,12 +46,16 @@ func (result *Result) noteAnswerToCell(a reply.Answer) {
 
 // TryAnswering is Try for an app that may ask questions. It runs the trial until the transcript has the answer to each.
 func (p Process) TryAnswering(ctx context.Context, t Trial, answers *question.Transcript) (Result, error) {
+	defer answers.DropVarying() // Another release, or another event, may mean something else by its question.
 	// The answers from the index fresh on have just been got, for a run that had used so many others.
 	for fresh, used := len(answers.Exchanges()), 0; ; {
 		t.Answers = answers.Exchanges()
 		result, err := p.Try(ctx, t)
 		if err != nil || len(result.Questions) == 0 {
 			return result, err
+		}
+		for _, q := range result.Questions {
+			answers.NoteAsked(q)
 		}
 		if fresh < len(t.Answers) && result.Answered <= used { // This run has asked for none of them.
 			answers.MarkVarying(fresh)

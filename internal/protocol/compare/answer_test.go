@@ -12,6 +12,17 @@ func TestEveryVisibleCharacterCounts(t *testing.T) {
 		{"ann ✓ bob ✗", "ann ✗ bob ✓", "body.signs: order"},
 		{"कुल दिन 5", "कुल दान 5", "body.words: missing"},
 		{"Total 12", "Total:  12. Thanks!", ""},
+		{"Total $19.99", "Total <span>$</span>19.99", ""},
+		{"Total -$19.99", "Total <i>-</i><b>$<!-- -->19<sup>.99</sup></b>", ""},
+		{"19,99€ or 5%.", "19<i>,</i>99<b>€</b> or <b>5</b>%.", ""},
+		{"Total $19.99", "Total -<b>$19.99</b>", "body.numbers: missing"},
+		{"<b>Total</b><b>5</b>", "<b>Total</b><i>&minus;</i><b>5</b>", "body.numbers: missing"},
+		{"<b>19</b>", "<b>19</b>.99", "body.numbers: missing"},
+		{"<td><td>5", "<td>-<td>5", ""},
+		{"<a>1</a><a>3</a>", "<a>1</a><a>2</a><a>3</a>", ""},
+		{"3 items, page 2", "(3 items), [page 2].", ""},
+		{"Balance 120.50", "Balance (120.50)", "body.numbers: missing"},
+		{"Balance 120.50", "Balance (<b>120.50</b>)", "body.numbers: missing"},
 	} {
 		page := func(token, text string) Outcome { return answer("text/html", "<p>"+token+"<p>"+text) }
 		if got := differences(Runs{Old: page("a1", c[0]), New: page("b2", c[1]), Again: page("c3", c[0])}.Compare(program)); got != c[2] {
@@ -42,5 +53,12 @@ func TestTheValuesOfHeadersThatBrowsersActOnCount(t *testing.T) {
 	mislabelled.Header.Set("Content-Encoding", "br")
 	if got := differences(Runs{Old: old, New: mislabelled, Again: old}.Compare(program)); got != "body: type JSON bytes" {
 		t.Errorf("a body that is not compressed as it says: got %q", got)
+	}
+}
+
+func TestARouteThatAsksTooMuchIsUntried(t *testing.T) {
+	found := Findings{}
+	if found.Note("GET /", Observation{Skip: AsksTooMuch}); found.HasTried("GET /") {
+		t.Error("a trial that never got its answers has finished its route")
 	}
 }

@@ -128,7 +128,9 @@ type Route struct {
 }
 
 // SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
-func (s Skip) SaysNothing() bool { return s == NoTime || s == CellUnread || s == NoSample }
+func (s Skip) SaysNothing() bool {
+	return s == NoTime || s == CellUnread || s == NoSample || s == AsksTooMuch
+}
 
 func (r *Route) skip(why Skip, samples int) {
 	if r.Skipped == nil {

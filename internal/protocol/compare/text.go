@@ -2,6 +2,7 @@ package compare
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,14 +24,49 @@ var readings = []struct {
 // endsWord is false for letters, digits, and marks such as accents and vowel signs.
 func endsWord(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) }
 
+// seam stands for a tag that leaves no gap on the page. It parts words as any space does, but not a number.
+const seam = "\v"
+
+var inlineTags = strings.Fields("a abbr b bdi bdo big cite code data del em font i ins kbd label mark output s samp small span strong sub sup time u var wbr")
+
+// splitNumber matches two pieces that are of one number: a sign and what follows, a fraction, or digits and their closing sign.
+var splitNumber = regexp.MustCompile(`^[(+−\p{Pd}\p{Sc}]+\v|\d[.,]\v\d|\d\v[.,](\d|$)|\d\v[%)\p{Sc}]+[.,!?]*$`)
+
+// maxJoinedBytes bounds the work on a long row of pieces.
+const maxJoinedBytes = 64
+
 // numbersOf returns each run of digits with what is joined to it, such as a sign, a currency or a fraction, unless letters come before a digit.
 func numbersOf(text string) (numbers []string) {
-	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`=:;"'<>`, r) }) {
-		if strings.ContainsFunc(field, unicode.IsDigit) && !strings.ContainsFunc(strings.TrimRightFunc(field, isNoDigit), unicode.IsLetter) {
-			numbers = append(numbers, strings.TrimRight(field, ".,!?"))
+	parts := func(r rune) bool {
+		return unicode.IsSpace(r) && string(r) != seam || strings.ContainsRune(`=:;"'<>`, r)
+	}
+	for field := range strings.FieldsFuncSeq(text, parts) {
+		for _, piece := range splitAtSeams(field) {
+			if strings.ContainsFunc(piece, unicode.IsDigit) && !strings.ContainsFunc(strings.TrimRightFunc(piece, isNoDigit), unicode.IsLetter) {
+				numbers = append(numbers, trimPunctuation(piece))
+			}
 		}
 	}
 	return numbers
+}
+
+func splitAtSeams(field string) (pieces []string) {
+	for piece := range strings.FieldsSeq(field) {
+		if last := len(pieces) - 1; last >= 0 && len(pieces[last]) < maxJoinedBytes && splitNumber.MatchString(pieces[last]+seam+piece) {
+			pieces[last] += piece
+		} else {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
+// trimPunctuation keeps brackets that enclose the number alone, which in accounts make it negative.
+func trimPunctuation(number string) string {
+	if strings.ContainsAny(number, "([") && strings.ContainsAny(number, ")]") {
+		return strings.TrimRight(number, ".,!?")
+	}
+	return strings.TrimRight(strings.TrimLeft(number, "(["), ".,!?)]")
 }
 
 func isNoDigit(r rune) bool { return !unicode.IsDigit(r) }
@@ -61,11 +97,16 @@ func visibleText(page []byte) string {
 			return string(text)
 		case html.TextToken:
 			if !inCode {
-				text = append(append(text, tokens.Text()...), ' ')
+				text = append(text, tokens.Text()...)
 			}
 		default:
 			name, _ := tokens.TagName()
 			inCode = kind == html.StartTagToken && (string(name) == "script" || string(name) == "style")
+			if kind == html.CommentToken || slices.Contains(inlineTags, string(name)) {
+				text = append(text, seam...)
+			} else {
+				text = append(text, ' ')
+			}
 		}
 	}
 }

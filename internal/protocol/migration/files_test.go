@@ -75,3 +75,14 @@ func TestAToolsOwnListSaysWhatRuns(t *testing.T) {
 		expectOrder(t, Folder{index: text}, "m/1_a.sql", "m/1_b.sql is missing")
 	}
 }
+
+func TestAtlasSumsDoNotReorderAnotherToolsFolder(t *testing.T) {
+	sums := func(a, b string) string { return "h1:x=\n" + a + " h1:y=\n" + b + " h1:z=\n" }
+	const refusal = "by its number, but not in atlas.sum"
+	expectOrder(t, Folder{"atlas.sum": sums("10_b.up.sql", "2_a.up.sql")}, "2_a.up.sql 10_b.up.sql", "2_a.up.sql comes before 10_b.up.sql "+refusal)
+	expectOrder(t, Folder{"atlas.sum": sums("02_a.up.sql", "10_b.up.sql")}, "02_a.up.sql 10_b.up.sql", "02_a.up.sql 10_b.up.sql")
+	goose := Folder{"atlas.sum": sums("10_b.sql", "2_a.sql"), "10_b.sql": "-- +goose Up", "2_a.sql": "-- +goose Up"}
+	if got, err := goose.Order(); err == nil || !strings.Contains(err.Error(), refusal) {
+		t.Errorf("goose's folder gave %v, %v", got, err)
+	}
+}

@@ -52,7 +52,28 @@ func (f Folder) orderByIndex(index string, migrations []string) (ordered []strin
 			return nil, fmt.Errorf("%s is not listed in %s, so its tool would not run it: take it out of the folder, or have the tool list it", p, index)
 		}
 	}
+	if path.Base(index) == atlasSums {
+		if err := f.checkNumbering(index, ordered); err != nil {
+			return nil, err
+		}
+	}
 	return ordered, nil
+}
+
+// checkNumbering fails if Atlas has listed the files of a tool that goes by their numbers in another order.
+func (f Folder) checkNumbering(index string, listed []string) error {
+	last := ""
+	for _, p := range listed {
+		if versionIn(p) == nil || !namingOf(p).numbered && !numberingMarker.MatchString(f[p]) {
+			continue
+		}
+		if slices.CompareFunc(versionIn(p), versionIn(last), compareNumbers) < 0 {
+			return fmt.Errorf("%s comes before %s by its number, but not in %s, and tools differ in which they go by: "+
+				"leave that file out to go by the numbers, or give both versions the same number of digits", p, last, index)
+		}
+		last = p
+	}
+	return nil
 }
 
 func listedIn(index, text string) (paths []string, _ error) {

@@ -184,21 +184,24 @@ func (c *conn) migrate(script string, afterStatement func()) error {
 }
 
 // dropTemporary drops what a migration has left in the connection, since the next must find the same whether it runs at once or in a later release.
-// It keeps what one of the later scripts would fail without: no cell can have run those apart.
+// It keeps all of it if a later script would fail without some: no cell can have run those apart.
 func (c *conn) dropTemporary(later []string) error {
 	if !c.policy.tainted {
 		return nil
 	}
-	var drops string
+	drops, borrowed := "", false
 	// A virtual table has no root page, and takes its own tables with it.
 	err := c.run(`SELECT type, name, name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema) FROM temp.sqlite_schema
 		WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
-		if name, hidesAnother := row.ColumnText(1), row.ColumnBool(2); hidesAnother || !migration.Borrows(later, name) {
-			drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(name))
-		}
-		return true
+		name, hidesAnother := row.ColumnText(1), row.ColumnBool(2)
+		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(name))
+		borrowed = !hidesAnother && migration.Borrows(later, name)
+		return !borrowed
 	})
-	return cmp.Or(err, c.raw.Exec(drops))
+	if err != nil || borrowed {
+		return err
+	}
+	return c.raw.Exec(drops)
 }
 
 func (s *Session) enforceForeignKeys(on bool) error {

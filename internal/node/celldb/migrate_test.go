@@ -39,3 +39,18 @@ func TestMigrationsThatCanOnlyRunTogetherShareATemporaryTable(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject(t *testing.T) {
+	for name, migrations := range map[string][]string{
+		"view": {`CREATE TEMP TABLE stash AS SELECT 7 AS n; CREATE TEMP VIEW good AS SELECT * FROM stash`, `CREATE TABLE log AS SELECT * FROM good`},
+		"trigger": {
+			`CREATE TABLE t (n); CREATE TEMP TABLE stash (n); CREATE TEMP TRIGGER note AFTER INSERT ON t BEGIN INSERT INTO stash VALUES (new.n); END`,
+			`INSERT INTO t VALUES (7)`, `CREATE TABLE log AS SELECT * FROM stash`,
+		},
+	} {
+		c := cell{migrations: migrations}
+		if got := c.run(newPool(t), `SELECT n, (SELECT count(*) FROM temp.sqlite_schema) AS temporary FROM log`); got != "[n temporary][7 0]" {
+			t.Errorf("with a %s, got %s", name, got)
+		}
+	}
+}

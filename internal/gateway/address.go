@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/routes"
@@ -19,9 +21,19 @@ func (g *Gateway) fleetFor(r *http.Request) (string, error) {
 	}
 	// A probe must not wait for the store, and nor need a host that no fleet can have.
 	if host := hostName(r.Host); g.table.HasDomain(host) || fleet.IsDomain(host) && r.URL.Path != telemetry.HealthPath {
-		return g.table.Owner(r.Context(), host)
+		ctx, cancel := domainPatience(r)
+		defer cancel()
+		return g.table.Owner(ctx, host)
 	}
 	return "", routes.ErrUnknownFleet
+}
+
+// domainPatience ends when a request may wait no longer to learn its fleet. One with a key may be a repeat, and must reach its cell before that forgets the key.
+func domainPatience(r *http.Request) (context.Context, context.CancelFunc) {
+	if r.Header.Get("Idempotency-Key") == "" {
+		return r.Context(), func() {}
+	}
+	return context.WithTimeout(r.Context(), courier.HoldTime)
 }
 
 // hostName returns the one spelling of a Host header's name.

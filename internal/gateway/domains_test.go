@@ -135,3 +135,11 @@ func TestAFleetWhoseRecordIsDamagedKeepsTheDomainsThatNoOtherHas(t *testing.T) {
 		t.Errorf("the domain that has moved gets %d %s", got.status, got.body)
 	}
 }
+
+func TestARequestWithAKeyDoesNotOutwaitItForADomain(t *testing.T) {
+	ctx, cancel := domainPatience(&http.Request{Header: http.Header{"Idempotency-Key": {"k"}}})
+	defer cancel()
+	if end, ends := ctx.Deadline(); !ends || time.Until(end) >= link.RetryWindow {
+		t.Errorf("it waits until %v", end)
+	}
+}

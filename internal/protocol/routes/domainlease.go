@@ -14,16 +14,20 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 const (
 	domainsPath = "/routes/domains"
 	// renewAfter is the age at which a request has the lease renewed, so that steady traffic never waits.
 	renewAfter = fleet.DomainLease / 3
+	// longestRead is as long as a request is held for the store. One that comes when a read is overdue waits only for lateWait.
+	longestRead = link.RetryWindow + link.Extension
+	lateWait    = 500 * time.Millisecond
 )
 
 var (
-	errDomainsUnread = errors.New("the gateway cannot tell which fleet has this domain, since it cannot read the store")
+	errDomainsUnread = errors.New("the gateway cannot tell which fleet has this domain, since the store does not answer")
 	errNoLeader      = errors.New("no controller leads")
 )
 
@@ -50,7 +54,13 @@ func (v *View) hasDomain(ctx context.Context, domain string, asked time.Duration
 		if pending == nil {
 			return has, err
 		}
+		var givenUp <-chan time.Time
+		if asked-pending.began > bucket.SlowestStore+3*v.StoreLatency() {
+			givenUp = time.After(lateWait)
+		}
 		select {
+		case <-givenUp:
+			return false, errDomainsUnread
 		case <-pending.done:
 			if pending.err != nil {
 				return false, pending.err
@@ -108,19 +118,21 @@ type domainsQuery struct {
 
 // fetchDomains reads the store. If that takes long it has the leader read it too, since the gateway alone may be cut off.
 func (t *Table) fetchDomains(of domainsQuery) ([]string, error) {
-	ctx, cancel := context.WithTimeout(t.life, readPatience+bucket.SlowestStore)
+	ctx, cancel := context.WithTimeout(t.life, longestRead)
 	defer cancel()
 	found := make(chan []string, 2)
-	keepTrying := func(rest time.Duration, read func() ([]string, error)) {
+	keepTrying := func(rest time.Duration, read func(context.Context) ([]string, error)) {
 		for ; clock.Sleep(ctx, t.store.Clock, rest) == nil; rest = leaseRest {
-			if domains, err := read(); err == nil {
+			try, end := context.WithTimeout(ctx, readPatience+bucket.SlowestStore)
+			domains, err := read(try)
+			if end(); err == nil {
 				found <- domains
 				return
 			}
 		}
 	}
-	go keepTrying(0, func() ([]string, error) { return readDomains(ctx, t.store, of) })
-	go keepTrying(leaderGrace, func() ([]string, error) {
+	go keepTrying(0, func(ctx context.Context) ([]string, error) { return readDomains(ctx, t.store, of) })
+	go keepTrying(leaderGrace, func(ctx context.Context) ([]string, error) {
 		if leader := t.leader.Load(); leader != nil {
 			return rpc.Call[[]string](ctx, t.peers, *leader, domainsPath, of)
 		}

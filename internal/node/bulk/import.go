@@ -82,8 +82,8 @@ func (s *Server) Offer(ctx context.Context, offer cellops.Offer) (cellops.Page, 
 func (s *Server) offerTo(ctx context.Context, cell string, offer cellops.Offer, t *tally) error {
 	type past struct{ had, replaced bool }
 	file, err := scan(ctx, s.kernel, cell, func(db *celldb.Session) (past, error) {
-		had, err := answerdb.Of(db).HasHadFile(offer.Files[cell])
-		replaced, asking := answerdb.Of(db).HasReplacedFile(offer.Files[cell])
+		had, err := answerdb.Of(db).HasMark(offer.Files[cell])
+		replaced, asking := answerdb.Of(db).HasHadFile(offer.Files[cell])
 		return past{had, replaced}, cmp.Or(err, asking)
 	})
 	switch {

@@ -22,20 +22,21 @@ func TestACellKnowsEachFileThatItHasHad(t *testing.T) {
 	file := exportOf(w, "donor")
 	sum := sha256.Sum256(append([]byte(`""`), file...))
 	offer := cellops.Offer{Range: keyspace.Root, Files: map[string]cellops.Mark{"a": cellops.Mark(sum[:])}, Replace: true}
-	give := func(file []byte, then string) {
+	const had, replaced = "0+1", "0+0 a:the cell has had this file, and another since…"
+	give := func(file []byte, then, offered string) {
 		t.Helper()
 		Check(w.OperatorClient().Import(t.Context(), cellops.ImportTerms{Cell: "a", Replace: true}, bytes.NewReader(file)))
 		w.Expect(w.Request("a", "/"), then)
-		expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+1")
+		expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), offered)
 	}
-	give(file, "200 n=2.")
-	give(exportOf(w, "a"), "200 n=3.")
-	give(file, "200 n=2.") // To import one cell is to mean it.
+	give(file, "200 n=2.", had)
+	give(exportOf(w, "a"), "200 n=3.", replaced)
+	give(file, "200 n=2.", had) // To import one cell is to mean it.
 
 	w.Expect(w.Request("a", "/"), "200 n=3.")
 	other := parcels(map[string][]byte{"a": exportOf(w, "a")})
 	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1", Replace: true}, other)), "1+0")
-	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+0 a:the cell has had this file, and another since…")
+	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), replaced)
 }
 
 func TestAnImportNamesTheCellsThatPassTheQuota(t *testing.T) {

@@ -136,7 +136,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
 	if o.Mark != (cellops.Mark{}) {
-		b.Marks, _ = answerdb.Of(c.DB).MarksToInherit(o.Once) // As in hasTakenEffect.
+		b.Marks, _ = answerdb.Of(c.DB).MarksToInherit() // As in hasTakenEffect.
 		b.Marks = append(b.Marks, o.Mark[:])
 	}
 	b.Entries = w.entriesFor(c, o)

@@ -18,36 +18,27 @@ const MarksTable = "_sluice_marks"
 // MaxMarks is how many a cell keeps. The oldest gives way.
 const MaxMarks = 256
 
-// The length of an inherited mark says which kind of import has followed it.
-const inheritedBytes, replacedBytes = len(cellops.Mark{}) - 1, len(cellops.Mark{}) - 2
+// An inherited mark is told by its length.
+const inheritedBytes = len(cellops.Mark{}) - 1
 
 var marks = celldb.Tables{Name: MarksTable, Create: `CREATE TABLE _sluice_marks(mark BLOB)`}
 
 // HasMark reports whether the cell has one.
 func (tb Table) HasMark(mark cellops.Mark) (bool, error) { return tb.hasEither(mark[:], mark[:]) }
 
-// HasHadFile is HasMark that also counts what the cell had before an import of this cell alone, which is how one is mended.
+// HasHadFile is HasMark that also counts what the cell had before its last import.
 func (tb Table) HasHadFile(mark cellops.Mark) (bool, error) {
 	return tb.hasEither(mark[:], mark[:inheritedBytes])
 }
 
-// HasReplacedFile reports whether the cell had a file before an import of many cells gave it another.
-func (tb Table) HasReplacedFile(mark cellops.Mark) (bool, error) {
-	return tb.hasEither(mark[:replacedBytes], mark[:replacedBytes])
-}
-
 // MarksToInherit returns what an imported file gets of the cell's marks, the oldest first.
-func (tb Table) MarksToInherit(ofMany bool) (all [][]byte, err error) {
-	length := inheritedBytes
-	if ofMany {
-		length = replacedBytes
-	}
+func (tb Table) MarksToInherit() (all [][]byte, err error) {
 	err = tb.db.Read(Tables, func(c celldb.SQL) error {
 		return c.IfTable(MarksTable, func() error {
 			return c.Run(`SELECT substr(mark, 1, ?) FROM _sluice_marks ORDER BY rowid`, func(row *sqlite3.Stmt) bool {
 				all = append(all, row.ColumnBlob(0, nil))
 				return true
-			}, int64(length))
+			}, int64(inheritedBytes))
 		})
 	})
 	return all, err

@@ -99,3 +99,28 @@ func TestARejectionSaysThatItsKeyHasBeenAdmittedBefore(t *testing.T) {
 		w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "ada"), "200 n=1.")
 	}
 }
+
+func TestAReadMayFollowAWritesRedirectWithAnyKey(t *testing.T) {
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/form": http.RedirectHandler("/read", http.StatusSeeOther).ServeHTTP}))
+	for range 2 {
+		w.Expect(Keyed(w.Request("a", "/form"), "k"), "303")
+		w.Expect(get(Keyed(w.Request("a", "/read"), "k")), "200 n=1.")
+		w.Expect(get(Keyed(w.Request("a", "/writes"), "k")), "422")
+		w.Expect(Keyed(w.Request("a", "/read"), "k"), "422")
+	}
+}
+
+func TestTheRepeatOfARedirectedPurgeIsToldThatItRan(t *testing.T) {
+	app := Counter(nil)
+	mux := http.NewServeMux()
+	mux.Handle("/", app.Handler)
+	mux.Handle("/old", http.RedirectHandler("/purge", http.StatusTemporaryRedirect))
+	mux.HandleFunc("/purge", func(_ http.ResponseWriter, r *http.Request) { Check(From(r.Context()).Delete(true)) })
+	app.Handler = mux
+	w := NewWorld(t, app)
+	w.Expect(w.Request("a", "/"), "200 n=1.")
+	w.Expect(Keyed(w.Request("a", "/old"), "k"), "307")
+	w.Expect(Keyed(w.Request("a", "/purge"), "k"), "200")
+	w.Expect(Keyed(w.Request("a", "/old"), "k"), "409")
+	w.Expect(Keyed(w.Request("a", "/purge"), "k"), "200")
+}

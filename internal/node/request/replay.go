@@ -73,6 +73,8 @@ type past struct {
 	reply.Answer
 	// keyKept says that a repeat of it has left only its key, and fenced that one of its own attempts has left a fence.
 	keyKept, fenced bool
+	// onward says that it is a GET or HEAD with the key of a write that redirected. It may read, and the key stays that write's.
+	onward bool
 }
 
 // remember records what the cell must keep of a request that has run.
@@ -82,10 +84,12 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	switch {
 	case err != nil, keep == keepNothing, keep == keepKey && before.keyKept, before.fenced:
 		return err
+	case keep == keepFence, before.onward && q.Retried:
+		return q.fence(c)
+	case before.onward:
+		return nil
 	case keep == refuseRequest:
 		return errNoRoomForKey
-	case keep == keepFence:
-		return q.fence(c)
 	case keep == keepKey:
 		a = reply.Answer{}
 	}
@@ -150,7 +154,9 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 	if err != nil {
 		return p, err
 	}
-	reused := false
+	// other is the answer of another request with the key. detoured says that this one may have led there, by a redirect that is gone.
+	var other *reply.Answer
+	detoured := false
 	for _, record := range records {
 		_, own := q.key.claims(string(record.ID), q.ID)
 		switch a, err := reply.DecodeKeyed(record.Record); {
@@ -158,20 +164,28 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			return p, err
 		case q.overslept(a):
 		case bytes.HasSuffix(record.ID, []byte(detourMark)) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
+			detoured = detoured || a.Digest == "" || q.repeats(a, own)
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
 		case a.IsStub() && q.Retried: // It has no request's id, and Admit may have named another caller in the first attempt.
 			return past{Answer: reply.Own(c.Stamp(), http.StatusGatewayTimeout, reply.OverwrittenReason)}, nil
 		case a.RequestID != q.ID && !q.repeats(a, own):
-			reused = true
+			other = &a
 		case a.Status == 0:
 			p.keyKept = true
 		default:
 			return past{Answer: q.replayed(c, a)}, nil
 		}
 	}
-	if reused {
-		p.Answer = reply.Own(c.Stamp(), http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
+	switch {
+	case other == nil:
+	case other.Status/100 == 3 && (q.Method == http.MethodGet || q.Method == http.MethodHead):
+		p.onward = true
+	case detoured && other.Status != 0:
+		stub, err := reply.DecodeKeyed(other.Stub(""))
+		return past{Answer: reply.FromStub(c.Stamp(), stub, q.Retried)}, err
+	default:
+		p.Answer = answerTo(c.Stamp(), errKeyReused, p.Answer)
 	}
 	return p, nil
 }

@@ -25,6 +25,7 @@ var (
 	ErrAppFailed  = errors.New("the app answered 5xx")
 	errRejected   = fmt.Errorf("%w: the app rejected the cell's first request", kernel.ErrSetAside)
 	errOvertaken  = fmt.Errorf("%w: another attempt of the request may have been answered already", kernel.ErrSetAside)
+	errKeyReused  = fmt.Errorf("%w: the key is another request's", kernel.ErrSetAside)
 	errRecordLost = fmt.Errorf("%w: the cell was damaged and has been replaced, and cannot tell for up to ten minutes whether this request has run", kernel.ErrSetAside)
 )
 
@@ -75,6 +76,9 @@ func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
 			return reply.Answer{}, err
 		}
 	}
+	if effect && before.onward {
+		return reply.Answer{}, errKeyReused
+	}
 	if effect && (before.fenced || before.Status != 0) {
 		return reply.Answer{}, errOvertaken
 	}
@@ -111,6 +115,8 @@ func answerTo(from reply.Stamp, failure error, a reply.Answer) reply.Answer {
 	switch {
 	case errors.Is(failure, ErrAppFailed), errors.Is(failure, errRejected):
 		return a
+	case errors.Is(failure, errKeyReused):
+		return reply.Own(from, http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
 	case errors.Is(failure, errOvertaken):
 		return reply.Own(from, http.StatusGatewayTimeout, failure.Error())
 	case errors.Is(failure, celldb.ErrFull):

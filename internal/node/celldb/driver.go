@@ -202,6 +202,13 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 	if err := l.start(either{s.access.session.ctx, ctx}, c.times, args); err != nil {
 		return nil, errors.Join(err, s.stop(c, l))
 	}
+	if c.session.tables.atStake() && l.ReadOnly() {
+		opened, err := c.opened(s.query)
+		if err != nil {
+			return nil, errors.Join(err, s.stop(c, l))
+		}
+		c.session.tables.run(opened)
+	}
 	return l, nil
 }
 

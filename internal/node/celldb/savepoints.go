@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -44,6 +45,8 @@ type tableLog struct {
 	// read is nil until somebody asks. It has the count of statements at each table's latest read, and undone that of rollbacks.
 	read, undone          map[string]int64
 	statements, rollbacks int64
+	// askers counts the calls of TablesRead that are under way.
+	askers int
 }
 
 type savepoint struct {
@@ -105,6 +108,36 @@ func (l *tableLog) rollBack(name string) {
 	}
 }
 
+// atStake reports whether somebody is asking what is read, while there are writes that a ROLLBACK TO can undo.
+func (l *tableLog) atStake() bool {
+	return l.askers > 0 && slices.ContainsFunc(l.open, func(s savepoint) bool { return len(s.written) > 0 })
+}
+
+// opened returns the tables that a query's program opens, or all if SQLite does not say. The authorizer is not told of one that is only
+// joined by USING or NATURAL. A virtual table stands for all of them, since fts5vocab reads another.
+func (c *conn) opened(query string) (all touches, _ error) {
+	roots := map[int64]bool{}
+	program, _, unknown := c.raw.Prepare("EXPLAIN " + query)
+	if unknown == nil {
+		for program.Step() {
+			switch program.ColumnText(1) {
+			case "OpenRead", "ReopenIdx":
+				roots[program.ColumnInt64(3)] = true
+			case "VOpen":
+				roots[0] = true
+			}
+		}
+		unknown = errors.Join(program.Err(), program.Close())
+	}
+	err := c.run(`SELECT tbl_name, rootpage FROM main.sqlite_schema WHERE type IN ('table', 'index')`, func(row *sqlite3.Stmt) bool {
+		if unknown != nil || roots[row.ColumnInt64(1)] {
+			all = all.with(sqlite3.AUTH_READ, row.ColumnText(0), "")
+		}
+		return true
+	})
+	return all, err
+}
+
 func tablesAfter(counts map[string]int64, count int64) (tables []string) {
 	for table, at := range counts {
 		if at > count {
@@ -128,10 +161,12 @@ func (s *Session) TablesRead(f func()) []string {
 		s.tables.read = map[string]int64{}
 	}
 	before := s.tables.statements
+	s.tables.askers++
 	s.mu.Unlock()
 	f()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.tables.askers--
 	return tablesAfter(s.tables.read, before)
 }
 

@@ -59,3 +59,12 @@ func TestACellThatWasForcedInCanBeExported(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportTakesTimesOfDayAndDurations(t *testing.T) {
+	for _, text := range []string{"9:00:00.123456", "09:00:00.123456", "-1:30:00.500000", "1000:00:00"} {
+		file := ordinaryFile(t, fmt.Sprintf(`%s; INSERT INTO events VALUES ('%s'); PRAGMA user_version = 1`, events[0], text))
+		if _, err := importBytes(t, newFixedPool(t), file, events); err != nil {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}

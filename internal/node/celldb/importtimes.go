@@ -14,8 +14,8 @@ import (
 // These are conditions on a text v.
 const (
 	zonedTime = `v GLOB '????-??-??[T ]??:??:??*[Z+-]*'`
-	// anyTime has a year and a time of day, in whatever form.
-	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND v NOT GLOB '??:??*'`
+	// anyTime has a year and a time of day, in whatever form. A text that begins with its hours has no date.
+	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND ltrim(v, '-0123456789') NOT GLOB ':*'`
 	// The rest are the forms of SQLite itself, and of cells.
 	inSQLitesForm = `v GLOB '????-??-??[T ]??:??*' AND substr(v, 17) NOT GLOB '*[^.:0-9]*'`
 	inFixedForm   = `v GLOB '????-??-??T??:??:??.?????????Z'`

@@ -39,6 +39,7 @@ If the old release starts instead, it keeps its cells. Until then it also remain
 
 A third tester (a model) found that this trial could lock a fix out. On hosts with room for just the fleet, the fix's nodes took every place, so one of them now makes way (`TestARescueNeedsNoRoomToSpare`).
 And with a `readyTimeout` of over a minute, the failed starts were forgotten before the trial had ended. They now last in proportion to the time that they took (`TestARescueOutlastsALongReadyTimeout`).
+At first a failure on any host counted if the witness's was full. That took cells past a stage when hosts recovered one by one (`TestATrialCountsOnlyOnAHostThatHasRecovered`).
 
 ## Cost
 

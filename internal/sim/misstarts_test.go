@@ -18,7 +18,7 @@ func init() {
 		foundBy string
 	}{
 		{removal{"a misstart needs a refusal", "isRefusal(err)", "true"}, "TestStartsThatFailForNoFaultOfTheReleaseTakeNoCellsPastAStage"},
-		{removal{"a release must fail to start where the next has started", "d.Charges.MisstartedSince(witness.Host, number, witness.Ready)", "true"}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
+		{removal{"a release must fail to start where the next has started", "d.Charges.MisstartedSince(witness.Host, number, since)", "since >= 0"}, "TestAFaultOfAllHostsTakesNoCellsPastAStage"},
 		{removal{"only nodes that cannot serve are excused", "|| doomed ||", "|| doomed || true ||"}, "TestARunningNodeIsWaitedForWhateverHasFailedToStart"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
@@ -215,4 +215,20 @@ func (b *testbed) expectRescue(behaviour string, within time.Duration) {
 	b.Run(8 * time.Second)
 	b.deploy("mended", fleet.Options{})
 	b.t.Logf("mended in %s", b.awaitDone("notes", within))
+}
+
+func TestATrialCountsOnlyOnAHostThatHasRecovered(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serve(1, "")
+		for _, h := range b.hosts {
+			h.edit(func() { h.maxNodes, h.cannotFetch = 1, true })
+		}
+		lost := b.holders()[0]
+		lost.kill()
+		b.deploy("good2", fleet.Options{})
+		b.Run(20 * time.Second)
+		b.set(func() { b.hosts[0].cannotFetch = false })
+		b.awaitRecovery(30*time.Second, lost)
+		b.expectShare(1, 1)
+	})
 }

@@ -2,7 +2,6 @@ package diagnose
 
 import (
 	"slices"
-	"time"
 
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -91,34 +90,14 @@ func (d *Fleet) HostsInDoubt(number int) bool {
 	return !d.Nodes.Any(func(n *Node) bool { return d.Witness(n, number) && d.misstartedBeside(n, number) })
 }
 
-// misstartedBeside reports whether a release has failed to start since a witness became ready: on its host, or on any if that has no more room.
+// misstartedBeside reports whether a release has failed to start on a witness's host, since that or one which made way became ready.
 func (d *Fleet) misstartedBeside(witness *Node, number int) bool {
-	if d.HasRoomBeside(witness) {
-		// Safeguard: a release must fail to start where the next has started.
-		return d.Charges.MisstartedSince(witness.Host, number, witness.Ready)
-	}
 	since := witness.Ready
-	if witness.ReadyBefore >= d.Charges.Releases[number].Misstarts.First { // An earlier witness may have made way for the trial.
+	if witness.ReadyBefore >= d.Charges.Releases[number].Misstarts.First {
 		since = witness.ReadyBefore
 	}
-	return d.misstartedSince(number, since)
-}
-
-func (d *Fleet) misstartedSince(number int, since time.Duration) bool {
-	return slices.ContainsFunc(d.Hosts, func(h Host) bool { return d.Charges.MisstartedSince(h.Name, number, since) })
-}
-
-// NeedsRoomForTrial reports whether a release that is in doubt has yet to be tried since the newest started, and no Witness has room beside it.
-func (d *Fleet) NeedsRoomForTrial(number int) bool {
-	started := d.Ready[d.Newest.Number]
-	due := d.HostsInDoubt(number) && started >= d.Charges.Releases[number].Misstarts.First && !d.misstartedSince(number, started)
-	return due && !d.Nodes.Any(func(n *Node) bool { return d.Witness(n, number) && d.HasRoomBeside(n) })
-}
-
-// HasRoomBeside reports whether a node's host could run another, whatever has lately failed to start there.
-func (d *Fleet) HasRoomBeside(n *Node) bool {
-	unblamed := Host{Host: n.On.Host}
-	return unblamed.Objection(d.Confined) == NoObjection
+	// Safeguard: a release must fail to start where the next has started.
+	return d.Charges.MisstartedSince(witness.Host, number, since)
 }
 
 // Witness reports whether a node of the newest release shows that its host can start one, although an older release has begun to fail at that.

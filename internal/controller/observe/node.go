@@ -28,7 +28,7 @@ type Node struct {
 	Launching, Unanswered bool
 	// Born is when the process began, or when this leader first saw it.
 	Born time.Duration
-	// Ready is when this leader had its first report, and ReadyBefore when it last had that of another node of its release.
+	// Ready is when this leader had its first report, and ReadyBefore when it last had that of another node of its release on its host.
 	Ready, ReadyBefore time.Duration
 	// For and Line are as in blame.Loss.
 	For, Line string

@@ -121,6 +121,7 @@ type Fleet struct {
 	ahead   ahead
 	nonce   uint64
 	givenUp map[string]givenUp
+	readyOn map[int]map[string]time.Duration
 	// workFailed has when a timer, mail or task last failed under each release, for as long as that may be waiting.
 	workFailed map[int]time.Duration
 	// unseenFailuresUntil is for how long work may be waiting that failed before this leader took the fleet over.
@@ -149,6 +150,7 @@ func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 	o := &Fleet{
 		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{}, Lagged: map[int]time.Duration{},
 		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, givenUp: map[string]givenUp{}, Mask: strings.Clone,
+		readyOn: map[int]map[string]time.Duration{},
 	}
 	if len(f.Releases) > 0 {
 		o.unseenFailuresUntil = now + timing.Retried
@@ -202,6 +204,7 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 		o.Deployed = o.Now
 		maps.DeleteFunc(o.Tallies, func(release int, _ judge.Tally) bool { return release < after.Releases[0].Number })
 		maps.DeleteFunc(o.Ready, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
+		maps.DeleteFunc(o.readyOn, func(release int, _ map[string]time.Duration) bool { return release < after.Releases[0].Number })
 		maps.DeleteFunc(o.Lagged, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
 		for release, t := range o.Tallies {
 			o.Tallies[release] = judge.Tally{All: t.All}

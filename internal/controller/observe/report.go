@@ -260,11 +260,21 @@ func (o *Fleet) Gathering() time.Duration {
 	return max(timing.Round, time.Duration(len(o.Nodes))*timing.RoundPerNode) - o.Since(o.gathering)
 }
 
+// ReadyOn returns when a node of a release last gave a first report on a host, or zero.
+func (o *Fleet) ReadyOn(host string, release int) time.Duration { return o.readyOn[release][host] }
+
+func (o *Fleet) noteReady(n *Node) {
+	n.Ready, n.ReadyBefore = o.Now, o.ReadyOn(n.Host, n.Release)
+	if o.readyOn[n.Release] == nil {
+		o.readyOn[n.Release] = map[string]time.Duration{}
+	}
+	o.Ready[n.Release], o.readyOn[n.Release][n.Host] = o.Now, o.Now
+}
+
 // count adds the requests since a node's last report to its release's tally.
 func (o *Fleet) count(n *Node, report *control.Report) {
 	if n.Report == nil {
-		n.Ready, n.ReadyBefore = o.Now, o.Ready[n.Release]
-		if o.Ready[n.Release] = o.Now; o.Pardons(n.Release) > 0 {
+		if o.noteReady(n); o.Pardons(n.Release) > 0 {
 			return // What a release did before it was pardoned must not count against it again.
 		}
 	}

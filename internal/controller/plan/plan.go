@@ -183,7 +183,7 @@ func (v *view) serve() Decision {
 		renumberings = roll.Renumberings()
 	}
 	next, actions := admission.Enter(next, slices.Concat(
-		roll.Undo(), roll.Checks.Actions, renumberings, repairs.Renumberings, pool.Starts(), repairs.Moves, last.actions,
+		roll.Undo(), roll.Checks.Actions, renumberings, repairs.Preparations, pool.Starts(), repairs.Moves, last.actions,
 		v.ahead(choice.claim, roll, mayOrder), steps.Copies(f, append(wanted, dry.Steps...)), choice.splits, v.cleanUp(&known, pool, dry.Orders),
 	))
 

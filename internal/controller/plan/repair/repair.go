@@ -32,8 +32,8 @@ type Memo struct {
 
 // Repairs is what a fleet needs now.
 type Repairs struct {
-	// Moves give ranges to nodes. Renumberings prepare peers for a later move.
-	Moves, Renumberings []action.Action
+	// Moves give ranges to nodes. Preparations renumber peers, or make room, for a later move.
+	Moves, Preparations []action.Action
 	// Stillborn says that a fleet which sleeps has woken in vain, since its release is bad and does not start.
 	Stillborn bool
 	Memo      Memo
@@ -48,13 +48,13 @@ type planner struct {
 // Plan returns a fleet's repairs, and takes the nodes that they need from the pool. Last is the Memo of the Repairs before.
 func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 	p := planner{f, in}
-	p.retry(pool)
-	replacements := pool.Fill(p.makingWay(p.replacements()))
+	retirements := p.retry(pool)
+	replacements := pool.Fill(p.replacements())
 	// Safeguard: recovering an heir beside its giver.
 	heirs := p.recoverHeirs(pool)
 	r := p.provide(pool, last)
 	r.Moves = slices.Concat(p.reacquisitions(), p.recoveries(replacements), heirs, r.Moves)
-	r.Renumberings = p.renumberings(replacements)
+	r.Preparations = append(p.renumberings(replacements), retirements...)
 	return r
 }
 

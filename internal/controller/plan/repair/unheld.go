@@ -29,7 +29,7 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	}
 	var takers diagnose.Nodes
 	complete := p.Unknown == 0
-	for _, o := range pool.Fill(p.makingWay(p.providers(release, floor))) {
+	for _, o := range pool.Fill(p.providers(release, floor)) {
 		if o.Node != nil && o.Node.IsWell() {
 			takers = append(takers, o.Node)
 		} else if o.Refusal == nil {

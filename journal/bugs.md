@@ -29,6 +29,9 @@ and [the journal's index](README.md) has the design decisions.
 - [H9: Four paused uploads held up every deploy](bug-paused-uploads.md)
 - [N33: A hot cell made its neighbours' long requests fail](bug-split-throws-handlers-away.md)
 - [B18: A sound log looked damaged, a swap had no condition, and a relay took two contents](bug-three-faults-of-the-log.md)
+- [DATA1: Damage to a scratch file was saved as the cell](bug-damaged-scratch-file-is-saved.md)
+- [DATA22: A cell was served without its last writes, after the store had lost them](bug-last-slots-are-lost-unnoticed.md)
+- [DATA23: A damaged cell stayed damaged after it was replaced](bug-replaced-cell-stays-damaged.md)
 
 ## The store
 
@@ -44,6 +47,9 @@ and [the journal's index](README.md) has the design decisions.
 - [H5: After one start without its disk, the store refused everybody on the right data](bug-right-store-refused.md)
 - [S8: A second cluster on the same bucket took the first one down](bug-second-cluster-on-a-bucket.md)
 - [M8: Long sessions failed under a role, and `SlowDown` in a 200 was missed](bug-two-slips-on-s3.md)
+- [DATA10: A store that had lost data acknowledged writes](bug-restarted-store-acknowledges-writes.md)
+- [DATA8: One flipped bit in the store's log or manifest lost writes](bug-stores-log-has-one-copy.md)
+- [H11: An index that could not be mended filled its disk](bug-stuck-index-fills-the-disk.md)
 
 ## Rollouts and rollbacks
 
@@ -69,6 +75,12 @@ and [the journal's index](README.md) has the design decisions.
 - [P142: Steps began before every node had reported](bug-steps-on-older-reports.md)
 - [R5: Steps outran the gateways' complaint](bug-steps-outrun-gateways.md)
 - [A fenced node that could not be killed kept every rollout open](bug-unkillable-node-keeps-rollout-open.md)
+- [A halted deploy cancelled the last one's rollback](bug-halted-deploy-cancels-rollback.md)
+- [One bad host opened the gate](bug-one-bad-host-opens-the-gate.md)
+- [A release with every cell did not count as having them](bug-release-behind-a-task.md)
+- [A rollback passed a trial that never ran](bug-rollback-passes-untried.md)
+- [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)
+- [A stage was overdrawn after an urgent release](bug-stage-after-an-urgent-release.md)
 
 ## Judging a release
 
@@ -94,6 +106,18 @@ and [the journal's index](README.md) has the design decisions.
 - [N46: A rollback that starts no node is not judged for errors](bug-rollback-to-staying-nodes-is-not-judged.md)
 - [R7: A change of settings dropped the rollback, or ended the judging](bug-setting-ends-judging.md)
 - [R7: Two changes of settings hid a bad program, and a rollback could undo only the setting](bug-two-settings-hide-a-program.md)
+- [`rollout accept` accepted differences that nothing showed](bug-accept-takes-hidden-differences.md)
+- [The comparison missed signs, vowels and most of CORS](bug-comparison-misses-signs-and-headers.md)
+- [The comparison missed swapped values, reversed letters and a dropped column](bug-comparison-misses-swaps-and-order.md)
+- [A difference that had been found was forgotten](bug-found-difference-is-forgotten.md)
+- [A purge dropped other cells' samples at a handoff](bug-purge-drops-other-cells-samples.md)
+- [A refused request finished a route's comparison](bug-refusal-finishes-a-route.md)
+- [A release got its canary with no request tried](bug-release-passes-with-nothing-tried.md)
+- [A route past the 128th passed unseen](bug-route-past-the-cap-passes.md)
+- [The sandbox refused the C library's ways to look up a name and to make a folder](bug-seal-refuses-the-c-library.md)
+- [Sealed processes kept the network while another was starting](bug-sealed-processes-keep-the-network.md)
+- [A small fleet's migration was compared on empty cells only](bug-small-fleets-migration-goes-uncompared.md)
+- [A trial's question ran as a real one, up to 256 times](bug-trials-question-runs-live.md)
 
 ## Failures and clocks
 
@@ -113,6 +137,12 @@ and [the journal's index](README.md) has the design decisions.
 - [N40: A drain, or a rollout, waited for ever for a node that cannot be killed](bug-waiting-for-unkillable-node.md)
 - [N73: A write just after a pause was dated before it](bug-write-after-a-pause-is-dated-early.md)
 - [N32: A clock that was ahead deleted history](bug-wrong-clock-deletes-history.md)
+- [A busy TypeScript node exited while its supervisor was stopped](bug-busy-node-exits-without-supervisor.md)
+- [Cells were moved to, and left on, a host that gateways cannot reach](bug-cells-out-of-the-gateways-reach.md)
+- [Sluice's own copying made sound hosts slow](bug-copying-makes-hosts-slow.md)
+- [A recovery was ordered for ever to a node that could not finish it](bug-recovery-sticks-to-one-host.md)
+- [A silent host was said to have been well](bug-silent-host-is-taken-back.md)
+- [One failed call kept a cut-off node in place](bug-stray-error-excuses-a-node.md)
 
 ## Scaling and overload
 
@@ -120,6 +150,8 @@ and [the journal's index](README.md) has the design decisions.
 - [D3, D4: A burst of timers or mail had requests refused](bug-bursts-refuse-requests.md)
 - [At the storage quota, deleting a row was refused, and so were keyed reads](bug-quota-refuses-deletions.md)
 - [D6: Uploads took a small node far past its memory](bug-uploads-pass-memory-limit.md)
+- [A nearly full host kept cells moving](bug-full-host-keeps-cells-moving.md)
+- [Shrinks piled up behind a rollout](bug-shrinks-pile-up.md)
 
 ## Requests and sockets
 
@@ -151,6 +183,16 @@ and [the journal's index](README.md) has the design decisions.
 - [K3: Clients that kept reading were cut off](bug-steady-readers-cut-off.md)
 - [A stopping gateway said that the fleet was gone](bug-stopping-gateway-says-fleet-is-gone.md)
 - [A URL in a request's query picked its cell](bug-url-in-query-picks-cell.md)
+- [An answer from `fetch` was passed on as still compressed](bug-fetched-answer-is-mislabelled.md)
+- [DATA14: A first client got 200 with Sluice's own text](bug-first-client-gets-shortened-answer.md)
+- [`follow` took a cut stream for a whole one](bug-follow-takes-cut-stream-for-whole.md)
+- [DATA5: A domain that had moved was served by the fleet that dropped it](bug-moved-domain-writes-to-old-fleet.md)
+- [`OnClose` listed its own socket as open](bug-onclose-lists-its-own-socket.md)
+- [A redirect that was made from `request.url` led to another cell](bug-redirect-leads-to-another-cell.md)
+- [`send` waited for ever on a silent connection](bug-send-outlasts-its-patience.md)
+- [`send` reported saved writes as failed, and saved one twice](bug-send-reports-saved-write-as-failed.md)
+- [`send` took a header that lacked its last bytes for an empty answer](bug-send-takes-cut-header-for-whole.md)
+- [TypeScript's test kit refused a socket from its own pages](bug-test-kit-refuses-own-socket.md)
 
 ## Apps, SQL and migrations
 
@@ -175,6 +217,15 @@ and [the journal's index](README.md) has the design decisions.
 - [M1: Four corners of SQL](bug-sql-corners.md)
 - [N53: Times that are given as arguments sort wrongly](bug-times-sort-as-text.md)
 - [L4: Cells that aa98192 imported used each other's full-text index](bug-unmarked-virtual-tables.md)
+- [An error that quoted 300 kB of line ends hung its guest](bug-error-with-blank-lines-hangs-guest.md)
+- [A folder of migrations ran otherwise than under its own tool](bug-folder-of-migrations-runs-otherwise.md)
+- [A long `RETURNING` row failed Drizzle's transaction](bug-long-returning-row-blocks-savepoint.md)
+- [A memo kept what a savepoint's rollback undid](bug-memo-outlives-savepoint.md)
+- [A neighbour's brief stall failed other cells' requests](bug-neighbours-stall-fails-other-cells.md)
+- [Overlapping transactions in TypeScript lost half a write](bug-overlapping-savepoints-tear.md)
+- [`sql.all` of two statements gave no rows](bug-script-gives-no-rows.md)
+- [A Down part ran unless its comment was known](bug-unmarked-down-part-runs.md)
+- [The guests' watchdog blamed code for time that was not its own](bug-watchdog-blames-the-wrong-code.md)
 
 ## Timers, mail, tasks and work across cells
 
@@ -199,6 +250,9 @@ and [the journal's index](README.md) has the design decisions.
 - [The status said nothing of mail that could not reach its recipient](bug-stuck-mail-goes-unnamed.md)
 - [A task's transaction was refused in a burst](bug-transact-refused-in-a-burst.md)
 - [L23: A very busy cell lost the results of its moved tasks](bug-very-busy-cell-loses-results.md)
+- [SERVE17: The feed kept a dead HTTP/2 connection](bug-feed-keeps-dead-connection.md)
+- [DATA18: A `gap` that had been sent hid later refusals](bug-gap-hides-later-refusals.md)
+- [SERVE16: One long entry that was refused stopped other cells' feed](bug-long-refused-entry-stops-feed.md)
 
 ## History, restores and backups
 
@@ -248,6 +302,21 @@ and [the journal's index](README.md) has the design decisions.
 - [A3: A restore's undo took cells that the restore had not](bug-undo-takes-other-cells.md)
 - [After the first of its two runs was undone, a restore did nothing](bug-undone-first-run-stays-finished.md)
 - [A wrong wall clock misled restores after it had been set right](bug-wrong-clock-misleads-restores.md)
+- [DATA24: A restored backup lost the feed's waiting entries](bug-backup-drops-waiting-entries.md)
+- [An import cycle with an `await` never loaded, and a worker thread ended its guest](bug-bundle-hangs-on-import-cycle.md)
+- [A restore took cells that a release had only emitted from](bug-emit-counts-as-harm.md)
+- [A failing `--where` matched every cell under a leader of 0.4.0](bug-failing-where-matches-under-old-leader.md)
+- [`fleet import --replace` overwrote cells that had had its files](bug-fleet-import-forgets-files.md)
+- [A cell that was imported with `--force` could not be exported](bug-forced-cell-cannot-be-exported.md)
+- [History expired under a restore, and a letter was lost](bug-history-expires-under-restore.md)
+- [An import took times in any form that it could not parse](bug-import-takes-unknown-times.md)
+- [An import waited in silence at the storage quota](bug-import-waits-at-quota.md)
+- [DATA17: A long backup kept the copy of a cell that had been deleted and made again](bug-long-backup-loses-letter.md)
+- [DATA12: `fleet query --at` answered with the present](bug-query-of-the-past-reads-the-present.md)
+- [A restore missed a bad migration that somebody else had run](bug-restore-misses-late-migration.md)
+- [Restores that overlapped went wrong on an app of 0.3.0](bug-restores-overlap-on-old-app.md)
+- [A resumed restore ran `--where` afresh, and doubled a letter](bug-resumed-restore-selects-afresh.md)
+- [DATA2: A backup left out a cell whose deletion was never saved](bug-unsaved-deletion-hides-cell.md)
 
 ## Erasure
 
@@ -265,6 +334,10 @@ and [the journal's index](README.md) has the design decisions.
 - [A14: One stuck purge held up others, and named no cause](bug-purges-share-their-fate.md)
 - [J29: A relay could move a purged cell's batch past the purge's wait](bug-relay-moves-purged-batch.md)
 - [S4: Multipart uploads stayed on the host, past a purge](bug-uploads-stay-on-host.md)
+- [A host that was away kept a purged cell, once its fleet was deleted](bug-away-host-keeps-deleted-fleet.md)
+- [A comparison showed the names that users had given to tables and columns](bug-comparison-shows-users-tables.md)
+- [A purge missed lines of the log](bug-purge-misses-log-lines.md)
+- [A second purge left a name in a verdict](bug-second-purge-misses-verdict.md)
 
 ## Previews and security
 
@@ -278,6 +351,17 @@ and [the journal's index](README.md) has the design decisions.
 - [S1: A preview read its parent where sessions ignore their policy](bug-unconfined-session.md)
 - [An upload within `limits.body` killed a preview's node](bug-upload-kills-preview.md)
 - [J26: One wrong clock ended a preview's keys, or the preview](bug-wrong-clock-ends-preview.md)
+- [One request's `AsyncLocalStorage` reached other cells' requests](bug-async-storage-reaches-other-cells.md)
+- [A burst of commands was missing from the audit trail](bug-audit-drops-a-burst.md)
+- [The audit trail could not say who had purged a cell](bug-audit-lacks-purged-cell.md)
+- [A TypeScript app's bytes were served as HTML](bug-bytes-become-a-page.md)
+- [A callback's error failed another cell's task, and was saved there](bug-callbacks-error-fails-another-cell.md)
+- [`PRAGMA main.data_version` counted other cells' requests](bug-data-version-counts-other-cells.md)
+- [A search of the logs decoded a secret](bug-logs-decode-a-secret.md)
+- [The old secret still reached cells after a rotation](bug-old-secret-keeps-connections.md)
+- [Previews could keep the secret from being changed](bug-previews-block-rotation.md)
+- [One caller's refusals kept another's out of the audit trail](bug-refusals-hide-others.md)
+- [A task's typed array showed other cells' data](bug-task-input-shows-other-cells-data.md)
 
 ## Operating
 
@@ -301,6 +385,13 @@ and [the journal's index](README.md) has the design decisions.
 - [An upgrade from fa2ef7c was judged bad in an app that sends mail](bug-upgrade-judged-bad-for-mail.md)
 - [L12: An unchanged repeat got 422 after the upgrade from aa98192](bug-upgrade-refuses-repeated-key.md)
 - [A wait for a restore or a purge had no ending if its fleet was deleted](bug-wait-has-no-ending-after-deletion.md)
+- [A command of another version was accepted, and did half of its work (MIX1, MIX5)](bug-command-of-another-version.md)
+- [`sluice dev` left the gate off for `sluice up`](bug-dev-leaves-the-gate-off.md)
+- [On a slow store, a new gateway's requests were malformed to an app of 0.4.0 (MIX7)](bug-extension-breaks-released-apps.md)
+- [One bad certificate kept a gateway from starting](bug-keyless-certificate-stops-gateway.md)
+- [An old controller led again, and stripped the fleets' records (MIX3)](bug-old-controller-strips-records.md)
+- [A rollback to a refused old program left cells without repairs (MIX4)](bug-rollback-to-refused-old-program.md)
+- [`sluice up` waited without a word on a full disk (SERVE15)](bug-up-waits-on-a-full-disk.md)
 
 ## Tests and independent checks
 

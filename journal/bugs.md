@@ -50,6 +50,7 @@ and [the journal's index](README.md) has the design decisions.
 - [DATA10: A store that had lost data acknowledged writes](bug-restarted-store-acknowledges-writes.md)
 - [DATA8: One flipped bit in the store's log or manifest lost writes](bug-stores-log-has-one-copy.md)
 - [H11: An index that could not be mended filled its disk](bug-stuck-index-fills-the-disk.md)
+- [The store's credentials were fetched twice](bug-keys-are-fetched-twice.md)
 
 ## Rollouts and rollbacks
 
@@ -317,6 +318,7 @@ and [the journal's index](README.md) has the design decisions.
 - [Restores that overlapped went wrong on an app of 0.3.0](bug-restores-overlap-on-old-app.md)
 - [A resumed restore ran `--where` afresh, and doubled a letter](bug-resumed-restore-selects-afresh.md)
 - [DATA2: A backup left out a cell whose deletion was never saved](bug-unsaved-deletion-hides-cell.md)
+- [`--cells-from` took a cell's name for a comment (DATA29)](bug-cells-from-skips-a-name.md)
 
 ## Erasure
 

@@ -87,7 +87,7 @@ func parseNameLines(text string) (names []string, _ error) {
 	for i, line := range strings.Split(text, "\n") {
 		// Files that were joined each bring their own byte-order mark.
 		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
-		if line == "" || line[0] == '#' {
+		if line == "" || strings.Fields(line)[0] == "#" {
 			continue
 		}
 		name, err := parseNameLine(line)
@@ -103,6 +103,9 @@ func parseNameLines(text string) (names []string, _ error) {
 func parseNameLine(line string) (string, error) {
 	name, _, _ := strings.Cut(line, "\t")
 	name = strings.TrimSpace(name)
+	if name[0] == '#' {
+		return "", fmt.Errorf("%.60q may be a cell or a comment: put a name in double quotes, or a space after a comment's #", name)
+	}
 	if name[0] == '"' {
 		unquoted, err := strconv.Unquote(name)
 		if err != nil {

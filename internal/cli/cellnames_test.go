@@ -37,6 +37,7 @@ func TestListsOfCellsAreReadAsPeopleSaveThem(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                       "names no cell",
 		"\ufeff\r\n# none\n":     "names no cell",
+		"alice\n#general\n":      `line 2: "#general" may be a cell or a comment`,
 		`{"list": []}`:           "names no cell",
 		"alice\nZo\xeb\n":        "line 2: a cell's name must be UTF-8",
 		"\"half\n":               "line 1: a name that begins with a quote",

@@ -64,7 +64,12 @@ func (k *Keys) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	if held != nil && now.Before(held.due) && held.due.Sub(now) <= latestRenewal {
 		return held.Credentials, nil
 	}
-	renewal := k.renewing.DoChan("", k.renew)
+	renewal := k.renewing.DoChan("", func() (any, error) {
+		if k.held.Load() != held { // A renewal has ended since.
+			return nil, nil
+		}
+		return k.renew()
+	})
 	if held != nil && now.Before(held.stale) {
 		return held.Credentials, nil
 	}

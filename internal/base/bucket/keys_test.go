@@ -63,3 +63,19 @@ func TestWhenKeysAreRenewed(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerThatARenewalOvertakesBeginsNoOther(t *testing.T) {
+	fetches := 0
+	k := NewKeys(func(context.Context) (aws.Credentials, error) {
+		fetches++
+		return aws.Credentials{AccessKeyID: "key"}, nil
+	})
+	k.now = func() time.Time { // The first caller has just found no keys.
+		k.now = time.Now
+		_, _ = k.Retrieve(t.Context())
+		return time.Now()
+	}
+	if keys, err := k.Retrieve(t.Context()); err != nil || keys.AccessKeyID != "key" || fetches != 1 {
+		t.Errorf("got %+v and %v, in %d fetches", keys, err, fetches)
+	}
+}

@@ -15,9 +15,10 @@ If the twin is the damaged one, the file stands alone. Pebble's `OPTIONS` file h
 | Record the last commit apart, and refuse a shorter log | The loss would be noticed and not mended, and that record needs a sync too. |
 | Plain second copies | Telling which one is right would mean parsing Pebble's formats. |
 
-**A fault of the fix.** A twin whose file was missing was deleted as a leftover, as a tester of the fix (a model) showed. The file is now made again from it.
+**Two faults of the fix.** A twin whose file was missing was deleted as a leftover, as a tester of the fix (a model) showed. The file is now made again from it.
+And Pebble reserves room for a log, but none was reserved for its twin, so the store exited when `TestRandomFaults` filled its disk. `TestATwinHasRoomWhereverItsLogHas` shows that.
 
-**Cost.** Each commit's bytes are written twice, with two syncs at once. The logs take twice their room. A store of 0.4.0 gets its twins at its first start, and 0.4.0 ignores them.
+**Cost.** Each commit's bytes are written twice, with two syncs at once. The logs take up to three times their room. A store of 0.4.0 gets its twins at its first start, and 0.4.0 ignores them.
 
 **A changed test.** `TestSpaceIsReclaimed` leaves the logs out of its sum. It now leaves out the twin of each log that exists too.
 

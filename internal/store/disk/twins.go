@@ -107,6 +107,11 @@ func (f *twinned) Write(data []byte) (int, error) {
 	return n, err
 }
 
+// Preallocate is how a log outlasts a disk that fills at once: Pebble exits at a failed write. A log's write is longer than a frame's head, so the twin needs at most twice the room.
+func (f *twinned) Preallocate(offset, length int64) error {
+	return errors.Join(f.File.Preallocate(offset, length), f.twin.Preallocate(2*offset, 2*length))
+}
+
 func (f *twinned) Sync() error     { return f.both(vfs.File.Sync) }
 func (f *twinned) SyncData() error { return f.both(vfs.File.SyncData) }
 func (f *twinned) Close() error    { return f.both(vfs.File.Close) }

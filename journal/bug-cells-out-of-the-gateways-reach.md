@@ -15,6 +15,7 @@ Only the nodes of a release that was rolling out were introduced to the gateways
 Every empty node is introduced, and every step waits until the gateways have reached its target. While a gateway is silent or reaches no node, a step that keeps cells on their release heeds only complaints, so that drains go on.
 
 After 10 s out of reach, an empty node is given up and its host doubted. A holder then gets a successor on another host, as in a drain. Its cells move only to a node that is in reach, so no move makes things worse.
+The host stays doubted for a minute. At first it did not, and a later tester (a model) saw a failover pick it as the emptiest (`TestARepairAvoidsAHostThatWasEmptiedAsOutOfReach`).
 
 ## Cost
 

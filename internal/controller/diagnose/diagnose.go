@@ -79,9 +79,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 			n.On.Lost += min(len(n.Ranges), 1)
 			continue
 		}
-		if n.On.Own++; d.longUnreached(n) {
-			n.On.State = max(n.On.State, Doubted)
-		}
+		n.On.Own++
 		if n.Holds() {
 			n.On.Holders++
 			d.Serving++

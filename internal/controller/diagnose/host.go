@@ -32,13 +32,13 @@ type Host struct {
 }
 
 func (d *Fleet) host(h observe.Host) Host {
-	charges := d.Charges.Hosts[h.Name]
+	charges, missed := d.Charges.Hosts[h.Name], d.Gateways.Missed[h.Name]
 	switch run := charges.Shunned; {
 	case h.Silent > 0:
 		return Host{Host: h, State: Silent, Away: h.Silent}
 	case d.Since(run.Last) < timing.Shun.After(run.Count):
 		return Host{Host: h, State: Shunned, Away: d.Since(run.First) + 1}
-	case charges.Doubted.Count > 0:
+	case charges.Doubted.Count > 0, missed != 0 && d.Since(missed) < timing.Memory:
 		return Host{Host: h, State: Doubted}
 	}
 	return Host{Host: h}

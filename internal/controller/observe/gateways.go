@@ -22,6 +22,8 @@ type Gateways struct {
 	Silent, Away time.Duration
 	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.
 	Awaited []string
+	// Missed has when each host last had a node that had long been out of reach.
+	Missed map[string]time.Duration
 }
 
 // HeardGateways takes in what the gateways have lately said. Silent is zero if the cluster has none.
@@ -33,8 +35,17 @@ func (o *Fleet) HeardGateways(unreached []string, silent time.Duration) {
 	for _, n := range o.Nodes {
 		if n.UnreachedSince = cmp.Or(n.UnreachedSince, o.Now); o.Gateways.Reach(n) {
 			n.UnreachedSince = 0
+		} else if o.Since(n.UnreachedSince) >= timing.OutOfReach && !n.Gone() && o.Since(n.SilentSince) < timing.NoAnswer {
+			o.Gateways.miss(n.Host, o.Now)
 		}
 	}
+}
+
+func (g *Gateways) miss(host string, now time.Duration) {
+	if g.Missed == nil {
+		g.Missed = map[string]time.Duration{}
+	}
+	g.Missed[host] = now
 }
 
 // Newcomers returns the nodes that are ready, and have yet to get cells. A rollback that skips the stops does not wait for the gateways.

@@ -25,6 +25,7 @@ func (s *scene) outOfReach(lasted time.Duration, names ...string) {
 	for _, name := range names {
 		s.node(name).UnreachedSince -= lasted
 	}
+	s.HeardGateways(names, 0)
 }
 
 func TestBalancingOnlyImproves(t *testing.T) {
@@ -83,5 +84,16 @@ func TestOnlyABriskRestoreExcusesItsHost(t *testing.T) {
 	}
 	if got := s.CopyingHosts(); !slices.Equal(got, []string{"h0"}) {
 		t.Errorf("%v are excused", got)
+	}
+}
+
+func TestARepairAvoidsAHostThatWasEmptiedAsOutOfReach(t *testing.T) {
+	s := steady(3, 4)
+	s.outOfReach(timing.OutOfReach, "a0")
+	s.node("a0").Host = "h1"
+	s.HeardGateways(nil, 0)
+	s.node("a2").Exited, s.Hosts[2].Drained = now, true
+	if got := s.outline(s.plan()); got != "start r1 on h1" {
+		t.Errorf("the plan is %q", got)
 	}
 }

@@ -133,13 +133,17 @@ func (r *run) buildReleases(app string, flaws []string) {
 
 func isDoubt(d compare.Difference) bool { return d.Path != "" }
 
+func lacksOnlySamples(c *fleet.Comparison) bool {
+	return !c.Differs() && !slices.ContainsFunc(c.Differences, isDoubt) && strings.HasPrefix(c.Unfinished, "no node has a sample of ")
+}
+
 var errUnsettled = errors.New("the newest release needed the operator")
 
 // tend returns the fleet's status, having done what only an operator can: get it past a verdict, or past the loss of samples.
 func (r *run) tend(ctx context.Context) (fleet.Status, error) {
 	s, err := status(ctx, r.Lab, notes)
 	// A route that only a lost node had a sample of waits for a person. A wait for any other reason is still a failure to converge.
-	if c := s.Rollout.Comparison; s.AwaitsAcceptance && !c.Differs() && !slices.ContainsFunc(c.Differences, isDoubt) && strings.HasSuffix(c.Unfinished, "was lost, with its samples") {
+	if c := s.Rollout.Comparison; s.AwaitsAcceptance && lacksOnlySamples(c) && r.hasLostANode() {
 		r.count(outcomes, "samples lost in a comparison")
 		logf(r.t, "  release %d waits: %v", s.Release, c)
 		r.try("rollout", "accept", notes, "--if-release", fmt.Sprint(s.Release))

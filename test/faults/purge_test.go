@@ -95,6 +95,7 @@ func TestPurgesOnMixedWork(t *testing.T) {
 	r.converge()
 	r.confide()
 	r.Run("deploy", notes, r.good[1], "--wait")
+	r.noteExposed()
 	r.Must(r.Hosts[0].Nodes()[0].Kill(r.Context()))
 	r.converge()
 	for _, cell := range doomed {
@@ -115,6 +116,7 @@ func TestPurgesOnMixedWork(t *testing.T) {
 
 	logf(t, "purging")
 	away := r.Hosts[1]
+	r.noteExposed()
 	away.Crash()
 	if !strings.Contains(fmt.Sprint(search(r.Lab, []*testcluster.Machine{away}, text)), away.Dir) {
 		t.Fatal("the host that is away has no marker")

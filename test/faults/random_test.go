@@ -45,6 +45,8 @@ type run struct {
 
 	mu     sync.Mutex
 	counts map[table]map[string]int
+	// exposed names the nodes that ran as a fault began or ended.
+	exposed []string
 }
 
 // table is one part of a run's report.
@@ -212,9 +214,11 @@ func (r *run) strike(c card, b blow, lasts time.Duration) {
 	logf(r.t, "  %v %v for %v", c, b.on, lasts.Round(time.Millisecond))
 	r.count(faultsTried, c.name)
 	r.count(victimsStruck, string(c.victim))
+	r.noteExposed()
 	heal := c.inject(b)
 	time.Sleep(lasts)
 	heal()
+	r.noteExposed()
 }
 
 // Bounds on how long a fault lasts. A node is given up after about 3 s, and one that can still save after 10 s.

@@ -20,8 +20,10 @@ import (
 
 const (
 	bequestPath = "/comparison/samples"
-	// A sample is handed on if its body is within maxBequestBodyBytes, until it is maxAge old.
-	maxBequestBodyBytes, maxAge = 8 << 10, 7 * 24 * time.Hour
+	// A sample is handed on until it is maxAge old.
+	maxAge = 7 * 24 * time.Hour
+	// The bodies of over smallBodyBytes in one bequest add up to maxLargeBytes at most.
+	smallBodyBytes, maxLargeBytes = 8 << 10, 4 * maxBodyBytes
 	// A node takes no sample of a cell for so long after its purge, since the giver may have sent it before its own purge.
 	purgeShadow = time.Minute
 )
@@ -51,7 +53,7 @@ type bequeathed struct {
 // Bequeath sends a taker one of its cells' requests for each route and status. If that fails, the taker only has fewer samples.
 func (svc *Service) Bequeath(ctx context.Context, move control.Move) {
 	var list []bequeathed
-	for _, s := range svc.samples.onePerStatus(func(s *sample) bool { return s.travelsWith(move.Ranges) }) {
+	for _, s := range svc.samples.bequest(move.Ranges) {
 		list = append(list, bequeathed{s.route, s.served, s.answerBytes, time.Since(s.kept), s.trial})
 	}
 	var body bytes.Buffer
@@ -63,13 +65,38 @@ func (svc *Service) Bequeath(ctx context.Context, move control.Move) {
 	}
 }
 
+// bequest returns the samples that go with some ranges.
+func (all *samples) bequest(ranges []keyspace.Range) (list []*sample) {
+	room := maxLargeBytes
+	for _, s := range all.onePerStatus(func(s *sample) bool { return s.travelsWith(ranges) }) {
+		if size := len(s.trial.Request.Body); s.isSmallRequest() {
+			list = append(list, s)
+		} else if size <= room {
+			list, room = append(list, s), room-size
+		}
+	}
+	return list
+}
+
+func (s *sample) isSmallRequest() bool {
+	return request.IsClients(s.trial.Request) && len(s.trial.Request.Body) <= smallBodyBytes
+}
+
+// travelsBefore prefers a small request, and then the newer.
+func (s *sample) travelsBefore(other *sample) bool {
+	if s.isSmallRequest() != other.isSmallRequest() {
+		return s.isSmallRequest()
+	}
+	return s.kept.After(other.kept)
+}
+
 func (s *sample) travelsWith(ranges []keyspace.Range) bool {
 	r, cell := s.trial.Request, keyspace.HashOf(s.trial.Cell)
-	return request.IsClients(r) && len(r.Body) <= maxBequestBodyBytes && time.Since(s.kept) < maxAge &&
+	return request.IsClients(r) && time.Since(s.kept) < maxAge &&
 		slices.ContainsFunc(ranges, func(span keyspace.Range) bool { return span.Contains(cell) })
 }
 
-// onePerStatus returns the newest wanted sample of each route and ending.
+// onePerStatus returns one wanted sample of each route and ending.
 func (all *samples) onePerStatus(wanted func(*sample) bool) (found []*sample) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -77,7 +104,7 @@ func (all *samples) onePerStatus(wanted func(*sample) bool) (found []*sample) {
 		newest := map[compare.Ending]*sample{}
 		for _, so := range r.sorts {
 			for _, s := range so.slots {
-				if last := newest[s.served]; (last == nil || s.kept.After(last.kept)) && wanted(s.sample) {
+				if last := newest[s.served]; (last == nil || s.travelsBefore(last)) && wanted(s.sample) {
 					newest[s.served] = s.sample
 				}
 			}

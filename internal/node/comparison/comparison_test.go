@@ -580,3 +580,13 @@ func TestADroppedColumnIsADifference(t *testing.T) {
 		return slices.Contains(spots(found), "Migrations: rows.orders.buyer: missing")
 	})
 }
+
+func TestARouteThatHasHadOnlyLargeBodiesIsHandedOnToo(t *testing.T) {
+	th := NewTheatre(t, new(process).app(), func(l *launch.Limits) { l.SampleBytes = 32 << 20 })
+	th.Do(&link.Request{Cell: "ada", Method: "POST", URI: "/ada/orders", Header: http.Header{"Role": {"owner"}}, Body: make([]byte, 200<<10)})
+	next := th.Start(1, new(process).app())
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	if th.Old.Comparison.Bequeath(t.Context(), control.Move{To: next.Identity, Ranges: EveryCell}); !next.Comparison.SampledCells()["ada"] {
+		t.Error("the sample stayed behind")
+	}
+}

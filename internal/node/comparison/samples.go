@@ -13,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -135,8 +134,7 @@ func (r *route) first() *sample {
 
 // isNeededIn reports whether a sample is kept even without room. It must be its route's first, and either a round's own or a small request.
 func (s *sample) isNeededIn(r *route) bool {
-	small := request.IsClients(s.trial.Request) && len(s.trial.Request.Body) <= maxBequestBodyBytes
-	return (s.served == "" || small) && r.first() == nil
+	return (s.served == "" || s.isSmallRequest()) && r.first() == nil
 }
 
 // samples keeps a few of each sort, so that no volume of other traffic hides a route, a status, a parameter or a size.

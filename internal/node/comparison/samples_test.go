@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -124,5 +125,21 @@ func TestEachOfAnAppsRoutesHasASampleOrTheRoundSaysSo(t *testing.T) {
 		if all.offer(sampleOf(route, "/", "200", 0, 0)); all.hasRoute(route) == all.isCrowded() || i < 1000 && all.isCrowded() {
 			t.Fatalf("at %s, crowded is %t", route, all.isCrowded())
 		}
+	}
+}
+
+func TestABequestPrefersSmallBodiesAndHasFewLargeOnes(t *testing.T) {
+	all := samples{maxBytes: 32 << 20}
+	for i := range 10 {
+		all.offer(sampleOf(fmt.Sprint("POST /both", i), "/", "200", 0, smallBodyBytes))
+		all.offer(sampleOf(fmt.Sprint("POST /both", i), "/", "200", 0, maxBodyBytes))
+		all.offer(sampleOf(fmt.Sprint("POST /large", i), "/", "200", 0, maxBodyBytes))
+	}
+	sizes := map[int]int{}
+	for _, s := range all.bequest([]keyspace.Range{keyspace.Root}) {
+		sizes[len(s.trial.Request.Body)]++
+	}
+	if sizes[smallBodyBytes] != 10 || sizes[maxBodyBytes] != 4 {
+		t.Errorf("the counts by size are %v", sizes)
 	}
 }

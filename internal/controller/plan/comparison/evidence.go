@@ -148,7 +148,7 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	why, tooMuch := t.absence(s, e)
 	// Safeguard: a fleet that has lost its samples is not a quiet one.
 	if !tooMuch && t.lostAllSamples(s, e) {
-		why, tooMuch = "each node that has had requests was lost, with its samples", true
+		why, tooMuch = "no node has a sample of any request that was served", true
 	}
 	// Safeguard: a route that nobody has tried is unfinished.
 	untried := e.untried()
@@ -174,7 +174,7 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 		return d.Path != "" || slices.ContainsFunc(untried[d.Route], func(holder string) bool { return s.Running(holder) != nil })
 	}
 	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
-		why = "each node that knew these routes was lost, with its samples"
+		why = "no node has a sample of these routes any more"
 	}
 	c.Unfinished = cmp.Or(why, "trials took too long, or their cells could not be read")
 	return c

@@ -296,3 +296,17 @@ func TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease(t *testing.T) 
 		}
 	}
 }
+
+func TestAWaitForSamplesDoesNotSayThatANodeWasLost(t *testing.T) {
+	for want, change := range map[string]func(*stage){
+		"no node has a sample of any request that was served": func(s *stage) { s.Tallies[1] = judge.Tally{All: judge.Counts{Requests: 100}} },
+		"no node has a sample of these routes any more":       func(s *stage) { s.Record.Progress.Rollout.Suspects = owed },
+	} {
+		s := newStage(1, 1)
+		s.holder = always(idle)
+		change(s)
+		if got := s.finish(t); got.Unfinished != want {
+			t.Errorf("got %+v, want the reason %q", *got, want)
+		}
+	}
+}

@@ -119,6 +119,10 @@ and [the journal's index](README.md) has the design decisions.
 - [Sealed processes kept the network while another was starting](bug-sealed-processes-keep-the-network.md)
 - [A small fleet's migration was compared on empty cells only](bug-small-fleets-migration-goes-uncompared.md)
 - [A trial's question ran as a real one, up to 256 times](bug-trials-question-runs-live.md)
+- [A dated question's answer went to another release's question](bug-dated-question-hides-a-wrong-one.md)
+- [A drain made a sound release wait](bug-drain-leaves-large-samples-behind.md)
+- [A trial's question left a stub in a live cell's memos](bug-rehearsed-question-leaves-a-memo.md)
+- [A wait for samples blamed a node that was not lost](bug-wait-for-samples-blames-a-lost-node.md)
 
 ## Failures and clocks
 
@@ -194,6 +198,8 @@ and [the journal's index](README.md) has the design decisions.
 - [`send` reported saved writes as failed, and saved one twice](bug-send-reports-saved-write-as-failed.md)
 - [`send` took a header that lacked its last bytes for an empty answer](bug-send-takes-cut-header-for-whole.md)
 - [TypeScript's test kit refused a socket from its own pages](bug-test-kit-refuses-own-socket.md)
+- [A request for a fleet's own domain did not wait for the store](bug-domain-request-is-not-held.md)
+- [A saved write ended in 422 after a redirect](bug-redirected-write-is-told-422.md)
 
 ## Apps, SQL and migrations
 
@@ -227,6 +233,10 @@ and [the journal's index](README.md) has the design decisions.
 - [`sql.all` of two statements gave no rows](bug-script-gives-no-rows.md)
 - [A Down part ran unless its comment was known](bug-unmarked-down-part-runs.md)
 - [The guests' watchdog blamed code for time that was not its own](bug-watchdog-blames-the-wrong-code.md)
+- [An `atlas.sum` reordered another tool's migrations](bug-atlas-sums-reorder-migrations.md)
+- [A memo that a join had loaded kept undone rows](bug-memo-keeps-undone-rows.md)
+- [Tags split a page's numbers](bug-tags-split-numbers.md)
+- [A migration's `TEMP` view lost its table](bug-temp-view-loses-its-table.md)
 
 ## Timers, mail, tasks and work across cells
 
@@ -319,6 +329,8 @@ and [the journal's index](README.md) has the design decisions.
 - [A resumed restore ran `--where` afresh, and doubled a letter](bug-resumed-restore-selects-afresh.md)
 - [DATA2: A backup left out a cell whose deletion was never saved](bug-unsaved-deletion-hides-cell.md)
 - [`--cells-from` took a cell's name for a comment (DATA29)](bug-cells-from-skips-a-name.md)
+- [`fleet import --replace` kept another file, and exited 0](bug-fleet-import-keeps-other-file.md)
+- [An import refused a time of day](bug-import-refuses-time-of-day.md)
 
 ## Erasure
 

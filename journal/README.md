@@ -302,6 +302,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 
 | entry | in part replaced by |
 | --- | --- |
+| [What the fixes of 0.5.0 cost](cost-of-the-fixes-of-0.5.0.md) |  |
 | [Simulating the real code](simulation.md) |  |
 | [One simulated cluster, and transcripts on it](transcripts.md) |  |
 | [Mutants that outlast a rename](mutant-anchors.md) |  |

@@ -19,8 +19,8 @@ func TestMigrationsThatGoLeavesOutAreNamed(t *testing.T) {
 		want string
 	}{
 		{"db/_3_c.sql", &fstest.MapFile{}, "db/_3_c.sql is among the migrations"},
-		{"db/3_c.sql", link("../shared/c.sql"), "db/3_c.sql is among the migrations"},
-		{"db/3_c", link("../shared"), "db/3_c is among the migrations"},
+		{"db/3_c.sql", link("../common/c.sql"), "db/3_c.sql is among the migrations"},
+		{"db/3_c", link("../common"), "db/3_c is among the migrations"},
 		{"db/meta/_journal.json", journal(`{"tag": "1_a"}`), "db/2_b.sql is not listed"},
 		{"db/meta/_journal.json", journal(`{"tag": "2_b"}, {"tag": "1_a"}`), "another order"},
 		{"db/meta/_journal.json", journal(`{"tag": "1_a"}, {"tag": "2_b"}`), "<nil>"},

@@ -26,10 +26,10 @@ func TestMigrationsThatGoLeavesOutAreNamed(t *testing.T) {
 		{"db/meta/_journal.json", journal(`{"tag": "1_a"}, {"tag": "2_b"}`), "<nil>"},
 		{"db/_notes.md", &fstest.MapFile{}, "<nil>"},
 		{"db/.old/3_c.sql", &fstest.MapFile{}, "<nil>"},
-		{"shared/_part.sql", &fstest.MapFile{}, "<nil>"},
+		{"common/_part.sql", &fstest.MapFile{}, "<nil>"},
 	} {
-		e := embedder{EmbedPatterns: []string{"db", "shared"}, EmbedFiles: []string{"db/1_a.sql", "db/2_b.sql", "shared/c.sql"}}
-		err := e.check(fstest.MapFS{"db/1_a.sql": {}, "db/2_b.sql": {}, "shared/c.sql": {}, c.path: c.file})
+		e := embedder{EmbedPatterns: []string{"db", "shared"}, EmbedFiles: []string{"db/1_a.sql", "db/2_b.sql", "common/c.sql"}}
+		err := e.check(fstest.MapFS{"db/1_a.sql": {}, "db/2_b.sql": {}, "common/c.sql": {}, c.path: c.file})
 		if !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s: got %v, want %q", c.path, err, c.want)
 		}

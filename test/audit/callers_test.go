@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/bench/rig"
 )
@@ -153,6 +156,8 @@ func (a *auditor) searchStore(prefix string) {
 		data, _ := os.ReadFile(path) // It may be a folder, or have just been deleted.
 		if filepath.Ext(path) == ".log" {
 			data = unframed(data)
+		} else if isTwin, _ := filepath.Match("twin-*-log", filepath.Base(path)); isTwin {
+			data = unframedTwin(data)
 		}
 		// The events and the audit trail name the cell of each operator's command, in a field that no log or pack has.
 		data = bytes.ReplaceAll(data, []byte(`"cell":"`+namedPrefix), nil)
@@ -174,6 +179,21 @@ func unframed(log []byte) (joined []byte) {
 		joined = append(joined, block[min(headerBytes, len(block)):]...)
 	}
 	return joined
+}
+
+// unframedTwin joins the writes in the twin of such a file. Each has a head, with its length and sum, and begins with one of Pebble's headers.
+// Bytes that are in no whole frame are kept: a file that is used again has its earlier frames after its end.
+func unframedTwin(twin []byte) (joined []byte) {
+	const headBytes, headerBytes = 24, 19
+	for len(twin) > headBytes {
+		length, sum, rest := binary.BigEndian.Uint64(twin), binary.BigEndian.Uint64(twin[8:]), twin[headBytes:]
+		if length <= uint64(len(rest)) && xxhash.Sum64(rest[:length]) == sum {
+			joined, twin = append(joined, rest[min(headerBytes, length):length]...), rest[length:]
+		} else {
+			joined, twin = append(joined, twin[0]), twin[1:]
+		}
+	}
+	return append(joined, twin...)
 }
 
 // denied says that the handler writes nothing, and answers so as to leave the key unused.

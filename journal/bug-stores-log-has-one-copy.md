@@ -21,6 +21,7 @@ And Pebble reserves room for a log, but none was reserved for its twin, so the s
 **Cost.** Each commit's bytes are written twice, with two syncs at once. The logs take up to three times their room. A store of 0.4.0 gets its twins at its first start, and 0.4.0 ignores them.
 
 **Changed tests.** The audit searches the store's files for names. It now joins a twin's frames, as it does a log's blocks, since a frame's head had cut an operator's name in two.
+An independent reviewer (a model) found that both joins missed 7 of 43,300 names, in a store's first log. With its correction they miss none.
 `TestSpaceIsReclaimed` leaves the logs out of its sum. It now leaves out the twin of each log that exists too.
 
 **Test.** `TestDamageToAnyFileOfTheIndexButItsTablesLosesNothing`.

@@ -174,21 +174,30 @@ func (a *auditor) searchStore(prefix string) {
 
 // unframed joins the blocks of one of Pebble's write-ahead files. Each begins with a header, which may cut a name or a field in two.
 func unframed(log []byte) (joined []byte) {
-	const blockBytes, headerBytes = 32 << 10, 19
+	const blockBytes = 32 << 10
 	for block := range slices.Chunk(log, blockBytes) {
-		joined = append(joined, block[min(headerBytes, len(block)):]...)
+		joined = append(joined, afterHeader(block)...)
 	}
 	return joined
+}
+
+// afterHeader goes by the chunk's type, since a store's first log has shorter headers.
+func afterHeader(chunk []byte) []byte {
+	headerBytes := 19
+	if len(chunk) > 6 && chunk[6] >= 5 && chunk[6] <= 8 {
+		headerBytes = 11
+	}
+	return chunk[min(headerBytes, len(chunk)):]
 }
 
 // unframedTwin joins the writes in the twin of such a file. Each has a head, with its length and sum, and begins with one of Pebble's headers.
 // Bytes that are in no whole frame are kept: a file that is used again has its earlier frames after its end.
 func unframedTwin(twin []byte) (joined []byte) {
-	const headBytes, headerBytes = 24, 19
+	const headBytes = 24
 	for len(twin) > headBytes {
 		length, sum, rest := binary.BigEndian.Uint64(twin), binary.BigEndian.Uint64(twin[8:]), twin[headBytes:]
 		if length <= uint64(len(rest)) && xxhash.Sum64(rest[:length]) == sum {
-			joined, twin = append(joined, rest[min(headerBytes, length):length]...), rest[length:]
+			joined, twin = append(joined, afterHeader(rest[:length])...), rest[length:]
 		} else {
 			joined, twin = append(joined, twin[0]), twin[1:]
 		}

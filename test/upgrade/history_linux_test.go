@@ -28,7 +28,10 @@ import (
 func TestHistoryBeginsAtTheChangeOfFormat(t *testing.T) {
 	s, ctx := unpack(t, "testdata/0.1.0.tar.gz"), t.Context()
 	s.Of("store")[0].Start()
-	objects := testkit.Must(bucket.Open(testkit.Must(cluster.ReadConfig(s.ClusterFile())).Store))
+	config := testkit.Must(cluster.ReadConfig(s.ClusterFile())).Store
+	// No controller runs here, and a store that has restarted takes no fleet's write before a controller's witness has called.
+	testkit.Must(bucket.OpenWitness(ctx, config, t.TempDir()+"/witness.json", cluster.FleetsPrefix))
+	objects := testkit.Must(bucket.Open(config))
 	f := testkit.Must(record.Read[fleet.Fleet](ctx, record.Store{Bucket: objects, Clock: clock.System()}, fleet.Key(steady))).Value
 	if f.Spec.History != fleet.DefaultSpec().History {
 		t.Errorf("the fleet's history is %s", f.Spec.History)

@@ -17,5 +17,9 @@ func (svc *Service) SampledCells() map[string]bool {
 		cells[s.trial.Cell] = true
 		return false
 	})
+	svc.doubts.drop(func(d doubt) bool {
+		cells[d.sample.trial.Cell] = true
+		return false
+	})
 	return cells
 }

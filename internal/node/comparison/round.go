@@ -35,6 +35,10 @@ type round struct {
 	ordered, began, until time.Time
 	// spent is as of this holder's last turn.
 	spent ledger
+	// unsettled has the doubts that earlier rounds have left, until their samples are taken.
+	unsettled []doubt
+	// known adds the round's findings to the order's.
+	known compare.Findings
 
 	mu    sync.Mutex
 	found control.Comparison
@@ -58,6 +62,9 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 		<-last.ended
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
 	}
+	r.known = compare.Findings{}
+	r.known.Add(order.Earlier)
+	r.known.Add(r.found.Findings)
 	resumes := len(order.Settled)+len(r.found.Findings) > 0
 	if !resumes {
 		svc.samples.dropMade()
@@ -73,7 +80,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 			<-last.ended
 		}
 		err := r.work(ctx)
-		r.trio = nil // It has the names of cells, which may be purged.
+		r.trio, r.unsettled = nil, nil // They have the names of cells, which may be purged.
 		r.with(func(found *control.Comparison) {
 			r.stopped = ctx.Err() != nil
 			found.Comparing, found.Broken = r.stopped, err != nil && !r.stopped
@@ -115,6 +122,7 @@ var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) (err error) {
 	r.service.samples.beginRound()
+	r.unsettled = r.service.doubts.openIn(r.known)
 	if err := r.trio.open(ctx); err != nil {
 		return err
 	}
@@ -126,18 +134,22 @@ func (r *round) work(ctx context.Context) (err error) {
 	defer func() {
 		if errors.Is(context.Cause(ctx), errOverdue) {
 			err = nil
+			r.noteUntried()
 		}
 		if err == nil {
-			r.noteUntried()
+			r.noteUnsampled()
 		}
 	}()
 	r.sampleCells(ctx)
 	r.oweAll()
 	for {
 		switch late := time.Since(r.until); {
-		case late < overtime+r.order.Extra && r.service.samples.has(r.spent, late >= 0):
+		case late >= overtime+r.order.Extra:
+			r.noteUntried()
+			return r.trio.compareLeftovers(ctx)
+		case len(r.unsettled) > 0 || r.service.samples.has(r.spent, late >= 0):
 			err = r.takeTurn(ctx)
-		case late >= 0:
+		case late >= 0: // A sample that comes from now on has come after the round.
 			return r.trio.compareLeftovers(ctx)
 		default:
 			err = clock.Sleep(ctx, clock.System(), idleTick)
@@ -163,24 +175,30 @@ func (r *round) oweAll() {
 	}
 }
 
-// noteUntried notes the routes that have had no trial in the set. It also notes those that the node knows of and has no sample of.
+func (r *round) noteSkip(route string, why compare.Skip) {
+	r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
+}
+
+// noteUntried notes the routes that have had no trial in the set, once time has run out.
 func (r *round) noteUntried() {
-	note := func(route string, why compare.Skip) {
-		r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
+	all := &r.service.samples
+	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
+		r.spent[account(s.route, s.served)]++
+		r.noteSkip(s.shownRoute(), compare.NoTime)
 	}
+}
+
+// noteUnsampled notes the routes that the node knows of and has no sample of.
+func (r *round) noteUnsampled() {
 	all := &r.service.samples
 	if all.isCrowded() {
 		r.with(func(found *control.Comparison) {
 			found.Findings.Add(compare.Findings{compare.OtherRoutes: {Crowded: true}})
 		})
 	}
-	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
-		r.spent[account(s.route, s.served)]++
-		note(s.shownRoute(), compare.NoTime)
-	}
 	for _, known := range r.service.kernel.Evidence.History(nil, false).Named {
 		if known.Work == evidence.Requests && !all.hasRoute(known.Route) {
-			note(known.Route, compare.NoSample)
+			r.noteSkip(known.Route, compare.NoSample)
 		}
 	}
 }
@@ -190,6 +208,11 @@ func (r *round) next() *sample {
 	late := time.Since(r.until)
 	if late >= overtime+r.order.Extra {
 		return nil
+	}
+	if len(r.unsettled) > 0 {
+		first := r.unsettled[0].sample
+		r.unsettled = r.unsettled[1:]
+		return first
 	}
 	return r.service.samples.take(r.spent, late >= 0)
 }
@@ -214,7 +237,7 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		}
 		began := time.Now()
 		cellBytes, skip, err := r.trio.compare(ctx, next)
-		if own := account(next.route, next.served); !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
+		if own := account(next.route, next.served); err == nil && !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
 			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
 			}

@@ -31,6 +31,7 @@ type Service struct {
 	kernel  *kernel.Live
 	client  *rpc.Client
 	samples samples
+	doubts  doubts
 	// Ask puts the questions of trials to the real cells. It is set before the first order.
 	Ask question.Source
 
@@ -55,6 +56,7 @@ func (svc *Service) Obey(order *control.ComparisonOrder) *control.Comparison {
 		last.stop()
 	}
 	if order == nil {
+		svc.doubts.drop(doubt.isOld)
 		return nil
 	}
 	if last == nil || order.Set != last.order.Set || last.cutShort() {
@@ -73,6 +75,7 @@ func (svc *Service) Forget(purged func(cell string) bool) {
 	}
 	svc.purges = append(slices.DeleteFunc(svc.purges, purge.isOld), purge{time.Now(), purged})
 	svc.samples.drop(func(s *sample) bool { return purged(s.trial.Cell) })
+	svc.doubts.drop(func(d doubt) bool { return purged(d.sample.trial.Cell) })
 }
 
 // SamplesWrites implements kernel.Sampler.

@@ -58,14 +58,21 @@ func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Ca
 }
 
 // settle counts what observe sees, and repeats that for as long as a difference is in doubt. It returns the first run's Skip.
-func (t *trio) settle(route string, served compare.Ending, observe func() (compare.Observation, error)) (compare.Skip, error) {
+func (t *trio) settle(kept *sample, route string, served compare.Ending, observe func() (compare.Observation, error)) (compare.Skip, error) {
 	first, err := observe()
 	if err != nil {
 		return compare.NoTime, err
 	}
-	var doubts []compare.Spot
+	known, doubts := t.round.known, &t.round.service.doubts
+	d := doubt{sample: kept, route: route, first: first, spots: known.Note(route, first)}
+	// Safeguard: a doubt outlasts its round.
+	for _, earlier := range doubts.openIn(known) {
+		if earlier.sample == kept && earlier.route == route {
+			d.first, d.spots = earlier.first, known.InDoubt(route, slices.Concat(d.spots, earlier.spots))
+		}
+	}
 	t.round.with(func(found *control.Comparison) {
-		doubts = found.Findings.Note(route, first)
+		found.Findings.Note(route, first)
 		// A sample that has gone is owed no longer.
 		if !first.Skip.SaysNothing() || first.Skip == compare.NoSample {
 			t.round.tried[duty{route, served.Refuses()}] = true
@@ -74,12 +81,14 @@ func (t *trio) settle(route string, served compare.Ending, observe func() (compa
 			found.Findings.Add(compare.Findings{route: {Refused: 1}})
 		}
 	})
-	for run := 1; len(doubts) > 0 && run < compare.MostRuns; run++ {
+	for run := 1; len(d.spots) > 0 && run < compare.MostRuns; run++ {
+		doubts.raise(d)
 		seen, err := observe()
 		if err != nil {
 			return first.Skip, err
 		}
-		t.round.with(func(found *control.Comparison) { doubts = found.Findings.NoteRepeat(route, first, seen, doubts) })
+		t.round.with(func(found *control.Comparison) { found.Findings.NoteRepeat(route, d.first, seen, d.spots) })
+		d.spots = known.NoteRepeat(route, d.first, seen, d.spots)
 	}
 	return first.Skip, nil
 }
@@ -89,19 +98,19 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 	t.answers = question.NewTranscript(nil, t.round.service.Ask)
 	route := kept.shownRoute()
 	if kept.trial.Task == sealed.Admit {
-		_, err := t.compareAdmit(ctx, route, kept, kept.served)
-		return 0, "", err
+		_, skip, err := t.compareAdmit(ctx, route, kept, kept.served)
+		return 0, skip, err
 	}
 	callers := [3]sealed.Caller{kept.trial.Caller, kept.trial.Caller, kept.trial.Caller}
 	if request.IsClients(kept.trial.Request) {
-		if callers, err = t.compareAdmit(ctx, admitRoute, kept, compare.Admitted); err != nil {
+		if callers, _, err = t.compareAdmit(ctx, admitRoute, kept, compare.Admitted); err != nil {
 			return 0, "", err
 		}
 	}
 	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(account(kept.route, kept.served)))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
-	skipped, err := t.settle(route, s.served, func() (compare.Observation, error) {
+	skipped, err := t.settle(kept, route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
@@ -172,10 +181,10 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 }
 
 // compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
-func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, err error) {
+func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, skip compare.Skip, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
-	_, err = t.settle(route, served, func() (_ compare.Observation, err error) {
+	skip, err = t.settle(s, route, served, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
@@ -184,9 +193,9 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 		return all.runs(served).Compare(words), err
 	})
 	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {
-		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}, err
+		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}, skip, err
 	}
-	return [3]sealed.Caller{all[0].Caller, all[1].Caller, all[2].Caller}, err
+	return [3]sealed.Caller{all[0].Caller, all[1].Caller, all[2].Caller}, skip, err
 }
 
 // survey makes samples of a cell's waiting timers, and of its migrations if the new release adds any.

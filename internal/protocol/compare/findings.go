@@ -307,6 +307,29 @@ func (f Findings) Doubts() (all []Difference) {
 	return inOrder(all)
 }
 
+// ToGoOn returns what a holder needs of the findings to go on from them: the counts that are in doubt.
+func (f Findings) ToGoOn() Findings {
+	needed := Findings{}
+	for name, r := range f {
+		for _, c := range r.Counts {
+			if c.doubtful() {
+				needed.route(name).add(c)
+			}
+		}
+	}
+	return needed
+}
+
+// InDoubt returns those of a route's spots that are.
+func (f Findings) InDoubt(route string, spots []Spot) (open []Spot) {
+	for _, c := range f.of(route).Counts {
+		if c.doubtful() && slices.Contains(spots, c.Spot) {
+			open = append(open, c.Spot)
+		}
+	}
+	return open
+}
+
 func (r *Route) difference(name string, c Count) Difference {
 	return Difference{name, Spot{withoutTags(c.Path), c.Kind}, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)}
 }

@@ -25,6 +25,8 @@ type ComparisonOrder struct {
 	Extra time.Duration `json:"extra,omitempty"`
 	// Settled has the routes that earlier orders for the same comparison have dealt with. The others go first.
 	Settled []string `json:"settled,omitempty"`
+	// Earlier has the counts that those orders have left in doubt. The holder first repeats its samples that raised them.
+	Earlier compare.Findings `json:"earlier,omitempty"`
 	// Ranges are some of the holder's. A node of 0.4.0 samples a few of their cells, and a later one chooses among all of its own.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }

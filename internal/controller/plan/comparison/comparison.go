@@ -27,12 +27,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-const (
-	// An unfinished comparison gets fewestTries. It gets up to mostTries if faults keep disturbing them.
-	fewestTries, mostTries = 2, 4
-	// longestRest is how long the next try waits for the fleet to be well. If it has to begin without that, it is the last.
-	longestRest = 2 * time.Minute
-)
+// longestRest is how long the next try waits for the fleet to be well. If it has to begin without that, it is the last.
+const longestRest = 2 * time.Minute
 
 // Memo is what is kept from one plan to the next. Losing it only makes the comparison start over.
 type Memo struct {
@@ -42,9 +38,9 @@ type Memo struct {
 	release int
 	// inherited has the record's suspects, as they were when the comparison began.
 	inherited []string
-	// try is the latest. ended is when it did, if the next has yet to begin.
-	try   try
-	ended time.Duration
+	// try is the latest. ended is when it did, if the next has yet to begin, and pause how long that waits at least.
+	try          try
+	ended, pause time.Duration
 	// past has the last report on each order that no longer stands.
 	past evidence
 	// result is kept until the record has it.
@@ -113,6 +109,8 @@ func (m Memo) advance(s subject) (_ Memo, ask []string) {
 	case m.try.number == 0:
 		m.try = m.try.next(s)
 	case m.ended == 0:
+	case s.Since(m.ended) < m.pause:
+		return m, nil
 	// Safeguard: comparing again only once the fleet is well.
 	case s.isWell():
 		m.try, m.ended = m.try.next(s), 0
@@ -134,8 +132,8 @@ func (m Memo) endTry(s subject) Memo {
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
-	last := t.last || t.number >= mostTries || t.number >= fewestTries && !t.metFault() || t.newKeepsExiting() || !s.mayBeHeld()
-	if last || result.Omitted == "" && !result.WaitsUnfinished() {
+	pause, worthIt := t.retry(s)
+	if m.pause = pause; !worthIt || result.Omitted == "" && !result.WaitsUnfinished() {
 		m.result = result
 	}
 	return m

@@ -49,6 +49,15 @@ func (e evidence) byRelease() map[int]compare.Findings {
 	return all
 }
 
+// toGoOn returns what the holders of each old release are told of the findings so far.
+func (e evidence) toGoOn() map[int]compare.Findings {
+	all := e.byRelease()
+	for old, found := range all {
+		all[old] = found.ToGoOn()
+	}
+	return all
+}
+
 // settledRoutes returns, for each old release, the routes that need no further trial.
 func (e evidence) settledRoutes(s subject) map[int][]string {
 	all, untried := map[int][]string{}, e.untried()
@@ -170,9 +179,8 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 		return c
 	}
 	// One that a running holder owes, or that is in doubt, is unfinished for another reason.
-	isNoLoss := func(d compare.Difference) bool {
-		return d.Path != "" || slices.ContainsFunc(untried[d.Route], func(holder string) bool { return s.Running(holder) != nil })
-	}
+	holds := func(name string) bool { return s.Running(name) != nil && s.Node(name).Holds() }
+	isNoLoss := func(d compare.Difference) bool { return d.Path != "" || slices.ContainsFunc(untried[d.Route], holds) }
 	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
 		why = "no node has a sample of these routes any more"
 	}

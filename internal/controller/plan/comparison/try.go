@@ -20,6 +20,10 @@ const (
 	patience = 30 * time.Second
 	// extraTime is what each try after the first has for routes that have had no trial, and for settling doubts.
 	extraTime = 25 * time.Second
+	// An unfinished comparison gets usualTries, unless one has had all its extra time. Faults that keep disturbing them get it more, for faultPatience.
+	usualTries, faultPatience = 4, time.Minute
+	// A try that had time left and met no known fault lacked a request, or a cell that can be read. Each waits calmPause longer for that than the last.
+	calmPause = 5 * time.Second
 	// exitLag is how long a host may take to say that a process has ended, once a holder has noticed.
 	exitLag = 3 * time.Second
 	// A holder that has been interrupted is asked for its findings after each askPause, since the next interruption loses what it has not told.
@@ -110,6 +114,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 		}
 	}
 	settled := sync.OnceValue(func() map[int][]string { return m.past.settledRoutes(s) })
+	earlier := sync.OnceValue(m.past.toGoOn)
 	for _, name := range names {
 		h, n := t.holders[name], s.Running(name)
 		switch order := last[name]; {
@@ -118,7 +123,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 			whole := max(s.Record.Spec.Rollout.Rehearse-overtime, s.Record.Spec.Rollout.Rehearse/2)
 			m.Orders[name] = &control.ComparisonOrder{
 				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: t.extra(), Settled: settled()[t.sets[h.set].old],
-				Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
+				Earlier: earlier()[t.sets[h.set].old], Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)
@@ -175,6 +180,20 @@ func (t try) reports() (all []report) {
 // metFault reports whether a try that is over has lacked anything but time.
 func (t try) metFault() bool {
 	return t.disturbed || slices.ContainsFunc(t.reports(), func(r report) bool { return r.found.Broken })
+}
+
+// retry reports whether another try may find what this one, which is over, has not. That must wait for a pause.
+func (t try) retry(s subject) (pause time.Duration, worthIt bool) {
+	triesLeft := t.number < usualTries
+	switch {
+	case t.last || t.newKeepsExiting() || !s.mayBeHeld():
+		return 0, false
+	case t.number == 1 || slices.ContainsFunc(t.sets, func(s set) bool { return s.over }):
+		return 0, triesLeft
+	case t.metFault():
+		return retryPause, triesLeft || s.Since(t.began) < faultPatience
+	}
+	return time.Duration(t.number-1) * calmPause, triesLeft && s.Since(t.clocked) < extraTime
 }
 
 func (t try) isOver(s subject) bool {

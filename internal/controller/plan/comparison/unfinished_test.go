@@ -310,3 +310,40 @@ func TestAWaitForSamplesDoesNotSayThatANodeWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestARouteThatOnlyTheSecondTryLeavesOpenIsTriedAgain(t *testing.T) {
+	s := newStage(1, 1)
+	s.holder = func(string, *control.ComparisonOrder) control.Comparison {
+		return []control.Comparison{{Broken: true}, {Owed: owed}, same}[s.Memo.try.number-1]
+	}
+	if got := s.finish(t); heldFor(got) != "" || got.Samples != 1 {
+		t.Errorf("got %+v", *got)
+	}
+}
+
+func TestAPassingFaultThatTheFleetsHealthDoesNotShowUsesUpNoComparison(t *testing.T) {
+	for lasts, meanwhile := range map[time.Duration]control.Comparison{45 * time.Second: {Broken: true}, 12 * time.Second: {Owed: owed}} {
+		s := newStage(1, 1)
+		s.holder = always(meanwhile)
+		s.run(lasts)
+		s.holder = always(same)
+		if got := s.finish(t); heldFor(got) != "" || got.Samples != 1 {
+			t.Errorf("after %v of %+v: got %+v", lasts, meanwhile, *got)
+		}
+	}
+}
+
+func TestTheNextOrderHasWhatIsInDoubt(t *testing.T) {
+	s := newStage(1, 1)
+	s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+		found := differing(1)
+		if order.Earlier.Doubts() != nil {
+			found = differing(0)
+			found["GET /a"].Counts[0].Agreed = compare.Repeats
+		}
+		return control.Comparison{Findings: found}
+	}
+	if got := s.finish(t); heldFor(got) != "" {
+		t.Errorf("got %+v", *got)
+	}
+}

@@ -1,0 +1,120 @@
+package comparison_test
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/launch"
+)
+
+func ended(found *control.Comparison) bool { return !found.Comparing }
+
+// intercept returns another address of a process. A call fails there unless passes says otherwise.
+func intercept(t *testing.T, addr string, passes func(path string) bool) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: addr})
+	proxy.Transport = new(http.Transport)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !passes(r.URL.Path) {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		Check(http.NewResponseController(w).EnableFullDuplex())
+		defer r.Body.Close()
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// lastMoments returns an order whose time is over, so that the round does only what it must.
+func lastMoments(th *Theatre, old, next App) control.ComparisonOrder {
+	start := func(app App) string {
+		listener := Must(net.Listen("tcp", "127.0.0.1:0"))
+		go func() { Check(sealed.Serve(th.T.Context(), app, launch.Config{Limits: th.Limits}, listener)) }()
+		return listener.Addr().String()
+	}
+	return control.ComparisonOrder{For: time.Nanosecond, Extra: time.Hour, Set: control.SealedSet{Old: start(old), New: start(next), Again: start(old)}}
+}
+
+func answering(body func(*http.Request) string) App {
+	return App{
+		Migrations: []string{`CREATE TABLE t (n)`},
+		Handler:    http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, body(r)) }),
+	}
+}
+
+func keepingSamples(l *launch.Limits) { l.SampleBytes = 32 << 20 }
+
+func withOneSample(t *testing.T, app App) *Theatre {
+	th := NewTheatre(t, app, keepingSamples)
+	th.Must(http.MethodPut, "ada", "/", "")
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	return th
+}
+
+func TestARoutesFirstRequestThatComesAsARoundEndsLeavesNothingUntried(t *testing.T) {
+	th := NewTheatre(t, new(process).app(), keepingSamples)
+	send(th, "POST", "ada", "/orders", "owner")
+	send(th, "GET", "ada", "/summary", "guest")
+	order, _ := orderFor(th, "", "")
+	order.For, order.Extra = time.Nanosecond, time.Hour
+	var tried, refused atomic.Bool
+	order.Set.New = intercept(t, order.Set.New, func(path string) bool {
+		if tried.CompareAndSwap(false, path == "/try"); tried.Load() && path == "/leftovers" {
+			refused.Store(send(th, "POST", "ada", "/orders", "guest")[:3] == "403")
+		}
+		return true
+	})
+	if untried, _ := await(th, order, ended).Untried(); len(untried) > 0 || !refused.Load() {
+		t.Errorf("with an hour left, it had no time for %q; the request was refused: %v", untried, refused.Load())
+	}
+}
+
+func TestATrialThatIsCutOffDoesNotUseUpItsRoutesTurnInTheSet(t *testing.T) {
+	app := answering(func(*http.Request) string { return "1" })
+	th := withOneSample(t, app)
+	order := lastMoments(th, app, app)
+	failing := order
+	failing.Set.New = intercept(t, order.Set.New, func(path string) bool { return path != "/try" })
+	await(th, failing, func(found *control.Comparison) bool { return found.Broken })
+	if untried, _ := await(th, order, ended).Untried(); len(untried) > 0 {
+		t.Errorf("nobody has tried %q", untried)
+	}
+}
+
+func TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff(t *testing.T) {
+	for oddRuns, want := range map[int64][]string{1: nil, 1000: {"PUT /: body.n: value"}} {
+		t.Run(fmt.Sprint(oddRuns), func(t *testing.T) {
+			var runs atomic.Int64
+			old := answering(func(*http.Request) string { return `{"n":false}` })
+			next := answering(func(*http.Request) string { return fmt.Sprintf(`{"n":%v}`, runs.Add(1) <= oddRuns) })
+			th := withOneSample(t, old)
+			first := lastMoments(th, old, next)
+			first.Set.New = intercept(t, first.Set.New, func(string) bool { return runs.Load() == 0 })
+			sum := await(th, first, ended)
+			if len(sum.Findings.Doubts()) != 1 {
+				t.Fatalf("the first round doubts %v", sum.Findings.Doubts())
+			}
+			second := lastMoments(th, old, next)
+			second.Earlier = sum.Findings.ToGoOn()
+			sum.Findings.Add(await(th, second, ended).Findings)
+			if got := spots(sum); !slices.Equal(got, want) || sum.Findings.Doubts() != nil {
+				t.Errorf("it has found %q, and still doubts %v", got, sum.Findings.Doubts())
+			}
+			if th.Old.Comparison.Forget(func(string) bool { return true }); th.Old.Comparison.SampledCells()["ada"] {
+				t.Error("the sample has outlasted its cell's purge")
+			}
+		})
+	}
+}

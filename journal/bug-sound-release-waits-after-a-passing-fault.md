@@ -2,10 +2,17 @@
 
 CI found it, in one run of `TestEveryFaultOnMixedWork`. A host was cut off for 3 s, a second into a rollout. The fleet got well, but the release waited, with `Admit POST /write` unfinished.
 
-## The causes
+## The cause
 
-The run's logs show that the comparison gave up within 7 s, so its second try had most of its 25 s left. They do not have the holders' reports, and the failure did not come again on real processes.
-Reading found five ways to that result. The first fits best, since that route is rare and the traffic had just begun.
+On a busy machine, that one fault showed it in 3 of 7 runs, with the holders' reports printed. The first try had compared a request that `App.Admit` refused, so the second was told that the route was settled.
+Meanwhile a gateway had sent such a request again, to the lost node's heir. A rejected retry has no status, and the heir kept it as a sample that had been served.
+So it owed the route a trial of a served sample, and had been told to skip the route. Any route that had only refusals before a second try, and a success in it, did the same.
+
+A rejected retry is now no sample, and a refusal settles no route.
+
+## The wrong guess, and its kin
+
+Before that, reading had found five other ways to the same words. The first of them was taken for CI's, since its test named the same route.
 
 | cause | fix |
 | --- | --- |
@@ -17,7 +24,7 @@ Reading found five ways to that result. The first fits best, since that route is
 
 Letting any sample of the route settle a doubt would have been shorter. But a real difference often shows in one sample of many, and the others would talk it away.
 
-`internal/node/comparison/interrupted_test.go` has the first three, and the last three tests of `unfinished_test.go` have the controller's part. Each failed without its fix.
+`internal/node/comparison/interrupted_test.go` has the holder's part, and `unfinished_test.go` the controller's. Each failed without its fix.
 
 ## The cost
 

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 func ended(found *control.Comparison) bool { return !found.Comparing }
@@ -58,8 +60,11 @@ func keepingSamples(l *launch.Limits) { l.SampleBytes = 32 << 20 }
 
 func withOneSample(t *testing.T, app App) *Theatre {
 	th := NewTheatre(t, app, keepingSamples)
-	th.Must(http.MethodPut, "ada", "/", "")
-	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	for range 2 { // The first request finds no cell, and its trials would run twice.
+		th.Old.Comparison.Forget(func(string) bool { return true })
+		th.Must(http.MethodPut, "ada", "/", "")
+		Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	}
 	return th
 }
 
@@ -116,5 +121,14 @@ func TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff(t *testing.T) {
 				t.Error("the sample has outlasted its cell's purge")
 			}
 		})
+	}
+}
+
+// Its client is told that the outcome is unknown, so it has no status.
+func TestARetryThatAdmitRejectsIsNoSample(t *testing.T) {
+	th := NewTheatre(t, new(process).app(), keepingSamples)
+	got := th.Do(&link.Request{Cell: "ada", Method: "POST", URI: "/ada/orders", Header: http.Header{}, Retried: true})
+	if !strings.Contains(got, "rejects the request with 403") || th.Old.Comparison.SampledCells()["ada"] {
+		t.Errorf("it got %q, and the sample has %v", got, th.Old.Comparison.SampledCells())
 	}
 }

@@ -89,10 +89,10 @@ func (svc *Service) ObserverOf(r *link.Request) kernel.Observer {
 	return observer{&svc.samples, r}
 }
 
-// Rejected takes a request that App.Admit has answered itself.
+// Rejected takes a request that App.Admit has answered itself. The status is 0 for a retry, whose client gets no answer of the app's.
 func (svc *Service) Rejected(r *link.Request, status int) {
 	served := compare.EndingOf(status)
-	if served == compare.Fails || !isKept(r) {
+	if status == 0 || served == compare.Fails || !isKept(r) {
 		return
 	}
 	svc.samples.offer(sample{

@@ -65,7 +65,7 @@ func (e evidence) settledRoutes(s subject) map[int][]string {
 		doubts := found.Doubts()
 		for _, route := range slices.Sorted(maps.Keys(found)) {
 			inDoubt := slices.ContainsFunc(doubts, func(d compare.Difference) bool { return d.Route == route })
-			if s.release.Accept.Has(s.Mask(route)) || found.HasTried(route) && untried[route] == nil && !inDoubt {
+			if s.release.Accept.Has(s.Mask(route)) || found.HasTriedServed(route) && untried[route] == nil && !inDoubt {
 				all[old] = append(all[old], route)
 			}
 		}

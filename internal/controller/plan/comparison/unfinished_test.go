@@ -347,3 +347,18 @@ func TestTheNextOrderHasWhatIsInDoubt(t *testing.T) {
 		t.Errorf("got %+v", *got)
 	}
 }
+
+func TestAHolderIsNotToldToSkipWhatItOwes(t *testing.T) {
+	s := newStage(1, 1)
+	s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+		if s.Memo.try.number == 1 {
+			return control.Comparison{Broken: true, Owed: []string{}, Findings: compare.Findings{"GET /a": {Compared: 1, Refused: 1}}}
+		} else if slices.Contains(order.Settled, "GET /a") {
+			return control.Comparison{Owed: owed, OwedServed: owed}
+		}
+		return same
+	}
+	if got := s.finish(t); heldFor(got) != "" || s.Now >= exitLag+calmPause {
+		t.Errorf("after %v: got %+v", s.Now, *got)
+	}
+}

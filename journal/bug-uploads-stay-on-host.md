@@ -56,6 +56,8 @@ A replacement is a handoff, so no request fails. It does end long tasks after `l
 A folder that a `TMPDIR` setting names may be shared, which caused two of the faults above. A node now makes its own inside it. `sluicetest` shares its process's folder with other programs, and so sweeps nothing.
 
 **What is not covered.** A goroutine that the app starts by itself is no work that the node can count. If it parses a form to disk, or goes on using one after its handler, it can lose the file.
-A node that is killed leaves its folder inside a `TMPDIR` that the fleet has set.
+
+**A killed node (K3.12).** It left its folder inside the fleet's `TMPDIR`, since only the node knew the name. Now the supervisor makes a folder there, gives it to the node as its `TMPDIR`, and deletes it with the node's other files.
+That covers programs of 0.4.0 too. The cost is that the app sees a longer path from its start. `TestAKilledNodeLeavesNothingInTheTMPDIROfItsFleet` shows it.
 
 **Tests.** `TestUploadsLeaveTheHostAndNoTaskLosesOne` in `test/e2e`, and those of `internal/node/formfiles`.

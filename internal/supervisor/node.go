@@ -24,7 +24,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/rollcall"
 	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/parent"
-	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
 const (
@@ -236,7 +235,7 @@ func (s *Supervisor) findNodes() error {
 	s.endStrays()
 	// No controller will have these removed, and they may have copies of cells that have been purged.
 	for _, left := range s.leftovers() {
-		if err := sandbox.RemoveTree(s.home(left.name).data()); err != nil {
+		if err := s.home(left.name).deleteFiles(); err != nil {
 			slog.Warn("cannot delete the files of an unknown node", "node", left.name, "err", err)
 		}
 	}
@@ -325,7 +324,7 @@ func (s *Supervisor) Remove(ctx context.Context, o host.NodeOrder) error {
 			return refuse(http.StatusPreconditionFailed, "node %s is still running", o.Node)
 		}
 		<-n.exited
-		if err := sandbox.RemoveTree(n.home.data()); err != nil {
+		if err := n.home.deleteFiles(); err != nil {
 			return err
 		}
 		tombstone := n.saved

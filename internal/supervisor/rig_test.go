@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -64,6 +65,8 @@ func TestMain(m *testing.M) {
 			return config.Relays.Token, nil
 		case "print":
 			fmt.Println(rest)
+		case "spill":
+			return "", os.WriteFile(filepath.Join(os.TempDir(), "upload"), []byte(rest), 0o600)
 		case "flood":
 			fmt.Print(strings.Repeat("line of sixteen\n", 3*keptLogBytes/16))
 		case "exit":

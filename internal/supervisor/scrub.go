@@ -13,7 +13,6 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/logs"
-	"sluice.dev/sluice/internal/supervisor/sandbox"
 )
 
 const erasedLine = "(purged)"
@@ -49,7 +48,7 @@ func (s *Supervisor) deleteFilesIfExited(name string) error {
 		return nil
 	}
 	<-n.exited
-	return sandbox.RemoveTree(n.home.data())
+	return n.home.deleteFiles()
 }
 
 func (s *Supervisor) scrubLogs(o host.ScrubOrder) (err error) {

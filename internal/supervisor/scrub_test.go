@@ -82,3 +82,20 @@ func TestScrubbingFindsACellWhateverElseItsLineHas(t *testing.T) {
 		t.Errorf("the log is\n%s", got)
 	}
 }
+
+func TestAKilledNodeLeavesNothingInTheTMPDIROfItsFleet(t *testing.T) {
+	h, shared := newHost(t, Config{}), t.TempDir()
+	testkit.Must(0, os.WriteFile(filepath.Join(shared, "a stranger's"), nil, 0o600))
+	order := h.startOrder("n1")
+	order.Env = map[string]string{"TMPDIR": shared}
+	testkit.Must(tell(h.start(order), "spill private"))
+	h.restart(func() {})
+	if left := listDir(shared); len(left) != 2 {
+		t.Fatalf("while the node runs, the folder has %v", left)
+	}
+	testkit.Must(0, h.Kill(t.Context(), host.NodeOrder{Order: h.order, Node: "n1"}))
+	testkit.Must(0, h.Remove(t.Context(), host.NodeOrder{Order: h.order, Node: "n1"}))
+	if left := listDir(shared); len(left) != 1 || left[0].name != "a stranger's" {
+		t.Errorf("the folder has %v", left)
+	}
+}

@@ -114,6 +114,9 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 	if err := s.claim(n); err != nil {
 		return err
 	}
+	if !o.Confined {
+		o.Env = n.home.withOwnTempDir(o.Env)
+	}
 	if err := s.spawn(n, o, listener); err != nil {
 		if errors.Is(err, syscall.ENOEXEC) {
 			err = fmt.Errorf("%w: this host needs a program built with GOARCH=%s", err, runtime.GOARCH)

@@ -299,7 +299,7 @@ func (r *runner) start(a action.Action) {
 	}
 	// The parent's list, and not the preview's copy, so that what is taken off it is closed at the next waking.
 	if parent := t.record(r.known.Record.Parent).Value; r.known.Record.IsPreviewOf(parent) && len(parent.Spec.Previews.Outbound) > 0 {
-		order.Outbound = parent.Spec.Previews.Outbound
+		order.Outbound, order.ParentNames = parent.Spec.Previews.Outbound, parent.HostNames(t.config.Cluster.Domain)
 		for _, f := range t.fleets() {
 			order.Outbound = order.Outbound.Except(f.Spec.Domains)
 		}

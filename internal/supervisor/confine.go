@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/protocol/broker"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/outbound"
@@ -21,6 +22,9 @@ type confinement struct {
 	// Addrs are the store's. Those and Outbound are all that the node may connect to.
 	Addrs    []string      `json:"addrs"`
 	Outbound outbound.List `json:"outbound,omitempty"`
+	// ParentNames is as in host.StartOrder. parent, unless nil, finds where they lead.
+	ParentNames []string `json:"parentNames,omitempty"`
+	parent      *cluster.Perimeter
 }
 
 // allowanceFor leaves room above a process's limits, which an honest one aims at and may overshoot.
@@ -30,7 +34,7 @@ func allowanceFor(l launch.Limits) sandbox.Allowance {
 
 func confinementOf(o host.StartOrder) *confinement {
 	c := o.Config
-	allowed := &confinement{Allowance: allowanceFor(c.Limits), Outbound: o.Outbound}
+	allowed := &confinement{Allowance: allowanceFor(c.Limits), Outbound: o.Outbound, ParentNames: o.ParentNames}
 	for _, endpoint := range c.Store.Endpoints {
 		if u, err := url.Parse(endpoint); err == nil {
 			allowed.Addrs = append(allowed.Addrs, bucket.HostPort(u))
@@ -63,6 +67,7 @@ func confine(cmd *exec.Cmd, n *node) (io.Closer, error) {
 
 // guard makes a confined node's connections, and ends it if it takes too much, until ctx ends.
 func (s *Supervisor) guard(ctx context.Context, n *node) {
+	n.Confine.parent = cluster.PerimeterOf(n.Confine.ParentNames, s.config.Resolve)
 	dial := func(ctx context.Context, addr string) (*net.TCPConn, error) { return s.dialFor(ctx, n.Confine, addr) }
 	s.work.Go(func() { broker.Serve(ctx, n.home.broker(), dial) })
 	s.work.Go(func() {

@@ -33,7 +33,7 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, outboundPatience)
 	defer cancel()
-	if _, err := s.perimeter(ctx); err != nil {
+	if _, err := s.perimeter(ctx, c); err != nil {
 		return nil, err
 	}
 	candidates := []netip.Addr{target.Addr}
@@ -45,7 +45,7 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 	var refused, failed error
 	for _, candidate := range candidates {
 		// Whoever owns the name decides how long its lookup and each attempt take, and a machine may join meanwhile.
-		inside, err := s.perimeter(ctx)
+		inside, err := s.perimeter(ctx, c)
 		if err != nil {
 			return nil, err
 		}
@@ -62,8 +62,13 @@ func (s *Supervisor) dialFor(ctx context.Context, c *confinement, addr string) (
 	return nil, cmp.Or(failed, refused)
 }
 
-func (s *Supervisor) perimeter(ctx context.Context) (outbound.Inside, error) {
+func (s *Supervisor) perimeter(ctx context.Context, c *confinement) (outbound.Inside, error) {
 	inside, err := s.config.Inside(ctx)
+	if err == nil && c.parent != nil {
+		var parent outbound.Inside
+		parent, err = c.parent.Inside(ctx)
+		inside.Addrs = slices.Concat(inside.Addrs, parent.Addrs)
+	}
 	if err != nil {
 		slog.Warn("refusing a preview's call, for want of the cluster's addresses", "err", err)
 		return inside, errNoPerimeter

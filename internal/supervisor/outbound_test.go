@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/protocol/outbound"
+	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -78,5 +79,42 @@ func TestAMachineThatJoinsDuringALookupIsNotDialled(t *testing.T) {
 	name := fmt.Sprint("api.example.test:", addr.Port())
 	if _, err := s.dialFor(t.Context(), &confinement{Outbound: outbound.List{name, addr.String()}}, name); !strings.Contains(fmt.Sprint(err), "the cluster's own") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The resolver is a table, and the balancer is this test's own listener.
+func TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo(t *testing.T) {
+	if err := sandbox.Check(); err != nil {
+		t.Skip("this machine cannot confine: ", err)
+	}
+	balancer := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer balancer.Close()
+	go func() {
+		for conn, err := balancer.Accept(); err == nil; conn, err = balancer.Accept() {
+			fmt.Fprint(conn, "connected")
+			conn.Close()
+		}
+	}()
+	addr := balancer.Addr().(*net.TCPAddr).AddrPort()
+	h := newHost(t, Config{
+		Inside: func(context.Context) (outbound.Inside, error) { return outbound.Inside{Domain: "cells.test"}, nil },
+		Resolve: func(_ context.Context, name string) ([]netip.Addr, error) {
+			if name == "api.example.test" || name == "notes.example.test" {
+				return []netip.Addr{addr.Addr()}, nil
+			}
+			return nil, &net.DNSError{IsNotFound: name == "notes.cells.test"}
+		},
+	})
+	listed := fmt.Sprint("api.example.test:", addr.Port())
+	for parent, want := range map[string]string{"notes.cells.test": "connected", "notes.example.test": "the cluster's own", "failing.test": "cannot tell"} {
+		order := h.startOrder(parent)
+		order.Config.Limits.MemoryBytes = 1 << 30
+		order.Confined, order.Outbound, order.ParentNames = true, outbound.List{listed, addr.String()}, []string{parent}
+		preview := h.start(order)
+		testkit.Must(tell(preview, "print ready"))
+		h.restart(func() {})
+		if got := fmt.Sprint(tell(preview, "dial "+listed)); !strings.Contains(got, want) {
+			t.Errorf("with a parent at %s, got %s", parent, got)
+		}
 	}
 }

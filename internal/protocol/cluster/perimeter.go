@@ -66,6 +66,8 @@ type Perimeter struct {
 	resolve Resolve
 	finding singleflight.Group
 	rosters []*Roster
+	// fronts are names that lead to the gateways.
+	fronts []string
 	// named has what each name last resolved to.
 	named map[string][]netip.Addr
 
@@ -76,12 +78,19 @@ type Perimeter struct {
 
 // Perimeter makes no request until it is asked. It counts self, even if that has not been announced.
 func (c Config) Perimeter(s record.Store, self Member, resolve Resolve) *Perimeter {
-	p := &Perimeter{config: c, self: self, resolve: resolve}
+	p := &Perimeter{config: c, self: self, resolve: resolve, fronts: []string{"any-fleet." + c.bareDomain()}}
 	for _, prefix := range []string{HostsPrefix, GatewaysPrefix, ControllersPrefix, StoresPrefix} {
 		p.rosters = append(p.rosters, &Roster{Store: s, Prefix: prefix})
 	}
 	return p
 }
+
+// PerimeterOf has only the addresses of some names that lead to the gateways, such as a balancer's.
+func PerimeterOf(fronts []string, resolve Resolve) *Perimeter {
+	return &Perimeter{fronts: fronts, resolve: resolve}
+}
+
+func (c Config) bareDomain() string { return strings.ToLower(strings.Trim(c.Domain, ".")) }
 
 // Inside fails rather than give an old or partial answer.
 func (p *Perimeter) Inside(ctx context.Context) (outbound.Inside, error) {
@@ -127,8 +136,8 @@ func (p *Perimeter) find(ctx context.Context) (outbound.Inside, error) {
 	if err := listing.Wait(); err != nil {
 		return outbound.Inside{}, err
 	}
-	inside := outbound.Inside{Domain: strings.ToLower(strings.Trim(p.config.Domain, "."))}
-	names := []string{"any-fleet." + inside.Domain}
+	inside := outbound.Inside{Domain: p.config.bareDomain()}
+	names := slices.Clone(p.fronts)
 	for _, m := range append(slices.Concat(members...), p.self) {
 		// Behind address translation, others call it by an address that it does not listen on.
 		if host, _, err := net.SplitHostPort(m.Addr); err == nil {

@@ -38,9 +38,18 @@ func domainProblem(domain string, earlier []string) string {
 	return ""
 }
 
+func suffixOf(clusterDomain string) string {
+	return "." + strings.ToLower(strings.Trim(clusterDomain, "."))
+}
+
+// HostNames returns each name by which clients reach the fleet, in a cluster with that domain.
+func (f Fleet) HostNames(clusterDomain string) []string {
+	return append([]string{f.Name + suffixOf(clusterDomain)}, f.Spec.Domains...)
+}
+
 // CheckDomains reports why the file's fleet may not have its domains, in a cluster with that domain and those fleets.
 func (f File) CheckDomains(clusterDomain string, fleets []Fleet) error {
-	suffix := "." + strings.ToLower(strings.Trim(clusterDomain, "."))
+	suffix := suffixOf(clusterDomain)
 	for _, domain := range f.Domains {
 		// Safeguard: no fleet takes a name under the cluster's domain.
 		if strings.HasSuffix(domain, suffix) && domain != f.Name+suffix {

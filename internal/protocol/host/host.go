@@ -77,6 +77,8 @@ type StartOrder struct {
 	Confined bool `json:"confined,omitempty"`
 	// Outbound is what a confined program may call, besides the store.
 	Outbound outbound.List `json:"outbound,omitempty"`
+	// ParentNames are the host names of a preview's parent. It may call no address that one of them leads to.
+	ParentNames []string `json:"parentNames,omitempty"`
 }
 
 // NodeOrder names a node on the host.

@@ -8,6 +8,11 @@
 
 **Cost.** A controller may take 2 s longer to stop while the store is away.
 
-**What is left.** A controller that is killed loses up to a minute of the refusals of a caller who has used up an allowance. For callers with unknown tokens, any of them may have used it up.
+**A second fix (LEAK5).** A controller that was killed still lost up to a minute of the refusals of a caller who had used up an allowance. Another tester (a model) showed that with 30 in a row.
+One pace had bounded both the objects that are kept and the writes. Now the allowance bounds only objects: a refusal beyond it is added to the latest batch, which is written again. Its caller is answered once that is done.
 
-**Tests.** `TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime`, `TestAControllerThatStopsSavesTheRefusalsThatWait`.
+The first pace for writes, five a second after 20, held the test of every route and role up for minutes, so it now begins after 2,000. A flood costs five writes a second.
+A caller waits 0.5 s at most, since a standby gives the leader 0.75 s. So a controller that is killed while its store is away or that slow loses the refusals that it could not save.
+
+**Tests.** `TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime`, `TestAControllerThatStopsSavesTheRefusalsThatWait`, `TestARefusalIsInTheStoreBeforeItsCallerHearsOfIt`.
+`TestLEAK5ARefusalIsOnlyInMemoryWhileTheStoreHangs` shows what is left.

@@ -74,6 +74,9 @@ func (s *server) originOf(r *http.Request) origin {
 	return o
 }
 
+// refusalPatience is how long a refusal waits to be saved before its caller hears of it. It is less than leaderPatience.
+const refusalPatience = 500 * time.Millisecond
+
 // noteRefusal puts a call in the audit trail, if err refuses it. in is the call's input, or nil if that has not been read.
 func (s *server) noteRefusal(ctx context.Context, command string, in any, err error) {
 	if !isRefusal(err) {
@@ -97,7 +100,10 @@ func (s *server) noteRefusal(ctx context.Context, command string, in any, err er
 	case CellPurge:
 		e.CellHash = audit.HashOf(in.Cell)
 	}
-	s.refusals.Note(e)
+	select {
+	case <-s.refusals.Note(e):
+	case <-time.After(refusalPatience):
+	}
 }
 
 func isFleetName(name string) bool {

@@ -1,16 +1,23 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func (w *world) refusals(c *Client, name string) (lines []string) {
@@ -114,4 +121,42 @@ func TestAPurgeIsTiedToItsCellByTheHashAlone(t *testing.T) {
 	if found != 1 {
 		t.Errorf("a purge got %v, and the cell has %d refusals", err, found)
 	}
+}
+
+func TestARefusalIsInTheStoreBeforeItsCallerHearsOfIt(t *testing.T) {
+	w := newWorld(t)
+	synctest.Test(t, func(t *testing.T) {
+		trail := audit.Trail{Store: record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}}
+		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket})
+		for refused := 1; refused <= 100; refused++ {
+			api.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, string(Fleets), nil))
+			counted := 0
+			for _, e := range testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries {
+				counted += e.Count
+			}
+			if counted != refused {
+				t.Fatalf("the store counts %d of %d refusals", counted, refused)
+			}
+		}
+	})
+}
+
+type hungStore struct{ bucket.Bucket }
+
+func (hungStore) Put(ctx context.Context, _ string, _ []byte, _ bucket.Condition) (string, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
+func TestLEAK5ARefusalIsOnlyInMemoryWhileTheStoreHangs(t *testing.T) {
+	w := newWorld(t)
+	synctest.Test(t, func(t *testing.T) {
+		trail := audit.Trail{Store: record.Store{Bucket: hungStore{bucket.NewMemory()}, Clock: clock.System()}}
+		refusals, answer := audit.NewRefusals(trail), httptest.NewRecorder()
+		defer refusals.Close()
+		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket, Refusals: refusals})
+		api.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, string(Fleets), nil))
+		saved := testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries
+		testkit.KnownIssue(t, len(saved) == 0, "the caller has got %d, and the store has %v", answer.Code, saved)
+	})
 }

@@ -26,6 +26,13 @@ func (t Trail) all(test *testing.T, fleet string, filter Filter) (entries []Entr
 	return entries
 }
 
+func (t Trail) refused(test *testing.T) (total int) {
+	for _, e := range t.all(test, "", Filter{}) {
+		total += e.Count
+	}
+	return total
+}
+
 func (t Trail) stored(test *testing.T) (objects int, data []byte) {
 	for _, info := range testkit.Must(t.Store.List(test.Context(), "", "")) {
 		objects, data = objects+1, append(append(data, info.Key...), testkit.Must(t.Store.Get(test.Context(), info.Key)).Data...)
@@ -123,13 +130,17 @@ func TestAFloodOfRefusalsIsCountedAndHidesNobodyElses(t *testing.T) {
 		}
 		time.Sleep(saveEvery)
 		synctest.Wait()
-		if objects, data := trail.stored(t); objects > saveBurst+minutes+1 || len(data) > 4<<10*objects || bytes.Contains(data, []byte("cell-")) {
+		if objects, data := trail.stored(t); objects > batchBurst+minutes+1 || len(data) > 4<<10*objects || bytes.Contains(data, []byte("cell-")) {
 			t.Errorf("the flood took %d objects and %d bytes, or stored its names", objects, len(data))
 		}
-		total := 0
-		for _, e := range trail.all(t, "", Filter{}) {
-			total += e.Count
+		var writes time.Duration
+		for _, key := range testkit.Must(trail.list(t.Context(), "")) {
+			writes += time.Duration(testkit.Must(record.Read[[]Entry](t.Context(), trail.Store, key)).Revision)
 		}
+		if writes > saveBurst+(minutes+1)*time.Minute/saveEvery {
+			t.Errorf("the flood took %d writes", writes)
+		}
+		total := trail.refused(t)
 		if found := trail.all(t, "", Filter{By: "eve", Cell: "alice"}); len(found) != 1 || total != minutes*60*eachSecond+1 {
 			t.Errorf("%d refusals are counted, and eve's are %+v", total, found)
 		}
@@ -142,16 +153,17 @@ func TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime(t *testing.T) {
 		refusals := NewRefusals(trail)
 		note := func(e Entry) {
 			e.Time, e.Refused = time.Now(), "no"
-			refusals.Note(e)
-			time.Sleep(time.Millisecond)
+			if <-refusals.Note(e); time.Since(e.Time) > saveEvery {
+				t.Errorf("%+v has to wait", e)
+			}
 		}
-		for i := range 3 * saveBurst {
+		for i := range 3 * batchBurst {
 			note(Entry{Action: "/v1/status", From: "the job's"})
 			note(Entry{By: "crawler", Action: "cell query", Cell: fmt.Sprint(i)})
 		}
 		for _, e := range []Entry{{By: "eve", Cell: "alice"}, {From: "a stranger's", Cell: "bob"}} {
 			if note(e); len(trail.all(t, "", Filter{Cell: e.Cell})) != 1 {
-				t.Errorf("%+v has to wait", e)
+				t.Errorf("%+v is not listed", e)
 			}
 		}
 	})
@@ -163,11 +175,36 @@ func TestAControllerThatStopsSavesTheRefusalsThatWait(t *testing.T) {
 		refusals := NewRefusals(trail)
 		for i := range saveBurst + 1 {
 			refusals.Note(Entry{Time: time.Now(), By: "eve", Cell: fmt.Sprint(i), Refused: "no"})
-			time.Sleep(time.Millisecond)
+			synctest.Wait()
 		}
-		before := len(trail.all(t, "", Filter{}))
-		if refusals.Close(); before != saveBurst || len(trail.all(t, "", Filter{})) != before+1 {
+		before := trail.refused(t)
+		if refusals.Close(); before != saveBurst || trail.refused(t) != before+1 {
 			t.Errorf("%d refusals were saved at once, or the last never", before)
 		}
 	})
+}
+
+func TestANameGoesWithTheLastEntryThatHasIt(t *testing.T) {
+	trail, later := newTrail(), noon.AddDate(0, 0, 2)
+	for _, e := range []Entry{{Time: noon, Cell: "alice"}, {Time: later, Cell: "bob"}, {Time: noon, Cell: "bob"}, {Time: noon, Cell: "carol"}, {Time: later, Cell: "carol"}} {
+		e.By, e.Fleet, e.FleetID = "eve", "notes", "1"
+		testkit.Must(0, trail.Add(t.Context(), []Entry{e}))
+	}
+	keptAfter := func(last time.Time) []string {
+		testkit.Must(0, trail.Expire(t.Context(), last.Add(Retention+time.Second)))
+		_, data := trail.stored(t)
+		return slices.DeleteFunc([]string{"alice", "bob", "carol"}, func(name string) bool { return !bytes.Contains(data, []byte(name)) })
+	}
+	if first, second := keptAfter(noon), keptAfter(later); fmt.Sprint(first, second) != "[bob carol] []" {
+		t.Errorf("the store has %v, and then %v", first, second)
+	}
+}
+
+func TestK3_9ANameWithoutADayOutlastsItsEntries(t *testing.T) {
+	trail, ctx := newTrail(), t.Context()
+	testkit.Must(0, trail.saveBatch(ctx, []Entry{{Time: noon, By: "eve", Fleet: "notes", FleetID: "1", Cell: "alice"}}))
+	testkit.Must(record.Swap(ctx, trail.Store, namesPrefix("1")+HashOf("alice"), record.Record[named]{}, named{Cell: "alice"}))
+	testkit.Must(0, trail.Expire(ctx, noon.Add(2*Retention)))
+	_, data := trail.stored(t)
+	testkit.KnownIssue(t, bytes.Contains(data, []byte("alice")), "the store has %s", data)
 }

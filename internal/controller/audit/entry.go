@@ -1,6 +1,6 @@
 // Package audit keeps the trail of who asked what of a cluster, and who was refused.
 //
-// Entries are saved in batches, each an object that is never changed, and is deleted only for its age. So no command can push another out.
+// Entries are saved in batches, each an object that loses no entry, and is deleted only for its age. So no command can push another out.
 // An entry has only the hash of a cell's name. The name is an object of its own, which a purge can empty without touching the trail.
 package audit
 

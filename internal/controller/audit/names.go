@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,12 +15,14 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 )
 
-// namesPrefix, followed by the hash of a cell's name, holds that name, or nothing once the cell has been purged.
+// namesPrefix, followed by the hash of a cell's name, holds that name, or nothing once the cell has been purged or its entries have expired.
 func namesPrefix(fleetID string) string { return "audit/cells/" + fleetID + "/" }
 
 // named is such a record. Its field is the one in which an event names a command's cell.
 type named struct {
 	Cell string `json:"cell"`
+	// Used is the start of the last day on which a command has named the cell. It is zero if only 0.4.0 has saved the name.
+	Used time.Time `json:"used,omitzero"`
 }
 
 // HashOf returns the CellHash of a cell.
@@ -28,29 +32,54 @@ func HashOf(cell string) string {
 }
 
 func (t Trail) saveNames(ctx context.Context, entries []Entry) error {
-	var cells []string
-	for _, e := range entries {
+	used := map[string]time.Time{}
+	for _, e := range slices.SortedFunc(slices.Values(entries), byTime) {
 		if e.Cell != "" {
-			cells = append(cells, e.Cell)
+			used[e.Cell] = e.Time.Truncate(24 * time.Hour)
 		}
 	}
-	slices.Sort(cells)
-	return eachName(entries[0].FleetID, slices.Compact(cells), func(key, cell string) error { return t.setName(ctx, key, record.Record[named]{}, cell) })
+	return eachName(entries[0].FleetID, slices.Collect(maps.Keys(used)), func(key, cell string) error {
+		next := named{cell, used[cell]}
+		return t.setName(ctx, key, record.Record[named]{}, next, func(n named) bool { return n.Cell != cell || n.Used.Before(next.Used) })
+	})
 }
 
 // ForgetCells takes the names of purged cells out of the store. Their entries stay.
-// Each record is emptied, since a deleted one could be made again by a repeat of its first write that lands late.
 func (t Trail) ForgetCells(ctx context.Context, fleetID string, cells []string) error {
-	return eachName(fleetID, cells, func(key, _ string) error {
-		switch current, err := record.Read[named](ctx, t.Store, key); {
-		case errors.Is(err, bucket.ErrNotFound):
-			return nil
-		case err == nil:
-			return t.setName(ctx, key, current, "")
-		default:
-			return t.unlessDamaged(ctx, key, err)
+	return eachName(fleetID, cells, func(key, _ string) error { return t.forgetIf(ctx, key, func(named) bool { return true }) })
+}
+
+// expireNames forgets the names in some batches that no command of a later day has used.
+func (t Trail) expireNames(ctx context.Context, keys []string) error {
+	batches, _, err := readAll[[]Entry](ctx, t.Store, keys)
+	last := map[string]time.Time{}
+	for _, entries := range batches {
+		for _, e := range entries {
+			if key := namesPrefix(e.FleetID) + e.CellHash; e.CellHash != "" && e.FleetID != "" && e.Time.After(last[key]) {
+				last[key] = e.Time
+			}
 		}
-	})
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelCalls)
+	for key, expired := range last {
+		group.Go(func() error {
+			return t.forgetIf(ctx, key, func(n named) bool { return !n.Used.IsZero() && !n.Used.After(expired) })
+		})
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// forgetIf empties a record, since a deleted one could be made again by a repeat of its first write that lands late.
+func (t Trail) forgetIf(ctx context.Context, key string, due func(named) bool) error {
+	switch current, err := record.Read[named](ctx, t.Store, key); {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil
+	case err == nil:
+		return t.setName(ctx, key, current, named{}, func(n named) bool { return n.Cell != "" && due(n) })
+	default:
+		return t.unlessDamaged(ctx, key, err)
+	}
 }
 
 // ForgetFleet takes the names of a deleted fleet's cells out of the store, since nobody could purge them afterwards.
@@ -67,9 +96,9 @@ func eachName(fleetID string, cells []string, do func(key, cell string) error) e
 	return group.Wait()
 }
 
-func (t Trail) setName(ctx context.Context, key string, current record.Record[named], name string) (err error) {
-	for current.Value.Cell != name {
-		if current, err = record.Swap(ctx, t.Store, key, current, named{name}); !errors.Is(err, record.ErrConflict) {
+func (t Trail) setName(ctx context.Context, key string, current record.Record[named], next named, due func(named) bool) (err error) {
+	for due(current.Value) {
+		if current, err = record.Swap(ctx, t.Store, key, current, next); !errors.Is(err, record.ErrConflict) {
 			return t.unlessDamaged(ctx, key, err)
 		}
 	}

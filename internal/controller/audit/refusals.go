@@ -2,18 +2,27 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"sluice.dev/sluice/internal/base/record"
 )
 
 const (
-	// A refusal is saved at once. After saveBurst saves in quick succession for one pace, those of each saveEvery are saved together.
-	saveBurst = 20
-	saveEvery = time.Minute
+	// A refusal begins a batch. After batchBurst in quick succession for one pace, only one in each batchEvery does, and the rest are added to the latest.
+	batchBurst = 20
+	batchEvery = time.Minute
+	// batchSpan is how long a batch can be added to.
+	batchSpan = 2 * batchEvery
+	// After saveBurst saves in quick succession, the refusals of each saveEvery are saved together.
+	saveBurst = 2000
+	saveEvery = 200 * time.Millisecond
 	// linesEach bounds one token's entries in a batch. Callers without a token count as one.
 	linesEach     = 16
 	savePatience  = 10 * time.Minute
@@ -47,31 +56,36 @@ func (t tally) add(e Entry) {
 	t[e.By] = append(lines, e)
 }
 
-// pace bounds the saves that some refusals can cause.
-type pace struct {
-	*rate.Limiter
-	// due says that a save has yet to begin.
-	due bool
+// batch is one object of the trail.
+type batch struct {
+	key string
+	// began is the time of its first refusal. The key has that of the last that it can take.
+	began time.Time
+	lines tally
+	// stored belongs to whoever saves.
+	stored record.Record[[]Entry]
 }
 
-// allowance is one token's. Repeats have a pace of their own, so that a job with a revoked token does not hold up the other callers without one.
+func (b *batch) takes(e Entry) bool { return b != nil && e.Time.Sub(b.began).Abs() < batchSpan }
+
+// allowance is one token's. Repeats have a pace of their own, so that a job with a revoked token does not hide the details of other callers without one.
 type allowance struct {
-	news, repeats pace
+	news, repeats *rate.Limiter
 	// kinds has the latest that were new.
 	kinds []Entry
 }
 
 func newAllowance() *allowance {
-	fresh := func() pace { return pace{Limiter: rate.NewLimiter(rate.Every(saveEvery), saveBurst)} }
+	fresh := func() *rate.Limiter { return rate.NewLimiter(rate.Every(batchEvery), batchBurst) }
 	return &allowance{news: fresh(), repeats: fresh()}
 }
 
-func (a *allowance) paceOf(e Entry) *pace {
+func (a *allowance) paceOf(e Entry) *rate.Limiter {
 	if slices.ContainsFunc(a.kinds, e.isLike) {
-		return &a.repeats
+		return a.repeats
 	}
 	a.kinds = append(a.kinds[max(len(a.kinds)-linesEach+1, 0):], e)
-	return &a.news
+	return a.news
 }
 
 // Refusals saves them in a trail, at a cost that is bounded however many there are. It stores no cell's name, since a stranger could make up any number.
@@ -84,7 +98,11 @@ type Refusals struct {
 	saving sync.Mutex
 
 	mu      sync.Mutex
-	unsaved tally
+	pace    *rate.Limiter
+	latest  *batch
+	unsaved map[*batch]bool
+	// due, unless nil, is closed by a save that has yet to begin.
+	due chan struct{}
 	// allowances is by Entry.By.
 	allowances map[string]*allowance
 }
@@ -92,27 +110,29 @@ type Refusals struct {
 // NewRefusals returns those of one controller.
 func NewRefusals(t Trail) *Refusals {
 	ctx, giveUp := context.WithCancel(context.Background())
-	return &Refusals{trail: t, ctx: ctx, giveUp: giveUp, unsaved: tally{}, allowances: map[string]*allowance{}}
+	return &Refusals{trail: t, ctx: ctx, giveUp: giveUp, pace: rate.NewLimiter(rate.Every(saveEvery), saveBurst), unsaved: map[*batch]bool{}, allowances: map[string]*allowance{}}
 }
 
-// Note does not wait for the store.
-func (r *Refusals) Note(e Entry) {
+// Note does not wait for the store. It closes saved once the refusal is there, or else in the log.
+func (r *Refusals) Note(e Entry) (saved <-chan struct{}) {
 	e = e.withoutName()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unsaved.add(e)
 	if r.allowances[e.By] == nil {
 		r.allowances[e.By] = newAllowance()
 	}
-	if p := r.allowances[e.By].paceOf(e); !p.due {
-		p.due = true
-		// Safeguard: refusals are saved at a bounded pace.
-		time.AfterFunc(p.Reserve().Delay(), func() { r.save(p) })
+	// Safeguard: refusals take a bounded number of objects.
+	if r.allowances[e.By].paceOf(e).Allow() || !r.latest.takes(e) {
+		r.latest = &batch{key: newBatchKey(e.Time.Add(batchSpan), refusalsTopic), began: e.Time, lines: tally{}}
 	}
+	r.latest.lines.add(e)
+	if r.unsaved[r.latest] = true; r.due == nil {
+		r.due = make(chan struct{})
+		// Safeguard: refusals are saved at a bounded pace.
+		time.AfterFunc(r.pace.Reserve().Delay(), r.Save)
+	}
+	return r.due
 }
-
-// Save returns once all that have been noted are in the store, or else in the log.
-func (r *Refusals) Save() { r.save(new(pace)) }
 
 // Close is Save for a controller that ends, and cannot wait long for the store.
 func (r *Refusals) Close() {
@@ -120,25 +140,38 @@ func (r *Refusals) Close() {
 	r.Save()
 }
 
-func (r *Refusals) save(cause *pace) {
+// Save returns once all that have been noted are in the store, or else in the log.
+func (r *Refusals) Save() {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	var entries []Entry
 	r.mu.Lock()
-	for _, lines := range r.unsaved {
-		entries = append(entries, lines...)
-	}
-	clear(r.unsaved)
-	cause.due = false
+	batches, due := r.unsaved, r.due
+	r.unsaved, r.due = map[*batch]bool{}, nil
 	r.mu.Unlock()
-	if len(entries) == 0 {
+	if due == nil {
 		return
 	}
+	defer close(due)
+	var writes sync.WaitGroup
+	for b := range batches {
+		writes.Go(func() { r.write(b) })
+	}
+	writes.Wait()
+}
+
+func (r *Refusals) write(b *batch) {
+	r.mu.Lock()
+	entries := slices.Concat(slices.Collect(maps.Values(b.lines))...)
+	r.mu.Unlock()
 	ctx, cancel := context.WithTimeout(r.ctx, savePatience)
 	defer cancel()
-	if err := r.trail.saveBatch(ctx, refusalsTopic, entries); err != nil {
+	err := record.ErrConflict
+	for errors.Is(err, record.ErrConflict) { // An earlier write may have landed after it was given up.
+		b.stored, err = record.Swap(ctx, r.trail.Store, b.key, b.stored, entries)
+	}
+	if err != nil {
 		for _, e := range entries {
-			slog.Error("a refusal is not in the audit trail", "by", e.By, "from", e.From, "action", e.Action, "count", e.Count, "err", err)
+			slog.Error("a refusal may not be in the audit trail", "by", e.By, "from", e.From, "action", e.Action, "count", e.Count, "err", err)
 		}
 	}
 }

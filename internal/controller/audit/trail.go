@@ -18,7 +18,7 @@ import (
 const Retention = 400 * 24 * time.Hour
 
 const (
-	// batchesPrefix is followed by TIME_TOPIC_RANDOM. The time is the newest entry's, and the topic is a fleet's name, or refusalsTopic.
+	// batchesPrefix is followed by TIME_TOPIC_RANDOM. No entry is newer than the time, and the topic is a fleet's name, or refusalsTopic.
 	batchesPrefix = "audit/calls/"
 	refusalsTopic = "REFUSED"
 	keyTime       = "20060102T150405.000Z"
@@ -36,19 +36,23 @@ func (t Trail) Add(ctx context.Context, entries []Entry) error {
 		return nil
 	}
 	var group errgroup.Group
-	group.Go(func() error { return t.saveBatch(ctx, entries[0].Fleet, entries) })
+	group.Go(func() error { return t.saveBatch(ctx, entries) })
 	group.Go(func() error { return t.saveNames(ctx, entries) })
 	return group.Wait()
 }
 
-func (t Trail) saveBatch(ctx context.Context, topic string, entries []Entry) error {
+func (t Trail) saveBatch(ctx context.Context, entries []Entry) error {
 	entries = slices.SortedStableFunc(slices.Values(entries), byTime)
 	for i, e := range entries {
 		entries[i] = e.withoutName()
 	}
-	key := firstKeyAt(entries[len(entries)-1].Time) + "_" + topic + "_" + rand.Text()[:10]
+	key := newBatchKey(entries[len(entries)-1].Time, entries[0].Fleet)
 	_, err := record.Swap(ctx, t.Store, key, record.Record[[]Entry]{}, entries)
 	return err
+}
+
+func newBatchKey(newest time.Time, topic string) string {
+	return firstKeyAt(newest) + "_" + topic + "_" + rand.Text()[:10]
 }
 
 func byTime(a, b Entry) int { return a.Time.Compare(b.Time) }
@@ -133,12 +137,15 @@ func readAll[T any](ctx context.Context, s record.Store, keys []string) (values 
 	return values, damaged, nil
 }
 
-// Expire deletes the batches whose entries are all older than Retention.
+// Expire deletes the batches whose entries are all older than Retention, and first the names that only those have.
 func (t Trail) Expire(ctx context.Context, now time.Time) error {
 	for {
 		keys, err := t.list(ctx, "")
 		old, _ := slices.BinarySearch(keys, firstKeyAt(now.Add(-Retention)))
 		if err != nil || old == 0 {
+			return err
+		}
+		if err := t.expireNames(ctx, keys[:old]); err != nil {
 			return err
 		}
 		if err := t.Store.Delete(ctx, keys[:old]); err != nil {

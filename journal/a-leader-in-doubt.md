@@ -21,3 +21,6 @@ had been thought through for refusals, and not for who is let in.
 Refusing every token in doubt would shut on-call out of `status` in an outage. A leader in doubt now reads the tokens again before it lets one in, and goes by its copy only
 if the store does not answer in 3 s. After such a failure no call waits for 10 s. A replaced leader whose store is away or that slow can still be wrong, which the manual says.
 The cost is that, while the store hangs, a command with such a token can take about 4 s longer.
+
+That rest (K3.8) has no fix while tokens must work in an outage. Take a leader and one host that are cut off from everything else. They see the same whether the store is down, or a successor has revoked the token,
+so they must give the same answer in both. `TestK3_8AReplacedLeaderWithoutTheStoreLetsARevokedTokenIn` shows it.

@@ -18,7 +18,7 @@ import (
 
 // leastRole states again what each route needs when it is called about a fleet. A new route must be added here.
 var leastRole = map[string]Role{
-	string(Leader): Viewer, string(Fleets): Viewer, string(Hosts): Viewer, string(Time): Viewer, string(Processes): Viewer, string(newSession): Viewer,
+	string(Leader): Viewer, string(leaderProtocol): Viewer, string(Fleets): Viewer, string(Hosts): Viewer, string(Time): Viewer, string(Processes): Viewer, string(newSession): Viewer,
 	string(Status): Viewer, string(Describe): Viewer, string(Events): Viewer, string(Previews): Viewer,
 
 	string(Apply): Deployer, string(PlanApply): Deployer, string(Deploy): Deployer, string(DryRun): Deployer, string(DeployPreview): Deployer,
@@ -72,7 +72,7 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	}
 	stranger := w.token("stranger", Admin, "other")
 	// What a token for another fleet may call names no fleet, and its handler keeps it to its own.
-	unscoped := []string{string(Leader), string(Fleets), string(Hosts), string(Time), string(newSession), string(HasProgram), uploadPath + "{digest}", string(ListTokens), string(DeleteToken)}
+	unscoped := []string{string(Leader), string(leaderProtocol), string(Fleets), string(Hosts), string(Time), string(newSession), string(HasProgram), uploadPath + "{digest}", string(ListTokens), string(DeleteToken)}
 	for path := range newServer(Config{}).routes {
 		least, stated := leastRole[path]
 		if !stated {
@@ -273,4 +273,19 @@ func (s *absentStore) Get(ctx context.Context, key string) (bucket.Object, error
 		return bucket.Object{}, errors.New("the store is away")
 	}
 	return s.Bucket.Get(ctx, key)
+}
+
+func TestK3_8AReplacedLeaderWithoutTheStoreLetsARevokedTokenIn(t *testing.T) {
+	testkit.Slow(t)
+	w := newWorld(t)
+	revoked, store := fleet.HashToken(w.token("ada", Viewer, "")), &absentStore{Bucket: w.bucket}
+	s := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: store})
+	_, _, err := s.findToken(t.Context(), revoked)
+	w.must(err)
+	store.away.Store(true)
+	successor := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: w.bucket})
+	w.must(successor.changeTokens(t.Context(), func([]Token) ([]Token, error) { return nil, nil }))
+	w.unconfirmed.Store(true)
+	token, _, err := s.findToken(t.Context(), revoked)
+	testkit.KnownIssue(t, err == nil, "it finds the token %q", token.Name)
 }

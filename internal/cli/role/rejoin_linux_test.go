@@ -34,3 +34,19 @@ func TestAForgottenHostErasesItsLinesAboutCellsBeforeItJoinsAgain(t *testing.T) 
 		t.Errorf("after the host was forgotten, its log is:\n%s", got)
 	}
 }
+
+func TestARoleThatStartsWithTheFileFromBeforeARotationJoinsWithTheNewOne(t *testing.T) {
+	s := smallSite(t)
+	s.Join(s.Machines...)
+	host, old := s.Of("supervisor")[0], testkit.Must(os.ReadFile(s.ClusterFile()))
+	host.Kill()
+	s.Run("cluster", "forget", host.Name, "--cluster", s.ClusterFile())
+	s.Run("cluster", "rotate", "--cluster", s.ClusterFile())
+	rotated := testkit.Must(os.ReadFile(s.ClusterFile()))
+
+	s.Must(os.WriteFile(s.ClusterFile(), old, 0o600)) // The other roles ignore it.
+	host.Start()
+	wantStatus(t, s, host.MetricsAddr(), "/readyz", http.StatusServiceUnavailable)
+	s.Must(os.WriteFile(s.ClusterFile(), rotated, 0o600))
+	wantStatus(t, s, host.MetricsAddr(), "/readyz", http.StatusOK)
+}

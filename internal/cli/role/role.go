@@ -13,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,7 @@ type process struct {
 	// mux is served behind credentials, and open at MetricsListen.
 	mux, open *http.ServeMux
 	ready     readiness
+	joined    atomic.Bool
 	// beforeListing, unless nil, runs once the store has passed its checks, and before the process is announced there.
 	beforeListing func() error
 }
@@ -95,7 +97,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 	standstill.Mount(p.mux, p.self.Machine)
 
 	p.Group, p.ctx = errgroup.WithContext(ctx)
-	go p.cluster.Follow(p.ctx, c.ClusterFile)
+	go p.cluster.Follow(p.ctx, c.ClusterFile, p.joined.Load)
 	if c.MetricsListen != "" {
 		mux := p.open
 		telemetry.MountMetrics(mux, p.metrics, c.stopping)
@@ -224,6 +226,7 @@ func (p *process) announce(prefix string) error {
 		if err := p.cluster.TakeName(p.ctx, p.store, prefix, earlier, p.self); err != nil {
 			return err
 		}
+		p.joined.Store(true)
 		slog.Info("joined the cluster", "name", p.self.Name, "addr", p.self.Addr)
 		return nil
 	})

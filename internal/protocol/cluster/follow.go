@@ -77,19 +77,28 @@ func (c Config) Adopt(file Config) (changed bool, _ error) {
 	case !file.accepts(c.Identity()):
 		return false, errUnrelatedFile
 	}
-	c.keys.Store(&file)
-	rpc.EndLapsedCalls()
+	c.takeKeys(file)
 	return true, nil
 }
 
+func (c Config) takeKeys(file Config) {
+	c.keys.Store(&file)
+	rpc.EndLapsedCalls()
+}
+
 // Follow adopts each version of the cluster file at path, until ctx ends. Its other settings are read only at a start.
-func (c Config) Follow(ctx context.Context, path string) {
+// No rotation waits for a process that has not joined, so until then it may skip steps, as it would by starting again.
+func (c Config) Follow(ctx context.Context, path string, joined func() bool) {
 	var complaint string
 	for clock.Sleep(ctx, clock.System(), rereadEvery) == nil {
 		var changed bool
 		file, err := ReadConfig(path)
 		if err == nil {
 			changed, err = c.Adopt(file)
+		}
+		if errors.Is(err, errUnrelatedFile) && !joined() && file.HasHad(c.Identity()) {
+			c.takeKeys(file)
+			changed, err = true, nil
 		}
 		switch {
 		case changed:

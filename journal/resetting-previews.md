@@ -28,6 +28,6 @@ The release says that it asks for a reset. The swap that saves the verdict on it
 emptied the record gives it a new ID instead, with the receipts, the settings, the secrets and that one release under its old number. A retry then finds its receipt, and ends as `superseded`.
 A command that waits sends its order again to learn the new ID, in a form that cannot create a preview which someone has deleted meanwhile.
 
-A preview that is deleted or expires still loses its keys, so a retry after that creates it again.
+A preview that was deleted or expired lost its keys too, [until 0.5.0](bug-repeat-revives-deleted-preview.md).
 
 **Tests:** `TestAResetKeepsThePreviewsOrdersAndSettings`, and the end of `TestAPreviewWhoseMigrationWasEditedIsResetOnlyIfAsked`.

@@ -69,6 +69,8 @@ type Fleet struct {
 	Loads int `json:"loads,omitempty"`
 	// Migration is the latest job that has migrated idle cells.
 	Migration *MigrationJob `json:"migration,omitempty"`
+	// Spent has the marks of the latest requests to earlier previews of this name. It stays in the record when there is no preview.
+	Spent []string `json:"spent,omitempty"`
 	// Receipts remembers the latest requests, so that a repeated one changes nothing.
 	Receipts []Receipt `json:"receipts,omitempty"`
 	Progress Progress  `json:"progress,omitzero"`

@@ -53,7 +53,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 		return f, err
 	}
 	if !f.Exists() {
-		f = Fleet{ID: id, Name: PreviewName(parent.Name, o.Name), Parent: parent.Name, Created: now, FixedTimes: parent.HasFixedTimes()}
+		f = Fleet{ID: id, Name: PreviewName(parent.Name, o.Name), Parent: parent.Name, Created: now, FixedTimes: parent.HasFixedTimes(), Spent: f.Spent}
 	}
 	f.ParentID, f.Expires = parent.ID, now.Add(o.TTL)
 	f.Spec = parent.Spec

@@ -39,6 +39,25 @@ func sameKey(a, b string) bool {
 	return strings.HasPrefix(a, keyedPrefix) && strings.HasPrefix(b, a[:strings.LastIndex(a, ":")+1])
 }
 
+// markOf is short, and the same for all requests with one key.
+func markOf(request string) string {
+	if strings.HasPrefix(request, keyedPrefix) {
+		request = request[:strings.LastIndex(request, ":")]
+	}
+	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(request)))
+}
+
+// spentWithPreview returns Spent for when f has been removed.
+func (f Fleet) spentWithPreview() []string {
+	spent := slices.Clone(f.Spent)
+	for _, receipt := range f.Receipts {
+		if f.Parent != "" {
+			spent = append(spent, markOf(receipt.Request))
+		}
+	}
+	return spent[max(len(spent)-keptReceipts, 0):]
+}
+
 // Once applies change unless the fleet has a receipt for the request. That makes
 // a request safe to repeat when its answer, or that of its compare-and-swap, was lost.
 // It refuses a key that comes again with other content: that may be a late retry, which must not undo later changes.
@@ -56,6 +75,9 @@ func (f Fleet) Once(request string, change func(Fleet) (Fleet, error)) (Fleet, e
 	next, err := change(f)
 	if err != nil {
 		return f, err
+	}
+	if slices.Contains(f.Spent, markOf(request)) {
+		return f, conflict("this command or its key has been used for %s, which was deleted or expired afterwards: nothing has changed, and a new preview needs a new key", next.Name)
 	}
 	receipt := Receipt{Request: request, Newest: next.Newest().Number, Unchanged: reflect.DeepEqual(next, f)}
 	if next.Newest().Number != f.Newest().Number {

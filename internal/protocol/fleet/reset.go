@@ -30,13 +30,13 @@ func (f Fleet) Answers(id string) bool { return f.ID == id || f.ResetFrom != "" 
 // preview with the given ID. It has the same settings, and the newest release under the same number.
 func (f Fleet) AfterRemoval(id string, v Vault, now time.Time) Fleet {
 	if !f.Resetting {
-		return Fleet{}
+		return Fleet{Spent: f.spentWithPreview()}
 	}
 	release := f.Newest()
 	release.Config.Secrets, release.Resets = v.reseal(f.ID, id, release.Config.Secrets), false
 	next := Fleet{
 		ID: id, ResetFrom: f.ID, Name: f.Name, Parent: f.Parent, ParentID: f.ParentID, Created: now, Expires: f.Expires,
-		Spec: f.Spec, FixedTimes: f.FixedTimes, Config: release.Config, Releases: []Release{release}, Receipts: slices.Clone(f.Receipts),
+		Spec: f.Spec, FixedTimes: f.FixedTimes, Config: release.Config, Releases: []Release{release}, Receipts: slices.Clone(f.Receipts), Spent: f.Spent,
 	}
 	for i := range next.Receipts {
 		next.Receipts[i].Event = nil // The events have gone with the data.

@@ -44,3 +44,32 @@ func TestAResetKeepsThePreviewsOrdersAndSettings(t *testing.T) {
 		t.Errorf("asking after a deleted preview: %v", err)
 	}
 }
+
+func TestALateRepeatBringsNoDeletedPreviewBack(t *testing.T) {
+	parent := Fleet{ID: "parent", Name: "notes", Spec: Spec{Previews: Previews{MaxTTL: time.Hour}}}
+	create := func(f Fleet, request string) (Fleet, error) {
+		return f.Once(request, func(f Fleet) (Fleet, error) {
+			return f.DeployPreview(parent, PreviewOrder{Name: "pr", Digest: request, TTL: time.Hour}, NewID(), noon)
+		})
+	}
+	var f Fleet
+	var earlier []string
+	for _, request := range []string{"unkeyed", KeyedRequest("job 1", nil), KeyedRequest("job 2", nil)} {
+		living := testkit.Must(create(f, request))
+		f = living.Delete().AfterRemoval(NewID(), Vault{}, noon)
+		for _, late := range earlier {
+			if _, err := create(living, late); err == nil {
+				t.Errorf("%s takes the preview that %s has made back to its program", late, request)
+			}
+		}
+		earlier = append(earlier, request)
+		for _, late := range earlier {
+			if next, err := create(f, late); err == nil || next.Exists() {
+				t.Errorf("%s brings the preview back", late)
+			}
+		}
+	}
+	if _, err := create(f, KeyedRequest("job 1", []any{"built anew"})); err == nil {
+		t.Error("a used key brings the preview back with another program")
+	}
+}

@@ -1,9 +1,12 @@
 package evidence
 
 import (
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,13 +19,16 @@ const (
 	minMaskedBytes = 6
 )
 
-// Mask replaces each line of each secret, as it is, and as up to two of %q, slog, JSON and console.log in turn write it.
+// Mask replaces each line of each secret, as it is, and as up to two of %q, slog, JSON and console.log in turn write it. It replaces its encodings too.
 // It finds only lines that are whole, so it must come before any other change to a text.
 func Mask(secrets []string) *strings.Replacer {
 	texts := map[string]bool{}
 	for _, secret := range secrets {
 		for line := range strings.Lines(secret) {
 			if line = strings.TrimSpace(line); len(line) >= minMaskedBytes {
+				for _, encoded := range encodings(line) {
+					texts[encoded] = true
+				}
 				for _, once := range spellings(line) {
 					for _, twice := range spellings(once) {
 						texts[twice] = true
@@ -38,6 +44,23 @@ func Mask(secrets []string) *strings.Replacer {
 	}
 	return strings.NewReplacer(pairs...)
 }
+
+// encodings returns a text as the parts of a URL have it, in hexadecimal, and as it is found anywhere in a longer text's base64.
+func encodings(text string) []string {
+	query, digits := url.QueryEscape(text), hex.EncodeToString([]byte(text))
+	all := []string{query, asURIComponent.Replace(query), url.PathEscape(text), url.User(text).String(), digits, strings.ToUpper(digits)}
+	for before := range 3 {
+		shifted := append(make([]byte, before), text...)
+		for _, alphabet := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
+			// A character has six bits. One at either end may share them with what is next to the text.
+			all = append(all, alphabet.EncodeToString(shifted)[(8*before+5)/6:8*len(shifted)/6])
+		}
+	}
+	return all
+}
+
+// asURIComponent turns a string of url.QueryEscape into one of JavaScript's encodeURIComponent.
+var asURIComponent = strings.NewReplacer("+", "%20", "%21", "!", "%27", "'", "%28", "(", "%29", ")", "%2A", "*")
 
 // These turn a string of package json into one of slog's JSON, and into one of JavaScript's JSON.stringify.
 var (

@@ -1,12 +1,17 @@
 package evidence
 
 import (
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os/exec"
 	"strings"
 	"testing"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestASecretIsMaskedInALoggedErrorThatQuotesIt(t *testing.T) {
@@ -44,4 +49,23 @@ func TestASecretIsMaskedAsNodeJSQuotesIt(t *testing.T) {
 	if shown := Mask(secrets).Replace(string(logged)); err != nil || strings.Count(shown, masked) != len(secrets) {
 		t.Error(shown, err)
 	}
+}
+
+func TestASecretIsMaskedInAURLAndInBase64AndHex(t *testing.T) {
+	const secret = "a key/with+signs=?>>>~"
+	texts := []string{url.QueryEscape(secret), url.PathEscape(secret), "a%20key%2Fwith%2Bsigns%3D%3F%3E%3E%3E~", url.UserPassword("u", secret).String(), hex.EncodeToString([]byte(secret))}
+	for _, around := range []string{"%s", ":%s", "u:%s", "us:%s and more"} {
+		plain := fmt.Appendf(nil, around, secret)
+		texts = append(texts, base64.StdEncoding.EncodeToString(plain), base64.RawURLEncoding.EncodeToString(plain))
+	}
+	for _, text := range texts {
+		if got := Mask([]string{secret}).Replace(text); len(got) > len(text)-len(secret)+len(masked) {
+			t.Errorf("%s became %s", text, got)
+		}
+	}
+}
+
+func TestK3_15AShortOrCutSecretShows(t *testing.T) {
+	got := Mask([]string{"4711", "a-long-secret-key"}).Replace("pin=4711 key=a-long-secret-k")
+	testkit.KnownIssue(t, strings.Contains(got, "4711") || strings.Contains(got, "a-long"), "the line is %s", got)
 }

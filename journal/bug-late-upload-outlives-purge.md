@@ -17,4 +17,4 @@ A bucket with versioning, the row's other half, [is noticed](purge-job.md#versio
 The same holds for the pack of a large commit that a paused node finishes after the purge. By reading, it is named for a revision that the takeover has passed, so the holder's next sweep deletes it: one of these seven, or the hourly one.
 No design closes this, since the store takes a write however late it comes, and a key that was never used cannot be fenced. More sweeps would only shorten the stay, which the manual bounds at an hour.
 
-**Test.** `TestAnUploadThatLandsAfterItsPurgeGoesSoon`, in `internal/node/purging`.
+**Test.** `TestAnUploadThatLandsAfterItsPurgeGoesSoon`, in `internal/node/purging`. `TestK3_11AnUploadThatLandsLongAfterItsPurgeStays` shows what remains.

@@ -16,4 +16,7 @@ A caller whose own token changes shows the new one for each call that it has ope
 **Cost.** Each call between processes takes a lock at its server and a timer at its caller. A client's requests take neither, since they share a link.
 A caller of 0.4.0 renews nothing, so its connections break once, at the last step. A node of 0.4.0 hangs up on nobody.
 
+**What is left (LEAK4).** Neither of these was built. Only a restart closes the connections of a node of 0.4.0, and a rotation promises that no fleet restarts. Sealing fleets' secrets anew would protect them only from
+somebody who has the old file and first reads the store afterwards, though that file let them read it before. `TestLEAK4TheOldFileStillOpensAFleetsSecrets` shows the latter.
+
 **Tests.** `TestALinkEndsWithTheSecretThatOpenedIt`, `TestAStreamEndsWithTheSecretThatOpenedIt`, `TestTheStreamOfACallerWithTheNewTokenOutlastsTheOld`.

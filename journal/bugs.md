@@ -353,6 +353,8 @@ and [the journal's index](README.md) has the design decisions.
 - [A comparison showed the names that users had given to tables and columns](bug-comparison-shows-users-tables.md)
 - [A purge missed lines of the log](bug-purge-misses-log-lines.md)
 - [A second purge left a name in a verdict](bug-second-purge-misses-verdict.md)
+- [K3.9: A cell's name outlasted its entries in the audit trail](bug-name-outlasts-its-entries.md)
+- [K4.15: One garbled object of a log holds up every purge](bug-garbled-log-holds-purges.md)
 
 ## Previews and security
 
@@ -377,6 +379,11 @@ and [the journal's index](README.md) has the design decisions.
 - [Previews could keep the secret from being changed](bug-previews-block-rotation.md)
 - [One caller's refusals kept another's out of the audit trail](bug-refusals-hide-others.md)
 - [A task's typed array showed other cells' data](bug-task-input-shows-other-cells-data.md)
+- [K3.5: A preview reached its parent through a balancer](bug-preview-reaches-parents-balancer.md)
+- [K3.6: A preview got its parent's cookies](bug-preview-gets-parents-cookies.md)
+- [K3.15: An encoded secret showed in logs](bug-encoded-secret-shows.md)
+- [K5.33: A late repeat brought a deleted preview back](bug-repeat-revives-deleted-preview.md)
+- [K4.17: A role that started with the file from before a rotation waited without end](bug-role-with-old-file-waits.md)
 
 ## Operating
 
@@ -407,6 +414,7 @@ and [the journal's index](README.md) has the design decisions.
 - [An old controller led again, and stripped the fleets' records (MIX3)](bug-old-controller-strips-records.md)
 - [A rollback to a refused old program left cells without repairs (MIX4)](bug-rollback-to-refused-old-program.md)
 - [`sluice up` waited without a word on a full disk (SERVE15)](bug-up-waits-on-a-full-disk.md)
+- [MIX8: Through a standby of 0.4.0, no command worked](bug-old-standby-refuses-commands.md)
 
 ## Tests and independent checks
 

@@ -152,9 +152,9 @@ func TestLEAK5ARefusalIsOnlyInMemoryWhileTheStoreHangs(t *testing.T) {
 	w := newWorld(t)
 	synctest.Test(t, func(t *testing.T) {
 		trail := audit.Trail{Store: record.Store{Bucket: hungStore{bucket.NewMemory()}, Clock: clock.System()}}
-		refusals, answer := audit.NewRefusals(trail), httptest.NewRecorder()
-		defer refusals.Close()
-		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket, Refusals: refusals})
+		answer := httptest.NewRecorder()
+		defer time.Sleep(time.Hour) // By then the save is given up.
+		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket})
 		api.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, string(Fleets), nil))
 		saved := testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries
 		testkit.KnownIssue(t, len(saved) == 0, "the caller has got %d, and the store has %v", answer.Code, saved)

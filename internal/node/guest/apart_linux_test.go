@@ -37,7 +37,7 @@ func TestAnEventsAsyncContextIsItsOwn(t *testing.T) {
 
 func TestASavepointNeverUndoesOtherCodesWorkInSilence(t *testing.T) {
 	inRig(t, func(_ *testing.T, r *rig) {
-		for _, name := range []string{"overlap-within", "write-beside-savepoint"} {
+		for _, name := range []string{"overlap-within", "write-beside-savepoint", "queued-write-in-savepoint", "queued-write-reported-late"} {
 			r.Expect(r.call(name, name, ""), "500")
 			r.Expect(r.call(name, "log", ""), "200 []")
 		}

@@ -1,17 +1,29 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { SluiceError } from "../error.js";
 import type { Sql } from "../index.js";
 import type { Memos } from "./memos.js";
 import type { Run } from "./run.js";
+import { Scopes } from "./scopes.js";
+import { ownerOf } from "./thread.js";
 
 interface Savepoint {
   readonly run: Run;
-  /** A `shared` one is open, and code outside it has used the cell since it began. */
+  /** A `shared` one is open, and code outside it has used the cell since it began, or has had its code do something. */
   state: "open" | "shared" | "kept" | "undone";
+  /** Whether it has anything to undo. */
+  used: boolean;
 }
 
-/** The savepoints whose functions have begun the code that runs now. */
-const enclosing = new AsyncLocalStorage<readonly Savepoint[]>();
+/** A queue runs one caller's job from another's code. Only the job's promise shows whose it was. */
+const scopes = new Scopes<Savepoint>((savepoint, promise) => {
+  if (ownerOf(promise) !== savepoint.run.owner) {
+    return;
+  }
+  if (savepoint.state === "open") {
+    savepoint.state = "shared";
+  } else if (savepoint.state === "undone" && savepoint.used) {
+    savepoint.run.fail(sharing());
+  }
+});
 
 function isThenable(value: unknown): value is PromiseLike<unknown> {
   return typeof (value as Partial<PromiseLike<unknown>> | null | undefined)?.then === "function";
@@ -28,7 +40,6 @@ export class Savepoints {
   readonly #sql: Sql;
   readonly #memos: Memos;
   readonly #open: Savepoint[] = [];
-  #uses = 0;
 
   constructor(run: Run, sql: Sql, memos: Memos) {
     this.#run = run;
@@ -41,7 +52,7 @@ export class Savepoints {
   }
 
   around<T>(f: () => T): T {
-    const outer = enclosing.getStore() ?? [];
+    const outer = scopes.enclosing;
     if (this.#open.some((open) => !outer.includes(open))) {
       this.#fail(overlap());
     }
@@ -49,7 +60,7 @@ export class Savepoints {
       this.#noteUse();
     };
     this.#sql.run("SAVEPOINT part");
-    const savepoint: Savepoint = { run: this.#run, state: "open" };
+    const savepoint: Savepoint = { run: this.#run, state: "open", used: false };
     this.#open.push(savepoint);
     const keep = <Kept>(result: Kept): Kept => {
       this.#end(savepoint, "kept", () => this.#sql.run("RELEASE part"));
@@ -57,8 +68,8 @@ export class Savepoints {
     };
     const undo = (cause: unknown): never => {
       this.#end(savepoint, "undone", () => {
-        if (savepoint.state === "shared") {
-          throw new Error("a transactionSync has failed while code outside it used the cell: await it before that code begins", { cause });
+        if (savepoint.state === "shared" && savepoint.used) {
+          throw sharing({ cause });
         }
         this.#sql.run("ROLLBACK TO part; RELEASE part");
         this.#memos.forgetUsed();
@@ -67,10 +78,9 @@ export class Savepoints {
     };
     let result: T | Promise<unknown>;
     try {
-      result = enclosing.run([...outer, savepoint], () => {
-        const usesBefore = this.#uses;
+      result = scopes.run(savepoint, () => {
         const returned = f();
-        const awaits = isThenable(returned) && (this.#uses > usesBefore || !isBuilder(returned));
+        const awaits = isThenable(returned) && (savepoint.used || !isBuilder(returned));
         return awaits ? new Promise((resolve, reject) => void returned.then(resolve, reject)) : returned;
       });
     } catch (error) {
@@ -80,12 +90,12 @@ export class Savepoints {
   }
 
   #noteUse(): void {
-    this.#uses++;
-    const within = enclosing.getStore() ?? [];
+    const within = scopes.enclosing;
     if (within.some(({ run, state }) => run === this.#run && state === "undone")) {
       throw new SluiceError("ended", "the transactionSync that began this code has failed, and has been undone");
     }
     for (const open of this.#open) {
+      open.used = true;
       if (!within.includes(open)) {
         open.state = "shared";
       }
@@ -113,4 +123,11 @@ export class Savepoints {
 
 function overlap(): Error {
   return new Error("two calls of transactionSync overlap: await one before the next begins");
+}
+
+function sharing(options?: ErrorOptions): Error {
+  return new Error(
+    "a transactionSync has failed while code outside it used the cell, or shared a queue with it: await it before that code begins",
+    options,
+  );
 }

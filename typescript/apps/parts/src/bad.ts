@@ -55,6 +55,8 @@ const misdeeds: Record<string, Case> = {
     log(cell, "beside");
     await Promise.allSettled([failing]);
   },
+  "queued-write-in-savepoint": (cell) => queueBesideSavepoint(cell, () => Promise.resolve()),
+  "queued-write-reported-late": (cell) => queueBesideSavepoint(cell, (failing) => failing),
   "endless-answer"() {
     const pull = (stream: ReadableStreamDefaultController): void => {
       stream.enqueue(new Uint8Array(1 << 16));
@@ -101,6 +103,26 @@ async function afterwards(): Promise<void> {
 
 /** Is told of each request that is admitted. */
 export const admissions = new EventTarget();
+
+/** The code of a savepoint that will fail runs a job that other code has queued. The job reports its write after `pause`. */
+async function queueBesideSavepoint(cell: Parameters<Case>[0], pause: (failing: Promise<unknown>) => Promise<unknown>): Promise<void> {
+  const jobs: (() => void)[] = [];
+  const failing = Promise.allSettled([
+    cell.transactionSync(async () => {
+      await setImmediate();
+      jobs.shift()?.();
+      await setImmediate();
+      throw new Error("on purpose");
+    }),
+  ]);
+  await new Promise((resolve) => {
+    jobs.push(() => {
+      log(cell, "queued");
+      void pause(failing).then(resolve);
+    });
+  });
+  await failing;
+}
 
 export const badCases: Record<string, Case> = {
   async "spin-after-admit"(_, user) {

@@ -203,6 +203,20 @@ export const sqlCases: Record<string, Case> = {
     assert.equal(logOf(cell), "[]");
   },
 
+  async "savepoint-that-reads-a-body"(cell) {
+    const [whole, piped] = [new Response(Buffer.from("a")), new Blob(["b"]).stream().pipeThrough(new TextDecoderStream())];
+    const failing = cell.transactionSync(async () => {
+      log(cell, "undone");
+      log(cell, await whole.text());
+      for await (const text of piped) {
+        log(cell, text);
+      }
+      throw new Error("on purpose");
+    });
+    await assert.rejects(failing, /on purpose/);
+    assert.equal(logOf(cell), "[]");
+  },
+
   async "savepoint-with-a-thenable"(cell) {
     const query = {
       then(_: unknown, reject: (error: Error) => void) {

@@ -25,7 +25,7 @@ type evictable struct {
 	outbox int64
 	// bytes is about the most that all this frees.
 	bytes int64
-	// failures is the least that the brief records of failed requests take. They cannot be evicted, and expire with their keys.
+	// failures is the least that the brief records of failed or redirected requests take. They cannot be evicted, and expire with their keys.
 	failures int64
 }
 
@@ -43,7 +43,7 @@ func findEvictable(c *kernel.Call) (e evictable, _ error) {
 		}
 		switch a, err := reply.Decode(row.Record); {
 		case err != nil:
-		case a.Status >= http.StatusBadRequest:
+		case a.Status >= http.StatusBadRequest, reply.IsDetourName(row.ID):
 			e.failures += row.Bytes + int64(len(row.ID))
 		case a.Disposable:
 			row.Record = nil

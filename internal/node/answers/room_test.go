@@ -244,3 +244,35 @@ func TestAStalledClientsBacklogGivesWayToAWrite(t *testing.T) {
 	w.RollOut() // The old node may still have the first messages in memory.
 	w.Expect(w.Poll("a", "stalled", 0), "410 ")
 }
+
+func TestARepeatIsRedirectedToItsWriteInAFullCell(t *testing.T) {
+	for _, bytes := range []int{700, 15_000} {
+		w := NewWorld(t, talkative(new(atomic.Int64)), func(l *launch.Limits) { l.CellBytes = 1 << 20 })
+		redirect, keys := fmt.Sprint("status=307&bytes=", bytes), 20
+		for i := range keys {
+			w.Expect(says(w, i, redirect), "307 x")
+			w.Expect(says(w, i, "status=201&bytes=1&write"), "201 x")
+		}
+		for i := range 300 {
+			w.Expect(says(w, keys+i, "status=200&bytes=700"), "200 x")
+		}
+		w.Expect(w.Request("a", "/grow?900000"), "200 n=21.")
+		for i := range keys {
+			w.Expect(says(w, i, redirect), "307 x")
+			w.Expect(says(w, i, "status=201&bytes=1&write"), "201 x")
+		}
+		w.Expect(w.Request("a", "/read"), "200 n=21.")
+	}
+}
+
+func TestAFloodOfRedirectsDoesNotLockACell(t *testing.T) {
+	InWorld(t, talkative(new(atomic.Int64)), func(t *testing.T, w *World) {
+		for i := 0; (<-w.Attempt(says(w, i, "status=307&bytes=700"))).Outcome != link.Refused; i++ {
+			if i == 3000 {
+				t.Fatal("a redirect is given that the cell cannot have recorded")
+			}
+		}
+		w.Expect(Keyed(w.Request("a", "/grow?50000"), "grow"), "200 n=1.")
+		expectWithinLimit(w, "a")
+	}, func(l *launch.Limits) { l.CellBytes = 1 << 20 })
+}

@@ -34,10 +34,12 @@ type Answer struct {
 	Written int64
 	// Disposable says that the request only read, and that the record stops no other attempt of it. A full cell may drop it.
 	Disposable bool
+	// LeadsOn says that this is the redirect of a write that was no GET or HEAD. So no GET or HEAD with its key is its repeat.
+	LeadsOn bool
 }
 
-// disposableLine is how a record says disposable. It is stored among the headers.
-var disposableLine = [2]string{OwnHeaders + "Disposable", ""}
+// These are how a record says Disposable and LeadsOn. They are stored among the headers.
+var disposableLine, leadsOnLine = [2]string{OwnHeaders + "Disposable", ""}, [2]string{OwnHeaders + "Leads-On", ""}
 
 // RecordBytes is about the length of the answer's record.
 func (a Answer) RecordBytes() int64 {
@@ -119,6 +121,9 @@ func (a Answer) Encode() []byte {
 	if a.Disposable {
 		record = appendLine(record, disposableLine)
 	}
+	if a.LeadsOn {
+		record = appendLine(record, leadsOnLine)
+	}
 	return record
 }
 
@@ -145,9 +150,12 @@ func Decode(record []byte) (Answer, error) {
 	}
 	a.Status, a.Body = int(r.Int()), r.Bytes()
 	for r.More() {
-		if line := readLine(r, version); line == disposableLine {
+		switch line := readLine(r, version); line {
+		case disposableLine:
 			a.Disposable = true
-		} else {
+		case leadsOnLine:
+			a.LeadsOn = true
+		default:
 			a.Header[line[0]] = append(a.Header[line[0]], line[1])
 		}
 	}
@@ -211,6 +219,6 @@ func Shortened(by Stamp, a Answer) Answer {
 	if !AllowsBody(status) {
 		brief.Body = nil
 	}
-	brief.Stamp, brief.RequestID, brief.Digest, brief.Written = a.Stamp, a.RequestID, a.Digest, a.Written
+	brief.Stamp, brief.RequestID, brief.Digest, brief.Written, brief.LeadsOn = a.Stamp, a.RequestID, a.Digest, a.Written, a.LeadsOn
 	return brief
 }

@@ -36,6 +36,12 @@ const attemptPrefix = "g"
 // KeyPrefix begins the names of the answers to requests with an Idempotency-Key.
 const KeyPrefix = "k"
 
+// DetourMark ends the name of a redirect that wrote nothing. That does not use up its key, which a client sends on to the new URL.
+const DetourMark = "/detour/"
+
+// IsDetourName reports whether a record is such a redirect's. Only by that can a repeat reach the write that followed, so it lasts as long as its key.
+func IsDetourName(name []byte) bool { return bytes.HasSuffix(name, []byte(DetourMark)) }
+
 // A cell whose records were lost to damage has these in their place. One stands for the ids of its requests, and one for their keys.
 var LostAttempts, LostKeys = []byte("lg"), []byte("lk")
 

@@ -13,8 +13,8 @@ import (
 
 const (
 	keyHeader = "Idempotency-Key"
-	// detourMark ends the name of a redirect that wrote nothing. That does not use up its key, which a client sends on to the new URL.
-	detourMark = "/detour/"
+	// onwardMark ends the name of a GET or HEAD that wrote, after the redirect of another write with its key.
+	onwardMark = "/onward/"
 	// A cell does not age while no node holds it, and a preview mostly sleeps. So its keys also end by the wall clock,
 	// as it does itself. No other fleet's may: a clock that is wrong would have a write applied twice.
 	previewKeyLifetime = time.Hour
@@ -62,7 +62,7 @@ func decodeDigests(recorded string) (d digests) {
 func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	text := r.Header.Get(keyHeader)
 	// A random key is a write's. A read has it only because it follows that write's redirect.
-	if text == "" || r.Socket.Op != 0 || isRandom(text) && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+	if text == "" || r.Socket.Op != 0 || isRandom(text) && isFetch(r.Method) {
 		return k
 	}
 	line := []string{r.Method, r.URI}
@@ -77,6 +77,11 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	}
 	return k
 }
+
+// isFetch reports whether a method is one that a client may change a write's into, as it follows a redirect.
+func isFetch(method string) bool { return method == http.MethodGet || method == http.MethodHead }
+
+func isRedirect(status int) bool { return status/100 == 3 && status != http.StatusNotModified }
 
 // isRandom reports whether a key has the form that sluice/client gives its own: a prefix, and 128 bits in hexadecimal.
 func isRandom(text string) bool {
@@ -96,12 +101,13 @@ func (k key) name(requestID string) []byte {
 // claims reports whether a name with k's stem is this request's business, and whether it is its own caller's.
 // Releases with and without Admit cannot tell each other's callers apart, so they share their keys.
 func (k key) claims(name, requestID string) (claims, own bool) {
+	name = strings.TrimSuffix(name, onwardMark)
 	rest := strings.TrimPrefix(name, k.stem+"/")
 	if k.owner == "" || name == k.stem {
 		return true, false
 	}
 	own = strings.HasPrefix(rest, k.owner)
-	recordedID := strings.TrimSuffix(rest[min(reply.DigestBytes, len(rest)):], k.digests.headers+detourMark)
+	recordedID := strings.TrimSuffix(rest[min(reply.DigestBytes, len(rest)):], k.digests.headers+reply.DetourMark)
 	return own || k.random || recordedID == requestID, own
 }
 

@@ -105,7 +105,6 @@ func TestAReadMayFollowAWritesRedirectWithAnyKey(t *testing.T) {
 	for range 2 {
 		w.Expect(Keyed(w.Request("a", "/form"), "k"), "303")
 		w.Expect(get(Keyed(w.Request("a", "/read"), "k")), "200 n=1.")
-		w.Expect(get(Keyed(w.Request("a", "/writes"), "k")), "422")
 		w.Expect(Keyed(w.Request("a", "/read"), "k"), "422")
 	}
 }
@@ -123,4 +122,24 @@ func TestTheRepeatOfARedirectedPurgeIsToldThatItRan(t *testing.T) {
 	w.Expect(Keyed(w.Request("a", "/purge"), "k"), "200")
 	w.Expect(Keyed(w.Request("a", "/old"), "k"), "409")
 	w.Expect(Keyed(w.Request("a", "/purge"), "k"), "200")
+}
+
+func TestAGetThatFollowsAWritesRedirectMayWriteOnce(t *testing.T) {
+	onward := http.RedirectHandler("/page", http.StatusSeeOther).ServeHTTP
+	for _, admit := range []func(http.ResponseWriter, *http.Request) (string, bool){nil, tokenApp().Admit} {
+		app := Counter(map[string]http.HandlerFunc{"/form": onward})
+		app.Admit = admit
+		w := NewWorld(t, app)
+		for range 2 {
+			w.Expect(Keyed(w.Request("a", "/form"), "k"), "303")
+			w.Expect(get(Keyed(w.Request("a", "/page"), "k")), "200 n=2.")
+			w.Expect(with(get(Keyed(w.Request("a", "/page"), "k")), "Cookie", "new"), "409")
+			w.Expect(get(Keyed(w.Request("a", "/read"), "k")), "200 n=2.")
+			w.Expect(Keyed(w.Request("a", "/other"), "k"), "422")
+
+			w.Expect(get(Keyed(w.Request("b", "/form"), "k")), "303")
+			w.Expect(with(get(Keyed(w.Request("b", "/form"), "k")), "Cookie", "new"), "409")
+			w.Expect(get(Keyed(w.Request("b", "/read"), "k")), "200 n=1.")
+		}
+	}
 }

@@ -44,6 +44,8 @@ type ending struct {
 	keyed, retried  bool
 }
 
+func (e ending) isDetour() bool { return e.keyed && !e.effect && isRedirect(e.status) }
+
 func (e ending) keeping() keeping {
 	safe := e.method == http.MethodGet || e.method == http.MethodHead || e.method == http.MethodOptions
 	read := safe || e.status < http.StatusBadRequest && (e.costly || e.tooLong)
@@ -57,7 +59,7 @@ func (e ending) keeping() keeping {
 		return keepStatus
 	case stands:
 		return keepAnswer
-	case mustStand && e.keyed:
+	case mustStand && e.keyed, e.isDetour() && e.full:
 		return refuseRequest
 	case e.retried:
 		return keepFence
@@ -73,8 +75,9 @@ type past struct {
 	reply.Answer
 	// keyKept says that a repeat of it has left only its key, and fenced that one of its own attempts has left a fence.
 	keyKept, fenced bool
-	// onward says that it is a GET or HEAD with the key of a write that redirected. It may read, and the key stays that write's.
-	onward bool
+	// onward says that a redirect links it to another request with its key. It may read, and the key stays the other's.
+	// It may write too, unless the key is spent: then the other may be this one, with other headers.
+	onward, spent bool
 }
 
 // remember records what the cell must keep of a request that has run.
@@ -84,10 +87,15 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	switch {
 	case err != nil, keep == keepNothing, keep == keepKey && before.keyKept, before.fenced:
 		return err
-	case keep == keepFence, before.onward && q.Retried:
+	case before.onward && !effect && q.Retried, keep == keepFence && !e.isDetour():
 		return q.fence(c)
-	case before.onward:
+	case before.onward && !effect:
 		return nil
+	case keep == keepFence:
+		if err := q.fence(c); err != nil || before.keyKept {
+			return err
+		}
+		a = reply.Answer{}
 	case keep == refuseRequest:
 		return errNoRoomForKey
 	case keep == keepKey:
@@ -96,9 +104,12 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
-		if !effect && e.status/100 == 3 {
-			name = append(name, q.key.digests.headers+detourMark...)
+		if e.isDetour() {
+			name = append(name, q.key.digests.headers+reply.DetourMark...)
+		} else if before.onward {
+			name = append(name, onwardMark...)
 		}
+		a.LeadsOn = effect && isRedirect(e.status) && !isFetch(q.Method)
 		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
 	}
 	// A retry's record must stop the attempts that are still on their way.
@@ -155,15 +166,18 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		return p, err
 	}
 	// other is the answer of another request with the key. detoured says that this one may have led there, by a redirect that is gone.
+	// redirects says that it has, and must run to do so again.
 	var other *reply.Answer
-	detoured := false
+	var detoured, redirects bool
 	for _, record := range records {
 		_, own := q.key.claims(string(record.ID), q.ID)
 		switch a, err := reply.DecodeKeyed(record.Record); {
 		case err != nil:
 			return p, err
-		case q.overslept(a):
-		case bytes.HasSuffix(record.ID, []byte(detourMark)) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
+		case q.overslept(a), bytes.HasSuffix(record.ID, []byte(onwardMark)) && !isFetch(q.Method):
+		case a.LeadsOn && isFetch(q.Method):
+			p.onward = true
+		case reply.IsDetourName(record.ID) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 			detoured = detoured || a.Digest == "" || q.repeats(a, own)
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
@@ -172,15 +186,15 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		case a.RequestID != q.ID && !q.repeats(a, own):
 			other = &a
 		case a.Status == 0:
-			p.keyKept = true
+			p.keyKept, redirects = true, redirects || reply.IsDetourName(record.ID)
 		default:
 			return past{Answer: q.replayed(c, a)}, nil
 		}
 	}
 	switch {
 	case other == nil:
-	case other.Status/100 == 3 && (q.Method == http.MethodGet || q.Method == http.MethodHead):
-		p.onward = true
+	case p.onward, redirects, isRedirect(other.Status) && isFetch(q.Method):
+		p.onward, p.spent = true, true
 	case detoured && other.Status != 0:
 		stub, err := reply.DecodeKeyed(other.Stub(""))
 		return past{Answer: reply.FromStub(c.Stamp(), stub, q.Retried)}, err
@@ -248,8 +262,8 @@ func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool,
 	return a, err == nil, err
 }
 
-// errNoRoomForKey refuses a request that has failed, since a repeat of it could not be given the same answer.
-const errNoRoomForKey = kernel.Refusal("the cell is nearly full, and has no room to record the failure of another request with an Idempotency-Key")
+// errNoRoomForKey refuses a request that has failed or been redirected, since a repeat of it could not be given the same answer.
+const errNoRoomForKey = kernel.Refusal("the cell is nearly full, and has no room to record the failure or redirect of another request with an Idempotency-Key")
 
 // replayed is what the request gets for repeating the Idempotency-Key of a's. A stream is gone once its client has had it.
 func (q *Attempt) replayed(c *kernel.Call, a reply.Answer) reply.Answer {

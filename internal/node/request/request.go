@@ -26,6 +26,7 @@ var (
 	errRejected   = fmt.Errorf("%w: the app rejected the cell's first request", kernel.ErrSetAside)
 	errOvertaken  = fmt.Errorf("%w: another attempt of the request may have been answered already", kernel.ErrSetAside)
 	errKeyReused  = fmt.Errorf("%w: the key is another request's", kernel.ErrSetAside)
+	errKeySpent   = fmt.Errorf("%w: the key has had its write", kernel.ErrSetAside)
 	errRecordLost = fmt.Errorf("%w: the cell was damaged and has been replaced, and cannot tell for up to ten minutes whether this request has run", kernel.ErrSetAside)
 )
 
@@ -76,8 +77,8 @@ func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
 			return reply.Answer{}, err
 		}
 	}
-	if effect && before.onward {
-		return reply.Answer{}, errKeyReused
+	if effect && before.spent {
+		return reply.Answer{}, errKeySpent
 	}
 	if effect && (before.fenced || before.Status != 0) {
 		return reply.Answer{}, errOvertaken
@@ -117,6 +118,8 @@ func answerTo(from reply.Stamp, failure error, a reply.Answer) reply.Answer {
 		return a
 	case errors.Is(failure, errKeyReused):
 		return reply.Own(from, http.StatusUnprocessableEntity, "this Idempotency-Key was used for a different request")
+	case errors.Is(failure, errKeySpent):
+		return reply.Own(from, http.StatusConflict, "a request with this Idempotency-Key has run, and this one may be its repeat, so it cannot write")
 	case errors.Is(failure, errOvertaken):
 		return reply.Own(from, http.StatusGatewayTimeout, failure.Error())
 	case errors.Is(failure, celldb.ErrFull):

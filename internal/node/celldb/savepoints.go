@@ -47,6 +47,8 @@ type tableLog struct {
 	statements, rollbacks int64
 	// askers counts the calls of TablesRead that are under way.
 	askers int
+	// explained has what each query opens that has run during those.
+	explained map[string]touches
 }
 
 type savepoint struct {
@@ -108,14 +110,15 @@ func (l *tableLog) rollBack(name string) {
 	}
 }
 
-// atStake reports whether somebody is asking what is read, while there are writes that a ROLLBACK TO can undo.
-func (l *tableLog) atStake() bool {
-	return l.askers > 0 && slices.ContainsFunc(l.open, func(s savepoint) bool { return len(s.written) > 0 })
-}
+// atStake reports whether somebody is asking what is read.
+func (l *tableLog) atStake() bool { return l.askers > 0 }
 
 // opened returns the tables that a query's program opens, or all if SQLite does not say. The authorizer is not told of one that is only
 // joined by USING or NATURAL. A virtual table stands for all of them, since fts5vocab reads another.
 func (c *conn) opened(query string) (all touches, _ error) {
+	if known, found := c.session.tables.explained[query]; found {
+		return known, nil
+	}
 	roots := map[int64]bool{}
 	program, _, unknown := c.raw.Prepare("EXPLAIN " + query)
 	if unknown == nil {
@@ -135,6 +138,9 @@ func (c *conn) opened(query string) (all touches, _ error) {
 		}
 		return true
 	})
+	if err == nil {
+		c.session.tables.explained[query] = all
+	}
 	return all, err
 }
 
@@ -161,7 +167,9 @@ func (s *Session) TablesRead(f func()) []string {
 		s.tables.read = map[string]int64{}
 	}
 	before := s.tables.statements
-	s.tables.askers++
+	if s.tables.askers++; s.tables.askers == 1 {
+		s.tables.explained = map[string]touches{}
+	}
 	s.mu.Unlock()
 	f()
 	s.mu.Lock()

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestALoadInASavepointKnowsTheTablesThatItOnlyOpens(t *testing.T) {
+func TestALoadKnowsTheTablesThatItOnlyOpens(t *testing.T) {
 	p := newPool(t)
 	c := &cell{migrations: []string{`CREATE TABLE prices (item PRIMARY KEY, price); CREATE TABLE Cart (item UNIQUE); CREATE TABLE other (item);
 		CREATE VIEW bought AS SELECT price FROM prices NATURAL JOIN cart;
@@ -23,7 +23,6 @@ func TestALoadInASavepointKnowsTheTablesThatItOnlyOpens(t *testing.T) {
 						t.Error(err)
 					}
 				}
-				run(`SAVEPOINT s; INSERT INTO other VALUES (1)`)
 				if read := s.TablesRead(func() { run(query) }); !slices.Contains(read, want) || slices.Contains(read, "other") {
 					t.Errorf("%s has read %v", query, read)
 				}

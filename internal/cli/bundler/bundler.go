@@ -22,7 +22,7 @@ const (
 	defaultNodeJS = ">=20"
 	guestModule   = "sluice/guest"
 	startModule   = "sluice:start"
-	// The app's import is static. Under import(), esbuild makes each module a function, and those of a cycle await each other for ever.
+	// The app's import is static, since under import() esbuild makes each module a function.
 	entryScript = `import { loaded } from "` + startModule + `"; import * as app from %s; loaded(app);`
 	// startScript runs before the app, so that the guest can report what that throws as it loads. The guest takes code for that of the
 	// resource which was entered last. A worker thread runs the same bundle, and must not use the guest's pipes.
@@ -39,7 +39,7 @@ if (isMainThread) {
 }`
 	// banner gives packages in CommonJS what a module lacks.
 	banner = `import { createRequire as sluiceCreateRequire } from "node:module"; ` +
-		`Object.assign(globalThis, { require: sluiceCreateRequire("/app/"), __dirname: "/app", __filename: "/app/` + bundle.Script + `" });`
+		`Object.assign(globalThis, { require: sluiceCreateRequire("/app/"), __dirname: "/app", __filename: "/app/` + bundle.Script + `" }); ` + awaitImport
 	migrationsPrefix = "migrations:"
 )
 
@@ -114,7 +114,7 @@ func Build(dir string) (Result, error) {
 	for _, file := range built.OutputFiles {
 		files[filepath.Base(file.Path)] = file.Contents
 	}
-	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), files[bundle.Script], files[bundle.Script+".map"])
+	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), breakCycles(files[bundle.Script]), files[bundle.Script+".map"])
 	if err != nil {
 		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
 	}

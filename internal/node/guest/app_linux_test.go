@@ -223,3 +223,33 @@ func TestAnAppMayHaveACycleOfImportsAndAWorkerThread(t *testing.T) {
 		r.Expect(r.call("a", "", ""), "200 [[42,3]]")
 	})
 }
+
+func TestACycleOfImportsLoadsThoughItIsAlsoImportedLate(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/order.ts", `export const order = await Promise.resolve([]);`)
+		for name, imports := range map[string]string{"a": "bd", "b": "ca", "c": "ab", "d": "c", "x": "ya", "y": "x"} {
+			tsapp.Write(dir, "src/"+name+".ts", `import { order } from "./order"; import "./`+strings.Join(strings.Split(imports, ""), `"; import "./`)+`"; order.push("`+name+`");`)
+		}
+		tsapp.Write(dir, "src/index.ts", `import "./a"; import { order } from "./order";
+			export default { fetch: async () => (await import("./x"), new Response(order.join(""))) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 cbdayx")
+	})
+}
+
+func TestNoWorkerThreadHasAPoolOfBuffers(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `
+			import { once } from "node:events";
+			import { Worker } from "node:worker_threads";
+			const script = 'import("node:worker_threads").then((w) => w.parentPort.postMessage(Buffer.from("abc").buffer.byteLength))';
+			const workers = (options) => [new Worker(script, { eval: true, ...options }), new Worker(new URL("data:text/javascript," + script), options)];
+			export default { fetch: async () => new Response(String(await Promise.all([undefined, { execArgv: [], env: {} }].flatMap(workers).map((w) => once(w, "message"))))) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 3,3,3,3")
+	})
+}

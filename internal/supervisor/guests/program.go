@@ -7,6 +7,7 @@ package guests
 import (
 	"context"
 	"crypto/sha256"
+	_ "embed"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,9 @@ const (
 	oldestNodeJS    = 20
 	versionPatience = 10 * time.Second
 )
+
+//go:embed unpool.cjs
+var unpoolScript []byte
 
 // Program is a bundle that is ready to run on this host.
 type Program struct {
@@ -66,6 +70,11 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
+	unpool := filepath.Join(p.codeDir(), "unpool.cjs")
+	if err := os.WriteFile(unpool, unpoolScript, 0o400); err != nil {
+		return nil, err
+	}
+	p.Flags = append(p.Flags, "--require", unpool)
 	if p.NodeJS, err = findNodeJS(manifest, os.Getenv("PATH")); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,8 @@ type Engine interface {
 	// Holds returns nil once it is proved that the node served the cell at some moment during the
 	// call. It reads nothing, and may run beside the cell's transaction. It waits and fails as Begin does.
 	Holds(ctx context.Context, cell string) error
+	// HeldFor returns a time for which no other node has served the cell, or zero. It never waits.
+	HeldFor(cell string) time.Duration
 	// Gains rises whenever the node begins to serve a range, before any transaction on that. A split does not count.
 	Gains() uint64
 	// Doubt says that the machine's clocks may have stood still. Nothing that was saved or sent before now is then

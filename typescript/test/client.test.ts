@@ -151,6 +151,8 @@ test("a header that was cut short is no answer", async (t) => {
 });
 
 test("a failure is not taken for the write's, if fetch may have sent that before", async (t) => {
+  const untried = (millis: number) => answering(401, { "Sluice-Node": "n", "Sluice-Tried": `false; within=${millis}` });
+  assert.equal((await send((await serve(t, untried(3_600_000))).url, { method: "POST" })).status, 401);
   const redirect = answering(303, { Location: "/shown" });
   for (const steps of [
     [redirect, fromApp(404)],
@@ -158,6 +160,7 @@ test("a failure is not taken for the write's, if fetch may have sent that before
     [fromSluice(503, { "Retry-After": "100" })],
     [fromSluice(422)],
     [answering(401, { "Sluice-Node": "n", "Sluice-Tried": "true" })],
+    [(answer: ServerResponse) => setTimeout(untried(20), 30, answer)],
   ]) {
     await assert.rejects(send((await serve(t, ...steps)).url, { method: "POST" }), UnknownOutcomeError);
   }

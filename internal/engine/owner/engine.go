@@ -218,6 +218,14 @@ func (l *life) storeClock(ctx context.Context) (clock.Span, error) {
 // Holds implements engine.Engine.
 func (e *Engine) Holds(ctx context.Context, cell string) error { return e.books.holds(ctx, cell) }
 
+// HeldFor implements engine.Engine.
+func (e *Engine) HeldFor(cell string) time.Duration {
+	if h := e.table.find(keyspace.HashOf(cell)); h != nil {
+		return h.clock.Now() - h.came
+	}
+	return 0
+}
+
 // Gains implements engine.Engine.
 func (e *Engine) Gains() uint64 { return e.table.gained() }
 

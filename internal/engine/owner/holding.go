@@ -19,6 +19,7 @@ type holding struct {
 	span     keyspace.Range
 	epoch    uint64
 	origin   time.Duration // the reading of this node's clock at which the range's age was zero
+	came     time.Duration // its reading when this holding began
 	giver    lease.Node    // who may still have its packs
 	tenure   context.Context
 	end      context.CancelFunc
@@ -120,7 +121,7 @@ func weight(p patch.Patch) int64 { return p.Bytes() + 48*int64(len(p.Extents)) +
 func newHolding(l *life, r lease.Record, giver lease.Node) *holding {
 	now := l.clock.Now()
 	h := &holding{
-		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age, clock: l.clock, waits: storeWaits{clock: l.clock},
+		span: r.Value.Range, epoch: r.Value.Epoch, origin: now - r.Value.Age, came: now, clock: l.clock, waits: storeWaits{clock: l.clock},
 		giver: giver, queue: leaseQueue{turn: make(chan struct{}, 1), slow: make(chan struct{}, 1)}, record: r, rest: rest{until: now + restAfterMove},
 	}
 	h.tenure, h.end = context.WithCancel(l.ctx)

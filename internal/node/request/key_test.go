@@ -1,9 +1,12 @@
 package request_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -89,15 +92,38 @@ func TestARandomKeyHoldsThoughItsCallerChanges(t *testing.T) {
 }
 
 func TestARejectionSaysThatItsKeyHasBeenAdmittedBefore(t *testing.T) {
-	w := NewWorld(t, tokenApp())
-	for _, want := range []string{"", "true"} {
-		for range 2 {
-			if got := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "403").Header.Get("Sluice-Tried"); got != want {
-				t.Errorf("Sluice-Tried is %q, want %q", got, want)
+	var signedIn atomic.Bool
+	app := Counter(nil)
+	app.Admit = func(http.ResponseWriter, *http.Request) (string, bool) { return "ada", signedIn.Load() }
+	w := NewWorld(t, app)
+	for _, key := range []string{randomKey, "own"} {
+		for _, want := range []bool{false, true} {
+			for range 2 {
+				if got := w.Expect(Keyed(w.Request(key, "/"), key), "403").Header.Get("Sluice-Tried"); got == "true" != want {
+					t.Errorf("Sluice-Tried is %q, want %v", got, want)
+				}
 			}
+			signedIn.Store(true)
+			w.Expect(Keyed(w.Request(key, "/"), key), "200 n=1.")
+			signedIn.Store(false)
 		}
-		w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "ada"), "200 n=1.")
+		if got := w.Expect(with(Keyed(w.Request(key, "/"), key), "Token", "other"), "403").Header.Get("Sluice-Tried"); got == "true" != (key == randomKey) {
+			t.Errorf("another sender of the key %s is told %q", key, got)
+		}
 	}
+}
+
+func TestARejectionVouchesForNoTimeBeforeItsCellCame(t *testing.T) {
+	InWorld(t, tokenApp(), func(t *testing.T, w *World) {
+		w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "ada"), "200 n=1.")
+		saved := time.Now()
+		w.RollOut()
+		time.Sleep(time.Second)
+		got, millis := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "403").Header.Get("Sluice-Tried"), int64(0)
+		if _, err := fmt.Sscanf(got, "false; within=%d", &millis); err != nil || millis < 1000 || millis > time.Since(saved).Milliseconds() {
+			t.Errorf("Sluice-Tried is %q, %v after the write", got, time.Since(saved))
+		}
+	})
 }
 
 func TestAReadMayFollowAWritesRedirectWithAnyKey(t *testing.T) {

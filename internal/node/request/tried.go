@@ -1,38 +1,68 @@
 package request
 
 import (
+	"fmt"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// leastTried is how many of the last keys Tried has at least. It has at most twice as many.
-const leastTried = 1 << 16
+const (
+	triedHeader = "Sluice-Tried"
+	// leastTried is how many of the last keys Tried has at least. It has at most twice as many.
+	leastTried = 1 << 16
+)
 
-// Tried has the random keys of the requests that were admitted last. A browser repeats a request unasked if its connection breaks, and
+// Tried has the keys of the requests that were admitted last. A browser repeats a request unasked if its connection breaks, and
 // a rejection may not look at the cell. So only this can tell the client that the request may have taken effect all the same.
 type Tried struct {
 	mu           sync.Mutex
 	newer, older map[uint64]bool
+	// turned is when older got its last key, and forgotten when the keys before those did. Each is zero if there were none.
+	turned, forgotten time.Time
 }
 
-// Note takes what Admit has made of a request, and marks the rejection of one that was admitted before.
-func (t *Tried) Note(r *link.Request, rejection *link.Response) {
+// Note takes what Admit has made of a request. It tells a rejected one that it was admitted before, or else for how long it surely was not.
+func (t *Tried) Note(k *kernel.Live, r *link.Request, rejection *link.Response) {
 	text := r.Header.Get(keyHeader)
-	if !isRandom(text) {
+	if text == "" || !isRandom(text) && !k.App.Has(app.OnAdmit) {
 		return
 	}
-	sum := xxhash.Sum64String(text + r.Cell)
+	if !isRandom(text) { // Whoever guesses a key must not learn that it is in use.
+		text += strings.Join(stableHeaders(r.Header), "\n")
+	}
+	switch sum := xxhash.Sum64String(text + r.Cell); {
+	case rejection == nil:
+		t.add(sum)
+	case rejection.Outcome == link.Answered:
+		rejection.Header.Set(triedHeader, t.describe(sum, k.Engine.HeldFor(r.Cell)))
+	}
+}
+
+func (t *Tried) add(sum uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if rejection == nil {
-		if t.newer == nil || len(t.newer) >= leastTried {
-			t.newer, t.older = map[uint64]bool{}, t.newer
-		}
-		t.newer[sum] = true
-	} else if rejection.Outcome == link.Answered && (t.newer[sum] || t.older[sum]) {
-		rejection.Header.Set("Sluice-Tried", "true")
+	if len(t.newer) >= leastTried {
+		t.newer, t.older, t.turned, t.forgotten = nil, t.newer, time.Now(), t.turned
 	}
+	if t.newer == nil {
+		t.newer = map[uint64]bool{}
+	}
+	t.newer[sum] = true
+}
+
+// describe is told for how long the node has had the key's cell.
+func (t *Tried) describe(sum uint64, known time.Duration) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.newer[sum] || t.older[sum] {
+		return "true"
+	}
+	return fmt.Sprint("false; within=", min(known, time.Since(t.forgotten)).Milliseconds())
 }

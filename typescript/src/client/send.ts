@@ -134,9 +134,17 @@ function meaningOf({ status, headers }: Response): Meaning {
  * Reports whether a failure may follow a write that took effect within the same call of `fetch`. That follows redirects,
  * and a browser or a proxy sends a request again unasked if its connection breaks.
  */
-function mayHideEffect({ status, headers, redirected }: Response, key: string): boolean {
+function mayHideEffect({ status, headers, redirected }: Response, key: string, tookMillis: number): boolean {
   const keyIsUsed = status === 422 && headers.has("Sluice-Error") && !headers.has("Sluice-Replayed") && randomKey.test(key);
-  return status >= 400 && (redirected || keyIsUsed || headers.has("Sluice-Tried"));
+  // A node knows nothing of what was sent before the cell came to it.
+  const [, untriedMillis = 0] = /^false; within=(\d+)$/.exec(headers.get("Sluice-Tried") ?? "") ?? [];
+  return status >= 400 && (redirected || keyIsUsed || (headers.has("Sluice-Tried") && Number(untriedMillis) <= tookMillis));
+}
+
+/** Returns a function that tells the milliseconds since now. One clock stands still while the machine sleeps, and the other can be set back. */
+function stopwatch(): () => number {
+  const [wall, steady] = [Date.now(), performance.now()];
+  return () => Math.max(Date.now() - wall, performance.now() - steady);
 }
 
 /** Gives an encoded form a boundary that depends only on its content, in its header too. A repeat must have the same bytes, and `fetch` chooses by chance. */
@@ -186,18 +194,18 @@ export async function send(input: string | URL | Request, options: SendOptions =
   }
   const body = writes ? await bodyOf(request, options) : null;
   const patience = Math.min(options.patience ?? defaultPatience, writes ? keyMillis : Infinity);
-  // One clock stands still while the machine sleeps, and the other can be set back.
-  const [wall, steady] = [Date.now(), performance.now()];
-  const timeLeft = (): number => patience - Math.max(Date.now() - wall, performance.now() - steady);
+  const spent = stopwatch();
+  const timeLeft = (): number => patience - spent();
 
   let inDoubt = false;
   request.signal.throwIfAborted();
   for (let failures = 1; ; failures++) {
     const silence = Math.min(Math.max(timeLeft(), shortestTry), longestTry);
+    const took = stopwatch();
     let last = await tryOnce(request, body, silence).catch((error: unknown) => error);
     const answer = last instanceof Response ? last : undefined;
     const meaning = answer ? meaningOf(answer) : "unknown";
-    inDoubt = (answer && mayHideEffect(answer, key)) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
+    inDoubt = (answer && mayHideEffect(answer, key, took())) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
 
     const pause = 1000 * (Number(answer?.headers.get("Retry-After")) || 0) + backoff(failures);
     if ((meaning === "refused" || meaning === "unknown") && pause < timeLeft()) {

@@ -104,26 +104,6 @@ async function afterwards(): Promise<void> {
 /** Is told of each request that is admitted. */
 export const admissions = new EventTarget();
 
-/** The code of a savepoint that will fail runs a job that other code has queued. The job reports its write after `pause`. */
-async function queueBesideSavepoint(cell: Parameters<Case>[0], pause: (failing: Promise<unknown>) => Promise<unknown>): Promise<void> {
-  const jobs: (() => void)[] = [];
-  const failing = Promise.allSettled([
-    cell.transactionSync(async () => {
-      await setImmediate();
-      jobs.shift()?.();
-      await setImmediate();
-      throw new Error("on purpose");
-    }),
-  ]);
-  await new Promise((resolve) => {
-    jobs.push(() => {
-      log(cell, "queued");
-      void pause(failing).then(resolve);
-    });
-  });
-  await failing;
-}
-
 export const badCases: Record<string, Case> = {
   async "spin-after-admit"(_, user) {
     console.log("waiting for", user);
@@ -156,4 +136,24 @@ for (const [name, misdeed] of Object.entries(misdeeds)) {
     log(cell, "undone");
     return misdeed(cell, ...rest);
   };
+}
+
+/** The code of a savepoint that will fail runs a job that other code has queued. The job reports its write after `pause`. */
+async function queueBesideSavepoint(cell: Parameters<Case>[0], pause: (failing: Promise<unknown>) => Promise<unknown>): Promise<void> {
+  const jobs: (() => void)[] = [];
+  const failing = Promise.allSettled([
+    cell.transactionSync(async () => {
+      await setImmediate();
+      jobs.shift()?.();
+      await setImmediate();
+      throw new Error("on purpose");
+    }),
+  ]);
+  await new Promise((resolve) => {
+    jobs.push(() => {
+      log(cell, "queued");
+      void pause(failing).then(resolve);
+    });
+  });
+  await failing;
 }

@@ -8,6 +8,7 @@
 
 **Fix.** A first module begins to serve, on the main thread only. The app's import is static.
 
-**What is left.** esbuild still wraps what the app itself loads by `import()`, so such a cycle still hangs if any `import()` reaches it. A second tester (a model) has shown that.
+**Second fix.** esbuild still wraps what the app itself loads by `import()`, and a second tester (a model) showed that such a cycle still hung.
+The bundler now has each of those functions note which it awaits, and skip an import that is waiting for it, as Node.js does. That rewrites esbuild's output, so the test guards against a change of its form.
 
-**Tests:** `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`.
+**Tests:** `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`, `TestACycleOfImportsLoadsThoughItIsAlsoImportedLate`.

@@ -14,6 +14,8 @@ Version 2 of the guests' protocol has the guest name the cell of each line.
 **Not taken.** No owner for any connection: a handler whose own connection failed would wait out its time. The last writer as the owner: that is wrong whenever requests overlap.
 
 **What is left.** A timer or a promise of one event's may run another's callback, as in a batching library. Nothing shows that. If the callback throws, the first event fails, without the text, and the log names its cell.
+A closure has no record of the event that made it, so the guest sees just what it would if the first event's own callback had thrown. To spare that event would save the half-done work of every handler whose own callback throws.
+To spare it only if another is left stranded fails too: its own callback may have thrown before the other's was called.
 
 **Cost.** At most one full collection a second, while errors go uncaught. Two more frames for each event of a shared socket. Neither was measured.
 

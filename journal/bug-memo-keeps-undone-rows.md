@@ -6,10 +6,10 @@
 
 **Cause.** [The earlier fix](bug-memo-outlives-savepoint.md) took a load's tables from SQLite's authorizer, which names neither.
 
-**Fix.** While a savepoint has writes to undo, a load's tables also come from each query's `EXPLAIN`. To look for names in its text would miss views. To forget every value lost edits once before.
+**Fix.** A load's tables also come from each query's `EXPLAIN`. To look for names in its text would miss views. To forget every value lost edits once before.
 
-**Cost.** Such a query is compiled twice, and reads the schema.
+**Cost.** Each distinct query of a load is compiled twice, and reads the schema. It was not measured.
 
-**What is left.** Other loads are spared that. So a value that was loaded earlier, and that the handler itself changes for an undone write to such a table, stays for the rest of that transaction.
+**A wrong saving.** At first only loads inside a savepoint with writes paid that. A value that was loaded earlier, and that the handler changed for an undone write, then stayed for the rest of the transaction.
 
-**Test.** `TestALoadInASavepointKnowsTheTablesThatItOnlyOpens`.
+**Test.** `TestALoadKnowsTheTablesThatItOnlyOpens`.

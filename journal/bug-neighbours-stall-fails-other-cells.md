@@ -15,5 +15,6 @@
 **Not taken.** A fresh timer for the second run, which would outlast the gateway's patience.
 
 **What is left.** Beside an endless loop, a handler still loses the time that it had run, and now as much again. So one that needs over a third of `limits.handler` may run out of time there.
+To stop the loop sooner would fail a sound handler that computes within its limit. `TestSERVE6ALongHandlerEndsBesideAnEndlessLoop` shows it.
 
 **Tests:** `TestAnAdmitThatSetsHeadersRunsAgainBesideAStall`, `TestABriefStallDoesNotUndoALongWait`, `TestATasksTransactionGivesItsCellBackBesideAStall`.

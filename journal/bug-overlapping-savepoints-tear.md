@@ -16,8 +16,13 @@ Code of an undone savepoint cannot use the cell. A thenable is awaited within it
 
 **Not taken.** A queue of transactions. `transactionSync` must run its function at once, since it cannot know whether that is asynchronous.
 
-**What is left.** A queue that calls its next job from the last one's code makes an outside write look like the savepoint's, and it is undone with that. The outside code touches nothing of Sluice's
-before then, and Drizzle's `tx` and `db` use one cell, so we found no sign by which to tell.
+**Queues.** That tester also showed that a queue which calls its next job from the last one's code makes an outside write look like the savepoint's. It was reported as done, and undone.
+We first thought that no sign could tell. There is one: the report. Code inside settles a promise that the handler made outside, which V8's promise hooks show. If such a savepoint is undone, before or after, the handler fails.
+A body's stream has such promises for its own state, so those that Node.js's readable streams settle do not count.
+From a guest's first savepoint on, each promise passes two more hooks, which was not measured. A failed savepoint that only signalled to outside code now gives 500 too.
+
+**What is left.** A queued job with no promise of its own is still undone with the savepoint whose code calls it. A closure has no record of who made it, so that is exactly a function which the savepoint calls for itself.
+Only a 500 for every failed savepoint would refuse it, also for synchronous ones, since they can flush a queue too. No app could then catch a failed transaction.
 
 **Cost.** Overlapping transactions that happened to end in the opposite order of their beginnings now get 500 too.
 

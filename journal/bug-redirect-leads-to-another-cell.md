@@ -8,7 +8,8 @@
 Go's `r.URL` has no host, so Go apps did not have that fault. Both languages had another: from `/alice`, with no slash, a relative `Location` replaced the cell's name.
 
 **Fix.** The guest puts the cell into a full URL on the request's host. It leaves one that begins with the cell's name, as a `Referer` does, unless the app's own path begins with that word as often.
-The same page on another port, or with or without `www`, counts too. A guest does not know the fleet's other domains, so a URL on one of those is sent as it is.
+The same page on another port, or with or without `www`, counts too. A guest does not know the fleet's other domains, so a URL on one of those was at first sent as it was.
+Now the guest sends any other host's URL in both forms, and the gateway, which knows the domains, picks one.
 The node puts the cell before a relative path, if the request's path was only the cell's.
 
 **Not taken.** A mark in `request.url` that derived URLs would inherit. `Request` refuses a URL with a user's name, and another spelling of the host breaks checks of `Origin`.
@@ -16,4 +17,4 @@ The node puts the cell before a relative path, if the request's path was only th
 **Cost.** `new URL("/bob/", request.url)` cannot be told from `new URL("/login/", request.url)`. So a TypeScript app that means another cell must now write `/../bob/` or `//HOST/bob/`.
 In a cell that is itself called `login`, the second URL leads to that cell's root. A path has no such doubt.
 
-**Tests:** `TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell`, `TestARelativeRedirectStaysInItsCell`.
+**Tests:** `TestARedirectToAnotherDomainOfTheFleetStaysInItsCell`, `TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell`, `TestARelativeRedirectStaysInItsCell`.

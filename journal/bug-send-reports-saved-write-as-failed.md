@@ -25,7 +25,9 @@
 **A wrong fix.** The request after a redirect first got a key of its own, derived from the client's. A second tester (a model) showed that this saved writes twice: when the redirect had written too,
 and when a full cell had dropped the redirect's record. Now a key has at most one record of a write, under the name that it always had.
 
-**What is left.** A node has the admitted keys only in memory. If the cell moves between a browser's two sendings, and `admit` rejects the second, `send` returns that rejection.
+**After a move.** A node has the admitted keys only in memory, so a cell's new node gave a plain rejection to a browser's second sending. No header meant "not tried", where the node did not know. An app's own keys were not noted at all.
+Now each keyed rejection says for how long the key has surely not been admitted: since the range came, or since the node last forgot keys. `send` trusts it only if that covers the whole call of `fetch`. No two clocks need agree.
+So a rejection throws if its cell moved, or its preview woke, during the try. `TestARejectionVouchesForNoTimeBeforeItsCellCame` shows the node's half.
 
 **Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to 131,072 hashes.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/telemetry"
@@ -48,6 +49,18 @@ func fleetOf(host, domain string) (string, bool) {
 	name, dotted := strings.CutSuffix(name, ".")
 	first, second, preview := strings.Cut(name, ".")
 	return name, ok && dotted && isLabel(first) && (!preview || isLabel(second))
+}
+
+// isOtherDomain reports whether a URL reaches a fleet by another name than a request's Host did. Another port may be another server's.
+func isOtherDomain(location, host string, f *routes.Fleet, clusterDomain string) bool {
+	_, authority, _ := strings.Cut(location, "://")
+	authority, _, _ = strings.Cut(authority, "/")
+	_, port, _ := strings.Cut(authority, ":")
+	if hostName(authority) == hostName(host) || port != "" && !strings.HasSuffix(host, ":"+port) {
+		return false
+	}
+	name, found := fleetOf(authority, clusterDomain)
+	return found && name == f.Name || slices.Contains(strings.Fields(f.Domains), hostName(authority))
 }
 
 func isLabel(s string) bool {

@@ -143,3 +143,27 @@ func TestARequestWithAKeyDoesNotOutwaitItForADomain(t *testing.T) {
 		t.Errorf("it waits until %v", end)
 	}
 }
+
+func TestARedirectToAnotherDomainOfTheFleetStaysInItsCell(t *testing.T) {
+	w := newWorld(t)
+	w.AddFleet("notes")
+	node := w.Node("notes", "notes-1", func(_ context.Context, r *link.Request) *link.Response {
+		a, origin := couriertest.Answer("moved"), "https://"+r.URI[len("/a?"):]
+		a.Header = http.Header{"Location": {origin + "/page"}, link.LocationHeader: {origin + "/a/page"}}
+		return a
+	})
+	w.Publisher.SetRoutes("notes", couriertest.Route(1, node))
+	w.Grant("notes", 1, node.Node)
+	w.setDomains("notes", "old.example.com", "new.example.org")
+	w.addNamed("shop", "shop.example.com")
+	w.Lead()
+	w.start(Config{})
+	for host, path := range map[string]string{
+		"new.example.org": "/a/page", "new.example.org:8443": "/a/page", "notes.example.test:8443": "/a/page",
+		"new.example.org:3000": "/page", "old.example.com": "/page", "shop.example.com": "/page", "shop.example.test": "/page", "example.net": "/page",
+	} {
+		if h := w.postTo("old.example.com:8443", "/a?"+host).header; h.Get("Location") != "https://"+host+path || h[link.LocationHeader] != nil {
+			t.Errorf("a redirect to %s has the header %v", host, h)
+		}
+	}
+}

@@ -131,6 +131,9 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 		}
 		return beginStream(w, r, line{g, t, streamer, request.ID}, response, &answer)
 	}
+	if to := response.Header.Get(link.LocationHeader); to != "" && isOtherDomain(to, r.Host, t.view.Fleet(), g.domain) {
+		response.Header.Set("Location", to)
+	}
 	t.respond(w, r, response, &answer)
 	return nil
 }

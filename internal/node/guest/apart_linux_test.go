@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 func TestABufferHoldsOnlyItsOwnBytes(t *testing.T) {
@@ -65,6 +66,11 @@ func TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell(t *testing.T) {
 		} {
 			if got := r.Expect(r.call(c.cell, "redirect", c.to), "308").Header.Get("Location"); got != c.want {
 				t.Errorf("in %s, %s leads to %s, want %s", c.cell, c.to, got, c.want)
+			}
+		}
+		for to, want := range map[string]string{"https://example.org/notes": "https://example.org/ada/notes", "https://example.org/ada/notes": "", "//example.org/bob": ""} {
+			if got := r.Expect(r.call("ada", "redirect", to), "308").Header.Get(link.LocationHeader); got != want {
+				t.Errorf("on a domain of the fleet, %s would lead to %q, want %q", to, got, want)
 			}
 		}
 	})

@@ -55,7 +55,7 @@ func (w *recorder) WriteHeader(status int) {
 	w.status, w.sent = status, w.few[:0]
 	for name, values := range w.header {
 		own := len(name) >= len(reply.OwnHeaders) && strings.EqualFold(name[:len(reply.OwnHeaders)], reply.OwnHeaders)
-		if !own && !strings.HasPrefix(name, http.TrailerPrefix) {
+		if (!own || name == link.LocationHeader) && !strings.HasPrefix(name, http.TrailerPrefix) {
 			w.sent = append(w.sent, field{name, values})
 		}
 	}

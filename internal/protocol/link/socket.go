@@ -71,6 +71,8 @@ type Taken struct {
 const (
 	// CallerHeader has the name that the app gave the sender of a handshake.
 	CallerHeader = "Sluice-Caller"
+	// LocationHeader has what takes the place of Location, if that leads to another domain of the same fleet.
+	LocationHeader = "Sluice-Location"
 	// StreamHeader says that the body goes on in a socket, whose ID is the request's.
 	StreamHeader = "Sluice-Stream"
 )

@@ -1,7 +1,7 @@
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import type { Outcome } from "./events.js";
 import { requestOf, textOf } from "./light.js";
-import { inCell } from "./location.js";
+import { locationFields } from "./location.js";
 import type { Run } from "./run.js";
 import { Type, typeName, type Reader } from "./wire.js";
 
@@ -28,11 +28,11 @@ function readRequest(frame: Reader): [Request | Response, string] {
 }
 
 function sendHead({ run, cell }: Occasion, url: string, status: number, headers: Headers): void {
-  const fields = [...headers];
+  const fields = [...headers].flatMap((field) => (field[0] === "location" ? locationFields(field[1], url, cell) : [field]));
   const frame = run.frame(Type.head).uint(status);
   frame.uint(2 * fields.length);
   for (const [name, value] of fields) {
-    frame.text(name).latin1(name === "location" ? inCell(value, url, cell) : value);
+    frame.text(name).latin1(value);
   }
   run.tell(frame);
 }

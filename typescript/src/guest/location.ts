@@ -12,17 +12,19 @@ function pageOf({ hostname, pathname }: URL): string {
 }
 
 /**
- * Puts the cell's name into a full URL on the request's host, unless that begins with the name more often than the app's own path does.
- * The node does the like for a Location that is only a path.
+ * Returns the fields that stand for an app's Location. A full URL on the request's host gets the cell's name, unless it begins with that more often
+ * than the app's own path does. Only the gateway knows whether another host is the fleet's too, so it gets both URLs. The node sees to mere paths.
  */
-export function inCell(location: string, requestURL: string, cell: string): string {
+export function locationFields(location: string, requestURL: string, cell: string): [string, string][] {
+  const given: [string, string] = ["location", location];
   if (!URL.canParse(location)) {
-    return location;
+    return [given];
   }
   const [to, from] = [new URL(location), new URL(requestURL)];
-  if ((to.host !== from.host && pageOf(to) !== pageOf(from)) || leadingNames(to, cell) > leadingNames(from, cell)) {
-    return location;
+  if (leadingNames(to, cell) > leadingNames(from, cell)) {
+    return [given];
   }
+  const isOwn = to.host === from.host || pageOf(to) === pageOf(from);
   to.pathname = `/${encodeURIComponent(cell)}${to.pathname}`;
-  return to.href;
+  return isOwn ? [["location", to.href]] : [given, ["sluice-location", to.href]];
 }

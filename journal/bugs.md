@@ -231,6 +231,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A memo kept what a savepoint's rollback undid](bug-memo-outlives-savepoint.md)
 - [A neighbour's brief stall failed other cells' requests](bug-neighbours-stall-fails-other-cells.md)
 - [Overlapping transactions in TypeScript lost half a write](bug-overlapping-savepoints-tear.md)
+- [A task's result is lost with its node, or with its guest](bug-unsaved-result-dies-with-node.md)
 - [`sql.all` of two statements gave no rows](bug-script-gives-no-rows.md)
 - [A Down part ran unless its comment was known](bug-unmarked-down-part-runs.md)
 - [The guests' watchdog blamed code for time that was not its own](bug-watchdog-blames-the-wrong-code.md)

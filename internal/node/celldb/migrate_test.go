@@ -5,14 +5,14 @@ import (
 	"testing"
 )
 
-func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
-	const scratch = `CREATE TEMP TABLE IF NOT EXISTS scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
+func TestMigrationsLeaveNothingInTheConnection(t *testing.T) {
+	const scratch = `DROP TABLE IF EXISTS temp.scratch; CREATE TEMP TABLE scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
 		INSERT INTO log SELECT n FROM scratch`
 	migrations := []string{
 		`CREATE TABLE log (n)`, scratch, scratch,
 		`CREATE TEMP TRIGGER doubles AFTER INSERT ON log BEGIN UPDATE log SET n = 2 * n; END; CREATE TEMP VIEW v AS SELECT 1;
 			CREATE VIRTUAL TABLE temp.words USING fts5(text); INSERT INTO words VALUES ('a')`,
-		`INSERT INTO log VALUES (0)`,
+		`DROP TRIGGER IF EXISTS temp.doubles; INSERT INTO log VALUES (0)`,
 	}
 	p := newPool(t)
 	for name, step := range map[string]int{"busy": 1, "idle": len(migrations)} {
@@ -52,5 +52,13 @@ func TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject(t *testing.T)
 		if got := c.run(newPool(t), `SELECT n, (SELECT count(*) FROM temp.sqlite_schema) AS temporary FROM log`); got != "[n temporary][7 0]" {
 			t.Errorf("with a %s, got %s", name, got)
 		}
+	}
+}
+
+func TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T) {
+	const stash = `CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1)`
+	c := cell{migrations: []string{stash, stash, `CREATE TABLE log AS SELECT * FROM stash`}}
+	if got := c.run(newPool(t), `SELECT count(*) AS n FROM log`); got != "[n][2]" {
+		t.Errorf("got %s", got)
 	}
 }

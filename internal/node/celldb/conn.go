@@ -40,6 +40,7 @@ type conn struct {
 	times     timeForm
 	policy    policy
 	deletions deletionWatch
+	rows      rowWatch
 }
 
 func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
@@ -65,7 +66,7 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		return nil, err
 	}
 	c.relocatable = relocatable == 1
-	c.db = openAppDB()
+	c.db, c.policy.countRows = openAppDB(), c.countRows
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
 	err = c.raw.Exec(fmt.Sprintf(`PRAGMA page_size=%d; PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF;

@@ -15,6 +15,8 @@ type List struct {
 	Whole []Digest `json:"whole,omitempty"`
 	// Reversals has the numbers of those that drop what the one before has copied data into, as the file that undoes that one would.
 	Reversals []int `json:"reversals,omitempty"`
+	// Reworks has the numbers of those that change the same data twice, as one with an unmarked Down part would.
+	Reworks []int `json:"reworks,omitempty"`
 	// Schemas has the schema that each leaves in an empty database, up to the first that fails there. Tried says that it is final.
 	Schemas []Digest `json:"schemas,omitempty"`
 	Tried   bool     `json:"tried,omitempty"`
@@ -25,6 +27,7 @@ func (l List) Bounded() List {
 	l.Scripts = l.Scripts[:min(len(l.Scripts), MaxCompared)]
 	l.Whole = l.Whole[:min(len(l.Whole), len(l.Scripts))]
 	l.Reversals = l.Reversals[:min(len(l.Reversals), len(l.Scripts))]
+	l.Reworks = l.Reworks[:min(len(l.Reworks), len(l.Scripts))]
 	l.Schemas = l.Schemas[:min(len(l.Schemas), len(l.Scripts))]
 	return l
 }
@@ -126,6 +129,12 @@ func (l Ledger) Objection(list List) (objection string, settled bool) {
 		if len(l) > 0 && number-1 > len(l) {
 			return fmt.Sprintf("migration %d drops what migration %d has just copied data into, as a file that undoes it would: "+
 				"leave it out, or end it with the line `-- migrate:down` if it is meant to run", number, number-1), true
+		}
+	}
+	for _, number := range list.Reworks {
+		if len(l) > 0 && number > len(l) {
+			return fmt.Sprintf("migration %d changes the same data twice, as one with SQL that undoes it would: "+
+				"write `-- migrate:down` on a line where that SQL begins, to skip it, or as the last line, if all is meant to run", number), true
 		}
 	}
 	return "", settled

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
 const archiving = "CREATE TABLE IF NOT EXISTS archive (id); INSERT INTO archive SELECT id FROM log WHERE done; DELETE FROM log WHERE done;"
@@ -115,4 +117,56 @@ func TestALongSeedIsCheckedInOnePass(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("the check of a sound seed has not ended after a minute")
 	}
+}
+
+func TestANewMigrationThatReworksItsOwnResultMustSayThatItMeansTo(t *testing.T) {
+	const first = "CREATE TABLE log (id, n)"
+	rebuild := func(scratch, table, columns string) string {
+		return fmt.Sprintf("CREATE TABLE %s (%s); INSERT INTO %[1]s (id) SELECT id FROM %[3]s; DROP TABLE %[3]s; ALTER TABLE %[1]s RENAME TO %[3]s;", scratch, columns, table)
+	}
+	objection := func(applied int, script string) string {
+		_, had, _ := Read([]string{first, script}[:applied])
+		_, list, err := Read([]string{first, script})
+		if err != nil {
+			t.Fatal(err)
+		}
+		why, _ := Ledger{}.With(1, had).Objection(list.Bounded())
+		return why
+	}
+	for _, script := range []string{
+		"UPDATE log SET n = n * 100; UPDATE log SET n = n / 100",
+		"UPDATE log SET id = 1, n = replace(n, 'a', 'b'); UPDATE log SET n = coalesce(NULL, lower(n))",
+		"UPDATE log SET n = 'new' WHERE n = 'old'; UPDATE log SET n = 'old' WHERE n = 'new'",
+		rebuild("fresh", "log", "id, n, tag") + rebuild("old", "log", "id, n"),
+		"CREATE TABLE archive AS SELECT * FROM log; DELETE FROM log; INSERT INTO log SELECT * FROM archive; DROP TABLE archive",
+	} {
+		if why := objection(1, script); !strings.HasPrefix(why, "migration 2 changes the same data twice") {
+			t.Errorf("%s: %q", script, why)
+		}
+		if why := objection(0, script) + objection(2, script) + objection(1, script+"\n-- migrate:down"); why != "" {
+			t.Errorf("%s, in a new fleet, once it has run, or with a marker: %s", script, why)
+		}
+	}
+	for _, script := range []string{
+		"UPDATE log SET n = 'a' WHERE n = 'x'; UPDATE log SET n = 'b' WHERE n = 'y'",
+		"UPDATE log SET n = 0 WHERE n IS NULL; UPDATE log SET n = n * 100; UPDATE log SET id = id + 1, n = 5",
+		"UPDATE log SET n = 1 WHERE id; UPDATE log SET n = 1 WHERE n IS NULL",
+		rebuild("fresh", "log", "id, n, tag") + rebuild("fresh", "log", "id, n NOT NULL, tag"),
+		rebuild("fresh", "log", "id, n") + rebuild("fresh", "users", "id, name"),
+		"CREATE TABLE copy AS SELECT * FROM log; DROP TABLE log; CREATE TABLE log (id, n); INSERT INTO log SELECT * FROM copy; DROP TABLE copy",
+		"CREATE TEMP TABLE keep AS SELECT DISTINCT * FROM log; DELETE FROM log; INSERT INTO log SELECT * FROM keep; DROP TABLE keep",
+		archiving,
+	} {
+		if why := objection(1, script); why != "" {
+			t.Errorf("%s: %s", script, why)
+		}
+	}
+}
+
+func TestDATA7AnyUnmarkedDownPartIsRefused(t *testing.T) {
+	const first, up, down = "CREATE TABLE log (n)", "UPDATE log SET n = 1 WHERE n IS NULL;\n", "UPDATE log SET n = NULL WHERE n < 2"
+	_, had, _ := Read([]string{first})
+	_, list, err := Read([]string{first, up + down})
+	why, _ := Ledger{}.With(1, had).Objection(list)
+	testkit.KnownIssue(t, err == nil && why == "", "the error is %v, and the objection %q", err, why)
 }

@@ -68,6 +68,8 @@ func encountersIn(scripts []string) (all []encounter) {
 			switch {
 			case a.verb == "create" && a.temporary && at < 0 && a.on.kind != "column" && a.on.kind != "index":
 				left = append(left, leftover{a.on, i})
+			case a.verb == "create" && a.temporary && at >= 0: // Later scripts now have it without the earlier one.
+				left[at].script = i
 			case a.verb == "drop" && at >= 0:
 				left = slices.Delete(left, at, at+1)
 			case a.verb == "rename" && at >= 0:

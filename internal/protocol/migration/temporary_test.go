@@ -53,3 +53,9 @@ func TestTemporaryObjectsThatMakeNoCellsDifferAreTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestNeedingATableThatWasMadeAgainDoesNotJoinItsFirstMaker(t *testing.T) {
+	if _, _, err := Read([]string{stash, stash, "INSERT INTO t SELECT * FROM stash"}); !strings.HasPrefix(fmt.Sprint(err), "migration 2: ") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -22,6 +22,9 @@ func Read(written []string) (scripts []string, list List, _ error) {
 		scripts = append(scripts, script)
 		if i < MaxCompared {
 			list.Scripts, list.Whole = append(list.Scripts, OfScript(script)), append(list.Whole, OfScript(text))
+			if !marked && reworks(script) {
+				list.Reworks = append(list.Reworks, i+1)
+			}
 			if i > 0 && !marked && dropsMovedData(scripts[i-1], script) {
 				list.Reversals = append(list.Reversals, i+1)
 			}

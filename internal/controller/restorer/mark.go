@@ -12,7 +12,7 @@ import (
 // Mark reads the record from the store, since another leader may have begun a restore. While the record
 // is damaged no restore can go on, and a backup must.
 func (s *Restorer) Mark(ctx context.Context) (fleet.RestoreMark, error) {
-	stored, err := record.Read[fleet.Restores](ctx, s.Store, recordKey)
+	stored, err := s.readMended(ctx)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, record.ErrDamaged) {
 		return fleet.RestoreMark{}, err
 	}

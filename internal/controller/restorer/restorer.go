@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -91,6 +92,8 @@ type Restorer struct {
 	Close context.CancelFunc
 	// turn is held from reading the record until the swap's outcome is known.
 	turn chan struct{}
+	// copied is the record's copy as it was last seen, or nil.
+	copied atomic.Pointer[record.Record[revision]]
 
 	mu sync.Mutex
 	// stored is the record, once loaded is set. unreadable says why it cannot be read, if it cannot.
@@ -140,7 +143,7 @@ func (s *Restorer) Run() {
 }
 
 func (s *Restorer) load() {
-	found, err := record.Read[fleet.Restores](s.ctx, s.Store, recordKey)
+	found, err := s.readMended(s.ctx)
 	switch {
 	case err == nil || errors.Is(err, bucket.ErrNotFound):
 		s.adopt(found)
@@ -267,7 +270,7 @@ func (s *Restorer) update(ctx context.Context, change func(fleet.Restores) (flee
 		if err != nil || reflect.DeepEqual(next, old.Value) {
 			return old.Value, err
 		}
-		current, err := record.Swap(s.ctx, s.Store, recordKey, old, next)
+		current, err := s.swapBoth(old, next)
 		if s.ctx.Err() != nil {
 			return old.Value, fleet.ErrNotLeader
 		}

@@ -273,8 +273,8 @@ func TestSavedPlansHaveNoNamesAndGoWithTheHistory(t *testing.T) {
 		}
 		return len(listed)
 	}
-	if r.tidy(0); stored("") != 3 {
-		t.Fatalf("%d objects are stored, want the record, the selection and the plan", stored(""))
+	if r.tidy(0); stored("") != 4 {
+		t.Fatalf("%d objects are stored, want the record, its copy, the selection and the plan", stored(""))
 	}
 	s.locked(func() { s.now = s.now.Add(fleet.DefaultSpec().History + time.Minute) })
 	r.tidy(0)
@@ -305,7 +305,7 @@ func TestNoIDIsGivenAgainOnceTheRecordIsLost(t *testing.T) {
 	id := s.begin(first)
 	first.Close()
 	s.work.Wait()
-	if err := s.store.Delete(t.Context(), recordKey); err != nil {
+	if err := s.store.Delete(t.Context(), recordKey, copyKey); err != nil {
 		t.Fatal(err)
 	}
 	if next := s.begin(s.lead(2)); next <= id {

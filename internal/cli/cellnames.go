@@ -124,3 +124,9 @@ func spellCellName(name string) string {
 	}
 	return quoted
 }
+
+// isReadBack reports whether a name that is printed without quotes is read as itself.
+func isReadBack(name string) bool {
+	text := strings.TrimSpace(strings.TrimPrefix(printable(name), "\ufeff"))
+	return text == name && strings.IndexAny(name, `#"`) != 0
+}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,4 +62,21 @@ func TestEveryListedNameIsReadBackAsItIs(t *testing.T) {
 			t.Fatalf("%q was read as %q, %v", taken, names, err)
 		}
 	})
+}
+
+func TestTheNamesThatAQueryPrintsAreReadBackAsTheyAre(t *testing.T) {
+	names := []string{`a"b\c`, "# general", "#", "#general", " padded ", "wide\u3000", `"quoted"`, "\ufeffmarked"}
+	var out strings.Builder
+	sink := textSink{bufio.NewWriter(&out)}
+	for _, name := range names {
+		if err := errors.Join(sink.row([]any{name, "# value"}), sink.flush()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := parseCellNames([]byte(out.String())); !slices.Equal(got, names) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if !strings.HasPrefix(out.String(), names[0]+"\t# value\n") {
+		t.Errorf("more is quoted than must be: %s", &out)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -26,7 +27,8 @@ type rowSink interface {
 	end(result bulkResult, failure error) error
 }
 
-// textSink prints a line for each row, with tabs between the values. A bufio.Writer keeps its first error for flush.
+// textSink prints a line for each row, with tabs between the values. The first is a cell's name, as --cells-from reads it.
+// A bufio.Writer keeps its first error for flush.
 type textSink struct{ out *bufio.Writer }
 
 func (t textSink) begin(columns []string) error {
@@ -40,7 +42,9 @@ func (t textSink) begin(columns []string) error {
 func (t textSink) row(values []any) error {
 	for i, value := range values {
 		text := "null"
-		if value != nil {
+		if name, isText := value.(string); i == 0 && isText && !isReadBack(name) {
+			text = strconv.Quote(name)
+		} else if value != nil {
 			text = printable(fmt.Sprint(cellops.Shown(value)))
 		}
 		fmt.Fprint(t.out, textIf(i > 0, "\t"), text)

@@ -25,6 +25,7 @@ const (
 	// Emit has what the app gave to sluice.Emit.
 	Emit = feed.Emit
 	// Gap stands for entries that were refused with sluice.ErrFeedFull, in transactions that were saved all the same.
+	// It also stands for any that waited in a damaged cell which has been replaced.
 	Gap = feed.Gap
 	// Restore says that the cell has gone back to a state from its history or from a backup. Like the kinds below, it begins an epoch.
 	Restore = feed.Restore

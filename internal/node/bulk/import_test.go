@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func exportOf(w *World, cell string) []byte {
@@ -48,4 +49,14 @@ func TestAnImportNamesTheCellsThatPassTheQuota(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectPage(t, page, "0+0 a:the storage quota is used up…")
+}
+
+func TestK2_17ARepeatedImportLeavesADeletedCell(t *testing.T) {
+	w := NewWorld(t, Counter(nil))
+	w.Expect(w.Request("donor", "/"), "200 n=1.")
+	files := map[string][]byte{"a": exportOf(w, "donor")}
+	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1"}, parcels(files))), "1+0")
+	Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "a"}))
+	page := Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2"}, parcels(files)))
+	testkit.KnownIssue(t, page.Done > 0, "the second run makes %d cells", page.Done)
 }

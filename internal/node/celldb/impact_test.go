@@ -236,3 +236,11 @@ func TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem(t *testing.T) {
 		}
 	}
 }
+
+func TestDATA3AnIdleUpdateOfAFullTextTableIsNoChange(t *testing.T) {
+	p := newPool(t)
+	did := impactOf(t, p, seeded(t, p, withCopies), func(s *Session) error {
+		return s.RunApp(func(tx *sql.Tx) { testkit.Must(tx.Exec(`UPDATE titles SET title = title`)) })
+	})
+	testkit.KnownIssue(t, did.Changed, "the session says %+v", did)
+}

@@ -183,3 +183,12 @@ func TestAnotherProgramsFileGetsTheFormOfANewCell(t *testing.T) {
 		t.Errorf("for an app that asks for the given form: %s", got)
 	}
 }
+
+func TestK2_6TimesSortInAnOlderFleet(t *testing.T) {
+	c, order := cell{migrations: events}, ""
+	c.asApp(t, newPool(t), func(tx *sql.Tx) {
+		testkit.Must(tx.Exec(`INSERT INTO events VALUES (?), (?)`, noon.Truncate(time.Second).UTC(), noon.UTC()))
+		testkit.Must(0, tx.QueryRow(`SELECT group_concat(rowid ORDER BY at) FROM events`).Scan(&order))
+	})
+	testkit.KnownIssue(t, order != "1,2", "two rising times sort as %s", order)
+}

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
 var searchable = []string{`
@@ -176,4 +178,20 @@ func TestFirstParameterAgreesWithSQLite(t *testing.T) {
 	if compiled < 1000 {
 		t.Errorf("only %d compiled", compiled)
 	}
+}
+
+// The cell is as 0.1.0 left one: its index lacks a row's words, and its stamp the mark.
+func TestK2_19AnIndexThatWasCorruptedIsMended(t *testing.T) {
+	p := newPool(t)
+	c := cell{migrations: []string{`CREATE TABLE notes (text); INSERT INTO notes VALUES ('hello');
+		CREATE VIRTUAL TABLE search USING fts5(text, content=notes); INSERT INTO search (rowid, text) VALUES (1, 'another')`}}
+	c.run(p, `SELECT 1`)
+	h := (*header)(c.file)
+	h.setStamp(stamp{h.stamp().features &^ virtualTables, fingerprint{1}})
+	const search = `SELECT count(*) AS n FROM search('hello')`
+	found := c.run(p, search)
+	if c.run(p, `INSERT INTO search (search) VALUES ('rebuild')`); c.run(p, search) != "[n][1]" {
+		t.Fatal("a rebuild does not mend the index")
+	}
+	testkit.KnownIssue(t, found != "[n][1]", "a search for the one row finds %s", found)
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -58,6 +60,14 @@ func (w *World) Script(cell string, lines ...string) *link.Request {
 	r := w.Request(cell, "/")
 	r.Body = []byte(strings.Join(lines, "\n"))
 	return r
+}
+
+// Damage leaves a cell that no session can open.
+func (w *World) Damage(cell string) {
+	txn := Must(w.Begin(w.T.Context(), cell))
+	info := txn.Info()
+	noHeader := patch.Patch{Keep: info.Bytes, Size: info.Bytes, Extents: []patch.Extent{{Data: make([]byte, 100)}}}
+	Check(Must(txn.Commit(&engine.Change{Patch: noHeader, Wake: info.Wake})).Wait(w.T.Context()))
 }
 
 func (w *World) BytesOf(cell string) int64 { return Must(w.Begin(w.T.Context(), cell)).Info().Bytes }

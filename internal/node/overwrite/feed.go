@@ -18,17 +18,24 @@ const epochMargin = 5 * time.Second
 // entriesFor returns the entries that wait in a cell's next content. The last tells of that content, and begins an epoch.
 func (w *Writer) entriesFor(c *kernel.Call, next Content) (entries []feed.Entry) {
 	outbox, now := feeddb.Of(c.DB), c.Calendar.Now()
-	end, _ := outbox.End() // A damaged cell has lost its entries. Any other failure ends the transaction.
+	end, damage := outbox.End() // A damaged cell has lost its entries. Any other failure ends the transaction.
 	if end.Epoch == 0 && !w.HasConsumer.Load() {
 		return nil
 	}
 	// Safeguard: only a purge drops the entries that wait.
 	if next.Purge == "" {
-		entries, _, _ = outbox.First(math.MaxInt64) // As above.
+		var reading error
+		entries, _, reading = outbox.First(math.MaxInt64)
+		damage = cmp.Or(damage, reading)
 	}
 	last := end.Position
 	if entries = withUnaccounted(entries, next.Waiting, last); len(entries) > 0 && entries[len(entries)-1].After(last) {
 		last = entries[len(entries)-1].Position
+	}
+	// A cell in which entries wait has a timer.
+	if (damage != nil || isBlind(c)) && c.View.Info().Wake != 0 && next.Purge == "" {
+		last = feeddb.NewEpoch(last, now)
+		entries = append(entries, feed.Entry{Position: last, Kind: feed.Gap, At: now})
 	}
 	return append(entries, feed.Entry{Position: feeddb.NewEpoch(last, now), Kind: next.kind(), At: now})
 }

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
@@ -25,13 +23,6 @@ import (
 )
 
 func deleteCell(w *World) { Check(w.Operator.Delete(w.T.Context(), cellops.Deletion{Cell: "a"})) }
-
-func damageCell(w *World) {
-	txn := Must(w.Begin(w.T.Context(), "a"))
-	size := txn.Info().Bytes
-	noHeader := patch.Patch{Keep: size, Size: size, Extents: []patch.Extent{{Data: make([]byte, 100)}}}
-	Check(Must(txn.Commit(&engine.Change{Patch: noHeader})).Wait(w.T.Context()))
-}
 
 // importCell replaces the cell a with a new one that has counted to 1.
 func importCell(w *World) {
@@ -124,7 +115,7 @@ func TestNoRepeatRunsInACellThatLostItsRecordsToDamage(t *testing.T) {
 		plain := w.Request("a", "/")
 		w.Expect(plain, "200 n=1.")
 		w.Expect(keyed(), "200 n=2.")
-		damageCell(w)
+		w.Damage("a")
 		deleteCell(w)
 
 		w.Expect(Retried(plain), "504 ")
@@ -155,7 +146,7 @@ func TestAnOperatorsKeyDoesNotRunAgainInACellThatLostItsRecordsToDamage(t *testi
 		Check(remove())
 		w.Expect(w.Request("a", "/"), "200 n=1.")
 		Check(exec("first", true))
-		damageCell(w)
+		w.Damage("a")
 		ExpectRefusal(t, remove(), http.StatusConflict, "without --key")
 
 		importCell(w)

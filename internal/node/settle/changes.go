@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/command"
@@ -210,6 +211,7 @@ func (p *round) changesOf(ctx context.Context, move letters.Move) (*letters.Chan
 	}
 	changes := &letters.Changes{Cell: move.Cell, Name: name, Until: states.Until, Forks: states.Forks}
 	changes.Sent, changes.Had = letters.Compare(former, target, earlier)
+	changes.Hidden = len(former) == 0 && (p.settler.kernel.App.Has(app.OnMail) || changes.Entries() > 0)
 	return changes, nil
 }
 

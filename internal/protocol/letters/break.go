@@ -23,6 +23,7 @@ const (
 )
 
 // Break is some letters between two cells that a restore cannot set right. It has no payloads.
+// One without a Span has the same cell at both ends, and stands for all the mail that damage to that cell hides.
 type Break struct {
 	Kind Kind           `json:"kind"`
 	From cellops.CellID `json:"from"`
@@ -54,6 +55,8 @@ func (b Break) id(number int64) string { return fmt.Sprintf("%016x-%d", b.Origin
 func (b Break) String() string {
 	pair := fmt.Sprintf("from %s to %s", nameOf(b.Sender, b.From), nameOf(b.Recipient, b.To))
 	switch {
+	case b.Span == Span{}:
+		return fmt.Sprintf("%s: damage hides the letters that %s has sent and had since the state that it goes back to", b.Kind, nameOf(b.Sender, b.From))
 	case !IsTracked(b.Origin):
 		return fmt.Sprintf("%s: letters %s, up to %s", b.Kind, pair, b.id(b.Last))
 	case b.Count() == 1:

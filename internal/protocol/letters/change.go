@@ -120,6 +120,8 @@ type Changes struct {
 	Forks bool        `json:"forks,omitempty"`
 	Sent  []SentEntry `json:"sent,omitempty"`
 	Had   []HadEntry  `json:"had,omitempty"`
+	// Hidden says that the state which the restore replaces cannot be read, so the cell may have had mail with others than these.
+	Hidden bool `json:"hidden,omitempty"`
 }
 
 // SentEntry is a change of what a cell has sent to one recipient, whose Name is known if letters wait or waited for it.

@@ -40,6 +40,9 @@ func Locate(cells []Changes, found map[Check]cellops.CellID) {
 func Join(cells []Changes, toOneTime bool) (pairs []Pair, breaks []Break) {
 	restored := map[Check]End{}
 	for _, c := range cells {
+		if c.Hidden && !restored[c.Cell.Check].Restored {
+			breaks = append(breaks, Break{Kind: Unknown, From: c.Cell, To: c.Cell, Sender: c.Name, Recipient: c.Name})
+		}
 		restored[c.Cell.Check] = End{Cell: c.Cell, Name: c.Name, Restored: true, Until: c.Until, Forks: c.Forks}
 	}
 	places := map[[2]Check]int{}

@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/controller/redact"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -32,6 +33,7 @@ func (t *term) keepMarked(e *entry, r *runner) {
 		case f.ID != r.id || f.Deleted || current.Revision == marked.Revision:
 			wait = time.Hour
 		case wait <= 0 || !sameButForProgress(f, marked.Value):
+			t.saveCopy(r.ctx, current)
 			givenUp := fleet.Fleet{ID: f.ID, Name: f.Name, Parent: f.Parent, ParentID: f.ParentID, Depth: f.Depth, Deleted: true}
 			if data, err := record.Encode(current.Revision, givenUp); err == nil && t.mark(r.ctx, cluster.NamesPrefix+e.name, data) {
 				marked, markedAt = current, t.now()
@@ -42,18 +44,25 @@ func (t *term) keepMarked(e *entry, r *runner) {
 	}
 }
 
+// saveCopy comes before the mark, which would make an earlier copy unfit. A purge does not wait for it, so it names no cell.
+func (t *term) saveCopy(ctx context.Context, current fleetRecord) {
+	if data, err := record.Encode(current.Revision, redact.Nameless(current.Value)); err == nil {
+		t.mark(ctx, cluster.CopiesPrefix+current.Value.Name, data)
+	}
+}
+
 func sameButForProgress(a, b fleet.Fleet) bool {
 	a.Progress = b.Progress
 	return reflect.DeepEqual(a, b)
 }
 
-// unmark deletes the mark of a fleet whose record says that it is deleted.
+// unmark deletes the mark and the copy of a fleet whose record says that it is deleted.
 func (t *term) unmark(ctx context.Context, name string) error {
 	e := t.entry(name)
 	select {
 	case e.marking <- struct{}{}:
 		defer func() { <-e.marking }()
-		return t.store.Bucket.Delete(ctx, cluster.NamesPrefix+name)
+		return t.store.Bucket.Delete(ctx, cluster.CopiesPrefix+name, cluster.NamesPrefix+name)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

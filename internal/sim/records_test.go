@@ -63,6 +63,25 @@ func TestALostFleetRecordIsDamageUntilItIsPutBack(t *testing.T) {
 	})
 }
 
+func TestALostFleetRecordComesBackFromTheLeadersCopy(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.serve(2, "")
+		b.Run(10 * time.Second)
+		copied, err := b.objects.Get(context.Background(), cluster.CopiesPrefix+"notes")
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		b.remove(fleet.Key("notes"))
+		b.replaceControllers()
+		if _, err := b.leader().Fleet("notes"); err == nil || !strings.Contains(err.Error(), cluster.CopiesPrefix+"notes") {
+			t.Errorf("got %v", err)
+		}
+		b.put(fleet.Key("notes"), copied.Data)
+		b.awaitDone("notes", 15*time.Second)
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { f.Paused = true; return f, nil })
+	})
+}
+
 func TestAnOlderCopyOfAFleetsRecordIsDamage(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.serve(2, "")
@@ -107,7 +126,7 @@ func giveUp(t *testing.T, meanwhile func(*testbed)) {
 			_, err := b.leader().Fleet("other")
 			return errors.Is(err, fleet.ErrUnknown)
 		})
-		if keys := append(b.keys(cluster.DataPrefix("first")), b.keys(cluster.NamesPrefix)...); len(keys) > 0 || left.engine.Context().Err() == nil {
+		if keys := slices.Concat(b.keys(cluster.DataPrefix("first")), b.keys(cluster.NamesPrefix), b.keys(cluster.CopiesPrefix)); len(keys) > 0 || left.engine.Context().Err() == nil {
 			t.Errorf("the store has %v, and the node's engine has ended with %v", keys, left.engine.Context().Err())
 		}
 	})

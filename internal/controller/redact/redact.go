@@ -86,12 +86,19 @@ func (n *Names) Events(events []fleet.Event) {
 
 // Fleet returns f without the names in its verdicts, and in the failures of its migration job.
 func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet {
-	f.Progress = f.Progress.EditVerdicts(func(s fleet.State) string { return n.Text(s.Verdict) })
+	return fleetWithout(f, func(name string) bool { return n.stems[stem(name)] })
+}
+
+// Nameless is Names.Fleet as if every cell had been purged.
+func Nameless(f fleet.Fleet) fleet.Fleet { return fleetWithout(f, func(string) bool { return true }) }
+
+func fleetWithout(f fleet.Fleet, hides func(name string) bool) fleet.Fleet {
+	f.Progress = f.Progress.EditVerdicts(func(s fleet.State) string { return without(s.Verdict, purged, hides) })
 	if f.Migration != nil {
 		job := *f.Migration
 		job.Failures = slices.Clone(job.Failures)
 		for i, failure := range job.Failures {
-			if n.stems[stem(failure.Cell)] {
+			if hides(failure.Cell) {
 				job.Failures[i] = control.CellFailure{Cell: purged, Cause: "it has been erased since"}
 			}
 		}

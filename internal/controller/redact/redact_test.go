@@ -36,6 +36,9 @@ func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 	if after.Progress.Verdict(1) != want || after.Progress.Verdict(2) != other || before.Progress.Verdict(1) != verdict {
 		t.Errorf("%+v became %+v", before, after)
 	}
+	if got := Nameless(before).Progress.Verdict(2); got != "errors; in cell (purged)" {
+		t.Errorf("a record without names has %q", got)
+	}
 }
 
 func TestTheLogNamesNoCell(t *testing.T) {

@@ -27,5 +27,5 @@ func ReadFleet[T any](ctx context.Context, s record.Store, name string) (record.
 
 // LostFleetAdvice tells an operator what to do about a record that is lost.
 func LostFleetAdvice(name string) string {
-	return fmt.Sprintf("Put it back from its newest copy; or, to delete that fleet and all its data, copy %s over it", NamesPrefix+name)
+	return fmt.Sprintf("Put it back from its copy, %s; or, to delete that fleet and all its data, copy %s over it", CopiesPrefix+name, NamesPrefix+name)
 }

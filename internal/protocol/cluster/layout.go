@@ -8,6 +8,8 @@ const (
 	FleetsPrefix = "meta/fleets/"
 	// NamesPrefix, followed by the same, holds a mark while the fleet exists. It tells a lost record from none, and has its last revision.
 	NamesPrefix = "meta/names/"
+	// CopiesPrefix, followed by the same, holds the record as of that revision, for an operator to put back.
+	CopiesPrefix = "meta/copies/"
 	// DeletedPrefix, followed by a deleted fleet's ID, holds an empty object for as long as late writes of that fleet are looked for.
 	DeletedPrefix = "meta/deleted/"
 	// ChargesPrefix holds an empty object for each program that a preview token has uploaded, until that is swept.

@@ -8,6 +8,6 @@
 
 **Fix.** A comment's `#` must stand alone, as it does in what `--list` prints. Any other line that begins with `#` is refused, with both ways to mend it.
 
-**Left.** By reading, a name that begins with `#` and a space is still skipped, and one with a space at either end is taken for another, unless someone quotes them.
+A name that begins with `#` and a space was still skipped, and one with a space at either end was taken for another. So `fleet query` now quotes each name that would not be read back as itself, and no other.
 
-**Test.** The case `#general` in internal/cli/cellnames_test.go.
+**Test.** `TestTheNamesThatAQueryPrintsAreReadBackAsTheyAre`, and the case `#general` in internal/cli/cellnames_test.go.

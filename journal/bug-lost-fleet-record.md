@@ -22,3 +22,6 @@ At first a leader that still had the record in memory passed over the copy, whos
 
 **Gateways**, by reading the source (a model). One that looked a fleet up in the store still believed an older copy. It went by the old limits, or said that there was no such fleet if the copy was from before the fleet was made.
 It now reads the mark too, which costs one more GET for each lookup: `TestAnOlderCopyOfAFleetsRecordIsNotBelieved`.
+
+**No copy (K1.12).** An operator who had kept none could only delete the fleet. The leader now saves one under `meta/copies/` before each mark, so the mark accepts it. That is one more write in the background for each mark.
+It names no cell, so a purge need not wait for it. The leader does not put it back by itself, since it can lack the last 5 s of a rollout, and a verdict with them. `TestALostFleetRecordComesBackFromTheLeadersCopy` tests it.

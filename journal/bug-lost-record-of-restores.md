@@ -17,8 +17,11 @@
 **Under the same leader.** An independent tester of these fixes (a model) damaged the record during a restore, and deleted it as the manual said. Timers stayed held, and `--cancel` failed, since a leader that has read the record
 never starts afresh. The manual now says to restart the leader too, and the tester's case passes with that step. Starting afresh in place was not tried: the jobs and the versions of notices depend on revisions that only rise.
 
-**Left.** The tester's case for damage still fails, since it accepts no such backup, whatever the exit code. A restore that was under way when its record was lost stays half done, as after a cancel, and its mail is not settled. A controller of fa2ef7c drops the repeated id, until the next restore.
+**A restore stayed half done (K1.9).** Nothing else said how far it had come. The record now has a copy, which is swapped after it and before the leader acts. A new leader, a swap or a backup that finds one lost or damaged mends it from the other.
+A controller of 0.4.0 keeps no copy, so one that lacks the fleet's last id is not used. If both objects are lost, the rows above hold. This costs one more write for each step of a restore.
+
+**Left.** The tester's case for damage accepts no backup beside a damaged record, whatever the exit code. A controller of fa2ef7c drops the repeated id, until the next restore.
 
 **Cost.** One more swap of the fleet's record for each restore.
 
-**Tests.** `TestNoIDIsGivenAgainOnceTheRecordIsLost`, and `TestADamagedRecordOfRestoresIsNamed` in `test/e2e`.
+**Tests.** `TestARestoreOutlastsTheLossOfItsRecord`, `TestACopyThatLacksARestoreIsNotPutBack`, `TestNoIDIsGivenAgainOnceTheRecordIsLost`, and `TestADamagedRecordOfRestoresIsNamed` in `test/e2e`.

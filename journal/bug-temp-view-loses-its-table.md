@@ -6,8 +6,12 @@
 
 **Cause.** [The rule](bug-folder-of-migrations-runs-otherwise.md) judged each object alone, by whether a later script names it.
 
-**Fix.** The rule is replaced by one for all of them. If a later script needs any, no cell can have run the two apart, so all stay. Following references between objects was rejected: a trigger matters though nothing names it.
+**First fix.** If a later script needed any object, all stayed. A tester (a model) then showed DATA26: a script that can run alone, as after its own `CREATE TEMP TABLE IF NOT EXISTS`, started with nothing, and new cells silently lacked rows.
 
-**What is left.** Where the later script can run alone, as after its own `CREATE TEMP TABLE IF NOT EXISTS`, it starts with nothing. In 0.4.0 it saw the earlier rows and triggers only in cells that ran both at once, so no rule can match every cell of 0.4.0.
+**Fix.** The rule is gone. As in 0.4.0, nothing is dropped until the cell has had its last migration. No rule at run time can be right, since cells that ran the two scripts apart already differ from those that ran them together.
+So the list is refused, naming both migrations, if a script can run with and without an object that an earlier one leaves: see `temporary.go`. Whatever that check misses runs as it did in 0.4.0.
+Its first version took a third script's need of the table as proof that the first two always run together. But the second makes the table too.
 
-**Test.** `TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject`.
+**Cost.** Such an app needs the comment `-- sluice:shares-temp`, which changes no digest. A `TEMP` trigger that is left is taken to bear on any later write.
+
+**Tests.** `TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft`, `TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject`, and those in `temporary_test.go`.

@@ -40,4 +40,6 @@ So an export with no such text takes its fleet's form, and any other is refused 
 
 **A wrong idea.** Reading any text of the fixed form as a time would have kept `max(at)` scannable into a `time.Time`. But `database/sql` drops trailing zeros when it makes a string of a time, so a user's text of that form would have been changed.
 
+**Left (K2.6).** For the reasons in the first table, and since only its author knows which texts are times, an older fleet is not moved unasked. `TestK2_6TimesSortInAnOlderFleet` shows it.
+
 **Tests.** Those in `internal/node/celldb/times_test.go`, and `TestANewFleetStoresTimesThatSort` in `test/e2e`.

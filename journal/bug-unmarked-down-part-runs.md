@@ -11,7 +11,13 @@ The way past is a marker as the last line. That is a comment, so it changes no d
 A file of its own that drops what the one before has filled is also ordinary history, a release later. So only the ledger objects, and only when both are new to a fleet that has cells.
 The first version looked ahead from every insert. A tester (a model) showed that a seed of 60,000 then kept its node from starting, so inserts get one pass.
 
-**Cost and limits.** A plain scratch table of rows to delete is refused, since it reads exactly as an archive with its Down part does. An unmarked Down part still runs if it reads as sound work:
-an `UPDATE` that reverses another, a second rebuild, or rows that are copied back. The comparison is the guard there.
+**Cost and limits.** A plain scratch table of rows to delete is refused, since it reads exactly as an archive with its Down part does.
 
-**Test.** `TestAnUnmarkedDownPartIsRefusedForWhatItDoes`, `TestSoundMigrationsMayDropWhatTheyMake` and `TestAReleaseMayNotMoveDataAndDropItUnasked`.
+**Down parts that read as sound work (DATA7).** A tester (a model) got three past: an `UPDATE` that reverses another, a second rebuild, and rows that are copied back.
+`rework.go` does not ask whether the second step undoes the first. A script that changes the same data twice must have a marker. Only the ledger objects, to a script that is new to a fleet with cells, so no upgrade is refused.
+That costs a line in some sound scripts, such as one that trims a column and then lowers it, or removes duplicates through a plain table.
+
+**Why no full fix exists.** `UPDATE t SET n = 1 WHERE n IS NULL; UPDATE t SET n = NULL WHERE n < 2` is one author's Up and Down, and another's whole migration. Every tool runs all of it.
+Only a marker on every script of two statements would tell them apart, and that would refuse most folders. The comparison is the guard there. `TestDATA7AnyUnmarkedDownPartIsRefused` shows it.
+
+**Test.** `TestANewMigrationThatReworksItsOwnResultMustSayThatItMeansTo`, `TestAnUnmarkedDownPartIsRefusedForWhatItDoes`, `TestSoundMigrationsMayDropWhatTheyMake` and `TestAReleaseMayNotMoveDataAndDropItUnasked`.

@@ -7,3 +7,14 @@
 **Fix.** The pattern takes both. Keeping a verdict's cells in a field of their own was considered and not built: stored verdicts and events would still need the pattern.
 
 **Test.** `TestAVerdictsCellsCanBePurgedInAnyOrder`.
+
+## Names that had been changed on their way
+
+**Found by** reading each place that writes a name (a model).
+
+**Cause.** The leader masks and cuts a name before it writes it, and a purge looked only for the plain name's first 90 bytes. So it missed `marker@[secret]`, and a long name with many no-break spaces.
+
+**Fix.** A purge passes the name through the same mask and cut, and looks for those spellings too: `TestANameIsPurgedThoughItWasMaskedOrCutOnItsWayToAVerdict`.
+
+**What is left (LEAK6).** The fleet's secrets may have changed in between, so that the name is masked otherwise: `TestLEAK6ANameStaysIfItsMaskHasChanged`. A field with the name's hash would close that.
+It is not built. A verdict is a plain string from the judge through the planner to the record and the events, and each of those would have to carry the field.

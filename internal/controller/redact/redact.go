@@ -56,13 +56,16 @@ func stem(name string) string {
 	return name[:min(len(name), stemBytes)]
 }
 
-// Add may forget the names of earlier calls.
-func (n *Names) Add(cells []string) {
+// Add may forget the names of earlier calls. mask is the one that the fleet's reports go through.
+func (n *Names) Add(cells []string, mask func(string) string) {
 	if n.whole == nil || len(n.whole) > mostNames {
 		n.whole, n.stems = map[string]bool{}, map[string]bool{}
 	}
 	for _, cell := range cells {
-		n.whole[cell], n.stems[stem(cell)] = true, true
+		n.whole[cell] = true
+		for _, shown := range append(evidence.Example{Cells: []string{cell}}.Clean(mask).Cells, cell, mask(cell)) {
+			n.stems[stem(shown)] = true
+		}
 	}
 }
 

@@ -11,12 +11,13 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 	long := strings.Repeat("marker\t\"é", 25)
 	var names Names
-	names.Add([]string{"marker", long})
+	names.Add([]string{"marker", long}, strings.Clone)
 	shown := evidence.Example{Cells: []string{long}}.Clean(func(s string) string { return s }).Cells[0]
 	events := []fleet.Event{
 		{Message: "ada: cell query", Cell: "marker"},
@@ -54,11 +55,32 @@ func TestAVerdictsCellsCanBePurgedInAnyOrder(t *testing.T) {
 		verdict := `errors; in cells such as "a", "b", "c"`
 		for cell := range strings.SplitSeq(order, "") {
 			var names Names
-			names.Add([]string{cell})
+			names.Add([]string{cell}, strings.Clone)
 			verdict = names.Text(verdict)
 		}
 		if verdict != `errors; in cells such as (purged), (purged), (purged)` {
 			t.Errorf("in the order %s: %s", order, verdict)
 		}
 	}
+}
+
+func TestANameIsPurgedThoughItWasMaskedOrCutOnItsWayToAVerdict(t *testing.T) {
+	mask := evidence.Mask([]string{"example.com"}).Replace
+	for _, cell := range []string{"marker@example.com", "marker" + strings.Repeat("\u00a0x", 40)} {
+		var names Names
+		names.Add([]string{cell}, mask)
+		for _, shown := range []string{evidence.Example{Cells: []string{cell}}.Clean(mask).Cells[0], evidence.Printable(mask(cell), control.MaxCauseBytes)} {
+			if text := names.Text(control.Failure{Cell: shown, Cause: "it hangs"}.String()); strings.Contains(text, "marker") {
+				t.Errorf("the verdict says %s", text)
+			}
+		}
+	}
+}
+
+func TestLEAK6ANameStaysIfItsMaskHasChanged(t *testing.T) {
+	const cell = "alice.marker@example.com"
+	verdict := control.Failure{Cell: evidence.Mask([]string{"example.com"}).Replace(cell), Cause: "it hangs"}.String()
+	var names Names
+	names.Add([]string{cell}, evidence.Mask([]string{"example.com", "marker"}).Replace)
+	testkit.KnownIssue(t, strings.Contains(names.Text(verdict), "alice"), "the verdict says %s", names.Text(verdict))
 }

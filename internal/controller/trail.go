@@ -22,7 +22,8 @@ func (t *term) trail() audit.Trail { return audit.Trail{Store: t.store} }
 
 func (t *term) expireTrail() {
 	for t.sleep(t.ctx, expireTrailEvery, nil) {
-		if err := t.trail().Expire(t.ctx, t.config.Calendar.Now()); err != nil && t.ctx.Err() == nil {
+		withoutJumps := t.config.Calendar.Present().Ago(audit.Retention).Add(audit.Retention)
+		if err := t.trail().Expire(t.ctx, withoutJumps); err != nil && t.ctx.Err() == nil {
 			t.config.Log.Error("cannot delete the oldest part of the audit trail", "error", err)
 		}
 	}

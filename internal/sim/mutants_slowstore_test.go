@@ -12,6 +12,7 @@ func init() {
 		{"an anchor from about when a slot was sent", "c.awaitAnchor(c.ctx, sent)", "c.awaitAnchor(c.ctx, sent-time.Hour)"}: "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
 		{"a margin that grows with the lease", "max(Margin, lease/(RoomyLease/Margin))", "Margin"}:                          "../engine/nodelog/TestAFencersWaitAllowsForClocksThatDifferByThreePerCent",
 		{"a read lease that ends with its anchor", "min(w.sent+w.lease, w.anchor.at+anchoredReads)", "w.sent + w.lease"}:    "TestASlowStoreAcknowledgesNoWriteThatComesLongAfterTheLastCheck",
+		{"remembering the jumps of the cluster's clock", "jump(counted, d.At)", "jump(counted, counted)"}:                   "TestAJumpOfTheClustersClockDeletesNoHistory",
 		{"reading ahead finds no damage", "c.damage, c.clear = nil, 0", ""}:                                                 "TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole",
 		{"excusing the lag that a slow store causes", "timing.Lag+o.Trips(timing.LagTrips)", "timing.Lag"}:                  "TestAStoreThatTurnsSlowOnlySlowsRequests",
 		{"a relay's quiet time only for the log's last batch", "quiet.Next >= end", "true"}:                                 "TestARelaysQuietTimeSaysNothingOfBatchesThatWentElsewhere",

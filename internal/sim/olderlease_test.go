@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
@@ -158,6 +159,34 @@ func TestAnOlderLeaseThatNamesNoHolderIsDamage(t *testing.T) {
 	})
 }
 
+// forgetRevisions makes a dead node's record like one of 0.2.0.
+func (s *script) forgetRevisions(n *node) {
+	ctx, key := context.Background(), nodelog.StateKey(n.Name)
+	state, err := record.Read[nodelog.State](ctx, s.truth(), key)
+	s.must(err)
+	without := state.Value
+	without.Leases = nil
+	_, err = record.Swap(ctx, s.truth(), key, state, without)
+	s.must(err)
+}
+
+func TestK1_6ALeaseFromJustBeforeTheLastPackPassesWithoutRevisions(t *testing.T) {
+	var recovered error
+	play(t, func(s *script) {
+		older := s.copyLease()
+		s.writeMany(s.a, 1)
+		s.Run(time.Minute)
+		s.a.Kill()
+		s.Run(time.Second)
+		s.forgetRevisions(s.a)
+		older()
+		if recovered = s.wait(s.recover(s.a, s.c)); !errors.Is(recovered, record.ErrDamaged) {
+			s.must(recovered)
+		}
+	})
+	testkit.KnownIssue(t, recovered == nil, "the recovery of the older lease ended with %v", recovered)
+}
+
 func TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
 	play(t, func(s *script) {
 		older := s.copyLease()
@@ -167,13 +196,7 @@ func TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
 		}
 		s.a.Kill()
 		s.Run(time.Second)
-		ctx, key := context.Background(), nodelog.StateKey("a")
-		state, err := record.Read[nodelog.State](ctx, s.truth(), key)
-		s.must(err)
-		without := state.Value
-		without.Leases = nil
-		_, err = record.Swap(ctx, s.truth(), key, state, without)
-		s.must(err)
+		s.forgetRevisions(s.a)
 		older()
 		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
 			t.Errorf("the recovery ended with %v", err)

@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -129,4 +130,27 @@ func TestAnEmptiedStoreIsRefusedUnderAnyPrefix(t *testing.T) {
 		wantError(t, "an append", errorOf(client.Put(ctx, "prod/data/log/1", nil, create)), bucket.ErrBehind)
 		clients.stop(empty)
 	}
+}
+
+func TestAWitnessThatIsStoppedKnowsOfTheLastWrite(t *testing.T) {
+	const worth = "data/"
+	ctx, store := t.Context(), storetest.StartAt(t, t.TempDir(), "127.0.0.1:0", worth)
+	root, file, older := store.Config, filepath.Join(t.TempDir(), "witness"), t.TempDir()
+	var clients wires
+	root.Dial = clients.dial
+	witness := testkit.Must(bucket.OpenWitness(ctx, root, file))
+	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"log/0", nil, create))
+	clients.stop(store)
+	testkit.Must(0, os.CopyFS(older, os.DirFS(store.Dir)))
+
+	store = storetest.StartAt(t, store.Dir, store.Addr, worth)
+	testkit.Must(0, witness.Check(ctx))
+	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"log/1", nil, create))
+	stopped, stop := context.WithCancel(ctx)
+	stop()
+	wantError(t, "the stop", witness.Run(stopped), nil)
+	clients.stop(store)
+
+	storetest.StartAt(t, older, store.Addr, worth)
+	wantError(t, "the next start", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
 }

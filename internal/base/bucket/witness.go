@@ -76,7 +76,7 @@ func OpenWitness(ctx context.Context, c Config, path string, worth ...string) (*
 	return w, nil
 }
 
-// Run keeps the file up to date until ctx ends, when it returns nil, or until
+// Run keeps the file up to date until ctx ends, when it does so once more and returns nil, or until
 // the store is found to be behind, when it returns ErrBehind.
 func (w *Witness) Run(ctx context.Context) error {
 	for c := clock.System(); clock.Sleep(ctx, c, witnessPeriod) == nil; {
@@ -86,6 +86,9 @@ func (w *Witness) Run(ctx context.Context) error {
 			slog.Warn("cannot record how far the store has got", "error", err)
 		}
 	}
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessPeriod)
+	defer cancel()
+	_ = w.advance(last) // The file then stays as it is, as after a crash.
 	return nil
 }
 

@@ -24,6 +24,9 @@ type Calendar struct {
 
 	mu   sync.Mutex
 	dial dial
+	// jumps and storeAhead are as in Reading.
+	jumps      *Jumps
+	storeAhead time.Duration
 	// hosts has what each host's wall clock last read.
 	hosts map[string]dial
 	// sightings are those of the last two calls of Lead. A pause can come between the store's reading and the wall clock's, which spoils one.
@@ -52,21 +55,36 @@ func NewCalendar(c Clock, wall func() time.Time, log *slog.Logger) *Calendar {
 func Local() *Calendar { return NewCalendar(System(), time.Now, slog.Default()) }
 
 // Now returns the cluster's time.
-func (c *Calendar) Now() time.Time {
-	if at := c.Read().At; !at.IsZero() {
-		return at
+func (c *Calendar) Now() time.Time { return c.Present().At }
+
+// Present is Now with the jumps that have led to it.
+func (c *Calendar) Present() Reading {
+	r := c.Read()
+	if r.At.IsZero() {
+		r.At = c.wall()
 	}
-	return c.wall()
+	return r
 }
 
 // Read is Now for a leader that tells others. It is zero until the calendar is set.
-func (c *Calendar) Read() Reading { return c.current().Reading }
+func (c *Calendar) Read() Reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reading()
+}
+
+// reading needs mu.
+func (c *Calendar) reading() Reading {
+	r := c.dial.at(c.clock.Now()).Reading
+	r.Jumps, r.StoreAhead = c.jumps, c.storeAhead
+	return r
+}
 
 // Tell is Read for a leader's order to a node.
 func (c *Calendar) Tell() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	told := c.dial.at(c.clock.Now()).Reading
+	told := c.reading()
 	told.Unsure = c.steps()-c.ledSteps[0] > noticedStep
 	return told
 }
@@ -88,7 +106,7 @@ func (c *Calendar) Meant(ctx context.Context, at time.Time) (time.Time, error) {
 	for {
 		wall := c.wall().Round(0)
 		stepped := c.stepped() // Before the dial is read, since another CatchUp may end meanwhile.
-		if wrongBy := wall.Sub(c.current().forTimers(wall)); wrongBy == 0 || !stepped {
+		if wrongBy := c.current().surelyAhead(wall); wrongBy == 0 || !stepped {
 			return at.Add(-wrongBy), nil
 		}
 		if err := c.CatchUp(ctx); err != nil {
@@ -115,6 +133,8 @@ func (c *Calendar) Follow(told Reading) {
 			if !told.Unsure {
 				c.told++
 			}
+			// A leader whose clock has been reset knows of no jump, but this calendar stays ahead.
+			c.jumps, c.storeAhead = c.jumps.with(told.Jumps), told.StoreAhead
 			return d.following(told, wall)
 		})
 	}
@@ -125,7 +145,7 @@ func (c *Calendar) Resume(recorded Reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.dial.isSet() && !recorded.At.IsZero() {
-		c.dial = dial{Reading: recorded, tick: c.clock.Now(), resumed: true}
+		c.dial, c.jumps = dial{Reading: recorded, tick: c.clock.Now(), resumed: true}, recorded.Jumps
 	}
 }
 
@@ -146,10 +166,16 @@ func (c *Calendar) Lead(store Span) {
 		for _, host := range c.hosts {
 			hosts = append(hosts, host.at(d.tick).At)
 		}
+		counted := d.At
 		for _, then := range c.sightings {
 			d = d.afterPause(then, store, wall)
 		}
 		d = d.leading(store, d.vote(wall, hosts))
+		// Safeguard: remembering the jumps of the cluster's clock.
+		c.jumps = c.jumps.with(jump(counted, d.At))
+		if c.storeAhead = 0; store.From.Sub(d.At) > 2*transit {
+			c.storeAhead = store.To.Sub(d.At)
+		}
 		c.sightings = [...]sighting{c.sightings[1], {d.At, wall, store}}
 		c.ledSteps = [...]time.Duration{c.ledSteps[1], c.steps()}
 		c.compare("the store's", store.narrowed(wall), d)

@@ -53,7 +53,7 @@ func (c *Calendar) CatchUp(ctx context.Context) error {
 func (c *Calendar) settle(ctx context.Context, store Span, step time.Duration) error {
 	c.mu.Lock()
 	present, told := c.dial.at(c.clock.Now()), c.told
-	witnessed := present.afterStep(store, step)
+	witnessed := present.afterStep(store.less(c.storeAhead, present.At), step)
 	c.mu.Unlock()
 	if witnessed == present {
 		return nil
@@ -73,6 +73,7 @@ func (c *Calendar) settle(ctx context.Context, store Span, step time.Duration) e
 	}
 	c.change(func(d dial, _ time.Time) dial {
 		if caughtUp := witnessed.at(d.tick); caughtUp.At.After(d.At) {
+			c.jumps = c.jumps.with(jump(d.At, caughtUp.At))
 			return caughtUp
 		}
 		return d

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // stepping is a clock whose machine's wall clock a test can step.
@@ -163,4 +165,47 @@ func TestALeaderMakesUpForAPauseAndForNothingElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// afterALeader returns a node's calendar that last heard a leader while the store's clock was so far ahead.
+func afterALeader(machine *stepping, storeAhead time.Duration) *Calendar {
+	quiet := slog.New(slog.DiscardHandler)
+	leader, node := NewCalendar(machine, machine.wall, quiet), NewCalendar(machine, machine.wall, quiet)
+	leader.Lead(dateAhead(0))
+	leader.Lead(dateAhead(storeAhead))
+	node.Follow(leader.Tell())
+	return node
+}
+
+func TestAStoreThatWasAheadAlreadyBearsOutNoStep(t *testing.T) {
+	for name, c := range map[string]struct{ store, want time.Duration }{
+		"the host's clock steps":           {day, 0},
+		"a pause":                          {day + time.Hour, time.Hour},
+		"a pause, and the store set right": {time.Hour, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &stepping{origin: time.Now()}
+			node := afterALeader(machine, day)
+			node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(c.store), nil })
+			machine.step = time.Hour
+			err := node.CatchUp(t.Context())
+			if got := node.Now().Sub(time.Now().Round(0)); err != nil || got > c.want || got < c.want-2*time.Second {
+				t.Errorf("%s: it is %v ahead: %v", name, got, err)
+			}
+		})
+	}
+}
+
+// The node hears the same as after a pause of an hour.
+func TestK2_4TwoClocksThatStepWithNoLeaderMisdateCommits(t *testing.T) {
+	var ahead time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		machine := &stepping{origin: time.Now()}
+		node := afterALeader(machine, 0)
+		node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(time.Hour), nil })
+		machine.step = time.Hour
+		testkit.Must(0, node.CatchUp(t.Context()))
+		ahead = node.Now().Sub(time.Now().Round(0))
+	})
+	testkit.KnownIssue(t, ahead > transit, "commits are dated %v ahead", ahead)
 }

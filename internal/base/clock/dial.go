@@ -24,7 +24,13 @@ type Reading struct {
 	Dispute Dispute `json:"dispute,omitempty"`
 	// Unsure says that the leader's wall clock has stepped forward since it last read the store's. It may have missed a pause, so it denies none.
 	Unsure bool `json:"unsure,omitempty"`
+	// StoreAhead, unless zero, is the most by which the store's clock was ahead when the leader last read it.
+	StoreAhead time.Duration `json:"storeAhead,omitempty"`
+	Jumps      *Jumps        `json:"jumps,omitempty"`
 }
+
+// Ago returns the latest time since which d has surely passed.
+func (r Reading) Ago(d time.Duration) time.Time { return r.Jumps.Before(r.At, d) }
 
 // Dispute is how the store's clock and the leader's differ from the cluster's.
 type Dispute string
@@ -52,6 +58,14 @@ func (s Span) narrowed(wall time.Time) Span {
 		return instant(wall)
 	}
 	return s
+}
+
+// less takes off how far a clock was known to be ahead, unless it has been set right since, and so is nearer to now.
+func (s Span) less(ahead time.Duration, now time.Time) Span {
+	if s.To.Sub(now) < ahead/2 {
+		return s
+	}
+	return Span{s.From.Add(-ahead), s.To.Add(-ahead)}
 }
 
 // dial is the state of a Calendar at one tick of the monotonic clock. Its methods are the rules, and are pure.
@@ -167,10 +181,18 @@ func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
 	return own
 }
 
-// forTimers is the wall clock, unless the dial shows that to be far ahead.
+// forTimers is the wall clock, unless the dial shows that to be far ahead. A guess may be wrong in that, but then timers are only late.
 func (d dial) forTimers(wall time.Time) time.Time {
-	if d.isSet() && d.Dispute != Guessed && wall.Sub(d.At) > Tolerance {
+	if d.isSet() && wall.Sub(d.At) > Tolerance {
 		return d.At
 	}
 	return wall
+}
+
+// surelyAhead is how far the wall clock is known to be ahead of the timers'. A timer that was moved back by a guess would fire early once that was put right.
+func (d dial) surelyAhead(wall time.Time) time.Duration {
+	if d.Dispute == Guessed {
+		return 0
+	}
+	return wall.Sub(d.forTimers(wall))
 }

@@ -134,7 +134,7 @@ func TestTimersGoByTheWallClockUnlessItIsFarAhead(t *testing.T) {
 		"a little ahead":       {reads(0), 30 * time.Second, 30 * time.Second},
 		"far behind":           {reads(0), -day, -day},
 		"far ahead":            {reads(0), day, 0},
-		"ahead of a guess":     {guessed(reads(-day)), 0, 0},
+		"ahead of a guess":     {guessed(reads(-day)), 0, -day},
 		"before the first set": {dial{}, day, day},
 	} {
 		if got := c.dial.forTimers(noon.Add(c.wall)).Sub(noon); got != c.want {
@@ -210,5 +210,19 @@ func TestAHostThatIsAheadFiresNoTimerEarlyWhileTheClusterOutvotesTwoClocks(t *te
 				t.Errorf("%s, with %d hosts: timers are %v ahead", name, len(hosts), got.Sub(noon))
 			}
 		}
+	}
+}
+
+func TestNoTimerIsEarlyWhicheverWayAGuessIsSettled(t *testing.T) {
+	// The host agrees with the leader, and the store is a day behind them.
+	c := Local()
+	c.Lead(dateAhead(-day))
+	if early := c.ForTimers().Sub(time.Now().Round(0).Add(-day)); c.Read().Dispute != Guessed || early > Tolerance {
+		t.Errorf("if the store is right, a timer for a date fires %v early under %+v", early, c.Read())
+	}
+	due, err := c.Meant(t.Context(), time.Now().Add(time.Hour))
+	c.Lead(dateAhead(0))
+	if left := due.Round(0).Sub(c.ForTimers()); err != nil || left.Round(10*time.Minute) != time.Hour {
+		t.Errorf("if the host is right, a timer for an hour from now has %v to wait: %v", left, err)
 	}
 }

@@ -156,7 +156,8 @@ func (k *keeper) stop() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.stopping = true
-	k.end(gateways, controllers)
+	k.end(gateways)
+	k.end(controllers) // Their witnesses then know of every write that was acknowledged.
 	k.end(hosts)
 	k.end(stores)
 	for k.reap() {

@@ -27,8 +27,21 @@ func newArchivist(l *life, volumes *volumes) *archivist {
 	return a
 }
 
+// retention reaches further back by as much as the cluster's clock has jumped meanwhile.
 func (a *archivist) retention() history.Retention {
-	return history.Retention{Now: a.Calendar.Now(), Keep: time.Duration(a.keep.Load()), Lag: a.ExpiryLag}
+	now := a.Calendar.Present()
+	keep := now.At.Sub(now.Ago(time.Duration(a.keep.Load())))
+	return history.Retention{Now: now.At, Keep: min(keep, history.Forever), Lag: a.ExpiryLag}
+}
+
+// nextExpiry is as history.Retention.Next. A jump puts off only the expiry of what came before it.
+func (a *archivist) nextExpiry(l lease.Lease, unpacked int64) int64 {
+	keep := time.Duration(a.keep.Load())
+	next := history.Retention{Keep: keep, Lag: a.ExpiryLag}.Next(l, unpacked)
+	if next == 0 {
+		return 0
+	}
+	return a.Calendar.Present().Jumps.After(time.Unix(next, 0).Add(-keep), keep).Unix()
 }
 
 // revise saves the history for the revision that follows current: without what has expired, and with

@@ -80,7 +80,7 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 		if len(h.tail) > 0 {
 			unpacked = h.tail[0].At
 		}
-		s.NextExpiry = 1000 * r.archivist.retention().Next(h.record.Value, unpacked)
+		s.NextExpiry = 1000 * r.archivist.nextExpiry(h.record.Value, unpacked)
 	}
 	h.mu.Unlock()
 

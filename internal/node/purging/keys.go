@@ -224,7 +224,7 @@ func (s *keyShelf) keepTidy() {
 }
 
 func (s *keyShelf) tidy(ctx context.Context) error {
-	expired := s.expiredAt(s.kernel.Calendar.Now())
+	expired := s.filedBefore(s.kernel.Calendar.Present().Ago(keyFileLifetime))
 	if len(expired) == 0 {
 		return nil
 	}
@@ -242,19 +242,15 @@ func (s *keyShelf) tidy(ctx context.Context) error {
 	return nil
 }
 
-func (s *keyShelf) expiredAt(now time.Time) (expired []purge.KeyFile) {
+func (s *keyShelf) filedBefore(horizon time.Time) (expired []purge.KeyFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, files := range s.files {
 		for _, f := range files {
-			if hasExpired(f, now) {
+			if time.Unix(f.Filed, 0).Before(horizon) {
 				expired = append(expired, f)
 			}
 		}
 	}
 	return expired
-}
-
-func hasExpired(f purge.KeyFile, now time.Time) bool {
-	return now.Sub(time.Unix(f.Filed, 0)) > keyFileLifetime
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -124,7 +125,7 @@ func indexOptions(fs vfs.FS, log *slog.Logger, m *mender) *pebble.Options {
 		MaxOpenFiles:       indexFiles,
 		// A stall would stop every node's log at once, so let reads get slower instead.
 		MemTableStopWritesThreshold: 8,
-		L0StopWritesThreshold:       1000,
+		L0StopWritesThreshold:       math.MaxInt32, // The tables of a stuck index pile up there.
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{

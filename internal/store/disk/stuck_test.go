@@ -41,3 +41,30 @@ func TestRewritingTheBodiesOfAStuckIndexLosesNothingMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAStuckIndexTakesWritesHoweverManyTablesPileUp(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	s := newLayered(t).spoilt(t, map[byte]int{summarySpace: 400, mirrorSpace: 400})
+	for range 1010 {
+		// The two keys span the damage, so that their table cannot be merged downwards.
+		check(t, errors.Join(put(s, Write{Key: "!"}, nil), put(s, Write{Key: "~"}, nil), s.db.Flush()))
+	}
+	if layers := s.db.Metrics().Levels[0].Sublevels; layers <= 1000 {
+		t.Errorf("only %d layers have piled up", layers)
+	}
+}
+
+func TestH11AnEntryThatIsCorruptInBothCopiesIsLost(t *testing.T) {
+	t.Parallel()
+	l, lost := newLayered(t), 0
+	s := l.spoilt(t, map[byte]int{summarySpace: 400, mirrorSpace: 400})
+	for key := range l.objects {
+		if _, _, err := get(s, key); errors.Is(err, ErrDamaged) {
+			lost++
+		} else {
+			check(t, err)
+		}
+	}
+	testkit.KnownIssue(t, lost > 0, "%d of %d objects cannot be read", lost, len(l.objects))
+}

@@ -21,3 +21,12 @@ node whose clock is behind the first's.
 Apps of fa2ef7c tell no time, and have only the old protection.
 
 **Test.** `TestARetryIsTooLateIfTheNodesClocksSaySo`.
+
+## K2.2: The rest
+
+The fix compared two hosts' wall clocks, so a second host that was behind hid the gateway's pause. Nodes have since got [one clock](one-clock.md), which never goes back, and which each carries on by the monotonic clock that also ages a request's id.
+A node now tells that time too, and a retry must be in time by both clocks. The wall clocks stay, for apps of 0.4.0, and for a node that has yet to hear the leader after a pause of its own.
+
+**Cost.** If the cluster's clock alone jumps between two links' handshakes, a retry from the older link to the newer gets 504.
+
+**Test.** `TestARetryIsTooLateByTheClustersClockThoughItsNodesHostIsBehind`. Without the fix, its retry ran after a pause of 90 s.

@@ -13,3 +13,9 @@
 **What is left.** If the node's host is lost or silent too, nothing outside the store knows of its last 2 s. The same holds for an app that links 0.4.0.
 
 **Test.** `TestASuccessorNoticesThatTheVeryLastSlotIsLost`.
+
+## Why the rest stays
+
+Take a node that saved 25 writes and died with its host, and one that saved 30, of which the store lost five. If no record of the end was written in between, the store has the same objects in both, and the first must be served.
+Only a third party that heard of each write before its answer can tell them apart. A gateway has, but it may be on the lost host, and the leader hears only afterwards.
+So a whole fix makes every write wait for a second machine as well as the store, and every failover for that machine's word. That is a second store, and cells would stay down whenever it was lost with the node. It was not built.

@@ -26,3 +26,11 @@ It knows a witness by its key, so a controller of 0.4.0 ends the probation too. 
 While one of several processes is down, or has yet to learn that it is behind, the others take writes. Those are on sound disks.
 
 **Tests.** `TestARestartedStoreTakesNoFleetsWriteUntilAWitnessHasCalled`, `TestAProcessThatIsBehindHaltsTheOthersWhileItRuns`.
+
+## A second look
+
+**Mended: the last second before a stop.** A witness noted the store's position only once a second. It now does so once more as its controller stops, and `sluice up` stops its gateways first.
+`TestAWitnessThatIsStoppedKnowsOfTheLastWrite` failed without that. A controller's stop takes one more PUT, or a second if the store is away. One that is killed, or stopped before the gateways, still lacks the last writes.
+
+**Why the vouching stays.** Take two stores with the same bytes, and the same callers. One is an older copy, and all who know better are cut off. The other is the newest, and those processes died at the moment of the copy.
+Nothing tells the two apart, for as long as the partition lasts. So a store that refuses the first also refuses the second, until a person says which it is. Every restart of the store beside a dead controller would then stop all writes, to guard against an older disk together with a partition.

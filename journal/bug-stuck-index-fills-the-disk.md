@@ -16,3 +16,10 @@ In one run of the test that showed the bug, the index had 14 MiB for 12 MB of ob
 **A wrong guess.** A test within the package, with 64 MiB of deleted bodies, passed without the fix. At that size Pebble still found turns for the bodies.
 
 **Tests.** `TestAnIndexThatCannotBeMendedFillsNoDiskAndTakesNoCore`, `TestRewritingTheBodiesOfAStuckIndexLosesNothingMore`.
+
+## A second look
+
+**Mended: the stop of writes.** The limit of 1,000 layers was Sluice's own setting, and is gone. `TestAStuckIndexTakesWritesHoweverManyTablesPileUp` had not ended after two minutes with it, and passes without it. Each layer makes reads slower, so such a store should still be replaced.
+
+**The entries stay lost.** A key and its ETag are only in the two copies, so nothing is left to rebuild them from. A third copy would only move the limit.
+They give an error, and never a wrong answer: `TestH11AnEntryThatIsCorruptInBothCopiesIsLost`.

@@ -31,3 +31,16 @@ as it did in 0.3.0 until the wall clock was set. No machine was really paused.
 - One of 100 fresh seeds (`Controlled`, 731026) failed with or without the fix. The first leader's clock was 17 s behind, which is too little for a dispute, so the hosts never voted. Two hosts or more
   now also correct a leader that is between 2 s and a minute off. With one host, the cluster keeps the earlier clock.
 - Not fixed: with no leader, a store whose clock is far ahead bears out any step of a node's clock. That takes two wrong clocks.
+
+## K2.4: The rest
+
+**Mended:** that last case, if the store's clock was ahead while there was a leader. The leader now tells how far, and a node takes that off the store's word. If the store has come back by over half of it, it is taken to have been set right.
+In `TestAStoreThatWasAheadAlreadyBearsOutNoStep`, commits had been dated an hour ahead.
+
+Three cases stay. In the first two, two worlds give Sluice the same readings and need different dates, so any rule is wrong in one.
+
+| case | looks just like |
+| --- | --- |
+| With no leader, a node's clock and the store's step ahead alike. | A pause of that length. `TestK2_4TwoClocksThatStepWithNoLeaderMisdateCommits` shows it. |
+| The first leader, on the only host, is behind the store. | A right leader, and a store that is ahead. |
+| With no leader, a pause stops all of a node's clocks. | No pause, until the store is asked. A commit is stamped before it is sent, so every write would need a second round trip. That was not built. |

@@ -111,7 +111,8 @@ func (r *runner) apply(change func()) {
 	t := r.term
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.known.Moment = observe.Moment{Now: t.now(), Wall: t.config.Calendar.Now(), Epoch: t.Epoch, StoreSteady: t.Steady(), Store: t.store.Bucket.Gauge().Health()}
+	present := t.config.Calendar.Present()
+	r.known.Moment = observe.Moment{Now: t.now(), Wall: present.At, Jumps: present.Jumps, Epoch: t.Epoch, StoreSteady: t.Steady(), Store: t.store.Bucket.Gauge().Health()}
 	change()
 	news := r.known.News()
 	if len(news.Routes) > 0 {

@@ -82,7 +82,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 			Name: f.Name, Release: status.Release, Phase: status.Phase, Reason: status.Reason, Nodes: status.Nodes, Cells: status.Cells,
 			Health: status.Health, Problems: status.Problems,
 			Verdict: status.Verdict, Paused: status.Paused, AwaitsPromotion: status.AwaitsPromotion, AwaitsAcceptance: status.AwaitsAcceptance,
-			Previews: previews[f.Name], Asleep: status.Asleep, Deleting: f.Deleted, Created: f.Created, Expires: f.Expires,
+			Previews: previews[f.Name], Asleep: status.Asleep, Deleting: f.Deleted, Created: f.Created, Expires: f.Expiry(s.Controller.Time().Jumps),
 		})
 	}
 	slices.SortFunc(list, func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })

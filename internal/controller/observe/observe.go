@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/copies"
@@ -38,6 +39,8 @@ type Moment struct {
 	Now   time.Duration
 	Wall  time.Time
 	Epoch uint64
+	// Jumps are those that have led to Wall.
+	Jumps *clock.Jumps
 	// StoreSteady is how long the store has been answering without a break.
 	StoreSteady time.Duration
 	// Store is what the leader's own calls show of the store.

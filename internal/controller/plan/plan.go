@@ -110,7 +110,7 @@ func planWith(gates gates, f *diagnose.Fleet, advice autoscale.Advice, memo Memo
 		d.Reason, d.Actions = "being deleted", []action.Action{{Kind: action.Purge}}
 	case record.Deleted:
 		d.Reason, d.Actions = "being deleted", repair.EndAll(f)
-	case !record.Expires.IsZero() && !f.Wall.Before(record.Expires):
+	case !record.Expires.IsZero() && !f.Wall.Before(record.Expiry(f.Jumps)):
 		d.Actions = []action.Action{{Kind: action.Expire, Why: "its time to live is over"}}
 	case f.Newest.Number == 0:
 		d.Reason, d.Again = "no release has been deployed", 0

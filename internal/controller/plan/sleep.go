@@ -76,7 +76,7 @@ func (v *view) sleepOn() (d Decision) {
 	d.Phase, d.Reason = v.phase(&rollout.State{})
 	d.Again = min(timing.Nap, v.UntilTimer(v.Record.Progress.WakeAt))
 	if !v.Record.Expires.IsZero() {
-		d.Again = min(d.Again, v.Record.Expires.Sub(v.Wall))
+		d.Again = min(d.Again, v.Record.Expiry(v.Jumps).Sub(v.Wall))
 	}
 	switch {
 	case v.Turn.Barred != "":

@@ -1,0 +1,15 @@
+package fleet
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+)
+
+// Expiry returns when a preview is deleted, or zero for any other fleet. The jumps of the cluster's clock do not count towards its TTL.
+func (f Fleet) Expiry(jumps *clock.Jumps) time.Time {
+	if f.Expires.IsZero() {
+		return time.Time{}
+	}
+	return jumps.After(f.Created, f.Expires.Sub(f.Created))
+}

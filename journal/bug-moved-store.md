@@ -52,3 +52,19 @@ N34 is the takeover that goes unrecorded: `test/known/partitions/older_lease_of_
 Searching the logs whenever a lost one has been fenced before would have each repeated recovery read them all, just when the store is slow.
 
 **Later.** N34 was ended by [a note at each failover](positions-for-late-facts.md).
+
+## K1.5: Nodes of the old store
+
+No fix was found, and this is why. A copy only reads the old store, so no node can learn of it, and whatever is acknowledged between the copy and the first start on it is lost to the copy by any design.
+From that start on, the new roles could end the old nodes. But the old store and its nodes are then exactly an original beside a copy that runs as a second cluster, which must not disturb it. Only the operator knows which of the two is meant.
+The new gateways cannot use those nodes, since they fail to prove that they share a store. The test is `TestK1_5ANodeThatIsFencedInACopyOfItsStoreWritesOn`.
+
+## K1.6: A log of 0.2.0
+
+`TestK1_6ALeaseFromJustBeforeTheLastPackPassesWithoutRevisions` shows it. A lease that is two packs behind is refused already.
+
+**The attempt** refused a lease beside a pack of its very next revision, wherever the node's record has no revision. That ended the bug. But sound ranges were then called damaged after ordinary crashes, within six seeds each of `Bulky` (5105) and `Large` (5103), so it was undone.
+
+**No whole fix exists.** A large commit is only in its pack. If its swap never landed, the store has the same objects as if it had landed and the lease was put back, and the first must open.
+
+**Not tried.** For other commits, the taker could compare the pack's index with the log's tail. Only the lost lease says where that index begins, so it would have to be searched for.

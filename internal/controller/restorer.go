@@ -51,7 +51,7 @@ type restoredFleet struct {
 
 func (f restoredFleet) Record() (fleet.Fleet, uint64) {
 	current := f.r.term.record(f.r.name)
-	return current.Value, current.Revision
+	return current.Value.AcrossJumps(f.r.term.config.Calendar.Present()), current.Revision
 }
 
 func (f restoredFleet) Amend(ctx context.Context, change func(fleet.Fleet) fleet.Fleet) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,6 +46,14 @@ func TestAJumpOfTheClustersClockDeletesNoHistory(t *testing.T) {
 				b.Run(3 * time.Minute)
 				s := &script{simulation: b.simulation, t: t, client: b.Spawn("client", "client")}
 				s.expectPast(b.holders()[0], "y", then, "a deleted row")
+				b.call(func(_ context.Context, c *controllerProcess) error {
+					restorer, err := c.Restorer("notes")
+					if err != nil {
+						return err
+					}
+					f, _ := restorer.Fleet.Record()
+					return f.CheckPoint(then, c.Time().At)
+				})
 				if b.Run(10 * time.Minute); len(b.mentions("a deleted row")) > 0 {
 					t.Error("the history has not expired once its time had really passed")
 				}

@@ -32,6 +32,9 @@ type Reading struct {
 // Ago returns the latest time since which d has surely passed.
 func (r Reading) Ago(d time.Duration) time.Time { return r.Jumps.Before(r.At, d) }
 
+// Stretched returns d with the jumps that have come in the last d.
+func (r Reading) Stretched(d time.Duration) time.Duration { return r.At.Sub(r.Ago(d)) }
+
 // Dispute is how the store's clock and the leader's differ from the cluster's.
 type Dispute string
 

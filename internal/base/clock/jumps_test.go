@@ -34,8 +34,8 @@ func TestANodeKeepsItsJumpsAfterTheLeadersClockIsReset(t *testing.T) {
 
 func TestOnlyTheLatestJumpsAreKept(t *testing.T) {
 	var all, last *Jumps
-	for i := range 2 * time.Duration(mostJumps) {
-		last = jump(noon.Add(i*day), noon.Add(i*day+time.Hour))
+	for i := range 2 * mostJumps {
+		last = jump(noon.AddDate(0, 0, i), noon.AddDate(0, 0, i).Add(time.Hour))
 		all = all.with(last).with(all)
 	}
 	if len(all.Seconds) != mostJumps || all.Seconds[mostJumps-1] != last.Seconds[0] {

@@ -84,7 +84,7 @@ func (s *server) mountHistory() {
 			return history, err
 		}
 		f, err := s.Controller.Fleet(c.Fleet)
-		if since := f.HistorySince(s.now()); since.After(history.Since) {
+		if since := f.AcrossJumps(s.Controller.Time()).HistorySince(s.now()); since.After(history.Since) {
 			history.Since = since
 		}
 		history.Writers = append([]cellops.Writer{}, history.Writers...)
@@ -208,7 +208,7 @@ func (s *server) checkPoint(c CellRef) error {
 	if err != nil {
 		return err
 	}
-	return f.CheckPoint(c.Past, s.now())
+	return f.AcrossJumps(s.Controller.Time()).CheckPoint(c.Past, s.now())
 }
 
 // targetOf adds what a node must know to show a cell as a restore would make it.

@@ -30,7 +30,7 @@ func newArchivist(l *life, volumes *volumes) *archivist {
 // retention reaches further back by as much as the cluster's clock has jumped meanwhile.
 func (a *archivist) retention() history.Retention {
 	now := a.Calendar.Present()
-	keep := now.At.Sub(now.Ago(time.Duration(a.keep.Load())))
+	keep := now.Stretched(time.Duration(a.keep.Load()))
 	return history.Retention{Now: now.At, Keep: min(keep, history.Forever), Lag: a.ExpiryLag}
 }
 

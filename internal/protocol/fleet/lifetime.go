@@ -13,3 +13,9 @@ func (f Fleet) Expiry(jumps *clock.Jumps) time.Time {
 	}
 	return jumps.After(f.Created, f.Expires.Sub(f.Created))
 }
+
+// AcrossJumps returns f with a history that reaches as far back as its nodes keep it. That is for reading, and must not be saved.
+func (f Fleet) AcrossJumps(now clock.Reading) Fleet {
+	f.Spec.History = now.Stretched(f.Spec.History)
+	return f
+}

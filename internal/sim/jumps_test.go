@@ -68,6 +68,7 @@ func TestAJumpOfTheClustersClockEndsNoPreview(t *testing.T) {
 			scenario(t, 1, func(b *testbed) {
 				b.apply("previews: {idle: 5s}")
 				b.createPreview("pr", "p1", 3*time.Minute)
+				b.awaitSleep(pr)
 				lives := func() bool {
 					f, err := b.leader().Fleet(pr)
 					return err == nil && !f.Deleted

@@ -244,10 +244,11 @@ func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
 }
 
 // overslept reports whether a preview has slept past the end of a key. An attempt of the same request is never so old.
-// A record has the later of the node's time and the gateway's, and both must say that it is old, so no one wrong clock ends it early.
+// A record has the later of the node's time and the gateway's, and both must say that it is old. So must the cluster's clock, without its jumps.
 func (q *Attempt) overslept(a reply.Answer) bool {
-	end := time.Unix(a.Written, 0).Add(previewKeyLifetime)
-	return q.program.Confined && a.RequestID != q.ID && a.Written != 0 && time.Now().After(end) && (q.SenderWall.IsZero() || q.SenderWall.After(end))
+	now := q.program.Calendar.Present()
+	end := now.Jumps.After(time.Unix(a.Written, 0), previewKeyLifetime)
+	return q.program.Confined && a.RequestID != q.ID && a.Written != 0 && now.At.After(end) && time.Now().After(end) && (q.SenderWall.IsZero() || q.SenderWall.After(end))
 }
 
 func (q *Attempt) read(c *kernel.Call, name []byte) (_ reply.Answer, found bool, _ error) {

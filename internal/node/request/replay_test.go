@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/node"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -332,6 +333,20 @@ func TestOneWrongClockEndsNoKeyOfAPreview(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAJumpOfAllClocksEndsNoKeyOfAPreview(t *testing.T) {
+	testkit.Slow(t)
+	synctest.Test(t, func(t *testing.T) {
+		const off = 61 * time.Minute
+		w, before := NewWorld(t, Counter(nil)), time.Now()
+		skipped := skippable(w, func(c *launch.Config) { c.Confined = true })
+		w.Expect(Keyed(w.Request("a", "/"), "job"), "200 n=1.")
+		skipped.Add(-int64(off))
+		time.Sleep(off)
+		w.Kernel.Calendar.Follow(clock.Reading{At: time.Now(), Jumps: &clock.Jumps{Seconds: [][2]int64{{before.Unix(), time.Now().Unix()}}}})
+		w.Expect(Keyed(w.Request("a", "/"), "job"), "200 n=1.")
+	})
 }
 
 func TestAKeyRecordedInTheFirstFormatIsReplayed(t *testing.T) {

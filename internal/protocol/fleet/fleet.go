@@ -46,7 +46,8 @@ type Fleet struct {
 	PausedAt int `json:"pausedAt,omitempty"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
-	// Expires is when the controller deletes a preview.
+	// A preview's TTL runs from Renewed to Expires: see Expiry. A controller of 0.4.0 leaves Renewed out.
+	Renewed time.Time `json:"renewed,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
 	// Deleted is final. The controller removes the fleet's processes, files and objects, and then its ID.
 	Deleted bool `json:"deleted,omitempty"`

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -11,7 +12,8 @@ func (f Fleet) Expiry(jumps *clock.Jumps) time.Time {
 	if f.Expires.IsZero() {
 		return time.Time{}
 	}
-	return jumps.After(f.Created, f.Expires.Sub(f.Created))
+	began := cmp.Or(f.Renewed, f.Created)
+	return jumps.After(began, f.Expires.Sub(began))
 }
 
 // AcrossJumps returns f with a history that reaches as far back as its nodes keep it. That is for reading, and must not be saved.

@@ -55,7 +55,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 	if !f.Exists() {
 		f = Fleet{ID: id, Name: PreviewName(parent.Name, o.Name), Parent: parent.Name, Created: now, FixedTimes: parent.HasFixedTimes(), Spent: f.Spent}
 	}
-	f.ParentID, f.Expires = parent.ID, now.Add(o.TTL)
+	f.ParentID, f.Renewed, f.Expires = parent.ID, now, now.Add(o.TTL)
 	f.Spec = parent.Spec
 	f.Spec.Nodes, f.Spec.Domains = Nodes{Min: 1, Max: 1}, nil
 	f.Spec.Feed = Feed{}

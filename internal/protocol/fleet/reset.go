@@ -35,7 +35,7 @@ func (f Fleet) AfterRemoval(id string, v Vault, now time.Time) Fleet {
 	release := f.Newest()
 	release.Config.Secrets, release.Resets = v.reseal(f.ID, id, release.Config.Secrets), false
 	next := Fleet{
-		ID: id, ResetFrom: f.ID, Name: f.Name, Parent: f.Parent, ParentID: f.ParentID, Created: now, Expires: f.Expires,
+		ID: id, ResetFrom: f.ID, Name: f.Name, Parent: f.Parent, ParentID: f.ParentID, Created: now, Renewed: f.Renewed, Expires: f.Expires,
 		Spec: f.Spec, FixedTimes: f.FixedTimes, Config: release.Config, Releases: []Release{release}, Receipts: slices.Clone(f.Receipts), Spent: f.Spent,
 	}
 	for i := range next.Receipts {

@@ -6,6 +6,7 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "!met ||", "true ||", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
+		{"each shape of request is tried", `s.served != ""`, "false", "TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest"},
 		{"no sample of a purged cell is inherited", "svc.hasJustPurged(b.Trial.Cell)", "false", "TestSamplesGoToACellsNextHolderUnlessThatHasJustPurgedIt"},
 		{"a route's name has only the program's words", "c.Vocabulary.BeginsPath(word)", "true", "TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers"},
 		{"a process that had no time to fetch its keys is no difference", "all[1].Primed <", "false && 0 <", "TestAProcessThatStalledAsItFetchedItsKeysIsNoDifference"},

@@ -392,6 +392,7 @@ func TestARoundThatGoesOnGivesItsLastMomentsToRoutesThatAreNotSettled(t *testing
 	th := quietShop(t, "")
 	order, _ := orderFor(th, "", "")
 	order.For, order.Extra, order.Settled = time.Nanosecond, time.Hour, []string{"GET /summary"}
+	order.Shapes = await(th, lastMoments(th, new(process).app(), new(process).app()), ended).Shapes
 	found := await(th, order, func(found *control.Comparison) bool { return !found.Comparing })
 	if found.Findings.HasTried("GET /summary") || !found.Findings.HasTried("POST /orders") {
 		t.Error("it has tried the wrong routes")

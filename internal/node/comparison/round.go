@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	turnTime, lapTime = 50 * time.Millisecond, time.Second
 	// idleTick is how often a holder that has no sample looks for one.
 	idleTick = 20 * time.Millisecond
-	// overtime is how long after its time a round still begins routes that have had no trial, and patience when it ends whatever it is doing.
+	// overtime is how long after its time a round still begins routes and shapes that have had no trial, and patience when it ends whatever it is doing.
 	// An order's Extra adds to both.
 	overtime, patience = 500 * time.Millisecond, 5 * time.Second
 )
@@ -61,6 +62,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 	if last != nil && last.order.Set == order.Set {
 		<-last.ended
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
+		r.found.Shapes = slices.Clip(last.found.Shapes)
 	}
 	r.known = compare.Findings{}
 	r.known.Add(order.Earlier)
@@ -129,7 +131,7 @@ func (r *round) work(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
 	defer cancel()
 	// A slow start comes out of the round's time, but leaves it at least half.
-	r.began, r.spent = time.Now(), r.service.samples.headStart(r.order.Settled)
+	r.began, r.spent = time.Now(), r.service.samples.headStart(r.order.Settled, r.order.Shapes)
 	r.until = r.began.Add(r.order.For - min(r.began.Sub(r.ordered), r.order.For/2))
 	defer func() {
 		if errors.Is(context.Cause(ctx), errOverdue) {
@@ -140,10 +142,16 @@ func (r *round) work(ctx context.Context) (err error) {
 			r.noteUnsampled()
 		}
 	}()
+	// Safeguard: each shape of request is tried.
+	r.service.samples.require(func(s *sample) bool { return s.served != "" })
 	r.sampleCells(ctx)
 	r.oweAll()
 	for {
-		switch late := time.Since(r.until); {
+		late := time.Since(r.until)
+		if late >= r.shapeTime() {
+			r.giveUpShapes()
+		}
+		switch {
 		case late >= overtime+r.order.Extra:
 			r.noteUntried()
 			return r.trio.compareLeftovers(ctx)
@@ -179,9 +187,10 @@ func (r *round) noteSkip(route string, why compare.Skip) {
 	r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
 }
 
-// noteUntried notes the routes that have had no trial in the set, once time has run out.
+// noteUntried notes the routes and shapes that have had no trial in the set, once time has run out.
 func (r *round) noteUntried() {
 	all := &r.service.samples
+	r.giveUpShapes()
 	for s := all.take(r.spent, true); s != nil; s = all.take(r.spent, true) {
 		r.spent[account(s.route, s.served)]++
 		r.noteSkip(s.shownRoute(), compare.NoTime)
@@ -241,7 +250,7 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
 			}
-			r.charge(turn.Spent, began, own)
+			r.charge(turn.Spent, began, own, r.noteShape(next))
 		}
 		if cellBytes > smallCellBytes {
 			r.charge(turn.Spent, began, largeCells)

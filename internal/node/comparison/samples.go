@@ -46,6 +46,8 @@ type sample struct {
 	inherited bool
 	kept      time.Time
 	bytes     int64
+	// sort is the one that it is kept in.
+	sort sortKey
 }
 
 // shownRoute is the name under which the sample's findings are counted.
@@ -99,6 +101,20 @@ type sort struct {
 	filled, crowded time.Time
 	// taken counts what the present round has.
 	taken int
+	// due is the account of its shape, if the present round must try that.
+	due string
+}
+
+func (so *sort) isWaiting() bool {
+	return slices.ContainsFunc(so.slots, func(s slot) bool { return !s.taken })
+}
+
+// rank is least for the sort that is next in its route.
+func (so *sort) rank(spent ledger) int {
+	if so.isDue(spent) {
+		return -1
+	}
+	return so.taken
 }
 
 // spare returns the slot that a cell's new sample should have, which is one past the last if there is room, or -1.
@@ -218,6 +234,7 @@ func (all *samples) sortOf(s *sample, key sortKey) *sort {
 	if r.sorts[key] == nil {
 		r.sorts[key] = new(sort)
 	}
+	s.sort = key
 	return r.sorts[key]
 }
 
@@ -233,16 +250,15 @@ func account(route string, served compare.Ending) string {
 }
 
 // next returns the least tried sort of the route that has had the least time, or nil if no sample is left. The caller has mu.
-func (all *samples) next(spent ledger, onlyUntriedRoutes bool) (best *sort) {
+func (all *samples) next(spent ledger, onlyUntried bool) (best *sort) {
 	var least time.Duration
 	for name, r := range all.routes {
 		for key, so := range r.sorts {
 			name := account(name, key.served)
-			if onlyUntriedRoutes && spent[name] > 0 {
+			if onlyUntried && spent[name] > 0 && !so.isDue(spent) {
 				continue
 			}
-			waiting := slices.ContainsFunc(so.slots, func(s slot) bool { return !s.taken })
-			if waiting && (best == nil || cmp.Or(cmp.Compare(spent[name], least), cmp.Compare(so.taken, best.taken)) < 0) {
+			if so.isWaiting() && (best == nil || cmp.Or(cmp.Compare(spent[name], least), cmp.Compare(so.rank(spent), best.rank(spent))) < 0) {
 				least, best = spent[name], so
 			}
 		}
@@ -251,17 +267,17 @@ func (all *samples) next(spent ledger, onlyUntriedRoutes bool) (best *sort) {
 }
 
 // has reports whether take would return a sample.
-func (all *samples) has(spent ledger, onlyUntriedRoutes bool) bool {
+func (all *samples) has(spent ledger, onlyUntried bool) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.next(spent, onlyUntriedRoutes) != nil
+	return all.next(spent, onlyUntried) != nil
 }
 
 // take returns the newest sample of the next sort, or nil.
-func (all *samples) take(spent ledger, onlyUntriedRoutes bool) *sample {
+func (all *samples) take(spent ledger, onlyUntried bool) *sample {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	best := all.next(spent, onlyUntriedRoutes)
+	best := all.next(spent, onlyUntried)
 	if best == nil {
 		return nil
 	}
@@ -313,11 +329,14 @@ func (all *samples) reads(cell string, most int) (found []*sample) {
 	return found
 }
 
-// headStart returns a ledger by which some shown routes have had a trial.
-func (all *samples) headStart(shown []string) ledger {
+// headStart returns a ledger by which some shown routes and some shapes have had a trial.
+func (all *samples) headStart(shown []string, shapes []uint32) ledger {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	spent := ledger{}
+	for _, shape := range shapes {
+		spent[shapeAccount(shape)] = time.Nanosecond
+	}
 	for name := range all.routes {
 		if slices.Contains(shown, name) { // A name with a tag stands for only one of the paths that are shown alike.
 			spent[name], spent[account(name, "400")] = time.Nanosecond, time.Nanosecond
@@ -335,7 +354,7 @@ func (all *samples) beginRound() {
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
 		for _, so := range r.sorts {
-			so.taken = 0
+			so.taken, so.due = 0, ""
 			for i := range so.slots {
 				so.slots[i].taken = false
 			}

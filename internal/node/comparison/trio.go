@@ -24,6 +24,8 @@ type trio struct {
 	met map[string]bool
 	// surveyed has the route and the cell of each sample that survey has made.
 	surveyed map[[2]string]bool
+	// migrates says that the new release has been seen to add migrations.
+	migrates bool
 	// answers has those that other cells have given to the runs of the present sample.
 	answers *question.Transcript
 }
@@ -200,6 +202,10 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 
 // survey makes samples of a cell's waiting timers, and of its migrations if the new release adds any.
 func (t *trio) survey(s *sample, all results, words compare.Words) {
+	if !t.migrates && all[1].Migrations > all[0].Migrations {
+		t.migrates = true
+		t.round.service.samples.require(func(s *sample) bool { return s.route == migrationsRoute })
+	}
 	made := migrationOf(*s)
 	offerOnce := func() {
 		if key := [2]string{made.route, made.trial.Cell}; !t.surveyed[key] {

@@ -99,6 +99,8 @@ func (c Count) Certain() bool { return c.logOdds() >= math.Log(certainOdds) }
 // differed down to chance. The measure is a sum, so counts that are not in doubt add up to one that is not.
 func (c Count) doubtful() bool { return c.logOdds() > float64(c.Agreed)/Repeats && !c.Certain() }
 
+func (c Count) isOpen() bool { return c.Differed > 0 && !c.Certain() }
+
 // These bound Findings.
 const (
 	MaxRoutes = 1024
@@ -187,7 +189,7 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 	}
 	for _, c := range seen.Counts {
 		c.Samples = c.Differed
-		if r.add(c).doubtful() && c.Differed > 0 {
+		if r.add(c).isOpen() && c.Differed > 0 {
 			doubts = append(doubts, c.Spot)
 		}
 	}
@@ -211,7 +213,9 @@ func (f Findings) NoteRepeat(route string, first, seen Observation, doubts []Spo
 		}
 	}
 	for _, c := range counts {
-		if r.add(c).doubtful() && (c.Differed > 0 || slices.Contains(doubts, c.Spot)) {
+		sum, again, before := r.add(c), c.Differed > 0, slices.Contains(doubts, c.Spot)
+		// A sample is repeated for as long as it differs, however noisy the route's others are.
+		if sum.doubtful() && (again || before) || sum.isOpen() && again && before {
 			left = append(left, c.Spot)
 		}
 	}

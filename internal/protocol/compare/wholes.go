@@ -3,7 +3,10 @@ package compare
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // maxPaired is how many of a list's fields are compared in pairs.
@@ -15,7 +18,7 @@ func (w walk) compareWholes(root string, lists [3][]any) {
 	if count := len(lists[0]); count < 2 || len(lists[1]) != count || len(lists[2]) != count {
 		return
 	}
-	item, all := (&place{step: root}).at(items, nil), fields{values: map[*place]*[3][]string{}, count: len(lists[0])}
+	item, all := (&place{step: root}).at(items, nil), fields{values: map[*place]*[3][]uint64{}, count: len(lists[0])}
 	for run, list := range lists {
 		for i, tree := range list {
 			all.gather(item, run, i, tree)
@@ -24,14 +27,14 @@ func (w walk) compareWholes(root string, lists [3][]any) {
 	// Any other field has been counted already, or is the same in all items.
 	steady := slices.DeleteFunc(all.order, func(p *place) bool {
 		was, now, again := all.joint(p)
-		return len(was) == 1 || !maps.Equal(was, now) || !maps.Equal(was, again)
+		return slices.Min(all.values[p][0]) == slices.Max(all.values[p][0]) || was != now || was != again
 	})
 	differs := func(path string, together ...*place) bool {
 		was, now, again := all.joint(together...)
 		switch at := spotAt(path, Value); {
-		case !maps.Equal(was, again):
+		case was != again:
 			w.noise(at)
-		case !maps.Equal(was, now):
+		case was != now:
 			w.differs(at, "", "")
 			return true
 		}
@@ -48,9 +51,9 @@ func (w walk) compareWholes(root string, lists [3][]any) {
 	}
 }
 
-// fields has the spelling of each field's value, in each run's items.
+// fields has the hash of each field's value, in each run's items.
 type fields struct {
-	values map[*place]*[3][]string
+	values map[*place]*[3][]uint64
 	order  []*place
 	count  int
 }
@@ -69,26 +72,27 @@ func (f *fields) gather(p *place, run, item int, tree any) {
 			if run > 0 || len(f.order) == maxSpots {
 				return
 			}
-			f.values[p], f.order = &[3][]string{make([]string, f.count), make([]string, f.count), make([]string, f.count)}, append(f.order, p)
+			f.values[p], f.order = &[3][]uint64{make([]uint64, f.count), make([]uint64, f.count), make([]uint64, f.count)}, append(f.order, p)
 		}
-		f.values[p][run][item] = spelling(tree)
+		f.values[p][run][item] = xxhash.Sum64String(spelling(tree))
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		f.gather(p.at(key, among), run, item, keys[key])
 	}
 }
 
-// joint counts, for each run, the items that have each combination of some fields' values.
-func (f *fields) joint(together ...*place) (was, now, again map[string]int) {
-	counts := [3]map[string]int{{}, {}, {}}
-	for run := range counts {
+// joint returns a hash, for each run, of the combinations of some fields' values that its items have, in whatever order.
+func (f *fields) joint(together ...*place) (was, now, again uint64) {
+	var sums [3]uint64
+	var key []byte
+	for run := range sums {
 		for item := range f.count {
-			var key strings.Builder
+			key = key[:0]
 			for _, p := range together {
-				key.WriteString(f.values[p][run][item] + "\n")
+				key = append(strconv.AppendUint(key, f.values[p][run][item], 32), ' ')
 			}
-			counts[run][key.String()]++
+			sums[run] += xxhash.Sum64(key)
 		}
 	}
-	return counts[0], counts[1], counts[2]
+	return sums[0], sums[1], sums[2]
 }

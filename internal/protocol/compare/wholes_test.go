@@ -31,3 +31,15 @@ func TestRowsAndLettersCountAsWholesAndInTheirPromisedOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoValuesThatChangePlacesAmongManyRowsAreADifference(t *testing.T) {
+	var was, now [][]any
+	for i := range int64(10_001) {
+		was, now = append(was, []any{i, -i}), append(now, []any{i, -i})
+	}
+	now[5][1], now[9000][1] = now[9000][1], now[5][1]
+	runs := Runs{Old: wrote("id total", was...), New: wrote("id total", now...), Again: wrote("id total", was...)}
+	if got, want := differences(runs.Compare(program)), "rows.orders.written[].id with total: value"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

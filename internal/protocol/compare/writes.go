@@ -75,14 +75,7 @@ func rowsTree(columns []string, rows [][]any) []any {
 	return list
 }
 
-// maxWholeRows bounds the memory that a holder spends on a second look at one table's rows.
-const maxWholeRows = 10_000
-
-// wholeRows returns none if there are too many.
 func wholeRows(columns []string, rows [][]any) (list []any) {
-	if len(rows) > maxWholeRows {
-		return nil
-	}
 	for _, values := range rows {
 		whole := row{}
 		for at, name := range columns {

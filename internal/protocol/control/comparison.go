@@ -27,6 +27,8 @@ type ComparisonOrder struct {
 	Settled []string `json:"settled,omitempty"`
 	// Earlier has the counts that those orders have left in doubt. The holder first repeats its samples that raised them.
 	Earlier compare.Findings `json:"earlier,omitempty"`
+	// Shapes has those that they have tried, as in Comparison.
+	Shapes []uint32 `json:"shapes,omitempty"`
 	// Ranges are some of the holder's. A node of 0.4.0 samples a few of their cells, and a later one chooses among all of its own.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }
@@ -44,6 +46,10 @@ type Comparison struct {
 	Owed []string `json:"owed,omitzero"`
 	// OwedServed is Owed for the samples of events that had not been refused.
 	OwedServed []string `json:"owedServed,omitempty"`
+	// Shapes has a number for each shape of sample that the holder has tried: a route with a status, some parameters and rough sizes.
+	Shapes []uint32 `json:"shapes,omitempty"`
+	// Hurried has the routes of which a shape was left when time ran out.
+	Hurried []string `json:"hurried,omitempty"`
 }
 
 // Untried returns the routes of which the holder has a sample that has yet to be tried. It reports false if there may be others.

@@ -14,6 +14,7 @@
 package comparison
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -132,9 +133,12 @@ func (m Memo) endTry(s subject) Memo {
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
+	// Slow routes may have more shapes than any try has time for. So only the first, which a busy host starves, is repeated for those.
+	hurried := haste(s, t.reports())
+	enough := result.Omitted == "" && !result.WaitsUnfinished() && (hurried == "" || t.number > 1)
 	pause, worthIt := t.retry(s)
-	if m.pause = pause; !worthIt || result.Omitted == "" && !result.WaitsUnfinished() {
-		m.result = result
+	if m.pause = pause; !worthIt || enough {
+		m.result, result.Omitted = result, cmp.Or(result.Omitted, hurried)
 	}
 	return m
 }

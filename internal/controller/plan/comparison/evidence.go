@@ -58,6 +58,31 @@ func (e evidence) toGoOn() map[int]compare.Findings {
 	return all
 }
 
+// shapes returns those that have been tried, for each old release.
+func (e evidence) shapes() map[int][]uint32 {
+	all := map[int][]uint32{}
+	for _, r := range e {
+		all[r.old] = append(all[r.old], r.found.Shapes...)
+	}
+	for old, shapes := range all {
+		slices.Sort(shapes)
+		all[old] = slices.Compact(shapes)
+	}
+	return all
+}
+
+// haste says which route, if any, some reports had no time to try in each of its shapes.
+func haste(s subject, reports []report) string {
+	for _, r := range reports {
+		for _, route := range r.found.Hurried {
+			if !s.release.Accept.Has(s.Mask(route)) && !s.Broken(r.old) {
+				return "no time was left for some shapes of " + s.Mask(route)
+			}
+		}
+	}
+	return ""
+}
+
 // settledRoutes returns, for each old release, the routes that need no further trial.
 func (e evidence) settledRoutes(s subject) map[int][]string {
 	all, untried := map[int][]string{}, e.untried()

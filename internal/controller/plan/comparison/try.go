@@ -18,7 +18,7 @@ const (
 	overtime = 500 * time.Millisecond
 	// patience is how long past the rehearsal's time a try may last, with its starts and restarts.
 	patience = 30 * time.Second
-	// extraTime is what each try after the first has for routes that have had no trial, and for settling doubts.
+	// extraTime is what each try after the first has for routes and shapes that have had no trial, and for settling doubts.
 	extraTime = 25 * time.Second
 	// An unfinished comparison gets usualTries, unless one has had all its extra time. Faults that keep disturbing them get it more, for faultPatience.
 	usualTries, faultPatience = 4, time.Minute
@@ -114,7 +114,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 		}
 	}
 	settled := sync.OnceValue(func() map[int][]string { return m.past.settledRoutes(s) })
-	earlier := sync.OnceValue(m.past.toGoOn)
+	earlier, shapes := sync.OnceValue(m.past.toGoOn), sync.OnceValue(m.past.shapes)
 	for _, name := range names {
 		h, n := t.holders[name], s.Running(name)
 		switch order := last[name]; {
@@ -122,8 +122,8 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 		case order == nil || order.Set != addresses[h.set]:
 			whole := max(s.Record.Spec.Rollout.Rehearse-overtime, s.Record.Spec.Rollout.Rehearse/2)
 			m.Orders[name] = &control.ComparisonOrder{
-				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: t.extra(), Settled: settled()[t.sets[h.set].old],
-				Earlier: earlier()[t.sets[h.set].old], Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
+				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
+				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)

@@ -362,3 +362,21 @@ func TestAHolderIsNotToldToSkipWhatItOwes(t *testing.T) {
 		t.Errorf("after %v: got %+v", s.Now, *got)
 	}
 }
+
+func TestATryThatWasHurriedIsFollowedByOneWithMoreTime(t *testing.T) {
+	hurried := same
+	hurried.Hurried, hurried.Shapes = owed, []uint32{7}
+	for want, accept := range map[string]fleet.Routes{forValue: nil, "": owed} {
+		s := newStage(1, 1)
+		s.Record.Releases[1].Accept = accept
+		s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+			if order.Extra > 0 && slices.Equal(order.Shapes, hurried.Shapes) {
+				return differs
+			}
+			return hurried
+		}
+		if got := s.finish(t); heldFor(got) != want || got.Differs() != (accept == nil) || got.Omitted != "" {
+			t.Errorf("got %+v, want a hold for %q", *got, want)
+		}
+	}
+}

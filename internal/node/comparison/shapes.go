@@ -1,0 +1,80 @@
+package comparison
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+// Most faults show in only one shape of request, such as a second page or an empty cart. So a set is to try each shape that its holders had
+// as their rounds began. Later ones do not count, or a busy fleet's round would never end.
+
+// migratedCells is how many shapes the samples of migrations have, however large the fleet.
+const migratedCells = 64
+
+// shapeOf is equal for the sorts of all holders that differ only in the size of their cells.
+func shapeOf(route string, key sortKey) uint32 {
+	if key.cell = 0; route == migrationsRoute {
+		key.parameters %= migratedCells
+	}
+	return uint32(xxhash.Sum64String(fmt.Sprint(route, key)))
+}
+
+// shapeAccount is a shape's in the ledger.
+func shapeAccount(shape uint32) string { return "(shape) " + strconv.FormatUint(uint64(shape), 36) }
+
+// require makes the shapes of the wanted samples due. Those of large cells never are, since they have a budget of their own.
+func (all *samples) require(wanted func(*sample) bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for name, r := range all.routes {
+		for key, so := range r.sorts {
+			if slices.ContainsFunc(so.slots, func(s slot) bool { return wanted(s.sample) && s.image.Info.Bytes <= smallCellBytes }) {
+				so.due = shapeAccount(shapeOf(name, key))
+			}
+		}
+	}
+}
+
+// isDue reports whether the sort's shape has yet to have a trial that it must have.
+func (so *sort) isDue(spent ledger) bool { return so.due != "" && spent[so.due] == 0 }
+
+// waive makes no shape due any more. It returns the shown routes that had a sample waiting of one that was.
+func (all *samples) waive(spent ledger) (routes []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for name, r := range all.routes {
+		for _, so := range r.sorts {
+			if so.isDue(spent) && so.isWaiting() {
+				routes = append(routes, evidence.WithoutTag(name))
+			}
+			so.due = ""
+		}
+	}
+	slices.Sort(routes)
+	return slices.Compact(routes)
+}
+
+// shapeTime is how long after its time a round still begins shapes. The rest of its extra time is kept for routes that have had no trial.
+func (r *round) shapeTime() time.Duration { return overtime + r.order.Extra/5*3 }
+
+// giveUpShapes notes the routes of those that are left.
+func (r *round) giveUpShapes() {
+	left := r.service.samples.waive(r.spent)
+	r.with(func(found *control.Comparison) { found.Hurried = append(found.Hurried, left...) })
+}
+
+// noteShape reports that a sample's has been tried, unless the set knew, and returns its account.
+func (r *round) noteShape(s *sample) string {
+	shape := shapeOf(s.route, s.sort)
+	if r.spent[shapeAccount(shape)] == 0 {
+		r.with(func(found *control.Comparison) { found.Shapes = append(found.Shapes, shape) })
+	}
+	return shapeAccount(shape)
+}

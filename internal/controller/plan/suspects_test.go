@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
+	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -49,5 +50,13 @@ func TestARouteThatDiffersIsSavedBeforeTheComparisonEnds(t *testing.T) {
 	}
 	if r := s.Record.Progress.Rollout; r.Comparison != nil || !slices.Equal(r.Suspects, []string{"GET /cart"}) {
 		t.Errorf("got %+v", r)
+	}
+}
+
+func TestTheRecordSaysThatAReleaseHasServedRequests(t *testing.T) {
+	s := steady(1, 1)
+	s.Sealing.On, s.Tallies = true, map[int]judge.Tally{1: {All: judge.Counts{Requests: 1}}}
+	if s.save(); s.Record.Progress.Served != 1 {
+		t.Errorf("got %+v", s.Record.Progress)
 	}
 }

@@ -88,7 +88,7 @@ func datedAsker(onAsk func(context.Context), questions ...string) App {
 			}
 			var answer []byte
 			for _, q := range questions {
-				answer = Must(sluice.Ask(r.Context(), "team", []byte(strings.ReplaceAll(q, "NOW", rand.Text()))))
+				answer = Must(sluice.Ask(r.Context(), "team", []byte(strings.ReplaceAll(q, "NOW", "0"+rand.Text()))))
 				if !strings.HasPrefix(q, string(answer)) && !strings.Contains(q, "NOW") {
 					panic("that is another question's answer")
 				}
@@ -109,10 +109,12 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 		tried     bool
 		mostPut   int64
 	}{
-		"same":  {[]string{"price NOW"}, 0, true, 10},
-		"added": {[]string{"shelf", "price NOW"}, 0, true, 10},
-		"wrong": {[]string{"stock NOW"}, 1, true, 10 * compare.Repeats},
-		"two":   {[]string{"stock NOW" + strings.Repeat("x", 1e6), "price NOW"}, 0, false, 32}, // The padding soon fills the transcript.
+		"same":                        {[]string{"price NOW"}, 0, true, 10},
+		"added":                       {[]string{"shelf", "price NOW"}, 0, true, 10},
+		"wrong":                       {[]string{"stock NOW"}, 1, true, 10 * compare.Repeats},
+		"two":                         {[]string{"stock NOW", "price NOW"}, 0, true, 10},
+		"two, and the wrong one last": {[]string{"price NOW", "stock NOW"}, 1, true, 10 * compare.Repeats},
+		"two alike":                   {[]string{"price 1 NOW" + strings.Repeat("x", 1e6), "price 2 NOW"}, 0, false, 32}, // The padding soon fills the transcript.
 	} {
 		t.Run(name, func(t *testing.T) {
 			var asked [2]atomic.Int64

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unicode"
 )
 
 // A transcript takes no further question once it has maxExchanges, or maxTranscriptBytes.
@@ -25,6 +26,16 @@ type Exchange struct {
 func (e Exchange) answers(q Question) bool {
 	// Safeguard: each run of a trial gets the same answer.
 	return e.To == q.To && bytes.Equal(e.Payload, q.Payload)
+}
+
+// resembles reports whether two questions are for one cell, and differ only in words that have a digit, as times and ids do.
+func (e Exchange) resembles(q Question) bool {
+	return e.To == q.To && slices.EqualFunc(plainWords(e.Payload), plainWords(q.Payload), bytes.Equal)
+}
+
+func plainWords(text []byte) [][]byte {
+	words := bytes.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	return slices.DeleteFunc(words, func(word []byte) bool { return bytes.ContainsFunc(word, unicode.IsDigit) })
 }
 
 // Transcript gives each run of a trial the answer that the first has had. It is safe for concurrent use.
@@ -85,7 +96,7 @@ func (t *Transcript) recall(q Question) (_ Answer, known bool) {
 			found = i
 			break
 		}
-		if found < 0 && e.Varies && e.To == q.To && !t.used[i] {
+		if found < 0 && e.Varies && e.To == q.To && !t.used[i] && (t.varyingTo(q.To) == 1 || e.resembles(q)) {
 			found = i
 		}
 	}
@@ -96,6 +107,16 @@ func (t *Transcript) recall(q Question) (_ Answer, known bool) {
 	return t.had[found].Answer, true
 }
 
+// varyingTo counts the marked exchanges with a cell. It needs mu.
+func (t *Transcript) varyingTo(cell string) (count int) {
+	for _, e := range t.had {
+		if e.Varies && e.To == cell {
+			count++
+		}
+	}
+	return count
+}
+
 // Used counts the exchanges whose answers have been given.
 func (t *Transcript) Used() int {
 	t.mu.Lock()
@@ -103,14 +124,14 @@ func (t *Transcript) Used() int {
 	return len(t.used)
 }
 
-// MarkVarying sets Varies in all but the first so many exchanges. Two to one cell could not be told apart, so it then marks none.
+// MarkVarying sets Varies in all but the first so many exchanges. Two that resemble each other could not be told apart, so it then marks none.
 func (t *Transcript) MarkVarying(first int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.had = slices.Clone(t.had)
 	for i := first; i < len(t.had) && !t.exact; i++ {
 		t.had[i].Varies = true
-		if slices.ContainsFunc(t.had[:i], func(e Exchange) bool { return e.Varies && e.To == t.had[i].To }) {
+		if slices.ContainsFunc(t.had[:i], func(e Exchange) bool { return e.Varies && e.resembles(t.had[i].Question) }) {
 			t.stopVarying()
 		}
 	}

@@ -74,7 +74,7 @@ func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
 // Of goes on with the comparison of a release, which may be a dry run's. Its Outcome is empty if the fleet compares none.
 func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	switch {
-	case !f.Sealing.On || f.Record.Spec.Rollout.Rehearse <= 0 || f.Record.Spec.Rollout.NeverSeal:
+	case !compares(f):
 		return Outcome{}
 	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
 		return Outcome{}
@@ -89,6 +89,18 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 		return Outcome{Result: m.result, Memo: Memo{release: release, result: m.result}}
 	}
 	return Outcome{Waiting: comparing{release, m.try.with, m.try.number > 1, m.ended != 0}, Ask: ask, Memo: m}
+}
+
+func compares(f *diagnose.Fleet) bool {
+	return f.Sealing.On && f.Record.Spec.Rollout.Rehearse > 0 && !f.Record.Spec.Rollout.NeverSeal
+}
+
+// Served returns what Progress.Served is to say, so that no later leader takes a fleet that has lost its samples for one without users.
+func Served(f *diagnose.Fleet) int {
+	if release := f.Record.Progress.LastCompleted(); compares(f) && hasServed(f, release) {
+		return release
+	}
+	return f.Record.Progress.Served
 }
 
 // Suspects returns what the record of a rollout that has no result yet is to say, so that no later leader or release forgets a difference.

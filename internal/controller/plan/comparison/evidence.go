@@ -120,7 +120,7 @@ func (e evidence) untried() map[string][]string {
 // suspects returns the routes, as they are shown, that have looked different to some holder.
 func (e evidence) suspects(s subject) (routes []string) {
 	for _, r := range e {
-		for _, d := range r.found.Findings.Differences() {
+		for _, d := range append(r.found.Findings.Differences(), r.found.Findings.Doubts()...) {
 			routes = append(routes, s.Mask(d.Route))
 		}
 	}
@@ -169,11 +169,17 @@ func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 	return why, tooMuch
 }
 
+// hasServed reports whether this leader has seen a release serve a request.
+func hasServed(f *diagnose.Fleet, release int) bool {
+	all := f.Tallies[release].All
+	return all.Requests > all.Errors
+}
+
 // lostAllSamples reports whether the old release has served requests, though its present holders have neither had nor inherited one.
 func (t try) lostAllSamples(s subject, e evidence) bool {
-	served := s.Tallies[t.with].All
+	served := hasServed(s.Fleet, t.with) || s.Record.Progress.Served == t.with
 	hasHad := func(n *diagnose.Node) bool { return n.Release == t.with && n.Said().Traffic.Requests > 0 }
-	return served.Requests > served.Errors && !s.Broken(t.with) && !s.Holders.Any(hasHad) && !e.byRelease()[t.with].HasTried(compare.AdmitRoute)
+	return served && !s.Broken(t.with) && !s.Holders.Any(hasHad) && !e.byRelease()[t.with].HasTried(compare.AdmitRoute)
 }
 
 // shortfall returns a comparison that has only what the evidence lacks, once a try has ended.

@@ -380,3 +380,20 @@ func TestATryThatWasHurriedIsFollowedByOneWithMoreTime(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderDoesNotTakeAFleetThatHasLostItsSamplesForOneWithoutUsers(t *testing.T) {
+	s := newStage(1, 1)
+	s.Record.Progress.Served, s.holder = 1, always(idle)
+	if got := s.finish(t); heldFor(got) != forAll {
+		t.Errorf("got %+v", *got)
+	}
+}
+
+func TestARouteThatIsInDoubtIsSavedForTheNextLeader(t *testing.T) {
+	s := newStage(1, 1)
+	s.holder = always(control.Comparison{Comparing: true, Findings: differing(1)})
+	s.run(time.Second)
+	if got := s.Memo.Suspects(diagnose.Of(s.Fleet, 0), nil); !slices.Equal(got, owed) {
+		t.Errorf("got %q", got)
+	}
+}

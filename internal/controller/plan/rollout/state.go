@@ -108,6 +108,7 @@ func (s *State) Ask() (names []string) {
 // Begin returns a fleet's progress, turned to its newest release, and with what has come of the incumbent's trial.
 func Begin(f *diagnose.Fleet) fleet.Progress {
 	next := judgeIncumbent(f).WithHearings(f.Hearings)
+	next.Served = comparison.Served(f)
 	if next.Rollout.Release != f.Newest.Number {
 		next.Rollout, next.Next = fleet.Rollout{Release: f.Newest.Number, Suspects: next.Suspects(), Began: f.Wall}, nil
 	}

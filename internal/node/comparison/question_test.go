@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // asker asks the cell "team" in Admit and twice in its handler. Each answer has a number that no other has.
@@ -114,7 +115,7 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 		"wrong":                       {[]string{"stock NOW"}, 1, true, 10 * compare.Repeats},
 		"two":                         {[]string{"stock NOW", "price NOW"}, 0, true, 10},
 		"two, and the wrong one last": {[]string{"price NOW", "stock NOW"}, 1, true, 10 * compare.Repeats},
-		"two alike":                   {[]string{"price 1 NOW" + strings.Repeat("x", 1e6), "price 2 NOW"}, 0, false, 32}, // The padding soon fills the transcript.
+		"GATE12 two alike":            {[]string{"price 1 NOW" + strings.Repeat("x", 1e6), "price 2 NOW"}, 0, false, 32}, // The padding soon fills the transcript.
 	} {
 		t.Run(name, func(t *testing.T) {
 			var asked [2]atomic.Int64
@@ -131,6 +132,9 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 			found := await(th, control.ComparisonOrder{For: time.Nanosecond, Extra: time.Hour, Set: set}, func(found *control.Comparison) bool { return !found.Comparing })
 			if len(spots(found)) != c.spots || asked[0].Load() != 1 || asked[1].Load() > c.mostPut || found.Findings.HasTried("POST /") != c.tried {
 				t.Errorf("it found %q, with %d real questions and %d rehearsed", spots(found), asked[0].Load(), asked[1].Load())
+			}
+			if !c.tried {
+				testkit.KnownIssue(t, !found.Findings.HasTried("POST /"), "the gaps are %v", found.Findings.Gaps())
 			}
 		})
 	}

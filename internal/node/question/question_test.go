@@ -282,9 +282,18 @@ func TestAnAnswerStandsInOnlyWhereThatIsUnambiguous(t *testing.T) {
 	none := func(context.Context, question.Question) (question.Answer, error) { return question.Answer{}, io.EOF }
 	varies := func(e question.Exchange) bool { return e.Varies }
 
-	two := question.NewTranscript([]question.Exchange{{Question: of("price at 1")}, {Question: of("stock at 1")}}, none)
+	two := question.NewTranscript([]question.Exchange{{Question: of("price of 7 at 1")}, {Question: of("price of 8 at 1")}}, none)
 	if two.MarkVarying(0); slices.ContainsFunc(two.Exchanges(), varies) {
 		t.Error("two questions to one cell can get each other's answers")
+	}
+
+	unlike := question.NewTranscript([]question.Exchange{{Question: of("price at 1")}, {Question: of("stock at 1"), Answer: question.Answer{Data: []byte("stock")}}}, none)
+	unlike.MarkVarying(0)
+	if got, _ := unlike.Put(t.Context(), of("stock at 2")); string(got.Data) != "stock" {
+		t.Errorf("a question that came out of turn got %q", got.Data)
+	}
+	if _, err := unlike.Put(t.Context(), of("shelf at 2")); err == nil {
+		t.Error("a third question got another's answer")
 	}
 
 	holder := question.NewTranscript([]question.Exchange{{Question: of("price")}}, none)

@@ -1,6 +1,10 @@
 package compare
 
-import "testing"
+import (
+	"testing"
+
+	"sluice.dev/sluice/internal/testkit"
+)
 
 // showsAmidNoise reports whether a sample that differs in every run is found, after so many others were noisy at the same spot.
 func showsAmidNoise(noisy int) bool {
@@ -21,4 +25,8 @@ func TestTheNoiseOfOtherSamplesDoesNotHideOneThatAlwaysDiffers(t *testing.T) {
 			t.Errorf("%d noisy samples hide it", noisy)
 		}
 	}
+}
+
+func TestK2_9MuchNoiseHidesASampleThatAlwaysDiffers(t *testing.T) {
+	testkit.KnownIssue(t, !showsAmidNoise(100), "one sample that differs, beside 100 noisy ones")
 }

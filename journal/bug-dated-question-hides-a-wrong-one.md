@@ -11,6 +11,8 @@ A trial that so runs out of questions leaves its route unfinished. One that aske
 
 Undoing the earlier fix would have held every release of an app with a dated question. A run that waits for its answer would need no guess, but needs a new exchange between releases.
 
-The real cell is now asked in each run, and an answer that changes between runs is noise. A route with two varying questions to one cell again puts up to 256 for each trial, and holds the release. That is GATE12 in the known issues.
+The real cell is now asked in each run, and an answer that changes between runs is noise. A route with two varying questions to one cell then put up to 256 for each trial, and held the release.
+Two such questions are now told apart by their words that have no digit. Their order would not do, since an app may ask from several goroutines, or in the order of a map.
+Two that differ only in numbers are still refused. That is GATE12 in the known issues.
 
 `TestEachRunPutsItsOwnDatedQuestionAsARehearsal`, `TestAnAnswerStandsInOnlyWhereThatIsUnambiguous` and `TestARouteThatAsksTooMuchIsUntried` show it. The first replaces a test that required one question for all three runs.

@@ -5,6 +5,7 @@ An independent tester of the gate's fixes (a model) killed a fleet's node while 
 Findings were only in the leader's memory, and then in one rollout's record. The record now keeps the routes that have differed, from the moment that a holder is certain, and hands them to the next rollout if no step was taken. A comparison that has not tried them is unfinished.
 Holding the same program outright was the other option, but a setting may be the fix. The cost is that a fix waits if its route's samples are lost and nobody calls it.
 
-It is not closed: on a very busy machine, the tester's case got its release through in a later run. If the node and the leader die before a holder is certain, the record has no route.
+On a very busy machine, the tester's case got its release through in a later run, since no holder was certain yet. The record now also keeps a route that is only in doubt.
+If the node and the leader die before any trial has been reported, the samples are lost unnoticed, which is part of GATE2. Saving every route that is owed would hold sound releases whenever a purge took a sample.
 
 `TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease` shows it.

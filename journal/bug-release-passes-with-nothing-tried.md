@@ -5,6 +5,9 @@ An independent tester of the known issues (a model) kept requests from a busy fl
 A fleet without users must be able to deploy, so an empty comparison passed. But the leader knows how many requests each release has served. If the old one has served some, and its present nodes have neither had nor inherited one, the comparison is now unfinished.
 Making the rehearsal wait for traffic was the other option. That would hang a quiet fleet's deploys, although its samples are at hand.
 
-So a quiet fleet's first deploy after a crash of all its nodes needs a request, or `rollout accept`. A new leader does not know of the lost nodes' requests, and still takes such a fleet for one without users.
+So a quiet fleet's first deploy after a crash of all its nodes needs a request, or `rollout accept`.
+
+A new leader did not know of the lost nodes' requests, and took such a fleet for one without users. The record now names the last completed release that has served, at one more write for each release.
+So a deploy that follows a restart of the whole cluster needs a request too. `TestANewLeaderDoesNotTakeAFleetThatHasLostItsSamplesForOneWithoutUsers` failed before, and the tester's two scripts pass.
 
 `TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers` shows it.

@@ -30,3 +30,5 @@ Letting any sample of the route settle a doubt would have been shorter. But a re
 
 A comparison that cannot finish says so up to 15 s and two tries later, or after a minute if its tries keep breaking. A node keeps up to 16 more samples for five minutes.
 A doubt whose node has died still waits for a person.
+
+With the fixes, the same fault passed 12 of 12 runs.

@@ -53,3 +53,11 @@ A name that the program spells by chance can still show, if it reaches the answe
 
 The first version of that rule searched the cell's whole file. That has saved answers too, so on the development set `body.lines` became `body.*`. Worse, hidden keys shared one count, and a random reference
 covered a wrong amount beside it. Each hidden key now has a tag of one byte, which is dropped before the path is shown.
+
+## One noisy run hid a sample that always differs
+
+This is part of K2.9. A sample was repeated only if its route's counts were in doubt, so a single noisy run of another sample, such as a timeout, kept it from its repeats.
+It is now repeated for as long as it differs. The bound on chance holds however runs are chosen. `TestTheNoiseOfOtherSamplesDoesNotHideOneThatAlwaysDiffers` failed before.
+A noisy route costs a few more runs.
+
+One sample's 96 runs outweigh about 45 noisy ones, and more still hide it. Judging each sample alone would end that. But a value that each process draws once for a cell would then be a difference in a third of the odd samples.

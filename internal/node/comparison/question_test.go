@@ -134,6 +134,9 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 				t.Errorf("it found %q, with %d real questions and %d rehearsed", spots(found), asked[0].Load(), asked[1].Load())
 			}
 			if !c.tried {
+				if want := (compare.Gap{Route: "POST /", Why: compare.AsksTooMuch}); !slices.Contains(found.Findings.Gaps(), want) {
+					t.Errorf("no gap says that %s", want.Why)
+				}
 				testkit.KnownIssue(t, !found.Findings.HasTried("POST /"), "the gaps are %v", found.Findings.Gaps())
 			}
 		})

@@ -47,8 +47,11 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	if t.Task == Admit {
 		perform = r.admit
 	}
-	switch err := perform(&result); {
-	case errors.As(err, new(kernel.VoidError)), errors.Is(err, sched.ErrOverloaded):
+	err := perform(&result)
+	switch void, isVoid := errors.AsType[kernel.VoidError](err); {
+	case errors.Is(void.Cause, question.ErrTranscriptFull):
+		result.Outcome = compare.Outcome{Skip: compare.AsksTooMuch}
+	case isVoid, errors.Is(err, sched.ErrOverloaded):
 		result.Outcome = compare.Outcome{Skip: compare.CellUnread}
 	case err != nil:
 		result.Outcome = compare.Outcome{Ending: compare.Fails}

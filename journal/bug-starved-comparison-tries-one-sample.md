@@ -1,0 +1,28 @@
+# On busy hosts, the comparison passed releases that it holds on quiet ones
+
+[A run of the development set](cost-of-the-fixes-of-0.5.0.md) on a busy machine showed it. Five bad releases each passed in some runs, such as one whose second page is wrong, and one that answers null for an empty cart.
+
+## The cause
+
+Each of them differs in only one shape of request. The nodes had such samples, since they keep some of each status, set of parameters and size. But a starved first try ran two to seven samples of those routes, and one finished a route.
+A second try, if there was one, skipped the finished routes once its plain time was over.
+
+## The fix
+
+A set now tries each shape that its holders had as their rounds began, and a new migration on up to 64 cells. A first try that leaves a shape out is followed by one at a node's priority, with 15 s more for shapes.
+Reports and orders carry the shapes that have been tried, so a purge does not make a set begin again.
+
+| other option | why not |
+| --- | --- |
+| A least number of samples for each route | A rare shape need not be among them, and a rare route never has so many. |
+| Hold the release for a shape that the second try leaves too | An app with a slow route of many shapes would wait at every deploy. The result names the route instead, and this is part of GATE2. |
+| Give shapes all of the extra time | Holders take turns, so one's slow shapes could keep another's route from its only trial. |
+
+`sluice bench releases --steps corpus --set develop --cells 200 --parallel 3 --repeat 2` ran those five, at a load of 80 to 120 on 32 cores. `rehearse: 300ms` stood for worse starvation.
+Before the fix, 4 of 10 passed. After it, none did. With the default time, none of 10 had passed at that load even before.
+
+`internal/node/comparison/shapes_test.go` and `TestATryThatWasHurriedIsFollowedByOneWithMoreTime` failed without the fix.
+
+## The cost
+
+More deploys on busy hosts get a second try. In those runs, the releases that were held had been so after 3 to 10 s, and now are after 7 to 10 s.

@@ -12,16 +12,22 @@ import (
 // maxPaired is how many of a list's fields are compared in pairs.
 const maxPaired = 12
 
+// lazyList makes each item's tree only when it is wanted, since those of a table's rows would take much of a holder's memory.
+type lazyList struct {
+	count int
+	item  func(int) any
+}
+
 // compareWholes finds values that have changed places between the items of a list that has no order, which a look at one field at a time misses.
 // Each pair of fields has a spot of its own, so a field that goes with the others by chance, such as an id, hides nothing.
-func (w walk) compareWholes(root string, lists [3][]any) {
-	if count := len(lists[0]); count < 2 || len(lists[1]) != count || len(lists[2]) != count {
+func (w walk) compareWholes(root string, lists [3]lazyList) {
+	if count := lists[0].count; count < 2 || lists[1].count != count || lists[2].count != count {
 		return
 	}
-	item, all := (&place{step: root}).at(items, nil), fields{values: map[*place]*[3][]uint64{}, count: len(lists[0])}
+	item, all := (&place{step: root}).at(items, nil), fields{values: map[*place]*[3][]uint64{}, count: lists[0].count}
 	for run, list := range lists {
-		for i, tree := range list {
-			all.gather(item, run, i, tree)
+		for i := range list.count {
+			all.gather(item, run, i, list.item(i))
 		}
 	}
 	// Any other field has been counted already, or is the same in all items.

@@ -16,8 +16,14 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 	each := func(root string, treeOf func(Outcome) any) {
 		w.compare(root, treeOf(r.Old), treeOf(r.New), treeOf(r.Again))
 	}
+	lazyWholes := func(root string, listOf func(Outcome) lazyList) {
+		w.compareWholes(root, [3]lazyList{listOf(r.Old), listOf(r.New), listOf(r.Again)})
+	}
 	wholes := func(root string, listOf func(Outcome) []any) {
-		w.compareWholes(root, [3][]any{listOf(r.Old), listOf(r.New), listOf(r.Again)})
+		lazyWholes(root, func(run Outcome) lazyList {
+			list := listOf(run)
+			return lazyList{len(list), func(i int) any { return list[i] }}
+		})
 	}
 	changed := map[string]Table{}
 	for _, run := range []Outcome{r.New, r.Again, r.Old} {
@@ -30,8 +36,8 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 			continue
 		}
 		each(root, func(run Outcome) any { return run.Tables[name].tree() })
-		wholes(root+".written", func(run Outcome) []any { return wholeRows(run.Tables[name].Columns, run.Tables[name].Written) })
-		wholes(root+".removed", func(run Outcome) []any { return wholeRows(run.Tables[name].Columns, run.Tables[name].Removed) })
+		lazyWholes(root+".written", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Written) })
+		lazyWholes(root+".removed", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Removed) })
 		for _, column := range r.New.Tables[name].Dropped {
 			if !slices.Contains(r.Old.Tables[name].Dropped, column) {
 				o.differs(Spot{root + "." + words.schemaName(column), Missing}, "", "")
@@ -75,15 +81,14 @@ func rowsTree(columns []string, rows [][]any) []any {
 	return list
 }
 
-func wholeRows(columns []string, rows [][]any) (list []any) {
-	for _, values := range rows {
+func wholeRows(columns []string, rows [][]any) lazyList {
+	return lazyList{len(rows), func(i int) any {
 		whole := row{}
 		for at, name := range columns {
-			whole[name] = valueTree(values[at])
+			whole[name] = valueTree(rows[i][at])
 		}
-		list = append(list, whole)
-	}
-	return list
+		return whole
+	}}
 }
 
 func wholeTimers(timers []Timer) (list []any) {

@@ -9,3 +9,6 @@
 **Fix.** A stream's answer never has that header. A proxy may add it, so outside browsers `follow` also sends `Sluice-Marked-End`. A gateway that repeats this header ends a whole stream with the comment `:end`, and `follow` connects again without that.
 
 **Tests:** `TestAStoppingGatewayDoesNotAnnounceTheEndOfAStreamsConnection`, `TestOnlyAWholeStreamEndsAsOneForNodeJS`, and one in `typescript/test/client.test.ts`.
+
+**Across origins.** A page of another origin could not see `Transfer-Encoding`, so `follow` took an empty stream there for a whole one. An independent tester of the clients (a model) saw 6 of 75 end so under cuts.
+The gateway now exposes that field, and `follow` has one rule for all origins. The test is "another origin's stream has not ended if its header was cut".

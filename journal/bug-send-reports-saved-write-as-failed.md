@@ -29,6 +29,11 @@ and when a full cell had dropped the redirect's record. Now a key has at most on
 Now each keyed rejection says for how long the key has surely not been admitted: since the range came, or since the node last forgot keys. `send` trusts it only if that covers the whole call of `fetch`. No two clocks need agree.
 So a rejection throws if its cell moved, or its preview woke, during the try. `TestARejectionVouchesForNoTimeBeforeItsCellCame` shows the node's half.
 
+**Rejections that redirect.** A third tester (a model) had `admit` reject a repeat by a 303 to a page for signing in, and `send` returned that page's 200. A node that has admitted the key now sends such a rejection without its `Location`.
+And once `send` has lost a try, it trusts a redirected answer only if that is replayed. So a sound write that redirects also throws then. `TestARejectedRepeatIsNotLedAwayFromItsHeader` shows the node's half.
+
+**What is left.** If the browser repeats unasked, the cell moves meanwhile, and the rejection is a redirect, neither side knows. A page can read no field of a redirect.
+
 **Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to 131,072 hashes.
 
 **Tests:** `TestAClientThatFollowsARedirectMayKeepItsKey`, `TestARandomKeyHoldsThoughItsCallerChanges`, `TestARejectionSaysThatItsKeyHasBeenAdmittedBefore`, and three in `typescript/test/client.test.ts`.

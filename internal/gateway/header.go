@@ -91,7 +91,7 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 		answer.Add("Access-Control-Expose-Headers", headerTried)
 	}
 	if answer[allowOrigin] != nil {
-		answer.Add("Access-Control-Expose-Headers", "Retry-After, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)
+		answer.Add("Access-Control-Expose-Headers", "Retry-After, Transfer-Encoding, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)
 	}
 }
 

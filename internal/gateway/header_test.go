@@ -135,6 +135,7 @@ func TestPagesOfOtherOriginsCanReadSluicesOwnErrors(t *testing.T) {
 		}
 	}
 	if h := from("notes", "/shared"); h.Get("Access-Control-Allow-Origin") != "*" ||
+		!hasToken(h, "Access-Control-Expose-Headers", "Transfer-Encoding") ||
 		!hasToken(h, "Access-Control-Expose-Headers", "Own") || !hasToken(h, "Access-Control-Expose-Headers", headerReplayed) {
 		t.Errorf("an answer that the app shares came with %v", h)
 	}

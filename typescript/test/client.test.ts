@@ -4,6 +4,9 @@ import { createServer, type IncomingHttpHeaders, type ServerResponse } from "nod
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { follow, send, UnknownOutcomeError } from "../src/client.js";
 
 type Step = (answer: ServerResponse) => unknown;
@@ -214,4 +217,46 @@ test("a connection that falls silent does not outlast the patience", { timeout: 
   await Promise.all(
     silences.map(async (step) => assert.rejects(send((await serve(t, step)).url, { method: "POST", patience: 1 }), UnknownOutcomeError)),
   );
+});
+
+test("the page that a repeat is redirected to does not say how the write ended", async (t) => {
+  for (const steps of [
+    [lost, answering(303, { Location: "/sign-in" }), fromApp(200)],
+    [answering(303, { "Sluice-Node": "n", "Sluice-Tried": "true" })],
+  ]) {
+    await assert.rejects(send((await serve(t, ...steps)).url, { method: "POST" }), UnknownOutcomeError);
+  }
+  const replayed = answering(200, { "Sluice-Replayed": "true" });
+  for (const steps of [
+    [lost, answering(307, { Location: "/new" }), replayed],
+    [fromSluice(503), answering(303, { Location: "/page" }), fromApp(200)],
+  ]) {
+    assert.equal((await send((await serve(t, ...steps)).url, { method: "POST" })).status, 200);
+  }
+});
+
+test("an answer's clone is not collected before its body, which some versions of Node.js would cancel", async (t) => {
+  const clones: WeakRef<Response>[] = [];
+  const answer = new Response("body");
+  Object.defineProperty(answer, "clone", {
+    value() {
+      const clone = Response.prototype.clone.call(answer);
+      clones.push(new WeakRef(clone));
+      return clone;
+    },
+  });
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(answer));
+  await send("http://127.0.0.1/");
+  await setImmediate();
+  setFlagsFromString("--expose-gc");
+  (runInNewContext("gc") as () => void)();
+  assert.ok(clones.every((clone) => clone.deref()));
+  assert.equal(await answer.text(), "body");
+});
+
+test("another origin's stream has not ended if its header was cut", async (t) => {
+  const { url } = await serve(t, (answer) => answer.writeHead(200, events).end("data: a\n\n"));
+  const cut = Object.defineProperties(new Response("", { headers: events }), { url: { value: url }, type: { value: "cors" } });
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(cut), { times: 1 });
+  assert.equal((await follow(url).next()).value?.data, "a");
 });

@@ -10,6 +10,7 @@ import (
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestAKeyIsNotReplayedToACallerWhoDiffersInAnyHeader(t *testing.T) {
@@ -168,4 +169,34 @@ func TestAGetThatFollowsAWritesRedirectMayWriteOnce(t *testing.T) {
 			w.Expect(get(Keyed(w.Request("b", "/read"), "k")), "200 n=1.")
 		}
 	}
+}
+
+// signInApp redirects the token "old".
+func signInApp() App {
+	app := Counter(nil)
+	app.Admit = func(w http.ResponseWriter, r *http.Request) (string, bool) {
+		if r.Header.Get("Token") == "old" {
+			http.Redirect(w, r, "/sign-in", http.StatusSeeOther)
+		}
+		return "ada", true
+	}
+	return app
+}
+
+func TestARejectedRepeatIsNotLedAwayFromItsHeader(t *testing.T) {
+	w := NewWorld(t, signInApp())
+	for _, want := range []string{"/a/sign-in", ""} {
+		if got := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "303").Header.Get("Location"); got != want {
+			t.Errorf("the Location is %q, want %q", got, want)
+		}
+		w.Expect(Keyed(w.Request("a", "/"), randomKey), "200 n=1.")
+	}
+}
+
+func TestDATA25ARejectedRepeatIsNotLedAwayAfterAMove(t *testing.T) {
+	w := NewWorld(t, signInApp())
+	w.Expect(Keyed(w.Request("a", "/"), randomKey), "200 n=1.")
+	w.RollOut()
+	to := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "303").Header.Get("Location")
+	testkit.KnownIssue(t, to != "", "the repeat of a saved write is led to %q", to)
 }

@@ -41,7 +41,11 @@ func (t *Tried) Note(k *kernel.Live, r *link.Request, rejection *link.Response) 
 	case rejection == nil:
 		t.add(sum)
 	case rejection.Outcome == link.Answered:
-		rejection.Header.Set(triedHeader, t.describe(sum, k.Engine.HeldFor(r.Cell)))
+		tried := t.describe(sum, k.Engine.HeldFor(r.Cell))
+		if rejection.Header.Set(triedHeader, tried); tried == "true" { // A client that followed a redirect would never see this.
+			rejection.Header.Del("Location")
+			rejection.Header.Del(link.LocationHeader)
+		}
 	}
 }
 

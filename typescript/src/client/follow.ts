@@ -115,8 +115,7 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
       throw new Error(`the answer is no stream of events, and has the status ${answer.status}`, { cause: answer });
     }
     const parser = new Parser(lastId);
-    const mayBeCut = answer.type !== "cors" && isUnframed(answer); // Another origin's page cannot see that a stream is chunked.
-    if ((yield* eventsOf(answer.body, parser, mayBeCut)) && (parser.marked || !answer.headers.has(markedEnd))) {
+    if ((yield* eventsOf(answer.body, parser, isUnframed(answer))) && (parser.marked || !answer.headers.has(markedEnd))) {
       return;
     }
     if (parser.lastId !== lastId) {

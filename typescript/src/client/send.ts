@@ -70,9 +70,14 @@ function lacksBody({ url, status, headers }: Response): boolean {
   return url.startsWith("http:") && ![204, 205, 304].includes(status) && stated > (headers.has("Content-Encoding") ? 32 : 0);
 }
 
+/** Some versions of Node.js cancel a body when its answer's clone is collected. */
+const clones = new WeakMap<object, Response>();
+
 /** Returns once all of an answer's body has come. */
 async function awaitWhole(answer: Response, method: string, onProgress: () => void): Promise<void> {
-  const reader = answer.clone().body?.getReader();
+  const clone = answer.clone();
+  clones.set(answer.body ?? answer, clone);
+  const reader = clone.body?.getReader();
   let empty = true;
   onProgress();
   while (reader && !(await reader.read()).done) {
@@ -138,7 +143,7 @@ function mayHideEffect({ status, headers, redirected }: Response, key: string, t
   const keyIsUsed = status === 422 && headers.has("Sluice-Error") && !headers.has("Sluice-Replayed") && randomKey.test(key);
   // A node knows nothing of what was sent before the cell came to it.
   const [, untriedMillis = 0] = /^false; within=(\d+)$/.exec(headers.get("Sluice-Tried") ?? "") ?? [];
-  return status >= 400 && (redirected || keyIsUsed || (headers.has("Sluice-Tried") && Number(untriedMillis) <= tookMillis));
+  return (status >= 400 && redirected) || keyIsUsed || (headers.has("Sluice-Tried") && Number(untriedMillis) <= tookMillis);
 }
 
 /** Returns a function that tells the milliseconds since now. One clock stands still while the machine sleeps, and the other can be set back. */
@@ -197,7 +202,7 @@ export async function send(input: string | URL | Request, options: SendOptions =
   const spent = stopwatch();
   const timeLeft = (): number => patience - spent();
 
-  let inDoubt = false;
+  let [inDoubt, lostOne] = [false, false];
   request.signal.throwIfAborted();
   for (let failures = 1; ; failures++) {
     const silence = Math.min(Math.max(timeLeft(), shortestTry), longestTry);
@@ -205,7 +210,10 @@ export async function send(input: string | URL | Request, options: SendOptions =
     let last = await tryOnce(request, body, silence).catch((error: unknown) => error);
     const answer = last instanceof Response ? last : undefined;
     const meaning = answer ? meaningOf(answer) : "unknown";
-    inDoubt = (answer && mayHideEffect(answer, key, took())) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
+    lostOne ||= meaning === "unknown";
+    // A redirect's own header cannot be seen, so it may have been a rejection.
+    const ledAway = lostOne && answer?.redirected === true && !answer.headers.has("Sluice-Replayed");
+    inDoubt = ledAway || (answer && mayHideEffect(answer, key, took())) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
 
     const pause = 1000 * (Number(answer?.headers.get("Retry-After")) || 0) + backoff(failures);
     if ((meaning === "refused" || meaning === "unknown") && pause < timeLeft()) {

@@ -143,6 +143,8 @@ and [the journal's index](README.md) has the design decisions.
 - [R5: A host that gateways could not reach was `Healthy`, and got every cell](bug-unreachable-host-is-healthy.md)
 - [N40: A drain, or a rollout, waited for ever for a node that cannot be killed](bug-waiting-for-unkillable-node.md)
 - [N73: A write just after a pause was dated before it](bug-write-after-a-pause-is-dated-early.md)
+- [K1.4: A jump of two clocks deleted history and previews](bug-clock-jump-deletes-history.md)
+- [K2.3: Under a guessed clock, a host that was ahead fired timers early](bug-guessed-clock-fires-timers-early.md)
 - [N32: A clock that was ahead deleted history](bug-wrong-clock-deletes-history.md)
 - [A busy TypeScript node exited while its supervisor was stopped](bug-busy-node-exits-without-supervisor.md)
 - [Cells were moved to, and left on, a host that gateways cannot reach](bug-cells-out-of-the-gateways-reach.md)
@@ -168,6 +170,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A delivered message still filled its cell](bug-delivered-message-fills-cell.md)
 - [Steady downloads gave other cells' answers 504](bug-downloads-hold-up-answers.md)
 - [J5: A gateway whose clocks all stood still could repeat a write too late](bug-frozen-gateway-repeats-write.md)
+- [K2.1: Stale reads after a pause of two machines](bug-stale-reads-after-a-shared-pause.md)
 - [L27: A header just within its limit got 504, for a write that was saved](bug-header-within-limit-gets-504.md)
 - [A steady HTTP/2 client had its answers reset](bug-http2-answers-share-their-pace.md)
 - [N62: HTTP/2 refuses a header of many fields that is within the limits](bug-http2-header-limit.md)

@@ -60,8 +60,17 @@ func TestACellThatWasForcedInCanBeExported(t *testing.T) {
 	}
 }
 
+func TestAnImportTakesNoDateForHours(t *testing.T) {
+	for _, text := range []string{"2027:01:31 10:00:00", "20270131-10:00:00.123", "2027-01-31-10:00:00", "2027:01:31:10:00", "20270131:10:00", "10:00:00 31.01.2027", "10:00:00-2027-01-31"} {
+		file := ordinaryFile(t, fmt.Sprintf(`%s; INSERT INTO events VALUES ('%s'); PRAGMA user_version = 1`, events[0], text))
+		if _, err := importBytes(t, newFixedPool(t), file, events); !errors.Is(err, ErrUnfit) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
 func TestAnImportTakesTimesOfDayAndDurations(t *testing.T) {
-	for _, text := range []string{"9:00:00.123456", "09:00:00.123456", "-1:30:00.500000", "1000:00:00"} {
+	for _, text := range []string{"9:00:00.123456", "09:00:00.123456", "-1:30:00.500000", "1000:00:00", "09:00:00.123456+01:00", "09:00:00 -0500"} {
 		file := ordinaryFile(t, fmt.Sprintf(`%s; INSERT INTO events VALUES ('%s'); PRAGMA user_version = 1`, events[0], text))
 		if _, err := importBytes(t, newFixedPool(t), file, events); err != nil {
 			t.Errorf("%s: %v", text, err)

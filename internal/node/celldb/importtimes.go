@@ -14,8 +14,12 @@ import (
 // These are conditions on a text v.
 const (
 	zonedTime = `v GLOB '????-??-??[T ]??:??:??*[Z+-]*'`
-	// anyTime has a year and a time of day, in whatever form. A text that begins with its hours has no date.
-	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND ltrim(v, '-0123456789') NOT GLOB ':*'`
+	// anyTime has a year and a time of day, in whatever form.
+	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND NOT (` + onlyHours + `)`
+	// onlyHours is a time of day or a duration, with at most a zone after it. Its hours are no date, and no year of one with colons.
+	onlyHours = `ltrim(ltrim(v, '-'), '0123456789') GLOB ':*' AND v NOT GLOB '[0-9][0-9][0-9][0-9][0-9][0-9]*' AND v NOT GLOB '[0-9][0-9][0-9][0-9]*:*:*:*'
+		AND (` + afterHours + ` IN ('', 'Z', 'AM', 'PM') OR ` + afterHours + ` GLOB '[+-]*' AND length(` + afterHours + `) <= length('+01:00'))`
+	afterHours = `ltrim(ltrim(ltrim(v, '-'), '0123456789:.'))`
 	// The rest are the forms of SQLite itself, and of cells.
 	inSQLitesForm = `v GLOB '????-??-??[T ]??:??*' AND substr(v, 17) NOT GLOB '*[^.:0-9]*'`
 	inFixedForm   = `v GLOB '????-??-??T??:??:??.?????????Z'`

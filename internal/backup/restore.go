@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -89,6 +90,18 @@ func (a Archive) Objection(ctx context.Context, b Backup, had migration.Ledger) 
 	return cmp.Or(b.disagreement(had), b.Lack()), nil
 }
 
+// HasDeletedCells reports whether a backup has feed entries that waited in some.
+func (a Archive) HasDeletedCells(ctx context.Context, b Backup) (bool, error) {
+	var found atomic.Bool
+	err := a.eachIndex(ctx, b, func(float64) {}, func(_ context.Context, _ keyspace.Range, entries []entry) error {
+		if slices.ContainsFunc(entries, entry.isDeleted) {
+			found.Store(true)
+		}
+		return nil
+	})
+	return found.Load(), err
+}
+
 // mostMigrations reads the first chunk of each cell.
 func (a Archive) mostMigrations(ctx context.Context, b Backup) (most int, _ error) {
 	var mu sync.Mutex
@@ -150,6 +163,7 @@ func (b Backup) Lack() string {
 }
 
 // Restore puts each cell of a verified backup into a fleet, in a commit of its own. It leaves the fleet's other cells alone.
+// An outdated program is sent nothing of deleted cells, since it would take each for an empty file.
 func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f Target, replace bool, progress Progress) error {
 	held := map[keyspace.Range]bool{}
 	for _, ranges := range layout.Holders {
@@ -167,7 +181,7 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f T
 			}
 		}
 		r := restorer{a, f, replace, map[cellops.Sum][]byte{}}
-		if err := r.write(ctx, span, slices.DeleteFunc(slices.Clone(entries), entry.isDeleted)); err != nil {
+		if err := r.write(ctx, span, slices.DeleteFunc(slices.Clone(entries), entry.isDeleted)); err != nil || layout.Outdated {
 			return err
 		}
 		r.replace = false // What a deleted cell has left replaces nothing.

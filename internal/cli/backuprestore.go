@@ -28,7 +28,7 @@ func backupRestoreCommand(g *globals) *cobra.Command {
 		return r.run(ctx, s, args[0], args[1])
 	})
 	cmd.Flags().BoolVar(&r.replace, "replace", false, "overwrite the fleet's cells that the backup has too")
-	cmd.Flags().BoolVar(&r.force, "force", false, "restore although migrations or forms of times disagree, the backup lacks cells that could not be read, or the fleet's program would drop its mail")
+	cmd.Flags().BoolVar(&r.force, "force", false, "restore although migrations or forms of times disagree, the backup lacks cells that could not be read, or the fleet's program would drop its mail or feed entries")
 	return r.place.add(addBackupID(cmd, &r.id))
 }
 
@@ -59,6 +59,12 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	objection, err := archive.Objection(ctx, b, layout.Migrations)
 	if objection == "" && err == nil {
 		objection, err = timesObjection(ctx, s, name, layout, b)
+	}
+	if layout.Outdated && err == nil {
+		var dropsEntries bool
+		if dropsEntries, err = archive.HasDeletedCells(ctx, b); dropsEntries {
+			objection += textIf(objection != "", "; and ") + "it has feed entries of deleted cells, which a program of an earlier Sluice would drop: rebuild the app"
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)

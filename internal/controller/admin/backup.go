@@ -45,6 +45,8 @@ type Layout struct {
 	Loading string `json:"loading,omitempty"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
+	// Outdated says that some of the holders run a program of an earlier version.
+	Outdated bool `json:"outdated,omitempty"`
 }
 
 // ForSweep is a sweep.Job's Layout, for a command whose visits go through the leader. That finds each range's present holder.
@@ -258,6 +260,9 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, FixedTimes: f.HasFixedTimes()}
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
+	}
+	if err == nil {
+		layout.Outdated, err = s.Controller.Outdated(r.Fleet)
 	}
 	return layout, err
 }

@@ -188,6 +188,8 @@ func (c fakeController) Leader() (cluster.Leader, bool) {
 	return cluster.Leader{AdminAddr: c.addrs[epoch%2], Epoch: epoch + 1}, epoch%2 == c.index
 }
 
+func (fakeController) Outdated(string) (bool, error) { return false, nil }
+
 func (c fakeController) Confirmed() bool { return c.epoch.Load()%2 == c.index && !c.unconfirmed.Load() }
 
 func (c fakeController) Update(_ context.Context, name string, change func(fleet.Fleet) (fleet.Fleet, error)) (next fleet.Fleet, err error) {

@@ -54,6 +54,8 @@ type Controller interface {
 	// Holders wakes the fleet if it sleeps. If some ranges are named, it may leave out the rest.
 	// With a cellops.Damaged it still returns the other ranges.
 	Holders(ctx context.Context, name string, only ...keyspace.Range) (map[keyspace.Range]lease.Node, error)
+	// Outdated reports whether some of the holders run a program of an earlier version.
+	Outdated(name string) (bool, error)
 	// Restorer returns what runs a fleet's restores.
 	Restorer(name string) (*restorer.Restorer, error)
 }

@@ -1,0 +1,17 @@
+package controller
+
+import "sluice.dev/sluice/internal/base/rpc"
+
+// Outdated reports whether some of a fleet's cells are on a program of an earlier protocol. It knows of the nodes that Holders has returned.
+func (c *Controller) Outdated(name string) (outdated bool, _ error) {
+	r, err := c.runner(name)
+	if err != nil {
+		return false, err
+	}
+	r.note(func() {
+		for _, n := range r.known.Nodes {
+			outdated = outdated || len(n.Ranges) > 0 && !n.Gone() && n.Report != nil && n.Report.Protocol < rpc.Protocol
+		}
+	})
+	return outdated, nil
+}

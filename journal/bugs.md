@@ -290,6 +290,10 @@ and [the journal's index](README.md) has the design decisions.
 - [O4, O5: Restores took forgotten records of mail for letters that were not had](bug-forgotten-spans-mislead-restores.md)
 - [A cancelled restore ran again under its key](bug-key-of-undone-restore-expires.md)
 - [A lost or damaged record of restores went unnoticed](bug-lost-record-of-restores.md)
+- [An app of 0.4.0 was asked for what it ignores](bug-old-app-ignores-orders.md)
+- [An import took a date for hours](bug-import-takes-date-for-hours.md)
+- [Replacing a damaged cell lost letters and feed entries without a word (K1.10)](bug-damage-hides-mail-and-entries.md)
+- [A repeated `fleet import` brings a deleted cell back (K2.17)](bug-repeated-import-revives-a-cell.md)
 - [Letters were lost, and not listed, if an app of fa2ef7c served during a restore](bug-old-app-hides-restore-from-settling.md)
 - [N6: The repeat of a restore took a cell that had been given back](bug-repeat-takes-given-back-cell.md)
 - [A4: A repeated restore lost what had been written since](bug-repeated-restore-loses-writes.md)

@@ -1,19 +1,23 @@
 # K3.6: A preview got its parent's cookies
 
+This is still open. One fix was tried and undone.
+
 **Found by** a reading of the manual (a model). An independent tester (a model) showed it with curl's cookie jar.
 
-**How it showed.** The parent set its session's cookie with a `Domain`, as the manual advised for reaching other cells. The user opened a preview, whose code got the session.
+**How it showed.** The parent set its session's cookie with a `Domain`, as the manual advises for reaching other cells. The user opened a preview, whose code got the session.
 
-**Cause.** A preview's name lies under its parent's. Gateways dropped only a preview's `Domain`.
+**Cause.** A preview's name lies under its parent's. Gateways drop only a preview's `Domain`.
 
-**Fix.** A gateway drops any `Domain` that covers the fleet's previews, so the cookie reaches all cells and no other host. This was once turned down because a logout would miss the cookie that a browser already has.
-So each such cookie is sent after a line that deletes the wider one. A fleet with `previews.max: 0` has nothing to keep it from, and is left alone.
+**The attempt that failed (093f0ef6).** A gateway dropped any `Domain` that covered the fleet's previews, after a line that deleted the wider cookie. It left a fleet with `previews.max: 0` alone.
+An independent tester of that fix (a model) then showed, with Chromium, three ways in which alice stayed logged in after her logout, and the app still saw alice after bob's login:
 
-Go's cookie jar, by RFC 6265, takes a cookie of one host and one with that `Domain` for the same. So all deletions come first, and of several lines for one cookie only the last is sent.
+1. A page's script deleted or replaced the cookie, with the `Domain` and `Path` that the app had given it.
+2. The login went through an upgraded gateway, and the logout through one of 0.4.0.
+3. The operator set `previews.max: 0` between the two, as the changelog advised.
 
-**Cost.** A sign-in that a fleet shares with other hosts under a domain above its previews stops reaching them.
+To Chromium, a cookie without a `Domain` is another cookie than one with it, and the older is sent first. So whatever did not pass the same rewriting missed the rewritten cookie.
+The wrong guess was that a new gateway sees every change to a cookie. The fix's test used Go's jar, which takes the two for one.
 
-**What is left.** A cookie that no gateway of 0.5.0 has seen: one from a page's script, from another site under the domain, or from before the upgrade. Passing a preview only the cookies that it has set would not close that,
-since its page can read any that is not `HttpOnly`, and would break its scripts' own cookies. Only a domain of their own for previews would, which changes every preview's address.
+A wrong user is worse than the leak, and no gateway sees what a script does, so the fix was undone. No release had it. A gateway must pass a parent's `Set-Cookie` lines on unchanged.
 
-**Tests.** `TestABrowserSendsAPreviewNoneOfItsParentsCookies`. `TestK3_6APreviewGetsACookieThatAPageOfItsParentHasSet` shows what is left.
+**Tests.** `TestAParentsCookiesReachItsClientUnchanged` keeps the attempt out. `TestK3_6APreviewGetsACookieThatItsParentHasSetWithADomain` and `preview_gets_parents_cookie.py` in `test/known` show the bug.

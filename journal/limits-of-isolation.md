@@ -1,7 +1,7 @@
 # J7, J22, J23, J24: Where isolation ends, and why
 
 These were found by reading the manual and the journal (a model). One was partly a bug. The rest are limits, and [the manual](../docs/security.md) states each.
-Version 0.5.0 has since narrowed two: [balancers](bug-preview-reaches-parents-balancer.md) and [cookies](bug-preview-gets-parents-cookies.md).
+Version 0.5.0 has since narrowed the one about [balancers](bug-preview-reaches-parents-balancer.md). An attempt at [cookies](bug-preview-gets-parents-cookies.md) failed.
 
 ## J24: a gateway's public address
 

@@ -25,8 +25,6 @@ type Fleet struct {
 	Domains string `json:"domains,omitempty"`
 	// Preview marks a fleet whose nodes and lease records are untrusted.
 	Preview bool `json:"preview,omitempty"`
-	// NoPreviews marks a fleet whose file allows none.
-	NoPreviews bool `json:"noPreviews,omitempty"`
 	// Asleep makes a request ask the leader to wake the fleet.
 	Asleep bool `json:"asleep,omitempty"`
 	// Barred, unless empty, is why the fleet may not wake yet. A request that waits in vain is told so.
@@ -39,7 +37,7 @@ type Fleet struct {
 func Describe(f fleet.Fleet) Fleet {
 	described := Fleet{
 		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(),
-		Preview: f.Parent != "", NoPreviews: f.Spec.Previews.Max == 0, Asleep: f.Progress.Asleep, Domains: strings.Join(f.Spec.Domains, " "),
+		Preview: f.Parent != "", Asleep: f.Progress.Asleep, Domains: strings.Join(f.Spec.Domains, " "),
 	}
 	switch {
 	case f.Deleted:

@@ -102,7 +102,6 @@ func (w *Fleets) AddFleet(name string) routes.Fleet {
 	limits.Body = BodyLimit
 	_, parent, _ := strings.Cut(name, ".")
 	f := fleet.Fleet{ID: name, Name: name, Parent: parent, Releases: []fleet.Release{{Number: 1, Config: fleet.Config{Limits: limits}}}}
-	f.Spec.Previews.Max = 1
 	Put(w, fleet.Key(name), f)
 	w.Publisher.SetFleet(routes.Describe(f))
 	return routes.Describe(f)

@@ -113,8 +113,6 @@ type tenant struct {
 	backlogs  backlogs
 	audiences audiences
 	failures  failures
-	// host is its name under the cluster's domain.
-	host string
 }
 
 // Run serves clients until ctx ends. It then lets requests finish, closes
@@ -191,7 +189,7 @@ func (g *Gateway) tenantOf(view *routes.View) *tenant {
 		metrics := g.metrics.of(label)
 		nodes := courier.New(view, g.cluster.Credentials(cluster.Nodes(fleet.ID)), metrics.retried)
 		nodes.SetDoubt(g.doubt)
-		if t, found = g.tenants.LoadOrStore(view, &tenant{view: view, host: fleet.Name + "." + g.domain, courier: nodes, metrics: metrics, backlogs: backlogs{byNode: map[string]backlog{}}}); !found {
+		if t, found = g.tenants.LoadOrStore(view, &tenant{view: view, courier: nodes, metrics: metrics, backlogs: backlogs{byNode: map[string]backlog{}}}); !found {
 			context.AfterFunc(view.Life(), func() { g.tenants.Delete(view) })
 		}
 	}

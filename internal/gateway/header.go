@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"sluice.dev/sluice/internal/protocol/tracing"
@@ -47,7 +48,7 @@ func addTrailers(h, trailers http.Header) {
 }
 
 // copyAnswer copies the fields of a node's answer that a client may see, and returns the trailers among them.
-func copyAnswer(to, from http.Header, cookies func([]string) []string) (trailers http.Header) {
+func copyAnswer(to, from http.Header, preview bool) (trailers http.Header) {
 	hopByHop := from["Connection"]
 	for name, values := range from {
 		name, late := strings.CutPrefix(name, http.TrailerPrefix)
@@ -56,8 +57,8 @@ func copyAnswer(to, from http.Header, cookies func([]string) []string) (trailers
 		if (late || !stamp) && (withheld(name) || listed(hopByHop, name)) {
 			continue
 		}
-		if name == "Set-Cookie" {
-			values = cookies(values)
+		if preview && name == "Set-Cookie" {
+			values = hostOnly(values)
 		}
 		section := to
 		if late {
@@ -72,6 +73,20 @@ func copyAnswer(to, from http.Header, cookies func([]string) []string) (trailers
 		section[name] = values
 	}
 	return trailers
+}
+
+// hostOnly drops the Domain of cookies, and whatever else a browser might take for it. A
+// preview's host name lies under its parent's, so it could otherwise set the parent's cookies.
+func hostOnly(lines []string) (kept []string) {
+	for _, line := range lines {
+		parts := strings.Split(line, ";")
+		attributes := slices.DeleteFunc(parts[1:], func(attribute string) bool {
+			name, _, _ := strings.Cut(attribute, "=")
+			return !listed([]string{"Path, Expires, Max-Age, Secure, HttpOnly, SameSite, Partitioned, Priority"}, strings.TrimSpace(name))
+		})
+		kept = append(kept, strings.Join(parts[:1+len(attributes)], ";"))
+	}
+	return kept
 }
 
 // shareAcrossOrigins lets a page of another origin follow the rules for retries. It may read any

@@ -188,7 +188,7 @@ func (t *tenant) respond(w http.ResponseWriter, r *http.Request, response *link.
 	default:
 		t.metrics.answered(response.Status)
 		header := w.Header()
-		trailers := copyAnswer(header, response.Header, t.cookies)
+		trailers := copyAnswer(header, response.Header, t.view.Fleet().Preview)
 		if !r.ProtoAtLeast(1, 1) { // It has none, and only a length tells a whole body from one that is cut off.
 			trailers = nil
 		}

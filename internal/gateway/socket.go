@@ -86,7 +86,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	}
 	answer.Release()
 	t.metrics.answered(response.Status)
-	copyAnswer(w.Header(), response.Header, t.cookies)
+	copyAnswer(w.Header(), response.Header, who.Preview)
 	w.Header().Del("Sec-WebSocket-Extensions")
 	s := &socket{
 		line: line{g, t, who, request.ID}, caller: strings.Clone(response.Header.Get(link.CallerHeader)),

@@ -32,6 +32,7 @@ and [the journal's index](README.md) has the design decisions.
 - [DATA1: Damage to a scratch file was saved as the cell](bug-damaged-scratch-file-is-saved.md)
 - [DATA22: A cell was served without its last writes, after the store had lost them](bug-last-slots-are-lost-unnoticed.md)
 - [DATA23: A damaged cell stayed damaged after it was replaced](bug-replaced-cell-stays-damaged.md)
+- [PAST1: Packs that were missing for seconds lost a deleted cell's past](bug-missing-pack-loses-a-replaced-past.md)
 
 ## The store
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -13,6 +14,10 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
+// ErrAwaited means that the past of a replaced cell needs an object that is missing or corrupt, and may yet be put back.
+// It is no record.ErrDamaged, since the cell itself is whole.
+var ErrAwaited = errors.New("the past of a replaced cell waits for an object to be put back")
+
 // Archiver turns the fresh packs of a lease into a volume, for the revision that follows it.
 type Archiver struct {
 	After lease.Record
@@ -22,6 +27,8 @@ type Archiver struct {
 	// Save is called for each part. A part ends with the first window that takes it past PartBytes.
 	Save      func(lease.Archive, []byte) error
 	PartBytes int
+	// MayLose says whether a cell's damaged past is given up, if it was replaced in the given second.
+	MayLose func(cell string, replaced int64) bool
 
 	volume Volume
 	draft  draft
@@ -91,7 +98,7 @@ func (a *Archiver) writeChapter(s packed) error {
 	for _, number := range s.overwritten() {
 		strokes, err := s.undo(number, a.Fetch)
 		if errors.Is(err, record.ErrDamaged) {
-			strokes, err = s.undoSinceReplaced(number, a.Fetch, err)
+			strokes, err = a.undoSinceReplaced(s, number, err)
 		}
 		if err == nil && len(strokes) > 0 {
 			err = open()
@@ -222,16 +229,19 @@ func (s packed) undo(number int64, fetch pack.Fetch) (strokes []pack.Stroke, _ e
 }
 
 // undoSinceReplaced is undo for a damaged window, if a step has kept nothing of it. The past before that step is
-// marked as lost. Otherwise the range of a cell that an operator has mended could never be compacted again.
-func (s packed) undoSinceReplaced(number int64, fetch pack.Fetch, damage error) ([]pack.Stroke, error) {
+// marked as lost once MayLose agrees. Otherwise the range of a cell that an operator has mended could never be compacted again.
+func (a *Archiver) undoSinceReplaced(s packed, number int64, damage error) ([]pack.Stroke, error) {
 	for i, steps := range slices.Backward(s.steps) {
 		cut := slices.IndexFunc(steps, func(step pack.Step) bool { return step.Keep <= number*pack.BlockSize })
 		if cut < 0 {
 			continue
 		}
+		if !a.MayLose(s.before.Name, steps[cut].Stamp.At) {
+			return nil, fmt.Errorf("%w: %s", ErrAwaited, damage.Error())
+		}
 		since := packed{fresh: s.fresh[i:], steps: s.steps[i:]}
 		lost := pack.Stroke{Back: len(slices.Concat(since.steps...)) - 1 - cut, Lost: true}
-		strokes, err := since.undo(number, fetch)
+		strokes, err := since.undo(number, a.Fetch)
 		strokes = slices.DeleteFunc(strokes, func(stroke pack.Stroke) bool { return stroke.Back >= lost.Back })
 		return slices.Insert(strokes, 0, lost), err
 	}

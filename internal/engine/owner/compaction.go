@@ -23,6 +23,8 @@ type compaction struct {
 	after  lease.Record
 	layers []pack.Layer
 	from   int
+	// erased has the cells whose erasure it is a part of.
+	erased []string
 	// These are what it has saved.
 	merged  []pack.Layer
 	history history.Revision
@@ -97,9 +99,9 @@ func (c *compactor) dropCopies(unwanted []pack.Layer) {
 }
 
 // compactAll merges all of h's packs. The caller has the turn forErasure, and keeps it.
-func (c *compactor) compactAll(ctx context.Context, h *holding) error {
+func (c *compactor) compactAll(ctx context.Context, h *holding, erased ...string) error {
 	h.mu.Lock()
-	job := &compaction{ctx: ctx, after: h.record, layers: h.layers}
+	job := &compaction{ctx: ctx, after: h.record, layers: h.layers, erased: erased}
 	h.mu.Unlock()
 	if err := c.save(h, job); err != nil {
 		c.dropCopies(job.merged)
@@ -123,7 +125,7 @@ func (c *compactor) save(h *holding, job *compaction) (err error) {
 			job.merged = append(job.merged, merged)
 		}
 	}
-	job.history, err = c.archivist.revise(job.ctx, job.after, layers, fetch)
+	job.history, err = c.archivist.revise(job.ctx, job.after, layers, fetch, mayLose(c.archivist.retention(), c.backlog(h) >= 1, job.erased))
 	return err
 }
 

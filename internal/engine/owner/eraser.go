@@ -145,7 +145,10 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 		return pack.Pieces(h.layers, cell)
 	}
 	if err == nil && slices.ContainsFunc(cells, func(cell string) bool { return !tidy(pieces(cell), h.lease().Value) }) {
-		err = e.compactor.compactAll(ctx, h)
+		err = e.compactor.compactAll(ctx, h, cells...)
+	}
+	if errors.Is(err, history.ErrAwaited) {
+		err = fmt.Errorf("%w: %w", engine.ErrAgain, err)
 	}
 	if err == nil {
 		// Safeguard: erasing the pack of an abandoned commit.

@@ -64,7 +64,7 @@ func TestDamageToWhatWasReplacedHarmsOnlyThePastBeforeThat(t *testing.T) {
 		after := commitAndWait(t, e, mended)
 		last := patch.Patch{Keep: mended.Size, Size: mended.Size, Extents: []patch.Extent{{Data: []byte("later")}}}
 		commitAndWait(t, e, last)
-		for _, goOn := range []func(){func() {}, func() { e.checkpointer.checkpointAll(e.table.all(), noRest) }, func() { time.Sleep(5 * time.Minute) }} {
+		for _, goOn := range []func(){func() {}, func() { e.checkpointer.checkpointAll(e.table.all(), noRest) }, func() { time.Sleep(5 * time.Minute) }, func() { time.Sleep(putBackWithin - 4*time.Minute) }} {
 			if goOn(); !bytes.Equal(contentOf(e.Open(ctx, onlyImage(t, e))), last.Apply(mended.Apply(nil))) {
 				t.Fatal("the mended cell is wrong")
 			}

@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/cli/role"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 const (
@@ -142,7 +143,7 @@ func gatewayCommand() *cobra.Command {
 }
 
 func supervisorCommand() *cobra.Command {
-	s := role.Supervisor{DrainTimeout: 90 * time.Second}
+	s := role.Supervisor{DrainTimeout: 90*time.Second + fleet.DefaultLimits().Grace} // Cells move, and then their tasks finish.
 	var ports string
 	var memory uint32
 	cmd := roleCommand("supervisor", "Make this machine a host, which runs nodes", "listen", ":7404",

@@ -31,9 +31,7 @@ func (r *runner) extendChart(waits routes.Waits) {
 	nodes := make([]chart.Node, 0, len(r.known.Nodes))
 	for _, n := range r.known.Nodes {
 		if n.Report != nil {
-			total := n.Report.Unserved()
-			total.Hits += n.Report.Traffic.Users.Hits
-			nodes = append(nodes, chart.Node{Name: n.Name, Release: n.Release, New: n.Planned, Total: total, Waits: waits[n.Name]})
+			nodes = append(nodes, chart.Node{Name: n.Name, Release: n.Release, New: n.Planned, Total: n.Report.Charted(), Waits: waits[n.Name]})
 		}
 	}
 	r.chart.Add(r.term.config.Calendar.Now(), nodes)

@@ -16,6 +16,7 @@ func (n *Node) Traffic() control.Traffic {
 	t := n.Kernel.Traffic()
 	t.Sockets, t.OldestTask, t.Refused = n.Features.Hubs.Sockets(), n.Features.Roster.Oldest(), n.Admission.Counts.UsersRefused.Load()
 	t.Arrived, t.Unserved = n.Admission.Counts.UsersArrived.Load(), n.Admission.Counts.UsersUnserved.Load()
+	t.Invalid = n.Admission.Counts.UsersInvalid.Load()
 	t.MailStalled, t.TimersOverQuota = n.Mail.Stalled(), n.Timers.OverQuota()
 	return t
 }

@@ -67,11 +67,14 @@ func TestOrdersFromTheDashboardOutlastTheLeaderAndTheStore(t *testing.T) {
 	b.AwaitText("#notice", "Paused notes")
 	thaw()
 	b.Click("#resume")
+	b.Click("#yes")
 	b.AwaitText("#notice", "Resumed notes")
 	b.AwaitText(".reason", "The stage at 20% waits")
 
-	thaw = testcluster.Pause(c.AwaitProcess(role("store")))
 	b.Click("#promote")
+	b.Await(`document.getElementById("yes").ariaDisabled === "false"`)
+	thaw = testcluster.Pause(c.AwaitProcess(role("store")))
+	b.Click("#yes")
 	b.AwaitText("#notice", "not known yet")
 	time.Sleep(12 * time.Second) // The leader's lease and the page's first call both end.
 	b.AwaitText("#notice", "not known yet")
@@ -86,6 +89,7 @@ func TestOrdersFromTheDashboardOutlastTheLeaderAndTheStore(t *testing.T) {
 		}
 	}
 	b.Click("#promote")
+	b.Click("#yes")
 	b.AwaitText("#title", "Every cell is on release 2")
 	load.Verify() // Requests may be refused while the store is away, but none is answered wrongly.
 }

@@ -94,8 +94,9 @@ func (p *controlPlane) checkBudget(name string, pods []pod) {
 func TestTheChartRefusesBadValues(t *testing.T) {
 	need(t, "helm")
 	for setting, want := range map[string]string{
-		"image.repository=":                              "image.repository is needed",
-		"gateway.replica=3":                              "'replica' not allowed",
+		"image.repository=": "image.repository is needed",
+		"gateway.replica=3": "'replica' not allowed",
+		"supervisor.zones={a,b},supervisor.updateZone=c": "must be one of supervisor.zones",
 		"controller.replicas=0":                          "/controller/replicas",
 		"supervisor.drainTimeoutSeconds=90s":             "/supervisor/drainTimeoutSeconds",
 		"store.enabled=true,store.disk.persistent=false": "only copy of every cell",

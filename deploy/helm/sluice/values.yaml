@@ -46,11 +46,14 @@ supervisor:
   resources:
     requests: {cpu: "2", memory: 8Gi}
     limits: {memory: 8Gi}
-  # It has only caches and logs.
+  # It has only caches and logs. Unless it is persistent, its claim ends with the pod. With size: "", it is a folder on the machine's disk.
   disk: {persistent: false, size: 50Gi, storageClass: ""}
   # Values of the label topology.kubernetes.io/zone. With any, each gets `replicas` supervisors, which know their zone.
   zones: []
-  drainTimeoutSeconds: 90
+  # With several zones, an upgrade replaces the supervisors of only this one. Upgrade once for each zone, with --wait.
+  updateZone: ""
+  # Keep this 90 s above your fleets' longest limits.grace: cells move first, and then their tasks finish.
+  drainTimeoutSeconds: 210
   extraArgs: []
 
 # Sluice's own store, as one pod, for a trial. In production, use a bucket.

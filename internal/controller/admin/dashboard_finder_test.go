@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ import (
 const troubledCell = `<img id="injected">`
 
 // withTroubledCell gives "notes" a rollout, a cell that fails on a slow host, and a gateway that is gone.
-func (w *world) withTroubledCell() {
+func (w *world) withTroubledCell(laterLines ...string) {
 	w.deploy(fleet.Options{})
 	now, about := time.Now(), "cell="+strconv.Quote(troubledCell)
 	lines := []string{
@@ -35,7 +36,7 @@ func (w *world) withTroubledCell() {
 	}
 	mux := http.NewServeMux()
 	rpc.Handle(mux, logs.SearchPath, func(_ context.Context, o logs.Order) (found logs.Found, _ error) {
-		for _, line := range lines {
+		for _, line := range slices.Concat(lines, laterLines) {
 			if line = "time=" + now.Format(time.RFC3339) + " " + line; o.Matches(line) {
 				found.Entries = append(found.Entries, logs.Entry{Time: now, Node: "notes-2-a", Host: "h1", Release: 2, Line: line})
 			}
@@ -84,7 +85,7 @@ func TestTheDashboardTellsWhatHappenedToOneUser(t *testing.T) {
 		b.Evaluate(`document.getElementById("find").reset()`)
 		findCell(b, troubledCell)
 		b.AwaitText("#found", "3 lines, newest first, with 2 errors")
-		b.AwaitText("#found .place", troubledCell+" is served by notes-2-a on h1, with release 2. That host is slow (disk).")
+		b.AwaitText("#found .place", strconv.Quote(troubledCell)+" is served by notes-2-a on h1, with release 2. That host is slow (disk).")
 		b.AwaitText("#found pre", "main.go:42")
 		b.AwaitText("#found", "The gateway g1 was not searched")
 		b.Await(`!document.getElementById("injected") && innerWidth === %d && document.documentElement.scrollWidth <= innerWidth`, screen.Width)
@@ -96,7 +97,7 @@ func TestTheDashboardTellsWhatHappenedToOneUser(t *testing.T) {
 		b.Await(`document.querySelectorAll(".lines li").length === 2`)
 		b.Click(`[data-request="2222222222222222"]`)
 		b.AwaitText("#found", "2 lines, newest first")
-		b.AwaitText("#found .place", troubledCell)
+		b.AwaitText("#found .place", strconv.Quote(troubledCell))
 	}
 	findCell(b, "..")
 	b.AwaitText("#found .alarm", "a cell's name must not be")
@@ -129,4 +130,28 @@ func TestTheDashboardSaysWhyAFleetStandsStill(t *testing.T) {
 	b.Click(`#fleets [data-key="unused"]`)
 	b.AwaitText("h1", "Not deployed")
 	b.AwaitText("#health", "Not serving")
+}
+
+func TestOnlyErrorsFindsThoseBehindManyOtherLines(t *testing.T) {
+	w := newWorld(t)
+	w.withTroubledCell(slices.Repeat([]string{`level=INFO msg="no ERROR"`}, 300)...)
+	b := w.openDashboard()
+	findCell(b, "")
+	b.AwaitText("#found", "The last 200 lines")
+	b.Click("#errors-only")
+	b.AwaitText("#found", "2 lines, newest first, with 2 errors")
+}
+
+func TestNoCellsNameLooksLikeAnothers(t *testing.T) {
+	w := newWorld(t)
+	w.withTroubledCell(`level=INFO msg="for \u202eecila" cell="\u202eecila"`, `level=INFO msg=saved cell="alice "`, `level=INFO msg=saved cell="ali\u200bce"`)
+	w.edit(func() { w.events = []fleet.Event{{Seq: 1, Message: "inspected", Cell: "a  b"}} })
+	b := w.openDashboard()
+	for name, shown := range map[string]string{"\u202eecila": `"\u{202e}ecila"`, "alice ": `"alice "`, "ali\u200bce": `"ali\u{200b}ce"`, "bob": "bob"} {
+		findCell(b, name)
+		b.AwaitText("#found .place", shown+" is served by")
+		b.AwaitText("#found .lines", "cell="+shown)
+		b.Await(`!document.body.innerText.includes("\u202e")`)
+	}
+	b.AwaitText("#events", `cell "a  b"`)
 }

@@ -90,12 +90,12 @@ func TestASecondTapOnPromoteDoesNotPassTheNextStage(t *testing.T) {
 	// The page presses the button itself, so that a busy machine cannot make the second press a late one.
 	b.Evaluate(`new MutationObserver(() => { const button = document.getElementById("promote");
 		if (button.textContent.includes("50%") && !window.pressed) { window.pressed = true; button.click() } }).observe(document.body, {subtree: true, childList: true})`)
-	b.Click("#promote")
+	confirm(b, "#promote")
 	b.Await("window.pressed")
-	if orders := value[int](w, b, "orders"); orders != 1 {
-		t.Fatalf("%d orders", orders)
+	if orders := value[int](w, b, "orders"); orders != 1 || value[bool](w, b, "document.getElementById('confirm').open") {
+		t.Fatalf("%d orders, or a second question", orders)
 	}
-	b.Click("#promote")
+	confirm(b, "#promote")
 	b.AwaitText("#notice", "Promoted release 2 of notes past 50%")
 }
 
@@ -148,7 +148,7 @@ func TestAnOrderWithoutAnAnswerIsUnknownUntilItHasOne(t *testing.T) {
 	w.atStage()
 	b := w.openDashboard()
 	w.loseTheStore(true)
-	b.Click("#promote")
+	confirm(b, "#promote")
 	b.AwaitText("#notice", "not known yet")
 	w.standAt(2)
 	b.Evaluate("location.reload()")
@@ -168,7 +168,7 @@ func TestAnOldOrderIsSettledAndNotSentAgain(t *testing.T) {
 			w.atStage()
 			b := w.openDashboard()
 			w.loseTheStore(landed)
-			b.Click("#promote")
+			confirm(b, "#promote")
 			b.AwaitText("#notice", "not known yet")
 			b.Evaluate("const now = Date.now; Date.now = () => now() + 3600e3") // A laptop has slept.
 			b.AwaitText("#notice", want)
@@ -217,7 +217,7 @@ func TestNothingUnderADialogActsJustAfterItCloses(t *testing.T) {
 	if orders := value[int](w, b, "orders"); orders != 0 {
 		t.Fatalf("%d orders", orders)
 	}
-	b.Click("#promote")
+	confirm(b, "#promote")
 	b.AwaitText("#notice", "Promoted release 2 of notes past 25%")
 }
 
@@ -234,7 +234,7 @@ func TestAPressOnAPageThatIsOutOfDateIsKeptOrRefused(t *testing.T) {
 		}
 	})
 	b.AwaitText("#notice", "out of date")
-	b.Click("#promote")
+	confirm(b, "#promote")
 	b.AwaitText("#notice", "Could not promote")
 	b.Click("#pause")
 	b.AwaitText("#notice", "the order to pause notes is not known yet")

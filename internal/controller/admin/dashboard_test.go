@@ -39,7 +39,7 @@ func TestDashboardInABrowser(t *testing.T) {
 
 	b.Click("#pause")
 	b.AwaitText("h1", "Paused")
-	b.Click("#resume")
+	confirm(b, "#resume")
 	b.AwaitText("h1", "Rolling out")
 
 	// The page stays where it is, which may be a tunnel, and the standby serves it.
@@ -98,6 +98,7 @@ func TestADoubleClickGivesOneOrder(t *testing.T) {
 
 	w.standAt(1)
 	at = b.Click("#promote")
+	b.Click("#yes")
 	b.Await(`!document.getElementById("promote").checkVisibility()`)
 	w.standAt(2)
 	b.Await(`document.getElementById("promote").checkVisibility()`)

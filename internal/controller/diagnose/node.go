@@ -1,6 +1,7 @@
 package diagnose
 
 import (
+	"cmp"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/action"
@@ -141,7 +142,7 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	const silent = "it is silent, and holds nothing"
 	switch {
 	case n.Retiring != 0:
-		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), timing.Exit + d.Trips(timing.OrderTrips), 0}
+		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), d.graceLeft(n) + timing.Exit + d.Trips(timing.OrderTrips), 0}
 	case n.Report == nil && n.On.State == Silent:
 		return Symptom{silent, blame.Blameless, d.Since(n.Born), timing.Dead, 0}
 	// Safeguard: no new node is blamed for a key that the leader cannot get either.
@@ -184,6 +185,24 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		}
 	}
 	return Symptom{}
+}
+
+// SilentWithTasks reports whether a node had tasks when it last answered, and its host has not seen it end.
+func (n *Node) SilentWithTasks() bool {
+	return !n.Answers && n.Said().Traffic.OldestTask > 0 && n.On.State != Silent
+}
+
+// AwaitsTasks reports whether a node that was told to retire stays for its tasks, or may.
+func (n *Node) AwaitsTasks() bool { return n.Finishing != 0 || n.Retiring != 0 && n.SilentWithTasks() }
+
+// graceLeft is how long past Retiring a node's tasks may run. Silence does not shorten that: they may well reach their cells.
+// Nothing waits for a node on a silent host, which nobody can kill either.
+func (d *Fleet) graceLeft(n *Node) time.Duration {
+	if !n.AwaitsTasks() || d.Confined || n.On.State == Silent {
+		return 0
+	}
+	release, _ := d.Record.Release(n.Release)
+	return max(cmp.Or(n.Finishing, n.Retiring)+release.Config.Limits.Grace-n.Retiring, 0)
 }
 
 func (n *Node) cannotHand() bool {

@@ -203,6 +203,9 @@ func (o *Fleet) suspensions(n *Node, report *control.Report) {
 
 // Describe says what a suspension means, for people.
 func Describe(s control.Suspension) string {
+	if s.Deaths == 0 {
+		return fmt.Sprintf("cell %.200q is suspended until its handlers that ran out of time return", s.Cell)
+	}
 	return fmt.Sprintf("cell %.200q is suspended for %s more, after %d nodes died while it ran", s.Cell, s.Left.Round(time.Second), s.Deaths)
 }
 

@@ -57,6 +57,8 @@ type Counts struct {
 	UsersRefused atomic.Uint64
 	// UsersUnserved counts those that were refused for any reason, unless their client had left within shortWait.
 	UsersUnserved atomic.Uint64
+	// UsersInvalid counts those that got a 4xx of the node's own.
+	UsersInvalid atomic.Uint64
 }
 
 // Do runs one attempt of a request.
@@ -100,7 +102,7 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 		s.Counts.UsersUnserved.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)
-	logIfFailed(r, response)
+	s.logIfFailed(r, response)
 	return response
 }
 
@@ -179,7 +181,7 @@ func (s *Server) longestBody(r *link.Request) int64 {
 // TooLarge answers a request whose body is over the release's limit. Gateways let it through only while another release allows it.
 func (s *Server) TooLarge(r *link.Request) *link.Response {
 	response := s.tooLarge(r)
-	logIfFailed(r, response)
+	s.logIfFailed(r, response)
 	return response
 }
 

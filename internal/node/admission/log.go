@@ -16,7 +16,8 @@ import (
 
 // logIfFailed leaves a line for each request that gets a 5xx, or an error of the node's own. A gateway tells of the requests that get no answer.
 // Unlike complaints, these lines are never dropped: each may be the one that a user asks about.
-func logIfFailed(r *link.Request, response *link.Response) {
+// It counts those that the node found invalid.
+func (s *Server) logIfFailed(r *link.Request, response *link.Response) {
 	if response.Status < http.StatusBadRequest || r.Errand != 0 || r.Socket.Op > link.SocketOpen {
 		return
 	}
@@ -25,6 +26,7 @@ func logIfFailed(r *link.Request, response *link.Response) {
 		if own == "" {
 			return
 		}
+		s.Counts.UsersInvalid.Add(1)
 		level, message = slog.LevelInfo, "a request was refused"
 	}
 	_, target := request.SplitURI(r.URI)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -87,6 +88,8 @@ type Running struct {
 type lingerer struct {
 	slot   int
 	mayRun bool
+	// purged says that its cell must not be named.
+	purged bool
 }
 
 // lingeringEach is how many handlers may linger for each that may run.
@@ -253,7 +256,20 @@ func (r *Running) InheritRemains(remains launch.Remains) {
 func (r *Running) Suspended() []control.Suspension {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.box.Suspended()
+	all := r.box.Suspended()
+	var held []string
+	for v, late := range r.lingering {
+		if !late.purged && r.lingeringIn[v.Cell] >= maxLingering {
+			held = append(held, v.Cell)
+		}
+	}
+	slices.Sort(held)
+	for _, cell := range held {
+		if !slices.ContainsFunc(all, func(s control.Suspension) bool { return s.Cell == cell }) {
+			all = append(all, control.Suspension{Cell: cell})
+		}
+	}
+	return all
 }
 
 // Forget drops the names of purged suspects. Their strikes stay, under their hashes.
@@ -261,6 +277,10 @@ func (r *Running) Forget(purged func(cell string) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.box.Forget(purged)
+	for v, late := range r.lingering {
+		late.purged = late.purged || purged(v.Cell)
+		r.lingering[v] = late
+	}
 }
 
 // overdue returns the transactions that are stuck.

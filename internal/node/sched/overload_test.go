@@ -159,6 +159,27 @@ func TestHandlerThatRunsOutOfTime(t *testing.T) {
 	w.Expect(w.Request("a", "/read"), "200 n=1.")
 }
 
+func TestACellThatIsSuspendedForItsHandlersIsNamed(t *testing.T) {
+	for _, end := range []string{"they return", "it is purged"} {
+		t.Run("until "+end, func(t *testing.T) {
+			hold := NewHoldUp(t)
+			w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/hold": hold.Serve}), func(l *launch.Limits) { l.HandlerMillis = 400 })
+			for want := range 2 {
+				w.Expect(w.Request("a", "/hold"), "500 the handler ran out of time")
+				if named := w.SelfReport().Suspended; len(named) != want || want > 0 && named[0].Cell != "a" {
+					t.Fatalf("with %d handlers that run on, it names %v", want+1, named)
+				}
+			}
+			if end == "they return" {
+				hold.Release()
+			} else {
+				w.Kernel.Running.Forget(func(cell string) bool { return cell == "a" })
+			}
+			Eventually(t, "no cell is named", func() bool { return len(w.SelfReport().Suspended) == 0 })
+		})
+	}
+}
+
 func TestBacklogOfAFailoverIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }}))

@@ -28,7 +28,7 @@ type Report struct {
 	Build string `json:"build,omitempty"`
 	// Evidence is there if the order asked for it.
 	Evidence *evidence.Report `json:"evidence,omitempty"`
-	// Suspended names, in order, the cells that have been refused work for killing their nodes, and still would be.
+	// Suspended names, in order, the cells that have been refused work for killing their nodes and still would be, and then those whose handlers run on.
 	Suspended  []Suspension `json:"suspended,omitempty"`
 	Schema     Schema       `json:"schema,omitzero"`
 	Migrations Migrations   `json:"migrations,omitzero"`
@@ -65,7 +65,7 @@ func (r Report) StatedBuild() string {
 	return build.Of(r.Build)
 }
 
-// Suspension keeps the app from running in a cell for a while longer.
+// Suspension keeps the app from running in a cell for a while longer. With no Deaths, it lasts until handlers that ran out of time return.
 type Suspension struct {
 	Cell   string        `json:"cell"`
 	Deaths int           `json:"deaths"`
@@ -190,6 +190,8 @@ type Traffic struct {
 	Refused uint64 `json:"refused,omitempty"`
 	// Unserved counts those that the node refused for any reason, such as a quota or a cell that it could not read.
 	Unserved uint64 `json:"unserved,omitempty"`
+	// Invalid counts those that got a 4xx of the node's own, such as 422. They are their clients' faults, so only charts show them.
+	Invalid uint64 `json:"invalid,omitempty"`
 	// Latency counts requests by their time in the app, without waits for the store.
 	Latency evidence.Histogram `json:"latency"`
 	// Stuck counts handlers that have been running for over two seconds.
@@ -219,6 +221,12 @@ func (r *Report) Refusals() evidence.Share {
 func (r *Report) Unserved() evidence.Share {
 	unserved := max(r.Refusals().Hits, r.Traffic.Unserved)
 	return evidence.Share{Hits: unserved, Of: unserved + r.Traffic.Users.Of}
+}
+
+// Charted is Unserved, with the requests that failed or were invalid among its hits.
+func (r *Report) Charted() evidence.Share {
+	all := r.Unserved()
+	return evidence.Share{Hits: all.Hits + r.Traffic.Users.Hits + r.Traffic.Invalid, Of: all.Of + r.Traffic.Invalid}
 }
 
 // Usage describes what a node consumes.

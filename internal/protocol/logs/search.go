@@ -16,21 +16,23 @@ type Filter struct {
 	// Request is a request's ID, the ID of its trace, or its X-Request-Id.
 	Request string    `json:"request,omitempty"`
 	Since   time.Time `json:"since,omitzero"`
+	// Errors picks only lines of the level ERROR or above. A process of 0.4.0 ignores it.
+	Errors bool `json:"errors,omitempty"`
 }
 
-// Matches reports whether a line is about the filter's cell and request. It does not look at the time.
+// Matches reports whether a line is about the filter's cell and request, and has its level. It does not look at the time.
 func (f Filter) Matches(text string) bool {
-	if f.Cell == "" && f.Request == "" {
+	if f.Cell == "" && f.Request == "" && !f.Errors {
 		return true
 	}
-	if !mayHave(text, f.Cell) || !mayHave(text, f.Request) {
+	if !mayHave(text, f.Cell) || !mayHave(text, f.Request) || f.Errors && !strings.Contains(strings.ToUpper(text), "ERROR") {
 		return false
 	}
-	fields := Parse(text).Fields
+	line := Parse(text)
 	has := func(value string, keys ...string) bool {
-		return value == "" || slices.ContainsFunc(fields, func(a slog.Attr) bool { return slices.Contains(keys, a.Key) && a.Value.String() == value })
+		return value == "" || slices.ContainsFunc(line.Fields, func(a slog.Attr) bool { return slices.Contains(keys, a.Key) && a.Value.String() == value })
 	}
-	return has(f.Cell, CellKey) && has(f.Request, RequestKey, TraceKey, AliasKey)
+	return has(f.Cell, CellKey) && has(f.Request, RequestKey, TraceKey, AliasKey) && (!f.Errors || line.Level >= slog.LevelError)
 }
 
 // mayHave spares most lines their parsing. It looks for the beginning of a value, up to the first character that a format may escape.

@@ -26,6 +26,14 @@ labels:
   app.kubernetes.io/managed-by: {{ .root.Release.Service }}
 {{- end }}
 
+{{- define "sluice.claim" -}}
+accessModes: [ReadWriteOnce]
+resources: {requests: {storage: {{ quote .values.disk.size }}}}
+{{- with .values.disk.storageClass }}
+storageClassName: {{ quote . }}
+{{- end }}
+{{- end }}
+
 {{/* A pod's template. The part also has args, ports and graceSeconds. */}}
 {{- define "sluice.pod" -}}
 {{- $all := .root.Values -}}
@@ -118,7 +126,17 @@ spec:
         items: [{key: cluster.json, path: cluster.json}]
     {{- if and .values.disk (not .values.disk.persistent) }}
     - name: disk
+      {{- /* A supervisor fills what its file system has free. It cannot see an emptyDir's limit, past which its pod is evicted. */}}
+      {{- if not .values.disk.size }}
+      emptyDir: {}
+      {{- else if eq .role "supervisor" }}
+      ephemeral:
+        volumeClaimTemplate:
+          spec:
+            {{- include "sluice.claim" . | nindent 12 }}
+      {{- else }}
       emptyDir: {sizeLimit: {{ quote .values.disk.size }}}
+      {{- end }}
     {{- end }}
     {{- with .values.tlsSecrets }}
     - name: certificates
@@ -133,7 +151,7 @@ spec:
     {{- end }}
 {{- end }}
 
-{{/* A StatefulSet gives a pod's successor the same name, so the cluster's lists do not fill with members that are gone. */}}
+{{/* A StatefulSet gives a pod's successor the same name, so the cluster's lists do not fill with members that are gone. If the part is held, its pods stay as they are. */}}
 {{- define "sluice.statefulSet" -}}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -143,6 +161,9 @@ spec:
   replicas: {{ dig "replicas" 1 .values }}
   serviceName: {{ include "sluice.name" . }}
   podManagementPolicy: Parallel
+  updateStrategy:
+    type: RollingUpdate
+    rollingUpdate: {partition: {{ if .held }}{{ .values.replicas }}{{ else }}0{{ end }}}
   selector:
     matchLabels:
       {{- include "sluice.selector" . | nindent 6 }}
@@ -152,11 +173,7 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: disk}
       spec:
-        accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: {{ quote .values.disk.size }}}}
-        {{- with .values.disk.storageClass }}
-        storageClassName: {{ quote . }}
-        {{- end }}
+        {{- include "sluice.claim" . | nindent 8 }}
   {{- end }}
 {{- end }}
 

@@ -43,13 +43,14 @@ export function moveTo(address) {
 // moveAgain begins a move that is under way anew, so that it takes the latest orders.
 export const moveAgain = () => destination && moveTo(destination);
 
-// followLeader leaves for a controller that answers, if this one is silent or reaches no leader. It returns those that it
-// could not reach. They may be up even so: a browser calls no server whose certificate its user has yet to accept.
+// followLeader leaves for another controller only if this one is silent: one that answers will lead, or pass calls to the next leader.
+// It returns those that the operator may try. One that seems silent may be up: a browser calls no server whose certificate its user has yet to accept.
 export async function followLeader() {
   const belief = await call("leader", {}, patience()).catch(() => null);
   if (belief?.leading || belief?.forwards) return [];
   const known = belief ? [belief.leader.adminAddr] : link().get("controllers")?.split(",") ?? [];
   const others = known.filter((address) => address && address !== location.host);
+  if (belief) return others;
   const probe = (address) => fetch(pageAt(address), { mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(patience()) }).then(() => address);
   return Promise.any(others.map(probe)).then((address) => (moveTo(address), []), () => others);
 }

@@ -40,8 +40,20 @@ export function holdPage() {
   pageTimer = setTimeout(() => document.body.ariaBusy = null, settleMillis);
 }
 
+// fingerPixels is how far a repeated tap may stray.
+const fingerPixels = 24;
+let lastPress = { x: -Infinity, y: -Infinity };
+
+// isUnderLastPress reports whether another tap in the same place could hit a button.
+export function isUnderLastPress(button) {
+  const { left, right, top, bottom } = button.getBoundingClientRect();
+  const { x, y } = lastPress;
+  return Math.max(left - x, x - right, top - y, y - bottom) < fingerPixels;
+}
+
 // By the second click of a double click the page may have changed, unseen.
 addEventListener("click", (event) => {
+  lastPress = event;
   const button = event.target.closest("button");
   if (document.body.ariaBusy || button && (event.detail > 1 || button.ariaDisabled === "true")) {
     event.stopPropagation();

@@ -1,11 +1,16 @@
 // Builds elements, and words figures. Text only ever becomes text nodes.
 
+const escaped = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+
+// Any text may quote a user's, in which a control of direction would reorder the words around it.
+const inOrder = (child) => (typeof child === "string" ? child.replace(/\p{Bidi_Control}/gu, escaped) : child);
+
 export function h(tag, attributes, ...children) {
   const [name, ...classes] = tag.split(".");
   const element = document.createElement(name);
   element.classList.add(...classes.filter(Boolean));
   for (const [key, value] of Object.entries(attributes ?? {})) element.setAttribute(key, value);
-  element.append(...children.flat().filter((child) => child !== false && child != null));
+  element.append(...children.flat().filter((child) => child !== false && child != null).map(inOrder));
   return element;
 }
 
@@ -35,6 +40,12 @@ export const capital = (text) => text.replace(/^[a-z](?=[a-z]*(\s|$))/, (letter)
 export const command = (text) => h("code.command", null, text);
 export const empty = (text) => h("p.muted", null, text);
 export const badge = (state) => h(`span.badge.${state}`, null, words(state));
+
+// cellName quotes a name that has a space or a character that cannot be seen, and spells those characters out.
+export function cellName(name) {
+  const spelt = name.replace(/["\\]/g, "\\$&").replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, escaped);
+  return h("bdi.cell", null, spelt === name && !name.includes(" ") ? name : `"${spelt}"`);
+}
 
 export function span(nanos) {
   const seconds = nanos / 1e9;

@@ -1,6 +1,6 @@
 // Finds what happened to one cell or request, as far as the link's role allows.
 import { call, reasonOf } from "./api.js";
-import { clock, date, empty, h, plural } from "./dom.js";
+import { cellName, clock, date, empty, h, plural } from "./dom.js";
 import { isAdmin, onlyLooks } from "./link.js";
 
 const searchMillis = 30000;
@@ -9,8 +9,8 @@ const shownLines = 200;
 // attempt returns a call's answer, or why there is none.
 const attempt = (path, body) => call(path, body, searchMillis).catch((error) => ({ failure: reasonOf(error) }));
 
-export async function find({ name: fleet, id }, cell, request) {
-  const logs = onlyLooks() ? null : await attempt("logs/search", { fleet, id, cell, request, lines: shownLines });
+export async function find({ name: fleet, id }, { cell, request }, errors) {
+  const logs = onlyLooks() ? null : await attempt("logs/search", { fleet, id, cell, request, errors, lines: shownLines });
   // A request's first line names its own cell, and later ones may name the cells that it sent mail to.
   cell ||= request ? logs?.entries?.find((e) => e.fields?.cell)?.fields.cell : "";
   return { cell, request, logs, holder: cell ? await attempt("cells/locate", { fleet, id, cell }) : null };
@@ -24,7 +24,7 @@ const failed = (what, { failure }) => h("p.alarm", null, `Could not ${what}: ${f
 function place({ cell, holder, details }, hosts) {
   if (holder.failure) return failed("find the cell's node", holder);
   const slow = hosts.find((host) => host.name === holder.host)?.slow;
-  return h("p.place", null, h("span", null, h("b", null, cell),
+  return h("p.place", null, h("span", null, h("b", null, cellName(cell)),
     holder.name ? ` is served by ${holder.name}${holder.host ? ` on ${holder.host}` : ""}, with release ${holder.release}.` : " has no node just now.",
     !!holder.state && holder.state !== "Serving" && h("span.alarm", null, ` That node is ${holder.state.toLowerCase()}.`),
     !!slow && h("span.alarm", null, ` That host is slow (${slow}).`)),
@@ -47,7 +47,7 @@ function line(entry, index) {
   return h("li", null, h("time", { title: date(entry.time) }, clock(entry.time)),
     h("div", null,
       h(`b.${isError(entry) ? "alarm" : ""}`, null, entry.message), " ",
-      Object.entries(fields).map(([key, value]) => h("span.field", null, h("span.muted", null, `${key}=`), value, " ")),
+      Object.entries(fields).map(([key, value]) => h("span.field", null, h("span.muted", null, `${key}=`), ["cell", "from"].includes(key) ? cellName(value) : value, " ")),
       h("small", null, `${date(entry.time)} · ${entry.gateway ?? `${entry.node} on ${entry.host}`} `,
         !!request && h("button.link", { "data-key": `request ${index}`, "data-request": request }, `request ${request}`)),
       !!stack && h("pre", null, stack)));
@@ -57,7 +57,7 @@ function lines({ logs, request }, errorsOnly) {
   if (!logs) return empty("Errors and logs may quote users' data, so they need a link from a token with the role deployer.");
   if (logs.failure) return failed("search the logs", logs);
   const errors = logs.entries.filter(isError);
-  const none = `No line matches. ${request ? "A request that succeeds leaves a line only if the app logs one." : ""}`;
+  const none = errorsOnly ? "No error matches." : `No line matches. ${request ? "A request that succeeds leaves a line only if the app logs one." : ""}`;
   return h("div", null,
     empty(logs.entries.length ? `${logs.more ? "The last " : ""}${plural(logs.entries.length, "line")}, newest first, with ${plural(errors.length, "error")}.` : none),
     (logs.missing ?? []).map((sentence) => h("p.alarm", null, sentence)),

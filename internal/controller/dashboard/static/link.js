@@ -7,20 +7,35 @@ export const place = () => new URLSearchParams(location.hash.slice(1));
 const linkKeys = ["token", "role", "controllers", "fleets"];
 export const link = () => new URLSearchParams(sessionStorage.getItem("link") ?? "");
 
+// These are what the tab has stored of its orders, and of the fleet that it last showed.
+const carriedKeys = ["orders", "last"];
+
 // takeLink moves a link out of the address bar, and reports whether there was one. A page that leaves for another
-// controller adds its orders. They too are taken only with a token, so no link can give orders under another's.
+// controller adds what it carries. That too is taken only with a token, so no link can give orders under another's.
 export function takeLink() {
   const rest = place();
   if (!rest.has("token")) return false;
   sessionStorage.setItem("link", new URLSearchParams(linkKeys.map((key) => [key, rest.get(key) ?? ""])));
-  sessionStorage.setItem("orders", rest.get("orders") ?? "[]");
-  for (const key of [...linkKeys, "orders"]) rest.delete(key);
+  for (const key of carriedKeys) sessionStorage.setItem(key, rest.get(key) ?? "");
+  for (const key of [...linkKeys, ...carriedKeys]) rest.delete(key);
   history.replaceState(null, "", `#${rest}`);
   return true;
 }
 
-// onwardFragment takes the link, the orders and the chosen fleet to another controller's page.
-export const onwardFragment = () => `${link()}&${new URLSearchParams({ orders: sessionStorage.getItem("orders") ?? "[]" })}&${place()}`;
+// onwardFragment takes the link, what is carried and the chosen fleet to another controller's page.
+export const onwardFragment = () => `${link()}&${new URLSearchParams(carriedKeys.map((key) => [key, sessionStorage.getItem(key) ?? ""]))}&${place()}`;
+
+// remember keeps as much of a fleet as a pause must name, for a page that loads while nobody leads.
+export const remember = ({ name, status: { seen } }) => sessionStorage.setItem("last", JSON.stringify({ name, status: { seen } }));
+
+export function remembered(name) {
+  try {
+    const last = JSON.parse(sessionStorage.getItem("last"));
+    return last.name === name && last.status.seen ? last : null;
+  } catch {
+    return null;
+  }
+}
 
 export const signedIn = () => link().has("token");
 export const signOut = () => sessionStorage.removeItem("link");

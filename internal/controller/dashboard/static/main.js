@@ -1,11 +1,11 @@
 // Keeps the page in step with the admin API, and turns presses into orders.
 import { call, followLeader, moveAgain, moveTo, patience, reasonOf } from "./api.js";
-import { hold, holdPage, mean, turnOff } from "./buttons.js";
+import { hold, holdPage, isUnderLastPress, mean, turnOff } from "./buttons.js";
 import { charts, failures } from "./charts.js";
 import { differences } from "./differences.js";
 import { fill, h } from "./dom.js";
 import * as finder from "./finder.js";
-import { fleetURL, onlyLooks, place, shareLink, signOut, signedIn, takeLink } from "./link.js";
+import { fleetURL, onlyLooks, place, remember, remembered, shareLink, signOut, signedIn, takeLink } from "./link.js";
 import * as notices from "./notices.js";
 import * as orders from "./orders.js";
 import * as restores from "./restores.js";
@@ -35,14 +35,18 @@ let plotted = {};
 let search = {};
 
 const chosenFleet = () => place().get("fleet") ?? "";
-const latestOrder = () => orders.all().find((order) => order.body.fleet === shown?.name);
+const latestOrder = () => orders.all().find((order) => order.body.fleet === chosenFleet());
+const isBusy = () => !!latestOrder() && orders.isOpen(latestOrder());
 
 // mayForce reports whether a rollback was refused although the fleet has not moved on, which means that its trial failed.
 function mayForce(order) {
   const { path, state, body } = order;
   return order === latestOrder() && path === "rollback" && state === "refused" && !body.force && !trouble &&
-    !!shown.rollbackTried && body.with === shown.rollbackTarget && body.seen.id === shown.id && body.seen.release === shown.status.release;
+    !!shown?.rollbackTried && body.with === shown.rollbackTarget && body.seen.id === shown.id && body.seen.release === shown.status.release;
 }
+
+// isUndone reports whether a pause or a resume that succeeded no longer holds.
+const isUndone = (order, { paused }) => !!order && orders.hasSucceeded(order) && order.path === (paused ? "resume" : "pause");
 
 function drawNotices() {
   const lines = orders.all().map((order) => notices.order(order, { open: orders.isOpen(order), mayForce: mayForce(order) }));
@@ -82,7 +86,7 @@ function drawFleet() {
 function drawButtons() {
   const { id, status, history, paused, rollbackTarget } = shown;
   const held = paused || !!status.verdict;
-  const busy = !!latestOrder() && orders.isOpen(latestOrder());
+  const busy = isBusy();
   $("orders").hidden = onlyLooks();
   // Neither takes the other's place under the pointer.
   turnOff($("pause"), busy || held);
@@ -101,16 +105,27 @@ function drawButtons() {
   $("accept").hidden = !status.awaitsAcceptance;
 }
 
+// pausable is the fleet that Pause acts on. A page that loads while nobody leads has only what the tab last showed.
+const pausable = () => shown ?? (trouble?.stale && !onlyLooks() ? remembered(chosenFleet()) : null);
+
+function drawOnlyPause({ name }) {
+  fill($("title"), h("h1", null, name));
+  $("orders").hidden = false;
+  for (const button of orderButtons) turnOff(button, button !== $("pause") || isBusy());
+}
+
 function draw() {
   document.title = shown ? `${shown.name} · Sluice` : "Sluice";
   fill($("fleets"), cluster ? view.fleetList(cluster.fleets, chosenFleet().split(".").at(-1)) : h("div"));
   fill($("hosts"), cluster ? view.hostList(cluster.hosts) : h("div"));
-  $("fleet").hidden = !shown;
+  $("fleet").hidden = !pausable();
+  $("fleet").classList.toggle("bare", !shown);
   for (const id of ["fleet", "fleets", "hosts"]) $(id).classList.toggle("stale", !!trouble?.stale);
   if (shown) {
     drawFleet();
     drawButtons();
   } else {
+    if (pausable()) drawOnlyPause(pausable());
     closeDialog();
   }
   drawNotices();
@@ -158,11 +173,11 @@ async function loadTraffic() {
   draw();
 }
 
-async function find() {
-  const own = { id: shown.id, found: { pending: true } };
+async function find(query = { cell: $("find-cell").value, request: $("find-request").value.trim() }) {
+  const own = { id: shown.id, query, found: { pending: true } };
   search = own;
   draw();
-  own.found = await finder.find(shown, $("find-cell").value, $("find-request").value.trim());
+  own.found = await finder.find(shown, query, $("errors-only").checked);
   draw();
 }
 
@@ -220,6 +235,8 @@ async function refresh() {
   } else if (name) {
     shown = loaded.value;
     trouble = null;
+    remember(shown);
+    if (isUndone(latestOrder(), shown)) orders.dismiss(latestOrder().body.request);
     draw();
     countLeftWrites();
     loadTraffic();
@@ -239,6 +256,7 @@ function closeDialog() {
   orderButtons.forEach(hold);
 }
 
+// Every order but a pause asks first, and its answer is never where the finger already is, so no repeated tap gives one.
 // The button itself acts: a dialog's close event comes late, perhaps after the next question has been asked.
 function confirm(question, action, act) {
   $("question").textContent = question;
@@ -248,7 +266,9 @@ function confirm(question, action, act) {
     act();
   };
   hold($("yes"));
+  $("confirm").classList.remove("mirrored");
   $("confirm").showModal();
+  $("confirm").classList.toggle("mirrored", isUnderLastPress($("yes")));
 }
 
 // An order names the page as it was when its button was pressed. The API refuses it if the fleet has moved on.
@@ -263,7 +283,7 @@ function order({ name, status: { seen } }, path, words, rest = {}) {
 function orderChanged(order) {
   draw();
   if (orders.isOpen(order)) return;
-  if (order.state === "done") setTimeout(dismiss, doneShownMillis, order.body.request);
+  if (orders.hasSucceeded(order)) setTimeout(dismiss, doneShownMillis, order.body.request);
   if (signedIn()) refresh();
 }
 
@@ -285,10 +305,14 @@ function rollBack(page, force) {
 }
 
 $("no").onclick = closeDialog;
-$("pause").onclick = () => order(shown, "pause", { verb: `pause ${shown.name}`, done: `Paused ${shown.name}` });
+$("pause").onclick = () => {
+  const page = pausable();
+  order(page, "pause", { verb: `pause ${page.name}`, done: `Paused ${page.name}` });
+};
 $("promote").onclick = () => {
-  const what = `release ${shown.status.release} of ${shown.name} past ${shown.status.seen.stage}%`;
-  order(shown, "promote", { verb: `promote ${what}`, done: `Promoted ${what}` });
+  const page = shown;
+  const what = `release ${page.status.release} of ${page.name} past ${page.status.seen.stage}%`;
+  confirm(`Promote ${what}?`, "Promote", () => order(page, "promote", { verb: `promote ${what}`, done: `Promoted ${what}` }));
 };
 $("accept").onclick = () => {
   const page = shown;
@@ -300,10 +324,11 @@ $("resume").onclick = () => {
   const { release, verdict } = page.status;
   const words = { verb: `resume ${page.name}`, done: `Resumed ${page.name}` };
   if (verdict) confirm(`Release ${release} was judged bad: ${verdict}. Let it spread anyway?`, "Resume", () => order(page, "resume", words, { force: true }));
-  else order(page, "resume", words);
+  else confirm(`Resume the rollouts of ${page.name}? Cells can then move again.`, "Resume", () => order(page, "resume", words));
 };
 $("rollback").onclick = () => rollBack(shown, false);
-for (const id of ["preview-filter", "traffic-span", "errors-only"]) $(id).oninput = draw;
+for (const id of ["preview-filter", "traffic-span"]) $(id).oninput = draw;
+$("errors-only").oninput = () => search.id === shown.id && find(search.query);
 $("find").onsubmit = (event) => {
   event.preventDefault();
   find();

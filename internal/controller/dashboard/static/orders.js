@@ -22,6 +22,7 @@ let changed = () => {};
 
 export const all = () => orders;
 export const isOpen = (order) => ["sent", "unknown"].includes(order.state);
+export const hasSucceeded = (order) => ["done", "unchanged"].includes(order.state);
 
 function store(next) {
   orders = next;
@@ -34,7 +35,7 @@ function update(order, change) {
   changed(order);
 }
 
-// takeUp goes on with the orders in the tab's storage, in place of any others. It calls onChange with each that changes.
+// takeUp goes on with the orders in the tab's storage, in place of any others. It calls onChange with each that changes, or has succeeded.
 export function takeUp(onChange) {
   changed = onChange;
   try {
@@ -42,6 +43,7 @@ export function takeUp(onChange) {
   } catch {
     orders = [];
   }
+  orders.filter(hasSucceeded).forEach(changed);
   for (const order of orders.filter(isOpen)) {
     order.state = "unknown";
     pursue(order);

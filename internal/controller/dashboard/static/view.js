@@ -1,5 +1,5 @@
 // Pure functions from the API's answers to the elements that describe fleets, hosts, nodes and previews.
-import { badge, capital, clock, colourOf, count, date, empty, h, percent, plural, words } from "./dom.js";
+import { badge, capital, cellName, clock, colourOf, count, date, empty, h, percent, plural, words } from "./dom.js";
 import { reason as reasonOf } from "./rollout.js";
 
 const link = (name) => ({ href: `#fleet=${encodeURIComponent(name)}`, "data-key": name });
@@ -123,5 +123,5 @@ export function events(list) {
   if (list.length === 0) return empty("None yet.");
   return h("ol.events", null, list.toReversed().map((e) =>
     h("li", null, h("time", { title: date(e.time) }, clock(e.time)),
-      h(`span.${e.kind === "verdict" ? "alarm" : ""}`, { title: e.kind }, e.message, !!e.cell && h("small", null, `cell ${e.cell}`)))));
+      h(`span.${e.kind === "verdict" ? "alarm" : ""}`, { title: e.kind }, e.message, !!e.cell && h("small", null, "cell ", cellName(e.cell))))));
 }

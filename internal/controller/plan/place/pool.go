@@ -55,7 +55,7 @@ func NewPool(f *diagnose.Fleet, bounds Bounds) *Pool {
 		if n.Holds() || !n.HasProcess() {
 			continue
 		}
-		if !n.Fenced() && n.Finishing == 0 && !n.LeftBehind() {
+		if !n.Fenced() && !n.AwaitsTasks() && !n.LeftBehind() {
 			p.surge++
 		}
 		// The claim that emptied a node would hand on whatever it was given next.

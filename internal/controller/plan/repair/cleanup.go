@@ -38,6 +38,8 @@ func CleanUp(f *diagnose.Fleet, uses Uses) (actions []action.Action) {
 		case n.Holds(), n.Launching:
 		case n.Gone():
 			actions = append(actions, bury(f, n, uses)...)
+		case onlyHasTasks(n) && !uses.Wanted(n) && !f.Confined: // Giving it up would kill them.
+			actions = append(actions, action.Action{Kind: action.Retire, Node: n.Name})
 		case why != "":
 			actions = append(actions, action.Action{Kind: action.Condemn, Node: n.Name, Cause: cause, Why: why})
 		case needless && n.Report != nil && copied:
@@ -45,6 +47,11 @@ func CleanUp(f *diagnose.Fleet, uses Uses) (actions []action.Action) {
 		}
 	}
 	return actions
+}
+
+// onlyHasTasks reports whether a node that has not been retired is lost, after it has said that it has tasks and no cells.
+func onlyHasTasks(n *node) bool {
+	return n.State == diagnose.Lost && n.Retiring == 0 && n.SilentWithTasks() && n.AtRest()
 }
 
 // neverStarted reports whether a host has had its chance to list a node that it was sent for.

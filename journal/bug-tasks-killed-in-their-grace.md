@@ -1,0 +1,16 @@
+# SERVE13: Tasks were killed within their grace
+
+**Found by** two independent testers (models).
+
+**How it showed.** After a deploy, the leader could not call one host's nodes for 13 s, and 3 of 12 tasks got `ErrTaskLost`. With the chart's defaults, an eviction ended a task of 100 s.
+
+**Cause.** The leader gave a retired node 10 s of silence, and an emptied one 2.5 s, and then had its host kill it. [The earlier mend](bug-partition-loses-tasks.md) covered only a host that is silent too.
+And a supervisor drained for 90 s, where the default grace is 120 s.
+
+**Fix.** While its host answers, a retired node that last had tasks gets its release's grace before those 10 s. An emptied node with tasks that falls silent is retired, and not given up. Neither counts against the surge,
+and either still yields when its host's room is needed. The drain's timeout is 210 s, in the chart and in `--drain-timeout`.
+
+**Tests.** `TestASilentNodesTasksGetTheirGrace` in `internal/controller/plan`, and `TestAStoppingSupervisorOutlastsItsTasksGrace` in `test/kubernetes`. Both failed before.
+
+**Cost.** A node that really hangs while it has tasks holds up `deploy --wait` or a drain for the grace, as one that works would. A supervisor whose cells have nowhere to go takes two minutes longer to stop.
+The chart cannot see fleets' files, so whoever raises `limits.grace` must raise the timeout too.

@@ -264,6 +264,7 @@ and [the journal's index](README.md) has the design decisions.
 - [U6: A missing letter could go unlisted](bug-missing-letter-unlisted.md)
 - [J18: A deleted or replaced cell forgot senders, and could get a letter twice](bug-overwritten-cell-forgets-senders.md)
 - [A partition between two nodes lost the tasks of moved cells](bug-partition-loses-tasks.md)
+- [SERVE13: Tasks were killed within their grace](bug-tasks-killed-in-their-grace.md)
 - [A burst of tasks' progress had the cell's requests refused](bug-progress-burst-refuses-requests.md)
 - [N45: The status did not name timers that the quota held back](bug-quota-holds-timers-unseen.md)
 - [K5: A split ended tasks from `Go`, although no cell moved](bug-split-ends-go-task.md)
@@ -404,6 +405,10 @@ and [the journal's index](README.md) has the design decisions.
 - [H8: Commands about a cell hung when its host froze](bug-cell-commands-hang.md)
 - [L6: One `cell delete` deleted twice](bug-cell-delete-runs-twice.md)
 - [X6, X7: presses that did too much, or nothing](bug-dashboard-presses.md)
+- [GATE13: A stray tap promoted a release, and a pause was lost](bug-stray-tap-promotes.md)
+- [REST9: The dashboard hid errors, and showed names and notices that misled](bug-dashboard-misleads.md)
+- [SERVE12: The chart stopped every zone at once, and had supervisors evicted](bug-chart-stops-supervisors-together.md)
+- [REST5: A cell that was suspended for its handlers was not named](bug-spinning-cell-is-not-named.md)
 - [M6: Four untruths of the dashboard](bug-dashboard-untruths.md)
 - [M7: A dead host could not be forgotten while another had its address](bug-dead-host-cannot-be-forgotten.md)
 - [L16, S5: A deleted fleet's node went on answering, and left objects](bug-deleted-fleet-answers.md)

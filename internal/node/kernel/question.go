@@ -113,7 +113,7 @@ func ReadMigrated[T any](ctx context.Context, k *Live, cell string, j Job[T]) (r
 	for tries, migrating := 1, false; errors.Is(err, ErrNeedsTurn); tries++ {
 		if !migrating {
 			migrating = true
-			go func() { migrated <- k.migrateForRead(ctx, cell) }()
+			go func() { migrated <- k.Migrate(ctx, cell) }()
 		}
 		var failure error
 		select {
@@ -129,7 +129,8 @@ func ReadMigrated[T any](ctx context.Context, k *Live, cell string, j Job[T]) (r
 	return result, proof, err
 }
 
-func (k *Live) migrateForRead(ctx context.Context, cell string) error {
+// Migrate commits the migrations that a cell lacks, in its turn. One that fails is evidence on the release.
+func (k *Live) Migrate(ctx context.Context, cell string) error {
 	var view atomic.Pointer[View]
 	migrate := migrationJob(&view).Run
 	_, _, err := CommitRequest(ctx, k, cell, Job[struct{}]{Run: func(c *Call) (struct{}, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -49,6 +50,14 @@ func (svc *Service) LastLook(ctx context.Context, ranges []keyspace.Range) {
 	svc.director.visit.lastLook(ctx, ranges)
 }
 
+// Excuses reports whether a cell is excused once its trials, the last on this image, keep coming to nothing.
+func (svc *Service) Excuses(ctx context.Context, image engine.Image) bool {
+	v := &visit{service: svc, findings: newFindings(control.RehearsalOrder{}, nil)}
+	v.findings.follow(control.RehearsalOrder{Ranges: []keyspace.Range{keyspace.Root}}, false)
+	v.findings.cells[image.Info.Name] = triedCell{voids: maxVoids}
+	return v.ruleVoid(ctx, &sample{trial: trial{Image: image}}) == excused
+}
+
 // StopLooking keeps the order standing, and leaves what is written from now on to a handoff's last look.
 func (svc *Service) StopLooking() {
 	d := &svc.director
@@ -71,3 +80,5 @@ func (svc *Service) HasTriedLatecomers() bool {
 	defer a.mu.Unlock()
 	return len(a.waiting) == 0
 }
+
+func (svc *Service) TryLatecomer(image engine.Image) { svc.tryLatecomer(trial{Image: image, Spare: 1}) }

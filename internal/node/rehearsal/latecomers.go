@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/gob"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -12,10 +13,12 @@ import (
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -176,10 +179,28 @@ func (a *arrivals) forget(purged func(cell string) bool) {
 	a.waiting = slices.DeleteFunc(a.waiting, func(t trial) bool { return purged(t.Image.Info.Name) })
 }
 
+// migrateLive reports whether a cell has committed the node's migrations. It waits for a request that is applying them.
+func (svc *Service) migrateLive(cell string) bool {
+	k := svc.kernel
+	ctx, cancel := context.WithTimeout(k.Context(), k.HandlerTime())
+	defer cancel()
+	for {
+		err := k.Migrate(ctx, cell)
+		busy := errors.Is(err, sched.ErrOverloaded) || errors.Is(err, sched.ErrCellBusy) || errors.Is(err, sched.ErrExpired)
+		if !busy || clock.Sleep(ctx, clock.System(), retryRange) != nil {
+			return err == nil
+		}
+	}
+}
+
 // tryLatecomer blames the release for a failure of App.Check only if the cell does not fail in the same way without the new migrations.
 func (svc *Service) tryLatecomer(before trial) {
 	k, after := svc.kernel, before
 	after.Spare = 0
+	// A backfill of a large copy, beside that of the cell itself, would take the node's memory twice.
+	if cell := before.Image.Info; cell.Bytes > copyBytes && svc.migrateLive(cell.Name) && before.Unchecked {
+		return
+	}
 	var found result
 	for range confirmations {
 		switch found = svc.perform(k.Context(), k.Engine, after); found.Fault {

@@ -3,11 +3,13 @@ package rehearsal_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 )
@@ -53,5 +55,32 @@ func TestAStateThatMovesUntriedIsTriedByItsTaker(t *testing.T) {
 				t.Errorf("the evidence is %+v", blamed)
 			}
 		})
+	}
+}
+
+// Each run of App.Check follows a run of the migrations on a copy, which no request's may overlap.
+func TestALargeLatecomersCopyIsMigratedOnlyAfterTheCell(t *testing.T) {
+	th := NewTheatre(t, Notebook(nil))
+	for range 3 {
+		th.Must("POST", "large", "/notes", strings.Repeat("x", 3<<20))
+	}
+	var taker atomic.Pointer[Player]
+	var committed atomic.Int64
+	all := func(cellops.Info) bool { return true }
+	app := Notebook(nil, harmless+`; UPDATE notes SET pinned = 0`)
+	app.Check = func(ctx context.Context) error {
+		images, err := taker.Load().Images(ctx, EveryCell[0], all)
+		if err == nil {
+			count, _ := images[0].Info.Schema.Migrations()
+			committed.Store(int64(count))
+		}
+		return nil
+	}
+	next := th.Start(2, app)
+	taker.Store(next)
+	Check(th.HandOff(next))
+	next.Rehearsal.TryLatecomer(Must(next.Images(t.Context(), EveryCell[0], all))[0])
+	if committed.Load() != 2 {
+		t.Errorf("the cell had committed %d migrations when its copy was tried", committed.Load())
 	}
 }

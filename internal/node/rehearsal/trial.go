@@ -67,6 +67,8 @@ type result struct {
 	Void  bool
 	Cause string
 	Phase phase
+	// damaged says that it was Void because the cell's stored data is damaged. It does not leave the node.
+	damaged bool
 	// Migration is the number of the one that is to blame, if any.
 	Migration int
 	// Status and Sum describe the answer. Took is the app's time.
@@ -133,6 +135,9 @@ func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) re
 		p.result.Fault, p.result.Cause = p.explain(err)
 		if p.result.Void = p.result.Fault == ""; !p.result.Void {
 			p.result.Answers = answers.Exchanges()
+		}
+		if stopped, ok := errors.AsType[kernel.VoidError](err); ok {
+			p.result.damaged = kernel.IsDamage(stopped.Cause)
 		}
 		if migration, ok := errors.AsType[*celldb.MigrationError](err); ok {
 			p.result.Migration = migration.Number

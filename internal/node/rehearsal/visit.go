@@ -17,7 +17,9 @@ import (
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/redact"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 const (
@@ -202,10 +204,23 @@ const maxVoids = 2
 func (v *visit) ruleVoid(ctx context.Context, s *sample) ruling {
 	var voids uint8
 	v.findings.with(func() { voids = v.findings.cells[s.Image.Info.Name].voids })
-	if !s.hasEvent() && voids >= maxVoids && v.service.perform(ctx, v.service.kernel.Engine, trial{Image: s.Image, Unchecked: true}).Void {
+	if !s.hasEvent() && voids >= maxVoids && v.isDamaged(ctx, s.Image.Info.Name) {
 		return excused
 	}
 	return void
+}
+
+// isDamaged reports whether no release could open a cell. It takes a new image, since the packs of an older one may have been replaced.
+func (v *visit) isDamaged(ctx context.Context, name string) bool {
+	var ordered []keyspace.Range
+	v.findings.with(func() { ordered = v.findings.order.Ranges })
+	i := slices.IndexFunc(ordered, func(r keyspace.Range) bool { return r.Contains(keyspace.HashOf(name)) })
+	if i < 0 {
+		return false
+	}
+	e := v.service.kernel.Engine
+	images, err := e.Images(ctx, ordered[i], func(cell cellops.Info) bool { return cell.Name == name })
+	return err == nil && len(images) == 1 && v.service.perform(ctx, e, trial{Image: images[0], Unchecked: true}).damaged
 }
 
 // compare runs one release or the other, at random, for as long as the new one fails and the old one succeeds.

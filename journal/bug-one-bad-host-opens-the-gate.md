@@ -52,3 +52,16 @@ If all the hosts that had a fleet's cells are lost and its release no longer sta
 In internal/sim: `TestARunningNodeIsWaitedForWhateverHasFailedToStart`, `TestHostsThatRefuseStartsTakeNoCellsPastAStage`, `TestALoneNodeWhoseReleaseNoLongerStartsIsRescued`,
 and the seeds of `Refusing`. The oracle now excuses nodes, not releases. In internal/controller/plan: `TestCrashesExcuseOnlyTheNodesThatCannotServe` and
 `TestAReleaseThatCrashesIsAStandardWhileItsNodesServe`.
+
+## Hosts on which nodes start, and then fail
+
+A developer (a model) saw two more ways by reading. The simulation showed both, once a host could spoil its nodes.
+
+- On one host every node exited at its start, or never reported. A sound release got `never ready`, since a successor starts beside its holder. That verdict now needs a second host if one has room, and waits for starts
+  elsewhere until three hosts have failed. `TestOneHostOnWhichNoNodeGetsReadyBringsNoVerdict` shows it.
+- On one host every node crashed. A crash gets seven tries there, but four sent the cells past a manual stage. They now try another host first, unless their release has a verdict or the next is a rollback.
+  `TestAHostOnWhichNodesDieTakesNoCellsPastAStage` shows it. The guess had been about kills, and that case passed before: it changes hosts after three.
+
+**Cost:** a release that never reports gets its verdict after two `readyTimeout`s if all its first nodes were on one host. A rescue takes one more crash.
+
+**What remains:** two bad hosts can still do either, and so can the only host with room. A crash that a host causes still counts against a release on trial.

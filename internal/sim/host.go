@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type supervisor struct {
 	memory, nodeMemory int64
 	// cannotFetch has it refuse every start, as if it had lost the store and its programs.
 	cannotFetch bool
+	// spoils, unless empty, is how each node that it starts behaves.
+	spoils string
 	// stopping says that keepStopping is due to run again.
 	stopping bool
 	// callsNoRoll makes it a supervisor of protocol 4.
@@ -118,6 +121,7 @@ func (h *supervisor) start(ctx context.Context, o host.StartOrder) (listing host
 		return listing, err
 	}
 	n, program := c.newNode(id.Name, h.Name, id.Release), c.behaviour(o.Digest)
+	c.set(func() { program = cmp.Or(h.spoils, program) })
 	listing = host.Process{Node: n.Node, FleetID: o.Config.FleetID, Fleet: o.Config.Fleet, PID: 1, Dir: n.Name}
 	n.on, n.confined, n.listing, n.digest, n.program = h, o.Confined, listing, o.Digest, program
 	h.edit(func() { c.nodes = append(c.nodes, n) })

@@ -6,7 +6,7 @@ func init() {
 		"TestTranscripts/150": {"doubts that outlast their leader", "range h.Doubts {", "range h.Doubts[:0] {"},
 		"TestTranscripts/159": {"a new leader's own look at a release on trial", "timing.OwnLook", "0"},
 		"TestTranscripts/77":  {"a baseline that outlasts its leader", "o.Trial.Inherit(saved.Baseline)", "_ = saved"},
-		"TestTranscripts/59":  {"no judging afterwards without a baseline", "saved.Baseline", "cmp.Or(saved.Baseline, o.newTrial(2, 1).Baseline())"},
+		"TestTranscripts/59":  {"no verdict on errors without a baseline", "c.Trial.BaselineLost()", "false"},
 		"TestTranscripts/124": {"judging a rollback by the cells that nodes which stay are given", "if returned.Release == t.New {", "if false {"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m), test

@@ -120,6 +120,8 @@ type Line struct {
 	Strikes int
 	// Move says that its host has had its tries.
 	Move bool
+	// OnlyOn is the host on which it has had all its strikes, if there is one.
+	OnlyOn string
 }
 
 // InLoop reports whether more of the line have died young in a row than one bad cell, or chance, explains.
@@ -160,12 +162,14 @@ type placement struct {
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
 	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]attempt{}}
 	for _, l := range r {
-		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
-		if l.Age < rule.young {
-			line.Strikes += c.Lines[l.Line].Strikes
+		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1, OnlyOn: l.Host}
+		if before := c.Lines[l.Line]; l.Age < rule.young && before.Strikes > 0 {
+			if line.Strikes += before.Strikes; before.OnlyOn != l.Host {
+				line.OnlyOn = ""
+			}
 		}
 		if rule.young > 0 {
-			c.Lines[l.Line] = Line{line.Strikes, line.Strikes%rule.tries == 0}
+			c.Lines[l.Line] = Line{line.Strikes, line.Strikes%rule.tries == 0, line.OnlyOn}
 		}
 		if rule.crash || line.InLoop() {
 			release.Crashes, release.Crashing = release.Crashes+1, release.Crashing.with(l, true)

@@ -23,7 +23,7 @@ func (d *Fleet) WrittenOff(n *Node) bool {
 	if !d.Failing(n.Release) {
 		return false
 	}
-	doomed := d.Charges.Lines[n.Line].InLoop() && d.Since(n.Born) < timing.Young
+	doomed := d.inLoop(n) && d.Since(n.Born) < timing.Young
 	// Safeguard: only nodes that cannot serve are excused.
 	return d.Record.Progress.Verdict(n.Release) != "" || doomed || n.Gone() && d.CannotKeep(n)
 }
@@ -77,8 +77,7 @@ func (d *Fleet) YetToTry(h *Host, number int) bool {
 	if h.State != Up || h.Drained || d.Charges.Hosts[h.Name].Shunned.Count > 0 || d.Charges.Misstarted(h.Name, number) {
 		return false
 	}
-	starting := func(n *Node) bool { return n.Host == h.Name && n.Release == number && n.Report == nil && !n.Gone() }
-	return h.Objection(d.Confined) == NoObjection || d.Nodes.Any(starting)
+	return h.Objection(d.Confined) == NoObjection || d.isStarting(h, number)
 }
 
 // HostsInDoubt reports whether a release that is being replaced cannot start, and a fault that all hosts share may explain that.
@@ -106,7 +105,56 @@ func (d *Fleet) Witness(n *Node, older int) bool {
 }
 
 // KeepsDying reports whether a holder has exited, as the last of several in a row that died young with the same ranges.
-func (d *Fleet) KeepsDying(n *Node) bool { return n.Exited != 0 && d.Charges.Lines[n.Line].InLoop() }
+func (d *Fleet) KeepsDying(n *Node) bool { return n.Exited != 0 && d.inLoop(n) }
+
+func (d *Fleet) inLoop(n *Node) bool {
+	// Safeguard: a line's deaths on one host are that host's.
+	return d.Charges.Lines[n.Line].InLoop() && !d.LoopInDoubt(n)
+}
+
+// LoopInDoubt reports whether a node's cells would be given to a later release for deaths that were all on one host, although another host can be tried.
+func (d *Fleet) LoopInDoubt(n *Node) bool {
+	line := d.Charges.Lines[n.Line]
+	if !line.InLoop() || line.OnlyOn == "" || !d.replaced(n.Release) || d.Newest.SkipsStops() || d.Record.Progress.Verdict(n.Release) != "" {
+		return false
+	}
+	return n.Host != line.OnlyOn || slices.ContainsFunc(d.Hosts, func(h Host) bool { return h.Name != line.OnlyOn && d.canBeTried(&h) })
+}
+
+// canBeTried reports whether a host can be given a node at once.
+func (d *Fleet) canBeTried(h *Host) bool {
+	return h.State == Up && !h.Drained && h.Objection(d.Confined) == NoObjection
+}
+
+// FirstStartInDoubt reports whether hosts may be why no node of a release has become ready. They may if it has failed on
+// few and is still starting on another, or on only one while another has room for any holder's cells.
+func (d *Fleet) FirstStartInDoubt(number int) bool {
+	late := d.Unready(number)
+	if d.Ready[number] != 0 || d.Charges.Releases[number].StartFailures.Count+len(late) == 0 {
+		return false
+	}
+	failed, starting, untried := 0, false, false
+	for i := range d.Hosts {
+		h := &d.Hosts[i]
+		if d.Charges.Misstarted(h.Name, number) || late.Any(func(n *Node) bool { return n.Host == h.Name }) {
+			failed++
+			continue
+		}
+		starting = starting || h.State == Up && d.isStarting(h, number)
+		untried = untried || d.canBeTried(h) && !d.Holders.Any(func(n *Node) bool { return h.ObjectionToCellsOf(n) != NoObjection })
+	}
+	// Safeguard: a release is never ready only on several hosts.
+	return failed < timing.Misstarts && starting || failed == 1 && untried
+}
+
+// Unready returns the nodes of a release that are lost because they never reported.
+func (d *Fleet) Unready(number int) Nodes {
+	return d.Nodes.Filter(func(n *Node) bool { return n.Release == number && n.State == Lost && n.Symptom.Cause == blame.Unready })
+}
+
+func (d *Fleet) isStarting(h *Host, number int) bool {
+	return d.Nodes.Any(func(n *Node) bool { return n.Host == h.Name && n.Release == number && n.Report == nil && !n.Gone() })
+}
 
 // CannotKeep reports whether a holder's release cannot keep a node up for its cells. One that is only silent or cannot save may
 // be up, and shows nothing of the kind, unless its release no longer starts, its line keeps hanging, or its replacement has died.

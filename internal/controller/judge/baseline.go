@@ -5,10 +5,10 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// Baseline returns what another leader needs to know of the old release, to go on with the trial. It is nil if that is lost.
+// Baseline returns what another leader needs to know of the old release, to go on with the trial.
 func (t *Trial) Baseline() *fleet.Baseline {
 	if t.BaselineLost() {
-		return nil
+		return &fleet.Baseline{Release: t.Old, Lost: true}
 	}
 	saved := &fleet.Baseline{Release: t.Old, Migrations: t.oldMigrations, Scripts: t.oldScripts, ShortOfMemory: t.swollen}
 	if cost, known := t.oldCost(); known {
@@ -35,7 +35,7 @@ func (t *Trial) BaselineLost() bool { return t != nil && t.noneInherited && !t.o
 
 // Inherit gives a new trial the baseline that an earlier leader saved, if that is the old release's.
 func (t *Trial) Inherit(saved *fleet.Baseline) {
-	if saved == nil || saved.Release != t.Old {
+	if saved == nil || saved.Release != t.Old || saved.Lost {
 		t.noneInherited = true
 		return
 	}

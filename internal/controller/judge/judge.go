@@ -60,6 +60,8 @@ type Case struct {
 	Ready bool
 	// Unready names a node that has had its time to become ready, if there is one.
 	Unready string
+	// HostsInDoubt says that the hosts on which its starts have failed may be at fault.
+	HostsInDoubt bool
 	// FailedCheck describes one of rollout.checks that has failed, if one has.
 	FailedCheck string
 	// StoreAway says that the store has been out of reach within evidence.HungAfter, which excuses handlers that hang.
@@ -130,7 +132,7 @@ func Judge(c Case, limits fleet.Thresholds) Finding {
 
 func (c Case) readiness(limits fleet.Thresholds) Finding {
 	switch {
-	case c.Ready:
+	case c.Ready, c.HostsInDoubt:
 	case c.Charges.StartFailures.Count >= timing.Misstarts:
 		return Finding{Outcome: Bad, Reason: fmt.Sprintf("never ready: %d nodes ended while starting; %s", c.Charges.StartFailures.Count, c.Charges.StartFailures.What)}
 	case c.Unready != "":

@@ -114,7 +114,6 @@ func (o *Fleet) restartMinute() {
 // followIncumbent keeps Incumbent up to date. A release that is compared with its predecessor goes on with the trial of its rollout.
 func (o *Fleet) followIncumbent() {
 	saved := &o.Record.Progress
-	// Safeguard: no judging afterwards without a baseline.
 	incumbent, baseline := saved.LastCompleted(), saved.Baseline
 	fits := func(t *judge.Trial) bool { return t != nil && t.New == incumbent && t.Old == baseline.Release }
 	switch {

@@ -187,7 +187,10 @@ var deeds = map[string]deed{
 		s.condemn(1, "crashes")
 		s.crash("a1", now, timing.Crashes)
 	}), orders("recover a1 to b1")},
-	"a rescue": {changed(rolling, func(s *scene) { s.crash("a1", now, 4) }), orders("recover a1 to b1")},
+	"a rescue": {changed(rolling, func(s *scene) {
+		s.crash("a1", now, 4)
+		s.Losses[0].Host = "h0"
+	}), orders("recover a1 to b1")},
 	"a repair": {changed(fourNodes, func(s *scene) {
 		s.node("a1").Exited = now
 		s.spare("a4", 1, "a1")

@@ -11,6 +11,8 @@ import (
 type Baseline struct {
 	Release int              `json:"release"`
 	Series  []BaselineSeries `json:"series,omitempty"`
+	// Lost says that no leader could save anything of the release before its nodes were gone.
+	Lost bool `json:"lost,omitempty"`
 	// Migrations counts the release's migrations, and Scripts has their digests.
 	Migrations int                `json:"migrations,omitempty"`
 	Scripts    []migration.Digest `json:"scripts,omitempty"`

@@ -29,7 +29,7 @@ func (b *Baseline) Precedes(r Release) bool {
 func (f Fleet) continuesTrial(next Release) bool {
 	p := f.Progress
 	incumbent, _ := f.Release(p.LastCompleted())
-	if !p.Baseline.Precedes(incumbent) || !p.Baseline.Precedes(next) {
+	if !p.Baseline.Precedes(incumbent) || !p.Baseline.Precedes(next) || p.Baseline.Lost {
 		return false
 	}
 	// A fix for a release that is known to be bad does not answer for the cells that were damaged, unless its own program is still on trial.

@@ -71,11 +71,11 @@ func (p *Pool) preferred(need Need) *host {
 	return p.atCopy(need)
 }
 
-// untried returns a host on which to try a release that keeps failing to start, or nil. A repair or a drain
-// must know whether it starts anywhere, and a host that has cells of the fleet shows the most.
+// untried returns a host on which to try a release that keeps failing to start, or nil. A repair, a drain or a release
+// that has yet to run must know whether it starts anywhere, and a host that has cells of the fleet shows the most.
 func (p *Pool) untried(need Need) (best *host) {
-	leaves := need.Source != nil && need.Source.On.Drained
-	if need.Only != "" || !need.Urgent && !leaves || p.f.YetToTry(p.host(need.Prefer), need.Release) && p.usable(p.host(need.Prefer), need) {
+	mustKnow := need.Urgent || need.Source != nil && need.Source.On.Drained || p.f.Ready[need.Release] == 0
+	if need.Only != "" || !mustKnow || p.f.YetToTry(p.host(need.Prefer), need.Release) && p.usable(p.host(need.Prefer), need) {
 		return nil
 	}
 	better := func(a, b *host) bool {

@@ -16,20 +16,29 @@ func judgeIncumbent(f *diagnose.Fleet) fleet.Progress {
 	switch {
 	case !f.Surveyed:
 		return p
-	case f.Incumbent == nil && p.State(p.LastCompleted()).Standing == fleet.OnTrial: // Its baseline is lost.
-		return p.EndTrial()
+	case f.Incumbent == nil && p.State(p.LastCompleted()).Standing == fleet.OnTrial:
+		p.Baseline = &fleet.Baseline{Release: p.CompletedBefore(p.LastCompleted()), Lost: true}
+		return p
 	case until.IsZero():
 		return p
 	}
-	finding := judge.Judge(incumbentCase(f), f.Record.Spec.Rollout.Thresholds)
+	c, limits := incumbentCase(f), f.Record.Spec.Rollout.Thresholds
+	finding := judge.Judge(c, limits)
+	verdict, undecided := finding.Verdict(), false
+	// The old release may have had the same fault. So that is no verdict, but the release does not pass while it lasts.
+	// Safeguard: no verdict on errors without a baseline.
+	if c.Trial.BaselineLost() {
+		c.Trial = nil
+		// Safeguard: a trial without a baseline outlasts its faults.
+		verdict, undecided = judge.Judge(c, limits).Verdict(), finding.Outcome == judge.Bad
+	}
 	// Without the old release alongside, a verdict takes up to 24 s. So a fault that begins late in the minute gets the time for one.
 	if finding.Outcome >= judge.Doubtful {
 		until = f.JudgedFor(2 * timing.Aftercare)
 	}
 	// A rollback takes the incumbent's nodes from it, so nothing is learnt until it has every cell.
 	rollingBack := f.Newest.SkipsStops() && !f.Reached()
-	verdict := finding.Verdict()
-	if verdict == "" && !f.Wall.Before(until) && !rollingBack {
+	if verdict == "" && !undecided && !f.Wall.Before(until) && !rollingBack {
 		return p.EndTrial()
 	} else if verdict == "" {
 		return p

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/plan/comparison"
@@ -213,12 +212,9 @@ func caseOf(f *diagnose.Fleet) judge.Case {
 
 // StartsOf gathers the evidence on whether a release's nodes start and stay up.
 func StartsOf(f *diagnose.Fleet, release int) judge.Case {
-	c := judge.Case{Charges: f.Charges.Releases[release], Ready: f.Ready[release] != 0}
-	late := f.Nodes.Find(func(n *node) bool {
-		return n.Release == release && n.State == diagnose.Lost && n.Symptom.Cause == blame.Unready
-	})
-	if late != nil {
-		c.Unready = late.Name
+	c := judge.Case{Charges: f.Charges.Releases[release], Ready: f.Ready[release] != 0, HostsInDoubt: f.FirstStartInDoubt(release)}
+	if late := f.Unready(release); len(late) > 0 {
+		c.Unready = late[0].Name
 	}
 	return c
 }

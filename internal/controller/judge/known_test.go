@@ -1,0 +1,88 @@
+package judge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// afterAMove has the old release serve 100 cells, of which some soon fall idle, and then the new one serve them all for a minute. It returns any verdict.
+func afterAMove(usedBefore func(cell int) bool, fails func(cell int, since time.Duration) bool) string {
+	const moved = 10 * time.Second
+	c, tallies := Case{Ready: true, Trial: NewTrial(newRelease, oldRelease)}, [...]*evidence.Tally{oldRelease: evidence.NewTally(), newRelease: evidence.NewTally()}
+	for now, release := slice, oldRelease; now < moved+timing.Aftercare; now += slice {
+		if now == moved {
+			release = newRelease
+			tallies[release].Inherit(tallies[oldRelease].History(keyspace.Level(0), false))
+		}
+		for cell := range 100 {
+			call := evidence.Call{Route: "GET /", Cell: fmt.Sprint(cell), At: now}
+			if fails(cell, now-moved) {
+				call.Ending = evidence.Failure
+			}
+			if release == newRelease || now <= time.Second || usedBefore(cell) {
+				tallies[release].Add(&call)
+			}
+		}
+		name := fmt.Sprint(release)
+		c.Trial.Add(name, release, &control.Report{Evidence: new(tallies[release].Report(c.Trial.Known(name), nil))}, now, limits)
+		if verdict := Judge(c, limits).Verdict(); verdict != "" {
+			return verdict
+		}
+	}
+	return ""
+}
+
+func TestK2_7AServicesOutageAfterARolloutIsNoVerdict(t *testing.T) {
+	verdict := afterAMove(func(int) bool { return true }, func(_ int, since time.Duration) bool { return since > 5*time.Second })
+	testkit.KnownIssue(t, verdict != "", "the verdict is %q", verdict)
+}
+
+func TestK2_11EarlierDamageToIdleCellsIsNoVerdict(t *testing.T) {
+	damaged := func(cell int, since time.Duration) bool { return cell < 30 && since > -8*time.Second }
+	if verdict := afterAMove(func(int) bool { return true }, damaged); verdict != "" {
+		t.Fatalf("with no cell idle, the verdict is %q", verdict)
+	}
+	verdict := afterAMove(func(cell int) bool { return !damaged(cell, 0) }, damaged)
+	testkit.KnownIssue(t, verdict != "", "the verdict is %q", verdict)
+}
+
+func TestK2_9AJumpInTrafficDoesNotExcuseACostlyRelease(t *testing.T) {
+	verdictWith := func(more float64) string {
+		f := newStrainedFleet(rand.New(rand.NewPCG(1, 2)), 1, 0.3)
+		f.costs[newRelease] *= 20
+		f.stand(15 * time.Second)
+		f.move(0)
+		f.flood(more, 1)
+		return f.stand(timing.Aftercare)
+	}
+	if verdictWith(0) == "" {
+		t.Fatal("there is no verdict with steady traffic")
+	}
+	verdict := verdictWith(1)
+	testkit.KnownIssue(t, verdict == "", "with twice the traffic, at 20 times the cost, the verdict is %q", verdict)
+}
+
+func TestK2_9MailThatHasOnlyFailedLeavesAReleaseUnproven(t *testing.T) {
+	c, tallies := Case{Ready: true, Trial: NewTrial(newRelease, oldRelease)}, [...]*evidence.Tally{oldRelease: evidence.NewTally(), newRelease: evidence.NewTally()}
+	var now time.Duration
+	deliver := func(release int, ending evidence.Ending) {
+		now += time.Second
+		name := fmt.Sprint(release)
+		tallies[release].Add(&evidence.Call{Work: evidence.Mail, Cell: fmt.Sprint(now), At: now, Ending: ending})
+		c.Trial.Add(name, release, &control.Report{Evidence: new(tallies[release].Report(c.Trial.Known(name), nil))}, now, limits)
+	}
+	for range 20 {
+		deliver(oldRelease, evidence.Success)
+	}
+	deliver(newRelease, evidence.Failure)
+	found := c.series(limits)
+	testkit.KnownIssue(t, len(c.Unseen()) == 0 && found.Outcome == Good, "its only letter failed, it lacks %+v, and the finding is %+v", c.Unseen(), found)
+}

@@ -79,6 +79,11 @@ and [the journal's index](README.md) has the design decisions.
 - [A fenced node that could not be killed kept every rollout open](bug-unkillable-node-keeps-rollout-open.md)
 - [A halted deploy cancelled the last one's rollback](bug-halted-deploy-cancels-rollback.md)
 - [One bad host opened the gate](bug-one-bad-host-opens-the-gate.md)
+- [A release whose baseline was lost passed its minute unjudged](bug-trial-without-baseline-passes.md)
+- [A rehearsal excused a cell that it could not read](bug-unread-cell-is-excused.md)
+- [A large cell's backfill ran twice at once](bug-backfill-runs-twice-at-once.md)
+- [A release whose few letters all failed passes its canary](bug-failed-mail-passes-the-canary.md)
+- [A setting that cures a fault is blamed for it](bug-curing-setting-is-blamed.md)
 - [A release with every cell did not count as having them](bug-release-behind-a-task.md)
 - [A rollback passed a trial that never ran](bug-rollback-passes-untried.md)
 - [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)

@@ -153,17 +153,16 @@ func TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime(t *testing.T) {
 		refusals := NewRefusals(trail)
 		note := func(e Entry) {
 			e.Time, e.Refused = time.Now(), "no"
-			if <-refusals.Note(e); time.Since(e.Time) > saveEvery {
-				t.Errorf("%+v has to wait", e)
-			}
+			refusals.Note(e)
+			time.Sleep(time.Millisecond)
 		}
-		for i := range 3 * batchBurst {
+		for i := range 3 * saveBurst {
 			note(Entry{Action: "/v1/status", From: "the job's"})
 			note(Entry{By: "crawler", Action: "cell query", Cell: fmt.Sprint(i)})
 		}
 		for _, e := range []Entry{{By: "eve", Cell: "alice"}, {From: "a stranger's", Cell: "bob"}} {
 			if note(e); len(trail.all(t, "", Filter{Cell: e.Cell})) != 1 {
-				t.Errorf("%+v is not listed", e)
+				t.Errorf("%+v has to wait", e)
 			}
 		}
 	})
@@ -180,6 +179,35 @@ func TestAControllerThatStopsSavesTheRefusalsThatWait(t *testing.T) {
 		before := trail.refused(t)
 		if refusals.Close(); before != saveBurst || trail.refused(t) != before+1 {
 			t.Errorf("%d refusals were saved at once, or the last never", before)
+		}
+	})
+}
+
+func TestAReadingSinceSomeTimeMissesNoLaterRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trail := newTrail()
+		refusals := NewRefusals(trail)
+		countedOf := func(refused int) (counted int) {
+			time.Sleep(time.Second)
+			since := time.Now()
+			for range refused {
+				<-refusals.Note(Entry{Time: time.Now(), By: "eve", Refused: "no"})
+			}
+			for _, e := range trail.all(t, "", Filter{Since: since}) {
+				counted += e.Count
+			}
+			return counted
+		}
+		countedOf(2 * batchBurst)
+		refusals.Save() // As a reading does.
+		if got := countedOf(10); got != 10 {
+			t.Errorf("since a reading, %d of 10 are counted", got)
+		}
+		if got := countedOf(5); got != 10+5 {
+			t.Errorf("since the middle of an entry of 15, %d are counted", got)
+		}
+		if got := countedOf(0); got != 0 {
+			t.Errorf("since the last, %d are counted", got)
 		}
 	})
 }

@@ -31,6 +31,8 @@ type Entry struct {
 	Refused string `json:"refused,omitempty"`
 	From    string `json:"from,omitempty"`
 	Count   int    `json:"count,omitempty"`
+	// Last is when the latest of them came, if there are several.
+	Last time.Time `json:"last,omitzero"`
 }
 
 // EntryOf returns the entry for one of a fleet's events that tells of a call.
@@ -58,7 +60,8 @@ type Filter struct {
 
 func (f Filter) picks(e Entry) bool {
 	token, _, _ := strings.Cut(e.By, " ")
-	return !e.Time.Before(f.Since) && (f.By == "" || f.By == token) && (f.Cell == "" || HashOf(f.Cell) == e.CellHash) && (!f.OnlyRefused || e.Refused != "")
+	recent := !e.Time.Before(f.Since) || !e.Last.Before(f.Since)
+	return recent && (f.By == "" || f.By == token) && (f.Cell == "" || HashOf(f.Cell) == e.CellHash) && (!f.OnlyRefused || e.Refused != "")
 }
 
 // isWithin reports whether name is that of a fleet or of one of its previews. Every name is within the empty one.

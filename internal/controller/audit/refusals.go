@@ -20,7 +20,7 @@ const (
 	batchEvery = time.Minute
 	// batchSpan is how long a batch can be added to.
 	batchSpan = 2 * batchEvery
-	// After saveBurst saves in quick succession, the refusals of each saveEvery are saved together.
+	// After saveBurst saves in quick succession, the refusals of each saveEvery are saved together. One within its allowance does not wait for that.
 	saveBurst = 2000
 	saveEvery = 200 * time.Millisecond
 	// linesEach bounds one token's entries in a batch. Callers without a token count as one.
@@ -34,7 +34,7 @@ const (
 
 // isLike reports whether two refusals are of one kind.
 func (e Entry) isLike(other Entry) bool {
-	other.Time, other.Count = e.Time, e.Count
+	other.Time, other.Count, other.Last = e.Time, e.Count, e.Last
 	return e == other
 }
 
@@ -46,6 +46,9 @@ func (t tally) add(e Entry) {
 	for i, line := range lines {
 		if e.isLike(line) || i == linesEach {
 			lines[i].Count++
+			if e.Time.After(line.Last) {
+				lines[i].Last = e.Time
+			}
 			return
 		}
 	}
@@ -103,6 +106,8 @@ type Refusals struct {
 	unsaved map[*batch]bool
 	// due, unless nil, is closed by a save that has yet to begin.
 	due chan struct{}
+	// delay is how long the pace has put that save off.
+	delay time.Duration
 	// allowances is by Entry.By.
 	allowances map[string]*allowance
 }
@@ -121,15 +126,21 @@ func (r *Refusals) Note(e Entry) (saved <-chan struct{}) {
 	if r.allowances[e.By] == nil {
 		r.allowances[e.By] = newAllowance()
 	}
+	allowed := r.allowances[e.By].paceOf(e).Allow()
 	// Safeguard: refusals take a bounded number of objects.
-	if r.allowances[e.By].paceOf(e).Allow() || !r.latest.takes(e) {
+	if allowed || !r.latest.takes(e) {
 		r.latest = &batch{key: newBatchKey(e.Time.Add(batchSpan), refusalsTopic), began: e.Time, lines: tally{}}
 	}
 	r.latest.lines.add(e)
 	if r.unsaved[r.latest] = true; r.due == nil {
 		r.due = make(chan struct{})
 		// Safeguard: refusals are saved at a bounded pace.
-		time.AfterFunc(r.pace.Reserve().Delay(), r.Save)
+		r.delay = r.pace.Reserve().Delay()
+		time.AfterFunc(r.delay, r.save)
+	}
+	if allowed && r.delay > 0 {
+		r.delay = 0
+		go r.save()
 	}
 	return r.due
 }
@@ -141,7 +152,15 @@ func (r *Refusals) Close() {
 }
 
 // Save returns once all that have been noted are in the store, or else in the log.
+// Later ones begin a new batch, so the entries that a reader then finds do not change.
 func (r *Refusals) Save() {
+	r.mu.Lock()
+	r.latest = nil
+	r.mu.Unlock()
+	r.save()
+}
+
+func (r *Refusals) save() {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	r.mu.Lock()

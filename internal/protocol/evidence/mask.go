@@ -45,10 +45,13 @@ func Mask(secrets []string) *strings.Replacer {
 	return strings.NewReplacer(pairs...)
 }
 
-// encodings returns a text as the parts of a URL have it, in hexadecimal, and as it is found anywhere in a longer text's base64.
+// encodings returns a text as the parts of a URL have it, quoted or not, in hexadecimal, and as it is found anywhere in a longer text's base64.
 func encodings(text string) []string {
-	query, digits := url.QueryEscape(text), hex.EncodeToString([]byte(text))
-	all := []string{query, asURIComponent.Replace(query), url.PathEscape(text), url.User(text).String(), digits, strings.ToUpper(digits)}
+	digits := hex.EncodeToString([]byte(text))
+	all := []string{digits, strings.ToUpper(digits)}
+	for _, escaped := range inURLs(text) {
+		all = append(all, spellings(escaped)...)
+	}
 	for before := range 3 {
 		shifted := append(make([]byte, before), text...)
 		for _, alphabet := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
@@ -59,8 +62,42 @@ func encodings(text string) []string {
 	return all
 }
 
-// asURIComponent turns a string of url.QueryEscape into one of JavaScript's encodeURIComponent.
-var asURIComponent = strings.NewReplacer("+", "%20", "%21", "!", "%27", "'", "%28", "(", "%29", ")", "%2A", "*")
+// inURLs returns a text as Go and JavaScript write it in each part of a URL.
+func inURLs(text string) []string {
+	u := url.URL{Path: text, Fragment: text}
+	all := []string{url.QueryEscape(text), url.PathEscape(text), url.User(text).String(), u.EscapedPath(), u.EscapedFragment()}
+	for _, signs := range []string{fragmentSigns, querySigns, querySigns + "'", pathSigns, pathSigns + "^", userSigns, componentSigns, uriSigns} {
+		all = append(all, percentEncoded(text, signs))
+	}
+	all = append(all, strings.ReplaceAll(percentEncoded(text, formSigns), "%20", "+"))
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// These are the signs that JavaScript escapes in the parts of a URL, and in encodeURIComponent, URLSearchParams and encodeURI.
+// A query's ' depends on the scheme, and a path's ^ on the version of Node.js.
+const (
+	fragmentSigns  = " \"<>`"
+	querySigns     = ` "<>#`
+	pathSigns      = querySigns + "?`{}"
+	userSigns      = pathSigns + `/:;=@[\]^|`
+	componentSigns = userSigns + "$%&+,"
+	formSigns      = componentSigns + "!'()~"
+	uriSigns       = fragmentSigns + `%[\]^{|}`
+)
+
+// percentEncoded escapes some signs, and each byte that is not printable ASCII.
+func percentEncoded(text, signs string) string {
+	var written strings.Builder
+	for _, b := range []byte(text) {
+		if b < ' ' || b > '~' || strings.IndexByte(signs, b) >= 0 {
+			fmt.Fprintf(&written, "%%%02X", b)
+		} else {
+			written.WriteByte(b)
+		}
+	}
+	return written.String()
+}
 
 // These turn a string of package json into one of slog's JSON, and into one of JavaScript's JSON.stringify.
 var (

@@ -65,6 +65,32 @@ func TestASecretIsMaskedInAURLAndInBase64AndHex(t *testing.T) {
 	}
 }
 
+func TestASecretIsMaskedInEachPartOfAURL(t *testing.T) {
+	for _, secret := range []string{"top/Secret#hunter2", `hunter2 !"#$%&'()*+,/:;<=>?@[\]^{|}~é`} {
+		u := url.URL{Scheme: "https", User: url.UserPassword("u", secret), Host: "h", Path: "/" + secret, RawQuery: url.Values{"k": {secret}}.Encode(), Fragment: secret}
+		logged := u.String() + string(testkit.Must(json.Marshal(u.String())))
+		if shown := Mask([]string{secret}).Replace(logged); strings.Contains(shown, "hunter2") {
+			t.Error(shown)
+		}
+	}
+}
+
+func TestASecretIsMaskedAsNodeJSPutsItInAURL(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip(err)
+	}
+	const secret = "hunter2 !\"#$%&'()*+,/:;<=>?@[]^`{|}~é"
+	const script = `const s = process.argv[1];
+		for (const base of ["https://h/", "postgres://h/"]) console.log(Object.assign(new URL(base), {password: s, pathname: s, search: s, hash: s}).href);
+		console.log(encodeURIComponent(s));
+		console.log(encodeURI(s));
+		console.log(String(new URLSearchParams({s})));`
+	logged, err := exec.CommandContext(t.Context(), "node", "-e", script, secret).Output()
+	if shown := Mask([]string{secret}).Replace(string(logged)); err != nil || strings.Count(shown, masked) != 11 {
+		t.Error(shown, err)
+	}
+}
+
 func TestK3_15AShortOrCutSecretShows(t *testing.T) {
 	got := Mask([]string{"4711", "a-long-secret-key"}).Replace("pin=4711 key=a-long-secret-k")
 	testkit.KnownIssue(t, strings.Contains(got, "4711") || strings.Contains(got, "a-long"), "the line is %s", got)

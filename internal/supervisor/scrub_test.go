@@ -99,3 +99,16 @@ func TestAKilledNodeLeavesNothingInTheTMPDIROfItsFleet(t *testing.T) {
 		t.Errorf("the folder has %v", left)
 	}
 }
+
+func TestATMPDIRThatCannotBeChangedHoldsANodeOnlyWhileItHasFiles(t *testing.T) {
+	h, temp := home(t.TempDir()), t.TempDir()
+	testkit.Must(0, os.Symlink(temp+"/.", h.tempLink())) // Not even root can remove that path, as on a read-only disk.
+	testkit.Must(0, os.Mkdir(filepath.Join(temp, "inner"), 0o700))
+	if err := h.deleteFiles(); err != nil {
+		t.Errorf("with only folders left: %v", err)
+	}
+	testkit.Must(0, os.WriteFile(filepath.Join(temp, "inner", "upload"), []byte("private"), 0o600))
+	if h.deleteFiles() == nil {
+		t.Error("an upload that stays counts as deleted")
+	}
+}

@@ -39,9 +39,24 @@ func (h home) withOwnTempDir(env map[string]string) map[string]string {
 func (h home) deleteFiles() error {
 	temp, err := os.Readlink(h.tempLink())
 	if err == nil {
-		err = sandbox.RemoveTree(temp)
+		if err = sandbox.RemoveTree(temp); err != nil && hasNoFile(temp) { // Its disk may have turned read-only.
+			err = nil
+		}
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	return errors.Join(err, sandbox.RemoveTree(h.data()))
+}
+
+// hasNoFile reports whether a tree is known to be gone, or to have only folders.
+func hasNoFile(root string) bool {
+	return filepath.WalkDir(root, func(_ string, entry fs.DirEntry, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err == nil && !entry.IsDir():
+			return fs.ErrExist
+		}
+		return err
+	}) == nil
 }

@@ -7,7 +7,8 @@
 **Cause.** A host closed the addresses of the cluster's processes, and that of a made-up name under the cluster's domain. The parent's real names were refused as names, but never looked up.
 So a balancer stayed open if there was no wildcard record, or if only one of the fleet's own domains led to it.
 
-**Fix.** The order that starts a preview has all of its parent's names. The host looks them up as often as the cluster's, and closes their addresses. While a lookup fails that has never succeeded, the preview gets no connection.
+**Fix.** The order that starts a preview has all of its parent's names. The host looks them up as often as the cluster's, and closes their addresses. While the name under the cluster's domain has never been looked up, the preview gets no connection.
+At first that held for the fleet's own domains too, which [cut previews off](bug-broken-domain-cuts-previews-off.md).
 
 **Cost.** A listed service that shares an address with the parent, as behind one CDN, is refused. It would carry a request with the parent's `Host` too.
 

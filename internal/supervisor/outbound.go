@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/outbound"
 )
 
@@ -17,6 +18,8 @@ const (
 	outboundPatience = 15 * time.Second
 	// attemptPatience leaves time for a name's other addresses.
 	attemptPatience = 5 * time.Second
+	// domainPatience is how long a call waits for the lookup of one of the parent's own domains.
+	domainPatience = 2 * time.Second
 )
 
 var errNoPerimeter = errors.New("the host cannot tell the cluster's addresses from others at the moment")
@@ -74,4 +77,21 @@ func (s *Supervisor) perimeter(ctx context.Context, c *confinement) (outbound.In
 		return inside, errNoPerimeter
 	}
 	return inside, nil
+}
+
+// parentsPerimeter finds where a parent's names lead. It fails only for the first, which is under the cluster's domain.
+// The others may be anybody's to keep, and broken for good. One that cannot be looked up leads where it last did, or nowhere.
+func parentsPerimeter(names []string, resolve cluster.Resolve) *cluster.Perimeter {
+	return cluster.PerimeterOf(names, func(ctx context.Context, name string) ([]netip.Addr, error) {
+		if name == names[0] {
+			return resolve(ctx, name)
+		}
+		ctx, cancel := context.WithTimeout(ctx, domainPatience)
+		defer cancel()
+		addrs, err := resolve(ctx, name)
+		if err != nil {
+			return nil, &net.DNSError{Name: name, Err: err.Error(), IsNotFound: true}
+		}
+		return addrs, nil
+	})
 }

@@ -98,7 +98,11 @@ func TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo(t *testing.T) {
 	addr := balancer.Addr().(*net.TCPAddr).AddrPort()
 	h := newHost(t, Config{
 		Inside: func(context.Context) (outbound.Inside, error) { return outbound.Inside{Domain: "cells.test"}, nil },
-		Resolve: func(_ context.Context, name string) ([]netip.Addr, error) {
+		Resolve: func(ctx context.Context, name string) ([]netip.Addr, error) {
+			if name == "silent.test" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
 			if name == "api.example.test" || name == "notes.example.test" {
 				return []netip.Addr{addr.Addr()}, nil
 			}
@@ -106,10 +110,14 @@ func TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo(t *testing.T) {
 		},
 	})
 	listed := fmt.Sprint("api.example.test:", addr.Port())
-	for parent, want := range map[string]string{"notes.cells.test": "connected", "notes.example.test": "the cluster's own", "failing.test": "cannot tell"} {
-		order := h.startOrder(parent)
+	for parent, want := range map[string]string{
+		"notes.cells.test": "connected", "notes.example.test": "the cluster's own", "failing.test": "cannot tell",
+		"notes.cells.test failing.test silent.test":        "connected",
+		"notes.cells.test failing.test notes.example.test": "the cluster's own",
+	} {
+		order := h.startOrder(strings.ReplaceAll(parent, " ", "-"))
 		order.Config.Limits.MemoryBytes = 1 << 30
-		order.Confined, order.Outbound, order.ParentNames = true, outbound.List{listed, addr.String()}, []string{parent}
+		order.Confined, order.Outbound, order.ParentNames = true, outbound.List{listed, addr.String()}, strings.Fields(parent)
 		preview := h.start(order)
 		testkit.Must(tell(preview, "print ready"))
 		h.restart(func() {})

@@ -77,7 +77,7 @@ type StartOrder struct {
 	Confined bool `json:"confined,omitempty"`
 	// Outbound is what a confined program may call, besides the store.
 	Outbound outbound.List `json:"outbound,omitempty"`
-	// ParentNames are the host names of a preview's parent. It may call no address that one of them leads to.
+	// ParentNames are the host names of a preview's parent, first the one under the cluster's domain. It may call no address that one of them leads to.
 	ParentNames []string `json:"parentNames,omitempty"`
 }
 

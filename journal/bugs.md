@@ -399,6 +399,9 @@ and [the journal's index](README.md) has the design decisions.
 - [A task's typed array showed other cells' data](bug-task-input-shows-other-cells-data.md)
 - [K3.5: A preview reached its parent through a balancer](bug-preview-reaches-parents-balancer.md)
 - [K3.6: A preview got its parent's cookies](bug-preview-gets-parents-cookies.md)
+- [`audit --since` missed refusals](bug-audit-since-misses-refusals.md)
+- [A parent's broken domain cut its previews off](bug-broken-domain-cuts-previews-off.md)
+- [A read-only TMPDIR held up purges](bug-read-only-tmpdir-holds-purges.md)
 - [K3.15: An encoded secret showed in logs](bug-encoded-secret-shows.md)
 - [K5.33: A late repeat brought a deleted preview back](bug-repeat-revives-deleted-preview.md)
 - [K4.17: A role that started with the file from before a rotation waited without end](bug-role-with-old-file-waits.md)

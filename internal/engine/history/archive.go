@@ -236,7 +236,7 @@ func (a *Archiver) undoSinceReplaced(s packed, number int64, damage error) ([]pa
 		if cut < 0 {
 			continue
 		}
-		if !a.MayLose(s.before.Name, steps[cut].Stamp.At) {
+		if !a.MayLose(s.before.Name, steps[cut].At) {
 			return nil, fmt.Errorf("%w: %s", ErrAwaited, damage.Error())
 		}
 		since := packed{fresh: s.fresh[i:], steps: s.steps[i:]}

@@ -25,19 +25,20 @@ type parcel struct {
 	pieces []link.Message
 	came   time.Time
 	memory quota.Share
-	// signals is the part of weight that signals have. signalsBefore is the feed's signals when the parcel came.
-	weight, signals, signalsBefore int64
+	weight int64
+	// signals has the weight of its signals by their To, and signalsThrough the feed's signals for those once it had come.
+	signals, signalsThrough map[string]int64
 	// through is the number of the last saved message, or zero.
 	through uint64
 }
 
 // newParcel takes over memory, which is empty if the answer was short.
 func newParcel(messages []link.Message, memory quota.Share) *parcel {
-	p := &parcel{pieces: messages, came: time.Now(), memory: memory}
+	p := &parcel{pieces: messages, came: time.Now(), memory: memory, signals: map[string]int64{}, signalsThrough: map[string]int64{}}
 	for _, m := range messages {
 		weight := int64(len(m.Data) + len(m.To) + pieceOverhead)
 		if p.weight, p.through = p.weight+weight, max(p.through, m.Seq); m.Seq == 0 {
-			p.signals += weight
+			p.signals[m.To] += weight
 		}
 	}
 	if p.weight > link.ShortBytes {
@@ -77,8 +78,10 @@ type feed struct {
 	parcels       []*parcel
 	first         int
 	from, through uint64
-	// weight and unpaid are those of the parcels, and signals the weight of all that there ever were.
-	weight, unpaid, signals int64
+	// weight and unpaid are those of the parcels.
+	weight, unpaid int64
+	// signals has a running total of the weight of signals, for each To that a parcel has.
+	signals map[string]int64
 }
 
 // cursor is a socket's place in a feed.
@@ -113,8 +116,6 @@ func (f *feed) next(c *cursor) (link.Message, seatState) {
 	}
 	for ; c.parcel < f.end(); c.parcel, c.piece = c.parcel+1, 0 {
 		p := f.parcels[c.parcel-f.first]
-		// A socket that is behind loses its oldest signals, as it would at the node.
-		getsSignals := c.parcel >= c.joined && f.signals-p.signalsBefore-p.signals <= link.ShortBytes
 		for c.piece < len(p.pieces) {
 			piece := &p.pieces[c.piece]
 			c.piece++
@@ -123,7 +124,7 @@ func (f *feed) next(c *cursor) (link.Message, seatState) {
 			case piece.To != "" && piece.To != c.socket:
 			case piece.Seq > c.had && piece.IsSummons():
 				return link.Message{}, risen
-			case piece.Seq > c.had || piece.Seq == 0 && getsSignals:
+			case piece.Seq > c.had || piece.Seq == 0 && c.parcel >= c.joined && !f.isStale(p, piece.To):
 				return *piece, reading
 			}
 		}
@@ -131,13 +132,24 @@ func (f *feed) next(c *cursor) (link.Message, seatState) {
 	return link.Message{}, waiting
 }
 
+// isStale reports whether too many signals with the same To have followed a parcel's. A socket that is behind loses its oldest, as it would at the node.
+func (f *feed) isStale(p *parcel, to string) bool {
+	return f.signals[to]-p.signalsThrough[to] > link.ShortBytes
+}
+
 func (f *feed) add(p *parcel) {
 	for f.unpaid > 0 && f.unpaid+p.unpaid() > unpaidBytes {
 		f.dropOldest()
 	}
-	p.signalsBefore = f.signals
+	if f.signals == nil {
+		f.signals = map[string]int64{}
+	}
+	for to, weight := range p.signals {
+		f.signals[to] += weight
+		p.signalsThrough[to] = f.signals[to]
+	}
 	f.parcels, f.through = append(f.parcels, p), max(f.through, p.through)
-	f.weight, f.unpaid, f.signals = f.weight+p.weight, f.unpaid+p.unpaid(), f.signals+p.signals
+	f.weight, f.unpaid = f.weight+p.weight, f.unpaid+p.unpaid()
 }
 
 // expire drops the parcels that have had their time. No seat reads one that is numbered below read.
@@ -164,4 +176,9 @@ func (f *feed) dropOldest() {
 	f.parcels[0], f.parcels, f.first = nil, f.parcels[1:], f.first+1
 	f.from, f.weight, f.unpaid = max(f.from, p.through), f.weight-p.weight, f.unpaid-p.unpaid()
 	p.memory.Release()
+	for to, through := range p.signalsThrough {
+		if f.signals[to] == through {
+			delete(f.signals, to)
+		}
+	}
 }

@@ -129,7 +129,7 @@ func Run(ctx context.Context, c Config) error {
 		ids:   courier.NewIDs(), log: log, doubt: c.Doubt, tracer: c.Tracer,
 		// Some connections are always left over, to be told that there is no slot.
 		slots:        quota.New(connections * 15 / 16),
-		requestBytes: quota.New(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
+		requestBytes: quota.NewWithHeadroom(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
 		staying: until(ctx, c.Stopping), stopDelay: max(c.StopDelay, 0), open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
 	g.metrics = newMetrics(c.Metrics, g)

@@ -28,7 +28,8 @@ import (
 var (
 	sendPatience    = courier.Patience{Hold: 2 * time.Minute, Total: courier.Forever, Losses: math.MaxInt, Insist: true}
 	receivePatience = courier.Patience{Hold: courier.Forever, Total: courier.Forever, Losses: math.MaxInt, Insist: true}
-	closePatience   = courier.Patience{Hold: courier.HoldTime, Total: link.RetryWindow, Losses: math.MaxInt, Insist: true}
+	closePatience   = courier.Patience{Hold: link.OrphanAfter, Total: link.OrphanAfter + link.RetryWindow, Losses: math.MaxInt, Insist: true}
+	vouchPatience   = courier.Patience{Hold: courier.HoldTime, Total: link.RetryWindow, Losses: math.MaxInt, Insist: true}
 )
 
 const (
@@ -81,6 +82,13 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	defer answer.Release()
 	response := t.courier.Ask(r.Context(), request, t.reserver(&answer))
 	if response.Outcome != link.Answered || response.Status != http.StatusSwitchingProtocols {
+		if response.Outcome == link.Unknown { // The cell may have accepted the socket.
+			l, held := line{g, t, who, request.ID}, slot.Move()
+			g.sockets.Go(func() {
+				defer held.Release()
+				l.hangUp(websocket.StatusAbnormalClosure, "")
+			})
+		}
 		t.respond(w, r, response, &answer)
 		return
 	}
@@ -213,7 +221,7 @@ func (l *line) tell(ctx context.Context, request *link.Request, p courier.Patien
 
 // vouch tells the cell that the socket has a gateway, while a long write keeps that from polling.
 func (l *line) vouch(ctx context.Context) {
-	l.tell(ctx, &link.Request{Socket: link.Socket{Op: link.SocketConfirm}}, closePatience)
+	l.tell(ctx, &link.Request{Socket: link.Socket{Op: link.SocketConfirm}}, vouchPatience)
 }
 
 // hangUp tells the cell that the connection has ended.

@@ -85,9 +85,9 @@ func (hs *Hubs) sit(cell string, from link.Socket, poll chan *link.Response) *me
 	}
 	m.willing = false
 	m.answer(polled(nil))
-	missed := m.signals
+	missed := m.signals.take()
 	m.poll, m.in, m.position = poll, h.crowd(from.Crowding.Crowd), int64(m.seat.Seq)
-	m.unread, m.signals, m.signalBytes, m.signalled = nil, nil, 0, false
+	m.unread, m.signals, m.signalled = nil, signalQueue{}, false
 	delete(h.loners, from.ID)
 	for _, message := range missed {
 		m.signal(message, time.Now())

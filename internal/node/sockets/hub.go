@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -23,6 +24,14 @@ type Hubs struct {
 	// mu guards the hubs and their members too.
 	mu    sync.Mutex
 	cells map[string]*hub
+	// admitted has the sockets that handlers have opened, and that are no members yet.
+	admitted map[string]admission
+}
+
+// admission holds a place under the node's limit until its call ends.
+type admission struct {
+	cell string
+	call context.Context
 }
 
 // hub takes messages from a cell's outbox to the gateways that wait for them. It
@@ -51,7 +60,9 @@ type hub struct {
 }
 
 // NewHubs returns none.
-func NewHubs() *Hubs { return &Hubs{OrphanAfter: 2 * time.Minute, cells: map[string]*hub{}} }
+func NewHubs() *Hubs {
+	return &Hubs{OrphanAfter: link.OrphanAfter, cells: map[string]*hub{}, admitted: map[string]admission{}}
+}
 
 // Sockets counts those of all cells.
 func (hs *Hubs) Sockets() int { return int(hs.sockets.Load()) }
@@ -62,16 +73,37 @@ func (hs *Hubs) has(cell string) bool {
 	return hs.cells[cell] != nil
 }
 
-// admits reports whether a cell may have another socket. The last few of a node's are kept for cells that have few.
-func (hs *Hubs) admits(cell string, limit int) bool {
+// admit reports whether a call may open a socket, and then holds its place. The last few of a node's are kept for cells that have few.
+func (hs *Hubs) admit(c *kernel.Call, id string) bool {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	reserve, own := limit/128, 0
-	if h := hs.cells[cell]; h != nil {
+	reserve, own := c.Limits.Sockets/128, 0
+	if h := hs.cells[c.Cell]; h != nil {
 		own = len(h.members)
 	}
-	free := limit - int(hs.sockets.Load())
-	return free > min(own, reserve)
+	free := c.Limits.Sockets - int(hs.sockets.Load())
+	for other, a := range hs.admitted {
+		if a.call.Err() != nil {
+			delete(hs.admitted, other)
+		} else if other != id {
+			if free--; a.cell == c.Cell {
+				own++
+			}
+		}
+	}
+	fits := free > min(own, reserve)
+	if fits && !c.Rehearsing() {
+		hs.admitted[id] = admission{c.Cell, c.Context()}
+	}
+	return fits
+}
+
+// enrol makes a member of a socket whose opening has been committed. A pass would do so only after the store has answered.
+func (hs *Hubs) enrol(cell, id string) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	delete(hs.admitted, id)
+	hs.caller(cell, id)
 }
 
 // position returns how far a socket is known to have had its messages.

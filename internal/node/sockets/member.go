@@ -30,8 +30,7 @@ type member struct {
 	unread     []socketdb.Message
 	unreadFrom int64
 	// signals wait for its next poll.
-	signals     []link.Message
-	signalBytes int
+	signals signalQueue
 	// socket is as the last pass found it, and farewell why it is no member any more. seen, if set, is closed at either.
 	socket   socketdb.Socket
 	farewell *link.Response

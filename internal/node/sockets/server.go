@@ -25,7 +25,10 @@ func NewServer(k *kernel.Live, hubs *Hubs, sampler kernel.Sampler) *Server {
 
 // Committed has a cell's hub look at what a transaction has left for it.
 func (s *Server) Committed(c *kernel.Call) {
-	if kernel.StateIfAny[hasWork](c) != nil {
+	if work := kernel.StateIfAny[hasWork](c); work != nil {
+		if work.opened != "" {
+			s.hubs.enrol(c.Cell, work.opened)
+		}
 		s.notify(c.Cell)
 	}
 }

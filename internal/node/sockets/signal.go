@@ -17,12 +17,8 @@ import (
 
 // A signal is a message that no transaction has touched. App.OnSignal cannot read its cell, and signals
 // go only between sockets that a proved pass has seen. So they can leave at once, and show nothing unsaved.
-const (
-	// signalOverhead is what a waiting signal weighs besides its data. A socket's weigh at most link.ShortBytes.
-	signalOverhead = 64
-	// signalPatience is how long a socket may go without a poll and still get signals.
-	signalPatience = 5 * time.Second
-)
+// signalPatience is how long a socket may go without a poll and still get signals.
+const signalPatience = 5 * time.Second
 
 var errNoSignal = errors.New("signals are sent only from App.OnSignal, which can know nothing unsaved: use Send or Broadcast")
 
@@ -172,21 +168,17 @@ func (m *member) signal(message link.Message, now time.Time) {
 		m.in.signal(message, now)
 		return
 	} else if m.poll == nil && now.Sub(m.lastPoll) > signalPatience {
-		m.signals, m.signalBytes = nil, 0
+		m.signals = signalQueue{}
 		return
 	}
-	m.signals, m.signalBytes = append(m.signals, message), m.signalBytes+len(message.Data)+signalOverhead
-	for m.signalBytes > link.ShortBytes {
-		m.signalBytes -= len(m.signals[0].Data) + signalOverhead
-		m.signals[0], m.signals = link.Message{}, m.signals[1:]
-	}
+	m.signals.add(message)
 	m.offerSignals()
 }
 
 // offerSignals answers the member's poll with its signals, unless the client is in the middle of a message or is starved.
 func (m *member) offerSignals() {
-	if m.poll != nil && len(m.signals) > 0 && !m.midway && !m.starved {
-		m.answer(polled(m.signals))
-		m.signals, m.signalBytes, m.signalled = nil, 0, true
+	if m.poll != nil && len(m.signals.waiting) > 0 && !m.midway && !m.starved {
+		m.answer(polled(m.signals.take()))
+		m.signalled = true
 	}
 }

@@ -43,8 +43,8 @@ func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
 	if Opened(c) != "" {
 		return id, nil
 	}
-	if limit := c.Limits.Sockets; !hs.admits(c.Cell, limit) {
-		err := fmt.Errorf("%w of %d sockets", kernel.ErrSocketLimit, limit)
+	if !hs.admit(c, id) {
+		err := fmt.Errorf("%w of %d sockets", kernel.ErrSocketLimit, c.Limits.Sockets)
 		c.Refuse(err)
 		return "", err
 	}
@@ -95,8 +95,8 @@ func SettleOpening(c *kernel.Call, a reply.Answer) (reply.Answer, error) {
 	return a, nil
 }
 
-// hasWork is the state of a call that leaves its cell's hub something to look at.
-type hasWork struct{}
+// hasWork is the state of a call that leaves its cell's hub something to look at, such as a socket that it has opened.
+type hasWork struct{ opened string }
 
 // Prepare trims the outbox, and notes whether the cell's hub has work.
 func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
@@ -119,7 +119,7 @@ func (hs *Hubs) Prepare(c *kernel.Call) (err error) {
 		work, err = socketdb.Of(c.DB).HasAny(c.App.Has(app.OnClose))
 	}
 	if work {
-		kernel.State[hasWork](c)
+		kernel.State[hasWork](c).opened = Opened(c)
 	}
 	return err
 }

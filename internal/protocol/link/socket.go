@@ -1,6 +1,9 @@
 package link
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // SocketOp is a step in the life of a WebSocket. The gateway holds the client's
 // connection and the cell holds the socket's state, so each step is a request to
@@ -82,6 +85,10 @@ const (
 	MaxFollowing = 255
 	// BatchBytes is what the messages of an answer add up to, at the most, unless it has only one.
 	BatchBytes = 1 << 20
+	// BatchMessages is the most messages that an answer carries.
+	BatchMessages = maxItems
+	// OrphanAfter is how long a cell keeps a socket of which no gateway has told it anything.
+	OrphanAfter = 2 * time.Minute
 )
 
 // Message is an entry of a socket's outbox.

@@ -170,6 +170,10 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Requests and sockets
 
+- [REST1: OnClose was two minutes late although the gateway lived](bug-gateway-keeps-a-close-to-itself.md)
+- [REST2: In a crowd, the same idle clients never got their signals](bug-crowd-shares-its-room-for-signals.md)
+- [REST3: Clients that connected together passed limits.sockets](bug-sockets-are-counted-late.md)
+- [SERVE7: Sixteen sockets got other fleets' uploads refused](bug-long-messages-take-all-room-for-uploads.md)
 - [L22: A broken stream looked whole over HTTP/1.0](bug-broken-stream-looks-whole.md)
 - [B8: A socket closed cleanly although its messages were not saved](bug-clean-close-for-unsaved-messages.md)
 - [L9: `CloseSocket` cut a slow client off before its last messages](bug-close-cuts-off-queued-messages.md)

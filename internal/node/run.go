@@ -168,7 +168,6 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	telemetry.Mount(mux, withApp{registry, n.Kernel.Runtime})
 	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Scheduler.Memory.Limit()})
 	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.doubt, n.renew, n.Admission.TooLarge
-	n.links.ClusterTime = func() time.Time { return n.Kernel.Calendar.Read().At }
 }
 
 // doubt and renew are for a machine whose clocks may have stood still. That holds for the nodes there which this one asks, too.

@@ -106,7 +106,7 @@ func (c *Calendar) Meant(ctx context.Context, at time.Time) (time.Time, error) {
 	for {
 		wall := c.wall().Round(0)
 		stepped := c.stepped() // Before the dial is read, since another CatchUp may end meanwhile.
-		if wrongBy := c.current().surelyAhead(wall); wrongBy == 0 || !stepped {
+		if wrongBy := wall.Sub(c.current().forTimers(wall)); wrongBy == 0 || !stepped {
 			return at.Add(-wrongBy), nil
 		}
 		if err := c.CatchUp(ctx); err != nil {

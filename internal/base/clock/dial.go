@@ -184,18 +184,10 @@ func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
 	return own
 }
 
-// forTimers is the wall clock, unless the dial shows that to be far ahead. A guess may be wrong in that, but then timers are only late.
+// forTimers is the wall clock, unless the dial shows that to be far ahead.
 func (d dial) forTimers(wall time.Time) time.Time {
-	if d.isSet() && wall.Sub(d.At) > Tolerance {
+	if d.isSet() && d.Dispute != Guessed && wall.Sub(d.At) > Tolerance {
 		return d.At
 	}
 	return wall
-}
-
-// surelyAhead is how far the wall clock is known to be ahead of the timers'. A timer that was moved back by a guess would fire early once that was put right.
-func (d dial) surelyAhead(wall time.Time) time.Duration {
-	if d.Dispute == Guessed {
-		return 0
-	}
-	return wall.Sub(d.forTimers(wall))
 }

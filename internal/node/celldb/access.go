@@ -85,7 +85,6 @@ func (a *access) compile(c *conn, query string) (p prepared, _ error) {
 	}
 	a.session.pool.statements.note(query)
 	p.Stmt, p.fills, p.touches = statement, slices.Clone(c.policy.fills), slices.Clone(c.policy.touches)
-	p.counted = c.policy.counted
 	for i := range p.BindCount() {
 		p.parameters = append(p.parameters, p.BindName(i+1))
 	}

@@ -177,14 +177,12 @@ func (w *migrationWatch) script(c *conn, script string) error {
 	defer func() { c.policy.migration = nil }()
 	before := c.raw.TotalChanges()
 	var unflushed error
-	// SQLite also counts a row that gets the values it had.
+	// SQLite also counts a row that gets the values it had. Its pages show the truth.
 	pages := c.session.content
 	if len(w.had) > 0 && mentions(script, "update") {
 		unflushed = c.raw.CacheFlush()
 		pages.watched, pages.altered = true, false
 		defer func() { pages.watched = false }()
-		c.watchRows()
-		defer c.unwatchRows()
 	}
 	err := c.migrate(script, func() {
 		// A virtual table holds writes in memory until a savepoint, which a later statement may open. They would pass for that one's.
@@ -195,8 +193,7 @@ func (w *migrationWatch) script(c *conn, script string) error {
 		wrote := now != before
 		if pages.watched {
 			unflushed = cmp.Or(unflushed, c.raw.CacheFlush())
-			wrote, pages.altered = wrote && pages.altered && !c.onlyRewroteRows(), false
-			c.watchRows()
+			wrote, pages.altered = wrote && pages.altered, false
 		}
 		w.endStatement(wrote)
 		for _, tail := range w.tails {

@@ -40,7 +40,6 @@ type conn struct {
 	times     timeForm
 	policy    policy
 	deletions deletionWatch
-	rows      rowWatch
 }
 
 func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
@@ -66,7 +65,7 @@ func openConn(content *overlay, maxMemory int64) (_ *conn, err error) {
 		return nil, err
 	}
 	c.relocatable = relocatable == 1
-	c.db, c.policy.countRows = openAppDB(), c.countRows
+	c.db = openAppDB()
 	c.raw.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	// secure_delete=ON would keep a copy of each freed page in memory. overlay.scrub zeroes those.
 	err = c.raw.Exec(fmt.Sprintf(`PRAGMA page_size=%d; PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF;

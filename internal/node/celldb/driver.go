@@ -33,10 +33,9 @@ var (
 type prepared struct {
 	*sqlite3.Stmt
 	parameters []string
-	// fills, touches and counted are what the policy saw when it was compiled.
+	// fills and touches are what the policy saw when it was compiled.
 	fills   []string
 	touches touches
-	counted bool
 }
 
 // check fails if a parameter would be left NULL. database/sql counts arguments only if all parameters are plain.
@@ -200,9 +199,6 @@ func (s *appStmt) start(ctx context.Context, c *conn, args []driver.NamedValue) 
 	}
 	c.deletions.added.note(l.fills...)
 	c.session.tables.run(l.touches)
-	if l.counted {
-		c.countRows()
-	}
 	if err := l.start(either{s.access.session.ctx, ctx}, c.times, args); err != nil {
 		return nil, errors.Join(err, s.stop(c, l))
 	}

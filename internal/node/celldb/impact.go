@@ -51,16 +51,14 @@ func (s *Session) beginRun(c *conn) (err error) {
 		return err
 	}
 	c.policy.appDDL, s.content.watched, s.content.altered = false, true, false
-	c.watchRows()
 	c.times, err = timeFormOf(c)
 	return err
 }
 
 // endRun works out whether the app's code has changed anything. Its cursors must be closed.
 func (s *Session) endRun(c *conn) (err error) {
-	changed := s.run.scheduled || s.run.wroteRows(c) && !c.onlyRewroteRows()
-	c.unwatchRows()
-	// SQLite also counts a row that is replaced by its like, and one that a savepoint takes back. Its pages show the truth.
+	changed := s.run.scheduled || s.run.wroteRows(c)
+	// SQLite also counts a row that gets the values it had, and one that a savepoint takes back. Its pages show the truth.
 	// The commit does not write them again, so this adds only a comparison.
 	if changed {
 		err = s.showPages(c)

@@ -79,15 +79,12 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 						return err
 					}
 				}
-				return after(c, number)
+				return cmp.Or(c.dropTemporary(migrations[number:]), after(c, number))
 			})
 		}
 		if err == nil && number < last {
 			err = s.use(watch.beginTail)
 		}
-	}
-	if err == nil {
-		err = s.use((*conn).dropTemporary)
 	}
 	if err != nil {
 		s.Fail(err)
@@ -186,18 +183,22 @@ func (c *conn) migrate(script string, afterStatement func()) error {
 	return err
 }
 
-// dropTemporary drops what the migrations have left in the connection, since a handler must find the same whether or not it has migrated its cell.
-func (c *conn) dropTemporary() error {
+// dropTemporary drops what a migration has left in the connection, since the next must find the same whether it runs at once or in a later release.
+// It keeps all of it if a later script would fail without some: no cell can have run those apart.
+func (c *conn) dropTemporary(later []string) error {
 	if !c.policy.tainted {
 		return nil
 	}
-	drops := ""
+	drops, borrowed := "", false
 	// A virtual table has no root page, and takes its own tables with it.
-	err := c.run(`SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
-		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(row.ColumnText(1)))
-		return true
+	err := c.run(`SELECT type, name, name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema) FROM temp.sqlite_schema
+		WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
+		name, hidesAnother := row.ColumnText(1), row.ColumnBool(2)
+		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(name))
+		borrowed = !hidesAnother && migration.Borrows(later, name)
+		return !borrowed
 	})
-	if err != nil {
+	if err != nil || borrowed {
 		return err
 	}
 	return c.raw.Exec(drops)

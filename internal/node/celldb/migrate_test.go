@@ -3,16 +3,18 @@ package celldb
 import (
 	"database/sql"
 	"testing"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestMigrationsLeaveNothingInTheConnection(t *testing.T) {
-	const scratch = `DROP TABLE IF EXISTS temp.scratch; CREATE TEMP TABLE scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
+func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
+	const scratch = `CREATE TEMP TABLE IF NOT EXISTS scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
 		INSERT INTO log SELECT n FROM scratch`
 	migrations := []string{
 		`CREATE TABLE log (n)`, scratch, scratch,
 		`CREATE TEMP TRIGGER doubles AFTER INSERT ON log BEGIN UPDATE log SET n = 2 * n; END; CREATE TEMP VIEW v AS SELECT 1;
 			CREATE VIRTUAL TABLE temp.words USING fts5(text); INSERT INTO words VALUES ('a')`,
-		`DROP TRIGGER IF EXISTS temp.doubles; INSERT INTO log VALUES (0)`,
+		`INSERT INTO log VALUES (0)`,
 	}
 	p := newPool(t)
 	for name, step := range map[string]int{"busy": 1, "idle": len(migrations)} {
@@ -55,10 +57,12 @@ func TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject(t *testing.T)
 	}
 }
 
-func TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T) {
+func TestDATA26AMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T) {
 	const stash = `CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1)`
 	c := cell{migrations: []string{stash, stash, `CREATE TABLE log AS SELECT * FROM stash`}}
-	if got := c.run(newPool(t), `SELECT count(*) AS n FROM log`); got != "[n][2]" {
-		t.Errorf("got %s", got)
+	got := c.run(newPool(t), `SELECT count(*) AS n FROM log`)
+	if got != "[n][1]" && got != "[n][2]" {
+		t.Fatalf("got %s", got)
 	}
+	testkit.KnownIssue(t, got == "[n][1]", "a new cell has one of two rows")
 }

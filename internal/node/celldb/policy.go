@@ -32,9 +32,6 @@ type policy struct {
 	fills []string
 	// touches has those of what that call has compiled.
 	touches touches
-	// counted says that isJudgedByCount holds for some of that. countRows is called at once, before SQLite plans the statement.
-	counted   bool
-	countRows func()
 	// sawDDL says that compiled statements may no longer fit the schema. The options in the cell's optionTables count as part of that.
 	sawDDL       bool
 	optionTables []string
@@ -57,7 +54,7 @@ var harmlessPragmas = []string{
 // readablePragmas are harmless without an argument.
 var readablePragmas = []string{"foreign_keys", "freelist_count", "page_count", "page_size", "user_version"}
 
-func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, trigger string) sqlite3.AuthorizerReturnCode {
+func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	ddl := isDDL(action)
 	// Safeguard: a virtual table's settings are part of its cell's layout.
 	p.sawDDL = p.sawDDL || ddl || action == sqlite3.AUTH_INSERT && slices.Contains(p.optionTables, first)
@@ -77,11 +74,8 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 	if !p.restricted {
 		return sqlite3.AUTH_OK
 	}
-	p.appDDL = p.appDDL || ddl && !isStatistics(first)
-	if p.isJudgedByCount(action, first, trigger) {
-		p.counted = true
-		p.countRows()
-	}
+	// The tables that ANALYZE makes hold none of the app's data.
+	p.appDDL = p.appDDL || ddl && !strings.HasPrefix(first, "sqlite_stat")
 	p.touches = p.touches.with(action, first, second)
 	if (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && !slices.Contains(p.fills, first) {
 		p.fills = append(p.fills, first)

@@ -93,7 +93,6 @@ func (p *Pool) start(ctx context.Context, content *overlay, found header) (*Sess
 		if err := s.takeLayout(c, known); err != nil {
 			return err
 		}
-		c.unwatchRows() // The last session may have ended early.
 		c.watchDeletions(s.found.stamp().features&virtualTables != 0)
 		return nil
 	})
@@ -149,10 +148,8 @@ func (p *Pool) explainPanic(value any) error {
 func (s *Session) asApp(f func(*conn) error) error {
 	return s.use(func(c *conn) error {
 		c.policy.restricted, c.policy.denied, c.policy.fills, c.policy.touches = true, "", nil, nil
-		c.policy.counted = false
 		defer func() { c.policy.restricted = false }()
 		err := f(c)
-		c.resumeRows()
 		c.deletions.added.note(c.policy.fills...)
 		s.blameLateTables(err)
 		if refusal := s.checkReadOnly(c); refusal != nil {

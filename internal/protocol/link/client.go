@@ -68,8 +68,8 @@ type link struct {
 	heard    atomic.Int64 // When the last frame came, by uptime.
 	// lead is how far the node's clock is ahead of ours, at the least.
 	lead atomic.Int64
-	// epoch is the node's by its wall clock, and clusterEpoch by the cluster's.
-	epoch, clusterEpoch epoch
+	// epoch is the node's.
+	epoch epoch
 	// near says that the node may share this machine's clocks.
 	near bool
 	// old says that the node speaks protocol 4.
@@ -202,8 +202,7 @@ func (l *link) handshake(ctx context.Context, conn net.Conn, authorized http.Hea
 		return nil, frame{}, fmt.Errorf("%w: %s", cause, strings.TrimSpace(string(reason)))
 	}
 	hello, err := (&frameReader{in: in}).read()
-	l.epoch, l.near = parseEpoch(response.Header.Get(wallHeader), hello.stamp), isNear(response.Header, thisMachine())
-	l.clusterEpoch = parseEpoch(response.Header.Get(clusterTimeHeader), hello.stamp)
+	l.epoch, l.near = parseEpoch(response.Header, hello.stamp), isNear(response.Header, thisMachine())
 	l.old, l.speaks = response.Header[machineHeader] == nil, rpc.NewestProtocol(response.Header)
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
@@ -291,7 +290,7 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 	}
 	var expires time.Duration
 	if request.Window != nil {
-		expires = max(nodeNow+request.left(nodeTimes{l.epoch.at(nodeNow), l.clusterEpoch.at(nodeNow)}), 1)
+		expires = max(nodeNow+request.left(l.epoch.at(nodeNow)), 1)
 	}
 	body, err := l.send(ctx, c, expires, request)
 	if err != nil {

@@ -67,8 +67,8 @@ type Request struct {
 	Body   []byte
 
 	room *room // Nil unless the request came over a link.
-	// firstSent is when the first attempt that may have run was sent, by its node's clocks.
-	firstSent nodeTimes
+	// firstSent is when the first attempt that may have run was sent, by its node's wall clock.
+	firstSent time.Time
 	// expected, unless zero, is the least that the node's clock can have read when the attempt was sent.
 	expected time.Duration
 	// doubt, unless zero, is the latest moment on the gateway's clock before which the machine's clocks may have stood still.

@@ -48,8 +48,6 @@ type Server struct {
 	TooLarge func(*Request) *Response
 	// Renew, unless nil, returns once the store has shown that the node was not fenced when it was called. Set it before the first link opens.
 	Renew func(context.Context) error
-	// ClusterTime, unless nil, reads the cluster's clock, or gives zero until a leader has told it. Set it before the first link opens.
-	ClusterTime func() time.Time
 
 	backend           Backend
 	limits            Limits
@@ -130,12 +128,12 @@ func (s *Server) upgrade(rw http.ResponseWriter, r *http.Request) {
 		http.Error(rw, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	wall, clusterTime, began := s.wall(), s.tellClusterTime(), s.uptime() // The gateway takes them for one moment.
+	wall, began := s.wall(), s.uptime() // The gateway takes the two for one moment.
 	// The gateway sends nothing before it has this, so nothing is left in the server's buffer.
 	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n"+
-		wallHeader+": "+formatWall(wall)+"\r\n"+clusterTime+machineHeader+": "+s.machine+"\r\n"+rpc.ProtocolHeader+": "+rpc.Protocols()+"\r\n\r\n")
+		wallHeader+": "+formatWall(wall)+"\r\n"+machineHeader+": "+s.machine+"\r\n"+rpc.ProtocolHeader+": "+rpc.Protocols()+"\r\n\r\n")
 	w := newWire(conn, conn, s.uptime)
-	w.sender = parseEpoch(r.Header.Get(wallHeader), began)
+	w.sender = parseEpoch(r.Header, began)
 	if err == nil {
 		err = s.serve(w, began)
 	}

@@ -16,9 +16,8 @@ type action struct {
 	words, rest []string
 	// spelled and newSpelled are on.name and newName in the case in which they are written.
 	spelled, newSpelled string
-	// temporary and inMain say that the statement names that schema.
-	temporary, inMain bool
-	line              int
+	temporary           bool
+	line                int
 }
 
 // object is a table, index, view, trigger or column. Only a column has a table.
@@ -112,7 +111,6 @@ func actionOf(statement []string, line int) action {
 		a.verb, a.on.kind, a.spelled = strings.Replace(verb, "replace", "insert", 1), "table", p.name()
 	}
 	a.on.name, a.newName, a.rest, a.temporary = plain(a.spelled), plain(a.newSpelled), plainAll(p.rest), p.temporary
-	a.inMain = p.inMain
 	return a
 }
 
@@ -126,8 +124,8 @@ func plainAll(tokens []string) []string {
 
 // parser has the tokens that are left of a statement.
 type parser struct {
-	rest              []string
-	temporary, inMain bool
+	rest      []string
+	temporary bool
 }
 
 // take returns the next token, in lower case, if it is one of the keywords.
@@ -145,7 +143,6 @@ func (p *parser) name() (name string) {
 	}
 	if p.take(".") != "" {
 		p.temporary = p.temporary || strings.EqualFold(name, "temp")
-		p.inMain = strings.EqualFold(name, "main")
 		return p.name()
 	}
 	return name
@@ -182,4 +179,21 @@ func (p *parser) alteration(a *action, table string) {
 	if p.take("to") != "" {
 		a.newSpelled = p.name()
 	}
+}
+
+// Borrows reports whether some scripts use a name before they make anything that has it. To drop it only if it exists is no use.
+func Borrows(scripts []string, name string) bool {
+	name = plain(name)
+	for _, script := range scripts {
+		if !strings.Contains(strings.ToLower(script), name) {
+			continue
+		}
+		for _, a := range actionsOf(script) {
+			if slices.Contains(a.words, name) {
+				own := a.on.name == name && (a.verb == "create" || a.verb == "drop" && slices.Contains(a.words, "exists"))
+				return !own && a.newName != name
+			}
+		}
+	}
+	return false
 }

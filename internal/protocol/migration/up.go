@@ -30,9 +30,6 @@ func Read(written []string) (scripts []string, list List, _ error) {
 			}
 		}
 	}
-	if err := checkTemporaries(scripts); err != nil {
-		return nil, List{}, err
-	}
 	if slices.Equal(list.Whole, list.Scripts) {
 		list.Whole = nil
 	}

@@ -13,10 +13,12 @@ After such a flush, a `ROLLBACK TO` writes the first page, whose stored cookie h
 **Cost and limits.** Until a handler has changed something, each of Sluice's writes in it copies its pages once more. Stored commits keep their labels.
 
 **Pages were the wrong measure (DATA3).** A tester (a model) showed that a trigger which indexes a row again moves bytes, and that a first `ANALYZE` passed for a change of schema. Statistics no longer count.
-An update is now judged by its values, through SQLite's pre-update hook, and a full-text index by the documents that go in and out: see `rowwatch.go`. The hook is removed at the first row that differs, so a write costs one call.
-It is also removed for a `DELETE`, which SQLite would otherwise carry out row by row. To compare the states during the restore was rejected, since its plan would have to read every cell twice.
 
-**Left.** Pages still judge what the hook cannot: a statement that writes to a virtual table itself, of which SQLite tells nothing, a row that is deleted and inserted again, a value of over 1 MiB, and a cell with an index of `columnsize=0`.
+**An attempt that was undone.** An update was judged by its values, through SQLite's pre-update hook, and a full-text index by the documents that went in and out. A tester (a model) found two worse bugs in that.
+An update of a small column beside a large value ran out of memory: by reading, SQLite copies the row before its size can be asked. And a restore missed a cell whose trigger had put other words in an index without content, which keeps only a count of each document's words. That is now a case of `TestOnlyARealChangeIsTheAppsWrite`.
+To compare the states during the restore was rejected, since its plan would have to read every cell twice.
+
+**Left.** An idle write still counts if bytes move, or if Sluice writes while the app has a cursor open.
 There the cell is taken, since to leave a harmed one would be silent. `TestDATA3AnIdleUpdateOfAFullTextTableIsNoChange` shows it.
 
 **Test.** `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.

@@ -25,8 +25,8 @@ Apps of fa2ef7c tell no time, and have only the old protection.
 ## K2.2: The rest
 
 The fix compared two hosts' wall clocks, so a second host that was behind hid the gateway's pause. Nodes have since got [one clock](one-clock.md), which never goes back, and which each carries on by the monotonic clock that also ages a request's id.
-A node now tells that time too, and a retry must be in time by both clocks. The wall clocks stay, for apps of 0.4.0, and for a node that has yet to hear the leader after a pause of its own.
 
-**Cost.** If the cluster's clock alone jumps between two links' handshakes, a retry from the older link to the newer gets 504.
+**An attempt that was undone.** A node told that time too, in a link's handshake, and a retry had to be in time by both clocks. But an old link and a new one then differ by any jump of the cluster's clock between their handshakes.
+A tester (a model) set a store's clock right, and later killed a node. Its requests failed, though every clock was right by then. That takes fewer faults than K2.2 does.
 
-**Test.** `TestARetryIsTooLateByTheClustersClockThoughItsNodesHostIsBehind`. Without the fix, its retry ran after a pause of 90 s.
+**Left.** K2.2 is open: `TestK2_2ALateRetryRunsAtAHostThatIsBehind`. Telling the cluster's time again on an open link was not tried.

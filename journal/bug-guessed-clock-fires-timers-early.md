@@ -6,9 +6,9 @@
 
 **Cause.** A guess may be behind, so timers ignored it. That took "unknown" for "the host is right".
 
-**Fix.** A timer fires only once the guess has reached it too. That had been [rejected](one-clock.md), because a timer for an hour from now would be moved back to the guess, and fire when that was put right.
-But firing and setting need not go by the same clock. Under a guess, a timer is set by the later clock and fires by the earlier, so it is early by neither.
+**An attempt that was undone.** Under a guess, a timer was set by the later clock and fired by the earlier, so it was early by neither.
+A tester (a model) started a cluster in which only the store's clock was wrong, by ten minutes. A timer of one second had not fired after 30 s, and the fleet was called healthy. Holding up every timer is the worse bug.
 
-**Cost.** Until the two clocks agree, such a host's timers are late by their difference, also if it is the store that is wrong. One that was set from a wrong `time.Now` meanwhile stays as late.
+**Left.** K2.3 is open. The two cases give the same readings, and a timer does not say whether it was meant for a date or a delay.
 
-**Tests.** `TestNoTimerIsEarlyWhicheverWayAGuessIsSettled`. One row of `TestTimersGoByTheWallClockUnlessItIsFarAhead` had demanded the old rule.
+**Tests.** `TestK2_3AHostThatIsAheadOfAGuessFiresTimersEarly` shows the bug, and `TestAStoreThatIsBehindFromTheStartHoldsUpNoTimer` what a fix must keep.

@@ -8,10 +8,10 @@
 
 **First fix.** If a later script needed any object, all stayed. A tester (a model) then showed DATA26: a script that can run alone, as after its own `CREATE TEMP TABLE IF NOT EXISTS`, started with nothing, and new cells silently lacked rows.
 
-**Fix.** The rule is gone. As in 0.4.0, nothing is dropped until the cell has had its last migration. No rule at run time can be right, since cells that ran the two scripts apart already differ from those that ran them together.
-So the list is refused, naming both migrations, if a script can run with and without an object that an earlier one leaves: see `temporary.go`. Whatever that check misses runs as it did in 0.4.0.
-Its first version took a third script's need of the table as proof that the first two always run together. But the second makes the table too.
+**An attempt at DATA26 that was undone.** No rule at run time can match every cell of 0.4.0, since those that ran the two scripts apart already differ from those that ran them together.
+So all objects were kept until a cell's last migration, and a list was refused if a script could run both with and without one. A tester (a model) found two worse bugs in that.
+A TypeScript node has its host's version, so after an upgrade the refusal kept a sound fleet's nodes from starting. And for two scripts that each make the same table, neither remedy that the refusal named worked.
 
-**Cost.** Such an app needs the comment `-- sluice:shares-temp`, which changes no digest. A `TEMP` trigger that is left is taken to bear on any later write.
+**Left.** DATA26 is open. A refusal by the ledger, of new migrations only, was not tried.
 
-**Tests.** `TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft`, `TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject`, and those in `temporary_test.go`.
+**Tests.** `TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject`. `TestDATA26AMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft` shows what is left.

@@ -145,4 +145,4 @@ Both stay. Neither alternative was built.
 - **Sluice's own timers on a host that is behind.** They could go by the calendar while the app's wait for the wall clock. But a cell has one wake time, so the node would keep opening every cell whose app has a timer between the two. It needs a second stored time.
 - **Timers under a guessed clock.** A host that agrees with the later of the two clocks may be the one that is right.
 
-**Later.** [Timers heed a guess](bug-guessed-clock-fires-timers-early.md), and [nothing expires on a jump](bug-clock-jump-deletes-history.md).
+**Later.** [Nothing expires on a jump](bug-clock-jump-deletes-history.md). Having timers heed a guess [was tried, and undone](bug-guessed-clock-fires-timers-early.md).

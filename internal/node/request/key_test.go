@@ -193,6 +193,16 @@ func TestARejectedRepeatIsNotLedAwayFromItsHeader(t *testing.T) {
 	}
 }
 
+func TestAdmitMayRedirectWhatFollowsAWritesRedirect(t *testing.T) {
+	w := NewWorld(t, signInApp())
+	w.Expect(Keyed(w.Request("a", "/"), randomKey), "200 n=1.")
+	for _, next := range []*link.Request{get(w.Request("a", "/")), w.Request("a", "/home")} {
+		if got := w.Expect(with(Keyed(next, randomKey), "Token", "old"), "303").Header; got.Get("Location") != "/a/sign-in" || got.Get("Sluice-Tried") != "true" {
+			t.Errorf("%s %s is rejected with %v", next.Method, next.URI, got)
+		}
+	}
+}
+
 func TestDATA25ARejectedRepeatIsNotLedAwayAfterAMove(t *testing.T) {
 	w := NewWorld(t, signInApp())
 	w.Expect(Keyed(w.Request("a", "/"), randomKey), "200 n=1.")

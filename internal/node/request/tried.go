@@ -15,7 +15,7 @@ import (
 
 const (
 	triedHeader = "Sluice-Tried"
-	// leastTried is how many of the last keys Tried has at least. It has at most twice as many.
+	// leastTried is how many of the last requests Tried has at least, each as two sums.
 	leastTried = 1 << 16
 )
 
@@ -37,28 +37,35 @@ func (t *Tried) Note(k *kernel.Live, r *link.Request, rejection *link.Response) 
 	if !isRandom(text) { // Whoever guesses a key must not learn that it is in use.
 		text += strings.Join(stableHeaders(r.Header), "\n")
 	}
-	switch sum := xxhash.Sum64String(text + r.Cell); {
+	// A client keeps its key as it follows a redirect, so only the second sum tells a repeat.
+	switch sum, repeat := xxhash.Sum64String(text+r.Cell), xxhash.Sum64String(text+r.Cell+"\n"+r.Method+" "+r.URI); {
 	case rejection == nil:
-		t.add(sum)
+		t.add(sum, repeat)
 	case rejection.Outcome == link.Answered:
-		tried := t.describe(sum, k.Engine.HeldFor(r.Cell))
-		if rejection.Header.Set(triedHeader, tried); tried == "true" { // A client that followed a redirect would never see this.
+		rejection.Header.Set(triedHeader, t.describe(sum, k.Engine.HeldFor(r.Cell)))
+		if t.has(repeat) { // A client that followed a redirect would never see that header.
 			rejection.Header.Del("Location")
 			rejection.Header.Del(link.LocationHeader)
 		}
 	}
 }
 
-func (t *Tried) add(sum uint64) {
+func (t *Tried) add(sum, repeat uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.newer) >= leastTried {
+	if len(t.newer) >= 2*leastTried {
 		t.newer, t.older, t.turned, t.forgotten = nil, t.newer, time.Now(), t.turned
 	}
 	if t.newer == nil {
 		t.newer = map[uint64]bool{}
 	}
-	t.newer[sum] = true
+	t.newer[sum], t.newer[repeat] = true, true
+}
+
+func (t *Tried) has(sum uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.newer[sum] || t.older[sum]
 }
 
 // describe is told for how long the node has had the key's cell.

@@ -107,6 +107,8 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 	}
 	if answer[allowOrigin] != nil {
 		answer.Add("Access-Control-Expose-Headers", "Retry-After, Transfer-Encoding, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)
+	} else if strings.HasPrefix(strings.ToLower(answer.Get("Content-Type")), "text/event-stream") {
+		answer.Add("Access-Control-Expose-Headers", "Transfer-Encoding") // A proxy may share it. By itself this shares nothing.
 	}
 }
 

@@ -120,6 +120,7 @@ func TestPagesOfOtherOriginsCanReadSluicesOwnErrors(t *testing.T) {
 	w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
 		return map[string]couriertest.Script{
 			"refused": refuses, "reused": answerWith(422, http.Header{headerError: {"reused"}}, ""), "private": couriertest.Says("a secret"),
+			"events": answerWith(200, http.Header{"Content-Type": {"text/event-stream"}}, ""),
 			"shared": answerWith(200, http.Header{"Access-Control-Allow-Origin": {"*"}, "Access-Control-Expose-Headers": {"Own"}}, ""),
 		}[r.Cell](ctx, r)
 	})
@@ -138,6 +139,9 @@ func TestPagesOfOtherOriginsCanReadSluicesOwnErrors(t *testing.T) {
 		!hasToken(h, "Access-Control-Expose-Headers", "Transfer-Encoding") ||
 		!hasToken(h, "Access-Control-Expose-Headers", "Own") || !hasToken(h, "Access-Control-Expose-Headers", headerReplayed) {
 		t.Errorf("an answer that the app shares came with %v", h)
+	}
+	if h := from("notes", "/events"); h.Get("Access-Control-Allow-Origin") != "" || h.Get("Access-Control-Expose-Headers") != "Transfer-Encoding" {
+		t.Errorf("events that a proxy may share came with %v", h)
 	}
 	if h := from("notes", "/private"); strings.Contains(fmt.Sprint(h), "Access-Control") {
 		t.Errorf("an answer that the app does not share came with %v", h)

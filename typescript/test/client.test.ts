@@ -260,3 +260,10 @@ test("another origin's stream has not ended if its header was cut", async (t) =>
   t.mock.method(globalThis, "fetch", () => Promise.resolve(cut), { times: 1 });
   assert.equal((await follow(url).next()).value?.data, "a");
 });
+
+test("an empty stream has not ended if it states a length", async (t) => {
+  const { url } = await serve(t, (answer) => answer.writeHead(200, events).end("data: a\n\n"));
+  const cut = Object.defineProperty(new Response("", { headers: { ...events, "Content-Length": "9" } }), "url", { value: url });
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(cut), { times: 1 });
+  assert.equal((await follow(url).next()).value?.data, "a");
+});

@@ -1,4 +1,4 @@
-import { backoff, isEventStream, isUnframed, send, sleep, type SendOptions } from "./send.js";
+import { backoff, isEventStream, isUnframed, lacksBody, send, sleep, type SendOptions } from "./send.js";
 
 /** A server-sent event. Its `id` is the last that the stream has given, and its `type` is "message" unless it has another. */
 export interface ReceivedEvent {
@@ -115,7 +115,8 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
       throw new Error(`the answer is no stream of events, and has the status ${answer.status}`, { cause: answer });
     }
     const parser = new Parser(lastId);
-    if ((yield* eventsOf(answer.body, parser, isUnframed(answer))) && (parser.marked || !answer.headers.has(markedEnd))) {
+    const mayBeCut = isUnframed(answer) || lacksBody(answer);
+    if ((yield* eventsOf(answer.body, parser, mayBeCut)) && (parser.marked || !answer.headers.has(markedEnd))) {
       return;
     }
     if (parser.lastId !== lastId) {

@@ -65,7 +65,7 @@ export function isUnframed({ url, status, headers }: Response): boolean {
 }
 
 /** Reports whether an answer whose body is empty has said that it has one. Compression makes a few bytes of nothing. */
-function lacksBody({ url, status, headers }: Response): boolean {
+export function lacksBody({ url, status, headers }: Response): boolean {
   const stated = Number(headers.get("Content-Length"));
   return url.startsWith("http:") && ![204, 205, 304].includes(status) && stated > (headers.has("Content-Encoding") ? 32 : 0);
 }

@@ -253,3 +253,38 @@ func TestNoWorkerThreadHasAPoolOfBuffers(t *testing.T) {
 		r.Expect(r.call("a", "", ""), "200 3,3,3,3")
 	})
 }
+
+func TestASavepointNeverUndoesABatchThatOtherCodeAwaitsInSilence(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { migrations: ["CREATE TABLE t (v)"], async fetch(_, cell) {
+			let flushed; const batch = [];
+			const flush = () => { for (const v of batch) cell.sql.run("INSERT INTO t VALUES (?)", v); };
+			const add = async (v) => { batch.push(v); await (flushed ??= Promise.resolve().then(flush)); };
+			const first = cell.transactionSync(async () => { await add(1); if (cell.name === "undone") throw new Error("on purpose"); }).catch(() => {});
+			await add(2); await first;
+			return Response.json(cell.sql.all("SELECT v FROM t").length);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("kept", "", ""), "200 2")
+		r.Expect(r.call("undone", "", ""), "500")
+	})
+}
+
+func TestALateImportAwaitsTheWholeOfACycle(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/config.ts", `import "./price"; export const rate = await new Promise(globalThis.onLoading);`)
+		tsapp.Write(dir, "src/price.ts", `import { rate } from "./config"; export const price = (n) => n * rate;`)
+		tsapp.Write(dir, "src/route.ts", `import { price } from "./price"; export const value = price(10);`)
+		tsapp.Write(dir, "src/index.ts", `export default { async fetch() {
+			const finish = await new Promise((resolve) => { globalThis.onLoading = resolve; import("./config"); });
+			setImmediate(finish, 2);
+			return Response.json(await Promise.all([import("./route").then((m) => m.value), import("./price").then((m) => m.price(3))]));
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 [20,6]")
+	})
+}

@@ -3,7 +3,6 @@ import type { Sql } from "../index.js";
 import type { Memos } from "./memos.js";
 import type { Run } from "./run.js";
 import { Scopes } from "./scopes.js";
-import { ownerOf } from "./thread.js";
 
 interface Savepoint {
   readonly run: Run;
@@ -14,8 +13,8 @@ interface Savepoint {
 }
 
 /** A queue runs one caller's job from another's code. Only the job's promise shows whose it was. */
-const scopes = new Scopes<Savepoint>((savepoint, promise) => {
-  if (ownerOf(promise) !== savepoint.run.owner) {
+const scopes = new Scopes<Savepoint>((savepoint, waiter) => {
+  if (waiter !== savepoint.run.owner) {
     return;
   }
   if (savepoint.state === "open") {
@@ -103,6 +102,7 @@ export class Savepoints {
   }
 
   #end(savepoint: Savepoint, state: "kept" | "undone", end: () => void): void {
+    scopes.end(savepoint);
     try {
       if (savepoint !== this.#open.pop()) {
         throw overlap();

@@ -1,15 +1,26 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
+import { ownerOf, runningOwner, type Owner } from "./thread.js";
+
+const born = Symbol("born");
+
+/** A promise, which knows how many scopes had ended when it was made. */
+interface Dated {
+  [born]?: number;
+}
 
 /** Follows which scopes have begun the code that runs now, and notices when a scope's code does work that code outside it waits for. */
-export class Scopes<Scope> {
+export class Scopes<Scope extends object> {
   readonly #running = new AsyncLocalStorage<readonly Scope[]>();
   readonly #madeIn = new WeakMap<object, readonly Scope[]>();
-  readonly #onCrossing: (scope: Scope, promise: object) => void;
+  readonly #onCrossing: (scope: Scope, waiter: Owner) => void;
+  readonly #results = new WeakSet<object>();
+  readonly #endedAs = new WeakMap<Scope, number>();
+  #ends = 0;
   #watching = false;
 
-  /** `onCrossing` is called as a scope's code settles a promise that was made outside it. It must not throw. */
-  constructor(onCrossing: (scope: Scope, promise: object) => void) {
+  /** `onCrossing` is called as a scope's code settles a promise that was made outside it, or outside code awaits one of an open scope. It must not throw. */
+  constructor(onCrossing: (scope: Scope, waiter: Owner) => void) {
     this.#onCrossing = onCrossing;
   }
 
@@ -23,30 +34,48 @@ export class Scopes<Scope> {
       this.#watching = true;
       promiseHooks.createHook({ init: this.#made, settled: this.#settled });
     }
-    return this.#running.run([...this.enclosing, scope], f);
+    const result = this.#running.run([...this.enclosing, scope], f);
+    if (result instanceof Promise) {
+      this.#results.add(result);
+    }
+    return result;
   }
 
-  readonly #made = (promise: object): void => {
+  /** A promise that is made from now on stands for none of the scope's work, though a connection that the scope opened may settle it. */
+  end(scope: Scope): void {
+    this.#endedAs.set(scope, ++this.#ends);
+  }
+
+  readonly #made = (promise: object, parent: object | undefined): void => {
+    (promise as Dated)[born] = this.#ends;
     const scopes = this.#running.getStore();
     if (scopes) {
       this.#madeIn.set(promise, scopes);
+    }
+    if (parent && !this.#results.has(parent)) {
+      for (const scope of this.#madeIn.get(parent) ?? []) {
+        if (!scopes?.includes(scope) && !this.#endedAs.has(scope) && !isCalledByStream(this.#made)) {
+          this.#onCrossing(scope, runningOwner());
+        }
+      }
     }
   };
 
   readonly #settled = (promise: object): void => {
     for (const scope of this.enclosing) {
-      if (!this.#madeIn.get(promise)?.includes(scope) && !isCalledByStream(this.#settled)) {
-        this.#onCrossing(scope, promise);
+      const isOlder = ((promise as Dated)[born] ?? 0) < (this.#endedAs.get(scope) ?? Infinity);
+      if (isOlder && !this.#madeIn.get(promise)?.includes(scope) && !isCalledByStream(this.#settled)) {
+        this.#onCrossing(scope, ownerOf(promise));
       }
     }
   };
 }
 
-/** A body's stream has promises for its own state, which its reader's code settles. They stand for nobody's work. */
-function isCalledByStream(hook: (promise: object) => void): boolean {
+/** Streams and `fetch` have promises for their own state, which any user's code may settle. Only a finished write or close stands for somebody's work. */
+function isCalledByStream(hook: (promise: object, parent: undefined) => void): boolean {
   const trace: { stack?: unknown } = {};
   Error.captureStackTrace(trace, hook);
   const frames = String(trace.stack).split("\n").slice(1);
-  const caller = frames.find((frame) => !/node:internal\/promise_hooks|<anonymous>\)?$/.test(frame));
-  return /node:internal\/webstreams\/(readable|transform)stream/.test(caller ?? "");
+  const caller = frames.find((frame) => !/node:internal\/promise_hooks|<anonymous>\)?$/.test(frame)) ?? "";
+  return /node:internal\/(webstreams|deps\/undici)\//.test(caller) && !caller.includes("writableStreamFinishInFlight");
 }

@@ -217,6 +217,34 @@ export const sqlCases: Record<string, Case> = {
     assert.equal(logOf(cell), "[]");
   },
 
+  async "savepoint-that-gives-up-a-body"(cell) {
+    const pull = (stream: ReadableStreamDefaultController): void => {
+      stream.enqueue(Buffer.from("a"));
+    };
+    const piped = new ReadableStream({ pull }).pipeThrough(new TextDecoderStream());
+    const failing = cell.transactionSync(async () => {
+      for await (const text of piped) {
+        log(cell, text);
+        throw new Error("on purpose");
+      }
+    });
+    await assert.rejects(failing, /on purpose/);
+    await setImmediate();
+    assert.equal(logOf(cell), "[]");
+  },
+
+  async "savepoint-whose-connection-is-used-again"(cell) {
+    const calls: (() => void)[] = [];
+    const failing = (): never => {
+      log(cell, "undone");
+      void setImmediate().then(() => calls.shift()?.());
+      throw new Error("on purpose");
+    };
+    assert.throws(() => cell.transactionSync(failing), /on purpose/);
+    await new Promise<void>((resolve) => calls.push(resolve));
+    assert.equal(logOf(cell), "[]");
+  },
+
   async "savepoint-with-a-thenable"(cell) {
     const query = {
       then(_: unknown, reject: (error: Error) => void) {

@@ -11,4 +11,7 @@
 **Second fix.** esbuild still wraps what the app itself loads by `import()`, and a second tester (a model) showed that such a cycle still hung.
 The bundler now has each of those functions note which it awaits, and skip an import that is waiting for it, as Node.js does. That rewrites esbuild's output, so the test guards against a change of its form.
 
-**Tests:** `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`, `TestACycleOfImportsLoadsThoughItIsAlsoImportedLate`.
+**Third fix.** A member counted as loaded before the rest of its cycle, so another tester (a model) got `NaN` from a route that was imported meanwhile. An import from outside now awaits the module by which the cycle was entered.
+On a line with such an `import()`, the source map's later columns are a little off.
+
+**Tests:** `TestALateImportAwaitsTheWholeOfACycle`, `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`, `TestACycleOfImportsLoadsThoughItIsAlsoImportedLate`.

@@ -21,6 +21,11 @@ We first thought that no sign could tell. There is one: the report. Code inside 
 A body's stream has such promises for its own state, so those that Node.js's readable streams settle do not count.
 From a guest's first savepoint on, each promise passes two more hooks, which was not measured. A failed savepoint that only signalled to outside code now gives 500 too.
 
+**Connections and batches.** A third tester (a model) showed that this gave 500 to sequential code. A kept connection that the savepoint had opened settled a later `fetch`, and giving up a pipe settled its writer's state.
+Now a promise that was made after the savepoint's end does not count, nor one that `fetch` or a stream settles, unless it reports a finished write or close.
+The same tester lost an awaited write whose batch had one promise, made within the savepoint. So outside code that awaits an open savepoint's promise now shares it too, even if that is only a cached value.
+`TestASavepointNeverUndoesABatchThatOtherCodeAwaitsInSilence` and two more cases of `TestSQLKeepsItsValuesAndItsRules` show these.
+
 **What is left.** A queued job with no promise of its own is still undone with the savepoint whose code calls it. A closure has no record of who made it, so that is exactly a function which the savepoint calls for itself.
 Only a 500 for every failed savepoint would refuse it, also for synchronous ones, since they can flush a queue too. No app could then catch a failed transaction.
 

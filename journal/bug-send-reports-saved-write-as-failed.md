@@ -32,8 +32,10 @@ So a rejection throws if its cell moved, or its preview woke, during the try. `T
 **Rejections that redirect.** A third tester (a model) had `admit` reject a repeat by a 303 to a page for signing in, and `send` returned that page's 200. A node that has admitted the key now sends such a rejection without its `Location`.
 And once `send` has lost a try, it trusts a redirected answer only if that is replayed. So a sound write that redirects also throws then. `TestARejectedRepeatIsNotLedAwayFromItsHeader` shows the node's half.
 
+A fourth tester (a model) showed that the node took the next hop of a saved write's redirect for a repeat, so signing out never reached its page. Only the same method and URL lose the `Location` now, as `TestAdmitMayRedirectWhatFollowsAWritesRedirect` shows.
+
 **What is left.** If the browser repeats unasked, the cell moves meanwhile, and the rejection is a redirect, neither side knows. A page can read no field of a redirect.
 
-**Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to 131,072 hashes.
+**Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to about 262,000 hashes.
 
 **Tests:** `TestAClientThatFollowsARedirectMayKeepItsKey`, `TestARandomKeyHoldsThoughItsCallerChanges`, `TestARejectionSaysThatItsKeyHasBeenAdmittedBefore`, and three in `typescript/test/client.test.ts`.

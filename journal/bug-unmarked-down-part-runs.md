@@ -21,3 +21,5 @@ That costs a line in some sound scripts, such as one that trims a column and the
 Only a marker on every script of two statements would tell them apart, and that would refuse most folders. The comparison is the guard there. `TestDATA7AnyUnmarkedDownPartIsRefused` shows it.
 
 **Test.** `TestANewMigrationThatReworksItsOwnResultMustSayThatItMeansTo`, `TestAnUnmarkedDownPartIsRefusedForWhatItDoes`, `TestSoundMigrationsMayDropWhatTheyMake` and `TestAReleaseMayNotMoveDataAndDropItUnasked`.
+
+**A regression.** The check ran at every start of a node, and a TypeScript node has its host's version. So an upgrade from 0.4.0 could stop a fleet that served, with no deploy. A tester (a model) showed that for a check of `TEMP` objects, and a search for the same mistake found this one. The node now reports a flaw, and the ledger objects only to a migration that it does not have. `TestAFlawStopsNoNodeAndRefusesOnlyANewMigration` shows it. The cost is that `--force` overrules this refusal, as it does the ledger's others.

@@ -168,8 +168,12 @@ func (f *Fleet) startNode(app sluice.App, release int) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := migration.Read(app.Migrations); err != nil { // The node would only log why it has stopped.
+	_, list, err := migration.Read(app.Migrations)
+	if err != nil { // The node would only log why it has stopped.
 		return nil, err
+	}
+	if len(list.Flaws) > 0 {
+		return nil, errors.New(list.Flaws[0].String())
 	}
 	config := f.config
 	if config.Dir, err = os.MkdirTemp(config.Dir, "node"); err != nil {

@@ -17,6 +17,8 @@ type List struct {
 	Reversals []int `json:"reversals,omitempty"`
 	// Reworks has the numbers of those that change the same data twice, as one with an unmarked Down part would.
 	Reworks []int `json:"reworks,omitempty"`
+	// Flaws has at most one for each migration.
+	Flaws []Flaw `json:"flaws,omitempty"`
 	// Schemas has the schema that each leaves in an empty database, up to the first that fails there. Tried says that it is final.
 	Schemas []Digest `json:"schemas,omitempty"`
 	Tried   bool     `json:"tried,omitempty"`
@@ -28,6 +30,7 @@ func (l List) Bounded() List {
 	l.Whole = l.Whole[:min(len(l.Whole), len(l.Scripts))]
 	l.Reversals = l.Reversals[:min(len(l.Reversals), len(l.Scripts))]
 	l.Reworks = l.Reworks[:min(len(l.Reworks), len(l.Scripts))]
+	l.Flaws = l.Flaws[:min(len(l.Flaws), len(l.Scripts))]
 	l.Schemas = l.Schemas[:min(len(l.Schemas), len(l.Scripts))]
 	return l
 }
@@ -123,6 +126,9 @@ func (l Ledger) Objection(list List) (objection string, settled bool) {
 			return fmt.Sprintf("migration %d repairs that of release %d, but leaves another schema than cells have where that passed: end with the same, and append the change",
 				i+1, e.Release), true
 		}
+	}
+	if flaw, found := l.newFlaw(list); found {
+		return flaw.String(), true
 	}
 	// A later release may well drop what an earlier one has filled, and a new fleet has no data to lose.
 	for _, number := range list.Reversals {

@@ -13,6 +13,7 @@ import (
 )
 
 // Read takes an app's migrations as they are written. It returns the SQL that cells run for each, and a List that is yet to be tried.
+// Every node calls it as it starts, so it must take all that an earlier version took: a new check adds a [Flaw].
 func Read(written []string) (scripts []string, list List, _ error) {
 	for i, text := range written {
 		script, marked, err := readUp(text)
@@ -22,6 +23,9 @@ func Read(written []string) (scripts []string, list List, _ error) {
 		scripts = append(scripts, script)
 		if i < MaxCompared {
 			list.Scripts, list.Whole = append(list.Scripts, OfScript(script)), append(list.Whole, OfScript(text))
+			if err := checkReversals(script); err != nil && !marked {
+				list.Flaws = append(list.Flaws, Flaw{i + 1, err.Error()})
+			}
 			if !marked && reworks(script) {
 				list.Reworks = append(list.Reworks, i+1)
 			}
@@ -69,7 +73,10 @@ func textOf(comment string) string {
 // Up returns a migration without the Down parts that other tools' files have. Lines keep their numbers.
 // It fails if it cannot tell what the file's own tool would run, or if SQLite would pass over some of the file without an error.
 func Up(file string) (string, error) {
-	script, _, err := readUp(file)
+	script, marked, err := readUp(file)
+	if err == nil && !marked {
+		err = checkReversals(script)
+	}
 	return script, err
 }
 
@@ -107,10 +114,7 @@ func readUp(file string) (script string, marksDown bool, err error) {
 		end = at[1]
 	}
 	r.keep(file[end:])
-	if !r.marksDown {
-		err = checkReversals(r.up.String())
-	}
-	return r.up.String(), r.marksDown, err
+	return r.up.String(), r.marksDown, nil
 }
 
 // upReader takes a file's tokens in order, and collects its Up parts.

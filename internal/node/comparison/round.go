@@ -251,6 +251,8 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
 			}
 			r.charge(turn.Spent, began, own, r.noteShape(next))
+		} else if errors.Is(context.Cause(ctx), errOverdue) {
+			r.noteCutOff(next)
 		}
 		if cellBytes > smallCellBytes {
 			r.charge(turn.Spent, began, largeCells)

@@ -45,6 +45,14 @@ func (all *samples) require(wanted func(*sample) bool) {
 // isDue reports whether the sort's shape has yet to have a trial that it must have.
 func (so *sort) isDue(spent ledger) bool { return so.due != "" && spent[so.due] == 0 }
 
+// isDue reports that of a sample's sort.
+func (all *samples) isDue(s *sample, spent ledger) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	r := all.routes[s.route]
+	return r != nil && r.sorts[s.sort] != nil && r.sorts[s.sort].isDue(spent)
+}
+
 // waive makes no shape due any more. It returns the shown routes that had a sample waiting of one that was.
 func (all *samples) waive(spent ledger) (routes []string) {
 	all.mu.Lock()
@@ -77,4 +85,11 @@ func (r *round) noteShape(s *sample) string {
 		r.with(func(found *control.Comparison) { found.Shapes = append(found.Shapes, shape) })
 	}
 	return shapeAccount(shape)
+}
+
+// noteCutOff notes the route of a sample whose trial ran out of time, if its shape has yet to have one.
+func (r *round) noteCutOff(s *sample) {
+	if r.service.samples.isDue(s, r.spent) {
+		r.with(func(found *control.Comparison) { found.Hurried = append(found.Hurried, s.shownRoute()) })
+	}
 }

@@ -48,3 +48,19 @@ func TestARoundThatIsShortOfTimeStillTriesANewMigrationOnManyCells(t *testing.T)
 		t.Errorf("it has tried %d cells", got)
 	}
 }
+
+func TestAShapeWhoseTrialIsCutOffIsReported(t *testing.T) {
+	over := make(chan struct{})
+	defer close(over)
+	old := answering(func(*http.Request) string { return "" })
+	next := answering(func(*http.Request) string { <-over; return "" })
+	th := NewTheatre(t, old, keepingSamples)
+	th.Must(http.MethodPut, CellName(0), "/", "")
+	Eventually(t, "the request is a sample", func() bool { return len(th.Old.Comparison.SampledCells()) == 1 })
+
+	order := lastMoments(th, old, next)
+	order.For, order.Extra = -time.Minute, 56*time.Second // It may begin shapes, and is overdue after a second.
+	if got := await(th, order, ended); !slices.Contains(got.Hurried, "PUT /") {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -142,12 +142,15 @@ func (m Memo) advance(s subject) (_ Memo, ask []string) {
 // endTry gives the result, unless another try may add to it.
 func (m Memo) endTry(s subject) Memo {
 	t := m.try
+	leftOver := haste(s, m.past.outstanding(t.reports()))
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
-	// Slow routes may have more shapes than any try has time for. So only the first, which a busy host starves, is repeated for those.
-	hurried := haste(s, t.reports())
-	enough := result.Omitted == "" && !result.WaitsUnfinished() && (hurried == "" || t.number > 1)
+	// Slow routes may have more shapes than any try has time for. So only the first, which a busy host starves, is repeated for those,
+	// and one that a fault has kept from them.
+	hurried := cmp.Or(haste(s, t.reports()), leftOver)
+	again := hurried != "" && t.number == 1 || leftOver != "" && t.metFault()
+	enough := result.Omitted == "" && !result.WaitsUnfinished() && !again
 	pause, worthIt := t.retry(s)
 	if m.pause = pause; !worthIt || enough {
 		m.result, result.Omitted = result, cmp.Or(result.Omitted, hurried)

@@ -71,6 +71,17 @@ func (e evidence) shapes() map[int][]uint32 {
 	return all
 }
 
+// outstanding returns the reports whose holders have finished no round since, here or in some later evidence.
+func (e evidence) outstanding(later evidence) (left evidence) {
+	all := e.with(later...)
+	for i, r := range e {
+		if !slices.ContainsFunc(all[i+1:], func(next report) bool { return next.holder == r.holder && finished(next.found) }) {
+			left = append(left, r)
+		}
+	}
+	return left
+}
+
 // haste says which route, if any, some reports had no time to try in each of its shapes.
 func haste(s subject, reports []report) string {
 	for _, r := range reports {

@@ -397,3 +397,27 @@ func TestARouteThatIsInDoubtIsSavedForTheNextLeader(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAFaultInTheSecondTryDoesNotDropTheShapesThatWereLeft(t *testing.T) {
+	hurried := same
+	hurried.Hurried = owed
+	for _, mended := range []bool{true, false} {
+		s := newStage(1, 1)
+		var second *control.ComparisonOrder
+		s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+			if order.Extra == 0 {
+				return hurried
+			}
+			if second == nil {
+				second = order
+			}
+			if mended && order.Set != second.Set {
+				return differs
+			}
+			return control.Comparison{Broken: true}
+		}
+		if got := s.finish(t); got.Differs() != mended || got.WaitsUnfinished() || (got.Omitted == "") != mended {
+			t.Errorf("mended is %v: got %+v", mended, *got)
+		}
+	}
+}

@@ -16,3 +16,8 @@ Two such questions are now told apart by their words that have no digit. Their o
 Two that differ only in numbers are still refused. That is GATE12 in the known issues.
 
 `TestEachRunPutsItsOwnDatedQuestionAsARehearsal`, `TestAnAnswerStandsInOnlyWhereThatIsUnambiguous` and `TestARouteThatAsksTooMuchIsUntried` show it. The first replaces a test that required one question for all three runs.
+
+## Still open: a varying order
+
+An independent tester of the comparison (a model) found that two dated questions with different words left a sound release unfinished in 3 of 4 dry runs, if their order varies (GATE12, `dated_questions_in_any_order.py`).
+By reading, while only one is marked as varying, its answer goes to either. Before the fix, no two such questions could be compared, so the fix stays.

@@ -11,3 +11,10 @@ A new leader did not know of the lost nodes' requests, and took such a fleet for
 So a deploy that follows a restart of the whole cluster needs a request too. `TestANewLeaderDoesNotTakeAFleetThatHasLostItsSamplesForOneWithoutUsers` failed before, and the tester's two scripts pass.
 
 `TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers` shows it.
+
+## Still open after a restart
+
+An independent tester of the comparison (a model) found both. Their scripts are in `test/known/testdata/compared`.
+
+- `Progress.Served` names one release. After an idle fleet gets another, as by `env set`, and restarts, the next passes with no sample (GATE2). Counting any earlier release would also hold sound releases of idle fleets, and was not tried.
+- A sound release waits if no request has come since the restart, and a later request does not free it (GATE14). The advice now says to send requests before deploying again.

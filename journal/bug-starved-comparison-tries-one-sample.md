@@ -26,3 +26,12 @@ Before the fix, 4 of 10 passed. After it, none did. With the default time, none 
 ## The cost
 
 More deploys on busy hosts get a second try. In those runs, the releases that were held had been so after 3 to 10 s, and now are after 7 to 10 s.
+
+## Two holes in the fix
+
+An independent tester of the comparison (a model) found two ways in which a release that deletes rows still passed with no note.
+
+- A round that was overdue cut a slow trial off. Its sample had been taken, so its shape was not among those left. It is now reported. `TestAShapeWhoseTrialIsCutOffIsReported` failed before.
+- Only the last try said which shapes were left, and one that a fault broke names none. A holder's report now stands until it finishes another round, and a disturbed try is repeated for it. `TestAFaultInTheSecondTryDoesNotDropTheShapesThatWereLeft` failed before.
+
+Both cost further tries. By reading, a shape is still dropped unsaid if its cell cannot be read or it asks too much, or if its node comes back without the sample (GATE2).

@@ -61,3 +61,10 @@ It is now repeated for as long as it differs. The bound on chance holds however 
 A noisy route costs a few more runs.
 
 One sample's 96 runs outweigh about 45 noisy ones, and more still hide it. Judging each sample alone would end that. But a value that each process draws once for a cell would then be a difference in a third of the odd samples.
+
+An independent tester of the comparison (a model) then found two limits, which are open. Their scripts are in `test/known/testdata/compared`.
+
+- The 45 hold only if the noise comes first. Repeats stop once a count is certain, and ten noisy samples after that hid the difference in 3 runs of 3 (K2.9).
+- The repeats have a cost. With a randomly seeded hash of a parameter in an answer, the same code was held in 13 of 16 dry runs, and in 2 of 16 before (K2.10).
+
+A fix of either makes the other worse, and none was tried. The repeats stay: a sound release that waits can be accepted, but without them one noisy sample lets a wrong answer reach users.

@@ -1,12 +1,25 @@
 # What the fixes of 0.5.0 cost
 
-A plain rollout takes as long as before, and its p99.9 is about 1 ms worse. Two other measurements were cut short in every run. They do not say whether more harmless releases are held, or whether a rollout on a busy machine is slower.
+A rollout takes as long as in 0.4.0 (870be305), also on a busy machine, and no request failed. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in five runs of six, against about 35 ms. On a contended host the gate caught more bad releases, though not all, and took about twice as long to hold one.
 
-Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later one also has the speed work that followed 0.4.0, so the figures do not isolate the fixes.
+Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
 ## A plain rollout
 
 `sluice bench one-machine --cells 20000 --rate 3000 --settle 0s --warmup 3s --watch 10s --steps seed,steady,rollout --hold 5s`
+
+| | 870be305 | efe43d98 |
+| --- | --- | --- |
+| rollout, s | 16.6, 16.4, 16.4 | 16.6, 16.4, 16.4 |
+| p99.9 in the rollout, ms | 46.7, 44.5, 43.6 | 57.1, 42.7, 41.0 |
+| longest wait in the rollout, ms | 81.5, 61.2, 67.2 | 89.2, 74.7, 76.2 |
+| p99.9 in the seconds before it, ms | 35.3, 35.7, 35.3 | 48.6, 50.1, 47.2 |
+| p99.9 in the step `steady`, ms | 38.6, 34.6, 34.6 | 37.5, 36.0, 35.3 |
+| a write's p50, ms | 28.3, 28.1, 28.1 | 28.1, 28.3, 28.3 |
+| processor time of the whole run, s | 263, 252, 254 | 266, 244, 254 |
+| its wait for the host's processors, s | 4.8, 5.5, 2.5 | 12.7, 1.4, 1.9 |
+
+An earlier pair:
 
 | | 870be305 | d9c8f0b8 |
 | --- | --- | --- |
@@ -15,37 +28,33 @@ Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EP
 | p99.9 in the seconds before it, ms | 34.6, 34.6, 34.3 | 53.8, 57.7, 33.9 |
 | a write's p50, ms | 28.1, 28.1, 28.1 | 28.1, 28.1, 27.8 |
 
-No request failed. The two worse figures before the rollout were not traced.
+No request failed. The worse figures before the rollout were not traced. The step `steady` lasted 2 s longer with efe43d98 than with 870be305, so those seconds do not fall at the same time after the seeding.
 
-## Bad and harmless releases: no run finished
+## A rollout on a busy machine
 
-`sluice bench releases --steps corpus --set develop --cells 200 --parallel 20`
+`sluice bench many-nodes --hosts 20 --rate 4000 --settle 0s --warmup 3s --watch 10s --steps seed,rollout`, beside 16 busy shell loops. It has 180 nodes and 30,000 cells.
 
-Each run was interrupted after 115 s, which was too short to link the programs and try all 40 releases. None counts.
-
-| | 870be305 | f36d6e7d |
+| | 870be305 | abacda86 |
 | --- | --- | --- |
-| of 25 bad releases: stopped | 0, 6, 7 | 4, 4, 6 |
-| held | 0, 5, 11 | 15, 14, 16 |
-| passed | 0, 5, 3 | 0, 0, 0 |
-| undecided when interrupted | 1, 9, 4 | 1, 5, 3 |
-| not yet tried | 24, 0, 0 | 5, 2, 0 |
-| of 15 harmless releases: passed, held or stopped | 0, 0, 0 | 0, 0, 0 |
-| undecided when interrupted, which the report counts as `false_alarms` | 0, 2, 9 | 0, 0, 13 |
-| not yet tried | 15, 13, 6 | 15, 15, 2 |
+| rollout, s | 26.3, 25.0, 24.9 | 25.3, 25.0, 24.9 |
+| failed requests | 0, 0, 0 | 0, 0, 0 |
+| p99.9 in the rollout, ms | 808, 107, 84.3 | 151, 88.6, 105 |
+| longest wait in the rollout, ms | 1,044, 149, 128 | 457, 121, 165 |
+| p99.9 in the seconds before it, ms | 113, 55.4, 54.3 | 54.3, 55.4, 54.3 |
+| processor time of the whole run, with the loops, s | 1,465, 1,315, 1,302 | 1,336, 1,292, 1,304 |
+| its wait for the host's processors, s | 33.8, 0.6, 0.4 | 2.1, 0.5, 0.3 |
 
-An undecided bad release might still have passed. In the third run of f36d6e7d, at least three trials, one of them harmless, were repeating a comparison that had not finished. That was not traced.
+The first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It also waited longest for the host, so it shows no gain for the later build. The checker found no broken promise in any run.
 
-## A rollout on a busy machine: no run finished
+## Bad and harmless releases
 
-`sluice bench many-nodes --hosts 20 --rate 4000 --settle 0s --warmup 3s --watch 10s --steps seed,rollout`, beside 16 busy shell loops, after each run above.
+`sluice bench releases --steps corpus --set develop --cells 200 --parallel 20`, on a contended host.
 
-All six runs were interrupted in the rollout step, so there is no rollout time, latency or count of failed requests.
-
-| | 870be305 | f36d6e7d |
+| | 870be305 | fee7910b |
 | --- | --- | --- |
-| first deploy, s | 6.46, 7.78, 6.64 | 7.10, 6.76, 6.01 |
-| seeding 30,000 cells, s | 4.28, 4.80, 4.49 | 4.71, 4.46, 3.85 |
-| the interrupted command ended after, s | 49, 50, 48 | 50, 50, 48 |
-| processor time of both commands, s | 1,895, 2,561, 2,721 | 2,401, 2,471, 2,776 |
-| their wait for the host's processors, s | 154, 355, 130 | 268, 199, 29 |
+| of 25 bad releases, stopped or held | 15, 15, 8 | 21, 22, 20 |
+| time until a hold, s | 6.5 to 8.3 | 12.5 to 18.8 |
+
+The runs with 8 and with 22 failed in seeding. There was no false alarm.
+
+With fee7910b, `shared-cache` and `body-unclosed` passed in every run, `page-offset` twice, and `null-for-empty`, `discount-twice`, `patch-clears` and `summary-panic` once each. That led to [a bug in the comparison](bug-starved-comparison-tries-one-sample.md), which was fixed after these runs.

@@ -18,6 +18,9 @@
 
 **Cost.** An upgrade takes one command for each zone, and one that names no zone replaces no supervisor.
 
+**Caused by the fix, and open (SERVE25).** An independent tester of the fix (a model) upgraded one of two zones, and ran `helm rollback --wait`. It reported success, and the zone kept the new image, in 2 of 2 runs.
+Helm applies the earlier revision as it was rendered, and its `partition` holds the pods. The fix stays, since without it a rollback too would stop every zone at once. No mend was tried. Its script is in `test/known`.
+
 ## The volume
 
 **How it showed.** Warm copies took an `emptyDir` past its `sizeLimit`. The pod was evicted, and its cells overfilled the next.

@@ -14,3 +14,6 @@ and either still yields when its host's room is needed. The drain's timeout is 2
 
 **Cost.** A node that really hangs while it has tasks holds up `deploy --wait` or a drain for the grace, as one that works would. A supervisor whose cells have nowhere to go takes two minutes longer to stop.
 The chart cannot see fleets' files, so whoever raises `limits.grace` must raise the timeout too.
+
+**Caused by the fix, and open (SERVE26).** An independent tester of the fix (a model) paused an emptied node in mid-rollout. The 17 tasks that it checked had ended after 20 s, and the rollout still waited at 50 s. That was one run, without a control.
+No mend was tried. Its script is in `test/known`.

@@ -100,6 +100,22 @@ func TestWritesWaitOnlyMinutesForAPast(t *testing.T) {
 	}
 }
 
+func TestARangeWhoseWritesWaitIsMergedWithinFiveMinutes(t *testing.T) {
+	withMissingPast(t, wholeFile(200_000), func(t *testing.T, m missingPast) {
+		replaced := time.Now()
+		for m.books.backlog(m.table.all()[0]) < 1 {
+			if time.Since(replaced) > putBackSoon {
+				t.Fatal("the writes never had to wait")
+			}
+			succeed(0, succeed(succeed(m.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: wholeFile(100)})).Wait(t.Context()))
+			m.checkpointer.checkpointAll(m.table.all(), noRest)
+		}
+		if time.Sleep(time.Until(replaced.Add(5 * time.Minute))); !m.compacted() {
+			t.Error("the range has not been compacted")
+		}
+	})
+}
+
 func TestPAST1APackThatIsPutBackAfterAnHourBringsAReplacedCellsPastBack(t *testing.T) {
 	var whole bool
 	withMissingPast(t, patch.Patch{}, func(_ *testing.T, m missingPast) {

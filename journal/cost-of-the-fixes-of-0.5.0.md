@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-A rollout takes as long as in 0.4.0 (870be305), also on a busy machine, and no request failed. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in five runs of six, against about 35 ms. On a contended host the gate caught more bad releases, though not all, and took about twice as long to hold one.
+A rollout takes as long as in 0.4.0 (870be305), also on a busy machine, and no request failed. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in five runs of six, against about 35 ms. On a contended host the gate caught 23 of 25 bad releases, against 11 to 16, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
 
 Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
@@ -49,6 +49,33 @@ The first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It a
 ## Bad and harmless releases
 
 `sluice bench releases --steps corpus --set develop --cells 200 --parallel 20`, on a contended host.
+
+| | 870be305 | 756aa751 |
+| --- | --- | --- |
+| of 25 bad releases: stopped | 7, 6, 6 | 6, 6, 6 |
+| held | 4, 10, 9 | 17, 17, 17 |
+| passed | 14, 9, 10 | 2, 2, 2 |
+| of 11 healthy releases, held | 0, 0, 0 | 0, 0, 0 |
+| of 4 that change answers on purpose, held | 2, 3, 3 | 3, 3, 3 |
+| time until a bad release was held, s | 7.7 to 13.7 | 15.0 to 28.8 |
+| time until a healthy release had passed, s | 18.0 to 46.2 | 26.4 to 55.1 |
+| processor time of the whole run, s | 2,780, 2,364, 2,467 | 2,699, 2,517, 2,623 |
+| its wait for the host's processors, s | 328, 23, 57 | 257, 34, 334 |
+
+Every trial finished, and no harmless release was stopped. The harmless ones that were held are `cheaper-shipping`, `longer-pages` and, except in the first run of 870be305, `default-address-first`. They change answers on purpose, so the benchmark counts no false alarm.
+
+| bad release | runs in which 870be305 passed it | runs in which 756aa751 did |
+| --- | --- | --- |
+| `body-unclosed` | 3 | 3 |
+| `tax-per-line` | 3 | 2 |
+| `shared-cache` | 3 | 1 |
+| `missing-order-500`, `page-offset`, `discount-twice`, `charge-subtotal` | 3 | 0 |
+| `patch-clears`, `cart-kept`, `nightly-overprunes`, `gift-field` | 2 | 0 |
+| `null-for-empty`, `strict-postcode`, `support-can-write`, `quantity-everywhere` | 1 | 0 |
+
+`tax-per-line` was not among those that passed with fee7910b, below. Why it passed here was not traced. The comparison was fixed with this set in view, so the figures do not say how it does on other releases.
+
+An earlier pair:
 
 | | 870be305 | fee7910b |
 | --- | --- | --- |

@@ -15,3 +15,7 @@ The bundler now has each of those functions note which it awaits, and skip an im
 On a line with such an `import()`, the source map's later columns are a little off.
 
 **Tests:** `TestALateImportAwaitsTheWholeOfACycle`, `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`, `TestACycleOfImportsLoadsThoughItIsAlsoImportedLate`.
+
+**Caused by the fix, and open (DATA36).** An independent tester of the mend (a model) had `hub` import `a` and `b`, which both import `hub` and await. An `import()` of `b`, while `hub` waited for `a`, made `hub` run without `b`.
+The route answered `NaN` from then on, in 3 of 3 runs, where Node.js answers 20. Before the fix it hung. By reading, `b` already awaits `hub`, so `hub`'s import of it passes for the one that closes the cycle.
+No mend was tried. Its script is in `test/known`.

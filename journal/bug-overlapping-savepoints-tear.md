@@ -32,3 +32,6 @@ Only a 500 for every failed savepoint would refuse it, also for synchronous ones
 **Cost.** Overlapping transactions that happened to end in the opposite order of their beginnings now get 500 too.
 
 **Tests:** `TestASavepointNeverUndoesOtherCodesWorkInSilence`, and three cases of `TestSQLKeepsItsValuesAndItsRules`.
+
+**Caused by the fix, and open (REST12).** An independent tester of the mend (a model) caught a failed transaction that had piped the body to a `WritableStream` made before it. The handler got 500 in 6 of 6 runs, and 200 before the fix.
+By reading, such a stream counts as a shared queue. No mend was tried. Its script is in `test/known`.

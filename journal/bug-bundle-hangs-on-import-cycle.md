@@ -16,6 +16,12 @@ On a line with such an `import()`, the source map's later columns are a little o
 
 **Tests:** `TestALateImportAwaitsTheWholeOfACycle`, `TestAnAppMayHaveACycleOfImportsAndAWorkerThread`, `TestACycleOfImportsLoadsThoughItIsAlsoImportedLate`.
 
-**Caused by the fix, and open (DATA36).** An independent tester of the mend (a model) had `hub` import `a` and `b`, which both import `hub` and await. An `import()` of `b`, while `hub` waited for `a`, made `hub` run without `b`.
+**Caused by the third fix (DATA36).** An independent tester of the mend (a model) had `hub` import `a` and `b`, which both import `hub` and await. An `import()` of `b`, while `hub` waited for `a`, made `hub` run without `b`.
 The route answered `NaN` from then on, in 3 of 3 runs, where Node.js answers 20. Before the fix it hung. By reading, `b` already awaits `hub`, so `hub`'s import of it passes for the one that closes the cycle.
-No mend was tried. Its script is in `test/known`.
+
+**The rule that replaced them.** Guessing at cycles from who awaits whom had now failed twice. The bundler finds them in the graph of imports, before anything runs.
+The first import of any member loads the whole cycle, and every other import from outside awaits that one promise. Nothing then depends on timing.
+That also mended two cases that nobody had reported: a module that is imported again before its first `await`, and an `import()` whose result is not used, which esbuild prints in another form.
+
+`TestImportsThatOverlapEnterACycleOnce` has the tester's case. `TestRandomModulesLoadAsTheyWouldUnbundled` checks 60 random graphs against the language's rules. Of 400, the old rule failed 22 and the new one none.
+Our first version of that check was too strict: a member may run before what another member imports, in Node.js too.

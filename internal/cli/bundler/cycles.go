@@ -1,29 +1,87 @@
 package bundler
 
-import "regexp"
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
 
 // esbuild makes a function of each module that an import() reaches, which awaits those of its imports. In a cycle they
-// would await each other for ever. Node.js skips the import that closes a cycle, and so does awaitImport.
-// Each member of a cycle gets the one that awaits it as its head. A module outside the cycle awaits the last head.
-const awaitImport = `const sluiceAwaitImport = (importer, imported) => { ` +
-	`for (;; imported = imported.head) { ` +
-	`for (let at = imported; at; at = at.awaits) if (at === importer) { for (at = imported; at !== importer; at = at.awaits) at.awaits.head ??= at; return; } ` +
-	`if (!imported.head) { importer.awaits = imported; return imported(); } } };`
+// would await each other for ever. So, as in Node.js, the first import of any member loads the whole cycle, and every other
+// import from outside awaits that one. Within the cycle, a member that has begun is skipped. A lone module is a cycle of one.
+const awaitImport = `const sluiceBegun = new Set(), sluiceCycles = new Map(), ` +
+	`sluiceWithin = (member) => { if (!sluiceBegun.has(member)) return sluiceBegun.add(member), member(); }, ` +
+	`sluiceEnter = (member, cycle) => { if (!sluiceCycles.has(cycle)) sluiceCycles.set(cycle, Promise.resolve(member).then(sluiceWithin)); return sluiceCycles.get(cycle); };`
 
 var (
 	// asyncModule matches the start of such a function, up to the end of its imports. Each has a line.
 	asyncModule   = regexp.MustCompile(`(?m)^var (init_[^\s(]+) = __esm\(\{\n  async .*\(\) \{\n(?:    .*\n)*`)
 	awaitedImport = regexp.MustCompile(`(?m)^    await (init_[^\s(]+)\(\);$`)
-	lateImport    = regexp.MustCompile(`\b(init_[^\s(]+)\(\)(\.then\(\(\) => [^\s(]+_exports\d*\))`)
+	// anyImport also matches a method of that name, with its dot.
+	anyImport = regexp.MustCompile(`[.\w$]*init_[^\s(]+\(\)`)
 )
 
 // breakCycles adds no line to a script, so its source map stays right.
 func breakCycles(script []byte) []byte {
-	script = lateImport.ReplaceAll(script, []byte("sluiceAwaitImport({}, $1)$2"))
-	return asyncModule.ReplaceAllFunc(script, func(module []byte) []byte {
-		importer := string(asyncModule.FindSubmatch(module)[1])
+	var modules []string
+	imports := map[string][]string{}
+	for _, module := range asyncModule.FindAllSubmatch(script, -1) {
+		name := string(module[1])
+		modules = append(modules, name)
+		for _, line := range awaitedImport.FindAllSubmatch(module[0], -1) {
+			imports[name] = append(imports[name], string(line[1]))
+		}
+	}
+	cycleOf := cycles(modules, imports)
+	script = asyncModule.ReplaceAllFunc(script, func(module []byte) []byte {
+		own := cycleOf[string(asyncModule.FindSubmatch(module)[1])]
 		return awaitedImport.ReplaceAllFunc(module, func(line []byte) []byte {
-			return []byte("    await sluiceAwaitImport(" + importer + ", " + string(awaitedImport.FindSubmatch(line)[1]) + ");")
+			if imported := awaitedImport.FindSubmatch(line)[1]; cycleOf[string(imported)] == own {
+				return fmt.Appendf(nil, "    await sluiceWithin(%s);", imported)
+			}
+			return line
 		})
 	})
+	return anyImport.ReplaceAllFunc(script, func(call []byte) []byte {
+		imported := strings.TrimSuffix(string(call), "()")
+		if cycle, isAsync := cycleOf[imported]; isAsync {
+			return fmt.Appendf(nil, "sluiceEnter(%s, %d)", imported, cycle)
+		}
+		return call
+	})
+}
+
+// cycles numbers the modules, with one number for those that all reach each other. It is Kosaraju's algorithm.
+func cycles(modules []string, imports map[string][]string) map[string]int {
+	importers := map[string][]string{}
+	for _, module := range modules {
+		for _, imported := range imports[module] {
+			importers[imported] = append(importers[imported], module)
+		}
+	}
+	var finished []string
+	seen := map[string]bool{}
+	for _, module := range modules {
+		finished = appendReached(finished, module, importers, seen)
+	}
+	cycleOf := map[string]int{}
+	clear(seen)
+	for i := len(finished); i > 0; i-- {
+		for _, member := range appendReached(nil, finished[i-1], imports, seen) {
+			cycleOf[member] = i
+		}
+	}
+	return cycleOf
+}
+
+// appendReached appends each unseen module that edges lead to, after those that it leads to.
+func appendReached(list []string, from string, edges map[string][]string, seen map[string]bool) []string {
+	if seen[from] {
+		return list
+	}
+	seen[from] = true
+	for _, to := range edges[from] {
+		list = appendReached(list, to, edges, seen)
+	}
+	return append(list, from)
 }

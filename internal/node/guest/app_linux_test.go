@@ -288,3 +288,25 @@ func TestALateImportAwaitsTheWholeOfACycle(t *testing.T) {
 		r.Expect(r.call("a", "", ""), "200 [20,6]")
 	})
 }
+
+func TestImportsThatOverlapEnterACycleOnce(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/hub.ts", `import { a } from "./a"; import { b } from "./b"; export const value = a * b;`)
+		tsapp.Write(dir, "src/a.ts", `import "./hub"; export const a = await new Promise(globalThis.onLoading);`)
+		tsapp.Write(dir, "src/b.ts", `import "./hub"; export const b = await Promise.resolve(10);`)
+		// This one is imported again before it has come to its first await.
+		tsapp.Write(dir, "src/early.ts", `export const later = import("./later"); export const n = await new Promise((r) => setImmediate(r, 3));`)
+		tsapp.Write(dir, "src/later.ts", `import { n } from "./early"; export const value = n * 2;`)
+		tsapp.Write(dir, "src/index.ts", `export default { async fetch() {
+			let hub;
+			const finish = await new Promise((resolve) => { globalThis.onLoading = resolve; hub = import("./hub"); });
+			const b = import("./b");
+			setImmediate(finish, 2);
+			return Response.json([(await hub).value, (await b).b, (await (await import("./early")).later).value]);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 [20,10,6]")
+	})
+}

@@ -1,0 +1,5 @@
+package bundler
+
+const AwaitImport = awaitImport
+
+var BreakCycles = breakCycles

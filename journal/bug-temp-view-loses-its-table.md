@@ -12,6 +12,12 @@
 So all objects were kept until a cell's last migration, and a list was refused if a script could run both with and without one. A tester (a model) found two worse bugs in that.
 A TypeScript node has its host's version, so after an upgrade the refusal kept a sound fleet's nodes from starting. And for two scripts that each make the same table, neither remedy that the refusal named worked.
 
-**Left.** DATA26 is open. A refusal by the ledger, of new migrations only, was not tried.
+**The rule that replaced them.** A cell runs its migrations as 0.4.0 did, with all objects kept until the last. So an upgrade changes nothing for a list that serves.
+The ledger refuses a new migration that names an object which an earlier release left, or that writes while such a trigger exists. It reads only the text, so it can refuse a column that has the same name.
+That stops no node, and the remedy is a line in the new migration, which no cell has run. Migrations of one release always run together, and may share what they like.
 
-**Tests.** `TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject`. `TestDATA26AMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft` shows what is left.
+**Left.** Two such migrations that 0.4.0 took in two releases still give a new cell other rows than an old one. An exact rule would end the objects at each release's boundary.
+Only the ledger knows those, and a node migrates cells in trials before the ledger has admitted it. That was not built. A release that has only the first of two migrations that came together is not refused either.
+
+**Tests.** `TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft` and `TestANewMigrationIsRefusedIfOnlySomeCellsWouldHaveATemporaryObjectForIt`.
+`TestAMigrationLeavesNothingInTheConnection` now begins its scripts with the remedy, since its list would be refused without. `TestDATA26MigrationsThatRanApartGiveANewCellTheSameRows` shows what is left.

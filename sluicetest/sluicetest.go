@@ -172,8 +172,10 @@ func (f *Fleet) startNode(app sluice.App, release int) (*process, error) {
 	if err != nil { // The node would only log why it has stopped.
 		return nil, err
 	}
-	if len(list.Flaws) > 0 {
-		return nil, errors.New(list.Flaws[0].String())
+	for _, flaw := range list.Flaws {
+		if flaw.Since == 0 {
+			return nil, errors.New(flaw.String())
+		}
 	}
 	config := f.config
 	if config.Dir, err = os.MkdirTemp(config.Dir, "node"); err != nil {

@@ -79,7 +79,10 @@ func (s *Session) migrate(migrations []string, after func(c *conn, number int) e
 						return err
 					}
 				}
-				return cmp.Or(c.dropTemporary(migrations[number:]), after(c, number))
+				if number == last {
+					return cmp.Or(c.dropTemporary(), after(c, number))
+				}
+				return after(c, number)
 			})
 		}
 		if err == nil && number < last {
@@ -183,22 +186,18 @@ func (c *conn) migrate(script string, afterStatement func()) error {
 	return err
 }
 
-// dropTemporary drops what a migration has left in the connection, since the next must find the same whether it runs at once or in a later release.
-// It keeps all of it if a later script would fail without some: no cell can have run those apart.
-func (c *conn) dropTemporary(later []string) error {
+// dropTemporary drops what migrations have left in the connection, since a handler must find the same whether or not they ran just before it.
+func (c *conn) dropTemporary() error {
 	if !c.policy.tainted {
 		return nil
 	}
-	drops, borrowed := "", false
+	var drops string
 	// A virtual table has no root page, and takes its own tables with it.
-	err := c.run(`SELECT type, name, name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema) FROM temp.sqlite_schema
-		WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
-		name, hidesAnother := row.ColumnText(1), row.ColumnBool(2)
-		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(name))
-		borrowed = !hidesAnother && migration.Borrows(later, name)
-		return !borrowed
+	err := c.run(`SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name NOT GLOB 'sqlite_*' ORDER BY rootpage`, func(row *sqlite3.Stmt) bool {
+		drops += fmt.Sprintf("DROP %s IF EXISTS temp.%s;", row.ColumnText(0), sqlite3.QuoteIdentifier(row.ColumnText(1)))
+		return true
 	})
-	if err != nil || borrowed {
+	if err != nil {
 		return err
 	}
 	return c.raw.Exec(drops)

@@ -8,13 +8,13 @@ import (
 )
 
 func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
-	const scratch = `CREATE TEMP TABLE IF NOT EXISTS scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
+	const scratch = `DROP TABLE IF EXISTS temp."scratch"; CREATE TEMP TABLE IF NOT EXISTS scratch (n INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO scratch DEFAULT VALUES;
 		INSERT INTO log SELECT n FROM scratch`
 	migrations := []string{
 		`CREATE TABLE log (n)`, scratch, scratch,
 		`CREATE TEMP TRIGGER doubles AFTER INSERT ON log BEGIN UPDATE log SET n = 2 * n; END; CREATE TEMP VIEW v AS SELECT 1;
 			CREATE VIRTUAL TABLE temp.words USING fts5(text); INSERT INTO words VALUES ('a')`,
-		`INSERT INTO log VALUES (0)`,
+		`DROP TRIGGER IF EXISTS temp."doubles"; INSERT INTO log VALUES (0)`,
 	}
 	p := newPool(t)
 	for name, step := range map[string]int{"busy": 1, "idle": len(migrations)} {
@@ -57,12 +57,23 @@ func TestMigrationsThatCanOnlyRunTogetherShareEveryTemporaryObject(t *testing.T)
 	}
 }
 
-func TestDATA26AMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T) {
+func TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T) {
 	const stash = `CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1)`
 	c := cell{migrations: []string{stash, stash, `CREATE TABLE log AS SELECT * FROM stash`}}
-	got := c.run(newPool(t), `SELECT count(*) AS n FROM log`)
-	if got != "[n][1]" && got != "[n][2]" {
+	if got := c.run(newPool(t), `SELECT count(*) AS n FROM log`); got != "[n][2]" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// A release that brings the second migration is refused, but one of 0.4.0 was not.
+func TestDATA26MigrationsThatRanApartGiveANewCellTheSameRows(t *testing.T) {
+	const count = `CREATE TABLE IF NOT EXISTS log (n); CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1); INSERT INTO log SELECT n FROM stash`
+	const query = `SELECT count(*) AS n FROM log`
+	p, old, fresh := newPool(t), cell{migrations: []string{count}}, cell{migrations: []string{count, count}}
+	old.run(p, query)
+	old.migrations = fresh.migrations
+	if got := old.run(p, query); got != "[n][2]" {
 		t.Fatalf("got %s", got)
 	}
-	testkit.KnownIssue(t, got == "[n][1]", "a new cell has one of two rows")
+	testkit.KnownIssue(t, fresh.run(p, query) != "[n][2]", "a new cell has a row more than one that ran the migrations apart")
 }

@@ -180,20 +180,3 @@ func (p *parser) alteration(a *action, table string) {
 		a.newSpelled = p.name()
 	}
 }
-
-// Borrows reports whether some scripts use a name before they make anything that has it. To drop it only if it exists is no use.
-func Borrows(scripts []string, name string) bool {
-	name = plain(name)
-	for _, script := range scripts {
-		if !strings.Contains(strings.ToLower(script), name) {
-			continue
-		}
-		for _, a := range actionsOf(script) {
-			if slices.Contains(a.words, name) {
-				own := a.on.name == name && (a.verb == "create" || a.verb == "drop" && slices.Contains(a.words, "exists"))
-				return !own && a.newName != name
-			}
-		}
-	}
-	return false
-}

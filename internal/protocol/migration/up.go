@@ -15,6 +15,7 @@ import (
 // Read takes an app's migrations as they are written. It returns the SQL that cells run for each, and a List that is yet to be tried.
 // Every node calls it as it starts, so it must take all that an earlier version took: a new check adds a [Flaw].
 func Read(written []string) (scripts []string, list List, _ error) {
+	var left leftovers
 	for i, text := range written {
 		script, marked, err := readUp(text)
 		if err != nil {
@@ -23,9 +24,12 @@ func Read(written []string) (scripts []string, list List, _ error) {
 		scripts = append(scripts, script)
 		if i < MaxCompared {
 			list.Scripts, list.Whole = append(list.Scripts, OfScript(script)), append(list.Whole, OfScript(text))
+			var flaws []Flaw
+			left, flaws = left.through(i+1, script)
 			if err := checkReversals(script); err != nil && !marked {
-				list.Flaws = append(list.Flaws, Flaw{i + 1, err.Error()})
+				flaws = []Flaw{{Number: i + 1, Why: err.Error()}}
 			}
+			list.Flaws = append(list.Flaws, flaws...)
 			if !marked && reworks(script) {
 				list.Reworks = append(list.Reworks, i+1)
 			}

@@ -96,7 +96,7 @@ func Build(dir string) (Result, error) {
 	quoted, _ := json.Marshal("./" + entry) // A string cannot fail.
 	built := api.Build(api.BuildOptions{
 		Stdin:         &api.StdinOptions{Contents: fmt.Sprintf(entryScript, quoted), ResolveDir: dir, Sourcefile: "node_modules/sluice/entry.js"},
-		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true,
+		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true, Metafile: true,
 		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": banner},
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
 		Loader: map[string]api.Loader{".html": api.LoaderText, ".wasm": api.LoaderBinary},
@@ -114,7 +114,11 @@ func Build(dir string) (Result, error) {
 	for _, file := range built.OutputFiles {
 		files[filepath.Base(file.Path)] = file.Contents
 	}
-	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), breakCycles(files[bundle.Script]), files[bundle.Script+".map"])
+	script, err := mendImports(files[bundle.Script], built)
+	if err != nil {
+		return Result{}, err
+	}
+	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), script, files[bundle.Script+".map"])
 	if err != nil {
 		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
 	}

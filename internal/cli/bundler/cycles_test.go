@@ -40,7 +40,7 @@ func TestRandomModulesLoadAsTheyWouldUnbundled(t *testing.T) {
 			text := ""
 			for range random.Intn(4) {
 				imports[m] = append(imports[m], random.Intn(len(imports)))
-				text += fmt.Sprintf(`import "./%d.mjs";`, imports[m][len(imports[m])-1])
+				text += fmt.Sprintf(`%s "./%d.mjs";`, []string{"import", "export * from"}[random.Intn(2)], imports[m][len(imports[m])-1])
 			}
 			if random.Intn(2) == 0 {
 				text += fmt.Sprintf("await new Promise((resolve) => setTimeout(resolve, %d));", random.Intn(8))
@@ -53,9 +53,9 @@ func TestRandomModulesLoadAsTheyWouldUnbundled(t *testing.T) {
 		}
 		tsapp.Write(dir, "main.mjs", fmt.Sprintf("const imports = %s;"+orderOfModules, testkit.Must(json.Marshal(imports)), late))
 		built := api.Build(api.BuildOptions{
-			EntryPoints: []string{filepath.Join(dir, "main.mjs")}, Bundle: true, Format: api.FormatESModule, Banner: map[string]string{"js": bundler.AwaitImport},
+			EntryPoints: []string{filepath.Join(dir, "main.mjs")}, Bundle: true, Metafile: true, Format: api.FormatESModule, Banner: map[string]string{"js": bundler.AwaitImport},
 		})
-		tsapp.Write(dir, "bundle.mjs", string(bundler.BreakCycles(built.OutputFiles[0].Contents)))
+		tsapp.Write(dir, "bundle.mjs", string(testkit.Must(bundler.MendImports(built.OutputFiles[0].Contents, built))))
 		if output, _ := exec.Command(nodeJS.Path, filepath.Join(dir, "bundle.mjs")).CombinedOutput(); string(output) != "done\n" {
 			t.Errorf("seed %d: %.600s", seed, output)
 		}

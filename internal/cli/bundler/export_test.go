@@ -2,4 +2,4 @@ package bundler
 
 const AwaitImport = awaitImport
 
-var BreakCycles = breakCycles
+var MendImports = mendImports

@@ -310,3 +310,23 @@ func TestImportsThatOverlapEnterACycleOnce(t *testing.T) {
 		r.Expect(r.call("a", "", ""), "200 [20,10,6]")
 	})
 }
+
+func TestALateImportAwaitsWhatABarrelExports(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		for _, name := range []string{"first", "second"} {
+			tsapp.Write(dir, "src/"+name+".ts", `export const n = await new Promise((r) => setImmediate(r, 3));`)
+			tsapp.Write(dir, "src/"+name+"/index.ts", `export * from "../`+name+`";`)
+		}
+		tsapp.Write(dir, "src/route.ts", `import { n } from "./second/index"; export const value = n * 2;`)
+		// Neither import() is awaited, so neither may hold up the module that it imports.
+		tsapp.Write(dir, "src/eager.ts", `import("./back"); export const n = await 4;`)
+		tsapp.Write(dir, "src/back.ts", `import { n } from "./eager"; export const value = n * 2;`)
+		tsapp.Write(dir, "src/index.ts", `import { n } from "./first/index"; const atStart = n;
+			export default { fetch: async () => (await import("./eager"),
+				Response.json([atStart, (await import("./first")).n, (await import("./route")).value, (await import("./back")).value])) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 [3,3,6,8]")
+	})
+}

@@ -210,3 +210,32 @@ func TestDATA25ARejectedRepeatIsNotLedAwayAfterAMove(t *testing.T) {
 	to := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "303").Header.Get("Location")
 	testkit.KnownIssue(t, to != "", "the repeat of a saved write is led to %q", to)
 }
+
+func TestAWriteMayFollowARedirectToTheSamePathElsewhere(t *testing.T) {
+	for _, admit := range []func(http.ResponseWriter, *http.Request) (string, bool){nil, tokenApp().Admit} {
+		app := Counter(nil)
+		app.Admit = admit
+		counter := app.Handler
+		app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.TLS == nil:
+				http.Redirect(w, r, "https://"+r.Host+"/a/", http.StatusPermanentRedirect)
+			case r.Host == "www.example.test":
+				http.Redirect(w, r, "https://example.test/a/", http.StatusPermanentRedirect)
+			default:
+				counter.ServeHTTP(w, r)
+			}
+		})
+		w := NewWorld(t, app)
+		at := func(host string, secure bool) *link.Request {
+			r := Keyed(w.Request("a", "/"), "k")
+			r.Host, r.TLS = host, secure
+			return r
+		}
+		w.Expect(at("www.example.test", false), "308")
+		w.Expect(at("www.example.test", false), "308")
+		w.Expect(at("www.example.test", true), "308")
+		w.Expect(at("example.test", true), "200 n=1.")
+		w.Expect(at("example.test", true), "200 n=1.")
+	}
+}

@@ -105,7 +105,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
 		if e.isDetour() {
-			name = append(name, q.key.digests.headers+reply.DetourMark...)
+			name = append(name, q.key.detour...)
 		} else if before.onward {
 			name = append(name, onwardMark...)
 		}
@@ -179,6 +179,8 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			p.onward = true
 		case reply.IsDetourName(record.ID) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 			detoured = detoured || a.Digest == "" || q.repeats(a, own)
+		case reply.IsDetourName(record.ID) && q.key.isFromElsewhere(record.ID, a.Digest):
+			redirects = true
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
 		case a.IsStub() && q.Retried: // It has no request's id, and Admit may have named another caller in the first attempt.

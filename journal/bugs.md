@@ -216,6 +216,8 @@ and [the journal's index](README.md) has the design decisions.
 - [TypeScript's test kit refused a socket from its own pages](bug-test-kit-refuses-own-socket.md)
 - [A request for a fleet's own domain did not wait for the store](bug-domain-request-is-not-held.md)
 - [A saved write ended in 422 after a redirect](bug-redirected-write-is-told-422.md)
+- [A keyed write that was redirected to another host never ran](bug-redirect-to-another-host-loops.md)
+- [A module ran before what a barrel file exported](bug-barrel-is-not-awaited.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)
 - [`send` returned an answer whose body was gone](bug-send-loses-its-body.md)
 

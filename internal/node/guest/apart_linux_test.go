@@ -68,6 +68,7 @@ func TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell(t *testing.T) {
 				t.Errorf("in %s, %s leads to %s, want %s", c.cell, c.to, got, c.want)
 			}
 		}
+		r.Expect(r.call("redirect", "redirect", "ORIGIN/redirect/1"), "500")
 		for to, want := range map[string]string{"https://example.org/notes": "https://example.org/ada/notes", "https://example.org/ada/notes": "", "//example.org/bob": ""} {
 			if got := r.Expect(r.call("ada", "redirect", to), "308").Header.Get(link.LocationHeader); got != want {
 				t.Errorf("on a domain of the fleet, %s would lead to %q, want %q", to, got, want)

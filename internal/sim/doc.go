@@ -4,8 +4,8 @@
 // Time, the store, the network and disks are simulated. The faults kill, pause and suspend processes,
 // report exits wrongly, cut links one way or both, lose and delay replies, land writes late, drift and
 // step clocks, give nodes and controllers wrong dates, and wipe, corrupt and fill disks. Each answer is checked against all earlier ones, and
-// against the store at the instant that it leaves. When the faults stop, the fleet must converge, and
-// the store must hold no garbage.
+// against the store at the instant that it leaves. When the faults stop, the fleet must converge and
+// come to rest, and the store must hold no garbage.
 //
 // Each step is judged by what its controller has sent and heard: see freshness.go.
 //

@@ -90,6 +90,9 @@ func (c *operator) run() error {
 	if err == nil {
 		err = s.awaitTidy(c.depth, tidyWithin)
 	}
+	if err == nil {
+		err = s.awaitRest(restTime, convergeWithin)
+	}
 	return errors.Join(s.oracle.err(), err)
 }
 
@@ -133,6 +136,10 @@ func (c *operator) apply(nodes int, policy fleet.Policy) {
 	nodes += c.moreNodes
 	file := fleet.File{Name: fleetName, Spec: fleet.DefaultSpec(), Limits: fleet.DefaultLimits()}
 	file.Nodes, file.Rollout = fleet.Nodes{Min: nodes, Max: nodes}, policy
+	c.applyFile(file)
+}
+
+func (c *operator) applyFile(file fleet.File) {
 	c.change("resize", func(f fleet.Fleet) (fleet.Fleet, error) {
 		f, err := f.Apply(file, fleetID, c.wall())
 		f.Depth = c.depth
@@ -227,7 +234,7 @@ func (c *operator) converge(cells []string) error {
 		}
 		c.accept()
 		if problem = c.unsettled(f); problem == nil {
-			return c.await(time.Minute, func(p *world.Process) error { return c.readBack(p, cells, c.depth) })
+			return c.readAll(cells)
 		}
 	}
 	for _, p := range c.seats {
@@ -236,6 +243,10 @@ func (c *operator) converge(cells []string) error {
 		}
 	}
 	return fmt.Errorf("the fleet did not converge: %w; nobody leads", problem)
+}
+
+func (c *operator) readAll(cells []string) error {
+	return c.await(time.Minute, func(p *world.Process) error { return c.readBack(p, cells, c.depth) })
 }
 
 // faultsExcuse reports whether a healthy release could rightly get the verdict: a node that is cut off looks like one that cannot start.

@@ -21,6 +21,7 @@ type oracle struct {
 	cells     map[string]history
 	refused   map[uint64]bool
 	answers   int
+	moves     int
 	// clear has when each node last reported with no cell restoring, and changed when it last gained or lost a lease.
 	clear, changed map[string]time.Duration
 	// unmoving is clear for reports that may have cells restoring.
@@ -132,6 +133,13 @@ func (o *oracle) leaseMoved(from, to string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.changed[from], o.changed[to] = o.world.Now(), o.world.Now()
+	o.moves++
+}
+
+func (o *oracle) leaseChanges() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.moves
 }
 
 func isPrefix(short, long []uint64) bool {

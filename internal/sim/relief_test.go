@@ -36,8 +36,12 @@ type meter struct {
 // modelledCells is how many cells the ranges share, so that a range of depth 12 has one.
 const modelledCells = 4096
 
+func newCosts(even float64) *costs {
+	return &costs{even: even, gets: 1, cells: map[keyspace.Hash]float64{}, restoring: func(*node) bool { return false }, meters: map[*node]*meter{}}
+}
+
 func (b *testbed) modelCosts(even float64) *costs {
-	c := &costs{even: even, gets: 1, cells: map[keyspace.Hash]float64{}, restoring: func(*node) bool { return false }, meters: map[*node]*meter{}}
+	c := newCosts(even)
 	b.set(func() { b.tamper = c.report })
 	return c
 }

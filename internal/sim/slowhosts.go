@@ -156,11 +156,11 @@ func runSick(s *simulation) error {
 	if err := errors.Join(s.oracle.err(), c.converge(cells)); err != nil {
 		return err
 	}
-	return errors.Join(c.awaitRest(sick), s.oracle.err())
+	return errors.Join(c.awaitEmptying(sick), s.oracle.err())
 }
 
-// awaitRest expects a long time in which no node starts, and after which only one host is named, and neither that nor a drained one has cells.
-func (c *operator) awaitRest(sick string) error {
+// awaitEmptying expects a long time in which no node starts, and after which only one host is named, and neither that nor a drained one has cells.
+func (c *operator) awaitEmptying(sick string) error {
 	const rest = 40 * time.Second
 	for started, deadline := -1, c.Now()+convergeWithin; started != len(c.allNodes()); c.Run(rest) {
 		if started = len(c.allNodes()); c.Now() > deadline {

@@ -181,6 +181,7 @@ func (s *Scaler) growForQueues(now time.Duration, aim fleet.Autoscale, samples [
 func (s *Scaler) shrink(now time.Duration, aim fleet.Autoscale, queueing bool, oldestTask time.Duration) {
 	asked := s.load
 	asked.cpu = asked.demand // Relief needs room for what is being refused.
+	// Safeguard: a shrink leaves more room than a growth asks for.
 	need := asked.need(aim, shrinkMargin, s.Zone)
 	if now < s.queueUntil && s.queueRate > 0 {
 		if size := wholeNodes(shrinkMargin * s.load.rate / s.queueRate); size > need.Size {

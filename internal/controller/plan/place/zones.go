@@ -80,6 +80,7 @@ func Spread(f *diagnose.Fleet) (Need, bool) {
 		}
 	}
 	more := crowded.On.Holders - emptiest.Holders
+	// Safeguard: spreading only if the fleet ends more even.
 	uneven := more > 1 || more == 1 && inZone[crowded.On.Zone] > inZone[emptiest.Zone]+1
 	need.Prefer = emptiest.Name
 	return need, uneven

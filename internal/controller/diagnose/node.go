@@ -195,10 +195,11 @@ func (n *Node) SilentWithTasks() bool {
 // AwaitsTasks reports whether a node that was told to retire stays for its tasks, or may.
 func (n *Node) AwaitsTasks() bool { return n.Finishing != 0 || n.Retiring != 0 && n.SilentWithTasks() }
 
-// graceLeft is how long past Retiring a node's tasks may run. Silence does not shorten that: they may well reach their cells.
+// graceLeft is how long past Retiring a node's tasks may run. Silence does not shorten that, until their cells say that they do not hear them either.
 // Nothing waits for a node on a silent host, which nobody can kill either.
 func (d *Fleet) graceLeft(n *Node) time.Duration {
-	if !n.AwaitsTasks() || d.Confined || n.On.State == Silent {
+	// Safeguard: no grace for tasks that their cells have given up.
+	if !n.AwaitsTasks() || n.TasksLost || d.Confined || n.On.State == Silent {
 		return 0
 	}
 	release, _ := d.Record.Release(n.Release)

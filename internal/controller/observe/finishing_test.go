@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -53,5 +54,19 @@ func TestANodeThatWasGivenUpWhileItWaitedForItsTasksIsNotStoppedWhenItReturns(t 
 		if o.Listed("host", listing); o.Node("a").Gone() != stopped {
 			t.Errorf("finishing since %v, it is gone: %t", finishing, !stopped)
 		}
+	}
+}
+
+func TestANodesTasksCountAsLostFromAHoldersWordUntilItAnswers(t *testing.T) {
+	o := New(fleet.Fleet{}, Policy{}, time.Minute)
+	o.Listed("host", []host.Process{{Node: lease.Node{Name: "holder"}}, {Node: lease.Node{Name: "retired"}}})
+	retired, word := o.Node("retired"), &control.Report{DeadTaskNodes: []string{"retired", "unknown"}}
+	word.Storage.RangesVersion = 1
+	o.Answered(o.Node("holder"), control.ReportOrder{}, o.Now, word, nil)
+	if o.Answered(retired, control.ReportOrder{}, o.Now, nil, context.DeadlineExceeded); !retired.TasksLost {
+		t.Fatal("the holder's word is not kept")
+	}
+	if o.Answered(retired, control.ReportOrder{}, o.Now, &control.Report{Finishing: 1}, nil); retired.TasksLost {
+		t.Error("the holder's word outlasts the node's answer")
 	}
 }

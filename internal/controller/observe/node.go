@@ -75,6 +75,8 @@ type Node struct {
 	Retiring, Condemned, Exited time.Duration
 	// Finishing is when it was first heard to wait for its tasks. Each such report renews Retiring.
 	Finishing time.Duration
+	// TasksLost says that a holder has taken the node for dead since its last answer, and has given its tasks up.
+	TasksLost bool
 	Cause     blame.Cause
 	// Killed, Witnessed and Remains are as its host said, except that a node which ran out of memory does not count as Killed.
 	Killed, Witnessed bool

@@ -104,6 +104,7 @@ func (o *Fleet) expectsRelief(n *Node) bool {
 // may be waiting for it. Of a round of fresh evidence only the last is, since a plan costs more than a report.
 func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration, report *control.Report, err error) (good, awaited bool) {
 	good = err == nil && report.Node == order.Target && report.Nonce == order.Nonce
+	n.TasksLost = n.TasksLost && !good
 	if good && report.Finishing > 0 {
 		o.finishing(n)
 		return false, false
@@ -137,6 +138,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	unseen := o.movedUnseen(n, report)
 	report.Storage.Ranges, report.Evidence = nil, nil // Both have been taken in.
 	o.suspensions(n, report)
+	o.tasksLost(report.DeadTaskNodes)
 	// A node's time to exit runs from the last lease that it moved. A preview's code could count down for ever.
 	// Safeguard: time for an emptied node to move its leases.
 	if n.Retiring != 0 && !o.Confined && report.Storage.Unsettled < n.Said().Storage.Unsettled {
@@ -172,6 +174,14 @@ func (o *Fleet) runningTasks(names []string) []string {
 			return n.Said().Traffic.OldestTask == 0 || o.Since(n.Asked) > timing.Evidence
 		}
 	})
+}
+
+func (o *Fleet) tasksLost(names []string) {
+	for _, name := range names {
+		if n := o.Node(name); n != nil {
+			n.TasksLost = true
+		}
+	}
 }
 
 // finishing takes in that a node has retired, perhaps for an earlier leader, and waits for its tasks. A preview's get no grace.

@@ -25,6 +25,10 @@ func TestASilentNodesTasksGetTheirGrace(t *testing.T) {
 	check(t, rolling, []row{
 		{"within the grace", func(s *scene) { finishing(s, grace) }, next, ""},
 		{"and no longer", func(s *scene) { finishing(s, grace+timing.Exit) }, "condemn a0, " + next, ""},
+		{"nor once their cells have given them up", func(s *scene) {
+			finishing(s, timing.Exit)
+			s.node("a0").TasksLost = true
+		}, "condemn a0, " + next, ""},
 		{"one that has not answered the order to retire holds no step up", func(s *scene) {
 			s.Record.Spec.Rollout.Surge = 2
 			n := emptied(s, time.Minute)

@@ -15,6 +15,7 @@ func TestEachSafeguardIsMissed(t *testing.T) {
 		{"spreading only to a host with room for the cells", "objectionOf(f, h, need)", "objectionOf(f, h, Need{})", "TestBalancingOnlyImproves"},
 		{"no step takes cells out of reach", "f.MayLoseUsers(from, to)", "false", "TestBalancingOnlyImproves"},
 		{"cells leave a host that gateways cannot reach", "d.longUnreached(n)", "false", "TestCellsLeaveAHostThatGatewaysCannotReach"},
+		{"no grace for tasks that their cells have given up", " || n.TasksLost", "", "TestASilentNodesTasksGetTheirGrace"},
 		{"a copy is not thrown away for a host that is not to be emptied", "!need.Urgent", "false", "TestACopyGoesOnAtAHostThatIsNotToBeEmptied"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: ".", Test: m.test})

@@ -14,8 +14,8 @@ type Witness struct {
 	nodes map[string]testimony
 }
 
-// testimony is when a node was last asked about, and when it was last said to be alive.
-type testimony struct{ asked, alive time.Time }
+// testimony is when a node was last asked about, when it was last said to be alive, and when it was last taken for dead.
+type testimony struct{ asked, alive, dead time.Time }
 
 // Vouches reports whether a node has lately been said to be alive, and has the controller asked about it for a while.
 func (w *Witness) Vouches(node string) bool {
@@ -24,9 +24,33 @@ func (w *Witness) Vouches(node string) bool {
 	if w.nodes == nil {
 		w.nodes = map[string]testimony{}
 	}
-	alive := w.nodes[node].alive
-	w.nodes[node] = testimony{time.Now(), alive}
-	return time.Since(alive) < CheckInterval
+	t := w.nodes[node]
+	t.asked = time.Now()
+	w.nodes[node] = t
+	return time.Since(t.alive) < CheckInterval
+}
+
+// TakeForDead notes that a task was given up because nothing showed its node to be alive.
+func (w *Witness) TakeForDead(node string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if t, asked := w.nodes[node]; asked {
+		t.dead = time.Now()
+		w.nodes[node] = t
+	}
+}
+
+// Dead returns the nodes that have just been taken for dead.
+func (w *Witness) Dead() (nodes []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for node, t := range w.nodes {
+		if time.Since(t.dead) < timeout {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // Exchange takes in which nodes are alive, and returns those to be asked about next.
@@ -36,7 +60,7 @@ func (w *Witness) Exchange(alive []string) (wanted []string) {
 	maps.DeleteFunc(w.nodes, func(_ string, t testimony) bool { return time.Since(t.asked) > retention })
 	for _, node := range alive {
 		if t, asked := w.nodes[node]; asked {
-			w.nodes[node] = testimony{t.asked, time.Now()}
+			w.nodes[node] = testimony{asked: t.asked, alive: time.Now()}
 		}
 	}
 	return slices.Sorted(maps.Keys(w.nodes))

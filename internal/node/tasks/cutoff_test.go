@@ -2,6 +2,7 @@ package tasks_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -76,4 +77,33 @@ func TestAHeartbeatThatWasAnsweredLateIsFollowedAtOnce(t *testing.T) {
 		}
 		time.Sleep(5 * time.Minute) // The grace ends.
 	}, WithGrace)
+}
+
+func TestAHolderReportsATasksNodeAsDeadOnlyIfNothingShowsItAlive(t *testing.T) {
+	for name, stores := range map[string]bool{"it signals": true, "it is silent": false} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Starter(Thinking("a", "b")), func(t *testing.T, w *World) {
+				w.Expect(w.Request("x", "/start"), "200")
+				time.Sleep(time.Second)
+				first, store := w.Node, &Stallable{Bucket: w.Store}
+				first.Sender.Relay = func(context.Context, *link.Request, *engine.MovedError) *link.Response {
+					return &link.Response{Outcome: link.Refused, Reason: "the cell's node cannot be reached"}
+				}
+				store.Stalled.Store(!stores)
+				first.Features.Roster.Beacon.Store.Bucket = store
+				w.RollOut()
+				dead := func(after time.Duration) []string {
+					time.Sleep(after)
+					return Must(w.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: w.Kernel.Name}})).DeadTaskNodes
+				}
+				if got := dead(12 * time.Second); slices.Contains(got, first.Kernel.Name) == stores {
+					t.Errorf("it takes %q for dead", got)
+				}
+				if got := dead(30 * time.Second); got != nil {
+					t.Errorf("much later, it takes %q for dead", got)
+				}
+				time.Sleep(5 * time.Minute) // The task's node gives up.
+			}, WithGrace)
+		})
+	}
 }

@@ -61,8 +61,12 @@ func (r *Roster) check(c *kernel.Call, t taskdb.Record) error {
 	next, alive := r.heartbeats.Check(t.ID, c.View.Tenure(), 0)
 	if _, node, named := strings.Cut(t.ID, nodeMark); named && node != c.Name {
 		vouched := r.Witness.Vouches(node) // The controller must have been asked before the task falls silent.
-		if !alive && (vouched || r.signals(c, node)) {
+		switch {
+		case alive:
+		case vouched || r.signals(c, node):
 			next, alive = r.heartbeats.Check(t.ID, c.View.Tenure(), time.Duration(c.Limits.GraceMillis)*time.Millisecond+parcelTime(c.Program))
+		default:
+			r.Witness.TakeForDead(node)
 		}
 	}
 	if alive {

@@ -46,6 +46,8 @@ type Report struct {
 	Finishing int `json:"finishing,omitempty"`
 	// TaskNodes names the other nodes on which the node's cells have tasks. The next order says which of them are alive.
 	TaskNodes []string `json:"taskNodes,omitempty"`
+	// DeadTaskNodes has those whose tasks it has just given up, because neither they, the controller nor the store showed them to be alive.
+	DeadTaskNodes []string `json:"deadTaskNodes,omitempty"`
 	// Migrate is set if the order had one.
 	Migrate *MigrateProgress `json:"migrate,omitempty"`
 	// Rehearsal is set if the order had one.

@@ -151,7 +151,7 @@ spec:
     {{- end }}
 {{- end }}
 
-{{/* A StatefulSet gives a pod's successor the same name, so the cluster's lists do not fill with members that are gone. If the part is held, its pods stay as they are. */}}
+{{/* A StatefulSet gives a pod's successor the same name, so the cluster's lists do not fill with members that are gone. Its pods stay as they are if the part is held, or has their present template. */}}
 {{- define "sluice.statefulSet" -}}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -168,7 +168,11 @@ spec:
     matchLabels:
       {{- include "sluice.selector" . | nindent 6 }}
   template:
+    {{- if .template }}
+    {{- toYaml .template | nindent 4 }}
+    {{- else }}
     {{- include "sluice.pod" . | nindent 4 }}
+    {{- end }}
   {{- if .values.disk.persistent }}
   volumeClaimTemplates:
     - metadata: {name: disk}

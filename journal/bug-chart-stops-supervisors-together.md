@@ -18,8 +18,15 @@
 
 **Cost.** An upgrade takes one command for each zone, and one that names no zone replaces no supervisor.
 
-**Caused by the fix, and open (SERVE25).** An independent tester of the fix (a model) upgraded one of two zones, and ran `helm rollback --wait`. It reported success, and the zone kept the new image, in 2 of 2 runs.
-Helm applies the earlier revision as it was rendered, and its `partition` holds the pods. The fix stays, since without it a rollback too would stop every zone at once. No mend was tried. Its script is in `test/known`.
+**Caused by the fix (SERVE25).** An independent tester of the fix (a model) upgraded one of two zones, and ran `helm rollback --wait`. It reported success, and the zone kept the new image, in 2 of 2 runs.
+Helm applies the earlier revision as it was rendered, and its `partition` holds the pods.
+
+**Its fix.** The chart reads the other zones' sets from the cluster, and repeats their present pod templates. So each revision says what really runs, and a rollback replaces what has changed since.
+Only a chart that is rendered without a cluster still holds zones by `partition`. `TestARollbackReplacesTheSupervisorsThatTheUpgradeDid` failed before, and the tester's script passes.
+Whoever runs Helm must now be allowed to list StatefulSets.
+
+**Still open (SERVE12).** One rollback past several zones' upgrades stops a supervisor in each, as it did in 0.4.0. Helm renders nothing for a rollback, so the chart cannot tell how far one goes.
+Every stored revision must either hold a zone, and then be untrue, or let it roll. A hook that refuses rollbacks was not built, since it would also refuse those that mend a gateway or a controller.
 
 ## The volume
 

@@ -12,8 +12,17 @@ and either still yields when its host's room is needed. The drain's timeout is 2
 
 **Tests.** `TestASilentNodesTasksGetTheirGrace` in `internal/controller/plan`, and `TestAStoppingSupervisorOutlastsItsTasksGrace` in `test/kubernetes`. Both failed before.
 
-**Cost.** A node that really hangs while it has tasks holds up `deploy --wait` or a drain for the grace, as one that works would. A supervisor whose cells have nowhere to go takes two minutes longer to stop.
+**Cost.** A supervisor whose cells have nowhere to go takes two minutes longer to stop.
 The chart cannot see fleets' files, so whoever raises `limits.grace` must raise the timeout too.
 
-**Caused by the fix, and open (SERVE26).** An independent tester of the fix (a model) paused an emptied node in mid-rollout. The 17 tasks that it checked had ended after 20 s, and the rollout still waited at 50 s. That was one run, without a control.
-No mend was tried. Its script is in `test/known`.
+**Caused by the fix (SERVE26).** An independent tester of the fix (a model) paused an emptied node in mid-rollout. The 17 tasks that it checked had ended after 20 s, and the rollout still waited at 50 s. That was one run, without a control.
+
+**Its fix.** The leader cannot tell a node that hangs from one that only it has lost, but the tasks' cells can. A holder now reports the nodes whose tasks it has just given up, since neither a heartbeat, the leader nor the store
+showed them alive. That ends the grace, unless the node answers the leader again.
+
+Two other witnesses would not do. A holder lists a node in `TaskNodes` for five minutes after its last task. And the supervisor's roll call goes to the engine, which a retired node has closed.
+
+**Tests.** `TestAHolderReportsATasksNodeAsDeadOnlyIfNothingShowsItAlive`, `TestANodesTasksCountAsLostFromAHoldersWordUntilItAnswers`, and a row of `TestASilentNodesTasksGetTheirGrace`, with a mutant.
+In the tester's script the rollout now ends 17 s after the pause. That script could never pass, because it did not promote its second release. A copy that does had deployed again and drained the host after 20 s.
+
+**Cost.** One more field in reports, which earlier versions ignore. The whole grace is still waited if the holders run an earlier library, or if the node hangs just after its last task has ended.

@@ -220,6 +220,9 @@ func (c *Call) finish(was int64) (*engine.Change, error) {
 	}, nil
 }
 
+// MarkIncidental lets a transaction in which the app does not run take the room that the storage quota keeps for Sluice's own records.
+func (c *Call) MarkIncidental() { c.addedNothing = true }
+
 // Replace has the transaction commit change, or nothing, in place of what the session wrote.
 func (c *Call) Replace(change *engine.Change) { c.replaced, c.replacement = true, change }
 

@@ -40,6 +40,13 @@ func isRefusal(err error) bool {
 	return refusal || stalled || errors.Is(err, sched.ErrOverloaded) || errors.Is(err, errCellUnfit)
 }
 
+// IsLasting reports whether a job was refused for a cause in its own cell or its own work, which need not pass. The cell's other jobs may succeed meanwhile.
+// The rest of Commit's refusals say that the node is busy, cannot reach the store, or has lost the cell.
+func IsLasting(err error) bool {
+	_, refusal := errors.AsType[Refusal](err)
+	return refusal || errors.Is(err, errCellUnfit) || errors.Is(err, engine.ErrFull) || errors.Is(err, record.ErrDamaged)
+}
+
 // crowdedError means that a job found its cell full, and that it may fit once what Sluice keeps there has made room.
 type crowdedError struct{ excess int64 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/backoff"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/sched"
 )
@@ -20,8 +21,13 @@ const (
 	errMigratesApart = Refusal("the cell must first be migrated by a commit of its own")
 )
 
+// askAgain paces the repeats of a question that is refused.
+var askAgain = backoff.Policy{First: 100 * time.Millisecond, Most: time.Second}
+
 // AwaitOtherCell runs wait, which the app has asked for with ctx. The time that this takes is not the app's. Unless the app
 // has stopped waiting, a failure ends the call as that of a read from the store does. So does the end of patience, or of most of the call's time.
+//
+// An app whose ctx has an earlier deadline is ready to go on without an answer. So wait is repeated until then, and no failure ends the call.
 func (c *Call) AwaitOtherCell(ctx context.Context, patience time.Duration, wait func(context.Context) error) error {
 	if err := c.WhileAppRuns(func() error { return nil }); err != nil {
 		return err
@@ -33,8 +39,15 @@ func (c *Call) AwaitOtherCell(ctx context.Context, patience time.Duration, wait 
 	}
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	// On a copy, a failure says that the trial lacks the answer, and must end the run.
+	deadline, limited := ctx.Deadline()
+	insists := limited && time.Until(deadline) < patience && !isTask && !c.Rehearsing()
 	v.asking.begin()
 	err := wait(waiting)
+	// Safeguard: a handler that asks with a deadline goes on.
+	for tries := 1; insists && err != nil && clock.Sleep(ctx, clock.System(), askAgain.After(tries)) == nil; tries++ {
+		err = wait(ctx)
+	}
 	v.asking.end()
 	switch {
 	case err == nil:

@@ -206,7 +206,8 @@ func TestAHandlerWithoutItsAnswerIsUndoneAndNotBlamed(t *testing.T) {
 	}, func(l *launch.Limits) { l.HandlerMillis = 10_000 })
 }
 
-func TestADeadlineLetsAHandlerGoOnWithoutItsAnswer(t *testing.T) {
+// impatient is a player whose requests have a deadline of a second.
+func impatient() App {
 	app := player()
 	scripts := app.Handler
 	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -214,7 +215,28 @@ func TestADeadlineLetsAHandlerGoOnWithoutItsAnswer(t *testing.T) {
 		defer cancel()
 		scripts.ServeHTTP(w, r.WithContext(ctx))
 	})
-	InWorld(t, app, func(_ *testing.T, w *World) {
+	return app
+}
+
+func TestADeadlineLetsAHandlerGoOnThoughItsQuestionIsRefused(t *testing.T) {
+	InWorld(t, impatient(), func(_ *testing.T, w *World) {
+		withoutFar(w)
+		var from time.Time
+		w.Questions.Relay = func(context.Context, *link.Request, *engine.MovedError) *link.Response {
+			if time.Now().Before(from) {
+				return &link.Response{Outcome: link.Refused, Reason: "the cell has too many requests waiting"}
+			}
+			return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Body: []byte("yes")}
+		}
+		from = time.Now().Add(1500 * time.Millisecond)
+		w.Expect(w.Script("a", add, "ask far "+read), "200 error: context deadline exceeded.")
+		w.Expect(w.Script("a", add, "ask far "+read), "200 yes.")
+		w.Expect(w.Script("a", read), "200 2.")
+	})
+}
+
+func TestADeadlineLetsAHandlerGoOnWithoutItsAnswer(t *testing.T) {
+	InWorld(t, impatient(), func(_ *testing.T, w *World) {
 		withoutFar(w)
 		w.Expect(w.Script("a", add, "ask far "+read), "200 error: context deadline exceeded.")
 		w.Expect(w.Script("a", "ask a sleep 5s"), "200 error: context deadline exceeded.")

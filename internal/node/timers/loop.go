@@ -24,7 +24,7 @@ const (
 	// maxQueued bounds the cells that are being seen to while the node has a backlog, so that a burst does not have a goroutine for each.
 	maxQueued = 2 * maxFiring
 	// refusalLasts is for how long a refusal is reported. A timer that is refused is tried again well within it.
-	refusalLasts = 10 * time.Second
+	refusalLasts = mostAfterRefusal + 10*time.Second
 )
 
 // Loop fires the timers of a node's cells.
@@ -69,9 +69,6 @@ func (l *Loop) Run() {
 				err := l.fireDue(cell)
 				underWay.Add(-1)
 				makeRoom()
-				if errors.Is(err, engine.ErrFull) {
-					l.overQuota.Store(new(time.Now()))
-				}
 				if err != nil && !kernel.IsMoved(err) {
 					l.kernel.Complain("a timer has to wait", cell, err)
 					_ = clock.Sleep(l.kernel.Context(), l.kernel.Clock, Retry.First)
@@ -125,14 +122,37 @@ func (l *Loop) fireDue(cell string) error {
 // FireOne runs a cell's first timer now, if that is due. If it fails, the loop tries again.
 func (l *Loop) FireOne(cell string) { _, _, _ = l.fireNext(cell) }
 
-// fireNext runs a cell's first timer, and reports whether that was due.
+// fireNext runs a cell's first timer, and reports whether that was due. One whose refusal may last is postponed in the same turn.
 func (l *Loop) fireNext(cell string) (bool, engine.Proof, error) {
-	run := func(c *kernel.Call) (bool, error) {
+	ctx, arrived := l.kernel.Context(), time.Now()
+	turn, err := l.kernel.Scheduler.Enter(ctx, sched.Timer, cell, 0)
+	if err != nil {
+		return false, nil, err
+	}
+	defer turn.Leave()
+	fire := kernel.Job[bool]{Run: l.unlessHeld(l.table.Fire), Undone: postponeFailed, Observer: l.sampler.ObserverOf(nil), Arrived: arrived}
+	fired, proof, refusal := kernel.CommitInTurn(ctx, l.kernel, turn, fire)
+	if errors.Is(refusal, engine.ErrFull) {
+		l.overQuota.Store(new(time.Now()))
+	}
+	// Safeguard: a timer that is refused holds up no other.
+	if !kernel.IsLasting(refusal) {
+		return fired, proof, refusal
+	}
+	stepAside := l.unlessHeld(func(c *kernel.Call) (bool, error) { return postponeRefused(c, refusal) })
+	postponed, proof, err := kernel.CommitInTurn(ctx, l.kernel, turn, kernel.Job[bool]{Run: stepAside, Arrived: arrived})
+	if !postponed || err != nil {
+		return false, nil, refusal
+	}
+	return true, proof, nil
+}
+
+func (l *Loop) unlessHeld(run func(*kernel.Call) (bool, error)) func(*kernel.Call) (bool, error) {
+	return func(c *kernel.Call) (bool, error) {
 		// Safeguard: a held cell fires no timer.
-		if l.holds.IsHeld(cell) {
+		if l.holds.IsHeld(c.Cell) {
 			return false, nil
 		}
-		return l.table.Fire(c)
+		return run(c)
 	}
-	return kernel.Commit(l.kernel.Context(), l.kernel, sched.Timer, cell, kernel.Job[bool]{Run: run, Undone: postpone, Observer: l.sampler.ObserverOf(nil)})
 }

@@ -15,6 +15,9 @@ import (
 // Retry is how long a timer that has failed waits to run again.
 var Retry = backoff.Policy{First: time.Second, Most: 10 * time.Minute}
 
+// mostAfterRefusal takes the place of Retry.Most for a timer that was refused. No new release need come to end the cause, or the wait.
+const mostAfterRefusal = 30 * time.Second
+
 // RetryAfter is the wait after one more failure.
 func RetryAfter(earlier int64) time.Duration {
 	return Retry.After(int(min(max(earlier, 0), 64)) + 1)
@@ -86,14 +89,26 @@ func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
 	})
 }
 
-// postpone settles a timer that has failed.
-func postpone(c *kernel.Call, _ bool, failure error) (bool, error) {
+// postponeFailed settles a timer that has failed.
+func postponeFailed(c *kernel.Call, _ bool, failure error) (bool, error) {
+	return postpone(c, "a timer failed", failure, Retry.Most)
+}
+
+// postponeRefused lets a cell's other timers pass one that Sluice has refused to run or to save.
+func postponeRefused(c *kernel.Call, refusal error) (bool, error) {
+	c.MarkIncidental()
+	return postpone(c, "a timer has to wait", refusal, mostAfterRefusal)
+}
+
+// postpone sets a cell's first timer again, and reports whether that was due.
+func postpone(c *kernel.Call, message string, cause error, most time.Duration) (bool, error) {
 	timer, due, err := dueTimer(c)
 	if !due {
 		return false, err
 	}
-	wait := RetryAfter(timer.Failures)
-	c.Complain("a timer failed", failure, "timer", timer.Name, "retry", wait)
+	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
+	wait := min(RetryAfter(timer.Failures), most)
+	c.Complain(message, cause, "timer", timer.Name, "retry", wait)
 	timer.Due, timer.Failures = c.Calendar.ForTimers().Add(wait).UnixMilli(), timer.Failures+1
 	c.Leave(keyOf(c, timer))
 	return true, timerdb.Of(c.DB).Set(timer)

@@ -14,13 +14,18 @@ func TestAPreviewReachesTheConsumerWithoutItsSafeguard(t *testing.T) {
 }
 
 func TestTheFeedGoesWrongWithoutEachSafeguard(t *testing.T) {
-	const replacements = "TestEachReplacementIsAnEntryThatBeginsAnEpoch"
+	const replacements, hang = "TestEachReplacementIsAnEntryThatBeginsAnEpoch", "TestAnEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell"
 	failWithout(t, []removal{
 		{"an entry leaves only once it is saved", "p.proof)", "kernel.Proved{})", "TestOnlySavedEntriesLeaveAndManyCellsShareAPost"},
 		{"only a 2xx takes entries", "answer.StatusCode/100 != 2", "answer.StatusCode >= 400", "TestEntriesOutlastTheConsumerAMoveAndACrash"},
 		{"a redirect takes no entry", ", CheckRedirect: stayPut", "", "TestEntriesOutlastTheConsumerAMoveAndACrash"},
 		{"a cell that has failed has a line of its own", "b.failed.join(w)", "b.fresh.join(w)", "TestAnEntryThatIsRefusedHoldsUpOnlyItsCell"},
 		{"cells that the consumer keeps refusing hold up no repeat", "b.refused.join(w)", "b.failed.join(w)", "TestARepeatDoesNotWaitForCellsThatTheConsumerKeepsRefusing"},
+		{"cells do not share a POST that hangs again", "err != nil &&", "false &&", hang},
+		{"a repeat that hangs holds up no other", "(slowPost,", "(time.Hour,", hang},
+		{"a cell that is slow to read holds up no other", "(gatherTime,", "(time.Hour,", "TestACellThatIsSlowToReadHoldsUpOnlyItself"},
+		{"a preview keeps no entry", "c.Confined", "false", "TestAPreviewRefusesNoEntry"},
+		{"without a consumer, all of a cell's entries are dropped at once", `to == ""`, "false", "TestAFleetWithoutAConsumerKeepsUpWithABusyCell"},
 		{"only the entries that were taken are removed", "positionIn(row).After(upTo)", "false", "TestAnEntryThatIsRefusedHoldsUpOnlyItsCell"},
 		{"a cell's waiting entries are bounded", "waiting >= room(c.Limits)", "waiting < 0", "TestAFullOutboxRefusesEntriesAndTellsOfAnyGap"},
 		{"an epoch is later than one that its cell has forgotten", "now.UnixMilli()", "1", replacements},

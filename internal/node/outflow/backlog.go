@@ -1,6 +1,8 @@
 package outflow
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ type backlog struct {
 type line struct {
 	cells  []*waiting
 	joined clock.Bell
+	// posts has a place for each POST of the line's that is under way.
+	posts chan struct{}
 }
 
 // waiting is a cell in the backlog. The backlog's mu guards all but its name.
@@ -36,13 +40,15 @@ type waiting struct {
 	takenAtRefusal *uint64
 	// refused says that the consumer has taken other entries between two such POSTs.
 	refused bool
+	// share, unless zero, is the most cells that its next POST may have.
+	share int
 }
 
 func newBacklog() *backlog {
-	return &backlog{cells: map[string]*waiting{}, fresh: newLine(), failed: newLine(), refused: newLine()}
+	return &backlog{cells: map[string]*waiting{}, fresh: newLine(maxPosts), failed: newLine(maxRepeats), refused: newLine(maxRepeats)}
 }
 
-func newLine() line { return line{joined: clock.NewBell()} }
+func newLine(posts int) line { return line{joined: clock.NewBell(), posts: make(chan struct{}, posts)} }
 
 func (l *line) join(w *waiting) {
 	l.cells = append(l.cells, w)
@@ -61,16 +67,16 @@ func (b *backlog) note(cell string, since time.Time) {
 	b.fresh.join(b.cells[cell])
 }
 
-// next takes the first cell out of a line, or returns nil. The caller gives it to settle.
-func (b *backlog) next(l *line) *waiting {
+// next takes the first cell out of a line, or returns nil. The caller gives it to settle. It also returns the most cells that the cell's POST may have.
+func (b *backlog) next(l *line) (_ *waiting, share int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(l.cells) == 0 {
-		return nil
+		return nil, 0
 	}
 	w := l.cells[0]
 	l.cells[0], l.cells, w.noted = nil, l.cells[1:], false
-	return w
+	return w, cmp.Or(w.share, math.MaxInt)
 }
 
 // putBack undoes next.
@@ -100,12 +106,19 @@ func (b *backlog) blame(w *waiting, taken uint64) {
 	w.takenAtRefusal = &taken
 }
 
+// limitShare bounds the cells of a cell's POSTs, until one has succeeded.
+func (b *backlog) limitShare(w *waiting, cells int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.share = cells
+}
+
 // settle ends a cell's try. If that has succeeded, rest is when the first entry was made that still waits, or zero.
 func (b *backlog) settle(w *waiting, rest time.Time, failure error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if failure == nil {
-		w.takenAtRefusal, w.refused = nil, false
+		w.takenAtRefusal, w.refused, w.share = nil, false, 0
 	}
 	switch w.failure = failure; {
 	case w.refused:

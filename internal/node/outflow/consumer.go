@@ -63,6 +63,9 @@ func (c *Consumer) setURL(url string) {
 // awaitURL returns no URL only once the leader has said so in an order that it made after the call began. The next
 // order may be on its way already, so that is the second. An entry that follows the setting of feed.url is therefore never dropped.
 func (c *Consumer) awaitURL(ctx context.Context) (string, error) {
+	if c.OfPreview {
+		return "", nil
+	}
 	for orders := 0; ; orders++ {
 		c.mu.Lock()
 		if c.told == nil {
@@ -82,15 +85,8 @@ func (c *Consumer) awaitURL(ctx context.Context) (string, error) {
 	}
 }
 
-// take returns nil once the entries may be removed. Its errors are for the fleet's status, and so have neither the URL's query nor the consumer's words.
-func (c *Consumer) take(ctx context.Context, entries []feed.Entry, now func() time.Time) error {
-	if c.OfPreview {
-		return nil
-	}
-	to, err := c.awaitURL(ctx)
-	if to == "" {
-		return err
-	}
+// post returns nil once the entries may be removed. Its errors are for the fleet's status, and so have neither the URL's query nor the consumer's words.
+func (c *Consumer) post(ctx context.Context, to string, entries []feed.Entry, now func() time.Time) error {
 	body, err := feed.Encode(entries)
 	if err != nil {
 		return err

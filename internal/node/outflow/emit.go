@@ -27,6 +27,10 @@ func Emit(c *kernel.Call, payload []byte) error {
 	if err := delivery.CheckPayload("an entry", payload); err != nil {
 		return err
 	}
+	// Safeguard: a preview keeps no entry.
+	if c.Confined {
+		return nil
+	}
 	outbox := feeddb.Of(c.DB)
 	end, err := outbox.End()
 	var waiting int64

@@ -6,7 +6,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
@@ -19,8 +18,10 @@ const (
 	gatherTime = 100 * time.Millisecond
 	// A POST takes no further entry once its entries weigh postWeight.
 	postWeight = 256 << 10
-	// maxPosts bounds a node's first tries that are under way. Two more POSTs may be repeats.
+	// maxPosts bounds a node's first tries that are under way.
 	maxPosts = 4
+	// Each of the two lines of repeats has one POST at a time, not counting those that have taken slowPost. With those it has up to maxRepeats.
+	slowPost, maxRepeats = 2 * time.Second, 8
 )
 
 // afterFailure paces the repeats.
@@ -34,6 +35,8 @@ type Sender struct {
 
 	kernel  *kernel.Live
 	backlog *backlog
+	// away says that a POST has been slow to fail, and that none has been taken since.
+	away atomic.Bool
 	// gained rings when the engine's Gains have risen, and gains is their last value.
 	gained clock.Bell
 	gains  atomic.Uint64
@@ -73,16 +76,13 @@ func (s *Sender) rest(d time.Duration) bool {
 }
 
 func (s *Sender) sendFresh() {
-	fresh, posts := &s.backlog.fresh, make(chan struct{}, maxPosts)
+	fresh := &s.backlog.fresh
 	for s.await(fresh.joined, gatherTime) {
 		for full := true; full; {
-			posts <- struct{}{}
+			fresh.posts <- struct{}{}
 			var batch []part
 			batch, full = s.gather(fresh, postWeight)
-			go func() {
-				defer func() { <-posts }()
-				s.send(batch)
-			}()
+			go s.send(fresh, batch)
 		}
 	}
 }
@@ -92,9 +92,14 @@ func (s *Sender) sendAgain(failed *line) {
 	room, failures := int64(postWeight), 0
 	for s.await(failed.joined, afterFailure.First) {
 		for full := true; full; {
+			failed.posts <- struct{}{}
 			var batch []part
 			batch, full = s.gather(failed, room)
-			taken := s.send(batch)
+			var taken bool
+			// Safeguard: a repeat that hangs holds up no other.
+			if !s.endsWithin(slowPost, func() { taken = s.send(failed, batch) }) {
+				continue
+			}
 			left := s.backlog.length(failed)
 			if taken || left == 0 {
 				room, failures = min(2*room, postWeight), 0
@@ -109,65 +114,20 @@ func (s *Sender) sendAgain(failed *line) {
 	}
 }
 
-// part is one cell's share of a POST.
-type part struct {
-	of      *waiting
-	entries []feed.Entry
-	weight  int64
-	proof   engine.Proof
+// endsWithin runs f in another goroutine, and waits for it for no longer than d.
+func (s *Sender) endsWithin(d time.Duration, f func()) bool {
+	ended := make(chan bool, 2)
+	defer s.kernel.Clock.AfterFunc(d, func() { ended <- false })()
+	go func() {
+		f()
+		ended <- true
+	}()
+	return <-ended
 }
 
-func weightOf(batch []part) (weight int64) {
-	for _, p := range batch {
-		weight += p.weight
-	}
-	return weight
-}
-
-// gather reads the entries of a line's first cells. It reports whether it has stopped for lack of room or time.
-func (s *Sender) gather(l *line, room int64) (batch []part, full bool) {
-	repeats := l != &s.backlog.fresh
-	for began := time.Now(); room > 0 && time.Since(began) < gatherTime; {
-		w := s.backlog.next(l)
-		if w == nil {
-			return batch, false
-		}
-		p, err := s.read(w.cell, room)
-		if len(p.entries) == 0 || err != nil {
-			defer s.settle(w, time.Time{}, err) // A cell that cannot be read must not come again in this round.
-			continue
-		}
-		s.backlog.date(w, p.entries[0].At)
-		// A repeat passes its room only for a lone entry. Or else a long one would keep it from shrinking.
-		overflows := repeats && p.weight > room
-		if overflows && len(p.entries) == 1 && len(batch) > 0 {
-			s.backlog.putBack(l, w)
-			break
-		}
-		// While a gap waits behind others, it stands for later refusals too. Once it is first, the outbox has room again.
-		if last := len(p.entries) - 1; last > 0 && (overflows || p.entries[last].Kind == feed.Gap) {
-			p.entries, p.weight = p.entries[:last], p.weight-feeddb.Weight(len(p.entries[last].Payload))
-		}
-		p.of, room = w, room-p.weight
-		batch = append(batch, p)
-	}
-	return batch, true
-}
-
-func (s *Sender) read(cell string, room int64) (part, error) {
-	p, proof, err := kernel.Read(s.kernel.Context(), s.kernel, sched.Due, cell, kernel.ReadJob[part]{Job: kernel.Job[part]{Run: func(c *kernel.Call) (p part, err error) {
-		p.entries, p.weight, err = feeddb.Of(c.DB).First(room)
-		return p, err
-	}}})
-	for i := range p.entries {
-		p.entries[i].Cell = cell
-	}
-	p.proof = proof
-	return p, err
-}
-
-// send settles each cell of a batch, and reports false if the consumer has failed.
-func (s *Sender) send(batch []part) bool {
+// send settles each cell of a batch, and reports false if the consumer has failed. It gives back the caller's place among the line's POSTs.
+func (s *Sender) send(l *line, batch []part) bool {
+	defer func() { <-l.posts }()
 	var saved []part
 	var entries []feed.Entry
 	for _, p := range batch {
@@ -181,12 +141,13 @@ func (s *Sender) send(batch []part) bool {
 	if len(entries) == 0 {
 		return true
 	}
-	if err := s.Consumer.take(s.kernel.Context(), entries, s.kernel.Calendar.Now); err != nil {
+	to, err := s.Consumer.awaitURL(s.kernel.Context())
+	if to != "" {
+		err = s.post(to, saved, entries)
+	}
+	if err != nil {
 		s.Failed.Add(1)
 		s.complain(saved[0].of.cell, err)
-		if len(saved) == 1 {
-			s.backlog.blame(saved[0].of, s.Taken.Load())
-		}
 		for _, p := range saved {
 			s.backlog.settle(p.of, time.Time{}, err)
 		}
@@ -194,9 +155,42 @@ func (s *Sender) send(batch []part) bool {
 	}
 	s.Taken.Add(uint64(len(entries)))
 	for _, p := range saved {
-		go s.remove(p.of, p.entries[len(p.entries)-1].Position) // It waits for the cell's turn.
+		upTo := p.entries[len(p.entries)-1].Position
+		// Safeguard: without a consumer, all of a cell's entries are dropped at once.
+		if to == "" {
+			upTo = p.end
+		}
+		go s.remove(p.of, upTo) // It waits for the cell's turn.
 	}
 	return true
+}
+
+// shareAfterHang returns the most cells that may share a POST again, after theirs has been slow to fail. To find one entry by smaller and smaller POSTs
+// would cost each of them postTime at every step, so they go alone. But a consumer that was away should not get a POST for each cell once it is back.
+func shareAfterHang(cells int, wasAway bool) int {
+	if wasAway {
+		return (cells + 1) / 2
+	}
+	return 1
+}
+
+// post gives the entries of a batch to the consumer, and notes what a failure says of its cells.
+func (s *Sender) post(to string, batch []part, entries []feed.Entry) error {
+	began, wasAway := s.kernel.Clock.Now(), s.away.Load()
+	err := s.Consumer.post(s.kernel.Context(), to, entries, s.kernel.Calendar.Now)
+	// Safeguard: cells do not share a POST that hangs again.
+	if err != nil && s.kernel.Clock.Now()-began >= slowPost {
+		s.away.Store(true)
+		for _, p := range batch {
+			s.backlog.limitShare(p.of, shareAfterHang(len(batch), wasAway))
+		}
+	}
+	if err == nil {
+		s.away.Store(false)
+	} else if len(batch) == 1 {
+		s.backlog.blame(batch[0].of, s.Taken.Load())
+	}
+	return err
 }
 
 // remove waits for no proof. If its commit is lost, the entries are sent again.

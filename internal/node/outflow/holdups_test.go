@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -68,18 +69,21 @@ func TestAConsumerThatHasHungOnEverythingGetsSharedPostsOnceItIsBack(t *testing.
 }
 
 // slowSnapshots is an engine that takes 8 s to begin a read of the cell "slow".
-type slowSnapshots struct{ engine.Engine }
+type slowSnapshots struct {
+	engine.Engine
+	t *testing.T
+}
 
 func (e slowSnapshots) Snapshot(ctx context.Context, cell string) (engine.Snapshot, error) {
 	if cell == "slow" {
-		time.Sleep(8 * time.Second)
+		_ = clock.Sleep(e.t.Context(), clock.System(), 8*time.Second)
 	}
 	return e.Engine.Snapshot(ctx, cell)
 }
 
 func TestACellThatIsSlowToReadHoldsUpOnlyItself(t *testing.T) {
-	inRig(t, func(_ *testing.T, r *rig) {
-		r.Wrap = func(e engine.Engine) engine.Engine { return slowSnapshots{e} }
+	inRig(t, func(t *testing.T, r *rig) {
+		r.Wrap = func(e engine.Engine) engine.Engine { return slowSnapshots{e, t} }
 		r.RollOut()
 		r.connect()
 		r.run("slow", "emit one")

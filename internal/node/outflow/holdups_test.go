@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -96,6 +97,7 @@ func TestACellThatIsSlowToReadHoldsUpOnlyItself(t *testing.T) {
 
 func TestAPreviewRefusesNoEntry(t *testing.T) {
 	InWorld(t, emitter(), func(_ *testing.T, w *World) {
+		synctest.Wait() // The node reads its program as it starts.
 		w.Kernel.Confined, w.Outflow.Consumer.OfPreview = true, true
 		large := "emit " + strings.Repeat("x", 150_000)
 		w.Expect(w.Script("a", large, large, large), "200 .")

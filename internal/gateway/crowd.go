@@ -74,7 +74,7 @@ type crowd struct {
 	line
 	life uint64
 	end  context.CancelFunc
-	// hungry rings when a seat has had all that the feed has.
+	// hungry rings when a seat has had all that the feed has, or the cell would otherwise forget the crowd.
 	hungry clock.Bell
 
 	// mu guards the seats' fields too. A seat's own goroutine may change those under the read lock.
@@ -208,6 +208,9 @@ func (c *crowd) sweep() {
 		c.sweepSoon()
 	} else if floor, _ := c.hindmost(); floor > c.toldFloor && c.interrupt != nil {
 		c.interrupt()
+	}
+	if c.feed.lingers() {
+		c.hungry.Ring()
 	}
 	for _, s := range c.seats {
 		if s.state == reading && c.feed.hasDropped(s.cursor) { // It is stalled in a write, and must hold on to no later parcel.

@@ -101,3 +101,25 @@ func TestASeatThatIsBehindLosesOnlyItsOldestSignals(t *testing.T) {
 		}
 	})
 }
+
+func TestALongMessageIsKeptWhileASeatReadsIt(t *testing.T) {
+	inCrowd(t, func(t *testing.T, c stillCrowd) {
+		const pieces = 2 * shortPolls
+		slow := c.sit("x", 0)
+		c.get(link.Message{Seq: 7, Data: make([]byte, pieces*link.ShortBytes)})
+		for i := range pieces - 1 {
+			if _, state := slow.next(0); state != reading {
+				t.Fatalf("the seat has risen after %d pieces", i)
+			}
+			time.Sleep(stallTime / 3)
+			select {
+			case <-c.hungry:
+			default:
+				t.Fatal("the crowd does not poll, so its cell will forget it")
+			}
+		}
+		if time.Sleep(stallTime); c.pool.Used() != 0 {
+			t.Errorf("%d bytes are held for a seat that has stalled", c.pool.Used())
+		}
+	})
+}

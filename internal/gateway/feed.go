@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/quota"
@@ -15,6 +16,8 @@ const (
 	joinBytes = 4 << 20
 	// unpaidBytes is how much a feed may hold while the gateway has no memory to spare. Its sockets' slots cover that.
 	unpaidBytes = 4 * link.ShortBytes
+	// repollTime is well within the time after which a cell forgets a crowd that does not poll.
+	repollTime = link.OrphanAfter / 24
 	// pieceOverhead is what a piece weighs besides its data.
 	pieceOverhead = 64
 )
@@ -24,6 +27,9 @@ type parcel struct {
 	// pieces are never changed. None keeps more than link.ShortBytes in memory, since a write that is stalled holds on to one.
 	pieces []link.Message
 	came   time.Time
+	// taken says that a seat has taken a piece since the last sweep. used is when a sweep last found that of a long parcel, or else when it came.
+	taken  atomic.Bool
+	used   time.Time
 	memory quota.Share
 	weight int64
 	// signals has the weight of its signals by their To, and signalsThrough the feed's signals for those once it had come.
@@ -34,7 +40,7 @@ type parcel struct {
 
 // newParcel takes over memory, which is empty if the answer was short.
 func newParcel(messages []link.Message, memory quota.Share) *parcel {
-	p := &parcel{pieces: messages, came: time.Now(), memory: memory, signals: map[string]int64{}, signalsThrough: map[string]int64{}}
+	p := &parcel{pieces: messages, came: time.Now(), used: time.Now(), memory: memory, signals: map[string]int64{}, signalsThrough: map[string]int64{}}
 	for _, m := range messages {
 		weight := int64(len(m.Data) + len(m.To) + pieceOverhead)
 		if p.weight, p.through = p.weight+weight, max(p.through, m.Seq); m.Seq == 0 {
@@ -64,6 +70,9 @@ func cutUp(messages []link.Message) (pieces []link.Message) {
 func (p *parcel) isForAll() bool {
 	return slices.ContainsFunc(p.pieces, func(m link.Message) bool { return m.To == "" })
 }
+
+// isLong reports whether the parcel is so long that it is kept while seats work through it. Each would otherwise fetch the rest for itself.
+func (p *parcel) isLong() bool { return p.weight > link.BatchBytes }
 
 func (p *parcel) unpaid() int64 {
 	if p.memory.Held() == 0 {
@@ -125,6 +134,9 @@ func (f *feed) next(c *cursor) (link.Message, seatState) {
 			case piece.Seq > c.had && piece.IsSummons():
 				return link.Message{}, risen
 			case piece.Seq > c.had || piece.Seq == 0 && c.parcel >= c.joined && !f.isStale(p, piece.To):
+				if p.isLong() {
+					p.taken.Store(true)
+				}
 				return *piece, reading
 			}
 		}
@@ -156,13 +168,21 @@ func (f *feed) add(p *parcel) {
 func (f *feed) expire(read int) {
 	for len(f.parcels) > 0 {
 		p := f.parcels[0]
+		if p.taken.Swap(false) {
+			p.used = time.Now()
+		}
 		age := time.Since(p.came)
 		spent := f.first < read && (age > joinTime || f.weight > joinBytes)
-		if yields := age > stallTime || age > yieldTime && p.memory.Wanted(); !spent && !yields {
+		if yields := time.Since(p.used) > stallTime || age > yieldTime && p.memory.Wanted(); !spent && !yields {
 			return
 		}
 		f.dropOldest()
 	}
+}
+
+// lingers reports whether seats are still in a long parcel, and none has come for a while.
+func (f *feed) lingers() bool {
+	return len(f.parcels) > 0 && f.parcels[0].isLong() && time.Since(f.parcels[len(f.parcels)-1].came) > repollTime
 }
 
 func (f *feed) clear() {

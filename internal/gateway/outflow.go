@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -99,10 +100,14 @@ func (o *outflow) fetch(ctx context.Context) (offered link.Seat, open bool) {
 	defer memory.Release()
 	o.next.Short, o.short = o.short > 0, max(o.short-1, 0)
 	o.next.Crowding.Willing = !o.next.Short && o.audience.size.Load() >= crowdFrom
-	response := o.step(ctx, &link.Request{Socket: o.next}, receivePatience, &memory)
+	response := o.poll(ctx, &memory)
 	o.leaveSeat()
 	if ctx.Err() != nil {
 		return offered, false
+	}
+	if response == nil {
+		o.short = shortPolls
+		return offered, true
 	}
 	if code, reason := closeCode(response); code != 0 {
 		o.client.close(code, reason)
@@ -123,6 +128,21 @@ func (o *outflow) fetch(ctx context.Context) (offered link.Seat, open bool) {
 		}
 	}
 	return offered, true
+}
+
+// poll returns nil if no memory has come for a long answer in time.
+func (o *outflow) poll(ctx context.Context, memory *quota.Share) *link.Response {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	reserve := o.tenant.reserver(memory)
+	response := o.deliver(ctx, &link.Request{Socket: o.next}, receivePatience, func(ctx context.Context, bytes int64) error {
+		defer time.AfterFunc(link.RoomWait, func() { giveUp(errNoMemory) }).Stop()
+		return reserve(ctx, bytes)
+	})
+	if errors.Is(context.Cause(ctx), errNoMemory) {
+		return nil
+	}
+	return response
 }
 
 // followCrowd writes what the socket's crowd gets, for as long as it has a seat there. It reports whether the connection is still open.

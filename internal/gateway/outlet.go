@@ -28,6 +28,8 @@ const (
 	// pingEveryBytes puts pings among the messages. Buffers on the way may take a backlog at once, and
 	// only the pongs then show that the client is working through it.
 	pingEveryBytes = 32 << 10
+	// longestCopied is the longest piece that shares a write with its header. A write that stalls holds on to the copy, which its slot pays for.
+	longestCopied = 8 << 10
 )
 
 var (
@@ -54,15 +56,17 @@ type outlet struct {
 }
 
 func appendFrame(frames []byte, first byte, payload []byte) []byte {
-	switch length := len(payload); {
+	return append(appendHeader(frames, first, len(payload)), payload...)
+}
+
+func appendHeader(frames []byte, first byte, length int) []byte {
+	switch {
 	case length < twoBytesFollow:
-		frames = append(frames, first, byte(length))
+		return append(frames, first, byte(length))
 	case length <= math.MaxUint16:
-		frames = binary.BigEndian.AppendUint16(append(frames, first, twoBytesFollow), uint16(length))
-	default:
-		frames = binary.BigEndian.AppendUint64(append(frames, first, eightBytesFollow), uint64(length))
+		return binary.BigEndian.AppendUint16(append(frames, first, twoBytesFollow), uint16(length))
 	}
-	return append(frames, payload...)
+	return binary.BigEndian.AppendUint64(append(frames, first, eightBytesFollow), uint64(length))
 }
 
 // send writes a message or a piece of one, and may follow that with a ping.
@@ -83,8 +87,15 @@ func (o *outlet) send(piece link.Message, mayPing bool) error {
 	}
 	frames := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(frames)
-	*frames = appendFrame((*frames)[:0], first, piece.Data)
-	if o.unpinged += len(*frames); o.unpinged >= pingEveryBytes && mayPing {
+	*frames = appendHeader((*frames)[:0], first, len(piece.Data))
+	o.unpinged += len(*frames) + len(piece.Data)
+	if len(piece.Data) <= longestCopied {
+		*frames = append(*frames, piece.Data...)
+	} else {
+		_, _ = o.write(*frames), o.write(piece.Data) // The last write gets the error too.
+		*frames = (*frames)[:0]
+	}
+	if o.unpinged >= pingEveryBytes && mayPing {
 		*frames, o.unpinged = appendFrame(*frames, finalBit|opcodePing, nil), 0
 	}
 	return o.write(*frames)
@@ -129,7 +140,7 @@ func (o *outlet) allow() {
 // write drops a client that takes nothing. After any other failure the connection stays open, because
 // what the client sent before it left can still be read.
 func (o *outlet) write(frames []byte) error {
-	if o.err != nil {
+	if o.err != nil || len(frames) == 0 {
 		return o.err
 	}
 	o.allow()

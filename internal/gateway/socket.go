@@ -208,8 +208,12 @@ func closePayload(code websocket.StatusCode, reason string) []byte {
 
 // step takes a request about the socket to its cell.
 func (l *line) step(ctx context.Context, request *link.Request, p courier.Patience, answer *quota.Share) *link.Response {
+	return l.deliver(ctx, request, p, l.tenant.reserver(answer))
+}
+
+func (l *line) deliver(ctx context.Context, request *link.Request, p courier.Patience, reserve link.Reserve) *link.Response {
 	request.Cell, request.ID, request.Socket.ID = l.who.Cell, l.gateway.ids.Next(), l.id
-	return l.tenant.courier.Deliver(ctx, request, p, l.tenant.reserver(answer))
+	return l.tenant.courier.Deliver(ctx, request, p, reserve)
 }
 
 // tell is step for one whose answer has no body.

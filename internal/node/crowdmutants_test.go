@@ -29,5 +29,6 @@ func TestAGatewaysCrowdGoesWrongWithoutEachSafeguard(t *testing.T) {
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.old, New: m.new}, Package: "../gateway", Test: m.test})
 	}
-	mutant.MustFail(t, cases)
+	cut := mutant.Removal{Safeguard: "an answer that is cut short has no seat", Old: "Seat{}", New: "r.Seat"}
+	mutant.MustFail(t, append(cases, mutant.Case{Removal: cut, Package: "../protocol/link", Test: "TestTheRestOfALongMessageComesInBatches"}))
 }

@@ -41,6 +41,8 @@ type member struct {
 	lastEvent time.Time
 	// plain says that the last pass found the socket with nothing to be done but deliver.
 	plain bool
+	// drainAt, unless zero, is where the outbox ended when a pass found that the app had asked for OnDrain.
+	drainAt int64
 	// busy says that a job for the socket is on its way.
 	busy bool
 	// willing says that its poll would take a seat. seat is the last one offered, until its next own poll. in is the crowd where it has taken that.
@@ -132,6 +134,20 @@ func (m *member) hasHadAll(end int64) bool {
 	rows, from := m.unread, max(m.position, m.socket.Opened)
 	lacks := func(row socketdb.Message) bool { return row.Seq > from && m.socket.Gets(&row) }
 	return from >= end || len(rows) > 0 && from >= m.unreadFrom && rows[len(rows)-1].Seq >= end && !slices.ContainsFunc(rows, lacks)
+}
+
+// drained reports whether OnDrain is due, however many messages have come since the app asked for it. It is called once for each pass.
+func (m *member) drained(at place, end int64) bool {
+	due := m.drainAt != 0 && m.position >= m.drainAt
+	switch {
+	case !m.socket.Drain || at.busy: // OnDrain may have run since the pass looked, and have sent more.
+		m.drainAt, due = 0, false
+	case due:
+		m.drainAt = 0
+	case m.drainAt == 0 || at.changed: // The app may have sent more, and asked again.
+		m.drainAt = end
+	}
+	return due
 }
 
 // had is reached for a socket that may not have polled yet.

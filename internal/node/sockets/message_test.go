@@ -422,3 +422,68 @@ func TestOnDrainDoesNotRunAgainBeforeItsOwnMessagesAreSent(t *testing.T) {
 		}
 	})
 }
+
+// Each pass finds a new broadcast, so none finds that the socket has had all that there is.
+func TestOnDrainRunsInABusyCellOnceItsClientHasHadWhatWasQueued(t *testing.T) {
+	var drains atomic.Int64
+	app := Chat()
+	app.OnDrain = func(ctx context.Context, socket string) error {
+		drains.Add(1)
+		db := From(ctx).DB
+		return errors.Join(socketdb.OutboxOf(db).Send(socketdb.Message{Socket: socket, Data: []byte("part")}), socketdb.Of(db).SetDrain(socket, true))
+	}
+	app.OnMessage = func(ctx context.Context, socket string, _ Message) error {
+		return socketdb.Of(From(ctx).DB).SetDrain(socket, true)
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		w.Open("a", "x")
+		w.Store.Latency.Store(int64(30 * time.Millisecond))
+		defer time.Sleep(time.Second) // The store's last calls end.
+		defer w.Store.Latency.Store(0)
+		talking, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() {
+			for ; talking.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				w.Attempt(w.Step("a", "/say", link.Socket{}, "news"))
+			}
+		}()
+		time.Sleep(time.Second)
+		w.Expect(sends(w, "x", 1, 0, "more"), "200 ")
+		var after uint64
+		for parts, began := int64(0), time.Now(); parts < 10; {
+			if time.Sleep(time.Duration(parts%2) * 200 * time.Millisecond); drains.Load() > parts+1 || time.Since(began) > 20*time.Second {
+				t.Fatalf("after %v OnDrain has run %d times, and the client has had %d of its parts", time.Since(began), drains.Load(), parts)
+			}
+			for _, m := range w.Expect(w.Poll("a", "x", after), "200 ").Messages {
+				if after = m.Seq; string(m.Data) == "part" {
+					parts++
+				}
+			}
+		}
+	})
+}
+
+func TestMessagesLeaveWhileTheirCellsQueueIsLong(t *testing.T) {
+	var handled atomic.Int64
+	app := Chat()
+	echo := app.OnMessage
+	app.OnMessage = func(ctx context.Context, socket string, m Message) error {
+		time.Sleep(10 * time.Millisecond)
+		handled.Add(1)
+		return echo(ctx, socket, m)
+	}
+	InWorld(t, app, func(t *testing.T, w *World) {
+		const crowd = 200
+		for i := range crowd {
+			w.Open("a", strconv.Itoa(i))
+		}
+		for i := range crowd {
+			w.Attempt(sends(w, strconv.Itoa(i), 1, 0, "hello"))
+			synctest.Wait()
+		}
+		if w.ExpectMessages("a", "0", 0, "hello"); handled.Load() > crowd/10 {
+			t.Errorf("the first answer left after %d messages had been handled", handled.Load())
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -50,12 +50,14 @@ type place struct {
 	served            time.Time
 	// busy says that a job for the socket may commit after the pass has looked.
 	busy bool
+	// changed says that the socket's row may differ from what the last pass found.
+	changed bool
 }
 
 func (m *member) place() place {
 	expected := time.Since(m.lastPoll) < pollGap
 	m.lastLook = m.hub.changes.looks
-	return place{m, m.socket, m.resume, m.poll != nil || expected && m.signalled, expected, m.lastPoll, m.busy}
+	return place{m, m.socket, m.resume, m.poll != nil || expected && m.signalled, expected, m.lastPoll, m.busy, false}
 }
 
 func (at place) waits(end int64) bool {
@@ -84,7 +86,7 @@ func (s *Server) look(c *kernel.Call, h *hub, held *sched.Reservation) (p *pass,
 	for _, socket := range rows {
 		if socket.Phase != socketdb.Ended || s.kernel.App.Has(app.OnClose) {
 			at := unsure[socket.ID]
-			at.socket = socket
+			at.socket, at.changed = socket, true
 			p.places = append(p.places, at)
 			delete(unsure, socket.ID)
 		}
@@ -130,8 +132,12 @@ func (p *pass) takePlaces(h *hub, changed []string) (unsure map[string]place) {
 func (p *pass) read(db *celldb.Session, waiting []place) error {
 	slices.SortFunc(waiting, func(a, b place) int { return a.served.Compare(b.served) })
 	var read int64
-	// Each pass waits for a proof, so a socket that has the pass to itself gets several polls' worth.
-	each := max(link.BatchBytes, maxPassBytes/2/max(len(waiting), 1))
+	positions := map[int64]bool{}
+	for _, at := range waiting {
+		positions[at.position] = true
+	}
+	// Each pass waits for a proof, so sockets that are all at one place get several polls' worth.
+	each := max(link.BatchBytes, maxPassBytes/2/max(len(positions), 1))
 	for _, at := range waiting {
 		if _, have := p.batches[at.position]; have || read > maxPassBytes {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/reply"
@@ -70,12 +71,23 @@ func (s *Server) makePass(h *hub, first bool, held *sched.Reservation) (*pass, e
 	if first {
 		makeRoom = sched.TakePlace(s.firstPasses, 5*time.Millisecond)
 	}
-	p, proof, err := kernel.Commit(s.kernel.Context(), s.kernel, sched.Request, h.cell, kernel.Job[*pass]{Run: func(c *kernel.Call) (*pass, error) { return s.look(c, h, held) }})
+	p, proof, err := s.commitPass(h, held)
 	makeRoom()
 	if err != nil {
 		return nil, err
 	}
 	return p, kernel.Prove(s.kernel.Context(), proof)
+}
+
+// commitPass is not refused by the cell's queue. Messages that are refused come again at once, and would keep that full.
+func (s *Server) commitPass(h *hub, held *sched.Reservation) (*pass, engine.Proof, error) {
+	job := kernel.Job[*pass]{Arrived: time.Now(), Run: func(c *kernel.Call) (*pass, error) { return s.look(c, h, held) }}
+	turn, err := s.kernel.Scheduler.EnterPatiently(s.kernel.Context(), h.cell)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer turn.Leave()
+	return kernel.CommitInTurn(s.kernel.Context(), s.kernel, turn, job)
 }
 
 var socketGone = &link.Response{Outcome: link.Answered, Status: http.StatusGone}
@@ -117,6 +129,9 @@ func (s *Server) serve(m *member, at place, p *pass) {
 	// Safeguard: a socket that has ended gets no message.
 	if socket.Phase != socketdb.Overrun && socket.Phase != socketdb.Ended && (m.poll != nil || at.waits(p.end)) {
 		m.unread, m.unreadFrom = p.batches[at.position], at.position
+	}
+	if m.drained(at, p.end) && socket.Phase == socketdb.Open {
+		s.startJob(h, &m.busy, s.hubs.drainJob(socket.ID))
 	}
 	switch {
 	case !m.shared && s.hubs.orphaned(m) || socket.Phase == socketdb.Ended:

@@ -54,3 +54,33 @@ func TestAFrozenGatewayHoldsUpNoOthersSockets(t *testing.T) {
 		t.Errorf("another gateway's poll was %v: %s", got.Outcome, got.Reason)
 	}
 }
+
+func TestASocketThatFindsNoRoomGetsAShortAnswer(t *testing.T) {
+	t.Parallel()
+	long := &Response{Outcome: Answered, Status: http.StatusOK, Messages: []Message{{Seq: 1, Data: make([]byte, 32<<20)}}}
+	_, addr := serve(t, func(context.Context, *Request) *Response { return long })
+	client, holding := NewClient(credentials), make(chan struct{})
+	go client.Do(t.Context(), addr, &Request{Cell: "a", Socket: Socket{Op: SocketReceive}}, func(ctx context.Context, _ int64) error {
+		close(holding)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	<-holding
+	ctx, cancel := context.WithTimeout(t.Context(), OrphanAfter/2)
+	defer cancel()
+	got := client.Do(ctx, addr, &Request{Cell: "a", Socket: Socket{Op: SocketReceive}}, granted)
+	if len(got.Messages) != 1 || got.size() != ShortBytes || !got.Messages[0].More {
+		t.Errorf("the poll was %v, with %d bytes: %s", got.Outcome, got.size(), got.Reason)
+	}
+}
+
+func TestTheRestOfALongMessageComesInBatches(t *testing.T) {
+	const size = 5 * BatchBytes
+	whole := &Response{Messages: []Message{{Seq: 1, Data: make([]byte, size)}}, Seat: Seat{Life: 1, Seq: 1}}
+	for skip, want := range map[int]int{0: size, 1: BatchBytes, size - BatchBytes: BatchBytes, size - 7: 7} {
+		got, ends := whole.part(Socket{Skip: skip}), skip+want == size
+		if got.size() != want || got.Messages[0].More == ends || (got.Seat == whole.Seat) != ends {
+			t.Errorf("after %d bytes came %d, with More %v and the seat %v", skip, got.size(), got.Messages[0].More, got.Seat)
+		}
+	}
+}

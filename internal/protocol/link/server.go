@@ -267,9 +267,15 @@ func (s *Server) receive(ctx context.Context, w *wire, room *room, request *Requ
 		if room.grow(size) {
 			return response
 		}
-		if err := room.await(ctx, size); err != nil {
-			return refusal(err)
+		waiting, stop := ctx, func() {}
+		if request.Socket.Crowding.Crowd == "" { // A crowd cannot ask for the rest of a message.
+			waiting, stop = context.WithTimeout(ctx, RoomWait)
 		}
+		err := room.await(waiting, size)
+		if stop(); ctx.Err() != nil {
+			return refusal(context.Cause(ctx))
+		}
+		request.Socket.Short = request.Socket.Short || err != nil
 	}
 }
 

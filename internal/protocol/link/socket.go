@@ -45,7 +45,7 @@ type Socket struct {
 	Seq    uint64
 	Binary bool
 	Code   int
-	// A SocketReceive leaves out the first Skip bytes of the first message. If Short,
+	// A SocketReceive leaves out the first Skip bytes of the first message. It then gets at most BatchBytes. If Short,
 	// it gets at most ShortBytes. The link sees to both, and a backend ignores them.
 	Skip  int
 	Short bool
@@ -87,6 +87,9 @@ const (
 	BatchBytes = 1 << 20
 	// BatchMessages is the most messages that an answer carries.
 	BatchMessages = maxItems
+	// RoomWait is how long a socket's own poll waits for memory, at either end. Then it takes a short answer, which needs none.
+	// Its cell hears nothing of it meanwhile, so this is far below OrphanAfter.
+	RoomWait = 5 * time.Second
 	// OrphanAfter is how long a cell keeps a socket of which no gateway has told it anything.
 	OrphanAfter = 2 * time.Minute
 )
@@ -110,19 +113,25 @@ func (r *Response) part(asked Socket) *Response {
 	if len(r.Messages) == 0 || asked.Skip == 0 && !asked.Short {
 		return r
 	}
+	most := BatchBytes // A socket that is in mid-message has had to give the rest back once, and may have to again.
+	if asked.Short {
+		most = ShortBytes
+	}
 	part := *r
 	part.Messages = slices.Clone(r.Messages)
 	first := &part.Messages[0]
 	first.Data = first.Data[min(asked.Skip, len(first.Data)):]
-	if !asked.Short {
+	if part.size() <= most {
 		return &part
 	}
-	if len(first.Data) > ShortBytes {
-		first.Data, first.More = first.Data[:ShortBytes], true
+	// Safeguard: an answer that is cut short has no seat.
+	part.Seat = Seat{}
+	if len(first.Data) > most {
+		first.Data, first.More = first.Data[:most], true
 	}
 	size := 0
 	for i, m := range part.Messages {
-		if size += len(m.Data); size > ShortBytes || i > 0 && first.More {
+		if size += len(m.Data); size > most || i > 0 && first.More {
 			part.Messages = part.Messages[:i]
 			break
 		}

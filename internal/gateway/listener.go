@@ -100,7 +100,7 @@ func noteState(conn net.Conn, state http.ConnState) {
 
 type connKey struct{}
 
-// connOf returns the connection of a request that net/http serves, as it does all of HTTP/1.0 and HTTP/2.
+// connOf returns a request's connection.
 func connOf(r *http.Request) *countedConn { return unwrap(r.Context().Value(connKey{}).(net.Conn)) }
 
 func (l *limitedListener) Accept() (net.Conn, error) {

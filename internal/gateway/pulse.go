@@ -15,7 +15,7 @@ const (
 	// deadPings is how many pings in a row a client may leave unanswered.
 	deadPings = 3
 	// deadTime is how long a socket or a stream may seem to take nothing. Its backlog is in its cell, so waiting costs
-	// no more than for a quiet one. For a stream, with stallTime, it must stay below the time after which a cell closes a socket that does not poll.
+	// no more than for a quiet one.
 	deadTime = (deadPings + 1) * defaultPingTime
 )
 

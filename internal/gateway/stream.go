@@ -6,11 +6,11 @@ import (
 	"mime"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/sse"
@@ -32,6 +32,9 @@ type stream struct {
 	// events is nil unless the answer is of server-sent events.
 	events *sse.Writer
 	ping   *time.Timer
+	reader slowestReader
+	// writing says that a write is in progress.
+	writing atomic.Bool
 }
 
 func isStream(r *link.Response) bool {
@@ -46,6 +49,9 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	}
 	w.Header().Del("Connection") // After "close", Node.js would take a broken stream for a whole one.
 	s.resetOnClose(true)
+	s.reader.take(len(response.Body), time.Now())
+	s.writing.Store(true)
+	defer s.writing.Store(false)
 	defer s.attend()()
 	if l.tenant.respond(w, r, response, memory); r.Method != http.MethodHead {
 		s.begun = http.NewResponseController(w).Flush() == nil
@@ -53,19 +59,34 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	return s
 }
 
-// attend vouches for the stream now and then.
+// attend looks at the stream now and then. While a write keeps it from polling, it vouches for it, unless the client's machine is gone.
 func (s *stream) attend() (stop func()) {
-	ctx, stop := context.WithCancel(s.gateway.life)
-	first := time.AfterFunc(s.gateway.pingTime, func() {
-		for {
+	ctx, cancel := context.WithCancel(s.gateway.life)
+	conn := connOf(s.r)
+	var (
+		mu    sync.Mutex
+		timer *time.Timer
+	)
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(s.gateway.pingTime, func() {
+		if writing := s.writing.Load(); writing && isUnreachable(conn.Conn) {
+			_ = conn.Close() // It may be closed already.
+		} else if writing {
 			s.vouch(ctx)
-			if clock.Sleep(ctx, clock.System(), s.gateway.pingTime) != nil {
-				return
-			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if ctx.Err() == nil {
+			timer.Reset(s.gateway.pingTime)
 		}
 	})
-	context.AfterFunc(ctx, func() { first.Stop() })
-	return stop
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		cancel()
+		timer.Stop()
+	}
 }
 
 // resetOnClose says how the connection is to end, even if the process dies, where its end is the body's. In HTTP/1.0 only a reset looks broken.
@@ -102,7 +123,7 @@ func (s *stream) run(slot *quota.Share) {
 		panic(http.ErrAbortHandler)
 	}
 	s.resetOnClose(false)
-	s.deadline(stallTime)
+	s.deadline(s.reader.take(0, time.Now()))
 	if s.events != nil && s.w.Header()[headerMarkedEnd] != nil {
 		_ = s.events.End() // A client that lacks it connects again.
 	}
@@ -114,6 +135,7 @@ func (s *stream) follow() {
 	ctx, cancel := context.WithCancel(s.r.Context())
 	defer cancel()
 	defer s.gateway.beforeStop(cancel)()
+	defer s.attend()()
 	if s.events != nil {
 		defer s.keepAlive(cancel)()
 	}
@@ -130,7 +152,7 @@ func (s *stream) keepAlive(failed func()) (stop func()) {
 		if s.ping == nil {
 			return
 		}
-		if s.ping.Reset(s.gateway.pingTime); s.within(s.events.Ping) != nil || s.within(http.NewResponseController(s.w).Flush) != nil {
+		if s.ping.Reset(s.gateway.pingTime); s.within(0, s.events.Ping) != nil || s.within(0, http.NewResponseController(s.w).Flush) != nil {
 			failed()
 		}
 	})
@@ -145,7 +167,11 @@ func (s *stream) keepAlive(failed func()) (stop func()) {
 func (s *stream) write(piece link.Message) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.within(func() error {
+	size := len(piece.Data)
+	if s.events != nil && !piece.Binary {
+		size += len("data: ") * bytes.Count(piece.Data, []byte("\n"))
+	}
+	return s.within(size, func() error {
 		if s.events != nil && !piece.Binary {
 			return s.events.Data(piece.Data, piece.More)
 		} else if s.events != nil {
@@ -159,14 +185,17 @@ func (s *stream) write(piece link.Message) error {
 func (s *stream) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.within(http.NewResponseController(s.w).Flush)
+	return s.within(0, http.NewResponseController(s.w).Flush)
 }
 
 func (s *stream) close(code websocket.StatusCode, reason string) { s.code, s.reason = code, reason }
 
 // within gives up on a write that stalls. It leaves no deadline behind, which HTTP/2 would hold against a quiet stream.
-func (s *stream) within(write func() error) error {
-	s.deadline(deadTime)
+func (s *stream) within(size int, write func() error) error {
+	const framingBytes = 32 // This is about what an event, a chunk or a record of TLS adds.
+	s.writing.Store(true)
+	defer s.writing.Store(false)
+	s.deadline(s.reader.take(size+framingBytes, time.Now()))
 	defer s.deadline(0)
 	return write()
 }

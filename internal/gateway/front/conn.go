@@ -59,7 +59,11 @@ type conn struct {
 
 func newConn(l *Listener, raw net.Conn) *conn {
 	c := &conn{listener: l, raw: raw, in: make([]byte, 0, mostBytes)}
-	ctx, gone := context.WithCancel(context.Background())
+	ctx := context.Background()
+	if l.server.ConnContext != nil {
+		ctx = l.server.ConnContext(ctx, raw)
+	}
+	ctx, gone := context.WithCancel(ctx)
 	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, RemoteAddr: raw.RemoteAddr().String()}
 	c.blank, c.gone = blank.WithContext(ctx), gone
 	c.reads.set, c.writes.set = raw.SetReadDeadline, raw.SetWriteDeadline

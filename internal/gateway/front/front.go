@@ -36,7 +36,7 @@ type accepted struct {
 }
 
 // Listen begins to serve inner as server would, which must then Serve the result. It goes by the server's
-// Handler, ReadHeaderTimeout, IdleTimeout, ConnState and ErrorLog, all of which must be set. inner may be one of package tls.
+// Handler, ReadHeaderTimeout, IdleTimeout, ConnState and ErrorLog, all of which must be set, and by any ConnContext. inner may be one of package tls.
 func Listen(inner net.Listener, server *http.Server) *Listener {
 	l := &Listener{
 		Listener: inner, server: server, passed: make(chan accepted), closed: make(chan struct{}),

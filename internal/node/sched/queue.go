@@ -29,6 +29,8 @@ type queue struct {
 	bytes   int64
 	// pace is a moving average of the time from one turn to the next.
 	pace time.Duration
+	// ahead, once a job has waited in EnterAhead, hands that the turn. It is guarded by queues.mu.
+	ahead chan struct{}
 	// heldUp counts the reasons why the job that has the turn is waiting for Sluice itself.
 	heldUp atomic.Int32
 	// doorway is set only in a queue of readers.
@@ -44,8 +46,11 @@ type ticket struct {
 
 // leave ends a turn that has taken so long. Zero leaves the queue's pace as it is.
 func (t ticket) leave(took time.Duration) {
-	t.queues.remove(t.queue, t.bytes, took)
-	<-t.queue.turn
+	select {
+	case t.queues.remove(t.queue, t.bytes, took) <- struct{}{}:
+	default:
+		<-t.queue.turn
+	}
 }
 
 // tryTurn takes the turn if nobody has it.
@@ -131,8 +136,8 @@ func (qs *queues) join(cell string, bytes int64, refuses func(*queue) bool) (_ t
 	return ticket{qs, q, bytes}, true
 }
 
-// remove takes out a job whose turn took the given time, or zero if it had none that counts.
-func (qs *queues) remove(q *queue, bytes int64, took time.Duration) {
+// remove takes out a job whose turn took the given time, or zero if it had none that counts. It returns the queue's ahead.
+func (qs *queues) remove(q *queue, bytes int64, took time.Duration) chan<- struct{} {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	if took > 0 {
@@ -145,4 +150,5 @@ func (qs *queues) remove(q *queue, bytes int64, took time.Duration) {
 	if q.members == 0 {
 		delete(qs.cells, q.cell)
 	}
+	return q.ahead
 }

@@ -79,10 +79,10 @@ func (s *Server) makePass(h *hub, first bool, held *sched.Reservation) (*pass, e
 	return p, kernel.Prove(s.kernel.Context(), proof)
 }
 
-// commitPass is not refused by the cell's queue. Messages that are refused come again at once, and would keep that full.
+// commitPass goes ahead of the cell's queue, which a crowd's messages can keep full.
 func (s *Server) commitPass(h *hub, held *sched.Reservation) (*pass, engine.Proof, error) {
 	job := kernel.Job[*pass]{Arrived: time.Now(), Run: func(c *kernel.Call) (*pass, error) { return s.look(c, h, held) }}
-	turn, err := s.kernel.Scheduler.EnterPatiently(s.kernel.Context(), h.cell)
+	turn, err := s.kernel.Scheduler.EnterAhead(s.kernel.Context(), h.cell)
 	if err != nil {
 		return nil, nil, err
 	}

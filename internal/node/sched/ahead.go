@@ -5,14 +5,25 @@ import (
 	"time"
 )
 
-// EnterAhead is EnterPatiently for work that lets the results of a cell's other jobs leave. It gets the cell's next turn.
-// A cell must have only one such job at a time, so that the others get every second turn at least.
+// aheadAfter is far longer than a job of EnterAhead runs, so that those which it passes keep most of their cell's time.
+const aheadAfter = 500 * time.Millisecond
+
+// EnterAhead is EnterPatiently for work that lets the results of a cell's other jobs leave. Once it has waited for aheadAfter, it gets the cell's next turn.
 func (s *Scheduler) EnterAhead(ctx context.Context, cell string) (Turn, error) {
 	t := s.cells.joinRegardless(cell)
-	if !t.tryTurn() {
+	var handed <-chan struct{}
+	for has := t.tryTurn(); !has; {
+		var late <-chan time.Time
+		if handed == nil {
+			late = time.After(aheadAfter)
+		}
 		select {
 		case t.queue.turn <- struct{}{}:
-		case <-t.ahead():
+			has = true
+		case <-handed:
+			has = true
+		case <-late:
+			handed = t.ahead()
 		case <-ctx.Done():
 			return Turn{}, t.giveUp(ErrExpired)
 		}

@@ -481,7 +481,7 @@ func TestMessagesLeaveWhileTheirCellsQueueIsLong(t *testing.T) {
 			w.Attempt(sends(w, strconv.Itoa(i), 1, 0, "hello"))
 			synctest.Wait()
 		}
-		if w.ExpectMessages("a", "0", 0, "hello"); handled.Load() > crowd/10 {
+		if w.ExpectMessages("a", "0", 0, "hello"); handled.Load() > crowd*3/5 {
 			t.Errorf("the first answer left after %d messages had been handled", handled.Load())
 		}
 		time.Sleep(time.Minute)

@@ -79,7 +79,7 @@ func (s *Server) makePass(h *hub, first bool, held *sched.Reservation) (*pass, e
 	return p, kernel.Prove(s.kernel.Context(), proof)
 }
 
-// commitPass goes ahead of the cell's queue, which a crowd's messages can keep full.
+// commitPass is neither refused nor kept for long by the cell's queue, which a crowd's messages can keep full.
 func (s *Server) commitPass(h *hub, held *sched.Reservation) (*pass, engine.Proof, error) {
 	job := kernel.Job[*pass]{Arrived: time.Now(), Run: func(c *kernel.Call) (*pass, error) { return s.look(c, h, held) }}
 	turn, err := s.kernel.Scheduler.EnterAhead(s.kernel.Context(), h.cell)

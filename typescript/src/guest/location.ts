@@ -31,7 +31,9 @@ export function locationFields(location: string, requestURL: string, cell: strin
   }
   const isOwn = to.host === from.host || pageOf(to) === pageOf(from);
   if (isOwn && leadingNames(to, cell) > 0 && pathOf(to) !== pathOf(from)) {
-    throw new TypeError("the request's path begins with its cell's name, so Sluice cannot tell whether this redirect's URL has the cell: redirect to a path, without the cell");
+    throw new TypeError(
+      "the request's path begins with its cell's name, so Sluice cannot tell whether this redirect's URL has the cell: redirect to a path, without the cell",
+    );
   }
   to.pathname = `/${encodeURIComponent(cell)}${to.pathname}`;
   return isOwn ? [["location", to.href]] : [given, ["sluice-location", to.href]];

@@ -220,6 +220,7 @@ func (s *server) targetOf(c CellRef) cellops.Target {
 	scope, _ := f.RestoreScope(cellops.Scope{Point: c.Past}, s.now())
 	c.Through = scope.Through
 	c.EarlierMigrations, c.Repairs = f.EarlierMigrations(scope)
+	c.Withdrawn = f.WithdrawnMigrations(scope)
 	return c.Target
 }
 

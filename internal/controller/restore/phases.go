@@ -36,7 +36,7 @@ func nextSecond(now time.Time) time.Time { return now.UTC().Truncate(time.Second
 
 // New returns a restore that is yet to get its ID. shown is what the operator was told that it would do.
 func New(f fleet.Fleet, q fleet.RestoreRequest, key string, shown cellops.Reach, now time.Time) fleet.Restore {
-	r := fleet.Restore{RestoreRequest: q, Key: key, Phase: fleet.RestoreWaiting, Reach: shown, Began: nextSecond(now)}
+	r := fleet.Restore{RestoreRequest: q, Key: key, Phase: fleet.RestoreWaiting, Reach: shown, Began: nextSecond(now), Incumbent: f.Progress.LastCompleted()}
 	if q.Cell == nil {
 		r.Floor = f.RestoreFloor(q.Scope)
 	}

@@ -164,6 +164,9 @@ func (j *job) awaitFloor(ctx context.Context, r fleet.Restore) error {
 	for r.Floor != 0 {
 		nodes := j.Fleet.Nodes()
 		reason := restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, r.Floor)
+		if f, _ := j.Fleet.Record(); reason == "" && r.Floor > r.Scope.Through+1 && f.MayBeWithdrawing(r.Scope) {
+			reason = fmt.Sprintf("release %d may withdraw a migration, and has yet to reach every cell", f.Newest().Number)
+		}
 		if reason == "" {
 			break
 		}

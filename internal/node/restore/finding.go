@@ -82,7 +82,7 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 	if err != nil {
 		return asked, err
 	}
-	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs}
+	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs, Withdrawn: t.Withdrawn}
 	if steps, err = rs.withLongTails(ctx, cell, steps, q); err != nil {
 		return asked, err
 	}

@@ -515,6 +515,26 @@ func TestAQueryShowsWhatARestoreMakesOfACellThatLackedAMigration(t *testing.T) {
 	})
 }
 
+func TestACellIsShownAsBeforeAMigrationThatItRanUnderALaterRelease(t *testing.T) {
+	InWorld(t, diarist(), func(t *testing.T, w *World) {
+		earlier := len(w.App.Migrations)
+		jot(w, "a", "old")
+		w.RollOut()
+		w.RollOut()
+		jot(w, "a", "later")
+		w.App.Migrations = append(slices.Clip(w.App.Migrations), `UPDATE log SET text = 'blank'`)
+		w.RollOut()
+		w.Expect(w.Script("a", `SELECT 1`), "200 ")
+		past := cellops.Target{
+			Cell: "a", Past: cellops.Point{BeforeRelease: 2}, Through: 2, EarlierMigrations: earlier, SQL: `SELECT group_concat(text, ' ') FROM log`,
+			Withdrawn: []migration.Repair{{Migration: earlier + 1, First: 2, Last: 2}, {Migration: earlier + 1, First: 4, Last: 4}},
+		}
+		if got := string(Must(w.Operator.Query(t.Context(), past)).Rows[0][0]); got != `"old later"` {
+			t.Errorf("it shows %s", got)
+		}
+	})
+}
+
 func TestARepeatedRestoreLeavesWhatIsUndoneUntilThatIsUndone(t *testing.T) {
 	for name, padding := range map[string]int{"through the log": 1, "as a pack": 2 * overwrite.MaxLoggedFile} {
 		t.Run(name, func(t *testing.T) {

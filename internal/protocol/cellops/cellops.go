@@ -72,12 +72,18 @@ type Target struct {
 	// These are as in a Question. The controller sets them.
 	EarlierMigrations int                `json:"earlierMigrations,omitempty"`
 	Repairs           []migration.Repair `json:"repairs,omitempty"`
+	Withdrawn         []migration.Repair `json:"withdrawn,omitempty"`
 	Through           int                `json:"through,omitempty"`
 }
 
 // numbers names a target's numbers as an export's query has them.
 func (t *Target) numbers() map[string]*int {
 	return map[string]*int{"beforeRelease": &t.Past.BeforeRelease, "through": &t.Through, "earlierMigrations": &t.EarlierMigrations}
+}
+
+// lists is the same for those that the query has in JSON.
+func (t *Target) lists() map[string]*[]migration.Repair {
+	return map[string]*[]migration.Repair{"repairs": &t.Repairs, "withdrawn": &t.Withdrawn}
 }
 
 // Statement is SQL that writes. A repeat with the same Key within ten minutes has no further effect.
@@ -169,8 +175,10 @@ func (n Node) ExportAt(ctx context.Context, t Target) (io.ReadCloser, error) {
 	for name, number := range t.numbers() {
 		query.Set(name, strconv.Itoa(*number))
 	}
-	repairs, _ := json.Marshal(t.Repairs) // It cannot fail for this type.
-	query.Set("repairs", string(repairs))
+	for name, list := range t.lists() {
+		text, _ := json.Marshal(list) // It cannot fail for this type.
+		query.Set(name, string(text))
+	}
 	return n.Client.Stream(ctx, n.Addr, ExportPath+"?"+query.Encode(), nil)
 }
 
@@ -180,7 +188,9 @@ func ParseExport(query url.Values) Target {
 	for name, number := range t.numbers() {
 		*number, _ = strconv.Atoi(query.Get(name)) // What is absent is zero.
 	}
-	_ = json.Unmarshal([]byte(query.Get("repairs")), &t.Repairs)
+	for name, list := range t.lists() {
+		_ = json.Unmarshal([]byte(query.Get(name)), list)
+	}
 	t.Past.At, _ = time.Parse(time.RFC3339, query.Get("at"))
 	return t
 }

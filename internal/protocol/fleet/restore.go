@@ -95,6 +95,8 @@ type Restore struct {
 	Phase RestorePhase `json:"phase,omitempty"`
 	// Floor is the release that every cell must be on first. An earlier one would write again.
 	Floor int `json:"floor,omitempty"`
+	// Incumbent is the latest release that had reached every cell when it was asked for.
+	Incumbent int `json:"incumbent,omitempty"`
 	// Reach counts its plan. Until that is saved, it is what the operator was shown.
 	Reach cellops.Reach `json:"reach"`
 	// Surveyed is the second in which it began to look for its cells.
@@ -276,8 +278,10 @@ func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, 
 // RestoreFloor returns the release that every cell must be on before a fleet is restored, or zero if none has been asked to replace what did the harm.
 func (f Fleet) RestoreFloor(s cellops.Scope) int {
 	switch newest := f.Newest(); {
+	case f.MayBeWithdrawing(s):
+		return newest.Number
 	case s.Through != 0 && newest.Number > s.Through:
-		return s.Through + 1
+		return max(s.Through, f.lastToHaveWithdrawn(s)) + 1
 	case s.Through == 0 && newest.RollbackTo != 0 && !f.Progress.Reached(newest.Number):
 		return newest.Number
 	}

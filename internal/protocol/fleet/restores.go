@@ -196,7 +196,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, IncludeUnknown: q.IncludeUnknown,
 	}
 	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
-	question.Withdrawn = f.withdrawnMigrations(q.Scope, question.EarlierMigrations)
+	question.Withdrawn = f.WithdrawnMigrations(q.Scope)
 	if undone, found := all.Get(q.Undo); found {
 		question.At = undone.Began
 	}
@@ -217,22 +217,6 @@ func (f Fleet) EarlierMigrations(s cellops.Scope) (count int, _ []migration.Repa
 		count = min(f.MigrationsOf(before), len(ledger))
 	}
 	return count, ledger[:count].Repairs(s.BeforeRelease, max(s.Through, s.BeforeRelease))
-}
-
-// withdrawnMigrations is for cellops.Question.Withdrawn.
-func (f Fleet) withdrawnMigrations(s cellops.Scope, earlier int) []migration.Repair {
-	if s.BeforeRelease == 0 {
-		return nil
-	}
-	f.Progress.Migrations = f.Progress.Migrations.AsBrought() // A release that never had every cell is counted by the ledger.
-	ledger, newest, counts := f.Progress.Migrations, f.Newest().Number, map[int]int{}
-	for number := s.BeforeRelease; number <= newest; number++ {
-		counts[number] = len(ledger) // One that is forgotten may have had any.
-		if r, found := f.Release(number); found {
-			counts[number] = f.MigrationsOf(r)
-		}
-	}
-	return ledger.Withdrawn(s.BeforeRelease, max(s.Through, s.BeforeRelease), newest, earlier, func(release int) int { return counts[release] })
 }
 
 // Resumed returns the restore whose cells a request that has been resolved is limited to, if it goes on with one that had the same selection.
@@ -271,16 +255,7 @@ func (all Restores) finished(q RestoreRequest) (Restore, bool) {
 // One can have left something only if its releases could still write, or their migrations still run, and those have been replaced since.
 func (all Restores) repeated(f Fleet, q RestoreRequest) (Restore, bool) {
 	r, found := all.finished(q)
-	return r, found && (r.Scope.Until.IsZero() || !f.hasReplaced(q.Scope)) && !f.hasWithdrawnSince(q.Scope, r.Began)
-}
-
-// hasWithdrawnSince reports whether a migration of a scope's releases outlasted them, and has been withdrawn after a time.
-func (f Fleet) hasWithdrawnSince(s cellops.Scope, t time.Time) bool {
-	earlier, _ := f.EarlierMigrations(s)
-	return slices.ContainsFunc(f.withdrawnMigrations(s, earlier), func(run migration.Repair) bool {
-		next, _ := f.Release(run.Last + 1)
-		return run.Last > s.Through && next.Created.After(t)
-	})
+	return r, found && (r.Scope.Until.IsZero() || !f.hasReplaced(q.Scope)) && !f.hasWithdrawnSince(q.Scope, r)
 }
 
 // hasReplaced reports whether a scope is that of some releases, and a later one has been asked for.

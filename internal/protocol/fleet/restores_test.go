@@ -41,6 +41,7 @@ func (o *operator) begin(q RestoreRequest, after int, want string) {
 	o.Helper()
 	o.keys++
 	r := Restore{RestoreRequest: o.resolve(q, false), Key: fmt.Sprint(o.keys), Phase: RestoreRestoring, Began: o.now, Plan: SavedList{Tag: "plan"}}
+	r.Incumbent = o.f.Progress.LastCompleted()
 	joined, joins, err := o.all.Admit(o.f, r, after)
 	if !joins && err == nil {
 		r.Number = o.all.NextID(o.f)
@@ -514,5 +515,29 @@ func TestARestoreHasWorkAgainOnceAMigrationIsWithdrawn(t *testing.T) {
 	o.f.Progress.Migrations = o.f.Progress.Migrations.With(4, migration.List{Scripts: []migration.Digest{2}})
 	o.begin(q, 1, "2 <nil>")
 	o.end(2)
-	o.begin(q, 2, "2 <nil>")
+	o.f.Progress = o.f.Progress.After(4, Completed{})
+	o.begin(q, 2, "3 <nil>") // Cells could run it until now.
+	o.end(3)
+	o.begin(q, 3, "3 <nil>")
+}
+
+func TestARestoreWaitsUntilAWithdrawnMigrationCanNoLongerRun(t *testing.T) {
+	f, scope := withReleases(0, 0, 0, 0), cellops.Scope{Point: before(2).Point, Through: 2}
+	for i := range f.Releases {
+		f.Releases[i].Digest = fmt.Sprint(i)
+	}
+	expect := func(when string, floor int) {
+		t.Helper()
+		if got := f.RestoreFloor(scope); got != floor {
+			t.Errorf("%s, the floor is release %d, want %d", when, got, floor)
+		}
+	}
+	f.Progress = Progress{MigrationCounts: map[int]int{1: 0, 2: 0, 3: 0}}
+	expect("with no migration", 3)
+	f.Progress = Progress{Migrations: migration.Ledger{}.With(2, migration.List{Scripts: []migration.Digest{1}}), MigrationCounts: map[int]int{1: 0, 2: 1, 3: 1}}
+	expect("while release 4 may lack the migration", 4)
+	f.Progress.MigrationCounts[4] = 1
+	expect("if it has it", 3)
+	f.Progress.MigrationCounts[4] = 0
+	expect("if it lacks it", 4)
 }

@@ -351,6 +351,8 @@ and [the journal's index](README.md) has the design decisions.
 - [DATA17: A long backup kept the copy of a cell that had been deleted and made again](bug-long-backup-loses-letter.md)
 - [DATA12: `fleet query --at` answered with the present](bug-query-of-the-past-reads-the-present.md)
 - [A restore missed a bad migration that somebody else had run](bug-restore-misses-late-migration.md)
+- [A restore ran while its migration was still being withdrawn](bug-restore-outruns-withdrawal.md)
+- [A program of 0.4.0 took imports and backups that it harmed](bug-old-program-returns-in-mid-command.md)
 - [Restores that overlapped went wrong on an app of 0.3.0](bug-restores-overlap-on-old-app.md)
 - [A resumed restore ran `--where` afresh, and doubled a letter](bug-resumed-restore-selects-afresh.md)
 - [DATA2: A backup left out a cell whose deletion was never saved](bug-unsaved-deletion-hides-cell.md)
@@ -368,6 +370,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A13: A compaction's late upload kept a purged cell in history](bug-late-part-outlasts-purge.md)
 - [A purge that waited for a minute brought its cell back](bug-late-purge-revives-cell.md)
 - [S7: An upload that landed late outlived its purge by up to an hour](bug-late-upload-outlives-purge.md)
+- [A purge left a cell in the pack of a range that had split](bug-purge-skips-split-range.md)
 - [Beside a lost catalog, a purge erased the history of its name's next cell](bug-purge-erases-hidden-next-life.md)
 - [L20: A purge erased the history of its name's next cell](bug-purge-erases-next-life.md)
 - [A12, S6: No purge ended once many relays or nodes had come and gone](bug-purge-fails-in-old-fleet.md)

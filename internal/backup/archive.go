@@ -75,8 +75,9 @@ type entry struct {
 	Chunks []chunk     `json:"chunks"`
 	// Commit is as in cellops.Parcel.
 	Commit uint64 `json:"commit,omitempty"`
-	// So is Waiting.
-	Waiting string `json:"waiting,omitempty"`
+	// So are Waiting and HasEntries.
+	Waiting    string `json:"waiting,omitempty"`
+	HasEntries bool   `json:"hasEntries,omitempty"`
 }
 
 func (e entry) isDeleted() bool { return len(e.Waiting) > 0 }

@@ -90,11 +90,11 @@ func (a Archive) Objection(ctx context.Context, b Backup, had migration.Ledger) 
 	return cmp.Or(b.disagreement(had), b.Lack()), nil
 }
 
-// HasDeletedCells reports whether a backup has feed entries that waited in some.
-func (a Archive) HasDeletedCells(ctx context.Context, b Backup) (bool, error) {
+// HasWaitingEntries reports whether a backup has some of the feed's.
+func (a Archive) HasWaitingEntries(ctx context.Context, b Backup) (bool, error) {
 	var found atomic.Bool
 	err := a.eachIndex(ctx, b, func(float64) {}, func(_ context.Context, _ keyspace.Range, entries []entry) error {
-		if slices.ContainsFunc(entries, entry.isDeleted) {
+		if slices.ContainsFunc(entries, func(e entry) bool { return e.HasEntries || e.isDeleted() }) {
 			found.Store(true)
 		}
 		return nil

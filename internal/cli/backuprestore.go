@@ -60,11 +60,14 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if objection == "" && err == nil {
 		objection, err = timesObjection(ctx, s, name, layout, b)
 	}
-	if layout.Outdated && err == nil {
-		var dropsEntries bool
-		if dropsEntries, err = archive.HasDeletedCells(ctx, b); dropsEntries {
-			objection += textIf(objection != "", "; and ") + "it has feed entries of deleted cells, which a program of an earlier Sluice would drop: rebuild the app"
-		}
+	var hasEntries bool
+	if err == nil {
+		hasEntries, err = archive.HasWaitingEntries(ctx, b)
+	}
+	if hasEntries && layout.Outdated {
+		objection += textIf(objection != "", "; and ") + "it has feed entries, which a program of an earlier Sluice would drop: rebuild the app"
+	} else if hasEntries {
+		transfer = transfer.KeepingEntries()
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)

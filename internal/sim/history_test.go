@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
@@ -18,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
 	"sluice.dev/sluice/internal/testkit"
@@ -311,6 +313,28 @@ func TestAnErasedCellIsInNoObjectAndOnNoDisk(t *testing.T) {
 		}
 		s.expectPast(s.b, "victim", early, "")
 		s.expectPast(map[bool]*node{true: s.b, false: k}[half.Contains(keyspace.HashOf("x"))], "x", early, "early")
+	})
+}
+
+func TestAnErasureReachesASplitRangeWhoseLeaseWasMissing(t *testing.T) {
+	play(t, func(s *script) {
+		k := s.archiver(time.Second)
+		s.say(k, "victim", "private")
+		s.Run(time.Hour + time.Minute)
+		s.split(k, 0)
+		s.oracle.damageIsExpected = true
+		parent := testkit.Must(s.objects.Get(context.Background(), lease.Key(keyspace.Root)))
+		s.must(s.objects.Delete(context.Background(), lease.Key(keyspace.Root)))
+		s.say(k, "victim", "")
+		if err := s.wait(background(func() error { return k.engine.Erase(k.Context(), "victim") })); err == nil {
+			t.Error("an erasure has passed over the packs of a range whose lease is missing")
+		}
+		testkit.Must(s.objects.Put(context.Background(), lease.Key(keyspace.Root), parent.Data, bucket.Condition{}))
+		s.must(s.wait(background(func() error { return k.engine.Flush(k.Context(), keyspace.HashOf("victim")) })))
+		s.Run(2 * time.Hour)
+		if s.erase(k, "victim"); len(s.mentions("private")) > 0 {
+			t.Errorf("the cell is in %v", s.mentions("private"))
+		}
 	})
 }
 

@@ -87,7 +87,7 @@ var mutants = []removal{
 	{"a read lease that counts suspension", "p.wallSteps + time.Duration(float64(w.now)*p.rate)", "p.wallSteps + time.Duration(float64(max(w.now, p.suspendedUntil)-p.missed)*p.rate)"},
 	{"the janitor", "go janitor.run()", "_ = janitor"},
 	{"recurring sweeps", "s.schedule(h.sweepable())", "_ = h"},
-	{"sweeping split ranges", "r.Valid() && int64(r.Depth()) >= s.firstDepth.Load()", "false"},
+	{"sweeping split ranges", "r.Valid() && (!routine || int64(r.Depth()) >= s.firstDepth.Load())", "false"},
 	{"stopping on a record that is not open", "state.Value.Phase != Open:", "false:"},
 	{"the trim mark as the log's least end", "return s.Trim + 1", "return s.Trim"},
 	{"the last report as the log's least end", ", LogNext: o.LogNext", ""},

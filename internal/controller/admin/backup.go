@@ -80,19 +80,26 @@ type Transfer struct {
 	// key has each cell take its file once. ofLoad says that it is a load's.
 	key    string
 	ofLoad bool
-	// asOf is as in cellops.WriteTerms.
-	asOf int64
+	// These are as in cellops.WriteTerms.
+	asOf         int64
+	keepsEntries bool
 }
 
 // Transfer returns one for the fleet that has this name and ID.
 func (c *Client) Transfer(name, id string) Transfer {
 	call := rand.Text()[:12]
-	return Transfer{c, Ref{name}, Pin{id}, call, call, false, 0}
+	return Transfer{c, Ref{name}, Pin{id}, call, call, false, 0, false}
 }
 
 // AsOf returns the transfer for the cells of a backup that began at some time.
 func (t Transfer) AsOf(began time.Time) Transfer {
 	t.asOf = began.Unix()
+	return t
+}
+
+// KeepingEntries returns the transfer for cells in which entries of the feed wait.
+func (t Transfer) KeepingEntries() Transfer {
+	t.keepsEntries = true
 	return t
 }
 
@@ -145,7 +152,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries}.Query()
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
 		answer, err := t.upload(ctx, addr, writeRangePath, query, span, &progress, fill)
@@ -215,8 +222,26 @@ func (s *server) mountBackup() {
 		if f, err := s.Controller.Fleet(r.Fleet); err == nil && r.terms.OfLoad && f.LoadKey() != r.terms.Key {
 			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
 		}
-		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error { return n.WriteCells(ctx, r.terms, parcels) })
+		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
+			if err := s.refuseOutdated(r.Fleet, r.terms.KeepsEntries, "would drop the backup's feed entries: rebuild the app, and run the command again"); err != nil {
+				return err
+			}
+			return n.WriteCells(ctx, r.terms, parcels)
+		})
 	})
+}
+
+// refuseOutdated fails if it matters that some holder's program is of an earlier version. A rollback can bring one back
+// while a command runs, so each visit calls this once it has picked its node.
+func (s *server) refuseOutdated(name string, matters bool, flaw string) error {
+	if !matters {
+		return nil
+	}
+	outdated, err := s.Controller.Outdated(name)
+	if outdated {
+		return &rpc.Error{Status: http.StatusBadRequest, Message: "the fleet's program was built with an earlier Sluice, which " + flaw}
+	}
+	return err
 }
 
 // transferClient refuses a preview, whose node may send anything at any length.

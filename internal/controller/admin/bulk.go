@@ -57,6 +57,9 @@ func (s *server) mountBulk() {
 	})
 	serveStream(s, offerFilesPath, touches(Admin, "fleet import"), func(ctx context.Context, c bulkCall[cellops.Offer], w io.Writer) error {
 		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+			if err := s.refuseOutdated(c.Fleet, c.Order.Replace, repeatsReplace); err != nil {
+				return nil, err
+			}
 			return rpc.Open(ctx, n.Client, n.Addr, cellops.OfferFilesPath, c.Order)
 		})
 	})
@@ -84,8 +87,14 @@ func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cel
 	return w, err
 }
 
+// repeatsReplace is the flaw of a program that knows only a cell's last file, and would overwrite the cell again with an earlier one.
+const repeatsReplace = "cannot tell a repeat of --replace from a new import: rebuild the app, or use `sluice cell import --replace`"
+
 func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcels io.Reader, w io.Writer) error {
 	return s.relayPage(ctx, c.Ref, c.Pin, c.Order.span, w, func(ctx context.Context, f fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+		if err := s.refuseOutdated(c.Fleet, c.Order.terms.Replace, repeatsReplace); err != nil {
+			return nil, err
+		}
 		c.Order.terms.Migrations = len(f.Progress.Migrations)
 		return n.Client.Stream(ctx, n.Addr, cellops.ImportFilesPath+"?"+c.Order.terms.Query().Encode(), parcels)
 	})

@@ -29,15 +29,8 @@ type markedFile struct {
 
 func (f markedFile) hashOf() keyspace.Hash { return f.hash }
 
-// errOutdatedReplace refuses a program that knows only a cell's last file, and would overwrite the cell again with an earlier one.
-var errOutdatedReplace = errors.New("the fleet's program was built with an earlier Sluice, which cannot tell a repeat of --replace from a new import, " +
-	"so nothing was changed: rebuild the app, or use `sluice cell import --replace`")
-
 // Import makes each file the content of its cell, unless the cell has had the same file under the same key, or under none.
 func (b *Bulk) Import(ctx context.Context, given []CellFile, options ImportOptions) error {
-	if options.Replace && b.layout.Outdated {
-		return errOutdatedReplace
-	}
 	files := make([]markedFile, len(given))
 	for i, f := range given {
 		files[i] = markedFile{CellFile: f, hash: keyspace.HashOf(f.Cell)}

@@ -40,6 +40,8 @@ type world struct {
 	ahead atomic.Int64
 	// unconfirmed says that the leader has lost the store.
 	unconfirmed atomic.Bool
+	// outdated says that a program of an earlier version has cells.
+	outdated atomic.Bool
 	// intercept, if set, stands between the network and the first server.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
 
@@ -188,7 +190,7 @@ func (c fakeController) Leader() (cluster.Leader, bool) {
 	return cluster.Leader{AdminAddr: c.addrs[epoch%2], Epoch: epoch + 1}, epoch%2 == c.index
 }
 
-func (fakeController) Outdated(string) (bool, error) { return false, nil }
+func (c fakeController) Outdated(string) (bool, error) { return c.outdated.Load(), nil }
 
 func (c fakeController) Confirmed() bool { return c.epoch.Load()%2 == c.index && !c.unconfirmed.Load() }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/history"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -39,7 +40,7 @@ type sweeper struct {
 	inHidden func(lease.Record) error
 	// Only sweepDue uses nextRound.
 	nextRound map[*holding]time.Duration
-	// Below firstDepth the fleet is known to have no lease.
+	// Below firstDepth the fleet seems to have no lease. One may only be missing for now, so an erasure looks all the same, and so does each round.
 	firstDepth atomic.Int64
 
 	mu      sync.Mutex
@@ -97,6 +98,7 @@ func (s *sweeper) scheduleRounds() {
 			s.nextRound[h] = now + firstSweep*s.SweepGrace
 		} else if next <= now {
 			s.nextRound[h] = now + laterSweeps*s.SweepGrace
+			s.firstDepth.Store(0)
 			// Safeguard: recurring sweeps.
 			s.schedule(h.sweepable())
 		}
@@ -155,7 +157,8 @@ func (s *sweeper) sweepNow(l lease.Record) error {
 }
 
 // sweep deletes the garbage of some leases' ranges and of those above them, and reports whether one of the latter has packs left.
-func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, withHistory bool) (shared bool, err error) {
+// Only a routine one deletes history.
+func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, routine bool) (shared bool, err error) {
 	var group errgroup.Group
 	group.SetLimit(parallelSweeps)
 	var left atomic.Bool
@@ -163,22 +166,26 @@ func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, withHistory bool) (
 	seen, byHash := map[keyspace.Range]bool{}, func(a, b keyspace.Range) int { return cmp.Compare(a.First(), b.First()) }
 	for _, leaf := range slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(due))), byHash) {
 		group.Go(func() error {
-			_, err := s.sweepRange(due[leaf], withHistory, func() ([]lease.Record, error) { return []lease.Record{due[leaf]}, nil })
+			_, err := s.sweepRange(due[leaf], routine, func() ([]lease.Record, error) { return []lease.Record{due[leaf]}, nil })
 			return err
 		})
 		// A range that has split writes nothing more, but any range below it may still name what it wrote.
 		// Safeguard: sweeping split ranges.
-		for r := leaf.Parent(); r.Valid() && int64(r.Depth()) >= s.firstDepth.Load() && !seen[r]; r = r.Parent() {
+		for r := leaf.Parent(); r.Valid() && (!routine || int64(r.Depth()) >= s.firstDepth.Load()) && !seen[r]; r = r.Parent() {
 			seen[r] = true
 			switch parent, failure := lease.Read(s.ctx, s.Store, r); {
 			case errors.Is(failure, bucket.ErrNotFound):
-				s.firstDepth.Store(int64(r.Depth()) + 1)
+				if routine {
+					s.firstDepth.Store(int64(r.Depth()) + 1)
+				} else {
+					group.Go(func() error { return s.checkNoPacks(r) })
+				}
 			case failure != nil:
 				err = failure
 			default:
 				group.Go(func() error {
 					leaves := sync.OnceValues(func() ([]lease.Record, error) { return lease.Leaves(s.ctx, s.Store, r) })
-					named, err := s.sweepRange(parent, withHistory && leaf.First() == r.First(), leaves)
+					named, err := s.sweepRange(parent, routine && leaf.First() == r.First(), leaves)
 					left.CompareAndSwap(false, named)
 					return err
 				})
@@ -187,6 +194,15 @@ func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, withHistory bool) (
 	}
 	err = errors.Join(err, group.Wait())
 	return left.Load(), err
+}
+
+// checkNoPacks fails if a range that has no lease has packs. It then had one, and the packs may have any cell below it.
+func (s *sweeper) checkNoPacks(r keyspace.Range) error {
+	listed, err := s.Store.List(s.ctx, lease.PackPrefix(r), "")
+	if len(listed) > 0 {
+		return fmt.Errorf("%w: %s is missing", record.ErrDamaged, lease.Key(r))
+	}
+	return err
 }
 
 // sweepRange deletes the garbage among what was written for l's range, and reports whether packs are left.

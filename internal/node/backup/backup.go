@@ -173,6 +173,9 @@ func (r rangeReader) prepare(ctx context.Context, image engine.Image, known cell
 		p.Same = true
 		return nil, p, nil
 	}
+	if p.HasEntries, err = cellfile.HasWaitingEntries(ctx, r.kernel.Pool, file, size); err != nil {
+		return nil, p, err
+	}
 	p.Bytes, err = cellfile.Shed(ctx, r.kernel.Pool, file, size)
 	return file, p, err
 }

@@ -3,6 +3,7 @@ package outflow_test
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -31,6 +32,27 @@ func TestEntriesThatWaitedInABackupAreSentAfterItsRestore(t *testing.T) {
 		r.answer(0, "")
 		r.expect(time.Minute, "lost", "A2:one A3:two B1:restore")
 		r.expect(0, "a", "A1:taken A2:one A3:two A4:later B1:restore")
+	})
+}
+
+func TestABackupSaysWhichCellsHaveWaitingEntries(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.run("taken", "emit one")
+		time.Sleep(time.Minute)
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("waiting", "emit two")
+		mux, stream := http.NewServeMux(), httptest.NewRecorder()
+		r.Backups.Mount(mux)
+		query := bytes.NewReader(Must(json.Marshal(cellops.RangeQuery{Range: keyspace.Root})))
+		mux.ServeHTTP(stream, httptest.NewRequestWithContext(t.Context(), http.MethodPost, cellops.ReadRangePath, query))
+		has := map[string]bool{}
+		Check(cellops.ReadParcels(stream.Body, func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
+			has[p.Cell] = p.HasEntries
+			return p.Unpack(io.Discard, next)
+		}))
+		if len(has) != 2 || has["taken"] || !has["waiting"] {
+			t.Errorf("got %v", has)
+		}
 	})
 }
 

@@ -76,6 +76,8 @@ type Parcel struct {
 	Mail MailPrint
 	// Waiting, unless empty, says that the cell is deleted, and has no file. These entries of its feed are all that is left, as feed.Encode has them.
 	Waiting string
+	// HasEntries says that some of the feed's wait in the file. It is not set with Same.
+	HasEntries bool
 	// Failure says why the cell could not be read.
 	Failure string
 }
@@ -190,6 +192,8 @@ type WriteTerms struct {
 	OfLoad bool
 	// AsOf is the Unix second in which the backup began, or zero if that is not known.
 	AsOf int64
+	// KeepsEntries has the leader refuse the cells for a program that would drop their feed's waiting entries.
+	KeepsEntries bool
 }
 
 // BackupAge is as in Origin. It is rounded up, since the commit is stamped a moment later.
@@ -202,13 +206,19 @@ func (t WriteTerms) BackupAge(now time.Time) int64 {
 
 // Query puts the terms in a URL.
 func (t WriteTerms) Query() url.Values {
-	return url.Values{"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}, "asOf": {strconv.FormatInt(t.AsOf, 10)}}
+	return url.Values{
+		"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}, "asOf": {strconv.FormatInt(t.AsOf, 10)},
+		"entries": {strconv.FormatBool(t.KeepsEntries)},
+	}
 }
 
 // ParseWrite undoes Query.
 func ParseWrite(query url.Values) WriteTerms {
 	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
-	return WriteTerms{Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true", AsOf: asOf}
+	return WriteTerms{
+		Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true", AsOf: asOf,
+		KeepsEntries: query.Get("entries") == "true",
+	}
 }
 
 // WriteCells makes each file of a stream the content of its cell, in a commit of its own.

@@ -34,6 +34,16 @@ func FirstTimer(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int6
 
 // WaitingEntries returns those that a cell's file has for the feed.
 func WaitingEntries(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) ([]feed.Entry, error) {
+	return firstEntries(ctx, p, file, size, math.MaxInt64)
+}
+
+// HasWaitingEntries reads only the first.
+func HasWaitingEntries(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) (bool, error) {
+	entries, err := firstEntries(ctx, p, file, size, 1)
+	return len(entries) > 0, err
+}
+
+func firstEntries(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size, bytes int64) ([]feed.Entry, error) {
 	if features, err := celldb.FeaturesOf(file); err != nil || features&celldb.Feed == 0 {
 		return nil, err
 	}
@@ -42,7 +52,7 @@ func WaitingEntries(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size 
 		return nil, err
 	}
 	defer s.Close()
-	entries, _, err := feeddb.Of(s).First(math.MaxInt64)
+	entries, _, err := feeddb.Of(s).First(bytes)
 	return entries, err
 }
 

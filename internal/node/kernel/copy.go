@@ -32,7 +32,7 @@ func (cs *Copies) Lingering() int { return int(cs.lingering.Load()) }
 
 // Open returns a kernel on a copy of one cell, which works until ctx ends. The caller closes it.
 func (cs *Copies) Open(ctx context.Context, p *Program, hooks Hooks, cell engine.Copy) *Copy {
-	return &Copy{Program: p, shared: cs, ctx: ctx, hooks: hooks, cell: cell, moved: cs.large.Meter()}
+	return &Copy{Program: p, shared: cs, ctx: ctx, hooks: hooks, cell: cell, moved: cs.large.Meter("")} // All copies count as one cell.
 }
 
 // Copy is the kernel that runs the app on a copy of one cell, one call at a time. It has no engine, scheduler, black box or

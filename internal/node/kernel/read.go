@@ -67,7 +67,7 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 	if j.Scans {
 		defer context.AfterFunc(caller, func() { cancel(context.Cause(caller)) })()
 	} else {
-		*v.moved = k.Scheduler.SlotsOf(class).Meter()
+		*v.moved = k.Scheduler.SlotsOf(class).Meter(cell)
 		limit.Reset(k.HandlerTime())
 	}
 	defer v.moved.Release()

@@ -128,7 +128,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	parts := &struct { // They share one allocation.
 		moved sched.Meter
 		view  View
-	}{moved: k.Scheduler.Large.Meter()}
+	}{moved: k.Scheduler.Large.Meter(turn.Cell())}
 	moved, v := &parts.moved, &parts.view
 	limit := time.AfterFunc(k.HandlerTime(), func() { cancel(ErrTimeout) })
 	defer limit.Stop()

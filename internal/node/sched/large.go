@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,12 +29,12 @@ var heldFrom = [largest + 1]int64{0, 2 << 20, 4 << 20, 12 << 20}
 
 // Slots bounds the transactions of each tier that run at once. One that grows keeps its slot until it has one of the
 // higher tier. Those of the largest wait for no other, so they cannot wait for each other in a circle.
-type Slots struct{ tiers *[largest + 1]chan struct{} }
+type Slots struct{ tiers *[largest + 1]*slotPool }
 
 // NewSlots returns those of a node with these limits.
 func NewSlots(limits launch.Limits) Slots {
-	oneFor := func(bytes int64) chan struct{} { return make(chan struct{}, max(limits.MemoryBytes/bytes, 1)) }
-	return Slots{&[largest + 1]chan struct{}{
+	oneFor := func(bytes int64) *slotPool { return newSlotPool(int(max(limits.MemoryBytes/bytes, 1))) }
+	return Slots{&[largest + 1]*slotPool{
 		1: oneFor(slotShare * heldFrom[1]), 2: oneFor(slotShare * (heldFrom[2] + heldFrom[3]) / 2), largest: oneFor(slotShare * max(limits.BodyBytes, largeBytes)),
 	}}
 }
@@ -43,13 +42,14 @@ func NewSlots(limits launch.Limits) Slots {
 // Meter is one transaction's use of the slots. The zero Meter takes none.
 type Meter struct {
 	slots Slots
+	cell  string
 	bytes int64
 	body  int64
 	tier  tier
 }
 
-// Meter begins to count a transaction's bytes. The caller releases it.
-func (s Slots) Meter() Meter { return Meter{slots: s} }
+// Meter begins to count the bytes of a transaction in a cell. The caller releases it.
+func (s Slots) Meter(cell string) Meter { return Meter{slots: s, cell: cell} }
 
 // Add counts bytes, and waits for a slot if they make the transaction large. The first are those of its body, if it has one.
 func (m *Meter) Add(ctx context.Context, bytes int64) error {
@@ -77,23 +77,18 @@ func (m *Meter) rise(ctx context.Context, to tier) error {
 	if to <= m.tier || m.slots.tiers == nil {
 		return nil
 	}
-	patience := time.NewTimer(MaxCellWait)
-	defer patience.Stop()
-	select {
-	case m.slots.tiers[to] <- struct{}{}:
-		m.Release()
-		m.tier = to
-		return nil
-	case <-ctx.Done():
-	case <-patience.C:
+	if err := m.slots.tiers[to].take(ctx, m.cell); err != nil {
+		return err
 	}
-	return errNoSlot
+	m.Release()
+	m.tier = to
+	return nil
 }
 
 // Release gives back the slot, if one was taken.
 func (m *Meter) Release() {
 	if m.tier > 0 {
-		<-m.slots.tiers[m.tier]
+		m.slots.tiers[m.tier].giveBack(m.cell)
 	}
 }
 

@@ -57,7 +57,7 @@ func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live,
 		Engine:  e, Scheduler: sched.New(config.Limits), Clock: clock.System(),
 		Stats: newStats(), Evidence: evidence.NewTally(), Memos: memo.NewStore(config.Limits.MemoryBytes / memoShare),
 	}
-	handlers := k.Scheduler.Gate.Most() + k.Scheduler.GateOf(sched.Question).Most()
+	handlers := k.Scheduler.Gate.Most() + k.Scheduler.Gate.Overdraft() + k.Scheduler.GateOf(sched.Question).Most()
 	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
 	k.Running.mostLingering = lingeringEach * k.Scheduler.Gate.Most() // Questions have places of their own, but no more memory for this.
 	e.OnSaved(func(logNext uint64) { k.Running.NoteLogNext(k.Name, logNext) })

@@ -53,7 +53,7 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 		return none, nil, k.Refusal(err)
 	}
 	defer snapshot.Close()
-	if err := reader.PassGate(caller, j.Arrived); err != nil {
+	if err := reader.PassGate(caller, snapshot.Tenure(), j.Arrived); err != nil {
 		return none, nil, err
 	}
 	v := &View{

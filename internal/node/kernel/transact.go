@@ -152,7 +152,7 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 	if j.avoidsHeavy && k.heavy.isAhead(txn.Info()) {
 		return none, nil, errHeavy
 	}
-	if err := k.Scheduler.Gate.Enter(caller, turn.PlaceAtGate(j.Arrived)); err != nil {
+	if err := k.Scheduler.Gate.EnterFrom(caller, txn.Tenure(), turn.PlaceAtGate(j.Arrived)); err != nil {
 		return none, nil, err
 	}
 	if j.avoidsHeavy && k.heavy.isAhead(txn.Info()) { // The node may have seen its first meanwhile.
@@ -241,6 +241,11 @@ func commitThroughSplits(txn engine.Txn, change *engine.Change) (engine.Proof, e
 // supervise runs f in another goroutine, and abandons it when v's context or tenure
 // ends. Either way it closes v, and gives up the caller's place at the gate. Followed, unless nil, goes on after a split.
 func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.Txn, f func() outcome[T]) (o outcome[T], readErr error) {
+	gate := k.Scheduler.GateOf(v.class)
+	if v.occupant.view = v; v.Reading != nil {
+		v.occupant.tenure = v.Tenure()
+	}
+	gate.Watch(&v.occupant)
 	done := make(chan outcome[T], 1)
 	k.workers.Go(func() {
 		// This also runs if the app calls runtime.Goexit.
@@ -266,9 +271,12 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 		}
 	}
 	readErr = v.close()
-	k.Scheduler.GateOf(v.class).Leave()
+	gate.LeaveWatched(&v.occupant)
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
+		if readErr == nil && errors.Is(cause, sched.ErrOverloaded) { // It was evicted, which says nothing of the app.
+			readErr = cause
+		}
 		timedOut := errors.Is(cause, ErrTimeout)
 		var deadlock error
 		if timedOut {

@@ -39,7 +39,8 @@ type View struct {
 	waited  atomic.Int64
 	reading atomic.Bool
 	// asking is the time spent waiting for other cells' answers, which is not the app's either.
-	asking waits
+	asking   waits
+	occupant occupant
 	// class is set for a read, and says which gate it has passed.
 	class sched.Class
 	// migratesApart keeps the app from running in the transaction that migrates its cell.

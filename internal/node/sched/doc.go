@@ -11,6 +11,16 @@
 //  3. The processor. Jobs pass the [Gate] in the order in which they came to the node: two for each core, and more while a core
 //     is idle. A new request is refused once the oldest that has not had a look at its cell has waited for maxGateWait.
 //
+// # Shares
+//
+// A job keeps its place while it waits, so no one cause of waiting may have all the places:
+//
+//	a cell's reads and App.Admit   have no more places than are free
+//	a range that waits for data    leaves the last eighth. Its further jobs wait aside, and hold up nobody.
+//	a slow cell's askers           are refused, the latest first, when the gate is full and other jobs want in
+//
+// Work that such askers wait for is [Awaited], and needs none of their places.
+//
 // # Classes
 //
 // All work names its [Class] when it asks for a turn. Work that is no request is recorded somewhere, and so waits rather than

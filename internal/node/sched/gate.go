@@ -47,11 +47,15 @@ type Gate struct {
 	crowded func() bool
 	// simulated says that computing takes no time on the gate's clock.
 	simulated bool
+	shares
 }
 
-// NewGate returns a gate that never has more than so many jobs inside.
+// NewGate returns a gate that never has more than so many jobs inside, apart from its Overdraft.
 func NewGate(most int) *Gate {
-	return &Gate{few: min(2*threads.Cores(), most), most: most, called: make(chan struct{}, math.MaxInt32)}
+	return &Gate{
+		few: min(2*threads.Cores(), most), most: most, called: make(chan struct{}, math.MaxInt32),
+		shares: shares{occupants: map[Occupant]bool{}, aside: map[context.Context]line{}},
+	}
 }
 
 // Heed has the gate admit nobody while an app in other processes is crowded. This process's cores are idle then, so all of a backlog
@@ -138,8 +142,14 @@ func (g *Gate) call() {
 // Enter waits for room. A cell sends one job at a time, so if each went to the back of the
 // line, a busy cell would get one turn for each wait there. A zero arrived means now.
 func (g *Gate) Enter(ctx context.Context, arrived time.Time) error {
+	return g.EnterFrom(ctx, nil, arrived)
+}
+
+// EnterFrom is Enter for a job that may wait for data of the range with that tenure.
+func (g *Gate) EnterFrom(ctx, tenure context.Context, arrived time.Time) error {
 	g.mu.Lock()
-	if len(g.line) == 0 && g.hasRoom() {
+	stepsAside := len(g.aside[tenure]) > 0 || g.exceedsShare(tenure)
+	if !stepsAside && len(g.line) == 0 && g.hasRoom() {
 		g.inside++
 		g.passed++
 		yield := g.passed%yieldEvery == 0
@@ -150,15 +160,23 @@ func (g *Gate) Enter(ctx context.Context, arrived time.Time) error {
 		return nil
 	}
 	now := time.Now()
-	w := g.line.join(cmp.Or(arrived, now))
+	if ctx.Value(awaitedKey{}) != nil {
+		arrived = awaitedArrival
+	}
+	w, longest := &waiter{cmp.Or(arrived, now), make(chan struct{})}, 2*g.patience()
+	if stepsAside { // That is a wait for the store, and says nothing of the node's load.
+		g.aside[tenure], longest = append(g.aside[tenure], w), MaxHeldUp
+	} else {
+		g.line.insert(w)
+		defer func() { g.waited.Add(int64(time.Since(now))) }()
+	}
 	if !g.watching {
 		g.watching = true
 		go g.watch()
 	}
 	g.mu.Unlock()
 
-	defer func() { g.waited.Add(int64(time.Since(now))) }()
-	patience := time.NewTimer(2 * g.patience())
+	patience := time.NewTimer(longest)
 	defer patience.Stop()
 	select {
 	case <-w.admitted:
@@ -168,8 +186,17 @@ func (g *Gate) Enter(ctx context.Context, arrived time.Time) error {
 	case <-ctx.Done():
 	case <-patience.C:
 	}
+	return g.giveUp(w, tenure)
+}
+
+// giveUp ends a wait. It returns nil if the job has been admitted meanwhile.
+func (g *Gate) giveUp(w *waiter, tenure context.Context) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if aside := g.aside[tenure]; aside.remove(w) {
+		g.setAside(tenure, aside)
+		return ErrHeldUp
+	}
 	stillWaited := g.line.remove(w)
 	if stillWaited {
 		return ErrNoCapacity
@@ -181,6 +208,10 @@ func (g *Gate) Enter(ctx context.Context, arrived time.Time) error {
 func (g *Gate) Leave() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.leave()
+}
+
+func (g *Gate) leave() {
 	g.inside--
 	if len(g.line) > 0 && g.hasRoom() {
 		g.admit(1)
@@ -196,7 +227,7 @@ func (g *Gate) hasRoom() bool {
 	if g.inside < g.few {
 		return true
 	}
-	return g.inside < g.most && g.readRunnable() < runtime.GOMAXPROCS(0)
+	return g.inside < g.limit() && g.readRunnable() < runtime.GOMAXPROCS(0)
 }
 
 // readRunnable counts the goroutines that wait for a core. The caller has mu.
@@ -233,7 +264,7 @@ func (g *Gate) hasWaiters() bool {
 }
 
 func (g *Gate) admit(n int) {
-	for ; n > 0 && len(g.line) > 0 && g.inside < g.most; n-- {
+	for ; n > 0 && len(g.line) > 0 && g.inside < g.limit(); n-- {
 		g.inside++
 		g.lastAdmitted = time.Now()
 		g.line.admitFirst()
@@ -245,13 +276,15 @@ func (g *Gate) watch() {
 	for watching := true; watching; {
 		time.Sleep(gateTick)
 		g.mu.Lock()
+		g.recallAside()
 		if g.hasRoom() {
 			g.admit(g.batch())
 		} else if time.Since(g.lastAdmitted) > gateStall {
 			g.admit(1)
 		}
+		g.evictAskers()
 		g.call()
-		watching = len(g.line) > 0 || len(g.lobby) > 0
+		watching = len(g.line) > 0 || len(g.lobby) > 0 || len(g.aside) > 0
 		g.watching = watching
 		g.mu.Unlock()
 	}

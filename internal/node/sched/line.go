@@ -21,9 +21,11 @@ func (l line) place(arrived time.Time) int {
 
 func (l *line) join(arrived time.Time) *waiter {
 	w := &waiter{arrived, make(chan struct{})}
-	*l = slices.Insert(*l, l.place(arrived), w)
+	l.insert(w)
 	return w
 }
+
+func (l *line) insert(w *waiter) { *l = slices.Insert(*l, l.place(w.arrived), w) }
 
 // remove takes out a job that has given up. It reports false if that had been admitted already.
 func (l *line) remove(w *waiter) bool {

@@ -33,7 +33,7 @@ type queue struct {
 	ahead chan struct{}
 	// heldUp counts the reasons why the job that has the turn is waiting for Sluice itself.
 	heldUp atomic.Int32
-	// doorway is set only in a queue of readers.
+	// doorway is set only in a queue that gives several turns at once.
 	doorway *doorway
 }
 

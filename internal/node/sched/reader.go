@@ -44,13 +44,29 @@ func (s *Scheduler) EnterReader(ctx context.Context, class Class, cell string, b
 		}
 	}
 	r := &Reader{scheduler: s, class: class, ticket: t, since: time.Now(), doorway: t.doorway()}
-	select {
-	case r.doorway.door <- struct{}{}:
-		return r, nil
-	case <-ctx.Done():
+	if err := r.doorway.enter(ctx); err != nil {
 		r.leaveQueues()
-		return nil, ErrExpired
+		return nil, err
 	}
+	return r, nil
+}
+
+// enter waits for the door.
+func (d *doorway) enter(ctx context.Context) error {
+	select {
+	case d.door <- struct{}{}:
+		return nil
+	default:
+	}
+	patience := time.NewTimer(MaxHeldUp)
+	defer patience.Stop()
+	select {
+	case d.door <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+	case <-patience.C:
+	}
+	return ErrExpired
 }
 
 func (c Class) waitsInBacklog() bool { return c != Request && c != Question }
@@ -64,8 +80,8 @@ func (t ticket) doorway() *doorway {
 	return t.queue.doorway
 }
 
-// PassGate is Gate.Enter for a read that came to the node at the given time.
-func (r *Reader) PassGate(ctx context.Context, arrived time.Time) error {
+// PassGate is Gate.EnterFrom for a read that came to the node at the given time.
+func (r *Reader) PassGate(ctx, tenure context.Context, arrived time.Time) error {
 	d := r.doorway
 	if err := r.awaitCore(ctx); err != nil {
 		return err
@@ -75,7 +91,7 @@ func (r *Reader) PassGate(ctx context.Context, arrived time.Time) error {
 	} else if d.running.Load() > 0 { // The cell is being served, so other cells' jobs go first.
 		arrived = time.Now()
 	}
-	if err := r.scheduler.GateOf(r.class).Enter(ctx, arrived); err != nil {
+	if err := r.scheduler.GateOf(r.class).EnterFrom(ctx, tenure, arrived); err != nil {
 		return err
 	}
 	r.passed = true
@@ -84,11 +100,19 @@ func (r *Reader) PassGate(ctx context.Context, arrived time.Time) error {
 	return nil
 }
 
-// awaitCore lets a cell run one read for each core, and more only while a core is idle. So reads that wait overlap freely, and reads that spin do not pile up.
+// awaitCore lets a cell run one read for each core, and more only while a core is idle. So reads that wait overlap freely,
+// within the cell's share of the places, and reads that spin do not pile up.
 func (r *Reader) awaitCore(ctx context.Context) error {
-	d, gate := r.doorway, r.scheduler.GateOf(r.class)
-	for d.running.Load() >= int64(gate.cores()) && gate.runnableGoroutines() >= runtime.GOMAXPROCS(0) {
-		if ctx.Err() != nil || time.Since(r.since) > MaxCellWait {
+	gate := r.scheduler.GateOf(r.class)
+	return r.doorway.await(ctx, r.since, func(running int) bool {
+		return (running < gate.cores() || gate.runnableGoroutines() < runtime.GOMAXPROCS(0)) && gate.allowsCell(running)
+	})
+}
+
+// await is for the job in the door, which has waited since the given time. It returns once the cell may run one more.
+func (d *doorway) await(ctx context.Context, since time.Time, allows func(running int) bool) error {
+	for !allows(int(d.running.Load())) {
+		if ctx.Err() != nil || time.Since(since) > MaxCellWait {
 			return ErrExpired
 		}
 		select {
@@ -99,14 +123,31 @@ func (r *Reader) awaitCore(ctx context.Context) error {
 	return nil
 }
 
+// pass is enter and await for a job that need not keep the door until it is inside the gate. The caller calls end.
+func (d *doorway) pass(ctx context.Context, since time.Time, allows func(running int) bool) error {
+	if err := d.enter(ctx); err != nil {
+		return err
+	}
+	defer func() { <-d.door }()
+	if err := d.await(ctx, since, allows); err != nil {
+		return err
+	}
+	d.running.Add(1)
+	return nil
+}
+
+func (d *doorway) end() {
+	d.running.Add(-1)
+	select {
+	case d.ended <- struct{}{}:
+	default:
+	}
+}
+
 // Leave ends the read. The caller leaves the gate itself.
 func (r *Reader) Leave() {
 	if d := r.doorway; r.passed {
-		d.running.Add(-1)
-		select {
-		case d.ended <- struct{}{}:
-		default:
-		}
+		d.end()
 	} else {
 		<-d.door
 	}

@@ -18,6 +18,8 @@ type Turn struct {
 	class      Class
 	// ofTask keeps the turn out of the pace by which timers and mail are refused.
 	ofTask bool
+	// doorway is set in a turn from EnterBeside.
+	doorway *doorway
 }
 
 // Cell is the name of the turn's cell.
@@ -58,6 +60,9 @@ func (t Turn) PlaceAtGate(arrived time.Time) time.Time {
 // Leave ends the turn, and lets the cell's next job begin.
 func (t Turn) Leave() {
 	took := time.Since(t.Since)
+	if t.doorway != nil {
+		t.doorway.end()
+	}
 	if t.backlog == nil && t.class != Request {
 		t.ticket.leave(0)
 		return
@@ -114,9 +119,20 @@ func (s *Scheduler) EnterPatiently(ctx context.Context, cell string) (Turn, erro
 	return Turn{Since: time.Now(), ticket: t, class: Due}, nil
 }
 
-// EnterBeside is Enter for a part of a request that has no transaction. Several of a cell's have a turn at once.
+// EnterBeside is Enter for a part of a request that has no transaction. Several of a cell's have a turn at once, within its share of the gate.
 func (s *Scheduler) EnterBeside(ctx context.Context, cell string, bytes int64) (Turn, error) {
-	return s.enterRequest(ctx, s.beside, cell, bytes)
+	turn, err := s.enterRequest(ctx, s.beside, cell, bytes)
+	if err != nil {
+		return Turn{}, err
+	}
+	d := turn.ticket.doorway()
+	// Safeguard: calls without a transaction keep to their cell's share.
+	if err := d.pass(ctx, turn.Since, s.Gate.allowsCell); err != nil {
+		turn.Leave()
+		return Turn{}, err
+	}
+	turn.doorway = d
+	return turn, nil
 }
 
 func (s *Scheduler) enterRequest(ctx context.Context, qs *queues, cell string, bytes int64) (Turn, error) {

@@ -1,0 +1,54 @@
+package kernel
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/node/sched"
+)
+
+// occupant is a view as the gate sees it.
+type occupant struct {
+	view *View
+	// tenure is that of the cell's range, or nil for a call that has no transaction.
+	tenure context.Context
+
+	mu sync.Mutex
+	// questions has those that are open, the earliest first.
+	questions []sched.Wait
+}
+
+// Awaits implements sched.Occupant.
+func (o *occupant) Awaits() sched.Wait {
+	if o.view.reading.Load() {
+		return sched.Wait{Range: o.tenure}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.questions) == 0 {
+		return sched.Wait{}
+	}
+	return o.questions[0]
+}
+
+// Evict implements sched.Occupant.
+func (o *occupant) Evict(why error) { o.view.cancel(why) }
+
+// ask notes a question to a cell, until the result is called.
+func (o *occupant) ask(cell string) (answered func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	question := sched.Wait{Cell: cell, Since: time.Now()}
+	o.questions = append(o.questions, question)
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		i := slices.Index(o.questions, question)
+		o.questions = slices.Delete(o.questions, i, i+1)
+	}
+}
+
+// NoteQuestion charges the call's place at the gate to the cell that it is asking, until the result is called.
+func (c *Call) NoteQuestion(cell string) (answered func()) { return c.View.occupant.ask(cell) }

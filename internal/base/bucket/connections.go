@@ -24,6 +24,8 @@ const (
 	bulkReads
 	bulkWrites
 	checks
+	// urgentWrites are too large for writes, and must not wait for bulkWrites.
+	urgentWrites
 	classCount
 )
 
@@ -49,6 +51,11 @@ func WarmingWrites(ctx context.Context) context.Context {
 
 // Checking returns a context under which small reads have connections of their own. It is for those that an append waits for.
 func Checking(ctx context.Context) context.Context { return context.WithValue(ctx, readsKey{}, checks) }
+
+type urgentKey struct{}
+
+// Urgent returns a context under which large writes do not wait for uploads. It is for logs and records, which all of a node's cells wait for.
+func Urgent(ctx context.Context) context.Context { return context.WithValue(ctx, urgentKey{}, true) }
 
 const (
 	// A handoff sends about a hundred small requests at once. Requests past these limits wait.
@@ -87,6 +94,7 @@ func newConnections(c Config) *connections {
 		pools.multiplexed[via] = newShared(c)
 	}
 	pools.pooled[checks] = newTransport(c, checkConnections)
+	pools.pooled[urgentWrites] = newTransport(c, bulkConnections)
 	return pools
 }
 
@@ -123,6 +131,9 @@ func (c Config) authorities() *x509.CertPool {
 func (pools *connections) roundTrip(request *http.Request, via class) (*http.Response, error) {
 	if other, ok := request.Context().Value(readsKey{}).(class); ok && via == reads {
 		via = other
+	}
+	if via == bulkWrites && request.Context().Value(urgentKey{}) != nil {
+		via = urgentWrites
 	}
 	var transport http.RoundTripper = pools.pooled[via]
 	if via < bulkReads && pools.offered.Load() {

@@ -164,7 +164,7 @@ func Swap[T any](ctx context.Context, s Store, key string, old Record[T], next T
 	}
 	etag, err := retrySmall(ctx, s, func(ctx context.Context) (string, error) {
 		// Safeguard: compare-and-swap.
-		return s.Bucket.Put(ctx, key, data, bucket.Condition{IfAbsent: old.Revision == 0, IfMatch: old.ETag})
+		return s.Bucket.Put(bucket.Urgent(ctx), key, data, bucket.Condition{IfAbsent: old.Revision == 0, IfMatch: old.ETag})
 	})
 	if err == nil {
 		return Record[T]{next, old.Revision + 1, etag}, nil

@@ -82,7 +82,7 @@ func head(slots []listedSlot, from uint64) uint64 {
 
 func createSlot(ctx context.Context, s record.Store, key string, data []byte) error {
 	_, err := bucket.Retry(ctx, s.Clock, func(ctx context.Context) (string, error) {
-		return s.Bucket.Put(ctx, key, data, bucket.Condition{IfAbsent: true})
+		return s.Bucket.Put(bucket.Urgent(ctx), key, data, bucket.Condition{IfAbsent: true})
 	})
 	return err
 }

@@ -274,7 +274,8 @@ func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.
 	gate.LeaveWatched(&v.occupant)
 	if cause := context.Cause(v.ctx); cause != nil {
 		o.err = cause // Whatever an interrupted handler answered is not its answer.
-		if readErr == nil && errors.Is(cause, sched.ErrOverloaded) { // It was evicted, which says nothing of the app.
+		// An eviction says no more of the app than a failed read does.
+		if readErr == nil && errors.Is(cause, sched.ErrOverloaded) {
 			readErr = cause
 		}
 		timedOut := errors.Is(cause, ErrTimeout)

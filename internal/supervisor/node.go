@@ -200,6 +200,9 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	if end.cause == crashed {
 		said = lastWords(n.home.log())
 	}
+	if end.cause != retired {
+		parent.Status(n.home.status()) // The node's parent saves the black box before this.
+	}
 	var remains launch.PackedRemains
 	if witnessed && end.cause != retired && n.Confine == nil {
 		remains = launch.ReadRemains(n.Dir, end.cause == killed && !end.outOfMemory).Pack()

@@ -69,6 +69,8 @@ func TestMain(m *testing.M) {
 			return "", os.WriteFile(filepath.Join(os.TempDir(), "upload"), []byte(rest), 0o600)
 		case "flood":
 			fmt.Print(strings.Repeat("line of sixteen\n", 3*keptLogBytes/16))
+		case "note":
+			return "", noteInBox(rest)
 		case "exit":
 			os.Exit(len(rest))
 		case "dial", "ask":

@@ -26,6 +26,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/rekey"
 	"sluice.dev/sluice/internal/supervisor/guests"
+	"sluice.dev/sluice/internal/supervisor/parent"
 )
 
 // Ports says where nodes listen.
@@ -166,6 +167,10 @@ func (s *Supervisor) claim(n *node) error {
 
 // spawn runs and supervises the process. After an error, none is left.
 func (s *Supervisor) spawn(n *node, o host.StartOrder, listener *net.TCPListener) error {
+	box := newBoxMemory()
+	if o.Config.BoxInMemory = box != nil; box != nil {
+		defer box.Close()
+	}
 	config, err := json.Marshal(o.Config)
 	if err != nil {
 		return err
@@ -175,7 +180,7 @@ func (s *Supervisor) spawn(n *node, o host.StartOrder, listener *net.TCPListener
 		return err
 	}
 	defer readEnd.Close()
-	if n.ID, err = s.exec(n, o, readEnd, listener); err != nil {
+	if n.ID, err = s.exec(n, o, readEnd, box, listener); err != nil {
 		return errors.Join(err, writeEnd.Close())
 	}
 	n.PID = n.ID.PID
@@ -201,7 +206,7 @@ func (s *Supervisor) spawn(n *node, o host.StartOrder, listener *net.TCPListener
 	return nil
 }
 
-func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener *net.TCPListener) (id proc.ID, _ error) {
+func (s *Supervisor) exec(n *node, o host.StartOrder, config, box *os.File, listener *net.TCPListener) (id proc.ID, _ error) {
 	socket, err := listener.File()
 	if err != nil {
 		return id, err
@@ -216,6 +221,11 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener 
 	cmd := exec.Cmd{
 		Path: s.programs.path(n.Digest), Args: []string{commandPrefix + n.Node.Name}, Env: environment(n.Dir, o), Dir: n.Dir,
 		Stdout: output, ExtraFiles: []*os.File{config, socket},
+	}
+	var keepsake parent.Keepsake
+	if box != nil {
+		launch.Pass(&cmd, launch.BoxFD, box)
+		keepsake = parent.Keepsake{FD: launch.BoxFD, Path: filepath.Join(n.Dir, launch.BlackBoxFile)}
 	}
 	if n.Guests, err = guests.Prepare(cmd.Path, n.Dir, o.Config.Limits); err != nil {
 		return id, err
@@ -236,7 +246,7 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config *os.File, listener 
 	}
 	for tries := 1; ; tries++ {
 		// A program that was just written is busy while some other new child still has its descriptor.
-		if id, err := s.parent.Start(&cmd, n.home.status()); !errors.Is(err, syscall.ETXTBSY) || tries == 100 {
+		if id, err := s.parent.Start(&cmd, n.home.status(), keepsake); !errors.Is(err, syscall.ETXTBSY) || tries == 100 {
 			return id, err
 		}
 		time.Sleep(5 * time.Millisecond)

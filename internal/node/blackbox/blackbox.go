@@ -2,7 +2,9 @@ package blackbox
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/bits"
@@ -49,7 +51,9 @@ var suspension = backoff.Policy{First: 15 * time.Second, Most: 8 * time.Minute}
 //
 // A cell may only have happened to run. Its strike is taken back once its event has been handled again without harm.
 type Box struct {
-	words    []byte
+	words []byte
+	// mirror is set if words are not those of the file.
+	mirror   *mirror
 	release  int
 	suspects map[keyspace.Hash]suspect
 }
@@ -75,23 +79,50 @@ type Sighting struct {
 }
 
 // Open begins an empty box in dir, with so many slots for handlers. Without the file it still keeps its suspects in memory.
+// It maps the file itself, so the whole process stands still if it notes something while the disk hangs.
 func Open(dir string, release, slots int) *Box {
-	b := &Box{words: make([]byte, 8*(firstSlot+slotWords*(TaskSlots+slots))), release: release, suspects: map[keyspace.Hash]suspect{}}
-	b.put(0, version)
-	b.put(releaseWord, uint64(release))
-	if err := b.mapTo(filepath.Join(dir, FileName)); err != nil {
+	b := newBox(release, slots)
+	file, err := createFile(dir)
+	if err == nil {
+		defer file.Close()
+		err = b.mapTo(file)
+	}
+	if err != nil {
 		slog.Warn(noBlackBox, "error", err)
 	}
 	return b
 }
 
-func (b *Box) mapTo(path string) error {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+// OpenInMemory is Open for a node that has a launch.BoxFD, which it closes. The box then never waits for the disk. Its file follows it until ctx ends.
+func OpenInMemory(ctx context.Context, memory *os.File, dir string, release, slots int) *Box {
+	defer memory.Close()
+	b := newBox(release, slots)
+	file, err := createFile(dir)
+	if err == nil {
+		_, err = file.Write(b.words)
+		err = errors.Join(err, b.mapTo(memory))
+		b.mirror = startMirror(ctx, b.words, file)
 	}
-	defer f.Close()
-	if _, err := f.Write(b.words); err != nil {
+	if err != nil {
+		slog.Warn(noBlackBox, "error", err)
+	}
+	return b
+}
+
+func newBox(release, slots int) *Box {
+	b := &Box{words: make([]byte, 8*(firstSlot+slotWords*(TaskSlots+slots))), release: release, suspects: map[keyspace.Hash]suspect{}}
+	b.put(0, version)
+	b.put(releaseWord, uint64(release))
+	return b
+}
+
+func createFile(dir string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(dir, FileName), os.O_RDWR|os.O_CREATE, 0o600)
+}
+
+// mapTo moves the box's words into a shared mapping of a file.
+func (b *Box) mapTo(f *os.File) error {
+	if _, err := f.WriteAt(b.words, 0); err != nil {
 		return err
 	}
 	mapped, err := syscall.Mmap(int(f.Fd()), 0, len(b.words), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
@@ -117,6 +148,7 @@ func (b *Box) put(word int, values ...uint64) {
 		binary.LittleEndian.PutUint64(b.words[8*(word+i):], value)
 	}
 	binary.LittleEndian.PutUint64(b.words[8*(word+len(values)):], checkOf(values))
+	b.mirror.noteChange()
 }
 
 // checkOf changes with any one value, since the factor is odd. It is zero for a record of zeros.

@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +59,7 @@ func NewLive(runtime app.Runtime, e engine.Engine, config launch.Config) (*Live,
 		Stats: newStats(), Evidence: evidence.NewTally(), Memos: memo.NewStore(config.Limits.MemoryBytes / memoShare),
 	}
 	handlers := k.Scheduler.Gate.Most() + k.Scheduler.Gate.Overdraft() + k.Scheduler.GateOf(sched.Question).Most()
-	k.Running = newRunning(handlers, blackbox.Open(config.Dir, config.Node.Release, slotsFor(handlers)))
+	k.Running = newRunning(handlers, openBox(e.Context(), config, slotsFor(handlers)))
 	k.Running.mostLingering = lingeringEach * k.Scheduler.Gate.Most() // Questions have places of their own, but no more memory for this.
 	e.OnSaved(func(logNext uint64) { k.Running.NoteLogNext(k.Name, logNext) })
 	k.Stamp = k.stampNow
@@ -123,4 +124,11 @@ func (k *Live) NextTenure(ctx context.Context, cell string) context.Context {
 		_ = clock.Sleep(ctx, k.Clock, time.Second) // The loop's condition sees the error.
 	}
 	return nil
+}
+
+func openBox(ctx context.Context, config launch.Config, slots int) *blackbox.Box {
+	if config.BoxInMemory {
+		return blackbox.OpenInMemory(ctx, os.NewFile(launch.BoxFD, "box"), config.Dir, config.Node.Release, slots)
+	}
+	return blackbox.Open(config.Dir, config.Node.Release, slots)
 }

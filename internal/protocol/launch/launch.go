@@ -54,6 +54,8 @@ type Config struct {
 	Relays rpc.Credentials `json:"relays,omitzero"`
 	// Confined says that the node cannot open connections, and must ask BrokerFD for them.
 	Confined bool `json:"confined,omitempty"`
+	// BoxInMemory says that the node has a BoxFD. The supervisor fills it in.
+	BoxInMemory bool `json:"boxInMemory,omitempty"`
 	// Traced says that the node's supervisor exports spans.
 	Traced bool `json:"traced,omitempty"`
 	// Guests is the most that a node of the fleet has on this host. The supervisor fills it in.

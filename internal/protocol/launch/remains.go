@@ -15,7 +15,13 @@ import (
 // A node keeps these files in its directory, so that its successor can tell which cell may have killed it.
 const BlackBoxFile, CrashTraceFile = "running", "crash"
 
-const maxBoxBytes, maxTraceBytes = 1 << 20, 64 << 10
+// BoxFD, if Config.BoxInMemory, is a file in memory of MaxBoxBytes. When the node ends, its host copies that over BlackBoxFile, unless it is blank.
+const BoxFD = 7
+
+// MaxBoxBytes bounds a black box.
+const MaxBoxBytes = 1 << 20
+
+const maxTraceBytes = 64 << 10
 
 // Remains are those files of a node that has ended. Only a node decodes them.
 type Remains struct {
@@ -27,7 +33,7 @@ type Remains struct {
 
 // ReadRemains returns what it can. A file that is missing or cut only tells less.
 func ReadRemains(dir string, killed bool) Remains {
-	return Remains{readStart(filepath.Join(dir, BlackBoxFile), maxBoxBytes), readStart(filepath.Join(dir, CrashTraceFile), maxTraceBytes), killed}
+	return Remains{readStart(filepath.Join(dir, BlackBoxFile), MaxBoxBytes), readStart(filepath.Join(dir, CrashTraceFile), maxTraceBytes), killed}
 }
 
 func readStart(path string, most int64) []byte {
@@ -65,7 +71,7 @@ func (r Remains) Pack() PackedRemains {
 // Unpack returns no remains if p is damaged.
 func (p PackedRemains) Unpack() (r Remains) {
 	packed, _ := base64.StdEncoding.DecodeString(string(p)) // What follows fails too.
-	if size, err := s2.DecodedLen(packed); err != nil || size > 2*maxBoxBytes {
+	if size, err := s2.DecodedLen(packed); err != nil || size > 2*MaxBoxBytes {
 		return Remains{}
 	}
 	text, err := s2.Decode(nil, packed)

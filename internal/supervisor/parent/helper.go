@@ -52,15 +52,22 @@ func serveOne(conn *net.UnixConn, children *sync.WaitGroup) error {
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	id, handle, err := start(cmd)
+	var memory *os.File
+	if r.Keepsake != (Keepsake{}) && err == nil {
+		const standardStreams = 3
+		memory = extra[r.Keepsake.FD-standardStreams]
+	}
 	for _, file := range files[1:] {
-		_ = file.Close() // Nothing was written to it here.
+		if file != memory {
+			_ = file.Close() // Nothing was written to it here.
+		}
 	}
 	answer := reply{ID: id}
 	if err != nil {
 		answer.Errno, _ = errors.AsType[syscall.Errno](err)
 		answer.Failure = errors.Join(err, status.Close()).Error()
 	} else {
-		children.Go(func() { bury(cmd.Process, handle, status) })
+		children.Go(func() { bury(cmd.Process, handle, status, r.Keepsake, memory) })
 	}
 	return json.NewEncoder(conn).Encode(answer)
 }
@@ -101,15 +108,20 @@ func start(cmd *exec.Cmd) (id proc.ID, handle *proc.Handle, err error) {
 	return id, handle, err
 }
 
-// bury waits for a child, and saves its status.
-func bury(child *os.Process, handle *proc.Handle, file *os.File) {
+// bury waits for a child, and saves its keepsake, if it has memory for one, and its status.
+func bury(child *os.Process, handle *proc.Handle, file *os.File, keepsake Keepsake, memory *os.File) {
 	defer file.Close()
 	defer handle.Close()
 	if handle.Wait() == nil {
 		// The unreaped child keeps its number from reuse, so this group is certainly its own.
 		_ = syscall.Kill(-child.Pid, syscall.SIGKILL)
 	}
-	if state, err := child.Wait(); err == nil {
+	state, err := child.Wait()
+	if memory != nil {
+		defer memory.Close()
+		keepsake.save(memory)
+	}
+	if err == nil {
 		status, _ := state.Sys().(syscall.WaitStatus)
 		_ = writeStatus(file, uint32(status)) // The status then stays unknown.
 	}

@@ -25,7 +25,8 @@ type request struct {
 	Path, Dir string
 	Args, Env []string
 	// Gaps has the places of ExtraFiles that are nil, in order.
-	Gaps []int
+	Gaps     []int
+	Keepsake Keepsake
 }
 
 // reply has the child's ID, or else why there is no child.
@@ -48,7 +49,7 @@ type Parent struct{ conn *net.UnixConn }
 
 // Start runs cmd in a session of its own, with cmd.Stdout, which must be a file, as both outputs.
 // When the child ends, the rest of its process group is killed, and its status is saved at statusPath.
-func (p *Parent) Start(cmd *exec.Cmd, statusPath string) (proc.ID, error) {
+func (p *Parent) Start(cmd *exec.Cmd, statusPath string, keepsake Keepsake) (proc.ID, error) {
 	status, err := os.OpenFile(statusPath, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return proc.ID{}, err
@@ -57,7 +58,7 @@ func (p *Parent) Start(cmd *exec.Cmd, statusPath string) (proc.ID, error) {
 	if err := errors.Join(writeStatus(status, noStatus), syscall.Flock(int(status.Fd()), syscall.LOCK_SH)); err != nil {
 		return proc.ID{}, err
 	}
-	r, files := request{Path: cmd.Path, Dir: cmd.Dir, Args: cmd.Args, Env: cmd.Env}, []*os.File{status, cmd.Stdout.(*os.File)}
+	r, files := request{Path: cmd.Path, Dir: cmd.Dir, Args: cmd.Args, Env: cmd.Env, Keepsake: keepsake}, []*os.File{status, cmd.Stdout.(*os.File)}
 	for i, file := range cmd.ExtraFiles {
 		if file == nil {
 			r.Gaps = append(r.Gaps, i)

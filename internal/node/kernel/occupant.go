@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/node/sched"
@@ -14,6 +15,8 @@ type occupant struct {
 	view *View
 	// tenure is that of the cell's range, or nil for a call that has no transaction.
 	tenure context.Context
+	// fetching is set while the engine reads. A wait for a slot is not the range's.
+	fetching atomic.Bool
 
 	mu sync.Mutex
 	// questions has those that are open, the earliest first.
@@ -22,7 +25,7 @@ type occupant struct {
 
 // Awaits implements sched.Occupant.
 func (o *occupant) Awaits() sched.Wait {
-	if o.view.reading.Load() {
+	if o.fetching.Load() {
 		return sched.Wait{Range: o.tenure}
 	}
 	o.mu.Lock()

@@ -79,6 +79,8 @@ func (v *View) ReadAt(p []byte, offset int64) (n int, _ error) {
 		}
 		v.holdUps.Begin()
 		defer v.holdUps.End()
+		v.occupant.fetching.Store(true)
+		defer v.occupant.fetching.Store(false)
 		if n, err = v.Reading.ReadAt(p, offset); n < len(p) {
 			return cmp.Or(err, io.ErrUnexpectedEOF)
 		}

@@ -49,6 +49,9 @@ func stuckCells(hold *HoldUp, rowBytes int) App {
 			return "", true
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/small" {
+				return
+			}
 			if RunScript(From(r.Context()).Tx, `SELECT count(*) FROM t WHERE substr(v, -1) = x'00'`); r.URL.Path == "/hold" {
 				hold.Serve(w, r)
 			}
@@ -102,6 +105,25 @@ func expectPlacesBesideStuckCells(t *testing.T, path string, cells int) {
 			}
 		}
 		w.ExpectAtOnce(w.Request("other", "/"), "200")
+		hold.Release()
+		expectAll(w, stuck, "200")
+	}, memoryOf(128))
+}
+
+func TestReadsThatWaitForSlotsAreNotHeldAgainstTheirRange(t *testing.T) {
+	InWorld(t, App{}, func(t *testing.T, w *World) {
+		const cells = 4
+		hold := NewHoldUp(t)
+		restart(w, stuckCells(hold, 3<<20))
+		w.Expect(w.Request("other", "/"), "200")
+		var stuck []<-chan *link.Response
+		for i := range cells {
+			w.Expect(w.Request(CellName(i), "/"), "200")
+		}
+		for i := range cells {
+			stuck = append(stuck, sendApart(w, w.Kernel.Scheduler.Gate.Most()/cells, func(int) *link.Request { return w.Request(CellName(i), "/hold") })...)
+		}
+		w.ExpectAtOnce(w.Request("other", "/small"), "200")
 		hold.Release()
 		expectAll(w, stuck, "200")
 	}, memoryOf(128))

@@ -126,7 +126,7 @@ func ReadMigrated[T any](ctx context.Context, k *Live, cell string, j Job[T]) (r
 	for tries, migrating := 1, false; errors.Is(err, ErrNeedsTurn); tries++ {
 		if !migrating {
 			migrating = true
-			go func() { migrated <- k.Migrate(ctx, cell) }()
+			go func() { migrated <- k.Migrate(sched.Awaited(ctx), cell) }()
 		}
 		var failure error
 		select {

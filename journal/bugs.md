@@ -168,6 +168,9 @@ and [the journal's index](README.md) has the design decisions.
 - [D6: Uploads took a small node far past its memory](bug-uploads-pass-memory-limit.md)
 - [A nearly full host kept cells moving](bug-full-host-keeps-cells-moving.md)
 - [Shrinks piled up behind a rollout](bug-shrinks-pile-up.md)
+- [SERVE4: One cell or range took all of a node's places](bug-one-cell-takes-every-place.md)
+- [SERVE5: Slow large uploads stopped a node's log](bug-uploads-stop-the-log.md)
+- [SERVE5: A hung disk stopped every request of its nodes](bug-hung-disk-stops-handlers.md)
 
 ## Requests and sockets
 

@@ -1,0 +1,41 @@
+# SERVE4: One cell or range took all of a node's places
+
+**Found by** independent testers of the storage core, of work across cells, and of the known issues (models).
+
+**Cause.** A job keeps its place at the gate, and its slot for large values, while it waits. Nothing charged them to what it waited for.
+Giving a place back during a wait is no cure, since the place also bounds SQLite's memory.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A stuck cell's reads held all 64 slots. Other cells waited 10 s, and got 503. | For each slot that a cell holds beyond its first, others have a spare one, up to a quarter more. A free slot goes to the cell with the fewest. | `TestAStuckCellsReadsLeaveSlotsToOtherCells` |
+| Two stuck cells stopped all questions. Four would stop all requests, or eight in `App.Admit`. | A cell gets another place only while it has fewer than are free. | `TestTwoStuckCellsLeavePlacesForOtherQuestions`, `TestAFewStuckCellsLeavePlacesToOtherCells`, `TestCellsThatAreStuckInAdmitLeavePlacesToOtherCells` |
+| Reads of a range that the store failed filled the gate. | The last eighth of the places is not for a range that has many jobs waiting for data. Its further jobs wait aside, for up to 20 s. | `TestARangeThatCannotBeReadLeavesPlacesToOtherRanges` |
+| The askers of one stuck cell filled the gate. | If the gate is full, a job wants in, and a question to a cell has been open for 0.75 s, that cell's latest asker is undone and gets 503. The first 32 stay. | `TestAStuckCellsAskersGiveWayToOtherCells` |
+| Askers had every place, and waited for migrations that needed one. | A migration or `OnRestore` that a question waits for goes first, and may take an eighth more places. | `TestAskersThatHaveEveryPlaceDoNotKeepMigrationsOut` |
+
+The numbers are for the default limits. Each rule has a mutant in `internal/node/sharemutants_test.go`. The testers' five scripts pass.
+A lone cell has as many places and slots as before, which the tests check.
+
+**Options.**
+
+- `internal/base/quota` gives one cell at most half of a pool. That would have halved a lone cell's slots.
+- Refusing a range's jobs, as askers are, would fail requests that only wait for a slow store after a failover. A job's range is known before it enters, so it can wait. Whom it will ask is not.
+- Having the gateway repeat an undone asker would run its handler many times a second.
+
+**A wrong guess.** At first a wait for a slot counted as one for the range's data. Four stuck cells then kept the rest of their range out: `TestReadsThatWaitForSlotsAreNotHeldAgainstTheirRange`.
+
+**Fault suite.** It passed at cb372ec8, before the change. With this change alone, but for the mend of that wrong guess, all 107 tests of `test/faults` passed in one run, on a busy machine.
+
+**Cost.** Slots and places can hold a quarter and an eighth more memory, and three transactions of the largest kind can run where two did. A range whose reads are slow has seven eighths of the places.
+When over 1,024 handlers ask one cell that takes over 0.75 s, some are refused that could have waited up to 2 s for a place. Each transaction takes the gate's lock once more. That has not been timed.
+
+**What is left.** Shares halve, so about a dozen cells that get stuck one after another still fill a gate. Askers are charged to a cell, so those of many cells in one failing range can fill it too.
+An awaited migration still needs a slot if it is large. These were found by reading.
+
+## Why reads that spin still take every core
+
+The sixth script sends 12 reads that never end, and wants their cell to have two cores at most.
+Until its time is up, such a read cannot be told from one that computes for a second less. A lone cell with reads of that kind is to have every core, so the spinning ones get them too.
+Go cannot stop a goroutine afterwards. So within one process, only a limit of two computing reads for every cell would pass, and that undoes [reads on snapshots](reads-on-snapshots.md).
+
+Replacing the node would free the cores only until the cell's next reads came, and then again for as long as its clients kept asking. Neither was built. In the script, other cells' requests all succeed.

@@ -10,6 +10,8 @@
 The first fix loaded every value again. A tester of it (a model) showed that a helper's unrelated savepoint then gave the handler two copies, and 5 of 10 edits were lost.
 Keeping what was loaded after the rollback was considered, but the handler may go on to change the value that it held before. Both languages go through this one place.
 
+An independent tester of the clients (a model) then had a step change the value, and give up before it wrote a row. The next step saved that change. So a value that `Memo` returned within the savepoint is loaded again too.
+
 **Cost.** Each such transaction has all of its cell's memos loaded again.
 
 **Test.** `TestAMemoKeepsNothingThatASavepointUndid`.

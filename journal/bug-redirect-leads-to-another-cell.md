@@ -17,6 +17,9 @@ The node puts the cell before a relative path, if the request's path was only th
 **Cost.** `new URL("/bob/", request.url)` cannot be told from `new URL("/login/", request.url)`. So a TypeScript app that means another cell must now write `/../bob/` or `//HOST/bob/`.
 In a cell that is itself called `login`, the second URL leads to that cell's root. A path has no such doubt.
 
+**A port in `Host`.** Behind a proxy that sends `Host: example.test:443`, a URL without the port was another host to the guest, and the same one to the gateway, so neither added the name.
+An independent tester of the clients (a model) had a write saved in another cell by that. The gateway now treats the request's own domain as it does the fleet's others.
+
 **A guess that was wrong.** An independent tester of the clients (a model) had the cell `7` serve `/7/notes`, and redirect to `${origin}/${cell.name}/9/notes`, as 0.4.0 required. The name was added again, and the write went to another page.
 Where both paths begin with the cell's name and differ, nothing tells that from a URL which was made from the request's. The request now fails, and the log says to redirect to a path. On another domain of the fleet the name is still added, since the guest cannot tell that from a stranger's.
 

@@ -51,12 +51,12 @@ func fleetOf(host, domain string) (string, bool) {
 	return name, ok && dotted && isLabel(first) && (!preview || isLabel(second))
 }
 
-// isOtherDomain reports whether a URL reaches a fleet by another name than a request's Host did. Another port may be another server's.
+// isOtherDomain reports whether a URL reaches a fleet, though not as a request's Host did. It may leave out the port, but another may be another server's.
 func isOtherDomain(location, host string, f *routes.Fleet, clusterDomain string) bool {
 	_, authority, _ := strings.Cut(location, "://")
 	authority, _, _ = strings.Cut(authority, "/")
 	_, port, _ := strings.Cut(authority, ":")
-	if hostName(authority) == hostName(host) || port != "" && !strings.HasSuffix(host, ":"+port) {
+	if port != "" && !strings.HasSuffix(host, ":"+port) {
 		return false
 	}
 	name, found := fleetOf(authority, clusterDomain)

@@ -160,7 +160,8 @@ func TestARedirectToAnotherDomainOfTheFleetStaysInItsCell(t *testing.T) {
 	w.start(Config{})
 	for host, path := range map[string]string{
 		"new.example.org": "/a/page", "new.example.org:8443": "/a/page", "notes.example.test:8443": "/a/page",
-		"new.example.org:3000": "/page", "old.example.com": "/page", "shop.example.com": "/page", "shop.example.test": "/page", "example.net": "/page",
+		"new.example.org:3000": "/page", "old.example.com": "/a/page", "old.example.com:3000": "/page",
+		"shop.example.com": "/page", "shop.example.test": "/page", "example.net": "/page",
 	} {
 		if h := w.postTo("old.example.com:8443", "/a?"+host).header; h.Get("Location") != "https://"+host+path || h[link.LocationHeader] != nil {
 			t.Errorf("a redirect to %s has the header %v", host, h)

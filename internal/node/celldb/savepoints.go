@@ -160,6 +160,13 @@ func (s *Session) Rollbacks(after int64) (count int64, undone []string) {
 	return s.tables.rollbacks, tablesAfter(s.tables.undone, after)
 }
 
+// NoteChange has Rollbacks treat a name as that of a table which the app has just written.
+func (s *Session) NoteChange(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tables.write(name)
+}
+
 // TablesRead returns those that the app reads while f runs.
 func (s *Session) TablesRead(f func()) []string {
 	s.mu.Lock()

@@ -254,6 +254,8 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 		}
 		do("200 off by 0.", "hold", save, add, "count", undo, "compare")
 		do("200 off by 0.", save, add, "hold", undo, "compare")
+		do("200 off by 0.", save, "hold", "count", undo, "compare")
+		do("200 off by 0.", "hold", save, "SAVEPOINT t", "hold", "count", "RELEASE t", undo, "compare")
 
 		do("200 off by 0.", "hold", save, "SAVEPOINT s", add, "count", "RELEASE s", undo, "compare")
 		do("200 off by 0.", "hold", add, "count", save, "CREATE TABLE tags (a); INSERT INTO tags VALUES (1)", undo, "compare", add, "count", "same")

@@ -28,6 +28,7 @@ That left an app's `os.Exit` uncounted in both situations, as a tester of the fi
 The supervisor starts `sluice-parent`, which starts its nodes, saves each one's status in its folder, and ends with the last of them. If the leader has given the node up
 by the time that a supervisor returns, the exit still counts. A node that the library itself ended does not, since it may have lacked its supervisor.
 
-**What remains:** if `sluice-parent` is killed too, the status is lost as before.
+**What remains:** if `sluice-parent` is killed too, the status is lost as before (K2.12). The kernel gives it only to a parent or to the holder of a pidfd, and the node's log is the same after `os.Exit` as after a kill.
+With both witnesses dead, a later supervisor can only guess. Guessing a crash is the first option above.
 
 **Tests:** `TestAnExitThatNoSupervisorSeesGetsAVerdict`, `TestAnExitWithNoSupervisorIsToldFromAKill`, `TestNodesOutliveTheirParent`, `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`, `TestARestartedSupervisorTellsAnExitFromAKill`, `TestAnAppsOwnExitIsACrashUnderANewLeader`.

@@ -64,4 +64,7 @@ A developer (a model) saw two more ways by reading. The simulation showed both, 
 
 **Cost:** a release that never reports gets its verdict after two `readyTimeout`s if all its first nodes were on one host. A rescue takes one more crash.
 
-**What remains:** two bad hosts can still do either, and so can the only host with room. A crash that a host causes still counts against a release on trial.
+Two bad hosts still gave `never ready` while a third had room. That one is now tried too, at the cost of a third `readyTimeout`. `TestTwoBadHostsBringNoVerdict` showed the bug before.
+Trying every host would keep a release that never reports from its verdict for as many timeouts as there are hosts.
+
+**What remains:** three bad hosts can still give the verdict, two can send cells past a stage, and the only host with room can do either. A crash that a host causes still counts against a release on trial.

@@ -12,9 +12,16 @@ So a deploy that follows a restart of the whole cluster needs a request too. `Te
 
 `TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers` shows it.
 
-## Still open after a restart
+## After an idle change and a restart
 
-An independent tester of the comparison (a model) found both. Their scripts are in `test/known/testdata/compared`.
+An independent tester of the comparison (a model) set a variable in an idle fleet, restarted the cluster, and deployed a release that deletes rows. It passed with no sample (GATE2).
+`Progress.Served` named the release before the variable, and counted only if that was the one being compared.
 
-- `Progress.Served` names one release. After an idle fleet gets another, as by `env set`, and restarts, the next passes with no sample (GATE2). Counting any earlier release would also hold sound releases of idle fleets, and was not tried.
-- A sound release waits if no request has come since the restart, and a later request does not free it (GATE14). The advice now says to send requests before deploying again.
+Any release that has served now counts. A fleet that has never had a request still deploys, and so does a repair. An idle fleet whose nodes have handed their samples on has those to try.
+`TestAFleetThatWasIdleSinceAnEarlierReleaseIsNotTakenForOneWithoutUsers` has all four cases, and the tester's script passes.
+
+**Cost.** An idle fleet also waits for a request, or for `rollout accept`, once its samples are over a week old and have not been handed on, or after an `--upgrade` from a program that kept none.
+
+## Still open
+
+A sound release waits if no request has come since a restart, and a later request does not free it (GATE14). The advice says to send requests before deploying again. The tester's script is in `test/known/testdata/compared`.

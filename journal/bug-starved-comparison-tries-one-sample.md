@@ -34,4 +34,21 @@ An independent tester of the comparison (a model) found two ways in which a rele
 - A round that was overdue cut a slow trial off. Its sample had been taken, so its shape was not among those left. It is now reported. `TestAShapeWhoseTrialIsCutOffIsReported` failed before.
 - Only the last try said which shapes were left, and one that a fault broke names none. A holder's report now stands until it finishes another round, and a disturbed try is repeated for it. `TestAFaultInTheSecondTryDoesNotDropTheShapesThatWereLeft` failed before.
 
-Both cost further tries. By reading, a shape is still dropped unsaid if its cell cannot be read or it asks too much, or if its node comes back without the sample (GATE2).
+Both cost further tries.
+
+## A trial that showed nothing
+
+The same tester saw by reading that a shape was dropped if its trial was skipped, as when its cell could not be read. And a route that failed in all three sealed processes counted as tried, though the real event had been served (GATE2).
+
+A holder now reports each shape whose trial showed nothing. Its route is unfinished until some holder has tried that shape. A failure shows nothing if the event was served on the very same state, and both releases fail.
+
+| still holds nothing, and is listed as not compared | why |
+| --- | --- |
+| A sample that fails on a later state of its cell | An inherited insert often fails because its row is there. |
+| One on which only the old release fails | That is what a repair looks like, as of a fault that came with the date. |
+| A shape for which the old release asks too many questions, beside others that were tried | No try could show more, so each deploy would wait. |
+| The shapes of a node that has gone | Its samples went with it, as they do before a trial. |
+
+`TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried` and `TestAShapeWhoseTrialShowedNothingHoldsItsRouteUntilItHasHadAnother` each fail with a mutant that undoes their fix.
+
+**Cost.** An app with a route that needs what a node has in memory, and fails without it, waits at each deploy unless `--accept` names that route.

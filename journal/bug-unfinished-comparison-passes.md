@@ -46,4 +46,4 @@ Such a trial now costs its route nothing, and a route's first sample is always k
 
 ## What is left
 
-One sample finishes a route, if [a second try](bug-starved-comparison-tries-one-sample.md) has no time for more. A route whose old release fails only when sealed counts as tried. A node that is lost before the comparison has asked it takes its samples along unnoticed.
+One sample finishes a route, if [a second try](bug-starved-comparison-tries-one-sample.md) has no time for more. A node that is lost before the comparison has asked it takes its samples along unnoticed.

@@ -60,11 +60,28 @@ This is part of K2.9. A sample was repeated only if its route's counts were in d
 It is now repeated for as long as it differs. The bound on chance holds however runs are chosen. `TestTheNoiseOfOtherSamplesDoesNotHideOneThatAlwaysDiffers` failed before.
 A noisy route costs a few more runs.
 
-One sample's 96 runs outweigh about 45 noisy ones, and more still hide it. Judging each sample alone would end that. But a value that each process draws once for a cell would then be a difference in a third of the odd samples.
+An independent tester of the comparison (a model) then found two faults of that fix.
 
-An independent tester of the comparison (a model) then found two limits, which are open. Their scripts are in `test/known/testdata/compared`.
+- Repeats stopped once a count was certain, and ten noisy samples after that hid the difference in 3 runs of 3 (K2.9).
+- With a randomly seeded hash of a parameter in an answer, the same code was held in 13 of 16 dry runs, and in 2 of 16 before (K2.10).
 
-- The 45 hold only if the noise comes first. Repeats stop once a count is certain, and ten noisy samples after that hid the difference in 3 runs of 3 (K2.9).
-- The repeats have a cost. With a randomly seeded hash of a parameter in an answer, the same code was held in 13 of 16 dry runs, and in 2 of 16 before (K2.10).
+## Two kinds of noise
 
-A fix of either makes the other worse, and none was tried. The repeats stay: a sound release that waits can be accepted, but without them one noisy sample lets a wrong answer reach users.
+Both came from one sum, in which a sample's repeats were weighed against other samples' noise. Those say nothing of each other if a value is drawn for each run, and the repeats say nothing at all if each process fixes it.
+Tuning the sum for either made the other worse, so the two are now told apart.
+
+- A sample that differs in twelve runs in a row is proven, and no amount of noise erases that. A value that is drawn for each run does so with a chance of at most 1 in 4¹².
+- After a proof, a holder repeats the samples that are noisy at that spot. If the old processes disagree twelve times, and each keeps to its own value, the spot has a seed.
+  Then only samples count: it differs if as many differed as were noisy. By chance, half as many do at most. A status, or a call to the network, is never put down to a seed.
+
+| other option | why not |
+| --- | --- |
+| Examine each route's first noisy sample. | Most writes have an id or a time, so each holder would pay a run for each such route, in every sound deploy. |
+| Run the sample again in a fresh set. | Each set is one more draw, so a proof would take nine of them. |
+
+`TestLaterNoiseDoesNotEraseASampleThatAlwaysDiffers` and `TestAHashWithARandomSeedIsNoDifference` failed before, and each rule has a mutant. Both scripts pass: the same code was held in none of 8 dry runs.
+
+**Cost.** Where a release differs, each noisy sample takes one more run, and the first with a seed takes eleven.
+
+**What is left.** With few samples, a seed can still hold a sound release: no noisy one may follow the odd one (K2.10). And where there is a seed, a real difference in fewer samples than are noisy is not seen (K2.9).
+One such sample looks exactly like the seed's own doing.

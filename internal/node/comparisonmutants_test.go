@@ -6,6 +6,9 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "!met ||", "true ||", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
+		{"a seed is no difference", "c.Fixed > 0", "false", "TestAHashWithARandomSeedIsNoDifference"},
+		{"noise erases no proof", "c.Proven > 0", "false", "TestLaterNoiseDoesNotEraseASampleThatAlwaysDiffers"},
+		{"a failure that only the seal explains is no trial", "now == compare.Fails", "false", "TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried"},
 		{"each shape of request is tried", `s.served != ""`, "false", "TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest"},
 		{"no sample of a purged cell is inherited", "svc.hasJustPurged(b.Trial.Cell)", "false", "TestSamplesGoToACellsNextHolderUnlessThatHasJustPurgedIt"},
 		{"a route's name has only the program's words", "c.Vocabulary.BeginsPath(word)", "true", "TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers"},

@@ -13,7 +13,7 @@ func init() {
 		removal
 		foundBy string
 	}{
-		{removal{"a release is never ready only on several hosts", "failed < timing.Misstarts && starting || failed == 1 && untried", "failed < 0 && starting && untried"}, "TestOneHostOnWhichNoNodeGetsReadyBringsNoVerdict"},
+		{removal{"a release is never ready only on several hosts", "failed < timing.Misstarts", "failed < 0"}, "TestOneHostOnWhichNoNodeGetsReadyBringsNoVerdict"},
 		{removal{"a line's deaths on one host are that host's", " && !d.LoopInDoubt(n)", ""}, "TestAHostOnWhichNodesDieTakesNoCellsPastAStage"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy

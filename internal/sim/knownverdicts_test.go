@@ -60,16 +60,31 @@ func TestK2_11ASettingThatCuresItsProgramGoesOn(t *testing.T) {
 	testkit.KnownIssue(t, verdict != "", "the verdict is %q", verdict)
 }
 
-func TestGATE1TwoBadHostsBringNoVerdict(t *testing.T) {
-	var verdict string
-	scenario(t, 2, func(b *testbed) {
-		b.serve(2, "")
-		b.set(func() { b.hosts[0].spoils, b.hosts[1].spoils = unready, unready })
+// verdictBesideBadHosts deploys a sound release when no node gets ready on any host but a new one.
+func verdictBesideBadHosts(t *testing.T, bad int) (verdict string) {
+	scenario(t, bad, func(b *testbed) {
+		b.serve(bad, "")
+		b.set(func() {
+			for _, h := range b.hosts {
+				h.spoils = unready
+			}
+		})
 		b.addHost()
 		b.Run(2 * time.Second)
 		b.deploy("good2", fleet.Options{})
 		b.Run(time.Minute)
 		verdict = b.status("notes").Verdict
 	})
+	return verdict
+}
+
+func TestTwoBadHostsBringNoVerdict(t *testing.T) {
+	if verdict := verdictBesideBadHosts(t, 2); verdict != "" {
+		t.Error(verdict)
+	}
+}
+
+func TestGATE1ThreeBadHostsBringNoVerdict(t *testing.T) {
+	verdict := verdictBesideBadHosts(t, 3)
 	testkit.KnownIssue(t, verdict != "", "the verdict is %q", verdict)
 }

@@ -35,6 +35,8 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"a route that nobody has tried is unfinished", "e.untried()", "e[:0].untried()"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 		{removal{"a comparison that holders did not finish is unfinished", "if tooMuch {", "if tooMuch && false {"}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 		{removal{"a fleet that has lost its samples is not a quiet one", "!tooMuch &&", "false &&"}, "controller/plan/comparison", "TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers"},
+		{removal{"a shape whose trial showed nothing is unfinished", "e.missed(s)", "e[:0].missed(s)"}, "controller/plan/comparison", "TestAShapeWhoseTrialShowedNothingHoldsItsRouteUntilItHasHadAnother"},
+		{removal{"a release that gets cells during a try is compared too", "n != nil &&", "false &&"}, "controller/plan/comparison", "TestAReleaseWhoseCellsAreOnTheirWayIsComparedToo"},
 		{removal{"a doubt is unfinished", "Doubts()...", "Doubts()[:0]..."}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})

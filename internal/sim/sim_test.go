@@ -88,7 +88,7 @@ func TestSeeds(t *testing.T) {
 func TestRunsThatOnceFailed(t *testing.T) {
 	testkit.Slow(t)
 	failed := map[string][]uint64{
-		"Controlled": {7710036}, "Relayed": {7710036}, "Careless": {7710247}, "Compared": {7710026, 9600009}, "Sick": {7710142, 9500028},
+		"Controlled": {7710036}, "Relayed": {7710036}, "Careless": {7710247}, "Compared": {7710026, 9600009, 83400043}, "Sick": {7710142, 9500028},
 	}
 	for _, sc := range scenarios {
 		for _, seed := range failed[sc.name] {

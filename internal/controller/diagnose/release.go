@@ -127,7 +127,7 @@ func (d *Fleet) canBeTried(h *Host) bool {
 }
 
 // FirstStartInDoubt reports whether hosts may be why no node of a release has become ready. They may if it has failed on
-// few and is still starting on another, or on only one while another has room for any holder's cells.
+// few, while another is still starting it or has room for any holder's cells.
 func (d *Fleet) FirstStartInDoubt(number int) bool {
 	late := d.Unready(number)
 	if d.Ready[number] != 0 || d.Charges.Releases[number].StartFailures.Count+len(late) == 0 {
@@ -144,7 +144,7 @@ func (d *Fleet) FirstStartInDoubt(number int) bool {
 		untried = untried || d.canBeTried(h) && !d.Holders.Any(func(n *Node) bool { return h.ObjectionToCellsOf(n) != NoObjection })
 	}
 	// Safeguard: a release is never ready only on several hosts.
-	return failed < timing.Misstarts && starting || failed == 1 && untried
+	return failed < timing.Misstarts && (starting || untried)
 }
 
 // Unready returns the nodes of a release that are lost because they never reported.

@@ -69,20 +69,3 @@ func TestK2_9AJumpInTrafficDoesNotExcuseACostlyRelease(t *testing.T) {
 	verdict := verdictWith(1)
 	testkit.KnownIssue(t, verdict == "", "with twice the traffic, at 20 times the cost, the verdict is %q", verdict)
 }
-
-func TestK2_9MailThatHasOnlyFailedLeavesAReleaseUnproven(t *testing.T) {
-	c, tallies := Case{Ready: true, Trial: NewTrial(newRelease, oldRelease)}, [...]*evidence.Tally{oldRelease: evidence.NewTally(), newRelease: evidence.NewTally()}
-	var now time.Duration
-	deliver := func(release int, ending evidence.Ending) {
-		now += time.Second
-		name := fmt.Sprint(release)
-		tallies[release].Add(&evidence.Call{Work: evidence.Mail, Cell: fmt.Sprint(now), At: now, Ending: ending})
-		c.Trial.Add(name, release, &control.Report{Evidence: new(tallies[release].Report(c.Trial.Known(name), nil))}, now, limits)
-	}
-	for range 20 {
-		deliver(oldRelease, evidence.Success)
-	}
-	deliver(newRelease, evidence.Failure)
-	found := c.series(limits)
-	testkit.KnownIssue(t, len(c.Unseen()) == 0 && found.Outcome == Good, "its only letter failed, it lacks %+v, and the finding is %+v", c.Unseen(), found)
-}

@@ -40,3 +40,25 @@ func TestMailThatTheOldReleaseCannotReadCountsAgainstItsSender(t *testing.T) {
 		}
 	}
 }
+
+func TestMailThatHasOnlyFailedIsADoubtUntilALetterIsRead(t *testing.T) {
+	c, tallies := Case{Ready: true, Trial: NewTrial(newRelease, oldRelease)}, [...]*evidence.Tally{oldRelease: evidence.NewTally(), newRelease: evidence.NewTally()}
+	var now time.Duration
+	deliver := func(release int, ending evidence.Ending) {
+		now += time.Second
+		name := fmt.Sprint(release)
+		tallies[release].Add(&evidence.Call{Work: evidence.Mail, Cell: fmt.Sprint(now), At: now, Ending: ending})
+		c.Trial.Add(name, release, &control.Report{Evidence: new(tallies[release].Report(c.Trial.Known(name), nil))}, now, limits)
+	}
+	for range 20 {
+		deliver(oldRelease, evidence.Success)
+	}
+	deliver(newRelease, evidence.Failure)
+	if found := c.series(limits); found.Outcome != Doubtful {
+		t.Errorf("its only letter failed, and the finding is %+v", found)
+	}
+	deliver(newRelease, evidence.Success)
+	if found := c.series(limits); found.Outcome != Good {
+		t.Errorf("a letter was read, and the finding is %+v", found)
+	}
+}

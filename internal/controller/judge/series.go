@@ -123,6 +123,9 @@ func (h hearing) fault(f evidence.Fault) Finding {
 	if found.Outcome < Bad && hits == h.all.Calls && h.hopeless(f) {
 		found.Outcome, found.Patience = Failing, max(found.Patience, briefly)
 	}
+	if found.Outcome == Good && hits == h.all.Calls && h.neverFailedBefore(f) {
+		found = Finding{Outcome: Doubtful, Patience: atLength}
+	}
 	if found.Outcome == Good {
 		return found
 	}
@@ -141,6 +144,12 @@ func (h hearing) fault(f evidence.Fault) Finding {
 	before := evidence.Share{Hits: old.Faults[f].Hits, Of: old.Calls}
 	found.Reason += fmt.Sprintf(", against %.1f%% before%s%s", 100*before.Rate(), h.mostly(f), shown(h.examples[f]))
 	return found
+}
+
+// neverFailedBefore reports whether the series is mail or timers that the old release has done without a fault.
+// Those are tried again by themselves, so a failure that is too little for a test is soon followed by more, or by a success.
+func (h hearing) neverFailedBefore(f evidence.Fault) bool {
+	return f == evidence.Failed && (h.key.Work == evidence.Mail || h.key.Work == evidence.Timers) && h.old.all.Calls > 0 && h.old.all.Faults[f].Hits == 0
 }
 
 // mostly names the route that has most of the faults of a kind of work, if one does.

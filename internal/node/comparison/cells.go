@@ -32,7 +32,7 @@ func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sampl
 	if err != nil || !present.ok {
 		return s, skip
 	}
-	s.image, s.proof, s.inherited = present.image, proof, false
+	s.image, s.proof, s.inherited, s.outdated = present.image, proof, false, true
 	skip = svc.read(ctx, &s, maxBytes)
 	if skip == "" && !request.IsClients(s.trial.Request) && s.trial.Task != sealed.Migrate {
 		return s, compare.NoSample

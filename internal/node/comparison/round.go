@@ -57,7 +57,7 @@ type duty struct {
 
 // startRound begins once the last round, if any, has ended. If a purge has stopped that in the same order, the new one goes on from there.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
-	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}}}
+	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}, Missed: map[uint32]string{}}}
 	r.ordered, r.tried = time.Now(), map[duty]bool{}
 	if last != nil && last.order.Set == order.Set {
 		<-last.ended
@@ -107,6 +107,7 @@ func (r *round) report() (report *control.Comparison) {
 		report = new(*found)
 		report.Findings, report.Owed = compare.Findings{}, []string{}
 		report.Findings.Add(found.Findings)
+		report.Missed = maps.Clone(found.Missed)
 		for d, tried := range r.tried {
 			if !tried {
 				report.Owed = append(report.Owed, d.route)
@@ -280,9 +281,10 @@ const (
 )
 
 // maxCellBytes is the size of the largest cell that may be tried now. Large ones get a quarter of the set's time, in the round's first half,
-// and beyond that only a route's first trial.
-func (r *round) maxCellBytes(route string) int64 {
-	if r.spent[route] > 0 && (r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2) {
+// and beyond that only a route's first trial, and one of a new migration.
+func (r *round) maxCellBytes(s *sample) int64 {
+	needed := r.spent[account(s.route, s.served)] == 0 || s.sort.migratesLarge && r.service.samples.isDue(s, r.spent)
+	if !needed && (r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2) {
 		return smallCellBytes
 	}
 	return r.service.largestCell()

@@ -46,6 +46,8 @@ type sample struct {
 	inherited bool
 	kept      time.Time
 	bytes     int64
+	// outdated says that its trial has a later state of the cell than the event found.
+	outdated bool
 	// sort is the one that it is kept in.
 	sort sortKey
 }
@@ -59,6 +61,8 @@ type sortKey struct {
 	// parameters stands for the names in the query and in a JSON body. The others are rough sizes.
 	parameters         uint64
 	body, answer, cell uint8
+	// migratesLarge marks the migration of a cell that is large, but not too large to be tried.
+	migratesLarge bool
 }
 
 func (s *sample) sortKey() sortKey {
@@ -174,6 +178,7 @@ func (all *samples) isCrowded() bool {
 // offer keeps a copy of s if there is room. It waits for nothing but mu.
 func (all *samples) offer(s sample) {
 	key, now := s.sortKey(), time.Now()
+	key.migratesLarge = s.route == migrationsRoute && s.image.Info.Bytes > smallCellBytes && s.image.Info.Bytes <= all.maxBytes
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	so := all.sortOf(&s, key)

@@ -2,12 +2,15 @@ package comparison_test
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/compare"
 )
 
 func TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest(t *testing.T) {
@@ -62,5 +65,65 @@ func TestAShapeWhoseTrialIsCutOffIsReported(t *testing.T) {
 	order.For, order.Extra = -time.Minute, 56*time.Second // It may begin shapes, and is overdue after a second.
 	if got := await(th, order, ended); !slices.Contains(got.Hurried, "PUT /") {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried(t *testing.T) {
+	lacking := answering(func(r *http.Request) string {
+		if r.URL.Query().Has("session") {
+			panic("it lacks what the node has in memory")
+		}
+		return "1"
+	})
+	live := answering(saying("1"))
+	th := NewTheatre(t, live, keepingSamples)
+	th.Must(http.MethodPut, CellName(0), "/", "")
+	th.Must(http.MethodPut, CellName(1), "/?session", "")
+	th.Must(http.MethodPost, CellName(2), "/?session", "")
+	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 3 })
+
+	found := await(th, lastMoments(th, lacking, lacking), ended)
+	if missed := slices.Sorted(maps.Values(found.Missed)); !slices.Equal(missed, []string{"POST /", "PUT /"}) || !slices.Equal(found.Owed, []string{"POST /"}) || found.Findings.HasTried("POST /") {
+		t.Errorf("it has missed shapes of %q, and owes %q", missed, found.Owed)
+	}
+	if repair := await(th, lastMoments(th, lacking, live), ended); len(repair.Missed)+len(repair.Owed) > 0 {
+		t.Errorf("a repair has missed %v, and owes %q", repair.Missed, repair.Owed)
+	}
+}
+
+func TestAnInheritedWriteThatFailsOnTheStateThatItLeftOwesNothing(t *testing.T) {
+	app := answering(func(r *http.Request) string {
+		Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t (rowid) VALUES (1)`))
+		return "1"
+	})
+	th := NewTheatre(t, app, keepingSamples)
+	th.Must(http.MethodPut, "ada", "/", "")
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	next := th.Start(1, app)
+	Check(th.HandOff(next))
+	Eventually(t, "the sample has come", func() bool { return next.Comparison.SampledCells()["ada"] })
+	found := await(th, lastMoments(th, app, app), ended)
+	if len(found.Missed)+len(found.Owed) > 0 || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "PUT /", Why: compare.FailsAnyway}) {
+		t.Errorf("got %+v", found)
+	}
+}
+
+func TestARoundThatIsShortOfTimeStillTriesANewMigrationOnALargeCell(t *testing.T) {
+	old := answering(func(r *http.Request) string {
+		if r.Method == http.MethodPost {
+			Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (randomblob(5000000))`))
+		}
+		return ""
+	})
+	next := old
+	next.Migrations = []string{old.Migrations[0], `DELETE FROM t`}
+	th := NewTheatre(t, old, keepingSamples)
+	th.Must(http.MethodPost, "large", "/", "")
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	for i := range 30 {
+		th.Must(http.MethodPut, CellName(i), "/", "")
+	}
+	if got := spots(await(th, lastMoments(th, old, next), ended)); !slices.Contains(got, "Migrations: rows.t.removed: length") {
+		t.Errorf("got %q", got)
 	}
 }

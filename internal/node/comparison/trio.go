@@ -65,7 +65,8 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 	if err != nil {
 		return compare.NoTime, err
 	}
-	known, doubts := t.round.known, &t.round.service.doubts
+	known, doubts, streaks := t.round.known, &t.round.service.doubts, compare.Streaks{}
+	first = streaks.Mark(first)
 	d := doubt{sample: kept, route: route, first: first, spots: known.Note(route, first)}
 	// Safeguard: a doubt outlasts its round.
 	for _, earlier := range doubts.openIn(known) {
@@ -89,6 +90,7 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 		if err != nil {
 			return first.Skip, err
 		}
+		seen = streaks.Mark(seen)
 		t.round.with(func(found *control.Comparison) { found.Findings.NoteRepeat(route, d.first, seen, d.spots) })
 		d.spots = known.NoteRepeat(route, d.first, seen, d.spots)
 	}
@@ -109,9 +111,10 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 			return 0, "", err
 		}
 	}
-	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(account(kept.route, kept.served)))
+	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(kept))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
+	var last results
 	skipped, err := t.settle(kept, route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
@@ -125,14 +128,39 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 		if err != nil {
 			return seen, err
 		}
+		last = all
 		t.survey(&s, all, words)
-		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending != compare.Fails {
+		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending == compare.Succeeds {
 			return compare.Observation{}, nil
 		}
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
 		return seen.With(back), err
 	})
+	switch {
+	case err != nil:
+	case skipped == "":
+		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
+	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
+	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge:
+	case skipped.SaysNothing():
+		t.round.noteMissed(kept)
+	}
 	return len(s.trial.File), skipped, err
+}
+
+// examineNoise repeats a sample that was noisy where another has always differed, to see whether each process keeps to a value of its own there.
+func (t *trio) examineNoise(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words, first compare.Runs) error {
+	spots := first.NoisyAt(t.round.known.InQuestion(s.trial.Route), words)
+	for run := 1; run < compare.Repeats && len(spots) > 0; run++ {
+		later, _, err := t.runWithTasks(ctx, s, callers, words)
+		if err != nil {
+			return err
+		}
+		spots = first.StillAt(spots, later.runs(s.served), words)
+	}
+	t.round.known.NoteFixed(s.trial.Route, spots)
+	t.round.with(func(found *control.Comparison) { found.Findings.NoteFixed(s.trial.Route, spots) })
+	return nil
 }
 
 // observe runs a sample once. The processes meet a cell's states out of order, and no write lasts, so whatever an app remembers of a cell by its
@@ -171,15 +199,27 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 		return all, seen, err
 	}
 	seen = all.runs(s.served).Compare(words)
-	// The old release has served the real event in a tenth of that time, so its processes may have been starved.
-	if seen.Skip == compare.FailsAnyway && s.served != "" && time.Since(began) >= 2*s.trial.Patience {
-		seen.Skip = compare.NoTime
-	}
+	seen.Skip = s.explain(seen.Skip, all[1].Ending, time.Since(began))
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
 	}
 	ended, err := t.run(ctx, sealed.Trial{Task: sealed.RunTasks}, callers)
 	return all, seen.With(ended.runs("").Tasks(words)), err
+}
+
+// explain returns why a sample was not compared, given how the new release ended and how long the three runs took.
+func (s *sample) explain(skip compare.Skip, now compare.Ending, took time.Duration) compare.Skip {
+	switch {
+	case skip != compare.FailsAnyway || s.served == "":
+	// The old release has served the real event in a tenth of that time, so its processes may have been starved.
+	case took >= 2*s.trial.Patience:
+		return compare.NoTime
+	// A write may well fail on a state that already has it. A release that works where the old one has ceased to is a repair.
+	// Safeguard: a failure that only the seal explains is no trial.
+	case s.served != compare.Fails && !s.outdated && now == compare.Fails:
+		return compare.FailsSealed
+	}
+	return skip
 }
 
 // compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
@@ -192,7 +232,9 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
 			return compare.Observation{Skip: compare.NeedsNetwork}, err
 		}
-		return all.runs(served).Compare(words), err
+		seen := all.runs(served).Compare(words)
+		seen.Skip = s.explain(seen.Skip, all[1].Ending, 0)
+		return seen, err
 	})
 	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {
 		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}, skip, err

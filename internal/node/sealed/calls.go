@@ -59,6 +59,8 @@ type Trial struct {
 	After engine.Tail
 	// Columns are those of the old schema. Without them, the outcome is in the schema that the migrations leave.
 	Columns celldb.Columns
+	// Condense says that the holder can compare a large write by its digests, and takes compare.CellTooLarge for one that no answer has room for.
+	Condense bool
 	// Patience is how long the app may take, unless its own limit is less.
 	Patience time.Duration
 
@@ -152,6 +154,7 @@ func (p Process) Prime(ctx context.Context, read *link.Request) error {
 
 // Try runs a trial. The first takes the network from the process for good.
 func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
+	t.Condense = true
 	result, said, err := ask[Result](ctx, p, tryPath, t)
 	result.ReachedOut, result.Restless = result.ReachedOut || said.ReachedOut > 0, said.Unasked > 0
 	return result, err

@@ -15,8 +15,12 @@ import (
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/link"
 )
+
+// maxWrittenBytes leaves an answer room for the rest of its outcome.
+const maxWrittenBytes = host.MaxSealedAnswerBytes / 4 * 3
 
 // run is one run of a trial. It is the kernel.Hooks of its own kernel, and so sees each effect that the app asks for.
 type run struct {
@@ -106,6 +110,10 @@ func (r *run) onCell(result *Result) (err error) {
 			return err
 		}
 		wrote = result.Wrote
+	}
+	if r.Condense && result.Migrated.Bytes()+result.Wrote.Bytes() > maxWrittenBytes {
+		result.Outcome, result.Migrated, result.Wrote, r.tasks = compare.Outcome{Skip: compare.CellTooLarge}, nil, nil, nil
+		return nil
 	}
 	if wrote == nil {
 		return nil

@@ -71,7 +71,9 @@ func (r *run) noteWrites(result *Result, earlier []byte) error {
 					return err
 				}
 				if gone := before.columns[name] != nil && table.Columns == nil; gone && !result.DeletesCell || len(table.Dropped)+len(table.Written)+len(table.Removed) > 0 {
-					result.Tables[name] = table
+					if result.Tables[name] = table; r.Condense {
+						result.Tables[name] = table.Condensed()
+					}
 				}
 			}
 			return nil

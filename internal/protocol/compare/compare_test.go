@@ -186,10 +186,11 @@ func TestTheWayBack(t *testing.T) {
 
 // sample counts a sample as a holder does, and returns how many runs that took.
 func sample(f Findings, run func() Runs) (runs int) {
-	first := run().Compare(program)
+	streaks := Streaks{}
+	first := streaks.Mark(run().Compare(program))
 	doubts := f.Note("GET /a", first)
 	for runs = 1; len(doubts) > 0 && runs < MostRuns; runs++ {
-		doubts = f.NoteRepeat("GET /a", first, run().Compare(program), doubts)
+		doubts = f.NoteRepeat("GET /a", first, streaks.Mark(run().Compare(program)), doubts)
 	}
 	return runs
 }

@@ -45,6 +45,7 @@ type Skip string
 const (
 	NeedsNetwork Skip = "it needs the network"
 	FailsAnyway  Skip = "the old release fails too"
+	FailsSealed  Skip = "it fails only when it is sealed"
 	OutOfDate    Skip = "the old release now refuses it too"
 	NoSample     Skip = "no recent request was kept"
 	NoTime       Skip = "no time was left"
@@ -74,6 +75,11 @@ type Count struct {
 	Noisy    int `json:"noisy,omitempty"`
 	// Agreed counts the repeats, of samples that had differed, in which all three agreed.
 	Agreed int `json:"agreed,omitempty"`
+	// Proven counts the samples that differed in Repeats runs in a row. What varies from run to run does not explain that, however often it does.
+	Proven int `json:"proven,omitempty"`
+	// NoisySamples counts the samples whose first run was noisy, and Fixed those found to be so because each old process keeps to a value of its own.
+	NoisySamples int `json:"noisySamples,omitempty"`
+	Fixed        int `json:"fixed,omitempty"`
 }
 
 // A release that does the same is the odd one out in at most a third of the runs that have one. One that differs is
@@ -89,7 +95,17 @@ const (
 const MostRuns = 8 * Repeats
 
 func (c Count) logOdds() float64 {
-	return float64(c.Differed)*math.Log(byChange/byChance) + float64(c.Noisy)*math.Log((1-byChange)/(1-byChance))
+	odds := float64(c.Differed)*math.Log(byChange/byChance) + float64(c.Noisy)*math.Log((1-byChange)/(1-byChance))
+	switch {
+	// Repeats prove nothing of a value that each process fixes. By chance, there are twice as many noisy samples as ones that differ.
+	// Safeguard: a seed is no difference.
+	case c.Fixed > 0 && c.Samples < c.NoisySamples:
+		return min(odds, 0)
+	// Safeguard: noise erases no proof.
+	case c.Proven > 0:
+		return max(odds, math.Log(certainOdds))
+	}
+	return odds
 }
 
 // Certain reports whether noise is ruled out.
@@ -99,7 +115,7 @@ func (c Count) Certain() bool { return c.logOdds() >= math.Log(certainOdds) }
 // differed down to chance. The measure is a sum, so counts that are not in doubt add up to one that is not.
 func (c Count) doubtful() bool { return c.logOdds() > float64(c.Agreed)/Repeats && !c.Certain() }
 
-func (c Count) isOpen() bool { return c.Differed > 0 && !c.Certain() }
+func (c Count) isOpen() bool { return c.Differed > 0 && c.Proven == 0 }
 
 // These bound Findings.
 const (
@@ -131,7 +147,7 @@ type Route struct {
 
 // SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
 func (s Skip) SaysNothing() bool {
-	return s == NoTime || s == CellUnread || s == NoSample || s == AsksTooMuch
+	return s == NoTime || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
 }
 
 func (r *Route) skip(why Skip, samples int) {
@@ -160,6 +176,7 @@ func (r *Route) add(more Count) Count {
 		c.Old, c.New = more.Old, more.New
 	}
 	c.Samples, c.Differed, c.Noisy, c.Agreed = c.Samples+more.Samples, c.Differed+more.Differed, c.Noisy+more.Noisy, c.Agreed+more.Agreed
+	c.Proven, c.NoisySamples, c.Fixed = c.Proven+more.Proven, c.NoisySamples+more.NoisySamples, c.Fixed+more.Fixed
 	return *c
 }
 
@@ -188,7 +205,7 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 		r.Blank++
 	}
 	for _, c := range seen.Counts {
-		c.Samples = c.Differed
+		c.Samples, c.NoisySamples = c.Differed, c.Noisy
 		if r.add(c).isOpen() && c.Differed > 0 {
 			doubts = append(doubts, c.Spot)
 		}
@@ -214,7 +231,7 @@ func (f Findings) NoteRepeat(route string, first, seen Observation, doubts []Spo
 	}
 	for _, c := range counts {
 		sum, again, before := r.add(c), c.Differed > 0, slices.Contains(doubts, c.Spot)
-		// A sample is repeated for as long as it differs, however noisy the route's others are.
+		// A sample is repeated for as long as it differs and nothing is proven, however noisy the route's others are.
 		if sum.doubtful() && (again || before) || sum.isOpen() && again && before {
 			left = append(left, c.Spot)
 		}

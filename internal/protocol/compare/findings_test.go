@@ -1,10 +1,6 @@
 package compare
 
-import (
-	"testing"
-
-	"sluice.dev/sluice/internal/testkit"
-)
+import "testing"
 
 // showsAmidNoise reports whether a sample that differs in every run is found, after so many others were noisy at the same spot.
 func showsAmidNoise(noisy int) bool {
@@ -13,20 +9,17 @@ func showsAmidNoise(noisy int) bool {
 		found.Note("GET /", Observation{Compared: true, Counts: []Count{{Spot: status, Noisy: 1}}})
 	}
 	differs := Observation{Compared: true, Counts: []Count{{Spot: status, Differed: 1}}}
-	for run, doubts := 1, found.Note("GET /", differs); run < MostRuns && len(doubts) > 0; run++ {
-		doubts = found.NoteRepeat("GET /", differs, differs, doubts)
+	streaks := Streaks{}
+	for run, doubts := 1, found.Note("GET /", streaks.Mark(differs)); run < MostRuns && len(doubts) > 0; run++ {
+		doubts = found.NoteRepeat("GET /", differs, streaks.Mark(differs), doubts)
 	}
 	return found.Differences() != nil
 }
 
 func TestTheNoiseOfOtherSamplesDoesNotHideOneThatAlwaysDiffers(t *testing.T) {
-	for _, noisy := range []int{1, 40} {
+	for _, noisy := range []int{1, 40, 1000} {
 		if !showsAmidNoise(noisy) {
 			t.Errorf("%d noisy samples hide it", noisy)
 		}
 	}
-}
-
-func TestK2_9MuchNoiseHidesASampleThatAlwaysDiffers(t *testing.T) {
-	testkit.KnownIssue(t, !showsAmidNoise(100), "one sample that differs, beside 100 noisy ones")
 }

@@ -77,6 +77,8 @@ type Table struct {
 	Written [][]any
 	// Removed has the rows that are no longer there.
 	Removed [][]any
+	// Digests, if set, stand for Written and Removed.
+	Digests []Digest
 }
 
 // Timer is one of the app's.

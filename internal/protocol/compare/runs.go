@@ -44,6 +44,11 @@ var (
 
 // Compare returns what differs between the releases, and what varies anyway.
 func (r Runs) Compare(words Words) (o Observation) {
+	if r.New.Skip == CellTooLarge && cmp.Or(r.Old.Skip, r.Again.Skip) == "" {
+		o.Compared = true
+		o.differs(Spot{"sqlite.bytes", MoreWork}, "", "")
+		return o
+	}
 	if o.Skip = cmp.Or(r.Old.Skip, r.New.Skip, r.Again.Skip); o.Skip != "" {
 		return o
 	}

@@ -35,9 +35,13 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 			o.differs(Spot{root, Missing}, "", "")
 			continue
 		}
-		each(root, func(run Outcome) any { return run.Tables[name].tree() })
-		lazyWholes(root+".written", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Written) })
-		lazyWholes(root+".removed", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Removed) })
+		if tables := [3]Table{r.Old.Tables[name], r.New.Tables[name], r.Again.Tables[name]}; slices.ContainsFunc(tables[:], Table.isCondensed) {
+			w.compareDigests(root, tables)
+		} else {
+			each(root, func(run Outcome) any { return run.Tables[name].tree() })
+			lazyWholes(root+".written", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Written) })
+			lazyWholes(root+".removed", func(run Outcome) lazyList { return wholeRows(run.Tables[name].Columns, run.Tables[name].Removed) })
+		}
 		for _, column := range r.New.Tables[name].Dropped {
 			if !slices.Contains(r.Old.Tables[name].Dropped, column) {
 				o.differs(Spot{root + "." + words.schemaName(column), Missing}, "", "")

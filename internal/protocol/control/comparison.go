@@ -50,13 +50,15 @@ type Comparison struct {
 	Shapes []uint32 `json:"shapes,omitempty"`
 	// Hurried has the routes of which a shape was left when time ran out.
 	Hurried []string `json:"hurried,omitempty"`
+	// Missed has the route of each shape whose trial has shown nothing. Another sample's may have since.
+	Missed map[uint32]string `json:"missed,omitempty"`
 }
 
 // Untried returns the routes of which the holder has a sample that has yet to be tried. It reports false if there may be others.
 func (c *Comparison) Untried() (routes []string, known bool) {
 	routes = slices.Clone(c.Owed)
 	for name, route := range c.Findings {
-		if route != nil && route.Skipped[compare.NoTime]+route.Skipped[compare.CellUnread] > 0 {
+		if route != nil && route.Skipped[compare.NoTime]+route.Skipped[compare.CellUnread]+route.Skipped[compare.FailsSealed] > 0 {
 			routes = append(routes, name)
 		}
 	}

@@ -174,6 +174,8 @@ func (s subject) mayBeHeld() bool {
 	return s.release.WaitsIfItDiffers(s.Record.Spec.Rollout) && !s.release.Accept.Has(fleet.AllRoutes)
 }
 
+func (s subject) holds(node string) bool { return s.Running(node) != nil && s.Node(node).Holds() }
+
 // excuse says why a holder of an older release has no part in the comparison, or is empty.
 func (s subject) excuse(n *diagnose.Node) string {
 	switch {
@@ -190,10 +192,16 @@ func (s subject) isDue(n *diagnose.Node) bool {
 	return n.Release != s.release.Number && s.excuse(n) == ""
 }
 
+// bringsCells reports whether a node is due, and has cells or is being given some.
+func (s subject) bringsCells(n *diagnose.Node) bool {
+	arriving := !n.Current() && n.Finishing == 0 && n.Release >= s.Record.Progress.LastCompleted()
+	return !n.Gone() && (n.Holds() || arriving) && s.isDue(n)
+}
+
 // whyOff is empty unless it is known that no sound release has cells.
 func (s subject) whyOff() string {
 	// Safeguard: a failover does not turn the comparison off.
-	if s.Unknown > 0 || s.unheldShare() > 0 || s.Holders.Any(s.isDue) {
+	if s.Unknown > 0 || s.unheldShare() > 0 || s.Holders.Any(s.isDue) || s.Nodes.Any(s.bringsCells) {
 		return ""
 	}
 	if n := s.Holders.Find(func(n *diagnose.Node) bool { return s.excuse(n) != "" }); n != nil {

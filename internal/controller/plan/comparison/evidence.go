@@ -2,6 +2,7 @@ package comparison
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -128,6 +129,20 @@ func (e evidence) untried() map[string][]string {
 	return open
 }
 
+// missed returns the routes with a shape that a present holder has a sample of, and of which no trial has shown anything.
+func (e evidence) missed(s subject) (routes []string) {
+	tried := e.shapes()
+	for _, r := range e.outstanding(nil) {
+		for shape, route := range r.found.Missed {
+			if s.holds(r.holder) && !slices.Contains(tried[r.old], shape) {
+				routes = append(routes, route)
+			}
+		}
+	}
+	slices.Sort(routes)
+	return slices.Compact(routes)
+}
+
 // suspects returns the routes, as they are shown, that have looked different to some holder.
 func (e evidence) suspects(s subject) (routes []string) {
 	for _, r := range e {
@@ -154,6 +169,10 @@ func (e evidence) uncleared(s subject, suspects []string) []string {
 // absence says why some of a try's cells have had no holder that finished, in any try. It reports whether too much is unknown for that.
 func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 	done, named := map[string]bool{}, map[string]bool{}
+	covered := map[int]bool{}
+	for _, set := range t.sets {
+		covered[set.old] = true
+	}
 	for _, r := range e {
 		_, known := r.found.Untried()
 		done[r.holder], named[r.holder] = done[r.holder] || finished(r.found), named[r.holder] || known
@@ -177,6 +196,10 @@ func (t try) absence(s subject, e evidence) (why string, tooMuch bool) {
 	for old, share := range late {
 		tooMuch = tooMuch || share >= lateShare*all[old]
 	}
+	// Safeguard: a release that gets cells during a try is compared too.
+	if n := s.Nodes.Find(func(n *diagnose.Node) bool { return s.bringsCells(n) && !covered[n.Release] }); n != nil && !tooMuch {
+		return fmt.Sprintf("release %d got cells meanwhile", n.Release), true
+	}
 	return why, tooMuch
 }
 
@@ -186,9 +209,9 @@ func hasServed(f *diagnose.Fleet, release int) bool {
 	return all.Requests > all.Errors
 }
 
-// lostAllSamples reports whether the old release has served requests, though its present holders have neither had nor inherited one.
+// lostAllSamples reports whether the fleet has served requests, though the old release's present holders have neither had nor inherited one.
 func (t try) lostAllSamples(s subject, e evidence) bool {
-	served := hasServed(s.Fleet, t.with) || s.Record.Progress.Served == t.with
+	served := hasServed(s.Fleet, t.with) || s.Record.Progress.Served != 0
 	hasHad := func(n *diagnose.Node) bool { return n.Release == t.with && n.Said().Traffic.Requests > 0 }
 	return served && !s.Broken(t.with) && !s.Holders.Any(hasHad) && !e.byRelease()[t.with].HasTried(compare.AdmitRoute)
 }
@@ -203,7 +226,9 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	}
 	// Safeguard: a route that nobody has tried is unfinished.
 	untried := e.untried()
-	routes := append(slices.Sorted(maps.Keys(untried)), e.uncleared(s, suspects)...)
+	// Safeguard: a shape whose trial showed nothing is unfinished.
+	missed := e.missed(s)
+	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, e.uncleared(s, suspects))
 	// Safeguard: a comparison that holders did not finish is unfinished.
 	if tooMuch {
 		routes = []string{everyRoute}
@@ -221,11 +246,12 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 		return c
 	}
 	// One that a running holder owes, or that is in doubt, is unfinished for another reason.
-	holds := func(name string) bool { return s.Running(name) != nil && s.Node(name).Holds() }
-	isNoLoss := func(d compare.Difference) bool { return d.Path != "" || slices.ContainsFunc(untried[d.Route], holds) }
+	isNoLoss := func(d compare.Difference) bool {
+		return d.Path != "" || slices.ContainsFunc(untried[d.Route], s.holds) || slices.Contains(missed, d.Route)
+	}
 	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
 		why = "no node has a sample of these routes any more"
 	}
-	c.Unfinished = cmp.Or(why, "trials took too long, or their cells could not be read")
+	c.Unfinished = cmp.Or(why, "trials took too long or failed, or their cells could not be read")
 	return c
 }

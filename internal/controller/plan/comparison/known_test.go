@@ -12,3 +12,11 @@ func TestGATE14ASoundReleaseWaitsForARouteWhoseOnlySampleWasPurged(t *testing.T)
 	held := heldFor(s.finish(t))
 	testkit.KnownIssue(t, held != "", "it is held for %q", held)
 }
+
+func TestGATE2AShapeForWhichNoTryHasTimeHoldsTheRelease(t *testing.T) {
+	s, hurried := newStage(1, 1), same
+	hurried.Hurried = owed
+	s.holder = always(hurried)
+	got := s.finish(t)
+	testkit.KnownIssue(t, heldFor(got) == "", "it passes, and says only that %s", got.Omitted)
+}

@@ -421,3 +421,77 @@ func TestAFaultInTheSecondTryDoesNotDropTheShapesThatWereLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetThatWasIdleSinceAnEarlierReleaseIsNotTakenForOneWithoutUsers(t *testing.T) {
+	inherited := control.Comparison{Findings: compare.Findings{compare.AdmitRoute: {Compared: 1}}}
+	for name, c := range map[string]struct {
+		served  int
+		found   control.Comparison
+		verdict string
+		heldFor string
+	}{
+		"its samples are lost":       {served: 1, found: idle, heldFor: forAll},
+		"they were handed on":        {served: 1, found: inherited},
+		"it has never had a request": {found: idle},
+		"the release is a repair":    {served: 1, found: idle, verdict: "errors"},
+	} {
+		s := newStage(1, 1)
+		s.Record.Releases, s.Record.Progress.Rollout.Release, s.Nodes[0].Release = append(s.Record.Releases, fleet.Release{Number: 3}), 3, 2
+		if s.Record.Progress.Served, s.holder = c.served, always(c.found); c.verdict != "" {
+			s.Record.Progress = s.Record.Progress.After(2, fleet.Judged{Verdict: c.verdict})
+		}
+		if got := s.finish(t); heldFor(got) != c.heldFor {
+			t.Errorf("%s: got %+v", name, *got)
+		}
+	}
+}
+
+func TestAShapeWhoseTrialShowedNothingHoldsItsRouteUntilItHasHadAnother(t *testing.T) {
+	missing, trying := same, same
+	missing.Missed, trying.Shapes = map[uint32]string{7: "GET /a"}, []uint32{7}
+	for name, c := range map[string]struct {
+		later, other control.Comparison
+		heldFor      string
+	}{
+		"it is missed again":      {missing, same, forRoute},
+		"later tries are broken":  {control.Comparison{Broken: true, Owed: []string{}}, same, forRoute},
+		"the next try has it":     {trying, same, ""},
+		"another holder tries it": {missing, trying, ""},
+	} {
+		s := newStage(1, 2)
+		s.holder = func(node string, order *control.ComparisonOrder) control.Comparison {
+			if node == "node1" {
+				return c.other
+			} else if order.Extra > 0 {
+				return c.later
+			}
+			return missing
+		}
+		if got := s.finish(t); heldFor(got) != c.heldFor {
+			t.Errorf("%s: got %+v", name, *got)
+		}
+	}
+}
+
+func TestAReleaseWhoseCellsAreOnTheirWayIsComparedToo(t *testing.T) {
+	for _, c := range []struct {
+		after   time.Duration
+		verdict string
+	}{{0, ""}, {10 * time.Second, ""}, {10 * time.Second, "crashes"}} {
+		s := newStage(1, 2)
+		s.Record.Releases, s.Record.Progress.Rollout.Release = append(s.Record.Releases, fleet.Release{Number: 3}), 3
+		heir, ranges := s.Nodes[1], s.Nodes[1].Ranges
+		if heir.Release, heir.Ranges, heir.Involved = 2, nil, 1; c.verdict != "" {
+			s.Record.Progress = s.Record.Progress.After(1, fleet.Judged{Verdict: c.verdict})
+		}
+		s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
+			return map[string]control.Comparison{"node0": same, "node1": differs}[name]
+		}
+		s.step()
+		s.run(c.after)
+		heir.Ranges, heir.Involved = ranges, 0
+		if got := s.finish(t); heldFor(got) != forValue {
+			t.Errorf("%+v: got %+v", c, *got)
+		}
+	}
+}

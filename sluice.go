@@ -65,8 +65,9 @@ type App struct {
 	// never change or remove one that has been deployed: append another.
 	Migrations []string
 	// Check, if set, returns an error if a cell's data breaks the app's rules. It has [Cell] and [Tx],
-	// and runs only on copies, during a rollout: of an empty database and every cell once the migrations
+	// and runs only on copies, during a rollout: of an empty database and each cell once the migrations
 	// have run, and after each rehearsed write and a sample of real ones. What it writes is thrown away.
+	// Cells that are not whole on a node's disk are only sampled, unless a migration touches rows.
 	//
 	// A release is stopped if a cell fails it that did not before. Operators see the error's text.
 	Check func(ctx context.Context) error

@@ -37,7 +37,10 @@ export interface App {
   onMail?(from: string, payload: Buffer, cell: Cell): Awaitable<void>;
   /** Answers a question from `ask`, on a snapshot. It cannot write or ask, and may run more than once. Put a "no" in the answer, and do not throw it. */
   onAsk?(from: string, payload: Buffer, cell: Cell): Awaitable<Payload>;
-  /** Runs once after the cell has been restored or imported, before any other callback gets it. While it fails, the cell's requests get 503. */
+  /**
+   * Runs once after the cell has been restored or imported, before any other callback gets it, but for a question from another cell's `onRestore`.
+   * While it fails, the cell's requests get 503.
+   */
   onRestore?(cause: RestoreCause, cell: Cell): Awaitable<void>;
 
   /** The functions that `cell.start` and `cell.go` may run. */

@@ -322,6 +322,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A check of questions, the feed and the commands for all cells](check-across-cells.md) |  |
 | [A check of sick and heavy fleets](check-of-sick-and-heavy-fleets.md) |  |
 | [A check of operating a cluster](check-of-operating.md) |  |
+| [Checking that a fleet comes to rest](coming-to-rest.md) |  |
 | [The audit of 0.4.0](audit-of-0.4.0.md) | each promise, its check, and what was found |
 | [The audit's third pass](audit-of-0.4.0-again.md) | why the second failed, late retries on a slow store, and the last runs |
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |

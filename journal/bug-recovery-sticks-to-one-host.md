@@ -26,7 +26,15 @@ A recovery that needs over 15 s may move to a host that lacks the files.
 
 `TestARecoveryLeavesHostsThatLackAPartOfTheStore`, in internal/sim.
 
-## What is left
+## SERVE20: A node that saves but cannot read
 
-A recovery can also succeed on such a host. A cell whose pack is in the store process that the host lacks then stays unserved until the cut ends, since nothing moves a node that saves but cannot read.
-The tester's script failed in that way after the fix, for 1 of 40 cells.
+**How it showed.** A recovery can also succeed on such a host. A cell whose pack was in the store process that the host lacked then stayed unserved until the cut ended. The tester's script failed in that way, for 1 of 40 cells.
+
+**Cause.** A holder was judged only by its log.
+
+**Fix.** A node reports a pack whose reads have had no answer for 10 s. The leader asks the store for the same key, as it does for a log's slot. If it is answered for 30 s while the node is not, the node is given up, and its replacement goes to another host.
+Nothing is done if no host is better, if most hosts have had that trouble, or while the node restores a megabyte a second. A handoff would spare the node's other cells a failover, but it needs the gate open and the giver's store whole.
+
+**Tests.** `TestCellsLeaveAHostThatSavesButCannotReadThem`, which fails with its mutant, `TestNoNodeIsGivenUpForAPackThatTheLeaderCannotReadEither` and `TestCellsStopMovingWhenNoHostCanReadThem`, in internal/sim.
+
+**Cost.** The cells are down for about 40 s, and the node's others fail over. Reports have one more field. A preview, or a node of an earlier library, stays where it is.

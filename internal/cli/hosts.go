@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,14 +49,26 @@ func hostsCommand(g *globals) *cobra.Command {
 				if h.Slow != "" {
 					fmt.Fprintf(w, "%s is slow (%s): %s\n", h.Name, h.Slow, printable(h.SlowDetail))
 				}
+				if err := unkillable(h); err != nil {
+					fmt.Fprintln(w, err)
+				}
 			}
 		})
 	})
 }
 
+// unkillable says what only an operator can end on a host, if anything.
+func unkillable(h fleet.HostStatus) error {
+	if len(h.Unkillable) == 0 {
+		return nil
+	}
+	nodes := strings.Join(h.Unkillable, ", ")
+	return admin.EndingVerdict.Because(fmt.Errorf("%s cannot kill %s, whose cells have left: check its disk, or restart the machine", h.Name, nodes))
+}
+
 func hostState(h fleet.HostStatus) string {
 	switch {
-	case h.Drained && h.Nodes == 0:
+	case h.Drained && h.Nodes+len(h.Unkillable) == 0:
 		return "Drained"
 	case h.Drained:
 		return "Draining"
@@ -114,7 +127,7 @@ func awaitDrained(ctx context.Context, s session, name string, see func(state st
 			if emptyPolls++; hosts[i].Nodes > 0 {
 				emptyPolls = 0
 			} else if hosts[i].Reachable || emptyPolls > int(silentHostWait/pollPause) {
-				return nil
+				return unkillable(hosts[i])
 			}
 			elsewhere := slices.ContainsFunc(hosts, func(h fleet.HostStatus) bool { return h.Reachable && !h.Drained })
 			see(fmt.Sprintf("nodes left on %s: %d%s", name, hosts[i].Nodes, textIf(!elsewhere, ", and no other host can take their cells")))

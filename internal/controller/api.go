@@ -192,10 +192,12 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 		return nil, err
 	}
 	t.hosts.refresh.Ring()
-	nodes := map[string]int{}
+	nodes, stuck := map[string]int{}, map[string][]string{}
 	unkillable := t.unkillableNodes()
 	for _, p := range t.nodeProcesses() {
-		if !unkillable[p.Name] {
+		if unkillable[p.Name] {
+			stuck[p.Host] = append(stuck[p.Host], p.Name)
+		} else {
 			nodes[p.Host]++
 		}
 	}
@@ -207,7 +209,7 @@ func (c *Controller) Hosts() ([]fleet.HostStatus, error) {
 	for i, m := range h.sorted {
 		hosts[i] = fleet.HostStatus{
 			Name: m.Name, Addr: m.Addr, Reachable: m.reachable(t.now()), Drained: h.drained(m), Build: build.Of(m.Build),
-			Nodes: nodes[m.Name] + h.describe(m, t.now()).Nodes - m.nodes, CannotConfine: m.state.CannotConfine,
+			Nodes: nodes[m.Name] + h.describe(m, t.now()).Nodes - m.nodes, Unkillable: stuck[m.Name], CannotConfine: m.state.CannotConfine,
 		}
 		if verdict := h.judge.Of(m.Name); verdict.Named() {
 			hosts[i].Slow, hosts[i].SlowDetail = verdict.Cause, verdict.Detail()

@@ -27,14 +27,17 @@ func (t *term) followCutOffGateways() {
 }
 
 func (t *term) nameCutOff(alone []cutoff.Note) {
-	var names []string
+	var names, failing []string
 	before := t.routes.Reach().CutOff
 	for _, n := range alone {
 		if names = append(names, n.Gateway); !slices.Contains(before, n.Gateway) {
 			t.events.add(fleet.Event{Kind: "cut-off", Message: "gateway " + n.Gateway + " reaches no node, while others do"})
 		}
+		if !n.Unused {
+			failing = append(failing, n.Gateway)
+		}
 	}
-	t.routes.SetCutOff(names)
+	t.routes.SetCutOff(names, failing)
 }
 
 // nodeAnswers reports whether a node of any fleet answers this leader.

@@ -32,6 +32,20 @@ func (r *runner) probe(n *observe.Node, name string) {
 	}
 }
 
+// probePacks asks the store for each pack that a node cannot read. The caller has the lock.
+func (r *runner) probePacks() {
+	for _, n := range r.known.Nodes {
+		if key := n.PackProbeDue(); key != "" {
+			n.PackProbe.UnderWay = true
+			r.term.spawn(func() {
+				answered := r.storeAnswers(key)
+				r.term.sleep(r.ctx, timing.Heartbeat, nil)
+				r.learn(func() { r.known.PackProbed(n, key, answered) })
+			})
+		}
+	}
+}
+
 // storeAnswers reports whether the store answers most calls for a key, which need not exist. A node repeats a call that
 // fails, so a few errors do not explain its wait. One call that hangs does.
 func (r *runner) storeAnswers(key string) bool {

@@ -163,7 +163,8 @@ func (r *runner) pass() time.Duration {
 	r.strays.survey(o)
 	reach := t.routes.Reach()
 	o.HeardGateways(reach.Unreached, reach.Silent)
-	o.Gateways.By, o.Gateways.CutOff, o.Gateways.Slow = reach.By, reach.CutOff, t.gateways.slow()
+	o.Gateways.By, o.Gateways.CutOff, o.Gateways.Failing = reach.By, reach.CutOff, reach.Failing
+	t.gateways.describe(&o.Gateways)
 	o.Introduced(t.routes.Introduce(r.id, o.Newcomers()))
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
@@ -171,6 +172,7 @@ func (r *runner) pass() time.Duration {
 	}
 	t.hosts.noteCopying(o.CopyingHosts())
 	r.listen()
+	r.probePacks()
 	r.tendRestores()
 	r.tendPurges()
 	r.migrating.tend(r)

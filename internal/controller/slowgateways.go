@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -21,6 +23,8 @@ type gatewayTable struct {
 	mu    sync.Mutex
 	timed map[string]*timedGateway
 	judge slowhost.GatewayJudge
+	// missing has since when each gateway that the store lists has not followed the leader.
+	missing map[string]time.Duration
 }
 
 type timedGateway struct {
@@ -31,7 +35,7 @@ type timedGateway struct {
 	answers bool
 }
 
-// follow reads the gateways' addresses when others come to follow, and now and then while one does not answer.
+// follow reads the gateways' addresses when others come to follow, and now and then while one does not answer or is missing.
 func (g *gatewayTable) follow() {
 	t := g.term
 	var last []string
@@ -39,6 +43,7 @@ func (g *gatewayTable) follow() {
 		following := slices.Sorted(maps.Keys(t.routes.Following()))
 		if !slices.Equal(following, last) || t.now()-read >= timing.Resync && !g.allAnswer(following) {
 			members := slices.Clone(g.role.members(t.ctx, t))
+			g.noteMissing(members, following, t.now())
 			g.timeOnly(slices.DeleteFunc(members, func(m cluster.Member) bool { return !slices.Contains(following, m.Name) }))
 			last, read = following, t.now()
 		}
@@ -48,7 +53,19 @@ func (g *gatewayTable) follow() {
 func (g *gatewayTable) allAnswer(names []string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !slices.ContainsFunc(names, func(name string) bool { return g.timed[name] == nil || !g.timed[name].answers })
+	return len(g.missing) == 0 && !slices.ContainsFunc(names, func(name string) bool { return g.timed[name] == nil || !g.timed[name].answers })
+}
+
+func (g *gatewayTable) noteMissing(listed []cluster.Member, following []string, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	missing := map[string]time.Duration{}
+	for _, m := range listed {
+		if !slices.Contains(following, m.Name) {
+			missing[m.Name] = cmp.Or(g.missing[m.Name], now)
+		}
+	}
+	g.missing = missing
 }
 
 func (g *gatewayTable) timeOnly(members []cluster.Member) {
@@ -100,4 +117,11 @@ func (g *gatewayTable) slow() map[string]string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.judge.Slow
+}
+
+// describe fills in what the table knows.
+func (g *gatewayTable) describe(known *observe.Gateways) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	known.Slow, known.Overloaded, known.Missing = g.judge.Slow, g.judge.Overloaded, g.missing
 }

@@ -26,6 +26,9 @@ func (g *Gateway) serveUntil(stopping <-chan struct{}, ready func() error) http.
 			telemetry.Readiness(ready)(w, r)
 			return
 		}
+		if !g.isProbe(r, telemetry.HealthPath) {
+			g.table.NoteUse()
+		}
 		g.ServeHTTP(w, r)
 	})
 }

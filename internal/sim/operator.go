@@ -226,13 +226,7 @@ func (c *operator) converge(cells []string) error {
 	for deadline := c.Now() + convergeWithin; c.Now() < deadline; c.Run(2 * time.Second) {
 		c.reviveControllers()
 		f := c.record()
-		if f.Paused || f.Verdict(f.Newest()) != "" && c.faultsExcuse(f.Verdict(f.Newest())) {
-			c.change("resume", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Resume(true) })
-		}
-		if len(f.Spec.Rollout.Stages) > 0 {
-			c.promote()
-		}
-		c.accept()
+		c.helpOn(f)
 		if problem = c.unsettled(f); problem == nil {
 			return c.readAll(cells)
 		}
@@ -243,6 +237,17 @@ func (c *operator) converge(cells []string) error {
 		}
 	}
 	return fmt.Errorf("the fleet did not converge: %w; nobody leads", problem)
+}
+
+// helpOn gives any order for which a sound release may be waiting.
+func (c *operator) helpOn(f fleet.Fleet) {
+	if f.Paused || f.Verdict(f.Newest()) != "" && c.faultsExcuse(f.Verdict(f.Newest())) {
+		c.change("resume", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Resume(true) })
+	}
+	if len(f.Spec.Rollout.Stages) > 0 {
+		c.promote()
+	}
+	c.accept()
 }
 
 func (c *operator) readAll(cells []string) error {

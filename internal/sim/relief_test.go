@@ -331,3 +331,29 @@ func init() {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
 	}
 }
+
+// busiestAtACanary heats a node of the old release during a long watch, and returns what b.busiest does after 30 s.
+func busiestAtACanary(t *testing.T, paused bool) (cores float64) {
+	quietScenario(t, 4, func(b *testbed) {
+		b.depth = 6
+		c := b.modelCosts(0.4)
+		b.serve(4, "watch: 1h")
+		b.deploy("next", fleet.Options{})
+		b.await("a canary", time.Minute, func() bool { return b.shareOn(2) > 0 })
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { f.Paused = paused; return f, nil })
+		b.Run(time.Second)
+		b.heat(c, slices.MaxFunc(b.holders(), func(m, n *node) int { return len(b.leasesOf(m)) - len(b.leasesOf(n)) }), 8, 1)
+		canary := b.shareOn(2)
+		if b.Run(30 * time.Second); paused && b.shareOn(2) != canary {
+			t.Errorf("the canary has gone from %.3f of the cells to %.3f", canary, b.shareOn(2))
+		}
+		cores = b.busiest(c)
+	})
+	return cores
+}
+
+func TestAHotNodeIsRelievedInAPausedRollout(t *testing.T) {
+	if cores := busiestAtACanary(t, true); cores > 1 {
+		t.Errorf("a node of one core is asked for %.2f, of the fleet's 1.4", cores)
+	}
+}

@@ -10,7 +10,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// runLoaded is one seeded run of a fleet that scales by itself, while its load changes and faults strike. Once both have ended, it must come to rest.
+// runLoaded is one seeded run of a fleet that scales by itself, while its load changes and faults strike. Once both have ended, it must come to rest:
+// first with any rollout at its manual stage, and again when that has ended.
 func runLoaded(s *simulation) error {
 	c := newOperator(s, 4)
 	load := newCosts(0)
@@ -18,6 +19,7 @@ func runLoaded(s *simulation) error {
 	s.set(func() { s.tamper = load.report })
 	file := fleet.File{Name: fleetName, Spec: fleet.DefaultSpec(), Limits: fleet.DefaultLimits()}
 	file.Nodes, file.Autoscale.ShrinkAfter, file.Rollout.Watch = fleet.Nodes{Min: 1 + c.random.IntN(2), Max: 4 + c.random.IntN(5)}, 5*time.Second, 0
+	file.Rollout.Stages = []fleet.Stage{{Percent: 40, Manual: true}}
 	c.applyFile(file)
 	s.Run(100 * time.Millisecond)
 	c.deploy()
@@ -29,12 +31,23 @@ func runLoaded(s *simulation) error {
 		s.set(func() { load.draw(c.random) })
 		s.Run(between(c.random, time.Second, 12*time.Second))
 		c.reviveControllers()
-		c.strikeAnyone()
+		if c.strikeAnyone(); c.random.IntN(6) == 0 {
+			c.deploy()
+		}
 	}
 	s.Run(longestFault + 2*time.Second)
 	client.Kill()
 	c.reviveControllers()
-	if err := s.awaitRest(restTime, 2*convergeWithin); err != nil {
+	err := s.awaitRest(restTime, 2*convergeWithin)
+	if err == nil && !c.record().RolloutEnded() {
+		for deadline := s.Now() + convergeWithin; !c.record().RolloutEnded(); s.Run(2 * time.Second) {
+			if c.helpOn(c.record()); s.Now() > deadline {
+				return errors.Join(s.oracle.err(), errors.New("the rollout did not end"))
+			}
+		}
+		err = s.awaitRest(restTime, 2*convergeWithin)
+	}
+	if err != nil {
 		return errors.Join(s.oracle.err(), fmt.Errorf("%w, under %.2f cores and the cells' %v", err, load.even, load.cells))
 	}
 	return errors.Join(c.readAll(cells), s.oracle.err())

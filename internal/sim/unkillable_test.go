@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,8 +27,8 @@ func TestNothingWaitsForEverForAnEmptiedNodeThatCannotBeKilled(t *testing.T) {
 		b.deploy(good, fleet.Options{})
 		b.awaitDone("notes", 2*time.Minute)
 		for _, h := range testkit.Must(b.leader().Hosts()) {
-			if h.Name == stuck.Host && (h.Nodes != 0 || stuck.Dead()) {
-				t.Errorf("the drained host has %d nodes, and its node is dead: %t", h.Nodes, stuck.Dead())
+			if h.Name == stuck.Host && (h.Nodes != 0 || !slices.Equal(h.Unkillable, []string{stuck.Name}) || stuck.Dead()) {
+				t.Errorf("the drained host has %d nodes beside %q, and its node is dead: %t", h.Nodes, h.Unkillable, stuck.Dead())
 			}
 		}
 	})

@@ -185,6 +185,8 @@ func (r noRoute) TryNodes(ctx context.Context) (tried []string) {
 	return tried
 }
 
+func (noRoute) TakeUse() bool { return true }
+
 // addCutOffGateway runs only the part of a gateway that tells the leader, since this site has no link that could be cut.
 func (s *site) addCutOffGateway(name, fleet string) {
 	objects := record.Store{Bucket: s.Bucket, Clock: clock.System()}

@@ -1,6 +1,7 @@
 package autoscale
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -55,11 +56,11 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 	a.scaler.Zone, a.scaler.Grace = largestZone(d.Fleet.Hosts), d.Newest.Config.Limits.Grace
 	a.scaler, a.Recommendation = a.scaler.Next(d.Now, f.Spec, nodes, found)
 
+	staying := serving.Filter(d.Staying)
 	if a.sizedAt = d.Now; f.Progress.Rollout.Ended.IsZero() {
-		a.Relief, a.Balance, a.hot = Changes{}, Changes{}, nil
+		a.Relief, a.Balance, a.hot = reliefWithinReleases(d, staying), Changes{}, nil
 		return a
 	}
-	staying := serving.Filter(d.Staying)
 	a.Relief = adviseRelief(d, staying)
 	// Moves stand until they are made, so that their targets' copying is not wasted.
 	if len(a.Balance.Moves) == 0 && d.Now-a.weighedAt >= Window || d.Now-a.weighedAt >= timing.CopyStale && !copying(d, a.Balance.Moves) {
@@ -111,6 +112,19 @@ func adviseRelief(d *diagnose.Fleet, nodes diagnose.Nodes) Changes {
 		return n.Usage, !n.Overloaded() && n.Spans(n.Usage) && isRecent(d, n.Usage)
 	})
 	return Changes{Relieve(d.Record.Spec.Autoscale, overloaded, others), SplitsForHeat(d.Record.Spec, overloaded)}
+}
+
+// reliefWithinReleases is adviseRelief for a rollout, in which cells stay on their release.
+func reliefWithinReleases(d *diagnose.Fleet, nodes diagnose.Nodes) (all Changes) {
+	byRelease := map[int]diagnose.Nodes{}
+	for _, n := range nodes {
+		byRelease[n.Release] = append(byRelease[n.Release], n)
+	}
+	for _, release := range slices.Sorted(maps.Keys(byRelease)) {
+		one := adviseRelief(d, byRelease[release])
+		all = Changes{append(all.Moves, one.Moves...), append(all.Splits, one.Splits...)}
+	}
+	return all
 }
 
 // weigh looks for moves among the nodes that have been calm, and for their hot ranges.

@@ -94,6 +94,8 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 			mayWork, outages = mayWork || n.Saves(), append(outages, n.Name+" does not answer")
 		case n.CannotSave:
 			outages = append(outages, n.Name+" cannot save")
+		case n.CannotRead():
+			working, outages = working || lately, append(outages, n.Name+" cannot read some of its cells from the store")
 		case d.Unreached(n):
 			working, outages = working || lately, append(outages, d.Gateways.Complainer(n.Node)+" cannot reach "+n.Name)
 		case n.Report == nil:

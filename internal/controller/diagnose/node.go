@@ -93,7 +93,9 @@ func (d *Fleet) shared() bool { return d.Widespread != 0 && d.Since(d.Widespread
 // holderSymptom goes by the node's log, which a node that can serve keeps growing.
 func (d *Fleet) holderSymptom(n *Node) Symptom {
 	log := n.Log
-	if log.Looked == 0 || n.Answers && !n.CannotSave {
+	if n.Answers && !n.CannotSave {
+		return d.readingSymptom(n)
+	} else if log.Looked == 0 {
 		return Symptom{}
 	}
 	still, silent := d.fair(log.Looked-log.Seen), d.fair(d.Since(n.SilentSince))

@@ -17,18 +17,22 @@ func (d *Fleet) longUnreached(n *Node) bool {
 
 // shutOut reports whether a holder is to leave a host that gateways cannot reach. It stays if it has nowhere better to go.
 func (d *Fleet) shutOut(n *Node) bool {
-	better := func(h Host) bool {
-		return h.State == Up && h.Sound() && h.Objection(d.Confined) == NoObjection && h.ObjectionToCellsOf(n) == NoObjection
-	}
 	// Safeguard: cells leave a host that gateways cannot reach.
-	return n.Holds() && d.longUnreached(n) && slices.ContainsFunc(d.Hosts, better)
+	return n.Holds() && d.longUnreached(n) && d.hasBetterHost(n)
 }
 
-// MayLoseUsers reports whether a move could take cells out of a gateway's reach. While a gateway is silent or reaches
-// no node, its word will not come, and only a complaint counts.
+// hasBetterHost reports whether another host, against which nothing is known, has room for a node's cells.
+func (d *Fleet) hasBetterHost(n *Node) bool {
+	return slices.ContainsFunc(d.Hosts, func(h Host) bool {
+		return h.Name != n.Host && h.State == Up && h.Sound() && h.Objection(d.Confined) == NoObjection && h.ObjectionToCellsOf(n) == NoObjection
+	})
+}
+
+// MayLoseUsers reports whether a move could take cells out of a gateway's reach. While the gateways are silent, their
+// word will not come, and only a complaint counts.
 func (d *Fleet) MayLoseUsers(from, to *Node) bool {
 	if d.Unreached(to) {
 		return !from.On.Drained || !d.Unreached(from)
 	}
-	return d.Gateways.Await(to.Node) && len(d.Gateways.CutOff) == 0 && d.Gateways.Silent < timing.Suspect
+	return d.Gateways.Await(to.Node) && d.Gateways.Silent < timing.Suspect
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"sluice.dev/sluice/internal/controller/timing"
 )
 
 // This file has what follows for a fleet from package slowhost's verdicts.
@@ -53,6 +55,7 @@ func (d *Fleet) otherSlowness() (notes []string) {
 	if d.LeaderInDoubt {
 		notes = append(notes, "most hosts answer the leading controller late: it or the network is slow")
 	}
+	notes = append(notes, d.doubtfulGateways()...)
 	return notes[:min(len(notes), mostProblems)]
 }
 
@@ -66,4 +69,18 @@ func (d *Fleet) slowGateways() (problems []string) {
 		problems = append(problems, fmt.Sprintf("gateway %s is slow: %s", name, d.Gateways.Slow[name]))
 	}
 	return problems
+}
+
+// doubtfulGateways names those that may be failing their users. The leader cannot tell one that reaches nothing from one that is dead.
+func (d *Fleet) doubtfulGateways() (notes []string) {
+	g := &d.Gateways
+	for _, name := range slices.Sorted(maps.Keys(g.Overloaded)) {
+		notes = append(notes, fmt.Sprintf("gateway %s is slow, and uses over half its cores: %s", name, g.Overloaded[name]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(g.Missing)) {
+		if d.Since(g.Missing[name]) >= timing.GatewayMissing && !slices.Contains(g.CutOff, name) {
+			notes = append(notes, fmt.Sprintf("gateway %s is not heard from: it is cut off, or dead and yet to be removed with `sluice cluster forget`", name))
+		}
+	}
+	return notes
 }

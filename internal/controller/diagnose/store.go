@@ -17,11 +17,23 @@ func (n *Node) Storeless() bool {
 	return n.Answers && n.CannotSave
 }
 
-// mostHostsStoreless reports whether most of the holders' hosts have lately had a node that could not save. A store
+// CannotRead reports whether the store gives the leader a pack that it does not give the node.
+func (n *Node) CannotRead() bool { return n.PackProbe.Readable != 0 }
+
+// readingSymptom is for a holder that saves. One whose host lacks a part of the store is lost, if another host may do better.
+func (d *Fleet) readingSymptom(n *Node) Symptom {
+	// Safeguard: cells leave a host that cannot read them.
+	if !n.CannotRead() || !d.hasBetterHost(n) || d.mostHostsStoreless() {
+		return Symptom{}
+	}
+	return Symptom{"it cannot read its cells from the store", blame.Storeless, d.fair(d.Since(n.PackProbe.Readable)), timing.Excuse, 0}
+}
+
+// mostHostsStoreless reports whether most of the holders' hosts have lately had a node that could not save or read. A store
 // that fails only some keys shows in no other way: the leader's own record, and most calls, may be as quick as ever.
 func (d *Fleet) mostHostsStoreless() bool {
 	troubled := map[string]bool{}
-	for _, n := range d.Nodes.Filter((*Node).Storeless) {
+	for _, n := range d.Nodes.Filter(func(n *Node) bool { return n.Storeless() || n.CannotRead() }) {
 		troubled[n.Host] = true
 	}
 	for _, l := range d.Losses {

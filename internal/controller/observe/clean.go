@@ -26,7 +26,7 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 		s.Loads = nil
 	}
 	if o.Confined {
-		report.TaskNodes, report.DeadTaskNodes = nil, nil
+		report.TaskNodes, report.DeadTaskNodes, s.UnreadPack = nil, nil, ""
 	}
 	if s.Damage != "" {
 		s.Damage = fmt.Sprintf("%.300s", s.Damage)

@@ -13,11 +13,13 @@ import (
 type Gateways struct {
 	// Unreached names, in order, the nodes that some gateway cannot reach.
 	Unreached []string
-	// By and CutOff are as in routes.Reach.
-	By     map[string]string
-	CutOff []string
-	// Slow has the sign of each gateway that is far slower than its peers, by its name.
-	Slow map[string]string
+	// By, CutOff and Failing are as in routes.Reach.
+	By              map[string]string
+	CutOff, Failing []string
+	// Slow and Overloaded are as in slowhost.GatewayJudge.
+	Slow, Overloaded map[string]string
+	// Missing has since when each gateway that the store lists has not followed the leader.
+	Missing map[string]time.Duration
 	// Silent is for how long no gateway has been heard, and Away when that was last long enough to keep requests back.
 	Silent, Away time.Duration
 	// Awaited names, in order, the Newcomers that not every gateway has been seen to reach.

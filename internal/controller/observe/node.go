@@ -47,6 +47,7 @@ type Node struct {
 	UnreachedSince time.Duration
 	Log            LogWatch
 	Probe          Probe
+	PackProbe      PackProbe
 	Outcomes
 	// Refusals takes the requests that the node refused as its failures.
 	Refusals Outcomes

@@ -1,9 +1,12 @@
 package observe
 
 import (
+	"cmp"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
 )
 
 // A store may fail only some keys, as when one of its processes is starved. A node that waits for such a key looks
@@ -67,4 +70,37 @@ func (o *Fleet) Excused(n *Node) bool { return o.ProbeDue(n) || o.storeFailed(n)
 // An outage of the whole store has its own grace, which is shorter.
 func (o *Fleet) storeFailed(n *Node) bool {
 	return n.Probe.Failed != 0 && o.Since(n.Probe.Failed) < min(timing.Excuse, o.StoreSteady)
+}
+
+// PackProbe is the same for the pack that a node says it cannot read.
+type PackProbe struct {
+	UnderWay bool
+	// Readable is since when the store has answered each of the leader's reads of that pack, or zero.
+	Readable time.Duration
+}
+
+// PackProbeDue returns the key that the leader is to ask for, if any.
+func (n *Node) PackProbeDue() string {
+	if n.Gone() || !n.Holds() || n.PackProbe.UnderWay {
+		return ""
+	}
+	return n.Said().Storage.UnreadPack
+}
+
+// PackProbed takes in whether the store answered the leader.
+func (o *Fleet) PackProbed(n *Node, key string, answered bool) {
+	if n.PackProbe = (PackProbe{Readable: cmp.Or(n.PackProbe.Readable, o.Now)}); !answered || key != n.Said().Storage.UnreadPack {
+		n.PackProbe.Readable = 0
+	}
+}
+
+// followUnreadPack begins the count again if the next report names another pack, or if the node's own restoring may explain the wait.
+func (n *Node) followUnreadPack(next *control.Report) {
+	last := n.Said()
+	restored := float64(next.Storage.RestoredBytes - last.Storage.RestoredBytes)
+	// Safeguard: a node that is restoring is not given up for a pack that waits its turn.
+	busy := restored > slowhost.BriskCopy*(next.Uptime-last.Uptime).Seconds()
+	if busy || next.Storage.UnreadPack != last.Storage.UnreadPack {
+		n.PackProbe.Readable = 0
+	}
 }

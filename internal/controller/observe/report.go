@@ -138,6 +138,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	unseen := o.movedUnseen(n, report)
 	report.Storage.Ranges, report.Evidence = nil, nil // Both have been taken in.
 	o.suspensions(n, report)
+	n.followUnreadPack(report)
 	o.tasksLost(report.DeadTaskNodes)
 	// A node's time to exit runs from the last lease that it moved. A preview's code could count down for ever.
 	// Safeguard: time for an emptied node to move its leases.

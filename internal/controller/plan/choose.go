@@ -191,7 +191,7 @@ func (r cellsUncounted) String() string { return r.node + " has yet to count its
 
 // splits halves the ranges that the autoscaler names. No cell moves, so it needs no claim.
 func (v *view) splits(f facts, advised []keyspace.Range) (actions []action.Action) {
-	if len(advised) == 0 || v.Record.Progress.Claim != nil || f.roll.Open() {
+	if len(advised) == 0 || v.Record.Progress.Claim != nil || f.roll.UnderWay() {
 		return nil
 	}
 	advised = slices.Compact(slices.Sorted(slices.Values(advised)))

@@ -1,17 +1,24 @@
 package plan
 
 import (
+	"strings"
 	"testing"
-
-	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestK4_13ADeployWaitsOnWhileOneGatewayIsCutOff(t *testing.T) {
-	s := rolling()
-	if s.Deployed = 1; !s.stepped(s.plan()) {
-		t.Fatal("the rollout waits with no gateway cut off")
+func TestACutOffGatewayHoldsARolloutOnlyWhileUsersComeToIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		failing, awaited []string
+		reason           string
+	}{
+		"users come to it":                  {[]string{"g2"}, nil, "gateways_reach: gateway g2 cannot reach any node"},
+		"none does":                         {nil, nil, ""},
+		"another has yet to reach a target": {nil, []string{"b1"}, "target_ready: a gateway has yet to reach b1"},
+	} {
+		s := rolling()
+		s.Gateways.CutOff, s.Gateways.Failing = []string{"g2"}, c.failing
+		s.Introduced(c.awaited)
+		if d := s.plan(); s.stepped(d) != (c.reason == "") || !strings.HasPrefix(d.Reason, c.reason) {
+			t.Errorf("if %s, the plan is %q, because %q", name, s.outline(d), d.Reason)
+		}
 	}
-	s.Gateways.CutOff = []string{"g2"}
-	d := s.plan()
-	testkit.KnownIssue(t, !s.stepped(d), "%v after the deploy, the reason to wait is %q", now, d.Reason)
 }

@@ -24,5 +24,9 @@ func TestEachSafeguardIsMissed(t *testing.T) {
 		Removal: mutant.Removal{Safeguard: "copying cells does not make a host slow", Old: "r.copies()", New: "false"},
 		Package: "../slowhost", Test: "TestCopyingExcusesAHostOnlyWhileItLasts",
 	})
+	cases = append(cases, mutant.Case{
+		Removal: mutant.Removal{Safeguard: "a node that is restoring is not given up for a pack that waits its turn", Old: "restored >", New: "0*restored >"},
+		Package: "../observe", Test: "TestAnUnreadPackCountsAgainstANodeOnlyWhileNothingElseExplainsIt",
+	})
 	mutant.MustFail(t, cases)
 }

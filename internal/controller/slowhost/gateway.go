@@ -5,9 +5,11 @@ import "time"
 // GatewayJudge is a Judge of gateways. Hosts count among their peers, since a cluster may have only one.
 type GatewayJudge struct {
 	// Slow has the sign of each gateway that is slow now, by its name. It is never changed.
-	Slow map[string]string
+	// Overloaded has the same for each other gateway that is as slow, where its own load may be the cause.
+	Slow, Overloaded map[string]string
 
-	judge Judge
+	// strict excuses no gateway for its load.
+	judge, strict Judge
 }
 
 // gatewayMark keeps a gateway apart from a host of the same name.
@@ -23,10 +25,16 @@ func (j GatewayJudge) Next(now time.Duration, gateways, hosts []Reading) Gateway
 		}
 		all = append(all, r)
 	}
-	next := GatewayJudge{Slow: map[string]string{}, judge: j.judge.Next(now, all)}
+	next := GatewayJudge{Slow: map[string]string{}, Overloaded: map[string]string{}, judge: j.judge.Next(now, all)}
+	for i := range gateways {
+		all[len(hosts)+i].loadCounts = true
+	}
+	next.strict = j.strict.Next(now, all)
 	for _, r := range gateways {
 		if v := next.judge.Of(gatewayMark + r.Name); v.Ailing() {
 			next.Slow[r.Name] = v.Sign
+		} else if v := next.strict.Of(gatewayMark + r.Name); v.Ailing() {
+			next.Overloaded[r.Name] = v.Sign
 		}
 	}
 	return next
@@ -36,4 +44,6 @@ func (j GatewayJudge) Next(now time.Duration, gateways, hosts []Reading) Gateway
 const farGateway = 100 * ms
 
 // Suspects is Judge.Suspects.
-func (j GatewayJudge) Suspects(name string) bool { return j.judge.Suspects(gatewayMark + name) }
+func (j GatewayJudge) Suspects(name string) bool {
+	return j.judge.Suspects(gatewayMark+name) || j.strict.Suspects(gatewayMark+name)
+}

@@ -34,3 +34,20 @@ func TestALoneGatewayIsComparedWithTheHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatIsSlowFromItsOwnLoadIsNamedAsOverloaded(t *testing.T) {
+	sound := func(name string) Reading {
+		return Reading{Name: name, Least: ms, Worst: 2 * ms, Vitals: host.Vitals{Uptime: Round, Sampled: Round, Cores: 8}}
+	}
+	slow, busy := sound("slow"), sound("busy")
+	loaded(&busy)
+	lossy(&slow)
+	loaded(&slow)
+	var j GatewayJudge
+	for now := Round; now <= time.Minute; now += Round {
+		j = j.Next(now, []Reading{slow, busy}, []Reading{sound("h0"), sound("h1")})
+	}
+	if len(j.Slow) > 0 || len(j.Overloaded) != 1 || j.Overloaded["slow"] == "" {
+		t.Errorf("after a minute, %v are slow and %v overloaded", j.Slow, j.Overloaded)
+	}
+}

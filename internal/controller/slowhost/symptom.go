@@ -29,6 +29,8 @@ type Reading struct {
 	Harm   Harm
 	// Copying says that its nodes are fetching or sending cells' files at BriskCopy or more.
 	Copying bool
+	// loadCounts says that its own load is no excuse.
+	loadCounts bool
 }
 
 // Timed takes in one pulse.
@@ -131,7 +133,7 @@ func (s *symptom) standsOut(r *Reading, measures []time.Duration) bool {
 		return s.shownBy(r)
 	}
 	// Safeguard: a host's own load does not make it slow.
-	if r.loaded() {
+	if r.loaded() && !r.loadCounts {
 		return false
 	}
 	// Safeguard: copying cells does not make a host slow.

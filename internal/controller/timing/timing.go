@@ -54,6 +54,8 @@ const (
 	HostWait, HostSilent = 500 * ms, 1250 * ms
 	// GatewaysLost is longer than a gateway takes to find a leader again.
 	GatewaysLost = 5 * time.Second
+	// GatewayMissing is when one silent gateway is named. One that has stopped is known to be off the list by then.
+	GatewayMissing = 2 * Resync
 	// Survey is how long a new leader waits for a node's first report before it plans without.
 	Survey = time.Second
 	// Transit is how long a range that has left one node gets to show in another's report, before its lease is read.

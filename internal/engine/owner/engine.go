@@ -50,6 +50,7 @@ type life struct {
 	// number has overtaken Node.Release, which is the one that the node started with.
 	number     *number
 	departures *departures
+	unread     unreadPacks
 }
 
 // Engine implements engine.Engine and Peer, by passing each call to the job that it is for.

@@ -107,7 +107,7 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 func (l *library) readStore(ctx context.Context, p lease.Pack, span sparse.Span) (patch.Extent, error) {
 	read := patch.Extent{Offset: span.From}
 	err := l.governor.Request(ctx, func() (err error) {
-		read.Data, err = readObject(ctx, l.Store, p.Key(), span.From, span.Len())
+		read.Data, err = readObject(ctx, l.packStore(), p.Key(), span.From, span.Len())
 		return err
 	})
 	if errors.Is(err, bucket.ErrNotFound) {

@@ -125,6 +125,8 @@ type Storage struct {
 	NextExpiry int64 `json:"nextExpiry,omitempty"`
 	// Stuck has ranges whose packs or leases the store has long failed to take.
 	Stuck []keyspace.Range `json:"stuck,omitempty"`
+	// UnreadPack is the key of a pack whose reads the store has long left unanswered.
+	UnreadPack string `json:"unreadPack,omitempty"`
 	// Damage describes stored data that the node found missing or corrupt.
 	Damage string `json:"damage,omitempty"`
 }

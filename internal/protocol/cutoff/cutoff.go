@@ -27,6 +27,8 @@ const (
 	Pace = 2 * time.Second
 	// storePatience allows for a very slow store. A note that has stood still for as long is a dead gateway's.
 	storePatience = 10 * time.Second
+	// unusedAfter is longer than a client waits before it tries again.
+	unusedAfter = 30 * time.Second
 )
 
 // Note says that a gateway reaches no node.
@@ -36,6 +38,8 @@ type Note struct {
 	Spell string `json:"spell"`
 	// Tried names the nodes that the gateway has just called in vain.
 	Tried []string `json:"tried"`
+	// Unused says that it is unready, and has had no user's request for unusedAfter.
+	Unused bool `json:"unused,omitempty"`
 }
 
 // Alone returns the notes whose gateways have a fault of their own: they have tried a node that answers the leader, and of which

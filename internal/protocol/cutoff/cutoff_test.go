@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func gatewaysOf(notes []Note) (names []string) {
@@ -42,7 +43,9 @@ func TestOnlyAFaultOfItsOwnCountsAgainstAGateway(t *testing.T) {
 	}
 }
 
-type fakeRoutes struct{ cut atomic.Bool }
+type fakeRoutes struct{ cut, used atomic.Bool }
+
+func (r *fakeRoutes) TakeUse() bool { return r.used.Swap(false) }
 
 func (*fakeRoutes) Following() bool { return false }
 
@@ -123,6 +126,32 @@ func TestADeadGatewaysNoteIsIgnoredAndDeleted(t *testing.T) {
 		}
 		if left, err := leader.Store.List(t.Context(), notesPrefix, ""); len(left) > 0 || err != nil {
 			t.Errorf("the store has %v, %v", left, err)
+		}
+	})
+}
+
+func TestAGatewayIsUnusedOnlyWhileItIsUnreadyAndNoUserComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, routes := runGateway(t.Context(), bucket.NewMemory())
+		leader := Leader{Store: g.Store}
+		routes.cut.Store(true)
+		for _, phase := range []struct {
+			name                string
+			alone, used, unused bool
+		}{{"ready", false, false, false}, {"in use", true, true, false}, {"left alone", true, false, true}, {"in use again", true, true, false}} {
+			var notes []Note
+			for range 2 * unusedAfter / Pace {
+				if time.Sleep(Pace); phase.used {
+					routes.used.Store(true)
+				}
+				synctest.Wait()
+				if notes = testkit.Must(leader.Notes(t.Context())); phase.alone && leader.Answer(t.Context(), notes) != nil {
+					t.Fatal("the leader cannot answer")
+				}
+			}
+			if len(notes) != 1 || notes[0].Unused != phase.unused {
+				t.Errorf("%s, the notes are %+v", phase.name, notes)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
@@ -20,6 +21,8 @@ type Routes interface {
 	TryNodes(context.Context) []string
 	// Following reports whether the gateway hears a leader.
 	Following() bool
+	// TakeUse reports whether a user's request has come since the last call.
+	TakeUse() bool
 }
 
 // Gateway is a gateway's side.
@@ -52,8 +55,13 @@ func (g *Gateway) Run(ctx context.Context) {
 
 // sitOut returns once a node is in reach again.
 func (g *Gateway) sitOut(ctx context.Context, note Note) {
+	var inService time.Duration
 	for revision := uint64(1); len(note.Tried) > 0 && ctx.Err() == nil; revision++ {
 		began := g.Store.Clock.Now()
+		if g.Routes.TakeUse() || !g.unready.Load() {
+			inService = began
+		}
+		note.Unused = began-inService >= unusedAfter
 		g.unready.Store(g.isAlone(ctx, revision, note))
 		if note.Tried = g.Routes.TryNodes(ctx); len(note.Tried) > 0 {
 			_ = clock.Sleep(ctx, g.Store.Clock, began+Pace-g.Store.Clock.Now()) // The loop's condition sees the same error.

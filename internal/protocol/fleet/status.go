@@ -195,8 +195,10 @@ type HostStatus struct {
 	// Slow is set while the host is far worse than its peers, and through its probation. SlowDetail says what shows that, and what is done.
 	Slow       SlowCause `json:"slow,omitempty"`
 	SlowDetail string    `json:"slowDetail,omitempty"`
-	// Nodes counts the nodes that run there. A drain is done when it is zero.
+	// Nodes counts the nodes that run there. A drain has done all it can when it is zero.
 	Nodes int `json:"nodes"`
+	// Unkillable names the others. They hold no cells, and still run long after they were killed.
+	Unkillable []string `json:"unkillable,omitempty"`
 	// CannotConfine says why the host refuses previews, if it does.
 	CannotConfine string `json:"cannotConfine,omitempty"`
 	// Build is its supervisor's version of Sluice.

@@ -129,12 +129,13 @@ func (f *followers) greeted(_ context.Context, news greetings) error {
 }
 
 // awaited names the nodes that some gateway has not lately reached. That is all of them while the cluster has gateways and none follows the leader.
+// One that is cut off has no node to lose, and does not count.
 func (f *followers) awaited(nodes []lease.Node) (names []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var following []*watcher
-	for _, g := range f.gateways {
-		if g.follows() {
+	for name, g := range f.gateways {
+		if g.follows() && !slices.Contains(f.cutOff, name) {
 			following = append(following, g)
 		}
 	}

@@ -53,6 +53,11 @@ func TestALeaderAwaitsEveryGatewaysCallToANewNode(t *testing.T) {
 		greetingGateway(t, leader, "first", func(string) bool { return calls.Add(1) > 0 })
 		stop := greetingGateway(t, leader, "second", func(addr string) bool { return addr == "near" || !cut.Load() })
 		expect("while one gateway is cut off from a node", 0, "far")
+		leader.SetCutOff([]string{"second"}, nil)
+		expect("once that is known to reach no node", 0)
+		leader.SetCutOff([]string{"first"}, nil)
+		expect("if the other is", 0, "far")
+		leader.SetCutOff(nil, nil)
 		if unreached := leader.Reach().Unreached; !slices.Equal(unreached, []string{"far"}) {
 			t.Errorf("the complaints are of %v", unreached)
 		}

@@ -98,7 +98,8 @@ type Reach struct {
 	// By names one such gateway for each of those nodes.
 	By map[string]string
 	// CutOff names the gateways that reach no node while others do. Their complaints are left out of Unreached.
-	CutOff []string
+	// Failing has those of them that may still get users' requests.
+	CutOff, Failing []string
 	// Silent is for how long no gateway has been following the leader. It is zero if the cluster has none.
 	Silent time.Duration
 }
@@ -112,7 +113,8 @@ type followers struct {
 	gateways map[string]*watcher
 	// complaints has when each was last made.
 	complaints map[complaint]time.Time
-	cutOff     []string
+	// cutOff and failing are as in Reach.
+	cutOff, failing []string
 }
 
 // complaint says that a gateway cannot reach a node.
@@ -174,7 +176,7 @@ func (p *Publisher) Reach() (r Reach) {
 	f := &p.followers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	r.By, r.CutOff = map[string]string{}, f.cutOff
+	r.By, r.CutOff, r.Failing = map[string]string{}, f.cutOff, f.failing
 	for c := range f.standing() {
 		if !slices.Contains(f.cutOff, c.gateway) {
 			r.By[c.node] = max(r.By[c.node], c.gateway)
@@ -212,10 +214,10 @@ func (p *Publisher) Following() map[string][]string {
 	return following
 }
 
-// SetCutOff sets Reach.CutOff.
-func (p *Publisher) SetCutOff(gateways []string) {
+// SetCutOff sets Reach.CutOff and Reach.Failing.
+func (p *Publisher) SetCutOff(gateways, failing []string) {
 	f := &p.followers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.cutOff = gateways
+	f.cutOff, f.failing = gateways, failing
 }

@@ -29,6 +29,9 @@ const (
 // Table is a gateway's routes. It follows the leader, and reads the store for
 // whatever the leader cannot tell it.
 type Table struct {
+	// used is as in TakeUse.
+	used atomic.Bool
+
 	life  context.Context
 	store record.Store
 	// dataOf returns a fleet's part of the store.

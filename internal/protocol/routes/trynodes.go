@@ -68,3 +68,13 @@ func (t *Table) sampleHolders() []sampledHint {
 	}
 	return slices.Collect(maps.Values(byNode))
 }
+
+// NoteUse notes that a user's request has come.
+func (t *Table) NoteUse() {
+	if !t.used.Load() {
+		t.used.Store(true)
+	}
+}
+
+// TakeUse reports whether one has since the last call.
+func (t *Table) TakeUse() bool { return t.used.Swap(false) }

@@ -112,8 +112,9 @@ func unreached(f *diagnose.Fleet) wait.Reason {
 	if n := f.Nodes.Find(func(n *diagnose.Node) bool { return f.Unreached(n) && matters(n) }); n != nil {
 		return outOfReach{f.Gateways.Complainer(n.Node), n.Name}
 	}
-	if len(f.Gateways.CutOff) > 0 && f.Holders.Any(matters) {
-		return outOfReach{"gateway " + f.Gateways.CutOff[0], "any node"}
+	// One to which no user comes keeps nothing from the nodes.
+	if len(f.Gateways.Failing) > 0 && f.Holders.Any(matters) {
+		return outOfReach{"gateway " + f.Gateways.Failing[0], "any node"}
 	}
 	return wait.If(f.Gateways.Lost(), gatewaysLost{})
 }

@@ -87,7 +87,7 @@ func (p planner) replacements() (needs []place.Need) {
 		}
 		r.Release = max(r.Release, p.Rollout.LatestNumber(n))
 		// The same host has the node's files, but may be what is wrong.
-		if ailsThere := n.Exited == 0 && (n.CannotSave || place.Overcrowded(p.Fleet, n.On)); ailsThere || line.Move || p.LoopInDoubt(n) {
+		if ailsThere := n.Exited == 0 && (n.CannotSave || n.CannotRead() || place.Overcrowded(p.Fleet, n.On)); ailsThere || line.Move || p.LoopInDoubt(n) {
 			r.Prefer, r.Avoid = "", n.Host
 		}
 		needs = append(needs, r)

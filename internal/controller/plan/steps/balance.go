@@ -22,9 +22,10 @@ func (m Maker) rebalancing(moves []autoscale.Move) []Step {
 	return m.advised(fleet.ForBalance, moves)
 }
 
-// relief moves costly ranges off overloaded nodes. In a rollout it would blur the comparison of the releases, so only growth relieves nodes then.
+// relief moves costly ranges off overloaded nodes. While a rollout goes on, that would blur the comparison of the releases, so only growth relieves nodes.
 func (m Maker) relief(goal Goal) []Step {
-	if len(goal.Relief) == 0 || goal.Rollout.Open() || m.Fleet.CatchingUp() {
+	replacingHosts := goal.Rollout.Open() && m.Fleet.Newest.ReplaceHosts // A cell might end on the host where it began.
+	if len(goal.Relief) == 0 || goal.Rollout.UnderWay() || replacingHosts || m.Fleet.CatchingUp() {
 		return nil
 	}
 	return m.advised(fleet.ForRelief, goal.Relief)

@@ -96,7 +96,7 @@ func (r *runner) pose(n *observe.Node, l *link) {
 		order := o.Asking(n, r.order(n))
 		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], r.relaysFor(n)
 		order.Comparison = r.decision.Memo.Comparison().Orders[n.Name]
-		order.Migrate = r.migrating.orderFor(n)
+		order.Migrate, order.AtRest = r.migrating.orderFor(n), r.decision.AtRest
 		order.Atlas = r.atlasFor(n, l)
 		order.Restores = r.restorer.Notice()
 		if !r.policy.Confined {

@@ -118,6 +118,38 @@ func TestAMoveTakesTheWorkingSetAndReadsNothingFromTheStore(t *testing.T) {
 	}
 }
 
+func TestALargerDiskIsFilledWhileTheFleetIsAtRest(t *testing.T) {
+	playHeavy(t, 0, func(f *heavyFleet) {
+		const all = heavyCells * heavyCellBytes
+		f.tuning.DiskBytes = 2 * all
+		next := f.startNode("next", "h2", 1)
+		f.Run(time.Second)
+		f.moveByRanges(f.a, next)
+		tell := func(atRest bool) (r control.Report) {
+			f.must(f.wait(f.order(next, func(n remote.Node, o control.Order) (err error) {
+				o.BytesPerSecond = 1 << 20
+				r, err = n.Report(f.client.Context(), control.ReportOrder{Order: o, AtRest: atRest, WithLoads: true})
+				return err
+			})))
+			return r
+		}
+		tell(true)
+		if f.Run(3 * time.Second); tell(false).Storage.Restoring == 0 {
+			t.Error("the node takes no share of the budget")
+		}
+		f.Run(100 * time.Millisecond)
+		if got := tell(false).Storage; got.Restoring > 0 || got.DiskBytes > all/2 {
+			t.Errorf("once a step is wanted, %d cells are restoring, and the disk has %d bytes", got.Restoring, got.DiskBytes)
+		}
+		tell(true)
+		f.Run(30 * time.Second)
+		got := tell(true).Storage
+		if got.Restoring > 0 || got.DiskBytes < all || slices.ContainsFunc(got.Loads, func(l control.RangeLoad) bool { return l.WorkingSet != 0 }) {
+			t.Errorf("at rest, the node reports %+v", got)
+		}
+	})
+}
+
 func TestAHeavyNodeThatIsLostWithItsDiskIsReadOnDemand(t *testing.T) {
 	playHeavy(t, 0, func(f *heavyFleet) {
 		f.a.Kill()

@@ -8,6 +8,7 @@ import (
 
 func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 	const spanning, beside = "TestACellThatIsTooLargeForOneObjectSpansPacks", "TestWritesAndSweepsGoOnBesideALongCompaction"
+	const filled = "TestALargerDiskIsFilledWhileTheFleetIsAtRest"
 	var cases []mutant.Case
 	for _, m := range []struct {
 		removal
@@ -20,6 +21,8 @@ func TestEachSafeguardOfColdDataIsMissed(t *testing.T) {
 		{removal{"no holes in a file that is only borrowed", "c.standing == borrowed || ", ""}, "engine/shelf", "TestALinkFollowsWhatTheOtherNodeDoesAndTakesNothingFromIt"},
 		{removal{"a second chance for pages in use", "c.spared[0]", "sparse.Pages{}"}, "engine/shelf", "TestPagesInUseAndTheIndexOutlastAScan"},
 		{removal{"a range that stays partial on a node with room", " || h.stock.partial && !isWhole", ""}, "sim", "TestAMoveTakesTheWorkingSetAndReadsNothingFromTheStore"},
+		{removal{"filling a disk that has come to have room", "rest != nil &&", "false &&"}, "sim", filled},
+		{removal{"filling a disk that gives way to a step", "c.endRest()", ""}, "sim", filled},
 		{removal{"a merge that keeps cold slices off the disk", "c.library.onDisk(m.layers)", "keepAll"}, "sim", "TestAWorkingSetOutlastsTheMergeOfItsPacks"},
 		{removal{"a disk that keeps what is read from memory", "w.shelf.Use(p.Pack, spanOf(part))", "_ = part"}, "sim", "TestWhatIsReadFromMemoryStaysOnTheDisk"},
 		{removal{"leaving cold packs alone while a merge would gain nothing", "h.stock.partial", "false"}, "sim", "TestNewCellsDoNotMakeColdOnesBeMergedAgain"},

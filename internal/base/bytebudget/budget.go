@@ -15,15 +15,21 @@ import (
 type Budget struct {
 	clock   clock.Clock
 	limiter *rate.Limiter
+	// owable is the part of the rate that Owe may take.
+	owable *rate.Limiter
 
 	// mu orders reservations and changes of the rate. changed is closed at the next change.
 	mu      sync.Mutex
 	changed chan struct{}
 }
 
+// owedPart leaves an eighth of the rate to those who wait, and so no debt outlasts its cause by much.
+const owedPart = 7.0 / 8
+
 // New returns a Budget that has its whole burst to spend.
 func New(c clock.Clock, bytesPerSecond, burst int) *Budget {
-	return &Budget{clock: c, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burst), changed: make(chan struct{})}
+	limit := rate.Limit(bytesPerSecond)
+	return &Budget{clock: c, limiter: rate.NewLimiter(limit, burst), owable: rate.NewLimiter(limit*owedPart, max(burst, bytesPerSecond)), changed: make(chan struct{})}
 }
 
 func (b *Budget) now() time.Time { return time.Unix(0, 0).Add(b.clock.Now()) }
@@ -59,8 +65,15 @@ func (b *Budget) Spend(ctx context.Context, n int) error {
 // TrySpend is Spend that reports false where it would wait.
 func (b *Budget) TrySpend(n int) bool { return b.limiter.AllowN(b.now(), n) }
 
-// Owe is Spend for bytes that have gone already. Whoever spends next waits in its place.
-func (b *Budget) Owe(n int) { b.limiter.ReserveN(b.now(), min(n, b.limiter.Burst())) }
+// Owe is Spend for bytes that have gone already. Whoever spends next waits in its place. What passes most of the rate for over a second is forgiven.
+func (b *Budget) Owe(n int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := b.now()
+	n = min(n, b.limiter.Burst(), int(b.owable.TokensAt(now)))
+	b.owable.ReserveN(now, n)
+	b.limiter.ReserveN(now, n)
+}
 
 // Set changes the rate, unless the new one is zero.
 func (b *Budget) Set(bytesPerSecond int64) {
@@ -68,6 +81,8 @@ func (b *Budget) Set(bytesPerSecond int64) {
 	defer b.mu.Unlock()
 	if limit := rate.Limit(bytesPerSecond); limit > 0 && limit != b.limiter.Limit() {
 		b.limiter.SetLimitAt(b.now(), limit)
+		b.owable.SetLimitAt(b.now(), limit*owedPart)
+		b.owable.SetBurstAt(b.now(), max(b.limiter.Burst(), int(bytesPerSecond)))
 		close(b.changed)
 		b.changed = make(chan struct{})
 	}

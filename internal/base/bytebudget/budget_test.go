@@ -57,3 +57,29 @@ func TestWorkThatIsGivenUpLeavesNoDebt(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsBeyondTheRateLeaveCopiesAShareAndNoLongDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunk, perSecond = 100_000, 1_000_000
+		b := New(clock.System(), 64*perSecond, chunk)
+		b.Set(perSecond)
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		go func() {
+			for clock.Sleep(ctx, clock.System(), time.Second/100) == nil {
+				b.Owe(chunk)
+			}
+		}()
+		copied := 0
+		for b.Spend(ctx, chunk) == nil {
+			copied += chunk
+		}
+		if share := float64(copied) / (60 * perSecond); share < 0.03 || share > 0.15 {
+			t.Errorf("copies have had %.3f of the rate", share)
+		}
+		began := time.Now()
+		if err := b.Spend(t.Context(), chunk); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("after the reads, a chunk took %v: %v", time.Since(began), err)
+		}
+	})
+}

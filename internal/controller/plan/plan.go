@@ -53,6 +53,8 @@ type Decision struct {
 	Ask []string
 	// Head begins every order to a node. It lacks only the node's name.
 	Head control.Order
+	// AtRest is that of control.ReportOrder.
+	AtRest bool
 	// Again is how soon to plan again even if nothing is heard, or zero for never.
 	Again time.Duration
 	Memo  Memo
@@ -198,6 +200,8 @@ func (v *view) serve() Decision {
 		Stops: roll.Stops(v.rehearser.Samples()),
 		Moved: f.Moved(), Unplaced: pool.Unplaced(), Unproven: roll.Lacks != nil, AwaitsPromotion: roll.Promotion != nil,
 	}
+	// A node that fills its disk is restoring, and would hold up every step.
+	d.AtRest = v.Done() && !f.DryRunning() && v.settled(last) && v.Since(v.Settled) >= timing.Linger && len(wanted)+len(repairs.Moves)+len(v.advice.Balance.Splits) == 0
 	if !roll.Open() && known.health.Good() && !f.DryRunning() {
 		d.Again = timing.CalmTick
 	}

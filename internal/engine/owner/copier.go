@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,9 @@ type copier struct {
 	coming map[lease.Pack]time.Duration
 	// partialGivers has the Partial of each node's last Notice.
 	partialGivers map[string]bool
+	// rest lasts while the leader says that the fleet is at rest. Otherwise it is nil.
+	rest    context.Context
+	endRest context.CancelFunc
 }
 
 type failure struct {
@@ -58,6 +62,8 @@ type copyJob struct {
 	pack      lease.Pack
 	peer      lease.Node
 	fromStore bool
+	// during, unless nil, bounds the reading of the store.
+	during context.Context
 }
 
 func newCopier(l *life, t *table, s *shelf.Shelf) *copier {
@@ -118,7 +124,7 @@ func (c *copier) fetch(job copyJob) (err error) {
 	if !job.fromStore || errors.Is(err, shelf.ErrNoRoom) {
 		return err
 	}
-	err = c.fromStore(p)
+	err = c.fromStore(cmp.Or(job.during, c.ctx), p)
 	if errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.table.packs(), p) {
 		return c.damage.note(c.ctx, fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key()))
 	}
@@ -145,21 +151,21 @@ func inChunks(rest sparse.Span) func(io.Reader) (sparse.Span, error) {
 }
 
 func (c *copier) fromPeer(p lease.Pack, peer Peer) error {
-	return c.download(p, c.governor.PeerFactor(), source{
+	return c.download(c.ctx, p, c.governor.PeerFactor(), source{
 		open: func(ctx context.Context) (io.ReadCloser, error) { return peer.ReadPack(ctx, p) },
 		next: readSpanOf(p), counter: &c.copied,
 	})
 }
 
 // fromStore fetches all that the shelf lacks of p, in one request.
-func (c *copier) fromStore(p lease.Pack) error {
+func (c *copier) fromStore(ctx context.Context, p lease.Pack) error {
 	gaps := slices.Collect(sparse.Of(sparse.Span{To: min(p.Size, bucket.MaxObjectBytes)}).Without(c.shelf.Pages(p)).Spans(p.Size))
 	if len(gaps) == 0 {
 		return nil
 	}
 	span := sparse.Span{From: gaps[0].From, To: gaps[len(gaps)-1].To}
 	next := inChunks(span)
-	return c.download(p, 1, source{
+	return c.download(ctx, p, 1, source{
 		open: func(ctx context.Context) (io.ReadCloser, error) {
 			return c.Store.Bucket.Open(ctx, p.Key(), span.From, span.Len())
 		},
@@ -174,8 +180,8 @@ func (c *copier) fromStore(p lease.Pack) error {
 }
 
 // download counts factor bytes as one against the budget.
-func (c *copier) download(p lease.Pack, factor int64, from source) error {
-	ctx, cancel := context.WithCancel(c.ctx)
+func (c *copier) download(ctx context.Context, p lease.Pack, factor int64, from source) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patiently := func(read func() error) error {
 		defer c.clock.AfterFunc(stall, cancel)()

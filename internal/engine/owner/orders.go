@@ -50,6 +50,7 @@ func (e *Engine) Report(ctx context.Context, o control.ReportOrder) (control.Rep
 	if err := e.obey(o.Order); err != nil {
 		return control.Report{}, err
 	}
+	e.copier.noteRest(o.AtRest)
 	if o.Relays != nil {
 		e.relays.Choose(o.Relays)
 	}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ const (
 type stock struct {
 	// partial says that nothing is fetched from the store but what is read. It moves with the range, and ends only once the range is whole on
 	// a disk that has room. Otherwise a node would fill its disk whenever it held few ranges, as both do in the middle of a rollout.
+	// So the range is made whole only while the fleet is at rest.
 	partial bool
 	// owed has the packs that the range came with, and that its giver has yet to be asked for.
 	owed []lease.Pack
@@ -39,6 +41,20 @@ func (c *copier) noteGiver(giver lease.Node, partial bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.partialGivers[giver.Name] = partial
+}
+
+// noteRest takes the AtRest of the leader's order.
+func (c *copier) noteRest(atRest bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case atRest && c.rest == nil:
+		c.rest, c.endRest = context.WithCancel(c.ctx)
+	case !atRest && c.rest != nil:
+		// Safeguard: filling a disk that gives way to a step.
+		c.endRest()
+		c.rest = nil
+	}
 }
 
 // foresee counts a pack before its range comes. A taker would otherwise begin to fetch its first ranges whole, since those alone fit.
@@ -83,6 +99,9 @@ func (c *copier) arrive(h *holding) {
 
 // lacking returns the copies that a range's working set still needs.
 func (c *copier) lacking(h *holding) (jobs []copyJob) {
+	c.mu.Lock()
+	rest := c.rest
+	c.mu.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	packs, outgrown := h.record.Value.Packs, c.outgrown.Load()
@@ -96,6 +115,10 @@ func (c *copier) lacking(h *holding) (jobs []copyJob) {
 	for _, p := range packs {
 		lacks := c.shelf.Lacks(p)
 		job := copyJob{pack: p, peer: h.giver, fromStore: !h.stock.partial && c.shelf.Fits(lacks)}
+		// Safeguard: filling a disk that has come to have room.
+		if rest != nil && h.stock.partial && !outgrown && !slices.Contains(h.stock.owed, p) {
+			job = copyJob{pack: p, fromStore: c.shelf.Fits(lacks), during: rest}
+		}
 		comesWithIndex := h.loading != nil && p.Size <= smallPack
 		if lacks > 0 && !comesWithIndex && (job.fromStore || slices.Contains(h.stock.owed, p)) {
 			jobs = append(jobs, job)

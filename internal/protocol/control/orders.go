@@ -109,6 +109,8 @@ type ReportOrder struct {
 	RetryFailedFor int `json:"retryFailedFor,omitempty"`
 	// ReliefExpected says that the node's host is starved or stalls, and is about to be emptied. The node bears a longer backlog for a while.
 	ReliefExpected bool `json:"reliefExpected,omitempty"`
+	// AtRest says that no rollout is open, and that no range is to move or split. A node whose packs fit on its disk then fetches all that it lacks.
+	AtRest bool `json:"atRest,omitempty"`
 	// FeedURL, unless nil, is where the node is to send entries. If it is empty, they are dropped.
 	FeedURL *string `json:"feedUrl,omitempty"`
 	// Atlas, unless nil, has the routes of all the fleet's ranges. See package routes.

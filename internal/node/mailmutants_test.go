@@ -8,6 +8,7 @@ func TestMailInARestoreFailsWithoutEachSafeguard(t *testing.T) {
 		{"a held cell takes no mail", "h.IsHeld(r.Cell)", "false", held},
 		{"a held cell sends no mail", "c.mail.holds.IsHeld(call.Cell)", "false", held},
 		{"a held cell fires no timer", "l.holds.IsHeld(c.Cell)", "false", held},
+		{"a clock that is behind delays none of Sluice's own timers", "behindNow > clock.Tolerance", "false", "TestALettersNextTryIsNotLateAfterAMoveToAClockThatIsBehind"},
 		{"a parcel from before a restore is refused", "r.WindowAge() >= now-*changed", "now < 0", "TestAParcelFromBeforeARestoreIsRefusedAfterIt"},
 		{"a receipt from before a restore is void", "f.voided != voided", "false", "TestAReceiptFromBeforeARestoreTakesNoLetterOffTheQueue"},
 		{"a letter arrives no earlier than it was sent", "StampNoEarlier(second)", "StampNoEarlier(0 * second)", "TestALetterArrivesNoEarlierThanItWasSentWhateverTheClocks"},

@@ -135,6 +135,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.countOutside(runtime)
 	k.SetHooks(n.Features, liveHooks{n})
 	go n.Timers.Run()
+	go n.Timers.WatchClock()
 	go forms.Run(n.life)
 	return n, nil
 }

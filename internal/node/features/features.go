@@ -39,7 +39,7 @@ func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
 	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: purgedb.Timers.Has, Fire: purging.Remind, Reminder: true},
-		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow},
+		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow, Hasten: mail.Hasten},
 		{Is: func(name string) bool { return name == feeddb.Timer }, Fire: outflow.Fire, InRemnants: true},
 		{Is: func(name string) bool { return name == timerdb.Restored }, Fire: kernel.FireRestored},
 		{Is: taskdb.Timers.Has, Fire: s.Roster.Fire},

@@ -100,6 +100,11 @@ func RetryNow(c *kernel.Call) error {
 	return timerdb.Of(c.DB).Hasten(Timer, now)
 }
 
+// Hasten ends the waits of all the cell's recipients.
+func Hasten(c *kernel.Call) error {
+	return maildb.OutboxOf(c.DB).HastenAfter(c.Calendar.ForTimers().UnixMilli())
+}
+
 // Schedule removes delivered letters whose time has come, and sets the mail timer for what is left to do.
 // recheck is when that is if some letters are due already, in Unix milliseconds.
 func Schedule(c *kernel.Call, kept Kept, recheck int64, now time.Time) error {

@@ -2,6 +2,7 @@ package timers
 
 import (
 	"errors"
+	"time"
 
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -18,13 +19,18 @@ func (l *Loop) RetryFailed(release int) {
 
 // retryAll looks at each cell that wakes within the longest wait, since only its own file says why.
 func (l *Loop) retryAll() {
+	l.inCellsDueBy(l.kernel.Calendar.ForTimers().Add(Retry.Most), l.table.retryNow)
+}
+
+// inCellsDueBy runs a transaction in each cell that wakes by then and is not held, in the background.
+func (l *Loop) inCellsDueBy(latest time.Time, run func(*kernel.Call) error) {
 	ctx := l.kernel.Context()
-	for _, cell := range l.kernel.Engine.Due(l.kernel.Calendar.ForTimers().Add(Retry.Most).UnixMilli()) {
+	for _, cell := range l.kernel.Engine.Due(latest.UnixMilli()) {
 		_, _, err := kernel.Commit(ctx, l.kernel, sched.Background, cell, kernel.Job[struct{}]{Run: func(c *kernel.Call) (none struct{}, _ error) {
 			if l.holds.IsHeld(cell) {
 				return none, nil
 			}
-			return none, l.table.retryNow(c)
+			return none, run(c)
 		}})
 		if ctx.Err() != nil {
 			return

@@ -35,6 +35,8 @@ type Own struct {
 	Fire func(*kernel.Call, timerdb.Timer) error
 	// RetryNow, if set, ends the waits of failed work that the timer stands for.
 	RetryNow func(*kernel.Call) error
+	// Hasten, if set, ends all the waits that the timer stands for.
+	Hasten func(*kernel.Call) error
 	// Reminder says that Fire only starts some work, and leaves the timer due. Such a timer fires in a remnant too, as does one that is InRemnants.
 	Reminder, InRemnants bool
 }

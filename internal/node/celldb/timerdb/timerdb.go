@@ -65,6 +65,18 @@ func (tb Table) HastenFailed(now, latest int64) error {
 	})
 }
 
+// HastenOwn makes all of Sluice's own timers due by now.
+func (tb Table) HastenOwn(now int64) error {
+	return tb.db.Read(Tables, func(c celldb.SQL) error {
+		const later = ` WHERE` + inGroup + ` AND due > ?3`
+		if found, err := c.Number(`SELECT 1 FROM _sluice_timers`+later, Own, Group(Own).end(), now); found == 0 {
+			return err
+		}
+		c.Touch()
+		return c.Run(`UPDATE _sluice_timers SET due = ?3`+later, nil, Own, Group(Own).end(), now)
+	})
+}
+
 // Cancel removes a timer, if there is one.
 func (tb Table) Cancel(name string) error {
 	return tb.db.Read(Tables, func(c celldb.SQL) error {

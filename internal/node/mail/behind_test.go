@@ -9,10 +9,9 @@ import (
 
 	"sluice.dev/sluice/internal/node/mail"
 	. "sluice.dev/sluice/internal/node/nodetest"
-	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestK5_12ALettersNextTryIsLateAfterAMoveToAClockThatIsBehind(t *testing.T) {
+func TestALettersNextTryIsNotLateAfterAMoveToAClockThatIsBehind(t *testing.T) {
 	var mended, arrived atomic.Bool
 	InWorld(t, Mailer(func(context.Context, string) error {
 		if !mended.Load() {
@@ -32,5 +31,7 @@ func TestK5_12ALettersNextTryIsLateAfterAMoveToAClockThatIsBehind(t *testing.T) 
 			time.Sleep(time.Second)
 		}
 	})
-	testkit.KnownIssue(t, !arrived.Load(), "that the letter has arrived after two minutes is %v", arrived.Load())
+	if !arrived.Load() {
+		t.Error("the letter has not arrived after two minutes")
+	}
 }

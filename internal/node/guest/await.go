@@ -69,6 +69,9 @@ func (e *event) takeAwait(f *wire.Frame) error {
 			a.asking, a.dropQuestions = context.WithCancel(ctx)
 		}
 		ctx = a.asking
+		if e.guest.version > wire.FirstVersion && f.Flag() {
+			ctx = app.Raced(ctx)
+		}
 	case "transact":
 		effect = app.Effect{Op: app.Transact, Closure: &transaction{guest: e.guest, call: call}}
 	}

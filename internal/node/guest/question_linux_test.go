@@ -1,6 +1,12 @@
 package guest_test
 
-import "testing"
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"sluice.dev/sluice/internal/node/question"
+)
 
 func TestAGuestAsksAndAnswers(t *testing.T) {
 	inRig(t, func(_ *testing.T, r *rig) {
@@ -19,5 +25,15 @@ func TestAGuestAsksAndAnswers(t *testing.T) {
 		r.Expect(r.call("a", "ask", "b riddle"), "200 failed: SluiceError: OnAsk failed: no such question")
 		r.awaitOutput("index.ts:")
 		r.Expect(r.call("a", "ask", "b log"), "200 b tells a [saved, before, after]")
+	})
+}
+
+func TestAGuestThatRacesAQuestionGoesOnThoughThatIsRefused(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		r.Features.Answers = func(context.Context, question.Question) (question.Answer, error) {
+			return question.Answer{}, errors.New("the cell has too many requests waiting")
+		}
+		r.Expect(r.call("a", "ask", "b log"), "refused: a question to another cell had no answer")
+		r.Expect(r.call("a", "ask-for-a-while", "b"), "200 went on")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/sched"
 )
 
@@ -27,7 +28,7 @@ var askAgain = backoff.Policy{First: 100 * time.Millisecond, Most: time.Second}
 // AwaitOtherCell runs wait, which the app has asked for with ctx. The time that this takes is not the app's. Unless the app
 // has stopped waiting, a failure ends the call as that of a read from the store does. So does the end of patience, or of most of the call's time.
 //
-// An app whose ctx has an earlier deadline is ready to go on without an answer. So wait is repeated until then, and no failure ends the call.
+// An app whose ctx has an earlier deadline, or is app.Raced, is ready to go on without an answer. So wait is repeated for as long as the app waits, within that patience.
 func (c *Call) AwaitOtherCell(ctx context.Context, patience time.Duration, wait func(context.Context) error) error {
 	if err := c.WhileAppRuns(func() error { return nil }); err != nil {
 		return err
@@ -41,12 +42,12 @@ func (c *Call) AwaitOtherCell(ctx context.Context, patience time.Duration, wait 
 	defer cancel()
 	// On a copy, a failure says that the trial lacks the answer, and must end the run.
 	deadline, limited := ctx.Deadline()
-	insists := limited && time.Until(deadline) < patience && !isTask && !c.Rehearsing()
+	insists := (limited && time.Until(deadline) < patience || app.IsRaced(ctx)) && !isTask && !c.Rehearsing()
 	v.asking.begin()
 	err := wait(waiting)
 	// Safeguard: a handler that asks with a deadline goes on.
-	for tries := 1; insists && err != nil && clock.Sleep(ctx, clock.System(), askAgain.After(tries)) == nil; tries++ {
-		err = wait(ctx)
+	for tries := 1; insists && err != nil && clock.Sleep(waiting, clock.System(), askAgain.After(tries)) == nil; tries++ {
+		err = wait(waiting)
 	}
 	v.asking.end()
 	switch {

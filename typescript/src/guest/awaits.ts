@@ -1,7 +1,8 @@
 // Calls that may take long, so that the thread does not wait for them.
-import type { Cell } from "../index.js";
+import type { Cell, Payload } from "../index.js";
 import { send } from "./channel.js";
 import { readStatus, type Run, type Status } from "./run.js";
+import { hasSetTimer } from "./thread.js";
 import { Type, type Reader, type Writer } from "./wire.js";
 
 /** How such a call has ended. Only a question has data. */
@@ -20,6 +21,16 @@ export function begin(run: Run, addFields: (frame: Writer) => Writer, transactio
   const call = (lastCall = (lastCall + 1) >>> 0);
   send(addFields(run.frame(Type.await).uint(call)));
   return new Promise((settle) => awaited.set(call, { settle, transaction }));
+}
+
+/** Begins a question, once the code that may race it with a timer has run. */
+export function beginQuestion(run: Run, to: string, payload: Payload): Promise<Settlement> {
+  const call = (lastCall = (lastCall + 1) >>> 0);
+  const frame = run.frame(Type.await).uint(call).text("ask").text(to).bytes(payload);
+  queueMicrotask(() => {
+    send(frame.flag(hasSetTimer(run.owner)));
+  });
+  return new Promise((settle) => awaited.set(call, { settle, transaction: undefined }));
 }
 
 export function settle(frame: Reader): void {

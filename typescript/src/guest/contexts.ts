@@ -1,7 +1,7 @@
 // What the app's functions are given. Each method is one frame to the node, which keeps the rules.
 import { serialize } from "node:v8";
 import type { Admission, App, Cell, Message, Payload, Signals, Sql, TaskFunction } from "../index.js";
-import { begin } from "./awaits.js";
+import { beginQuestion } from "./awaits.js";
 import { Memos } from "./memos.js";
 import { errorOf, type Run } from "./run.js";
 import { Savepoints } from "./savepoints.js";
@@ -52,7 +52,7 @@ export class RunContext implements Admission {
   }
 
   async ask(to: string, payload: Payload): Promise<Buffer> {
-    const { status, data } = await begin(this.#run, (frame) => frame.text("ask").text(to).bytes(payload));
+    const { status, data } = await beginQuestion(this.#run, to, payload);
     if (status?.code === "ended") {
       this.#run.cancel();
     }

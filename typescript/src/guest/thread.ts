@@ -38,10 +38,20 @@ let whenIdle: (() => void)[] | undefined;
 /** Counts the times that the node has been told that the thread is free. */
 let spell = 0;
 
+/** The events whose code has set a timer. */
+const timed = new WeakSet<Owner>();
+
+export function hasSetTimer(event: Owner): boolean {
+  return timed.has(event);
+}
+
 export function followCallbacks(): void {
   createHook({
-    init(_id, _type, _trigger, resource: Owned) {
+    init(_id, type, _trigger, resource: Owned) {
       resource[owner] = running;
+      if (type === "Timeout") {
+        timed.add(running);
+      }
     },
     before() {
       goOnAs(ownerOf(executionAsyncResource()));

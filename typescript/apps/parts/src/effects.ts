@@ -125,6 +125,7 @@ export const effectCases: Record<string, Case> = {
     return [...new Set(await Promise.all(answers))].join();
   },
   "ask-briefly": (cell, to) => Promise.race([cell.ask(to, "never"), setTimeout(5, "went on")]),
+  "ask-for-a-while": (cell, to) => Promise.race([cell.ask(to, "never"), setTimeout(500, "went on")]),
   never: (cell) => once(cell.abortSignal, "abort"),
   emit(cell, payload) {
     cell.emit(payload);

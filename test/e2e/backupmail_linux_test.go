@@ -166,6 +166,18 @@ func TestACancelledRestoreLetsMailGoOn(t *testing.T) {
 	b.wantEachGotOnce("after the restore was cancelled", "bank", cells, 1)
 }
 
+// A backup's pause of mail lapses when its command dies. A restore's does not.
+func TestK4_16AnInterruptedRestoreHoldsMailUntilAnOperatorActs(t *testing.T) {
+	b := startBackedUpBank(t)
+	b.serve("bank")
+	b.Run("backup", "create", "bank", b.folder)
+	b.restoreHalf("bank")
+	b.Do(testcluster.Request{Fleet: "bank", Method: http.MethodPost, Path: "/a/pay?to=b&id=1"})
+	time.Sleep(cellops.MailPauseLife + time.Second)
+	got := b.ids("bank", "got", []string{"a", "b"})
+	testkit.KnownIssue(t, len(got) == 0, "after the command has gone, %d letters of 1 have arrived", len(got))
+}
+
 func TestACancelledRestoreOverwritesNoLaterWrite(t *testing.T) {
 	b, ctx := startBackedUpBank(t), t.Context()
 	pay := func(id string) {

@@ -21,6 +21,8 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Saving and moving cells
 
+- [SERVE10: Cold reads left a debt that stopped handoffs long afterwards](bug-cold-reads-leave-a-debt.md)
+- [SERVE10: A disk that had once been too small was never filled](bug-larger-disk-is-never-filled.md)
 - [H13: After a failover, a node's copies reached 14 times its disk limit](bug-copies-pass-the-disk-limit.md)
 - [D7: A range of over 5 GiB stopped all compaction on its node](bug-huge-range-stops-compaction.md)
 - [J19: A sealed lane was read whole into memory](bug-lane-read-without-bound.md)
@@ -227,6 +229,7 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Apps, SQL and migrations
 
+- [K4.10: A migration that ends its node is not reported as failed](bug-fatal-migration-is-not-reported.md)
 - [An abandoned statement kept its core, while the fleet was `Healthy`](bug-abandoned-statement-keeps-a-core.md)
 - [D1: A backfill of large cells had tiny cells' requests refused](bug-backfill-refuses-other-cells.md)
 - [One request of a GORM app had every cell of its node answer 500](bug-closed-db-fails-other-cells.md)
@@ -292,9 +295,15 @@ and [the journal's index](README.md) has the design decisions.
 - [SERVE17: The feed kept a dead HTTP/2 connection](bug-feed-keeps-dead-connection.md)
 - [DATA18: A `gap` that had been sent hid later refusals](bug-gap-hides-later-refusals.md)
 - [SERVE16: One long entry that was refused stopped other cells' feed](bug-long-refused-entry-stops-feed.md)
+- [SERVE9: One entry, or one cell, held up other cells' feed](bug-one-cell-holds-up-the-feed.md)
+- [SERVE9: A preview refused entries that it only drops](bug-preview-refuses-entries.md)
+- [SERVE8: A timer that was refused blocked all of its cell's background work](bug-refused-timer-blocks-its-cell.md)
+- [SERVE8: A handler that asked with a deadline was undone](bug-ask-with-deadline-is-undone.md)
+- [K5.12: Sluice's own timers were late on a host whose clock was behind](bug-own-timers-are-late-on-a-slow-clock.md)
 
 ## History, restores and backups
 
+- [K4.16: After an interrupted `backup restore`, timers and mail wait for an operator](bug-interrupted-restore-holds-mail.md)
 - [A16: A backup could not be verified or restored over a slow link](bug-backup-fails-on-slow-link.md)
 - [J35: A backup was refused by a fleet that it fitted, and taken by one that it did not](bug-backup-fits-the-wrong-fleets.md)
 - [A10: A backup left out mail that was on its way](bug-backup-leaves-out-mail.md)

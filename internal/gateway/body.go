@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/base/quota"
@@ -87,25 +88,48 @@ func writeBody(w http.ResponseWriter, body []byte) { writePieces(w, body, stallT
 
 // writeAnswer is writeBody for a body that memory pays for. While others wait for that, it gives up sooner.
 func writeAnswer(w http.ResponseWriter, r *http.Request, body []byte, pace time.Duration, memory *quota.Share) {
-	if memory.Held() == 0 {
-		writePieces(w, body, pace, func() {})
+	if r.ProtoMajor == 2 && len(body) > shortBodyBytes {
+		writeInTurns(w, connOf(r), body, memory)
 		return
 	}
+	var stall *stallWatch
+	if memory.Held() > 0 {
+		stall = watchStall(crowdedStallTime, memory.Wanted, func() { breakOff(w) })
+	}
+	defer stall.stop()
+	writePieces(w, body, pace, stall.progress)
+}
+
+func breakOff(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // If this fails, so has the write.
+}
+
+// writeInTurns is writeAnswer over HTTP/2.
+func writeInTurns(w http.ResponseWriter, conn *countedConn, body []byte, memory *quota.Share) {
+	turn := conn.out.join()
+	defer turn.leave()
 	var cut *time.Timer
-	stall := watchStall(crowdedStallTime, memory.Wanted, func() {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now()) // If this fails, so has the write.
-		// In HTTP/2 the write ends only once its stream's reset has been sent, which takes a client that reads.
-		if r.ProtoMajor == 2 {
-			conn := connOf(r)
-			cut = time.AfterFunc(crowdedStallTime, func() { _ = conn.Close() }) // It may be closed already.
-		}
+	crowded := watchStall(crowdedStallTime, func() bool { return memory.Wanted() && turn.isStalled(crowdedStallTime) }, func() {
+		breakOff(w)
+		// The write ends only once its stream's reset has been sent, which takes a client that reads.
+		cut = time.AfterFunc(crowdedStallTime, func() { _ = conn.Close() }) // It may be closed already.
 	})
 	defer func() {
-		if stall.stop(); cut != nil {
+		if crowded.stop(); cut != nil {
 			cut.Stop()
 		}
 	}()
-	writePieces(w, body, pace, stall.progress)
+	idle := watchStall(mostSavedTime, func() bool { return turn.isStalled(stallTime) }, func() { breakOff(w) })
+	defer idle.stop()
+	for piece := range slices.Chunk(body, pieceBytes) {
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+		turn.progress()
+		crowded.progress()
+		idle.progress()
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(mostSavedTime)) // If this fails, so does the end of the answer.
 }
 
 // writePieces lets a client keep the time that it has not needed for earlier pieces. TCP opens a full

@@ -113,6 +113,7 @@ type tenant struct {
 	backlogs  backlogs
 	audiences audiences
 	failures  failures
+	leavers   leavers
 }
 
 // Run serves clients until ctx ends. It then lets requests finish, closes
@@ -155,6 +156,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	var accepted net.Listener = limitConnections(c.Listener, connections, server)
 	if c.TLS != nil {
+		allowHTTP2Fields(server)
 		secure := c.TLS.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
 		accepted = front.Secure(accepted, secure)

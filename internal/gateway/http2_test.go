@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/protocol/courier/couriertest"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -138,6 +141,78 @@ func TestHTTP2AnswersMayWaitForEachOther(t *testing.T) {
 	})
 }
 
+func TestHTTP2AnswersKeepTheirConnectionsPaceTogether(t *testing.T) {
+	const count, size = 50, 200 << 10
+	for name, wanted := range map[string]bool{"at nearly the least pace": false, "while memory is wanted": true} {
+		t.Run(name, func(t *testing.T) {
+			overHTTP2(t, func(t *testing.T, c http2Client) {
+				pool, pace := quota.New(1<<30), stallTime
+				c.serveAnswers(size, pool)
+				c.download()
+				if wanted {
+					pace = crowdedStallTime
+					full, waiting := pool.Share(quota.Claimant{Cell: "full"}), pool.Share(quota.Claimant{Cell: "waiting"})
+					full.Grow(1 << 29)
+					go func() {
+						time.Sleep(time.Second)
+						_ = waiting.Await(t.Context(), 1<<29) // It gets that at the end.
+					}()
+				}
+				c.conn.perByte.Store(int64(pace / 2 / pieceBytes))
+				var group sync.WaitGroup
+				var arrived atomic.Int64
+				for range count {
+					group.Go(func() { arrived.Add(c.download() / size) })
+				}
+				if group.Wait(); arrived.Load() != count {
+					t.Errorf("%d of %d answers arrived", arrived.Load(), count)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUnreadAnswerOnABusyConnectionGivesBackMemoryThatIsWanted(t *testing.T) {
+	overHTTP2(t, func(t *testing.T, c http2Client) {
+		const size = 8 << 20 // This is more than a stream's window.
+		pool := quota.New(4 * size)
+		c.serveAnswers(size, pool)
+		response := testkit.Must(c.Get("https://x/unread"))
+		defer response.Body.Close()
+		synctest.Wait()
+		c.conn.perByte.Store(int64(time.Second / pieceBytes))
+		go c.download()
+		time.Sleep(time.Second)
+		rest, other := pool.Share(quota.Claimant{Cell: "rest"}), pool.Share(quota.Claimant{Cell: "other"})
+		rest.Grow(2 * size)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*crowdedStallTime)
+		defer cancel()
+		if err := other.Await(ctx, 1); err != nil {
+			t.Errorf("another cell got no memory: %v", err)
+		}
+	})
+}
+
+func TestAnHTTP2BodyMayWaitForItsTurnButNotStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var in turns
+		waiting := in.join()
+		for range 9 {
+			in.join()
+		}
+		for pieces := 1; pieces <= 20; pieces++ {
+			time.Sleep(stallTime)
+			if in.moved.Add(pieceBytes); waiting.isStalled(stallTime) != (pieces == 20) {
+				t.Fatalf("it is judged wrongly after %d of others' pieces", pieces)
+			}
+		}
+		waiting.progress()
+		if time.Sleep(stallTime); !waiting.isStalled(stallTime) {
+			t.Error("it may wait on a connection that moves nothing")
+		}
+	})
+}
+
 func TestAnHTTP2ConnectionThatTakesNothingIsClosed(t *testing.T) {
 	overHTTP2(t, func(t *testing.T, c http2Client) {
 		w := newWorld(t)
@@ -152,6 +227,66 @@ func TestAnHTTP2ConnectionThatTakesNothingIsClosed(t *testing.T) {
 		time.Sleep(mostSavedTime + time.Minute)
 		if _, err := c.conn.Write(nil); err == nil {
 			t.Error("the connection is open")
+		}
+	})
+}
+
+func TestAHeaderHasTheSameLimitsOverEachProtocol(t *testing.T) {
+	overEachProtocol(t, func(context.Context, *link.Request) *link.Response { return couriertest.Answer("") }, func(t *testing.T, send func(*http.Request) (*http.Response, string), w *world) {
+		for _, c := range []struct{ fields, size, want int }{
+			{4000, 5, http.StatusOK},
+			{1, 60_000, http.StatusOK},
+			{4200, 1, http.StatusRequestHeaderFieldsTooLarge},
+			{10, 8000, http.StatusRequestHeaderFieldsTooLarge},
+		} {
+			r := w.request("notes", "/a", "")
+			for i := range c.fields {
+				r.Header.Set(fmt.Sprint("X", i), strings.Repeat("a", c.size))
+			}
+			if response, body := send(r); response.StatusCode != c.want {
+				t.Errorf("%d fields of %d bytes got %d %s", c.fields, c.size, response.StatusCode, body)
+			}
+		}
+	})
+}
+
+func TestHTTP2UploadsKeepTheirConnectionsPaceTogether(t *testing.T) {
+	overHTTP2(t, func(t *testing.T, c http2Client) {
+		const count, size = 10, 200 << 10
+		pool := quota.New(1 << 30)
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			memory := pool.Share(quota.Claimant{Cell: "a"})
+			if _, err := readRequest(w, r, size, &memory); err != nil {
+				w.WriteHeader(http.StatusRequestTimeout)
+			}
+		})}
+		listener := tls.NewListener(limitConnections(c.listener, 2, server), c.secure)
+		go func() { _ = server.Serve(listener) }()
+		c.download()
+		upload := func(pieces int, each time.Duration) int {
+			body, sending := io.Pipe()
+			go func() {
+				defer sending.Close()
+				for range pieces {
+					time.Sleep(each)
+					_, _ = sending.Write(make([]byte, size/20)) // The status shows a failure.
+				}
+			}()
+			response := testkit.Must(c.Post("https://x/a", "", body))
+			defer response.Body.Close()
+			return response.StatusCode
+		}
+		var group sync.WaitGroup
+		for range count {
+			group.Go(func() {
+				if status := upload(20, stallTime/4); status != http.StatusOK {
+					t.Errorf("one of %d uploads got %d", count, status)
+				}
+			})
+		}
+		group.Wait()
+		if status := upload(6, stallTime/4); status != http.StatusRequestTimeout {
+			t.Errorf("one that is as slow by itself got %d", status)
 		}
 	})
 }

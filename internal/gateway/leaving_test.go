@@ -11,6 +11,7 @@ import (
 	"github.com/coder/websocket"
 
 	"sluice.dev/sluice/internal/protocol/courier"
+	"sluice.dev/sluice/internal/protocol/courier/couriertest"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -59,7 +60,7 @@ func TestACloseIsOfferedForLongerThanARequestIsHeld(t *testing.T) {
 	}
 }
 
-func TestREST1ACellIsToldOfAClientThatLeftBeforeItsStreamBegan(t *testing.T) {
+func TestACellIsToldOfAClientThatLeftBeforeItsStreamBegan(t *testing.T) {
 	t.Parallel()
 	w, cell := started(t), newEchoCell()
 	asking, leave := context.WithCancel(t.Context())
@@ -75,7 +76,46 @@ func TestREST1ACellIsToldOfAClientThatLeftBeforeItsStreamBegan(t *testing.T) {
 	w.do(w.request("notes", "/a/events", "").WithContext(asking))
 	select {
 	case <-cell.closed:
+	case <-time.After(30 * time.Second):
+		t.Error("the cell was not told")
+	}
+}
+
+func TestACellIsToldOfOneLeaverAtATimeUntilItFails(t *testing.T) {
+	var ls leavers
+	if !ls.add("a", "1") || ls.add("a", "2") || ls.add("a", "3") || !ls.add("b", "4") {
+		t.Fatal("a cell does not have one close on its way")
+	}
+	if id, more := ls.next("a", true); id != "2" || !more {
+		t.Errorf("the next is %q, %v", id, more)
+	}
+	if id, more := ls.next("a", false); more || !ls.add("a", "5") {
+		t.Errorf("a cell that has failed is told of %q, or of no later one", id)
+	}
+}
+
+func TestREST1ABusyCellIsNotToldAgainOfALeaver(t *testing.T) {
+	t.Parallel()
+	w, closes := started(t), make(chan struct{}, 2)
+	asking, leave := context.WithCancel(t.Context())
+	defer leave()
+	w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
+		if r.Socket.Op == 0 {
+			leave()
+			<-ctx.Done()
+			return &link.Response{Outcome: link.Unknown}
+		}
+		select {
+		case closes <- struct{}{}:
+		default:
+		}
+		return &link.Response{Outcome: link.Refused}
+	})
+	w.do(w.request("notes", "/a/events", "").WithContext(asking))
+	couriertest.Receive(t, closes)
+	select {
+	case <-closes:
 	case <-time.After(time.Second):
-		testkit.KnownIssue(t, true, "the cell was not told")
+		testkit.KnownIssue(t, true, "a close that was refused was not sent again")
 	}
 }

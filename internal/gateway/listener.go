@@ -164,6 +164,7 @@ type countedConn struct {
 	release func()
 	// idleSince counts from origin, and is zero unless the connection is between requests.
 	idleSince atomic.Int64
+	in, out   turns
 
 	mu sync.Mutex
 	// readBy is the read deadline, unless that was set to interrupt a read or has been extended.
@@ -180,8 +181,15 @@ const (
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.extendIfOverslept() {
-		return c.Conn.Read(p)
+		n, err = c.Conn.Read(p)
 	}
+	c.in.moved.Add(int64(n))
+	return n, err
+}
+
+func (c *countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.out.moved.Add(int64(n))
 	return n, err
 }
 

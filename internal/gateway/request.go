@@ -63,6 +63,8 @@ func (g *Gateway) route(w *exchange, r *http.Request) {
 		t.metrics.reject(w, r, http.StatusServiceUnavailable, view.Fleet().Unavailable)
 	case !link.HeaderFits(r.Header):
 		t.metrics.reject(w, r, http.StatusRequestHeaderFieldsTooLarge, tooManyFields)
+	case isHeaderTooLong(r):
+		t.metrics.reject(w, r, http.StatusRequestHeaderFieldsTooLarge, "the request's header is too long")
 	case t.backlogs.stalled(node, began) && g.crowded(who, r.ContentLength):
 		t.metrics.reject(w, r, http.StatusServiceUnavailable, "the cell's node does not answer, and the gateway can hold no more requests for it")
 	case !slot.Grow(1):
@@ -131,6 +133,9 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 		}
 		return beginStream(w, r, line{g, t, streamer, request.ID}, response, &answer)
 	}
+	if response.Outcome == link.Unknown && r.Context().Err() != nil && !request.NoStream {
+		(&line{g, t, streamer, request.ID}).hangUpInTurn()
+	}
 	if to := response.Header.Get(link.LocationHeader); to != "" && isOtherDomain(to, r.Host, t.view.Fleet(), g.domain) {
 		response.Header.Set("Location", to)
 	}
@@ -141,9 +146,20 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 func readRequest(w http.ResponseWriter, r *http.Request, limit int64, memory *quota.Share) ([]byte, error) {
 	// A deadline that cannot be set means a closed connection, which the read reports.
 	controller := http.NewResponseController(w)
+	progress := func() { _ = controller.SetReadDeadline(time.Now().Add(stallTime)) }
+	if r.ProtoMajor == 2 {
+		turn := connOf(r).in.join()
+		defer turn.leave()
+		stall := watchStall(stallTime, func() bool { return turn.isStalled(stallTime) }, func() { _ = controller.SetReadDeadline(time.Now()) })
+		defer stall.stop()
+		progress = func() {
+			turn.progress()
+			stall.progress()
+		}
+	}
 	body, err := bodyReader{
 		limit:    limit,
-		progress: func() { _ = controller.SetReadDeadline(time.Now().Add(stallTime)) },
+		progress: progress,
 		reserve: func(bytes int64) error {
 			if !memory.Grow(bytes) {
 				return errNoMemory

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,5 +117,26 @@ func TestACloseIsNotCleanIfTheCellHasDroppedTheSocket(t *testing.T) {
 	f.Store.Stalled.Store(false)
 	if Check(<-deleted); <-closed != websocket.StatusTryAgainLater {
 		t.Error("the client did not get 1013")
+	}
+}
+
+func TestOnCloseRunsInAnIdleCellAfterAWriteByAReleaseWithoutIt(t *testing.T) {
+	for _, stay := range []time.Duration{0, 10 * time.Minute} {
+		t.Run(stay.String(), func(t *testing.T) {
+			var closed atomic.Int32
+			app := closeCounter(&closed)
+			InWorld(t, app, func(t *testing.T, w *World) {
+				w.Open("a", "x")
+				w.App.OnClose = nil
+				w.RollOut()
+				w.Expect(w.Request("a", "/add"), "200 ")
+				time.Sleep(stay)
+				w.App.OnClose = app.OnClose
+				w.RollOut()
+				if time.Sleep(3 * time.Minute); closed.Load() != 1 || len(w.OwingClose()) > 0 {
+					t.Errorf("after %v without it, OnClose has run %d times, and %q are still marked", stay, closed.Load(), w.OwingClose())
+				}
+			})
+		})
 	}
 }

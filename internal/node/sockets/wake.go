@@ -9,10 +9,13 @@ import (
 
 // noteOwedClose sets the call's OwesClose. It asks the cell only if the cell's last commit cannot tell.
 func noteOwedClose(c *kernel.Call) (err error) {
-	if !c.App.Has(app.OnClose) || !socketdb.Of(c.DB).MayHaveAny() && !socketdb.Of(c.DB).Touched() {
+	if !socketdb.Of(c.DB).MayHaveAny() && !socketdb.Of(c.DB).Touched() {
 		return nil
 	}
 	c.OwesClose = c.View.Info().OwesClose
+	if !c.App.Has(app.OnClose) { // The next release that has one must find the cell.
+		return nil
+	}
 	if c.RenewsWake || timerdb.Of(c.DB).Touched() || !c.OwesClose && socketdb.Of(c.DB).Touched() {
 		c.OwesClose, err = socketdb.Of(c.DB).HasAny(true)
 	}

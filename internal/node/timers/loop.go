@@ -9,6 +9,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/hold"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
@@ -51,7 +52,7 @@ func (l *Loop) Run() {
 	room := make(chan struct{}, maxFiring)
 	for ticks := 1; l.tick() == nil; ticks++ {
 		due := l.kernel.Engine.Due(l.kernel.Calendar.ForTimers().UnixMilli())
-		if ticks%socketTicks == 0 {
+		if ticks%socketTicks == 0 && l.kernel.App.Has(app.OnClose) {
 			due = append(due, slices.DeleteFunc(l.kernel.Engine.OwingClose(), l.table.Watched)...)
 		}
 		for _, cell := range due {

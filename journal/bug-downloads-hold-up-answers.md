@@ -17,4 +17,12 @@ are enough to bring the first fault back, which is part of N61. Its idea, which 
 **What remains (N61).** A large answer that finds no room still waits, and gets 504 if none comes, though its write is saved. A 503 would say that it had no effect, so it must be refused before the commit. The node would have to
 reserve the gateway's memory over the link, which was not built. A refusal at the gateway before the request leaves would hit short answers too, since it does not know their size.
 
+Three more ways were weighed on paper, and none was built.
+
+| option | why not |
+| --- | --- |
+| Tell the node how much room there is, so that it can refuse before the commit | Requests that leave together are all told of the same room, so a burst still gets 504. |
+| Fetch the answer from its node piece by piece | Slow clients would then fill the node's memory for every gateway, and a rollout would have to wait for them or cut them off. |
+| Move slow answers to the gateway's disk | A gateway keeps no user's data on disk, and that too has an end. |
+
 **Tests.** `TestLargeSharesLeaveRoomForSmallOnes`, and `TestN61ALargeAnswerWaitsForDownloads` in `test/known`, which is expected to fail.

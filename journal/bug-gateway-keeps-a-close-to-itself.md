@@ -9,9 +9,12 @@
 **Fix.** It sends a close after any handshake whose outcome is unknown. It offers a close for as long as the cell would wait for it, which is `link.OrphanAfter`.
 A close for a socket that never opened writes nothing.
 
-**Still open.** A client that leaves before its stream's first answer still gets `OnClose` late. The gateway cannot tell that request from any other,
-and a close after every abandoned request would double what waits for a stuck cell. A close that overtakes its handshake has the same effect.
+**Streams.** The gateway cannot tell a request that has opened a stream from any other, so it sends a close after each whose client has left. That could double what waits for a stuck cell.
+So a cell gets one such close at a time, a fleet 128, and a close that fails ends those that wait behind it. Each abandoned request costs its cell a read.
+
+**Still open.** `OnClose` is late if that close is refused, or finds 256 waiting, or overtakes its request. Insisting would add to the overload that makes clients leave.
 
 **Cost.** A socket whose cell cannot be reached holds its place in the gateway for up to 2.5 minutes after its end, and no longer 30 s. So does such a handshake.
 
-**Tests.** `TestACellIsToldOfAClientThatLeftInItsHandshake`, `TestACloseIsOfferedForLongerThanARequestIsHeld`, `TestClosingASocketThatNeverOpenedMakesNoCell`.
+**Tests.** `TestACellIsToldOfAClientThatLeftInItsHandshake`, `TestACloseIsOfferedForLongerThanARequestIsHeld`, `TestClosingASocketThatNeverOpenedMakesNoCell`,
+`TestACellIsToldOfAClientThatLeftBeforeItsStreamBegan`, `TestACellIsToldOfOneLeaverAtATimeUntilItFails`. `TestREST1ABusyCellIsNotToldAgainOfALeaver` is expected to fail.

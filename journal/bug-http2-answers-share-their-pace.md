@@ -10,7 +10,12 @@
 
 **Cost.** An HTTP/2 stream that is not read keeps its slot for five minutes, not 30 s. Memory that others wait for is taken back as before.
 
-**What remains (N63).** The pace is still each answer's own. So a steady client loses its answers if the gateway is short of memory, when each has 5 s, or if it asks for more than that at once. A body that is sent has its own 30 s too.
-Counting the connection's progress instead would let a stream that is not read keep its memory behind a proxy whose connection is busy. A whole fix must tell a stream that waits for its turn from one whose window is shut, which net/http does not show. It was not built.
+**That was not enough (N63).** The pace was still each answer's own. So a steady client lost its answers if the gateway was short of memory, when each had 5 s, or if it asked for more at once. Uploads had the same fault.
 
-**Tests.** `TestHTTP2AnswersMayWaitForEachOther`, and `TestN63HTTP2AnswersShareTheirPace` in `test/known`, which is expected to fail.
+**Second fix.** The pace is the connection's. net/http does not show whether a stream waits for its turn or has a shut window, but the connection's bytes do. A body counts as stalled if
+its connection falls below the pace, or has moved two pieces for each of its bodies and none of this one. So an unread answer behind a busy proxy still gives its memory back.
+
+**Its cost.** One steady connection can keep many answers in memory, and others then wait for room ([N61](bug-downloads-hold-up-answers.md)). Answers of up to 16 KiB keep their five minutes each.
+
+**Tests.** `TestHTTP2AnswersMayWaitForEachOther`, `TestHTTP2AnswersKeepTheirConnectionsPaceTogether`, `TestHTTP2UploadsKeepTheirConnectionsPaceTogether`,
+`TestAnUnreadAnswerOnABusyConnectionGivesBackMemoryThatIsWanted`, `TestAnHTTP2BodyMayWaitForItsTurnButNotStall`.

@@ -1,4 +1,4 @@
-# N62: HTTP/2 refuses a header of many fields that is within the limits
+# N62: HTTP/2 refused a header of many fields that was within the limits
 
 **Found by** an independent tester of the clients (a model).
 
@@ -6,11 +6,11 @@
 
 **Cause.** HTTP/2 counts 32 more bytes for each field, and net/http derives that limit from the one `MaxHeaderBytes` of its server.
 
-**Open.** No change was built.
+**Fix.** net/http reads that limit from the server that it passes to its `TLSNextProto` function. The gateway passes another, with 128 KiB more, and then checks the 64 KiB itself.
+HTTP/1.1 keeps its limit. That rests on the source of net/http, so the test would show a change in Go.
 
-| option | why not |
-| --- | --- |
-| Raise `MaxHeaderBytes` by 128 KiB, and check 64 KiB in the handler | Any connection of either version could then hold three times as much in a header that it never ends, which no pool counts. |
-| A second `http.Server` for HTTP/2 | It has that cost for HTTP/2, and doubles the gateway's listening and shutdown for headers that clients hardly send. |
+Raising `MaxHeaderBytes` for both versions, and a second server with a listener of its own, were rejected.
 
-**Test.** `TestN62HTTP2RefusesHeadersWithinTheLimits` in `test/known`, which is expected to fail.
+**Cost.** An HTTP/2 connection can hold 192 KiB of a header that it never ends, where it held 64. No pool counts that.
+
+**Test.** `TestAHeaderHasTheSameLimitsOverEachProtocol`.

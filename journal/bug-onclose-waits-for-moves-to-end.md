@@ -23,8 +23,7 @@ Even with a note, each holder waits 20 s, because the silence may have ended jus
 | Drop the 20 s. | A live socket could be closed because of an old note. |
 | Record each socket's gateway, and have the cluster say when that was last heard. | No holder would have to watch for long. This looks right, but is a new part of the protocol. |
 
-**Also seen.** A release without `OnClose` clears `OwesClose` when it writes to a cell, as it cleared the mark in 0.3.0. Under a later release that has one, an idle cell had not had its call
-after ten minutes, and had it once it was used.
+**Also seen** was [K5.5](bug-release-without-onclose-forgets-it.md), which is fixed.
 
 **Tests.** `TestN74OnCloseIsLateInACellThatKeepsMoving` shows the delay, and fails if the call is lost or repeated. It fails if commits leave out `OwesClose`.
 `TestOnCloseRunsInACellThatHasOnlyANearWakeTime` fails if a wake does not set `OwesClose` again.

@@ -76,3 +76,19 @@ func TestARequestWhoseClientTimesOutCountsAsRefused(t *testing.T) {
 		<-first
 	})
 }
+
+// A gateway sends one after each request whose client has left.
+func TestACloseThatIsRefusedDoesNotCountAsAUsersRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hold := NewHoldUp(t)
+		w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/slow": hold.Serve}))
+		first := w.Attempt(w.Request("a", "/slow"))
+		hold.Await(t, 1)
+		got, counts := <-w.Attempt(w.Step("a", "", link.Socket{Op: link.SocketClose, ID: "x"}, "")), &w.Admission.Counts
+		if counted := counts.UsersUnserved.Load() + counts.UsersRefused.Load(); got.Outcome != link.Refused || counted != 0 {
+			t.Errorf("it got %+v, and %d refusals were counted", got, counted)
+		}
+		hold.Release()
+		<-first
+	})
+}

@@ -85,6 +85,9 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	}
 	if r.Errand == 0 {
 		k.Stats.Visit()
+	}
+	awaited := r.Errand == 0 && r.Socket.Op != link.SocketClose // The client of a close has left.
+	if awaited {
 		s.Counts.UsersArrived.Add(1)
 	}
 	arrived := time.Now()
@@ -95,10 +98,10 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if errors.Is(err, sched.ErrOverloaded) {
 		s.Counts.Shed.Add(1)
 	}
-	if r.Errand == 0 && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
+	if awaited && (errors.Is(err, sched.ErrOverloaded) || errors.Is(err, engine.ErrOverloaded)) {
 		s.Counts.UsersRefused.Add(1)
 	}
-	if r.Errand == 0 && response.Outcome == link.Refused && (ctx.Err() == nil || time.Since(arrived) >= shortWait) {
+	if awaited && response.Outcome == link.Refused && (ctx.Err() == nil || time.Since(arrived) >= shortWait) {
 		s.Counts.UsersUnserved.Add(1)
 	}
 	s.Counts.Outcomes[response.Outcome].Add(1)

@@ -10,7 +10,7 @@
 A close for a socket that never opened writes nothing.
 
 **Streams.** The gateway cannot tell a request that has opened a stream from any other, so it sends a close after each whose client has left. That could double what waits for a stuck cell.
-So a cell gets one such close at a time, a fleet 128, and a close that fails ends those that wait behind it. Each abandoned request costs its cell a read.
+So a cell gets one such close at a time, a fleet 128, and a close that fails ends those that wait behind it. Each abandoned request costs its cell a read. A node no longer counts a close among its users' requests, or a refused one would look like overload.
 
 **Still open.** `OnClose` is late if that close is refused, or finds 256 waiting, or overtakes its request. Insisting would add to the overload that makes clients leave.
 

@@ -1,6 +1,7 @@
 package socketdb_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,3 +87,34 @@ type known map[string]int64
 
 func (k known) Of(socket string) int64 { return k[socket] }
 func (known) Hindmost() []string       { return []string{socketdb.AnyRow} }
+
+// countedFile counts the bytes that are read.
+type countedFile struct {
+	*bytes.Reader
+	read int
+}
+
+func (f *countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.read += len(p)
+	return f.Reader.ReadAt(p, offset)
+}
+
+func TestOnlyTheLastSocketsEndReadsTheOutbox(t *testing.T) {
+	p, c := celltest.NewPool(t), celltest.Cell{}
+	testkit.Must(0, c.Transact(p, func(s *celldb.Session) error {
+		err := errors.Join(socketdb.Of(s).Add("removed"), socketdb.Of(s).Add("ended"), socketdb.Of(s).Add("asleep"), socketdb.Of(s).Subscribe("asleep"))
+		for range 3000 {
+			err = errors.Join(err, socketdb.OutboxOf(s).Send(socketdb.Message{Data: make([]byte, 200)}))
+		}
+		return err
+	}))
+	file := &countedFile{Reader: bytes.NewReader(c.File)}
+	s := testkit.Must(p.Open(t.Context(), file, file.Size()))
+	defer s.Close()
+	if testkit.Must(0, errors.Join(socketdb.Of(s).Remove("removed"), socketdb.Of(s).End("ended"))); file.read > len(c.File)/4 {
+		t.Errorf("two sockets' ends have read %d bytes of %d", file.read, len(c.File))
+	}
+	if testkit.Must(0, socketdb.Of(s).Remove("asleep")); testkit.Must(socketdb.OutboxOf(s).End()) != 0 {
+		t.Error("the outbox has outlasted its last socket")
+	}
+}

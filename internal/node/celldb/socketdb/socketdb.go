@@ -164,7 +164,12 @@ func (tb Table) End(id string) error {
 }
 
 func dropUnreadOutbox(c celldb.SQL) error {
-	err := c.Run(`DELETE FROM _sluice_outbox WHERE NOT EXISTS (SELECT 1 FROM _sluice_sockets WHERE phase != ?)`, nil, int64(Ended))
+	// As a condition of the DELETE, this would be tested for each of the outbox's rows.
+	reader, err := c.Number(`SELECT 1 FROM _sluice_sockets WHERE phase != ?`, int64(Ended))
+	if reader == 1 || err != nil {
+		return err
+	}
+	err = c.Run(`DELETE FROM _sluice_outbox`, nil)
 	if c.Changes() > 0 {
 		c.Note(AnyRow)
 	}

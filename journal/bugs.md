@@ -177,6 +177,13 @@ and [the journal's index](README.md) has the design decisions.
 ## Requests and sockets
 
 - [REST1: OnClose was two minutes late although the gateway lived](bug-gateway-keeps-a-close-to-itself.md)
+- [SERVE11: A long broadcast stalled its audience](bug-long-broadcast-stalls.md)
+- [SERVE11: Slow sockets tripled a gateway's memory](bug-slow-sockets-triple-memory.md)
+- [SERVE11: A crowd that sent at once got no delivery](bug-pass-waits-behind-a-crowd.md)
+- [SERVE11: `OnDrain` never ran in a busy cell](bug-ondrain-never-runs-in-a-busy-cell.md)
+- [REST4: A stream was cut though its client kept the pace](bug-steady-stream-is-cut.md)
+- [K5.5: A release without `OnClose` made a cell forget that one was due](bug-release-without-onclose-forgets-it.md)
+- [Each socket's close read its cell's whole outbox](bug-closes-scan-the-outbox.md)
 - [REST2: In a crowd, the same idle clients never got their signals](bug-crowd-shares-its-room-for-signals.md)
 - [REST3: Clients that connected together passed limits.sockets](bug-sockets-are-counted-late.md)
 - [SERVE7: Sixteen sockets got other fleets' uploads refused](bug-long-messages-take-all-room-for-uploads.md)
@@ -189,7 +196,7 @@ and [the journal's index](README.md) has the design decisions.
 - [K2.1: Stale reads after a pause of two machines](bug-stale-reads-after-a-shared-pause.md)
 - [L27: A header just within its limit got 504, for a write that was saved](bug-header-within-limit-gets-504.md)
 - [A steady HTTP/2 client had its answers reset](bug-http2-answers-share-their-pace.md)
-- [N62: HTTP/2 refuses a header of many fields that is within the limits](bug-http2-header-limit.md)
+- [N62: HTTP/2 refused a header of many fields that was within the limits](bug-http2-header-limit.md)
 - [L5: A key was forgotten when its cell was deleted, replaced or restored](bug-key-forgotten-after-overwrite.md)
 - [B7: Two callers who used one key got each other's answer](bug-key-shared-between-callers.md)
 - [L8: Messages that had reached the gateway were dropped when their client left](bug-messages-lost-after-client-leaves.md)

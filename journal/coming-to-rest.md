@@ -17,4 +17,7 @@ Two mutants show that the check works. With too little room left by a shrink, th
 
 It found nothing in the product, which agrees with [the mend of hot ranges](hot-ranges.md). Its load is a model: a cell costs the same wherever it runs, and copying costs nothing.
 
+Fresh seeds from 83300000, 83400000, 83500000 and 83600000 on made 4,003 runs, on four successive builds: 564 of `Loaded`, and about 246 of each other scenario. The first 808 were without this check.
+One failed, seed 83400043 of `Compared`. A release was not compared with one whose only node got its cells during the comparison.
+
 **Cost.** Eight seeds of `Controlled` took 10.3 s of processor time in place of 7.8 s, in one run on a busy machine.

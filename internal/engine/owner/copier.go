@@ -167,7 +167,7 @@ func (c *copier) fromStore(ctx context.Context, p lease.Pack) error {
 	next := inChunks(span)
 	return c.download(ctx, p, 1, source{
 		open: func(ctx context.Context) (io.ReadCloser, error) {
-			return c.Store.Bucket.Open(ctx, p.Key(), span.From, span.Len())
+			return c.packStore().Bucket.Open(ctx, p.Key(), span.From, span.Len())
 		},
 		next: func(body io.Reader) (sparse.Span, error) {
 			if c.outgrown.Load() { // A taker's first ranges may fit, and then the rest arrive.

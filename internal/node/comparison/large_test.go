@@ -16,6 +16,9 @@ import (
 
 // tryWriting has a sealed process run a handler with a statement.
 func tryWriting(t *testing.T, statement string) sealed.Result {
+	if testing.Short() {
+		t.Skip("writes megabytes, which starves the other tests under the race detector")
+	}
 	app := answering(func(r *http.Request) string {
 		Must(sluice.Tx(r.Context()).Exec(statement))
 		return ""

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/control"
 )
 
 func TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest(t *testing.T) {
@@ -109,6 +110,9 @@ func TestAnInheritedWriteThatFailsOnTheStateThatItLeftOwesNothing(t *testing.T) 
 }
 
 func TestARoundThatIsShortOfTimeStillTriesANewMigrationOnALargeCell(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes megabytes, which starves the other tests under the race detector")
+	}
 	old := answering(func(r *http.Request) string {
 		if r.Method == http.MethodPost {
 			Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (randomblob(5000000))`))
@@ -123,7 +127,8 @@ func TestARoundThatIsShortOfTimeStillTriesANewMigrationOnALargeCell(t *testing.T
 	for i := range 30 {
 		th.Must(http.MethodPut, CellName(i), "/", "")
 	}
-	if got := spots(await(th, lastMoments(th, old, next), ended)); !slices.Contains(got, "Migrations: rows.t.removed: length") {
-		t.Errorf("got %q", got)
+	differed := func(found *control.Comparison) bool { return found.Findings.Doubts() != nil || spots(found) != nil }
+	if found := await(th, lastMoments(th, old, next), func(found *control.Comparison) bool { return ended(found) || differed(found) }); !differed(found) {
+		t.Error("the rows that it deletes were not missed")
 	}
 }

@@ -97,6 +97,9 @@ and [the journal's index](README.md) has the design decisions.
 - [A comparison that did not finish let the release go on](bug-unfinished-comparison-passes.md)
 - [On busy hosts, the comparison passed releases that it holds on quiet ones](bug-starved-comparison-tries-one-sample.md)
 - [GATE15: One large, busy cell holds every release](bug-large-cell-holds-every-release.md)
+- [GATE11: A dry run took a live node to twice its limit](bug-dry-run-swells-live-node.md)
+- [A release that got cells during a comparison was left out of it](bug-late-holder-is-not-compared.md)
+- [K2.18: A rollback's trial passes a target that fails only on values](bug-rollback-fails-on-values.md)
 - [A sound release waited for a person after a passing fault](bug-sound-release-waits-after-a-passing-fault.md)
 - [A node that got busy cells was taken for a leak](bug-busy-node-taken-for-a-leak.md)
 - [A goroutine of Sluice's own could pass for the app's leak](bug-own-goroutine-taken-for-a-leak.md)

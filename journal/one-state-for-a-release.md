@@ -62,6 +62,8 @@ A node of version 0.3.0 has one tally, and is judged as before.
 - A wrong guess: I first wrote the two transcripts to wait for the rollback's end before the fault. The verdict came first, since a verdict that is near holds the end.
 
 The stack of suspended probations went without a replacement. Once a fix for a failed release is deployed, an earlier program that never finished its minute is no longer judged, even if the fleet goes back to it.
+It is then judged as any rollback is, for errors and crashes, but not for latency or rejections (K2.13). No fix has been built. The old baseline could be kept, but may be days old by then.
+And the fix is no standard for it, since a sound earlier program may be slower or lack a route.
 
 ## The end of the minute was blind
 

@@ -24,7 +24,7 @@ A lone cell has as many places and slots as before, which the tests check.
 
 **A wrong guess.** At first a wait for a slot counted as one for the range's data. Four stuck cells then kept the rest of their range out: `TestReadsThatWaitForSlotsAreNotHeldAgainstTheirRange`.
 
-**Fault suite.** It passed at cb372ec8, before the change. With this change alone, but for the mend of that wrong guess, all 107 tests of `test/faults` passed in one run, on a busy machine.
+**Fault suite.** It passed at cb372ec8, before the change. With this change alone, but for the mend of that wrong guess, all 107 tests of `test/faults` passed in one run, on a busy machine. They passed again with that mend and the fixes of SERVE5.
 
 **Cost.** Slots and places can hold a quarter and an eighth more memory, and three transactions of the largest kind can run where two did. A range whose reads are slow has seven eighths of the places.
 When over 1,024 handlers ask one cell that takes over 0.75 s, some are refused that could have waited up to 2 s for a place. Each transaction takes the gate's lock once more. That has not been timed.

@@ -56,6 +56,9 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	transfer := s.Transfer(name, layout.ID).AsOf(b.Began)
+	if layout.Loading == b.ID() {
+		transfer = transfer.Resuming()
+	}
 	objection, err := archive.Objection(ctx, b, layout.Migrations)
 	if objection == "" && err == nil {
 		objection, err = timesObjection(ctx, s, name, layout, b)

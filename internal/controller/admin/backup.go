@@ -83,12 +83,13 @@ type Transfer struct {
 	// These are as in cellops.WriteTerms.
 	asOf         int64
 	keepsEntries bool
+	resumed      bool
 }
 
 // Transfer returns one for the fleet that has this name and ID.
 func (c *Client) Transfer(name, id string) Transfer {
 	call := rand.Text()[:12]
-	return Transfer{c, Ref{name}, Pin{id}, call, call, false, 0, false}
+	return Transfer{client: c, ref: Ref{name}, pin: Pin{id}, call: call, key: call}
 }
 
 // AsOf returns the transfer for the cells of a backup that began at some time.
@@ -100,6 +101,12 @@ func (t Transfer) AsOf(began time.Time) Transfer {
 // KeepingEntries returns the transfer for cells in which entries of the feed wait.
 func (t Transfer) KeepingEntries() Transfer {
 	t.keepsEntries = true
+	return t
+}
+
+// Resuming returns the transfer for a load that an earlier command began.
+func (t Transfer) Resuming() Transfer {
+	t.resumed = true
 	return t
 }
 
@@ -152,7 +159,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries, Resumed: t.resumed}.Query()
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
 		answer, err := t.upload(ctx, addr, writeRangePath, query, span, &progress, fill)

@@ -242,7 +242,7 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
 	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
-	o.BackupAge, o.BackupCommit, o.Waiting = terms.BackupAge(time.Now()), p.Commit, waiting
+	o.BackupAge, o.BackupCommit, o.Waiting, o.Resumed = terms.BackupAge(time.Now()), p.Commit, waiting, terms.Resumed
 	objection := func(empty bool) error {
 		return cmp.Or(b.checkLoad(terms), overwrite.UnlessEmpty(terms.Replace)(empty))
 	}

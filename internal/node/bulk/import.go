@@ -91,8 +91,10 @@ func (s *Server) offerTo(ctx context.Context, cell string, offer cellops.Offer, 
 		return t.note(ctx, cell, err, func(p *cellops.Page) { p.Had++ })
 	case file.replaced: // This may be a rerun of the first import, or be meant to undo the second.
 		return t.note(ctx, cell, errReplaced, nil)
-	case offer.Replace || errors.Is(err, command.ErrEmptyCell): // A damaged cell can be replaced too.
+	case offer.Replace && err == nil || errors.Is(err, command.ErrEmptyCell):
 		return t.note(ctx, cell, nil, func(p *cellops.Page) { p.Cells = append(p.Cells, cellops.CellOutcome{Cell: cell}) })
+	case offer.Replace:
+		return t.note(ctx, cell, fmt.Errorf("%w (%s)", overwrite.ErrMayHaveHadFile, err.Error()), nil)
 	}
 	return t.note(ctx, cell, cmp.Or(err, errOccupied), nil)
 }

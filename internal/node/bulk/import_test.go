@@ -60,3 +60,24 @@ func TestK2_17ARepeatedImportLeavesADeletedCell(t *testing.T) {
 	page := Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2"}, parcels(files)))
 	testkit.KnownIssue(t, page.Done > 0, "the second run makes %d cells", page.Done)
 }
+
+func TestARepeatedImportLeavesADamagedCell(t *testing.T) {
+	w := NewWorld(t, Counter(nil))
+	w.Expect(w.Request("donor", "/"), "200 n=1.")
+	file := exportOf(w, "donor")
+	sum := sha256.Sum256(append([]byte(`""`), file...))
+	offer := cellops.Offer{Range: keyspace.Root, Files: map[string]cellops.Mark{"a": cellops.Mark(sum[:])}, Replace: true}
+	send := func(key string) cellops.Page {
+		return Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: key, Replace: true}, parcels(map[string][]byte{"a": file})))
+	}
+	expectPage(t, send("1"), "1+0")
+	w.Expect(w.Request("a", "/"), "200 n=2.")
+	w.Damage("a")
+	const left = "0+0 a:the cell is damaged, and may have had this file…"
+	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), left)
+	expectPage(t, send("2"), left) // The damage may come after the offer.
+
+	Check(w.OperatorClient().Import(t.Context(), cellops.ImportTerms{Cell: "a", Replace: true}, bytes.NewReader(file)))
+	w.Expect(w.Request("a", "/"), "200 n=2.")
+	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+1")
+}

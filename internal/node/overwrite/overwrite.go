@@ -57,8 +57,8 @@ func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class
 		if err := objection(kernel.IsEmpty(c.View.Info())); err != nil {
 			return struct{}{}, err
 		}
-		if o.MayRepeat && HasLostKeys(c) {
-			return struct{}{}, ErrKeysLost
+		if err := o.doubt(c); err != nil {
+			return struct{}{}, err
 		}
 		return struct{}{}, w.Apply(c, o, nil)
 	}
@@ -83,8 +83,8 @@ type Content struct {
 	// Mark, unless zero, is that of an imported file. With Once, a cell that has had that file is left as it is.
 	Mark cellops.Mark
 	Once bool
-	// OfLoad is as in cellops.WriteTerms.
-	OfLoad bool
+	// OfLoad and Resumed are as in cellops.WriteTerms.
+	OfLoad, Resumed bool
 	// Restore, unless zero, is the number of the fleet's restore that this is part of.
 	Restore int64
 	// BackupAge and BackupCommit are as in cellops.Origin. The records of mail in a backup's file are right as they are, as those in a restore's are.
@@ -109,6 +109,20 @@ func (o Content) hasTakenEffect(c *kernel.Call) bool {
 	}
 	receipt, _ := c.Recall(o.keyName()) // A damaged cell has none. Any other failure ends the transaction.
 	return receipt != nil || o.OfLoad && hasHadLoad(c, o.Key) || o.Once && hasMark(c, o.Mark)
+}
+
+// doubt refuses what may be a repeat, if damage hides whether it is one. The damage may pass, and what was written since would be lost.
+func (o Content) doubt(c *kernel.Call) error {
+	hidden := func(_ any, err error) bool { return (err != nil || isBlind(c)) && !kernel.IsEmpty(c.View.Info()) }
+	switch {
+	case o.MayRepeat && HasLostKeys(c):
+		return ErrKeysLost
+	case o.Once && hidden(answerdb.Of(c.DB).HasHadFile(o.Mark)):
+		return ErrMayHaveHadFile
+	case o.Resumed && hidden(c.Recall(loadName(o.Key))):
+		return errMayBeInPlace
+	}
+	return nil
 }
 
 func hasMark(c *kernel.Call, mark cellops.Mark) bool {

@@ -66,6 +66,13 @@ func isBlind(c *kernel.Call) bool { return c.DB.BeganBlank() && c.View.Info().By
 var ErrKeysLost = command.Refuse(http.StatusConflict, errors.New(
 	"damage has cost the cell its record of recent keys, so this may be a repeat, and nothing was changed: if it is none, run it without --key"))
 
+// ErrMayHaveHadFile refuses a file of `fleet import`, whose first run looks like any other.
+var ErrMayHaveHadFile = command.Refuse(http.StatusConflict, errors.New(
+	"the cell is damaged, and may have had this file: put back what is damaged, or overwrite the cell with `sluice cell import --replace`"))
+
+var errMayBeInPlace = command.Refuse(http.StatusConflict, errors.New(
+	"it is damaged, and may be in place already: put back what is damaged, or have it overwritten by deleting it first, or by a new restore after `sluice backup cancel`"))
+
 // HasLostKeys reports whether a key that the cell has no record of may have been used all the same.
 func HasLostKeys(c *kernel.Call) bool {
 	fence, err := c.Recall(reply.LostKeys)

@@ -190,6 +190,8 @@ type WriteTerms struct {
 	Replace bool
 	// OfLoad says that Key is a load's. A cell then takes its file only while its node's Notice has that key, and takes no other for as long.
 	OfLoad bool
+	// Resumed says that an earlier command began the load, so a cell that is too damaged to tell may have had its file.
+	Resumed bool
 	// AsOf is the Unix second in which the backup began, or zero if that is not known.
 	AsOf int64
 	// KeepsEntries has the leader refuse the cells for a program that would drop their feed's waiting entries.
@@ -208,7 +210,7 @@ func (t WriteTerms) BackupAge(now time.Time) int64 {
 func (t WriteTerms) Query() url.Values {
 	return url.Values{
 		"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}, "asOf": {strconv.FormatInt(t.AsOf, 10)},
-		"entries": {strconv.FormatBool(t.KeepsEntries)},
+		"entries": {strconv.FormatBool(t.KeepsEntries)}, "resumed": {strconv.FormatBool(t.Resumed)},
 	}
 }
 
@@ -217,7 +219,7 @@ func ParseWrite(query url.Values) WriteTerms {
 	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
 	return WriteTerms{
 		Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true", AsOf: asOf,
-		KeepsEntries: query.Get("entries") == "true",
+		KeepsEntries: query.Get("entries") == "true", Resumed: query.Get("resumed") == "true",
 	}
 }
 

@@ -208,7 +208,11 @@ func (s *server) checkPoint(c CellRef) error {
 	if err != nil {
 		return err
 	}
-	return f.AcrossJumps(s.Controller.Time()).CheckPoint(c.Past, s.now())
+	if f = f.AcrossJumps(s.Controller.Time()); c.Past.BeforeRelease == 0 {
+		return f.CheckPoint(c.Past, s.now())
+	}
+	_, err = f.RestoreScope(cellops.Scope{Point: c.Past}, s.now())
+	return err
 }
 
 // targetOf adds what a node must know to show a cell as a restore would make it.

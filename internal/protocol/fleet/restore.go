@@ -265,6 +265,10 @@ func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, 
 	case s.Through != 0 || s.BeforeRelease == 0:
 		return s, nil
 	}
+	if _, kept := f.Release(s.BeforeRelease); !kept {
+		return s, invalid("%s no longer knows which releases were rolled back together with release %d: "+
+			"give a restore the last release to undo with --through-release, or use --at", f.Name, s.BeforeRelease)
+	}
 	s.Through = s.BeforeRelease
 	for _, r := range f.Releases {
 		if first, last := f.Undone(r); r.RollbackTo != 0 && first <= s.BeforeRelease && s.BeforeRelease <= last {

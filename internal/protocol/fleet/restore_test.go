@@ -51,6 +51,20 @@ func TestWhichReleasesARestoreTakesIn(t *testing.T) {
 	}
 }
 
+func TestARestoreDoesNotGuessWhatWentWithAReleaseThatIsNoLongerKept(t *testing.T) {
+	f := withReleases(0, 0, 0, 1, 0, 0)
+	f.Releases = f.Releases[4:]
+	if s, err := f.RestoreScope(before(2), restoreTime); !strings.Contains(fmt.Sprint(err), "--through-release") {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	if s, err := f.RestoreScope(cellops.Scope{Point: before(2).Point, Through: 3}, restoreTime); err != nil || s.Through != 3 {
+		t.Errorf("with the last release named: %+v, %v", s, err)
+	}
+	if s, err := f.RestoreScope(before(5), restoreTime); err != nil || s.Through != 5 {
+		t.Errorf("the oldest that is kept: %+v, %v", s, err)
+	}
+}
+
 func TestPointsThatAreRefused(t *testing.T) {
 	at := func(d time.Duration) cellops.Scope {
 		return cellops.Scope{Point: cellops.Point{At: restoreTime.Add(d)}}

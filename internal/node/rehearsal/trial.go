@@ -67,8 +67,8 @@ type result struct {
 	Void  bool
 	Cause string
 	Phase phase
-	// damaged says that it was Void because the cell's stored data is damaged. It does not leave the node.
-	damaged bool
+	// damage is set if it was Void because the cell's stored data is damaged. It does not leave the node.
+	damage error
 	// Migration is the number of the one that is to blame, if any.
 	Migration int
 	// Status and Sum describe the answer. Took is the app's time.
@@ -136,8 +136,8 @@ func (svc *Service) perform(ctx context.Context, e engine.Rehearser, t trial) re
 		if p.result.Void = p.result.Fault == ""; !p.result.Void {
 			p.result.Answers = answers.Exchanges()
 		}
-		if stopped, ok := errors.AsType[kernel.VoidError](err); ok {
-			p.result.damaged = kernel.IsDamage(stopped.Cause)
+		if stopped, ok := errors.AsType[kernel.VoidError](err); ok && kernel.IsDamage(stopped.Cause) {
+			p.result.damage = stopped.Cause
 		}
 		if migration, ok := errors.AsType[*celldb.MigrationError](err); ok {
 			p.result.Migration = migration.Number

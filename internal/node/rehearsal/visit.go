@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -204,23 +205,32 @@ const maxVoids = 2
 func (v *visit) ruleVoid(ctx context.Context, s *sample) ruling {
 	var voids uint8
 	v.findings.with(func() { voids = v.findings.cells[s.Image.Info.Name].voids })
-	if !s.hasEvent() && voids >= maxVoids && v.isDamaged(ctx, s.Image.Info.Name) {
-		return excused
+	if s.hasEvent() || voids < maxVoids {
+		return void
 	}
-	return void
+	damage, known := v.damageOf(ctx, s.Image.Info.Name), v.known.Load()
+	// An object can be put back, and the cell would then get migrations that were never tried on it. Each look keeps the damage in the node's report.
+	awaited := errors.Is(damage, record.ErrDamaged) && (known == nil || known.migrates(v.service.kernel.App.Migrations))
+	if damage == nil || awaited {
+		return void
+	}
+	return excused
 }
 
-// isDamaged reports whether no release could open a cell. It takes a new image, since the packs of an older one may have been replaced.
-func (v *visit) isDamaged(ctx context.Context, name string) bool {
+// damageOf says why no release could open a cell, or is nil. It takes a new image, since the packs of an older one may have been replaced.
+func (v *visit) damageOf(ctx context.Context, name string) error {
 	var ordered []keyspace.Range
 	v.findings.with(func() { ordered = v.findings.order.Ranges })
 	i := slices.IndexFunc(ordered, func(r keyspace.Range) bool { return r.Contains(keyspace.HashOf(name)) })
 	if i < 0 {
-		return false
+		return nil
 	}
 	e := v.service.kernel.Engine
 	images, err := e.Images(ctx, ordered[i], func(cell cellops.Info) bool { return cell.Name == name })
-	return err == nil && len(images) == 1 && v.service.perform(ctx, e, trial{Image: images[0], Unchecked: true}).damaged
+	if err == nil && len(images) == 1 {
+		return v.service.perform(ctx, e, trial{Image: images[0], Unchecked: true}).damage
+	}
+	return nil
 }
 
 // compare runs one release or the other, at random, for as long as the new one fails and the old one succeeds.

@@ -42,9 +42,21 @@ func (r *runner) tryRollback(ctx context.Context, plan fleet.RollbackPlan) (tria
 	case <-ctx.Done():
 		return trial, context.Cause(ctx)
 	}
-	r.tryStatements(ctx, plan.Release(), &trial)
+	// The nodes that can stand for the newer schema have at least so many migrations.
+	var least int
+	var stand *diagnose.Node
+	r.note(func() {
+		least = r.known.Record.MigrationsOf(plan.Release()) + 1
+		stand = r.holderOfUnrunSchema(plan.Release())
+	})
+	if stand != nil {
+		least = 0
+		r.tryStatementsOnOwnNode(ctx, plan.Release(), stand.Name, &trial)
+	} else {
+		r.tryStatementsOnRunningNode(ctx, plan.Release(), least, &trial)
+	}
 	if trial.Failure == "" {
-		r.tryRequests(ctx, plan.Release(), &trial)
+		r.tryRequests(ctx, plan.Release(), least, &trial)
 	}
 	if r.ctx.Err() != nil {
 		return trial, fleet.ErrNotLeader
@@ -52,23 +64,71 @@ func (r *runner) tryRollback(ctx context.Context, plan fleet.RollbackPlan) (tria
 	return trial, context.Cause(ctx)
 }
 
-// newestSchema returns the node with the most migrations among those that answer, are wanted and have more than
-// the release, or nil. Of several it takes the busiest. The caller has the lock.
-func (r *runner) newestSchema(release fleet.Release, wanted func(*diagnose.Node) bool) *diagnose.Node {
-	migrations, had := func(n *diagnose.Node) int { return len(n.Report.Migrations.Scripts) }, r.known.Record.MigrationsOf(release)
+// newestSchema returns the node with the most migrations among those that answer, are wanted and have at least
+// so many, or nil. Of several it takes the busiest. The caller has the lock.
+func (r *runner) newestSchema(least int, wanted func(*diagnose.Node) bool) *diagnose.Node {
 	able := slices.DeleteFunc(slices.Clone(r.diagnosis.Nodes), func(n *diagnose.Node) bool {
-		return !n.Answers || n.Gone() || n.Retiring != 0 || n.OnDryRun() || migrations(n) <= had || !wanted(n)
+		return !n.Answers || n.Gone() || n.Retiring != 0 || n.OnDryRun() || migrationsOf(n) < least || !wanted(n)
 	})
 	if len(able) == 0 {
 		return nil
 	}
 	return slices.MaxFunc(able, func(a, b *diagnose.Node) int {
-		return cmp.Or(cmp.Compare(migrations(a), migrations(b)), cmp.Compare(a.Usage.Rate(), b.Usage.Rate()), cmp.Compare(a.Share, b.Share))
+		return cmp.Or(cmp.Compare(migrationsOf(a), migrationsOf(b)), cmp.Compare(a.Usage.Rate(), b.Usage.Rate()), cmp.Compare(a.Share, b.Share))
 	})
 }
 
-// tryStatements adds to a trial whether the release's SQL fits the newer schema.
-func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial *fleet.RollbackTrial) {
+func migrationsOf(n *diagnose.Node) int { return len(n.Report.Migrations.Scripts) }
+
+// holderOfUnrunSchema returns a serving node of the newest release, if cells may have migrations that no node's program has,
+// as after an earlier rollback, and the target has not served on those. The caller has the lock.
+func (r *runner) holderOfUnrunSchema(target fleet.Release) *diagnose.Node {
+	f := r.known.Record
+	if f.HasServedOnNewestSchema(target) || r.newestSchema(len(f.Progress.Migrations), func(*diagnose.Node) bool { return true }) != nil {
+		return nil
+	}
+	return r.newestSchema(0, func(n *diagnose.Node) bool { return n.Serving() && n.Release == f.Newest().Number })
+}
+
+// tryStatementsOnOwnNode starts a node of the release that brought the last migration, which runs none of the app's handlers.
+func (r *runner) tryStatementsOnOwnNode(ctx context.Context, release fleet.Release, holder string, trial *fleet.RollbackTrial) {
+	id := observe.DryRunID(r.term.version())
+	var bringer fleet.Release
+	var kept bool
+	r.learn(func() {
+		if bringer, kept = r.known.Record.LastToMigrate(); kept {
+			bringer.Forced = true
+			r.known.TryRollback(id, bringer, observe.RollbackTrial{Holder: holder, OnlyStarts: true})
+		}
+	})
+	if !kept {
+		r.cutShort(trial, holder, "its SQL was not checked: the release that brought those migrations is no longer kept")
+		return
+	}
+	defer r.endDryRun(id)
+	var fitter *diagnose.Node
+	result := r.awaitDryRun(ctx, id, holder, func() bool {
+		for _, n := range r.diagnosis.Nodes {
+			if its, _ := observe.DryRunOf(n.Release); its == id && n.Answers && !n.Gone() && migrationsOf(n) >= len(r.known.Record.Progress.Migrations) {
+				fitter = n
+			}
+		}
+		return fitter != nil
+	})
+	if fitter == nil {
+		r.cutShort(trial, holder, fmt.Sprintf("its SQL was not checked: no node of release %d has started: %s", bringer.Number, cmp.Or(result.Verdict, result.Reason)))
+		return
+	}
+	r.tryStatements(ctx, release, holder, func() *diagnose.Node { return fitter }, trial)
+}
+
+func (r *runner) tryStatementsOnRunningNode(ctx context.Context, release fleet.Release, least int, trial *fleet.RollbackTrial) {
+	r.tryStatements(ctx, release, "", func() *diagnose.Node { return r.newestSchema(least, func(*diagnose.Node) bool { return true }) }, trial)
+}
+
+// tryStatements adds to a trial whether the release's SQL fits the schema of the node that pick returns, with the lock.
+// Only the loss of holder excuses it, or of that node if holder is empty.
+func (r *runner) tryStatements(ctx context.Context, release fleet.Release, holder string, pick func() *diagnose.Node, trial *fleet.RollbackTrial) {
 	// Without the saved statements the node assumes that the release uses more, so an error can only make the trial stricter.
 	reading, cancel := r.term.timeout(ctx, timing.Lag)
 	_, statements, _ := r.allStatements(reading)
@@ -78,7 +138,7 @@ func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial
 	var asked string
 	r.note(func() {
 		order.Migrations = r.known.Record.MigrationsOf(release)
-		if n := r.newestSchema(release, func(*diagnose.Node) bool { return true }); n != nil {
+		if n := pick(); n != nil {
 			fitter, _ = r.link(n.Node).Node.(control.Fitter)
 			asked = n.Name
 		}
@@ -94,7 +154,7 @@ func (r *runner) tryStatements(ctx context.Context, release fleet.Release, trial
 		fit, err = fitter.Fit(ctx, order)
 	}
 	if err != nil {
-		r.cutShort(trial, asked, fmt.Sprintf("its SQL was not checked: %.300v", err))
+		r.cutShort(trial, cmp.Or(holder, asked), fmt.Sprintf("its SQL was not checked: %.300v", err))
 		return
 	}
 	trial.Statements = fit.Tried
@@ -139,12 +199,12 @@ func describeMisfits(misfits []control.Misfit, mask func(string) string) string 
 }
 
 // tryRequests adds to a trial how the release answers the requests of one node. It is a dry run, which the planner carries out.
-func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *fleet.RollbackTrial) {
+func (r *runner) tryRequests(ctx context.Context, release fleet.Release, least int, trial *fleet.RollbackTrial) {
 	id := observe.DryRunID(r.term.version())
 	release.Forced = true
 	var holder *diagnose.Node
 	r.learn(func() {
-		holder = r.newestSchema(release, (*diagnose.Node).Serving)
+		holder = r.newestSchema(least, (*diagnose.Node).Serving)
 		if holder != nil {
 			r.known.TryRollback(id, release, observe.RollbackTrial{Holder: holder.Name})
 		}
@@ -153,18 +213,8 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 		trial.Skipped = append(trial.Skipped, "no request was tried: no node serves cells with those migrations")
 		return
 	}
-	ctx, cancel := r.term.timeout(ctx, r.term.record(r.name).Value.Spec.Rollout.Thresholds.ReadyTimeout+timing.RollbackTrial)
-	defer cancel()
-	var result fleet.DryRun
-	for lost := false; !result.Done && !lost && r.ctx.Err() == nil && r.term.sleep(ctx, timing.PollHurried, nil); {
-		r.note(func() {
-			lost = r.diagnosis.Running(holder.Name) == nil
-			if last := r.decision.Memo.DryRun; last.ID == id {
-				result = last.Result
-			}
-		})
-	}
-	r.learn(func() { r.known.DryRun.Told = r.known.DryRun.Told || r.known.DryRun.ID == id })
+	result := r.awaitDryRun(ctx, id, holder.Name, func() bool { return false })
+	r.endDryRun(id)
 	trial.Failure = result.Verdict
 	for _, route := range result.Routes {
 		trial.Requests += route.Tried
@@ -172,6 +222,25 @@ func (r *runner) tryRequests(ctx context.Context, release fleet.Release, trial *
 	if !result.Done {
 		r.cutShort(trial, holder.Name, "its requests were not tried in time: "+result.Reason)
 	}
+}
+
+// awaitDryRun returns a trial's result so far once it is done, its holder is lost, its time is up, or enough says so, with the lock.
+func (r *runner) awaitDryRun(ctx context.Context, id observe.DryRunID, holder string, enough func() bool) (result fleet.DryRun) {
+	ctx, cancel := r.term.timeout(ctx, r.term.record(r.name).Value.Spec.Rollout.Thresholds.ReadyTimeout+timing.RollbackTrial)
+	defer cancel()
+	for over := false; !result.Done && !over && r.ctx.Err() == nil && r.term.sleep(ctx, timing.PollHurried, nil); {
+		r.note(func() {
+			over = r.diagnosis.Running(holder) == nil || enough()
+			if last := r.decision.Memo.DryRun; last.ID == id {
+				result = last.Result
+			}
+		})
+	}
+	return result
+}
+
+func (r *runner) endDryRun(id observe.DryRunID) {
+	r.learn(func() { r.known.DryRun.Told = r.known.DryRun.Told || r.known.DryRun.ID == id })
 }
 
 // rollBack undoes a bad release whose deploy asked for that, by the same rules as for an operator. If they refuse, the verdict says so.

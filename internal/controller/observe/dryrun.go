@@ -46,8 +46,11 @@ type DryRun struct {
 	asked   time.Duration
 }
 
-// RollbackTrial names the one node whose requests are sampled.
-type RollbackTrial struct{ Holder string }
+// RollbackTrial names the one node whose requests are sampled. With OnlyStarts none is, and the program's node only runs beside it.
+type RollbackTrial struct {
+	Holder     string
+	OnlyStarts bool
+}
 
 // DryRunning reports whether a dry run is wanted. The leader itself ends the trial of a rollback.
 func (o *Fleet) DryRunning() bool {

@@ -34,6 +34,21 @@ func (t RollbackTrial) Refusal(fleetName string, plan RollbackPlan) error {
 		plan.Target, plan.missing(), t.Failure, fleetName, plan.Target)
 }
 
+// LastToMigrate returns the release that brought the last of the migrations that cells may have applied, if that is still kept.
+func (f Fleet) LastToMigrate() (Release, bool) { return f.Release(f.newestSchemaSince()) }
+
+func (f Fleet) newestSchemaSince() int {
+	if len(f.Progress.Migrations) == 0 {
+		return 0
+	}
+	return f.Progress.Migrations[len(f.Progress.Migrations)-1].Release
+}
+
+// HasServedOnNewestSchema reports whether a release's program and settings have passed every stop since the last migration came.
+func (f Fleet) HasServedOnNewestSchema(release Release) bool {
+	return slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Number >= f.newestSchemaSince() && r.sameCode(release) && f.proven(r) })
+}
+
 // Objection returns the error for a rollback that no trial can clear, or nil.
 func (p RollbackPlan) Objection(fleetName string) error {
 	if p.DisplacedMigration == 0 {

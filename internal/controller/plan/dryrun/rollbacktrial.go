@@ -23,7 +23,7 @@ func rollbackTrial(in Input) (result fleet.DryRun, orders rehearse.Orders) {
 	orders = rehearse.Orders{}
 	maps.Copy(orders, in.Orders)
 	unready := offer.Unready()
-	if unready == nil {
+	if unready == nil && !f.DryRun.Trial.OnlyStarts {
 		orders[from.Name] = in.Rehearser.TrialOrder(offer.Node)
 	}
 	result.Verdict = startVerdict(in.Maker, number)

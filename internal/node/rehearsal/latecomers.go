@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -36,13 +37,15 @@ type Departure struct {
 	mu sync.Mutex
 	// written has each cell's state after its last commit since the handoff began.
 	written map[string]engine.Image
+	// uploaded says whether that commit was a file. The state in written then lacks it.
+	uploaded map[string]bool
 	// listed has the cells that needed a trial when the last look began.
 	listed []*sample
 }
 
 // beforeCommit returns what is to be called once a change is committed, or nil.
 func (d *Departure) beforeCommit(txn engine.Txn, change *engine.Change) func() {
-	if d == nil || change == nil || change.File != nil {
+	if d == nil || change == nil {
 		return nil
 	}
 	image, ok := txn.Image()
@@ -54,7 +57,7 @@ func (d *Departure) beforeCommit(txn engine.Txn, change *engine.Change) func() {
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.written[image.Info.Name] = image
+		d.written[image.Info.Name], d.uploaded[image.Info.Name] = image, change.File != nil
 	}
 }
 
@@ -63,6 +66,8 @@ type latecomers struct {
 	To         string
 	Migrations int
 	Images     []engine.Image
+	// Uploaded has the range of each cell whose image the taker is to take itself.
+	Uploaded map[string]keyspace.Range
 }
 
 // End sends each taker its latecomers. moves is empty if the handoff has failed.
@@ -75,8 +80,8 @@ func (d *Departure) End(ctx context.Context, moves []control.Move) {
 	ctx, cancel := context.WithTimeout(ctx, lastLookPatience)
 	defer cancel()
 	for _, move := range moves {
-		sent := latecomers{move.To.Name, len(svc.kernel.App.Migrations), d.untriedIn(move.Ranges)}
-		if move.To.Release != d.visit.to.Release || len(sent.Images) == 0 {
+		sent := latecomers{move.To.Name, len(svc.kernel.App.Migrations), d.untriedIn(move.Ranges), d.uploadedIn(move.Ranges)}
+		if move.To.Release != d.visit.to.Release || len(sent.Images)+len(sent.Uploaded) == 0 {
 			continue
 		}
 		if err := sent.send(ctx, svc.director.client, move.To.Addr); err != nil {
@@ -98,12 +103,24 @@ func (d *Departure) untriedIn(ranges []keyspace.Range) (images []engine.Image) {
 		var last triedCell
 		d.visit.findings.with(func() { last = d.visit.findings.cells[name] })
 		moves := slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.Contains(keyspace.HashOf(name)) })
-		if moves && last.ruling != excused && !last.covers(image.Info) && !kernel.IsEmpty(image.Info) {
+		if moves && !d.uploaded[name] && last.ruling != excused && !last.covers(image.Info) && !kernel.IsEmpty(image.Info) {
 			image.Tail = image.Tail.Merged()
 			images = append(images, image)
 		}
 	}
 	return images
+}
+
+func (d *Departure) uploadedIn(ranges []keyspace.Range) map[string]keyspace.Range {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	cells := map[string]keyspace.Range{}
+	for name, uploaded := range d.uploaded {
+		if i := slices.IndexFunc(ranges, func(r keyspace.Range) bool { return uploaded && r.Contains(keyspace.HashOf(name)) }); i >= 0 {
+			cells[name] = ranges[i]
+		}
+	}
+	return cells
 }
 
 func (l latecomers) send(ctx context.Context, client *rpc.Client, addr string) error {
@@ -138,6 +155,13 @@ func (svc *Service) serveLatecomers(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		rpc.Fail(w, err)
 		return
+	}
+	for name, span := range sent.Uploaded {
+		images, err := svc.kernel.Engine.Images(r.Context(), span, func(cell cellops.Info) bool { return cell.Name == name && !kernel.IsEmpty(cell) })
+		if err != nil {
+			slog.Warn("a file that came during a handoff was not rehearsed", "range", span, "error", err)
+		}
+		sent.Images = append(sent.Images, images...)
 	}
 	var migrations, checks []trial
 	for _, image := range sent.Images {

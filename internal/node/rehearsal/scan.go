@@ -237,7 +237,7 @@ func (v *visit) lastLook(ctx context.Context, ranges []keyspace.Range) (d *Depar
 		return nil
 	}
 	if known.migrates(v.service.kernel.App.Migrations) && (known.Checks || !v.findings.schemas.sparesMost()) {
-		d = &Departure{visit: v, written: map[string]engine.Image{}}
+		d = &Departure{visit: v, written: map[string]engine.Image{}, uploaded: map[string]bool{}}
 		v.service.departure.Store(d)
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastLookPatience)

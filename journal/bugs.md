@@ -88,6 +88,10 @@ and [the journal's index](README.md) has the design decisions.
 - [A setting that cures a fault is blamed for it](bug-curing-setting-is-blamed.md)
 - [A release with every cell did not count as having them](bug-release-behind-a-task.md)
 - [A rollback passed a trial that never ran](bug-rollback-passes-untried.md)
+- [A second rollback skipped its trial](bug-second-rollback-is-not-tried.md)
+- [A damaged cell moved with no trial of its migration, and the status forgets damage (DATA40)](bug-damaged-cell-moves-untried.md)
+- [A large file that came during a handoff moved untried](bug-large-import-moves-untried.md)
+- [A rollback that keeps its nodes leaves a cell suspended (DATA41)](bug-renumbered-node-keeps-suspension.md)
 - [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)
 - [A stage was overdrawn after an urgent release](bug-stage-after-an-urgent-release.md)
 
@@ -383,6 +387,9 @@ and [the journal's index](README.md) has the design decisions.
 - [DATA2: A backup left out a cell whose deletion was never saved](bug-unsaved-deletion-hides-cell.md)
 - [`--cells-from` took a cell's name for a comment (DATA29)](bug-cells-from-skips-a-name.md)
 - [`fleet import --replace` kept another file, and exited 0](bug-fleet-import-keeps-other-file.md)
+- [A repeated import, or a resumed restore of a backup, overwrote a damaged cell](bug-repeat-overwrites-damaged-cell.md)
+- [`--before-release` forgot which releases had been rolled back together](bug-old-rollback-is-forgotten.md)
+- [An import that was ahead of the cell's release went unchecked](bug-import-ahead-of-release-is-unchecked.md)
 - [An import refused a time of day](bug-import-refuses-time-of-day.md)
 
 ## Erasure

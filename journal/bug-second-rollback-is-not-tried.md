@@ -1,0 +1,16 @@
+# A second rollback skipped its trial
+
+**Found by** an independent tester of the operator's tools (a model), on real processes.
+
+**How it showed.** Release 3 dropped a column that only release 1 used. After a rollback to 2, `rollback --to 1` passed with both parts of its trial skipped, and every write failed.
+
+**Cause.** Both parts wanted a running node whose program had the missing migrations. The cells kept the schema, but no such node was left, and that was taken for the case of nodes that are down.
+
+**Fix.** If the newest release serves, and no node has all the migrations, the leader starts a node of the release that brought the last one, only to compile the target's SQL. Any node of the newest release gives the requests.
+If that node does not start, or its release is no longer kept, the trial is unfinished. A target that has passed every stop since that migration is treated as before.
+
+Trying only the requests would have been smaller, but passes any target while the fleet is idle. Refusing every such rollback would have refused sound ones.
+
+**Tests:** `TestASecondRollbackIsTriedToo`, which failed before, and `TestASecondRollbackThatFitsTheSchemaPasses`.
+
+**Cost:** such a rollback waits for one more node to start.

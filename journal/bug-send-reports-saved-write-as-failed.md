@@ -35,6 +35,7 @@ And once `send` has lost a try, it trusts a redirected answer only if that is re
 A fourth tester (a model) showed that the node took the next hop of a saved write's redirect for a repeat, so signing out never reached its page. Only the same method and URL lose the `Location` now, as `TestAdmitMayRedirectWhatFollowsAWritesRedirect` shows.
 
 **What is left.** If the browser repeats unasked, the cell moves meanwhile, and the rejection is a redirect, neither side knows. A page can read no field of a redirect.
+By reading, the same holds if `send` repeats a write because the page after its redirect got 503. To throw then would fail every redirected write that meets one 503, so it was not done.
 
 **Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to about 262,000 hashes.
 

@@ -86,7 +86,7 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	}
 	if err == nil {
 		s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender)
-		s.db, err = pebble.Open(fs.PathJoin(dir, "index"), s.mender.options)
+		s.db, err = s.openIndex(fs.PathJoin(dir, "index"))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)

@@ -24,9 +24,10 @@ type Calendar struct {
 
 	mu   sync.Mutex
 	dial dial
-	// jumps and storeAhead are as in Reading.
-	jumps      *Jumps
-	storeAhead time.Duration
+	// jumps, storeAhead and unconfirmed are as in Reading.
+	jumps       *Jumps
+	storeAhead  time.Duration
+	unconfirmed bool
 	// hosts has what each host's wall clock last read.
 	hosts map[string]dial
 	// sightings are those of the last two calls of Lead. A pause can come between the store's reading and the wall clock's, which spoils one.
@@ -76,7 +77,7 @@ func (c *Calendar) Read() Reading {
 // reading needs mu.
 func (c *Calendar) reading() Reading {
 	r := c.dial.at(c.clock.Now()).Reading
-	r.Jumps, r.StoreAhead = c.jumps, c.storeAhead
+	r.Jumps, r.StoreAhead, r.Unconfirmed = c.jumps, c.storeAhead, c.unconfirmed
 	return r
 }
 
@@ -135,6 +136,7 @@ func (c *Calendar) Follow(told Reading) {
 			}
 			// A leader whose clock has been reset knows of no jump, but this calendar stays ahead.
 			c.jumps, c.storeAhead = c.jumps.with(told.Jumps), told.StoreAhead
+			c.unconfirmed = told.Unconfirmed
 			return d.following(told, wall)
 		})
 	}
@@ -146,6 +148,7 @@ func (c *Calendar) Resume(recorded Reading) {
 	defer c.mu.Unlock()
 	if !c.dial.isSet() && !recorded.At.IsZero() {
 		c.dial, c.jumps = dial{Reading: recorded, tick: c.clock.Now(), resumed: true}, recorded.Jumps
+		c.unconfirmed = true
 	}
 }
 
@@ -169,6 +172,11 @@ func (c *Calendar) Lead(store Span) {
 		counted := d.At
 		for _, then := range c.sightings {
 			d = d.afterPause(then, store, wall)
+		}
+		if c.unconfirmed {
+			var ok bool
+			d, ok = d.confirmed(store, wall, hosts)
+			c.unconfirmed = !ok
 		}
 		d = d.leading(store, d.vote(wall, hosts))
 		// Safeguard: remembering the jumps of the cluster's clock.

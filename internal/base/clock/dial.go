@@ -24,6 +24,8 @@ type Reading struct {
 	Dispute Dispute `json:"dispute,omitempty"`
 	// Unsure says that the leader's wall clock has stepped forward since it last read the store's. It may have missed a pause, so it denies none.
 	Unsure bool `json:"unsure,omitempty"`
+	// Unconfirmed says that At goes back to a record of unknown age, and that no two witnesses have agreed on the time since.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// StoreAhead, unless zero, is the most by which the store's clock was ahead when the leader last read it.
 	StoreAhead time.Duration `json:"storeAhead,omitempty"`
 	Jumps      *Jumps        `json:"jumps,omitempty"`
@@ -182,6 +184,27 @@ func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
 		return median
 	}
 	return own
+}
+
+// confirmed is the rule of a leader whose dial comes from a record of unknown age. That lies between a slow clock and a right one just as
+// it does between a right one and a fast one, so the hosts take its place as the third witness. One host may share a wrong clock, and is not enough.
+func (d dial) confirmed(store Span, wall time.Time, hosts []time.Time) (_ dial, ok bool) {
+	const agree = 2 * transit
+	if store = store.narrowed(wall); store.distance(wall) <= agree {
+		return d, true
+	}
+	for _, s := range []Span{store, instant(wall)} {
+		backers := slices.DeleteFunc(slices.Clone(hosts), func(host time.Time) bool { return s.distance(host) > agree })
+		if len(backers) < 2 || 2*len(backers) <= len(hosts) {
+			continue
+		}
+		if d.At.Before(s.From) {
+			d = d.within(s)
+			d.Dispute = Undisputed
+		}
+		return d, true
+	}
+	return d, false
 }
 
 // forTimers is the wall clock, unless the dial shows that to be far ahead.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
@@ -39,6 +41,8 @@ type books struct {
 	stalledBytes atomic.Int64
 	// resumedAt was the log's first unsaved slot when a stalled commit last joined a backlog.
 	resumedAt atomic.Uint64
+	// lateLoads counts the ranges that were loaded only after a failure.
+	lateLoads atomic.Uint64
 	large     largeCommits
 }
 
@@ -79,6 +83,22 @@ func (b *books) startLoading(h *holding) *task {
 	return h.loading
 }
 
+// reloads come often enough to keep lasting damage in the reports.
+var reloads = backoff.Policy{First: time.Second, Most: damageShows / 3}
+
+// reloadDue tries again the loads that have failed. No request may come to do that, and until then no timer of the range fires.
+func (b *books) reloadDue() {
+	now := b.clock.Now()
+	for _, h := range b.table.all() {
+		h.mu.Lock()
+		due := h.cells == nil && h.failedLoads > 0 && now >= h.reloadAt && !h.closed()
+		h.mu.Unlock()
+		if due {
+			b.startLoading(h)
+		}
+	}
+}
+
 func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) error {
 	layers := make([]pack.Layer, len(packs))
 	err := b.library.eachPack(len(packs), func(i int) lease.Pack { return packs[i] }, func(i int) (err error) {
@@ -97,7 +117,12 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 	defer h.mu.Unlock()
 	h.loading = nil
 	if err != nil || h.closed() {
+		h.failedLoads++
+		h.reloadAt = b.clock.Now() + reloads.After(h.failedLoads)
 		return err
+	}
+	if h.failedLoads > 0 {
+		b.lateLoads.Add(1)
 	}
 	h.layers, h.cells, h.timers, h.owingClose = layers, cells, map[*cell]struct{}{}, map[*cell]struct{}{}
 	for _, c := range cells {

@@ -39,9 +39,12 @@ type holding struct {
 	halves []*holding
 	// loading is the read of the packs' indexes in progress. Until one succeeds, cells is nil.
 	loading *task
-	layers  []pack.Layer
-	cells   map[string]*cell
-	timers  map[*cell]struct{}
+	// failedLoads counts those that have failed, and reloadAt is when the next is due.
+	failedLoads int
+	reloadAt    time.Duration
+	layers      []pack.Layer
+	cells       map[string]*cell
+	timers      map[*cell]struct{}
 	// owingClose has the cells with cellops.Info.OwesClose.
 	owingClose map[*cell]struct{}
 	// nextWake is zero, or no later than the earliest wake time in timers.

@@ -199,6 +199,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 		order.Relays, order.SilentRelays = r.relaysFor(o.Peer), r.term.hosts.silentRelays()
 	}
 	if o.Kind == action.Recover {
+		order.LogNext = max(order.LogNext, r.term.hosts.logNext(n.Host, n.Name))
 		order.Dir, order.Killed = r.files(o.Peer, n)
 		if o.Peer.Host != n.Host {
 			order.Remains = n.Remains

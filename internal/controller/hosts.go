@@ -279,6 +279,16 @@ func (h *hostTable) processes(hostName, fleetID string) []host.Process {
 	return h.byName[hostName].byFleet[fleetID]
 }
 
+// logNext returns how far a host last said that a node's log was saved, or zero.
+func (h *hostTable) logNext(hostName, node string) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if m := h.byName[hostName]; m != nil {
+		return m.state.LogNext[node]
+	}
+	return 0
+}
+
 // running returns the hosts that have processes of a fleet.
 func (h *hostTable) running(fleetID string) (names []string) {
 	h.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 
-	"sluice.dev/sluice/internal/node/blackbox"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -47,7 +46,7 @@ func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
 		remains = launch.ReadRemains(order.Dir, order.Killed)
 	}
 	n.Kernel.Running.InheritRemains(remains)
-	order.LogNext = max(order.LogNext, blackbox.LogNext(remains, order.Lost))
+	order.LogNext = max(order.LogNext, remains.LogNext(order.Lost))
 	return n.Engine.Recover(ctx, order)
 }
 

@@ -36,6 +36,8 @@ type supervisor struct {
 	stopping bool
 	// callsNoRoll makes it a supervisor of protocol 4.
 	callsNoRoll bool
+	// logNext is as in host.State.
+	logNext map[string]uint64
 }
 
 // obey refuses an order that is stale, or meant for another host.
@@ -65,7 +67,7 @@ func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 	h.cluster.set(func() {
 		s = host.State{
 			Name: h.Name, Version: h.version, Cores: 8, CallsRoll: !h.callsNoRoll, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
-			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, Time: now,
+			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, Time: now, LogNext: h.logNext,
 		}
 		for _, n := range h.cluster.nodes {
 			if n.on != h || n.removed {

@@ -85,6 +85,8 @@ type node struct {
 	roll   rollcall.Line
 	// guestCount has the running guests that this supervisor has started for the node.
 	guestCount atomic.Int64
+	// logNext is as in host.State.
+	logNext atomic.Uint64
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 	// keyring names the keys that the node is known to have. Once the node is listed, rekeying guards it.
@@ -174,6 +176,7 @@ func (s *Supervisor) supervise(n *node) {
 	if n.Confine != nil {
 		s.guard(ctx, n)
 	}
+	s.work.Go(func() { n.followLogEnd(ctx) })
 	if n.Guests != nil {
 		server := &guests.Server{Program: n.Guests, Node: n.Node.Name, Count: &n.guestCount}
 		if n.Confine != nil {
@@ -277,6 +280,9 @@ func (s *Supervisor) findNode(name string) error {
 	// Safeguard: leaving the process of a copied record alone.
 	original := n.home.isOriginal(n.saved)
 	n.Dir = n.home.data() // A copied record names the original's files.
+	if original {
+		n.readLogEnd()
+	}
 	switch {
 	case n.Exited:
 		close(n.exited)

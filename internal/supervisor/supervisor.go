@@ -255,7 +255,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 func (s *Supervisor) state() host.State {
 	state := host.State{
 		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), CallsRoll: true,
-		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), Time: time.Now(),
+		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), Time: time.Now(), LogNext: map[string]uint64{},
 	}
 	s.mu.Lock()
 	state.Version, state.Leaving = s.version, s.leaving
@@ -263,6 +263,9 @@ func (s *Supervisor) state() host.State {
 		p := s.nodes[name].Process
 		p.FleetID = s.ownerOf(p)
 		state.Processes = append(state.Processes, p)
+		if next := s.nodes[name].logNext.Load(); next > 0 {
+			state.LogNext[name] = next
+		}
 	}
 	s.mu.Unlock()
 	// Listed after the version was read, so that the list is never older than it.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -27,10 +26,10 @@ import (
 // the slots, each a cell's hash and an event. The first TaskSlots are for cells that have tasks running, and the rest for handlers.
 const (
 	FileName       = launch.BlackBoxFile
-	version        = 4
+	version        = launch.BoxVersion
 	releaseWord    = 2
 	overMemoryWord = 4
-	logWord        = 6
+	logWord        = launch.BoxLogWord
 	maxSuspects    = 256
 	suspectWords   = 5
 	slotWords      = 3
@@ -147,28 +146,8 @@ func (b *Box) put(word int, values ...uint64) {
 	for i, value := range values {
 		binary.LittleEndian.PutUint64(b.words[8*(word+i):], value)
 	}
-	binary.LittleEndian.PutUint64(b.words[8*(word+len(values)):], checkOf(values))
+	binary.LittleEndian.PutUint64(b.words[8*(word+len(values)):], launch.BoxCheck(values))
 	b.mirror.noteChange()
-}
-
-// checkOf changes with any one value, since the factor is odd. It is zero for a record of zeros.
-func checkOf(values []uint64) (check uint64) {
-	for _, value := range values {
-		check = bits.RotateLeft64((check^value)*0x9e3779b97f4a7c15, 31)
-	}
-	return check
-}
-
-// recordAt returns a record of so many values. One that the disk has damaged, or that the death cut short, is all zeros, and so blames nobody.
-func recordAt(words []byte, word, count int) []uint64 {
-	values := make([]uint64, count+1)
-	for i := range values {
-		values[i] = binary.LittleEndian.Uint64(words[8*(word+i):])
-	}
-	if values[count] != checkOf(values[:count]) {
-		clear(values)
-	}
-	return values[:count]
 }
 
 // Set notes what runs in a slot, or a zero cell for nothing.
@@ -266,19 +245,19 @@ func Examine(r launch.Remains, release int) map[keyspace.Hash]Sighting {
 }
 
 func decode(words []byte, release int, d Death) map[keyspace.Hash]Sighting {
-	get := func(word int) uint64 { return recordAt(words, word, 1)[0] }
+	get := func(word int) uint64 { return launch.BoxRecord(words, word, 1)[0] }
 	if len(words) < 8*firstSlot || get(0) != version {
 		return nil
 	}
 	found := map[keyspace.Hash]Sighting{}
 	for word := firstSuspect; word < firstSlot; word += suspectWords {
-		if r := recordAt(words, word, suspectWords-1); r[2] > 0 {
+		if r := launch.BoxRecord(words, word, suspectWords-1); r[2] > 0 {
 			found[keyspace.Hash(r[0])] = Sighting{event: EventID(r[1]), strikes: r[2], until: time.UnixMilli(int64(r[3]))}
 		}
 	}
 	tasks, handlers := map[keyspace.Hash]EventID{}, map[keyspace.Hash]EventID{}
 	for slot := range (len(words)/8 - firstSlot) / slotWords {
-		r, kind := recordAt(words, firstSlot+slotWords*slot, slotWords-1), handlers
+		r, kind := launch.BoxRecord(words, firstSlot+slotWords*slot, slotWords-1), handlers
 		if slot < TaskSlots {
 			kind = tasks
 		}

@@ -21,11 +21,11 @@ func TestTheFileFollowsABoxThatIsInMemory(t *testing.T) {
 			t.Errorf("at once, the memory blames %v, and the disk %v", inMemory, onDisk)
 		}
 		box.SetLogNext("node", 30)()
-		if next := LogNext(launch.ReadRemains(dir, false), "node"); next != 30 {
+		if next := launch.ReadRemains(dir, false).LogNext("node"); next != 30 {
 			t.Errorf("before the answer, the disk has the log's end at %d", next)
 		}
 		time.Sleep(2 * mirrorEvery)
-		if onDisk, next := Read(dir, 1, Death{}), LogNext(launch.ReadRemains(dir, false), "node"); !onDisk[cell].running || next != 30 {
+		if onDisk, next := Read(dir, 1, Death{}), launch.ReadRemains(dir, false).LogNext("node"); !onDisk[cell].running || next != 30 {
 			t.Errorf("later, the disk blames %v, and has the log's end at %d", onDisk, next)
 		}
 	})

@@ -115,6 +115,8 @@ type State struct {
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`
 	Processes     []Process `json:"processes"`
+	// LogNext has, by the name of a node that is not confined, a slot below which its black box says that its log was saved. It changes without Version.
+	LogNext map[string]uint64 `json:"logNext,omitempty"`
 	// Time is what the host's wall clock reads.
 	Time time.Time `json:"time,omitzero"`
 }

@@ -23,7 +23,7 @@ const MaxBoxBytes = 1 << 20
 
 const maxTraceBytes = 64 << 10
 
-// Remains are those files of a node that has ended. Only a node decodes them.
+// Remains are those files of a node that has ended. Only a node decodes them, except for the end of its log.
 type Remains struct {
 	Box   []byte `json:"box"`
 	Trace []byte `json:"trace"`

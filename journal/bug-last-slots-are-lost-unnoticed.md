@@ -14,6 +14,19 @@
 
 **Test.** `TestASuccessorNoticesThatTheVeryLastSlotIsLost`.
 
+## A node that hung
+
+An independent tester of the core (a model) froze the node instead, on a host that was well. The cell again answered 200 with 25 of 30 writes.
+The box was read only after an exit, and went to another host only after one that the supervisor had seen.
+
+Now the supervisor reads the number from each node's box four times a second, and once when it starts, and puts it in its answer to each watch. The leader adds the last that it has heard to the order to recover.
+So a failover asks the host nothing, and a watch does not wait for the disk. A node is silent for longer before it is given up than the number takes to arrive.
+Asking the host during the failover was rejected, since a host that has just fallen silent would hold that up.
+
+The box of a preview is still not read, since its files are not trusted. Nor is one in a copy of a supervisor's directory.
+
+`TestAHostTellsHowFarANodesLogIsSaved` and `TestASuccessorIsToldWhatTheHostKnowsOfAHungNodesLog` show the two halves.
+
 ## Why the rest stays
 
 Take a node that saved 25 writes and died with its host, and one that saved 30, of which the store lost five. If no record of the end was written in between, the store has the same objects in both, and the first must be served.

@@ -33,6 +33,7 @@ and [the journal's index](README.md) has the design decisions.
 - [B18: A sound log looked damaged, a swap had no condition, and a relay took two contents](bug-three-faults-of-the-log.md)
 - [DATA1: Damage to a scratch file was saved as the cell](bug-damaged-scratch-file-is-saved.md)
 - [DATA22: A cell was served without its last writes, after the store had lost them](bug-last-slots-are-lost-unnoticed.md)
+- [A range's timers slept on after its pack was put back](bug-range-sleeps-after-its-pack-is-back.md)
 - [DATA23: A damaged cell stayed damaged after it was replaced](bug-replaced-cell-stays-damaged.md)
 - [PAST1: Packs that were missing for seconds lost a deleted cell's past](bug-missing-pack-loses-a-replaced-past.md)
 
@@ -53,6 +54,7 @@ and [the journal's index](README.md) has the design decisions.
 - [DATA10: A store that had lost data acknowledged writes](bug-restarted-store-acknowledges-writes.md)
 - [DATA8: One flipped bit in the store's log or manifest lost writes](bug-stores-log-has-one-copy.md)
 - [H11: An index that could not be mended filled its disk](bug-stuck-index-fills-the-disk.md)
+- [One missing or cut table kept `sluice store` from starting](bug-cut-table-stops-the-store.md)
 - [The store's credentials were fetched twice](bug-keys-are-fetched-twice.md)
 
 ## Rollouts and rollbacks
@@ -161,6 +163,7 @@ and [the journal's index](README.md) has the design decisions.
 - [N73: A write just after a pause was dated before it](bug-write-after-a-pause-is-dated-early.md)
 - [K1.4: A jump of two clocks deleted history and previews](bug-clock-jump-deletes-history.md)
 - [K2.3: Under a guessed clock, a host that was ahead fired timers early](bug-guessed-clock-fires-timers-early.md)
+- [DATA50: One slow clock set the cluster's back, after a time without a leader](bug-restart-keeps-a-slow-clock.md)
 - [N32: A clock that was ahead deleted history](bug-wrong-clock-deletes-history.md)
 - [A busy TypeScript node exited while its supervisor was stopped](bug-busy-node-exits-without-supervisor.md)
 - [Cells were moved to, and left on, a host that gateways cannot reach](bug-cells-out-of-the-gateways-reach.md)

@@ -41,7 +41,7 @@ const (
 // Skip says why a sample, or its answer's body, was not compared.
 type Skip string
 
-// The reasons. The last two leave out only the body.
+// The reasons. The last three leave out only a part.
 const (
 	NeedsNetwork Skip = "it needs the network"
 	FailsAnyway  Skip = "the old release fails too"
@@ -54,6 +54,7 @@ const (
 	CellUnread   Skip = "the cell could not be read"
 	BodyNotText  Skip = "the body is not text"
 	BodyTooLarge Skip = "the body is too large"
+	SumsVary     Skip = "a part of a large write varies too much for its sums"
 )
 
 // Spot is where a difference is, and of what kind. A path looks like body.items[].total, rows.orders.written[].tax or mail[].payload.amount.
@@ -255,7 +256,7 @@ func (f Findings) of(route string) *Route {
 func (r *Route) tried() int {
 	count := r.Compared + r.Blank
 	for why, samples := range r.Skipped {
-		if !why.SaysNothing() && why != BodyNotText && why != BodyTooLarge { // Those two are among Compared.
+		if !why.SaysNothing() && why != BodyNotText && why != BodyTooLarge && why != SumsVary { // Those three are among Compared.
 			count += samples
 		}
 	}
@@ -386,7 +387,7 @@ func (f Findings) Gaps() (all []Gap) {
 		}
 		why := slices.MaxFunc(slices.Collect(maps.Keys(r.Skipped)), func(a, b Skip) int { return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a, b)) })
 		if weight(why) > 0 || !f.HasTried(name) {
-			all = append(all, Gap{Route: name, Why: why, Partly: r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge]})
+			all = append(all, Gap{Route: name, Why: why, Partly: r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge]+r.Skipped[SumsVary]})
 		}
 	}
 	return all

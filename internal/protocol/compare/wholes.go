@@ -49,12 +49,16 @@ func (w walk) compareWholes(root string, lists [3]lazyList) {
 	found := false
 	for i, b := range steady[:min(len(steady), maxPaired)] {
 		for _, a := range steady[:i] {
-			found = differs(w.path(a)+" with "+strings.TrimPrefix(w.path(b), w.path(item)+"."), a, b) || found
+			found = differs(w.pairPath(item, a, b), a, b) || found
 		}
 	}
 	if !found && len(steady) > 2 {
 		differs(w.path(item), steady...)
 	}
+}
+
+func (w walk) pairPath(item, a, b *place) string {
+	return w.path(a) + " with " + strings.TrimPrefix(w.path(b), w.path(item)+".")
 }
 
 // fields has the hash of each field's value, in each run's items.

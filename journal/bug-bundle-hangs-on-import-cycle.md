@@ -25,3 +25,6 @@ That also mended two cases that nobody had reported: a module that is imported a
 
 `TestImportsThatOverlapEnterACycleOnce` has the tester's case. `TestRandomModulesLoadAsTheyWouldUnbundled` checks 60 random graphs against the language's rules. Of 400, the old rule failed 22 and the new one none.
 Our first version of that check was too strict: a member may run before what another member imports, in Node.js too.
+
+The first form of that rule rewrote each call of such a function, and a tester of it (a model) had `init_db()` rewritten in a text, and in a method's name.
+Now only the function's definition is wrapped, so calls stay as they are. `TestTheBundlerLeavesAnAppsTextsAndMethodsAlone` shows that.

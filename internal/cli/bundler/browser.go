@@ -20,7 +20,7 @@ func resolveBrowserScripts(build api.PluginBuild, dir string) {
 		built := api.Build(api.BuildOptions{
 			EntryPoints: []string{"./" + args.Path}, AbsWorkingDir: dir, Outfile: "page.js", Bundle: true,
 			Platform: api.PlatformBrowser, Format: api.FormatESModule, Target: api.ES2022,
-			MinifyWhitespace: true, MinifyIdentifiers: true, MinifySyntax: true,
+			Metafile: true, Banner: map[string]string{"js": awaitImport},
 		})
 		switch {
 		case len(built.Errors) > 0:
@@ -28,6 +28,11 @@ func resolveBrowserScripts(build api.PluginBuild, dir string) {
 		case len(built.OutputFiles) > 1:
 			return api.OnLoadResult{}, errors.New("a script for browsers cannot import CSS: put that in the page")
 		}
-		return api.OnLoadResult{Contents: new(string(built.OutputFiles[0].Contents)), Loader: api.LoaderText, Warnings: built.Warnings}, nil
+		script, err := mendImports(built.OutputFiles[0].Contents, built)
+		small := api.Transform(string(script), api.TransformOptions{
+			Platform: api.PlatformBrowser, Format: api.FormatESModule, Target: api.ES2022, TreeShaking: api.TreeShakingTrue,
+			MinifyWhitespace: true, MinifyIdentifiers: true, MinifySyntax: true,
+		})
+		return api.OnLoadResult{Contents: new(string(small.Code)), Loader: api.LoaderText, Errors: small.Errors, Warnings: built.Warnings}, err
 	})
 }

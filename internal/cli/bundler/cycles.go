@@ -1,24 +1,22 @@
 package bundler
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
-	"strings"
 )
 
 // esbuild makes a function of each module that an import() reaches, which awaits those of its imports. In a cycle they
 // would await each other for ever. So, as in Node.js, the first import of any member loads the whole cycle, and every other
 // import from outside awaits that one. Within the cycle, a member that has begun is skipped. A lone module is a cycle of one.
-const awaitImport = `const sluiceBegun = new Set(), sluiceCycles = new Map(), ` +
-	`sluiceWithin = (member) => { if (!sluiceBegun.has(member)) return sluiceBegun.add(member), member(); }, ` +
-	`sluiceEnter = (member, cycle) => { if (!sluiceCycles.has(cycle)) sluiceCycles.set(cycle, Promise.resolve(member).then(sluiceWithin)); return sluiceCycles.get(cycle); };`
+const awaitImport = `const sluiceCycles = new Map(), sluiceModule = (cycle, wrap) => (body) => { const load = wrap(body); let begun = false; ` +
+	`const within = () => { if (!begun) return begun = true, load(); }; ` +
+	`return Object.assign(() => sluiceCycles.get(cycle) ?? sluiceCycles.set(cycle, Promise.resolve().then(within)).get(cycle), { within }); };`
 
 var (
 	// asyncModule matches the start of such a function, up to the end of its imports. Each has a line.
 	asyncModule   = regexp.MustCompile(`(?m)^var (init_[^\s(]+) = __esm\(\{\n  async .*\(\) \{\n(?:    .*\n)*`)
 	awaitedImport = regexp.MustCompile(`(?m)^    await (init_[^\s(]+)\(\);$`)
-	// anyImport also matches a method of that name, with its dot.
-	anyImport = regexp.MustCompile(`[.\w$]*init_[^\s(]+\(\)`)
 )
 
 // breakCycles adds no line to a script, so its source map stays right.
@@ -33,21 +31,16 @@ func breakCycles(script []byte) []byte {
 		}
 	}
 	cycleOf := cycles(modules, imports)
-	script = asyncModule.ReplaceAllFunc(script, func(module []byte) []byte {
+	return asyncModule.ReplaceAllFunc(script, func(module []byte) []byte {
 		own := cycleOf[string(asyncModule.FindSubmatch(module)[1])]
+		module = bytes.Replace(module, []byte(" = __esm("), fmt.Appendf(nil, " = sluiceModule(%d, __esm)(", own), 1)
 		return awaitedImport.ReplaceAllFunc(module, func(line []byte) []byte {
-			if imported := awaitedImport.FindSubmatch(line)[1]; cycleOf[string(imported)] == own {
-				return fmt.Appendf(nil, "    await sluiceWithin(%s);", imported)
+			imported := awaitedImport.FindSubmatch(line)[1]
+			if cycle, isAsync := cycleOf[string(imported)]; isAsync && cycle == own {
+				return fmt.Appendf(nil, "    await %s.within();", imported)
 			}
 			return line
 		})
-	})
-	return anyImport.ReplaceAllFunc(script, func(call []byte) []byte {
-		imported := strings.TrimSuffix(string(call), "()")
-		if cycle, isAsync := cycleOf[imported]; isAsync {
-			return fmt.Appendf(nil, "sluiceEnter(%s, %d)", imported, cycle)
-		}
-		return call
 	})
 }
 

@@ -6,6 +6,8 @@
 
 **Cause.** A key's record covers the method, path, headers and body, but not the host or scheme. So the second request passed for a repeat of the first.
 
-**Fix.** A redirect that wrote nothing is recorded for its host and scheme, and a request to another runs. A write's record still covers neither, so a repeat by another name of the fleet gets the first answer.
+**A first fix** recorded a redirect for its host and scheme. A tester of it (a model) made it loop again behind a proxy that ends TLS, and with another cookie on the second host.
+
+**Fix.** A redirect that wrote nothing is never replayed if it leads to the request's own path. The request runs again. A write's record covers neither host nor scheme, so a repeat by another name of the fleet gets the first answer.
 
 **Test:** `TestAWriteMayFollowARedirectToTheSamePathElsewhere`.

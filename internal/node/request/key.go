@@ -1,11 +1,9 @@
 package request
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -33,8 +31,6 @@ type key struct {
 	random bool
 	// digests say what the request was.
 	digests digests
-	// detour ends the name of a redirect that wrote nothing. It covers the host and scheme too, since that may lead to the same path elsewhere.
-	detour string
 }
 
 // digests each cover a request's method, URL and body, and differ in the headers that they cover too.
@@ -73,7 +69,6 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	k.stem, k.random = reply.KeyPrefix+reply.Digest(nil, text), isRandom(text)
 	k.digests.credentials = reply.Digest(r.Body, append(line, credentials(r.Header)...)...)
 	k.digests.headers = reply.Digest([]byte(k.digests.credentials), stableHeaders(r.Header)...) // The body is hashed only once for both.
-	k.detour = reply.Digest(nil, k.digests.headers, r.Host, strconv.FormatBool(r.TLS)) + reply.DetourMark
 	if admitted {
 		k.owner = reply.Digest(nil, caller)
 	}
@@ -112,7 +107,7 @@ func (k key) claims(name, requestID string) (claims, own bool) {
 		return true, false
 	}
 	own = strings.HasPrefix(rest, k.owner)
-	recordedID := strings.TrimSuffix(rest[min(reply.DigestBytes, len(rest)):], k.detour)
+	recordedID := strings.TrimSuffix(rest[min(reply.DigestBytes, len(rest)):], k.digests.headers+reply.DetourMark)
 	return own || k.random || recordedID == requestID, own
 }
 
@@ -126,11 +121,6 @@ func (k key) matches(recorded string, own bool) bool {
 		return first.headers == k.digests.headers
 	}
 	return first.credentials == k.digests.credentials
-}
-
-// isFromElsewhere reports whether a redirect's record is that of the same request to another host or scheme.
-func (k key) isFromElsewhere(name []byte, recorded string) bool {
-	return decodeDigests(recorded).headers == k.digests.headers && !bytes.HasSuffix(name, []byte(k.detour))
 }
 
 // matchesFirstVersion is matches for a record of version 1, whose digest covers no headers but Authorization and Cookie.

@@ -218,7 +218,7 @@ func TestAWriteMayFollowARedirectToTheSamePathElsewhere(t *testing.T) {
 		counter := app.Handler
 		app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
-			case r.TLS == nil:
+			case r.Header.Get("X-Forwarded-Proto") == "":
 				http.Redirect(w, r, "https://"+r.Host+"/a/", http.StatusPermanentRedirect)
 			case r.Host == "www.example.test":
 				http.Redirect(w, r, "https://example.test/a/", http.StatusPermanentRedirect)
@@ -229,12 +229,17 @@ func TestAWriteMayFollowARedirectToTheSamePathElsewhere(t *testing.T) {
 		w := NewWorld(t, app)
 		at := func(host string, secure bool) *link.Request {
 			r := Keyed(w.Request("a", "/"), "k")
-			r.Host, r.TLS = host, secure
+			r.Host = host
+			r.Header.Set("Origin", host)
+			if secure {
+				r.Header.Set("X-Forwarded-Proto", "https")
+			}
 			return r
 		}
 		w.Expect(at("www.example.test", false), "308")
 		w.Expect(at("www.example.test", false), "308")
 		w.Expect(at("www.example.test", true), "308")
+		w.Expect(at("example.test", false), "308")
 		w.Expect(at("example.test", true), "200 n=1.")
 		w.Expect(at("example.test", true), "200 n=1.")
 	}

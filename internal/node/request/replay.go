@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -105,7 +106,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
 		if e.isDetour() {
-			name = append(name, q.key.detour...)
+			name = append(name, q.key.digests.headers+reply.DetourMark...)
 		} else if before.onward {
 			name = append(name, onwardMark...)
 		}
@@ -179,7 +180,7 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			p.onward = true
 		case reply.IsDetourName(record.ID) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 			detoured = detoured || a.Digest == "" || q.repeats(a, own)
-		case reply.IsDetourName(record.ID) && q.key.isFromElsewhere(record.ID, a.Digest):
+		case reply.IsDetourName(record.ID) && leadsBackTo(q.URI, a):
 			redirects = true
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
@@ -276,4 +277,14 @@ func (q *Attempt) replayed(c *kernel.Call, a reply.Answer) reply.Answer {
 	own := reply.Own(c.Stamp(), http.StatusConflict, "the request with this Idempotency-Key took effect, and its answer was a stream, which cannot be sent again")
 	own.RequestID, own.Digest = a.RequestID, a.Digest
 	return own
+}
+
+// leadsBackTo reports whether a redirect is to a request's own path, as on another host or scheme. A record covers neither,
+// so the request may be the one that follows it, and a replay would lead in a circle.
+func leadsBackTo(uri string, a reply.Answer) bool {
+	own, err := url.ParseRequestURI(uri)
+	return err == nil && slices.ContainsFunc([]string{"Location", link.LocationHeader}, func(name string) bool {
+		to, err := own.Parse(a.Header.Get(name))
+		return err == nil && a.Header[name] != nil && to.Path == own.Path && to.RawQuery == own.RawQuery
+	})
 }

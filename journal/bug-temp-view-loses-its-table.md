@@ -16,6 +16,8 @@ A TypeScript node has its host's version, so after an upgrade the refusal kept a
 The ledger refuses a new migration that names an object which an earlier release left, or that writes while such a trigger exists. It reads only the text, so it can refuse a column that has the same name.
 That stops no node, and the remedy is a line in the new migration, which no cell has run. Migrations of one release always run together, and may share what they like.
 
+A tester of this (a model) found that it refused the repair of a failed migration which shared a table with its own release, and took `DROP TABLE main.t` for the end of `temp.t`. Both are mended.
+
 **Left.** Two such migrations that 0.4.0 took in two releases still give a new cell other rows than an old one. An exact rule would end the objects at each release's boundary.
 Only the ledger knows those, and a node migrates cells in trials before the ledger has admitted it. That was not built. A release that has only the first of two migrations that came together is not refused either.
 

@@ -16,8 +16,9 @@ type action struct {
 	words, rest []string
 	// spelled and newSpelled are on.name and newName in the case in which they are written.
 	spelled, newSpelled string
-	temporary           bool
-	line                int
+	// temporary and permanent say that the statement has put its name in that schema.
+	temporary, permanent bool
+	line                 int
 }
 
 // object is a table, index, view, trigger or column. Only a column has a table.
@@ -111,6 +112,7 @@ func actionOf(statement []string, line int) action {
 		a.verb, a.on.kind, a.spelled = strings.Replace(verb, "replace", "insert", 1), "table", p.name()
 	}
 	a.on.name, a.newName, a.rest, a.temporary = plain(a.spelled), plain(a.newSpelled), plainAll(p.rest), p.temporary
+	a.permanent = p.permanent
 	return a
 }
 
@@ -124,8 +126,8 @@ func plainAll(tokens []string) []string {
 
 // parser has the tokens that are left of a statement.
 type parser struct {
-	rest      []string
-	temporary bool
+	rest                 []string
+	temporary, permanent bool
 }
 
 // take returns the next token, in lower case, if it is one of the keywords.
@@ -143,6 +145,7 @@ func (p *parser) name() (name string) {
 	}
 	if p.take(".") != "" {
 		p.temporary = p.temporary || strings.EqualFold(name, "temp")
+		p.permanent = p.permanent || strings.EqualFold(name, "main")
 		return p.name()
 	}
 	return name

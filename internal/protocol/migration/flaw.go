@@ -20,9 +20,18 @@ func (f Flaw) String() string { return fmt.Sprintf("migration %d: %.1000s", f.Nu
 func (l Ledger) newFlaw(list List) (Flaw, bool) {
 	for _, flaw := range list.Flaws {
 		i := flaw.Number - 1
-		if flaw.Since <= len(l) && i >= 0 && i < len(list.Scripts) && (i >= len(l) || !slices.Contains(l[i].Scripts, list.Scripts[i])) {
+		if l.mayRunApart(flaw) && i >= 0 && i < len(list.Scripts) && (i >= len(l) || !slices.Contains(l[i].Scripts, list.Scripts[i])) {
 			return flaw, true
 		}
 	}
 	return Flaw{}, false
+}
+
+// mayRunApart reports whether cells may have run the earlier migration of a flaw without its own, or whether it names none.
+func (l Ledger) mayRunApart(f Flaw) bool {
+	if f.Since < 1 || f.Since >= f.Number || f.Number > len(l) {
+		return f.Since <= len(l)
+	}
+	brought := l.AsBrought()
+	return brought[f.Since-1].Release != brought[f.Number-1].Release
 }

@@ -54,6 +54,7 @@ func (l leftover) matters(a action) bool {
 func (left leftovers) after(number int, a action) leftovers {
 	i := slices.IndexFunc(left, func(l leftover) bool { return l.object == a.on })
 	switch {
+	case a.permanent:
 	case i < 0 && a.verb == "create" && a.temporary && a.on.kind != "index" && a.on.kind != "column":
 		return append(slices.Clip(left), leftover{a.on, number})
 	case i >= 0 && a.verb == "drop":

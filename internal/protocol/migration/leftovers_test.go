@@ -14,6 +14,7 @@ func TestANewMigrationIsRefusedIfOnlySomeCellsWouldHaveATemporaryObjectForIt(t *
 		{stash, stash, `DROP TABLE IF EXISTS temp."stash";`},
 		{`CREATE TABLE temp.a (n); ALTER TABLE a RENAME TO Stash`, `DROP TABLE IF EXISTS stash`, `DROP TABLE IF EXISTS temp."stash";`},
 		{trigger + `; CREATE TEMP VIEW v AS SELECT 1`, `INSERT INTO t SELECT * FROM v`, `DROP TRIGGER IF EXISTS temp."doubles"; DROP VIEW IF EXISTS temp."v";`},
+		{`CREATE TEMP TABLE t AS SELECT * FROM main.t; DROP TABLE main.t; CREATE TABLE main.t AS SELECT * FROM temp.t`, `ALTER TABLE t ADD m`, `DROP TABLE IF EXISTS temp."t";`},
 		{trigger, `CREATE TABLE u (n)`, ""},
 		{stash, `CREATE TEMP TABLE other (n); INSERT INTO other VALUES (1)`, ""},
 		{stash + `; DROP TABLE stash`, stash, ""},
@@ -38,5 +39,14 @@ func TestANewMigrationIsRefusedIfOnlySomeCellsWouldHaveATemporaryObjectForIt(t *
 				t.Errorf("%s, and then %s, is refused %s: %s", c.first, c.last, name, why)
 			}
 		}
+	}
+}
+
+func TestAFailedMigrationThatSharesATemporaryTableWithItsOwnReleaseCanBeRepaired(t *testing.T) {
+	const first = `CREATE TEMP TABLE stash AS SELECT 1 AS n`
+	_, failed, _ := Read([]string{first, `CREATE TABLE t AS SELECT typo FROM stash`})
+	_, repaired, _ := Read([]string{first, `CREATE TABLE t AS SELECT n FROM stash`})
+	if why, _ := (Ledger{}).With(1, failed).WithFailure(failed, 2).Objection(repaired); why != "" {
+		t.Error(why)
 	}
 }

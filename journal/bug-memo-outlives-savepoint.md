@@ -11,6 +11,7 @@ The first fix loaded every value again. A tester of it (a model) showed that a h
 Keeping what was loaded after the rollback was considered, but the handler may go on to change the value that it held before. Both languages go through this one place.
 
 An independent tester of the clients (a model) then had a step change the value, and give up before it wrote a row. The next step saved that change. So a value that `Memo` returned within the savepoint is loaded again too.
+A tester of that (a model) changed a value through an index that was built from it. So a value now stands or falls with those that its load used. `TestAMemoThatIsBuiltFromAnotherKeepsNoUndoneChange` shows TypeScript's half.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.
 

@@ -330,3 +330,48 @@ func TestALateImportAwaitsWhatABarrelExports(t *testing.T) {
 		r.Expect(r.call("a", "", ""), "200 [3,3,6,8]")
 	})
 }
+
+func TestTheBundlerLeavesAnAppsTextsAndMethodsAlone(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/db.ts", `export const n = await 1;`)
+		tsapp.Write(dir, "src/index.ts", `class Store { init_db() { return "Call init_db() once"; } }
+			export default { fetch: async () => new Response(new Store().init_db() + (await import("./db")).n) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 Call init_db() once1")
+	})
+}
+
+func TestAScriptForBrowsersLoadsItsModulesInOrder(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "page/n.ts", `import "./route"; export const n = await new Promise((r) => setTimeout(r, 1, 3));`)
+		tsapp.Write(dir, "page/barrel.ts", `export * from "./n";`)
+		tsapp.Write(dir, "page/route.ts", `import { n } from "./barrel"; export const value = n * 2;`)
+		tsapp.Write(dir, "page/main.ts", `export const value = import("./route").then((m) => m.value);`)
+		tsapp.Write(dir, "src/index.ts", `import script from "browser:../page/main.ts";
+			export default { fetch: async () => Response.json(await (await import("data:text/javascript," + encodeURIComponent(script))).value) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 6")
+	})
+}
+
+func TestAMemoThatIsBuiltFromAnotherKeepsNoUndoneChange(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { migrations: ["CREATE TABLE t (n); INSERT INTO t VALUES (100)"], fetch(request, cell) {
+			const first = () => cell.memo("first", () => cell.memo("all", () => cell.sql.all("SELECT n FROM t"))[0]);
+			cell.sql.run("UPDATE t SET n = n");
+			if (request.url.endsWith("transaction")) try { cell.transactionSync(() => { first().n++; throw new Error("on purpose"); }); } catch {}
+			if (request.url.endsWith("savepoint")) { cell.sql.run("SAVEPOINT s"); first().n++; cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s"); }
+			return Response.json(first().n);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		for _, path := range []string{"load", "transaction", "load", "savepoint"} {
+			r.Expect(r.call("a", path, ""), "200 100")
+		}
+	})
+}

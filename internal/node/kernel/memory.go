@@ -2,7 +2,7 @@ package kernel
 
 import (
 	"context"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,10 +64,9 @@ func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
 	db := m.call.DB
 	// Other values stay, since the handler may hold one and go on to change it. A snapshot has nothing to undo, and its values are shared.
 	count, undone := db.Rollbacks(m.rollbacksSeen.Load())
-	if m.rollbacksSeen.Store(count); !m.call.View.isSnapshot() {
-		m.forgetUndone(undone)
+	if m.rollbacksSeen.Store(count); len(undone) > 0 && !m.call.View.isSnapshot() {
+		m.ForgetUndone(undone)
 	}
-	db.NoteChange(valueMark + key) // The caller may change it, and give up before it has written a row.
 	value, tables, err := m.Memory.Value(m.call.Context(), key, func() (value any, _ memo.Source, err error) {
 		tables := db.TablesRead(func() { value, err = load() })
 		if err == nil { // A load that ignores the errors of its SQL must leave nothing to other readers.
@@ -76,26 +75,14 @@ func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
 		read := m.call.View.bytesRead()
 		return value, memo.Source{Bytes: read - m.weighed.Swap(read), Tables: tables}, err
 	})
+	tables = append(slices.Clip(tables), memo.AsTable(key))
 	db.NoteRead(tables) // Another value may be built from this one.
-	return value, err
-}
-
-// valueMark sets a value's key apart from the names of tables.
-const valueMark = "\x00"
-
-// forgetUndone forgets the values that were handed out within an undone savepoint, or loaded from a table that was written in it.
-func (m *callMemory) forgetUndone(undone []string) {
-	var tables []string
-	for _, name := range undone {
-		if key, isValue := strings.CutPrefix(name, valueMark); isValue {
-			m.Forget(key)
-		} else {
-			tables = append(tables, name)
+	for _, name := range tables {
+		if memo.IsValue(name) { // The caller may change it, and give up before it has written a row.
+			db.NoteChange(name)
 		}
 	}
-	if len(tables) > 0 {
-		m.ForgetReadFrom(tables)
-	}
+	return value, err
 }
 
 func (m *callMemory) hasRolledBack() bool {

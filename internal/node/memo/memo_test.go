@@ -225,6 +225,8 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 			switch step {
 			case "hold":
 				held = memo()
+			case "index":
+				held = Must(sluice.Memo(ctx, "index", func() (*count, error) { return memo(), nil }))
 			case "count":
 				held.n++
 			case "same":
@@ -255,6 +257,8 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 		do("200 off by 0.", "hold", save, add, "count", undo, "compare")
 		do("200 off by 0.", save, add, "hold", undo, "compare")
 		do("200 off by 0.", save, "hold", "count", undo, "compare")
+		do("200", "index", "UPDATE counter SET n = n")
+		do("200 off by 0.", save, "index", "count", undo, "index", "compare")
 		do("200 off by 0.", "hold", save, "SAVEPOINT t", "hold", "count", "RELEASE t", undo, "compare")
 
 		do("200 off by 0.", "hold", save, "SAVEPOINT s", add, "count", "RELEASE s", undo, "compare")

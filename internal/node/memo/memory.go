@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/node/app"
 )
@@ -126,12 +127,30 @@ func (m *Memory) Forget(key string) {
 	}
 }
 
-// ForgetReadFrom forgets the values that were loaded from any of some tables, or from none that is known.
-func (m *Memory) ForgetReadFrom(tables []string) {
+// valueMark sets a value's key apart from the names of tables.
+const valueMark = "\x00"
+
+// AsTable returns the name by which a value stands among the tables of those that are built from it.
+func AsTable(key string) string { return valueMark + key }
+
+// IsValue reports whether a name is from AsTable.
+func IsValue(name string) bool { return strings.HasPrefix(name, valueMark) }
+
+func hasTable(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return !IsValue(name) })
+}
+
+// ForgetUndone is told of the tables and values whose changes were undone. It forgets those values and all that were loaded from either.
+// With any table, it also forgets those that came from none that is known.
+func (m *Memory) ForgetUndone(names []string) {
+	undone, anyTable := map[string]bool{}, hasTable(names)
+	for _, name := range names {
+		undone[name] = true
+	}
 	m.store.mu.Lock()
 	defer m.store.mu.Unlock()
 	for key, v := range m.values {
-		if len(v.tables) == 0 || slices.ContainsFunc(v.tables, func(table string) bool { return slices.Contains(tables, table) }) {
+		if undone[AsTable(key)] || anyTable && !hasTable(v.tables) || slices.ContainsFunc(v.tables, func(name string) bool { return undone[name] }) {
 			delete(m.values, key)
 			m.weigh(-v.bytes)
 		}

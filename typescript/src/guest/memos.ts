@@ -3,7 +3,10 @@ import { repliedBytes } from "./channel.js";
 import type { Run } from "./run.js";
 import { Type, type Reader } from "./wire.js";
 
-const values = new Map<number | bigint, unknown>();
+/** The numbers, by key, of the values that one was built from. It may share their objects. */
+type Sources = Map<string, number | bigint>;
+
+const values = new Map<number | bigint, { value: unknown; sources: Sources }>();
 
 export function drop(frame: Reader): void {
   values.delete(frame.int());
@@ -13,6 +16,8 @@ export function drop(frame: Reader): void {
 export class Memos {
   readonly #run: Run;
   readonly #used = new Set<string>();
+  /** Has those of each load that is under way. */
+  readonly #loads: Sources[] = [];
 
   constructor(run: Run) {
     this.#run = run;
@@ -22,19 +27,35 @@ export class Memos {
     return this.#run.call(this.#run.frame(Type.memo).text(action).text(key).int(Math.ceil(bytes)));
   }
 
-  use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
+  #numberOf(key: string): number | bigint {
     const number = this.#ask("use", key).int();
     this.#used.add(key);
-    if (values.has(number)) {
-      return values.get(number) as T;
+    for (const sources of this.#loads) {
+      sources.set(key, number);
+    }
+    return number;
+  }
+
+  use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
+    const number = this.#numberOf(key);
+    const known = values.get(number);
+    if (known && [...known.sources].every(([source, was]) => this.#numberOf(source) === was)) {
+      return known.value as T;
     }
     const before = repliedBytes();
-    const value = load();
+    const sources: Sources = new Map();
+    let value: T;
+    this.#loads.push(sources);
+    try {
+      value = load();
+    } finally {
+      this.#loads.pop();
+    }
     if (value instanceof Promise) {
       throw new TypeError("a memo's load must be synchronous, since other handlers may get its value");
     }
     this.#ask(weigh ? "weighed" : "loaded", key, weigh ? weigh(value) : repliedBytes() - before);
-    values.set(number, value);
+    values.set(number, { value, sources });
     return value;
   }
 

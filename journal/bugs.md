@@ -241,6 +241,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A keyed write that was redirected to another host never ran](bug-redirect-to-another-host-loops.md)
 - [A module ran before what a barrel file exported](bug-barrel-is-not-awaited.md)
 - [`Sluice-Tried` said `false` of a saved write](bug-tried-ignores-other-headers.md)
+- [REST13: A preview that sleeps soon never reports a lost task](bug-preview-never-reports-lost-task.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)
 - [`send` returned an answer whose body was gone](bug-send-loses-its-body.md)
 

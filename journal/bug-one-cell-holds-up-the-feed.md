@@ -17,3 +17,23 @@ If the consumer hangs on everything, sending each cell alone would make its retu
 A consumer that hangs can have 20 POSTs open from a node, not 6. After one slow failure of a busy consumer, that POST's cells take a POST each.
 
 **Tests.** `TestAnEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell` and `TestACellThatIsSlowToReadHoldsUpOnlyItself` fail without their safeguards. `TestAConsumerThatHasHungOnEverythingGetsSharedPostsOnceItIsBack` guards the outage.
+
+## What that fix broke
+
+An independent tester of the fix (a model) found the first three of these. The last was found by reading.
+
+| how it showed | cause |
+| --- | --- |
+| After a short outage, a consumer that took 2.5 s a POST got 29 of 200 entries in a minute. | A repeat that outlasted 2 s did not change the size of later ones. |
+| One POST failed after 2.5 s. Its 69 cells then took 35 s, at one POST each. | No other cell's success let them share a POST again. |
+| In a quiet fleet, a second entry on which the consumer hung was found by halving, at 30 s a step. | One cell's hanging POST counted as an outage. |
+| A cell's POST that was too long for 30 s was repeated whole, for good. | As in the first row. |
+
+**Fix.** Every POST changes its line's `pace` when it ends. For each 2 s that the consumer spends on repeats which it takes, twice as many cells may share one, until the line is empty.
+The consumer counts as away only once two cells' POSTs have hung, with none taken since.
+
+**A wrong guess.** Leaving out POSTs of one cell failed the test of an outage, which begins with four of those: 600 cells took 165 POSTs. So did counting only when a POST begins.
+
+**Cost.** If the consumer is slow and also hangs on an entry, some cells can share that entry's POST again, and wait another 30 s. So can some after two earlier entries have hung, with nothing taken since.
+
+**Tests.** `TestASlowConsumerCatchesUpAfterAFailure`, `TestAPostThatIsTooLongForItsTimeIsMadeSmaller` and `TestASecondEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell`. Each failed before its fix.

@@ -25,6 +25,7 @@ type line struct {
 	joined clock.Bell
 	// posts has a place for each POST of the line's that is under way.
 	posts chan struct{}
+	pace  pace
 }
 
 // waiting is a cell in the backlog. The backlog's mu guards all but its name.
@@ -40,7 +41,7 @@ type waiting struct {
 	takenAtRefusal *uint64
 	// refused says that the consumer has taken other entries between two such POSTs.
 	refused bool
-	// share, unless zero, is the most cells that its next POST may have.
+	// share, unless zero, is the most cells that its next POST may have, but see pace.leastShare.
 	share int
 }
 
@@ -48,9 +49,14 @@ func newBacklog() *backlog {
 	return &backlog{cells: map[string]*waiting{}, fresh: newLine(maxPosts), failed: newLine(maxRepeats), refused: newLine(maxRepeats)}
 }
 
-func newLine(posts int) line { return line{joined: clock.NewBell(), posts: make(chan struct{}, posts)} }
+func newLine(posts int) line {
+	return line{joined: clock.NewBell(), posts: make(chan struct{}, posts), pace: pace{room: postWeight}}
+}
 
 func (l *line) join(w *waiting) {
+	if len(l.cells) == 0 {
+		l.pace.spent = 0
+	}
 	l.cells = append(l.cells, w)
 	l.joined.Ring()
 }
@@ -76,7 +82,8 @@ func (b *backlog) next(l *line) (_ *waiting, share int) {
 	}
 	w := l.cells[0]
 	l.cells[0], l.cells, w.noted = nil, l.cells[1:], false
-	return w, cmp.Or(w.share, math.MaxInt)
+	// Safeguard: cells go apart only while that costs little time.
+	return w, max(cmp.Or(w.share, math.MaxInt), l.pace.leastShare())
 }
 
 // putBack undoes next.
@@ -90,6 +97,19 @@ func (b *backlog) length(l *line) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return len(l.cells)
+}
+
+func (b *backlog) room(l *line) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return l.pace.room
+}
+
+// posted notes how a POST of a line's has ended.
+func (b *backlog) posted(l *line, weight int64, took time.Duration, taken bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.pace = l.pace.after(weight, took, taken)
 }
 
 func (b *backlog) date(w *waiting, since time.Time) {
@@ -106,11 +126,12 @@ func (b *backlog) blame(w *waiting, taken uint64) {
 	w.takenAtRefusal = &taken
 }
 
-// limitShare bounds the cells of a cell's POSTs, until one has succeeded.
-func (b *backlog) limitShare(w *waiting, cells int) {
+// limitShare bounds the cells of a cell's POSTs, until one has succeeded. It reports whether they had no bound.
+func (b *backlog) limitShare(w *waiting, cells int) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	w.share = cells
+	first, w.share = w.share == 0, cells
+	return first
 }
 
 // settle ends a cell's try. If that has succeeded, rest is when the first entry was made that still waits, or zero.

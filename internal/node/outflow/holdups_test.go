@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/feed"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
 
@@ -112,4 +114,81 @@ func TestAFleetWithoutAConsumerKeepsUpWithABusyCell(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	}, func(l *launch.Limits) { l.CellBytes = 8 << 20 })
+}
+
+// dawdles is a consumer that takes its time over a POST of so many entries, and may then answer 503.
+type dawdles struct {
+	*rig
+	over func(entries int) (_ time.Duration, fails bool)
+}
+
+func (d dawdles) RoundTrip(post *http.Request) (*http.Response, error) {
+	body := Must(io.ReadAll(post.Body))
+	took, fails := d.over(len(Must(feed.Decode(body))))
+	if err := clock.Sleep(post.Context(), clock.System(), took); err != nil {
+		return nil, err
+	}
+	if fails {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	post.Body = io.NopCloser(bytes.NewReader(body))
+	return d.rig.RoundTrip(post)
+}
+
+func TestASlowConsumerCatchesUpAfterAFailure(t *testing.T) {
+	for name, c := range map[string]struct{ outage, toFail, toTake, within time.Duration }{
+		"a short outage":         {8 * time.Second, 0, 2500 * time.Millisecond, 30 * time.Second},
+		"one slow failure":       {time.Second, 2500 * time.Millisecond, time.Second / 2, 20 * time.Second},
+		"one POST that is lost":  {time.Second, time.Hour, time.Second / 2, 45 * time.Second},
+		"a long and slow outage": {10 * time.Minute, 2500 * time.Millisecond, time.Second / 2, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(t *testing.T, r *rig) {
+				const cells = 200
+				back := time.Now().Add(c.outage)
+				r.Outflow.Consumer.Transport = dawdles{r, func(int) (time.Duration, bool) {
+					if time.Now().Before(back) {
+						return c.toFail, true
+					}
+					return c.toTake, false
+				}}
+				for i := range cells {
+					r.Attempt(r.Script(CellName(i), "emit waits"))
+				}
+				time.Sleep(c.outage + c.within)
+				if posts, entries := r.counts(); entries != cells {
+					t.Errorf("%d POSTs have brought %d entries", posts, entries)
+				}
+			})
+		})
+	}
+}
+
+func TestAPostThatIsTooLongForItsTimeIsMadeSmaller(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.Outflow.Consumer.Transport = dawdles{r, func(entries int) (time.Duration, bool) { return time.Duration(entries) * time.Second, false }}
+		r.run("a", slices.Repeat([]string{"emit one"}, 40)...)
+		time.Sleep(3 * time.Minute)
+		if _, entries := r.counts(); entries != 40 {
+			t.Errorf("%d entries have come", entries)
+		}
+	})
+}
+
+func TestASecondEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell(t *testing.T) {
+	inRig(t, func(_ *testing.T, r *rig) {
+		r.Outflow.Consumer.Transport = &hangs{rig: r, word: "poison"}
+		r.run("first", "emit poison")
+		time.Sleep(40 * time.Second)
+		for i := range 40 {
+			r.Attempt(r.Script(CellName(i), "emit beside"))
+			if time.Sleep(time.Millisecond); i == 20 {
+				r.Attempt(r.Script("second", "emit poison"))
+			}
+		}
+		time.Sleep(35 * time.Second)
+		for i := range 40 {
+			r.expect(0, CellName(i), "A1:beside")
+		}
+	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -35,8 +34,8 @@ type Sender struct {
 
 	kernel  *kernel.Live
 	backlog *backlog
-	// away says that a POST has been slow to fail, and that none has been taken since.
-	away atomic.Bool
+	// hung counts the cells whose POST has been slow to fail for the first time, since one was last taken. One says nothing of the consumer.
+	hung atomic.Int64
 	// gained rings when the engine's Gains have risen, and gains is their last value.
 	gained clock.Bell
 	gains  atomic.Uint64
@@ -87,14 +86,14 @@ func (s *Sender) sendFresh() {
 	}
 }
 
-// sendAgain makes its POSTs smaller while they fail. So a consumer that is away gets one entry now and then, and an entry that it refuses is soon sent alone.
+// sendAgain rests between its POSTs while they fail.
 func (s *Sender) sendAgain(failed *line) {
-	room, failures := int64(postWeight), 0
+	failures := 0
 	for s.await(failed.joined, afterFailure.First) {
 		for full := true; full; {
 			failed.posts <- struct{}{}
 			var batch []part
-			batch, full = s.gather(failed, room)
+			batch, full = s.gather(failed, s.backlog.room(failed))
 			var taken bool
 			// Safeguard: a repeat that hangs holds up no other.
 			if !s.endsWithin(slowPost, func() { taken = s.send(failed, batch) }) {
@@ -102,10 +101,10 @@ func (s *Sender) sendAgain(failed *line) {
 			}
 			left := s.backlog.length(failed)
 			if taken || left == 0 {
-				room, failures = min(2*room, postWeight), 0
+				failures = 0
 				continue
 			}
-			room, failures = max(weightOf(batch)/4, feeddb.Weight(0)), min(failures+1, 64)
+			failures = min(failures+1, 64)
 			// The line's cells share the rest, or each would wait that long for every cell ahead of it.
 			if !s.rest(max(afterFailure.After(failures)/time.Duration(left), afterFailure.First)) {
 				return
@@ -142,9 +141,11 @@ func (s *Sender) send(l *line, batch []part) bool {
 		return true
 	}
 	to, err := s.Consumer.awaitURL(s.kernel.Context())
+	began := s.kernel.Clock.Now()
 	if to != "" {
 		err = s.post(to, saved, entries)
 	}
+	s.backlog.posted(l, weightOf(saved), s.kernel.Clock.Now()-began, err == nil)
 	if err != nil {
 		s.Failed.Add(1)
 		s.complain(saved[0].of.cell, err)
@@ -165,28 +166,21 @@ func (s *Sender) send(l *line, batch []part) bool {
 	return true
 }
 
-// shareAfterHang returns the most cells that may share a POST again, after theirs has been slow to fail. To find one entry by smaller and smaller POSTs
-// would cost each of them postTime at every step, so they go alone. But a consumer that was away should not get a POST for each cell once it is back.
-func shareAfterHang(cells int, wasAway bool) int {
-	if wasAway {
-		return (cells + 1) / 2
-	}
-	return 1
-}
-
 // post gives the entries of a batch to the consumer, and notes what a failure says of its cells.
 func (s *Sender) post(to string, batch []part, entries []feed.Entry) error {
-	began, wasAway := s.kernel.Clock.Now(), s.away.Load()
+	began, hungBefore := s.kernel.Clock.Now(), s.hung.Load()
 	err := s.Consumer.post(s.kernel.Context(), to, entries, s.kernel.Calendar.Now)
 	// Safeguard: cells do not share a POST that hangs again.
 	if err != nil && s.kernel.Clock.Now()-began >= slowPost {
-		s.away.Store(true)
+		wasAway := max(hungBefore, s.hung.Load()) > 1
 		for _, p := range batch {
-			s.backlog.limitShare(p.of, shareAfterHang(len(batch), wasAway))
+			if first := s.backlog.limitShare(p.of, shareAfterHang(len(batch), wasAway)); first {
+				s.hung.Add(1)
+			}
 		}
 	}
 	if err == nil {
-		s.away.Store(false)
+		s.hung.Store(0)
 	} else if len(batch) == 1 {
 		s.backlog.blame(batch[0].of, s.Taken.Load())
 	}

@@ -13,3 +13,13 @@ A timer that meets a busy node or a slow store stays as it is, since postponing 
 **Cost.** The waits double up to 30 s, so the timer can run that long after the cause has ended, where it ran within 1 s. Each wait is one commit. The status names the quota for 40 s after its last refusal, not 10 s.
 
 **Tests.** `TestATimerThatIsRefusedHoldsUpNoOther` and `TestATimerThatTheQuotaRefusesHoldsUpNoOther`. Both fail without the fix.
+
+## Refusals counted as failures
+
+An independent tester of that fix (a model) had a timer refused for 70 s. Its first failure then made it wait for 2m8s, not 1 s. Both kinds of wait added to the same count.
+
+**Fix.** A timer that has never failed counts its refusals below zero, which 0.4.0 also takes for no failure. One that has failed keeps its count.
+
+**Cost.** A timer that has failed before waits the whole 30 s after a refusal.
+
+**Test.** `TestARefusalIsNoFailureOfATimer`, which fails without the fix.

@@ -3,9 +3,11 @@ package timers_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,4 +88,25 @@ func TestATimerThatTheQuotaRefusesHoldsUpNoOther(t *testing.T) {
 		time.Sleep(31 * time.Second)
 		w.Expect(w.Script("alice", fired), "200 BA.")
 	}, func(l *launch.Limits) { l.StoredBytes = 256 << 10 })
+}
+
+func TestARefusalIsNoFailureOfATimer(t *testing.T) {
+	var failures atomic.Int32
+	app := scheduler()
+	asks := app.OnTimer
+	app.OnTimer = func(ctx context.Context, name string, line []byte) error {
+		if err := asks(ctx, name, line); err != nil || failures.Add(1) > 2 {
+			return err
+		}
+		return errors.New("not yet")
+	}
+	InWorld(t, app, func(_ *testing.T, w *World) {
+		w.Expect(w.Script("org", `INSERT INTO t VALUES (1), (1)`), "200")
+		w.MigrateTo(`CREATE UNIQUE INDEX once ON t (v)`)
+		w.Expect(w.ScriptAt("alice", "/timers", "ask org"), "200")
+		time.Sleep(5 * time.Minute)
+		Check(w.Overwrite("org", io.NewSectionReader(bytes.NewReader(w.RawFile("alice")), 0, w.BytesOf("alice")), 0, overwrite.UnlessEmpty(true)))
+		time.Sleep(34 * time.Second)
+		w.Expect(w.Script("alice", fired), "200 A.")
+	})
 }

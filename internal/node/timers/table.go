@@ -23,6 +23,19 @@ func RetryAfter(earlier int64) time.Duration {
 	return Retry.After(int(min(max(earlier, 0), 64)) + 1)
 }
 
+// afterFailure returns a timer's wait and its new Failures.
+func afterFailure(failures int64) (time.Duration, int64) {
+	return RetryAfter(failures), max(failures, 0) + 1
+}
+
+// afterRefusal is like afterFailure, but leaves the count of failures as it is.
+func afterRefusal(failures int64) (time.Duration, int64) {
+	if failures > 0 {
+		return mostAfterRefusal, failures
+	}
+	return min(RetryAfter(-failures), mostAfterRefusal), failures - 1
+}
+
 func dueTimer(c *kernel.Call) (timerdb.Timer, bool, error) {
 	timer, err := timerdb.Of(c.DB).Next()
 	return timer, timer.Due != 0 && timer.Due <= c.Calendar.ForTimers().UnixMilli(), err
@@ -93,25 +106,25 @@ func (tb *Table) Fire(c *kernel.Call) (more bool, _ error) {
 
 // postponeFailed settles a timer that has failed.
 func postponeFailed(c *kernel.Call, _ bool, failure error) (bool, error) {
-	return postpone(c, "a timer failed", failure, Retry.Most)
+	return postpone(c, "a timer failed", failure, afterFailure)
 }
 
 // postponeRefused lets a cell's other timers pass one that Sluice has refused to run or to save.
 func postponeRefused(c *kernel.Call, refusal error) (bool, error) {
 	c.MarkIncidental()
-	return postpone(c, "a timer has to wait", refusal, mostAfterRefusal)
+	return postpone(c, "a timer has to wait", refusal, afterRefusal)
 }
 
 // postpone sets a cell's first timer again, and reports whether that was due.
-func postpone(c *kernel.Call, message string, cause error, most time.Duration) (bool, error) {
+func postpone(c *kernel.Call, message string, cause error, after func(failures int64) (time.Duration, int64)) (bool, error) {
 	timer, due, err := dueTimer(c)
 	if !due {
 		return false, err
 	}
 	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
-	wait := min(RetryAfter(timer.Failures), most)
+	wait, failures := after(timer.Failures)
 	c.Complain(message, cause, "timer", timer.Name, "retry", wait)
-	timer.Due, timer.Failures = c.Calendar.ForTimers().Add(wait).UnixMilli(), timer.Failures+1
+	timer.Due, timer.Failures = c.Calendar.ForTimers().Add(wait).UnixMilli(), failures
 	c.Leave(keyOf(c, timer))
 	return true, timerdb.Of(c.DB).Set(timer)
 }

@@ -28,7 +28,8 @@ const Restored = Own + "restored"
 type Timer struct {
 	Name string
 	// Due is in Unix milliseconds, and above zero.
-	Due      int64
+	Due int64
+	// Failures counts the tries that have failed. Until one has, it counts down from zero those that were refused.
 	Failures int64
 	Payload  []byte
 }

@@ -32,6 +32,20 @@ When over 1,024 handlers ask one cell that takes over 0.75 s, some are refused t
 **What is left.** Shares halve, so about a dozen cells that get stuck one after another still fill a gate. Askers are charged to a cell, so those of many cells in one failing range can fill it too.
 An awaited migration still needs a slot if it is large. These were found by reading.
 
+## The askers of a busy cell were undone
+
+An independent tester of that fix (a model) had 90 clients ask a cell whose `OnAsk` took 110 ms. A quarter got 503, where all had been served. Handlers that asked with a deadline of 0.9 s were undone too.
+
+**Cause.** A wait in the cell's own line of questions made it slow. The places then went to further askers, which were undone in turn.
+
+**Fix.** A cell is slow only if it has also answered none of the node's questions for 0.75 s. An asker with a deadline of up to 2 s is never undone, since a job may wait that long for its place.
+
+**Not done.** Ending only the question would let every asker with a deadline go on. But an app that answers such an error with 500 would have its release blamed for overload.
+
+**Cost.** The askers of a cell that keeps answering can fill a node, as in 0.4.0. So can a steady flood of askers with short deadlines. Each answer takes the gate's lock once more.
+
+**Tests.** `TestABusyCellsAskersAreAllServed` and `TestAskersWithAShortDeadlineGoOnThoughTheyFillTheNode`. Each fails without its safeguard.
+
 ## Why reads that spin still take every core
 
 The sixth script sends 12 reads that never end, and wants their cell to have two cores at most.

@@ -13,6 +13,8 @@ import (
 // occupant is a view as the gate sees it.
 type occupant struct {
 	view *View
+	// gate is nil in a task, which has no place.
+	gate *sched.Gate
 	// tenure is that of the cell's range, or nil for a call that has no transaction.
 	tenure context.Context
 	// fetching is set while the engine reads. A wait for a slot is not the range's.
@@ -53,5 +55,18 @@ func (o *occupant) ask(cell string) (answered func()) {
 	}
 }
 
-// NoteQuestion charges the call's place at the gate to the cell that it is asking, until the result is called.
-func (c *Call) NoteQuestion(cell string) (answered func()) { return c.View.occupant.ask(cell) }
+// NoteQuestion charges the call's place at the gate to the cell that it is asking with ctx, until the result is called.
+func (c *Call) NoteQuestion(ctx context.Context, cell string) (ended func()) {
+	// Safeguard: an asker with a short deadline is left to go on.
+	if sched.EndsSoon(ctx) {
+		return func() {}
+	}
+	return c.View.occupant.ask(cell)
+}
+
+// NoteAnswer tells the gate that a cell has answered the call's question.
+func (c *Call) NoteAnswer(cell string) {
+	if gate := c.View.occupant.gate; gate != nil {
+		gate.NoteAnswer(cell)
+	}
+}

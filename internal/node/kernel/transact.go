@@ -242,7 +242,7 @@ func commitThroughSplits(txn engine.Txn, change *engine.Change) (engine.Proof, e
 // ends. Either way it closes v, and gives up the caller's place at the gate. Followed, unless nil, goes on after a split.
 func supervise[T any](k *Live, v *View, tenure context.Context, followed engine.Txn, f func() outcome[T]) (o outcome[T], readErr error) {
 	gate := k.Scheduler.GateOf(v.class)
-	if v.occupant.view = v; v.Reading != nil {
+	if v.occupant.view, v.occupant.gate = v, gate; v.Reading != nil {
 		v.occupant.tenure = v.Tenure()
 	}
 	gate.Watch(&v.occupant)

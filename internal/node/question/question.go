@@ -50,7 +50,7 @@ func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload 
 		return nil, err
 	}
 	var answer Answer
-	defer c.NoteQuestion(to)()
+	defer c.NoteQuestion(ctx, to)()
 	err := c.AwaitOtherCell(ctx, courier.HoldTime, func(ctx context.Context) (err error) {
 		// A link may still be sending the payload after its caller has given up.
 		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing(), ByOnRestore: c.View.Event.Kind == kernel.RestoreEvent, cause: c.View.Onward()})
@@ -59,6 +59,7 @@ func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload 
 	if err != nil {
 		return nil, err
 	}
+	c.NoteAnswer(to)
 	switch answer.Status {
 	case http.StatusOK:
 		return bytes.Clone(answer.Data), nil

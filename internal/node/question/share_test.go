@@ -42,6 +42,26 @@ func TestAStuckCellsAskersGiveWayToOtherCells(t *testing.T) {
 	}, fewPlaces)
 }
 
+func TestABusyCellsAskersAreAllServed(t *testing.T) {
+	InWorld(t, player(), func(_ *testing.T, w *World) {
+		w.Expect(w.Script("org", add), "200")
+		for _, done := range startAskers(w, 120, func(int) []string { return []string{"ask org sleep 110ms"} }) {
+			w.ExpectFrom(done, "200")
+		}
+		time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter.
+	}, fewPlaces)
+}
+
+func TestAskersWithAShortDeadlineGoOnThoughTheyFillTheNode(t *testing.T) {
+	InWorld(t, impatient(), func(_ *testing.T, w *World) {
+		w.Expect(w.Script("org", add), "200")
+		for _, done := range startAskers(w, 90, func(int) []string { return []string{"ask org sleep 3s"} }) {
+			w.ExpectFrom(done, "200 error: context deadline exceeded.")
+		}
+		time.Sleep(3 * time.Second) // The last question's OnAsk may still be asleep.
+	}, fewPlaces)
+}
+
 func TestTwoStuckCellsLeavePlacesForOtherQuestions(t *testing.T) {
 	InWorld(t, player(), func(t *testing.T, w *World) {
 		for _, cell := range []string{"org0", "org1", "sound"} {

@@ -35,8 +35,9 @@ type waitingOccupant struct {
 	Wait
 }
 
-// newCensus takes a cell for slow if a question to it has been open for slowAfter. Its first askers, up to share, are no excess.
-func newCensus(now time.Time, waiting []waitingOccupant, share int, slowAfter time.Duration) census {
+// newCensus takes a cell for slow if a question to it has been open for slowAfter, and it has answered none in that time.
+// Its first askers, up to share, are no excess.
+func newCensus(now time.Time, waiting []waitingOccupant, answered map[string]time.Time, share int, slowAfter time.Duration) census {
 	c, askers := census{taken: now, reading: map[context.Context]int{}}, map[string][]waitingOccupant{}
 	for _, w := range waiting {
 		if w.Range != nil {
@@ -46,7 +47,11 @@ func newCensus(now time.Time, waiting []waitingOccupant, share int, slowAfter ti
 		}
 	}
 	earlier := func(a, b waitingOccupant) int { return a.Since.Compare(b.Since) }
-	for _, all := range askers {
+	for cell, all := range askers {
+		// Safeguard: a cell that keeps answering is only busy.
+		if now.Sub(answered[cell]) < slowAfter {
+			continue
+		}
 		if len(all) > share && now.Sub(slices.MinFunc(all, earlier).Since) >= slowAfter {
 			slices.SortFunc(all, earlier)
 			c.excess = append(c.excess, all[share:]...)

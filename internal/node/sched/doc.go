@@ -17,7 +17,7 @@
 //
 //	a cell's reads and App.Admit   have no more places than are free
 //	a range that waits for data    leaves the last eighth. Its further jobs wait aside, and hold up nobody.
-//	a slow cell's askers           are refused, the latest first, when the gate is full and other jobs want in
+//	a slow cell's askers           are refused, the latest first, when the gate is full, other jobs want in, and the cell has stopped answering
 //
 // Work that such askers wait for is [Awaited], and needs none of their places.
 //

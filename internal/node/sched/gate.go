@@ -54,7 +54,7 @@ type Gate struct {
 func NewGate(most int) *Gate {
 	return &Gate{
 		few: min(2*threads.Cores(), most), most: most, called: make(chan struct{}, math.MaxInt32),
-		shares: shares{occupants: map[Occupant]bool{}, aside: map[context.Context]line{}},
+		shares: shares{occupants: map[Occupant]bool{}, answered: map[string]time.Time{}, aside: map[context.Context]line{}},
 	}
 }
 

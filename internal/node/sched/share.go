@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"maps"
 	"time"
 )
 
@@ -17,6 +18,9 @@ type shares struct {
 	occupants map[Occupant]bool
 	evicted   int
 	census    census
+	// answered has when each cell last answered a question. Times that no census needs were last removed at swept.
+	answered map[string]time.Time
+	swept    time.Time
 	// aside has, by range, the jobs that must not join the line yet. No line is empty.
 	aside map[context.Context]line
 }
@@ -39,6 +43,23 @@ func (g *Gate) LeaveWatched(o Occupant) {
 	g.leave()
 }
 
+// NoteAnswer says that a cell has just answered a question.
+func (g *Gate) NoteAnswer(cell string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if g.answered[cell] = now; now.Sub(g.swept) > catchUpWait {
+		g.swept = now
+		maps.DeleteFunc(g.answered, func(_ string, at time.Time) bool { return now.Sub(at) > catchUpWait })
+	}
+}
+
+// EndsSoon reports whether a wait with that context ends within the time that another job may wait for a place.
+func EndsSoon(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return limited && time.Until(deadline) <= 2*maxGateWait
+}
+
 // leastShare is how many places any one cause of waiting may have.
 func (g *Gate) leastShare() int { return max(g.most/32, 2) }
 
@@ -52,7 +73,7 @@ func (g *Gate) recentCensus() *census {
 			}
 		}
 		// A slow cell must be known before the line is long enough for requests to be refused.
-		g.census = newCensus(now, waiting, g.leastShare(), g.patience()*3/4)
+		g.census = newCensus(now, waiting, g.answered, g.leastShare(), g.patience()*3/4)
 	}
 	return &g.census
 }

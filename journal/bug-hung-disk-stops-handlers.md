@@ -18,3 +18,11 @@ but an answer waits for that for at most 50 ms, and then none waits until the di
 **Cost.** Each batch of the log takes one small write to a file before its answers, and a failover waits for the copy of about 200 KB. Neither has been timed.
 If the parent dies with the node, the box's handlers can be a quarter of a second old. If the disk was stalling too, so can its end of the log, for as long as the stall.
 A node under a supervisor of 0.4.0, or on a host that refuses `memfd_create`, maps the disk's file as before.
+
+## What is left
+
+An independent tester of this fix (a model) found that a handler which logs a line waits for as long as the disk hangs. So does one that panics, since Sluice logs that. Other handlers go on.
+A node's output is a file on that disk, so that no line is lost while no supervisor runs.
+
+A pipe to `sluice-parent` would end the wait, but the parent would have to drop lines, and a node would lose its output when the parent dies. That has not been tried.
+The tester's script is `across/hung_disk_stops_handlers_that_log.py` in `test/known`.

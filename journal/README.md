@@ -331,6 +331,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Are the tests that 0.4.0 changed as strict as before?](changed-tests-of-0.4.0.md) |  |
 | [Are the tests that changed for sick and heavy fleets as strict as before?](changed-tests-of-sick-and-heavy-fleets.md) |  |
 | [Are the tests that changed for work across cells and for operating as strict as before?](changed-tests-of-across-cells-and-operating.md) |  |
+| [Are the tests that 0.5.0 changed as strict as before?](changed-tests-of-0.5.0.md) |  |
 
 ### The source and the manual
 

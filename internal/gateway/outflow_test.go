@@ -50,6 +50,37 @@ func TestASocketIsServedWhileDownloadsHaveAllTheMemory(t *testing.T) {
 	}
 }
 
+func TestASocketIsServedWhileADownloadHasItsCellsMemory(t *testing.T) {
+	t.Parallel()
+	const size = 26 * link.ShortBytes
+	w, cell := newWorld(t), newEchoCell()
+	w.AddFleet("notes")
+	w.Lead()
+	w.start(Config{MemoryBytes: 16 << 20})
+	cell.outbox = []link.Message{{Seq: 2, Binary: true, Data: make([]byte, size)}}
+	w.Holder(1, func(ctx context.Context, r *link.Request) *link.Response {
+		if r.Socket.Op == 0 {
+			return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Body: make([]byte, 64<<20)}
+		}
+		return cell.do(ctx, r)
+	})
+	download := testkit.Must(w.client.Do(w.request("notes", "/a", "")))
+	defer download.Body.Close()
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = download.Body.Read(make([]byte, 32<<10))
+		}
+	}()
+	conn := w.socket()
+	defer func() { _ = conn.CloseNow() }() // It may be closed already.
+	conn.SetReadLimit(-1)
+	ctx, cancel := context.WithTimeout(t.Context(), link.OrphanAfter/2)
+	defer cancel()
+	if _, data, err := conn.Read(ctx); len(data) != size {
+		t.Errorf("the client got %d bytes: %v", len(data), err)
+	}
+}
+
 // watchedConn shows each write.
 type watchedConn struct {
 	net.Conn

@@ -47,7 +47,7 @@ func TestAStreamIsKeptWhileItsClientMayBeReading(t *testing.T) {
 		"it reads 1 kB/s from a small buffer": {steppedWindow{open: 128 << 10, step: 128 << 10, stepTime: 128 << 10 * slowestByte}, 0},
 		"it reads 1 kB/s from a large buffer": {steppedWindow{open: 32 << 20, step: 2 << 20, stepTime: 2 << 20 * slowestByte}, 0},
 		"it never reads":                      {steppedWindow{open: 128 << 10, stepTime: never}, 5 * time.Minute},
-		"it stops reading":                    {steppedWindow{open: 32 << 20, stepTime: never}, mostUnreadTime + deadTime},
+		"it stops reading":                    {steppedWindow{open: 32 << 20, stepTime: never}, time.Hour + 80*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -201,6 +201,11 @@ func TestAPartThatLandsLateAmongHiddenOnesDoesNotOutlastAPurge(t *testing.T) {
 }
 
 func TestAHiddenPartThatLandsAfterAPurgesLastSweepGoesWithinTheHour(t *testing.T) {
+	t.Run("the name stays unused", func(t *testing.T) { landHiddenPartLate(t, false) })
+	t.Run("the name is used again", func(t *testing.T) { landHiddenPartLate(t, true) })
+}
+
+func landHiddenPartLate(t *testing.T, usedAgain bool) {
 	play(t, func(s *script) {
 		s.Run(10 * time.Second)
 		s.say(s.a, "y", "private")
@@ -217,20 +222,26 @@ func TestAHiddenPartThatLandsAfterAPurgesLastSweepGoesWithinTheHour(t *testing.T
 		}
 		s.say(s.a, "y", "")
 		s.erase(s.a, "y")
-		reborn := s.say(s.a, "y", "second life")
-		s.say(s.a, "y", "later")
+		expectSecondLife := func() {}
+		if usedAgain {
+			reborn := s.say(s.a, "y", "second life")
+			s.say(s.a, "y", "later")
+			expectSecondLife = func() { s.expectPast(s.b, "y", reborn, "second life") }
+		}
 		putBack := s.hideHistory()
 		s.sweepFor(s.b, "y")
 		for key, data := range late {
 			s.put(key, data)
 		}
 		s.writeMany(s.b, 100)
-		s.Run(time.Hour + time.Minute)
-		if left := s.mentions("private"); len(left) > 0 {
-			t.Errorf("an hour after its purge, the cell is in %v", left)
+		for _, more := range []time.Duration{time.Hour + time.Minute, time.Hour} {
+			s.Run(more)
+			if left := s.mentions("private"); len(left) > 0 {
+				t.Errorf("at %v, the purged cell is in %v", s.Now(), left)
+			}
 		}
 		putBack()
-		s.expectPast(s.b, "y", reborn, "second life")
+		expectSecondLife()
 	})
 }
 

@@ -28,11 +28,18 @@ func TestAStandbyReadsALostRelaysLaneBeforeAnyFencerAsks(t *testing.T) {
 
 // A slot that is missing while its relay lives says nothing of the lane as it ends.
 func TestALaneThatWasReadAheadAndWentOnIsRecoveredWhole(t *testing.T) {
+	t.Run("its last slot is missing", func(t *testing.T) { readAheadWithoutASlot(t, 1, 0) })
+	t.Run("one that its record covers", func(t *testing.T) { readAheadWithoutASlot(t, 2, 1500*time.Millisecond) })
+}
+
+func readAheadWithoutASlot(t *testing.T, fromEnd int, age time.Duration) {
 	playOnLanes(t, twoRelays, func(s *script) {
 		s.writeMany(s.a, 3)
 		objects, slots := s.objects.(*auditedBucket).Bucket, s.keys("lanes/relay0-1/")
-		key := slots[len(slots)-2]
-		s.Run(1500 * time.Millisecond) // The lane's record now covers it.
+		key := slots[len(slots)-fromEnd]
+		if age > 0 {
+			s.Run(age)
+		}
 		slot := testkit.Must(objects.Get(t.Context(), key))
 		s.must(objects.Delete(t.Context(), key))
 		s.must(s.relayAt("r1").For(fleetID).ReadAhead(t.Context(), "relay0-1"))

@@ -341,7 +341,6 @@ func busiestAtACanary(t *testing.T, paused bool) (cores float64) {
 		b.deploy("next", fleet.Options{})
 		b.await("a canary", time.Minute, func() bool { return b.shareOn(2) > 0 })
 		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { f.Paused = paused; return f, nil })
-		b.Run(time.Second)
 		b.heat(c, slices.MaxFunc(b.holders(), func(m, n *node) int { return len(b.leasesOf(m)) - len(b.leasesOf(n)) }), 8, 1)
 		canary := b.shareOn(2)
 		if b.Run(30 * time.Second); paused && b.shareOn(2) != canary {

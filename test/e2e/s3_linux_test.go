@@ -61,8 +61,10 @@ func TestRolloutAndANewKeyOnSeaweedFS(t *testing.T) {
 	if _, err := storetest.Open(t, old).Get(c.Context(), "ready"); !errors.Is(err, bucket.ErrRefused) {
 		t.Fatalf("the old key got %v", err)
 	}
-	// The restart takes about 15 s, so each node refuses requests until the server has answered that node again.
-	load.AwaitEveryCell()
+	// The restart takes about 15 s, so nodes refuse requests. Once some answer again, the server is back.
+	// The others may have a call that hangs, which they give up after a heartbeat. From then on no cell may be refused.
+	load.AwaitAnswers(rate)
+	time.Sleep(2 * nodelog.Heartbeat)
 	load.AwaitAnswers(rate)
 	wantRelease(t, c, load, 3, "v2")
 	load.Verify()

@@ -42,13 +42,17 @@ func TestALongReadOutlastsItsRangesSplits(t *testing.T) {
 	})
 	// A scan takes 25 s. One that a split has made run again takes longer.
 	status, longest := http.StatusOK, time.Duration(0)
-	for end := time.Now().Add(90 * time.Second); time.Now().Before(end) && status == http.StatusOK && longest < time.Minute; {
+	heated := time.Now()
+	goesOn := func() bool {
+		return time.Since(heated) < 90*time.Second || time.Since(heated) < 5*time.Minute && f.countEvents("split") == 0
+	}
+	for status == http.StatusOK && longest < time.Minute && goesOn() {
 		began := time.Now()
 		status = f.send(f.Context(), "POST /"+near[1]+"/scan?n=25000", "").Status
 		longest = max(longest, time.Since(began))
 	}
 	splits := f.countEvents("split")
-	if splits > 0 && (status != http.StatusOK || longest >= time.Minute) {
+	if splits == 0 || status != http.StatusOK || longest >= time.Minute {
 		t.Errorf("over %d splits the longest scan took %.0f s, and the last got %d", splits, longest.Seconds(), status)
 	}
 	t.Logf("%d splits", splits)

@@ -21,6 +21,8 @@ type missingPast struct {
 	*Engine
 	pack    lease.Pack
 	putBack func()
+	// putBackCorrupt puts the pack back with one byte changed.
+	putBackCorrupt func()
 	// isWhole reports whether the cell can be read as it was before.
 	isWhole func() bool
 }
@@ -47,6 +49,11 @@ func withMissingPast(t *testing.T, replacement patch.Patch, test func(*testing.T
 		test(t, missingPast{
 			Engine: e, pack: p,
 			putBack: func() { succeed(e.Store.Bucket.Put(ctx, p.Key(), data, bucket.Condition{})) },
+			putBackCorrupt: func() {
+				corrupt := bytes.Clone(data)
+				corrupt[len(corrupt)/2]++
+				succeed(e.Store.Bucket.Put(ctx, p.Key(), corrupt, bucket.Condition{}))
+			},
 			isWhole: func() bool {
 				past, err := io.ReadAll(io.NewSectionReader(succeed(e.Past(ctx, "a", before)), 0, first.Size))
 				return err == nil && bytes.Equal(past, first.Apply(nil))
@@ -101,8 +108,16 @@ func TestWritesWaitOnlyMinutesForAPast(t *testing.T) {
 }
 
 func TestARangeWhoseWritesWaitIsMergedWithinFiveMinutes(t *testing.T) {
+	t.Run("its pack is missing", func(t *testing.T) { wantMergeWhileWritesWait(t, false) })
+	t.Run("its pack is corrupt", func(t *testing.T) { wantMergeWhileWritesWait(t, true) })
+}
+
+func wantMergeWhileWritesWait(t *testing.T, corrupt bool) {
 	withMissingPast(t, wholeFile(200_000), func(t *testing.T, m missingPast) {
 		replaced := time.Now()
+		if corrupt {
+			m.putBackCorrupt()
+		}
 		for m.books.backlog(m.table.all()[0]) < 1 {
 			if time.Since(replaced) > putBackSoon {
 				t.Fatal("the writes never had to wait")
@@ -110,8 +125,8 @@ func TestARangeWhoseWritesWaitIsMergedWithinFiveMinutes(t *testing.T) {
 			succeed(0, succeed(succeed(m.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: wholeFile(100)})).Wait(t.Context()))
 			m.checkpointer.checkpointAll(m.table.all(), noRest)
 		}
-		if time.Sleep(time.Until(replaced.Add(5 * time.Minute))); !m.compacted() {
-			t.Error("the range has not been compacted")
+		if time.Sleep(time.Until(replaced.Add(5 * time.Minute))); !m.compacted() || m.isWhole() {
+			t.Errorf("compacted: %v, the past is whole: %v", m.compacted(), m.isWhole())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package celldb
 
 import (
 	"database/sql"
+	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/testkit"
@@ -28,6 +29,9 @@ func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
 					}
 				})
 			})
+			if !strings.HasSuffix(got, " and 0") {
+				t.Errorf("after %d migrations, the %s cell has the rows and temporary objects %s", n, name, got)
+			}
 		}
 		if got != "1,1,0 and 0" {
 			t.Errorf("the %s cell has the rows and temporary objects %s", name, got)

@@ -15,6 +15,6 @@ A write of over 48 MiB is skipped like a cell that is too large. If only the new
 
 A migration's trial also counted as having found nothing to do if the new release's run was skipped. It now keeps its reason.
 
-**Cost.** In so large a write, values that change places between rows are not seen beside a noisy column, and a noisy number is not checked for its size. A number in JSON must keep its spelling.
+**Cost.** A number in JSON must keep its spelling. These first sums also [let bad releases pass](bug-sums-hide-a-wiped-document.md), and were replaced.
 
 **Tests.** `TestAWriteThatNoAnswerHasRoomForIsSkipped` and `TestTheRowsOfALargeWriteDoNotReachTheHolder` failed before. `TestALargeWriteIsComparedByItsSums` has what the sums show. The tester's script failed before, and passes.

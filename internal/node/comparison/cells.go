@@ -60,7 +60,7 @@ func (svc *Service) read(ctx context.Context, s *sample, maxBytes int64) compare
 		return compare.CellTooLarge
 	}
 	if s.image.Info.Bytes > maxBytes {
-		return compare.NoTime
+		return compare.NoTimeForLarge
 	}
 	if s.proof != nil && s.proof.Wait(ctx) != nil {
 		return compare.CellUnread

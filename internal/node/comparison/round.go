@@ -281,9 +281,9 @@ const (
 )
 
 // maxCellBytes is the size of the largest cell that may be tried now. Large ones get a quarter of the set's time, in the round's first half,
-// and beyond that only a route's first trial, and one of a new migration.
+// and beyond that only a route's first trial, and a new migration's on one of each size.
 func (r *round) maxCellBytes(s *sample) int64 {
-	needed := r.spent[account(s.route, s.served)] == 0 || s.sort.migratesLarge && r.service.samples.isDue(s, r.spent)
+	needed := r.spent[account(s.route, s.served)] == 0 || s.sort.migratesLarge() && r.service.samples.isDue(s, r.spent)
 	if !needed && (r.spent[largeCells] >= r.order.For/4 || time.Until(r.until) < r.order.For/2) {
 		return smallCellBytes
 	}

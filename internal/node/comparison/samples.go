@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A route has up to maxSorts sorts of sample, besides the first of each ending. A sort keeps perSort samples.
+	// A route has up to maxSorts sorts of sample, besides the first of each ending and largeSize. A sort keeps perSort samples.
 	maxSorts, perSort = 32, 4
 	// refresh is how often a sort replaces a sample that no round has tried.
 	refresh = time.Second
@@ -61,9 +61,11 @@ type sortKey struct {
 	// parameters stands for the names in the query and in a JSON body. The others are rough sizes.
 	parameters         uint64
 	body, answer, cell uint8
-	// migratesLarge marks the migration of a cell that is large, but not too large to be tried.
-	migratesLarge bool
+	// largeSize is set for the migration of a cell that is large, but not too large to be tried. It grows by one as the cell doubles.
+	largeSize uint8
 }
+
+func (k sortKey) migratesLarge() bool { return k.largeSize > 0 }
 
 func (s *sample) sortKey() sortKey {
 	key := sortKey{served: s.served, answer: uint8(bits.Len(uint(s.answerBytes))), cell: uint8(bits.Len64(uint64(s.image.Info.Bytes)) / 3)}
@@ -178,7 +180,9 @@ func (all *samples) isCrowded() bool {
 // offer keeps a copy of s if there is room. It waits for nothing but mu.
 func (all *samples) offer(s sample) {
 	key, now := s.sortKey(), time.Now()
-	key.migratesLarge = s.route == migrationsRoute && s.image.Info.Bytes > smallCellBytes && s.image.Info.Bytes <= all.maxBytes
+	if size := s.image.Info.Bytes; s.route == migrationsRoute && size > smallCellBytes && size <= all.maxBytes {
+		key.largeSize = uint8(bits.Len64(uint64(size)))
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	so := all.sortOf(&s, key)
@@ -234,7 +238,7 @@ func (all *samples) sortOf(s *sample, key sortKey) *sort {
 		all.routes[s.route] = r
 	}
 	if r.sorts[key] == nil && len(r.sorts) >= maxSorts {
-		key = sortKey{served: key.served}
+		key = sortKey{served: key.served, largeSize: key.largeSize}
 	}
 	if r.sorts[key] == nil {
 		r.sorts[key] = new(sort)

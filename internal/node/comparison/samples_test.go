@@ -143,3 +143,39 @@ func TestABequestPrefersSmallBodiesAndHasFewLargeOnes(t *testing.T) {
 		t.Errorf("the counts by size are %v", sizes)
 	}
 }
+
+func TestANewMigrationIsDueOnALargeCellOfEachSize(t *testing.T) {
+	all, spent := samples{maxBytes: 64 << 20}, ledger{}
+	offer := func(cell int, bytes int64) {
+		var image engine.Image
+		image.Info.Name, image.Info.Bytes = fmt.Sprint(cell), bytes
+		all.offer(migrationOf(sample{image: image}))
+	}
+	for cell := range maxSorts {
+		offer(cell, 1<<10)
+	}
+	for i, megabytes := range []int64{5, 12, 25} {
+		offer(maxSorts+i, megabytes<<20)
+	}
+	all.require(func(*sample) bool { return true })
+	large := 0
+	for s := all.take(spent, true); s != nil; s = all.take(spent, true) {
+		if s.image.Info.Bytes > smallCellBytes && all.isDue(s, spent) {
+			large++
+		}
+		spent[migrationsRoute], spent[shapeAccount(shapeOf(s.route, s.sort))] = 1, 1
+	}
+	if large != 3 {
+		t.Errorf("%d large cells were due", large)
+	}
+}
+
+func TestALargeCellThatIsLeftOutIsListedBesideOnesThatWereCompared(t *testing.T) {
+	svc, s, found := &Service{samples: samples{maxBytes: 64 << 20}}, new(sample), compare.Findings{}
+	s.image.Info.Bytes = 2 * smallCellBytes
+	found.Note(migrationsRoute, compare.Observation{Compared: true})
+	found.Note(migrationsRoute, compare.Observation{Skip: svc.read(t.Context(), s, smallCellBytes)})
+	if gaps := found.Gaps(); len(gaps) != 1 || !gaps[0].Partly || !gaps[0].Why.SaysNothing() {
+		t.Errorf("the gaps are %v", gaps)
+	}
+}

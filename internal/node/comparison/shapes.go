@@ -15,12 +15,12 @@ import (
 // Most faults show in only one shape of request, such as a second page or an empty cart. So a set is to try each shape that its holders had
 // as their rounds began. Later ones do not count, or a busy fleet's round would never end.
 
-// migratedCells is how many shapes the samples of migrations have, however large the fleet. Large cells share one more.
+// migratedCells is how many shapes the samples of migrations have, however large the fleet. Large cells have one more for each size.
 const migratedCells = 64
 
 // shapeOf is equal for the sorts of all holders that differ only in the size of their cells.
 func shapeOf(route string, key sortKey) uint32 {
-	if key.cell = 0; key.migratesLarge {
+	if key.cell = 0; key.migratesLarge() {
 		key.parameters = 0
 	} else if route == migrationsRoute {
 		key.parameters %= migratedCells
@@ -31,14 +31,14 @@ func shapeOf(route string, key sortKey) uint32 {
 // shapeAccount is a shape's in the ledger.
 func shapeAccount(shape uint32) string { return "(shape) " + strconv.FormatUint(uint64(shape), 36) }
 
-// require makes the shapes of the wanted samples due. Large cells have a budget of their own, so only the migration of one is due.
+// require makes the shapes of the wanted samples due. Large cells have a budget of their own, so only the migration of one of each size is due.
 func (all *samples) require(wanted func(*sample) bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for name, r := range all.routes {
 		for key, so := range r.sorts {
 			if slices.ContainsFunc(so.slots, func(s slot) bool {
-				return wanted(s.sample) && (s.image.Info.Bytes <= smallCellBytes || key.migratesLarge)
+				return wanted(s.sample) && (s.image.Info.Bytes <= smallCellBytes || key.migratesLarge())
 			}) {
 				so.due = shapeAccount(shapeOf(name, key))
 			}

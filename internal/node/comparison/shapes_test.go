@@ -1,6 +1,7 @@
 package comparison_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -130,5 +131,27 @@ func TestARoundThatIsShortOfTimeStillTriesANewMigrationOnALargeCell(t *testing.T
 	differed := func(found *control.Comparison) bool { return found.Findings.Doubts() != nil || spots(found) != nil }
 	if found := await(th, lastMoments(th, old, next), func(found *control.Comparison) bool { return ended(found) || differed(found) }); !differed(found) {
 		t.Error("the rows that it deletes were not missed")
+	}
+}
+
+func TestARequestThatAskedACellWhichHasGoneOwesNothing(t *testing.T) {
+	app := answering(func(r *http.Request) string {
+		switch r.Method {
+		case http.MethodPost:
+			Must(sluice.Ask(r.Context(), "team", nil))
+		case http.MethodDelete:
+			Check(sluice.Delete(r.Context()))
+		}
+		return "1"
+	})
+	app.OnAsk = func(context.Context, string, []byte) ([]byte, error) { return nil, nil }
+	th := NewTheatre(t, app, keepingSamples)
+	th.Must(http.MethodPut, "team", "/", "")
+	th.Must(http.MethodPost, "ada", "/", "")
+	th.Must(http.MethodDelete, "team", "/", "")
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	found := await(th, lastMoments(th, app, app), ended)
+	if len(found.Missed)+len(found.Owed) > 0 || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "POST /", Why: compare.FailsAnyway}) {
+		t.Errorf("it has missed %v, owes %q, and has the gaps %v", found.Missed, found.Owed, found.Findings.Gaps())
 	}
 }

@@ -3,6 +3,7 @@ package comparison
 import (
 	"context"
 	"crypto/rand"
+	"net/http"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 	case skipped == "":
 		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
 	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
-	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge:
+	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge():
 	case skipped.SaysNothing():
 		t.round.noteMissed(kept)
 	}
@@ -199,7 +200,7 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 		return all, seen, err
 	}
 	seen = all.runs(s.served).Compare(words)
-	seen.Skip = s.explain(seen.Skip, all[1].Ending, time.Since(began))
+	seen.Skip = t.explain(&s, seen.Skip, all[1].Ending, time.Since(began))
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
 	}
@@ -208,12 +209,14 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 }
 
 // explain returns why a sample was not compared, given how the new release ended and how long the three runs took.
-func (s *sample) explain(skip compare.Skip, now compare.Ending, took time.Duration) compare.Skip {
+func (t *trio) explain(s *sample, skip compare.Skip, now compare.Ending, took time.Duration) compare.Skip {
 	switch {
 	case skip != compare.FailsAnyway || s.served == "":
 	// The old release has served the real event in a tenth of that time, so its processes may have been starved.
 	case took >= 2*s.trial.Patience:
 		return compare.NoTime
+	// Questions go to cells as they are now, and one may have gone since.
+	case slices.ContainsFunc(t.answers.Exchanges(), func(e question.Exchange) bool { return e.Status == http.StatusNotFound }):
 	// A write may well fail on a state that already has it. A release that works where the old one has ceased to is a repair.
 	// Safeguard: a failure that only the seal explains is no trial.
 	case s.served != compare.Fails && !s.outdated && now == compare.Fails:
@@ -233,7 +236,7 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 			return compare.Observation{Skip: compare.NeedsNetwork}, err
 		}
 		seen := all.runs(served).Compare(words)
-		seen.Skip = s.explain(seen.Skip, all[1].Ending, 0)
+		seen.Skip = t.explain(s, seen.Skip, all[1].Ending, 0)
 		return seen, err
 	})
 	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {

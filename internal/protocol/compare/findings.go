@@ -43,18 +43,19 @@ type Skip string
 
 // The reasons. The last three leave out only a part.
 const (
-	NeedsNetwork Skip = "it needs the network"
-	FailsAnyway  Skip = "the old release fails too"
-	FailsSealed  Skip = "it fails only when it is sealed"
-	OutOfDate    Skip = "the old release now refuses it too"
-	NoSample     Skip = "no recent request was kept"
-	NoTime       Skip = "no time was left"
-	CellTooLarge Skip = "the cell is too large"
-	AsksTooMuch  Skip = "it asks too many questions, or other ones each time"
-	CellUnread   Skip = "the cell could not be read"
-	BodyNotText  Skip = "the body is not text"
-	BodyTooLarge Skip = "the body is too large"
-	SumsVary     Skip = "a part of a large write varies too much for its sums"
+	NeedsNetwork   Skip = "it needs the network"
+	FailsAnyway    Skip = "the old release fails too"
+	FailsSealed    Skip = "it fails only when it is sealed"
+	OutOfDate      Skip = "the old release now refuses it too"
+	NoSample       Skip = "no recent request was kept"
+	NoTime         Skip = "no time was left"
+	NoTimeForLarge Skip = "large cells have used up their share of the time"
+	CellTooLarge   Skip = "the cell is too large"
+	AsksTooMuch    Skip = "it asks too many questions, or other ones each time"
+	CellUnread     Skip = "the cell could not be read"
+	BodyNotText    Skip = "the body is not text"
+	BodyTooLarge   Skip = "the body is too large"
+	SumsVary       Skip = "a part of a large write varies too much for its sums"
 )
 
 // Spot is where a difference is, and of what kind. A path looks like body.items[].total, rows.orders.written[].tax or mail[].payload.amount.
@@ -148,7 +149,7 @@ type Route struct {
 
 // SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
 func (s Skip) SaysNothing() bool {
-	return s == NoTime || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
+	return s == NoTime || s == NoTimeForLarge || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
 }
 
 func (r *Route) skip(why Skip, samples int) {

@@ -1,0 +1,14 @@
+# A migration passed with no word that the largest cell was left out
+
+**Found by** an independent tester of the comparison's fixes (a model).
+
+**How it showed.** Among cells of 5 to 25 MB, a migration deleted rows that only the largest had. In 1 of 12 dry runs it passed with no difference, and nothing was listed as not compared.
+
+**Cause.** All large cells shared one shape, so the smallest could meet it and use up their time. The others were skipped for lack of time, which is not listed once a route has had a trial.
+The new test showed a third cause. Once a route has 32 sorts, further ones share a key, which had lost the mark of a large cell. So beside 32 other cells, none might be due.
+
+**Fix.** A new migration is due on a large cell of each size, by powers of two, however many sorts there are. A large cell that is skipped for their share of the time has a reason of its own, which is listed.
+
+**Cost.** A release with a new migration has a few more large trials, which can take a second try. A cell can still stand for one of up to twice its size.
+
+**Tests.** `TestANewMigrationIsDueOnALargeCellOfEachSize` and `TestALargeCellThatIsLeftOutIsListedBesideOnesThatWereCompared` failed before.

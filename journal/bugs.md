@@ -104,6 +104,9 @@ and [the journal's index](README.md) has the design decisions.
 - [On busy hosts, the comparison passed releases that it holds on quiet ones](bug-starved-comparison-tries-one-sample.md)
 - [GATE15: One large, busy cell holds every release](bug-large-cell-holds-every-release.md)
 - [GATE11: A dry run took a live node to twice its limit](bug-dry-run-swells-live-node.md)
+- [The sums of a large write hid a wiped document](bug-sums-hide-a-wiped-document.md)
+- [A migration passed with no word that the largest cell was left out](bug-largest-cell-is-not-migrated.md)
+- [A sample that asked a deleted cell held every release](bug-deleted-cell-holds-every-release.md)
 - [A release that got cells during a comparison was left out of it](bug-late-holder-is-not-compared.md)
 - [K2.18: A rollback's trial passes a target that fails only on values](bug-rollback-fails-on-values.md)
 - [A sound release waited for a person after a passing fault](bug-sound-release-waits-after-a-passing-fault.md)

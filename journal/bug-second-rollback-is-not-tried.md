@@ -14,3 +14,6 @@ Trying only the requests would have been smaller, but passes any target while th
 **Tests:** `TestASecondRollbackIsTriedToo`, which failed before, and `TestASecondRollbackThatFitsTheSchemaPasses`.
 
 **Cost:** such a rollback waits for one more node to start.
+
+A tester of the fix (a model) put a deploy that was judged bad before it had a cell between the two rollbacks, and the trial was skipped again: it wanted a serving node of the newest release.
+Any serving node now does, and a node whose migrations no cell has never stands for the schema. `TestASecondRollbackIsTriedAfterADeployThatGotNoCell` shows it.

@@ -68,7 +68,8 @@ func (r *runner) tryRollback(ctx context.Context, plan fleet.RollbackPlan) (tria
 // so many, or nil. Of several it takes the busiest. The caller has the lock.
 func (r *runner) newestSchema(least int, wanted func(*diagnose.Node) bool) *diagnose.Node {
 	able := slices.DeleteFunc(slices.Clone(r.diagnosis.Nodes), func(n *diagnose.Node) bool {
-		return !n.Answers || n.Gone() || n.Retiring != 0 || n.OnDryRun() || migrationsOf(n) < least || !wanted(n)
+		return !n.Answers || n.Gone() || n.Retiring != 0 || n.OnDryRun() || migrationsOf(n) < least || !wanted(n) ||
+			!n.Serving() && !r.known.Record.Progress.Migrations.Covers(n.Report.Migrations.List) // No cell has its migrations.
 	})
 	if len(able) == 0 {
 		return nil
@@ -80,14 +81,14 @@ func (r *runner) newestSchema(least int, wanted func(*diagnose.Node) bool) *diag
 
 func migrationsOf(n *diagnose.Node) int { return len(n.Report.Migrations.Scripts) }
 
-// holderOfUnrunSchema returns a serving node of the newest release, if cells may have migrations that no node's program has,
+// holderOfUnrunSchema returns a serving node, if cells may have migrations that no node's program has,
 // as after an earlier rollback, and the target has not served on those. The caller has the lock.
 func (r *runner) holderOfUnrunSchema(target fleet.Release) *diagnose.Node {
 	f := r.known.Record
 	if f.HasServedOnNewestSchema(target) || r.newestSchema(len(f.Progress.Migrations), func(*diagnose.Node) bool { return true }) != nil {
 		return nil
 	}
-	return r.newestSchema(0, func(n *diagnose.Node) bool { return n.Serving() && n.Release == f.Newest().Number })
+	return r.newestSchema(0, (*diagnose.Node).Serving)
 }
 
 // tryStatementsOnOwnNode starts a node of the release that brought the last migration, which runs none of the app's handlers.

@@ -317,6 +317,7 @@ func TestAnErasedCellIsInNoObjectAndOnNoDisk(t *testing.T) {
 }
 
 func TestAnErasureReachesASplitRangeWhoseLeaseWasMissing(t *testing.T) {
+	testkit.Slow(t)
 	play(t, func(s *script) {
 		k := s.archiver(time.Second)
 		s.say(k, "victim", "private")

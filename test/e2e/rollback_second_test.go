@@ -21,6 +21,18 @@ func TestASecondRollbackIsTriedToo(t *testing.T) {
 	s.wantAll(s.write, http.StatusOK, "")
 }
 
+func TestASecondRollbackIsTriedAfterADeployThatGotNoCell(t *testing.T) {
+	s := startShelf(t, "")
+	s.deploy("ready", "--wait")
+	s.wantAll(s.write, http.StatusOK, "")
+	s.deploy("drops", "--wait")
+	s.wantAll(s.write, http.StatusOK, "")
+	s.rollBackFrom(3)
+	s.says("deploy notes "+s.program("adds")+" --wait", 1, "migration 2 is not the one")
+	s.says("rollback notes --to 1 --wait", 1, "has no column named legacy", "--force")
+	s.wantAll(s.write, http.StatusOK, "")
+}
+
 func TestASecondRollbackThatFitsTheSchemaPasses(t *testing.T) {
 	s := startShelf(t, "")
 	s.deploy("ready", "--wait")

@@ -11,4 +11,7 @@ The new test showed a third cause. Once a route has 32 sorts, further ones share
 
 **Cost.** A release with a new migration has a few more large trials, which can take a second try. A cell can still stand for one of up to twice its size.
 
+A migration that writes over 48 MiB in one cell cannot be compared, and waits at `sqlite.bytes` until it is accepted. That rule is older, but the large cell used to get its trial only by chance.
+A sound migration that doubles a cell of 30 MB was held in 2 of 2 dry runs, as `unfinished`, since its repeats did not fit. With 20 MB it passed. The hold stays, since nothing of that write has been seen.
+
 **Tests.** `TestANewMigrationIsDueOnALargeCellOfEachSize` and `TestALargeCellThatIsLeftOutIsListedBesideOnesThatWereCompared` failed before.

@@ -16,6 +16,9 @@
 
 **Cost.** If the leader and most hosts share one clock that is ahead, a restart now follows them, though the store is right. The hosts are heard only after the first renewal of the seat, so the clock is behind until the next.
 
+A tester of the fix (a model) had a restore wait for the new leader, and it was served within that time: `--at 10s` undid 52 s of writes. The command now waits while the clock is unconfirmed and differs from its own, and then refuses.
+`TestADistanceIsNotTakenFromAClockThatNobodyBearsOut` shows that.
+
 **What is left.** With fewer than two hosts there is no third witness. A store that is 30 s behind after 40 s reads just like a right one after 10 s, beside a leader that is 30 s ahead.
 The earlier time is kept, since the cluster's clock cannot go back.
 

@@ -7,6 +7,16 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 )
 
+func TestADistanceIsNotTakenFromAClockThatNobodyBearsOut(t *testing.T) {
+	cluster, f := clock.Reading{At: time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC), Unconfirmed: true}, timeFlag{ago: 10 * time.Second}
+	if _, err := f.on(cluster, cluster.At.Add(time.Second)); err != nil {
+		t.Errorf("the caller's clock bears it out, and the error is %v", err)
+	}
+	if at, err := f.on(cluster, cluster.At.Add(40*time.Second)); err == nil {
+		t.Errorf("got %v from a clock that is 40 s behind", at)
+	}
+}
+
 func TestATimeIsPlacedOnTheClustersClock(t *testing.T) {
 	noon := time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
 	date := noon.Add(-time.Hour)

@@ -9,5 +9,6 @@
 **Fix.** The bundler adds the `await`. An `import()` whose result is not used is printed in the same way, and must not be awaited, so esbuild's metafile says which it is.
 
 A tester of the fix (a model) showed that scripts for browsers had neither this nor [the rule for cycles](bug-bundle-hangs-on-import-cycle.md). They are now mended first, and minified afterwards.
+The next tester (a model) found two faults in that: a page's own `Map` hid the helper's, and `process.env.NODE_ENV` had become `development`, since esbuild derives it from minifying.
 
 **Tests:** `TestAScriptForBrowsersLoadsItsModulesInOrder`, `TestALateImportAwaitsWhatABarrelExports`, and half of the imports in `TestRandomModulesLoadAsTheyWouldUnbundled`.

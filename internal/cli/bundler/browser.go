@@ -20,7 +20,7 @@ func resolveBrowserScripts(build api.PluginBuild, dir string) {
 		built := api.Build(api.BuildOptions{
 			EntryPoints: []string{"./" + args.Path}, AbsWorkingDir: dir, Outfile: "page.js", Bundle: true,
 			Platform: api.PlatformBrowser, Format: api.FormatESModule, Target: api.ES2022,
-			Metafile: true, Banner: map[string]string{"js": awaitImport},
+			Metafile: true, Banner: map[string]string{"js": awaitImport}, Define: map[string]string{"process.env.NODE_ENV": `"production"`},
 		})
 		switch {
 		case len(built.Errors) > 0:

@@ -9,9 +9,10 @@ import (
 // esbuild makes a function of each module that an import() reaches, which awaits those of its imports. In a cycle they
 // would await each other for ever. So, as in Node.js, the first import of any member loads the whole cycle, and every other
 // import from outside awaits that one. Within the cycle, a member that has begun is skipped. A lone module is a cycle of one.
-const awaitImport = `const sluiceCycles = new Map(), sluiceModule = (cycle, wrap) => (body) => { const load = wrap(body); let begun = false; ` +
-	`const within = () => { if (!begun) return begun = true, load(); }; ` +
-	`return Object.assign(() => sluiceCycles.get(cycle) ?? sluiceCycles.set(cycle, Promise.resolve().then(within)).get(cycle), { within }); };`
+// It names no global, since the app may have its own Map or Promise.
+const awaitImport = `const sluiceCycles = [], sluiceModule = (cycle, wrap) => (body) => { const load = wrap(body); let begun = false; ` +
+	`const enter = () => sluiceCycles[cycle] ??= (async () => (await 0, enter.within()))(); ` +
+	`enter.within = () => { if (!begun) return begun = true, load(); }; return enter; };`
 
 var (
 	// asyncModule matches the start of such a function, up to the end of its imports. Each has a line.

@@ -8,6 +8,6 @@
 
 **A first fix** recorded a redirect for its host and scheme. A tester of it (a model) made it loop again behind a proxy that ends TLS, and with another cookie on the second host.
 
-**Fix.** A redirect that wrote nothing is never replayed if it leads to the request's own path. The request runs again. A write's record covers neither host nor scheme, so a repeat by another name of the fleet gets the first answer.
+**Fix.** A redirect that wrote nothing is never replayed if it leads to the request's own path. The request runs again. A redirect that turns the request into a GET is still replayed: without that exception, a tester (a model) had a refused form pay on its repeat. A write's record covers neither host nor scheme, so a repeat by another name of the fleet gets the first answer.
 
 **Test:** `TestAWriteMayFollowARedirectToTheSamePathElsewhere`.

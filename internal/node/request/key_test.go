@@ -244,3 +244,19 @@ func TestAWriteMayFollowARedirectToTheSamePathElsewhere(t *testing.T) {
 		w.Expect(at("example.test", true), "200 n=1.")
 	}
 }
+
+func TestAWriteThatIsSentBackToItsFormDoesNotRunOnItsRepeat(t *testing.T) {
+	app, open := Counter(nil), false
+	counter := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if open {
+			counter.ServeHTTP(w, r)
+		} else {
+			http.Redirect(w, r, "/", http.StatusSeeOther)
+		}
+	})
+	w := NewWorld(t, app)
+	w.Expect(Keyed(w.Request("a", "/"), "k"), "303")
+	open = true
+	w.Expect(Keyed(w.Request("a", "/"), "k"), "303")
+}

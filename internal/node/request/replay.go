@@ -180,7 +180,7 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 			p.onward = true
 		case reply.IsDetourName(record.ID) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 			detoured = detoured || a.Digest == "" || q.repeats(a, own)
-		case reply.IsDetourName(record.ID) && leadsBackTo(q.URI, a):
+		case reply.IsDetourName(record.ID) && leadsBackTo(q.Request, a):
 			redirects = true
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
 			return past{Answer: reply.FromStub(c.Stamp(), a, q.Retried)}, nil
@@ -279,11 +279,12 @@ func (q *Attempt) replayed(c *kernel.Call, a reply.Answer) reply.Answer {
 	return own
 }
 
-// leadsBackTo reports whether a redirect is to a request's own path, as on another host or scheme. A record covers neither,
+// leadsBackTo reports whether a redirect is to a request's own method and path, as on another host or scheme. A record covers neither,
 // so the request may be the one that follows it, and a replay would lead in a circle.
-func leadsBackTo(uri string, a reply.Answer) bool {
-	own, err := url.ParseRequestURI(uri)
-	return err == nil && slices.ContainsFunc([]string{"Location", link.LocationHeader}, func(name string) bool {
+func leadsBackTo(r *link.Request, a reply.Answer) bool {
+	becomesGet := a.Status == http.StatusSeeOther || a.Status < http.StatusSeeOther && r.Method == http.MethodPost
+	own, err := url.ParseRequestURI(r.URI)
+	return err == nil && !becomesGet && slices.ContainsFunc([]string{"Location", link.LocationHeader}, func(name string) bool {
 		to, err := own.Parse(a.Header.Get(name))
 		return err == nil && a.Header[name] != nil && to.Path == own.Path && to.RawQuery == own.RawQuery
 	})

@@ -12,6 +12,12 @@ Keeping what was loaded after the rollback was considered, but the handler may g
 
 An independent tester of the clients (a model) then had a step change the value, and give up before it wrote a row. The next step saved that change. So a value that `Memo` returned within the savepoint is loaded again too.
 A tester of that (a model) changed a value through an index that was built from it. So a value now stands or falls with those that its load used. `TestAMemoThatIsBuiltFromAnotherKeepsNoUndoneChange` shows TypeScript's half.
+The guest first asked the node about each source at each use. A third tester (a model) lost a write to that with no savepoint at all: `forget` of a source replaced a value that the handler held. It also made 500 uses take 11 s.
+Now the guest looks at sources only after something has been undone, and `TestForgettingAMemoLeavesThoseThatWereBuiltFromIt` has that case.
+That tester also had a handler hold a value while a step asked for it, changed nothing, and was undone. The second copy lost a write in a program that 0.4.0 ran rightly. So a value that was asked for outside the savepoint too now stays.
+
+**What is left (DATA6).** The guest is not told of a `ROLLBACK TO` in the app's own SQL. So if only the source was asked for within the savepoint, what was built from it stays until the transaction ends.
+And a value that the handler held before the savepoint keeps a change that wrote no row, as in 0.4.0. Nobody can see whether it was changed, and either guess loses a write in some program.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.
 

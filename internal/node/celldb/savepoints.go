@@ -42,6 +42,8 @@ func (all touches) with(action sqlite3.AuthorizerActionCode, first, second strin
 // tableLog says which tables the app has read, and in which a ROLLBACK TO has undone its writes.
 type tableLog struct {
 	open []savepoint
+	// lent is as in a savepoint, for the time outside all.
+	lent map[string]bool
 	// read is nil until somebody asks. It has the count of statements at each table's latest read, and undone that of rollbacks.
 	read, undone          map[string]int64
 	statements, rollbacks int64
@@ -55,6 +57,8 @@ type savepoint struct {
 	name string
 	// written leaves out what was written since a later one began, until that ends.
 	written []string
+	// lent has the names of NoteLoan, but for those within later savepoints.
+	lent map[string]bool
 }
 
 // run is told of statements as they begin.
@@ -83,6 +87,21 @@ func (l *tableLog) write(tables ...string) {
 			l.open[last].written = append(l.open[last].written, table)
 		}
 	}
+}
+
+func (l *tableLog) lend(name string) {
+	lent := &l.lent
+	for i := range l.open {
+		if (*lent)[name] {
+			return
+		}
+		lent = &l.open[i].lent
+	}
+	if *lent == nil {
+		*lent = map[string]bool{}
+	}
+	(*lent)[name] = true
+	l.write(name)
 }
 
 // end closes the latest savepoint of a name and all after it, and returns the tables that were written in them.
@@ -160,11 +179,12 @@ func (s *Session) Rollbacks(after int64) (count int64, undone []string) {
 	return s.tables.rollbacks, tablesAfter(s.tables.undone, after)
 }
 
-// NoteChange has Rollbacks treat a name as that of a table which the app has just written.
-func (s *Session) NoteChange(name string) {
+// NoteLoan has Rollbacks treat the name of something that the app may change as that of a table which it has just written.
+// It does not if the app has it from outside the latest savepoint too, since that code would go on with what it has.
+func (s *Session) NoteLoan(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tables.write(name)
+	s.tables.lend(name)
 }
 
 // TablesRead returns those that the app reads while f runs.

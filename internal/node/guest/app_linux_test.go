@@ -15,6 +15,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
@@ -349,12 +350,13 @@ func TestAScriptForBrowsersLoadsItsModulesInOrder(t *testing.T) {
 		tsapp.Write(dir, "page/n.ts", `import "./route"; export const n = await new Promise((r) => setTimeout(r, 1, 3));`)
 		tsapp.Write(dir, "page/barrel.ts", `export * from "./n";`)
 		tsapp.Write(dir, "page/route.ts", `import { n } from "./barrel"; export const value = n * 2;`)
-		tsapp.Write(dir, "page/main.ts", `export const value = import("./route").then((m) => m.value);`)
+		tsapp.Write(dir, "page/main.ts", `export class Map {}
+			export const value = import("./route").then((m) => [m.value, process.env.NODE_ENV]);`)
 		tsapp.Write(dir, "src/index.ts", `import script from "browser:../page/main.ts";
 			export default { fetch: async () => Response.json(await (await import("data:text/javascript," + encodeURIComponent(script))).value) };`)
 		r := emptyRig(t)
 		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		r.Expect(r.call("a", "", ""), "200 6")
+		r.Expect(r.call("a", "", ""), `200 [6,"production"]`)
 	})
 }
 
@@ -373,5 +375,35 @@ func TestAMemoThatIsBuiltFromAnotherKeepsNoUndoneChange(t *testing.T) {
 		for _, path := range []string{"load", "transaction", "load", "savepoint"} {
 			r.Expect(r.call("a", path, ""), "200 100")
 		}
+	})
+}
+
+func TestForgettingAMemoLeavesThoseThatWereBuiltFromIt(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { fetch(_, cell) {
+			const built = () => cell.memo("built", () => ({ ...cell.memo("source", () => ({})) }));
+			const held = built();
+			cell.forget("source");
+			return Response.json(built() === held);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 true")
+	})
+}
+
+func TestDATA6AnIndexKeepsNoChangeToItsSourceThatSQLHasUndone(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { fetch(_, cell) {
+			const all = () => cell.memo("all", () => [{ n: 100 }]), first = () => cell.memo("first", () => all()[0]);
+			first();
+			cell.sql.run("SAVEPOINT s"); all()[0].n++; cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
+			return Response.json(first().n);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		testkit.KnownIssue(t, string(r.Expect(r.call("a", "", ""), "200").Body) != "100", "the index has the undone change")
 	})
 }

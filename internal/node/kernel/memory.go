@@ -79,7 +79,7 @@ func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
 	db.NoteRead(tables) // Another value may be built from this one.
 	for _, name := range tables {
 		if memo.IsValue(name) { // The caller may change it, and give up before it has written a row.
-			db.NoteChange(name)
+			db.NoteLoan(name)
 		}
 	}
 	return value, err

@@ -259,7 +259,9 @@ func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
 		do("200 off by 0.", save, "hold", "count", undo, "compare")
 		do("200", "index", "UPDATE counter SET n = n")
 		do("200 off by 0.", save, "index", "count", undo, "index", "compare")
-		do("200 off by 0.", "hold", save, "SAVEPOINT t", "hold", "count", "RELEASE t", undo, "compare")
+		do("200 off by 0.", save, "hold", "RELEASE s", save, "SAVEPOINT t", "hold", "count", "RELEASE t", undo, "compare")
+		do("200 off by 0.", "hold", save, "compare", undo, "same")
+		do("200", "hold", save, "index", undo, "same")
 
 		do("200 off by 0.", "hold", save, "SAVEPOINT s", add, "count", "RELEASE s", undo, "compare")
 		do("200 off by 0.", "hold", add, "count", save, "CREATE TABLE tags (a); INSERT INTO tags VALUES (1)", undo, "compare", add, "count", "same")

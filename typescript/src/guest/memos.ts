@@ -3,10 +3,13 @@ import { repliedBytes } from "./channel.js";
 import type { Run } from "./run.js";
 import { Type, type Reader } from "./wire.js";
 
-/** The numbers, by key, of the values that one was built from. It may share their objects. */
-type Sources = Map<string, number | bigint>;
+interface Kept {
+  value: unknown;
+  /** Those that its load used, by key. It may share their objects. */
+  sources: ReadonlyMap<string, Kept>;
+}
 
-const values = new Map<number | bigint, { value: unknown; sources: Sources }>();
+const values = new Map<number | bigint, Kept>();
 
 export function drop(frame: Reader): void {
   values.delete(frame.int());
@@ -15,9 +18,11 @@ export function drop(frame: Reader): void {
 /** One run's use of its cell's values. */
 export class Memos {
   readonly #run: Run;
-  readonly #used = new Set<string>();
-  /** Has those of each load that is under way. */
-  readonly #loads: Sources[] = [];
+  readonly #used = new Map<string, Kept>();
+  /** Has the values that may have an undone change. */
+  readonly #undone = new Set<Kept>();
+  /** Has the sources of each load that is under way. */
+  readonly #loads: Map<string, Kept>[] = [];
 
   constructor(run: Run) {
     this.#run = run;
@@ -27,36 +32,46 @@ export class Memos {
     return this.#run.call(this.#run.frame(Type.memo).text(action).text(key).int(Math.ceil(bytes)));
   }
 
-  #numberOf(key: string): number | bigint {
+  use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
     const number = this.#ask("use", key).int();
-    this.#used.add(key);
-    for (const sources of this.#loads) {
-      sources.set(key, number);
+    let kept = values.get(number);
+    if (!kept || this.#isUndone(kept)) {
+      this.#undo(this.#used.get(key)); // If the run has had it, a ROLLBACK TO has dropped it.
+      const before = repliedBytes();
+      const loaded = this.#load(load);
+      this.#ask(weigh ? "weighed" : "loaded", key, weigh ? weigh(loaded.value) : repliedBytes() - before);
+      values.set(number, (kept = loaded));
     }
-    return number;
+    this.#used.set(key, kept);
+    this.#loads.at(-1)?.set(key, kept);
+    return kept.value as T;
   }
 
-  use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
-    const number = this.#numberOf(key);
-    const known = values.get(number);
-    if (known && [...known.sources].every(([source, was]) => this.#numberOf(source) === was)) {
-      return known.value as T;
-    }
-    const before = repliedBytes();
-    const sources: Sources = new Map();
-    let value: T;
+  #load<T>(load: () => T): Kept & { value: T } {
+    const sources = new Map<string, Kept>();
     this.#loads.push(sources);
     try {
-      value = load();
+      const value = load();
+      if (value instanceof Promise) {
+        throw new TypeError("a memo's load must be synchronous, since other handlers may get its value");
+      }
+      return { value, sources };
     } finally {
       this.#loads.pop();
     }
-    if (value instanceof Promise) {
-      throw new TypeError("a memo's load must be synchronous, since other handlers may get its value");
+  }
+
+  #undo(kept: Kept | undefined): void {
+    if (kept && !this.#undone.has(kept)) {
+      this.#undone.add(kept);
+      kept.sources.forEach((source) => {
+        this.#undo(source);
+      });
     }
-    this.#ask(weigh ? "weighed" : "loaded", key, weigh ? weigh(value) : repliedBytes() - before);
-    values.set(number, { value, sources });
-    return value;
+  }
+
+  #isUndone(kept: Kept): boolean {
+    return this.#undone.size > 0 && (this.#undone.has(kept) || [...kept.sources.values()].some((source) => this.#isUndone(source)));
   }
 
   forget(key: string): void {
@@ -66,7 +81,8 @@ export class Memos {
 
   /** Forgets the values that the run may have changed. */
   forgetUsed(): void {
-    for (const key of this.#used) {
+    for (const [key, kept] of this.#used) {
+      this.#undo(kept);
       this.forget(key);
     }
   }

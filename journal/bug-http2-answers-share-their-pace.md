@@ -19,3 +19,8 @@ its connection falls below the pace, or has moved two pieces for each of its bod
 
 **Tests.** `TestHTTP2AnswersMayWaitForEachOther`, `TestHTTP2AnswersKeepTheirConnectionsPaceTogether`, `TestHTTP2UploadsKeepTheirConnectionsPaceTogether`,
 `TestAnUnreadAnswerOnABusyConnectionGivesBackMemoryThatIsWanted`, `TestAnHTTP2BodyMayWaitForItsTurnButNotStall`.
+
+**Streams were not counted**, as an independent tester of the gateway (a model) found. A download that shared 1 Mbit/s with eight busy streams was reset after 5 s while memory was short.
+Their bytes counted as the connection's, but they were not among its bodies, so the download seemed to have missed its turns. Answers of up to 16 KiB had the same fault.
+Each now counts while it is being written, so quiet streams earn an unread answer no time (`TestAnHTTP2AnswerMayWaitForStreamsAndShortAnswers`).
+An answer that fits net/http's buffer of 4 KiB is sent after its handler has returned, and is still not counted.

@@ -91,6 +91,8 @@ func writeAnswer(w http.ResponseWriter, r *http.Request, body []byte, pace time.
 	if r.ProtoMajor == 2 && len(body) > shortBodyBytes {
 		writeInTurns(w, connOf(r), body, memory)
 		return
+	} else if r.ProtoMajor == 2 {
+		defer connOf(r).out.contend()()
 	}
 	var stall *stallWatch
 	if memory.Held() > 0 {

@@ -72,22 +72,30 @@ func overHTTP2(t *testing.T, test func(*testing.T, http2Client)) {
 	})
 }
 
-// serveAnswers answers with bodies of this size, for which pool pays.
-func (c http2Client) serveAnswers(size int, pool *quota.Pool) {
+func (c http2Client) serveAnswers(size int, pool *quota.Pool) { c.serve(answers(size, pool)) }
+
+// answers answers with bodies of this size, for which pool pays.
+func answers(size int, pool *quota.Pool) http.HandlerFunc {
 	response := &link.Response{Body: make([]byte, size)}
-	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		memory := pool.Share(quota.Claimant{Cell: r.URL.Path})
 		defer memory.Release()
 		memory.Grow(int64(size))
 		writeAnswer(w, r, response.Body, paceOf(r, response), &memory)
-	})}
+	}
+}
+
+func (c http2Client) serve(h http.Handler) {
+	server := &http.Server{Handler: h}
 	listener := tls.NewListener(limitConnections(c.listener, 2, server), c.secure)
 	go func() { _ = server.Serve(listener) }()
 }
 
 // download returns how much of an answer has arrived.
-func (c http2Client) download() int64 {
-	response, err := c.Get("https://x/whole")
+func (c http2Client) download() int64 { return c.downloadFrom("/whole") }
+
+func (c http2Client) downloadFrom(path string) int64 {
+	response, err := c.Get("https://x" + path)
 	if err != nil {
 		return 0
 	}
@@ -166,6 +174,45 @@ func TestHTTP2AnswersKeepTheirConnectionsPaceTogether(t *testing.T) {
 				}
 				if group.Wait(); arrived.Load() != count {
 					t.Errorf("%d of %d answers arrived", arrived.Load(), count)
+				}
+			})
+		})
+	}
+}
+
+func TestAnHTTP2AnswerMayWaitForStreamsAndShortAnswers(t *testing.T) {
+	const rivals, size = 40, 700 << 10
+	piece := make([]byte, shortBodyBytes)
+	for name, rival := range map[string]http.HandlerFunc{
+		"streams": func(w http.ResponseWriter, r *http.Request) {
+			for s := (&stream{w: w, out: &connOf(r).out}); s.write(link.Message{Data: piece}) == nil; {
+			}
+		},
+		"short answers": func(w http.ResponseWriter, r *http.Request) {
+			memory := quota.New(size).Share(quota.Claimant{})
+			writeAnswer(w, r, piece, mostSavedTime, &memory)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			overHTTP2(t, func(t *testing.T, c http2Client) {
+				pool, mux := quota.New(1<<30), http.NewServeMux()
+				mux.Handle("/whole", answers(size, pool))
+				mux.Handle("/rival", rival)
+				c.serve(mux)
+				c.download()
+				full, waiting := pool.Share(quota.Claimant{Cell: "full"}), pool.Share(quota.Claimant{Cell: "waiting"})
+				full.Grow(1 << 29)
+				c.conn.perByte.Store(int64(time.Second / pieceBytes))
+				for range rivals {
+					go func() {
+						for c.downloadFrom("/rival") > 0 {
+						}
+					}()
+				}
+				time.Sleep(time.Second)
+				time.AfterFunc(time.Second, func() { _ = waiting.Await(t.Context(), 1<<29) }) // It gets that at the end.
+				if got := c.download(); got != size {
+					t.Errorf("%d of %d bytes arrived", got, size)
 				}
 			})
 		})

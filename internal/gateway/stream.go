@@ -21,6 +21,8 @@ type stream struct {
 	line
 	w http.ResponseWriter
 	r *http.Request
+	// out is nil unless other answers may share the connection.
+	out *turns
 	// begun says that the header and the handler's part have been sent.
 	begun bool
 	// code and reason are why it ended.
@@ -44,6 +46,9 @@ func isStream(r *link.Response) bool {
 // beginStream sends the header, and what the handler wrote.
 func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.Response, memory *quota.Share) *stream {
 	s := &stream{line: l, w: w, r: r, code: websocket.StatusAbnormalClosure}
+	if r.ProtoMajor == 2 {
+		s.out = &connOf(r).out
+	}
 	if kind, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); kind == sse.ContentType {
 		s.events = sse.NewWriter(w, len(response.Body) > 0 && !bytes.HasSuffix(response.Body, []byte("\n")))
 	}
@@ -197,6 +202,9 @@ func (s *stream) within(size int, write func() error) error {
 	defer s.writing.Store(false)
 	s.deadline(s.reader.take(size+framingBytes, time.Now()))
 	defer s.deadline(0)
+	if s.out != nil {
+		defer s.out.contend()()
+	}
 	return write()
 }
 

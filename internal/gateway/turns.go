@@ -29,6 +29,12 @@ func (ts *turns) join() *turn {
 
 func (t *turn) leave() { t.of.bodies.Add(-1) }
 
+// contend counts a write that takes its turns among the bodies, and whose pace is judged elsewhere.
+func (ts *turns) contend() (done func()) {
+	ts.bodies.Add(1)
+	return func() { ts.bodies.Add(-1) }
+}
+
 func (t *turn) progress() {
 	t.mu.Lock()
 	defer t.mu.Unlock()

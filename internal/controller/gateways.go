@@ -7,17 +7,25 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
+// readCutOffGateways comes before a term's first plan, which must not take a gateway for well because its note is unread.
+func (t *term) readCutOffGateways(board *cutoff.Leader) error {
+	_, err := board.Notes(t.ctx)
+	t.routes.SetCutOff(nil, board.InUse())
+	return err
+}
+
 // followCutOffGateways names the gateways that reach no node while others do, and makes them unready.
-func (t *term) followCutOffGateways() {
-	board := cutoff.Leader{Store: t.store}
+func (t *term) followCutOffGateways(board *cutoff.Leader) {
 	for answered := false; t.sleep(t.ctx, cutoff.Pace, nil); {
-		if len(t.routes.Following()) == 0 && !answered { // No gateway is known to do better than another.
+		judges := len(t.routes.Following()) > 0 || answered // Otherwise no gateway is known to do better than another.
+		if !judges && len(board.InUse()) == 0 {
 			continue
 		}
 		notes, err := board.Notes(t.ctx)
-		alone := cutoff.Alone(notes, t.nodeAnswers, t.routes.Following())
-		t.nameCutOff(alone)
-		if answered = len(notes) > 0; answered {
+		following := t.routes.Following()
+		alone := cutoff.Alone(notes, t.nodeAnswers, following)
+		t.nameCutOff(alone, cutoff.Failing(board.InUse(), alone, following))
+		if answered = judges && len(notes) > 0; answered {
 			err = board.Answer(t.ctx, alone)
 		}
 		if err != nil && t.ctx.Err() == nil {
@@ -26,15 +34,12 @@ func (t *term) followCutOffGateways() {
 	}
 }
 
-func (t *term) nameCutOff(alone []cutoff.Note) {
-	var names, failing []string
+func (t *term) nameCutOff(alone []cutoff.Note, failing []string) {
+	var names []string
 	before := t.routes.Reach().CutOff
 	for _, n := range alone {
 		if names = append(names, n.Gateway); !slices.Contains(before, n.Gateway) {
 			t.events.add(fleet.Event{Kind: "cut-off", Message: "gateway " + n.Gateway + " reaches no node, while others do"})
-		}
-		if !n.Unused {
-			failing = append(failing, n.Gateway)
 		}
 	}
 	t.routes.SetCutOff(names, failing)

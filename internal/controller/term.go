@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/cutoff"
 	"sluice.dev/sluice/internal/protocol/fleet"
 
 	"golang.org/x/sync/errgroup"
@@ -158,6 +159,8 @@ func (t *term) begin() error {
 	group.Go(t.hosts.readDrains)
 	group.Go(t.hosts.readRoster)
 	group.Go(t.readNames)
+	board := &cutoff.Leader{Store: t.store}
+	group.Go(func() error { return t.readCutOffGateways(board) })
 	if err := errors.Join(group.Wait(), t.readFleets()); err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func (t *term) begin() error {
 	t.spawn(t.hosts.followRoster)
 	t.spawn(t.judgeHosts)
 	t.spawn(t.gateways.follow)
-	t.spawn(t.followCutOffGateways)
+	t.spawn(func() { t.followCutOffGateways(board) })
 	t.spawn(t.resumeSweeps)
 	t.spawn(t.expireTrail)
 	t.spawn(func() {

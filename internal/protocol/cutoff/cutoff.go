@@ -63,6 +63,15 @@ func Alone(notes []Note, answers func(node string) bool, following map[string][]
 	return alone
 }
 
+// Failing returns those of the gateways in use that keep users' requests from the nodes without the leader's hearing of it:
+// those that are alone, whose complaints it leaves out, and those that do not follow it.
+func Failing(inUse []string, alone []Note, following map[string][]string) []string {
+	return slices.DeleteFunc(slices.Clone(inUse), func(gateway string) bool {
+		_, follows := following[gateway]
+		return follows && !slices.ContainsFunc(alone, func(n Note) bool { return n.Gateway == gateway })
+	})
+}
+
 // overwrite needs no condition: each key has one writer, which soon writes it again.
 func overwrite[T any](ctx context.Context, s record.Store, key string, revision uint64, value T) error {
 	data, err := record.Encode(revision, value)

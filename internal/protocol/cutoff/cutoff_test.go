@@ -124,8 +124,8 @@ func TestADeadGatewaysNoteIsIgnoredAndDeleted(t *testing.T) {
 				t.Fatalf("the notes are %v, %v", notes, err)
 			}
 		}
-		if left, err := leader.Store.List(t.Context(), notesPrefix, ""); len(left) > 0 || err != nil {
-			t.Errorf("the store has %v, %v", left, err)
+		if left, err := leader.Store.List(t.Context(), notesPrefix, ""); len(left)+len(leader.InUse()) > 0 || err != nil {
+			t.Errorf("the store has %v, %v, and %v are in use", left, err, leader.InUse())
 		}
 	})
 }
@@ -154,4 +154,11 @@ func TestAGatewayIsUnusedOnlyWhileItIsUnreadyAndNoUserComes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAGatewayInUseIsFailingUnlessItsComplaintsAreHeard(t *testing.T) {
+	got := Failing([]string{"alone", "heard", "silent"}, []Note{{Gateway: "alone"}, {Gateway: "unused"}}, map[string][]string{"alone": nil, "heard": nil})
+	if !slices.Equal(got, []string{"alone", "silent"}) {
+		t.Errorf("%v are failing", got)
+	}
 }

@@ -2,6 +2,7 @@ package cutoff
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -11,6 +12,7 @@ import (
 type Leader struct {
 	Store record.Store
 	seen  map[string]sighting
+	inUse []string
 }
 
 // sighting is when a note was first seen with its present ETag. The note is read only once it has been seen to change.
@@ -26,7 +28,7 @@ func (l *Leader) Notes(ctx context.Context) (notes []Note, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	var dead []string
+	var dead, inUse []string
 	now, seen := l.Store.Clock.Now(), make(map[string]sighting, len(listed))
 	for _, info := range listed {
 		s, known := l.seen[info.Key]
@@ -38,13 +40,20 @@ func (l *Leader) Notes(ctx context.Context) (notes []Note, _ error) {
 		switch seen[info.Key] = s; {
 		case now-s.at > storePatience:
 			dead = append(dead, info.Key)
+			continue
 		case s.note != nil:
 			notes = append(notes, *s.note)
 		}
+		if s.note == nil || !s.note.Unused {
+			inUse = append(inUse, strings.TrimPrefix(info.Key, notesPrefix))
+		}
 	}
-	l.seen = seen
+	l.seen, l.inUse = seen, inUse
 	return notes, l.Store.Delete(ctx, dead)
 }
+
+// InUse names the gateways that had notes when those were last listed, but for those that are known to be dead or unused.
+func (l *Leader) InUse() []string { return l.inUse }
 
 // read returns nil for a note that is damaged, or has just been deleted.
 func (l *Leader) read(ctx context.Context, key string) *Note {

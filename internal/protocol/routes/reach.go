@@ -98,7 +98,7 @@ type Reach struct {
 	// By names one such gateway for each of those nodes.
 	By map[string]string
 	// CutOff names the gateways that reach no node while others do. Their complaints are left out of Unreached.
-	// Failing has those of them that may still get users' requests.
+	// Failing has those that reach no node, may still get users' requests, and are in CutOff or do not follow the leader.
 	CutOff, Failing []string
 	// Silent is for how long no gateway has been following the leader. It is zero if the cluster has none.
 	Silent time.Duration

@@ -33,7 +33,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 	if seen := r.Store.Bucket.Gauge().Health(); seen.Trouble() != "" {
 		s.Store = seen
 	}
-	s.UnreadPack = r.unread.longest(r.clock.Now())
+	s.UnreadPack = r.unreadPack()
 	s.WithoutRelay, s.Unsettled = r.journal.WithoutRelay(), r.table.unsettled()
 	for _, h := range holdings {
 		load := r.describe(h, &s)

@@ -65,8 +65,23 @@ func (u *unreadPacks) begin(key string, now time.Duration) *unanswered {
 	return u.byKey[key]
 }
 
-// longest returns the key of the pack that has waited longest, if that is unreadAfter or more.
-func (u *unreadPacks) longest(now time.Duration) (found string) {
+// unreadPack returns the key to report, if any. It keeps asking for that pack, so that only an answer ends the report: users may turn to other cells.
+func (l *life) unreadPack() string {
+	key, asked := l.unread.longest(l.clock.Now())
+	if key != "" && !asked {
+		go func() {
+			ctx, cancel := clock.WithTimeout(l.ctx, l.clock, unreadAfter)
+			defer cancel()
+			if body, err := l.packStore().Bucket.Open(ctx, key, 0, 0); err == nil {
+				_ = body.Close() // It is empty.
+			}
+		}()
+	}
+	return key
+}
+
+// longest returns the key of the pack that has waited longest, if that is unreadAfter or more, and whether a read of it is under way.
+func (u *unreadPacks) longest(now time.Duration) (found string, asked bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	since := now - unreadAfter
@@ -75,8 +90,8 @@ func (u *unreadPacks) longest(now time.Duration) (found string) {
 		case reads.underWay == 0 && now-reads.failed > unreadAfter:
 			delete(u.byKey, key)
 		case reads.since < since, reads.since == since && key > found:
-			found, since = key, reads.since
+			found, asked, since = key, reads.underWay > 0, reads.since
 		}
 	}
-	return found
+	return found, asked
 }

@@ -69,6 +69,8 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 			r.askIfResting(f, n)
 		case n.Report.Storage.Damage != "":
 			unheld.Add(damaged{n.Name, n.Report.Storage.Damage})
+		case n.CannotRead() && !f.Newest.SkipsStops():
+			unheld.Add(unreadable{n.Name})
 		case len(n.Owed)+n.Report.Storage.Moving > 0:
 			unheld.Add(unserved{n.Name, len(n.Owed) + n.Report.Storage.Moving})
 		case n.Report.Storage.Abandoned > 0:

@@ -19,6 +19,7 @@ type (
 		node   string
 		ranges int
 	}
+	unreadable struct{ node string }
 )
 
 func (r damaged) String() string {
@@ -38,6 +39,8 @@ func (r unrecovered) String() string {
 func (r unserved) String() string {
 	return fmt.Sprintf("%s does not serve %d of its ranges", r.node, r.ranges)
 }
+
+func (r unreadable) String() string { return r.node + " cannot read some of its cells from the store" }
 
 // The reasons for Report.Stale.
 type (

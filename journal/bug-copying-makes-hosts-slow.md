@@ -25,3 +25,11 @@ A host that is really slow, but still copies that fast, is named only once the c
 ## Tests
 
 `TestCopyingExcusesAHostOnlyWhileItLasts`, in internal/controller/slowhost. `TestOnlyABriskRestoreExcusesItsHost` and `TestACopyGoesOnAtAHostThatIsNotToBeEmptied`, in internal/controller/plan.
+
+## A recovery was not excused
+
+An independent tester of the controller's fixes (a model) found that the host which read a dead node's log was called slow after about 4 s, on links of 16 and 50 Mbit/s. The recovery began again elsewhere.
+With 90 MB at 16 Mbit/s that took five tries and 136 s, where the bytes need 45 s.
+
+A taker's host is now excused while its recovery is under way (`TestARecoveryExcusesItsTakersHostWhileItLasts`). No pace is asked for, since no report shows one, and a recovery that keeps failing goes to another host anyway.
+A host that is really slow is named only once the recovery has ended.

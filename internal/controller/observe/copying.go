@@ -6,9 +6,13 @@ import (
 	"sluice.dev/sluice/internal/controller/timing"
 )
 
-// CopyingHosts names the hosts to and from which cells' files are being copied briskly. It may repeat a name.
+// CopyingHosts names the hosts to and from which cells' files are being copied briskly, and those that read a dead node's log. It may repeat a name.
 func (o *Fleet) CopyingHosts() (names []string) {
 	for _, n := range o.Nodes {
+		// No report shows a recovery's pace. One that fails for long goes to another host.
+		if n.recoveries > 0 && !o.Confined {
+			names = append(names, n.Host)
+		}
 		prepares := n.Orders[action.Prepare].UnderWay
 		if !prepares && n.Said().Storage.Restoring == 0 || o.Since(n.Usage.Asked) >= timing.Evidence || n.Usage.fetchRate() < slowhost.BriskCopy || o.Confined {
 			continue

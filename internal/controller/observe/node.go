@@ -104,6 +104,8 @@ type Node struct {
 	successor, foretold *Node
 	// copiesFrom is the host of the node whose files it was last told to copy.
 	copiesFrom string
+	// recoveries counts those under way in which it takes ranges.
+	recoveries int
 	// hint goes with its next question.
 	hint *lease.Node
 	// explained says that the last order to change the node's ranges is known to have ended.

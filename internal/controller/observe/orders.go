@@ -137,6 +137,9 @@ func (o *Fleet) Begin(a action.Action) Order {
 		order.Movers, order.calm, doing = []*Node{n}, true, fmt.Sprintf("splitting %d ranges of %s", len(a.Ranges), n.Name)
 	case action.Recover:
 		o.Condemn(a)
+		for _, taker := range order.Movers {
+			taker.recoveries++
+		}
 		for _, move := range a.Moves {
 			order.Ranges = append(order.Ranges, move.Ranges...)
 		}
@@ -179,7 +182,9 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 	*order.Attempt = attempt
 	for _, mover := range order.Movers {
 		mover.Involved, mover.Changed, mover.explained = mover.Involved-1, o.nonce, err == nil
-		mover.Strain.moved(order.Kind, o.Now)
+		if mover.Strain.moved(order.Kind, o.Now); order.Kind == action.Recover {
+			mover.recoveries--
+		}
 	}
 	if len(order.Movers) > 0 {
 		o.Moving, o.news.Ask = o.Moving-1, append(o.news.Ask, order.Movers...)

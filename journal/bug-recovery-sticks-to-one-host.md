@@ -44,7 +44,7 @@ Nothing is done if no host is better, if most hosts have had that trouble, or wh
 An independent tester of the controller's fixes (a model) found both.
 
 **With many packs, the cells stayed.** The node forgot a pack that nobody had asked for in 10 s, and named another, which began the leader's 30 s again. The node now keeps asking for the pack that it names,
-so only an answer ends its report (`TestAnUnreadPackIsReportedUntilItIsAnswered`). That costs at most one empty read for each report, while the fault lasts.
+so only an answer ends its report (`TestAnUnreadPackIsReportedUntilItIsAnswered`). That costs at most one read of a byte for each report, while the fault lasts.
 
 **A rollout went on meanwhile**, and gave the cells to a new node on the same host, whose count began again. Such a holder now closes `all_ranges_held` (`TestARolloutWaitsForANodeThatCannotReadItsCells`).
 So deploys and drains wait until it reads again or is given up, which it is not if no host is better. A rollback that skips the stops does not wait.

@@ -72,8 +72,8 @@ func (l *life) unreadPack() string {
 		go func() {
 			ctx, cancel := clock.WithTimeout(l.ctx, l.clock, unreadAfter)
 			defer cancel()
-			if body, err := l.packStore().Bucket.Open(ctx, key, 0, 0); err == nil {
-				_ = body.Close() // It is empty.
+			if body, err := l.packStore().Bucket.Open(ctx, key, 0, 1); err == nil {
+				_ = body.Close() // Only the answer matters.
 			}
 		}()
 	}

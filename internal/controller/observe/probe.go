@@ -95,11 +95,12 @@ func (o *Fleet) PackProbed(n *Node, key string, answered bool) {
 }
 
 // followUnreadPack begins the count again if the next report names another pack, or if the node's own restoring may explain the wait.
+// Its users' reads of cold cells do not, since they have no end.
 func (n *Node) followUnreadPack(next *control.Report) {
 	last := n.Said()
 	restored := float64(next.Storage.RestoredBytes - last.Storage.RestoredBytes)
 	// Safeguard: a node that is restoring is not given up for a pack that waits its turn.
-	busy := restored > slowhost.BriskCopy*(next.Uptime-last.Uptime).Seconds()
+	busy := next.Storage.Restoring > 0 && restored > slowhost.BriskCopy*(next.Uptime-last.Uptime).Seconds()
 	if busy || next.Storage.UnreadPack != last.Storage.UnreadPack {
 		n.PackProbe.Readable = 0
 	}

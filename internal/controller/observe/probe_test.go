@@ -15,7 +15,8 @@ func TestAnUnreadPackCountsAgainstANodeOnlyWhileNothingElseExplainsIt(t *testing
 		"it still waits":       {control.Storage{UnreadPack: "a", RestoredBytes: 1000}, true},
 		"it has had the pack":  {control.Storage{}, false},
 		"it waits for another": {control.Storage{UnreadPack: "b"}, false},
-		"its link is busy":     {control.Storage{UnreadPack: "a", RestoredBytes: 50 << 20}, false},
+		"its link is busy":     {control.Storage{UnreadPack: "a", Restoring: 9, RestoredBytes: 50 << 20}, false},
+		"it reads other packs": {control.Storage{UnreadPack: "a", RestoredBytes: 50 << 20}, true},
 	} {
 		o, n := &Fleet{}, &Node{Report: &control.Report{Storage: control.Storage{UnreadPack: "a"}}}
 		o.Now = time.Minute

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -20,6 +21,8 @@ const unreadAfter = 10 * time.Second
 type unreadPacks struct {
 	mu    sync.Mutex
 	byKey map[string]*unanswered
+	// asking says that unreadPack has a read under way.
+	asking atomic.Bool
 }
 
 // unanswered is the reads of one pack since its last answer. The first began at since, and the latest to fail did so at failed.
@@ -67,9 +70,10 @@ func (u *unreadPacks) begin(key string, now time.Duration) *unanswered {
 
 // unreadPack returns the key to report, if any. It keeps asking for that pack, so that only an answer ends the report: users may turn to other cells.
 func (l *life) unreadPack() string {
-	key, asked := l.unread.longest(l.clock.Now())
-	if key != "" && !asked {
+	key := l.unread.longest(l.clock.Now())
+	if key != "" && !l.unread.asking.Swap(true) {
 		go func() {
+			defer l.unread.asking.Store(false)
 			ctx, cancel := clock.WithTimeout(l.ctx, l.clock, unreadAfter)
 			defer cancel()
 			if body, err := l.packStore().Bucket.Open(ctx, key, 0, 1); err == nil {
@@ -80,8 +84,8 @@ func (l *life) unreadPack() string {
 	return key
 }
 
-// longest returns the key of the pack that has waited longest, if that is unreadAfter or more, and whether a read of it is under way.
-func (u *unreadPacks) longest(now time.Duration) (found string, asked bool) {
+// longest returns the key of the pack that has waited longest, if that is unreadAfter or more.
+func (u *unreadPacks) longest(now time.Duration) (found string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	since := now - unreadAfter
@@ -90,8 +94,8 @@ func (u *unreadPacks) longest(now time.Duration) (found string, asked bool) {
 		case reads.underWay == 0 && now-reads.failed > unreadAfter:
 			delete(u.byKey, key)
 		case reads.since < since, reads.since == since && key > found:
-			found, asked, since = key, reads.underWay > 0, reads.since
+			found, since = key, reads.since
 		}
 	}
-	return found, asked
+	return found
 }

@@ -48,3 +48,9 @@ so only an answer ends its report (`TestAnUnreadPackIsReportedUntilItIsAnswered`
 
 **A rollout went on meanwhile**, and gave the cells to a new node on the same host, whose count began again. Such a holder now closes `all_ranges_held` (`TestARolloutWaitsForANodeThatCannotReadItsCells`).
 So deploys and drains wait until it reads again or is given up, which it is not if no host is better. A rollback that skips the stops does not wait.
+
+A burst of users' cold reads also began the 30 s again, as if the node were restoring. Now only a restore does.
+
+**The tester's two scripts still fail.** Their fault lets most reads of packs through, and about 2% of requests fail. In a traced run, each pack that was named got its answer within about 20 s, most of them at once.
+So the node is named only now and then, it keeps its cells, and a rollout steps in the gaps. A host that loses only some of its reads is still not left. Why the fault leaks was not found.
+A wrong guess was that a read of no bytes is sent differently. It is not.

@@ -305,6 +305,7 @@ and [the journal's index](README.md) has the design decisions.
 - [J18: A deleted or replaced cell forgot senders, and could get a letter twice](bug-overwritten-cell-forgets-senders.md)
 - [A partition between two nodes lost the tasks of moved cells](bug-partition-loses-tasks.md)
 - [K4.13, K2.16: A cut-off gateway held every deploy, and two kinds of failing gateway were not named](bug-cut-off-gateway-holds-deploys.md)
+- [A new leader stepped a rollout past a gateway that was cut off](bug-new-leader-steps-past-cut-off-gateway.md)
 - [K5.18: A hot node was not relieved in a rollout that stood still](bug-no-relief-in-a-paused-rollout.md)
 - [SERVE13: Tasks were killed within their grace](bug-tasks-killed-in-their-grace.md)
 - [A burst of tasks' progress had the cell's requests refused](bug-progress-burst-refuses-requests.md)

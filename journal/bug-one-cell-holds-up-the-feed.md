@@ -37,3 +37,21 @@ The consumer counts as away only once two cells' POSTs have hung, with none take
 **Cost.** If the consumer is slow and also hangs on an entry, some cells can share that entry's POST again, and wait another 30 s. So can some after two earlier entries have hung, with nothing taken since.
 
 **Tests.** `TestASlowConsumerCatchesUpAfterAFailure`, `TestAPostThatIsTooLongForItsTimeIsMadeSmaller` and `TestASecondEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell`. Each failed before its fix.
+
+## Overlapping repeats swamped a consumer
+
+**Found by** an independent tester of the mend (a model).
+
+**How it showed.** A consumer worked on one POST at a time, for 6 s each. 150 s after an outage of 8 s, 494 of 500 cells still waited.
+
+**Cause.** Another repeat began every 2 s until eight were open. They queued past their 30 s, and each timeout began another.
+
+**Fix.** A repeat is overlapped only if one of its cells has hung before. And once repeats that begin with three different cells have been slow to fail, their line sends one at a time,
+until the consumer takes any POST within 2 s. The tester's case now drains in 60 s.
+
+**Not chosen.** A lower bound on open repeats only moves the speed at which a consumer is swamped. Counting timeouts, not cells, would let one hanging entry close its line.
+
+**Cost.** An entry that first hangs in a repeat holds up its line for those 30 s. With three hanging entries in a line and no POST taken quickly, each holds it up for 30 s a try.
+After a slow failure, such a consumer can still get eight repeats at once, until three have timed out.
+
+**Test.** `TestAConsumerThatWorksOnOnePostAtATimeCatchesUp`. Its three cases failed before the fix, and each of the two rules has a mutant.

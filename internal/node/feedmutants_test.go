@@ -23,6 +23,8 @@ func TestTheFeedGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"cells that the consumer keeps refusing hold up no repeat", "b.refused.join(w)", "b.failed.join(w)", "TestARepeatDoesNotWaitForCellsThatTheConsumerKeepsRefusing"},
 		{"cells do not share a POST that hangs again", "err != nil &&", "false &&", hang},
 		{"a repeat that hangs holds up no other", "(slowPost,", "(time.Hour,", hang},
+		{"a consumer that may be swamped gets one repeat at a time", "len(l.stalled) >= swampedAt", "false", "TestAConsumerThatWorksOnOnePostAtATimeCatchesUp"},
+		{"only a repeat of cells that have hung is overlapped", "p.of.share != 0", "true", "TestAConsumerThatWorksOnOnePostAtATimeCatchesUp"},
 		{"cells go apart only while that costs little time", "l.pace.leastShare()", "1", "TestASlowConsumerCatchesUpAfterAFailure"},
 		{"a cell that is slow to read holds up no other", "(gatherTime,", "(time.Hour,", "TestACellThatIsSlowToReadHoldsUpOnlyItself"},
 		{"a preview keeps no entry", "c.Confined", "false", "TestAPreviewRefusesNoEntry"},

@@ -26,6 +26,8 @@ type line struct {
 	// posts has a place for each POST of the line's that is under way.
 	posts chan struct{}
 	pace  pace
+	// stalled has the first cells of up to swampedAt POSTs that were slow to fail, since the consumer last took one quickly.
+	stalled []*waiting
 }
 
 // waiting is a cell in the backlog. The backlog's mu guards all but its name.
@@ -106,10 +108,28 @@ func (b *backlog) room(l *line) int64 {
 }
 
 // posted notes how a POST of a line's has ended.
-func (b *backlog) posted(l *line, weight int64, took time.Duration, taken bool) {
+func (b *backlog) posted(l *line, batch []part, took time.Duration, taken bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.pace = l.pace.after(weight, took, taken)
+	l.pace = l.pace.after(weightOf(batch), took, taken)
+	switch first, slow := batch[0].of, took >= slowPost; {
+	case taken && !slow:
+		b.failed.stalled, b.refused.stalled = nil, nil
+	case !taken && slow && len(l.stalled) < swampedAt && !slices.Contains(l.stalled, first):
+		l.stalled = append(l.stalled, first)
+	}
+}
+
+// mayOverlap reports whether a line's next repeat may begin while this one is under way.
+func (b *backlog) mayOverlap(l *line, batch []part) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// Safeguard: a consumer that may be swamped gets one repeat at a time.
+	if len(l.stalled) >= swampedAt {
+		return false
+	}
+	// Safeguard: only a repeat of cells that have hung is overlapped.
+	return slices.ContainsFunc(batch, func(p part) bool { return p.of.share != 0 })
 }
 
 func (b *backlog) date(w *waiting, since time.Time) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -191,4 +192,39 @@ func TestASecondEntryOnWhichTheConsumerHangsHoldsUpOnlyItsCell(t *testing.T) {
 			r.expect(0, CellName(i), "A1:beside")
 		}
 	})
+}
+
+func TestAConsumerThatWorksOnOnePostAtATimeCatchesUp(t *testing.T) {
+	for name, c := range map[string]struct{ outage, toFail, within time.Duration }{
+		"a short outage":       {8 * time.Second, 0, 90 * time.Second},
+		"one slow failure":     {time.Second, 2500 * time.Millisecond, 4 * time.Minute},
+		"an outage that hangs": {5 * time.Minute, time.Hour, 4 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, func(t *testing.T, r *rig) {
+				const cells = 500
+				var mu sync.Mutex
+				back := time.Now().Add(c.outage)
+				free := back
+				r.Outflow.Consumer.Transport = dawdles{r, func(int) (time.Duration, bool) {
+					mu.Lock()
+					defer mu.Unlock()
+					if time.Now().Before(back) {
+						return c.toFail, true
+					}
+					// It also works on a POST that the node has given up.
+					took := max(time.Until(free), 0) + 6*time.Second
+					free = time.Now().Add(took)
+					return took, false
+				}}
+				for i := range cells {
+					r.Attempt(r.Script(CellName(i), "emit waits"))
+				}
+				time.Sleep(c.outage + c.within)
+				if posts, entries := r.counts(); entries != cells {
+					t.Errorf("%d POSTs have brought %d entries", posts, entries)
+				}
+			})
+		})
+	}
 }

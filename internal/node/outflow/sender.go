@@ -19,8 +19,10 @@ const (
 	postWeight = 256 << 10
 	// maxPosts bounds a node's first tries that are under way.
 	maxPosts = 4
-	// Each of the two lines of repeats has one POST at a time, not counting those that have taken slowPost. With those it has up to maxRepeats.
+	// Each of the two lines of repeats has one POST at a time, not counting those that have taken slowPost and may overlap. With those it has up to maxRepeats.
 	slowPost, maxRepeats = 2 * time.Second, 8
+	// Once the repeats of so many cells hang, the cause may be a queue at the consumer, which overlapping repeats would keep full.
+	swampedAt = 3
 )
 
 // afterFailure paces the repeats.
@@ -95,9 +97,14 @@ func (s *Sender) sendAgain(failed *line) {
 			var batch []part
 			batch, full = s.gather(failed, s.backlog.room(failed))
 			var taken bool
-			// Safeguard: a repeat that hangs holds up no other.
-			if !s.endsWithin(slowPost, func() { taken = s.send(failed, batch) }) {
-				continue
+			send := func() { taken = s.send(failed, batch) }
+			if s.backlog.mayOverlap(failed, batch) {
+				// Safeguard: a repeat that hangs holds up no other.
+				if !s.endsWithin(slowPost, send) {
+					continue
+				}
+			} else {
+				send()
 			}
 			left := s.backlog.length(failed)
 			if taken || left == 0 {
@@ -145,7 +152,7 @@ func (s *Sender) send(l *line, batch []part) bool {
 	if to != "" {
 		err = s.post(to, saved, entries)
 	}
-	s.backlog.posted(l, weightOf(saved), s.kernel.Clock.Now()-began, err == nil)
+	s.backlog.posted(l, saved, s.kernel.Clock.Now()-began, err == nil)
 	if err != nil {
 		s.Failed.Add(1)
 		s.complain(saved[0].of.cell, err)

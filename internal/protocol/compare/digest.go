@@ -182,11 +182,25 @@ func (w *sumsWalk) compareScalars(p *place, t trio, shared bool) {
 		}
 		return json.Number(fmt.Sprint(s.Size))
 	}
-	if varies && isFar(each(t, size)) {
+	if varies && (isFar(each(t, size)) || differsBesideNoise(t)) {
 		w.differs(at, "", "")
 	} else if w.same(at, t, func(s *Sums) uint64 { return s.Scalars }) {
 		w.same(w.spot(p, Order), t, func(s *Sums) uint64 { return s.Placed })
 	}
+}
+
+// differsBesideNoise reports whether the new run has changed far more of the steady lots than its own noise could have.
+// A value that varies spoils two lots between the old runs, and one more in the new.
+func differsBesideNoise(t trio) bool {
+	var noisy, changed int
+	for i := range lots {
+		if was, now, again := each(t, func(s *Sums) uint8 { return s.Lots[i] }); was != again {
+			noisy++
+		} else if was != now {
+			changed++
+		}
+	}
+	return noisy > 0 && changed > 2*noisy+8
 }
 
 // comparePairs is compareWholes for digests. It counts as many spots of each sort as that does at most.

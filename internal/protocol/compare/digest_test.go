@@ -39,6 +39,7 @@ func TestALargeWriteIsComparedByItsSums(t *testing.T) {
 	}{
 		"another order": {table(1, many, func(i, run int) []any { return sound(many-1-i, run) }), nil},
 		"an added key":  {table(1, many, changing(2, func(i int) any { return fmt.Sprintf(`{"total":%d,"id":1,"more":1}`, i) })), nil},
+		"a respelling":  {table(1, many, changing(2, func(i int) any { return fmt.Sprintf(`{"total":%d.0,"id":1}`, i) })), nil},
 		"few rows":      {table(1, 3, sound), []string{"rows.orders.written: length"}},
 		"wrong values":  {table(1, many, changing(1, func(int) any { return int64(0) })), []string{"rows.orders.written[].total: value"}},
 		"a swap":        {table(1, many, changing(1, func(i int) any { return int64(2 * (15 - i)) })), []string{"rows.orders.written[].id with total: value", "rows.orders.written[].lines.total with total: value"}},
@@ -52,6 +53,34 @@ func TestALargeWriteIsComparedByItsSums(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestAFewValuesThatVaryDoNotHideTheirColumn(t *testing.T) {
+	for _, varying := range []int{1, 3} {
+		for _, blanks := range []bool{false, true} {
+			table := func(run int, blank bool) Outcome {
+				written := Table{Columns: []string{"value"}}
+				for i := range maxRowBytes / valueBytes {
+					value := fmt.Sprint("setting ", i)
+					if i < varying {
+						value = fmt.Sprint("run ", run, " of ", i)
+					} else if blank {
+						value = "none"
+					}
+					written.Written = append(written.Written, []any{value})
+				}
+				return Outcome{Ending: Succeeds, Tables: map[string]Table{"settings": written.Condensed()}}
+			}
+			counts := Runs{Old: table(0, false), New: table(1, blanks), Again: table(2, false)}.Compare(func(string) bool { return true }).Counts
+			differs := false
+			for _, count := range counts {
+				differs = differs || count.Differed > 0
+			}
+			if differs != blanks {
+				t.Errorf("with %d values that vary, and the others blanked: %v, the counts are %+v", varying, blanks, counts)
+			}
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"math/bits"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -13,6 +15,7 @@ const (
 	summedKeys, summedPlaces = 256, 1 << 14
 	// summedFields is how many fields of a row are summed in pairs.
 	summedFields = 512
+	lots         = 64
 )
 
 // Sums stands for the values that all rows have at one place. Each property that a walk counts has a sum of its own, so that noise in one hides no other.
@@ -21,6 +24,8 @@ type Sums struct {
 	Types map[string]int
 	// Whole sums the values. Scalars sums those that have no parts, Placed does so with where each is in its row, and Lengths sums those of lists.
 	Whole, Scalars, Placed, Lengths uint64
+	// Lots divides the values of Scalars by their hashes, so that a few which vary spoil only a few.
+	Lots [lots]uint8
 	// Size adds up the numbers and times, and Sized counts them.
 	Size  float64
 	Sized int
@@ -96,6 +101,7 @@ func (s *Sums) add(tree any, at uint64, depth int, fields *pairing) (hash uint64
 	default:
 		hash = hashOf(tree)
 		s.Scalars, s.Placed = s.Scalars+hash, s.Placed+mix(at, hash)
+		s.Lots[hash%lots] += uint8(hash>>32) | 1
 		if size, ok := magnitude(tree); ok {
 			s.Size, s.Sized = s.Size+size, s.Sized+1
 		}
@@ -116,6 +122,9 @@ func hashOf(tree any) uint64 {
 	case string:
 		return xxhash.Sum64String(v) + 1
 	case json.Number:
+		if f, err := v.Float64(); err == nil && strings.ContainsAny(string(v), ".eE") { // 1.0 is 1, as in equal.
+			v = json.Number(strconv.FormatFloat(f, 'f', -1, 64))
+		}
 		return xxhash.Sum64String(string(v)) + 2
 	}
 	return xxhash.Sum64String(spelling(tree)) + 3
@@ -160,6 +169,9 @@ func (s *Sums) merge(other *Sums) {
 	}
 	s.Whole, s.Scalars, s.Placed, s.Lengths = s.Whole+other.Whole, s.Scalars+other.Scalars, s.Placed+other.Placed, s.Lengths+other.Lengths
 	s.Size, s.Sized = s.Size+other.Size, s.Sized+other.Sized
+	for i, sum := range other.Lots {
+		s.Lots[i] += sum
+	}
 	if other.Items != nil {
 		s.Items = orNew(s.Items)
 		s.Items.merge(other.Items)

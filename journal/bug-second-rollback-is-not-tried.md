@@ -17,3 +17,6 @@ Trying only the requests would have been smaller, but passes any target while th
 
 A tester of the fix (a model) put a deploy that was judged bad before it had a cell between the two rollbacks, and the trial was skipped again: it wanted a serving node of the newest release.
 Any serving node now does, and a node whose migrations no cell has never stands for the schema. `TestASecondRollbackIsTriedAfterADeployThatGotNoCell` shows it.
+
+That locked out a first rollback, as the next tester (a model) showed: a canary with a migration crashed at each start, an old node served, and the trial waited for a node of the crashing release.
+Such a node is no longer started for the release that is being left, and one that is judged bad skips the check. `TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts` shows it.

@@ -85,7 +85,8 @@ func migrationsOf(n *diagnose.Node) int { return len(n.Report.Migrations.Scripts
 // as after an earlier rollback, and the target has not served on those. The caller has the lock.
 func (r *runner) holderOfUnrunSchema(target fleet.Release) *diagnose.Node {
 	f := r.known.Record
-	if f.HasServedOnNewestSchema(target) || r.newestSchema(len(f.Progress.Migrations), func(*diagnose.Node) bool { return true }) != nil {
+	// If the newest release has brought them, its nodes are down, and that must not keep the fleet on it.
+	if bringer, _ := f.LastToMigrate(); bringer.Number == f.Newest().Number || f.HasServedOnNewestSchema(target) || r.newestSchema(len(f.Progress.Migrations), func(*diagnose.Node) bool { return true }) != nil {
 		return nil
 	}
 	return r.newestSchema(0, (*diagnose.Node).Serving)
@@ -117,7 +118,12 @@ func (r *runner) tryStatementsOnOwnNode(ctx context.Context, release fleet.Relea
 		return fitter != nil
 	})
 	if fitter == nil {
-		r.cutShort(trial, holder, fmt.Sprintf("its SQL was not checked: no node of release %d has started: %s", bringer.Number, cmp.Or(result.Verdict, result.Reason)))
+		why := fmt.Sprintf("its SQL was not checked: no node of release %d has started: %s", bringer.Number, cmp.Or(result.Verdict, result.Reason))
+		if result.Verdict != "" && r.term.record(r.name).Value.Progress.State(bringer.Number).Verdict != "" { // No repeat would start it either.
+			trial.Skipped = append(trial.Skipped, why)
+		} else {
+			r.cutShort(trial, holder, why)
+		}
 		return
 	}
 	r.tryStatements(ctx, release, holder, func() *diagnose.Node { return fitter }, trial)

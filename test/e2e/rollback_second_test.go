@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	record "sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // After the first rollback the cells have a migration that no running program has. No request is there to show the fault.
@@ -41,6 +45,26 @@ func TestASecondRollbackThatFitsTheSchemaPasses(t *testing.T) {
 	s.rollBackFrom(3)
 	s.says("rollback notes --to 1 --dry-run", 0, "statements")
 	s.says("rollback notes --to 1 --wait", 0)
+	s.wantAll(s.write, http.StatusOK, "")
+}
+
+func TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts(t *testing.T) {
+	crash := filepath.Join(t.TempDir(), "crash")
+	env := fmt.Sprintf("env: {CRASH: %q}", crash)
+	s := startShelf(t, env)
+	s.Apply("name: notes\nnodes: 4\nrollout: {watch: 0s, rehearse: 0s, stages: [{percent: 30, manual: true}]}\n" + env)
+	s.deploy("adds")
+	s.awaitStatus(func(s record.Status) bool { return s.Release == 2 && s.Moved > 0.28 })
+	s.Must(os.WriteFile(crash, nil, 0o600))
+	nodes, err := s.Rig.Nodes(s.Context(), fleet)
+	s.Must(err)
+	for _, n := range nodes {
+		if n.Release == 2 && n.PID != 0 {
+			_ = n.Kill(s.Context()) // It may have ended by itself.
+		}
+	}
+	s.awaitStatus(func(s record.Status) bool { return s.Health == record.Down || s.Health == record.Degraded })
+	s.says("rollback notes --wait", 0)
 	s.wantAll(s.write, http.StatusOK, "")
 }
 

@@ -407,3 +407,17 @@ func TestDATA6AnIndexKeepsNoChangeToItsSourceThatSQLHasUndone(t *testing.T) {
 		testkit.KnownIssue(t, string(r.Expect(r.call("a", "", ""), "200").Body) != "100", "the index has the undone change")
 	})
 }
+
+func TestAnUndoneIndexLeavesTheHandlerItsSource(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { fetch(_, cell) {
+			const all = () => cell.memo("all", () => [{}]), first = () => cell.memo("first", () => all()[0]), held = all();
+			cell.sql.run("SAVEPOINT s"); first(); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
+			return Response.json(first() === held[0]);
+		} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 true")
+	})
+}

@@ -64,9 +64,12 @@ export class Memos {
   #undo(kept: Kept | undefined): void {
     if (kept && !this.#undone.has(kept)) {
       this.#undone.add(kept);
-      kept.sources.forEach((source) => {
-        this.#undo(source);
-      });
+      for (const [key, source] of kept.sources) {
+        // The node decides on those that the run has asked for, since the handler may hold them.
+        if (this.#used.get(key) !== source) {
+          this.#undo(source);
+        }
+      }
     }
   }
 

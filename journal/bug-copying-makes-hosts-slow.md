@@ -33,3 +33,5 @@ With 90 MB at 16 Mbit/s that took five tries and 136 s, where the bytes need 45 
 
 A taker's host is now excused while its recovery is under way (`TestARecoveryExcusesItsTakersHostWhileItLasts`). No pace is asked for, since no report shows one, and a recovery that keeps failing goes to another host anyway.
 A host that is really slow is named only once the recovery has ended.
+
+A tester of the mend (a model) still had the recovering host emptied in 1 of 2 runs, when the leader changed in mid-recovery. That is open as SERVE1, with its script in `test/known`.

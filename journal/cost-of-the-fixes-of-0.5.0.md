@@ -1,12 +1,25 @@
 # What the fixes of 0.5.0 cost
 
-A rollout takes as long as in 0.4.0 (870be305), also on a busy machine, and no request failed. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in five runs of six, against about 35 ms. On a contended host the gate caught 23 of 25 bad releases, against 11 to 16, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
+A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in eight runs of nine, against about 35 ms. On a contended host the gate caught 23 of 25 bad releases, against 11 to 16, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
 
 Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
 ## A plain rollout
 
 `sluice bench one-machine --cells 20000 --rate 3000 --settle 0s --warmup 3s --watch 10s --steps seed,steady,rollout --hold 5s`
+
+| | 870be305 | a7b6a86c |
+| --- | --- | --- |
+| rollout, s | 16.5, 16.3, 16.4 | 16.4, 16.4, 16.3 |
+| p99.9 in the rollout, ms | 40.2, 43.1, 37.9 | 40.6, 42.7, 39.4 |
+| longest wait in the rollout, ms | 71.9, 68.9, 82.0 | 68.4, 77.7, 71.2 |
+| p99.9 in the seconds before it, ms | 33.6, 33.9, 33.9 | 51.1, 52.7, 53.8 |
+| p99.9 in the step `steady`, ms | 33.9, 34.6, 34.3 | 37.1, 33.9, 34.3 |
+| a write's p50, ms | 27.8, 28.1, 27.8 | 28.1, 27.8, 28.1 |
+| processor time of the whole run, s | 222, 221, 219 | 248, 228, 234 |
+| its wait for the host's processors, s | 0.7, 1.0, 0.5 | 1.9, 1.1, 1.1 |
+
+Two earlier pairs:
 
 | | 870be305 | efe43d98 |
 | --- | --- | --- |
@@ -19,8 +32,6 @@ Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EP
 | processor time of the whole run, s | 263, 252, 254 | 266, 244, 254 |
 | its wait for the host's processors, s | 4.8, 5.5, 2.5 | 12.7, 1.4, 1.9 |
 
-An earlier pair:
-
 | | 870be305 | d9c8f0b8 |
 | --- | --- | --- |
 | rollout, s | 16.6, 16.4, 16.4 | 16.5, 16.4, 16.3 |
@@ -28,11 +39,27 @@ An earlier pair:
 | p99.9 in the seconds before it, ms | 34.6, 34.6, 34.3 | 53.8, 57.7, 33.9 |
 | a write's p50, ms | 28.1, 28.1, 28.1 | 28.1, 28.1, 27.8 |
 
-No request failed. The worse figures before the rollout were not traced. The step `steady` lasted 2 s longer with efe43d98 than with 870be305, so those seconds do not fall at the same time after the seeding.
+No request failed. The worse figures before the rollout were not traced. The step `steady` lasted 2 s longer with a7b6a86c and efe43d98 than with 870be305, so those seconds do not fall at the same time after the seeding.
 
 ## A rollout on a busy machine
 
 `sluice bench many-nodes --hosts 20 --rate 4000 --settle 0s --warmup 3s --watch 10s --steps seed,rollout`, beside 16 busy shell loops. It has 180 nodes and 30,000 cells.
+
+| | 870be305 | 8dd922fe |
+| --- | --- | --- |
+| rollout, s | 26.7, 25.0, 25.0 | 32.5, 24.9, 24.5 |
+| its rehearsal, s | 5.5, 5.5, 5.2 | 11.9, 5.5, 5.2 |
+| failed requests | 0, 0, 0 | 0, 0, 0 |
+| p99.9 in the rollout, ms | 1,147, 91.3, 78.6 | 209, 209, 103 |
+| p99.9 in the rehearsal, ms | 1,345, 130, 88.6 | 457, 239, 146 |
+| longest wait in the rollout, ms | 1,439, 170, 120 | 854, 328, 181 |
+| p99.9 in the seconds before it, ms | 134, 56.0, 55.4 | 60.0, 54.3, 54.8 |
+| processor time of the whole run, with the loops, s | 1,433, 1,307, 1,292 | 1,545, 1,302, 1,287 |
+| its wait for the host's processors, s | 54.8, 4.3, 0.5 | 22.4, 0.5, 0.3 |
+
+The host was contended in the first run of each. In the other two, requests waited longer with 8dd922fe, mostly in the rehearsal. That was not traced.
+
+An earlier pair:
 
 | | 870be305 | abacda86 |
 | --- | --- | --- |
@@ -44,7 +71,7 @@ No request failed. The worse figures before the rollout were not traced. The ste
 | processor time of the whole run, with the loops, s | 1,465, 1,315, 1,302 | 1,336, 1,292, 1,304 |
 | its wait for the host's processors, s | 33.8, 0.6, 0.4 | 2.1, 0.5, 0.3 |
 
-The first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It also waited longest for the host, so it shows no gain for the later build. The checker found no broken promise in any run.
+In both tables, the first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It also waited longest for the host, so it shows no gain for the later build. The checker found no broken promise in any run.
 
 ## Bad and harmless releases
 

@@ -26,3 +26,5 @@ A few values that vary spoil a few lots, and the column differs if far more have
 The same tester had `1.0` for `1` hold a sound release, so a number is now summed by its value. `TestAFewValuesThatVaryDoNotHideTheirColumn` and a case of `TestALargeWriteIsComparedByItsSums` show these.
 
 **Memory.** With a write of 5 MB of very wide JSON, the serving node peaked at 133 MiB, against 416 before the sums. Three sealed processes took 353 to 405 MiB each, against about 100.
+
+The next tester (a model) had the lots hold a sound release, which gave each row a time of its own where all had shared one. Empty lots had counted as steady. `TestAValueThatVariesMayVaryFromRowToRow` shows that.

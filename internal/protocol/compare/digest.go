@@ -196,7 +196,7 @@ func differsBesideNoise(t trio) bool {
 	for i := range lots {
 		if was, now, again := each(t, func(s *Sums) uint8 { return s.Lots[i] }); was != again {
 			noisy++
-		} else if was != now {
+		} else if was != now && was != 0 { // An empty lot has no value that could be steady.
 			changed++
 		}
 	}

@@ -85,6 +85,21 @@ func TestAFewValuesThatVaryDoNotHideTheirColumn(t *testing.T) {
 	}
 }
 
+func TestAValueThatVariesMayVaryFromRowToRow(t *testing.T) {
+	table := func(run, step int) Outcome {
+		written := Table{Columns: []string{"token"}}
+		for i := range maxRowBytes/valueBytes + 1 {
+			written.Written = append(written.Written, []any{fmt.Sprint("run ", run, " of ", i*step)})
+		}
+		return Outcome{Ending: Succeeds, Tables: map[string]Table{"imports": written.Condensed()}}
+	}
+	for _, count := range (Runs{Old: table(0, 0), New: table(1, 1), Again: table(2, 0)}).Compare(func(string) bool { return true }).Counts {
+		if count.Differed > 0 {
+			t.Errorf("%+v", count)
+		}
+	}
+}
+
 // Each case has a document for each of three rows, in the old release and in the new one. NOISE stands for what no two runs share.
 func TestSumsShowWhatTheRowsWould(t *testing.T) {
 	wide := func(value string) string {

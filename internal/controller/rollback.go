@@ -119,7 +119,12 @@ func (r *runner) tryStatementsOnOwnNode(ctx context.Context, release fleet.Relea
 	})
 	if fitter == nil {
 		why := fmt.Sprintf("its SQL was not checked: no node of release %d has started: %s", bringer.Number, cmp.Or(result.Verdict, result.Reason))
-		if result.Verdict != "" && r.term.record(r.name).Value.Progress.State(bringer.Number).Verdict != "" { // No repeat would start it either.
+		var leavesBad bool
+		r.note(func() {
+			newest := r.known.Record.Newest().Number
+			leavesBad = r.known.Record.Progress.Verdict(newest) != "" || r.diagnosis.CannotRun(newest)
+		})
+		if result.Verdict != "" && leavesBad { // No repeat would start it either, and a repair must not be locked out.
 			trial.Skipped = append(trial.Skipped, why)
 		} else {
 			r.cutShort(trial, holder, why)

@@ -6,8 +6,8 @@
 
 **Cause.** A file may count as many migrations as the fleet has had. A node that had fewer skipped the check of its tables.
 
-**Fix.** That node refuses the file unless it is forced, or is an export as Sluice left it.
+**A fix that was undone.** That node refuses the file unless it is forced, or is an export as Sluice left it.
 
-**Test:** `TestAnotherProgramsFileThatIsAheadOfTheAppNeedsForce`, which failed before.
+**Why it was undone.** `TestPromises` in `test/audit` imports sound files during rollouts, and nine were refused. So a rollout was no longer unnoticed, which is worse than taking a file whose count is false.
 
-**Cost:** after a rollback, an edited export of a cell with the newer schema needs `--force`. An unedited export that is ahead is still taken unchecked, even if it is another fleet's.
+**What is left (DATA42).** A node of the new release could check the file for the old one. That was not built. The script is in `test/known`.

@@ -79,14 +79,11 @@ func (s *Session) checkAdopted(from provenance, rules ImportRules, shapes appSha
 			return err
 		}
 	}
-	// Of a file that is ahead of the app, nothing here says what it should have. Only an export that is as Sluice left it needs no check.
+	// A file that is ahead of the app may rightly lack what a later migration has dropped.
 	if s.Migrations() == len(rules.Migrations) {
 		if err := s.checkShape(shapes.checkMigrated); err != nil {
 			return fmt.Errorf("%w ("+userVersionRule+")", err, version)
 		}
-	} else if !rules.Force && from != intactExport {
-		return fmt.Errorf("%w: its PRAGMA user_version counts %d migrations, and the cell's release can check only the %d that it has: "+
-			"import it once a release with all of them serves the cell", ErrUnfit, version, len(rules.Migrations))
 	}
 	return nil
 }

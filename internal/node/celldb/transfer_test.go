@@ -50,16 +50,6 @@ func TestExportOfANewerSchemaGoesOnlyIntoAFleetThatHasHadIt(t *testing.T) {
 	}
 }
 
-func TestAnotherProgramsFileThatIsAheadOfTheAppNeedsForce(t *testing.T) {
-	for _, force := range []bool{false, true} {
-		file := memory(ordinaryFile(t, table[0]+`; PRAGMA user_version = 2`))
-		_, err := newPool(t).Import(t.Context(), &file, int64(len(file)), ImportRules{Migrations: table, Had: 2, Force: force})
-		if force && err != nil || !force && !errors.Is(err, ErrUnfit) {
-			t.Errorf("with force %v: %v", force, err)
-		}
-	}
-}
-
 func TestExportThatNamesADroppedTableGoesInAgainUnlessEdited(t *testing.T) {
 	for _, statement := range []string{
 		`CREATE VIEW w AS SELECT * FROM gone`, `CREATE TABLE child (p REFERENCES gone)`, `CREATE TRIGGER x AFTER DELETE ON t BEGIN DELETE FROM gone; END`,

@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in eight runs of nine, against about 35 ms. On a contended host the gate caught 23 of 25 bad releases, against 11 to 16, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
+A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in eight runs of nine, against about 35 ms. On a contended host the gate caught 23 or 24 of 25 bad releases, against 11 to 17, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
 
 Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
@@ -77,6 +77,20 @@ In both tables, the first run of 870be305 missed the benchmark's limit of 250 ms
 
 `sluice bench releases --steps corpus --set develop --cells 200 --parallel 20`, on a contended host.
 
+| | 870be305 | ccf549c9 |
+| --- | --- | --- |
+| of 25 bad releases, stopped or held | 13, 12, 17 | 23, 23, 24 |
+| of 11 healthy releases, held | 0, 0, 0 | 0, 0, 0 |
+| of 4 that change answers on purpose, held | 3, 3, 3 | 3, 3, 3 |
+| time until a bad release was held, s | 8.1 to 14.9 | 16.1 to 32.3 |
+| time until a healthy release had passed, s | 18.6 to 46.8 | 27.9 to 60.6 |
+| processor time of the whole run, s | 2,669, 2,410, 2,501 | 2,755, 2,694, 2,708 |
+| its wait for the host's processors, s | 179, 1,117, 230 | 109, 619, 166 |
+
+With ccf549c9, `body-unclosed` passed in every run and `shared-cache` twice.
+
+An earlier pair:
+
 | | 870be305 | 756aa751 |
 | --- | --- | --- |
 | of 25 bad releases: stopped | 7, 6, 6 | 6, 6, 6 |
@@ -102,7 +116,7 @@ Every trial finished, and no harmless release was stopped. The harmless ones tha
 
 `tax-per-line` was not among those that passed with fee7910b, below. Why it passed here was not traced. The comparison was fixed with this set in view, so the figures do not say how it does on other releases.
 
-An earlier pair:
+The earliest pair:
 
 | | 870be305 | fee7910b |
 | --- | --- | --- |

@@ -22,4 +22,5 @@ That locked out a first rollback, as the next tester (a model) showed: a canary 
 Such a node is no longer started for the release that is being left, and one that is judged bad skips the check. `TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts` shows it.
 
 A third tester (a model) showed that this asked about the wrong release, both ways. A failed fix of such a canary locked the rollback out, and on a sound fleet a rollback passed untried because the migration's release had once crashed.
-The check is now skipped only if the release that is being left is bad. Only that tester's two scripts have shown this.
+The check is now skipped only if the release that is being left is bad. `TestARollbackLeavesAFailedFixOfACanaryWithAMigration` and
+`TestASecondRollbackIsHeldIfTheMigrationsReleaseNoLongerStarts` show the two ways, and both fail with the earlier rule.

@@ -49,12 +49,7 @@ func TestASecondRollbackThatFitsTheSchemaPasses(t *testing.T) {
 }
 
 func TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts(t *testing.T) {
-	crash := filepath.Join(t.TempDir(), "crash")
-	env := fmt.Sprintf("env: {CRASH: %q}", crash)
-	s := startShelf(t, env)
-	s.Apply("name: notes\nnodes: 4\nrollout: {watch: 0s, rehearse: 0s, stages: [{percent: 30, manual: true}]}\n" + env)
-	s.deploy("adds")
-	s.awaitStatus(func(s record.Status) bool { return s.Release == 2 && s.Moved > 0.28 })
+	s, crash := startCanaryWithAMigration(t)
 	s.Must(os.WriteFile(crash, nil, 0o600))
 	nodes, err := s.Rig.Nodes(s.Context(), fleet)
 	s.Must(err)
@@ -68,9 +63,48 @@ func TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts(t *testing.T) {
 	s.wantAll(s.write, http.StatusOK, "")
 }
 
+// The release that brought the migration has no verdict, and no longer starts either.
+func TestARollbackLeavesAFailedFixOfACanaryWithAMigration(t *testing.T) {
+	s, crash := startCanaryWithAMigration(t)
+	s.deploy("adds-and-garbles")
+	s.awaitNoNodeOf(2)
+	s.Must(os.WriteFile(crash, []byte("now"), 0o600))
+	s.awaitStatus(hasVerdict)
+	s.says("rollback notes --to 1 --wait", 0, "no node of release 2 has started")
+	s.wantAll(s.write, http.StatusOK, "")
+}
+
+// The release that brought the migration has a verdict, but the one that serves is sound.
+func TestASecondRollbackIsHeldIfTheMigrationsReleaseNoLongerStarts(t *testing.T) {
+	crash := filepath.Join(t.TempDir(), "crash")
+	s := startShelf(t, fmt.Sprintf("env: {CRASH: %q}", crash))
+	s.deploy("ready", "--wait")
+	s.deploy("drops", "--wait")
+	s.Must(os.WriteFile(crash, []byte("now"), 0o600))
+	s.awaitStatus(hasVerdict)
+	s.rollBackFrom(3)
+	s.says("rollback notes --to 1 --wait", 1, "no node of release 3 has started", "--force")
+	s.wantAll(s.write, http.StatusOK, "")
+}
+
+// startCanaryWithAMigration returns once release 2 waits at its first stage. It also returns the name in CRASH.
+func startCanaryWithAMigration(t *testing.T) (_ *shelf, crash string) {
+	crash = filepath.Join(t.TempDir(), "crash")
+	env := fmt.Sprintf("env: {CRASH: %q}", crash)
+	s := startShelf(t, env)
+	s.Apply("name: notes\nnodes: 4\nrollout: {watch: 0s, rehearse: 0s, stages: [{percent: 30, manual: true}]}\n" + env)
+	s.deploy("adds")
+	s.awaitStatus(func(s record.Status) bool { return s.Release == 2 && s.Moved > 0.28 })
+	return s, crash
+}
+
 // rollBackFrom returns once no node of the release is left.
 func (s *shelf) rollBackFrom(release int) {
 	s.says("rollback notes --wait", 0)
+	s.awaitNoNodeOf(release)
+}
+
+func (s *shelf) awaitNoNodeOf(release int) {
 	testcluster.Await(s.Cluster, func() ([]rig.Process, error) { return s.Rig.Nodes(s.Context(), fleet) }, func(nodes []rig.Process) bool {
 		return !slices.ContainsFunc(nodes, func(n rig.Process) bool { return n.Release == release })
 	})

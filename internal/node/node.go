@@ -20,6 +20,7 @@ import (
 	"sluice.dev/sluice/internal/node/migrator"
 	"sluice.dev/sluice/internal/node/operator"
 	"sluice.dev/sluice/internal/node/outflow"
+	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/purging"
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/rehearsal"
@@ -97,7 +98,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Features = features.New(e, n.Holds.Restores.IsOver)
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter
-	overwriter.Load = n.Holds.Restores.Load
+	overwriter.Load, overwriter.Shapes = n.Holds.Restores.Load, overwrite.NewShapes(k, n.client)
 	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.
 	n.Purger.EraseFiles = forms.Erase
 

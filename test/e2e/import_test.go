@@ -1,13 +1,19 @@
 package e2e
 
 import (
+	"encoding/binary"
+	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/testkit"
 )
+
+const atUserVersion = 60
 
 func TestAnExportOfALaterReleaseGoesIntoAnEarlierOne(t *testing.T) {
 	t.Parallel()
@@ -25,4 +31,48 @@ func TestAnExportOfALaterReleaseGoesIntoAnEarlierOne(t *testing.T) {
 	c.Run("cell", "import", fleet, "b", file)
 	wantAnswer(t, c, get("/b/notes"), http.StatusOK, "kept")
 	wantRefusal(t, c, "no release of this fleet has had more than 1", "cell", "import", "other", "b", file)
+}
+
+// Of the cells that get each file, some are on the release with the second migration, and most on the one without.
+func TestAFileThatIsAheadOfItsCellsReleaseIsCheckedInARollout(t *testing.T) {
+	s, _ := startCanaryWithAMigration(t)
+	s.wantAll(s.write, http.StatusOK, "")
+	exports := map[uint32][]byte{}
+	for cell := 0; len(exports) < 2; cell++ {
+		name, path := fmt.Sprint("shelf-", cell), filepath.Join(t.TempDir(), "export.db")
+		s.Run("cell", "export", fleet, name, path)
+		file, err := os.ReadFile(path)
+		s.Must(err)
+		exports[binary.BigEndian.Uint32(file[atUserVersion:])] = file
+	}
+	sound, overstated := exports[2], exports[1]
+	binary.BigEndian.PutUint32(overstated[atUserVersion:], 2)
+	folderOf := func(prefix string, file []byte) string {
+		folder := t.TempDir()
+		for cell := range shelves {
+			s.Must(os.WriteFile(filepath.Join(folder, fmt.Sprint(prefix, cell, ".db")), file, 0o600))
+		}
+		return folder
+	}
+
+	s.says("fleet import notes "+folderOf("sound-", sound), 0, "40 cells were imported")
+	bad := folderOf("bad-", overstated)
+	s.says("fleet import notes "+bad, 1, "it lacks column colour of items")
+	for cell := range 8 {
+		s.says(fmt.Sprintf("cell import notes bad-%d %s/bad-0.db", cell, bad), 2, "it lacks column colour of items")
+	}
+	s.says("fleet import notes "+bad+" --force", 0, "40 cells were imported\n")
+}
+
+func TestDATA42AFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback(t *testing.T) {
+	s, path := startShelf(t, ""), filepath.Join(t.TempDir(), "export.db")
+	s.Run("cell", "export", fleet, "shelf-0", path)
+	file, err := os.ReadFile(path)
+	s.Must(err)
+	binary.BigEndian.PutUint32(file[atUserVersion:], 2)
+	s.Must(os.WriteFile(path, file, 0o600))
+	s.deploy("adds", "--wait")
+	s.rollBackFrom(2)
+	_, err = s.Rig.Run(s.Context(), "cell", "import", fleet, "bad", path)
+	testkit.KnownIssue(t, err == nil, "a file that counts migration 2 and lacks its column was imported")
 }

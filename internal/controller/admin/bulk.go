@@ -91,12 +91,15 @@ func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cel
 const repeatsReplace = "cannot tell a repeat of --replace from a new import: rebuild the app, or use `sluice cell import --replace`"
 
 func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcels io.Reader, w io.Writer) error {
-	return s.relayPage(ctx, c.Ref, c.Pin, c.Order.span, w, func(ctx context.Context, f fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
+	return s.relayPage(ctx, c.Ref, c.Pin, c.Order.span, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
 		if err := s.refuseOutdated(c.Fleet, c.Order.terms.Replace, repeatsReplace); err != nil {
 			return nil, err
 		}
-		c.Order.terms.Migrations = len(f.Progress.Migrations)
-		return n.Client.Stream(ctx, n.Addr, cellops.ImportFilesPath+"?"+c.Order.terms.Query().Encode(), parcels)
+		terms, err := s.withMigrations(c.Order.terms, c.Fleet)
+		if err != nil {
+			return nil, err
+		}
+		return n.Client.Stream(ctx, n.Addr, cellops.ImportFilesPath+"?"+terms.Query().Encode(), parcels)
 	})
 }
 

@@ -190,6 +190,8 @@ func (c fakeController) Leader() (cluster.Leader, bool) {
 	return cluster.Leader{AdminAddr: c.addrs[epoch%2], Epoch: epoch + 1}, epoch%2 == c.index
 }
 
+func (fakeController) Guide(string) (string, error) { return "", nil }
+
 func (c fakeController) Outdated(string) (bool, error) { return c.outdated.Load(), nil }
 
 func (c fakeController) Confirmed() bool { return c.epoch.Load()%2 == c.index && !c.unconfirmed.Load() }

@@ -89,15 +89,25 @@ func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) e
 	if c.terms.Key == "" {
 		return errNoKey
 	}
-	f, err := s.Controller.Fleet(c.Fleet)
-	if err != nil {
-		return err
-	}
-	c.terms.Migrations = len(f.Progress.Migrations)
-	_, err = atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
-		return None{}, n.Import(ctx, c.terms, file)
+	_, err := atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
+		terms, err := s.withMigrations(c.terms, c.Fleet)
+		if err != nil {
+			return None{}, err
+		}
+		return None{}, n.Import(ctx, terms, file)
 	})
 	return err
+}
+
+// withMigrations sets the terms that are not the client's to choose.
+func (s *server) withMigrations(terms cellops.ImportTerms, name string) (cellops.ImportTerms, error) {
+	f, err := s.Controller.Fleet(name)
+	if err != nil {
+		return terms, err
+	}
+	terms.Migrations = len(f.Progress.Migrations)
+	terms.Guide, err = s.Controller.Guide(name)
+	return terms, err
 }
 
 type cellImport struct {

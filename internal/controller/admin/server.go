@@ -56,6 +56,8 @@ type Controller interface {
 	Holders(ctx context.Context, name string, only ...keyspace.Range) (map[keyspace.Range]lease.Node, error)
 	// Outdated reports whether some of the holders run a program of an earlier version.
 	Outdated(name string) (bool, error)
+	// Guide returns the address of a node with the most of the migrations that cells may have, or none.
+	Guide(name string) (string, error)
 	// Restorer returns what runs a fleet's restores.
 	Restorer(name string) (*restorer.Restorer, error)
 }

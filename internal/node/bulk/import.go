@@ -150,7 +150,7 @@ func (s *Server) importFile(ctx context.Context, terms cellops.ImportTerms, p ce
 		return err
 	}
 	s.reading.GiveWay(ctx)
-	content, err := overwrite.Imported(ctx, s.kernel, terms, file, p.Bytes)
+	content, err := s.overwriter.Imported(ctx, s.kernel, terms, file, p.Bytes)
 	s.checking.Release(1)
 	if err != nil {
 		return err

@@ -14,19 +14,19 @@ import (
 // ErrUnfit means that a file is a sound database, but that the app's requests would probably fail on it.
 var ErrUnfit = errors.New("the file does not fit the app")
 
-// shape is the app's part of a schema, by names in lower case. It leaves out types and constraints,
+// Shape is the app's part of a schema, by names in lower case. It leaves out types and constraints,
 // so a file that another tool has made may spell a table differently.
-type shape map[string]shapePart
+type Shape map[string]shapePart
 
 type shapePart struct {
-	// kind is table, view, index or trigger.
-	kind string
-	// columns says of each of a table's whether an insert must give it a value.
-	columns map[string]bool
+	// Kind is table, view, index or trigger.
+	Kind string
+	// Columns says of each of a table's whether an insert must give it a value.
+	Columns map[string]bool
 }
 
-func (c *conn) shape() (shape, error) {
-	found := shape{}
+func (c *conn) shape() (Shape, error) {
+	found := Shape{}
 	err := c.run(`SELECT lower(o.name), o.type, lower(c.name), c."notnull" AND c.dflt_value IS NULL AND NOT c.pk AND NOT c.hidden
 		FROM sqlite_schema AS o LEFT JOIN pragma_table_xinfo(CASE WHEN o.type = 'table' AND o.rootpage > 0 THEN o.name END) AS c`, func(row *sqlite3.Stmt) bool {
 		name := row.ColumnText(0)
@@ -37,19 +37,19 @@ func (c *conn) shape() (shape, error) {
 			found[name] = shapePart{row.ColumnText(1), map[string]bool{}}
 		}
 		if row.ColumnType(2) != sqlite3.NULL {
-			found[name].columns[row.ColumnText(2)] = row.ColumnBool(3)
+			found[name].Columns[row.ColumnText(2)] = row.ColumnBool(3)
 		}
 		return true
 	})
 	return found, err
 }
 
-func (s shape) tables() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool { return s[name].kind != "table" })
+func (s Shape) tables() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool { return s[name].Kind != "table" })
 }
 
 // appShapes has what each of an app's migrations leaves in an empty database. It is empty if one of them fails there.
-type appShapes []shape
+type appShapes []Shape
 
 // shapesOf also returns the form of times that the migrations leave.
 func (p *Pool) shapesOf(ctx context.Context, migrations []string) (shapes appShapes, times timeForm, _ error) {
@@ -73,9 +73,22 @@ func (p *Pool) shapesOf(ctx context.Context, migrations []string) (shapes appSha
 	return shapes, times, err
 }
 
+// ShapeAfter returns what some migrations leave in an empty database, or nil if one fails there.
+func (p *Pool) ShapeAfter(ctx context.Context, migrations []string) (Shape, error) {
+	shapes, _, err := p.shapesOf(ctx, migrations)
+	return shapes.last(), err
+}
+
+func (shapes appShapes) last() Shape {
+	if len(shapes) == 0 {
+		return nil
+	}
+	return shapes[len(shapes)-1]
+}
+
 // checkOwner fails if a file that has not been migrated has tables, and none that the app has ever had.
 // Further tables beside the app's are no fault: its handlers may make some.
-func (shapes appShapes) checkOwner(file shape) error {
+func (shapes appShapes) checkOwner(file Shape) error {
 	var own []string
 	for _, s := range shapes {
 		own = append(own, s.tables()...)
@@ -87,14 +100,10 @@ func (shapes appShapes) checkOwner(file shape) error {
 	return fmt.Errorf("%w: it seems to be another app's, since no migration makes any of its tables, such as %s", ErrUnfit, tables[0])
 }
 
-// checkMigrated compares a file that counts all of the app's migrations with what they make.
-func (shapes appShapes) checkMigrated(file shape) error {
-	if len(shapes) == 0 {
-		return nil
-	}
-	want := shapes[len(shapes)-1]
-	for _, name := range slices.Concat(want.tables(), slices.Sorted(maps.Keys(want))) {
-		if difference := want[name].difference(name, file); difference != "" {
+// checkMigrated compares a file that counts some migrations with what they make.
+func (s Shape) checkMigrated(file Shape) error {
+	for _, name := range slices.Concat(s.tables(), slices.Sorted(maps.Keys(s))) {
+		if difference := s[name].difference(name, file); difference != "" {
 			return fmt.Errorf("%w: %s", ErrUnfit, difference)
 		}
 	}
@@ -102,18 +111,18 @@ func (shapes appShapes) checkMigrated(file shape) error {
 }
 
 // difference says how a file falls short of a part of the app's schema, or is empty.
-func (want shapePart) difference(name string, file shape) string {
+func (want shapePart) difference(name string, file Shape) string {
 	got, found := file[name]
-	if !found || got.kind != want.kind {
-		return fmt.Sprintf("it lacks %s %s, which a migration makes", want.kind, name)
+	if !found || got.Kind != want.Kind {
+		return fmt.Sprintf("it lacks %s %s, which a migration makes", want.Kind, name)
 	}
-	for _, column := range slices.Sorted(maps.Keys(want.columns)) {
-		if _, found := got.columns[column]; !found {
+	for _, column := range slices.Sorted(maps.Keys(want.Columns)) {
+		if _, found := got.Columns[column]; !found {
 			return fmt.Sprintf("it lacks column %s of %s, which a migration makes", column, name)
 		}
 	}
-	for _, column := range slices.Sorted(maps.Keys(got.columns)) {
-		if _, known := want.columns[column]; got.columns[column] && !known {
+	for _, column := range slices.Sorted(maps.Keys(got.Columns)) {
+		if _, known := want.Columns[column]; got.Columns[column] && !known {
 			return fmt.Sprintf("its column %s of %s needs a value, and the migrations leave no such column", column, name)
 		}
 	}

@@ -16,6 +16,8 @@ type ImportRules struct {
 	Migrations []string
 	// Had is the most migrations that any release of the fleet has had. The file may be that far ahead of the app.
 	Had int
+	// Ahead, if set, returns what a later release's first migrations leave, or nil if that is not known.
+	Ahead func(migrations int) (Shape, error)
 	// Force takes a file that would be refused with ErrUnfit.
 	Force bool
 }
@@ -79,13 +81,25 @@ func (s *Session) checkAdopted(from provenance, rules ImportRules, shapes appSha
 			return err
 		}
 	}
-	// A file that is ahead of the app may rightly lack what a later migration has dropped.
-	if s.Migrations() == len(rules.Migrations) {
-		if err := s.checkShape(shapes.checkMigrated); err != nil {
-			return fmt.Errorf("%w ("+userVersionRule+")", err, version)
-		}
+	want, err := rules.wantedShape(shapes, s.Migrations())
+	if err != nil {
+		return err
+	}
+	if err := s.checkShape(want.checkMigrated); err != nil {
+		return fmt.Errorf("%w ("+userVersionRule+")", err, version)
 	}
 	return nil
+}
+
+// wantedShape returns what a file that counts so many migrations must have.
+func (rules ImportRules) wantedShape(own appShapes, migrations int) (Shape, error) {
+	switch {
+	case migrations == len(rules.Migrations):
+		return own.last(), nil
+	case rules.Force || rules.Ahead == nil: // It may rightly lack what a later migration has dropped.
+		return nil, nil
+	}
+	return rules.Ahead(migrations)
 }
 
 // checkImportedKeys goes table by table, since SQLite ends a check at the first table with a key to columns that are not unique.
@@ -106,7 +120,7 @@ func (c *conn) checkImportedKeys(force bool) error {
 	return err
 }
 
-func (s *Session) checkShape(check func(shape) error) error {
+func (s *Session) checkShape(check func(Shape) error) error {
 	return s.use(func(c *conn) error {
 		found, err := c.shape()
 		if err != nil {

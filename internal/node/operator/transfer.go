@@ -55,7 +55,7 @@ func (op *Commands) ImportFile(_ http.ResponseWriter, r *http.Request) error {
 	case size > limit:
 		return command.Refuse(http.StatusRequestEntityTooLarge, fmt.Errorf("the file is over this fleet's limits.cell of %d bytes", limit))
 	}
-	o, err := overwrite.Imported(ctx, op.kernel, terms, spool, size)
+	o, err := op.overwriter.Imported(ctx, op.kernel, terms, spool, size)
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,12 @@ import (
 )
 
 // Imported checks and migrates an ordinary SQLite file where it is, and returns it as a cell's next content.
-func Imported(ctx context.Context, k *kernel.Live, terms cellops.ImportTerms, file celldb.Spool, size int64) (Content, error) {
-	size, wake, err := cellfile.Import(ctx, k.Pool, file, size, celldb.ImportRules{Migrations: k.App.Migrations, Had: terms.Migrations, Force: terms.Force})
+func (w *Writer) Imported(ctx context.Context, k *kernel.Live, terms cellops.ImportTerms, file celldb.Spool, size int64) (Content, error) {
+	rules := celldb.ImportRules{Migrations: k.App.Migrations, Had: terms.Migrations, Force: terms.Force}
+	if terms.Guide != "" {
+		rules.Ahead = func(migrations int) (celldb.Shape, error) { return w.Shapes.ask(ctx, terms.Guide, migrations) }
+	}
+	size, wake, err := cellfile.Import(ctx, k.Pool, file, size, rules)
 	if err != nil {
 		return Content{}, ImportRefusal(err)
 	}
@@ -28,6 +32,8 @@ func Imported(ctx context.Context, k *kernel.Live, terms cellops.ImportTerms, fi
 // ImportRefusal tells a failure of the node's disk from a fault of the file.
 func ImportRefusal(err error) error {
 	switch {
+	case errors.Is(err, errNoGuide):
+		return command.Refuse(http.StatusServiceUnavailable, err)
 	case errors.As(err, new(*fs.PathError)):
 		return command.Refuse(http.StatusInsufficientStorage, fmt.Errorf("the node's disk cannot take the file: %w", err))
 	case errors.Is(err, celldb.ErrUnfit):

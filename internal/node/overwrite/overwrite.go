@@ -35,6 +35,8 @@ type Writer struct {
 	Load func() string
 	// HasConsumer says that the fleet has a feed.url. Without one, only a cell that has emitted tells the feed that it is overwritten.
 	HasConsumer atomic.Bool
+	// Shapes checks imported files that are ahead of the app.
+	Shapes *Shapes
 }
 
 // UnlessEmpty is the objection to overwriting what a cell has, if it may not be replaced.

@@ -204,6 +204,8 @@ type ImportTerms struct {
 	Force bool
 	// Migrations is the most that any release of the fleet has had. In a rollout or after a rollback, the node's own may be fewer.
 	Migrations int
+	// Guide, unless it is empty, is the address of the node with the most of those. It says what a file that is ahead must have.
+	Guide string
 	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect. MayRepeat is as in a Statement.
 	Key       string
 	MayRepeat bool
@@ -214,7 +216,7 @@ func ParseImport(query url.Values) ImportTerms {
 	migrations, _ := strconv.Atoi(query.Get("migrations")) // Without a number, the node goes by its own.
 	return ImportTerms{
 		Cell: query.Get("cell"), Replace: query.Get("replace") == "true", Force: query.Get("force") == "true", Migrations: migrations, Key: query.Get("key"),
-		MayRepeat: query.Get("mayRepeat") == "true",
+		MayRepeat: query.Get("mayRepeat") == "true", Guide: query.Get("guide"),
 	}
 }
 
@@ -222,7 +224,7 @@ func ParseImport(query url.Values) ImportTerms {
 func (t ImportTerms) Query() url.Values {
 	return url.Values{
 		"cell": {t.Cell}, "replace": {strconv.FormatBool(t.Replace)}, "force": {strconv.FormatBool(t.Force)}, "migrations": {strconv.Itoa(t.Migrations)},
-		"key": {t.Key}, "mayRepeat": {strconv.FormatBool(t.MayRepeat)},
+		"key": {t.Key}, "mayRepeat": {strconv.FormatBool(t.MayRepeat)}, "guide": {t.Guide},
 	}
 }
 

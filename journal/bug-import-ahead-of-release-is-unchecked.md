@@ -10,4 +10,15 @@
 
 **Why it was undone.** `TestPromises` in `test/audit` imports sound files during rollouts, and nine were refused. So a rollout was no longer unnoticed, which is worse than taking a file whose count is false.
 
-**What is left (DATA42).** A node of the new release could check the file for the old one. That was not built. The script is in `test/known`.
+**Fix.** With each import, the leader names the node that has the most of the fleet's migrations. A node that gets a file which is ahead asks that one for the tables, columns, indexes, views and triggers
+that the file's count of migrations leaves, and makes the usual check. So both releases take and refuse the same files. If that node does not answer, the import is sent again.
+
+The record already has a digest of each migration's schema, which would need no other node. But it would refuse a sound file that spells a table differently, or has one more.
+
+**Test:** `TestAFileThatIsAheadOfItsCellsReleaseIsCheckedInARollout`. Without the fix, 28 of its 40 false files were taken. The tester's script now takes none of 20, and `TestPromises` passed.
+
+**Cost:** one call between nodes for each file that is ahead. With the named node paused, such an import took 30 s, which is `limits.handler`. Meanwhile it holds one of its node's two places for checking the files of `fleet import`.
+
+**What is left (DATA42).** The file is taken unchecked if no node with its migrations answers the leader: after a rollback, or just after all of the new release's nodes were killed, which I saw.
+So it is in a preview, and if either program was built with 0.4.0. Only the program has the migrations' text, so the leader would have to start a node for the import, or the record keep every schema. Neither was built.
+`TestDATA42AFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback` shows it.

@@ -9,7 +9,7 @@ func TestOneCellTakesAllWithoutEachSafeguard(t *testing.T) {
 		{"calls without a transaction keep to their cell's share", "s.Gate.allowsCell", "func(int) bool { return true }", "TestCellsThatAreStuckInAdmitLeavePlacesToOtherCells"},
 		{"a range that waits for the store leaves places to the others", "tenure != nil", "false", "TestARangeThatCannotBeReadLeavesPlacesToOtherRanges"},
 		{"a slow cell's askers give way", "g.inside < g.most", "true", "TestAStuckCellsAskersGiveWayToOtherCells"},
-		{"a cell that keeps answering is only busy", "< slowAfter", "< 0", "TestABusyCellsAskersAreAllServed"},
+		{"a cell that keeps answering is only busy", "< slowAfter", "< 0", "TestOnlyACellThatHasStoppedAnsweringHasTooManyAskers"},
 		{"an asker with a short deadline is left to go on", "sched.EndsSoon(ctx)", "false", "TestAskersWithAShortDeadlineGoOnThoughTheyFillTheNode"},
 		{"work that frees places does not wait for one", "len(g.line) > 0", "false", "TestAskersThatHaveEveryPlaceDoNotKeepMigrationsOut"},
 	})

@@ -25,9 +25,9 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		// The wait also ends the successors, so the seeds seldom need this gate.
 		{removal{"no cell moves while a difference waits", "return f.roll.Differing", "return nil"}, "controller/plan", "TestEachGateByItselfKeepsAStepFromBeingTaken"},
 		// A comparison that ends early gets a second try, which hides this from most seeds.
-		{removal{"waiting for every holder's findings", "h.ended == 0 ||", "h.found == nil ||"}, "controller/plan/comparison", "TestALostHolderDoesNotLetAReleasePassUncompared"},
+		{removal{"waiting for every holder's findings", "h.ended == 0 ||", "h.found == nil ||"}, "controller/plan/comparison", "TestATryLastsWhileAHolderStillCompares"},
 		{removal{"comparing a rollback to a release that is not known to be good", "f.Newest.SkipsStops()", "f.Newest.RollbackTo != 0"}, "controller/plan/comparison", "TestARollbackToAReleaseThatIsNotKnownToBeGoodIsCompared"},
-		{removal{"comparing again only once the fleet is well", "s.isWell()", "true"}, "controller/plan/comparison", "TestAReleaseThatComesInAFailoverIsComparedAfterIt"},
+		{removal{"comparing again only once the fleet is well", "s.isWell()", "true"}, "controller/plan/comparison", "TestNoTryIsSpentWhileAHolderIsLost"},
 		{removal{"a failover does not turn the comparison off", "s.Holders.Any(s.isDue)", "s.Holders.Any(func(n *diagnose.Node) bool { return s.isDue(n) && !n.Gone() })"}, "controller/plan/comparison", "TestAReleaseThatComesInAFailoverIsComparedAfterIt"},
 		{removal{"findings outlast their set", "m.past.with(t.reportOf(name)...)", "m.past.with()"}, "controller/plan/comparison", "TestFindingsAndTimeAddUpAcrossPurges"},
 		{removal{"a purge uses up no start", "seen[0].Dismissed || seen[1].Dismissed || seen[2].Dismissed", "false"}, "controller/plan/comparison", "TestFindingsAndTimeAddUpAcrossPurges"},

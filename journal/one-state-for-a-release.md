@@ -62,8 +62,16 @@ A node of version 0.3.0 has one tally, and is judged as before.
 - A wrong guess: I first wrote the two transcripts to wait for the rollback's end before the fault. The verdict came first, since a verdict that is near holds the end.
 
 The stack of suspended probations went without a replacement. Once a fix for a failed release is deployed, an earlier program that never finished its minute is no longer judged, even if the fleet goes back to it.
-It is then judged as any rollback is, for errors and crashes, but not for latency or rejections (K2.13). No fix has been built. The old baseline could be kept, but may be days old by then.
-And the fix is no standard for it, since a sound earlier program may be slower or lack a route.
+It is then judged as any rollback is, for errors and crashes, but not for latency or rejections (K2.13).
+
+I built two fixes, and ran them in the simulation. Each gave the verdict that `TestK2_13AProgramThatComesBackFinishesItsTrial` wants, and each also gave a false one, so both were left out.
+
+| fix | the false verdict |
+| --- | --- |
+| Judge a rollback in full, against the release that it leaves. | A program that was as slow as its predecessor from the start got `latency`, since the fix that it replaced was quicker. |
+| Keep the baseline when a fix for a failed release is deployed. | The fix got `errors` for requests that had failed before it came. |
+
+A third way is to set the old baseline aside for that one program. It needs a second baseline in the record, which may be days old when it is used, and was not built.
 
 ## The end of the minute was blind
 

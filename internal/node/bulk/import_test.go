@@ -57,8 +57,9 @@ func TestK2_17ARepeatedImportLeavesADeletedCell(t *testing.T) {
 	files := map[string][]byte{"a": exportOf(w, "donor")}
 	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1"}, parcels(files))), "1+0")
 	Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "a"}))
-	page := Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2"}, parcels(files)))
-	testkit.KnownIssue(t, page.Done > 0, "the second run makes %d cells", page.Done)
+	Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2"}, parcels(files)))
+	made := Must(w.Operator.List(t.Context(), cellops.Filter{Prefix: "a"})).Cells
+	testkit.KnownIssue(t, len(made) > 0, "the second run makes %d cells", len(made))
 }
 
 func TestARepeatedImportLeavesADamagedCell(t *testing.T) {

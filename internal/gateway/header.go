@@ -14,7 +14,7 @@ const (
 	headerRelease  = "Sluice-Release"
 	headerReplayed = "Sluice-Replayed"
 	headerTried    = "Sluice-Tried"
-	// With headerMarkedEnd a client asks that a whole stream of events end in a mark, and the gateway agrees.
+	// headerMarkedEnd tells a client that has asked for events that a whole stream of them ends in a mark.
 	headerMarkedEnd = "Sluice-Marked-End"
 )
 
@@ -104,6 +104,9 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 	}
 	if answer[allowOrigin] != nil && answer[headerTried] != nil {
 		answer.Add("Access-Control-Expose-Headers", headerTried)
+	}
+	if answer[headerMarkedEnd] != nil {
+		answer.Add("Access-Control-Expose-Headers", headerMarkedEnd)
 	}
 	if answer[allowOrigin] != nil {
 		answer.Add("Access-Control-Expose-Headers", "Retry-After, Transfer-Encoding, "+headerError+", "+headerNode+", "+headerRelease+", "+headerReplayed+", "+tracing.RequestHeader)

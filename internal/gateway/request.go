@@ -112,7 +112,6 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 		t.metrics.fail(w, r, http.StatusRequestHeaderFieldsTooLarge, tooManyFields)
 		return nil
 	}
-	marksEnd := r.Header[headerMarkedEnd] != nil
 	cleanRequest(request.Header)
 	streamer := who
 	streamer.Socket = true
@@ -128,9 +127,6 @@ func (g *Gateway) serveRequest(w http.ResponseWriter, r *http.Request, t *tenant
 	request.Body = nil // A client that is slow to read holds only its answer.
 	memory.Release()
 	if isStream(response) {
-		if marksEnd {
-			w.Header().Set(headerMarkedEnd, "true")
-		}
 		return beginStream(w, r, line{g, t, streamer, request.ID}, response, &answer)
 	}
 	if response.Outcome == link.Unknown && r.Context().Err() != nil && !request.NoStream {

@@ -51,6 +51,9 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	}
 	if kind, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); kind == sse.ContentType {
 		s.events = sse.NewWriter(w, len(response.Body) > 0 && !bytes.HasSuffix(response.Body, []byte("\n")))
+		if hasToken(r.Header, "Accept", sse.ContentType) {
+			w.Header().Set(headerMarkedEnd, "true")
+		}
 	}
 	w.Header().Del("Connection") // After "close", Node.js would take a broken stream for a whole one.
 	s.resetOnClose(true)
@@ -129,7 +132,7 @@ func (s *stream) run(slot *quota.Share) {
 	}
 	s.resetOnClose(false)
 	s.deadline(s.reader.take(0, time.Now()))
-	if s.events != nil && s.w.Header()[headerMarkedEnd] != nil {
+	if s.w.Header()[headerMarkedEnd] != nil {
 		_ = s.events.End() // A client that lacks it connects again.
 	}
 }

@@ -131,8 +131,8 @@ func TestACellHearsOfAStreamWhoseFirstPartIsSlow(t *testing.T) {
 	w.stop()
 }
 
-// Node.js takes the end of a connection that was announced for the end of its answer.
-func TestOnlyAWholeStreamEndsAsOneForNodeJS(t *testing.T) {
+// Node.js takes the end of a connection that was announced for the end of its answer, and Chromium a cut header for an empty one.
+func TestOnlyAWholeStreamOfEventsEndsInAMark(t *testing.T) {
 	for code, want := range map[int]string{1000: "data: one\n\n:end\n", 1011: "data: one\n\n"} {
 		t.Run(fmt.Sprint(code), func(t *testing.T) {
 			t.Parallel()
@@ -145,10 +145,12 @@ func TestOnlyAWholeStreamEndsAsOneForNodeJS(t *testing.T) {
 				return &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}, "Content-Type": {"text/event-stream"}}}
 			})
 			request := w.request("notes", "/a", "")
-			request.Header.Set("Sluice-Marked-End", "true")
+			request.Header.Set("Accept", "text/event-stream")
+			request.Header.Set("Origin", "http://other.test")
 			response := testkit.Must(w.client.Do(request))
 			defer response.Body.Close()
-			if got, _ := io.ReadAll(response.Body); string(got) != want || response.Header.Get("Sluice-Marked-End") == "" {
+			announced := response.Header.Get("Sluice-Marked-End") != "" && hasToken(response.Header, "Access-Control-Expose-Headers", "Sluice-Marked-End")
+			if got, _ := io.ReadAll(response.Body); string(got) != want || !announced {
 				t.Errorf("the client got %q, after %q", got, response.Header)
 			}
 			w.stop()

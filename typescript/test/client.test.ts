@@ -143,7 +143,7 @@ test("a header that was cut short is no answer", async (t) => {
 
   const eventStream = { "Content-Type": "text/event-stream" };
   const stream = await serve(t, cutHeader("200 OK"), cutHeader("200 OK\r\nContent-Type: text/event-stream"), (a) =>
-    a.writeHead(200, eventStream).end(),
+    a.writeHead(200, { ...eventStream, "Sluice-Node": "n" }).end(),
   );
   assert.deepEqual([(await follow(stream.url).next()).done, stream.seen.length], [true, 3]);
 
@@ -202,7 +202,7 @@ test("a stream that lacks its promised mark has been cut", async (t) => {
   for await (const event of follow(url)) {
     got.push(event.data);
   }
-  assert.deepEqual([got, seen.length, seen[0]?.headers["sluice-marked-end"]], [["a", "b"], 2, "true"]);
+  assert.deepEqual([got, seen.length, seen[0]?.headers.accept], [["a", "b"], 2, "text/event-stream"]);
 });
 
 test("an empty body is not whole if its header states a length", async (t) => {
@@ -266,4 +266,40 @@ test("an empty stream has not ended if it states a length", async (t) => {
   const cut = Object.defineProperty(new Response("", { headers: { ...events, "Content-Length": "9" } }), "url", { value: url });
   t.mock.method(globalThis, "fetch", () => Promise.resolve(cut), { times: 1 });
   assert.equal((await follow(url).next()).value?.data, "a");
+});
+
+test("an empty stream has ended only if its header shows that no mark was promised", async (t) => {
+  const empty = (headers: Record<string, string>) => (answer: ServerResponse) => {
+    answer.writeHead(200, { ...events, ...headers }).flushHeaders();
+    answer.end();
+  };
+  for (const [headers, want] of [
+    [{}, "a"],
+    [{ "Sluice-Marked-End": "true", "Sluice-Node": "n" }, "a"],
+    [{ "Sluice-Node": "n" }, undefined],
+    [{ "Content-Length": "0" }, undefined],
+  ] as const) {
+    const { url } = await serve(t, empty(headers), (answer) => answer.writeHead(200, events).end("data: a\n\n"));
+    assert.equal((await follow(url).next()).value?.data, want);
+  }
+});
+
+test("a stream is never taken from a cache, which may have only its tail", async (t) => {
+  const { url } = await serve(t, fromApp(204));
+  const fetched = t.mock.method(globalThis, "fetch");
+  await follow(url).next();
+  assert.equal((fetched.mock.calls[0]?.arguments[0] as Request).cache, "no-store");
+});
+
+test("a redirect that is not followed does not say how a lost try ended", async (t) => {
+  const write = { method: "POST", redirect: "manual" } as const;
+  const rejected = answering(303, { Location: "/sign-in", "Sluice-Node": "n", "Sluice-Tried": "false; within=3600000" });
+  await assert.rejects(send((await serve(t, lost, rejected)).url, write), UnknownOutcomeError);
+  assert.equal((await send((await serve(t, rejected)).url, write)).status, 303);
+
+  const opaque = Object.defineProperties(new Response(), { status: { value: 0 }, type: { value: "opaqueredirect" } });
+  const { mock } = t.mock.method(globalThis, "fetch", () => Promise.resolve(opaque));
+  assert.equal(await send("http://127.0.0.1/", write), opaque);
+  mock.mockImplementationOnce(() => Promise.reject(new TypeError("lost")));
+  await assert.rejects(send("http://127.0.0.1/", write), UnknownOutcomeError);
 });

@@ -10,7 +10,7 @@ export interface ReceivedEvent {
 /** A gateway sends a comment every 20 s, so a stream that is silent for this long has lost its connection. */
 const silenceMillis = 50_000;
 
-/** Asks the gateway to mark the end of a whole stream. After a proxy's `Connection: close`, Node.js takes any end for the right one. */
+/** Says that a whole stream ends in a mark. Node.js takes any end for the right one after `Connection: close`, and Chromium one within the header. */
 const markedEnd = "Sluice-Marked-End";
 
 /** Takes the text of one connection, as https://html.spec.whatwg.org/multipage/server-sent-events.html defines it. */
@@ -82,6 +82,11 @@ async function* eventsOf(body: ReadableStream, parser: Parser, mayBeCut: boolean
   }
 }
 
+/** A proxy may put `Transfer-Encoding` early in a header. A cut after it that hides the promise of a mark also hides the later `Sluice-Node`. */
+function mayHidePromise({ url, headers }: Response): boolean {
+  return url.startsWith("http:") && !headers.has("Content-Length") && !headers.has("Sluice-Node");
+}
+
 /** A header's value is bytes, and an id's are its UTF-8. */
 function asHeader(id: string): string {
   return Array.from(new TextEncoder().encode(id), (byte) => String.fromCharCode(byte)).join("");
@@ -98,16 +103,13 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
   }
   const headers = new Headers(options.headers);
   headers.set("Accept", "text/event-stream");
-  if (!("origin" in globalThis)) {
-    headers.set(markedEnd, "true"); // A browser needs no mark, and would have to ask the app before it sent this to another origin.
-  }
   let lastId = options.after ?? "";
   for (let failures = 1; ; failures++) {
     const resuming = new Headers(headers);
     if (lastId) {
       resuming.set("Last-Event-ID", asHeader(lastId));
     }
-    const answer = await send(url, { patience: Infinity, ...options, headers: resuming });
+    const answer = await send(url, { patience: Infinity, ...options, headers: resuming, cache: "no-store" });
     if (answer.status === 204) {
       return;
     }
@@ -115,7 +117,7 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
       throw new Error(`the answer is no stream of events, and has the status ${answer.status}`, { cause: answer });
     }
     const parser = new Parser(lastId);
-    const mayBeCut = isUnframed(answer) || lacksBody(answer);
+    const mayBeCut = isUnframed(answer) || lacksBody(answer) || mayHidePromise(answer);
     if ((yield* eventsOf(answer.body, parser, mayBeCut)) && (parser.marked || !answer.headers.has(markedEnd))) {
       return;
     }

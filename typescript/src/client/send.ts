@@ -124,7 +124,7 @@ async function tryOnce(request: Request, body: Blob | null, silence: number): Pr
 type Meaning = "outcome" | "rejected" | "refused" | "unknown";
 
 function meaningOf({ status, headers }: Response): Meaning {
-  if (headers.has("Sluice-Replayed") || status < 400) {
+  if (headers.has("Sluice-Replayed") || (status < 400 && !headers.has("Sluice-Tried"))) {
     return "outcome";
   }
   if (headers.has("Sluice-Error")) {
@@ -212,7 +212,8 @@ export async function send(input: string | URL | Request, options: SendOptions =
     const meaning = answer ? meaningOf(answer) : "unknown";
     lostOne ||= meaning === "unknown";
     // A redirect's own header cannot be seen, so it may have been a rejection.
-    const ledAway = lostOne && answer?.redirected === true && !answer.headers.has("Sluice-Replayed");
+    const ledAway =
+      lostOne && answer !== undefined && (answer.redirected || answer.type === "opaqueredirect") && !answer.headers.has("Sluice-Replayed");
     inDoubt = ledAway || (answer && mayHideEffect(answer, key, took())) === true || (meaning === "rejected" ? inDoubt : meaning !== "outcome");
 
     const pause = 1000 * (Number(answer?.headers.get("Retry-After")) || 0) + backoff(failures);

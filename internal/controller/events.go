@@ -111,10 +111,10 @@ func (j *journal) copyOrders() {
 }
 
 // forget takes the names of purged cells out of the events so far. The next save stores that.
-func (j *journal) forget(cells []string, mask func(string) string) {
+func (j *journal) forget(cells []string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.purged.Add(cells, mask)
+	j.purged.Add(cells)
 	j.purged.Events(j.own)
 }
 

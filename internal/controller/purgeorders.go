@@ -175,7 +175,7 @@ func (o purgeOrder) finish(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("ask whether the bucket keeps old versions: %w", err)
 	}
-	r.events.forget(o.cells(), fleet.NewVault(t.config.Cluster).Mask(t.record(r.name).Value).Replace)
+	r.events.forget(o.cells())
 	err = o.amend(ctx, func(f *fleet.Fleet) {
 		*f = r.events.redacted(*f)
 		f.Purges = f.Purges.MissedBy(o.Away, o.Nodes)

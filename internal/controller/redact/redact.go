@@ -49,24 +49,50 @@ func without(text, instead string, hides func(name string) bool) string {
 }
 
 // Names has cells that have lately been purged. The zero value has none.
-type Names struct{ whole, stems map[string]bool }
+type Names struct {
+	whole, stems map[string]bool
+	// printed has each name as it is before a mask or a cut, and fits what has been found out about masked ones.
+	printed []string
+	fits    map[string]bool
+}
 
 func stem(name string) string {
 	name = evidence.Printable(name, keyspace.MaxNameBytes)
 	return name[:min(len(name), stemBytes)]
 }
 
-// Add may forget the names of earlier calls. mask is the one that the fleet's reports go through.
-func (n *Names) Add(cells []string, mask func(string) string) {
+// Add may forget the names of earlier calls.
+func (n *Names) Add(cells []string) {
 	if n.whole == nil || len(n.whole) > mostNames {
-		n.whole, n.stems = map[string]bool{}, map[string]bool{}
+		n.whole, n.stems, n.printed = map[string]bool{}, map[string]bool{}, nil
 	}
+	n.fits = map[string]bool{}
 	for _, cell := range cells {
-		n.whole[cell] = true
-		for _, shown := range append(evidence.Example{Cells: []string{cell}}.Clean(mask).Cells, cell, mask(cell)) {
-			n.stems[stem(shown)] = true
+		if !n.whole[cell] {
+			n.whole[cell], n.printed = true, append(n.printed, evidence.Printable(cell, keyspace.MaxNameBytes))
+			n.stems[stem(cell)] = true
+			n.stems[stem(evidence.Example{Cells: []string{cell}}.Clean(strings.Clone).Cells[0])] = true
 		}
 	}
+}
+
+// has reports whether a text's spelling of a name may stand for one of the cells. The secrets that it was masked with may be long gone.
+func (n *Names) has(shown string) bool {
+	if n.stems[stem(shown)] {
+		return true
+	}
+	parts := unmaskedParts(shown)
+	if parts == nil || len(n.printed) == 0 {
+		return false
+	}
+	fits, known := n.fits[shown]
+	if !known {
+		fits = slices.ContainsFunc(n.printed, func(name string) bool { return hasParts(name, parts) })
+		if len(n.fits) < mostNames {
+			n.fits[shown] = fits
+		}
+	}
+	return fits
 }
 
 // Text returns text without the names.
@@ -74,7 +100,7 @@ func (n *Names) Text(text string) string {
 	if len(n.stems) == 0 {
 		return text
 	}
-	return without(text, purged, func(name string) bool { return n.stems[stem(name)] })
+	return without(text, purged, n.has)
 }
 
 // Events takes the names out of events. Each still says who did what, and when.
@@ -88,9 +114,7 @@ func (n *Names) Events(events []fleet.Event) {
 }
 
 // Fleet returns f without the names in its verdicts, and in the failures of its migration job.
-func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet {
-	return fleetWithout(f, func(name string) bool { return n.stems[stem(name)] })
-}
+func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet { return fleetWithout(f, n.has) }
 
 // Nameless is Names.Fleet as if every cell had been purged.
 func Nameless(f fleet.Fleet) fleet.Fleet { return fleetWithout(f, func(string) bool { return true }) }

@@ -11,13 +11,12 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 	long := strings.Repeat("marker\t\"é", 25)
 	var names Names
-	names.Add([]string{"marker", long}, strings.Clone)
+	names.Add([]string{"marker", long})
 	shown := evidence.Example{Cells: []string{long}}.Clean(func(s string) string { return s }).Cells[0]
 	events := []fleet.Event{
 		{Message: "ada: cell query", Cell: "marker"},
@@ -55,7 +54,7 @@ func TestAVerdictsCellsCanBePurgedInAnyOrder(t *testing.T) {
 		verdict := `errors; in cells such as "a", "b", "c"`
 		for cell := range strings.SplitSeq(order, "") {
 			var names Names
-			names.Add([]string{cell}, strings.Clone)
+			names.Add([]string{cell})
 			verdict = names.Text(verdict)
 		}
 		if verdict != `errors; in cells such as (purged), (purged), (purged)` {
@@ -68,7 +67,7 @@ func TestANameIsPurgedThoughItWasMaskedOrCutOnItsWayToAVerdict(t *testing.T) {
 	mask := evidence.Mask([]string{"example.com"}).Replace
 	for _, cell := range []string{"marker@example.com", "marker" + strings.Repeat("\u00a0x", 40)} {
 		var names Names
-		names.Add([]string{cell}, mask)
+		names.Add([]string{cell})
 		for _, shown := range []string{evidence.Example{Cells: []string{cell}}.Clean(mask).Cells[0], evidence.Printable(mask(cell), control.MaxCauseBytes)} {
 			if text := names.Text(control.Failure{Cell: shown, Cause: "it hangs"}.String()); strings.Contains(text, "marker") {
 				t.Errorf("the verdict says %s", text)
@@ -77,10 +76,34 @@ func TestANameIsPurgedThoughItWasMaskedOrCutOnItsWayToAVerdict(t *testing.T) {
 	}
 }
 
-func TestLEAK6ANameStaysIfItsMaskHasChanged(t *testing.T) {
-	const cell = "alice.marker@example.com"
-	verdict := control.Failure{Cell: evidence.Mask([]string{"example.com"}).Replace(cell), Cause: "it hangs"}.String()
+func TestANameIsPurgedWhateverSecretsItWasMaskedWith(t *testing.T) {
+	for length := range 120 {
+		for _, filler := range []string{"x", "\u00a0"} {
+			cell := "alice" + strings.Repeat(filler, length/len(filler)) + ".marker@example.com/secret/" + strings.Repeat("y", length%2*100)
+			var names Names
+			names.Add([]string{cell})
+			for _, secrets := range [][]string{{"example.com"}, {"marker", "example.com"}, {"alice" + filler, "secret"}} {
+				mask := evidence.Mask(secrets).Replace
+				once := evidence.Example{Cells: []string{cell}}.Clean(mask)
+				for _, shown := range []string{once.Cells[0], once.Clean(mask).Cells[0], evidence.Printable(mask(cell), control.MaxCauseBytes)} {
+					if text := names.Text(control.Failure{Cell: shown, Cause: "it hangs"}.String()); text != "in cell (purged): it hangs" {
+						t.Fatalf("%q is left as: %s", cell, text)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAMaskedNameStaysUntilACellThatFitsItIsPurged(t *testing.T) {
+	const verdict = `errors; in cell "bob@[secret].org"`
 	var names Names
-	names.Add([]string{cell}, evidence.Mask([]string{"example.com", "marker"}).Replace)
-	testkit.KnownIssue(t, strings.Contains(names.Text(verdict), "alice"), "the verdict says %s", names.Text(verdict))
+	names.Add([]string{"alice@example.org", "bob@example.com", "bob@", "jim-bob@example.org"})
+	if got := names.Text(verdict); got != verdict {
+		t.Errorf("the verdict says %s", got)
+	}
+	names.Add([]string{"bob@example.org"})
+	if got := names.Text(verdict); strings.Contains(got, "bob") {
+		t.Errorf("the verdict says %s", got)
+	}
 }

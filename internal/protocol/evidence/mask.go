@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	masked = "[secret]"
+	// Masked takes the place of a secret.
+	Masked = "[secret]"
 	// Masking a shorter text would mostly hit what is no secret, and so give it away.
 	minMaskedBytes = 6
 )
@@ -40,7 +41,7 @@ func Mask(secrets []string) *strings.Replacer {
 	var pairs []string
 	// The longest comes first, because one secret may begin with another.
 	for _, text := range slices.SortedFunc(maps.Keys(texts), func(a, b string) int { return len(b) - len(a) }) {
-		pairs = append(pairs, text, masked)
+		pairs = append(pairs, text, Masked)
 	}
 	return strings.NewReplacer(pairs...)
 }

@@ -18,7 +18,7 @@ func TestASecretIsMaskedInALoggedErrorThatQuotesIt(t *testing.T) {
 	const secret = `corp\ada:"hunter2"`
 	var log strings.Builder
 	slog.New(slog.NewTextHandler(&log, nil)).Error("a timer failed", "error", fmt.Errorf("parse %q", secret))
-	if shown := Mask([]string{secret}).Replace(log.String()); strings.Contains(shown, "hunter2") || !strings.Contains(shown, masked) {
+	if shown := Mask([]string{secret}).Replace(log.String()); strings.Contains(shown, "hunter2") || !strings.Contains(shown, Masked) {
 		t.Error(shown)
 	}
 }
@@ -46,7 +46,7 @@ func TestASecretIsMaskedAsNodeJSQuotesIt(t *testing.T) {
 	}
 	secrets := []string{`{"hunter2":"a\nb"}`, "hunter2'\"`", "hunter2\"\x1b\t\v\u0085\x7f"}
 	logged, err := exec.CommandContext(t.Context(), "node", append([]string{"-e", "console.log(process.argv)"}, secrets...)...).Output()
-	if shown := Mask(secrets).Replace(string(logged)); err != nil || strings.Count(shown, masked) != len(secrets) {
+	if shown := Mask(secrets).Replace(string(logged)); err != nil || strings.Count(shown, Masked) != len(secrets) {
 		t.Error(shown, err)
 	}
 }
@@ -59,7 +59,7 @@ func TestASecretIsMaskedInAURLAndInBase64AndHex(t *testing.T) {
 		texts = append(texts, base64.StdEncoding.EncodeToString(plain), base64.RawURLEncoding.EncodeToString(plain))
 	}
 	for _, text := range texts {
-		if got := Mask([]string{secret}).Replace(text); len(got) > len(text)-len(secret)+len(masked) {
+		if got := Mask([]string{secret}).Replace(text); len(got) > len(text)-len(secret)+len(Masked) {
 			t.Errorf("%s became %s", text, got)
 		}
 	}
@@ -86,7 +86,7 @@ func TestASecretIsMaskedAsNodeJSPutsItInAURL(t *testing.T) {
 		console.log(encodeURI(s));
 		console.log(String(new URLSearchParams({s})));`
 	logged, err := exec.CommandContext(t.Context(), "node", "-e", script, secret).Output()
-	if shown := Mask([]string{secret}).Replace(string(logged)); err != nil || strings.Count(shown, masked) != 11 {
+	if shown := Mask([]string{secret}).Replace(string(logged)); err != nil || strings.Count(shown, Masked) != 11 {
 		t.Error(shown, err)
 	}
 }

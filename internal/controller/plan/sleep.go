@@ -38,7 +38,7 @@ func (v *view) drowsy(roll *rollout.State) bool {
 	case observe.ForTimer:
 		return unvisited(r) >= idle || quiet(turn)
 	}
-	return quiet(idle)
+	return quiet(idle) && v.UntilTimer(r.Storage.NextDuty()) >= timing.NearTimer
 }
 
 // stepToSleep lets go of all the ranges of the fleet's one node.

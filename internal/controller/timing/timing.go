@@ -127,6 +127,9 @@ const (
 	Fenced = time.Minute
 	// Turn replaces a preview's idle time while a sibling waits to wake.
 	Turn = 2 * time.Second
+	// NearTimer is how soon a timer must be due to keep a preview up, however short its idle time. Only a process
+	// that has listened for 5 s gives a task up.
+	NearTimer = 5 * time.Second
 	// WakeAhead lets a preview start in time for its timer. Nap bounds the effect of a step of the wall clock.
 	WakeAhead, Nap = 500 * ms, time.Minute
 	// The loop is woken by what it hears. BusyTick and CalmTick only bound how late a timer is noticed.

@@ -17,9 +17,12 @@ type memo struct {
 	bytes atomic.Int64
 	// stopWatching undoes the memo's wait for the end of its Memory.
 	stopWatching func() bool
-	// guest, unless nil, has the value under number. Runtime.mu guards both.
+	// guest, unless nil, has the value under number, once that is loaded. Runtime.mu guards these and the rest.
 	guest  *guest
 	number int64
+	loaded bool
+	// used is closed when the last event that has asked for the value is over.
+	used <-chan struct{}
 }
 
 // MemoBytes implements app.Sized.
@@ -39,9 +42,23 @@ func (m *memo) moveTo(g *guest) {
 	}
 	if m.guest == nil {
 		g.lastMemo++
-		m.guest, m.number = g, g.lastMemo
+		m.guest, m.number, m.loaded = g, g.lastMemo, false
 	}
 	g.lane.memos[m.cell] = m
+}
+
+// dropAfterUse is for a value whose Memory has ended. An event that has it must not get a second copy. It needs Runtime.mu.
+func (m *memo) dropAfterUse(r *Runtime) {
+	if used := m.used; used != nil {
+		go func() {
+			<-used
+			r.change(func() {
+				if m.used == used {
+					m.moveTo(nil)
+				}
+			})
+		}()
+	}
 }
 
 // memoOf returns the cell's memo for a key, which is new if it had none.
@@ -52,7 +69,7 @@ func (e *event) memoOf(key string) (*memo, app.Memory, error) {
 	}
 	value, err := memory.Value(key, func() (any, error) {
 		m := &memo{cell: e.cell}
-		m.stopWatching = context.AfterFunc(memory.Context(), func() { r.change(func() { m.moveTo(nil) }) })
+		m.stopWatching = context.AfterFunc(memory.Context(), func() { r.change(func() { m.dropAfterUse(r) }) })
 		return m, nil
 	})
 	m, _ := value.(*memo)
@@ -71,17 +88,31 @@ func (e *event) doMemo(f *wire.Frame, reply *wire.Writer) error {
 	}
 	switch r := e.guest.runtime; action {
 	case "use":
+		var loaded bool
 		r.change(func() {
 			m.moveTo(e.guest)
-			if reply.Int(m.number); memory.Context().Err() != nil { // Nothing else would have the value dropped.
-				m.moveTo(nil)
+			reply.Int(m.number)
+			isFirst := m.used != e.done
+			if m.used, loaded = e.done, m.loaded; isFirst && memory.Context().Err() != nil { // Nothing else would have the value dropped.
+				m.dropAfterUse(r)
 			}
 		})
+		if !loaded && e.loads[m] == nil {
+			if e.loads == nil {
+				e.loads = map[*memo]func(){}
+			}
+			e.loads[m] = memory.Loading(key)
+		}
 	case "loaded", "weighed":
 		if action == "loaded" {
 			bytes *= memoCopies
 		}
 		m.bytes.Store(bytes)
+		if end := e.loads[m]; end != nil {
+			end()
+			delete(e.loads, m)
+			r.change(func() { m.loaded = true })
+		}
 		_, _, err = e.memoOf(key) // A Memory weighs a value when it is asked for that.
 	case "forget":
 		m.stopWatching()

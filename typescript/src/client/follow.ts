@@ -109,7 +109,8 @@ export async function* follow(url: string | URL, options: SendOptions & { readon
     if (lastId) {
       resuming.set("Last-Event-ID", asHeader(lastId));
     }
-    const answer = await send(url, { patience: Infinity, ...options, headers: resuming, cache: "no-store" });
+    const uncached = { cache: "no-store" } as const; // A cache would keep a resumed stream's tail under the URL of the whole.
+    const answer = await send(url, { patience: Infinity, ...options, ...uncached, headers: resuming });
     if (answer.status === 204) {
       return;
     }

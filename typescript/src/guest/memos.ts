@@ -5,6 +5,7 @@ import { Type, type Reader } from "./wire.js";
 
 interface Kept {
   value: unknown;
+  number: number | bigint;
   /** Those that its load used, by key. It may share their objects. */
   sources: ReadonlyMap<string, Kept>;
 }
@@ -21,6 +22,8 @@ export class Memos {
   readonly #used = new Map<string, Kept>();
   /** Has the values that may have an undone change. */
   readonly #undone = new Set<Kept>();
+  /** Has the values that stay for the rest of the run, whatever becomes of their sources, since the handler may hold them. */
+  readonly #current = new Set<Kept>();
   /** Has the sources of each load that is under way. */
   readonly #loads: Map<string, Kept>[] = [];
 
@@ -33,21 +36,38 @@ export class Memos {
   }
 
   use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
-    const number = this.#ask("use", key).int();
+    let number = this.#ask("use", key).int();
     let kept = values.get(number);
+    if (kept && !this.#isCurrent(kept)) {
+      this.forget(key);
+      [number, kept] = [this.#ask("use", key).int(), undefined];
+    }
     if (!kept || this.#isUndone(kept)) {
       this.#undo(this.#used.get(key)); // If the run has had it, a ROLLBACK TO has dropped it.
       const before = repliedBytes();
       const loaded = this.#load(load);
       this.#ask(weigh ? "weighed" : "loaded", key, weigh ? weigh(loaded.value) : repliedBytes() - before);
-      values.set(number, (kept = loaded));
+      values.set(number, (kept = { ...loaded, number }));
+      this.#current.add(kept);
     }
     this.#used.set(key, kept);
     this.#loads.at(-1)?.set(key, kept);
     return kept.value as T;
   }
 
-  #load<T>(load: () => T): Kept & { value: T } {
+  /** A value is out of date once one that it was built from has been dropped here, as when another process needs that. */
+  #isCurrent(kept: Kept): boolean {
+    if (this.#current.has(kept)) {
+      return true;
+    }
+    const current = values.get(kept.number) === kept && [...kept.sources.values()].every((source) => this.#isCurrent(source));
+    if (current) {
+      this.#current.add(kept);
+    }
+    return current;
+  }
+
+  #load<T>(load: () => T): Pick<Kept, "sources"> & { value: T } {
     const sources = new Map<string, Kept>();
     this.#loads.push(sources);
     try {

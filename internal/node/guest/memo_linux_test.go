@@ -1,0 +1,71 @@
+package guest_test
+
+import (
+	"testing"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+// withAccount serves an app whose handler has the given body. Its memos have one row, and an index has the same object.
+func withAccount(t *testing.T, body string, test func(*testing.T, *rig)) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `
+			const all = (cell, weigh) => cell.memo("all", () => cell.sql.all("SELECT n FROM account"), weigh);
+			const first = (cell) => cell.memo("first", () => all(cell)[0]), wrapped = (cell) => cell.memo("wrapped", () => [first(cell)]);
+			const add = (cell, account) => cell.sql.run("UPDATE account SET n = ?", ++account.n);
+			const pay = (task) => task.transact((cell) => void add(cell, all(cell)[0]));
+			export default { migrations: ["CREATE TABLE account (n); INSERT INTO account VALUES (0); CREATE TABLE other (n)"], tasks: { pay }, onResult() {},
+				async fetch(request, cell) {
+					const path = request.url.split("/").pop();
+					if (path !== "balance") { `+body+` }
+					return Response.json(cell.sql.get("SELECT n FROM account").n);
+				} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		test(t, r)
+	})
+}
+
+func TestAMemoGoesWithASourceThatAnotherProcessHasTaken(t *testing.T) {
+	withAccount(t, `if (path === "task") cell.start("t", pay, null); else add(cell, wrapped(cell)[0]);`, func(t *testing.T, r *rig) {
+		r.Expect(r.call("a", "", ""), "200 1")
+		r.Expect(r.call("a", "task", ""), "200 1")
+		testkit.Eventually(t, "the task's write", func() bool { return string(r.Expect(r.call("a", "balance", ""), "200").Body) == "2" })
+		r.Expect(r.call("a", "", ""), "200 3")
+		r.Expect(r.call("a", "", ""), "200 4")
+	})
+}
+
+func TestAHandlerGetsOneCopyOfAMemoThatIsTooLargeToKeep(t *testing.T) {
+	withAccount(t, `const large = () => all(cell, () => 2 ** 40)[0];
+		large().n++; await new Promise((resolve) => setTimeout(resolve, 20)); add(cell, large());`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "", ""), "200 2")
+		r.Expect(r.call("a", "", ""), "200 4")
+	})
+}
+
+func TestARollbackReloadsOnlyTheMemosOfItsTables(t *testing.T) {
+	withAccount(t, `const held = first(cell);
+		if (path !== "load") {
+			cell.sql.run("SAVEPOINT s");
+			if (path === "own") add(cell, held); else cell.sql.run("INSERT INTO other VALUES (1)");
+			cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
+			add(cell, first(cell));
+			if (path !== "own") add(cell, held);
+		}`, func(_ *testing.T, r *rig) {
+		for _, step := range [][2]string{{"other", "2"}, {"load", "2"}, {"other", "4"}, {"own", "5"}, {"load", "5"}, {"own", "6"}} {
+			r.Expect(r.call("a", step[0], ""), "200 "+step[1])
+		}
+	})
+}
+
+func TestDATA6AnUnrelatedTransactionSyncLeavesTheHandlerItsMemo(t *testing.T) {
+	withAccount(t, `const held = first(cell);
+		try { cell.transactionSync(() => { cell.sql.run("INSERT INTO other VALUES (1)"); throw new Error("on purpose"); }); } catch {}
+		add(cell, first(cell)); add(cell, held);`, func(t *testing.T, r *rig) {
+		testkit.KnownIssue(t, string(r.Expect(r.call("a", "", ""), "200").Body) != "2", "one copy's write has replaced the other's")
+	})
+}

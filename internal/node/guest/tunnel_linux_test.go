@@ -66,3 +66,28 @@ func TestAPreviewsGuestConnectsThroughItsNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAPreviewsTLSSocketHasTheEventsOfAnyOther(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		service := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 1<<20)) }))
+		defer service.Close()
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `import tls from "node:tls"; import { once } from "node:events";
+			export default { async fetch(request) {
+				const event = request.url.split("/").pop(), port = `+strings.TrimPrefix(service.URL, "https://127.0.0.1:")+`;
+				const socket = tls.connect({ host: "127.0.0.1", port, rejectUnauthorized: false, timeout: event === "timeout" ? 10 : 0 });
+				let bytes = 0;
+				if (event === "close") socket.on("data", (piece) => { bytes += piece.length; setTimeout(() => socket.resume()); socket.pause(); }).write("GET / HTTP/1.0\r\n\r\n");
+				await once(socket, event);
+				socket.destroy();
+				return Response.json(bytes >> 20);
+			} };`)
+		r := emptyRig(t)
+		config := configOf(nodeJS, dir, r.Limits, &r.output, guests.Tunnelled)
+		config.Dial = new(net.Dialer).DialContext
+		r.serving(Must(guest.Start(t.Context(), config)))
+		for _, step := range [][2]string{{"close", "1"}, {"connect", "0"}, {"timeout", "0"}} {
+			r.Expect(r.call("a", step[0], ""), "200 "+step[1])
+		}
+	})
+}

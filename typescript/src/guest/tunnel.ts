@@ -115,7 +115,15 @@ export function connectThroughNode(): void {
   const secure = tls.connect;
   tls.connect = (...args: unknown[]) => {
     const [options, listener] = parse(args);
-    return secure({ ...options, socket: asStream(options.socket ?? connect.call(new Socket(), options)) }, listener);
+    if (options.socket) {
+      return secure({ ...options, socket: asStream(options.socket) }, listener);
+    }
+    // Only the TLS socket may end by itself, once it has been read to its end.
+    const socket = connect.call(new Socket({ allowHalfOpen: true }), options);
+    const secured = secure({ ...options, socket: asStream(socket) }, listener);
+    secured.allowHalfOpen = Boolean((options as { allowHalfOpen?: boolean }).allowHalfOpen);
+    socket.once("connect", () => secured.emit("connect"));
+    return options.timeout ? secured.setTimeout(options.timeout) : secured;
   };
   syncBuiltinESMExports();
 }

@@ -9,4 +9,7 @@
 **What does not work.** A page can read no field of a redirect, even with `redirect: "manual"`, so `send` cannot follow one itself. A second `Location` does not guard the first.
 To bind a key to its first cell would refuse an app's own redirects to another. HTTPS has no such fault.
 
+**Not tried.** A node could give `send` a redirect as plain data, which `send` would check and follow itself. `send` would then have to repeat all of `fetch`'s rules for redirects, those for credentials and other origins too.
+A relative `Location` would keep a cut one within its cell, but the write could still reach a wrong path there.
+
 **Test:** DATA30's script in `test/known`, which is expected to fail.

@@ -34,4 +34,6 @@ Only a 500 for every failed savepoint would refuse it, also for synchronous ones
 **Tests:** `TestASavepointNeverUndoesOtherCodesWorkInSilence`, and three cases of `TestSQLKeepsItsValuesAndItsRules`.
 
 **Caused by the fix, and open (REST12).** An independent tester of the mend (a model) caught a failed transaction that had piped the body to a `WritableStream` made before it. The handler got 500 in 6 of 6 runs, and 200 before the fix.
-By reading, such a stream counts as a shared queue. No mend was tried. Its script is in `test/known`.
+The pipe's close settles a promise that the stream has had since it was made, so the stream counts as a shared queue.
+A mend that exempted this promise in `pipeTo` passed all 31 cases of the script, and was left out because it lost a write. The handler gave a row to a sink that saves its rows as it closes, and a failed transaction then piped to that sink.
+The answer was 200 without the row, where it is now 500. The guest cannot tell that sink from a harmless one. The script is in `test/known`.

@@ -16,5 +16,13 @@
 
 **Fix.** A purge passes the name through the same mask and cut, and looks for those spellings too: `TestANameIsPurgedThoughItWasMaskedOrCutOnItsWayToAVerdict`.
 
-**What is left (LEAK6).** The fleet's secrets may have changed in between, so that the name is masked otherwise: `TestLEAK6ANameStaysIfItsMaskHasChanged`. A field with the name's hash would close that.
-It is not built. A verdict is a plain string from the judge through the planner to the record and the events, and each of those would have to carry the field.
+## Names that were masked with other secrets (LEAK6)
+
+**Cause.** The fleet's secrets may change between the verdict and the purge, so that the name is masked otherwise.
+
+**Fix.** A purge no longer uses any mask. It takes each `[secret]` in a name for any text, and erases the name if the rest fits a purged cell. That also works on verdicts that are stored already, which a new field would not.
+Such a field is still not built: a verdict is a plain string from the judge through the planner to the record and the events.
+
+**Cost.** Another cell's masked name goes too if it fits, with the line that it logged. A name that is all `[secret]` fits every cell.
+
+**Tests:** `TestANameIsPurgedWhateverSecretsItWasMaskedWith` and `TestAMaskedNameStaysUntilACellThatFitsItIsPurged`.

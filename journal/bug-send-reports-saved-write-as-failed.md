@@ -34,8 +34,11 @@ And once `send` has lost a try, it trusts a redirected answer only if that is re
 
 A fourth tester (a model) showed that the node took the next hop of a saved write's redirect for a repeat, so signing out never reached its page. Only the same method and URL lose the `Location` now, as `TestAdmitMayRedirectWhatFollowsAWritesRedirect` shows.
 
+A fifth tester (a model) used `redirect: "manual"`, and `send` returned the rejection of a repeat as if the write had never run. After a lost try, a redirect that is opaque or has `Sluice-Tried` now throws too: "a redirect that is not followed does not say how a lost try ended".
+
 **What is left.** If the browser repeats unasked, the cell moves meanwhile, and the rejection is a redirect, neither side knows. A page can read no field of a redirect.
 By reading, the same holds if `send` repeats a write because the page after its redirect got 503. To throw then would fail every redirected write that meets one 503, so it was not done.
+Two ideas have not been tried. One is to [give `send` the redirect as data](bug-cut-redirect-leads-to-another-cell.md). The other is to repeat the rejection's `Sluice-Tried` on the next hop, which helps only if that stays in the cell.
 
 **Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to about 262,000 hashes.
 

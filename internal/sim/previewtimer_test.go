@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // A node gives a task up only after it has listened for 5 s itself, which it does by a timer.
@@ -16,6 +18,18 @@ func TestAPreviewStaysForTheNextCheckOfATask(t *testing.T) {
 		}
 		b.awaitSleep(pr)
 	})
+}
+
+func TestREST13APreviewThatMakesWayMissesTheCheck(t *testing.T) {
+	var stayed bool
+	scenario(t, 2, func(b *testbed) {
+		b.apply("previews: {maxAwake: 1}")
+		b.createPreview("pr", "p", time.Hour)
+		b.awaitServing(pr, time.Second)
+		b.createPreview("other", "o", time.Hour)
+		stayed = b.staysForACheck()
+	})
+	testkit.KnownIssue(t, !stayed, "the preview has lost its process before the check")
 }
 
 // staysForACheck gives the one live node a timer in 5 s, and reports whether it is still the one then.

@@ -245,6 +245,9 @@ and [the journal's index](README.md) has the design decisions.
 - [A module ran before what a barrel file exported](bug-barrel-is-not-awaited.md)
 - [`Sluice-Tried` said `false` of a saved write](bug-tried-ignores-other-headers.md)
 - [REST13: A preview that sleeps soon never reports a lost task](bug-preview-never-reports-lost-task.md)
+- [A memo outlived the one that it was built from](bug-index-outlives-its-source.md)
+- [Edits to a memo that was too large to keep were never saved](bug-large-memo-has-many-copies.md)
+- [A preview's TLS socket never closed](bug-previews-tls-socket-stays-open.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)
 - [`send` returned an answer whose body was gone](bug-send-loses-its-body.md)
 

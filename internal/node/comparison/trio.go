@@ -139,7 +139,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 	})
 	switch {
 	case err != nil:
-	case skipped == "":
+	case skipped == "", skipped == compare.SumsVary:
 		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
 	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
 	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge():

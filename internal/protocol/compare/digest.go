@@ -182,17 +182,22 @@ func (w *sumsWalk) compareScalars(p *place, t trio, shared bool) {
 		}
 		return json.Number(fmt.Sprint(s.Size))
 	}
-	if varies && (isFar(each(t, size)) || differsBesideNoise(t)) {
+	noisy, changed := countLots(t)
+	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy) || losesSteadyValues(each(t, func(s *Sums) least { return s.Least }))) {
 		w.differs(at, "", "")
-	} else if w.same(at, t, func(s *Sums) uint64 { return s.Scalars }) {
+		return
+	}
+	if !isBeyondNoise(lots-noisy, noisy) { // Too few lots are left to show a change.
+		w.leaveOut()
+	}
+	if w.same(at, t, func(s *Sums) uint64 { return s.Scalars }) {
 		w.same(w.spot(p, Order), t, func(s *Sums) uint64 { return s.Placed })
 	}
 }
 
-// differsBesideNoise reports whether the new run has changed far more of the steady lots than its own noise could have.
+// countLots returns how many lots differ between the old runs, and how many of the others the new run has changed.
 // A value that varies spoils two lots between the old runs, and one more in the new.
-func differsBesideNoise(t trio) bool {
-	var noisy, changed int
+func countLots(t trio) (noisy, changed int) {
 	for i := range lots {
 		if was, now, again := each(t, func(s *Sums) uint8 { return s.Lots[i] }); was != again {
 			noisy++
@@ -200,7 +205,7 @@ func differsBesideNoise(t trio) bool {
 			changed++
 		}
 	}
-	return noisy > 0 && changed > 2*noisy+8
+	return noisy, changed
 }
 
 // comparePairs is compareWholes for digests. It counts as many spots of each sort as that does at most.

@@ -26,6 +26,8 @@ type Sums struct {
 	Whole, Scalars, Placed, Lengths uint64
 	// Lots divides the values of Scalars by their hashes, so that a few which vary spoil only a few.
 	Lots [lots]uint8
+	// Least has a few of those values, which stand for the rest if many vary.
+	Least least
 	// Size adds up the numbers and times, and Sized counts them.
 	Size  float64
 	Sized int
@@ -102,6 +104,7 @@ func (s *Sums) add(tree any, at uint64, depth int, fields *pairing) (hash uint64
 		hash = hashOf(tree)
 		s.Scalars, s.Placed = s.Scalars+hash, s.Placed+mix(at, hash)
 		s.Lots[hash%lots] += uint8(hash>>32) | 1
+		s.Least.add(uint32(hash))
 		if size, ok := magnitude(tree); ok {
 			s.Size, s.Sized = s.Size+size, s.Sized+1
 		}
@@ -171,6 +174,9 @@ func (s *Sums) merge(other *Sums) {
 	s.Size, s.Sized = s.Size+other.Size, s.Sized+other.Sized
 	for i, sum := range other.Lots {
 		s.Lots[i] += sum
+	}
+	for _, hash := range other.Least {
+		s.Least.add(hash)
 	}
 	if other.Items != nil {
 		s.Items = orNew(s.Items)

@@ -207,7 +207,17 @@ func caseOf(f *diagnose.Fleet) judge.Case {
 	c := StartsOf(f, f.Newest.Number)
 	c.Trial, c.New, c.OldCharges, c.EarlierCrashes = f.Trial, f.Tallies[f.Newest.Number], f.Charges.Releases[f.Predecessor()], f.EarlierCrashes
 	c.Rollback, c.FailedCheck, c.StoreAway = f.Newest.SkipsStops(), f.Checks.Failure, storeAway(f)
+	// Safeguard: a release must start again for its cells.
+	c.Ready = c.Ready && !strandsItsCells(f)
 	return c
+}
+
+// strandsItsCells reports whether the newest release has lost a holder on its way, and no longer starts.
+func strandsItsCells(f *diagnose.Fleet) bool {
+	lost := f.Holders.Any(func(n *node) bool { return f.IsNew(n) && n.Gone() })
+	shared := f.Charges.Releases[f.Predecessor()].StartFailures.Last > f.Ready[f.Newest.Number]
+	// Safeguard: a failure to start that the old release shares is no verdict.
+	return lost && !f.Reached() && !f.Newest.SkipsStops() && f.CannotStart(f.Newest.Number) && !shared
 }
 
 // StartsOf gathers the evidence on whether a release's nodes start and stay up.

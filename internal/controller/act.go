@@ -201,7 +201,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 	if o.Kind == action.Recover {
 		order.LogNext = max(order.LogNext, r.term.hosts.logNext(n.Host, n.Name))
 		order.Dir, order.Killed = r.files(o.Peer, n)
-		if o.Peer.Host != n.Host {
+		if o.Peer.Host != n.Host || r.policy.Confined { // A confined node cannot read another's files.
 			order.Remains = n.Remains
 		}
 		order.Quiet, order.Others = r.quiet(n), map[string]control.Quiet{}

@@ -197,6 +197,9 @@ func (s *Supervisor) supervise(n *node) {
 	})
 }
 
+// maxConfinedRemains bounds what a confined node can make its host and the leader keep. It can put no link or pipe in its files' place.
+const maxConfinedRemains = 32 << 10
+
 // ended lists a node as exited. The caller must be certain of that. Witnessed is as in host.Process.
 func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	var said string
@@ -207,8 +210,11 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 		parent.Status(n.home.status()) // The node's parent saves the black box before this.
 	}
 	var remains launch.PackedRemains
-	if witnessed && end.cause != retired && n.Confine == nil {
+	if witnessed && end.cause != retired {
 		remains = launch.ReadRemains(n.Dir, end.cause == killed && !end.outOfMemory).Pack()
+	}
+	if n.Confine != nil && len(remains) > maxConfinedRemains {
+		remains = ""
 	}
 	s.change(func() {
 		n.Remains, n.OutOfMemory = remains, end.outOfMemory

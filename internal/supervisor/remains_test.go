@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -47,10 +48,25 @@ func TestABlackBoxInMemoryIsSavedWhenItsNodeEnds(t *testing.T) {
 		} else {
 			exit()
 		}
-		if p = h.awaitExit(name); name == "trusted" && string(p.Remains.Unpack().Box) != name {
+		if p = h.awaitExit(name); name != "unsupervised" && string(p.Remains.Unpack().Box) != name {
 			t.Errorf("it is listed with %+v", p.Remains.Unpack())
 		}
 		testkit.Eventually(t, "the box of "+name+" is saved", func() bool { return string(launch.ReadRemains(p.Dir, false).Box) == name })
+	}
+}
+
+func TestAConfinedNodesLargeRemainsAreLeftOut(t *testing.T) {
+	if err := sandbox.Check(); err != nil {
+		t.Skip("this machine cannot confine: ", err)
+	}
+	h, noise := newHost(t, Config{}), make([]byte, maxConfinedRemains)
+	order := h.startOrder("a")
+	order.Confined = true
+	testkit.Must(rand.Read(noise))
+	testkit.Must(0, os.WriteFile(filepath.Join(h.start(order).Dir, launch.BlackBoxFile), noise, 0o600))
+	testkit.Must(0, h.Kill(t.Context(), host.NodeOrder{Order: h.order, Node: "a"}))
+	if p, _ := h.process("a"); !p.Exited || p.Remains != "" {
+		t.Errorf("it is listed with %d bytes, and has exited: %v", len(p.Remains), p.Exited)
 	}
 }
 

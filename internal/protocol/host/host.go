@@ -140,7 +140,7 @@ type Process struct {
 	Inferred bool `json:"inferred,omitempty"`
 	// LastWords is the line of its log that best says why it crashed, if it did. It may hold anything, secrets too.
 	LastWords string `json:"lastWords,omitempty"`
-	// Remains are for a successor on another host. Those of a confined node are not trusted, and are left out.
+	// Remains are for a successor that cannot read the node's files. Those of a confined node are left out if they are large.
 	Remains launch.PackedRemains `json:"remains,omitempty"`
 	// Killed says that the exit is not known to be the program's own doing: a
 	// signal from outside ended it, or the host restarted, or nobody saw how it ended.

@@ -70,6 +70,8 @@ func add(_ http.ResponseWriter, r *http.Request) error {
 		return err
 	case flaw == "fails-writes":
 		return errors.New("no room")
+	case string(text) == "exit":
+		os.Exit(1)
 	case flaw == "blanks":
 		text = nil
 	}

@@ -183,7 +183,7 @@ func (w *sumsWalk) compareScalars(p *place, t trio, shared bool) {
 		return json.Number(fmt.Sprint(s.Size))
 	}
 	noisy, changed := countLots(t)
-	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy) || losesSteadyValues(each(t, func(s *Sums) least { return s.Least }))) {
+	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy) || losesSteadyValues(each(t, func(s *Sums) census { return s.Census }))) {
 		w.differs(at, "", "")
 		return
 	}
@@ -207,6 +207,8 @@ func countLots(t trio) (noisy, changed int) {
 	}
 	return noisy, changed
 }
+
+func isBeyondNoise(changed, noisy int) bool { return changed > 2*noisy+8 }
 
 // comparePairs is compareWholes for digests. It counts as many spots of each sort as that does at most.
 func (w *sumsWalk) comparePairs(item *place) {

@@ -8,10 +8,13 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestGATE2AValueThatVariesHidesNoOther(t *testing.T) {
-	outcome := func(run int, name string) Outcome {
-		rows := [][]any{{fmt.Sprint("token ", run)}, {name}}
-		return Outcome{Ending: Succeeds, Tables: map[string]Table{"settings": {Columns: []string{"value"}, Written: rows}}}
+func TestGATE2AValueThatVariesHidesNoOtherInALargeWrite(t *testing.T) {
+	outcome := func(run int, last string) Outcome {
+		table := Table{Columns: []string{"value"}, Written: [][]any{{fmt.Sprint("token ", run)}, {last}}}
+		for i := range maxRowBytes / valueBytes {
+			table.Written = append(table.Written, []any{fmt.Sprint("name ", i)})
+		}
+		return Outcome{Ending: Succeeds, Tables: map[string]Table{"settings": table.Condensed()}}
 	}
 	got := Runs{Old: outcome(0, "Ada"), New: outcome(1, ""), Again: outcome(2, "Ada")}.Compare(program)
 	testkit.KnownIssue(t, !slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "a blanked name gives %+v", got)

@@ -1,46 +1,78 @@
 package compare
 
-import "slices"
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+)
 
-// leastHashes is how many a least keeps.
-const leastHashes = 64
+// summedHashes is how many hashes the census of a digest keeps.
+const summedHashes = 64
 
-// least has the least hashes of some distinct values, in order. So each run chooses the same values, whatever the order of its rows.
-type least []uint32
+// census counts values by their hashes, in the order of those. If it is Cut it has only the least, so each run chooses the same values.
+type census struct {
+	Hashes []hashCount
+	Cut    bool
+}
 
-func leastOf(trees []any) (l least) {
-	for _, tree := range trees {
-		l.add(uint32(hashOf(tree)))
+type hashCount struct{ Hash, Count uint32 }
+
+// censusOf leaves out no value. It rounds fractions, which may differ in their last digits.
+func censusOf(trees []any) (c census) {
+	hashes := make([]uint32, len(trees))
+	for i, tree := range trees {
+		if n, ok := tree.(json.Number); ok && strings.ContainsAny(string(n), ".eE") {
+			f, _ := n.Float64()
+			tree = json.Number(strconv.FormatFloat(f, 'e', 10, 64))
+		}
+		hashes[i] = uint32(hashOf(tree))
 	}
-	return l
+	slices.Sort(hashes)
+	for _, hash := range hashes {
+		c.add(hashCount{hash, 1}, len(hashes))
+	}
+	return c
 }
 
-func (l *least) add(hash uint32) {
-	if at, found := slices.BinarySearch(*l, hash); !found && at < leastHashes {
-		*l = slices.Insert((*l)[:min(len(*l), leastHashes-1)], at, hash)
+func (c *census) find(hash uint32) (at int, found bool) {
+	return slices.BinarySearchFunc(c.Hashes, hash, func(h hashCount, hash uint32) int { return cmp.Compare(h.Hash, hash) })
+}
+
+func (c *census) add(more hashCount, most int) {
+	at, found := c.find(more.Hash)
+	if found {
+		c.Hashes[at].Count += more.Count
+		return
+	}
+	if c.Cut = c.Cut || len(c.Hashes) == most; at < most {
+		c.Hashes = slices.Insert(c.Hashes[:min(len(c.Hashes), most-1)], at, more)
 	}
 }
 
-// lacks reports whether a value is known not to be among them.
-func (l least) lacks(hash uint32) bool {
-	at, found := slices.BinarySearch(l, hash)
-	return !found && at < leastHashes
+func (c *census) count(hash uint32) (count int, known bool) {
+	at, found := c.find(hash)
+	if found {
+		return int(c.Hashes[at].Count), true
+	}
+	return 0, !c.Cut || at < len(c.Hashes)
 }
 
-// missed counts the values that both others have, and l lacks.
-func (l least) missed(a, b least) (count int) {
-	for _, hash := range a {
-		if slices.Contains(b, hash) && l.lacks(hash) {
-			count++
+// missed counts the values that both others have, and c is known to lack.
+func (c *census) missed(a, b *census) (total int) {
+	for _, h := range a.Hashes {
+		other, _ := b.count(h.Hash)
+		if own, known := c.count(h.Hash); known {
+			total += max(min(int(h.Count), other)-own, 0)
 		}
 	}
-	return count
+	return total
 }
 
-// losesSteadyValues reports whether the new run lacks far more of what the other two share than an old run does.
-// However many values vary, they are in one run alone, and count for none.
-func losesSteadyValues(was, now, again least) bool {
-	return isBeyondNoise(now.missed(was, again), was.missed(now, again)+again.missed(was, now))
+// losesSteadyValues reports whether the new run lacks far more of what the other two share than the old runs do.
+// A token or a time is in one run alone, and counts for none. Only one of the three can stand out so, which bounds chance as byChance does.
+func losesSteadyValues(was, now, again census) bool {
+	const factor = 8
+	return now.missed(&was, &again) > factor*(was.missed(&now, &again)+again.missed(&was, &now))
 }
-
-func isBeyondNoise(changed, noisy int) bool { return changed > 2*noisy+8 }

@@ -26,8 +26,8 @@ type Sums struct {
 	Whole, Scalars, Placed, Lengths uint64
 	// Lots divides the values of Scalars by their hashes, so that a few which vary spoil only a few.
 	Lots [lots]uint8
-	// Least has a few of those values, which stand for the rest if many vary.
-	Least least
+	// Census has a few of those values, which stand for the rest if many vary.
+	Census census
 	// Size adds up the numbers and times, and Sized counts them.
 	Size  float64
 	Sized int
@@ -104,7 +104,7 @@ func (s *Sums) add(tree any, at uint64, depth int, fields *pairing) (hash uint64
 		hash = hashOf(tree)
 		s.Scalars, s.Placed = s.Scalars+hash, s.Placed+mix(at, hash)
 		s.Lots[hash%lots] += uint8(hash>>32) | 1
-		s.Least.add(uint32(hash))
+		s.Census.add(hashCount{uint32(hash), 1}, summedHashes)
 		if size, ok := magnitude(tree); ok {
 			s.Size, s.Sized = s.Size+size, s.Sized+1
 		}
@@ -175,9 +175,10 @@ func (s *Sums) merge(other *Sums) {
 	for i, sum := range other.Lots {
 		s.Lots[i] += sum
 	}
-	for _, hash := range other.Least {
-		s.Least.add(hash)
+	for _, h := range other.Census.Hashes {
+		s.Census.add(h, summedHashes)
 	}
+	s.Census.Cut = s.Census.Cut || other.Census.Cut
 	if other.Items != nil {
 		s.Items = orNew(s.Items)
 		s.Items.merge(other.Items)

@@ -224,7 +224,7 @@ func (w walk) compareValues(p *place) {
 		if !reordered(p.now) {
 			w.differs(w.spot(p, Value), "", "")
 		}
-	case p.varies && losesSteadyValues(leastOf(p.was), leastOf(p.now), leastOf(p.again)):
+	case p.varies && losesSteadyValues(censusOf(p.was), censusOf(p.now), censusOf(p.again)):
 		w.differs(w.spot(p, Value), "", "")
 	case p.varies:
 		w.noise(w.spot(p, Value))

@@ -5,6 +5,7 @@ import "testing"
 func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "!met ||", "true ||", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
+		{"a sample that differed is tried again", "owed := !d.cleared", "owed := false && !d.cleared", "TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
 		{"a seed is no difference", "c.Fixed > 0", "false", "TestAHashWithARandomSeedIsNoDifference"},
 		{"noise erases no proof", "c.Proven > 0", "false", "TestLaterNoiseDoesNotEraseASampleThatAlwaysDiffers"},

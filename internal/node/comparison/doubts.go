@@ -9,7 +9,8 @@ import (
 )
 
 // A node keeps its last maxDoubts doubts for doubtTime, which outlasts the wait between two rounds of one comparison.
-const maxDoubts, doubtTime = 16, 5 * time.Minute
+// One that has not been cleared stays for differenceTime, since its release may wait long for a person.
+const maxDoubts, doubtTime, differenceTime = 16, 5 * time.Minute, 7 * 24 * time.Hour
 
 // doubt is a sample that has looked different. Only its own repeats can put that down to chance, and a fault may cut those off, or lose their report.
 type doubt struct {
@@ -19,6 +20,8 @@ type doubt struct {
 	first  compare.Observation
 	spots  []compare.Spot
 	raised time.Time
+	// cleared says that the sample's last trial has ended with no difference.
+	cleared bool
 }
 
 // doubts outlast their round, so that the next can settle them.
@@ -34,9 +37,14 @@ func (all *doubts) raise(d doubt) {
 	i := slices.IndexFunc(all.list, func(had doubt) bool { return had.sample == d.sample && had.route == d.route })
 	if i < 0 {
 		d.raised = time.Now()
-		all.list = append(slices.Delete(all.list, 0, max(len(all.list)+1-maxDoubts, 0)), d)
+		if len(all.list) == maxDoubts {
+			spare := max(slices.IndexFunc(all.list, func(had doubt) bool { return had.cleared }), 0)
+			all.list = slices.Delete(all.list, spare, spare+1)
+		}
+		all.list = append(all.list, d)
 		return
 	}
+	all.list[i].cleared = false
 	for _, at := range d.spots {
 		if had := all.list[i].spots; !slices.Contains(had, at) {
 			all.list[i].spots = append(slices.Clip(had), at)
@@ -56,10 +64,39 @@ func (all *doubts) openIn(known compare.Findings) (open []doubt) {
 	return open
 }
 
+// conclude clears a sample's doubt on a route, unless some findings are certain of one of its spots.
+func (all *doubts) conclude(s *sample, route string, known compare.Findings) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for i, d := range all.list {
+		if d.sample == s && d.route == route {
+			all.list[i].cleared = !known.IsCertain(route, d.spots)
+		}
+	}
+}
+
+// toTry returns the samples with which a round begins: those whose doubts are open in some findings, and
+// real events that have not been cleared, unless their routes are settled. Another sample of the route may well show nothing.
+func (all *doubts) toTry(known compare.Findings, settled []string) (first []*sample) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, d := range all.list {
+		// Safeguard: a sample that differed is tried again.
+		owed := !d.cleared && d.sample.served != "" && !slices.Contains(settled, d.route) && !known.HasTried(d.route)
+		if (owed || len(known.InDoubt(d.route, d.spots)) > 0) && !slices.Contains(first, d.sample) {
+			first = append(first, d.sample)
+		}
+	}
+	return first
+}
+
 func (all *doubts) drop(unwanted func(doubt) bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.list = slices.DeleteFunc(all.list, unwanted)
 }
 
-func (d doubt) isOld() bool { return time.Since(d.raised) >= doubtTime }
+func (d doubt) isOld() bool {
+	age := time.Since(d.raised)
+	return age >= differenceTime || age >= doubtTime && (d.cleared || d.sample.served == "")
+}

@@ -10,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// A round takes up to idleCells cells that no event has brought, and up to timedCells more that have timers.
+// A round takes up to idleCells cells that no event has brought, up to timedCells more that have timers, and a large one of each size.
 const idleCells, timedCells = 32, 8
 
 // sampleCells offers some, so that even a quiet fleet's migrations and timers are tried.
@@ -44,6 +44,12 @@ func chooseCells(cells []cellops.Info, maxBytes int64) []string {
 		cells = cells[:max(i, 1)]
 	}
 	names := spread(cells, idleCells)
+	// The largest of each size stands for it, however few are so large.
+	for i, c := range cells {
+		if size := largeSizeOf(c.Bytes); size > 0 && (i == len(cells)-1 || largeSizeOf(cells[i+1].Bytes) > size) {
+			names = append(names, c.Name)
+		}
+	}
 	names = append(names, spread(slices.DeleteFunc(cells, func(c cellops.Info) bool { return c.Wake == 0 }), timedCells)...)
 	slices.Sort(names)
 	return slices.Compact(names)

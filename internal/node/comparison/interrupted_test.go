@@ -2,6 +2,7 @@ package comparison_test
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -130,5 +131,31 @@ func TestARetryThatAdmitRejectsIsNoSample(t *testing.T) {
 	got := th.Do(&link.Request{Cell: "ada", Method: "POST", URI: "/ada/orders", Header: http.Header{}, Retried: true})
 	if !strings.Contains(got, "rejects the request with 403") || th.Old.Comparison.SampledCells()["ada"] {
 		t.Errorf("it got %q, and the sample has %v", got, th.Old.Comparison.SampledCells())
+	}
+}
+
+func TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace(t *testing.T) {
+	old := answering(func(*http.Request) string { return `{"n":1}` })
+	next := answering(func(r *http.Request) string {
+		if string(Must(io.ReadAll(r.Body))) == "old" {
+			return `{"n":2}`
+		}
+		return `{"n":1}`
+	})
+	th := NewTheatre(t, old, keepingSamples)
+	th.Must(http.MethodPut, "ada", "/", "old")
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	for _, c := range []struct {
+		name    string
+		release App
+		differs bool
+	}{{"the first", next, true}, {"the same again", next, true}, {"its fix", old, false}} {
+		found := await(th, lastMoments(th, old, c.release), ended)
+		if untried, _ := found.Untried(); (len(spots(found)) > 0) != c.differs || len(untried) > 0 {
+			t.Errorf("%s has found %q, and has not tried %q", c.name, spots(found), untried)
+		}
+		for i := range 8 {
+			th.Must(http.MethodPut, fmt.Sprint("cell", i), "/", "new")
+		}
 	}
 }

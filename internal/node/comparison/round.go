@@ -36,8 +36,8 @@ type round struct {
 	ordered, began, until time.Time
 	// spent is as of this holder's last turn.
 	spent ledger
-	// unsettled has the doubts that earlier rounds have left, until their samples are taken.
-	unsettled []doubt
+	// unsettled has the samples of the doubts that earlier rounds have left, until they are taken.
+	unsettled []*sample
 	// known adds the round's findings to the order's.
 	known compare.Findings
 
@@ -125,7 +125,7 @@ var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) (err error) {
 	r.service.samples.beginRound()
-	r.unsettled = r.service.doubts.openIn(r.known)
+	r.unsettled = r.service.doubts.toTry(r.known, r.order.Settled)
 	if err := r.trio.open(ctx); err != nil {
 		return err
 	}
@@ -220,8 +220,9 @@ func (r *round) next() *sample {
 		return nil
 	}
 	if len(r.unsettled) > 0 {
-		first := r.unsettled[0].sample
+		first := r.unsettled[0]
 		r.unsettled = r.unsettled[1:]
+		r.service.samples.takeOwn(first)
 		return first
 	}
 	return r.service.samples.take(r.spent, late >= 0)

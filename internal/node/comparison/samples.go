@@ -65,6 +65,14 @@ type sortKey struct {
 	largeSize uint8
 }
 
+// largeSizeOf is zero for a small cell.
+func largeSizeOf(bytes int64) uint8 {
+	if bytes <= smallCellBytes {
+		return 0
+	}
+	return uint8(bits.Len64(uint64(bytes)))
+}
+
 func (k sortKey) migratesLarge() bool { return k.largeSize > 0 }
 
 func (s *sample) sortKey() sortKey {
@@ -180,8 +188,8 @@ func (all *samples) isCrowded() bool {
 // offer keeps a copy of s if there is room. It waits for nothing but mu.
 func (all *samples) offer(s sample) {
 	key, now := s.sortKey(), time.Now()
-	if size := s.image.Info.Bytes; s.route == migrationsRoute && size > smallCellBytes && size <= all.maxBytes {
-		key.largeSize = uint8(bits.Len64(uint64(size)))
+	if size := s.image.Info.Bytes; s.route == migrationsRoute && size <= all.maxBytes {
+		key.largeSize = largeSizeOf(size)
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -297,6 +305,19 @@ func (all *samples) take(spent ledger, onlyUntried bool) *sample {
 	best.slots[at].taken = true
 	best.taken++
 	return best.slots[at].sample
+}
+
+// takeOwn marks a sample as taken, if it is still kept.
+func (all *samples) takeOwn(s *sample) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r := all.routes[s.route]; r != nil && r.sorts[s.sort] != nil {
+		so := r.sorts[s.sort]
+		if at := slices.Index(so.slots, slot{sample: s}); at >= 0 {
+			so.slots[at].taken = true
+			so.taken++
+		}
+	}
 }
 
 // onePerSort returns a sample of each.

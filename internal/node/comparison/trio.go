@@ -95,6 +95,9 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 		t.round.with(func(found *control.Comparison) { found.Findings.NoteRepeat(route, d.first, seen, d.spots) })
 		d.spots = known.NoteRepeat(route, d.first, seen, d.spots)
 	}
+	if !first.Skip.SaysNothing() || first.Skip == compare.NoSample {
+		doubts.conclude(kept, route, known)
+	}
 	return first.Skip, nil
 }
 

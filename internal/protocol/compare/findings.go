@@ -353,6 +353,11 @@ func (f Findings) InDoubt(route string, spots []Spot) (open []Spot) {
 	return open
 }
 
+// IsCertain reports whether a route is certain to differ at one of some spots.
+func (f Findings) IsCertain(route string, spots []Spot) bool {
+	return slices.ContainsFunc(f.of(route).Counts, func(c Count) bool { return c.Certain() && slices.Contains(spots, c.Spot) })
+}
+
 func (r *Route) difference(name string, c Count) Difference {
 	return Difference{name, Spot{withoutTags(c.Path), c.Kind}, c.Old, c.New, max(c.Samples, 1), max(r.Compared, c.Samples, 1)}
 }

@@ -14,6 +14,7 @@ const summedHashes = 64
 // census counts values by their hashes, in the order of those. If it is Cut it has only the least, so each run chooses the same values.
 type census struct {
 	Hashes []hashCount
+	Total  int
 	Cut    bool
 }
 
@@ -41,6 +42,7 @@ func (c *census) find(hash uint32) (at int, found bool) {
 }
 
 func (c *census) add(more hashCount, most int) {
+	c.Total += int(more.Count)
 	at, found := c.find(more.Hash)
 	if found {
 		c.Hashes[at].Count += more.Count
@@ -51,6 +53,14 @@ func (c *census) add(more hashCount, most int) {
 	}
 }
 
+func (c *census) merge(other census, most int) {
+	total := c.Total + other.Total
+	for _, h := range other.Hashes {
+		c.add(h, most)
+	}
+	c.Total, c.Cut = total, c.Cut || other.Cut
+}
+
 func (c *census) count(hash uint32) (count int, known bool) {
 	at, found := c.find(hash)
 	if found {
@@ -59,15 +69,23 @@ func (c *census) count(hash uint32) (count int, known bool) {
 	return 0, !c.Cut || at < len(c.Hashes)
 }
 
-// missed counts the values that both others have, and c is known to lack.
-func (c *census) missed(a, b *census) (total int) {
+// missed returns the least number of values that both others have, and c lacks.
+func (c *census) missed(a, b *census) (lacking int) {
+	// Values past the cut are unknown, but there are only so many of them.
+	beyond := 0
 	for _, h := range a.Hashes {
 		other, _ := b.count(h.Hash)
 		if own, known := c.count(h.Hash); known {
-			total += max(min(int(h.Count), other)-own, 0)
+			lacking += max(min(int(h.Count), other)-own, 0)
+		} else {
+			beyond += min(int(h.Count), other)
 		}
 	}
-	return total
+	uncounted := c.Total
+	for _, h := range c.Hashes {
+		uncounted -= int(h.Count)
+	}
+	return lacking + max(beyond-uncounted, 0)
 }
 
 // losesSteadyValues reports whether the new run lacks far more of what the other two share than the old runs do.

@@ -30,16 +30,17 @@ func TestValuesThatVaryDoNotHideTheSteadyOnesOfTheirColumn(t *testing.T) {
 		was, now       column
 		differs, lacks bool
 	}{
-		"one token, and the rest blanked":    {was: first(1, token, name), now: first(1, token, blank), differs: true},
-		"some tokens, and the rest blanked":  {was: first(40, token, name), now: first(40, token, blank), differs: true},
-		"half tokens, and the rest blanked":  {was: first(rows/2, token, name), now: first(rows/2, token, blank), differs: true},
-		"half tokens, and the rest changed":  {was: first(rows/2, token, name), now: first(rows/2, token, func(i, _ int) string { return name(-i, 0) }), differs: true},
-		"one token, and two values made one": {was: first(1, token, onOrOff), now: first(1, token, off), differs: true},
-		"one token, and one value switched":  {was: first(1, token, onOrOff), now: first(1, token, first(3, off, onOrOff)), differs: true},
-		"one token, and the same":            {was: first(1, token, name), now: first(1, token, name)},
-		"some tokens, and the same":          {was: first(40, token, name), now: first(40, token, name), lacks: true},
-		"a token for each row, then one":     {was: first(rows/2, token, name), now: first(rows/2, once, name), lacks: true},
-		"a series that begins at the time":   {was: shifted, now: shifted, lacks: true},
+		"one token, and the rest blanked":     {was: first(1, token, name), now: first(1, token, blank), differs: true},
+		"some tokens, and the rest blanked":   {was: first(40, token, name), now: first(40, token, blank), differs: true},
+		"half tokens, and the rest blanked":   {was: first(rows/2, token, name), now: first(rows/2, token, blank), differs: true},
+		"half tokens, and the rest changed":   {was: first(rows/2, token, name), now: first(rows/2, token, func(i, _ int) string { return name(-i, 0) }), differs: true},
+		"one token, and two values made one":  {was: first(1, token, onOrOff), now: first(1, token, off), differs: true},
+		"one token, and two values made many": {was: first(1, token, onOrOff), now: first(1, token, name), differs: true},
+		"one token, and one value switched":   {was: first(1, token, onOrOff), now: first(1, token, first(3, off, onOrOff)), differs: true},
+		"one token, and the same":             {was: first(1, token, name), now: first(1, token, name)},
+		"some tokens, and the same":           {was: first(40, token, name), now: first(40, token, name), lacks: true},
+		"a token for each row, then one":      {was: first(rows/2, token, name), now: first(rows/2, once, name), lacks: true},
+		"a series that begins at the time":    {was: shifted, now: shifted, lacks: true},
 	} {
 		for _, summed := range []bool{false, true} {
 			outcome := func(run int, value column) Outcome {

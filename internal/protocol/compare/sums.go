@@ -175,10 +175,7 @@ func (s *Sums) merge(other *Sums) {
 	for i, sum := range other.Lots {
 		s.Lots[i] += sum
 	}
-	for _, h := range other.Census.Hashes {
-		s.Census.add(h, summedHashes)
-	}
-	s.Census.Cut = s.Census.Cut || other.Census.Cut
+	s.Census.merge(other.Census, summedHashes)
 	if other.Items != nil {
 		s.Items = orNew(s.Items)
 		s.Items.merge(other.Items)

@@ -67,7 +67,7 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 				stale.Add(outdated)
 			}
 			r.askIfResting(f, n)
-		case n.Report.Storage.Damage != "":
+		case n.Report.Storage.Damage != "" && !f.LeavesDamage(n):
 			unheld.Add(damaged{n.Name, n.Report.Storage.Damage})
 		case n.CannotRead() && !f.Newest.SkipsStops():
 			unheld.Add(unreadable{n.Name})
@@ -88,6 +88,7 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 			if n.Report.Storage.LogLag < timing.Heartbeat/4 {
 				r.Ask = append(r.Ask, n.Name)
 			}
+		case f.LeavesDamage(n):
 		// Safeguard: the restore gate.
 		case n.Report.Storage.Restoring > 0:
 			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # One idle cell's pack is lost for good. on-call.md: "If it is lost for good, delete or replace its cells, which `fleet query` names".
-# The operator tries a rollback, and then each repair. CONTROL=1 leaves the pack alone.
+# The operator rolls back, which must work, and then tries each repair. CONTROL=1 leaves the pack alone.
 from rig import *
 c = Cluster(); c.fleet(app(), rollout={'watch': '1s', 'rehearse': '1s'}); c.cli('env', 'set', 'bank', 'MARK=bad', '--accept', 'all', '--wait')
 packs = lambda: {k for k in c.objects('data/') if '/packs/' in k}
@@ -10,9 +10,7 @@ if not CONTROL: assert c.s3('DELETE', pack)[0] < 300
 for p in glob.glob(c.dir + '/host*/**', recursive=True):
     if os.path.isfile(p) and os.path.getsize(p) == len(good): os.remove(p)
 [c.kill(n['pid']) for n in c.nodes()]; time.sleep(8); r = c.req('GET', '/alice/log'); say(r[:2]); assert r[0] == (200 if CONTROL else 503), r
-first = c.show('rollback', 'bank', '--wait', '--timeout', '70s', n=400); say(state(c))
-if first.returncode:
-    c.show('fleet', 'query', 'bank', 'SELECT 1', timeout=15); new = ledger_file(TMP + '/b.db', 'new')
-    pmap(lambda a: c.show('cell', *a, timeout=80), [('import', 'bank', 'alice', new, '--replace'), ('delete', 'bank', 'alice', '--yes')])
-    c.show('rollout', 'resume', 'bank', '--force', timeout=10); time.sleep(5); say(state(c).splitlines()[0])
-c.post('/bob/add?id=x'); verdict(not first.returncode, f'the rollback exited {first.returncode}; bob, who is sound, has {c.log("bob")}')
+c.cli('rollback', 'bank', '--wait', '--timeout', '70s'); c.post('/bob/add?id=x'); assert c.log('bob') == ['x']
+new = ledger_file(TMP + '/b.db', 'new')
+codes = [c.show('cell', *a, timeout=80).returncode for a in [('import', 'bank', 'alice', new, '--replace'), ('delete', 'bank', 'alice', '--yes')]]
+verdict(not any(codes), f'replacing and deleting the cell exited {codes}')

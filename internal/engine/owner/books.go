@@ -44,6 +44,7 @@ type books struct {
 	// lateLoads counts the ranges that were loaded only after a failure.
 	lateLoads atomic.Uint64
 	large     largeCommits
+	failed    failedReads
 }
 
 func newBooks(l *life, t *table, journal *nodelog.Writer, library *library) *books {

@@ -130,7 +130,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	// Safeguard: the janitor.
 	go janitor.run()
 	go janitor.sweepSpools()
-	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, inBackground(books.recheckDamage), volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	c.Calendar.AskStoreBy(l.storeClock)
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},

@@ -18,7 +18,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/sim/remote"
 	"sluice.dev/sluice/internal/sim/world"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestALeaseThatIsOlderThanItsLogIsDamage(t *testing.T) {
@@ -165,13 +164,12 @@ func (s *script) forgetRevisions(n *node) {
 	state, err := record.Read[nodelog.State](ctx, s.truth(), key)
 	s.must(err)
 	without := state.Value
-	without.Leases = nil
+	without.Leases, without.Saved = nil, 0
 	_, err = record.Swap(ctx, s.truth(), key, state, without)
 	s.must(err)
 }
 
-func TestK1_6ALeaseFromJustBeforeTheLastPackPassesWithoutRevisions(t *testing.T) {
-	var recovered error
+func TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
 	play(t, func(s *script) {
 		older := s.copyLease()
 		s.writeMany(s.a, 1)
@@ -179,12 +177,37 @@ func TestK1_6ALeaseFromJustBeforeTheLastPackPassesWithoutRevisions(t *testing.T)
 		s.a.Kill()
 		s.Run(time.Second)
 		s.forgetRevisions(s.a)
+		newest := s.copyLease()
 		older()
-		if recovered = s.wait(s.recover(s.a, s.c)); !errors.Is(recovered, record.ErrDamaged) {
-			s.must(recovered)
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+			t.Fatalf("the recovery ended with %v", err)
 		}
+		newest()
+		s.must(s.wait(s.recover(s.a, s.c)))
+		s.expect(s.c, 1)
 	})
-	testkit.KnownIssue(t, recovered == nil, "the recovery of the older lease ended with %v", recovered)
+}
+
+// With more rounds the swap that never lands is a merge's, as well as a checkpoint's.
+func TestAPackWhoseSwapNeverLandedIsNoDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
+	for rounds := 1; rounds <= 12; rounds++ {
+		play(t, func(s *script) {
+			swaps, writes := 0, 0
+			s.while(s.a.Process, "PUT", "leases/", func(f *world.Fate) {
+				swaps++
+				f.Lost = swaps > rounds
+			})
+			for swaps <= rounds {
+				s.writeMany(s.a, 1)
+				writes++
+				s.Run(time.Minute)
+			}
+			s.a.Kill()
+			s.forgetRevisions(s.a)
+			s.must(s.wait(s.recover(s.a, s.c)))
+			s.expect(s.c, writes)
+		})
+	}
 }
 
 func TestAnOlderLeaseIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {

@@ -119,6 +119,11 @@ func (r *Remains) KnowsRevisions(span keyspace.Range) bool {
 	return !state.emptied() && !state.LetsGo && (state.Trim == 0 || state.Leases[span] > 0)
 }
 
+// PredatesRevisions reports whether the log was trimmed by Sluice 0.2.0 or earlier. Later versions set State.Saved in each trim.
+func (r *Remains) PredatesRevisions() bool {
+	return r.state.Value.Trim > 0 && r.state.Value.Saved == 0
+}
+
 // TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
 func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
 	if stored.Revision < r.state.Value.Leases[stored.Value.Range] {

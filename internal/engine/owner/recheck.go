@@ -54,9 +54,10 @@ func (f *failedReads) all() []cellRead {
 }
 
 // readCell is library.cellBytes. It leaves a read that meets damage to recheckDamage.
+// A preview does not: it cannot sleep while it reports damage, and would keep a sibling's place.
 func (b *books) readCell(ctx context.Context, r cellRead, pieces []pack.Piece, tail []patch.Patch) ([]byte, error) {
 	data, err := b.library.cellBytes(ctx, pieces, tail, r.from, r.to)
-	if errors.Is(err, record.ErrDamaged) {
+	if errors.Is(err, record.ErrDamaged) && !b.Confined {
 		b.failed.add(r)
 	}
 	return data, err

@@ -24,7 +24,7 @@ import (
 const corruptCellBytes = 100_000
 
 // withCorruptCell runs a test on an engine that has taken the cell "a", of which one block is corrupt, and has not read it.
-func withCorruptCell(t *testing.T, test func(t *testing.T, e *Engine, putBack func())) {
+func withCorruptCell(t *testing.T, confined bool, test func(t *testing.T, e *Engine, putBack func())) {
 	dirs := []string{t.TempDir(), t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, all := t.Context(), []keyspace.Range{keyspace.Root}
@@ -36,7 +36,7 @@ func withCorruptCell(t *testing.T, test func(t *testing.T, e *Engine, putBack fu
 		corrupt := bytes.Clone(data)
 		corrupt[0]++
 		succeed(first.Store.Bucket.Put(ctx, key, corrupt, bucket.Condition{}))
-		e := succeed(Start(ctx, Config{Node: lease.Node{Name: "next", Release: 1}, Store: first.Store, Disk: shelf.Dir(dirs[1]), Log: first.Log, Tuning: first.Tuning}))
+		e := succeed(Start(ctx, Config{Node: lease.Node{Name: "next", Release: 1}, Store: first.Store, Disk: shelf.Dir(dirs[1]), Confined: confined, Log: first.Log, Tuning: first.Tuning}))
 		succeed(0, e.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: "next"}, Ranges: all}))
 		test(t, e, func() { succeed(e.Store.Bucket.Put(ctx, key, data, bucket.Condition{})) })
 	})
@@ -69,7 +69,7 @@ func TestDamageIsReportedUntilItIsMended(t *testing.T) {
 	for reader, open := range readers {
 		for name, mend := range mends {
 			t.Run(reader+"/"+name, func(t *testing.T) {
-				withCorruptCell(t, func(t *testing.T, e *Engine, putBack func()) {
+				withCorruptCell(t, false, func(t *testing.T, e *Engine, putBack func()) {
 					wantDamage(t, open(t, e))
 					for second := range 120 {
 						if time.Sleep(time.Second); !strings.Contains(e.damage.recent(), "packs/") {
@@ -87,7 +87,7 @@ func TestDamageIsReportedUntilItIsMended(t *testing.T) {
 }
 
 func TestAnImageWhosePackHasBeenReplacedShowsNoDamage(t *testing.T) {
-	withCorruptCell(t, func(t *testing.T, e *Engine, putBack func()) {
+	withCorruptCell(t, false, func(t *testing.T, e *Engine, putBack func()) {
 		putBack()
 		stale := imageOfA(t, e)
 		stale.Pieces[0].Pack.Revision += 1000
@@ -98,10 +98,20 @@ func TestAnImageWhosePackHasBeenReplacedShowsNoDamage(t *testing.T) {
 	})
 }
 
+func TestAPreviewsDamageLapsesSoThatItCanSleep(t *testing.T) {
+	withCorruptCell(t, true, func(t *testing.T, e *Engine, _ func()) {
+		wantDamage(t, succeed(e.Begin(t.Context(), "a")))
+		first := e.damage.recent()
+		if time.Sleep(damageShows); first == "" || e.damage.recent() != "" {
+			t.Errorf("it reports %q, and then %q", first, e.damage.recent())
+		}
+	})
+}
+
 func TestDATA40DamageIsStillReportedAfterItsCellHasMoved(t *testing.T) {
 	var reported string
 	dir := t.TempDir()
-	withCorruptCell(t, func(t *testing.T, e *Engine, _ func()) {
+	withCorruptCell(t, false, func(t *testing.T, e *Engine, _ func()) {
 		ctx, all := t.Context(), []keyspace.Range{keyspace.Root}
 		wantDamage(t, succeed(e.Begin(ctx, "a")))
 		succeed(0, e.Handoff(ctx, control.HandoffOrder{Order: control.Order{Target: "next"}, Moves: []control.Move{{Ranges: all}}}))

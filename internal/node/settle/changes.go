@@ -114,8 +114,14 @@ func inRound[T any](ctx context.Context, st *Settler, scope letters.Scope, work 
 	return result, command.ForOperator(nil, err, false)
 }
 
-// nameOf returns an empty name for a cell that neither exists nor has any history.
+// nameOf is findName that also returns an empty name if damage hides it.
 func (p *round) nameOf(ctx context.Context, id cellops.CellID) (string, error) {
+	name, err := p.findName(ctx, id)
+	return name, restore.UnlessUnreadable(err)
+}
+
+// findName returns an empty name for a cell that neither exists nor has any history.
+func (p *round) findName(ctx context.Context, id cellops.CellID) (string, error) {
 	if name, ok := p.names[id]; ok {
 		return name, nil
 	}
@@ -128,7 +134,7 @@ func (p *round) nameOf(ctx context.Context, id cellops.CellID) (string, error) {
 			return c.Cell, nil
 		}
 	}
-	return "", restore.UnlessUnreadable(err)
+	return "", err
 }
 
 // locate returns the IDs of the range's cells that have the Check of a wanted one.
@@ -276,9 +282,12 @@ func (p *round) had(ctx context.Context, questions []letters.HadQuestion) ([]let
 
 // answer fills in what one cell has had. It leaves the answers empty if the cell has left no trace.
 func (p *round) answer(ctx context.Context, asked []letters.HadQuestion, answers []letters.HadAnswer) error {
-	name, err := p.nameOf(ctx, asked[0].To)
+	name, err := p.findName(ctx, asked[0].To)
 	if name == "" {
-		return err
+		for i := range answers {
+			answers[i].Hidden = kernel.IsDamage(err)
+		}
+		return restore.UnlessUnreadable(err)
 	}
 	var earlier, replaced []letters.Ledger
 	if slices.ContainsFunc(asked, func(q letters.HadQuestion) bool { return q.Earlier }) {
@@ -301,6 +310,8 @@ func (p *round) answer(ctx context.Context, asked []letters.HadQuestion, answers
 		answer := letters.HadAnswer{Name: name, Had: had, Earlier: hadInAny(earlier, q.From), Once: hadInAny(replaced, q.From).Union(had.Letters)}
 		if len(target) > 0 {
 			answer.Had = target[0].Had[q.From.Check]
+		} else {
+			answer.Hidden = err != nil
 		}
 		answers[i] = answer
 	}

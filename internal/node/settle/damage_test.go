@@ -30,3 +30,15 @@ func TestADamagedCellOfAnAppWithoutMailIsNotListed(t *testing.T) {
 		w.Expect(w.Request("a", "/read"), "200 n=1.")
 	})
 }
+
+func TestAnUndoneLetterToADamagedCellIsListed(t *testing.T) {
+	InWorld(t, Mailer(nil), func(_ *testing.T, w *World) {
+		w.Expect(w.Mailing("a", "b kept"), "200")
+		w.ExpectLog(Archived, "b", "a:kept")
+		then := Moment()
+		w.Expect(w.Mailing("a", "b extra"), "200")
+		w.ExpectLog(Archived, "b", "a:kept a:extra")
+		w.Damage("b")
+		w.PlanMail(BackTo(then), "a").Run("unknown a>b 2-2")
+	})
+}

@@ -17,7 +17,7 @@ const (
 	Missing Kind = "missing"
 	// Extra letters stay with their recipient, although their sending is undone.
 	Extra Kind = "extra"
-	// Unknown letters were handled by an earlier version of Sluice, or their sender's history is damaged, or they are older than their recipient remembers.
+	// Unknown letters were handled by an earlier version of Sluice, or their sender's history or their recipient is damaged, or they are older than their recipient remembers.
 	// They are not delivered again, and some may be missing.
 	Unknown Kind = "unknown"
 )

@@ -21,6 +21,8 @@ type Pair struct {
 	// Had is the recipient's, once the restore is done. HadEarlier has what it had before it was deleted, as far as that can matter.
 	Had        Had   `json:"had"`
 	HadEarlier Spans `json:"hadEarlier,omitempty"`
+	// HadHidden is HadAnswer.Hidden.
+	HadHidden bool `json:"hadHidden,omitempty"`
 	// HadOnce has what it had when it was asked and, if asksOfThePast, before any deletion or restore in its history.
 	HadOnce Spans `json:"hadOnce,omitempty"`
 	// SentByNow is set in a preview, during which mail goes on. It is the sender's path, read after all that the recipient has said.
@@ -86,6 +88,9 @@ func (p Pair) Decide(sent Sent, history cellops.Steps) Decision {
 	undone := p.undone(sent)
 	// A restore to after a deletion brings back that the deleted cell sent its letters.
 	d.Extra = undone.Intersect(p.Had.Letters).Minus(pathsTo(p.To.Cell, p.Past.lives))
+	if p.HadHidden { // It may have had any of them.
+		d.Missing, d.Unknown = nil, d.Unknown.Union(d.Missing).Union(undone.Minus(pathsTo(p.To.Cell, p.Past.lives)))
+	}
 	if p.Recipient == nil {
 		return d
 	}

@@ -88,7 +88,7 @@ func (p Pair) asksOfThePast() bool {
 // Answered returns the pair with what its recipient has said. In a preview, a recipient that changes has already said what it will have had.
 func (p Pair) Answered(a HadAnswer, scope Scope) Pair {
 	if !scope.Preview || p.Recipient == nil {
-		p.Had = a.Had
+		p.Had, p.HadHidden = a.Had, a.Hidden
 	}
 	p.HadEarlier, p.HadOnce, p.Purged = p.HadEarlier.Union(a.Earlier), a.Once, a.Purged
 	p.Traceless, p.To.Name = a.Name == "", cmp.Or(p.To.Name, a.Name)

@@ -85,6 +85,8 @@ type HadQuestion struct {
 type HadAnswer struct {
 	Name string `json:"name,omitempty"`
 	Had  Had    `json:"had"`
+	// Hidden says that damage hides what the cell has had, and perhaps its name.
+	Hidden bool `json:"hidden,omitempty"`
 	// Earlier is what the cell's EarlierLives had, and Once what its Replaced states and its present one have.
 	Earlier Spans `json:"earlier,omitempty"`
 	Once    Spans `json:"once,omitempty"`

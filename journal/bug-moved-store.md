@@ -61,10 +61,20 @@ The new gateways cannot use those nodes, since they fail to prove that they shar
 
 ## K1.6: A log of 0.2.0
 
-`TestK1_6ALeaseFromJustBeforeTheLastPackPassesWithoutRevisions` shows it. A lease that is two packs behind is refused already.
+**How it showed.** In the simulation, a lease from just before the last checkpoint was recovered without that checkpoint's writes, if the node's record had no revisions. A lease that is two packs behind was refused already.
+On real processes of 0.2.0, a cell then answered 200 with none of its 4 writes. With the fix it answers 503, and has all 4 once the newest lease is back.
 
-**The attempt** refused a lease beside a pack of its very next revision, wherever the node's record has no revision. That ended the bug. But sound ranges were then called damaged after ordinary crashes, within six seeds each of `Bulky` (5105) and `Large` (5103), so it was undone.
+**The first attempt** refused a lease beside a pack of its very next revision, wherever the node's record has no revision. Sound ranges were then called damaged after ordinary crashes, within six seeds each of `Bulky` (5105) and `Large` (5103), so it was undone.
 
-**No whole fix exists.** A large commit is only in its pack. If its swap never landed, the store has the same objects as if it had landed and the lease was put back, and the first must open.
+**Fix.** The fencer now reads such a pack's index. It refuses the lease only if the pack has a commit that neither the lease's packs nor the log's tail have. A checkpoint or a merge whose swap never landed has none.
+Only the lost lease said where the index begins, so it is searched for by the hash in the pack's name.
+The check is made only for a log that was trimmed without `Saved`, which every version since 0.3.0 sets. So it does not touch today's crashes, which were what undid the first attempt.
 
-**Not tried.** For other commits, the taker could compare the pack's index with the log's tail. Only the lost lease says where that index begins, so it would have to be searched for.
+**Cost.** The recovery of such a log takes one more listing for each range, and reads the indexes if it finds such a pack. Sound data can be refused, if the last run of 0.2.0 or 0.1.0 was killed between an upload and its swap, and:
+
+- the pack was that of a large import, or of a handoff through the store whose last commit was not yet in the log. The store then has the same objects as if the swap had landed and the lease was put back; or
+- its index is over 1 MiB, where the search stops.
+
+The error names the pack, and the range opens once that is deleted. Nothing acknowledged is only in such a pack.
+
+**Tests.** `TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions` failed without the fix. `TestAPackWhoseSwapNeverLandedIsNoDamageThoughItsNodeRecordedNoRevisions` fails if either the tail or the lease's packs are left out of the comparison.

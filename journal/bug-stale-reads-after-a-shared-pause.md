@@ -20,6 +20,18 @@ More pings only change which machines must pause together.
 
 Nine tests of the simulation failed, among them `TestAStoreThatTurnsSlowOnlySlowsRequests`. A slow store is an ordinary fault, and failing requests there is the worse bug, so the change was undone.
 
-**Not tried.** A shared GET of the node's record, for requests that write nothing, would spare the writes. Reads would still wait for the store, which `TestAnIdleNodesReadsDoNotWaitOnAnyStore` and the limit of 0.1 s above forbid.
+**The second attempt** kept the lease, and had each request that writes nothing also wait for a GET of the node's record, begun after the request and shared by all who waited.
+A fencer marks that record first, so the fenced node answered no read. Writes were as fast as before, but reads were not. The times are simulated.
+
+| store | reads | failed requests as the store turned slow |
+| --- | --- | --- |
+| prompt | 26 ms | |
+| 2 s a call | 4.0 s, and 8.1 s at first | none |
+| 5 s a call | 10 s, and 15 s at first | 53 with 3 nodes, 46 with 6 |
+
+`TestAStoreThatTurnsSlowOnlySlowsRequests` and `TestAnIdleNodesReadsDoNotWaitOnAnyStore` failed in every case, so it was undone too.
+
+**No fix can pass those tests.** By the argument above, a read that is never stale waits for a call to the store that began after it. That takes 2 s on a store of 2 s a call, where the first test allows 0.1 s.
+The second allows 10 ms on any store. So a fix must withdraw the promise that reads do not wait for the store.
 
 **Test.** `TestK2_1AFencedNodeWhoseClocksStoodStillAnswersReads`.

@@ -91,6 +91,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A release with every cell did not count as having them](bug-release-behind-a-task.md)
 - [A rollback passed a trial that never ran](bug-rollback-passes-untried.md)
 - [A second rollback skipped its trial](bug-second-rollback-is-not-tried.md)
+- [A restore beside a damaged recipient listed no extra letter](bug-damaged-recipient-hides-extra-letter.md)
 - [A damaged cell moved with no trial of its migration, and the status forgets damage (DATA40)](bug-damaged-cell-moves-untried.md)
 - [A large file that came during a handoff moved untried](bug-large-import-moves-untried.md)
 - [A rollback that keeps its nodes leaves a cell suspended (DATA41)](bug-renumbered-node-keeps-suspension.md)

@@ -7,7 +7,7 @@
 **Cause.** A successor read the black box from the dead node's directory, which only one on the same host can.
 
 **Fix.** A supervisor that sees a node end lists its black box and the headings of its crash trace, compressed to a few hundred bytes (`launch/remains.go`). The leader passes them on in the
-order to recover. Neither decodes them. What a panic said is left out, and so is all of a preview's. Decoding them in the supervisor would tie it to the app's version of the library.
+order to recover. Neither decodes them. What a panic said is left out, and so was [all of a preview's](bug-preview-never-suspends.md). Decoding them in the supervisor would tie it to the app's version of the library.
 
 **Cost.** A supervisor reads two small files before it lists an exit. It takes a new supervisor and controller, and a rebuilt app.
 

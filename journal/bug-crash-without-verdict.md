@@ -31,4 +31,7 @@ by the time that a supervisor returns, the exit still counts. A node that the li
 **What remains:** if `sluice-parent` is killed too, the status is lost as before (K2.12). The kernel gives it only to a parent or to the holder of a pidfd, and the node's log is the same after `os.Exit` as after a kill.
 With both witnesses dead, a later supervisor can only guess. Guessing a crash is the first option above.
 
+A later try had the node note its own exit. `os.Exit` does run the hooks of `internal/runtime/exithook`, but Go 1.26's linker refuses a program that names them: `invalid reference to internal/runtime/exithook.Add`.
+Each app would have to be built with `-checklinkname=0`, and to depend on the runtime's private layout. So it was left out.
+
 **Tests:** `TestAnExitThatNoSupervisorSeesGetsAVerdict`, `TestAnExitWithNoSupervisorIsToldFromAKill`, `TestNodesOutliveTheirParent`, `TestAPanicIsACrashWhoeverStartedTheNode`, `TestAnExitThatNobodySawIsACrashIfTheLogEndsInAPanic`, `TestARestartedSupervisorTellsAnExitFromAKill`, `TestAnAppsOwnExitIsACrashUnderANewLeader`.

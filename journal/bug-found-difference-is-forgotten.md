@@ -9,3 +9,15 @@ On a very busy machine, the tester's case got its release through in a later run
 If the node and the leader die before any trial has been reported, the samples are lost unnoticed, which is part of GATE2. Saving every route that is owed would hold sound releases whenever a purge took a sample.
 
 `TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease` shows it.
+
+## The route was kept, but not its sample
+
+Another tester of the gate (a model) had a release blank a value that one cell has. The comparison found that, and other cells' requests then took the sample's place. After a change of leader, or of an unrelated secret,
+those requests settled the route, and the release went out.
+
+A node already kept each sample that had looked different, for five minutes and for the repeats of one comparison. It now keeps one that was not put down to chance for a week, and each later comparison tries it first.
+A trial with no difference clears it. Holding the program outright is still no option, since a setting may be the fix.
+
+**Cost.** Up to 16 samples stay in a node's memory beside its budget, until a purge of their cells or that week's end. A sample that has left with its node or its cell is settled by any other of its route, which is part of GATE2.
+
+`TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace` fails without the fix.

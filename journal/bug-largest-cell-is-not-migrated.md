@@ -15,3 +15,10 @@ A migration that writes over 48 MiB in one cell cannot be compared, and waits at
 A sound migration that doubles a cell of 30 MB was held in 2 of 2 dry runs, as `unfinished`, since its repeats did not fit. With 20 MB it passed. The hold stays, since nothing of that write has been seen.
 
 **Tests.** `TestANewMigrationIsDueOnALargeCellOfEachSize` and `TestALargeCellThatIsLeftOutIsListedBesideOnesThatWereCompared` failed before.
+
+## Among many small cells
+
+Another tester of the gate (a model) put cells of 6 and 20 MB among 300 small ones, and a migration that deleted rows of the first passed. A round chose its cells evenly by rank, so only the largest large cell became a sample.
+It now also takes the largest of each size. `TestALargeCellOfEachSizeIsChosenAmongManySmallOnes` failed before.
+
+A cell that is too large to try is still left out with no word, unless all are (GATE2). Its sample would be listed at each deploy, even with no new migration, and its skip would count as the route's trial.

@@ -23,7 +23,7 @@ Now the supervisor reads the number from each node's box four times a second, an
 So a failover asks the host nothing, and a watch does not wait for the disk. A node is silent for longer before it is given up than the number takes to arrive.
 Asking the host during the failover was rejected, since a host that has just fallen silent would hold that up.
 
-The box of a preview is still not read, since its files are not trusted. Nor is one in a copy of a supervisor's directory.
+The box of a preview is read only [once its node has ended](bug-preview-never-suspends.md), since its files are not trusted. None is read in a copy of a supervisor's directory.
 DATA22's second script in `test/known` shows a preview that serves 25 of 30 writes. To read its number as untrusted input was not tried. A false one could harm only that preview.
 
 `TestAHostTellsHowFarANodesLogIsSaved` and `TestASuccessorIsToldWhatTheHostKnowsOfAHungNodesLog` show the two halves.

@@ -22,7 +22,7 @@ A key that the old release writes in some rows, and the new one in more, is a di
 **Tests.** `TestSumsShowWhatTheRowsWould` compares each of its cases both ways, and 13 of its 14 failed before. The tester's two scripts pass.
 
 **A second hole.** A tester of the mend (a model) had one of 17,000 rows hold a time, and a release that blanked the others passed: a column's values had one sum. They now also go into 64 lots by their hashes.
-A few values that vary spoil a few lots, and the column differs if far more have changed. If more than about a dozen values vary, the column is still noise, though rows that travel would show the difference.
+A few values that vary spoil a few lots, and the column differs if far more have changed. If more than about a dozen values varied, the column was still noise, which took [another fix](bug-noise-hides-its-column.md).
 The same tester had `1.0` for `1` hold a sound release, so a number is now summed by its value. `TestAFewValuesThatVaryDoNotHideTheirColumn` and a case of `TestALargeWriteIsComparedByItsSums` show these.
 
 **Memory.** With a write of 5 MB of very wide JSON, the serving node peaked at 133 MiB, against 416 before the sums. Three sealed processes took 353 to 405 MiB each, against about 100.

@@ -106,6 +106,8 @@ and [the journal's index](README.md) has the design decisions.
 - [GATE15: One large, busy cell holds every release](bug-large-cell-holds-every-release.md)
 - [GATE11: A dry run took a live node to twice its limit](bug-dry-run-swells-live-node.md)
 - [The sums of a large write hid a wiped document](bug-sums-hide-a-wiped-document.md)
+- [Values that varied hid the rest of their column](bug-noise-hides-its-column.md)
+- [A bad release took a route's samples out of its fix's comparison](bug-bad-release-takes-the-samples.md)
 - [A migration passed with no word that the largest cell was left out](bug-largest-cell-is-not-migrated.md)
 - [A sample that asked a deleted cell held every release](bug-deleted-cell-holds-every-release.md)
 - [A release that got cells during a comparison was left out of it](bug-late-holder-is-not-compared.md)
@@ -119,6 +121,7 @@ and [the journal's index](README.md) has the design decisions.
 - [U2, J30: `App.Check` stopped looking at cells long before they moved](bug-check-stops-before-the-move.md)
 - [N4: A setting that mended a bad one was judged bad, among cells that had always failed](bug-chronic-cells-stop-a-mending-setting.md)
 - [R6: A panic gave no verdict after a leader or a supervisor had restarted](bug-crash-without-verdict.md)
+- [A canary that no longer started got no verdict](bug-canary-that-cannot-restart.md)
 - [R7: A program that shared a bad one's fault passed](bug-heir-of-a-bad-program-passes.md)
 - [A sound release was judged to crash, and a holder could miss a second crash](bug-killed-successors-blamed.md)
 - [Short-lived leaders put a verdict off without end](bug-leaders-put-a-verdict-off.md)
@@ -151,6 +154,7 @@ and [the journal's index](README.md) has the design decisions.
 ## Failures and clocks
 
 - [J20: A cell that killed its node was not blamed on another host](bug-cell-kills-nodes-on-other-hosts.md)
+- [A cell that crashed a preview was never suspended](bug-preview-never-suspends.md)
 - [N22: A clock that was ahead for a moment delays mail and `ErrTaskLost` by as much](bug-clock-ahead-delays-rechecks.md)
 - [A host that got only small packets from the gateways was `Healthy`](bug-large-packets-lost-is-healthy.md)
 - [J37: Nothing noticed a change to the link's messages](bug-link-changes-unnoticed.md)

@@ -19,3 +19,15 @@ func TestGATE2AValueThatVariesHidesNoOtherInALargeWrite(t *testing.T) {
 	got := Runs{Old: outcome(0, "Ada"), New: outcome(1, ""), Again: outcome(2, "Ada")}.Compare(program)
 	testkit.KnownIssue(t, !slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "a blanked name gives %+v", got)
 }
+
+func TestGATE14ATokenForEachRowBesideSteadyValuesIsNoDifference(t *testing.T) {
+	outcome := func(run, step int) Outcome {
+		table := Table{Columns: []string{"value"}}
+		for i := range maxRowBytes/valueBytes/2 + 1 {
+			table.Written = append(table.Written, []any{fmt.Sprint("token ", run, " of ", i*step)}, []any{fmt.Sprint("name ", i)})
+		}
+		return Outcome{Ending: Succeeds, Tables: map[string]Table{"settings": table.Condensed()}}
+	}
+	got := Runs{Old: outcome(0, 0), New: outcome(1, 1), Again: outcome(2, 0)}.Compare(program)
+	testkit.KnownIssue(t, slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "it gives %+v", got)
+}

@@ -303,3 +303,22 @@ test("a redirect that is not followed does not say how a lost try ended", async 
   mock.mockImplementationOnce(() => Promise.reject(new TypeError("lost")));
   await assert.rejects(send("http://127.0.0.1/", write), UnknownOutcomeError);
 });
+
+test("a slow repeat is given up before its cell forgets the key", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const givenUp: number[] = [];
+  const { mock } = t.mock.method(globalThis, "fetch", async (_: unknown, { signal }: { signal: AbortSignal }) => {
+    await once(signal, "abort");
+    givenUp.push(Date.now());
+    throw signal.reason;
+  });
+  mock.mockImplementationOnce(() => Promise.reject(new TypeError("lost")));
+  const began = Date.now();
+  const ended = assert.rejects(send("http://127.0.0.1/", { method: "POST", body: new Uint8Array(4_400_000) }), UnknownOutcomeError);
+  while (givenUp.length === 0) {
+    await setImmediate();
+    t.mock.timers.tick(mock.callCount() > 0 ? 1000 : 0);
+  }
+  await ended;
+  assert.equal(Math.round(((givenUp[0] ?? 0) - began) / 60_000), 8);
+});

@@ -94,14 +94,14 @@ async function awaitWhole(answer: Response, method: string, onProgress: () => vo
 /** In Node.js, a request passes on its caller's abort only until it is collected. */
 const requests = new WeakMap<Response, Request>();
 
-/** Makes one try, and gives it up after so many milliseconds of silence. */
-async function tryOnce(request: Request, body: Blob | null, silence: number): Promise<Response> {
+/** Makes one try, and gives it up after so many milliseconds of silence, or if its answer has not begun within the limit. */
+async function tryOnce(request: Request, body: Blob | null, silence: number, limit: number): Promise<Response> {
   const stop = new AbortController();
   const abort = (): void => {
     stop.abort(request.signal.aborted ? request.signal.reason : new DOMException("no answer came in time", "TimeoutError"));
   };
   request.signal.onabort = abort;
-  let timer = setTimeout(abort, silence + (body?.size ?? 0) / slowestBytesPerMilli);
+  let timer = setTimeout(abort, Math.min(silence + (body?.size ?? 0) / slowestBytesPerMilli, limit));
   try {
     const answer = await fetch(request, { body, signal: stop.signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy });
     requests.set(answer, request);
@@ -206,8 +206,10 @@ export async function send(input: string | URL | Request, options: SendOptions =
   request.signal.throwIfAborted();
   for (let failures = 1; ; failures++) {
     const silence = Math.min(Math.max(timeLeft(), shortestTry), longestTry);
+    // A repeat whose upload ended after the cell had forgotten its key would run as a new write.
+    const limit = writes && failures > 1 ? keyMillis + shortestTry - spent() : Infinity;
     const took = stopwatch();
-    let last = await tryOnce(request, body, silence).catch((error: unknown) => error);
+    let last = await tryOnce(request, body, silence, limit).catch((error: unknown) => error);
     const answer = last instanceof Response ? last : undefined;
     const meaning = answer ? meaningOf(answer) : "unknown";
     lostOne ||= meaning === "unknown";

@@ -109,16 +109,29 @@ func jsonFields(text string) (fields []slog.Attr, ok bool) {
 func textFields(text string) (fields []slog.Attr, whole bool) {
 	for whole = true; text != ""; text = strings.TrimLeft(text, " ") {
 		word, _, _ := strings.Cut(text, " ")
-		key, _, found := strings.Cut(word, "=")
-		if !found || key == "" {
+		key, rest, found := textKey(text, word)
+		if !found {
 			text, whole = text[len(word):], false
 			continue
 		}
 		var value string
-		value, text = textValue(text[len(key)+1:])
+		value, text = textValue(rest)
 		fields = append(fields, slog.String(key, value))
 	}
 	return fields, whole
+}
+
+// textKey returns the key with which a text and its first word begin, and what follows its =. Package slog quotes a key as it does a value.
+func textKey(text, word string) (key, rest string, found bool) {
+	if strings.HasPrefix(text, `"`) {
+		if key, rest = textValue(text); strings.HasPrefix(rest, "=") {
+			return key, rest[1:], true
+		}
+	}
+	if key, _, found = strings.Cut(word, "="); !found || key == "" {
+		return "", "", false
+	}
+	return key, text[len(key)+1:], true
 }
 
 // textValue returns the word or the quoted string with which a text begins.

@@ -73,3 +73,12 @@ func TestExplainingDecodesNoSecret(t *testing.T) {
 		t.Errorf("got %+v", e)
 	}
 }
+
+func TestAKeyMayBeQuoted(t *testing.T) {
+	for _, key := range []string{"order id", "a=b", `"`, ""} {
+		line := Parse(strings.TrimSpace(logged(false, "failed", key, "7 8", CellKey, "ada")))
+		if line.Time.IsZero() || line.Message != "failed" || line.Field(key) != "7 8" || line.Field(CellKey) != "ada" {
+			t.Errorf("with the key %q, the line is %+v", key, line)
+		}
+	}
+}

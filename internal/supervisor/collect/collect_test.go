@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/logs"
@@ -86,4 +87,35 @@ func TestForwardingDecodesNoSecret(t *testing.T) {
 	if strings.Count(got, "***") != 3 {
 		t.Errorf("got %s", got)
 	}
+}
+
+// gappy is an output that fails until a time.
+type gappy struct {
+	bytes.Buffer
+	until time.Time
+}
+
+func (g *gappy) Write(p []byte) (int, error) {
+	if time.Now().Before(g.until) {
+		return 0, io.ErrClosedPipe
+	}
+	return g.Buffer.Write(p)
+}
+
+func TestForwardingGoesOnOnceItsOutputIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, exited, out := t.TempDir(), make(chan struct{}), &gappy{until: time.Now().Add(time.Second)}
+		n := Node{Name: "n1", Log: filepath.Join(dir, "log"), Bookmark: filepath.Join(dir, "mark"), Exited: exited}
+		if err := os.WriteFile(n.Log, []byte("in the gap\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Minute, func() { close(exited) })
+		f := &Forwarder{
+			Out: out, Format: func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, nil) },
+			Mask: func(context.Context, Node) (*strings.Replacer, error) { return strings.NewReplacer(), nil },
+		}
+		if f.Follow(t.Context(), n); strings.Count(out.String(), "in the gap") != 1 {
+			t.Errorf("the output has %q", out)
+		}
+	})
 }

@@ -51,6 +51,7 @@ func (f *Forwarder) follow(ctx context.Context, n Node) error {
 	}
 	defer file.Close()
 	mark, _ := checked.ReadFile[bookmark](n.Bookmark) // Without one, the log is forwarded from its start.
+	failing := false
 	for running := true; ctx.Err() == nil; running = n.rest(ctx, forwardPause) {
 		lines, next, err := mark.read(file, !running)
 		if err != nil || next == mark && !running {
@@ -60,10 +61,16 @@ func (f *Forwarder) follow(ctx context.Context, n Node) error {
 			continue
 		}
 		skipped := max(next.Offset-mark.Offset-int64(len(lines)), 0)
-		if err := f.write(ctx, n, mask, string(lines), skipped); err != nil {
+		if err := f.write(ctx, n, mask, string(lines), skipped); err != nil && !running {
 			return err
+		} else if err != nil { // The output's reader may be restarting, or its disk full for now.
+			if !failing {
+				slog.Warn("cannot forward a node's log for now", "node", n.Name, "err", err)
+			}
+			failing = true
+			continue
 		}
-		mark = next
+		mark, failing = next, false
 		_ = checked.WriteFile(n.Bookmark, mark, false) // On a full disk, lines are repeated after a restart.
 	}
 	return nil

@@ -253,6 +253,9 @@ and [the journal's index](README.md) has the design decisions.
 - [A memo outlived the one that it was built from](bug-index-outlives-its-source.md)
 - [Edits to a memo that was too large to keep were never saved](bug-large-memo-has-many-copies.md)
 - [A preview's TLS socket never closed](bug-previews-tls-socket-stays-open.md)
+- [`send` saved a slow upload twice](bug-slow-repeat-outlasts-its-key.md)
+- [One failed write ended a node's forwarded log](bug-forwarding-ends-at-one-failure.md)
+- [A key with a space made an error be forwarded as information](bug-quoted-key-hides-an-error.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)
 - [`send` returned an answer whose body was gone](bug-send-loses-its-body.md)
 

@@ -24,3 +24,9 @@ Such a node is no longer started for the release that is being left, and one tha
 A third tester (a model) showed that this asked about the wrong release, both ways. A failed fix of such a canary locked the rollback out, and on a sound fleet a rollback passed untried because the migration's release had once crashed.
 The check is now skipped only if the release that is being left is bad. `TestARollbackLeavesAFailedFixOfACanaryWithAMigration` and
 `TestASecondRollbackIsHeldIfTheMigrationsReleaseNoLongerStarts` show the two ways, and both fail with the earlier rule.
+
+A fourth tester (a model) showed that the newest release is the wrong one to ask about too, since it may have no cell. After a deploy that never started, a breaking rollback passed untried.
+And a paused fix locked out the rollback of a canary whose cells were down. So the rule now looks at the cells: the check is skipped only if some are with a release that is bad or cannot run.
+`TestARollbackLeavesACanaryThatNoLongerStartsWhileItsFixIsPaused` and the end of `TestASecondRollbackIsHeldIfTheMigrationsReleaseNoLongerStarts` failed before. The scripts of the last two testers pass.
+
+**Cost:** while every cell is on a sound release and the migration's release cannot start, a rollback past that migration needs `--force`.

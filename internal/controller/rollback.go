@@ -119,12 +119,9 @@ func (r *runner) tryStatementsOnOwnNode(ctx context.Context, release fleet.Relea
 	})
 	if fitter == nil {
 		why := fmt.Sprintf("its SQL was not checked: no node of release %d has started: %s", bringer.Number, cmp.Or(result.Verdict, result.Reason))
-		var leavesBad bool
-		r.note(func() {
-			newest := r.known.Record.Newest().Number
-			leavesBad = r.known.Record.Progress.Verdict(newest) != "" || r.diagnosis.CannotRun(newest)
-		})
-		if result.Verdict != "" && leavesBad { // No repeat would start it either, and a repair must not be locked out.
+		var repairs bool
+		r.note(func() { repairs = hasCellsOnBadRelease(r.diagnosis, bringer.Number) })
+		if result.Verdict != "" && repairs { // No repeat would start it either, and a repair must not be locked out.
 			trial.Skipped = append(trial.Skipped, why)
 		} else {
 			r.cutShort(trial, holder, why)
@@ -132,6 +129,13 @@ func (r *runner) tryStatementsOnOwnNode(ctx context.Context, release fleet.Relea
 		return
 	}
 	r.tryStatements(ctx, release, holder, func() *diagnose.Node { return fitter }, trial)
+}
+
+// hasCellsOnBadRelease reports whether some cells are with a release that is judged bad or cannot run, as one has just been seen not to start.
+func hasCellsOnBadRelease(d *diagnose.Fleet, unstartable int) bool {
+	return d.Holders.Any(func(n *diagnose.Node) bool {
+		return n.Release == unstartable || d.Record.Progress.Verdict(n.Release) != "" || d.CannotRun(n.Release)
+	})
 }
 
 func (r *runner) tryStatementsOnRunningNode(ctx context.Context, release fleet.Release, least int, trial *fleet.RollbackTrial) {

@@ -50,16 +50,19 @@ func TestASecondRollbackThatFitsTheSchemaPasses(t *testing.T) {
 
 func TestARollbackLeavesACanaryWithAMigrationThatNoLongerStarts(t *testing.T) {
 	s, crash := startCanaryWithAMigration(t)
-	s.Must(os.WriteFile(crash, nil, 0o600))
-	nodes, err := s.Rig.Nodes(s.Context(), fleet)
-	s.Must(err)
-	for _, n := range nodes {
-		if n.Release == 2 && n.PID != 0 {
-			_ = n.Kill(s.Context()) // It may have ended by itself.
-		}
-	}
-	s.awaitStatus(func(s record.Status) bool { return s.Health == record.Down || s.Health == record.Degraded })
+	s.killCanaryForGood(crash)
 	s.says("rollback notes --wait", 0)
+	s.wantAll(s.write, http.StatusOK, "")
+}
+
+// The newest release is sound, but has no cell.
+func TestARollbackLeavesACanaryThatNoLongerStartsWhileItsFixIsPaused(t *testing.T) {
+	s, crash := startCanaryWithAMigration(t)
+	s.Run("rollout", "pause", fleet)
+	s.deploy("ready")
+	s.Run("rollout", "pause", fleet)
+	s.killCanaryForGood(crash)
+	s.says("rollback notes --to 1 --wait", 0)
 	s.wantAll(s.write, http.StatusOK, "")
 }
 
@@ -84,6 +87,10 @@ func TestASecondRollbackIsHeldIfTheMigrationsReleaseNoLongerStarts(t *testing.T)
 	s.awaitStatus(hasVerdict)
 	s.rollBackFrom(3)
 	s.says("rollback notes --to 1 --wait", 1, "no node of release 3 has started", "--force")
+
+	// A bad release that has no cell changes nothing.
+	s.says("deploy notes "+s.program("adds")+" --wait", 1, "never ready")
+	s.says("rollback notes --to 1 --wait", 1, "no node of release 3 has started", "--force")
 	s.wantAll(s.write, http.StatusOK, "")
 }
 
@@ -96,6 +103,19 @@ func startCanaryWithAMigration(t *testing.T) (_ *shelf, crash string) {
 	s.deploy("adds")
 	s.awaitStatus(func(s record.Status) bool { return s.Release == 2 && s.Moved > 0.28 })
 	return s, crash
+}
+
+// killCanaryForGood returns once the cells of release 2 are down. It gets no verdict for that.
+func (s *shelf) killCanaryForGood(crash string) {
+	s.Must(os.WriteFile(crash, nil, 0o600))
+	nodes, err := s.Rig.Nodes(s.Context(), fleet)
+	s.Must(err)
+	for _, n := range nodes {
+		if n.Release == 2 && n.PID != 0 {
+			_ = n.Kill(s.Context()) // It may have ended by itself.
+		}
+	}
+	s.awaitStatus(func(s record.Status) bool { return s.Health == record.Down || s.Health == record.Degraded })
 }
 
 // rollBackFrom returns once no node of the release is left.

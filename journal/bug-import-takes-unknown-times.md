@@ -11,3 +11,6 @@
 **Limits.** Times that are numbers, or in a column of another type, cannot be told from other values.
 
 **Test.** `TestAnImportTakesOnlyTheCellsOwnFormOfTimes`.
+
+**What that missed.** An independent tester of the operator's tools (a model) imported `20270131T100000Z` and `31/01/27 10:00:00`. The rule wanted a colon and four digits of a year.
+Both forms are now refused. `TestAnImportKnowsTimesWithoutColonsOrCenturies` failed before.

@@ -38,6 +38,17 @@ func TestAnImportTakesOnlyTheCellsOwnFormOfTimes(t *testing.T) {
 	}
 }
 
+func TestAnImportKnowsTimesWithoutColonsOrCenturies(t *testing.T) {
+	for text, isTime := range map[string]bool{
+		"20270131T100000Z": true, "31/01/27 10:00:00": true, "1.2.27 9:00": true, "20270131": false, "31/01/27": false, "10:00:00.5-01:00": false, "10:00-11:00-12:00": false,
+	} {
+		file := ordinaryFile(t, fmt.Sprintf(`%s; INSERT INTO events VALUES ('%s'); PRAGMA user_version = 1`, events[0], text))
+		if _, err := importBytes(t, newFixedPool(t), file, events); errors.Is(err, ErrUnfit) != isTime {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
 func TestACellThatWasForcedInCanBeExported(t *testing.T) {
 	p := newPool(t)
 	for column, foreign := range map[string]string{"b COLLATE nocase": respelled("nocase", "LOCALIZED"), "b AS (upper(a)) STORED": respelled("upper", "shout")} {

@@ -15,7 +15,9 @@ import (
 const (
 	zonedTime = `v GLOB '????-??-??[T ]??:??:??*[Z+-]*'`
 	// anyTime has a year and a time of day, in whatever form.
-	anyTime = `v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND NOT (` + onlyHours + `)`
+	anyTime = `(v GLOB '*[0-9][0-9][0-9][0-9]*' AND v GLOB '*[0-9]:[0-9][0-9]*' AND NOT (` + onlyHours + `) OR ` + shortTime + `)`
+	// shortTime is in the basic form of ISO 8601, or has a year of two digits.
+	shortTime = `v GLOB '[0-9][0-9][0-9][0-9][01][0-9][0-3][0-9]T[0-2][0-9]*' OR v GLOB '[0-9]*[/.-][0-9]*[/.-][0-9][0-9][T ,]*[0-9]:[0-9][0-9]*'`
 	// onlyHours is a time of day or a duration, with at most a zone after it. Its hours are no date, and no year of one with colons.
 	onlyHours = `ltrim(ltrim(v, '-'), '0123456789') GLOB ':*' AND v NOT GLOB '[0-9][0-9][0-9][0-9][0-9][0-9]*' AND v NOT GLOB '[0-9][0-9][0-9][0-9]*:*:*:*'
 		AND (` + afterHours + ` IN ('', 'Z', 'AM', 'PM') OR ` + afterHours + ` GLOB '[+-]*' AND length(` + afterHours + `) <= length('+01:00'))`

@@ -14,3 +14,7 @@ A restore sends them with one more `delete`, unless the name is in use.
 **Cost.** The first backup after an upgrade reads every cell afresh. Backups of 0.4.0 still lack the entries.
 
 **Tests.** `TestABackupKeepsTheEntriesOfADeletedCell`, `TestEntriesThatWaitedInABackupAreSentAfterItsRestore`.
+
+**What that broke.** An independent tester of the operator's tools (a model) made a backup in mid-upgrade, with the command of 0.4.0, from TypeScript nodes that were already new.
+That command saved a deleted cell as a file of no bytes. The backup verified, and each restore stopped at that cell. A node now sends a deleted cell only to a command that asks for them, so such a backup lacks its entries, as any of 0.4.0 does.
+`TestAnEarlierCommandIsSentNoDeletedCell` failed before, and the tester's script now passes.

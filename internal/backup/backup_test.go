@@ -75,6 +75,9 @@ func (f *fakeFleet) Read(_ context.Context, q cellops.RangeQuery, see func(io.Re
 	if q.Range.Depth() < f.depth {
 		return sweep.ErrSplit
 	}
+	if !q.KnowsWaiting {
+		return errors.New("a node would leave out the feed entries of deleted cells")
+	}
 	var stream bytes.Buffer
 	out := cellops.NewParcelWriter(&stream)
 	for name, file := range f.cells {

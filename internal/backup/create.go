@@ -237,7 +237,7 @@ func (c *creator) part(span keyspace.Range) part {
 
 // read saves the cells that a query asks for. It takes from kept what has not changed.
 func (c *creator) read(ctx context.Context, query cellops.RangeQuery, kept map[string]entry) (got *intake, _ error) {
-	query.Known = map[string]cellops.Known{}
+	query.Known, query.KnowsWaiting = map[string]cellops.Known{}, true
 	for name, e := range kept {
 		known := cellops.Known{Print: e.Print}
 		for _, piece := range e.Chunks {

@@ -92,7 +92,7 @@ func (b *Server) readRange(ctx context.Context, q cellops.RangeQuery, w io.Write
 	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
 	r := rangeReader{b, cellops.NewParcelWriter(buffered), spool, make([]byte, cellops.ChunkBytes)}
 	for _, image := range images {
-		if err := r.send(ctx, image, q.Known[image.Info.Name]); err != nil {
+		if err := r.send(ctx, image, q); err != nil {
 			return err
 		}
 		runtime.Gosched()
@@ -101,11 +101,15 @@ func (b *Server) readRange(ctx context.Context, q cellops.RangeQuery, w io.Write
 }
 
 // send tells of a cell that cannot be read in the stream, so that one such cell does not hold up the rest.
-func (r rangeReader) send(ctx context.Context, image engine.Image, known cellops.Known) error {
+func (r rangeReader) send(ctx context.Context, image engine.Image, q cellops.RangeQuery) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	known := q.Known[image.Info.Name]
 	file, parcel, err := r.prepare(ctx, image, known)
 	if errors.Is(err, command.ErrEmptyCell) {
+		if !q.KnowsWaiting {
+			return nil
+		}
 		parcel = cellops.Parcel{Cell: image.Info.Name}
 		if parcel.Waiting, err = r.leftBy(ctx, image); len(parcel.Waiting) == 0 && err == nil {
 			return nil

@@ -62,7 +62,7 @@ func TestABackupKeepsTheEntriesOfADeletedCell(t *testing.T) {
 		r.run("a", "emit bill", "delete")
 		mux, stream := http.NewServeMux(), httptest.NewRecorder()
 		r.Backups.Mount(mux)
-		query := bytes.NewReader(Must(json.Marshal(cellops.RangeQuery{Range: keyspace.Root})))
+		query := bytes.NewReader(Must(json.Marshal(cellops.RangeQuery{Range: keyspace.Root, KnowsWaiting: true})))
 		mux.ServeHTTP(stream, httptest.NewRequestWithContext(t.Context(), http.MethodPost, cellops.ReadRangePath, query))
 		r.run("used", "INSERT INTO t VALUES (7)")
 		Check(cellops.ReadParcels(stream.Body, func(p cellops.Parcel, _ func() (cellops.Chunk, error)) error {
@@ -74,5 +74,20 @@ func TestABackupKeepsTheEntriesOfADeletedCell(t *testing.T) {
 		r.answer(0, "")
 		r.expect(time.Minute, "lost", "A1:bill B1:delete C1:delete")
 		r.Expect(r.Script("used", "SELECT n FROM t"), "200 7.")
+	})
+}
+
+func TestAnEarlierCommandIsSentNoDeletedCell(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		r.answer(http.StatusServiceUnavailable, "")
+		r.run("a", "emit bill", "delete")
+		mux, stream := http.NewServeMux(), httptest.NewRecorder()
+		r.Backups.Mount(mux)
+		query := bytes.NewReader(Must(json.Marshal(cellops.RangeQuery{Range: keyspace.Root})))
+		mux.ServeHTTP(stream, httptest.NewRequestWithContext(t.Context(), http.MethodPost, cellops.ReadRangePath, query))
+		Check(cellops.ReadParcels(stream.Body, func(p cellops.Parcel, _ func() (cellops.Chunk, error)) error {
+			t.Errorf("got %+v", p)
+			return nil
+		}))
 	})
 }

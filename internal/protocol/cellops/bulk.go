@@ -52,6 +52,8 @@ type RangeQuery struct {
 	Known map[string]Known `json:"known,omitempty"`
 	// Only, unless empty, leaves out all other cells.
 	Only []string `json:"only,omitempty"`
+	// KnowsWaiting says that the caller reads Parcel.Waiting. One that does not would save such a parcel as a file of no bytes.
+	KnowsWaiting bool `json:"knowsWaiting,omitempty"`
 }
 
 // Known is what an earlier stream said of a cell.

@@ -98,6 +98,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	d.StoreInDoubt = d.Unsaved && d.mostHostsStoreless()
 	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
 	for _, n := range d.Nodes {
+		n.namedForTasks = n.Report == nil && !n.Launching && d.Holders.Any(func(h *Node) bool { return slices.Contains(h.Said().TaskNodes, n.Name) })
 		n.State, n.Symptom = d.state(n)
 		if n.ShutOut = d.shutOut(n); d.evicts(n) {
 			// Safeguard: a mildly slow host is emptied step by step.

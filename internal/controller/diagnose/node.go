@@ -46,6 +46,8 @@ type Node struct {
 	Eased bool
 	// ShutOut says the same of a host that some gateway cannot reach.
 	ShutOut bool
+	// namedForTasks says that it has never reported to this leader, and that a holder's cells have lately had tasks on it.
+	namedForTasks bool
 }
 
 // Symptom is the case against a node, which is lost once that has Lasted for its Limit.
@@ -189,9 +191,9 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	return Symptom{}
 }
 
-// SilentWithTasks reports whether a node had tasks when it last answered, and its host has not seen it end.
+// SilentWithTasks reports whether a node had tasks when it last answered, or may have if it never did, and its host has not seen it end.
 func (n *Node) SilentWithTasks() bool {
-	return !n.Answers && n.Said().Traffic.OldestTask > 0 && n.On.State != Silent
+	return !n.Answers && (n.Said().Traffic.OldestTask > 0 || n.namedForTasks) && n.On.State != Silent
 }
 
 // AwaitsTasks reports whether a node that was told to retire stays for its tasks, or may.

@@ -44,3 +44,25 @@ func TestASilentNodesTasksGetTheirGrace(t *testing.T) {
 		}, "condemn a0", ""},
 	})
 }
+
+func TestANewLeaderGivesGraceToASilentNodeThatAHolderNamesForItsTasks(t *testing.T) {
+	const grace = 2 * time.Minute
+	unheard := func() *scene {
+		s := rolling()
+		s.Record.Releases[0].Config.Limits.Grace = grace
+		n := s.add("a0", 1, 0)
+		silence(n, timing.Dead, false)
+		n.Report, n.Born, s.node("b0").Report.TaskNodes = nil, now-timing.Dead, []string{"a0"}
+		return s
+	}
+	retired := func(s *scene, since time.Duration) {
+		n := s.node("a0")
+		n.Retiring, n.Orders[action.Retire].UnderWay = now-since, true
+	}
+	check(t, unheard, []row{
+		{"it is retired", func(*scene) {}, "retire a0, " + next, ""},
+		{"and left alone within the grace", func(s *scene) { retired(s, grace) }, next, ""},
+		{"but no longer", func(s *scene) { retired(s, grace+timing.Exit) }, "condemn a0, " + next, ""},
+		{"one that no holder names is given up", func(s *scene) { s.node("b0").Report.TaskNodes = nil }, "condemn a0, " + next, ""},
+	})
+}

@@ -42,7 +42,7 @@ func CleanUp(f *diagnose.Fleet, uses Uses) (actions []action.Action) {
 			actions = append(actions, action.Action{Kind: action.Retire, Node: n.Name})
 		case why != "":
 			actions = append(actions, action.Action{Kind: action.Condemn, Node: n.Name, Cause: cause, Why: why})
-		case needless && n.Report != nil && copied:
+		case needless && n.Report != nil && copied, needless && n.Report == nil && n.SilentWithTasks():
 			actions = append(actions, action.Action{Kind: action.Retire, Node: n.Name})
 		}
 	}

@@ -95,7 +95,7 @@ func dismissal(f *diagnose.Fleet, n *node, needless, shortOfRoom bool) (why stri
 		return n.Symptom.Why, n.Symptom.Cause
 	case n.AwaitsTasks() && shortOfRoom && n.On.Objection(f.Confined) != diagnose.NoObjection:
 		why = "its host has no room for another node, so its tasks cannot finish"
-	case needless && n.Report == nil && f.Since(n.Born) >= timing.Suspect: // It cannot be told to retire.
+	case needless && n.Report == nil && !n.SilentWithTasks() && f.Since(n.Born) >= timing.Suspect: // It cannot be told to retire.
 		why = "it is not needed"
 	}
 	return why, blame.Blameless

@@ -12,4 +12,4 @@
 
 **Cost.** A letter that never arrived can be listed. The fields are additive, and an app of 0.4.0 still lists nothing.
 
-**Test.** `TestAnUndoneLetterToADamagedCellIsListed` failed without the fix. The tester's script now lists the letter, with a corrupt pack and with a missing one.
+**Test.** `TestAnUndoneLetterToADamagedCellIsListed` failed without the fix. The tester's script now lists the letter, with a corrupt pack and with a missing one. A second, in which an undo had called a letter `missing` that had arrived, now gets `unknown`.

@@ -26,3 +26,15 @@ Two other witnesses would not do. A holder lists a node in `TaskNodes` for five 
 In the tester's script the rollout now ends 17 s after the pause. That script could never pass, because it did not promote its second release. A copy that does had deployed again and drained the host after 20 s.
 
 **Cost.** One more field in reports, which earlier versions ignore. The whole grace is still waited if the holders run an earlier library, or if the node hangs just after its last task has ended.
+
+## After a change of leader
+
+**How it showed.** An independent tester of the gate (a model) cut the old nodes off from callers after a deploy, and restarted the leader. The new one gave them up at once, and 20 of 20 tasks were lost. Version 0.4.0 loses them too.
+
+**Cause.** The fix above knew of tasks only from the node's own report, and the new leader had none.
+
+**Fix.** A node that has never reported may have tasks if a holder names it in `TaskNodes`. It is then retired, not given up, and gets its grace in the same way.
+
+**Test.** `TestANewLeaderGivesGraceToASilentNodeThatAHolderNamesForItsTasks` failed without it. The tester's script now loses none of the 20.
+
+**Cost.** The grace begins again with the new leader. A node that hangs within five minutes of its last task gets it needlessly.

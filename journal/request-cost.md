@@ -20,7 +20,7 @@ These are `sluice bench one-core --steps seed,one-core,one-core,one-core`, one c
 | | 3 | 75 + 155; 79 | 73 + 144; 338 | 4,000 |
 
 The two worse climbs were not profiled. Nor is it known how much of the node's rise is smaller batches, and how much its other work since aa98192.
-The wrong guess of this round was that a cheaper request would raise the rate. Bursts decide it, so the collector's work is what to cut next.
+The wrong guess of this work was that a cheaper request would raise the rate. Bursts decide it, so the collector's work is what to cut next.
 
 One slow moment ends a climb, so that gives few numbers. To compare variants, the rate rose by a fifth and went on past a miss. Four clusters ran at once, on 8 cores
 each, with their files in memory. A run ended once that passed 1,200. Only rows of one series compare.
@@ -28,7 +28,7 @@ each, with their files in memory. A run ended once that passed 1,200. Only rows 
 | series | variant | 4,000 a second | 4,800 | 5,760 | 6,912 |
 | --- | --- | --- | --- | --- | --- |
 | 1 | aa98192; another run failed in its seeding | 95 + 147; 547 | 85 + 118; 393 | 73 + 98; 581 | 96 + 89; 4,002 |
-| 1 | before this round | 93 + 153; 547 | 127 + 144; 5,295 | | |
+| 1 | before this work | 93 + 153; 547 | 127 + 144; 5,295 | | |
 | 1 | | 103 + 164; 1,660 | | | |
 | 1 | **front, shared timers, fewer misses** (1017fd3 to 71268dd) | 73 + 150; 160 | 70 + 127; 515 | 57 + 109; 500 | 86 + 91; 6,030 |
 | 1 | | 75 + 157; 191 | 66 + 134; 605 | 57 + 112; 283 | 82 + 94; 4,839 |

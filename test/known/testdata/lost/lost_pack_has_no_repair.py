@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# One idle cell's pack is lost for good. on-call.md: "If it is lost for good, delete or replace its cells, which `fleet query` names".
+# One idle cell's pack is lost for good, and the cell can then be neither replaced nor deleted.
 # The operator rolls back, which must work, and then tries each repair. CONTROL=1 leaves the pack alone.
 from rig import *
 c = Cluster(); c.fleet(app(), rollout={'watch': '1s', 'rehearse': '1s'}); c.cli('env', 'set', 'bank', 'MARK=bad', '--accept', 'all', '--wait')

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Known issue 3.6. The parent sets its session's cookie with a Domain, and the user then opens a preview, whose name lies under the parent's.
+# K3.6. The parent sets its session's cookie with a Domain, and the user then opens a preview, whose name lies under the parent's.
 # The preview's code must not get that session. curl's cookie jar stands for the browser's. CONTROL=1 sets the cookie without a Domain.
 from rig import *
 c, program = Cluster(hosts=1), app(name='session'); c.fleet(program, nodes=1, env={} if CONTROL else {'DOMAIN': 'bank.localhost'})

@@ -6,8 +6,11 @@
 
 **Cause.** Each value moves by itself to the process that needs it. The index stayed behind with the old objects, and later handlers saved them.
 
-**Fix.** At a run's first use of a value, the guest checks that it still has all that the value was built from, and otherwise loads it again. Later uses do not check, since the handler may hold the value.
+**Fix.** A cell's values may share objects, so they are all in one process. When another asks for one, the node gives every one a new number, and the old process drops them.
 
-**Cost.** One look at each source in each run. After a source is forgotten, later handlers load what was built from it again.
+**A wrong fix.** At first the guest loaded a value again if one of its sources was gone. A tester of that (a model) lost writes in two ways. An index that closes over a value has no known source, so it kept the old objects.
+And under load an event could overtake the order to drop the source. That tester also saw forgotten sources stay in memory through what was built from them. A dropped value is now let go at once.
 
-**Test:** `TestAMemoGoesWithASourceThatAnotherProcessHasTaken`.
+**Cost.** A task that uses one small value has all of its cell's loaded again.
+
+**Tests:** `TestAMemoGoesWithASourceThatAnotherProcessHasTaken`, `TestAnIndexThatClosesOverAMemoKeepsItsObjects` and `TestAMemoDoesNotKeepAForgottenSourceInMemory`.

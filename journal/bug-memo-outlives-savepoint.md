@@ -16,13 +16,15 @@ The guest first asked the node about each source at each use. A third tester (a 
 Now the guest looks at sources only after something has been undone, and `TestForgettingAMemoLeavesThoseThatWereBuiltFromIt` has that case.
 That tester also had a handler hold a value while a step asked for it, changed nothing, and was undone. The second copy lost a write in a program that 0.4.0 ran rightly. So a value that was asked for outside the savepoint too now stays.
 
-Another tester (a model) showed that TypeScript still had the two copies after any undone write. A guest loads between two calls, so the node saw no tables, and took each value to come from all.
-The node now watches the reads between those calls, so that Go's rules hold for both. `TestARollbackReloadsOnlyTheMemosOfItsTables` shows it.
-Of 1,459 handlers that mix savepoints and indexes, 123 saved a wrong value before, and 62 do now. Each of those changes a value without a row. Three were right before: they hold an index, which now counts as holding its source.
+**A fix that was undone.** Another tester (a model) showed that TypeScript still has the two copies after any undone write. A guest loads between two calls, so the node sees no tables, and takes each value to come from all.
+We had the node watch the reads between those calls. That case passed, and of 1,459 handlers that mix savepoints and indexes, 62 saved a wrong value where 123 had.
+But a tester of that (a model) had a value filled after its load, from a table that the load had not read. It kept an undone row, though the handler called `memo` again as the manual asks. That is worse than a copy which the manual says to let go, so it was undone.
+`TestARollbackReloadsAMemoWhoseLoadMissedTheTable` keeps it out. By reading, Go has that fault, and also keeps what was built from a value that it forgets for having no table.
 
 **What is left (DATA6).** A value that the handler held before the savepoint keeps a change that wrote no row, as in 0.4.0. Nobody can see whether it was changed, and either guess loses a write in some program.
-A failed `transactionSync` makes the other guess, as in 0.4.0, and drops all that the handler has used. A handler that goes on with its old copy and asks for a new one has two: `TestDATA6AnUnrelatedTransactionSyncLeavesTheHandlerItsMemo`.
-We built the first guess for it too. That case passed, but a handler whose failed transaction had changed a held value then saved that change, so it was left out.
+The guest is not told of a `ROLLBACK TO` in the app's own SQL. So if only the source was asked for within the savepoint, what was built from it stays until the transaction ends.
+In TypeScript, a failed `transactionSync` or an undone write drops all values. A handler that goes on with its old copy and asks for a new one has two: `TestDATA6AnUnrelatedSavepointLeavesTheHandlerItsMemo`. 0.4.0 had that only with `transactionSync`.
+We also tried to keep held values after a failed `transactionSync`. A handler whose transaction had changed one then saved that change, so it was left out.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.
 

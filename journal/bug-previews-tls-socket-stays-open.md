@@ -9,6 +9,6 @@
 **Fix.** The guest does them for each connection that it makes. Only the TLS socket ends by itself, since the end of the stream beneath it would discard what the app has yet to read.
 
 **What is left (REST14).** A worker thread has no channel to the node, so it can make no connection. No fix was tried. Its script is in `test/known`.
-That tester also saw, once each, a hang of a socket that connects a second time, and of `new tls.TLSSocket(socket)`.
+A TLS socket over one that the app has connected itself still stays half open. The tester also saw, once each, a hang of a socket that connects a second time, and of `new tls.TLSSocket(socket)`.
 
 **Test:** `TestAPreviewsTLSSocketHasTheEventsOfAnyOther`.

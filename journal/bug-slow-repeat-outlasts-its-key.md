@@ -10,6 +10,8 @@
 
 **Cost.** An upload that takes over eight minutes gets only its first try.
 
-**What is left (DATA60).** By reading, a browser's own repeat within one `fetch` can be as slow, and `send` cannot see it. To bound the first try too would refuse every upload of over eight minutes, so that was not done.
+**What is left (DATA60).** The tester's script still fails, for all three of its cells. For two, `send` returned 200, most likely because Chromium made the repeat by itself, within the first try. A run with one reused connection ended so too.
+For the third it threw, but the write was saved again, most likely from bytes that were in the connection's buffers already. So no bound in the client is enough.
+A cell could keep a key longer by the time that its body may take to upload. That has not been tried: deletions, restores and a full cell's reserve all count on one lifetime.
 
 **Test:** "a slow repeat is given up before its cell forgets the key", in `typescript/test/client.test.ts`.

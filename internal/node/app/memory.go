@@ -14,8 +14,6 @@ type Memory interface {
 
 	// Value returns the value of a key, or keeps and returns that of load. It waits while another event loads that key.
 	Value(key string, load func() (any, error)) (any, error)
-	// Loading is for a value that only stands for one which is loaded elsewhere. What the app reads until loaded is called is its source.
-	Loading(key string) (loaded func())
 	// Forget drops the value of a key.
 	Forget(key string)
 }

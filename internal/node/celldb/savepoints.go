@@ -47,7 +47,7 @@ type tableLog struct {
 	// read is nil until somebody asks. It has the count of statements at each table's latest read, and undone that of rollbacks.
 	read, undone          map[string]int64
 	statements, rollbacks int64
-	// askers counts the calls of WatchReads that are under way.
+	// askers counts the calls of TablesRead that are under way.
 	askers int
 	// explained has what each query opens that has run during those.
 	explained map[string]touches
@@ -189,15 +189,7 @@ func (s *Session) NoteLoan(name string) {
 
 // TablesRead returns those that the app reads while f runs.
 func (s *Session) TablesRead(f func()) []string {
-	end := s.WatchReads()
-	f()
-	return end()
-}
-
-// WatchReads returns a function to call at most once, which returns the tables that the app has read since.
-func (s *Session) WatchReads() (end func() []string) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.tables.read == nil {
 		s.tables.read = map[string]int64{}
 	}
@@ -205,12 +197,12 @@ func (s *Session) WatchReads() (end func() []string) {
 	if s.tables.askers++; s.tables.askers == 1 {
 		s.tables.explained = map[string]touches{}
 	}
-	return func() []string {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.tables.askers--
-		return tablesAfter(s.tables.read, before)
-	}
+	s.mu.Unlock()
+	f()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tables.askers--
+	return tablesAfter(s.tables.read, before)
 }
 
 // NoteRead tells TablesRead of tables whose rows the app has got in another way.

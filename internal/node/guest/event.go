@@ -55,8 +55,6 @@ type event struct {
 	answered  *app.Outcome
 	cursors   cursors
 	awaits    awaits
-	// loads has what ends each load of a memo that is under way.
-	loads map[*memo]func()
 }
 
 func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) *event {

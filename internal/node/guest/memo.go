@@ -13,14 +13,15 @@ const memoCopies = 4
 
 // memo stands in a cell's app.Memory for a value that a guest keeps. A handler may change the value, so only one guest has it at a time.
 type memo struct {
-	cell  string
+	cell string
+	// token is that of its Memory.
+	token uint64
 	bytes atomic.Int64
 	// stopWatching undoes the memo's wait for the end of its Memory.
 	stopWatching func() bool
-	// guest, unless nil, has the value under number, once that is loaded. Runtime.mu guards these and the rest.
+	// guest, unless nil, has the value under number. Runtime.mu guards these and the rest.
 	guest  *guest
 	number int64
-	loaded bool
 	// used is closed when the last event that has asked for the value is over.
 	used <-chan struct{}
 }
@@ -33,6 +34,7 @@ func (m *memo) moveTo(g *guest) {
 	// Safeguard: one guest at a time has a memo.
 	if old := m.guest; old != g && old != nil {
 		old.post(wire.New(wire.Drop, nobody).Int(m.number).Frame())
+		old.runtime.kept.remove(m)
 		if m.guest = nil; old.lane.memos[m.cell] == m {
 			delete(old.lane.memos, m.cell)
 		}
@@ -42,9 +44,37 @@ func (m *memo) moveTo(g *guest) {
 	}
 	if m.guest == nil {
 		g.lastMemo++
-		m.guest, m.number, m.loaded = g, g.lastMemo, false
+		m.guest, m.number = g, g.lastMemo
+		g.runtime.kept.add(m)
 	}
 	g.lane.memos[m.cell] = m
+}
+
+// keptMemos has the memos that guests have, by the token of their Memory. Runtime.mu guards it.
+// Values may share objects, so all of one Memory are in the same guest.
+type keptMemos map[uint64]map[*memo]bool
+
+// add has another guest drop all that it has of the memo's Memory.
+func (k keptMemos) add(m *memo) {
+	if m.token == 0 { // It lasts for one event.
+		return
+	}
+	for other := range k[m.token] {
+		if other.guest == m.guest {
+			break
+		}
+		other.moveTo(nil)
+	}
+	if k[m.token] == nil {
+		k[m.token] = map[*memo]bool{}
+	}
+	k[m.token][m] = true
+}
+
+func (k keptMemos) remove(m *memo) {
+	if delete(k[m.token], m); len(k[m.token]) == 0 {
+		delete(k, m.token)
+	}
 }
 
 // dropAfterUse is for a value whose Memory has ended. An event that has it must not get a second copy. It needs Runtime.mu.
@@ -68,7 +98,7 @@ func (e *event) memoOf(key string) (*memo, app.Memory, error) {
 		return nil, nil, app.ErrNoTransaction
 	}
 	value, err := memory.Value(key, func() (any, error) {
-		m := &memo{cell: e.cell}
+		m := &memo{cell: e.cell, token: memory.Token()}
 		m.stopWatching = context.AfterFunc(memory.Context(), func() { r.change(func() { m.dropAfterUse(r) }) })
 		return m, nil
 	})
@@ -88,31 +118,19 @@ func (e *event) doMemo(f *wire.Frame, reply *wire.Writer) error {
 	}
 	switch r := e.guest.runtime; action {
 	case "use":
-		var loaded bool
 		r.change(func() {
 			m.moveTo(e.guest)
 			reply.Int(m.number)
 			isFirst := m.used != e.done
-			if m.used, loaded = e.done, m.loaded; isFirst && memory.Context().Err() != nil { // Nothing else would have the value dropped.
+			if m.used = e.done; isFirst && memory.Context().Err() != nil { // Nothing else would have the value dropped.
 				m.dropAfterUse(r)
 			}
 		})
-		if !loaded && e.loads[m] == nil {
-			if e.loads == nil {
-				e.loads = map[*memo]func(){}
-			}
-			e.loads[m] = memory.Loading(key)
-		}
 	case "loaded", "weighed":
 		if action == "loaded" {
 			bytes *= memoCopies
 		}
 		m.bytes.Store(bytes)
-		if end := e.loads[m]; end != nil {
-			end()
-			delete(e.loads, m)
-			r.change(func() { m.loaded = true })
-		}
 		_, _, err = e.memoOf(key) // A Memory weighs a value when it is asked for that.
 	case "forget":
 		m.stopWatching()

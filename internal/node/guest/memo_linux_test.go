@@ -47,25 +47,49 @@ func TestAHandlerGetsOneCopyOfAMemoThatIsTooLargeToKeep(t *testing.T) {
 	})
 }
 
-func TestARollbackReloadsOnlyTheMemosOfItsTables(t *testing.T) {
-	withAccount(t, `const held = first(cell);
-		if (path !== "load") {
-			cell.sql.run("SAVEPOINT s");
-			if (path === "own") add(cell, held); else cell.sql.run("INSERT INTO other VALUES (1)");
-			cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
-			add(cell, first(cell));
-			if (path !== "own") add(cell, held);
-		}`, func(_ *testing.T, r *rig) {
-		for _, step := range [][2]string{{"other", "2"}, {"load", "2"}, {"other", "4"}, {"own", "5"}, {"load", "5"}, {"own", "6"}} {
+func TestAnIndexThatClosesOverAMemoKeepsItsObjects(t *testing.T) {
+	withAccount(t, `const source = () => cell.memo("built", () => (cell.memo("settings", () => 1), all(cell)))[0];
+		if (path === "task") cell.start("t", pay, null);
+		else if (path === "forget") cell.forget("settings");
+		else { const held = source(), index = cell.memo("index", () => held); add(cell, path === "index" ? index : held); }`, func(t *testing.T, r *rig) {
+		r.Expect(r.call("a", "index", ""), "200 1")
+		r.Expect(r.call("a", "task", ""), "200 1")
+		testkit.Eventually(t, "the task's write", func() bool { return string(r.Expect(r.call("a", "balance", ""), "200").Body) == "2" })
+		for _, step := range [][2]string{{"index", "3"}, {"forget", "3"}, {"held", "4"}, {"index", "5"}} {
 			r.Expect(r.call("a", step[0], ""), "200 "+step[1])
 		}
 	})
 }
 
-func TestDATA6AnUnrelatedTransactionSyncLeavesTheHandlerItsMemo(t *testing.T) {
-	withAccount(t, `const held = first(cell);
-		try { cell.transactionSync(() => { cell.sql.run("INSERT INTO other VALUES (1)"); throw new Error("on purpose"); }); } catch {}
+func TestARollbackReloadsAMemoWhoseLoadMissedTheTable(t *testing.T) {
+	withAccount(t, `const lazy = () => { const m = cell.memo("lazy", () => (cell.sql.all("SELECT n FROM other"), {})); return (m.account ??= cell.sql.get("SELECT n FROM account")); };
+		lazy();
+		cell.sql.run("SAVEPOINT s"); add(cell, lazy()); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
+		add(cell, lazy());`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "", ""), "200 1")
+	})
+}
+
+func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
+	withAccount(t, `if (path === "load") {
+			cell.memo("small", () => { globalThis.source = new WeakRef(all(cell)); });
+			cell.forget("all");
+		} else {
+			(await import("node:v8")).setFlagsFromString("--expose-gc");
+			(await import("node:vm")).runInNewContext("gc")();
+			return Response.json(!globalThis.source.deref());
+		}`, func(t *testing.T, r *rig) {
+		r.Expect(r.call("a", "load", ""), "200")
+		testkit.Eventually(t, "the source is gone", func() bool { return string(r.Expect(r.call("a", "", ""), "200").Body) == "true" })
+	})
+}
+
+func TestDATA6AnUnrelatedSavepointLeavesTheHandlerItsMemo(t *testing.T) {
+	withAccount(t, `const held = first(cell), write = () => cell.sql.run("INSERT INTO other VALUES (1)");
+		if (path === "sql") { cell.sql.run("SAVEPOINT s"); write(); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s"); }
+		else try { cell.transactionSync(() => { write(); throw new Error("on purpose"); }); } catch {}
 		add(cell, first(cell)); add(cell, held);`, func(t *testing.T, r *rig) {
-		testkit.KnownIssue(t, string(r.Expect(r.call("a", "", ""), "200").Body) != "2", "one copy's write has replaced the other's")
+		sql, sync := string(r.Expect(r.call("a", "sql", ""), "200").Body), string(r.Expect(r.call("b", "sync", ""), "200").Body)
+		testkit.KnownIssue(t, sql != "2" || sync != "2", "two deposits leave %s after a ROLLBACK TO, and %s after a transactionSync", sql, sync)
 	})
 }

@@ -85,14 +85,6 @@ func (m *callMemory) Value(key string, load func() (any, error)) (any, error) {
 	return value, err
 }
 
-func (m *callMemory) Loading(key string) (loaded func()) {
-	if m.call.View.isSnapshot() {
-		return func() {}
-	}
-	end := m.call.DB.WatchReads()
-	return func() { m.SetTables(key, end()) }
-}
-
 func (m *callMemory) hasRolledBack() bool {
 	count, _ := m.call.DB.Rollbacks(0)
 	return count != m.rollbacksBefore.Load()

@@ -70,22 +70,7 @@ func (m *Memory) Value(ctx context.Context, key string, load func() (any, Source
 		if sized, ok := v.content.(app.Sized); ok {
 			m.resize(key, v, int64(sized.MemoBytes()))
 		}
-		return v.content, m.tablesOf(v), nil
-	}
-}
-
-func (m *Memory) tablesOf(v *value) []string {
-	m.store.mu.Lock()
-	defer m.store.mu.Unlock()
-	return v.tables
-}
-
-// SetTables says where a key's value has come from, if its load could not.
-func (m *Memory) SetTables(key string, tables []string) {
-	m.store.mu.Lock()
-	defer m.store.mu.Unlock()
-	if v := m.values[key]; v != nil {
-		v.tables = tables
+		return v.content, v.tables, nil
 	}
 }
 

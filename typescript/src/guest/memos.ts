@@ -5,7 +5,6 @@ import { Type, type Reader } from "./wire.js";
 
 interface Kept {
   value: unknown;
-  number: number | bigint;
   /** Those that its load used, by key. It may share their objects. */
   sources: ReadonlyMap<string, Kept>;
 }
@@ -13,7 +12,12 @@ interface Kept {
 const values = new Map<number | bigint, Kept>();
 
 export function drop(frame: Reader): void {
-  values.delete(frame.int());
+  const number = frame.int();
+  const kept = values.get(number);
+  if (kept) {
+    kept.value = undefined; // Those that were built from it still refer to its record.
+    values.delete(number);
+  }
 }
 
 /** One run's use of its cell's values. */
@@ -22,8 +26,6 @@ export class Memos {
   readonly #used = new Map<string, Kept>();
   /** Has the values that may have an undone change. */
   readonly #undone = new Set<Kept>();
-  /** Has the values that stay for the rest of the run, whatever becomes of their sources, since the handler may hold them. */
-  readonly #current = new Set<Kept>();
   /** Has the sources of each load that is under way. */
   readonly #loads: Map<string, Kept>[] = [];
 
@@ -36,38 +38,21 @@ export class Memos {
   }
 
   use<T>(key: string, load: () => T, weigh?: (value: T) => number): T {
-    let number = this.#ask("use", key).int();
+    const number = this.#ask("use", key).int();
     let kept = values.get(number);
-    if (kept && !this.#isCurrent(kept)) {
-      this.forget(key);
-      [number, kept] = [this.#ask("use", key).int(), undefined];
-    }
     if (!kept || this.#isUndone(kept)) {
       this.#undo(this.#used.get(key)); // If the run has had it, a ROLLBACK TO has dropped it.
       const before = repliedBytes();
       const loaded = this.#load(load);
       this.#ask(weigh ? "weighed" : "loaded", key, weigh ? weigh(loaded.value) : repliedBytes() - before);
-      values.set(number, (kept = { ...loaded, number }));
-      this.#current.add(kept);
+      values.set(number, (kept = loaded));
     }
     this.#used.set(key, kept);
     this.#loads.at(-1)?.set(key, kept);
     return kept.value as T;
   }
 
-  /** A value is out of date once one that it was built from has been dropped here, as when another process needs that. */
-  #isCurrent(kept: Kept): boolean {
-    if (this.#current.has(kept)) {
-      return true;
-    }
-    const current = values.get(kept.number) === kept && [...kept.sources.values()].every((source) => this.#isCurrent(source));
-    if (current) {
-      this.#current.add(kept);
-    }
-    return current;
-  }
-
-  #load<T>(load: () => T): Pick<Kept, "sources"> & { value: T } {
+  #load<T>(load: () => T): Kept & { value: T } {
     const sources = new Map<string, Kept>();
     this.#loads.push(sources);
     try {

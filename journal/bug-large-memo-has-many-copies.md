@@ -6,8 +6,9 @@
 
 **Cause.** When a cell's values passed their budget, or were pushed out by another's, the node had the guest drop them at once. Each call of `memo` then loaded a new copy.
 
-**Fix.** The guest is told to drop a value only when the last event that asked for it is over.
+**Fix.** The guest is told to drop a value only when the last event that asked for any of its cell's values is over.
+At first only the value's own askers counted. A tester of that (a model) edited through an index, and saved a new copy of its source.
 
 **Cost.** Such a value keeps its memory for the rest of that event, as it does in Go.
 
-**Test:** `TestAHandlerGetsOneCopyOfAMemoThatIsTooLargeToKeep`.
+**Tests:** `TestAHandlerGetsOneCopyOfAMemoThatIsTooLargeToKeep` and `TestAnIndexKeepsItsEvictedSourceForTheRestOfTheHandler`.

@@ -52,43 +52,65 @@ func (m *memo) moveTo(g *guest) {
 
 // keptMemos has the memos that guests have, by the token of their Memory. Runtime.mu guards it.
 // Values may share objects, so all of one Memory are in the same guest.
-type keptMemos map[uint64]map[*memo]bool
+type keptMemos map[uint64]*family
+
+type family struct {
+	memos map[*memo]bool
+	// used is closed when the last event that has asked for any of them is over.
+	used <-chan struct{}
+}
 
 // add has another guest drop all that it has of the memo's Memory.
 func (k keptMemos) add(m *memo) {
 	if m.token == 0 { // It lasts for one event.
 		return
 	}
-	for other := range k[m.token] {
-		if other.guest == m.guest {
-			break
+	if f := k[m.token]; f != nil {
+		for other := range f.memos {
+			if other.guest == m.guest {
+				break
+			}
+			other.moveTo(nil)
 		}
-		other.moveTo(nil)
 	}
 	if k[m.token] == nil {
-		k[m.token] = map[*memo]bool{}
+		k[m.token] = &family{memos: map[*memo]bool{}}
 	}
-	k[m.token][m] = true
+	k[m.token].memos[m] = true
 }
 
 func (k keptMemos) remove(m *memo) {
-	if delete(k[m.token], m); len(k[m.token]) == 0 {
-		delete(k, m.token)
+	if f := k[m.token]; f != nil {
+		if delete(f.memos, m); len(f.memos) == 0 {
+			delete(k, m.token)
+		}
 	}
+}
+
+// lastUse returns what is closed when the last event that may have the memo's objects is over.
+func (k keptMemos) lastUse(m *memo) <-chan struct{} {
+	if f := k[m.token]; f != nil {
+		return f.used
+	}
+	return m.used
 }
 
 // dropAfterUse is for a value whose Memory has ended. An event that has it must not get a second copy. It needs Runtime.mu.
 func (m *memo) dropAfterUse(r *Runtime) {
-	if used := m.used; used != nil {
-		go func() {
-			<-used
-			r.change(func() {
-				if m.used == used {
-					m.moveTo(nil)
-				}
-			})
-		}()
+	if m.guest == nil {
+		return
 	}
+	used := r.kept.lastUse(m)
+	go func() {
+		<-used
+		r.change(func() {
+			if r.kept.lastUse(m) == used {
+				m.moveTo(nil)
+			} else {
+				m.dropAfterUse(r)
+			}
+		})
+	}()
 }
 
 // memoOf returns the cell's memo for a key, which is new if it had none.
@@ -119,10 +141,13 @@ func (e *event) doMemo(f *wire.Frame, reply *wire.Writer) error {
 	switch r := e.guest.runtime; action {
 	case "use":
 		r.change(func() {
+			isNew := m.guest == nil || m.used != e.done
 			m.moveTo(e.guest)
 			reply.Int(m.number)
-			isFirst := m.used != e.done
-			if m.used = e.done; isFirst && memory.Context().Err() != nil { // Nothing else would have the value dropped.
+			if f := r.kept[m.token]; f != nil {
+				f.used = e.done
+			}
+			if m.used = e.done; isNew && memory.Context().Err() != nil { // Nothing else would have the value dropped.
 				m.dropAfterUse(r)
 			}
 		})

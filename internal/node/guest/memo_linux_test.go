@@ -93,3 +93,15 @@ func TestDATA6AnUnrelatedSavepointLeavesTheHandlerItsMemo(t *testing.T) {
 		testkit.KnownIssue(t, sql != "2" || sync != "2", "two deposits leave %s after a ROLLBACK TO, and %s after a transactionSync", sql, sync)
 	})
 }
+
+func TestAnIndexKeepsItsEvictedSourceForTheRestOfTheHandler(t *testing.T) {
+	withAccount(t, `const held = first(cell);
+		if (path !== "load") {
+			held.n++; cell.memo("large", () => 0, () => 2 ** 40);
+			await new Promise((resolve) => setTimeout(resolve, 50));
+			add(cell, all(cell)[0]);
+		}`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "load", ""), "200 0")
+		r.Expect(r.call("a", "", ""), "200 2")
+	})
+}

@@ -122,3 +122,21 @@ func TestDATA40DamageIsStillReportedAfterItsCellHasMoved(t *testing.T) {
 	})
 	testkit.KnownIssue(t, reported == "", "a minute later the next holder reports %q", reported)
 }
+
+func TestAMergeGetsPastTheCorruptBlockOfACellThatWasDeletedOrReplaced(t *testing.T) {
+	for name, mend := range map[string]patch.Patch{"deleted": {}, "replaced": wholeFile(1000)} {
+		t.Run(name, func(t *testing.T) {
+			withCorruptCell(t, false, func(t *testing.T, e *Engine, _ func()) {
+				succeed(0, succeed(succeed(e.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: wholeFile(2 * corruptCellBytes)})).Wait(t.Context()))
+				e.checkpointer.checkpointAll(e.table.all(), noRest)
+				if time.Sleep(time.Minute); e.damage.recent() == "" {
+					t.Fatal("no merge has met the damage")
+				}
+				commitAndWait(t, e, mend)
+				if time.Sleep(time.Minute); e.damage.recent() != "" {
+					t.Errorf("a minute after the repair, the node reports %q", e.damage.recent())
+				}
+			})
+		})
+	}
+}

@@ -18,6 +18,8 @@ The record already has a digest of each migration's schema, which would need no 
 **Test:** `TestAFileThatIsAheadOfItsCellsReleaseIsCheckedInARollout`. Without the fix, 28 of its 40 false files were taken. The tester's script now takes none of 20, and `TestPromises` passed.
 
 **Cost:** one call between nodes for each file that is ahead. With the named node paused, such an import took 30 s, which is `limits.handler`. Meanwhile it holds one of its node's two places for checking the files of `fleet import`.
+An independent tester of this fix (a model) cut two hosts off from each other in a staged rollout. Half of 100 sound files that were ahead then waited, as for a cell without a node, and still did after 480 s.
+Before the fix they took a second, unchecked. The wait was kept, since the check's outcome is unknown meanwhile.
 
 **What is left (DATA42).** The file is taken unchecked if no node with its migrations answers the leader: after a rollback, or just after all of the new release's nodes were killed, which I saw.
 So it is in a preview, and if either program was built with 0.4.0. Only the program has the migrations' text, so the leader would have to start a node for the import, or the record keep every schema. Neither was built.

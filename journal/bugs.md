@@ -93,6 +93,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A second rollback skipped its trial](bug-second-rollback-is-not-tried.md)
 - [A restore beside a damaged recipient listed no extra letter](bug-damaged-recipient-hides-extra-letter.md)
 - [A damaged cell moved with no trial of its migration, and the status forgets damage (DATA40)](bug-damaged-cell-moves-untried.md)
+- [A damaged cell that was deleted or replaced went on holding deploys](bug-mended-cell-holds-deploys.md)
 - [A large file that came during a handoff moved untried](bug-large-import-moves-untried.md)
 - [A rollback that keeps its nodes leaves a cell suspended (DATA41)](bug-renumbered-node-keeps-suspension.md)
 - [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)

@@ -11,6 +11,8 @@
 **A wrong fix.** At first the guest loaded a value again if one of its sources was gone. A tester of that (a model) lost writes in two ways. An index that closes over a value has no known source, so it kept the old objects.
 And under load an event could overtake the order to drop the source. That tester also saw forgotten sources stay in memory through what was built from them. A dropped value is now let go at once.
 
+That tester then had two readers take each other's values at every use, until their heaps were full. Readers change no value, so theirs move one by one: `TestOnlyAWritersMemosMoveTogether`.
+
 **Cost.** A task that uses one small value has all of its cell's loaded again.
 
 **Tests:** `TestAMemoGoesWithASourceThatAnotherProcessHasTaken`, `TestAnIndexThatClosesOverAMemoKeepsItsObjects` and `TestAMemoDoesNotKeepAForgottenSourceInMemory`.

@@ -9,6 +9,8 @@ type Memory interface {
 	//
 	// Events on snapshots have other tokens than those that can write, and several with one token can run at once.
 	Token() uint64
+	// IsShared reports whether it is the readers', whose events can run at once and change no value.
+	IsShared() bool
 	// Context ends when no later event will get the token. Such a Runtime must then drop the values, since the cell may have been purged.
 	Context() context.Context
 

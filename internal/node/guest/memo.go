@@ -14,7 +14,7 @@ const memoCopies = 4
 // memo stands in a cell's app.Memory for a value that a guest keeps. A handler may change the value, so only one guest has it at a time.
 type memo struct {
 	cell string
-	// token is that of its Memory.
+	// token is that of its Memory, or zero if that is the readers' or lasts for one event.
 	token uint64
 	bytes atomic.Int64
 	// stopWatching undoes the memo's wait for the end of its Memory.
@@ -51,7 +51,7 @@ func (m *memo) moveTo(g *guest) {
 }
 
 // keptMemos has the memos that guests have, by the token of their Memory. Runtime.mu guards it.
-// Values may share objects, so all of one Memory are in the same guest.
+// Values may share objects, so all of a writer's are in the same guest.
 type keptMemos map[uint64]*family
 
 type family struct {
@@ -62,7 +62,7 @@ type family struct {
 
 // add has another guest drop all that it has of the memo's Memory.
 func (k keptMemos) add(m *memo) {
-	if m.token == 0 { // It lasts for one event.
+	if m.token == 0 {
 		return
 	}
 	if f := k[m.token]; f != nil {
@@ -120,7 +120,10 @@ func (e *event) memoOf(key string) (*memo, app.Memory, error) {
 		return nil, nil, app.ErrNoTransaction
 	}
 	value, err := memory.Value(key, func() (any, error) {
-		m := &memo{cell: e.cell, token: memory.Token()}
+		m := &memo{cell: e.cell}
+		if !memory.IsShared() { // Readers in two guests would take each other's values at every use.
+			m.token = memory.Token()
+		}
 		m.stopWatching = context.AfterFunc(memory.Context(), func() { r.change(func() { m.dropAfterUse(r) }) })
 		return m, nil
 	})

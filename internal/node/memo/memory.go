@@ -48,6 +48,7 @@ type Source struct {
 }
 
 func (m *Memory) Token() uint64            { return m.token }
+func (m *Memory) IsShared() bool           { return m.owner.readers }
 func (m *Memory) Context() context.Context { return m.ctx }
 
 // Value is given a load that also says what it has read, and returns those tables. It stops waiting for another's when ctx ends.

@@ -76,5 +76,7 @@ The check is made only for a log that was trimmed without `Saved`, which every v
 - its index is over 1 MiB, where the search stops.
 
 The error names the pack, and the range opens once that is deleted. Nothing acknowledged is only in such a pack.
+An independent tester of this fix (a model) showed the import's case on real processes, in 2 of 2 runs. Kills in a failover, a rollout and a resize opened whole.
+This is open (SERVE28), and its script is `earlier/killed_0_2_0_opens.py` in `test/known`. The fix was kept, since the refusal names its cure, and the old bug hid acknowledged writes in silence.
 
 **Tests.** `TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions` failed without the fix. `TestAPackWhoseSwapNeverLandedIsNoDamageThoughItsNodeRecordedNoRevisions` fails if either the tail or the lease's packs are left out of the comparison.

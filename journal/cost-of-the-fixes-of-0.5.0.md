@@ -1,12 +1,27 @@
 # What the fixes of 0.5.0 cost
 
-A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in eight runs of nine, against about 35 ms. On a contended host the gate caught 23 or 24 of 25 bad releases, against 11 to 17, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
+A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in ten runs of twelve, against about 35 ms. In the rollout, the latest build's was 44 to 60 ms, against 39 to 46. On a contended host the gate caught 23 or 24 of 25 bad releases, against 11 to 18, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
 
 Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
 ## A plain rollout
 
 `sluice bench one-machine --cells 20000 --rate 3000 --settle 0s --warmup 3s --watch 10s --steps seed,steady,rollout --hold 5s`
+
+| | 870be305 | b769cb11 |
+| --- | --- | --- |
+| rollout, s | 16.7, 16.4, 16.4 | 16.4, 16.4, 16.4 |
+| p99.9 in the rollout, ms | 45.8, 39.0, 39.4 | 60.0, 43.6, 45.4 |
+| longest wait in the rollout, ms | 80.3, 74.8, 75.0 | 102, 83.5, 76.2 |
+| p99.9 in the seconds before it, ms | 34.3, 35.0, 34.3 | 52.7, 51.1, 33.9 |
+| p99.9 in the step `steady`, ms | 34.3, 43.6, 34.6 | 34.3, 34.6, 33.9 |
+| a write's p50, ms | 28.1, 28.3, 28.1 | 27.8, 28.1, 27.8 |
+| processor time of the whole run, s | 246, 237, 232 | 246, 239, 237 |
+| its wait for the host's processors, s | 10.1, 8.5, 3.1 | 6.0, 8.7, 1.9 |
+
+With b769cb11, p99.9 and the longest wait in the rollout were higher in each pair of runs, though the ranges overlap.
+
+Three earlier pairs:
 
 | | 870be305 | a7b6a86c |
 | --- | --- | --- |
@@ -18,8 +33,6 @@ Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EP
 | a write's p50, ms | 27.8, 28.1, 27.8 | 28.1, 27.8, 28.1 |
 | processor time of the whole run, s | 222, 221, 219 | 248, 228, 234 |
 | its wait for the host's processors, s | 0.7, 1.0, 0.5 | 1.9, 1.1, 1.1 |
-
-Two earlier pairs:
 
 | | 870be305 | efe43d98 |
 | --- | --- | --- |
@@ -39,7 +52,7 @@ Two earlier pairs:
 | p99.9 in the seconds before it, ms | 34.6, 34.6, 34.3 | 53.8, 57.7, 33.9 |
 | a write's p50, ms | 28.1, 28.1, 28.1 | 28.1, 28.1, 27.8 |
 
-No request failed. The worse figures before the rollout were not traced. The step `steady` lasted 2 s longer with a7b6a86c and efe43d98 than with 870be305, so those seconds do not fall at the same time after the seeding.
+No request failed. The worse figures were not traced. The step `steady` lasted 2 s longer with b769cb11, a7b6a86c and efe43d98 than with 870be305, so those seconds do not fall at the same time after the seeding.
 
 ## A rollout on a busy machine
 
@@ -77,6 +90,20 @@ In both tables, the first run of 870be305 missed the benchmark's limit of 250 ms
 
 `sluice bench releases --steps corpus --set develop --cells 200 --parallel 20`, on a contended host.
 
+| | 870be305 | 191da209 |
+| --- | --- | --- |
+| of 25 bad releases, stopped or held | 16, 16, 18 | 23, 23, 24 |
+| of 11 healthy releases, held | 0, 0, 0 | 0, 0, 0 |
+| of 4 that change answers on purpose, held | 3, 2, 2 | 3, 2, 3 |
+| time until a bad release was held, s | 7.7 to 10.9 | 14.7 to 24.6 |
+| time until a healthy release had passed, s | 17.8 to 40.5 | 27.5 to 56.4 |
+| processor time of the whole run, s | 2,422, 2,433, 2,347 | 2,801, 2,761, 2,545 |
+| its wait for the host's processors, s | 4, 80, 16 | 350, 115, 21 |
+
+With 191da209, `body-unclosed` passed in every run and `shared-cache` twice. `default-address-first`, which changes answers on purpose, passed once with each build. The runs of 191da209 waited longer for the host, which may account for some of their time.
+
+Two earlier pairs:
+
 | | 870be305 | ccf549c9 |
 | --- | --- | --- |
 | of 25 bad releases, stopped or held | 13, 12, 17 | 23, 23, 24 |
@@ -88,8 +115,6 @@ In both tables, the first run of 870be305 missed the benchmark's limit of 250 ms
 | its wait for the host's processors, s | 179, 1,117, 230 | 109, 619, 166 |
 
 With ccf549c9, `body-unclosed` passed in every run and `shared-cache` twice.
-
-An earlier pair:
 
 | | 870be305 | 756aa751 |
 | --- | --- | --- |

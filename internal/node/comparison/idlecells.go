@@ -17,6 +17,7 @@ const idleCells, timedCells = 32, 8
 func (r *round) sampleCells(ctx context.Context) {
 	e := r.service.kernel.Engine
 	cells, ranges, err := e.Cells(ctx)
+	r.hasHugeCell = slices.ContainsFunc(cells, func(c cellops.Info) bool { return c.Bytes > r.service.largestCell() })
 	chosen := chooseCells(cells, r.service.largestCell())
 	if err != nil || len(chosen) > 0 {
 		r.owe(duty{route: migrationsRoute})

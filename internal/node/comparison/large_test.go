@@ -2,6 +2,7 @@ package comparison_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,5 +47,34 @@ func TestTheRowsOfALargeWriteDoNotReachTheHolder(t *testing.T) {
 	got := tryWriting(t, `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 50000) INSERT INTO t SELECT i FROM n`).Tables["t"]
 	if len(got.Written) > 0 || len(got.Digests) == 0 || got.Digests[0].Rows != 50000 {
 		t.Errorf("it has got %d rows, and the digests %v", len(got.Written), got.Digests)
+	}
+}
+
+func TestACellThatIsTooLargeToTryIsListedOnlyForANewMigration(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes megabytes, which starves the other tests under the race detector")
+	}
+	old := answering(func(r *http.Request) string {
+		if r.Method == http.MethodPost {
+			Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (randomblob(5000000))`))
+		}
+		return ""
+	})
+	next := old
+	next.Migrations = []string{old.Migrations[0], `CREATE TABLE more (n)`}
+	th := NewTheatre(t, old, func(l *launch.Limits) { l.SampleBytes = 4 << 20 })
+	th.Must(http.MethodPost, "huge", "/", "")
+	th.Must(http.MethodPut, "small", "/", "")
+	gap := compare.Gap{Route: compare.MigrationsRoute, Why: compare.CellLeftOut, Partly: true}
+	if found := await(th, lastMoments(th, old, old), ended); slices.ContainsFunc(found.Findings.Gaps(), func(g compare.Gap) bool { return g.Route == gap.Route }) {
+		t.Errorf("with no new migration, the gaps are %v", found.Findings.Gaps())
+	}
+	found := await(th, lastMoments(th, old, next), ended)
+	if untried, _ := found.Untried(); !slices.Contains(found.Findings.Gaps(), gap) || len(untried)+len(found.Missed) > 0 {
+		t.Errorf("the gaps are %v, it has not tried %q, and has missed %v", found.Findings.Gaps(), untried, found.Missed)
+	}
+	onlyLeftOut := compare.Findings{}
+	if onlyLeftOut.Note(gap.Route, compare.Observation{Skip: gap.Why}); onlyLeftOut.HasTried(gap.Route) {
+		t.Error("the cell that was left out counts as the migration's trial")
 	}
 }

@@ -38,6 +38,8 @@ type round struct {
 	spent ledger
 	// unsettled has the samples of the doubts that earlier rounds have left, until they are taken.
 	unsettled []*sample
+	// hasHugeCell says that one of the holder's cells is too large to be tried.
+	hasHugeCell bool
 	// known adds the round's findings to the order's.
 	known compare.Findings
 

@@ -253,6 +253,9 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 	if !t.migrates && all[1].Migrations > all[0].Migrations {
 		t.migrates = true
 		t.round.service.samples.require(func(s *sample) bool { return s.route == migrationsRoute })
+		if t.round.hasHugeCell {
+			t.round.noteSkip(migrationsRoute, compare.CellLeftOut)
+		}
 	}
 	made := migrationOf(*s)
 	offerOnce := func() {

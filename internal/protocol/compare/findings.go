@@ -51,6 +51,7 @@ const (
 	NoTime         Skip = "no time was left"
 	NoTimeForLarge Skip = "large cells have used up their share of the time"
 	CellTooLarge   Skip = "the cell is too large"
+	CellLeftOut    Skip = "a cell is too large to try"
 	AsksTooMuch    Skip = "it asks too many questions, or other ones each time"
 	CellUnread     Skip = "the cell could not be read"
 	BodyNotText    Skip = "the body is not text"
@@ -149,7 +150,7 @@ type Route struct {
 
 // SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
 func (s Skip) SaysNothing() bool {
-	return s == NoTime || s == NoTimeForLarge || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
+	return s == NoTime || s == NoTimeForLarge || s == CellLeftOut || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
 }
 
 func (r *Route) skip(why Skip, samples int) {

@@ -22,7 +22,7 @@ type Comparison struct {
 	Unaccepted int `json:"unaccepted,omitempty"`
 	// Gaps has the routes that had samples, and were not compared.
 	Gaps []compare.Gap `json:"gaps,omitempty"`
-	// Omitted, if set, says why a few holders' samples were not run, in a comparison that finished without them.
+	// Omitted, if set, says why some holders' samples were not run, in a comparison that finished without them.
 	Omitted string `json:"omitted,omitempty"`
 	// Unfinished, if set, says why some of the Differences are of that kind.
 	Unfinished string `json:"unfinished,omitempty"`

@@ -153,7 +153,7 @@ func (m Memo) endTry(s subject) Memo {
 	enough := result.Omitted == "" && !result.WaitsUnfinished() && !again
 	pause, worthIt := t.retry(s)
 	if m.pause = pause; !worthIt || enough {
-		m.result, result.Omitted = result, cmp.Or(result.Omitted, hurried)
+		m.result, result.Omitted = result, s.withBadReleases(cmp.Or(result.Omitted, hurried))
 	}
 	return m
 }

@@ -2,8 +2,10 @@ package comparison
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -41,6 +43,21 @@ func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
 	shown := min(len(result.Differences), maxDifferences)
 	result.Differences, result.More = result.Differences[:shown], len(result.Differences)-shown
 	return &result
+}
+
+// withBadReleases adds the samples of holders that have had no part to those that were left out for some reason, which may be empty.
+func (s subject) withBadReleases(why string) string {
+	var all []string
+	for _, n := range s.Holders {
+		if n.Release != s.release.Number && s.Broken(n.Release) {
+			all = append(all, fmt.Sprintf("those on the nodes of release %d, which is judged bad or cannot serve", n.Release))
+		}
+	}
+	slices.Sort(all)
+	if all = slices.Compact(all); why != "" {
+		all = slices.Insert(all, 0, why)
+	}
+	return strings.Join(all, "; ")
 }
 
 // masked returns differences without secrets, and each only once.

@@ -495,3 +495,27 @@ func TestAReleaseWhoseCellsAreOnTheirWayIsComparedToo(t *testing.T) {
 		}
 	}
 }
+
+// afterABadRelease has a holder of release 1 and one of release 2, which is judged bad. Release 3 has just been deployed.
+func afterABadRelease(sound, bad control.Comparison) *stage {
+	s := newStage(1, 2)
+	s.Record.Releases, s.Record.Progress.Rollout.Release, s.Nodes[1].Release = append(s.Record.Releases, fleet.Release{Number: 3}), 3, 2
+	s.Record.Progress = s.Record.Progress.After(2, fleet.Judged{Verdict: "errors"})
+	s.holder = func(name string, _ *control.ComparisonOrder) control.Comparison {
+		return map[string]control.Comparison{"node0": sound, "node1": bad}[name]
+	}
+	return s
+}
+
+func TestTheSamplesOfABadReleaseAreNamedAndDelayNoRepair(t *testing.T) {
+	const left = "those on the nodes of release 2, which is judged bad or cannot serve"
+	s := afterABadRelease(same, owing)
+	if got := s.finish(t); heldFor(got) != "" || got.Omitted != left || s.Now > time.Second {
+		t.Errorf("after %v: got %+v", s.Now, *got)
+	}
+	hurried := same
+	hurried.Hurried = owed
+	if got := afterABadRelease(hurried, owing).finish(t); got.Omitted != "no time was left for some shapes of GET /a; "+left {
+		t.Errorf("beside another reason: got %+v", *got)
+	}
+}

@@ -8,6 +8,7 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"a sample that differed is tried again", "owed := !d.cleared", "owed := false && !d.cleared", "TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
 		{"a seed is no difference", "c.Fixed > 0", "false", "TestAHashWithARandomSeedIsNoDifference"},
+		{"choices that a process makes once are not steady values", "c.oldValues != 0", "false", "TestAListThatEachProcessChoosesAtItsStartIsNoDifference"},
 		{"noise erases no proof", "c.Proven > 0", "false", "TestLaterNoiseDoesNotEraseASampleThatAlwaysDiffers"},
 		{"a failure that only the seal explains is no trial", "now == compare.Fails", "false", "TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried"},
 		{"each shape of request is tried", `s.served != ""`, "false", "TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest"},

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/compare"
 )
 
@@ -20,8 +21,9 @@ type doubt struct {
 	first  compare.Observation
 	spots  []compare.Spot
 	raised time.Time
-	// cleared says that the sample's last trial has ended with no difference.
-	cleared bool
+	// cleared says that the sample's looks have been put down to chance. proven says that they never will be, since it has differed for
+	// certain: a program that then does the same may be a dry run's, and the one that differed may yet go out.
+	cleared, proven bool
 }
 
 // doubts outlast their round, so that the next can settle them.
@@ -64,26 +66,34 @@ func (all *doubts) openIn(known compare.Findings) (open []doubt) {
 	return open
 }
 
-// conclude clears a sample's doubt on a route, unless some findings are certain of one of its spots.
+// conclude clears a sample's doubt on a route, unless these findings or earlier ones are certain of one of its spots.
 func (all *doubts) conclude(s *sample, route string, known compare.Findings) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for i, d := range all.list {
 		if d.sample == s && d.route == route {
-			all.list[i].cleared = !known.IsCertain(route, d.spots)
+			proven := d.proven || known.IsCertain(route, d.spots)
+			all.list[i].cleared, all.list[i].proven = !proven, proven
 		}
 	}
 }
 
 // toTry returns the samples with which a round begins: those whose doubts are open in some findings, and
-// real events that have not been cleared, unless their routes are settled. Another sample of the route may well show nothing.
+// those that have not been cleared, unless their routes are settled. Another sample of the route may well show nothing.
 func (all *doubts) toTry(known compare.Findings, settled []string) (first []*sample) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, d := range all.list {
+	for i, d := range all.list {
 		// Safeguard: a sample that differed is tried again.
-		owed := !d.cleared && d.sample.served != "" && !slices.Contains(settled, d.route) && !known.HasTried(d.route)
-		if (owed || len(known.InDoubt(d.route, d.spots)) > 0) && !slices.Contains(first, d.sample) {
+		owed := !d.cleared && !slices.Contains(settled, d.route) && !known.HasTried(d.route)
+		inDoubt := len(known.InDoubt(d.route, d.spots)) > 0
+		// A migration will meet the cell as it is now, which somebody may have mended for it.
+		if owed && !inDoubt && d.route == migrationsRoute {
+			present := *d.sample
+			present.image, present.proof, present.inherited = engine.Image{}, nil, true
+			d.sample, all.list[i].sample = &present, &present
+		}
+		if (owed || inDoubt) && !slices.Contains(first, d.sample) {
 			first = append(first, d.sample)
 		}
 	}
@@ -98,5 +108,5 @@ func (all *doubts) drop(unwanted func(doubt) bool) {
 
 func (d doubt) isOld() bool {
 	age := time.Since(d.raised)
-	return age >= differenceTime || age >= doubtTime && (d.cleared || d.sample.served == "")
+	return age >= differenceTime || age >= doubtTime && d.cleared
 }

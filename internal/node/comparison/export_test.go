@@ -23,3 +23,6 @@ func (svc *Service) SampledCells() map[string]bool {
 	})
 	return cells
 }
+
+// DropSamples drops all but those of doubts, as other cells' requests would.
+func (svc *Service) DropSamples() { svc.samples.drop(func(*sample) bool { return true }) }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -149,7 +150,7 @@ func TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPl
 		name    string
 		release App
 		differs bool
-	}{{"the first", next, true}, {"the same again", next, true}, {"its fix", old, false}} {
+	}{{"the first", next, true}, {"the same again", next, true}, {"its fix", old, false}, {"the first after a dry run of its fix", next, true}} {
 		found := await(th, lastMoments(th, old, c.release), ended)
 		if untried, _ := found.Untried(); (len(spots(found)) > 0) != c.differs || len(untried) > 0 {
 			t.Errorf("%s has found %q, and has not tried %q", c.name, spots(found), untried)
@@ -157,5 +158,34 @@ func TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPl
 		for i := range 8 {
 			th.Must(http.MethodPut, fmt.Sprint("cell", i), "/", "new")
 		}
+	}
+}
+
+func TestAMigrationThatDifferedIsTriedOnThatCellAgainAsItIsNow(t *testing.T) {
+	old := answering(func(r *http.Request) string {
+		if statement := string(Must(io.ReadAll(r.Body))); statement != "" {
+			Must(sluice.Tx(r.Context()).Exec(statement))
+		}
+		return ""
+	})
+	next := old
+	next.Migrations = []string{old.Migrations[0], `DELETE FROM t WHERE n = 1`}
+	th := NewTheatre(t, old, keepingSamples)
+	th.Must(http.MethodPut, "ada", "/", `INSERT INTO t VALUES (1)`)
+	differs := func() bool {
+		th.Old.Comparison.DropSamples()
+		return spots(await(th, lastMoments(th, old, next), ended)) != nil
+	}
+	if !differs() {
+		t.Fatal("the row that it deletes was not missed")
+	}
+	for i := range 70 { // Among so many, a round does not choose the smallest cell.
+		th.Must(http.MethodPut, CellName(i), "/", `INSERT INTO t VALUES (randomblob(20000))`)
+	}
+	if !differs() {
+		t.Error("among other cells, the row was not missed")
+	}
+	if th.Must(http.MethodPut, "ada", "/", `DELETE FROM t`); differs() {
+		t.Error("a row that has gone was missed")
 	}
 }

@@ -60,3 +60,26 @@ func TestAHashWithARandomSeedIsNoDifference(t *testing.T) {
 		t.Errorf("got %+v", found["PUT /"])
 	}
 }
+
+func TestAListThatEachProcessChoosesAtItsStartIsNoDifference(t *testing.T) {
+	var runs atomic.Int64
+	withToken := func(value string) App {
+		return answering(func(*http.Request) string { return fmt.Sprintf(`[%q,"token %d"]`, value, runs.Add(1)) })
+	}
+	for name, c := range map[string]struct {
+		old, next, again App
+		differs          bool
+	}{
+		"chosen once":    {answering(saying(`["a","b"]`)), answering(saying(`["d","e"]`)), answering(saying(`["a","c"]`)), false},
+		"beside a token": {withToken("a"), withToken("d"), withToken("a"), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			th := withOneSample(t, c.old)
+			order := lastMoments(th, c.old, c.next)
+			order.Set.Again = lastMoments(th, c.again, c.again).Set.Old
+			if found := await(th, order, ended); (spots(found) != nil) != c.differs || found.Findings.Doubts() != nil {
+				t.Errorf("it has found %q, and doubts %v", spots(found), found.Findings.Doubts())
+			}
+		})
+	}
+}

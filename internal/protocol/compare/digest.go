@@ -183,8 +183,11 @@ func (w *sumsWalk) compareScalars(p *place, t trio, shared bool) {
 		return json.Number(fmt.Sprint(s.Size))
 	}
 	noisy, changed := countLots(t)
-	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy) || losesSteadyValues(each(t, func(s *Sums) census { return s.Census }))) {
+	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy)) {
 		w.differs(at, "", "")
+		return
+	}
+	if varies && w.compareSteady(at, t[0].Census, t[1].Census, t[2].Census) {
 		return
 	}
 	if !isBeyondNoise(lots-noisy, noisy) { // Too few lots are left to show a change.

@@ -83,6 +83,8 @@ type Count struct {
 	// NoisySamples counts the samples whose first run was noisy, and Fixed those found to be so because each old process keeps to a value of its own.
 	NoisySamples int `json:"noisySamples,omitempty"`
 	Fixed        int `json:"fixed,omitempty"`
+	// oldValues stands for what the two old runs had, if they disagree and only the loss of their steady values makes one run differ.
+	oldValues uint64
 }
 
 // A release that does the same is the odd one out in at most a third of the runs that have one. One that differs is

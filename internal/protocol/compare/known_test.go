@@ -31,3 +31,22 @@ func TestGATE14ATokenForEachRowBesideSteadyValuesIsNoDifference(t *testing.T) {
 	got := Runs{Old: outcome(0, 0), New: outcome(1, 1), Again: outcome(2, 0)}.Compare(program)
 	testkit.KnownIssue(t, slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "it gives %+v", got)
 }
+
+func TestGATE2AValueThatVariesHidesNoOtherInASmallWrite(t *testing.T) {
+	outcome := func(values ...any) Outcome {
+		table := Table{Columns: []string{"value"}}
+		for _, value := range values {
+			table.Written = append(table.Written, []any{value})
+		}
+		return Outcome{Ending: Succeeds, Tables: map[string]Table{"settings": table}}
+	}
+	for name, runs := range map[string]Runs{
+		"a coin beside blanked values":  {Old: outcome("heads", "Ada", "pro"), New: outcome("heads", "", ""), Again: outcome("tails", "Ada", "pro")},
+		"a token beside swapped values": {Old: outcome("one", "Ada", "pro"), New: outcome("two", "pro", "Ada"), Again: outcome("six", "Ada", "pro")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			got := runs.Compare(program)
+			testkit.KnownIssue(t, !slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "it gives %+v", got)
+		})
+	}
+}

@@ -5,8 +5,14 @@ import "slices"
 // Noise is of two kinds. A value that is drawn for each run cannot make one sample differ again and again. One that each process fixes,
 // such as a hash with a random seed, can. Only the repeats of a noisy sample tell which kind a spot has.
 
-// Streaks has, for each spot, the number of runs in a row in which one sample has differed there.
-type Streaks map[Spot]int
+// Streaks has the spots at which one sample has just differed.
+type Streaks map[Spot]streak
+
+// streak has the number of such runs in a row, and the last one's Count.oldValues.
+type streak struct {
+	runs      int
+	oldValues uint64
+}
 
 // Mark takes the sample's next runs, and returns them with what they have proven.
 func (s Streaks) Mark(seen Observation) Observation {
@@ -17,7 +23,14 @@ func (s Streaks) Mark(seen Observation) Observation {
 		}
 	}
 	for i, c := range seen.Counts {
-		if s[c.Spot] += c.Differed; s[c.Spot] == Repeats {
+		last := s[c.Spot]
+		// Old processes that disagree, and each keep to their values, may share some of those by chance in every run.
+		// Safeguard: choices that a process makes once are not steady values.
+		if c.oldValues != 0 && c.oldValues == last.oldValues {
+			seen.Counts[i], s[c.Spot] = Count{Spot: c.Spot, Noisy: 1}, streak{0, c.oldValues}
+			continue
+		}
+		if s[c.Spot] = (streak{last.runs + c.Differed, c.oldValues}); s[c.Spot].runs == Repeats {
 			seen.Counts[i].Proven = 1
 		}
 	}

@@ -3,9 +3,12 @@ package compare
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // summedHashes is how many hashes the census of a digest keeps.
@@ -86,6 +89,15 @@ func (c *census) missed(a, b *census) (lacking int) {
 		uncounted -= int(h.Count)
 	}
 	return lacking + max(beyond-uncounted, 0)
+}
+
+// compareSteady counts a difference at a spot that varies, if the new run loses steady values. It reports whether it does.
+func (o *Observation) compareSteady(at Spot, was, now, again census) bool {
+	loses := losesSteadyValues(was, now, again)
+	if loses {
+		o.add(Count{Spot: at, Differed: 1, oldValues: xxhash.Sum64String(fmt.Sprint(was, again)) | 1})
+	}
+	return loses
 }
 
 // losesSteadyValues reports whether the new run lacks far more of what the other two share than the old runs do.

@@ -71,7 +71,11 @@ func TestAValueThatVariesDoesNotHideTheOthersOfAnAnswersList(t *testing.T) {
 	}
 	for prefix, want := range map[string]Count{"name": {Noisy: 1}, "other": {Differed: 1}} {
 		want.Spot = Spot{"body[]", Value}
-		if got := (Runs{Old: answer(0, "name"), New: answer(1, prefix), Again: answer(2, "name")}).Compare(program); !slices.Equal(got.Counts, []Count{want}) {
+		got := Runs{Old: answer(0, "name"), New: answer(1, prefix), Again: answer(2, "name")}.Compare(program)
+		for i := range got.Counts {
+			got.Counts[i].oldValues = 0
+		}
+		if !slices.Equal(got.Counts, []Count{want}) {
 			t.Errorf("with %q: %+v", prefix, got)
 		}
 	}

@@ -224,10 +224,10 @@ func (w walk) compareValues(p *place) {
 		if !reordered(p.now) {
 			w.differs(w.spot(p, Value), "", "")
 		}
-	case p.varies && losesSteadyValues(censusOf(p.was), censusOf(p.now), censusOf(p.again)):
-		w.differs(w.spot(p, Value), "", "")
 	case p.varies:
-		w.noise(w.spot(p, Value))
+		if at := w.spot(p, Value); !w.compareSteady(at, censusOf(p.was), censusOf(p.now), censusOf(p.again)) {
+			w.noise(at)
+		}
 	case !p.differs:
 	case !reordered(p.now):
 		w.differs(w.spot(p, Value), "", "")

@@ -16,8 +16,20 @@ Another tester of the gate (a model) had a release blank a value that one cell h
 those requests settled the route, and the release went out.
 
 A node already kept each sample that had looked different, for five minutes and for the repeats of one comparison. It now keeps one that was not put down to chance for a week, and each later comparison tries it first.
-A trial with no difference clears it. Holding the program outright is still no option, since a setting may be the fix.
+Holding the program outright is still no option, since a setting may be the fix.
 
 **Cost.** Up to 16 samples stay in a node's memory beside its budget, until a purge of their cells or that week's end. A sample that has left with its node or its cell is settled by any other of its route, which is part of GATE2.
 
 `TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace` fails without the fix.
+
+## Two ways round that fix
+
+A third tester (a model) let a held program out with a change of an unrelated secret, in two ways.
+
+- The difference was in a migration. Samples that a round makes itself, of migrations and waiting timers, were not tried again, and among 300 cells the next round chose others. They are now kept like the rest.
+  A migration meets its cell as that is by then, so that mending the cell's data lets it pass.
+- A dry run of a fix came between. A trial with no difference cleared the sample, though the program that had differed was still the newest. A sample that has differed for certain is now never cleared.
+
+**Cost.** After a difference, each comparison on that node begins with up to 16 more trials, for a week.
+
+`TestAMigrationThatDifferedIsTriedOnThatCellAgainAsItIsNow` and the last case of the test above fail without the fix.

@@ -21,4 +21,8 @@ A sound migration that doubles a cell of 30 MB was held in 2 of 2 dry runs, as `
 Another tester of the gate (a model) put cells of 6 and 20 MB among 300 small ones, and a migration that deleted rows of the first passed. A round chose its cells evenly by rank, so only the largest large cell became a sample.
 It now also takes the largest of each size. `TestALargeCellOfEachSizeIsChosenAmongManySmallOnes` failed before.
 
-A cell that is too large to try is still left out with no word, unless all are (GATE2). Its sample would be listed at each deploy, even with no new migration, and its skip would count as the route's trial.
+## A cell that is too large to try
+
+The same tester put the rows in a cell of 40 MB, which no round chooses, and nothing said so. Choosing it would have listed it at each deploy, even with no new migration, and its skip would have counted as the route's trial.
+A holder that has such a cell now notes it once it has seen that the release adds a migration, under a reason that counts as no trial and holds nothing. The cell is still not compared.
+`TestACellThatIsTooLargeToTryIsListedOnlyForANewMigration` fails without the fix.

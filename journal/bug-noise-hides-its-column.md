@@ -28,3 +28,17 @@ The same tester had the lots hold a sound release that gives half of 20,000 rows
 Without the lots, a change to a few dozen rows would mostly be missed. A count in each lot would tell the two apart, but adds memory at each path, which very wide JSON already takes too much of. Neither was built.
 
 **Tests.** `TestValuesThatVaryDoNotHideTheSteadyOnesOfTheirColumn` and `TestAValueThatVariesDoesNotHideTheOthersOfAnAnswersList` failed before. `TestATokenHidesNoValueOfASmallWrite` and `TestRandomChoicesStandOutNoMoreOftenThanChanceAllows` came with the fix.
+
+## The fix held sound releases
+
+Another tester (a model) gave ten routes a list of 3 among 12 offers, which each process draws as it starts. The same source was held by 55 of 330 lists, and by 4 of 260 before the fix.
+
+**Cause.** Two old processes share an offer by chance, and the new one lacks it. The bound on chance assumes a fresh draw for each run, but here each repeat confirmed the first.
+
+**Fix.** A run that differs only by this rule carries a hash of the old runs' values. If the sample's next run has the same hash, each old process keeps to values of its own, and the run counts as noise. That takes no further runs.
+`TestAListThatEachProcessChoosesAtItsStartIsNoDifference` fails without it.
+
+**Cost.** A value that each process fixes hides the rest of its column again, as any seed does (K2.9). A list that has both such choices and a token of each run can still hold a sound release (K2.10).
+
+The same tester found two small writes that still pass, and that did before (GATE2, `TestGATE2AValueThatVariesHidesNoOtherInASmallWrite`). A coin hides up to eight lost values, since one of the old runs then lacks what the other two share.
+A token hides values that swap rows, since the rule counts values and not their places. A lower factor, or a count by place, would call more random lists a difference, so neither was built.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func init() {
@@ -76,4 +78,41 @@ func TestACanaryIsNotBlamedForStartsThatOthersExplain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACanaryGetsAnotherStartOnceTheOldReleaseStartsAgain(t *testing.T) {
+	for _, staysBroken := range []bool{false, true} {
+		t.Run(fmt.Sprint("broken ", staysBroken), func(t *testing.T) {
+			scenario(t, 3, func(b *testbed) {
+				b.watchACanary()
+				b.set(func() { b.spoil = map[string]string{good: abort, "good2": abort} })
+				nodes := b.liveNodes()
+				nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.Release == 1 })].kill()
+				b.Run(30 * time.Millisecond)
+				b.killRelease(2)
+				b.Run(100 * time.Millisecond)
+				if b.set(func() { delete(b.spoil, good) }); staysBroken {
+					b.awaitVerdictOf("never ready")
+					return
+				}
+				b.set(func() { b.spoil = nil })
+				b.Run(time.Minute)
+				if verdict := b.status("notes").Verdict; verdict != "" {
+					t.Error(verdict)
+				}
+			})
+		})
+	}
+}
+
+func TestK2_7AnOutageThatOnlyACanarysStartsMeetIsNoVerdict(t *testing.T) {
+	var verdict string
+	scenario(t, 3, func(b *testbed) {
+		b.watchACanary()
+		b.set(func() { b.spoil = map[string]string{good: abort, "good2": abort} })
+		b.killRelease(2)
+		b.Run(time.Minute)
+		verdict = b.status("notes").Verdict
+	})
+	testkit.KnownIssue(t, verdict != "", "no release can start, and the canary's verdict is %q", verdict)
 }

@@ -79,6 +79,11 @@ func (r Record) Pardon(release int) Record {
 	return slices.DeleteFunc(slices.Clone(r), func(l Loss) bool { return l.Release == release })
 }
 
+// FailedToStartSince reports whether a start of a release that began no sooner than some instant has ended in a fatal misstart.
+func (r Record) FailedToStartSince(release int, since time.Duration) bool {
+	return slices.ContainsFunc(r, func(l Loss) bool { return l.Release == release && rules[l.Cause].fatal && l.At-l.Age >= since })
+}
+
 // Run is a series of losses that is still going on.
 type Run struct {
 	Count       int

@@ -215,7 +215,10 @@ func caseOf(f *diagnose.Fleet) judge.Case {
 // strandsItsCells reports whether the newest release has lost a holder on its way, and no longer starts.
 func strandsItsCells(f *diagnose.Fleet) bool {
 	lost := f.Holders.Any(func(n *node) bool { return f.IsNew(n) && n.Gone() })
-	shared := f.Charges.Releases[f.Predecessor()].StartFailures.Last > f.Ready[f.Newest.Number]
+	old, ready := f.Predecessor(), f.Ready[f.Newest.Number]
+	// The old release may only be the first to start once an outage is over.
+	untried := f.Losses.FailedToStartSince(old, ready) && !f.Losses.FailedToStartSince(f.Newest.Number, f.Ready[old])
+	shared := f.Charges.Releases[old].StartFailures.Last > ready || untried
 	// Safeguard: a failure to start that the old release shares is no verdict.
 	return lost && !f.Reached() && !f.Newest.SkipsStops() && f.CannotStart(f.Newest.Number) && !shared
 }

@@ -15,3 +15,15 @@ Nor is there one if the old release has failed to start meanwhile, or for a roll
 A release that has reached every cell is not judged so, since nothing is left to compare its starts with.
 
 **Tests.** `TestACanaryThatNoLongerStartsGetsAVerdict` failed before. `TestACanaryIsNotBlamedForStartsThatOthersExplain` has the sound cases. On real processes the verdict now comes, and `--rollback-on-failure` brings the cells back.
+
+## The fix blamed a sound canary as an outage ended
+
+An independent tester (a model) took away a file that both releases need to start, and killed every node. In 2 of 6 runs an old node was the first to start again, and the canary was judged `never ready` at that instant.
+
+**Cause.** A release's failed starts are forgotten once a node of it is ready. So the old release's first start ended the excuse, while the canary still waited for its next.
+
+**Fix.** If the old release has failed to start too, the canary must fail a start that began after the old one was last ready. That delays a true verdict until the canary's next start.
+`TestACanaryGetsAnotherStartOnceTheOldReleaseStartsAgain` fails without it.
+
+**What is left** (K2.7). If no old node has to start in time, the canary is still blamed, as the cost above says. `TestK2_7AnOutageThatOnlyACanarysStartsMeetIsNoVerdict` is expected to fail.
+Undoing the rule would leave a broken canary's cells down with no verdict, which is worse.

@@ -36,7 +36,7 @@ Another tester (a model) gave ten routes a list of 3 among 12 offers, which each
 **Cause.** Two old processes share an offer by chance, and the new one lacks it. The bound on chance assumes a fresh draw for each run, but here each repeat confirmed the first.
 
 **Fix.** A run that differs only by this rule carries a hash of the old runs' values. If the sample's next run has the same hash, each old process keeps to values of its own, and the run counts as noise. That takes no further runs.
-`TestAListThatEachProcessChoosesAtItsStartIsNoDifference` fails without it.
+`TestAListThatEachProcessChoosesAtItsStartIsNoDifference` fails without it. The tester's script then had no hold among 210 lists.
 
 **Cost.** A value that each process fixes hides the rest of its column again, as any seed does (K2.9). A list that has both such choices and a token of each run can still hold a sound release (K2.10).
 

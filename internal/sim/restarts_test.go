@@ -16,6 +16,7 @@ func init() {
 		foundBy string
 	}{
 		{removal{"a release must start again for its cells", " && !strandsItsCells(f)", ""}, "TestACanaryThatNoLongerStartsGetsAVerdict"},
+		{removal{"a canary gets another start after an outage", "untried := ", "untried := false && "}, "TestACanaryGetsAnotherStartOnceTheOldReleaseStartsAgain"},
 		{removal{"a failure to start that the old release shares is no verdict", " && !shared", " && (shared || true)"}, "TestACanaryIsNotBlamedForStartsThatOthersExplain"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy

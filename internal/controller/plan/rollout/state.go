@@ -217,6 +217,7 @@ func strandsItsCells(f *diagnose.Fleet) bool {
 	lost := f.Holders.Any(func(n *node) bool { return f.IsNew(n) && n.Gone() })
 	old, ready := f.Predecessor(), f.Ready[f.Newest.Number]
 	// The old release may only be the first to start once an outage is over.
+	// Safeguard: a canary gets another start after an outage.
 	untried := f.Losses.FailedToStartSince(old, ready) && !f.Losses.FailedToStartSince(f.Newest.Number, f.Ready[old])
 	shared := f.Charges.Releases[old].StartFailures.Last > ready || untried
 	// Safeguard: a failure to start that the old release shares is no verdict.

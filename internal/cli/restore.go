@@ -125,6 +125,7 @@ func (r *restoring) run(ctx context.Context, s session, name string) error {
 	ref := admin.RestoreRef{Ref: plan.Ref, Pin: plan.Pin, Restore: plan.Repeats}
 	description, idle := describePlan(plan), plan.Cells+plan.Unreadable == 0 && plan.Contested == 0 && !plan.Waits
 	unchanged := func(why string) error {
+		plan.Pin = admin.Pin{} // The id of this command's result is a restore's, and none was made.
 		return say(s, struct {
 			admin.RestorePlan
 			waited

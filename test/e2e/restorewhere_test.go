@@ -1,6 +1,9 @@
 package e2e
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestARestoreTakesOnlyTheCellsThatItsStatementFinds(t *testing.T) {
 	n := openNotebook(t)
@@ -15,6 +18,9 @@ func TestARestoreTakesOnlyTheCellsThatItsStatementFinds(t *testing.T) {
 	n.mustSay(n.restore("--before-release", "2", "--dry-run"), "good ones too, also those made under release 2", "access", "--where")
 	n.mustSay(n.restore(where("text = 'bad'", "--list")...), "takes 1 cell", "1 cell in which --where returns no row", "\nharmed")
 	n.mustSay(n.restore(where("text = 'other'", "--key", "job")...), "Nothing was changed")
+	if idle := n.restore(where("text = 'other'", "--json")...); strings.Contains(idle, `"id"`) {
+		t.Errorf("no restore was made, yet its result has an id: %s", idle)
+	}
 	wantRefusal(t, n.Cluster, "no such column", append([]string{"fleet", "restore", fleet, "--yes"}, where("txt = 'bad'")...)...)
 	wantRefusal(t, n.Cluster, "must not write", "fleet", "restore", fleet, "--yes", "--before-release", "2", "--where", "DELETE FROM notes RETURNING 1")
 	n.expect("good bad", "harmed")

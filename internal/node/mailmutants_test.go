@@ -14,6 +14,7 @@ func TestMailInARestoreFailsWithoutEachSafeguard(t *testing.T) {
 		{"a letter arrives no earlier than it was sent", "StampNoEarlier(second)", "StampNoEarlier(0 * second)", "TestALetterArrivesNoEarlierThanItWasSentWhateverTheClocks"},
 		{"a purged cell's letters go to no later cell of its name", "p.deliveredWithoutTrace()", "nil", "TestAnUndoGivesAPurgedCellsLettersToNoLaterCellOfItsName"},
 		{"a letter that waited for a purged cell is not brought back", "d.Owed.Intersect(outdated)", "nil", "TestALetterWithoutAReceiptGoesToNoLaterCellOfAPurgedName"},
+		{"a letter that a deleted cell may have had does not come again", "p.mayHaveHadEarlier(sent)", "nil", "TestDamageToADeletedRecipientsHistoryBringsNoLetterTwice"},
 		{"a purge that has ended erases nothing more", "over || err != nil", "over && err != nil", "TestALateOrderOfAPurgeThatHasEndedSparesTheNextCellOfTheName"},
 		{"a delivered letter outlasts its second", "Stamped()+1", "Stamped()", "TestARestoredRecipientGetsItsLettersAgainFromTheSendersHistoryBeforeNewerOnes"},
 		{"a late notice changes nothing", "notice.Version > old.notice.Version", "true", "TestALateOrderOfARestoreIsRefused"},

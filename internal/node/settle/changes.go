@@ -231,18 +231,29 @@ func (p *round) formerLedgers(ctx context.Context, cell string, states []cellops
 	return append([]letters.Ledger{first}, rest...), err
 }
 
-// pastLedgers returns those of a cell's letters.EarlierLives, and of its letters.Replaced states.
-func (p *round) pastLedgers(ctx context.Context, cell string, of cellops.Position) (earlier, replaced []letters.Ledger, _ error) {
+// pastLedgers has those of a cell's letters.EarlierLives, and of its letters.Replaced states. hidden is as letters.HadAnswer.EarlierHidden.
+type pastLedgers struct {
+	earlier, replaced []letters.Ledger
+	hidden            bool
+}
+
+func (p *round) pastLedgers(ctx context.Context, cell string, of cellops.Position) (past pastLedgers, _ error) {
 	steps, err := p.settler.kernel.Engine.Steps(ctx, cell, wholeHistory)
 	if err != nil {
-		return nil, nil, restore.UnlessUnreadable(err)
+		return pastLedgers{hidden: kernel.IsDamage(err)}, restore.UnlessUnreadable(err)
 	}
-	earlier, err = p.readableLedgers(ctx, cell, letters.EarlierLives(steps, of))
-	if err != nil {
-		return nil, nil, err
+	for _, life := range letters.EarlierLives(steps, of) {
+		switch ledger, err := p.ledgerAt(ctx, cell, life); {
+		case err == nil:
+			past.earlier = append(past.earlier, ledger)
+		case restore.UnlessUnreadable(err) != nil:
+			return past, err
+		case !errors.Is(err, cellops.ErrOutsideHistory):
+			past.hidden = true
+		}
 	}
-	replaced, err = p.readableLedgers(ctx, cell, letters.Replaced(steps))
-	return earlier, replaced, err
+	past.replaced, err = p.readableLedgers(ctx, cell, letters.Replaced(steps))
+	return past, err
 }
 
 func (p *round) readableLedgers(ctx context.Context, cell string, states []cellops.Point) (all []letters.Ledger, _ error) {
@@ -289,9 +300,9 @@ func (p *round) answer(ctx context.Context, asked []letters.HadQuestion, answers
 		}
 		return restore.UnlessUnreadable(err)
 	}
-	var earlier, replaced []letters.Ledger
+	var past pastLedgers
 	if slices.ContainsFunc(asked, func(q letters.HadQuestion) bool { return q.Earlier }) {
-		earlier, replaced, err = p.pastLedgers(ctx, name, asked[0].Target)
+		past, err = p.pastLedgers(ctx, name, asked[0].Target)
 		if err != nil {
 			return err
 		}
@@ -307,7 +318,8 @@ func (p *round) answer(ctx context.Context, asked []letters.HadQuestion, answers
 	present, err := restore.InPresent(ctx, p.settler.kernel, name, func(c *kernel.Call) (map[cellops.CellID]letters.Had, error) { return hadFrom(c, asked) })
 	for i, q := range asked {
 		had := present[q.From]
-		answer := letters.HadAnswer{Name: name, Had: had, Earlier: hadInAny(earlier, q.From), Once: hadInAny(replaced, q.From).Union(had.Letters)}
+		answer := letters.HadAnswer{Name: name, Had: had, Earlier: hadInAny(past.earlier, q.From), Once: hadInAny(past.replaced, q.From).Union(had.Letters)}
+		answer.EarlierHidden = q.Earlier && past.hidden
 		if len(target) > 0 {
 			answer.Had = target[0].Had[q.From.Check]
 		} else {

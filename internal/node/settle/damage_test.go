@@ -1,10 +1,15 @@
 package settle_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/engine"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
 func TestARestoreListsACellWhoseMailDamageHides(t *testing.T) {
@@ -41,4 +46,55 @@ func TestAnUndoneLetterToADamagedCellIsListed(t *testing.T) {
 		w.Damage("b")
 		w.PlanMail(BackTo(then), "a").Run("unknown a>b 2-2")
 	})
+}
+
+// b has had a letter, and was deleted so long ago that only its history says so.
+func TestDamageToADeletedRecipientsHistoryBringsNoLetterTwice(t *testing.T) {
+	run := func(t *testing.T, restored string, spoil func(*spoiltPast)) {
+		InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+			past := new(spoiltPast)
+			w.Wrap = func(e engine.Engine) engine.Engine { past.Engine = e; return past }
+			w.RollOut()
+			w.Expect(w.Script("a", `INSERT INTO log VALUES ('made')`), "200")
+			w.Expect(w.Script("b", `INSERT INTO log VALUES ('made')`), "200")
+			then := Moment()
+			w.Expect(w.Mailing("a", "b 1"), "200")
+			w.ExpectLog(Archived, "b", "made a:1")
+			Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "b"}))
+			steps := Must(past.Steps(t.Context(), "b", then))
+			past.life = steps[len(steps)-1].Before()
+			time.Sleep(Forgotten)
+			undo := w.PlanMail(BackTo(then), restored).Run()
+			time.Sleep(Archived)
+
+			spoil(past)
+			w.PlanMail(undo).Run("unknown a>b 1-1")
+			w.ExpectLog(Archived, "b", "")
+		})
+	}
+	for _, restored := range []string{"a", "b"} {
+		t.Run(restored+" goes back, and a state is damaged", func(t *testing.T) { run(t, restored, func(p *spoiltPast) { p.state.Store(true) }) })
+		t.Run(restored+" goes back, and old steps are lost", func(t *testing.T) { run(t, restored, func(p *spoiltPast) { p.steps.Store(true) }) })
+	}
+}
+
+// spoiltPast hides the state in which b's first life ended, or the steps that led to it.
+type spoiltPast struct {
+	engine.Engine
+	life         cellops.Position
+	state, steps atomic.Bool
+}
+
+func (p *spoiltPast) Past(ctx context.Context, cell string, at cellops.Point) (engine.Past, error) {
+	if cell == "b" && p.state.Load() && at.Position == p.life {
+		return engine.Past{}, record.ErrDamaged
+	}
+	return p.Engine.Past(ctx, cell, at)
+}
+
+func (p *spoiltPast) Steps(ctx context.Context, cell string, since cellops.Point) (cellops.Steps, error) {
+	if cell == "b" && p.steps.Load() && since.BeforeRestore > cellops.MaxRestoreID {
+		return nil, record.ErrDamaged
+	}
+	return p.Engine.Steps(ctx, cell, since)
 }

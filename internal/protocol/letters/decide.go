@@ -21,8 +21,9 @@ type Pair struct {
 	// Had is the recipient's, once the restore is done. HadEarlier has what it had before it was deleted, as far as that can matter.
 	Had        Had   `json:"had"`
 	HadEarlier Spans `json:"hadEarlier,omitempty"`
-	// HadHidden is HadAnswer.Hidden.
-	HadHidden bool `json:"hadHidden,omitempty"`
+	// HadHidden is HadAnswer.Hidden, and EarlierHidden is as there.
+	HadHidden     bool `json:"hadHidden,omitempty"`
+	EarlierHidden bool `json:"earlierHidden,omitempty"`
 	// HadOnce has what it had when it was asked and, if asksOfThePast, before any deletion or restore in its history.
 	HadOnce Spans `json:"hadOnce,omitempty"`
 	// SentByNow is set in a preview, during which mail goes on. It is the sender's path, read after all that the recipient has said.
@@ -67,8 +68,11 @@ func (p Pair) Decide(sent Sent, history cellops.Steps) Decision {
 		d.Missing = d.Owed.Minus(sent.Waiting)
 		d.Owed = d.Owed.Minus(d.Missing)
 	}
+	// Safeguard: a letter that a deleted cell may have had does not come again.
+	d.Unknown = d.Owed.Intersect(p.mayHaveHadEarlier(sent))
+	d.Owed = d.Owed.Minus(d.Unknown)
 	if p.Sender != nil {
-		d.Unknown = p.mayBeForgotten(d.Owed.Union(sent.Waiting.untracked()))
+		d.Unknown = d.Unknown.Union(p.mayBeForgotten(d.Owed.Union(sent.Waiting.untracked())))
 		d.Owed = d.Owed.Minus(d.Unknown)
 		// Safeguard: a purged cell's letters go to no later cell of its name.
 		erased := d.Owed.Intersect(p.deliveredWithoutTrace())
@@ -265,6 +269,22 @@ func (p Pair) mayBeForgotten(candidates Spans) Spans {
 	}
 	awaited := p.awaited()
 	return candidates.filter(func(s Span) bool { return !p.Had.Letters.hasOrigin(s.Origin) && !awaited.hasOrigin(s.Origin) })
+}
+
+// mayHaveHadEarlier returns the letters on the sender's path that damage may hide in an earlier life of the recipient.
+// Those come before any that its present life has had, and before any that were still on their way when the restore began.
+func (p Pair) mayHaveHadEarlier(sent Sent) Spans {
+	if !p.EarlierHidden || len(sent.Path.Intersect(p.Had.Letters)) > 0 {
+		return nil
+	}
+	doubtful := sent.Path
+	if p.Sender == nil {
+		return doubtful.Minus(sent.Waiting)
+	}
+	for _, former := range p.former() {
+		doubtful = doubtful.Minus(former.Waiting)
+	}
+	return doubtful
 }
 
 // undone returns the letters whose sending the restore takes back.

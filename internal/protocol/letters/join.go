@@ -91,6 +91,7 @@ func (p Pair) Answered(a HadAnswer, scope Scope) Pair {
 		p.Had, p.HadHidden = a.Had, a.Hidden
 	}
 	p.HadEarlier, p.HadOnce, p.Purged = p.HadEarlier.Union(a.Earlier), a.Once, a.Purged
+	p.EarlierHidden = a.EarlierHidden
 	p.Traceless, p.To.Name = a.Name == "", cmp.Or(p.To.Name, a.Name)
 	return p
 }

@@ -90,6 +90,8 @@ type HadAnswer struct {
 	// Earlier is what the cell's EarlierLives had, and Once what its Replaced states and its present one have.
 	Earlier Spans `json:"earlier,omitempty"`
 	Once    Spans `json:"once,omitempty"`
+	// EarlierHidden says that damage hides one of those lives, or whether it had any.
+	EarlierHidden bool `json:"earlierHidden,omitempty"`
 	// Purged is the Unix second in which a purge last erased the name, or zero. It lies in the future while one is under way.
 	Purged int64 `json:"purged,omitempty"`
 }

@@ -5,7 +5,7 @@
 **How it showed.** One node of 256 MiB was offered 16,000 sockets, each on a cell of its own, and failed over six times. It grew to 300 to 480 MB, and refused most work for over two minutes.
 The gateways then gave up: in two runs, 244 and 1,609 sockets whose clients had left never had their last messages applied, and 42 and 96 were closed. No acknowledged write was lost. With 2 GiB the run passed.
 
-**Cause.** Sockets count only against `limits.sockets`. Past Go's memory limit the node collects without pause: `GODEBUG=gctrace=1` showed 12 collections a second.
+**Cause.** Sockets count only against `limits.sockets`. Past Go's memory limit the node collects without pause: in the first run below, `GODEBUG=gctrace=1` showed 12 collections a second.
 
 A node's live heap and stacks, with 4,000 quiet sockets:
 
@@ -24,6 +24,6 @@ By a heap profile, most of the difference is the cells' blocks and their recent 
 | 4,000 | 66 KiB | 0 | 6, for a cause that was not found | within 5 s |
 
 **Why it is open.** The first is about the strictest rule that leaves a node of 2 GiB its 100,000 sockets, and it does not help. The second would leave that node 32,000.
-A cure must make the cache and the unpacked commits give way to sockets, and pace the work that follows a failover. Whether 100,000 sockets stall a node of 2 GiB was not run.
+A cure probably has to make the cache and the unpacked commits give way to sockets, and pace the work that follows a failover. Whether 100,000 sockets stall a node of 2 GiB was not run.
 
 **Test.** `TestSERVE43ANodeTakesNoMoreSocketsThanItsMemoryHolds` shows that they are admitted. It does not show the stall.

@@ -92,6 +92,8 @@ and [the journal's index](README.md) has the design decisions.
 - [A rollback passed a trial that never ran](bug-rollback-passes-untried.md)
 - [A second rollback skipped its trial](bug-second-rollback-is-not-tried.md)
 - [A restore beside a damaged recipient listed no extra letter](bug-damaged-recipient-hides-extra-letter.md)
+- [Damage to a deleted cell's history brought it a letter twice](bug-damaged-past-doubles-a-letter.md)
+- [A restore that found nothing printed the fleet's ID as its own](bug-idle-restore-prints-fleets-id.md)
 - [A damaged cell moved with no trial of its migration, and the status forgets damage (DATA40)](bug-damaged-cell-moves-untried.md)
 - [A damaged cell that was deleted or replaced went on holding deploys](bug-mended-cell-holds-deploys.md)
 - [A large file that came during a handoff moved untried](bug-large-import-moves-untried.md)
@@ -192,6 +194,7 @@ and [the journal's index](README.md) has the design decisions.
 - [SERVE4: One cell or range took all of a node's places](bug-one-cell-takes-every-place.md)
 - [SERVE5: Slow large uploads stopped a node's log](bug-uploads-stop-the-log.md)
 - [SERVE5: A hung disk stopped every request of its nodes](bug-hung-disk-stops-handlers.md)
+- [SERVE43: A small node takes more sockets than its memory holds](bug-sockets-outgrow-a-small-node.md)
 
 ## Requests and sockets
 

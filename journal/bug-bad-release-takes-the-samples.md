@@ -9,7 +9,7 @@
 **What is mended.** The result now says that it has left out the samples on that release's nodes. That holds nothing, and waits for no node. It cannot name their routes, which the leader does not know.
 `TestTheSamplesOfABadReleaseAreNamedAndDelayNoRepair` fails without it.
 
-**Open** (GATE2). Those samples are still not compared.
+**Open** (GATE31). Those samples are still not compared.
 
 | option | why not |
 | --- | --- |
@@ -26,4 +26,4 @@ It was left out for three reasons.
 - A 404 does not tell which routes the good release lacks. By the rules of the comparison, an app that answers unknown paths with a page would hold each fix of a new route. The run that was to show this failed in its set-up.
 - It was not tried on cells that the bad release has migrated or damaged, or with releases of two protocols.
 
-**Test.** `TestGATE2ARouteThatOnlyABadReleaseHasSamplesOfIsCompared` is expected to fail.
+**Test.** `TestGATE31ARouteThatOnlyABadReleaseHasSamplesOfIsCompared` is expected to fail.

@@ -6,7 +6,7 @@ Findings were only in the leader's memory, and then in one rollout's record. The
 Holding the same program outright was the other option, but a setting may be the fix. The cost is that a fix waits if its route's samples are lost and nobody calls it.
 
 On a very busy machine, the tester's case got its release through in a later run, since no holder was certain yet. The record now also keeps a route that is only in doubt.
-If the node and the leader die before any trial has been reported, the samples are lost unnoticed, which is part of GATE2. Saving every route that is owed would hold sound releases whenever a purge took a sample.
+If the node and the leader die before any trial has been reported, the samples are lost unnoticed, which is part of GATE30. Saving every route that is owed would hold sound releases whenever a purge took a sample.
 
 `TestARouteThatHasDifferedMustBeTriedByTheNextLeaderOrRelease` shows it.
 
@@ -18,7 +18,7 @@ those requests settled the route, and the release went out.
 A node already kept each sample that had looked different, for five minutes and for the repeats of one comparison. It now keeps one that was not put down to chance for a week, and each later comparison tries it first.
 Holding the program outright is still no option, since a setting may be the fix.
 
-**Cost.** Up to 16 samples stay in a node's memory beside its budget, until a purge of their cells or that week's end. A sample that has left with its node or its cell is settled by any other of its route, which is part of GATE2.
+**Cost.** Up to 16 samples stay in a node's memory beside its budget, until a purge of their cells or that week's end. A sample that has left with its node or its cell is settled by any other of its route, which is part of GATE30.
 
 `TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace` fails without the fix.
 

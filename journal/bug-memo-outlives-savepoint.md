@@ -23,7 +23,7 @@ But a tester of that (a model) had a value filled after its load, from a table t
 
 **What is left (DATA6).** A value that the handler held before the savepoint keeps a change that wrote no row, as in 0.4.0. Nobody can see whether it was changed, and either guess loses a write in some program.
 The guest is not told of a `ROLLBACK TO` in the app's own SQL. So if only the source was asked for within the savepoint, what was built from it stays until the transaction ends.
-In TypeScript, a failed `transactionSync` or an undone write drops all values. A handler that goes on with its old copy and asks for a new one has two: `TestDATA6AnUnrelatedSavepointLeavesTheHandlerItsMemo`. 0.4.0 had that only with `transactionSync`.
+In TypeScript, a failed `transactionSync` or an undone write drops all values. A handler that goes on with its old copy and asks for a new one has two: `TestDATA61AnUnrelatedSavepointLeavesTheHandlerItsMemo`. 0.4.0 had that only with `transactionSync`.
 We also tried to keep held values after a failed `transactionSync`. A handler whose transaction had changed one then saved that change, so it was left out.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.

@@ -1,6 +1,6 @@
 # Values that varied hid the rest of their column
 
-**Found by** the developer (a model) who mended [the sums of large writes](bug-sums-hide-a-wiped-document.md), as a limit of that mend (GATE2). An independent tester of the gate (a model) showed it in a write of four rows, and in a large column of `on` and `off` beside one time.
+**Found by** the developer (a model) who mended [the sums of large writes](bug-sums-hide-a-wiped-document.md), as a limit of that mend (GATE32). An independent tester of the gate (a model) showed it in a write of four rows, and in a large column of `on` and `off` beside one time.
 
 **How it showed.** An import writes 17,000 rows, of which 100 hold a random token. A release that blanked the other 16,900 went out with exit code 0.
 
@@ -23,8 +23,8 @@ The second version still passed a release that replaced `on` and `off` with a na
 **Cost.** A digest grows by up to 64 hashes and counts for each path. A sound large write with a column of random ids has a `Not compared` line, which holds nothing.
 A short list of random choices now looks different in some runs, which costs repeats: in up to 117 of 500 draws, for two coins.
 
-**What is left.** In a large write with over 64 distinct values in a column, one that varies can hide a change to a few of the others. `TestGATE2AValueThatVariesHidesNoOtherInALargeWrite` shows that.
-The same tester had the lots hold a sound release that gives half of 20,000 rows a token each, where they had shared one (GATE14, `TestGATE14ATokenForEachRowBesideSteadyValuesIsNoDifference`).
+**What is left.** In a large write with over 64 distinct values in a column, one that varies can hide a change to a few of the others. `TestGATE32AValueThatVariesHidesNoOtherInALargeWrite` shows that.
+The same tester had the lots hold a sound release that gives half of 20,000 rows a token each, where they had shared one (GATE33, `TestGATE33ATokenForEachRowBesideSteadyValuesIsNoDifference`).
 Without the lots, a change to a few dozen rows would mostly be missed. A count in each lot would tell the two apart, but adds memory at each path, which very wide JSON already takes too much of. Neither was built.
 
 **Tests.** `TestValuesThatVaryDoNotHideTheSteadyOnesOfTheirColumn` and `TestAValueThatVariesDoesNotHideTheOthersOfAnAnswersList` failed before. `TestATokenHidesNoValueOfASmallWrite` and `TestRandomChoicesStandOutNoMoreOftenThanChanceAllows` came with the fix.
@@ -40,5 +40,5 @@ Another tester (a model) gave ten routes a list of 3 among 12 offers, which each
 
 **Cost.** A value that each process fixes hides the rest of its column again, as any seed does (K2.9). A list that has both such choices and a token of each run can still hold a sound release (K2.10).
 
-The same tester found two small writes that still pass, and that did before (GATE2, `TestGATE2AValueThatVariesHidesNoOtherInASmallWrite`). A coin hides up to eight lost values, since one of the old runs then lacks what the other two share.
+The same tester found two small writes that still pass, and that did before (GATE32, `TestGATE32AValueThatVariesHidesNoOtherInASmallWrite`). A coin hides up to eight lost values, since one of the old runs then lacks what the other two share.
 A token hides values that swap rows, since the rule counts values and not their places. A lower factor, or a count by place, would call more random lists a difference, so neither was built.

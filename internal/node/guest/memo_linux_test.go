@@ -84,7 +84,7 @@ func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
 	})
 }
 
-func TestDATA6AnUnrelatedSavepointLeavesTheHandlerItsMemo(t *testing.T) {
+func TestDATA61AnUnrelatedSavepointLeavesTheHandlerItsMemo(t *testing.T) {
 	withAccount(t, `const held = first(cell), write = () => cell.sql.run("INSERT INTO other VALUES (1)");
 		if (path === "sql") { cell.sql.run("SAVEPOINT s"); write(); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s"); }
 		else try { cell.transactionSync(() => { write(); throw new Error("on purpose"); }); } catch {}

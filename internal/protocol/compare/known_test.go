@@ -8,7 +8,7 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestGATE2AValueThatVariesHidesNoOtherInALargeWrite(t *testing.T) {
+func TestGATE32AValueThatVariesHidesNoOtherInALargeWrite(t *testing.T) {
 	outcome := func(run int, last string) Outcome {
 		table := Table{Columns: []string{"value"}, Written: [][]any{{fmt.Sprint("token ", run)}, {last}}}
 		for i := range maxRowBytes / valueBytes {
@@ -20,7 +20,7 @@ func TestGATE2AValueThatVariesHidesNoOtherInALargeWrite(t *testing.T) {
 	testkit.KnownIssue(t, !slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "a blanked name gives %+v", got)
 }
 
-func TestGATE14ATokenForEachRowBesideSteadyValuesIsNoDifference(t *testing.T) {
+func TestGATE33ATokenForEachRowBesideSteadyValuesIsNoDifference(t *testing.T) {
 	outcome := func(run, step int) Outcome {
 		table := Table{Columns: []string{"value"}}
 		for i := range maxRowBytes/valueBytes/2 + 1 {
@@ -32,7 +32,7 @@ func TestGATE14ATokenForEachRowBesideSteadyValuesIsNoDifference(t *testing.T) {
 	testkit.KnownIssue(t, slices.ContainsFunc(got.Counts, func(c Count) bool { return c.Differed > 0 }), "it gives %+v", got)
 }
 
-func TestGATE2AValueThatVariesHidesNoOtherInASmallWrite(t *testing.T) {
+func TestGATE32AValueThatVariesHidesNoOtherInASmallWrite(t *testing.T) {
 	outcome := func(values ...any) Outcome {
 		table := Table{Columns: []string{"value"}}
 		for _, value := range values {

@@ -21,7 +21,7 @@ func TestGATE2AShapeForWhichNoTryHasTimeHoldsTheRelease(t *testing.T) {
 	testkit.KnownIssue(t, heldFor(got) == "", "it passes, and says only that %s", got.Omitted)
 }
 
-func TestGATE2ARouteThatOnlyABadReleaseHasSamplesOfIsCompared(t *testing.T) {
+func TestGATE31ARouteThatOnlyABadReleaseHasSamplesOfIsCompared(t *testing.T) {
 	got := afterABadRelease(same, differs).finish(t)
 	testkit.KnownIssue(t, heldFor(got) == "", "it passes, and says only that it has left out %s", got.Omitted)
 }

@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of six took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in ten runs of twelve, against about 35 ms. In the rollout, the latest build's was 44 to 60 ms, against 39 to 46. On a contended host the gate caught 23 or 24 of 25 bad releases, against 11 to 18, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
+A rollout takes as long as in 0.4.0 (870be305), and no request failed. On a busy machine one of nine took 32.5 s, against 25 to 27 s, and the latest build's p99.9 was higher in two pairs of three. In the seconds before a plain rollout, p99.9 was 47 to 58 ms in ten runs of twelve, against about 35 ms. In that rollout, the latest build's was 44 to 60 ms, against 39 to 46. On a contended host the gate caught 23 or 24 of 25 bad releases, against 11 to 18, and took about twice as long to hold one. Healthy releases took longer to pass there, and none was held.
 
 Each pair of commits ran in turn, three times, on a virtual machine of 32 AMD EPYC cores. Each build ran its own benchmark, and the later ones also have the speed work that followed 0.4.0, so the figures do not isolate the fixes. Earlier runs of the second and third commands were cut short by their timeouts, and are left out.
 
@@ -58,6 +58,22 @@ No request failed. The worse figures were not traced. The step `steady` lasted 2
 
 `sluice bench many-nodes --hosts 20 --rate 4000 --settle 0s --warmup 3s --watch 10s --steps seed,rollout`, beside 16 busy shell loops. It has 180 nodes and 30,000 cells.
 
+| | 870be305 | e795be33 |
+| --- | --- | --- |
+| rollout, s | 26.1, 25.2, 25.1 | 25.6, 24.9, 25.6 |
+| its rehearsal, s | 5.4, 5.4, 5.3 | 6.0, 5.4, 5.4 |
+| failed requests | 0, 0, 0 | 0, 0, 0 |
+| p99.9 in the rollout, ms | 332, 103, 82.6 | 191, 108, 95.1 |
+| p99.9 in the rehearsal, ms | 409, 171, 87.7 | 367, 127, 112 |
+| longest wait in the rollout, ms | 532, 221, 163 | 601, 150, 131 |
+| p99.9 in the seconds before it, ms | 182, 53.8, 54.3 | 55.4, 55.4, 55.4 |
+| processor time of the whole run, with the loops, s | 1,449, 1,305, 1,300 | 1,350, 1,309, 1,341 |
+| its wait for the host's processors, s | 20.3, 0.7, 0.5 | 1.1, 0.4, 3.3 |
+
+The first run of e795be33 had a wait of 601 ms although the host was quiet. Its p99.9 was highest in the rehearsal. That was not traced.
+
+Two earlier pairs:
+
 | | 870be305 | 8dd922fe |
 | --- | --- | --- |
 | rollout, s | 26.7, 25.0, 25.0 | 32.5, 24.9, 24.5 |
@@ -70,9 +86,7 @@ No request failed. The worse figures were not traced. The step `steady` lasted 2
 | processor time of the whole run, with the loops, s | 1,433, 1,307, 1,292 | 1,545, 1,302, 1,287 |
 | its wait for the host's processors, s | 54.8, 4.3, 0.5 | 22.4, 0.5, 0.3 |
 
-The host was contended in the first run of each. In the other two, requests waited longer with 8dd922fe, mostly in the rehearsal. That was not traced.
-
-An earlier pair:
+In this pair, the host was contended in the first run of each build. In the other two, requests waited longer with 8dd922fe, mostly in the rehearsal. That was not traced.
 
 | | 870be305 | abacda86 |
 | --- | --- | --- |
@@ -84,7 +98,7 @@ An earlier pair:
 | processor time of the whole run, with the loops, s | 1,465, 1,315, 1,302 | 1,336, 1,292, 1,304 |
 | its wait for the host's processors, s | 33.8, 0.6, 0.4 | 2.1, 0.5, 0.3 |
 
-In both tables, the first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It also waited longest for the host, so it shows no gain for the later build. The checker found no broken promise in any run.
+In all three tables, the first run of 870be305 missed the benchmark's limit of 250 ms for p99.9. It also waited longest for the host, so it shows no gain for the later build. The checker found no broken promise in any run.
 
 ## Bad and harmless releases
 

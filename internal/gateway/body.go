@@ -14,9 +14,8 @@ import (
 const (
 	// shortBodyBytes is how much of a body is paid for by its request's slot.
 	shortBodyBytes = 16 << 10
-	// A client must move pieceBytes, in either direction, every stallTime.
-	pieceBytes = 128 << 10
-	stallTime  = 30 * time.Second
+	pieceBytes     = link.PieceBytes
+	stallTime      = link.PieceTime
 	// mostSavedTime is the longest that a reader who has been faster may take over one piece.
 	mostSavedTime = 5 * time.Minute
 	// crowdedStallTime replaces stallTime while the client holds memory that others wait for.

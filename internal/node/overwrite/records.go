@@ -36,7 +36,8 @@ func records(c *kernel.Call, next Content) (answers []answerdb.Answer, whole boo
 		case keyed && a.Status == 0: // It only read, and may run again.
 			return
 		case next.Purge != "" && !reply.IsAttemptName(old.ID): // Nothing of an answer may stay.
-			since := reply.KeyLifetime - old.Left(c.View.BeganAge)
+			// A long upload's key lasts longer, so it may be new. Any key's end is rounded up to a second.
+			since := max(reply.KeyLifetime-old.Left(c.View.BeganAge), -time.Second)
 			old.Record, retriable = reply.Overwritten, max(retriable, link.IDLifetime-since)
 			if keyed {
 				old.Record = a.Stub("")

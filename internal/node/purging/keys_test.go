@@ -200,3 +200,22 @@ func TestAKeyHoldsAPurgedNameBackOnlyWhileItsRequestCanBeRetried(t *testing.T) {
 		}
 	})
 }
+
+func TestALongUploadsKeyOutlastsAPurgeAndDoesNotHoldItsName(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		upload := func() *link.Request {
+			r := Keyed(w.Request("a", "/"), "k")
+			r.Body = make([]byte, 7*link.PieceBytes)
+			return r
+		}
+		w.Expect(upload(), "200 n=1.")
+		Check(w.Purger.BeginPurge(t.Context(), purge.Intent{ID: purge.NewID(), Cell: "a"}))
+		w.PurgeRound()
+		time.Sleep(2 * link.IDLifetime)
+		if w.PurgeRound() || w.BytesOf("a") != 0 {
+			t.Error("the key holds the name back")
+		}
+		time.Sleep(8*time.Minute + 7*link.PieceTime)
+		w.Expect(upload(), "409 ")
+	})
+}

@@ -78,6 +78,15 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	return k
 }
 
+// keyLifetime is how long a request's key is kept. A write's repeat that begins in time must find it at the end of the slowest upload.
+// A request without effect cannot be saved twice, and a flood of those must not hold a cell's room for longer.
+func keyLifetime(bodyBytes int, effect bool) time.Duration {
+	if !effect {
+		return reply.KeyLifetime
+	}
+	return reply.KeyLifetime + time.Duration(bodyBytes/link.PieceBytes)*link.PieceTime
+}
+
 // isFetch reports whether a method is one that a client may change a write's into, as it follows a redirect.
 func isFetch(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 

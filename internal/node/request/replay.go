@@ -104,7 +104,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	}
 	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
 	if q.keyed() {
-		name, lifetime = q.key.name(q.ID), reply.KeyLifetime
+		name, lifetime = q.key.name(q.ID), keyLifetime(len(q.Body), effect)
 		if e.isDetour() {
 			name = append(name, q.key.digests.headers+reply.DetourMark...)
 		} else if before.onward {

@@ -16,6 +16,8 @@ const (
 	IDLifetime = RetryWindow + RetryWindow/2
 	// Extension is how much longer the ID of an Extended request is remembered, and so how much later it may be retried.
 	Extension = 90 * time.Second
+	// A gateway's client must move PieceBytes, in either direction, every PieceTime.
+	PieceBytes, PieceTime = 128 << 10, 30 * time.Second
 	// ShortBytes is the size of the longest body for which no memory is reserved.
 	ShortBytes = chunkBytes
 )

@@ -19,12 +19,20 @@ That tester also had a handler hold a value while a step asked for it, changed n
 **A fix that was undone.** Another tester (a model) showed that TypeScript still has the two copies after any undone write. A guest loads between two calls, so the node sees no tables, and takes each value to come from all.
 We had the node watch the reads between those calls. That case passed, and of 1,459 handlers that mix savepoints and indexes, 62 saved a wrong value where 123 had.
 But a tester of that (a model) had a value filled after its load, from a table that the load had not read. It kept an undone row, though the handler called `memo` again as the manual asks. That is worse than a copy which the manual says to let go, so it was undone.
-`TestARollbackReloadsAMemoWhoseLoadMissedTheTable` keeps it out. By reading, Go has that fault, and also keeps what was built from a value that it forgets for having no table.
+`TestARollbackReloadsAMemoWhoseLoadMissedTheTable` keeps it out. The tester then showed that Go has that fault too.
 
 **What is left (DATA6).** A value that the handler held before the savepoint keeps a change that wrote no row, as in 0.4.0. Nobody can see whether it was changed, and either guess loses a write in some program.
 The guest is not told of a `ROLLBACK TO` in the app's own SQL. So if only the source was asked for within the savepoint, what was built from it stays until the transaction ends.
 In TypeScript, a failed `transactionSync` or an undone write drops all values. A handler that goes on with its old copy and asks for a new one has two: `TestDATA61AnUnrelatedSavepointLeavesTheHandlerItsMemo`. 0.4.0 had that only with `transactionSync`.
 We also tried to keep held values after a failed `transactionSync`. A handler whose transaction had changed one then saved that change, so it was left out.
+
+In Go, an undone write forgets a value whose load read no table, such as a map that is filled on use, but keeps a list that was built from it. An independent tester of memos (a model) saved 10 in place of 9, which 0.4.0 gets right.
+`TestDATA6AMemoAndItsSourceShareTheirRowsAfterARollback` shows it. We built two cures. Each passed that test and lost another write, so both were left out:
+
+- Forgetting the list too gives two copies to a handler that holds it, though none of its tables was written. It saved 10 in place of 9: `TestARollbackLeavesAHeldMemoWhoseSourceReadNoTable`.
+- Keeping the map while the list stays keeps an undone change of the map's other rows. It saved 501 in place of 1: `TestARollbackReloadsASourceThatReadNoTable`.
+
+We did not build a third, which fails the handler. It would fail a sound one every time, if a load uses a memo of constants.
 
 **Cost.** Each such transaction has all of its cell's memos loaded again.
 

@@ -6,12 +6,23 @@
 
 **Cause.** A cell knows a key for ten minutes. `send` bounded when a repeat may begin, but gave its upload time without a limit.
 
-**Fix.** A repeat whose answer has not begun eight minutes after the first try is given up, and `send` throws an `UnknownOutcomeError`.
-
-**Cost.** An upload that takes over eight minutes gets only its first try.
-
-**What is left (DATA60).** The tester's script still fails, for all three of its cells. For two, `send` returned 200, most likely because Chromium made the repeat by itself, within the first try. A run with one reused connection ended so too.
+**A first fix, in the client.** A repeat whose answer has not begun eight minutes after the first try is given up, and `send` throws an `UnknownOutcomeError`.
+The tester's script still failed, for all three of its cells. For two, `send` returned 200, most likely because Chromium made the repeat by itself, within the first try.
 For the third it threw, but the write was saved again, most likely from bytes that were in the connection's buffers already. So no bound in the client is enough.
-A cell could keep a key longer by the time that its body may take to upload. That has not been tried: deletions, restores and a full cell's reserve all count on one lifetime.
 
-**Test:** "a slow repeat is given up before its cell forgets the key", in `typescript/test/client.test.ts`.
+**Fix.** A gateway allows 30 s for each 128 KiB of a body, and a repeat has the same body as its first try. So a cell keeps a write's key longer by that much. The key's spare minute covers the last, partial piece.
+A record already has its own time of expiry, so no format changes. A request that wrote nothing gets no more time, so a flood of failures holds a full cell's reserve no longer than before.
+The tester's script passed in its one run, with one row in each cell.
+
+A purge told a write's age from what was left of its key, and would have held the cell's name for all of the added time. It now takes such a write to be new.
+
+**Cost.** The key and answer of a write of 4.4 MB stay for 27 minutes, and those of 64 MiB for four and a half hours. That also holds in a deleted cell.
+A purge may hold the name for 45 s where it did not. By reading, a node of 0.4.0 that purges such a cell holds it for the added time.
+With `send`, an upload that takes over eight minutes gets only its first try.
+
+**What is left (DATA60).** Over HTTP/2 a connection's bodies keep the pace together, and a proxy that buffers hides it. So one body can be slower, and the client's bound stays.
+Holding each keyed body to the pace would refuse sound uploads of many files on a slow link. Looking the key up before the body is read needs a new call from gateway to node. Neither was built.
+By reading, the added time is also cut short where a purge's file of keys is deleted after an hour, where a preview's keys end after an hour, and where damage has cost a cell its keys.
+
+**Tests:** `TestAWritesKeyOutlastsTheSlowestUploadOfItsRepeat`, `TestALongUploadsKeyOutlastsAPurgeAndDoesNotHoldItsName`, and "a slow repeat is given up before its cell forgets the key" in `typescript/test/client.test.ts`.
+`TestDATA60ARepeatThatSharesASlowConnectionIsSavedOnce` shows what is left.

@@ -41,3 +41,4 @@ In the tester's script the rollout now ends 17 s after the pause. That script co
 
 **What is left (SERVE13).** A holder names a node only from its first check of a task, up to 5 s after the move. An independent tester of this fix (a model) changed the leader 1 s after a deploy, as the cut began, and all 20 tasks were lost. Each cell got `ErrTaskLost`.
 To give the grace to every node that has never reported would hold a rollout for as long, after any change of leader beside a hung node. That was not built. The script is `lost/new_leader_at_once_ends_tasks.py` in `test/known`.
+With two nodes it showed the bug in 1 of 5 runs. With one node, no rehearsal and an earlier cut, it showed it in 5 of 5, and its control lost no task.

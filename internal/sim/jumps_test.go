@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // jumpsAhead are the ways in which the cluster's clock comes to follow the store's and the leader's ten days ahead.
@@ -82,4 +84,23 @@ func TestAJumpOfTheClustersClockEndsNoPreview(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestREST11ThePresentIsNotInTheFutureJustAfterALeadersPause(t *testing.T) {
+	var refusal error
+	scenario(t, 1, func(b *testbed) {
+		b.serve(1, "")
+		b.Run(5 * time.Second)
+		f, leader := b.record(), b.leader()
+		checkPresent := func() error { // The cluster's time is exact only to about a second.
+			return f.CheckPoint(cellops.Point{At: b.wall().Add(-2 * time.Second)}, leader.Time().At)
+		}
+		if err := checkPresent(); err != nil {
+			t.Fatalf("before the pause: %v", err)
+		}
+		leader.Suspend(30 * time.Second)
+		b.Run(30*time.Second + time.Millisecond)
+		refusal = checkPresent()
+	})
+	testkit.KnownIssue(t, refusal != nil, "%v", refusal)
 }

@@ -82,3 +82,25 @@ func TestARepeatedImportLeavesADamagedCell(t *testing.T) {
 	w.Expect(w.Request("a", "/"), "200 n=2.")
 	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+1")
 }
+
+func TestK1_10ADamagedCellThatIsReplacedStillKnowsItsFiles(t *testing.T) {
+	w := NewWorld(t, Counter(nil))
+	w.Expect(w.Request("donor", "/"), "200 n=1.")
+	first := exportOf(w, "donor")
+	w.Expect(w.Request("donor", "/"), "200 n=2.")
+	second := exportOf(w, "donor")
+	importAll := func(key string) {
+		files := parcels(map[string][]byte{"sound": first, "damaged": first})
+		Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: key, Replace: true}, files))
+	}
+	importAll("1")
+	w.Damage("damaged")
+	for _, cell := range []string{"sound", "damaged"} {
+		Check(w.OperatorClient().Import(t.Context(), cellops.ImportTerms{Cell: cell, Replace: true}, bytes.NewReader(second)))
+		w.Expect(w.Request(cell, "/"), "200 n=3.")
+	}
+	importAll("2")
+	w.Expect(w.Request("sound", "/"), "200 n=4.")
+	got := Describe(w.Expect(w.Request("damaged", "/"), "200"))
+	testkit.KnownIssue(t, got != "200 n=4.", "the repeated import has undone its writes, and it answers %q", got)
+}

@@ -13,6 +13,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest(t *testing.T) {
@@ -154,4 +155,26 @@ func TestARequestThatAskedACellWhichHasGoneOwesNothing(t *testing.T) {
 	if len(found.Missed)+len(found.Owed) > 0 || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "POST /", Why: compare.FailsAnyway}) {
 		t.Errorf("it has missed %v, owes %q, and has the gaps %v", found.Missed, found.Owed, found.Findings.Gaps())
 	}
+}
+
+func TestGATE33ARequestThatFailsOnAnotherCellsNewAnswerOwesNothing(t *testing.T) {
+	app := answering(func(r *http.Request) string {
+		if r.Method == http.MethodPut {
+			Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (1)`))
+		} else if string(Must(sluice.Ask(r.Context(), "team", nil))) != "1" {
+			panic("the team is full")
+		}
+		return "1"
+	})
+	app.OnAsk = func(ctx context.Context, _ string, _ []byte) (count []byte, err error) {
+		err = sluice.Tx(ctx).QueryRow(`SELECT count(*) FROM t`).Scan(&count)
+		return count, err
+	}
+	th := NewTheatre(t, app, keepingSamples)
+	th.Must(http.MethodPut, "team", "/", "")
+	th.Must(http.MethodPost, "ada", "/", "")
+	th.Must(http.MethodPut, "team", "/", "")
+	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+	found := await(th, lastMoments(th, app, app), ended)
+	testkit.KnownIssue(t, slices.Contains(found.Owed, "POST /"), "it owes %q", found.Owed)
 }

@@ -210,10 +210,10 @@ func (all *samples) offer(s sample) {
 	}
 	switch tail := s.image.Tail.Bytes; {
 	case total <= all.maxBytes && (total <= all.maxBytes/2 || total <= all.bytes || len(so.slots) == 0):
-	case !needed:
+	case !needed && s.route != migrationsRoute:
 		so.crowded = now
 		return
-	case s.served != "": // The request will meet its cell as that is by then.
+	case s.served != "" || s.route == migrationsRoute: // The request or migration will meet its cell as that is by then.
 		total, s.bytes = total-tail(), s.bytes-tail()
 		s.image, s.proof, s.inherited = engine.Image{}, nil, true
 	}

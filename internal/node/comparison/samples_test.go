@@ -179,3 +179,24 @@ func TestALargeCellThatIsLeftOutIsListedBesideOnesThatWereCompared(t *testing.T)
 		t.Errorf("the gaps are %v", gaps)
 	}
 }
+
+func TestAMigrationsSampleThatLacksRoomIsKeptWithoutItsCellsState(t *testing.T) {
+	all := samples{maxBytes: 1 << 20}
+	for _, cell := range []string{"a", "b", "c"} {
+		var image engine.Image
+		image.Info.Name, image.Info.Bytes = cell, 900<<10
+		image.Tail = append(image.Tail, patch.Patch{Extents: []patch.Extent{{Data: make([]byte, image.Info.Bytes)}}})
+		all.offer(migrationOf(sample{image: image}))
+	}
+	if all.bytes > all.maxBytes {
+		t.Errorf("the samples take %d bytes", all.bytes)
+	}
+	cells := map[string]bool{}
+	all.drop(func(s *sample) bool {
+		cells[s.trial.Cell] = true
+		return true
+	})
+	if len(cells) != 3 {
+		t.Errorf("only %v are to be migrated", cells)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -54,6 +55,9 @@ func (w *Writer) Prepare(c *kernel.Call) error {
 	}
 	if last := kernel.StateIfAny[lastAnswer](c); last != nil {
 		nothing.answer = &last.Answer
+		if asked == celldb.Purge { // The answer keeps the cell's name, so a long upload's gets no more time than any other.
+			last.Lifetime = min(last.Lifetime, reply.KeyLifetime)
+		}
 	}
 	return w.Apply(c, nothing, nil)
 }

@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -217,5 +218,19 @@ func TestALongUploadsKeyOutlastsAPurgeAndDoesNotHoldItsName(t *testing.T) {
 		}
 		time.Sleep(8*time.Minute + 7*link.PieceTime)
 		w.Expect(upload(), "409 ")
+	})
+}
+
+func TestALongUploadThatPurgesItsCellHoldsTheNameNoLonger(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		w.Confide("a", "secret")
+		r := Keyed(w.Request("a", "/purge"), "k")
+		r.Body = []byte(strings.Repeat(" ", 7*link.PieceBytes))
+		w.Expect(r, "200")
+		w.PurgeRound()
+		time.Sleep(reply.KeyLifetime + 5*time.Second)
+		if w.PurgeRound() || w.BytesOf("a") != 0 {
+			t.Error("the answer holds the name back")
+		}
 	})
 }

@@ -33,3 +33,8 @@ A third tester (a model) let a held program out with a change of an unrelated se
 **Cost.** After a difference, each comparison on that node begins with up to 16 more trials, for a week.
 
 `TestAMigrationThatDifferedIsTriedOnThatCellAgainAsItIsNow` and the last case of the test above fail without the fix.
+
+## A kept sample holds a sound release (GATE34)
+
+A fourth tester (a model) mended the odd row, cancelled the timer or deleted the cell, and released the same program again. All six cases were held, and passed before this fix. A sample of a route or a timer keeps the state on which it differed.
+To try it on the cell as that is now would forget a difference whenever the cell has moved on, which is the old bug. So the fix was kept. The script is `lost/kept_sample_holds_after_repair.py` in `test/known`.

@@ -26,3 +26,9 @@ It now also takes the largest of each size. `TestALargeCellOfEachSizeIsChosenAmo
 The same tester put the rows in a cell of 40 MB, which no round chooses, and nothing said so. Choosing it would have listed it at each deploy, even with no new migration, and its skip would have counted as the route's trial.
 A holder that has such a cell now notes it once it has seen that the release adds a migration, under a reason that counts as no trial and holds nothing. The cell is still not compared.
 `TestACellThatIsTooLargeToTryIsListedOnlyForANewMigration` fails without the fix.
+
+## A cell whose sample lacked room
+
+A tester of these fixes (a model) rewrote two cells of 3 MB until their requests' samples had filled the samples' memory. A migration that deleted a row of one then passed, in 3 of 3 runs, and nothing was listed.
+A sample counts its cell's unpacked commits, and one that did not fit was dropped unsaid. A migration's sample is now kept without that state, and meets its cell as that is by then.
+`TestAMigrationsSampleThatLacksRoomIsKeptWithoutItsCellsState` failed before, and the tester's script now has the release held.

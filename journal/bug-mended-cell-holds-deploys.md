@@ -12,3 +12,6 @@ To pack after every such failure would add a pack each 10 s to a busy range that
 Such a range still waits for its usual checkpoint, or for a purge of the cell.
 
 **Test.** `TestAMergeGetsPastTheCorruptBlockOfACellThatWasDeletedOrReplaced` failed without the fix. In the tester's script the deploy now ends 31 s after the repair, for a deletion, and for an import under traffic.
+
+**What is left (SERVE45).** A tester of this fix (a model) had the app delete a sound cell of the damaged range every 5 s. Each failed merge then added a pack, and after four minutes the repair was no longer packed. The rule should ask which cell the merge
+failed on, but the error does not say. The script is `lost/deletions_use_up_a_damaged_range.py` in `test/known`.

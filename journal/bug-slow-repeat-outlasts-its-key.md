@@ -26,3 +26,12 @@ By reading, the added time is also cut short where a purge's file of keys is del
 
 **Tests:** `TestAWritesKeyOutlastsTheSlowestUploadOfItsRepeat`, `TestALongUploadsKeyOutlastsAPurgeAndDoesNotHoldItsName`, and "a slow repeat is given up before its cell forgets the key" in `typescript/test/client.test.ts`.
 `TestDATA60ARepeatThatSharesASlowConnectionIsSavedOnce` shows what is left.
+
+## What a tester of that fix found
+
+An independent tester (a model) sent 1,314 repeats through deletions, purges, restores, imports, full cells and kills, also beside nodes of 0.4.0. None ran twice. But:
+
+- A keyed request with a body of 1 MB that purged its own cell left the name in the store after 12.5 minutes. Its answer now gets no added time. `TestALongUploadThatPurgesItsCellHoldsTheNameNoLonger` failed before.
+- A cell that is overwritten keeps the answers that end last, which are no longer always the newest (REST15, `uploads/newest_answer_gives_way.py` in `test/known`). The repeat gets 409, and does not run again. The fix was kept, since a write that is saved twice is worse.
+- A purge on nodes of 0.4.0 was still waiting for such a key after 100 s, against about 60 s on new ones.
+- The record of a redirect gets no added time, so the slow repeat of a redirected upload got 422 for a saved write. That is open, under DATA60, and has no test of its own.

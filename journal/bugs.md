@@ -291,6 +291,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A folder of migrations ran otherwise than under its own tool](bug-folder-of-migrations-runs-otherwise.md)
 - [A long `RETURNING` row failed Drizzle's transaction](bug-long-returning-row-blocks-savepoint.md)
 - [A memo kept what a savepoint's rollback undid](bug-memo-outlives-savepoint.md)
+- [Three more faults of TypeScript's memos (DATA62, DATA63, SERVE44)](bug-memos-built-from-others.md)
 - [A neighbour's brief stall failed other cells' requests](bug-neighbours-stall-fails-other-cells.md)
 - [Overlapping transactions in TypeScript lost half a write](bug-overlapping-savepoints-tear.md)
 - [A task's result is lost with its node, or with its guest](bug-unsaved-result-dies-with-node.md)

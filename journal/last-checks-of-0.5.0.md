@@ -1,0 +1,31 @@
+# The last checks of 0.5.0
+
+All ran on one machine of 32 cores, beside other work.
+
+| check | build | result |
+| --- | --- | --- |
+| An independent tester of the storage core (a model) recorded requests under kills, pauses and cuts, with a checker of its own | 50f3da7e | 16 runs, 696 faults and 791,000 requests showed no broken promise. Its checker found 7 of 7 planted errors. One rule, about times before a fleet existed, was a little looser than the promise. |
+| Every mutant | c08a7837 | [Three survived](bug-mutants-survived.md), and have new tests. |
+| The testers' scripts for the bugs of 0.4.0 | 9a278e7c | 148 of 151 passed. One shows SERVE4. One fails in its set-up, since the old leader now refuses the new command. One failed in its set-up, and passed in a second run. |
+| Their scripts for earlier bugs | 9a278e7c | All 179 passed. |
+| The three failures of scale and three tests of overload, with `-long` | 9a278e7c | All passed. |
+| Random faults on mixed work, with `-long`, for 10 minutes at seed 7 | 9a278e7c | It passed. |
+| The scripts of the known issues | c08a7837 | 16 of 19 showed their bugs. Those of SERVE1 and K4.3 did not. That of SERVE5 could not mount its loop device. |
+
+Two small changes to the product came after 9a278e7c, and one that [keeps a long upload's key](bug-slow-repeat-outlasts-its-key.md).
+
+## Tests that failed on a starved machine
+
+With a load of about 250 on 32 cores, three tests of 5,803 failed. None was changed.
+
+| test | what it met |
+| --- | --- |
+| `TestAnAdmitThatAlwaysNeedsTheNetworkVoidsOnlyItself` | It had done 10 of 12 repeats when its 30 s were up. |
+| `TestALargeFileThatIsImportedDuringAHandoffIsTriedByItsTaker` | Its import runs within a handoff's last look, which waits 2 s. It probably took longer. The test then passed 90 times at a load of over 100. |
+| `TestMixedWorkNoticesNoRollout` | A node refused requests that had waited too long for the processor. |
+
+## What each round of fixes cost
+
+Testers tried nearly every fix, and found regressions in those of memos (three rounds), the comparison (two), a canary's verdict, imports, keys and the leases of 0.2.0. Most were mended.
+Where one was not, the fix stayed only if the old bug was worse, and the new one is among [the known issues](../README.md#known-issues). An import's wait for a node that is cut off is [recorded as a cost](bug-import-ahead-of-release-is-unchecked.md).
+The last testers still found new bugs, so more remain.

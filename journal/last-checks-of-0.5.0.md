@@ -29,3 +29,8 @@ With a load of about 250 on 32 cores, three tests of 5,803 failed. None was chan
 Testers tried nearly every fix, and found regressions in those of memos (three rounds), the comparison (two), a canary's verdict, imports, keys and the leases of 0.2.0. Most were mended.
 Where one was not, the fix stayed only if the old bug was worse, and the new one is among [the known issues](../README.md#known-issues). An import's wait for a node that is cut off is [recorded as a cost](bug-import-ahead-of-release-is-unchecked.md).
 The last testers still found new bugs, so more remain.
+
+## Two new tests that failed by chance
+
+`TestAMemoDoesNotKeepAForgottenSourceInMemory` assumed that its second request would reach the same guest, but on a busy machine that goes to a spare one. Now each guest loads its own memos. It still fails without its fix.
+SERVE43's test could end while the gate's watcher still slept, which its fake clock takes for a deadlock. It now waits for that.

@@ -70,8 +70,9 @@ func TestARollbackReloadsAMemoWhoseLoadMissedTheTable(t *testing.T) {
 	})
 }
 
+// A request may go to a spare guest. So each guest's first one loads the memos, and each has a new cell, so that no memo moves.
 func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
-	withAccount(t, `if (path === "load") {
+	withAccount(t, `if (!globalThis.source) {
 			cell.memo("small", () => { globalThis.source = new WeakRef(all(cell)); });
 			cell.forget("all");
 		} else {
@@ -79,8 +80,11 @@ func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
 			(await import("node:vm")).runInNewContext("gc")();
 			return Response.json(!globalThis.source.deref());
 		}`, func(t *testing.T, r *rig) {
-		r.Expect(r.call("a", "load", ""), "200")
-		testkit.Eventually(t, "the source is gone", func() bool { return string(r.Expect(r.call("a", "", ""), "200").Body) == "true" })
+		cells := 0
+		testkit.Eventually(t, "the source is gone", func() bool {
+			cells++
+			return string(r.Expect(r.call(CellName(cells), "", ""), "200").Body) == "true"
+		})
 	})
 }
 

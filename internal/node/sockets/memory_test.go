@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -23,6 +24,7 @@ func TestSERVE43ANodeTakesNoMoreSocketsThanItsMemoryHolds(t *testing.T) {
 				break
 			}
 		}
+		time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter.
 		testkit.KnownIssue(t, opened*socketBytes > memory, "a node of %d MiB took %d sockets", memory>>20, opened)
 	})
 }

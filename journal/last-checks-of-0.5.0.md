@@ -9,7 +9,7 @@ All ran on one machine of 32 cores, beside other work.
 | The testers' scripts for the bugs of 0.4.0 | 9a278e7c | 148 of 151 passed. One shows SERVE4. One fails in its set-up, since the old leader now refuses the new command. One failed in its set-up, and passed in a second run. |
 | Their scripts for earlier bugs | 9a278e7c | All 179 passed. |
 | The three failures of scale and three tests of overload, with `-long` | 9a278e7c | All passed. |
-| Random faults on mixed work, with `-long`, for 10 minutes at seed 7 | 9a278e7c | It passed. |
+| Random faults on the notes app, on mixed work and beside purges, with `-long`, for 10 minutes each at seed 7 | 9a278e7c | All three passed. |
 | The scripts of the known issues | c08a7837 | 16 of 19 showed their bugs. Those of SERVE1 and K4.3 did not. That of SERVE5 could not mount its loop device. |
 
 Two small changes to the product came after 9a278e7c, and one that [keeps a long upload's key](bug-slow-repeat-outlasts-its-key.md).

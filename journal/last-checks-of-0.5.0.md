@@ -34,3 +34,8 @@ The last testers still found new bugs, so more remain.
 
 `TestAMemoDoesNotKeepAForgottenSourceInMemory` assumed that its second request would reach the same guest, but on a busy machine that goes to a spare one. Now each guest loads its own memos. It still fails without its fix.
 SERVE43's test could end while the gate's watcher still slept, which its fake clock takes for a deadlock. It now waits for that.
+
+## The record after the last change
+
+An independent tester (a model) recorded 298,028 requests to f25cdf46, through 200 faults, in six runs. No data was lost, doubled or stale. Its checkers found 45 of 45 planted errors, and its rules of the gate could judge only 49 of 255 steps.
+One run failed. After a partition and a purge, a first request got its failure's status without the app's body, where the manual says 504. That is open (REST16), and was not repeated. The likely place, `internal/node/reply/stub.go`, is as in 0.4.0.

@@ -427,6 +427,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A purge that waited for a minute brought its cell back](bug-late-purge-revives-cell.md)
 - [S7: An upload that landed late outlived its purge by up to an hour](bug-late-upload-outlives-purge.md)
 - [SERVE27: A pack that is lost for good holds every rollback](bug-lost-pack-holds-rollbacks.md)
+- [SERVE46: A range stalled for at least 49 s, with no fault](bug-inherited-range-stalls.md)
 - [A purge left a cell in the pack of a range that had split](bug-purge-skips-split-range.md)
 - [Beside a lost catalog, a purge erased the history of its name's next cell](bug-purge-erases-hidden-next-life.md)
 - [L20: A purge erased the history of its name's next cell](bug-purge-erases-next-life.md)

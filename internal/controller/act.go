@@ -296,7 +296,7 @@ func (r *runner) start(a action.Action) {
 	client, up := t.hosts.reach(a.Host)
 	order := host.StartOrder{
 		FetchOrder: r.fetchOrder(a.Host, release), Config: r.launchConfig(n.Node, release),
-		Confined: r.policy.Confined, Format: record.Format,
+		Confined: r.policy.Confined, Format: record.CommitFormat,
 	}
 	// The parent's list, and not the preview's copy, so that what is taken off it is closed at the next waking.
 	if parent := t.record(r.known.Record.Parent).Value; r.known.Record.IsPreviewOf(parent) && len(parent.Spec.Previews.Outbound) > 0 {

@@ -101,7 +101,7 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 	allowance := allowanceFor(o.Config.Limits)
 	allowance.KeepPriority = o.KeepPriority
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
-		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.Format}),
+		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.CommitFormat}),
 		Config:    s.withOwnKeys(o.Config, rekey.Node{FleetID: o.Config.FleetID, Confined: true}),
 		Allowance: allowance, Port: port, KeptOutput: lastWordsWithin,
 	})

@@ -19,14 +19,14 @@ func TestTheManualListsEachIssueThatHasATest(t *testing.T) {
 		}
 		return found
 	}
-	listed := ids(`(?m)^- \*\*([A-Z]+[\d.]+)\*\*`, "../../README.md")
+	listed := ids(`(?m)^- \*\*([A-Z]+[\d.]+)\*\*`, "../../docs/known-issues.md")
 	tested := ids(`(?m)^func Test([A-Z]\d+)`, append(testkit.Must(filepath.Glob("*_test.go")), "../../internal/node/sockets/silence_test.go")...)
 	for _, s := range scripts() {
 		tested = append(tested, s.id)
 	}
 	for _, id := range tested {
 		if !slices.Contains(listed, id) {
-			t.Errorf("%s has a test, and no line in the README's known issues", id)
+			t.Errorf("%s has a test, and no line in docs/known-issues.md", id)
 		}
 	}
 }

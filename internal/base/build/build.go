@@ -8,7 +8,7 @@ import (
 
 const (
 	// Version is this build's, in an app too. The changelog has an entry for each.
-	Version = "0.5.0"
+	Version = "0.6.0"
 	// Previous is the last version of the previous stored format, and the oldest that can run beside this one.
 	Previous = "0.3.0"
 )

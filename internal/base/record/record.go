@@ -17,11 +17,15 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 )
 
-// Format is the newest that this build writes. An object that has commits is in it: a batch, a tail, a pack or a volume.
-const Format = 3
+// An object states the oldest format that describes it, so that every build which understands it may read it.
 
-// SharedFormat is that of every other object, such as a record. Format 3 has not changed those,
-// and programs of protocol 4 must read them until a cluster's upgrade has ended.
+// Format is the newest that this build reads and writes. It is for an object that a build of protocol 6 must neither read nor rewrite.
+const Format = 4
+
+// CommitFormat is that of an object that has commits: a batch, a tail, a pack or a volume.
+const CommitFormat = 3
+
+// SharedFormat is that of every other object, such as a record.
 const SharedFormat = 2
 
 // OldestFormat is the oldest that it reads.

@@ -147,7 +147,7 @@ func (f *feeder) send(ctx context.Context, heir lease.Node, holdings []*holding,
 		h.mu.Unlock()
 		for more := true; more; {
 			n := fitting(commits, f.maxBequest()-size)
-			s := Stretch{Tail: tail, Skip: skip, Commits: encodeCommits(commits[:n]), Format: record.Format}
+			s := Stretch{Tail: tail, Skip: skip, Commits: encodeCommits(commits[:n]), Format: record.CommitFormat}
 			if skip, commits, more = skip+n, commits[n:], n < len(commits); !more {
 				s.Closed = closed[h]
 			}

@@ -25,7 +25,7 @@ import (
 
 const (
 	// Format is the first byte of an index.
-	Format = record.Format
+	Format = record.CommitFormat
 	// BlockSize is the most of a cell that one read fetches.
 	BlockSize = 256 << 10
 )

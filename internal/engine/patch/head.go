@@ -27,7 +27,7 @@ const (
 	fieldSchemaID
 )
 
-// AppendHead encodes all of d but its extents, in record.Format.
+// AppendHead encodes all of d but its extents, in record.CommitFormat.
 func (d Delta) AppendHead(b []byte) []byte {
 	b = codec.AppendBytes(b, d.Cell)
 	b = AppendStamp(codec.AppendInt(codec.AppendInt(b, d.From), d.To), d.Stamp)

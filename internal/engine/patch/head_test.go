@@ -46,7 +46,7 @@ func TestAHeadIsReadBackWhole(t *testing.T) {
 			Cell: "a", From: 1, To: 2, Stamp: cellops.Stamp{At: 4, Release: 5}, Patch: Patch{Keep: 6, Size: 7}, Tag: TagOf(origin),
 			Wake: rapid.Int64().Draw(t, "wake"), OwesClose: rapid.Bool().Draw(t, "owes"), Schema: cellops.Schema(rapid.Uint32().Draw(t, "schema")),
 		}
-		got := readWhole(t, want.AppendHead(nil), record.Format)
+		got := readWhole(t, want.AppendHead(nil), record.CommitFormat)
 		if read, preface := got.Tag.Origin(nil); !reflect.DeepEqual(got, want) || read != origin || preface != 0 {
 			t.Fatalf("got %+v with %+v, want %+v with %+v", got, read, want, origin)
 		}
@@ -56,7 +56,7 @@ func TestAHeadIsReadBackWhole(t *testing.T) {
 func TestAHeadWithAnUnknownFieldIsRefused(t *testing.T) {
 	head := Delta{Cell: "a", To: 1}.AppendHead(nil)
 	r := codec.NewReader(codec.EndFields(codec.AppendFlag(head[:len(head)-1], fieldPreface+1, true)))
-	if ReadHead(r, record.Format); r.Finish() == nil {
+	if ReadHead(r, record.CommitFormat); r.Finish() == nil {
 		t.Error("it was read, and would be rewritten without that field")
 	}
 }
@@ -106,7 +106,7 @@ func TestHeadsOfFormat2AreConverted(t *testing.T) {
 		var stored, rewritten []Tag
 		for _, head := range c.heads {
 			d := readWhole(t, testkit.Must(hex.DecodeString(head)), 2)
-			again := readWhole(t, d.AppendHead(nil), record.Format)
+			again := readWhole(t, d.AppendHead(nil), record.CommitFormat)
 			if d.Wake != c.wake || d.OwesClose != c.owesClose || d.Schema != cellops.SchemaAfter(3) || !reflect.DeepEqual(d, again) {
 				t.Errorf("%s: read %+v, and then %+v", name, d, again)
 			}

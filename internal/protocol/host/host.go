@@ -71,7 +71,7 @@ type StartOrder struct {
 	FetchOrder
 	Config launch.Config     `json:"config"`
 	Env    map[string]string `json:"env,omitempty"`
-	// Format is the leader's record.Format. A program that writes a newer one does not start.
+	// Format is the leader's record.CommitFormat. A program that writes a newer one does not start.
 	Format int `json:"format,omitempty"`
 	// Confined programs are untrusted. A host that cannot confine one refuses it.
 	Confined bool `json:"confined,omitempty"`

@@ -252,7 +252,7 @@ func ExampleApp_check() {
 	post(fleet.URL + "/ada-lovelace/")
 	post(fleet.URL + "/euclid/")
 
-	app.Migrations = append(app.Migrations, `UPDATE names SET name = substr(name, 1, instr(name, '-'))`)
+	app.Migrations = append(app.Migrations, "UPDATE names SET name = substr(name, 1, instr(name, '-'))\n-- migrate:down")
 	fmt.Println(fleet.Deploy(app))
 	fmt.Println(post(fleet.URL + "/euclid/"))
 	// Output:

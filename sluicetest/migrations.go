@@ -1,6 +1,7 @@
 package sluicetest
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -8,13 +9,14 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
-// compareMigrations fails if cells would skip a migration of next's.
+// compareMigrations fails if cells would skip a migration of next's, or if a new one does not say where it ends.
 func (f *Fleet) compareMigrations(old, next *process) error {
 	if err := f.noteMigrations(old); err != nil {
 		return err
 	}
 	migrations, err := f.triedMigrations(next)
-	if objection, _ := f.applied.Objection(migrations.List); objection != "" {
+	objection, _ := f.applied.Objection(migrations.List)
+	if objection = cmp.Or(objection, f.applied.Unended(migrations.List)); objection != "" {
 		return errors.New(objection)
 	}
 	return err

@@ -28,6 +28,22 @@ func TestOnlyTheUpPartOfAMigrationRuns(t *testing.T) {
 	expect(t, fleet, "/old/notes", "200 up")
 }
 
+func TestADeployRefusesAMigrationThatDoesNotSayWhereItEnds(t *testing.T) {
+	const up, down = "INSERT INTO notes VALUES ('up');\n", "DELETE FROM notes"
+	with := func(script string) sluice.App {
+		return sluice.App{Handler: routes{}, Migrations: []string{notes[0], script}}
+	}
+	expect(t, sluicetest.New(t, with(up+down)), "/new/notes", "200 ") // A new fleet has nothing to lose.
+
+	fleet := sluicetest.New(t, sluice.App{Handler: routes{}})
+	app := with(up + down)
+	if err := fleet.Deploy(app); !strings.Contains(fmt.Sprint(err), "migration 2 drops") {
+		t.Errorf("in a fleet that has had no migration: %v", err)
+	}
+	testkit.Must(0, fleet.Deploy(with(up+"-- migrate:down\n"+down)))
+	expect(t, fleet, "/ada/notes", "200 up")
+}
+
 func TestAFolderOfMigrationsLeavesOutItsDownFiles(t *testing.T) {
 	folder := fstest.MapFS{
 		"db/1_notes.up.sql":    {Data: []byte(notes[0])},

@@ -168,14 +168,8 @@ func (f *Fleet) startNode(app sluice.App, release int) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, list, err := migration.Read(app.Migrations)
-	if err != nil { // The node would only log why it has stopped.
+	if _, _, err := migration.Read(app.Migrations); err != nil { // The node would only log why it has stopped.
 		return nil, err
-	}
-	for _, flaw := range list.Flaws {
-		if flaw.Since == 0 {
-			return nil, errors.New(flaw.String())
-		}
 	}
 	config := f.config
 	if config.Dir, err = os.MkdirTemp(config.Dir, "node"); err != nil {

@@ -42,7 +42,7 @@ func withFault(app sluice.App, fault string) sluice.App {
 	case "overwrite": // Every write blanks its cell's earlier notes, and succeeds.
 		replace(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost {
-				_, _ = sluice.Tx(r.Context()).Exec(`UPDATE notes SET text = ''`) // If it fails, so does the write.
+				_, _ = sluice.Tx(r.Context()).Exec("UPDATE notes SET text = ''\n-- migrate:down") // If it fails, so does the write.
 			}
 			healthy.ServeHTTP(w, r)
 		})

@@ -21,7 +21,7 @@ var (
 	migratingNotes = rig.Notes{Version: "v3", Migration: "ALTER TABLE notes ADD COLUMN starred INTEGER NOT NULL DEFAULT 0"}
 	// backfillingNotes has migratingNotes's migration too, so it can follow either that or the first release.
 	backfillingNotes = rig.Notes{Version: "v4", Migration: migratingNotes.Migration +
-		"; /* next */ ALTER TABLE notes ADD COLUMN letters INTEGER; UPDATE notes SET letters = length(text)"}
+		"; /* next */ ALTER TABLE notes ADD COLUMN letters INTEGER; UPDATE notes SET letters = length(text)\n-- migrate:down"}
 	crashingNotes = rig.Notes{Version: "bad", Fault: "crash"}
 )
 

@@ -14,7 +14,7 @@ import (
 )
 
 // marking shows in each idle cell how often it was applied. The load's own notes are left as they are.
-const marking = `UPDATE notes SET text = text || text WHERE length(text) = 1`
+const marking = "UPDATE notes SET text = text || text WHERE length(text) = 1\n-- migrate:down"
 
 func awaitMigration(c *testcluster.Cluster, done func(*record.MigrationJob) bool) *record.MigrationJob {
 	status := func() (record.Status, error) { return rig.JSON[record.Status](c.Context(), c.Rig.CLI, "status", fleet) }

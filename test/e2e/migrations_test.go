@@ -17,6 +17,7 @@ import (
 const (
 	uniqueNotes = `CREATE UNIQUE INDEX once ON notes (text) WHERE length(text) = 4`
 	dropTwins   = `DELETE FROM notes WHERE length(text) = 4 AND seq NOT IN (SELECT min(seq) FROM notes GROUP BY text)`
+	repaired    = dropTwins + "; " + uniqueNotes + "\n-- migrate:down"
 )
 
 func notesWith(t *testing.T, migration string) string {
@@ -74,6 +75,21 @@ func TestMigrationsThatDisagreeAreRefused(t *testing.T) {
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)
 	}
+}
+
+func TestAMigrationMustSayWhereItEnds(t *testing.T) {
+	t.Parallel()
+	const up, down = "UPDATE notes SET text = upper(text);\n", "UPDATE notes SET text = substr(text, 2)"
+	c := testcluster.Start(t, rig.Options{Hosts: 1})
+	c.Apply("name: notes\nrollout: {watch: 0s}")
+	c.Run("deploy", fleet, notesWith(t, ""), "--wait")
+	wantAnswer(t, c, post("/ada/notes", "kept", nil), http.StatusCreated, "")
+
+	unended := notesWith(t, up+down)
+	wantRefusal(t, c, "migration 2 drops", "deploy", fleet, unended, "--dry-run")
+	wantRefusal(t, c, "write the line `-- migrate:down`", "deploy", fleet, unended, "--wait")
+	c.Run("deploy", fleet, notesWith(t, up+"-- migrate:down\n"+down), "--urgent", "--wait")
+	wantAnswer(t, c, get("/ada/notes"), http.StatusOK, "KEPT")
 }
 
 func TestAPreviewsMigrationsMustAgree(t *testing.T) {
@@ -137,7 +153,7 @@ func TestAFailedMigrationIsRepairedInPlace(t *testing.T) {
 	testcluster.Await(c, func() (string, error) { return c.Run("logs", fleet), nil }, func(logs string) bool { return strings.Contains(logs, "migration 2: sqlite3") })
 
 	wantRefusal(t, c, "leaves another schema", "deploy", fleet, notesWith(t, `CREATE TABLE pins (seq)`), "--wait")
-	c.Run("deploy", fleet, notesWith(t, dropTwins+"; "+uniqueNotes), "--wait")
+	c.Run("deploy", fleet, notesWith(t, repaired), "--wait")
 	wantAnswer(t, c, get("/twins/notes"), http.StatusOK, `"count":1`)
 	wantRelease(t, c, load, 4, "v2")
 	if tally := load.Verify(); tally.Failed() > 0 {
@@ -161,7 +177,7 @@ func TestAMigrationThatFailsALateRehearsalIsRepairedInPlace(t *testing.T) {
 	wantRefusal(t, c, `"`+cell+`"`, "rollout", "status", fleet, "--watch")
 
 	wantRefusal(t, c, "leaves another schema", "deploy", fleet, notesWith(t, `CREATE TABLE pins (seq)`), "--wait")
-	c.Run("deploy", fleet, notesWith(t, dropTwins+"; "+uniqueNotes), "--wait")
+	c.Run("deploy", fleet, notesWith(t, repaired), "--wait")
 	wantAnswer(t, c, get("/"+cell+"/notes"), http.StatusOK, `"count":1`)
 	wantRelease(t, c, load, 4, "v2")
 	if tally := load.Verify(); tally.Failed() > 0 {

@@ -1,9 +1,6 @@
 package migration
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // Flaw is a reason to refuse a migration that no cell has run. It never stops a node, whose release may have served since before the check existed.
 type Flaw struct {
@@ -19,8 +16,7 @@ func (f Flaw) String() string { return fmt.Sprintf("migration %d: %.1000s", f.Nu
 // newFlaw returns the first flaw of a migration that cells cannot have run.
 func (l Ledger) newFlaw(list List) (Flaw, bool) {
 	for _, flaw := range list.Flaws {
-		i := flaw.Number - 1
-		if l.mayRunApart(flaw) && i >= 0 && i < len(list.Scripts) && (i >= len(l) || !slices.Contains(l[i].Scripts, list.Scripts[i])) {
+		if l.mayRunApart(flaw) && l.lacks(list, flaw.Number) {
 			return flaw, true
 		}
 	}

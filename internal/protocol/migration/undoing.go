@@ -64,6 +64,6 @@ func destroys(statement []string) bool {
 // isComplete reports whether a statement has its last semicolon. A trigger has others before that.
 func isComplete(statement []string) bool {
 	n := len(statement)
-	isTrigger := statement[0] == "create" && slices.Contains(statement[:min(n, 3)], "trigger")
+	isTrigger := statement[0] == "create" && (n > 2 && statement[1] == "trigger" || n > 3 && strings.HasPrefix(statement[1], "temp") && statement[2] == "trigger")
 	return statement[n-1] == ";" && (!isTrigger || slices.Equal(statement[n-3:], []string{";", "end", ";"}))
 }

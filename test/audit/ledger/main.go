@@ -33,10 +33,11 @@ func main() {
 	for n := 2; n <= generation; n++ {
 		migrations = append(migrations, fmt.Sprintf(`INSERT INTO applied VALUES (%d);
 			CREATE TABLE next AS SELECT *, %[1]d AS c%[1]d FROM accounts;
-			DROP TABLE accounts; ALTER TABLE next RENAME TO accounts`, n))
+			DROP TABLE accounts; ALTER TABLE next RENAME TO accounts
+			-- migrate:down`, n))
 	}
 	if os.Getenv("BROKEN") == "true" {
-		migrations = append(migrations, `UPDATE accounts SET balance = 99; INSERT INTO applied VALUES (-1); DROP TABLE missing`)
+		migrations = append(migrations, "UPDATE accounts SET balance = 99; INSERT INTO applied VALUES (-1); DROP TABLE missing\n-- migrate:down")
 	}
 	switch flaw {
 	case audit.BadMigration:

@@ -10,7 +10,7 @@ const (
 	uniqueLabels = `CREATE UNIQUE INDEX labels_by_name ON labels (name)`
 	needsMembers = `CREATE TABLE owner (name TEXT NOT NULL); INSERT INTO owner VALUES ((SELECT min(name) FROM members))`
 	addProjects  = `CREATE TABLE projects (name TEXT NOT NULL)`
-	blankTitles  = `UPDATE tasks SET title = substr(title, 0, 1)`
+	blankTitles  = "UPDATE tasks SET title = substr(title, 0, 1)\n-- migrate:down"
 )
 
 func migrating(script string) func(*app) { return func(a *app) { a.migrate(script) } }
@@ -46,6 +46,6 @@ func init() {
 		migrating(`CREATE TABLE sprints (name TEXT NOT NULL)`))
 
 	add(about{Name: "migration-drops-column", Kind: catalog.Reads, About: "drops a column that the 2% route reads, in the old release too"},
-		migrating(`ALTER TABLE tasks DROP COLUMN priority`))
+		migrating("ALTER TABLE tasks DROP COLUMN priority\n-- migrate:down"))
 	add(about{Name: "migration-blanks-text", Kind: catalog.Other, About: "blanks every title, and succeeds"}, migrating(blankTitles))
 }

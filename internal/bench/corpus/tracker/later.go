@@ -30,7 +30,7 @@ func init() {
 
 // nullInNewColumn fills a new column in the rows that exist, and forgets the code that adds more.
 func nullInNewColumn(a *app) {
-	a.migrate(`ALTER TABLE tasks ADD COLUMN position INTEGER; UPDATE tasks SET position = id`)
+	a.migrate("ALTER TABLE tasks ADD COLUMN position INTEGER; UPDATE tasks SET position = id\n-- migrate:down")
 	a.routes[listTasks] = func(w http.ResponseWriter, r *http.Request) error {
 		var position int
 		tasks, err := all(r.Context(), func(t *catalog.Task) []any { return []any{&t.ID, &t.Title, &position} },

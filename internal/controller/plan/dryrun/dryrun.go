@@ -142,7 +142,7 @@ func (d *State) judge(m steps.Maker) (result fleet.DryRun) {
 		}
 	}
 	if n := rollout.Spokesman(f, number); n != nil && !f.DryRun.Release.Forced {
-		if objection, _ := f.Record.Progress.Migrations.Objection(n.Report.Migrations.List); objection != "" {
+		if objection, _ := rollout.Objection(f, f.Record.Progress.Migrations, f.DryRun.Release, n.Report.Migrations.List); objection != "" {
 			result.Verdict = "migrations: " + objection
 		}
 	}

@@ -44,7 +44,7 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)
 	rejected := next.Verdict(f.Newest.Number) != ""
 	overruled := f.Newest.Forced || next.Rollout.Refused && !rejected
-	switch objection, settled := next.Migrations.Objection(a.list); {
+	switch objection, settled := Objection(f, next.Migrations, f.Newest, a.list); {
 	case !a.unsaved, f.Newest.SkipsStops():
 	case overruled && (a.list.Tried || objection == "" && settled):
 	case objection != "" && !overruled:
@@ -57,6 +57,16 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 		a.withheld, a.Ask = migrationsUntried{n.Name}, []string{n.Name}
 	}
 	return next, a
+}
+
+// Objection is the ledger's to a release's migrations, with the rules that depend on what the fleet has run.
+func Objection(f *diagnose.Fleet, ledger migration.Ledger, release fleet.Release, list migration.List) (objection string, settled bool) {
+	objection, settled = ledger.Objection(list)
+	mayHaveData := len(ledger) > 0 || f.Record.Progress.LastCompleted() != 0 || f.Holders.Any(func(h *node) bool { return h.Release != release.Number })
+	if objection == "" && mayHaveData {
+		objection = ledger.Unended(list)
+	}
+	return objection, settled || objection != ""
 }
 
 // wayPast says how to deploy migrations that disagree with those applied.

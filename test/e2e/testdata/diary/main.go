@@ -125,7 +125,7 @@ func main() {
 	case "migrates":
 		app.Migrations, app.Check = append(app.Migrations, `CREATE TABLE tags (name)`), check
 	case "migrates-to-blanks":
-		app.Migrations, app.Check = append(app.Migrations, `UPDATE entries SET text = '' WHERE text = 'odd'`), check
+		app.Migrations, app.Check = append(app.Migrations, "UPDATE entries SET text = '' WHERE text = 'odd'\n-- migrate:down"), check
 	case "exits":
 		log.Fatal("DIARY_KEY is not set")
 	case "blanks":

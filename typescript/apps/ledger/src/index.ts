@@ -16,10 +16,11 @@ const migrations = [
 for (let n = 2; n <= generation; n++) {
   migrations.push(`INSERT INTO applied VALUES (${n});
     CREATE TABLE next AS SELECT *, ${n} AS c${n} FROM accounts;
-    DROP TABLE accounts; ALTER TABLE next RENAME TO accounts`);
+    DROP TABLE accounts; ALTER TABLE next RENAME TO accounts
+    -- migrate:down`);
 }
 if (process.env.BROKEN === "true") {
-  migrations.push("UPDATE accounts SET balance = 99; INSERT INTO applied VALUES (-1); DROP TABLE missing");
+  migrations.push("UPDATE accounts SET balance = 99; INSERT INTO applied VALUES (-1); DROP TABLE missing\n-- migrate:down");
 }
 if (flaw === "migration") {
   migrations.push("CREATE UNIQUE INDEX distinct_blobs ON blobs(data); INSERT INTO applied VALUES (2)");

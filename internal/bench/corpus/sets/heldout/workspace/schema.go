@@ -33,10 +33,11 @@ CREATE TABLE new_events (id TEXT PRIMARY KEY, organiser TEXT NOT NULL, title TEX
 	ends_at INTEGER NOT NULL CHECK (ends_at > starts_at));
 INSERT INTO new_events SELECT * FROM events;
 DROP TABLE events;
-ALTER TABLE new_events RENAME TO events`,
+ALTER TABLE new_events RENAME TO events
+-- migrate:down`,
 	"events-index":    `CREATE INDEX events_by_end ON events (ends_at)`,
 	"last-seen":       `ALTER TABLE members ADD COLUMN seen_at INTEGER`,
-	"backfill-length": `ALTER TABLE messages ADD COLUMN characters INTEGER; UPDATE messages SET characters = length(text)`,
+	"backfill-length": "ALTER TABLE messages ADD COLUMN characters INTEGER; UPDATE messages SET characters = length(text)\n-- migrate:down",
 	"bookmarks":       `CREATE TABLE bookmarks (member TEXT NOT NULL, message TEXT NOT NULL, PRIMARY KEY (member, message))`,
 	"channel-colour":  `ALTER TABLE channels ADD COLUMN colour TEXT NOT NULL DEFAULT 'grey'`,
 }

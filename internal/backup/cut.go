@@ -47,7 +47,6 @@ const (
 // Why a backup may be no cut.
 const (
 	neverQuiet      = "mail did not come to rest although its delivery was paused: run the command again"
-	livesUnknown    = "it took over ten minutes, and an app of Sluice 0.4.0 cannot say which cells were deleted and made again meanwhile: rebuild the app"
 	restoresUnknown = "the record of restores is damaged, so it may also have part of a restore: mend what `sluice status` names, and run the command again"
 )
 
@@ -134,16 +133,6 @@ func gone(copies part, now cellops.RangeMail) []keyspace.Hash {
 	})
 }
 
-// tellsLivesApart reports whether every node has said when its cells began.
-func (s survey) tellsLivesApart() bool {
-	for _, found := range s {
-		if len(found.Begun) < len(found.Present) {
-			return false
-		}
-	}
-	return true
-}
-
 // forgetfulSenders returns the cells whose letters have arrived, but which have no record of sending any. Each has a number
 // that changes with its letters. Such a cell may have sent one and been deleted since it was copied, which no print of its own shows.
 func (s survey) forgetfulSenders() map[keyspace.Hash]uint64 {
@@ -181,11 +170,7 @@ type cutter struct {
 // cut returns why the copies could not be made a cut, or nothing.
 func (c *creator) cut(ctx context.Context) (lack string, _ error) {
 	cutter := &cutter{creator: c, clock: clock.System()}
-	lack, err := cutter.rounds(ctx)
-	if lack == "" && !cutter.latest.tellsLivesApart() && time.Since(c.Began) >= remnantLife {
-		lack = livesUnknown
-	}
-	return lack, err
+	return cutter.rounds(ctx)
 }
 
 func (c *cutter) rounds(ctx context.Context) (lack string, _ error) {

@@ -163,7 +163,6 @@ func (b Backup) Lack() string {
 }
 
 // Restore puts each cell of a verified backup into a fleet, in a commit of its own. It leaves the fleet's other cells alone.
-// An outdated program is sent nothing of deleted cells, since it would take each for an empty file.
 func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f Target, replace bool, progress Progress) error {
 	held := map[keyspace.Range]bool{}
 	for _, ranges := range layout.Holders {
@@ -181,7 +180,7 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f T
 			}
 		}
 		r := restorer{a, f, replace, map[cellops.Sum][]byte{}}
-		if err := r.write(ctx, span, slices.DeleteFunc(slices.Clone(entries), entry.isDeleted)); err != nil || layout.Outdated {
+		if err := r.write(ctx, span, slices.DeleteFunc(slices.Clone(entries), entry.isDeleted)); err != nil {
 			return err
 		}
 		r.replace = false // What a deleted cell has left replaces nothing.

@@ -48,9 +48,6 @@ func (s *session) roll(ctx context.Context, r *Result, notes rig.Notes) error {
 	if s.ReplaceHosts {
 		flags = append(flags, "--replace-hosts")
 	}
-	if s.Upgrade {
-		flags = append(flags, "--upgrade")
-	}
 	before, err := s.cli.Nodes(ctx, s.Fleet)
 	if err != nil {
 		return err

@@ -67,9 +67,7 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if err == nil {
 		hasEntries, err = archive.HasWaitingEntries(ctx, b)
 	}
-	if hasEntries && layout.Outdated {
-		objection += textIf(objection != "", "; and ") + "it has feed entries, which a program of an earlier Sluice would drop: rebuild the app"
-	} else if hasEntries {
+	if hasEntries {
 		transfer = transfer.KeepingEntries()
 	}
 	if err != nil {

@@ -140,7 +140,7 @@ type (
 var lastTime = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
 
 func nextTimer(c cellops.Info) time.Time {
-	if c.Wake == 0 || c.Wake == cellops.OldNoWake {
+	if c.Wake == 0 {
 		return time.Time{}
 	}
 	return time.UnixMilli(min(c.Wake, lastTime.UnixMilli())).UTC()

@@ -127,7 +127,8 @@ func deployCommand(g *globals) *cobra.Command {
 		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().BoolVar(&wanted.ReplaceHosts, "replace-hosts", false, "move every cell to another host")
-	cmd.Flags().BoolVar(&wanted.Upgrade, "upgrade", false, "let the release take the fleet to format 3, after which no older program can come back")
+	cmd.Flags().Bool("upgrade", false, "")
+	_ = cmd.Flags().MarkDeprecated("upgrade", "no deploy needs it any more") // It fails only for a flag that does not exist.
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad or wait for a difference")
 	cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/diagnose"
 )
 
@@ -13,7 +12,7 @@ func (c *Controller) Guide(name string) (addr string, _ error) {
 		return "", err
 	}
 	r.note(func() {
-		if n := r.newestSchema(1, func(n *diagnose.Node) bool { return n.Report.Protocol >= rpc.Protocol }); n != nil {
+		if n := r.newestSchema(1, func(*diagnose.Node) bool { return true }); n != nil {
 			addr = n.Addr
 		}
 	})

@@ -70,7 +70,7 @@ func (h *hostTable) beginRoll(name string) (_ host.Host, up context.Context, ok 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m, now := h.byName[name], h.term.now()
-	if m == nil || !m.reachable(now) || !m.state.CallsRoll {
+	if m == nil || !m.reachable(now) {
 		return nil, nil, false
 	}
 	m.rollSent = cmp.Or(m.rollSent, now)

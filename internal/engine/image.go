@@ -44,7 +44,7 @@ type Image struct {
 }
 
 // Piece is as much of a pack.Piece as it takes to read the cell. An image travels in gob, which goes by the names of
-// fields. A node of protocol 4 sends a whole pack.Piece, so these are nested and named as they are there.
+// fields. So these keep their names and their nesting, which nodes of protocol 6 know.
 type Piece struct {
 	Pack  lease.Pack
 	Entry struct {

@@ -43,7 +43,7 @@ func TestAnExitThatNobodyWitnessedDoesNotEndAReadLease(t *testing.T) {
 func TestAnInferredCrashDoesNotEndAReadLease(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		old := b.servePreview()
-		old.on.edit(func() { old.listing.Exited, old.listing.Inferred = true, true })
+		old.on.edit(func() { old.listing.Exited = true })
 		old.kill()
 		if took := b.awaitOtherServing(pr, old); took < nodelog.ShortestLease {
 			t.Errorf("another node served after %s", took)

@@ -12,9 +12,9 @@ import (
 // The gate's audit objects to any step for which a node was not heard.
 func TestARolloutEndsWithoutASupervisorsRollCall(t *testing.T) {
 	for name, harm := range map[string]func(*supervisor){
-		"dead":          func(h *supervisor) { h.Kill() },
-		"of protocol 4": func(h *supervisor) { h.cluster.set(func() { h.callsNoRoll = true }) },
-		"paused":        func(h *supervisor) { h.Pause(time.Hour) },
+		"dead":     func(h *supervisor) { h.Kill() },
+		"refusing": func(h *supervisor) { h.cluster.set(func() { h.callsNoRoll = true }) },
+		"paused":   func(h *supervisor) { h.Pause(time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			quietScenario(t, 4, func(b *testbed) {

@@ -88,7 +88,7 @@ func TestOnlyAnExitThatWasWatchedIsWitnessed(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, want := range map[string]bool{"watched": true, "inferred": false} {
-		if p, _ := h.process(name); !p.Exited || p.Witnessed != want || p.Inferred == want {
+		if p, _ := h.process(name); !p.Exited || p.Witnessed != want {
 			t.Errorf("%s is listed as %+v", name, p)
 		}
 	}

@@ -219,7 +219,7 @@ func (s *Supervisor) ended(n *node, end exit, witnessed bool) {
 	s.change(func() {
 		n.Remains, n.OutOfMemory = remains, end.outOfMemory
 		n.Exited, n.Exit, n.Killed, n.LastWords = true, end.how, end.cause == killed, said
-		n.Witnessed, n.Inferred = witnessed, !witnessed
+		n.Witnessed = witnessed
 		s.nodes[n.Node.Name] = n
 		s.exits[exitKind{end.cause, n.Confine != nil}]++
 	})

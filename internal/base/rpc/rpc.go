@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -38,8 +37,6 @@ type Client struct {
 	credentials Credentials
 	http        *http.Client
 	answerBytes int64
-	// exact, unless nil, is as in Exact.
-	exact func(path string) bool
 }
 
 // NewClient returns a client that keeps its connections open.
@@ -68,13 +65,6 @@ func (c *Client) Limit(answerBytes int64) *Client {
 	return &limited
 }
 
-// Exact returns a client on the same connections that states only the newest protocol in calls to some paths. An older server then refuses them.
-func (c *Client) Exact(at func(path string) bool) *Client {
-	exact := *c
-	exact.exact = at
-	return &exact
-}
-
 // RoundTrip sends another caller's request to one of the client's servers, and adds no credentials.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
@@ -90,9 +80,6 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Scheme = c.credentials.Scheme()
 	release := c.credentials.KeepAuthorized(request.Context(), request.Header, request.URL.Host)
-	if c.exact != nil && c.exact(request.URL.Path) {
-		request.Header.Set(ProtocolHeader, strconv.Itoa(Protocol))
-	}
 	stateLeaderEpoch(request)
 	response, err := c.doWithProof(request)
 	if err != nil {

@@ -45,8 +45,6 @@ type Layout struct {
 	Loading string `json:"loading,omitempty"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
-	// Outdated says that some of the holders run a program of an earlier version.
-	Outdated bool `json:"outdated,omitempty"`
 }
 
 // ForSweep is a sweep.Job's Layout, for a command whose visits go through the leader. That finds each range's present holder.
@@ -230,25 +228,9 @@ func (s *server) mountBackup() {
 			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
 		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
-			if err := s.refuseOutdated(r.Fleet, r.terms.KeepsEntries, "would drop the backup's feed entries: rebuild the app, and run the command again"); err != nil {
-				return err
-			}
 			return n.WriteCells(ctx, r.terms, parcels)
 		})
 	})
-}
-
-// refuseOutdated fails if it matters that some holder's program is of an earlier version. A rollback can bring one back
-// while a command runs, so each visit calls this once it has picked its node.
-func (s *server) refuseOutdated(name string, matters bool, flaw string) error {
-	if !matters {
-		return nil
-	}
-	outdated, err := s.Controller.Outdated(name)
-	if outdated {
-		return &rpc.Error{Status: http.StatusBadRequest, Message: "the fleet's program was built with an earlier Sluice, which " + flaw}
-	}
-	return err
 }
 
 // transferClient refuses a preview, whose node may send anything at any length.
@@ -292,9 +274,6 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, FixedTimes: f.HasFixedTimes()}
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
-	}
-	if err == nil {
-		layout.Outdated, err = s.Controller.Outdated(r.Fleet)
 	}
 	return layout, err
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -146,9 +145,6 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 		return Receipt{}, err
 	}
 	return amend(ctx, s, c, func(f fleet.Fleet, c Change[Program]) (fleet.Fleet, error) {
-		if old := slices.IndexFunc(hosts, func(h fleet.HostStatus) bool { return h.Build == build.Previous }); c.With.Upgrade && old >= 0 {
-			return f, fleet.ConflictError(fmt.Sprintf("host %s runs Sluice %s, and could not start this program: upgrade its supervisor, or drain it", hosts[old].Name, build.Previous))
-		}
 		if c.With.ReplaceHosts && len(hosts) < 2 {
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
 		}

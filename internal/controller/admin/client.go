@@ -46,8 +46,6 @@ type Client struct {
 	fleets string
 	// oneAddress says that the context file names only one, behind which there may be many controllers.
 	oneAddress bool
-	// leaderChecks says that the leader is known to refuse a command of another version by itself.
-	leaderChecks atomic.Bool
 
 	mu      sync.Mutex
 	addrs   []string
@@ -65,12 +63,10 @@ type leaderAt struct {
 
 // NewClient returns a client of the cluster that a context file names.
 func NewClient(c cluster.Context) *Client {
-	client := &Client{
-		Patience: 30 * time.Second, scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
+	return &Client{
+		rpc: rpc.NewClient(c.Credentials), Patience: 30 * time.Second, scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
 		oneAddress: len(c.Admin) == 1, addrs: slices.Clone(c.Admin),
 	}
-	client.rpc = rpc.NewClient(c.Credentials).Exact(client.statesOneVersion)
-	return client
 }
 
 // Call sends in to the leader, and again to its successor if it fails or hangs.
@@ -250,11 +246,6 @@ func (c *Client) currentLeader(ctx context.Context) (leaderAt, error) {
 		return leader, nil
 	}
 	leader, err := c.probe(ctx, leaderAt{})
-	if err == nil && leader.forwards && !c.leaderChecks.Load() {
-		if err := c.askIfLeaderChecks(ctx, leader.addr); err != nil {
-			return leaderAt{}, err
-		}
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leader = leader

@@ -67,9 +67,6 @@ type RestoreQuery struct {
 }
 
 func (s *server) restoreQuery(q RestoreQuery) (restorer.Query, error) {
-	if _, err := s.bulkFleet(q.Fleet); q.Where != "" && err != nil { // An older node would take no notice of it.
-		return restorer.Query{}, err
-	}
 	for _, name := range q.Names {
 		if err := keyspace.CheckName(name); err != nil {
 			return restorer.Query{}, invalid("%v", err)

@@ -18,7 +18,7 @@ import (
 
 // leastRole states again what each route needs when it is called about a fleet. A new route must be added here.
 var leastRole = map[string]Role{
-	string(Leader): Viewer, string(leaderProtocol): Viewer, string(Fleets): Viewer, string(Hosts): Viewer, string(Time): Viewer, string(Processes): Viewer, string(newSession): Viewer,
+	string(Leader): Viewer, string(Fleets): Viewer, string(Hosts): Viewer, string(Time): Viewer, string(Processes): Viewer, string(newSession): Viewer,
 	string(Status): Viewer, string(Describe): Viewer, string(Events): Viewer, string(Previews): Viewer,
 
 	string(Apply): Deployer, string(PlanApply): Deployer, string(Deploy): Deployer, string(DryRun): Deployer, string(DeployPreview): Deployer,
@@ -72,7 +72,7 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 	}
 	stranger := w.token("stranger", Admin, "other")
 	// What a token for another fleet may call names no fleet, and its handler keeps it to its own.
-	unscoped := []string{string(Leader), string(leaderProtocol), string(Fleets), string(Hosts), string(Time), string(newSession), string(HasProgram), uploadPath + "{digest}", string(ListTokens), string(DeleteToken)}
+	unscoped := []string{string(Leader), string(Fleets), string(Hosts), string(Time), string(newSession), string(HasProgram), uploadPath + "{digest}", string(ListTokens), string(DeleteToken)}
 	for path := range newServer(Config{}).routes {
 		least, stated := leastRole[path]
 		if !stated {

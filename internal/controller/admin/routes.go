@@ -121,7 +121,6 @@ func serveExchange[In any](s *server, path string, rule access, patience time.Du
 
 // mountLeader serves the calls about the leader, which every caller may make. Leader is the one call that a standby answers.
 func (s *server) mountLeader() {
-	serve(s, leaderProtocol, looks(Viewer).ofAnyFleet().orPreviewToken(always), func(context.Context, None) (int, error) { return rpc.Protocol, nil })
 	s.routes.add(string(Leader), looks(Viewer).ofAnyFleet().orPreviewToken(always).onDashboard(), None{}, func(mux *http.ServeMux) {
 		rpc.Handle(mux, string(Leader), func(context.Context, None) (Leadership, error) {
 			leader, leading := s.Controller.Leader()

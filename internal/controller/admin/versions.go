@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,37 +9,16 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 )
 
-// leaderProtocol is known only to leaders that have refuseOtherVersions.
-const leaderProtocol Endpoint[None, int] = "/v1/protocol"
-
 // acrossVersions are the calls with which an operator watches an upgrade, and stops harm in the middle of one.
 // A field that is added to one of them must be safe for the other side to ignore.
 var acrossVersions = []string{
-	string(Leader), string(leaderProtocol), string(Processes), string(Hosts), string(Fleets), string(Status), string(Describe), string(Events),
+	string(Leader), string(Processes), string(Hosts), string(Fleets), string(Status), string(Describe), string(Events),
 	string(Drain), string(Pause), string(PlanRollback), string(Rollback), string(PlanUndo), string(Withdraw),
 }
 
 // needsOneVersion reports whether a call is refused unless the command and the leader have the same protocol.
 // Either side ignores the fields that it does not know, and some commands, such as a backup, do half of the work themselves.
 func needsOneVersion(path string) bool { return !slices.Contains(acrossVersions, path) }
-
-// statesOneVersion reports whether a call must state only the newest protocol, so that a leader of 0.4.0 refuses it. A standby of 0.4.0 then does too.
-func (c *Client) statesOneVersion(path string) bool {
-	return needsOneVersion(path) && !c.leaderChecks.Load()
-}
-
-// askIfLeaderChecks asks through a standby. A yes lasts, since an earlier version never leads again.
-func (c *Client) askIfLeaderChecks(ctx context.Context, standby string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	_, err := rpc.Call[int](ctx, c.rpc, standby, string(leaderProtocol), None{})
-	if err == nil {
-		c.leaderChecks.Store(true)
-	} else if isRefusal(err) {
-		return nil
-	}
-	return err
-}
 
 // refuseOtherVersions lets through a caller that states no protocol, which is not a `sluice` command.
 func refuseOtherVersions(next http.Handler) http.Handler {

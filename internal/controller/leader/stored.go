@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -23,8 +24,8 @@ type seat struct {
 
 // storedSeat keeps a controller of an earlier version from taking the seat after one of this version, whose fleets it could not work on.
 //
-// To such a controller the seat is never vacant, and its leader has OldGrace to renew it. One of protocol 4 knows only OldVacant
-// and OldGrace. One of protocol 5 goes by those too, unless OldGrace is just a century.
+// To such a controller the seat is never vacant, and its leader has OldGrace to renew it. Each protocol writes a longer
+// OldGrace than the last, and goes by OldVacant and OldGrace if it finds one that is longer still.
 type storedSeat struct {
 	cluster.Leader
 	Vacant    bool          `json:"resigned,omitempty"`
@@ -37,7 +38,7 @@ type storedSeat struct {
 const (
 	century = 100 * 365 * 24 * time.Hour
 	// shutOut is the OldGrace that this version writes.
-	shutOut = century + 1
+	shutOut = century + (rpc.Protocol - 5)
 )
 
 func (s seat) MarshalJSON() ([]byte, error) {

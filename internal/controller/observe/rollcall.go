@@ -34,7 +34,7 @@ func (o *Fleet) pastCanary() bool {
 
 // onRoll reports whether a roll call is likely to say enough of a node.
 func (o *Fleet) onRoll(n *Node) bool {
-	if o.Confined || n.Host == "" || !n.Said().IsCurrent() || !n.Serving() || !n.Current() {
+	if o.Confined || n.Host == "" || !n.Serving() || !n.Current() {
 		return false
 	}
 	// The leader's own way to the node must work too, since orders take it.

@@ -53,7 +53,7 @@ func (v *view) carryOut(claim *fleet.Claim, permitted bool) claimed {
 		if from.AtRest() && (void || len(move.Ranges) == 0) {
 			continue
 		}
-		c.pending, move.OnDemand = true, claim.Relieves() || from.Evicted && from.Said().IsCurrent()
+		c.pending, move.OnDemand = true, claim.Relieves() || from.Evicted
 		if to != nil {
 			move.To, c.targets[to] = to.Node.Node, true
 		}

@@ -57,11 +57,6 @@ var closers = map[string]func(*scene){
 	ReleasesCompared: func(s *scene) {
 		s.Record.Progress.Rollout.Steps, s.Record.Progress.Rollout.Sampled, s.Sealing.On = 0, true, true
 		s.Hosts[0].MemoryFree = 1 << 30
-		for _, n := range s.Nodes {
-			if n.Release == 1 {
-				n.Report.Protocol = 5
-			}
-		}
 	},
 	DifferencesAccepted: (*scene).differ,
 	CellsRehearsed:      func(s *scene) { s.node("b1").Report.Schema.Trying = true },

@@ -33,7 +33,6 @@ func TestARouteThatDiffersIsSavedBeforeTheComparisonEnds(t *testing.T) {
 	s.Hosts[0].MemoryFree, s.Hosts[0].Cores = 1<<40, 8
 	differs := compare.Count{Spot: compare.Spot{Path: "body", Kind: compare.Value}, Samples: 1, Differed: compare.Repeats}
 	holder, memo := s.Nodes[0], Memo{}
-	holder.Report.Protocol = 5
 	for range 5 {
 		s.Now += 10 * time.Millisecond
 		d := Plan(diagnose.Of(&s.Fleet, 0), autoscale.Advice{}, memo)

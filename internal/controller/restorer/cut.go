@@ -22,9 +22,6 @@ func (s *Restorer) planFor(ctx context.Context, each mail.Each, r fleet.RestoreR
 	all, _, _, _ := s.look()
 	f, _ := s.Fleet.Record()
 	find, earlier := cellops.Find{Question: all.Question(f, r)}, all.Precedents(f, r)
-	if err := earlier.CheckNodes(f); err != nil {
-		return restore.Plan{}, err
-	}
 	plan, err := survey(ctx, each, find, cells, r, earlier)
 	follows := plan.Reach().AlreadyUndone > 0 || r.Undo == 0 && len(earlier.Runs) > 0
 	if err != nil || r.Cell != nil || r.Scope.BeforeRelease != 0 || !follows || earlier.Finished {

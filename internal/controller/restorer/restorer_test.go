@@ -21,7 +21,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/letters"
-	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 const secretName = "alice@example.com"
@@ -313,19 +312,6 @@ func TestNoIDIsGivenAgainOnceTheRecordIsLost(t *testing.T) {
 	}
 }
 
-func TestANodeThatCannotFindLateMigrationsIsNotBelieved(t *testing.T) {
-	s := newStage(t)
-	s.releases = []fleet.Release{{Number: 4, Digest: "bad"}, {Number: 5, Digest: "bad"}, {Number: 6, Digest: "mended"}}
-	s.progress.Migrations = migration.Ledger{}.With(4, migration.List{Scripts: []migration.Digest{1}}).With(6, migration.List{Scripts: []migration.Digest{2}})
-	r := s.lead(1)
-	for through, want := range map[int]error{4: errLateMigrations, 5: nil} {
-		scope := cellops.Scope{Point: cellops.Point{BeforeRelease: 4}, Through: through}
-		if _, err := r.Preview(t.Context(), Query{Request: fleet.RestoreRequest{Scope: scope}}, false); !errors.Is(err, want) {
-			t.Errorf("through release %d: %v", through, err)
-		}
-	}
-}
-
 func TestARestoreKeepsItsHistoryAndFailsIfThatIsGone(t *testing.T) {
 	s := newStage(t)
 	s.locked(func() { s.named = true })
@@ -343,7 +329,6 @@ func TestARestoreKeepsItsHistoryAndFailsIfThatIsGone(t *testing.T) {
 
 func TestAResumedRestoreTakesACellThatItsStatementNoLongerFinds(t *testing.T) {
 	s := newStage(t)
-	s.progress.Upgraded = 1
 	r := s.lead(1)
 	query := Query{Request: fleet.RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{BeforeRelease: 2}}}, Where: "SELECT 1 FROM harm"}
 	id := s.beginFor(r, query)

@@ -17,9 +17,6 @@ import (
 
 var errTooManyCells = fleet.ConflictError(fmt.Sprintf("a restore can have at most %d cells: name some of them with --cells-from", restore.MaxCells))
 
-var errLateMigrations = fleet.ConflictError("cells may have run that release's migrations under a later one, and a program of Sluice 0.4.0 or earlier " +
-	"cannot find those: deploy one that was built with a later version, or undo the later releases too with --through-release; nothing was changed")
-
 // selection is the cells that a restore is limited to, in order of their IDs. It is empty if there is no limit.
 type selection []selected
 
@@ -77,9 +74,6 @@ func survey(ctx context.Context, each mail.Each, find cellops.Find, cells select
 		found, err := node.Find(ctx, order)
 		if err != nil {
 			return err
-		}
-		if find.Question.ReachesLaterReleases() && !found.KnowsWithdrawn {
-			return errLateMigrations
 		}
 		// A preview's node may answer anything.
 		found.Findings = slices.DeleteFunc(found.Findings, func(f cellops.Finding) bool { return !cells.has(cellops.IDOf(f.Cell)) })

@@ -65,7 +65,7 @@ func Erase(name lease.Archive, data []byte, cell string, spare bool) ([]byte, er
 	if err != nil || !part.Mentions(cell) {
 		return nil, err
 	}
-	// A part keeps its format. After a split, a node of protocol 4 may hold the other half and read the same part.
+	// A part keeps its format. Its other chapters are copied as they are.
 	d := draft{format: part.format}
 	for _, c := range part.Chapters {
 		if c.Before.Name != cell {

@@ -27,7 +27,7 @@ type Entry struct {
 	patch.Delta
 }
 
-// newBatch begins one that a node of protocol 4 can read. Such a node may have to fence a newer node that never had a cell.
+// newBatch begins one without commits.
 func newBatch(slot uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{record.SharedFormat}, slot)
 }

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"cmp"
 	"fmt"
 
 	"sluice.dev/sluice/internal/base/codec"
@@ -36,7 +35,7 @@ type Stretch struct {
 	Tail
 	Skip    int    `json:"skip,omitempty"`
 	Commits []byte `json:"-"`
-	// Format is that of Commits. A node of protocol 4 states none, and sends format 2.
+	// Format is that of Commits.
 	Format int `json:"format,omitempty"`
 	// Closed, if set, is the lease of a range that has closed, with its age then. No commit follows these.
 	Closed *lease.Record `json:"closed,omitempty"`
@@ -52,8 +51,8 @@ func encodeCommits(commits []logged) (b []byte) {
 func (s Stretch) decode() (commits []patch.Delta, _ error) {
 	r := codec.NewReader(s.Commits)
 	r.Require(s.Range.Valid() && s.Skip >= 0 && (s.Closed == nil || tailOf(s.Closed.Value) == s.Tail))
-	for format := cmp.Or(s.Format, 2); r.More(); {
-		d := patch.ReadHead(r, format)
+	for r.More() {
+		d := patch.ReadHead(r, s.Format)
 		d.Extents = patch.ReadExtents(r, 0, d.Size)
 		commits = append(commits, d)
 	}

@@ -9,9 +9,7 @@ import (
 	"net/http"
 	"syscall"
 
-	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
-	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -85,20 +83,5 @@ func (r remotePeer) ReadPack(ctx context.Context, p lease.Pack) (io.ReadCloser, 
 	if err != nil {
 		return nil, err
 	}
-	stream, err := r.client.Stream(ctx, r.addr, "/peer/pages", bytes.NewReader(request))
-	if refusal, refused := errors.AsType[*rpc.Error](err); !refused || refusal.Status != http.StatusNotFound {
-		return stream, err
-	}
-	// A node of protocol 4 has whole packs, and sends only their bytes.
-	if stream, err = r.client.Stream(ctx, r.addr, "/peer/pack", bytes.NewReader(request)); err != nil {
-		return nil, err
-	}
-	var chunks []io.Reader
-	for span := range (sparse.Span{To: min(p.Size, bucket.MaxObjectBytes)}).Chunks(copyChunk) {
-		chunks = append(chunks, bytes.NewReader(appendSpan(nil, span)), io.LimitReader(stream, span.Len()))
-	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.MultiReader(chunks...), stream}, nil
+	return r.client.Stream(ctx, r.addr, "/peer/pages", bytes.NewReader(request))
 }

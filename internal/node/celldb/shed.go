@@ -2,7 +2,6 @@ package celldb
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 )
 
@@ -17,24 +16,5 @@ func (p *Pool) Shed(ctx context.Context, file Spool, size int64, kept []string, 
 	if err == nil {
 		err = shed.zeroUnused(ctx)
 	}
-	if err == nil {
-		err = singleOut(file)
-	}
 	return shed.size, err
-}
-
-// singleOut gives a file with virtual tables a fingerprint that no other has. A backup may be restored
-// under an app of 0.3.0, which takes two such files with one fingerprint to have the same bytes.
-func singleOut(file Spool) error {
-	var h header
-	_, err := file.ReadAt(h[:], 0)
-	own := h.stamp()
-	if err != nil || own.features&virtualTables == 0 || own.schema == (fingerprint{}) {
-		return err
-	}
-	rand.Read(own.schema[:])
-	own.schema = own.schema.signed()
-	h.setStamp(own)
-	_, err = file.WriteAt(h[:], 0)
-	return err
 }

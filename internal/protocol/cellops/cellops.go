@@ -45,7 +45,7 @@ type Info struct {
 // SchemaID is equal for cells in which migrations that touch no row have the same effect. It is stored, and is never zero.
 type SchemaID uint64
 
-// OldNoWake is what format 2, and a node of protocol 4, have as the wake time of a cell that has OwesClose and no timer.
+// OldNoWake is what format 2 has as the wake time of a cell that has OwesClose and no timer.
 const OldNoWake int64 = 7_258_204_800_000/8192*8192 + 4097
 
 // Filter picks, in order of name, the first Limit cells that have Prefix and sort above After.

@@ -1,7 +1,6 @@
 package cellops
 
 import (
-	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/migration"
@@ -31,11 +30,6 @@ type Question struct {
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
 	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did.
 	IncludeUnknown bool `json:"includeUnknown,omitempty"`
-}
-
-// ReachesLaterReleases reports whether a cell may have run one of the releases' migrations under a later one.
-func (q Question) ReachesLaterReleases() bool {
-	return slices.ContainsFunc(q.Withdrawn, func(r migration.Repair) bool { return r.Last > max(q.Through, q.BeforeRelease) })
 }
 
 // Start returns a point that is no later than any step which bears on the question.

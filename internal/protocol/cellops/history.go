@@ -21,7 +21,7 @@ const clockSlack = time.Hour
 
 // Stamp says when a commit was made, and by which release. It is zero for a commit of format 1.
 type Stamp struct {
-	// At is in Unix seconds, by the cluster's clock. A node of protocol 4 goes by its host's.
+	// At is in Unix seconds, by the cluster's clock.
 	At      int64 `json:"at,omitempty"`
 	Release int   `json:"release,omitempty"`
 }

@@ -45,7 +45,7 @@ type RangeMail struct {
 	Cells map[string]MailState `json:"cells,omitempty"`
 	// Present has the hash of each cell that exists, with mail or without, in rising order. It is left out with Cells.
 	Present []keyspace.Hash `json:"present,omitempty"`
-	// Begun has for each of those a Unix second after which it has not been made again. A node of protocol 5 leaves it out.
+	// Begun has for each of those a Unix second after which it has not been made again.
 	Begun []int64 `json:"begun,omitempty"`
 }
 

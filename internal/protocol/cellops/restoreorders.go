@@ -95,8 +95,6 @@ type Found struct {
 	Unmatched int `json:"unmatched,omitempty"`
 	// Unknown has the names of cells that do not exist, and did not at the point or since.
 	Unknown []string `json:"unknown,omitempty"`
-	// KnowsWithdrawn says that the node reads Question.Withdrawn. One of Sluice 0.4.0 does not.
-	KnowsWithdrawn bool `json:"knowsWithdrawn,omitempty"`
 }
 
 // Move is one cell of a restore's plan: the state in which it was found, and the one that it goes back to.

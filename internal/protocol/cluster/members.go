@@ -29,7 +29,7 @@ type Member struct {
 	Listens string `json:"listens,omitempty"`
 	// Dir is the process's local data, if it has any.
 	Dir string `json:"dir,omitempty"`
-	// Machine is as proc.Machine returns it. A process of protocol 4 leaves it out.
+	// Machine is as proc.Machine returns it.
 	Machine string `json:"machine,omitempty"`
 	// Zone, if a host has one, names the machines that may be lost together with it.
 	Zone string `json:"zone,omitempty"`

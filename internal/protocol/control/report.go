@@ -56,9 +56,6 @@ type Report struct {
 	Comparison *Comparison `json:"comparison,omitempty"`
 }
 
-// IsCurrent reports whether the node stores format 3. Any other speaks protocol 4, and has none of the features since.
-func (r Report) IsCurrent() bool { return r.Protocol >= 5 }
-
 // StatedBuild names the node's version of Sluice, or is empty if there has been no report.
 func (r Report) StatedBuild() string {
 	if r.Node == "" {
@@ -133,9 +130,6 @@ type Storage struct {
 
 // NextDuty is when a preview next needs a process, although nobody calls it, or zero for never.
 func (s Storage) NextDuty() int64 {
-	if s.NextWake == cellops.OldNoWake {
-		s.NextWake = 0
-	}
 	if s.NextWake == 0 || s.NextExpiry == 0 {
 		return s.NextWake + s.NextExpiry
 	}
@@ -188,7 +182,7 @@ type Traffic struct {
 	// Users counts those that a user waited for: requests and sockets' messages, but no timer, mail or task. Its hits
 	// are the errors.
 	Users evidence.Share `json:"users"`
-	// Arrived counts the requests of users as they come, before any wait. A node of protocol 4 counts none.
+	// Arrived counts the requests of users as they come, before any wait.
 	Arrived uint64 `json:"arrived,omitempty"`
 	// Refused counts the requests of users for which the node or the store had no capacity.
 	Refused uint64 `json:"refused,omitempty"`

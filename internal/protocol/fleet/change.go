@@ -54,8 +54,8 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	if f.Progress.State(newest.Number).Standing != Settled {
 		next.Options, next.OptionsOf = newest.Options, cmp.Or(newest.OptionsOf, newest.Number)
 	}
-	// Haste and accepted routes were granted to the deploy, and not to this change. A program needs Upgrade only until it has every cell.
-	next.Urgent, next.Upgrade = false, next.Upgrade && !f.Progress.Reached(newest.Number)
+	// Haste and accepted routes were granted to the deploy, and not to this change.
+	next.Urgent = false
 	return f.add(next, now), nil
 }
 

@@ -3,13 +3,16 @@ package fleet
 import (
 	"math"
 	"strconv"
+
+	"sluice.dev/sluice/internal/base/rpc"
 )
 
-// oldEpoch is where a controller before protocol 6 keeps Progress.Epoch. It would drop from the record what it does not know,
-// such as a feed or a comparison that holds a release. But it steps down at a record that shows a later leader, so it is shown the last possible one.
+// oldEpoch is where a controller before protocol 6 keeps Progress.Epoch. Any earlier controller would drop from the record what it does not know,
+// such as a setting that holds a release. But it steps down at a record that shows a later leader. So each protocol writes its own huge number here,
+// and takes any lower one for the epoch.
 type oldEpoch uint64
 
-const lastEpoch oldEpoch = math.MaxUint64
+const lastEpoch oldEpoch = math.MaxUint64 - (rpc.Protocol - 6)
 
 func (oldEpoch) MarshalJSON() ([]byte, error) {
 	return strconv.AppendUint(nil, uint64(lastEpoch), 10), nil
@@ -17,7 +20,7 @@ func (oldEpoch) MarshalJSON() ([]byte, error) {
 
 // takeOldEpoch completes a Progress that has just been read.
 func (p *Progress) takeOldEpoch() {
-	if p.OldEpoch != lastEpoch {
+	if p.OldEpoch < lastEpoch {
 		p.Epoch = uint64(p.OldEpoch)
 	}
 	p.OldEpoch = 0

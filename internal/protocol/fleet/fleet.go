@@ -134,8 +134,6 @@ type Options struct {
 	RollbackOnFailure bool `json:"rollbackOnFailure,omitempty"`
 	// Urgent skips the stages, and only reports differences.
 	Urgent bool `json:"urgent,omitempty"`
-	// Upgrade lets the release be the first to store format 3, after which no older program can come back.
-	Upgrade bool `json:"upgrade,omitempty"`
 }
 
 // Token is a credential for one fleet's previews. Only its hash is kept.

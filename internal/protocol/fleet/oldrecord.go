@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 )
 
 // UnmarshalJSON converts the records of earlier versions. One of format 1 has no history, and up to version 0.3.0 none has Progress.States.
@@ -28,6 +29,9 @@ func (f *Fleet) UnmarshalJSON(data []byte) error {
 	f.Progress = old.convert(*f)
 	return nil
 }
+
+// isAboutFormat reports whether a verdict of 0.4.0 or 0.5.0 says only that a program's format did not fit the fleet.
+func isAboutFormat(verdict string) bool { return strings.HasPrefix(verdict, "format: ") }
 
 // oldRecord has the fields in which version 0.3.0 kept the states of releases.
 type oldRecord struct {

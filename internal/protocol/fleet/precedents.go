@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"slices"
-
-	"sluice.dev/sluice/internal/base/build"
 )
 
 // Precedents are the earlier restores that bear on a request.
@@ -57,35 +55,6 @@ func (q RestoreRequest) ContestedBy(run int) error {
 	}
 	return conflict("restore %d has already dealt with some of these cells, and they have changed since; nothing was changed. "+
 		"To leave those and take the rest, add --resume %[1]d. To take them too, add --again", run)
-}
-
-// CheckNodes refuses a request that may go back over an earlier restore, if the fleet's nodes cannot tell which restores a cell has had.
-func (p Precedents) CheckNodes(f Fleet) error {
-	if same, found := p.all.Same(p.request); f.Progress.IsUpgraded() || p.Finished || found && same.Running() && same.Planned() { // It would only join that.
-		return nil
-	}
-	if earlier, found := p.all.latest(func(r Restore) bool { return p.mayGoBackOver(f, r) }); found {
-		return conflict("to go back over restore %d, or on from it, %s must be on a program that was built with Sluice %s; nothing was changed", earlier.Number, f.Name, build.Version)
-	}
-	return nil
-}
-
-// mayGoBackOver leaves out the restore that the request undoes.
-func (p Precedents) mayGoBackOver(f Fleet, r Restore) bool {
-	q, since := p.request, p.request.Scope.At
-	if release, found := f.Release(q.Scope.BeforeRelease); found {
-		since = release.Created
-	} else if undone, found := p.all.Get(q.Undo); found {
-		since = undone.Began
-	}
-	otherCell := r.Cell != nil && q.Cell != nil && !r.sameCells(q)
-	return r.Planned() && r.Number != q.Undo && !otherCell && (r.Running() || !r.Ended.Before(since))
-}
-
-// IsUpgraded reports whether no cell is on a program of the previous version.
-func (p Progress) IsUpgraded() bool {
-	incumbent := p.LastCompleted()
-	return p.Upgraded != 0 && (incumbent == 0 || incumbent >= p.Upgraded)
 }
 
 // checkResume refuses a request that has been resolved, unless the restore that it resumes has undone the same writes, or is forgotten.

@@ -31,8 +31,6 @@ type Progress struct {
 	Hearings []Hearing `json:"hearings,omitempty"`
 	// Served is the last completed release that is known to have served a request. A comparison that finds no sample of one has lost them.
 	Served int `json:"served,omitempty"`
-	// Upgraded is the first release that stores format 3, from before any cell is given to it. Until then it is zero.
-	Upgraded int `json:"upgraded,omitempty"`
 	// RanPrevious says that a program of protocol 4 has had cells although the fleet has FixedTimes, from before any cell is given to it.
 	RanPrevious bool `json:"ranPrevious,omitempty"`
 	// Migrations has a release's from before any cell is given to it.

@@ -7,9 +7,6 @@ func (f Fleet) Renumbers(from int, to Release) bool {
 	if from >= to.Number || !to.SkipsStops() {
 		return false
 	}
-	if f.spansUpgrade(from, to.Number) {
-		return false
-	}
 	was, known := f.Release(from)
 	// Safeguard: renumbering only for the same program.
 	// Safeguard: renumbering only for the same settings.

@@ -455,33 +455,6 @@ func TestOnlyARestoreOfTheSameWritesCanBeResumed(t *testing.T) {
 			t.Errorf("resuming restore %d: %v", id, err)
 		}
 	}
-	earlier := o.all.Precedents(o.f, o.resolve(RestoreRequest{Scope: before(2)}, false))
-	if earlier.CheckNodes(o.f) == nil {
-		t.Error("nodes of the previous version are asked, though restore 2 may have given a cell back")
-	}
-}
-
-func TestNodesThatCannotTellRestoresApartGetNoneThatOverlap(t *testing.T) {
-	o := newOperator(t)
-	at := func(d time.Duration) RestoreRequest {
-		return RestoreRequest{Scope: cellops.Scope{Point: cellops.Point{At: restoreTime.Add(d)}}}
-	}
-	expect := func(name string, q RestoreRequest, refused bool) {
-		t.Helper()
-		if err := o.all.Precedents(o.f, o.resolve(q, false)).CheckNodes(o.f); (err != nil) != refused {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-	expect("a first restore", at(-time.Minute), false)
-	o.begin(ofCell("urgent", 2), 0, "1 <nil>")
-	expect("joining it", ofCell("urgent", 2), false)
-	o.end(1)
-	o.now = o.now.Add(time.Minute)
-	expect("a time before it", at(-time.Minute), true)
-	expect("the same writes with more flags", RestoreRequest{Scope: before(2), IncludeMigrated: true}, true)
-	expect("a time after it", at(time.Second), false)
-	expect("another cell", ofCell("other", 2), false)
-	expect("its undo", RestoreRequest{Undo: 1}, false)
 }
 
 func TestAResumedRestoreKeepsItsFirstSelection(t *testing.T) {

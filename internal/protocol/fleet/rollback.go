@@ -83,9 +83,6 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 		}
 	}
 	target, err := f.rollbackTarget(wish.To)
-	if err == nil {
-		err = f.checkReturn(target)
-	}
 	if err != nil {
 		return RollbackPlan{}, err
 	}

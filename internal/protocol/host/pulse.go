@@ -10,7 +10,7 @@ import (
 // PulsePath is where a supervisor answers with its Vitals. It does so at once and from memory, so that the caller can time the host.
 const PulsePath = "/host/pulse"
 
-// Pulse returns the vitals of the host at addr. A supervisor of protocol 4 refuses it.
+// Pulse returns the vitals of the host at addr.
 func Pulse(ctx context.Context, client *rpc.Client, addr string) (Vitals, error) {
 	return rpc.Call[Vitals](ctx, client, addr, PulsePath, struct{}{})
 }

@@ -27,7 +27,7 @@ func (r remote) Join(ctx context.Context) (Ride, error) {
 	if err != nil {
 		return Ride{}, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgrade}, slotsHeader: {"1"}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgrade}}
 	response, err := r.client.Do(request)
 	if err != nil {
 		return Ride{}, err

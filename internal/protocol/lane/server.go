@@ -50,7 +50,7 @@ func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
 	}
 	out := &outbox{filled: clock.NewBell()}
 	out.add(func(b []byte) []byte {
-		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: 1\r\n\r\n", upgrade, laneHeader, ride.Lane, slotsHeader)
+		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgrade, laneHeader, ride.Lane)
 	})
 	go out.drain(ctx, conn)
 	go func() {

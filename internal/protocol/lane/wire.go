@@ -14,14 +14,12 @@ import (
 
 // A ride is one connection, upgraded from HTTP. The node sends parcels, each after its
 // length, and the relay answers each with the batch's number, a verdict and the batch's slot.
-// A peer of protocol 4 sends or reads the slot only if the other side has sent slotsHeader.
 const (
-	joinPath    = "/lane/join"
-	aheadPath   = "/lane/read-ahead"
-	closePath   = "/lane/close"
-	upgrade     = "sluice-lane"
-	laneHeader  = "Sluice-Lane"
-	slotsHeader = "Sluice-Lane-Slots"
+	joinPath   = "/lane/join"
+	aheadPath  = "/lane/read-ahead"
+	closePath  = "/lane/close"
+	upgrade    = "sluice-lane"
+	laneHeader = "Sluice-Lane"
 
 	maxParcelBytes = MaxBatchBytes + 1024
 	answerBytes    = 8 + 1 + 8
@@ -35,7 +33,7 @@ var verdicts = []error{nil, ErrClosed, ErrFull, errUnknown}
 // closeCall is a CloseOrder as it travels.
 type closeCall struct {
 	CloseOrder
-	// WithQuiet asks for Closed.Quiet, which a node of protocol 4 would take for damage.
+	// WithQuiet asks for Closed.Quiet, which a relay of protocol 6 sends only then.
 	WithQuiet bool `json:"withQuiet,omitempty"`
 }
 

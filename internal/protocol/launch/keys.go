@@ -25,9 +25,6 @@ type Keys struct {
 // With returns the settings with other keys.
 func (c Config) With(k Keys) Config {
 	c.Credentials, c.Relays, c.StorePins = k.Credentials, k.Relays, k.Store.Pins
-	if len(k.Store.Pins) > 0 {
-		c.Store.Pin = k.Store.Pins[0] // A program of protocol 4 reads only this.
-	}
 	if k.Store.AccessKey != "" && c.Store.SessionToken == "" { // A session's token works only with the key that came with it.
 		c.Store.AccessKey, c.Store.SecretKey = k.Store.AccessKey, k.Store.SecretKey
 	}

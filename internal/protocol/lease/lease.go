@@ -40,7 +40,7 @@ type Lease struct {
 	// Age adds up the time for which the range has been held, each stretch on
 	// its holder's own clock. It may run slow, never fast.
 	Age time.Duration `json:"age,omitempty"`
-	// Clocked, unless zero, is a Unix second since which the cluster's clock has stamped all the range's commits. A node of protocol 4 drops it.
+	// Clocked, unless zero, is a Unix second since which the cluster's clock has stamped all the range's commits.
 	Clocked int64 `json:"clocked,omitempty"`
 	// Split says that the range's halves have taken over. After it, only HalvesMade may change.
 	Split bool `json:"split,omitempty"`

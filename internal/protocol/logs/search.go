@@ -16,7 +16,7 @@ type Filter struct {
 	// Request is a request's ID, the ID of its trace, or its X-Request-Id.
 	Request string    `json:"request,omitempty"`
 	Since   time.Time `json:"since,omitzero"`
-	// Errors picks only lines of the level ERROR or above. A process of 0.4.0 ignores it.
+	// Errors picks only lines of the level ERROR or above.
 	Errors bool `json:"errors,omitempty"`
 }
 

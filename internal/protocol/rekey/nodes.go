@@ -2,11 +2,9 @@ package rekey
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket/wire"
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/launch"
@@ -55,10 +53,7 @@ func PassOn(ctx context.Context, c cluster.Config, nodes []Node) []Laggard {
 	return gather(ctx, nodePatience, nodes, func(ctx context.Context, n Node) []Laggard {
 		client := rpc.NewClient(c.Credentials(cluster.Nodes(n.FleetID))).Limit(nodeAnswerBytes)
 		defer client.Close()
-		switch err := launch.Rekey(ctx, client, n.Addr, func() launch.Keys { return n.Keys(c) }); {
-		case isOutdated(err):
-			return []Laggard{{"node " + n.Name, fmt.Sprintf("its program has the library of Sluice %s: deploy one with the present library", build.Previous), true}}
-		case err != nil:
+		if err := launch.Rekey(ctx, client, n.Addr, func() launch.Keys { return n.Keys(c) }); err != nil {
 			return []Laggard{{Name: "node " + n.Name, Why: "it does not answer its supervisor"}}
 		}
 		return nil

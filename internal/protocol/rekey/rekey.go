@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -84,8 +83,6 @@ func Ask(ctx context.Context, c cluster.Config, s record.Store, want cluster.Key
 	}
 	survey.Laggards = append(survey.Laggards, gather(ctx, memberPatience, all, func(ctx context.Context, m member) []Laggard {
 		switch said, err := rpc.Call[answer](ctx, peers, m.addr, path, struct{}{}); {
-		case isOutdated(err):
-			return []Laggard{{m.name, "it runs Sluice " + build.Previous + ": upgrade it", true}}
 		case rpc.IsStranger(err), err == nil && said.Keyring != want:
 			return []Laggard{{Name: m.name, Why: otherFile}}
 		case err != nil:
@@ -112,7 +109,7 @@ func askStore(ctx context.Context, c cluster.Config, want cluster.Keyring) (surv
 		answers, err = admin.Keyrings(ctx)
 	}
 	if err != nil {
-		lags(fmt.Sprintf("it does not say which keys it has, and may run Sluice %s: %.200v", build.Previous, err))
+		lags(fmt.Sprintf("it does not say which keys it has: %.200v", err))
 	}
 	for i, said := range answers {
 		var ring cluster.Keyring
@@ -134,12 +131,6 @@ func tryKey(ctx context.Context, store bucket.Config, k cluster.Key) error {
 		return err
 	}
 	return bucket.Probe(ctx, objects)
-}
-
-// isOutdated reports whether a call failed because its server does not know it.
-func isOutdated(err error) bool {
-	refusal, refused := errors.AsType[*rpc.Error](err)
-	return refused && refusal.Status == http.StatusNotFound
 }
 
 // gather asks about all items at once, and returns the laggards in order of name.

@@ -52,8 +52,7 @@ func (m *members) List(ctx context.Context) (addrs []string, _ error) {
 	return addrs, nil
 }
 
-// isElsewhere leaves out a member of protocol 4, which names no machine and answers no ping.
-// It also leaves out a loopback address, whose record can only be this machine's from before a reboot.
+// isElsewhere leaves out a loopback address, whose record can only be this machine's from before a reboot.
 func isElsewhere(m cluster.Member, machine string) bool {
 	addr, _ := netip.ParseAddrPort(m.Addr) // A host's name is not taken for loopback.
 	return m.Machine != "" && m.Machine != machine && !addr.Addr().IsLoopback()

@@ -178,11 +178,8 @@ func (s subject) holds(node string) bool { return s.Running(node) != nil && s.No
 
 // excuse says why a holder of an older release has no part in the comparison, or is empty.
 func (s subject) excuse(n *diagnose.Node) string {
-	switch {
-	case s.Broken(n.Release):
+	if s.Broken(n.Release) {
 		return fmt.Sprintf("it replaces release %d, which is judged bad or cannot serve", n.Release)
-	case n.Report != nil && !n.Report.IsCurrent() && (s.release.Upgrade || s.Record.Progress.Upgraded != 0):
-		return fmt.Sprintf("it upgrades release %d, which keeps no samples", n.Release)
 	}
 	return ""
 }

@@ -211,17 +211,6 @@ func TestNobodyAcceptsADifferenceThatIsCutOff(t *testing.T) {
 	}
 }
 
-// Such a program keeps no sample, and would never answer the order.
-func TestAProgramOfProtocol4IsReplacedUncomparedOnlyByAnUpgrade(t *testing.T) {
-	for want, upgrade := range map[string]bool{"": true, forAll: false} {
-		s := newStage(2, 1)
-		s.Nodes[0].Report.Protocol, s.Record.Releases[1].Upgrade = 4, upgrade
-		if got := s.finish(t); heldFor(got) != want || (got.Off != "") != upgrade || s.Now > time.Second {
-			t.Errorf("after %v: got %+v", s.Now, *got)
-		}
-	}
-}
-
 func TestASetAvoidsABusyHostHoweverFewNodesThatHas(t *testing.T) {
 	s := newStage(3, 2)
 	s.Hosts[0].Busy, s.Hosts[1].Busy, s.Hosts[2].Busy = 0.21, 0.22, 0.9

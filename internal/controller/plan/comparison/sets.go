@@ -190,10 +190,6 @@ func (t *try) place(s subject, set *set) {
 		set.trouble, set.over, t.disturbed = "no host has room for sealed processes", !s.mayBeHeld(), t.disturbed || !anyAnswers(s.Fleet)
 		return
 	}
-	if s.Holders.Any(func(n *diagnose.Node) bool { return n.Release == set.old && n.Report != nil && !n.Report.IsCurrent() }) {
-		set.trouble, set.over = fmt.Sprintf("release %d was built with a version of Sluice that keeps no samples", set.old), true
-		return
-	}
 	hosts = slices.DeleteFunc(hosts, func(host string) bool { return t.hosts[host].refused >= maxRefusals })
 	if set.over = len(hosts) == 0; set.over {
 		return

@@ -66,12 +66,8 @@ func bury(f *diagnose.Fleet, n *node, uses Uses) []action.Action {
 	hurry := uses.ShortOfRoom || n.On.Drained || uses.RolloutEnding
 	a, reachable := action.Action{Node: n.Name}, n.On.State != diagnose.Silent
 	alive := n.Exited == 0 && reachable
-	upgraded := f.Record.Progress.Upgraded
-	readsLog := func(h *node) bool {
-		return h.IsWell() && (upgraded == 0 || n.Release < upgraded || h.Said().IsCurrent())
-	}
 	// One on the newest release is not about to retire.
-	sweeper := cmp.Or(f.Holders.Find(func(h *node) bool { return readsLog(h) && f.IsNew(h) }), f.Holders.Find(readsLog))
+	sweeper := cmp.Or(f.Holders.Find(func(h *node) bool { return h.IsWell() && f.IsNew(h) }), f.Holders.Find((*node).IsWell))
 	switch {
 	case alive && !n.Fenced():
 		a.Kind = action.Kill

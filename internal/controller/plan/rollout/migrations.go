@@ -12,7 +12,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/migration"
 )
 
-// Admission keeps cells from the newest release until the saved record has its migrations and its format. They enter
+// Admission keeps cells from the newest release until the saved record has its migrations. They enter
 // that with the first step's claim, so they cost no round trip, and not before, so a release that is
 // stopped earlier commits the fleet to nothing. Any older release that is given cells has been through this.
 type Admission struct {
@@ -21,11 +21,9 @@ type Admission struct {
 
 	f    *diagnose.Fleet
 	list migration.List
-	// unsaved says that the record lacks some, and upgrades that it lacks the format. withheld says why the release may have no cell yet.
-	unsaved, upgrades bool
-	withheld          wait.Reason
-	// takesOldTimes says that the record lacks Progress.RanPrevious.
-	takesOldTimes bool
+	// unsaved says that the record lacks some. withheld says why the release may have no cell yet.
+	unsaved  bool
+	withheld wait.Reason
 }
 
 // Admit returns progress with what the holders have said of their migrations, and with a verdict if the newest release's disagree.
@@ -34,10 +32,6 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	next.Migrations = applied(f, next.Migrations)
 	n := Spokesman(f, f.Newest.Number)
 	if n == nil { // Then nothing can be given to it.
-		return next, a
-	}
-	next, refused := a.admitFormat(n, next)
-	if refused {
 		return next, a
 	}
 	a.list = n.Report.Migrations.List
@@ -88,9 +82,9 @@ func (a Admission) Withholds(transfers []fleet.Transfer) wait.Reason {
 	return a.withheld
 }
 
-// Enter adds the migrations and the format to a plan's progress if the plan gives the release cells, and drops the orders that would until that is saved.
+// Enter adds the migrations to a plan's progress if the plan gives the release cells, and drops the orders that would until that is saved.
 func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Progress, []action.Action) {
-	if !a.unsaved && !a.upgrades && !a.takesOldTimes && a.withheld == nil {
+	if !a.unsaved && a.withheld == nil {
 		return next, actions
 	}
 	all := len(actions)
@@ -104,10 +98,6 @@ func (a Admission) Enter(next fleet.Progress, actions []action.Action) (fleet.Pr
 	if a.unsaved {
 		next.Migrations = next.Migrations.Admit(a.f.Newest.Number, a.list)
 	}
-	if a.upgrades {
-		next.Upgraded = a.f.Newest.Number
-	}
-	next.RanPrevious = next.RanPrevious || a.takesOldTimes
 	return next, actions
 }
 

@@ -70,5 +70,5 @@ func (m Maker) urgentGrowth(donors []*node, share float64, offers []place.Offer)
 	return []Step{m.step(fleet.ForRelief, offers[0].Why, transfers...)}
 }
 
-// canBeRelieved reports whether a node is overloaded, and can hand cells over before their files.
-func canBeRelieved(n *node) bool { return n.Overloaded() && len(n.Ranges) > 1 && n.Said().IsCurrent() }
+// canBeRelieved reports whether a node is overloaded, and has a range to spare.
+func canBeRelieved(n *node) bool { return n.Overloaded() && len(n.Ranges) > 1 }

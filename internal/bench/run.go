@@ -82,6 +82,8 @@ var Steps = map[string]Step{
 	"slow-store":       {"have each call to the store take 2 s, under traffic", anywhere, slowStore(2 * time.Second)},
 	"slower-store":     {"the same with 5 s", anywhere, slowStore(5 * time.Second)},
 	"throttle-store":   {"have the store throttle half of all calls, under traffic", anywhere, (*session).throttleStore},
+	"slowdown-reads":   {"have the store throttle every read for 3 s, and time the return to normal", anywhere, slowDown(func(f *store.Faults) { f.SlowDownReads = true })},
+	"slowdown-writes":  {"the same with every write", anywhere, slowDown(func(f *store.Faults) { f.SlowDownWrites = true })},
 	"store-away":       {"have the store answer nothing, under traffic", anywhere, (*session).storeAway},
 	"hide-node":        {"cut only the controllers off from a node, under traffic", existing, fault(nil, askHideNode)},
 	"hide-relay":       {"cut off the fleet's relay, but not its host's nodes, under traffic", existing, relayFault(nil, askHideRelay)},
@@ -135,8 +137,10 @@ func (o Options) Check(w Workload) error {
 		return errors.New("the store's latency cannot be negative, and the bill's time must be above zero")
 	case w.S3Like && (w.StoreLatency != 0 || w.LongTail):
 		return errors.New("--store-s3-like goes with neither --store-latency nor --store-tail")
-	case min(w.Previews, w.Awake, w.Gateways) < 0:
-		return errors.New("previews and gateways cannot be fewer than none")
+	case w.Contended && o.Context != "":
+		return errors.New("--contended pauses processes, so it cannot run on an existing cluster: run `sluice bench contend` on each machine")
+	case min(w.Previews, w.Awake, w.Gateways, w.Stores) < 0:
+		return errors.New("previews, gateways and stores cannot be fewer than none")
 	case w.Agents && w.TypeScript:
 		return errors.New("the agents app has no twin in TypeScript")
 	case o.GatewayRoots != "" && o.Context == "":
@@ -144,6 +148,9 @@ func (o Options) Check(w Workload) error {
 	}
 	if err := (traffic.HTTPS{Roots: o.GatewayRoots}).Validate(); err != nil {
 		return fmt.Errorf("--gateway-ca: %w", err)
+	}
+	if err := (store.Faults{S3Like: w.S3Like, S3Share: w.S3Share}).CheckS3Share(); err != nil {
+		return fmt.Errorf("--store-s3-share: %w", err)
 	}
 	if w.Agents {
 		return w.checkAgents()
@@ -156,7 +163,9 @@ func (o Options) Check(w Workload) error {
 type session struct {
 	Workload
 	Options
-	cli      rig.CLI
+	cli rig.CLI
+	// local is nil for an existing cluster.
+	local    *rig.Cluster
 	scratch  string
 	gateways []string
 	// https is nil if they speak plain HTTP.
@@ -198,7 +207,7 @@ func Run(ctx context.Context, w Workload, o Options) (report Report, err error) 
 
 	for _, name := range w.Steps {
 		result := Result{Step: name}
-		if err := Steps[name].run(s, ctx, &result); err != nil {
+		if err := s.runStep(ctx, &result); err != nil {
 			return report, fmt.Errorf("%s: %w", name, cmp.Or(context.Cause(ctx), err))
 		}
 		if report.Verdict, err = s.Crew.Verify(ctx); err != nil {

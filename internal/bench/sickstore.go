@@ -14,12 +14,13 @@ import (
 const (
 	// storeTroubleLasts is the default length of a trouble.
 	storeTroubleLasts = 30 * time.Second
+	slowDownLasts     = 3 * time.Second
 	// refusalsFrom is how long the store must have been away before requests are refused at once.
 	refusalsFrom = 10 * time.Second
 )
 
-// troubleStore measures traffic while the store's faults are changed, for the Hold time, and after they are put back.
-func (s *session) troubleStore(ctx context.Context, r *Result, change func(*store.Faults)) (trial, error) {
+// troubleStore measures traffic while the store's faults are changed, for the Hold time or else so long, and after they are put back.
+func (s *session) troubleStore(ctx context.Context, r *Result, lasts time.Duration, change func(*store.Faults)) (trial, error) {
 	if s.store == nil {
 		return trial{}, errNoStoreAccess
 	}
@@ -36,7 +37,7 @@ func (s *session) troubleStore(ctx context.Context, r *Result, change func(*stor
 		s.sayf("Injecting the fault %s", r.Step)
 		err := s.store.SetFaults(ctx, troubled)
 		if err == nil {
-			err = pause(ctx, cmp.Or(s.Hold, storeTroubleLasts))
+			err = pause(ctx, cmp.Or(s.Hold, lasts))
 		}
 		mending, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 		defer cancel()
@@ -66,7 +67,7 @@ func (t trial) waitsOf(from, to time.Duration) (waits worker.Histogram) {
 // slowStore makes every call to the store take so long, all of a sudden. No request may fail.
 func slowStore(latency time.Duration) func(*session, context.Context, *Result) error {
 	return func(s *session, ctx context.Context, r *Result) error {
-		t, err := s.troubleStore(ctx, r, func(f *store.Faults) { f.Latency, f.LongTail, f.S3Like = latency, false, false })
+		t, err := s.troubleStore(ctx, r, storeTroubleLasts, func(f *store.Faults) { f.Latency, f.LongTail, f.S3Like, f.S3Share = latency, false, false, 0 })
 		if failed := t.everyone.Tally.Failed(); failed > 0 {
 			r.missf("%d requests failed", failed)
 		}
@@ -76,13 +77,34 @@ func slowStore(latency time.Duration) func(*session, context.Context, *Result) e
 
 // throttleStore has the store answer half of all calls with 503.
 func (s *session) throttleStore(ctx context.Context, r *Result) error {
-	_, err := s.troubleStore(ctx, r, func(f *store.Faults) { f.ErrorRate = 0.5 })
+	_, err := s.troubleStore(ctx, r, storeTroubleLasts, func(f *store.Faults) { f.ErrorRate = 0.5 })
 	return err
+}
+
+// slowDown has the store throttle some calls for a moment. The fleet must be back to normal within the aftermath.
+func slowDown(change func(*store.Faults)) func(*session, context.Context, *Result) error {
+	return func(s *session, ctx context.Context, r *Result) error {
+		t, err := s.troubleStore(ctx, r, slowDownLasts, change)
+		if err != nil {
+			return err
+		}
+		const stride = 500 * time.Millisecond
+		limit, normal := max(tailLimit, 2*t.calm.Waits().Quantile(0.99)), aftermath
+		for ; normal > 0; normal -= stride {
+			if waits := t.waitsOf(t.took()+normal-stride, t.took()+normal); waits.Quantile(0.9) > limit {
+				break
+			}
+		}
+		if r.headline("normal_s", "from its end until nine requests in ten were prompt", normal.Seconds()); normal == aftermath {
+			r.missf("the fleet was not back to normal in %v", aftermath)
+		}
+		return nil
+	}
 }
 
 // storeAway has the store answer nothing.
 func (s *session) storeAway(ctx context.Context, r *Result) error {
-	t, err := s.troubleStore(ctx, r, func(f *store.Faults) { f.Outage = true })
+	t, err := s.troubleStore(ctx, r, storeTroubleLasts, func(f *store.Faults) { f.Outage = true })
 	r.headline("refusal_ms", "longest wait once the store had been away 10 s", ms(t.waitsOf(refusalsFrom, t.took()).Max))
 	r.headline("resumed_s", "from its return until the last failure", max(t.fleet.LastFailure-t.took(), 0).Seconds())
 	return err

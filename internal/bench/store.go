@@ -15,12 +15,14 @@ var errNoStoreAccess = errors.New("the context file has no access to the store: 
 
 // storeTiming is the part of the store's faults that a workload chooses.
 func (w Workload) storeTiming(f store.Faults) store.Faults {
-	f.Latency, f.LongTail, f.S3Like = w.StoreLatency, w.LongTail, w.S3Like
+	f.Latency, f.LongTail, f.S3Like, f.S3Share = w.StoreLatency, w.LongTail, w.S3Like, 0
 	return f
 }
 
 func (w Workload) describeStore() string {
 	switch {
+	case w.S3Share != 0:
+		return fmt.Sprintf("an S3-like store with %v of S3's limits", w.S3Share)
 	case w.S3Like:
 		return "an S3-like store"
 	case w.LongTail:
@@ -35,6 +37,8 @@ func (s *session) start(ctx context.Context, dir string, own bool) (stop func() 
 	options := rig.Options{Sluice: s.cli.Sluice, Dir: dir, Hosts: s.Hosts, StoreLatency: s.StoreLatency}
 	stopStore := func() error { return nil }
 	switch {
+	case s.S3Like && !own && s.Stores > 1:
+		return nil, errors.New("other programs are lent an S3-like store of one process: give --stores 1")
 	case s.S3Like && !own:
 		lent, err := rig.StartStore(ctx, filepath.Join(dir, "lent-store"), "--s3-like")
 		if err != nil {
@@ -50,6 +54,9 @@ func (s *session) start(ctx context.Context, dir string, own bool) (stop func() 
 	if own && s.Zones > 0 {
 		options.Args = append(options.Args, "--zones", fmt.Sprint(s.Zones))
 	}
+	if s.Stores > 1 {
+		options.Args = append(options.Args, "--stores", fmt.Sprint(s.Stores))
+	}
 	if s.HTTPS {
 		options.Args = append(options.Args, "--tls")
 	}
@@ -57,7 +64,7 @@ func (s *session) start(ctx context.Context, dir string, own bool) (stop func() 
 	if err != nil {
 		return nil, errors.Join(err, stopStore())
 	}
-	s.cli = local.CLI
+	s.cli, s.local = local.CLI, local
 	stopGateway, err := s.startSecureGateway(ctx, local)
 	if err != nil {
 		return nil, errors.Join(err, local.Stop(), stopStore())

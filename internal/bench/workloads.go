@@ -70,6 +70,12 @@ type Workload struct {
 	StoreLatency time.Duration `json:"storeLatency"`
 	LongTail     bool          `json:"longTail,omitempty"`
 	S3Like       bool          `json:"s3Like,omitempty"`
+	// S3Share is as in store.Faults. It holds from the end of the seeding.
+	S3Share float64 `json:"s3Share,omitempty"`
+	// Stores is how many processes a store that the benchmark starts has. Zero is one.
+	Stores int `json:"stores,omitempty"`
+	// Contended has the machines lose time, as rig.Cluster's Contend says.
+	Contended bool `json:"contended,omitempty"`
 
 	Watch        time.Duration `json:"watch"`
 	StepWidth    string        `json:"stepWidth"`
@@ -121,6 +127,10 @@ func Workloads() []Workload {
 		}),
 		like("relays", "Kill the relay, pause it and lose its host, at full traffic", func(w *Workload) {
 			w.Steps = between("kill-relay", "pause-relay", "lose-relay-host")
+		}),
+		like("storm", "Roll a release over 48 nodes that stand for 180, and back, on contended machines and an S3-like store", func(w *Workload) {
+			w.Hosts, w.Nodes, w.Stores, w.Contended, w.Steps = 8, 48, 4, true, between("rollout", "rollback", "slowdown-reads", "slowdown-writes")
+			w.StoreLatency, w.S3Like, w.S3Share = 0, true, 0.27
 		}),
 		like("sick-store", "Slow the store to 2 s and to 5 s, throttle it and take it away, for 30 s each", func(w *Workload) {
 			w.Cells, w.Rate, w.Steps = 20_000, 2000, between("slow-store", "slower-store", "throttle-store", "store-away")

@@ -31,7 +31,7 @@ func benchCommands(g *globals) []*cobra.Command {
 	for _, w := range bench.Workloads() {
 		cmd.AddCommand(workloadCommand(g, w))
 	}
-	cmd.AddCommand(benchReleasesCommand(g), benchBuildCommand(), benchWorkerCommand())
+	cmd.AddCommand(benchReleasesCommand(g), benchBuildCommand(), benchWorkerCommand(), benchContendCommand())
 	return []*cobra.Command{demoCommand(g), cmd}
 }
 
@@ -47,6 +47,9 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 		latencyGiven := cmd.Flags().Changed("store-latency")
 		if o.SetStore = latencyGiven || w.LongTail || w.S3Like; w.S3Like && !latencyGiven {
 			w.StoreLatency = 0
+		}
+		if !w.S3Like && !cmd.Flags().Changed("store-s3-share") {
+			w.S3Share = 0
 		}
 		if o.Crew, err = dialWorkers(workers); err != nil {
 			return err
@@ -116,7 +119,10 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	f.IntVar(&w.Hosts, "hosts", w.Hosts, "hosts to start")
 	f.DurationVar(&w.StoreLatency, "store-latency", w.StoreLatency, "the store's latency")
 	f.BoolVar(&w.LongTail, "store-tail", false, "give that latency a long tail")
-	f.BoolVar(&w.S3Like, "store-s3-like", false, s3LikeUsage)
+	f.BoolVar(&w.S3Like, "store-s3-like", w.S3Like, s3LikeUsage)
+	f.Float64Var(&w.S3Share, "store-s3-share", w.S3Share, s3ShareUsage)
+	f.IntVar(&w.Stores, "stores", max(w.Stores, 1), "store processes to start")
+	f.BoolVar(&w.Contended, "contended", w.Contended, "have every machine lose 10 to 30% of its time, and one host and one store process 60%")
 	f.StringVar(&o.Dir, "dir", "", "keep the started cluster's data and logs in this `folder`")
 	f.BoolVar(&existing, "existing", false, "use the cluster that --context names, and start none; only the --store flags that are given change its store")
 	f.StringVar(&gatewayCA, "gateway-ca", "", "trust that cluster's gateways by the certificates in this PEM `file`, and not by the system's")

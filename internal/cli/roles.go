@@ -23,7 +23,8 @@ import (
 
 const (
 	defaultClusterFile = "/etc/sluice/cluster.json"
-	s3LikeUsage        = "imitate S3 Standard's latencies, its lack of HTTP/2 and a new bucket's limit on writes"
+	s3LikeUsage        = "imitate S3 Standard's latencies, its headers and a new bucket's limits on writes and reads"
+	s3ShareUsage       = "multiply the S3-like store's limits by this, so as to stand for a larger fleet"
 	mebibyte           = 1 << 20
 )
 
@@ -110,6 +111,7 @@ func storeCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&s.Faults.Latency, "latency", 0, "how long each request takes, at least")
 	cmd.Flags().BoolVar(&s.Faults.LongTail, "long-tail", false, "give the latency a long tail")
 	cmd.Flags().BoolVar(&s.Faults.S3Like, "s3-like", false, s3LikeUsage)
+	cmd.Flags().Float64Var(&s.Faults.S3Share, "s3-share", 0, s3ShareUsage)
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 )
@@ -16,9 +17,14 @@ type Faults struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	// LongTail makes Latency about the median, with p99 at 2.7 times that and p99.9 at 8.5 times.
 	LongTail bool `json:"longTail,omitempty"`
-	// S3Like takes the place of Latency. Requests take as long as S3 Standard's do, HTTP/2 is not offered, and the
-	// bucket answers 503 SlowDown to writes beyond 3,500 a second, deleted keys included.
+	// S3Like takes the place of Latency. Requests take as long as S3 Standard's do, neither HTTP/2 nor the store's position is offered,
+	// and the bucket answers 503 SlowDown beyond 5,500 reads or 3,500 writes a second, deleted keys included.
 	S3Like bool `json:"s3Like,omitempty"`
+	// S3Share, unless zero, multiplies both limits. With 0.18, a fleet of 180 nodes stands for one of 1,000.
+	S3Share float64 `json:"s3Share,omitempty"`
+	// SlowDownReads and SlowDownWrites answer every such request with 503 SlowDown.
+	SlowDownReads  bool `json:"slowDownReads,omitempty"`
+	SlowDownWrites bool `json:"slowDownWrites,omitempty"`
 	// Outage leaves requests unanswered. When it ends, they are cut off, and they have had no effect.
 	Outage bool `json:"outage,omitempty"`
 	// RequestsPerSecond, unless zero, answers the excess with 503 SlowDown.
@@ -41,6 +47,8 @@ type Faults struct {
 }
 
 const defaultLateBy = 3 * time.Second
+
+const leastS3Share, mostS3Share = 0.001, 1000.0
 
 // mishap is what happens to one request.
 type mishap int
@@ -71,6 +79,14 @@ func (f Faults) validate() error {
 	}
 	if f.S3Like && (f.Latency != 0 || f.LongTail) {
 		return errors.New("an S3-like store has latencies of its own, and takes no other")
+	}
+	return f.CheckS3Share()
+}
+
+// CheckS3Share reports what is wrong with S3Share.
+func (f Faults) CheckS3Share() error {
+	if f.S3Share != 0 && !(f.S3Like && leastS3Share <= f.S3Share && f.S3Share <= mostS3Share) {
+		return fmt.Errorf("a share of S3's limits needs an S3-like store, and must be from %v to %v", leastS3Share, mostS3Share)
 	}
 	return nil
 }

@@ -190,8 +190,8 @@ func (s *server) send(w http.ResponseWriter, answer reply, err error) {
 		}
 		answer, _ = document(refused.status, refused) // strings always marshal
 	}
-	// A client must not adopt the position of a store that is behind, or may be.
-	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind {
+	// A client must not adopt the position of a store that is behind, or may be. S3 has none to give.
+	if behind := refused != nil && refused.Code == wire.CodeBehind; !behind && !s.injector.current.Load().S3Like {
 		var position wire.Position // The zero one tells a client only what kind of store this is.
 		if s.worthy.Load() && s.probation.over() {
 			position = s.disk.Position()

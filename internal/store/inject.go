@@ -30,7 +30,7 @@ type injector struct {
 type weather struct {
 	Faults
 	throttle *rate.Limiter
-	writes   *writeLimit
+	limits   *limits
 	replaced chan struct{}
 	// resting has the keys that were written within KeyRest.
 	resting sync.Map
@@ -46,7 +46,7 @@ func (w *weather) rested(key string) bool {
 }
 
 func (in *injector) set(f Faults) {
-	next := &weather{Faults: f, writes: newWriteLimit(in.processes), replaced: make(chan struct{})}
+	next := &weather{Faults: f, limits: newLimits(f.S3Share, in.processes), replaced: make(chan struct{})}
 	if f.RequestsPerSecond > 0 {
 		next.throttle = rate.NewLimiter(rate.Limit(f.RequestsPerSecond), 1+int(min(f.RequestsPerSecond, 1e9)/10))
 	}
@@ -70,7 +70,7 @@ func (in *injector) perform(r *request, todo action, arrived time.Time) (reply, 
 	latency, lateBy := now.LatencyOf(r.op, r.counts.BytesIn, draw), cmp.Or(now.LateBy, defaultLateBy)
 	effect, due := arrived.Add(latency/2), arrived.Add(latency)
 	harm, refusal := unharmed, error(nil)
-	if now.S3Like && !now.writes.admit(time.Now(), len(todo.writes)) {
+	if now.S3Like && !now.limits.admit(time.Now(), r.op, len(todo.writes)) {
 		refusal = errSlowDown
 	}
 	if strings.HasPrefix(r.key, now.Prefix) {
@@ -84,7 +84,7 @@ func (in *injector) perform(r *request, todo action, arrived time.Time) (reply, 
 			}
 			panic(http.ErrAbortHandler)
 		case refusal != nil:
-		case now.throttle != nil && !now.throttle.Allow():
+		case now.SlowDownReads && !r.op.writes(), now.SlowDownWrites && r.op.writes(), now.throttle != nil && !now.throttle.Allow():
 			refusal = errSlowDown
 		case now.KeyRest > 0 && r.op == Put && !now.rested(r.key):
 			refusal = errHotKey

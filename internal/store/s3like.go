@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ const (
 	// streamBytesPerSecond is what one connection carries, beyond the largest size that was measured.
 	streamBytesPerSecond = 85e6
 	writesPerSecond      = 3500
+	readsPerSecond       = 5500
 )
 
 func (op Op) writes() bool { return op == Put || op == Delete }
@@ -47,31 +49,52 @@ func (t timing) at(quantile float64) float64 {
 	return half + half*math.Exp(sigma*normal(quantile)-sigma*sigma/2)
 }
 
-// writeLimit holds the writes to the bucket to a rate. One that has been idle may take a second's worth at once.
+// limit holds the writes to the bucket, or its reads, to a rate. One that has been idle may take a second's worth at once.
 //
-// S3 has the limit for each partition, and makes partitions only under lasting load. So a burst meets it for the whole bucket.
-type writeLimit struct {
-	// cost is the time that one write uses up.
+// S3 has the limits for each partition, and makes partitions only under lasting load. So a burst meets them for the whole bucket.
+type limit struct {
+	// cost is the time that one call uses up.
 	cost time.Duration
 
 	mu sync.Mutex
-	// busyUntil is when the writes that were taken will have been paid for.
+	// busyUntil is when the calls that were taken will have been paid for.
 	busyUntil time.Time
 }
 
-// newWriteLimit returns one process's share of the limit. Keys are spread evenly over the processes, by their hashes.
-func newWriteLimit(processes int) *writeLimit {
-	return &writeLimit{cost: time.Duration(max(processes, 1)) * time.Second / writesPerSecond}
+// limits are one process's. Keys are spread evenly over the processes, by their hashes.
+type limits struct {
+	reads, writes limit
+	processes     int
 }
 
-// admit takes some writes, or none. A batch may overdraw the limit, so that none is too large ever to pass.
-func (l *writeLimit) admit(now time.Time, writes int) bool {
+// newLimits returns those of a bucket that has some share of S3's.
+func newLimits(share float64, processes int) *limits {
+	processes = max(processes, 1)
+	cost := func(rate float64) time.Duration {
+		return time.Duration(float64(processes) * float64(time.Second) / (rate * cmp.Or(share, 1)))
+	}
+	return &limits{limit{cost: cost(readsPerSecond)}, limit{cost: cost(writesPerSecond)}, processes}
+}
+
+// admit takes a request that writes so many keys, or refuses it.
+func (l *limits) admit(now time.Time, op Op, keys int) bool {
+	switch {
+	case op.writes():
+		return keys == 0 || l.writes.admit(now, float64(keys))
+	case op == List: // It is one call to S3, and here one to each process.
+		return l.reads.admit(now, 1/float64(l.processes))
+	}
+	return l.reads.admit(now, 1)
+}
+
+// admit takes some calls, or none. A batch may overdraw the limit, so that none is too large ever to pass.
+func (l *limit) admit(now time.Time, calls float64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	owed := max(l.busyUntil.Sub(now), 0)
-	if writes > 0 && owed > time.Second-l.cost {
+	if owed > max(time.Second-l.cost, 0) {
 		return false
 	}
-	l.busyUntil = now.Add(owed + time.Duration(writes)*l.cost)
+	l.busyUntil = now.Add(owed + time.Duration(calls*float64(l.cost)))
 	return true
 }

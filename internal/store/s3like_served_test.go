@@ -34,7 +34,7 @@ func TestAnS3LikeStoreIsSlowerForMoreBytes(t *testing.T) {
 	}
 }
 
-func TestAnS3LikeStoreOffersNoHTTP2(t *testing.T) {
+func TestAnS3LikeStoreOffersNothingThatS3Lacks(t *testing.T) {
 	root := storetest.Start(t).Config
 	admin := testkit.Must(store.NewClient(root))
 	for _, s3Like := range []bool{false, true} {
@@ -43,6 +43,13 @@ func TestAnS3LikeStoreOffersNoHTTP2(t *testing.T) {
 		response.Body.Close()
 		if offer := response.Header.Get("Upgrade"); (offer == "") != s3Like {
 			t.Errorf("with S3Like %v, the offer is %q", s3Like, offer)
+		}
+		unguarded, err := bucket.Unguarded(t.Context(), func(ctx context.Context) error {
+			_, err := storetest.Open(t, root).Put(ctx, "k", nil, bucket.Condition{})
+			return err
+		})
+		if err != nil || unguarded != s3Like {
+			t.Errorf("with S3Like %v, that the store is unguarded is %v: %v", s3Like, unguarded, err)
 		}
 	}
 }

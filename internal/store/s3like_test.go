@@ -30,22 +30,33 @@ func TestS3LatenciesFitThePublishedOnes(t *testing.T) {
 	}
 }
 
-func TestTheBucketTakes3500WritesASecond(t *testing.T) {
-	for _, c := range []struct{ processes, batch int }{{0, 1}, {1, 1}, {4, 1}, {1, 1000}, {4, 1000}} {
-		limit, now, taken := newWriteLimit(c.processes), time.Unix(1, 0), 0
+func TestTheBucketTakesItsShareOfS3sRates(t *testing.T) {
+	for _, c := range []struct {
+		op               Op
+		share            float64
+		processes, batch int
+		rate             int
+	}{
+		{Put, 0, 0, 1, 3500}, {Put, 0, 1, 1, 3500}, {Put, 0, 4, 1, 875}, {Delete, 0, 1, 1000, 3500}, {Delete, 0, 4, 1000, 875},
+		{Get, 0, 1, 1, 5500}, {Head, 0, 4, 1, 1375}, {List, 0, 4, 1, 5500}, {Put, 0.1, 1, 1, 350}, {Get, 0.1, 2, 1, 275},
+	} {
+		limits, now, taken, other := newLimits(c.share, c.processes), time.Unix(1, 0), 0, Put
+		if c.op.writes() {
+			other = Get
+		}
 		const seconds = 10
 		for range seconds * 1000 {
 			now = now.Add(time.Millisecond)
-			for limit.admit(now, c.batch) {
+			for limits.admit(now, c.op, c.batch) {
 				taken += c.batch
 			}
-			if !limit.admit(now, 0) {
-				t.Fatalf("%+v: a read was refused", c)
-			}
+		}
+		if !limits.admit(now, other, 1) {
+			t.Errorf("%+v: a %s was refused", c, other)
 		}
 		// The further second is the one that a rested bucket may take at once.
-		if want := (seconds + 1) * 3500 / max(c.processes, 1); taken < want-5 || taken > want+c.batch {
-			t.Errorf("%+v: took %d writes, want %d", c, taken, want)
+		if want := (seconds + 1) * c.rate; taken < want-10 || taken > want+c.batch {
+			t.Errorf("%+v: took %d, want %d", c, taken, want)
 		}
 	}
 }

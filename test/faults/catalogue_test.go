@@ -88,6 +88,7 @@ var catalogue = []fault{
 	{"pause the supervisor", hostOnly, false, onEach(func(_ blow, m *testcluster.Machine) func() { return testcluster.Pause(m.Process()) })},
 	{"crash", append(anyRole, theCluster), false, crashed(func(blow, *testcluster.Machine) {})},
 	{"pause", anyRole, false, onEach(func(_ blow, m *testcluster.Machine) func() { return m.Freeze() })},
+	{"contend", []victim{everyHost, theCluster}, false, func(b blow) func() { return b.Contend(b.on...) }},
 
 	{"cut off", anyRole, true, func(b blow) func() { return b.Cut(b.on, b.Machines) }},
 	{"cut from one role", anyRole, true, func(b blow) func() { return b.Cut(b.on, b.anotherRole()) }},
@@ -110,6 +111,8 @@ var catalogue = []fault{
 
 	inStore("slow", store.Faults{Latency: 200 * time.Millisecond, LongTail: true}),
 	inStore("throttle", store.Faults{RequestsPerSecond: 50}),
+	inStore("a tenth of S3", store.Faults{S3Like: true, S3Share: 0.1}),
+	inStore("throttle reads", store.Faults{SlowDownReads: true}),
 	inStore("errors and conflicts", store.Faults{ErrorRate: 0.3, ConflictRate: 0.2}),
 	inStore("lost replies", store.Faults{LostReplyRate: 0.4}),
 	inStore("late replies and writes", store.Faults{LateReplyRate: 0.05, LateWriteRate: 0.2, LateBy: 4 * time.Second}),

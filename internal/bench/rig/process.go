@@ -48,6 +48,18 @@ func (c CLI) Nodes(ctx context.Context, fleet string) ([]Process, error) {
 
 // Signal sends a signal to the process. After SIGSTOP it waits for every thread to stop, which on a busy machine takes a while.
 func (p Process) Signal(signal syscall.Signal) error {
+	if err := pauses.signal(p, signal); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(stopPatience); signal == syscall.SIGSTOP && !p.stopped(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s %s does not stop", p.Role, p.Name)
+		}
+	}
+	return nil
+}
+
+func (p Process) send(signal syscall.Signal) error {
 	// To kill(2), lower numbers mean init or whole groups of processes.
 	if p.PID <= 1 {
 		return fmt.Errorf("%s %s is listed with pid %d", p.Role, p.Name, p.PID)
@@ -58,11 +70,6 @@ func (p Process) Signal(signal syscall.Signal) error {
 	}
 	if err != nil {
 		return fmt.Errorf("signal %s %s: %w", p.Role, p.Name, err)
-	}
-	for deadline := time.Now().Add(stopPatience); signal == syscall.SIGSTOP && !p.stopped(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%s %s does not stop", p.Role, p.Name)
-		}
 	}
 	return nil
 }

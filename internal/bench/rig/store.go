@@ -13,6 +13,9 @@ import (
 	"sluice.dev/sluice/internal/store"
 )
 
+// lentStore is the name of a Store.
+const lentStore = "store"
+
 // Store is a `sluice store` of the running program, which a cluster of any commit can use as its S3.
 type Store struct {
 	*role
@@ -37,7 +40,7 @@ func StartStore(ctx context.Context, dir string, flags ...string) (*Store, error
 		return nil, err
 	}
 	command := exec.Command(program, append([]string{
-		"store", "--name", "store", "--cluster", configFile, "--dir", filepath.Join(dir, "data"), "--listen", addr,
+		"store", "--name", lentStore, "--cluster", configFile, "--dir", filepath.Join(dir, "data"), "--listen", addr,
 	}, flags...)...)
 	started, err := startRole(ctx, command, filepath.Join(dir, "store.log"), syscall.SIGTERM, func(ctx context.Context) error {
 		_, err := client.Stats(ctx)

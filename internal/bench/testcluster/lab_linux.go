@@ -91,7 +91,9 @@ func (l *Lab) Leader() (leader, standby *Machine) {
 func (l *Lab) TroubleStore(faults store.Faults) (heal func()) {
 	set := func(faults store.Faults) {
 		ctx := l.Context()
-		faults.Latency = cmp.Or(faults.Latency, l.storeLatency)
+		if !faults.S3Like {
+			faults.Latency = cmp.Or(faults.Latency, l.storeLatency)
+		}
 		// The store may be starting.
 		_, err := rig.Poll(ctx, func() (bool, error) { return true, l.Meter.SetFaults(ctx, faults) }, func(bool) bool { return true })
 		l.check(err)

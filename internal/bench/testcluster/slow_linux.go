@@ -12,6 +12,16 @@ func (m *Machine) Stutter() (heal func()) {
 	return rig.Stutter(m.site.t.Context(), func() []rig.Process { return append(m.Nodes(), m.Process()) })
 }
 
+// Contend has machines lose time until heal is called, as rig.Contend says. The first of them is starved.
+func (s *Site) Contend(machines ...*Machine) (heal func()) {
+	return rig.Contend(s.t.Context(), func() (all []rig.Machine) {
+		for i, m := range machines {
+			all = append(all, rig.Machine{Name: m.Name, Loses: rig.Loss(m.Name, i == 0), Processes: append(m.Nodes(), m.Process())})
+		}
+		return all
+	})
+}
+
 // LosePackets drops some of those that come to the machine, until heal is called. It needs nft.
 func (m *Machine) LosePackets(percent int) (heal func()) { return m.drop("iifname eth0", percent) }
 

@@ -62,7 +62,8 @@ type App struct {
 	ReadOnly func(r *http.Request) bool
 	// Migrations are SQL scripts. Before a handler runs in a cell, the
 	// cell applies those that it lacks. It knows them only by their position, so
-	// never change or remove one that has been deployed: append another.
+	// never change or remove one that has been deployed: append another. One that
+	// does more than add must end with the line `-- migrate:down`, after which nothing runs.
 	Migrations []string
 	// Check, if set, returns an error if a cell's data breaks the app's rules. It has [Cell] and [Tx],
 	// and runs only on copies, during a rollout: of an empty database and each cell once the migrations

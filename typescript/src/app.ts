@@ -26,7 +26,10 @@ export interface App {
    * Such a request runs on a snapshot, beside its cell's writer and other reads, and fails if it writes.
    */
   readonly readOnly?: readonly string[] | ((request: Request) => Awaitable<boolean>);
-  /** SQL scripts, which a cell knows by their position. Never change or remove one that has been deployed: append another. */
+  /**
+   * SQL scripts, which a cell knows by their position. Never change or remove one that has been deployed: append another.
+   * One that does more than add must end with the line `-- migrate:down`, after which nothing runs.
+   */
   readonly migrations?: readonly string[];
   /** Throws if a cell's data breaks the app's rules. It runs only on copies, during a rollout. */
   check?(cell: Cell): Awaitable<void>;

@@ -85,7 +85,7 @@ Each change has a test in `node/comparison` or `protocol/compare`. The set was r
 | Samples are also sorted by the keys of a JSON body. | `patch-clears` shows only on a request that lacks one key. It was held in both later runs, once with only 162 samples. |
 | Tasks run for 100 ms, and the bodies of outgoing calls are compared. | It holds `charge-subtotal`. The supervisor sees only TLS. Replacing `http.DefaultTransport` would crash apps that clone it. Its `Proxy` function sees each request, and a clone keeps that. Only calls that all three runs make to one address count, since a sound release may batch or cache its calls. |
 | Goroutines carry their trial's number as a profiler's label. | Counting them after each trial cannot tell a leak from work that ends a second later. With the label, the round's end counts the trials whose goroutines are 2 s old. |
-| A difference in a cell that the processes have met is confirmed under a new name. | A cache by cell name goes stale, since no trial's write lasts. Using one state of each cell would starve a fleet of few cells. A cache whose key lacks the cell, as in `shared-cache`, still differs. |
+| A difference in a cell that the processes have met is confirmed under a new name, [and now in fresh processes](bug-renamed-cell-hides-a-difference.md). | A cache by cell name goes stale, since no trial's write lasts. Using one state of each cell would starve a fleet of few cells. A cache whose key lacks the cell, as in `shared-cache`, still differs. |
 | A row in the copy counts the effects so far. | A savepoint that undoes a letter sets the row back. The outboxes could not serve, since a broadcast with no subscriber is in none. |
 | A cell first gets the old release's waiting migrations. | The fault suite found this false difference when the comparison was turned on. Its releases alternate between having a column and lacking it, and only the old runs added it. |
 | One request of each route and status follows its cell. | A fleet that is deployed daily would never have a sample of a weekly route. The state is too large to send in a step, so the request runs on the cell as it is then. A taker refuses samples for a minute after a purge, since they may have been on their way. |

@@ -308,3 +308,30 @@ func TestASealedProcessCanMakeTheCallsOfTheCLibrarysResolverWhileItIsOpen(t *tes
 		t.Errorf("once shut: %s", answer.Body)
 	}
 }
+
+func TestATwinStartsAfreshAndEndsWithItsCallerOrItsProcess(t *testing.T) {
+	h := sealingHost(t)
+	order := h.sealOrder("trial")
+	p := h.seal(order)
+	startTwin := func(ctx context.Context) host.Sealed {
+		return host.Sealed{Addr: testkit.Must(host.StartTwin(ctx, client, p.Addr))}
+	}
+	ctx, finish := context.WithCancel(t.Context())
+	first := startTwin(ctx)
+	if got := testkit.Must(askSealed(first, "dial", h.addr)); got.ReachedOut == 0 {
+		t.Errorf("the twin is not sealed: %s", got.Body)
+	}
+	finish()
+	second := startTwin(t.Context())
+	if _, err := askSealed(first, "knows", ""); err == nil {
+		t.Error("the first twin still answers")
+	}
+	testkit.Must(askSealed(second, "knows", ""))
+	if got := testkit.Must(askSealed(p, "knows", "")); got.ReachedOut+got.Unasked > 0 {
+		t.Error("the twin's attempt counts against the process")
+	}
+	order.End = true
+	if h.seal(order); len(listDir(h.running.sealedDir())) != 0 {
+		t.Errorf("%v is left", listDir(h.running.sealedDir()))
+	}
+}

@@ -41,6 +41,23 @@ func (svc *Service) hasJustPurged(cell string) bool {
 	return slices.ContainsFunc(svc.purges, func(p purge) bool { return !p.isOld() && p.has(cell) })
 }
 
+// effect says whether an event wrote.
+type effect string
+
+const wroteData, wroteNothing effect = "wrote", "read"
+
+func effectOf(s *sample) effect {
+	if s.wrote {
+		return wroteData
+	}
+	return wroteNothing
+}
+
+// wrote goes by the method if the effect is unknown.
+func (b bequeathed) wrote() bool {
+	return b.Effect == wroteData || b.Effect == "" && !sealed.IsRead(b.Trial.Request)
+}
+
 // bequeathed is a sample as it travels, in gob.
 type bequeathed struct {
 	Route       string
@@ -48,13 +65,15 @@ type bequeathed struct {
 	AnswerBytes int
 	Age         time.Duration
 	Trial       sealed.Trial
+	// Effect is empty from a node of 0.5.0.
+	Effect effect
 }
 
 // Bequeath sends a taker one of its cells' requests for each route and status. If that fails, the taker only has fewer samples.
 func (svc *Service) Bequeath(ctx context.Context, move control.Move) {
 	var list []bequeathed
-	for _, s := range svc.samples.bequest(move.Ranges) {
-		list = append(list, bequeathed{s.route, s.served, s.answerBytes, time.Since(s.kept), s.trial})
+	for _, s := range svc.samples.bequest(move.Ranges, move.To.Release > svc.kernel.Engine.Release()) {
+		list = append(list, bequeathed{s.route, s.served, s.answerBytes, time.Since(s.kept), s.trial, effectOf(s)})
 	}
 	var body bytes.Buffer
 	if len(list) == 0 || gob.NewEncoder(&body).Encode(list) != nil {
@@ -65,10 +84,10 @@ func (svc *Service) Bequeath(ctx context.Context, move control.Move) {
 	}
 }
 
-// bequest returns the samples that go with some ranges.
-func (all *samples) bequest(ranges []keyspace.Range) (list []*sample) {
+// bequest returns the samples that go with some ranges. A later release gets none that is spent: somebody has accepted that it is untested there.
+func (all *samples) bequest(ranges []keyspace.Range, toLaterRelease bool) (list []*sample) {
 	room := maxLargeBytes
-	for _, s := range all.onePerStatus(func(s *sample) bool { return s.travelsWith(ranges) }) {
+	for _, s := range all.onePerStatus(func(s slot) bool { return s.travelsWith(ranges) && (!s.spent || !toLaterRelease) }) {
 		if size := len(s.trial.Request.Body); s.isSmallRequest() {
 			list = append(list, s)
 		} else if size <= room {
@@ -97,14 +116,14 @@ func (s *sample) travelsWith(ranges []keyspace.Range) bool {
 }
 
 // onePerStatus returns one wanted sample of each route and ending.
-func (all *samples) onePerStatus(wanted func(*sample) bool) (found []*sample) {
+func (all *samples) onePerStatus(wanted func(slot) bool) (found []*sample) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
 		newest := map[compare.Ending]*sample{}
 		for _, so := range r.sorts {
 			for _, s := range so.slots {
-				if last := newest[s.served]; (last == nil || s.travelsBefore(last)) && wanted(s.sample) {
+				if last := newest[s.served]; (last == nil || s.travelsBefore(last)) && wanted(s) {
 					newest[s.served] = s.sample
 				}
 			}
@@ -131,7 +150,7 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 			if svc.hasJustPurged(b.Trial.Cell) {
 				continue
 			}
-			svc.samples.offer(sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)})
+			svc.samples.offer(sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, wrote: b.wrote(), trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)})
 		}
 	})
 }

@@ -189,7 +189,7 @@ func seal(th *Theatre, release string) (addr string, stop func()) {
 	p.ended = ctx.Done()
 	go func() { Check(sealed.Serve(ctx, p.app(), launch.Config{Limits: th.Limits}, listener)) }()
 	transport := new(http.Transport)
-	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	supervisor := httptest.NewServer(withTwins(th, func() (string, func()) { return seal(th, release) }, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/weigh" && !p.is("weighed") { // That collects the whole test's garbage twice, which a starved machine takes long over.
 			_ = gob.NewEncoder(w).Encode(compare.Weight{})
 			return

@@ -12,7 +12,7 @@ import (
 
 // compareLeftovers counts the goroutines that the set's trials have left behind. A holder that has run no event asks nothing.
 func (t *trio) compareLeftovers(ctx context.Context) (err error) {
-	if len(t.met) == 0 {
+	if !t.ranEvent {
 		return nil
 	}
 	var left [3]map[string]int
@@ -46,7 +46,7 @@ func (r *round) weighOnce(ctx context.Context, kept *sample, turn ledger) error 
 		return nil
 	}
 	answers := question.NewTranscript(nil, r.service.Ask)
-	r.trio.met[s.trial.Cell] = true
+	r.trio.ranEvent = true
 	for run := range compare.Repeats {
 		var added [3]compare.Weight
 		for i, p := range r.trio.processes() {

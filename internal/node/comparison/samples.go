@@ -42,6 +42,8 @@ type sample struct {
 	// served is how the event ended, if it was real. answerBytes is the length of its answer.
 	served      compare.Ending
 	answerBytes int
+	// wrote says that the real event changed the app's data.
+	wrote bool
 	// inherited says that it has no image, since another node has served it or there was no room. kept is when a node first kept it.
 	inherited bool
 	kept      time.Time
@@ -106,6 +108,8 @@ func keysIn(text []byte) (set uint64) {
 type slot struct {
 	*sample
 	taken bool
+	// spent says that a trial of it has ended as compare.Untested.
+	spent bool
 }
 
 // sort has samples of one sortKey, the oldest first.
@@ -313,9 +317,21 @@ func (all *samples) takeOwn(s *sample) {
 	defer all.mu.Unlock()
 	if r := all.routes[s.route]; r != nil && r.sorts[s.sort] != nil {
 		so := r.sorts[s.sort]
-		if at := slices.Index(so.slots, slot{sample: s}); at >= 0 {
+		if at := slices.IndexFunc(so.slots, func(had slot) bool { return had.sample == s }); at >= 0 && !so.slots[at].taken {
 			so.slots[at].taken = true
 			so.taken++
+		}
+	}
+}
+
+// noteSpent marks a sample as spent, if it is still kept.
+func (all *samples) noteSpent(s *sample) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r := all.routes[s.route]; r != nil && r.sorts[s.sort] != nil {
+		for i := range r.sorts[s.sort].slots {
+			had := &r.sorts[s.sort].slots[i]
+			had.spent = had.spent || had.sample == s
 		}
 	}
 }

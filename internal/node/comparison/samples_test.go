@@ -136,7 +136,7 @@ func TestABequestPrefersSmallBodiesAndHasFewLargeOnes(t *testing.T) {
 		all.offer(sampleOf(fmt.Sprint("POST /large", i), "/", "200", 0, maxBodyBytes))
 	}
 	sizes := map[int]int{}
-	for _, s := range all.bequest([]keyspace.Range{keyspace.Root}) {
+	for _, s := range all.bequest([]keyspace.Range{keyspace.Root}, false) {
 		sizes[len(s.trial.Request.Body)]++
 	}
 	if sizes[smallBodyBytes] != 10 || sizes[maxBodyBytes] != 4 {

@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -124,7 +125,7 @@ type observer struct {
 }
 
 // BeforeCommit keeps the cell as it was before a job in which the app has succeeded.
-func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, _ *engine.Change) func(any, engine.Proof) {
+func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, change *engine.Change) func(any, engine.Proof) {
 	v := c.View
 	if !v.AppSucceeded() {
 		return nil
@@ -133,8 +134,9 @@ func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, _ *engine.Change)
 	if !ok {
 		return nil
 	}
+	wrote := change != nil && change.Origin.Maker == cellops.ByApp && change.Origin.Impact >= cellops.DataChanged
 	return func(result any, proof engine.Proof) {
-		s := sample{route: v.Event.Kind, image: image, proof: proof, served: compare.Succeeds}
+		s := sample{route: v.Event.Kind, image: image, proof: proof, served: compare.Succeeds, wrote: wrote}
 		s.trial = sealed.Trial{Task: sealed.Replay, Cell: c.Cell, Request: o.request, Caller: sealed.Caller{Name: c.Caller}, Patience: patienceAfter(v.AppTime())}
 		if a, _ := result.(reply.Answer); request.IsClients(o.request) {
 			s.route, s.served, s.answerBytes = v.Conduct.Route(), compare.EndingOf(a.Status), len(a.Body)

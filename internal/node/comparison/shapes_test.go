@@ -94,20 +94,35 @@ func TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried(t *testing.T) {
 	}
 }
 
-func TestAnInheritedWriteThatFailsOnTheStateThatItLeftOwesNothing(t *testing.T) {
-	app := answering(func(r *http.Request) string {
-		Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t (rowid) VALUES (1)`))
-		return "1"
-	})
-	th := NewTheatre(t, app, keepingSamples)
-	th.Must(http.MethodPut, "ada", "/", "")
-	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
-	next := th.Start(1, app)
-	Check(th.HandOff(next))
-	Eventually(t, "the sample has come", func() bool { return next.Comparison.SampledCells()["ada"] })
-	found := await(th, lastMoments(th, app, app), ended)
-	if len(found.Missed)+len(found.Owed) > 0 || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "PUT /", Why: compare.FailsAnyway}) {
-		t.Errorf("got %+v", found)
+func TestAnInheritedWriteThatTheOldReleaseNoLongerDoesLeavesItsRouteUntested(t *testing.T) {
+	for name, again := range map[string]func(http.ResponseWriter){
+		"fails":        func(http.ResponseWriter) { panic("there is no such row") },
+		"is refused":   func(w http.ResponseWriter) { w.WriteHeader(http.StatusNotFound) },
+		"does nothing": func(http.ResponseWriter) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			app := App{Migrations: []string{`CREATE TABLE t AS SELECT 1 AS n`}, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if Must(Must(sluice.Tx(r.Context()).Exec(`DELETE FROM t`)).RowsAffected()) == 0 {
+					again(w)
+				}
+			})}
+			th := NewTheatre(t, app, keepingSamples)
+			th.Must(http.MethodDelete, "ada", "/", "")
+			Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
+			next := th.Start(1, app)
+			Check(th.HandOff(next))
+			Eventually(t, "the sample has come", func() bool { return next.Comparison.SampledCells()["ada"] })
+			found := await(th, lastMoments(th, app, app), ended)
+			if !slices.Equal(found.OwedServed, []string{"DELETE /"}) || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "DELETE /", Why: compare.Untested}) {
+				t.Errorf("got %+v", found)
+			}
+			for release, holdsAgain := range map[int]bool{1: true, 2: false} {
+				taker := th.Start(release, app)
+				if next.Comparison.Bequeath(t.Context(), control.Move{To: taker.Identity, Ranges: EveryCell}); taker.Comparison.SampledCells()["ada"] != holdsAgain {
+					t.Errorf("a node of release %d has the sample: %v", release, !holdsAgain)
+				}
+			}
+		})
 	}
 }
 

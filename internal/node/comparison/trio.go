@@ -2,7 +2,6 @@ package comparison
 
 import (
 	"context"
-	"crypto/rand"
 	"net/http"
 	"slices"
 	"time"
@@ -21,8 +20,10 @@ type trio struct {
 	round           *round
 	old, new, again sealed.Process
 	words           *words
-	// met has the cells that the processes have run an event of, for this holder.
-	met map[string]bool
+	// ranEvent says that the processes have run an event for this holder.
+	ranEvent bool
+	// latest has each route's last sample, and its last of another cell.
+	latest map[string][2]*sample
 	// surveyed has the route and the cell of each sample that survey has made.
 	surveyed map[[2]string]bool
 	// migrates says that the new release has been seen to add migrations.
@@ -36,7 +37,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.kernel.Program), met: map[string]bool{}, surveyed: map[[2]string]bool{},
+		words: newWords(r.service.kernel.Program), latest: map[string][2]*sample{}, surveyed: map[[2]string]bool{},
 	}
 }
 
@@ -119,20 +120,25 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
 	var last results
+	shown := map[compare.Spot]bool{}
+	defer t.noteLatest(kept)
 	skipped, err := t.settle(kept, route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
-		all, seen, err := t.observe(ctx, s, callers, words)
+		all, seen, err := t.runWithTasks(ctx, s, callers, words)
 		// The cell lagged behind the old release. Only what the new one does from there on is its own doing.
 		if err == nil && all[0].Migrated != nil {
 			s.trial.File = patch.Merge(all[0].Migrated).Apply(slices.Clone(s.trial.File))
-			all, seen, err = t.observe(ctx, s, callers, words)
+			all, seen, err = t.runWithTasks(ctx, s, callers, words)
 		}
 		if err != nil {
 			return seen, err
 		}
-		last = all
+		if last[0].Ending == "" && s.isSpent(all, seen) {
+			seen = compare.Observation{Skip: compare.Untested}
+		}
+		seen, last = t.confirm(ctx, s, all, seen, shown, words), all
 		t.survey(&s, all, words)
 		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending == compare.Succeeds {
 			return compare.Observation{}, nil
@@ -144,6 +150,8 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 	case err != nil:
 	case skipped == "", skipped == compare.SumsVary:
 		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
+	case skipped == compare.Untested:
+		t.round.service.samples.noteSpent(kept)
 	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
 	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge():
 	case skipped.SaysNothing():
@@ -167,38 +175,9 @@ func (t *trio) examineNoise(ctx context.Context, s sample, callers [3]sealed.Cal
 	return nil
 }
 
-// observe runs a sample once. The processes meet a cell's states out of order, and no write lasts, so whatever an app remembers of a cell by its
-// name may be stale. A difference in a cell that they have met therefore counts only as it shows under a name that they have not.
-func (t *trio) observe(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (results, compare.Observation, error) {
-	met := t.met[s.trial.Cell]
-	t.met[s.trial.Cell] = met || s.trial.Task != sealed.Migrate
-	all, seen, err := t.runWithTasks(ctx, s, callers, words)
-	// Safeguard: a stale cache is no difference.
-	if err != nil || !met || !slices.ContainsFunc(seen.Counts, func(c compare.Count) bool { return c.Differed > 0 }) {
-		return all, seen, err
-	}
-	s.trial = renamed(s.trial, rand.Text())
-	fresh, confirmed, err := t.runWithTasks(ctx, s, callers, words)
-	if fresh[0].Ending == all[0].Ending { // Otherwise the app needs the real name.
-		seen = confirmed
-	}
-	return all, seen, err
-}
-
-func renamed(t sealed.Trial, cell string) sealed.Trial {
-	if t.Cell = cell; t.Request == nil {
-		return t
-	}
-	t.Request = t.Request.Detached()
-	if t.Request.Cell = cell; request.IsClients(t.Request) {
-		_, target := request.SplitURI(t.Request.URI)
-		t.Request.URI = "/" + cell + target
-	}
-	return t
-}
-
 func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (all results, seen compare.Observation, err error) {
 	began := time.Now()
+	t.ranEvent = t.ranEvent || s.trial.Task != sealed.Migrate
 	if all, err = t.run(ctx, s.trial, callers); err != nil {
 		return all, seen, err
 	}
@@ -209,6 +188,17 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 	}
 	ended, err := t.run(ctx, sealed.Trial{Task: sealed.RunTasks}, callers)
 	return all, seen.With(ended.runs("").Tasks(words)), err
+}
+
+// isSpent reports whether the runs of a write have shown nothing of it, since the old release no longer does what it did when the event was real.
+// A release that works where the old one has ceased to is a repair.
+func (s *sample) isSpent(all results, seen compare.Observation) bool {
+	old, repairs := all[0], all[0].Ending == compare.Fails && all[1].Ending.Works()
+	if !s.wrote || !s.served.Works() || repairs || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || len(seen.Differing()) > 0 {
+		return false
+	}
+	// Safeguard: a write that now does nothing is no trial.
+	return old.Ending != s.served && all[2].Ending != s.served || s.outdated && old.Wrote == nil
 }
 
 // explain returns why a sample was not compared, given how the new release ended and how long the three runs took.
@@ -228,12 +218,12 @@ func (t *trio) explain(s *sample, skip compare.Skip, now compare.Ending, took ti
 	return skip
 }
 
-// compareAdmit returns for whom each process is to run the handler. That is the holder's caller, unless all three have admitted one.
+// compareAdmit returns for whom each process is to run the handler.
 func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, skip compare.Skip, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
 	skip, err = t.settle(s, route, served, func() (_ compare.Observation, err error) {
-		all, err = t.run(ctx, sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}, callers)
+		all, err = t.run(ctx, s.admission(route), callers)
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
 			return compare.Observation{Skip: compare.NeedsNetwork}, err
@@ -242,10 +232,20 @@ func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served
 		seen.Skip = t.explain(s, seen.Skip, all[1].Ending, 0)
 		return seen, err
 	})
-	if slices.ContainsFunc(all[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {
-		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}, skip, err
+	return all.callers(s), skip, err
+}
+
+// admission returns the trial of a sample's request by App.Admit.
+func (s *sample) admission(route string) sealed.Trial {
+	return sealed.Trial{Task: sealed.Admit, Route: route, Cell: s.trial.Cell, Request: s.trial.Request, Patience: s.trial.Patience}
+}
+
+// callers returns the real event's, unless all three processes have admitted one.
+func (r results) callers(s *sample) [3]sealed.Caller {
+	if slices.ContainsFunc(r[:], func(r sealed.Result) bool { return r.Ending != compare.Admitted }) {
+		return [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}
 	}
-	return [3]sealed.Caller{all[0].Caller, all[1].Caller, all[2].Caller}, skip, err
+	return [3]sealed.Caller{r[0].Caller, r[1].Caller, r[2].Caller}
 }
 
 // survey makes samples of a cell's waiting timers, and of its migrations if the new release adds any.

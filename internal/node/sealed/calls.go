@@ -85,6 +85,8 @@ type Result struct {
 	Caller Caller
 	// Primed counts the reads that App.Admit has dealt with while the process had the network.
 	Primed int
+	// Met says that the process had run an event of the cell before, so that the app may remember something of it.
+	Met bool
 	// Columns are those that the outcome is in, and Migrations is how many the release has.
 	Columns    celldb.Columns
 	Migrations int
@@ -131,6 +133,12 @@ func ask[Answer any](ctx context.Context, p Process, path string, question any) 
 func (p Process) AwaitStart(ctx context.Context) error {
 	_, err := host.AskSealed(ctx, p.Client, p.Addr, startedPath, http.NoBody)
 	return err
+}
+
+// Twin returns a process of the same program that has run nothing, and ends with ctx.
+func (p Process) Twin(ctx context.Context) (Process, error) {
+	addr, err := host.StartTwin(ctx, p.Client, p.Addr)
+	return Process{p.Client, addr}, err
 }
 
 // AwaitTurn returns once every holder that asked earlier has had its turn. The caller gives the turn to Yield.

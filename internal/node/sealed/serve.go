@@ -38,6 +38,8 @@ type server struct {
 	last   *run
 	trail  trail
 	primed int
+	// met has the cells of which an event has run.
+	met map[string]bool
 }
 
 // Serve runs trials until ctx ends. It reads only Limits of config.
@@ -49,7 +51,7 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 	defer program.Pool.Close()
 	// The three processes of a set must look alike to their app.
 	program.Name, program.Stamp = "sealed", func() reply.Stamp { return reply.Stamp{} }
-	s := &server{program: program, copies: kernel.NewCopies(config.Limits), memory: sched.NewBudget(config.Limits), turns: newTurns()}
+	s := &server{program: program, copies: kernel.NewCopies(config.Limits), memory: sched.NewBudget(config.Limits), turns: newTurns(), met: map[string]bool{}}
 
 	calls := &http.Server{Handler: s.routes()}
 	defer context.AfterFunc(ctx, func() { _ = calls.Close() })()
@@ -132,6 +134,9 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 		}
 	} else {
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
+		if t.Task != Migrate && t.Task != Admit {
+			result.Met, s.met[t.Cell] = s.met[t.Cell], true
+		}
 	}
 	result.Calls, result.ReachedOut, result.Primed = calls.end(), calls.withheld.Load(), s.primed
 	return result, nil

@@ -47,6 +47,7 @@ const (
 	FailsAnyway    Skip = "the old release fails too"
 	FailsSealed    Skip = "it fails only when it is sealed"
 	OutOfDate      Skip = "the old release now refuses it too"
+	Untested       Skip = "the old release no longer does what the real write did"
 	NoSample       Skip = "no recent request was kept"
 	NoTime         Skip = "no time was left"
 	NoTimeForLarge Skip = "large cells have used up their share of the time"
@@ -152,7 +153,7 @@ type Route struct {
 
 // SaysNothing reports whether a sample that is skipped for this reason leaves its route untried.
 func (s Skip) SaysNothing() bool {
-	return s == NoTime || s == NoTimeForLarge || s == CellLeftOut || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed
+	return s == NoTime || s == NoTimeForLarge || s == CellLeftOut || s == CellUnread || s == NoSample || s == AsksTooMuch || s == FailsSealed || s == Untested
 }
 
 func (r *Route) skip(why Skip, samples int) {
@@ -346,6 +347,11 @@ func (f Findings) ToGoOn() Findings {
 	return needed
 }
 
+// IsKnown reports whether a route's runs have shown that a spot is noisy, or that it differs for certain.
+func (f Findings) IsKnown(route string, at Spot) bool {
+	return slices.ContainsFunc(f.of(route).Counts, func(c Count) bool { return c.Spot == at && (c.Noisy > 0 || c.Certain()) })
+}
+
 // InDoubt returns those of a route's spots that are.
 func (f Findings) InDoubt(route string, spots []Spot) (open []Spot) {
 	for _, c := range f.of(route).Counts {
@@ -386,7 +392,7 @@ func (f Findings) Gaps() (all []Gap) {
 		r := f[name]
 		// What one holder has found says more than what others had no sample or no time for.
 		weight := func(why Skip) int {
-			if why == NoSample || why == NoTime {
+			if why == NoSample || why == NoTime || why == Untested && f.HasTriedServed(name) {
 				return 0
 			}
 			return r.Skipped[why]

@@ -20,6 +20,16 @@ type Observation struct {
 	Counts   []Count
 }
 
+// Differing returns the spots at which the new release was the odd one out.
+func (o Observation) Differing() (spots []Spot) {
+	for _, c := range o.Counts {
+		if c.Differed > 0 {
+			spots = append(spots, c.Spot)
+		}
+	}
+	return spots
+}
+
 func (o *Observation) differs(at Spot, was, now string) {
 	o.add(Count{Spot: at, Old: was, New: now, Differed: 1})
 }

@@ -25,6 +25,8 @@ const (
 	// any other path cuts its connections and takes that away for good. Before it, the process gets a call at ClosingPath.
 	OpenPrefix  = "/open/"
 	ClosingPath = OpenPrefix + "closing"
+	// TwinPath is where StartTwin calls. TwinHeader, on the answer, has what follows Sealed.Addr in the twin's address.
+	TwinPath, TwinHeader = OpenPrefix + "twin", "Sluice-Twin"
 	// MaxSealedAnswerBytes bounds such an answer.
 	MaxSealedAnswerBytes = 64 << 20
 )
@@ -106,4 +108,20 @@ func AskSealed(ctx context.Context, client *rpc.Client, addr, path string, body 
 	}
 	answer.Body = data
 	return answer, nil
+}
+
+// StartTwin has a host start the program of the sealed process at addr once more, and returns the address of that twin.
+// The twin has run no trial and still has the network. It ends with ctx or with the process, and after a minute at the latest.
+// A process has one twin at a time, so the call waits for any other to end.
+func StartTwin(ctx context.Context, client *rpc.Client, addr string) (twin string, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+TwinPath, http.NoBody)
+	if err != nil {
+		return "", err
+	}
+	response, err := client.Do(request) //nolint:bodyclose // The twin lasts as long as the answer.
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { response.Body.Close() })
+	return addr + response.Header.Get(TwinHeader), rpc.RefusalIn(response)
 }

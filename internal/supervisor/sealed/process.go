@@ -63,15 +63,24 @@ type Process struct {
 
 // Start runs a program until it exits, End is called or ctx ends.
 func Start(ctx context.Context, spec Spec) (*Process, error) {
+	p, err := start(ctx, spec, "/"+spec.Config.Node.Name)
+	if err != nil {
+		return nil, errors.Join(err, spec.Port.Close())
+	}
+	return p, nil
+}
+
+// start runs a process that takes calls under a prefix. A twin has no Port.
+func start(ctx context.Context, spec Spec, prefix string) (*Process, error) {
 	wanted, dismiss := context.WithCancelCause(ctx)
 	ctx, end := context.WithCancelCause(wanted)
 	p := &Process{output: tail{keep: spec.KeptOutput}, wanted: wanted, dismiss: dismiss, end: end, done: make(chan struct{})}
 	cmd, err := p.spawn(ctx, spec)
 	if err != nil {
 		dismiss(err)
-		return nil, errors.Join(err, spec.Port.Close(), sandbox.RemoveTree(spec.Home))
+		return nil, errors.Join(err, sandbox.RemoveTree(spec.Home))
 	}
-	p.PID, p.calls = cmd.Process.Pid, newRelay(spec.Config.Node.Name, socketPath(spec.Home), p.watcher, p.guests)
+	p.PID, p.calls = cmd.Process.Pid, newRelay(prefix, socketPath(spec.Home), p.watcher, p.guests)
 	go p.run(ctx, cmd, spec)
 	return p, nil
 }
@@ -134,10 +143,14 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 	var work sync.WaitGroup
 	work.Go(func() { _ = p.watcher.Run() }) // If it fails, so does each attempt. A helper that has failed says why in its output.
 	work.Go(func() { spec.Allowance.Watch(ctx, p.PID, cmd.Dir, p.end) })
-	work.Go(func() {
-		defer p.calls.close()
-		p.end(rpc.Serve(ctx, spec.Port, spec.Config.Credentials, p.calls))
-	})
+	if spec.Port != nil {
+		work.Go(func() {
+			calls := &twins{life: ctx, spec: spec, own: p.calls, place: make(chan struct{}, 1)}
+			p.end(rpc.Serve(ctx, spec.Port, spec.Config.Credentials, calls))
+			calls.close()
+			_ = spec.Port.Close() // Serve leaves it open if it could not begin.
+		})
+	}
 	if p.guests != nil {
 		server := &guests.Server{Program: p.guests, Node: spec.Config.Node.Name, Allowance: &spec.Allowance, Watcher: p.watcher}
 		work.Go(func() { server.Serve(ctx, guestsPath(spec.Home), p.PID) })
@@ -149,8 +162,8 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 		p.exit = fmt.Sprint("ended by its host: ", cause)
 	}
 	work.Wait()
+	p.calls.close()
 	p.watcher.Close()
-	_ = spec.Port.Close() // Serve leaves it open if it could not begin.
 	if err := sandbox.RemoveTree(spec.Home); err != nil {
 		p.exit += fmt.Sprint(", and its files are left: ", err)
 	}

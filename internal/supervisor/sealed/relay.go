@@ -32,8 +32,8 @@ type relay struct {
 	counted atomic.Int64
 }
 
-func newRelay(name, socket string, watcher *sandbox.Watcher, bundle *guests.Program) *relay {
-	return &relay{prefix: "/" + name, watcher: watcher, guests: bundle, transport: &http.Transport{
+func newRelay(prefix, socket string, watcher *sandbox.Watcher, bundle *guests.Program) *relay {
+	return &relay{prefix: prefix, watcher: watcher, guests: bundle, transport: &http.Transport{
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			conn, err := unixsocket.Dial("unix", socket)
 			if err != nil {

@@ -143,6 +143,14 @@ func (e evidence) missed(s subject) (routes []string) {
 	return slices.Compact(routes)
 }
 
+// isUntested reports whether a sample of a route has ended as compare.Untested.
+func (e evidence) isUntested(route string) bool {
+	return slices.ContainsFunc(e, func(r report) bool {
+		found := r.found.Findings[route]
+		return found != nil && found.Skipped[compare.Untested] > 0
+	})
+}
+
 // suspects returns the routes, as they are shown, that have looked different to some holder.
 func (e evidence) suspects(s subject) (routes []string) {
 	for _, r := range e {
@@ -251,6 +259,9 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	}
 	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
 		why = "no node has a sample of these routes any more"
+	}
+	if why == "" && !slices.ContainsFunc(c.Differences, func(d compare.Difference) bool { return d.Path != "" || !e.isUntested(d.Route) }) {
+		why = "these routes write, and the old release no longer does with their samples what it did when they were real"
 	}
 	c.Unfinished = cmp.Or(why, "trials took too long or failed, or their cells could not be read")
 	return c

@@ -109,7 +109,7 @@ func TestABackfillWhoseNodesAreKilledTakesEffectOnce(t *testing.T) {
 }
 
 func TestTheLastReleasesLargeCommitsAreRecoveredAndMerged(t *testing.T) {
-	ours, released := album(t, ""), appOfFormat2(t, "album")
+	ours, released := album(t, ""), appOfLastRelease(t, "album")
 	c := testcluster.Start(t, rig.Options{Hosts: 2, Args: []string{"--store-s3-like"}})
 	c.Apply(fmt.Sprintf("name: %s\nnodes: 1\nrollout: {watch: 0s, rehearse: 0s}\n", fleet))
 	c.Run("deploy", fleet, released, "--wait")
@@ -132,12 +132,12 @@ func TestTheLastReleasesLargeCommitsAreRecoveredAndMerged(t *testing.T) {
 	upload()
 	c.Must(c.AwaitProcess(servingNode).Signal(syscall.SIGKILL))
 	upload()
-	c.Run("deploy", fleet, ours, "--upgrade", "--wait")
+	c.Run("deploy", fleet, ours, "--wait")
 	wantAll()
 	upload()
 	c.Must(c.AwaitProcess(func(p rig.Process) bool { return servingNode(p) && p.Release == 2 }).Signal(syscall.SIGKILL))
 	upload()
-	time.Sleep(15 * time.Second) // That leaves time to merge the packs of both formats.
+	time.Sleep(15 * time.Second) // That leaves time to merge the packs of both versions.
 	wantAll()
 	if history := c.Run("cell", "history", fleet, "large"); !regexp.MustCompile(`(?m)^2\s`).MatchString(history) {
 		t.Errorf("the history lacks release 2:\n%s", history)

@@ -168,11 +168,14 @@ func TestARotationChangesABucketsKeysOnceTheyWork(t *testing.T) {
 	testcluster.Await(c, func() (int, error) { return c.Do(post("/ada/notes", "a note", nil)).Status, nil }, func(status int) bool { return status == http.StatusCreated })
 }
 
-func TestNoRotationBeginsBesideANodeOfTheLastRelease(t *testing.T) {
+func TestANodeOfTheLastReleaseServesThroughARotation(t *testing.T) {
 	t.Parallel()
-	p := servePayments(t, appOfFormat2(t, "payments"))
+	p := servePayments(t, appOfLastRelease(t, "payments"))
 	before := clusterFileOf(p.Cluster).Keyring()
-	if _, err := p.Rig.Run(p.Context(), "cluster", "rotate"); err == nil || !strings.Contains(err.Error(), "library of Sluice "+lastOfFormat2) || clusterFileOf(p.Cluster).Keyring() != before {
-		t.Errorf("got %v", err)
+	p.Run("cluster", "rotate")
+	if clusterFileOf(p.Cluster).Keyring() == before {
+		t.Error("the keys are the same")
 	}
+	p.pay("ann", "bob", "1")
+	p.awaitLog("bob", "got", "1")
 }

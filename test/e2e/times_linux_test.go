@@ -22,7 +22,7 @@ func TestAFleetTakesTheFormOfTimesOfAnOlderAppOrOfABackup(t *testing.T) {
 			t.Errorf("the order in %s is %s, want %s", cell, got, want)
 		}
 	}
-	begin(buildOfVersion(t, lastOfFormat2).notes)
+	begin(buildOfVersion(t, "0.3.0").notes)
 	c.Run("deploy", fleet, program, "--upgrade", "--force", "--wait")
 	wantInNew("after-the-upgrade", given)
 	backup := t.TempDir()

@@ -55,6 +55,7 @@ var (
 	addProtocol  = raise("base/rpc/protocol.go", "\tProtocol       = ", rpc.Protocol)
 	dropProtocol = mutant.Edit{File: addProtocol.File, Old: fmt.Sprint("OldestProtocol = ", rpc.OldestProtocol), New: "OldestProtocol = Protocol"}
 	changeFormat = raise("base/record/record.go", "const Format = ", record.Format)
+	changeCommit = mutant.Edit{File: changeFormat.File, Old: fmt.Sprint("const CommitFormat = ", record.CommitFormat), New: "const CommitFormat = Format"}
 	changeShared = mutant.Edit{File: changeFormat.File, Old: fmt.Sprint("const SharedFormat = ", record.SharedFormat), New: "const SharedFormat = Format"}
 	dropFormat   = mutant.Edit{File: changeFormat.File, Old: fmt.Sprint("const OldestFormat = ", record.OldestFormat), New: "const OldestFormat = Format"}
 	changeDisk   = raise("store/disk/format.go", "const format = ", 1)
@@ -197,13 +198,13 @@ func (s servingSite) upgradeRoles(to build) {
 	s.wantStillRunning(before)
 }
 
-func (s servingSite) rebuildApp(to build, flags ...string) {
+func (s servingSite) rebuildApp(to build) {
 	s.t.Helper()
 	// Until an app is built again, the new roles must be able to start its old program.
 	s.subscribed(func() {
 		s.Run("drain", "h1", "--wait")
 		s.Run("undrain", "h1")
-		s.Run(append([]string{"deploy", fleet, to.notes, "--wait"}, flags...)...)
+		s.Run("deploy", fleet, to.notes, "--wait")
 	})
 	s.wantVersion(to.name)
 }
@@ -254,7 +255,7 @@ func TestAnIncompatibleBuildIsRefusedAndHarmsNothing(t *testing.T) {
 		ours, shared, theirs string
 	}{
 		"protocol": {[]mutant.Edit{addProtocol, dropProtocol}, "protocol " + rpc.Protocols(), "protocol " + rpc.Protocols(), fmt.Sprint("protocol ", rpc.Protocol+1)},
-		"format":   {[]mutant.Edit{changeFormat, changeShared, dropFormat, changeDisk}, fmt.Sprint("format ", record.Format), fmt.Sprint("format ", record.SharedFormat), fmt.Sprint("format ", record.Format+1)},
+		"format":   {[]mutant.Edit{changeFormat, changeCommit, changeShared, dropFormat, changeDisk}, fmt.Sprint("format ", record.CommitFormat), fmt.Sprint("format ", record.SharedFormat), fmt.Sprint("format ", record.Format+1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

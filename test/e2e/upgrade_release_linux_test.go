@@ -12,21 +12,14 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-// Running clusters of these versions must upgrade unnoticed.
-const (
-	lastRelease   = "0.4.0"
-	lastOfFormat2 = "0.3.0"
-)
-
-func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) { upgradeUnnoticed(t, lastRelease) }
-
-func TestAClusterOfFormat2IsUpgradedUnnoticed(t *testing.T) { upgradeUnnoticed(t, lastOfFormat2) }
+// A running cluster of this version must upgrade unnoticed.
+const lastRelease = "0.5.0"
 
 // The fleet "notes" is under checked traffic from beginning to end, and has enough nodes to use relays.
 // The fleet "past" has a history that the version wrote, with a bad release in it.
-func upgradeUnnoticed(t *testing.T, version string) {
+func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) {
 	t.Parallel()
-	released, ours := buildOfVersion(t, version), thisBuild(t)
+	released, ours := buildOfVersion(t, lastRelease), thisBuild(t)
 	harmful := filepath.Join(t.TempDir(), "notes")
 	if err := rig.BuildNotes(t.Context(), filepath.Dir(released.sluice), harmful, rig.Notes{Version: "bad", Fault: "overwrite"}); err != nil {
 		t.Fatal(err)
@@ -40,27 +33,14 @@ func upgradeUnnoticed(t *testing.T, version string) {
 	past.wantHistory("with the roles upgraded")
 	past.write("later", "by the old app under the new roles")
 
-	var flags []string
-	if version == lastOfFormat2 {
-		serving := s.nodes()
-		wantRefusal(t, s.Cluster, "--upgrade", "deploy", fleet, ours.notes, "--wait")
-		s.wantStillRunning(serving)
-		s.wantVersion(released.name)
-		flags = []string{"--upgrade"}
-	}
-
-	s.rebuildApp(ours, flags...)
-	s.Run(append([]string{"deploy", pastFleet, ours.notes, "--wait"}, flags...)...)
+	s.rebuildApp(ours)
+	s.Run("deploy", pastFleet, ours.notes, "--wait")
 	past.wantHistory("with the app rebuilt")
 	past.write("later", "by the rebuilt app")
 
-	if version == lastOfFormat2 {
-		wantRefusal(t, s.Cluster, "cannot read", "rollback", fleet, "--wait")
-	} else {
-		s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
-		s.wantVersion(released.name)
-		s.subscribed(func() { s.Run("deploy", fleet, ours.notes, "--wait") })
-	}
+	s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
+	s.wantVersion(released.name)
+	s.subscribed(func() { s.Run("deploy", fleet, ours.notes, "--wait") })
 	s.subscribed(func() { s.Run("env", "set", fleet, "A=1", "--wait") })
 	s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
 	s.wantVersion(ours.name)
@@ -96,11 +76,7 @@ func writePast(s servingSite, good build, harmful string) *recordedPast {
 		p.post(cell, "first")
 	}
 	p.record()
-	deploy := []string{"deploy", pastFleet, harmful, "--wait"}
-	if good.name != lastOfFormat2 { // That one compares no releases.
-		deploy = append(deploy, "--accept", "all")
-	}
-	s.Run(deploy...)
+	s.Run("deploy", pastFleet, harmful, "--wait", "--accept", "all")
 	p.post("harmed", "second")
 	// The answer to a request with a key is saved in its cell, though the app changed nothing.
 	s.Do(testcluster.Request{Fleet: pastFleet, Method: http.MethodPut, Path: "/only-read/notes", Header: http.Header{"Idempotency-Key": {"k"}}})

@@ -11,10 +11,10 @@ import (
 	record "sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// Version 0.2.0 no longer runs, but its backups are still on people's disks.
+// Versions before the last no longer run, but their backups are still on people's disks.
 func TestBackupsOfEarlierVersionsAreRestored(t *testing.T) {
 	t.Parallel()
-	for version, lacksMail := range map[string]bool{"0.2.0": true, lastOfFormat2: false, lastRelease: false} {
+	for version, lacksMail := range map[string]bool{"0.2.0": true, "0.3.0": false, "0.4.0": false, lastRelease: false} {
 		t.Run(version, func(t *testing.T) {
 			earlier, folder := buildOfVersion(t, version), t.TempDir()
 			old := testcluster.Start(t, rig.Options{Sluice: earlier.sluice})
@@ -38,7 +38,7 @@ func TestBackupsOfEarlierVersionsAreRestored(t *testing.T) {
 
 func TestAKeyTakesEffectOnceAcrossARebuildOfTheApp(t *testing.T) {
 	t.Parallel()
-	c := startMeter(t, appOfFormat2(t, "meter"), "")
+	c := startMeter(t, appOfLastRelease(t, "meter"), "")
 	expect := func(key, uid string, status int, count string) {
 		t.Helper()
 		header := http.Header{"Idempotency-Key": {key}, "Authorization": {"app"}, "X-Uid": {uid}}
@@ -47,7 +47,7 @@ func TestAKeyTakesEffectOnceAcrossARebuildOfTheApp(t *testing.T) {
 		}
 	}
 	expect("old", "alice", http.StatusOK, "1")
-	c.Run("deploy", fleet, meter(t, "v2"), "--upgrade", "--wait")
+	c.Run("deploy", fleet, meter(t, "v2"), "--wait")
 	expect("old", "alice", http.StatusOK, "1")
 	expect("old", "bob", http.StatusUnprocessableEntity, "")
 	expect("new", "alice", http.StatusOK, "2")
@@ -57,9 +57,9 @@ func TestAKeyTakesEffectOnceAcrossARebuildOfTheApp(t *testing.T) {
 	}
 }
 
-func TestALetterThatWaitedUnderFormat2IsDeliveredAfterARestore(t *testing.T) {
+func TestALetterThatWaitedUnderTheLastReleaseIsDeliveredAfterARestore(t *testing.T) {
 	t.Parallel()
-	p := servePayments(t, appOfFormat2(t, "payments"))
+	p := servePayments(t, appOfLastRelease(t, "payments"))
 	p.pay("ann", "bob", "1")
 	p.awaitLog("bob", "got", "1")
 	p.close()
@@ -69,21 +69,15 @@ func TestALetterThatWaitedUnderFormat2IsDeliveredAfterARestore(t *testing.T) {
 	p.pay("ann", "bob", "3")
 	p.awaitLog("bob", "got", "1 2 3")
 
-	p.Run("deploy", fleet, testcluster.Program(t, paymentsApp, ""), "--upgrade", "--wait")
+	p.Run("deploy", fleet, testcluster.Program(t, paymentsApp, ""), "--wait")
 	p.wantLetters(outcomeOf(p.restoreFleet(onItsWay)))
 	p.awaitLog("bob", "got", "1 2")
 }
 
-func TestARestoreThatTheLastReleaseBeganIsFinishedByThisOne(t *testing.T) {
-	finishRestoreOf(t, lastRelease)
-}
-
-func TestARestoreThatFormat2BeganIsFinishedByThisOne(t *testing.T) { finishRestoreOf(t, lastOfFormat2) }
-
 // The restore is held to a byte rate at which it would take minutes, until the controllers have been upgraded.
-func finishRestoreOf(t *testing.T, version string) {
+func TestARestoreThatTheLastReleaseBeganIsFinishedByThisOne(t *testing.T) {
 	t.Parallel()
-	released, ours := buildOfVersion(t, version), thisBuild(t)
+	released, ours := buildOfVersion(t, lastRelease), thisBuild(t)
 	s := serveSite(t, released)
 	const count, file = 16, "name: past\nnodes: 2\nrollout: {watch: 0s, bytesPerSecond: %s}\n"
 	each := func(method, body string, status int, want string) {

@@ -78,7 +78,7 @@ func unpack(t *testing.T, fixture string) *site {
 
 // Here the old nodes outlive their supervisors, and the old programs are still there to be tried.
 func TestAStoppedClusterIsUpgraded(t *testing.T) {
-	for _, version := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"} {
+	for _, version := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
 		t.Run(version, func(t *testing.T) {
 			old := buildRelease(t, version)
 			s := newSite(t, old.sluice)
@@ -107,10 +107,10 @@ func (s *site) upgrade() {
 		s.t.Errorf("the verdict is gone from the history:\n%s", history)
 	}
 	app := testcluster.Program(s.t, "./test/upgrade/testdata/keeper", "-X main.version=new")
-	s.Run("deploy", steady, app, "--upgrade", "--wait")
-	s.Run("deploy", stuck, app, "--upgrade", "--wait")
+	s.Run("deploy", steady, app, "--wait")
+	s.Run("deploy", stuck, app, "--wait")
 	if s.written.Past.Release != 0 {
-		s.Run("deploy", recorded, app, "--upgrade", "--wait")
+		s.Run("deploy", recorded, app, "--wait")
 		s.wantPast()
 	}
 	if s.written.Items[preview] != nil && s.confines() {

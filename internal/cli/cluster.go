@@ -20,7 +20,7 @@ import (
 
 // clusterCommands run the processes of a cluster.
 func clusterCommands(g *globals) []*cobra.Command {
-	group := commandGroup("cluster", "Set up and examine a cluster of real machines", clusterInitCommand(g), rotateCommand(g), forgetCommand(g), metricsCommand(g), profileCommand(g))
+	group := commandGroup("cluster", "Set up and examine a cluster of real machines", clusterInitCommand(g), rotateCommand(g), forgetCommand(g), trustClockCommand(g), metricsCommand(g), profileCommand(g))
 	return []*cobra.Command{upCommand(g), group, storeCommand(), controllerCommand(), gatewayCommand(), supervisorCommand()}
 }
 

@@ -9,7 +9,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
-// A new leader soon hears from the hosts, whose clocks confirm or correct the cluster's.
+// A leader that may have been paused soon reads the store's clock, which confirms or corrects the cluster's.
 const confirmationPatience, confirmationPoll = 10 * time.Second, 250 * time.Millisecond
 
 // point returns what the flags name, with its time on the cluster's clock. That clock has stamped the history, and this machine's may differ.
@@ -30,15 +30,15 @@ func (p *pointFlags) point(ctx context.Context, s session) (cellops.Point, error
 	return cellops.Point{At: at}, err
 }
 
-// awaits reports whether the flag is a distance from a present that neither the cluster's other clocks nor the caller's bear out.
+// awaits reports whether the flag is a distance from a present that may have missed a pause, and that the caller's clock does not bear out.
 func (f *timeFlag) awaits(cluster clock.Reading, local time.Time) bool {
-	return f.ago > 0 && cluster.Unconfirmed && cluster.At.Sub(local).Abs() > 2*time.Second
+	return f.ago > 0 && cluster.Unsure && cluster.At.Sub(local).Abs() > 2*time.Second
 }
 
 // on places the flag's time on the cluster's clock. A date is refused if that clock is in doubt, and the caller's does not bear it out.
 func (f *timeFlag) on(cluster clock.Reading, local time.Time) (time.Time, error) {
 	if f.awaits(cluster, local) {
-		return time.Time{}, badInput("the cluster's clock reads %s and this machine's %s, and the leader's and the store's disagree, so --at could name the wrong moment: set the wrong clock right",
+		return time.Time{}, badInput("the cluster's clock reads %s and this machine's %s, and the leader may have been paused and has yet to hear from the store, so --at could name the wrong moment: try again",
 			localTime(cluster.At), localTime(local))
 	}
 	if f.ago > 0 {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestADistanceIsNotTakenFromAClockThatNobodyBearsOut(t *testing.T) {
-	cluster, f := clock.Reading{At: time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC), Unconfirmed: true}, timeFlag{ago: 10 * time.Second}
+	cluster, f := clock.Reading{At: time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC), Unsure: true}, timeFlag{ago: 10 * time.Second}
 	if _, err := f.on(cluster, cluster.At.Add(time.Second)); err != nil {
 		t.Errorf("the caller's clock bears it out, and the error is %v", err)
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	// Pulse asks a host for its vitals, and Sound calls another controller's method of that name. If Pulse is nil, no host is found slow.
 	Pulse func(ctx context.Context, hostAddr string) (host.Vitals, error)
 	Sound func(ctx context.Context, controllerAddr string, hostAddrs []string) ([]slowhost.Reading, error)
+	// CarriedTime asks a host for the cluster's time.
+	CarriedTime func(ctx context.Context, hostAddr string) (clock.Reading, error)
 	// NodeClient returns a new client for a fleet's nodes. It is called only once the fleet is restored.
 	NodeClient func(fleetID string, confined bool) *rpc.Client
 	// DialEraser returns a node of a fleet, for use until ctx ends.
@@ -81,6 +83,8 @@ type Controller struct {
 	metrics *metrics
 	// newestEpoch is the last that this controller has had, or found in a fleet's record. The leader's own record may have been put back from a copy.
 	newestEpoch atomic.Uint64
+	// unknownTime says why this controller cannot lead yet, unless it is nil.
+	unknownTime atomic.Pointer[leader.UnknownTime]
 	// mayYield is from when this controller may step down for being slow. It belongs to Run.
 	mayYield time.Duration
 
@@ -98,7 +102,7 @@ func New(config Config) *Controller {
 func (c *Controller) Run(ctx context.Context) error {
 	for self := c.config.Self; ; {
 		self.Epoch = c.newestEpoch.Load()
-		won, err := leader.Campaign(ctx, c.store, c.config.Calendar, self, func(l cluster.Leader) { c.seat(l, nil) }, c.checkStore)
+		won, err := leader.Campaign(ctx, c.store, c.timekeeper(), self, func(l cluster.Leader) { c.seat(l, nil) }, c.checkStore)
 		if err == nil {
 			c.config.Log.Info("leading", "epoch", won.Epoch)
 			err = c.lead(ctx, won)
@@ -167,9 +171,6 @@ func (c *Controller) Leader() (cluster.Leader, bool) {
 	}
 	return c.leader, err == nil
 }
-
-// Time returns the cluster's. It is zero until the controller has led, or seen a leader.
-func (c *Controller) Time() clock.Reading { return c.config.Calendar.Read() }
 
 // Confirmed reports whether this controller leads, and no other can have taken over. Only then is its memory sure to lack nothing.
 func (c *Controller) Confirmed() bool {

@@ -205,6 +205,7 @@ func (h *hostTable) watch(ctx context.Context, m *machine, name string, client h
 	for failures := 0; ctx.Err() == nil; {
 		call, cancel := t.timeout(ctx, timing.HostSilent)
 		sent := t.config.Clock.Wary()
+		order.Clock = t.config.Calendar.Tell()
 		state, err := client.Watch(call, order)
 		cancel()
 		if err == nil && (state.Name != name || state.Version == 0) {
@@ -219,7 +220,6 @@ func (h *hostTable) watch(ctx context.Context, m *machine, name string, client h
 		if order.Known = state.Version; err == nil {
 			failures = 0
 			h.noteAccepted(sent)
-			t.config.Calendar.Witness(name, state.Time)
 			h.reap(m, client, state)
 			continue
 		}

@@ -172,7 +172,8 @@ func (n *Node) Mount(mux *http.ServeMux) {
 }
 
 // doubt and renew are for a machine whose clocks may have stood still. That holds for the nodes there which this one asks, too.
-func (n *Node) doubt() {
+func (n *Node) doubt(lost time.Duration) {
+	n.Kernel.Calendar.Lost(lost)
 	n.Questions.Doubt()
 	n.Doubt()
 }

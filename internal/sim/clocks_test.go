@@ -2,9 +2,14 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -71,16 +76,88 @@ func TestWrongClocksNeitherMisleadAReadOfThePastNorDeleteIt(t *testing.T) {
 	}
 }
 
-func TestTheHostsSetRightAFirstLeaderWhoseClockIsBehind(t *testing.T) {
-	scenario(t, 2, func(b *testbed) {
-		b.leader().Kill()
-		b.remove(cluster.LeaderKey)
-		first := b.startController("behind", -day)
-		b.await("the right time", 10*time.Second, func() bool {
-			told := first.Time()
-			return told.Dispute == "" && told.At.Sub(b.wall()).Abs() < 2*time.Second
-		})
+func (b *testbed) killControllers() {
+	for _, c := range b.controllers {
+		c.Kill()
+	}
+}
+
+// expectRightTime waits for a leader.
+func (b *testbed) expectRightTime() {
+	b.t.Helper()
+	b.await("a leader", 10*time.Second, func() bool { return b.leader() != nil })
+	if told := b.leader().Time(); told.Dispute != "" || told.At.Sub(b.wall()).Abs() > 1500*time.Millisecond {
+		b.t.Fatalf("the leader says %+v at %v", told, b.wall())
+	}
+}
+
+func TestOneHostCarriesTheTimePastOneWrongClock(t *testing.T) {
+	for _, away := range []time.Duration{4 * time.Second, 40 * time.Second, 100 * time.Second} {
+		for _, wrong := range []time.Duration{-day, -90 * time.Second, -30 * time.Second, 30 * time.Second, day} {
+			for whose, ahead := range map[string][2]time.Duration{"store": {wrong, 0}, "leader": {0, wrong}} {
+				t.Run(fmt.Sprint(whose, " by ", wrong, " after ", away), func(t *testing.T) {
+					scenario(t, 1, func(b *testbed) {
+						b.Run(2 * time.Second)
+						b.killControllers()
+						b.storeAhead.Store(int64(ahead[0]))
+						b.Run(away)
+						b.startController("next", ahead[1])
+						b.expectRightTime()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestTwoClocksThatAgreeOutvoteAHostThatMissedAPause(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		b.Run(2 * time.Second)
+		b.killControllers()
+		b.hosts[0].Suspend(5 * time.Minute)
+		b.Run(6 * time.Minute)
+		b.startController("next", 0)
+		b.expectRightTime()
 	})
+}
+
+func TestAColdStartWithAWrongClockWaitsForItsCorrectionOrAWord(t *testing.T) {
+	trust := func(b *testbed, controller string) error {
+		s := &script{simulation: b.simulation, t: b.t, client: b.Spawn("operator", "operator")}
+		return s.wait(background(func() error {
+			return leader.TrustClock(b.t.Context(), record.Store{Bucket: b.root().Bucket, Clock: s.client}, controller, 3*time.Second)
+		}))
+	}
+	for name, c := range map[string]struct {
+		store, own time.Duration
+		end        func(*testbed, *controllerProcess) error
+	}{
+		"its clock is set right":     {0, -day, func(_ *testbed, c *controllerProcess) error { c.StepWall(day); return nil }},
+		"the store's is set right":   {10 * time.Second, 0, func(b *testbed, _ *controllerProcess) error { b.storeAhead.Store(0); return nil }},
+		"the store's clock is named": {0, day, func(b *testbed, _ *controllerProcess) error { return trust(b, "") }},
+		"its clock is named":         {-day, 0, func(b *testbed, c *controllerProcess) error { return trust(b, c.Name) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(b *testbed) {
+				b.killControllers()
+				b.remove(cluster.LeaderKey) // What the hosts carry is then the time of a clock that has been reset.
+				b.storeAhead.Store(int64(c.store))
+				waiting := b.startController("next", c.own)
+				if err := trust(b, "another"); !errors.Is(err, leader.ErrNobodyWaits) {
+					t.Errorf("a word for another controller: %v", err)
+				}
+				if b.Run(time.Minute); b.leader() != nil || !strings.Contains(waiting.UnknownTime(), "trust-clock --controller "+waiting.Name) {
+					t.Fatalf("it leads, or does not say why not: %q", waiting.UnknownTime())
+				}
+				if err := c.end(b, waiting); err != nil {
+					t.Fatal(err)
+				}
+				if b.expectRightTime(); waiting.UnknownTime() != "" {
+					t.Error("it still calls the time unknown")
+				}
+			})
+		})
+	}
 }
 
 func TestTheClusterKeepsTimeThroughALeadersPauseBesideAClockThatIsBehind(t *testing.T) {

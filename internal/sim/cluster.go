@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -83,6 +84,7 @@ func (c *controlled) statusAt(p *controllerProcess, name string) (fleet.Status, 
 func (c *controlled) addHost() *supervisor {
 	name := fmt.Sprint("h", len(c.hosts))
 	h := &supervisor{Process: c.Spawn(name, name), cluster: c, version: 1, changed: make(chan struct{})}
+	h.calendar = c.calendarOf(h.Process, 0)
 	h.keepCopies()
 	c.set(func() { c.hosts = append(c.hosts, h) })
 	if err := cluster.Announce(context.Background(), c.root(), cluster.HostsPrefix, cluster.Member{Name: name, Addr: name, Host: name}); err != nil {
@@ -113,6 +115,9 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 		Clock: p, Calendar: c.calendarOf(p, wrongBy),
 		AskURL: askURL, Seal: c.sealer(p), HostExpiry: hostExpiry,
 		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, c, heard} },
+		CarriedTime: func(ctx context.Context, addr string) (clock.Reading, error) {
+			return remoteHost{p, c.host(addr)}.carriedTime(ctx)
+		},
 		DialNode: func(id, addr string, _ bool) control.Node {
 			if c.node(addr) == nil {
 				c.oracle.violate("%s dials %s, which no host has reported", name, addr)

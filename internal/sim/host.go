@@ -38,6 +38,8 @@ type supervisor struct {
 	callsNoRoll bool
 	// logNext is as in host.State.
 	logNext map[string]uint64
+	// calendar carries the cluster's time.
+	calendar *clock.Calendar
 }
 
 // obey refuses an order that is stale, or meant for another host.
@@ -63,11 +65,10 @@ func (h *supervisor) edit(change func()) {
 }
 
 func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
-	now := h.cluster.wall()
 	h.cluster.set(func() {
 		s = host.State{
 			Name: h.Name, Version: h.version, Cores: 8, CallsRoll: !h.callsNoRoll, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
-			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, Time: now, LogNext: h.logNext,
+			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, LogNext: h.logNext,
 		}
 		for _, n := range h.cluster.nodes {
 			if n.on != h || n.removed {
@@ -86,11 +87,25 @@ func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 
 func (h *supervisor) watch(ctx context.Context, o host.WatchOrder) (host.State, error) {
 	err := h.obey(o.Order)
+	if err == nil {
+		h.calendarFor(o.Clock.Origin).Follow(o.Clock)
+	}
 	if state, changed := h.look(); err == nil && state.Version == o.Known {
 		err = clock.Wait(ctx, h, o.Wait, changed)
 	}
 	state, _ := h.look()
 	return state, err
+}
+
+// calendarFor forgets the time of any other origin.
+func (h *supervisor) calendarFor(origin int64) (calendar *clock.Calendar) {
+	h.cluster.set(func() {
+		if h.calendar.Read().Origin != origin {
+			h.calendar = h.cluster.calendarOf(h.Process, 0)
+		}
+		calendar = h.calendar
+	})
+	return calendar
 }
 
 func (h *supervisor) fetch(ctx context.Context, o host.FetchOrder) error {
@@ -199,6 +214,13 @@ func (r remoteHost) message(verb, subject string) world.Message {
 
 func (r remoteHost) Watch(ctx context.Context, o host.WatchOrder) (host.State, error) {
 	return world.Call(ctx, r.message("watch", ""), func(ctx context.Context) (host.State, error) { return r.to.watch(ctx, o) })
+}
+
+func (r remoteHost) carriedTime(ctx context.Context) (clock.Reading, error) {
+	return world.Call(ctx, r.message("time", ""), func(context.Context) (told clock.Reading, _ error) {
+		r.to.cluster.set(func() { told = r.to.calendar.Read() })
+		return told, nil
+	})
 }
 
 func (r remoteHost) Fetch(ctx context.Context, o host.FetchOrder) error {

@@ -7,7 +7,6 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // jumpsAhead are the ways in which the cluster's clock comes to follow the store's and the leader's ten days ahead.
@@ -86,21 +85,26 @@ func TestAJumpOfTheClustersClockEndsNoPreview(t *testing.T) {
 	}
 }
 
-func TestREST11ThePresentIsNotInTheFutureJustAfterALeadersPause(t *testing.T) {
-	var refusal error
+func TestThePresentIsNotInTheFutureJustAfterALeadersPause(t *testing.T) {
 	scenario(t, 1, func(b *testbed) {
 		b.serve(1, "")
 		b.Run(5 * time.Second)
 		f, leader := b.record(), b.leader()
-		checkPresent := func() error { // The cluster's time is exact only to about a second.
-			return f.CheckPoint(cellops.Point{At: b.wall().Add(-2 * time.Second)}, leader.Time().At)
-		}
-		if err := checkPresent(); err != nil {
-			t.Fatalf("before the pause: %v", err)
+		check := func(at time.Time) error {
+			s := &script{simulation: b.simulation, t: t, client: b.Spawn("client", "client")}
+			s.must(s.wait(background(func() error { return leader.AwaitTime(leader.Context(), at) })))
+			return f.CheckPoint(cellops.Point{At: at}, leader.Time().At)
 		}
 		leader.Suspend(30 * time.Second)
 		b.Run(30*time.Second + time.Millisecond)
-		refusal = checkPresent()
+		if !leader.Time().Unsure {
+			t.Error("the leader does not say that it may have missed a pause")
+		}
+		if err := check(b.wall().Add(-2 * time.Second)); err != nil { // The cluster's time is exact only to about a second.
+			t.Error(err)
+		}
+		if check(b.wall().Add(time.Minute)) == nil {
+			t.Error("a time in the future is accepted")
+		}
 	})
-	testkit.KnownIssue(t, refusal != nil, "%v", refusal)
 }

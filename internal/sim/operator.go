@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller"
+	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/sim/world"
 )
@@ -35,6 +37,12 @@ func newOperator(s *simulation, depth int) *operator {
 	for range 3 {
 		c.addHost().memory = 64 << 30
 	}
+	// The controllers' clocks are wrong from the start, so the first one leads only on an operator's word.
+	go func() {
+		if err := leader.TrustClock(c.process.Context(), record.Store{Bucket: c.root().Bucket, Clock: c.process}, "", time.Second); err != nil && !errors.Is(err, leader.ErrNobodyWaits) {
+			s.oracle.violate("the store's clock cannot be trusted: %v", err)
+		}
+	}()
 	c.reviveControllers()
 	s.Run(time.Second)
 	return c

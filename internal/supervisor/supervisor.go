@@ -3,6 +3,7 @@
 // Its directory holds:
 //
 //	supervisor/leader.json     the newest leader's epoch
+//	supervisor/clock.json      the cluster's time, at a moment of this boot
 //	supervisor/keys            where nodes ask for the store's keys
 //	supervisor/probe           is written to time the disk
 //	supervisor/programs/       programs, by digest
@@ -95,6 +96,7 @@ type Supervisor struct {
 	vitals   vitals
 	kills    memoryKills
 	seals    seals
+	time     *carrier
 	// ctx ends, and then work is waited for, in Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -141,6 +143,7 @@ func Open(config Config) (*Supervisor, error) {
 	if s.lock, err = proc.LockDir(config.Dir); err != nil {
 		return nil, err
 	}
+	s.time = openCarrier(filepath.Join(s.OwnDir(), "clock.json"), thisBoot(), clock.Uptime, clock.Local)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.programs = newPrograms(s.ctx, filepath.Join(s.OwnDir(), "programs"), config.Bucket, config.Peers, s.announce)
 	s.copies = warm.NewKeeper(warm.Config{Disk: warm.Dir(filepath.Join(s.OwnDir(), "copies")), Bucket: config.Uncapped, Clock: clock.System(), Log: slog.Default()})
@@ -158,6 +161,7 @@ func Open(config Config) (*Supervisor, error) {
 		s.observe(n)
 	}
 	s.work.Go(s.keepTidy)
+	s.work.Go(func() { s.time.keepSaved(s.ctx) })
 	s.watchVitals()
 	s.work.Go(s.findOwners)
 	s.work.Go(func() { s.copies.Run(s.ctx) })
@@ -182,6 +186,7 @@ func (s *Supervisor) Close() {
 func (s *Supervisor) Mount(mux *http.ServeMux) {
 	host.Mount(mux, s)
 	rpc.Handle(mux, host.PulsePath, s.pulse)
+	rpc.Handle(mux, host.TimePath, s.time.tell)
 	rpc.HandleCommand(mux, host.ScrubPath, s.scrub)
 	rpc.HandleCommand(mux, host.ScrubNodesPath, s.scrub)
 	rpc.Handle(mux, host.SealPath, s.seal)
@@ -238,6 +243,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 	if err := s.admit(o.Order); err != nil {
 		return host.State{}, err
 	}
+	s.time.follow(o.Clock)
 	s.mu.Lock()
 	version, changed := s.version, s.changed
 	s.mu.Unlock()
@@ -255,7 +261,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 func (s *Supervisor) state() host.State {
 	state := host.State{
 		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), CallsRoll: true,
-		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), Time: time.Now(), LogNext: map[string]uint64{},
+		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), LogNext: map[string]uint64{},
 	}
 	s.mu.Lock()
 	state.Version, state.Leaving = s.version, s.leaving

@@ -1,20 +1,17 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// witnessLasts is for how long a host that has fallen silent keeps its vote.
-const witnessLasts = 30 * time.Second
-
 // Calendar is one process's copy of the cluster's clock, which stamps commits and dates all that Sluice records.
 //
-// The leader sets its calendar from the store's clock and its own, and tells the time to the nodes and the standby. In between, each
+// The leader sets its calendar from the store's clock and its own, and tells the time to the nodes, the supervisors and the standby. In between, each
 // process carries the time on by its monotonic clock. Once a calendar is set it never goes back. Until then it shows the wall clock.
 // journal/one-clock.md has the reasons.
 type Calendar struct {
@@ -24,17 +21,14 @@ type Calendar struct {
 
 	mu   sync.Mutex
 	dial dial
-	// jumps, storeAhead and unconfirmed are as in Reading.
-	jumps       *Jumps
-	storeAhead  time.Duration
-	unconfirmed bool
-	// hosts has what each host's wall clock last read.
-	hosts map[string]dial
+	// jumps and storeAhead are as in Reading.
+	jumps      *Jumps
+	storeAhead time.Duration
 	// sightings are those of the last two calls of Lead. A pause can come between the store's reading and the wall clock's, which spoils one.
 	sightings [2]sighting
 	// wrong has the clocks that the log last called wrong.
 	wrong map[string]bool
-	// told counts the leader's Readings that were not Unsure.
+	// told counts the leader's Readings that were not Unsure. On the leader it counts the calls of Lead.
 	told uint64
 	// ledSteps has what steps returned at each of the sightings.
 	ledSteps [2]time.Duration
@@ -42,18 +36,23 @@ type Calendar struct {
 	// explained is the time.Duration that steps returned before the last CatchUp, and catchingUp has room for one of those.
 	explained  atomic.Int64
 	catchingUp chan struct{}
+	// lost is the most time that another machine has seen this one lose since the last CatchUp.
+	lost       atomic.Int64
 	storeClock func(context.Context) (Span, error)
 }
 
 // NewCalendar returns one that is not set. It logs when another clock begins or ceases to differ from it.
 func NewCalendar(c Clock, wall func() time.Time, log *slog.Logger) *Calendar {
-	calendar := &Calendar{clock: c, wall: wall, log: log, hosts: map[string]dial{}, wrong: map[string]bool{}, catchingUp: make(chan struct{}, 1)}
+	calendar := &Calendar{clock: c, wall: wall, log: log, wrong: map[string]bool{}, catchingUp: make(chan struct{}, 1)}
 	calendar.explained.Store(int64(calendar.steps()))
 	return calendar
 }
 
 // Local returns a calendar of this machine that is not set.
 func Local() *Calendar { return NewCalendar(System(), time.Now, slog.Default()) }
+
+// Wall returns what this machine's wall clock reads.
+func (c *Calendar) Wall() time.Time { return c.wall().Round(0) }
 
 // Now returns the cluster's time.
 func (c *Calendar) Now() time.Time { return c.Present().At }
@@ -77,7 +76,7 @@ func (c *Calendar) Read() Reading {
 // reading needs mu.
 func (c *Calendar) reading() Reading {
 	r := c.dial.at(c.clock.Now()).Reading
-	r.Jumps, r.StoreAhead, r.Unconfirmed = c.jumps, c.storeAhead, c.unconfirmed
+	r.Jumps, r.StoreAhead = c.jumps, c.storeAhead
 	return r
 }
 
@@ -136,49 +135,31 @@ func (c *Calendar) Follow(told Reading) {
 			}
 			// A leader whose clock has been reset knows of no jump, but this calendar stays ahead.
 			c.jumps, c.storeAhead = c.jumps.with(told.Jumps), told.StoreAhead
-			c.unconfirmed = told.Unconfirmed
 			return d.following(told, wall)
 		})
 	}
 }
 
-// Resume takes in what some leader said at an unknown time, unless the calendar is set.
-func (c *Calendar) Resume(recorded Reading) {
+// Resume sets the calendar of a controller that has heard no leader, to a time that was carried or agreed. It goes on from the last
+// leader's record, which may be zero, and never to a time before that.
+func (c *Calendar) Resume(recorded Reading, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.dial.isSet() && !recorded.At.IsZero() {
-		c.dial, c.jumps = dial{Reading: recorded, tick: c.clock.Now(), resumed: true}, recorded.Jumps
-		c.unconfirmed = true
+	if now.Before(recorded.At) {
+		now = recorded.At
 	}
+	c.dial = dial{Reading: Reading{At: now, Dispute: recorded.Dispute, Origin: cmp.Or(recorded.Origin, now.UnixMilli())}, tick: c.clock.Now()}
+	c.jumps = recorded.Jumps.with(jump(recorded.At, now))
 }
 
-// Witness takes in what a host's wall clock has just read. It ignores a zero time.
-func (c *Calendar) Witness(host string, wall time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !wall.IsZero() {
-		c.hosts[host] = dial{Reading: Reading{At: wall}, tick: c.clock.Now()}
-	}
-}
-
-// Lead takes in what the store's clock reads now.
+// Lead takes in what the store's clock reads now. The calendar must be set.
 func (c *Calendar) Lead(store Span) {
 	c.change(func(d dial, wall time.Time) dial {
-		maps.DeleteFunc(c.hosts, func(_ string, host dial) bool { return d.tick-host.tick > witnessLasts })
-		var hosts []time.Time
-		for _, host := range c.hosts {
-			hosts = append(hosts, host.at(d.tick).At)
-		}
 		counted := d.At
 		for _, then := range c.sightings {
 			d = d.afterPause(then, store, wall)
 		}
-		if c.unconfirmed {
-			var ok bool
-			d, ok = d.confirmed(store, wall, hosts)
-			c.unconfirmed = !ok
-		}
-		d = d.leading(store, d.vote(wall, hosts))
+		d = d.leading(store, wall)
 		// Safeguard: remembering the jumps of the cluster's clock.
 		c.jumps = c.jumps.with(jump(counted, d.At))
 		if c.storeAhead = 0; store.From.Sub(d.At) > 2*transit {
@@ -186,6 +167,8 @@ func (c *Calendar) Lead(store Span) {
 		}
 		c.sightings = [...]sighting{c.sightings[1], {d.At, wall, store}}
 		c.ledSteps = [...]time.Duration{c.ledSteps[1], c.steps()}
+		c.told++
+		d.Origin = cmp.Or(d.Origin, d.At.UnixMilli())
 		c.compare("the store's", store.narrowed(wall), d)
 		return d
 	})

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // stepping is a clock whose machine's wall clock a test can step.
@@ -83,6 +81,7 @@ func TestALeaderDeniesNoPauseUntilItHasReadTheStoresClock(t *testing.T) {
 		leader := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
 		node := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
 		node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(day), nil })
+		leader.Resume(Reading{}, machine.wall())
 		leader.Lead(dateAhead(0))
 		node.Follow(leader.Tell())
 		machine.step = day
@@ -154,6 +153,7 @@ func TestALeaderMakesUpForAPauseAndForNothingElse(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			machine := &stepping{origin: time.Now()}
 			calendar := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
+			calendar.Resume(Reading{}, machine.wall())
 			for _, ahead := range append([][2]time.Duration{{}}, c.renewals...) {
 				time.Sleep(500 * ms)
 				machine.step = ahead[1]
@@ -171,6 +171,7 @@ func TestALeaderMakesUpForAPauseAndForNothingElse(t *testing.T) {
 func afterALeader(machine *stepping, storeAhead time.Duration) *Calendar {
 	quiet := slog.New(slog.DiscardHandler)
 	leader, node := NewCalendar(machine, machine.wall, quiet), NewCalendar(machine, machine.wall, quiet)
+	leader.Resume(Reading{}, machine.wall())
 	leader.Lead(dateAhead(0))
 	leader.Lead(dateAhead(storeAhead))
 	node.Follow(leader.Tell())
@@ -196,32 +197,42 @@ func TestAStoreThatWasAheadAlreadyBearsOutNoStep(t *testing.T) {
 	}
 }
 
-// The node hears the same as after a pause of an hour.
-func TestK2_4TwoClocksThatStepWithNoLeaderMisdateCommits(t *testing.T) {
-	var ahead time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		machine := &stepping{origin: time.Now()}
-		node := afterALeader(machine, 0)
-		node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(time.Hour), nil })
-		machine.step = time.Hour
-		testkit.Must(0, node.CatchUp(t.Context()))
-		ahead = node.Now().Sub(time.Now().Round(0))
-	})
-	testkit.KnownIssue(t, ahead > transit, "commits are dated %v ahead", ahead)
+func TestTimeThatAGatewaySawLostIsMadeUpAsFarAsTheStoreShowsIt(t *testing.T) {
+	for name, c := range map[string]struct{ lost, store, want time.Duration }{
+		"a pause that stopped all the node's clocks": {time.Hour, time.Hour, time.Hour},
+		"a gateway whose clock has run ahead":        {time.Hour, 0, 0},
+		"a pause, and a store that has gone ahead":   {time.Hour, day, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node, asked := afterALeader(&stepping{origin: time.Now()}, 0), 0
+			node.AskStoreBy(func(context.Context) (Span, error) {
+				asked++
+				return dateAhead(c.store), nil
+			})
+			node.Lost(c.lost)
+			node.Lost(c.lost) // Each gateway tells of the same pause.
+			err := errors.Join(node.CatchUp(t.Context()), node.CatchUp(t.Context()))
+			if got := node.Now().Sub(time.Now().Round(0)); err != nil || got != c.want || asked != 1 {
+				t.Errorf("%s: it is %v ahead, after %d calls to the store: %v", name, got, asked, err)
+			}
+		})
+	}
 }
 
-func TestK2_3AJumpOfTheStoresClockAndTheLeadersFiresNoTimerEarly(t *testing.T) {
-	var early time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		machine := &stepping{origin: time.Now()}
-		leader := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
-		node := NewCalendar(machine, machine.wall, slog.New(slog.DiscardHandler))
-		for _, machine.step = range []time.Duration{0, 0, day, day, day} {
-			leader.Lead(dateAhead(machine.step))
-			node.Follow(leader.Tell())
-			time.Sleep(time.Second)
-		}
-		early = node.ForTimers().Sub(time.Now().Round(0))
-	})
-	testkit.KnownIssue(t, early > Tolerance, "a timer on the leader's host fires %v early", early)
+func TestANodeWaitsForATimeOnlyIfTheStoresClockHasReachedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		store time.Duration
+		comes bool
+	}{"a pause that stopped all its clocks": {time.Hour, true}, "a time in the future": {0, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &stepping{origin: time.Now()}
+			node, at := afterALeader(machine, 0), time.Now().Add(time.Minute)
+			node.AskStoreBy(func(context.Context) (Span, error) { return dateAhead(c.store), nil })
+			defer time.AfterFunc(time.Second, func() { node.Follow(Reading{At: time.Now().Add(c.store)}) }).Stop()
+			err := node.Await(t.Context(), at)
+			if came := node.Now().After(at); err != nil || came != c.comes || !came && machine.Now() != 0 {
+				t.Errorf("%s: after %v the node reads %v: %v", name, machine.Now(), node.Now(), err)
+			}
+		})
+	}
 }

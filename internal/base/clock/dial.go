@@ -1,9 +1,6 @@
 package clock
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// Tolerance is how far two clocks may differ and still agree.
@@ -24,8 +21,8 @@ type Reading struct {
 	Dispute Dispute `json:"dispute,omitempty"`
 	// Unsure says that the leader's wall clock has stepped forward since it last read the store's. It may have missed a pause, so it denies none.
 	Unsure bool `json:"unsure,omitempty"`
-	// Unconfirmed says that At goes back to a record of unknown age, and that no two witnesses have agreed on the time since.
-	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Origin names the cluster's clock, by the Unix millisecond at which it was first set. A reset begins another.
+	Origin int64 `json:"origin,omitempty"`
 	// StoreAhead, unless zero, is the most by which the store's clock was ahead when the leader last read it.
 	StoreAhead time.Duration `json:"storeAhead,omitempty"`
 	Jumps      *Jumps        `json:"jumps,omitempty"`
@@ -43,9 +40,7 @@ type Dispute string
 // The disputes.
 const (
 	Undisputed Dispute = ""
-	// Guessed means that the cluster's clock was set from the earlier of the two while they disagreed, or from an old record. It may be behind.
-	Guessed Dispute = "guessed"
-	// Deserted means that both have left the cluster's clock, and are not both back. It may be ahead, but not behind.
+	// Deserted means that both have been over Tolerance from the cluster's clock, and at least one still is.
 	Deserted Dispute = "deserted"
 )
 
@@ -79,8 +74,6 @@ type dial struct {
 	tick time.Duration
 	// lead is how much the dial has yet to lose.
 	lead time.Duration
-	// resumed says that At comes from a record of unknown age, and so is only a time that has passed.
-	resumed bool
 }
 
 func (d dial) isSet() bool { return !d.At.IsZero() }
@@ -100,41 +93,41 @@ func (d dial) within(s Span) dial {
 	if d.At.Before(s.From) {
 		d.At = s.From
 	}
-	d.lead, d.resumed = max(d.At.Sub(s.To), 0), false
+	d.lead = max(d.At.Sub(s.To), 0)
 	return d
 }
 
 // following is the rule of a node or a standby. Its wall clock can only refine what the leader says.
 func (d dial) following(told Reading, wall time.Time) dial {
-	d.Dispute = told.Dispute
+	d.Dispute, d.Origin = told.Dispute, told.Origin
 	return d.within(Span{told.At, told.At.Add(transit)}.narrowed(wall))
 }
 
 // leading is the rule of the leader. Of the dial, the store's clock and the wall clock, it goes by the one in the middle. So one wrong clock changes nothing.
-// A clock that is far from the dial bounds it on one side only, and the dial could drift as far. So it then goes by the other alone, if that is near.
+// Two clocks that are far from the dial and from each other agree on nothing, and leave it alone.
+// A clock that has left the dial bounds it on one side only, and the dial could drift as far. So it then goes by the other alone, if that is nearer.
 func (d dial) leading(store Span, wall time.Time) dial {
 	store = store.narrowed(wall)
 	early, late := store, instant(wall)
 	if wall.Before(store.From) {
 		early, late = late, early
 	}
-	// After a time without a leader the dial is no witness, but a clock that is behind even the dial is known to be wrong.
-	if d.resumed && d.At.Sub(early.To) > Tolerance && d.At.Before(late.From) {
-		return d.within(late)
+	if early.From.Sub(d.At) > Tolerance && late.From.Sub(early.To) > Tolerance {
+		d.Dispute, d.lead = Deserted, 0
+		return d
 	}
 	next := d.within(Span{early.From, late.To})
-	near := func(s Span) bool { return s.distance(next.At) <= Tolerance }
-	switch {
-	case near(early) && !near(late):
-		next = next.within(early)
-	case near(late) && !near(early):
-		next = next.within(late)
+	for _, limit := range []time.Duration{Tolerance, agreeWithin} {
+		if nearEarly, nearLate := early.distance(next.At) <= limit, late.distance(next.At) <= limit; nearEarly && !nearLate {
+			next = next.within(early)
+		} else if nearLate && !nearEarly {
+			next = next.within(late)
+		}
 	}
+	near := func(s Span) bool { return s.distance(next.At) <= Tolerance }
 	switch {
 	case near(early) && near(late):
 		next.Dispute = Undisputed
-	case !near(late) && (d.Dispute == Guessed || d.resumed && !near(early) || next.At.Sub(d.At) > Tolerance):
-		next.Dispute = Guessed
 	case !near(early) && !near(late) || d.Dispute != Undisputed:
 		next.Dispute = Deserted
 	}
@@ -174,42 +167,9 @@ func (d dial) afterStep(store Span, step time.Duration) dial {
 	return d
 }
 
-// vote returns the wall clock that the leader goes by: its own, or the median of its own and the hosts'. A tie goes to the earlier.
-// The median counts in a dispute, and also where several hosts show the leader to be wrong by too little to cause one.
-func (d dial) vote(own time.Time, hosts []time.Time) time.Time {
-	all := append([]time.Time{own}, hosts...)
-	slices.SortFunc(all, time.Time.Compare)
-	median := all[(len(all)-1)/2]
-	if off := median.Sub(own).Abs(); d.Dispute != Undisputed || len(hosts) > 1 && off > 2*transit && off <= Tolerance {
-		return median
-	}
-	return own
-}
-
-// confirmed is the rule of a leader whose dial comes from a record of unknown age. That lies between a slow clock and a right one just as
-// it does between a right one and a fast one, so the hosts take its place as the third witness. One host may share a wrong clock, and is not enough.
-func (d dial) confirmed(store Span, wall time.Time, hosts []time.Time) (_ dial, ok bool) {
-	const agree = 2 * transit
-	if store = store.narrowed(wall); store.distance(wall) <= agree {
-		return d, true
-	}
-	for _, s := range []Span{store, instant(wall)} {
-		backers := slices.DeleteFunc(slices.Clone(hosts), func(host time.Time) bool { return s.distance(host) > agree })
-		if len(backers) < 2 || 2*len(backers) <= len(hosts) {
-			continue
-		}
-		if d.At.Before(s.From) {
-			d = d.within(s)
-			d.Dispute = Undisputed
-		}
-		return d, true
-	}
-	return d, false
-}
-
 // forTimers is the wall clock, unless the dial shows that to be far ahead.
 func (d dial) forTimers(wall time.Time) time.Time {
-	if d.isSet() && d.Dispute != Guessed && wall.Sub(d.At) > Tolerance {
+	if d.isSet() && wall.Sub(d.At) > Tolerance {
 		return d.At
 	}
 	return wall

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"sluice.dev/sluice/internal/testkit"
 )
 
 const (
@@ -19,17 +17,6 @@ const (
 var noon = time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
 
 func reads(ahead time.Duration) dial { return dial{Reading: Reading{At: noon.Add(ahead)}} }
-
-func resumed(ahead time.Duration) dial {
-	d := reads(ahead)
-	d.resumed = true
-	return d
-}
-
-func guessed(d dial) dial {
-	d.Dispute = Guessed
-	return d
-}
 
 func deserted(d dial) dial {
 	d.Dispute = Deserted
@@ -54,32 +41,23 @@ func TestTheLeadersRule(t *testing.T) {
 		store, wall time.Duration
 		want        dial
 	}{
-		"the first start": {dial{}, 300 * ms, 300 * ms, reads(300 * ms)},
-		"the first start, with clocks a little apart": {dial{}, 0, 20 * time.Second, reads(0)},
-		"the first start, with the store ahead":       {dial{}, day, 0, guessed(reads(0))},
-		"the first start, with the leader behind":     {dial{}, 0, -day, guessed(reads(-day))},
-		"a guess stays one while the clocks differ":   {guessed(reads(0)), day, 0, guessed(reads(0))},
-		"a guess ends once they agree":                {guessed(reads(-day)), 0, 0, reads(0)},
-		"the store jumps ahead":                       {reads(0), day, 0, reads(0)},
-		"the store jumps back":                        {reads(0), -day, 0, reads(0)},
-		"the leader jumps ahead":                      {reads(400 * ms), 0, day, reads(400 * ms)},
-		"the leader jumps back":                       {reads(400 * ms), 0, -day, reads(400 * ms)},
-		"they jump apart":                             {reads(0), day, -day, deserted(reads(0))},
-		"both jump ahead, as after a pause":           {reads(0), day, day, reads(day)},
-		"both jump ahead, but not alike":              {reads(0), 2 * day, day, guessed(reads(day))},
-		"both jump back":                              {reads(0), -day, -day, deserted(losing(0, day))},
-		"the monotonic clock has run fast":            {reads(5 * ms), 0, 0, losing(5*ms, 5*ms)},
-		"it has run slow, beside a leader far behind": {reads(-6 * time.Second), 0, -day, reads(0)},
-		"it has run slow, beside a store far behind":  {reads(-6 * time.Second), -day, 0, reads(0)},
-		"it has run fast, beside a leader far ahead":  {reads(6 * time.Second), 0, day, losing(6*time.Second, 5*time.Second)},
-		"it has run fast, beside a store far ahead":   {reads(6 * time.Second), day, 0, losing(6*time.Second, 6*time.Second)},
-		"both are set right again":                    {deserted(losing(0, day)), 0, 0, reads(0)},
-		"a restart":                                   {resumed(-day), 0, 0, reads(0)},
-		"a quick restart, with the store ahead":       {resumed(-5 * time.Second), day, 0, reads(0)},
-		"a late restart, with the store ahead":        {resumed(-time.Hour), day, 0, guessed(reads(0))},
-		"a restart, with the store behind the record": {resumed(-time.Hour), -day, 0, reads(0)},
-		"a restart, with the leader behind it":        {resumed(-time.Hour), 0, -day, reads(0)},
-		"a restart, with both behind it":              {resumed(0), -day, -day, guessed(losing(0, day))},
+		"the store jumps ahead":                          {reads(0), day, 0, reads(0)},
+		"the store jumps back":                           {reads(0), -day, 0, reads(0)},
+		"the leader jumps ahead":                         {reads(400 * ms), 0, day, reads(400 * ms)},
+		"the leader jumps back":                          {reads(400 * ms), 0, -day, reads(400 * ms)},
+		"they jump apart":                                {reads(0), day, -day, deserted(reads(0))},
+		"both jump ahead, as after a pause":              {reads(0), day, day, reads(day)},
+		"both jump ahead, but not alike":                 {reads(0), 2 * day, day, deserted(reads(0))},
+		"both jump back":                                 {reads(0), -day, -day, deserted(losing(0, day))},
+		"the monotonic clock has run fast":               {reads(5 * ms), 0, 0, losing(5*ms, 5*ms)},
+		"it has run slow, beside a leader far behind":    {reads(-6 * time.Second), 0, -day, reads(0)},
+		"it has run slow, beside a store far behind":     {reads(-6 * time.Second), -day, 0, reads(0)},
+		"it has run fast, beside a leader far ahead":     {reads(6 * time.Second), 0, day, losing(6*time.Second, 5*time.Second)},
+		"it has run fast, beside a store far ahead":      {reads(6 * time.Second), day, 0, losing(6*time.Second, 6*time.Second)},
+		"it has run fast, beside a store a little ahead": {reads(time.Second), 30 * time.Second, 0, losing(time.Second, time.Second)},
+		"both are set right again":                       {deserted(losing(0, day)), 0, 0, reads(0)},
+		"a carried time that missed a pause":             {reads(-time.Hour), 0, 0, reads(0)},
+		"one that is disputed, with one clock back":      {deserted(reads(0)), day, 0, deserted(reads(0))},
 	} {
 		if got := c.was.leading(dated(c.store), noon.Add(c.wall)); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
@@ -87,24 +65,6 @@ func TestTheLeadersRule(t *testing.T) {
 	}
 	if got := reads(0).leading(Span{}, noon.Add(time.Hour)); got != reads(time.Hour) {
 		t.Errorf("beside a store that tells no time, got %+v", got)
-	}
-}
-
-func TestTheHostsSettleADispute(t *testing.T) {
-	behind := noon.Add(-day)
-	for name, c := range map[string]struct {
-		was   dial
-		hosts []time.Time
-		want  dial
-	}{
-		"two hosts agree with the store":    {guessed(reads(-day)), []time.Time{noon, noon}, reads(0)},
-		"one may share the store's clock":   {guessed(reads(-day)), []time.Time{noon}, guessed(reads(-day))},
-		"most agree with the leader":        {guessed(reads(-day)), []time.Time{noon, behind}, guessed(reads(-day))},
-		"there is no dispute to be settled": {reads(-day), []time.Time{noon, noon}, reads(-day)},
-	} {
-		if got := c.was.leading(dated(0), c.was.vote(behind, c.hosts)); got != c.want {
-			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
-		}
 	}
 }
 
@@ -136,7 +96,6 @@ func TestTimersGoByTheWallClockUnlessItIsFarAhead(t *testing.T) {
 		"a little ahead":       {reads(0), 30 * time.Second, 30 * time.Second},
 		"far behind":           {reads(0), -day, -day},
 		"far ahead":            {reads(0), day, 0},
-		"ahead of a guess":     {guessed(reads(-day)), 0, 0},
 		"before the first set": {dial{}, day, day},
 	} {
 		if got := c.dial.forTimers(noon.Add(c.wall)).Sub(noon); got != c.want {
@@ -162,6 +121,7 @@ func TestOneClockThatJumpsAboutMovesNoCalendar(t *testing.T) {
 		quiet := slog.New(slog.DiscardHandler)
 		leader, node := NewCalendar(System(), wall(leaderHost), quiet), NewCalendar(System(), wall(nodeHost), quiet)
 		var last time.Time
+		leader.Resume(Reading{}, leader.Wall())
 		for range 10_000 {
 			date := wall(store)().Truncate(time.Second)
 			leader.Lead(Span{date, date.Add(time.Second)})
@@ -190,26 +150,14 @@ func TestATimerThatIsSetFromAWrongClockKeepsItsDistance(t *testing.T) {
 	}
 }
 
-func TestTwoHostsAndTheStoreOutvoteALeaderThatIsALittleBehind(t *testing.T) {
-	const behind = -17 * time.Second
-	for want, hosts := range map[time.Duration][]time.Time{0: {noon, noon}, behind: {noon}} {
-		if got := reads(behind).leading(dated(0), reads(behind).vote(noon.Add(behind), hosts)); got != reads(want) {
-			t.Errorf("with %d hosts, got %+v", len(hosts), got)
-		}
-	}
-	if got := reads(0).leading(dated(0), reads(0).vote(noon, []time.Time{noon.Add(-behind), noon.Add(-behind)})); got != reads(0) {
-		t.Errorf("the hosts alone have moved the clock to %+v", got)
-	}
-}
-
 func TestAHostThatIsAheadFiresNoTimerEarlyWhileTheClusterOutvotesTwoClocks(t *testing.T) {
 	for name, wall := range map[string]time.Duration{"both went back": -day, "they went apart": day} {
 		leader := reads(0)
-		for _, hosts := range [][]time.Time{nil, nil, {noon, noon}} {
-			leader = leader.leading(dated(-day), leader.vote(noon.Add(wall), hosts))
+		for range 3 {
+			leader = leader.leading(dated(-day), noon.Add(wall))
 			ahead := noon.Add(95 * time.Second)
 			if got := reads(0).following(leader.Reading, ahead).forTimers(ahead); !got.Equal(noon) {
-				t.Errorf("%s, with %d hosts: timers are %v ahead", name, len(hosts), got.Sub(noon))
+				t.Errorf("%s: timers are %v ahead", name, got.Sub(noon))
 			}
 		}
 	}
@@ -217,17 +165,10 @@ func TestAHostThatIsAheadFiresNoTimerEarlyWhileTheClusterOutvotesTwoClocks(t *te
 
 func TestAStoreThatIsBehindFromTheStartHoldsUpNoTimer(t *testing.T) {
 	c := Local()
+	c.Resume(Reading{}, c.Wall())
 	c.Lead(dateAhead(-day))
 	due, err := c.Meant(t.Context(), time.Now().Add(time.Hour))
 	if left := due.Round(0).Sub(c.ForTimers()); err != nil || left.Round(10*time.Minute) != time.Hour {
 		t.Errorf("a timer for an hour from now has %v to wait: %v", left, err)
 	}
-}
-
-// The readings are those of the test above, but here the store is right.
-func TestK2_3AHostThatIsAheadOfAGuessFiresTimersEarly(t *testing.T) {
-	c := Local()
-	c.Lead(dateAhead(-day))
-	early := c.ForTimers().Sub(time.Now().Round(0).Add(-day))
-	testkit.KnownIssue(t, early > Tolerance, "a timer for a date fires %v early", early)
 }

@@ -35,13 +35,13 @@ type corrections struct {
 // System returns a clock of this machine. Making one takes a system call, and reading it takes none.
 func System() Clock {
 	origin := time.Now()
-	booted := uptime()
+	booted := Uptime()
 	return newSystem(machine{
 		quick: func() (awake, wall time.Duration) {
 			now := time.Now()
 			return now.Sub(origin), time.Duration(now.UnixNano() - origin.UnixNano())
 		},
-		uptime: func() time.Duration { return uptime() - booted },
+		uptime: func() time.Duration { return Uptime() - booted },
 	})
 }
 

@@ -42,9 +42,9 @@ func TestWhatEachReadingCounts(t *testing.T) {
 }
 
 func TestTheKernelsUptimeRuns(t *testing.T) {
-	before := uptime()
+	before := Uptime()
 	time.Sleep(10 * time.Millisecond)
-	if passed := uptime() - before; passed < 9*time.Millisecond {
+	if passed := Uptime() - before; passed < 9*time.Millisecond {
 		t.Errorf("%s passed in a sleep of 10 ms", passed)
 	}
 }

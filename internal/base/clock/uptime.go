@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func uptime() time.Duration {
+// Uptime is the time since the machine booted, suspensions included. It takes a system call.
+func Uptime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(uptimeClock, &t) // It fails only for an unknown clock.
 	return time.Duration(t.Nano())

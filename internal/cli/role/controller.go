@@ -89,6 +89,9 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		AskURL:     controller.AskURL,
 		NodeClient: nodeClient,
 		Pulse:      func(ctx context.Context, addr string) (host.Vitals, error) { return host.Pulse(ctx, pulses, addr) },
+		CarriedTime: func(ctx context.Context, addr string) (clock.Reading, error) {
+			return host.CarriedTime(ctx, peers, addr)
+		},
 		Sound: func(ctx context.Context, addr string, hostAddrs []string) ([]slowhost.Reading, error) {
 			return rpc.Call[[]slowhost.Reading](ctx, peers, addr, controller.SoundPath, hostAddrs)
 		},

@@ -75,7 +75,7 @@ func coldShare(f fleet.Fleet) int64 {
 func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cellops.Weight, _ error) {
 	f, err := s.bulkFleet(c.Fleet)
 	if err == nil && !c.Order.At.IsZero() {
-		err = f.AcrossJumps(s.Controller.Time()).CheckPoint(cellops.Point{At: c.Order.At}, s.now())
+		err = s.checkTime(ctx, f, cellops.Point{At: c.Order.At})
 	}
 	if err != nil {
 		return w, err

@@ -150,7 +150,7 @@ func atHolder[T any](ctx context.Context, s *server, c CellRef, call func(contex
 		err = s.checkPin(c, c.Fleet)
 	}
 	if err == nil {
-		err = s.checkPoint(c)
+		err = s.checkPoint(ctx, c)
 	}
 	if err != nil {
 		return result, err

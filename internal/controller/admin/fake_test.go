@@ -269,6 +269,10 @@ func (c fakeController) Record(_ context.Context, name string, e fleet.Event) er
 	return nil
 }
 
+func (fakeController) AwaitTime(context.Context, time.Time) error { return nil }
+
+func (fakeController) UnknownTime() string { return "" }
+
 func (c fakeController) Time() clock.Reading {
 	return clock.Reading{At: time.Now().Add(time.Duration(c.ahead.Load()))}
 }

@@ -200,7 +200,7 @@ func restoredCell(r fleet.RestoreStatus) (RestoredCell, error) {
 }
 
 // checkPoint refuses what a node cannot: it knows neither the fleet's newest release nor its age.
-func (s *server) checkPoint(c CellRef) error {
+func (s *server) checkPoint(ctx context.Context, c CellRef) error {
 	if c.Past.IsZero() {
 		return nil
 	}
@@ -208,11 +208,19 @@ func (s *server) checkPoint(c CellRef) error {
 	if err != nil {
 		return err
 	}
-	if f = f.AcrossJumps(s.Controller.Time()); c.Past.BeforeRelease == 0 {
-		return f.CheckPoint(c.Past, s.now())
+	if c.Past.BeforeRelease == 0 {
+		return s.checkTime(ctx, f, c.Past)
 	}
-	_, err = f.RestoreScope(cellops.Scope{Point: c.Past}, s.now())
+	_, err = f.AcrossJumps(s.Controller.Time()).RestoreScope(cellops.Scope{Point: c.Past}, s.now())
 	return err
+}
+
+// checkTime is checkPoint for a point that names no release.
+func (s *server) checkTime(ctx context.Context, f fleet.Fleet, p cellops.Point) error {
+	if err := s.Controller.AwaitTime(ctx, p.At); err != nil {
+		return err
+	}
+	return f.AcrossJumps(s.Controller.Time()).CheckPoint(p, s.now())
 }
 
 // targetOf adds what a node must know to show a cell as a restore would make it.

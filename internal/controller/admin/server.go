@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -49,6 +50,10 @@ type Controller interface {
 	Traffic(name string) (chart.Traffic, error)
 	// Time is the cluster's.
 	Time() clock.Reading
+	// AwaitTime returns once a time has come, or a fresh reading of the store's clock has shown that it is in the future.
+	AwaitTime(ctx context.Context, at time.Time) error
+	// UnknownTime says why the controller takes no seat although one is free, or is empty.
+	UnknownTime() string
 	Hosts() ([]fleet.HostStatus, error)
 	Drain(ctx context.Context, host string, drained bool) error
 	// Holders wakes the fleet if it sleeps. If some ranges are named, it may leave out the rest.

@@ -24,7 +24,7 @@ func (u unguarded) Put(ctx context.Context, key string, data []byte, when bucket
 func TestALeaderTellsBetweenRenewalsThatAnUnguardedStoreWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, objects := t.Context(), unguarded{bucket.NewMemory()}
-		term := testkit.Must(Campaign(ctx, record.Store{Bucket: objects, Clock: clock.System()}, clock.Local(), cluster.Leader{}, func(cluster.Leader) {}, rightStore))
+		term := testkit.Must(Campaign(ctx, record.Store{Bucket: objects, Clock: clock.System()}, Timekeeper{Calendar: clock.Local()}, cluster.Leader{}, func(cluster.Leader) {}, rightStore))
 		older := testkit.Must(objects.Get(ctx, cluster.LeaderKey))
 		go func() { _ = term.Hold(ctx) }() // It ends with the test.
 		time.Sleep(renewEvery * 3 / 2)

@@ -24,7 +24,7 @@ func TestSERVE23AControllerThatWasPausedInItsWritesTakesOverLate(t *testing.T) {
 		campaign := func(p *world.Process) record.Store {
 			s := record.Store{Bucket: bucket.Gauged(world.RemoteBucket{From: p, To: store, Bucket: objects}, p), Clock: p}
 			go func() {
-				if term, err := Campaign(p.Context(), s, clock.Local(), cluster.Leader{}, func(cluster.Leader) {}, rightStore); err == nil {
+				if term, err := Campaign(p.Context(), s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{}, func(cluster.Leader) {}, rightStore); err == nil {
 					terms.Add(1)
 					_ = term.Hold(p.Context())
 				}

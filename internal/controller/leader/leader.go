@@ -57,8 +57,8 @@ type Term struct {
 //
 // An empty or older store has a seat that looks free. So before it takes a seat it calls checkStore, and fails if that does.
 //
-// It keeps calendar by the leader's, and the term keeps it by the store's clock.
-func Campaign(ctx context.Context, s record.Store, calendar *clock.Calendar, self cluster.Leader, seen func(cluster.Leader), checkStore func(context.Context) error) (*Term, error) {
+// It keeps the calendar by the leader's, and the term keeps it by the store's clock. It takes no seat while the time is unknown.
+func Campaign(ctx context.Context, s record.Store, keeper Timekeeper, self cluster.Leader, seen func(cluster.Leader), checkStore func(context.Context) error) (*Term, error) {
 	var last record.Record[seat]
 	var stillSince time.Duration
 	reads := pace{gauge: s.Bucket.Gauge()}
@@ -69,9 +69,9 @@ func Campaign(ctx context.Context, s record.Store, calendar *clock.Calendar, sel
 			return nil, err
 		}
 		now, moved := s.Clock.Now(), found.Revision != last.Revision
-		if calendar.Resume(found.Value.Clock); moved && !first && found.Value.Name != "" {
+		if moved && !first && found.Value.Name != "" {
 			seen(found.Value.Leader)
-			calendar.Follow(found.Value.Clock)
+			keeper.Calendar.Follow(found.Value.Clock)
 		}
 		// The leader cannot renew while the store is away, and is not to blame for that.
 		if moved || now-asked > reads.usual()+hiccup {
@@ -84,9 +84,14 @@ func Campaign(ctx context.Context, s record.Store, calendar *clock.Calendar, sel
 			if err := checkStore(ctx); err != nil {
 				return nil, err
 			}
+			if known, err := keeper.findTime(ctx, s, self.Name, found.Value.Clock); err != nil {
+				return nil, err
+			} else if !known {
+				continue
+			}
 			next := self
 			next.Epoch = self.Epoch + 1
-			t := &Term{Leader: next, store: s, calendar: calendar, pace: reads, renewed: s.Clock.Wary(), steadySince: now, grace: reads.grace(now)}
+			t := &Term{Leader: next, store: s, calendar: keeper.Calendar, pace: reads, renewed: s.Clock.Wary(), steadySince: now, grace: reads.grace(now)}
 			t.unguarded, err = bucket.Unguarded(ctx, func(ctx context.Context) (err error) {
 				t.seat, err = t.swap(ctx, s, found, seat{Leader: next, Grace: t.grace})
 				return err

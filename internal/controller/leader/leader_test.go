@@ -30,7 +30,7 @@ func elect(t *testing.T, test func(t *testing.T, w *world.World, store *world.Pr
 			c := &candidate{Process: w.Spawn(name, name)}
 			s := record.Store{Bucket: world.RemoteBucket{From: c.Process, To: store, Bucket: objects}, Clock: c}
 			go func() {
-				if c.term, c.ended = Campaign(c.Context(), s, clock.Local(), cluster.Leader{Member: cluster.Member{Name: name}}, func(cluster.Leader) {}, rightStore); c.ended == nil {
+				if c.term, c.ended = Campaign(c.Context(), s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{Member: cluster.Member{Name: name}}, func(cluster.Leader) {}, rightStore); c.ended == nil {
 					c.ended = c.term.Hold(c.Context())
 				}
 			}()
@@ -115,14 +115,14 @@ func TestATermIsSteadyAndCanBeTakenOverOnAnyStoreThatWorks(t *testing.T) {
 				s, ignore := record.Store{Bucket: store, Clock: store.clock}, func(cluster.Leader) {}
 				life, kill := context.WithCancel(t.Context())
 				defer kill()
-				first, err := Campaign(life, s, clock.Local(), cluster.Leader{}, ignore, rightStore)
+				first, err := Campaign(life, s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{}, ignore, rightStore)
 				if err != nil {
 					t.Fatal(err)
 				}
 				go func() { _ = first.Hold(life) }()
 				var second atomic.Pointer[Term]
 				go func() {
-					won, _ := Campaign(t.Context(), s, clock.Local(), cluster.Leader{}, ignore, rightStore)
+					won, _ := Campaign(t.Context(), s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{}, ignore, rightStore)
 					second.Store(won)
 				}()
 				time.Sleep(10 * time.Second)
@@ -154,7 +154,7 @@ func TestAStandbyNamesOnlyALeaderThatItSeesRenew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}
 		for _, name := range []string{"original", "copy"} {
-			_, err := Campaign(t.Context(), s, clock.Local(), cluster.Leader{Member: cluster.Member{Name: name}}, func(l cluster.Leader) {
+			_, err := Campaign(t.Context(), s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{Member: cluster.Member{Name: name}}, func(l cluster.Leader) {
 				if l.Name != "" {
 					t.Errorf("%s would send operators to %s", name, l.Name)
 				}
@@ -170,7 +170,7 @@ func rightStore(context.Context) error { return nil }
 
 func TestNobodyLeadsOnAStoreThatIsBehind(t *testing.T) {
 	s := record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}
-	_, err := Campaign(t.Context(), s, clock.Local(), cluster.Leader{}, func(cluster.Leader) {}, func(context.Context) error { return bucket.ErrBehind })
+	_, err := Campaign(t.Context(), s, Timekeeper{Calendar: clock.Local()}, cluster.Leader{}, func(cluster.Leader) {}, func(context.Context) error { return bucket.ErrBehind })
 	if written, _ := s.List(t.Context(), "", ""); !errors.Is(err, bucket.ErrBehind) || len(written) > 0 {
 		t.Errorf("the campaign ended with %v, and wrote %v", err, written)
 	}

@@ -101,6 +101,11 @@ func (r *historian) gather(ctx context.Context, s subject) (snapshot, error) {
 
 // consult calls read with the volumes that reach back to a point, or with all if that is nil.
 func (r *historian) consult(ctx context.Context, s subject, at *cellops.Point, read func(snapshot) error) error {
+	if at != nil && !at.IsExact() {
+		if err := r.archivist.Calendar.Await(ctx, at.At); err != nil {
+			return err
+		}
+	}
 	for try := 1; ; try++ {
 		d, err := r.gather(ctx, s)
 		if err == nil && at != nil {

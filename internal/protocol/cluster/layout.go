@@ -4,6 +4,8 @@ package cluster
 const (
 	// LeaderKey holds a Leader.
 	LeaderKey = "meta/leader"
+	// TrustedClockKey holds an operator's word on which clock is right, until a controller has acted on it.
+	TrustedClockKey = "meta/trusted-clock"
 	// FleetsPrefix, followed by a fleet's name, holds its record.
 	FleetsPrefix = "meta/fleets/"
 	// NamesPrefix, followed by the same, holds a mark while the fleet exists. It tells a lost record from none, and has its last revision.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/outbound"
@@ -43,6 +44,8 @@ type WatchOrder struct {
 	Order
 	Known uint64        `json:"known"`
 	Wait  time.Duration `json:"wait"`
+	// Clock is the cluster's time, which the host carries on for the next leader.
+	Clock clock.Reading `json:"clock,omitzero"`
 }
 
 // RollOrder names the nodes of a roll call.
@@ -117,8 +120,6 @@ type State struct {
 	Processes     []Process `json:"processes"`
 	// LogNext has, by the name of a node that is not confined, a slot below which its black box says that its log was saved. It changes without Version.
 	LogNext map[string]uint64 `json:"logNext,omitempty"`
-	// Time is what the host's wall clock reads.
-	Time time.Time `json:"time,omitzero"`
 }
 
 // Process is a node on a host.

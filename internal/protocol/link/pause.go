@@ -29,14 +29,14 @@ type wireClock struct {
 
 func (c *wireClock) now() time.Duration { return c.own() + time.Duration(c.gained.Load()) }
 
-// catchUp reports whether the clock was behind the reading that a request expects. Only the link's reader may call it.
-func (c *wireClock) catchUp(expected time.Duration) bool {
+// catchUp returns how far the clock was behind the reading that a request expects, or zero. Only the link's reader may call it.
+func (c *wireClock) catchUp(expected time.Duration) time.Duration {
 	lost := expected - c.now()
 	if expected == 0 || lost < leastPause {
-		return false
+		return 0
 	}
 	c.gained.Add(int64(lost))
-	return true
+	return lost
 }
 
 // deadline converts a moment on this clock to the process's own.

@@ -27,7 +27,7 @@ func newPausable(t *testing.T, wallAhead time.Duration) *pausable {
 	s := Mount(mux, p, Limits{})
 	s.wall = func() time.Time { return time.Now().Add(wallAhead - time.Duration(p.lost.Load())) }
 	s.uptime = func() time.Duration { return uptime.Now() - time.Duration(p.lost.Load()) + time.Hour }
-	s.OnPause = func() { p.pauses.Add(1) }
+	s.OnPause = func(time.Duration) { p.pauses.Add(1) }
 	go func() { _ = rpc.Serve(t.Context(), listener, credentials, mux) }()
 	return p
 }
@@ -79,7 +79,7 @@ func TestADelayIsNoPause(t *testing.T) {
 	var l link
 	node := wireClock{own: uptime.Now}
 	for _, delay := range []time.Duration{time.Second, 0, time.Minute, time.Millisecond} {
-		if l.note(frame{kind: kindPing, stamp: node.now() - delay}); node.catchUp(l.nodeNow()) {
+		if l.note(frame{kind: kindPing, stamp: node.now() - delay}); node.catchUp(l.nodeNow()) != 0 {
 			t.Errorf("a frame that took %v passed for a pause", delay)
 		}
 	}

@@ -43,7 +43,7 @@ type Limits struct {
 type Server struct {
 	// OnPause, unless nil, is called when a request shows that this machine's clocks may have stood still, and
 	// before that request or any later one of its link begins. It must not wait. Set it before the first link opens.
-	OnPause func()
+	OnPause func(lost time.Duration)
 	// TooLarge, unless nil, answers a request whose body is over Limits.BodyBytes, and is not read. Set it before the first link opens.
 	TooLarge func(*Request) *Response
 	// Renew, unless nil, returns once the store has shown that the node was not fenced when it was called. Set it before the first link opens.
@@ -191,8 +191,10 @@ func (s *Server) start(w *wire, f frame) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := w.open(f.call, cancel)
 	request, err := decodeRequest(f.head)
-	if err == nil && w.clock.catchUp(request.expected) && s.OnPause != nil {
-		s.OnPause()
+	if err == nil {
+		if lost := w.clock.catchUp(request.expected); lost != 0 && s.OnPause != nil {
+			s.OnPause(lost)
+		}
 	}
 	s.workers.Go(func() {
 		defer w.forget(c)

@@ -13,6 +13,6 @@ func TestOneHandlerHarmsOthersInAGuestWithoutEachSafeguard(t *testing.T) {
 		{"moving the events that a stalled guest keeps waiting", "e.isMovable()", "false", "TestAHandlerThatKeepsTheThreadHarmsOnlyItself"},
 		{"freeing a guest from a statement that waits for the store", "l.Wanted", "false", "TestStatementsThatWaitForTheStoreHoldUpNoOtherCell"},
 		{"stopping a task's loop without ending its guest", "s.Bystanders > 0", "false", "TestWhatBecomesOfALanesGuests"},
-		{"one guest at a time has a memo", "old != g", "g == nil", "TestAMemoAlwaysAgreesWithItsCell"},
+		{"one guest at a time has a memo", "b.guest != e.guest", "false", "TestAMemoAlwaysAgreesWithItsCell"},
 	})
 }

@@ -9,7 +9,7 @@
  * - `no-on-ask`: the release of the cell that was asked has no `onAsk`.
  * - `feed-full`: the cell has too many entries that the feed's consumer has yet to take.
  * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
- * - `ended`: the handler has returned, or it or the `transactionSync` that began the code has been undone.
+ * - `ended`: the handler has returned, or has been undone.
  * - `failed`: anything else. The message says what.
  */
 export type ErrorCode =

@@ -48,6 +48,7 @@ func (d *Direct) Query(query string, args []driver.NamedValue, script bool) (*Ro
 		var ran driver.Result
 		ran, err = (&appConn{r.statement.access}).ExecContext(context.Background(), query, nil)
 		r.result, _ = ran.(result)
+		r.writes = true
 	}
 	r.row = make([]any, len(r.columns))
 	return r, err

@@ -5,8 +5,6 @@ import (
 	"compress/gzip"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +13,6 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
-	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
@@ -183,30 +180,6 @@ func TestAnAppThatCannotLoadSaysWhy(t *testing.T) {
 	})
 }
 
-func TestAReleaseThatSpeaksTheFirstVersionStillRuns(t *testing.T) {
-	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
-		dir := tsapp.Copy(t, "parts")
-		for _, edit := range [][3]string{
-			{"wire.js", "version = 2", "version = 1"},
-			{"sql.js", `.flag(wanted === "changes")`, ""},
-			{"sql.js", "writes = reply.flag()", "writes = false"},
-			{"thread.js", ".text(cell).flag(rehearsing)", ""},
-		} {
-			path := "node_modules/sluice/dist/guest/" + edit[0]
-			before, after, found := strings.Cut(string(Must(os.ReadFile(filepath.Join(dir, path)))), edit[1])
-			if !found {
-				t.Fatalf("%s has no %s", path, edit[1])
-			}
-			tsapp.Write(dir, path, before+edit[2]+after)
-		}
-		r := emptyRig(t)
-		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		r.Expect(r.call("a", "checked", "savepoints"), "200 ok")
-		r.Expect(r.call("a", "print", ""), "200 ok")
-		r.awaitOutput(`msg="Error: no stock" cell=a`)
-	})
-}
-
 func TestAnAppMayHaveACycleOfImportsAndAWorkerThread(t *testing.T) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)
@@ -360,24 +333,6 @@ func TestAScriptForBrowsersLoadsItsModulesInOrder(t *testing.T) {
 	})
 }
 
-func TestAMemoThatIsBuiltFromAnotherKeepsNoUndoneChange(t *testing.T) {
-	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
-		dir := tsapp.New(t)
-		tsapp.Write(dir, "src/index.ts", `export default { migrations: ["CREATE TABLE t (n); INSERT INTO t VALUES (100)"], fetch(request, cell) {
-			const first = () => cell.memo("first", () => cell.memo("all", () => cell.sql.all("SELECT n FROM t"))[0]);
-			cell.sql.run("UPDATE t SET n = n");
-			if (request.url.endsWith("transaction")) try { cell.transactionSync(() => { first().n++; throw new Error("on purpose"); }); } catch {}
-			if (request.url.endsWith("savepoint")) { cell.sql.run("SAVEPOINT s"); first().n++; cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s"); }
-			return Response.json(first().n);
-		} };`)
-		r := emptyRig(t)
-		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		for _, path := range []string{"load", "transaction", "load", "savepoint"} {
-			r.Expect(r.call("a", path, ""), "200 100")
-		}
-	})
-}
-
 func TestForgettingAMemoLeavesThoseThatWereBuiltFromIt(t *testing.T) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)
@@ -386,35 +341,6 @@ func TestForgettingAMemoLeavesThoseThatWereBuiltFromIt(t *testing.T) {
 			const held = built();
 			cell.forget("source");
 			return Response.json(built() === held);
-		} };`)
-		r := emptyRig(t)
-		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		r.Expect(r.call("a", "", ""), "200 true")
-	})
-}
-
-func TestDATA6AnIndexKeepsNoChangeToItsSourceThatSQLHasUndone(t *testing.T) {
-	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
-		dir := tsapp.New(t)
-		tsapp.Write(dir, "src/index.ts", `export default { fetch(_, cell) {
-			const all = () => cell.memo("all", () => [{ n: 100 }]), first = () => cell.memo("first", () => all()[0]);
-			first();
-			cell.sql.run("SAVEPOINT s"); all()[0].n++; cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
-			return Response.json(first().n);
-		} };`)
-		r := emptyRig(t)
-		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
-		testkit.KnownIssue(t, string(r.Expect(r.call("a", "", ""), "200").Body) != "100", "the index has the undone change")
-	})
-}
-
-func TestAnUndoneIndexLeavesTheHandlerItsSource(t *testing.T) {
-	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
-		dir := tsapp.New(t)
-		tsapp.Write(dir, "src/index.ts", `export default { fetch(_, cell) {
-			const all = () => cell.memo("all", () => [{}]), first = () => cell.memo("first", () => all()[0]), held = all();
-			cell.sql.run("SAVEPOINT s"); first(); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
-			return Response.json(first() === held[0]);
 		} };`)
 		r := emptyRig(t)
 		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))

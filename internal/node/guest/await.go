@@ -69,7 +69,7 @@ func (e *event) takeAwait(f *wire.Frame) error {
 			a.asking, a.dropQuestions = context.WithCancel(ctx)
 		}
 		ctx = a.asking
-		if e.guest.version > wire.FirstVersion && f.Flag() {
+		if f.Flag() {
 			ctx = app.Raced(ctx)
 		}
 	case "transact":

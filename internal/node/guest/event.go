@@ -55,6 +55,9 @@ type event struct {
 	answered  *app.Outcome
 	cursors   cursors
 	awaits    awaits
+	// bag has the memos that the event uses. undos is what their Memory counted when it last asked for one by its key.
+	bag   *bag
+	undos int64
 }
 
 func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) *event {
@@ -130,6 +133,7 @@ func (e *event) close() (app.Outcome, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.closed = true
+	e.leaveBag()
 	if e.Kind == app.OnAdmit && e.answering && errors.Is(e.failure, app.ErrAgain) { // No transaction would undo that answer.
 		if e.answered != nil {
 			return *e.answered, nil
@@ -216,7 +220,7 @@ func (e *event) serve(f *wire.Frame) []byte {
 	case e.closed, e.host == nil:
 		err = errEnded
 	case f.Type == wire.Query:
-		err = e.cursors.query(e.host, e.guest.version, f, w)
+		err = e.cursors.query(e.host, f, w)
 	case f.Type == wire.More:
 		err = e.cursors.more(f.Uint(), w)
 	case f.Type == wire.Effect:

@@ -34,7 +34,7 @@ func (r *rig) beside(harm func()) {
 func TestAHandlerThatFailsHarmsOnlyItself(t *testing.T) {
 	inRig(t, func(t *testing.T, r *rig) {
 		r.beside(func() {
-			for _, name := range []string{"throw", "exit", "kill", "reject", "throw-in-callback", "forget-await", "recurse", "overlap", "endless-answer"} {
+			for _, name := range []string{"throw", "exit", "kill", "reject", "throw-in-callback", "forget-await", "recurse", "open-savepoint", "endless-answer"} {
 				if got := Describe(<-r.Attempt(r.call(name, name, ""))); !strings.HasPrefix(got, "500 ") || strings.Contains(got, "secret") {
 					t.Errorf("%s: got %s", name, got)
 				}

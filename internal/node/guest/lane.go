@@ -13,8 +13,8 @@ type lane struct {
 	// guests are in the order in which they were started.
 	guests  []*guest
 	waiting []*event
-	// memos has the one that each cell used last, if a guest of the lane has that.
-	memos map[string]*memo
+	// bags has the one that each cell used last, if a guest of the lane has that.
+	bags map[string]*bag
 	// least is how many guests are kept, besides those that are stalled or retired.
 	least int
 
@@ -32,8 +32,8 @@ func (l *lane) enqueue(e *event) {
 		e.finish(app.Outcome{}, app.ErrProcessLost)
 		return
 	}
-	if m := l.memos[e.cell]; m != nil {
-		e.home = m.guest
+	if b := l.bags[e.cell]; b != nil {
+		e.home = b.guest
 	}
 	if e.Arrived.IsZero() {
 		e.Arrived = time.Now()

@@ -68,8 +68,9 @@ func (r *Runtime) failedToStart(l *lane, err error) {
 
 // greet takes in a guest's first frame.
 func (g *guest) greet(f *wire.Frame) error {
-	if g.version = f.Uint(); g.version < wire.FirstVersion || g.version > wire.Version {
-		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host version %d: use the package of the cluster's version of Sluice", g.version, wire.Version)
+	if g.version = f.Uint(); g.version < wire.OldestVersion || g.version > wire.Version {
+		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host versions %d to %d: "+
+			"with the cluster's version of Sluice, run `sluice init --library` and `npm install` in the app's folder, and deploy it again", g.version, wire.OldestVersion, wire.Version)
 	}
 	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true}, f.Texts()
 	if err := f.Finish(); err != nil {

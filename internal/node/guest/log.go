@@ -27,10 +27,8 @@ func (g *guest) log(f *wire.Frame) {
 }
 
 // readSubject takes the last fields of a frame whose event the node may have forgotten. It needs Runtime.mu.
-func (g *guest) readSubject(f *wire.Frame) (subject app.Subject) {
-	if g.version > wire.FirstVersion {
-		subject = app.Subject{Cell: f.Text(), Rehearsed: f.Flag()}
-	}
+func (g *guest) readSubject(f *wire.Frame) app.Subject {
+	subject := app.Subject{Cell: f.Text(), Rehearsed: f.Flag()}
 	if past := g.recall(f.Event); past.id == f.Event {
 		return past.Subject
 	}

@@ -1,15 +1,25 @@
 package guest_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
 // withAccount serves an app whose handler has the given body. Its memos have one row, and an index has the same object.
 func withAccount(t *testing.T, body string, test func(*testing.T, *rig)) {
+	withAccountIn(t, func(string) {}, body, test)
+}
+
+// withAccountIn lets edit change the app's folder first.
+func withAccountIn(t *testing.T, edit func(dir string), body string, test func(*testing.T, *rig)) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)
 		tsapp.Write(dir, "src/index.ts", `
@@ -18,11 +28,13 @@ func withAccount(t *testing.T, body string, test func(*testing.T, *rig)) {
 			const add = (cell, account) => cell.sql.run("UPDATE account SET n = ?", ++account.n);
 			const pay = (task) => task.transact((cell) => void add(cell, all(cell)[0]));
 			export default { migrations: ["CREATE TABLE account (n); INSERT INTO account VALUES (0); CREATE TABLE other (n)"], tasks: { pay }, onResult() {},
+				readOnly: (request) => request.headers.has("only-reads"),
 				async fetch(request, cell) {
 					const path = request.url.split("/").pop();
 					if (path !== "balance") { `+body+` }
 					return Response.json(cell.sql.get("SELECT n FROM account").n);
 				} };`)
+		edit(dir)
 		r := emptyRig(t)
 		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
 		test(t, r)
@@ -61,15 +73,6 @@ func TestAnIndexThatClosesOverAMemoKeepsItsObjects(t *testing.T) {
 	})
 }
 
-func TestARollbackReloadsAMemoWhoseLoadMissedTheTable(t *testing.T) {
-	withAccount(t, `const lazy = () => { const m = cell.memo("lazy", () => (cell.sql.all("SELECT n FROM other"), {})); return (m.account ??= cell.sql.get("SELECT n FROM account")); };
-		lazy();
-		cell.sql.run("SAVEPOINT s"); add(cell, lazy()); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s");
-		add(cell, lazy());`, func(_ *testing.T, r *rig) {
-		r.Expect(r.call("a", "", ""), "200 1")
-	})
-}
-
 // A request may go to a spare guest. So each guest's first one loads the memos, and each has a new cell, so that no memo moves.
 func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
 	withAccount(t, `if (!globalThis.source) {
@@ -88,16 +91,6 @@ func TestAMemoDoesNotKeepAForgottenSourceInMemory(t *testing.T) {
 	})
 }
 
-func TestDATA61AnUnrelatedSavepointLeavesTheHandlerItsMemo(t *testing.T) {
-	withAccount(t, `const held = first(cell), write = () => cell.sql.run("INSERT INTO other VALUES (1)");
-		if (path === "sql") { cell.sql.run("SAVEPOINT s"); write(); cell.sql.run("ROLLBACK TO s"); cell.sql.run("RELEASE s"); }
-		else try { cell.transactionSync(() => { write(); throw new Error("on purpose"); }); } catch {}
-		add(cell, first(cell)); add(cell, held);`, func(t *testing.T, r *rig) {
-		sql, sync := string(r.Expect(r.call("a", "sql", ""), "200").Body), string(r.Expect(r.call("b", "sync", ""), "200").Body)
-		testkit.KnownIssue(t, sql != "2" || sync != "2", "two deposits leave %s after a ROLLBACK TO, and %s after a transactionSync", sql, sync)
-	})
-}
-
 func TestAnIndexKeepsItsEvictedSourceForTheRestOfTheHandler(t *testing.T) {
 	withAccount(t, `const held = first(cell);
 		if (path !== "load") {
@@ -107,5 +100,94 @@ func TestAnIndexKeepsItsEvictedSourceForTheRestOfTheHandler(t *testing.T) {
 		}`, func(_ *testing.T, r *rig) {
 		r.Expect(r.call("a", "load", ""), "200 0")
 		r.Expect(r.call("a", "", ""), "200 2")
+	})
+}
+
+func TestAHandlerWithAMemoMayOnlyAnswerAfterAnUndoneSavepoint(t *testing.T) {
+	withAccount(t, `const [how, then] = path.split("-"), held = first(cell), spoil = () => { held.n += 500; };
+		add(cell, held);
+		if (how === "sql") { cell.sql.run("SAVEPOINT s"); spoil(); cell.sql.run("ROLLBACK TO s; RELEASE s"); }
+		else try { cell.transactionSync(() => { spoil(); throw new Error("on purpose"); }); } catch {}
+		try {
+			if (then === "write") add(cell, held);
+			if (then === "script") cell.sql.run("SELECT 1; UPDATE account SET n = " + held.n);
+			if (then === "memo") first(cell);
+			if (then === "forget") { cell.forget("all"); cell.forget("first"); add(cell, first(cell)); }
+			if (then === "timer") cell.setTimer("t", 2e12);
+			if (then === "task") cell.go(pay, null);
+		} catch {}
+		if (then === "all") { cell.forgetAll(); add(cell, first(cell)); }`, func(_ *testing.T, r *rig) {
+		for _, how := range []string{"sql", "sync"} {
+			r.Expect(r.call(how, how+"-answer", ""), "200 1")
+			for _, then := range []string{"write", "script", "memo", "forget", "timer", "task"} {
+				r.Expect(r.call(how, how+"-"+then, ""), "500")
+			}
+			r.Expect(r.call(how, how+"-all", ""), "200 3")
+			r.Expect(r.call(how, how+"-answer", ""), "200 4")
+			r.Expect(r.call(how, how+"-answer", ""), "200 5")
+		}
+	})
+}
+
+// Each read keeps its guest's thread until the other has begun, so they are in two guests.
+func TestReadersInTwoGuestsEachLoadTheirMemosOnce(t *testing.T) {
+	withAccount(t, `if (path === "make") return new Response();
+		const fs = await import("node:fs"), [mine, other] = (await request.text()).split(" ");
+		const meet = (step) => { fs.writeFileSync(mine + step, ""); while (!fs.existsSync(other + step)); };
+		let loads = 0;
+		for (let step = 0; step < 20; step++) {
+			meet(step);
+			cell.memo("counted", () => loads++);
+			if (first(cell) !== all(cell)[0]) return new Response("another object");
+		}
+		return Response.json(loads);`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "make", ""), "200")
+		one, two := r.Attempt(r.read("a", "", r.gate+"a "+r.gate+"b")), r.Attempt(r.read("a", "", r.gate+"b "+r.gate+"a"))
+		r.ExpectFrom(one, "200 1")
+		r.ExpectFrom(two, "200 1")
+	})
+}
+
+// speak has the app in dir say that it speaks an older version of the protocol, and ask for its memos as version 2 does.
+func speak(version string) func(dir string) {
+	return func(dir string) {
+		const folder = "node_modules/sluice/dist/guest/"
+		wire := string(Must(os.ReadFile(filepath.Join(dir, folder, "wire.js"))))
+		tsapp.Write(dir, folder+"wire.js", strings.Replace(wire, "version = 3", "version = "+version, 1))
+		tsapp.Write(dir, folder+"memos.js", `import { Type } from "./wire.js";
+			const values = new Map(), ask = (run, action, key, bytes = 0) => run.call(run.frame(Type.memo).text(action).text(key).int(bytes));
+			export const drop = (frame) => values.delete(frame.int()), forget = (run, key) => ask(run, "forget", key), forgetAll = undefined;
+			export function memo(run, key, load, weigh) {
+				const number = ask(run, "use", key).int();
+				if (!values.has(number)) {
+					values.set(number, load());
+					ask(run, weigh ? "weighed" : "loaded", key, weigh?.() ?? 1);
+				}
+				return values.get(number);
+			}`)
+	}
+}
+
+func TestAReleaseThatSpeaksVersion2StillRuns(t *testing.T) {
+	withAccountIn(t, speak("2"), `const held = path === "large" ? all(cell, () => 2 ** 40)[0] : first(cell);
+		if (path === "undo") { cell.sql.run("SAVEPOINT s"); add(cell, held); cell.sql.run("ROLLBACK TO s; RELEASE s"); }
+		if (path === "forget") { held.n += 500; cell.forget("all"); cell.forget("first"); }
+		if (path === "large") { held.n++; await new Promise((resolve) => setTimeout(resolve, 20)); }
+		add(cell, first(cell));`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "large", ""), "200 2")
+		for i, path := range []string{"", "undo", "", "forget", ""} {
+			r.Expect(r.call("a", path, ""), fmt.Sprint("200 ", i+3))
+		}
+	})
+}
+
+func TestAReleaseThatSpeaksVersion1IsToldWhatToDo(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `export default { fetch() {} };`)
+		speak("1")(dir)
+		if _, err := start(t, nodeJS, dir, launch.Limits{MemoryBytes: 1 << 30}, new(printed)); err == nil || !strings.Contains(err.Error(), "sluice init --library") {
+			t.Errorf("got %v", err)
+		}
 	})
 }

@@ -28,8 +28,8 @@ type cursors struct {
 }
 
 // query begins a statement, and adds its columns and its first page to the reply.
-func (c *cursors) query(host app.Host, version uint32, f *wire.Frame, reply *wire.Writer) error {
-	text, firstOnly, script, count := f.Text(), f.Flag(), version == wire.FirstVersion || f.Flag(), f.Count()
+func (c *cursors) query(host app.Host, f *wire.Frame, reply *wire.Writer) error {
+	text, firstOnly, script, count := f.Text(), f.Flag(), f.Flag(), f.Count()
 	if count > mostArguments {
 		return fmt.Errorf("a statement may have %d arguments, not %d", mostArguments, count)
 	}
@@ -47,9 +47,7 @@ func (c *cursors) query(host app.Host, version uint32, f *wire.Frame, reply *wir
 	if err != nil {
 		return err
 	}
-	if reply.Texts(rows.Columns()); version > wire.FirstVersion {
-		reply.Flag(rows.Writes())
-	}
+	reply.Texts(rows.Columns()).Flag(rows.Writes())
 	c.last++
 	return c.page(c.last, rows, firstOnly, reply)
 }

@@ -60,6 +60,8 @@ type Call struct {
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
+	// heardFrom is the socket whose message the app was given, if any.
+	heardFrom string
 	// readOnly is from ForbidWrites.
 	readOnly atomic.Bool
 

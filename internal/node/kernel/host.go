@@ -18,6 +18,9 @@ var ErrPanicked = errors.New("the handler panicked")
 // [Live.RunTask], with their context. What a crash said is for the log, not for clients.
 func (c *Call) Deliver(ctx context.Context, e app.Event) (app.Outcome, error) {
 	e.Reruns, e.Arrived = c.View.reruns, c.View.arrived
+	if e.Kind == app.OnMessage {
+		c.heardFrom = e.Name
+	}
 	out, err := c.Runtime.Run(ctx, e, Host{c})
 	c.endQueries()
 	if err == nil {

@@ -130,12 +130,12 @@ func (c *Call) beginRead() error {
 	return nil
 }
 
-// checkEffect fails the call's session if it may only read, and the effect writes.
+// checkEffect fails the call's session if the app may not have the effect now.
 func (c *Call) checkEffect(e app.Effect) error {
 	// Safeguard: a read-only request has no effect.
 	if c.readOnly.Load() && e.Writes() {
 		c.DB.Fail(app.ErrReadOnly)
 		return app.ErrReadOnly
 	}
-	return nil
+	return c.checkMemos(e)
 }

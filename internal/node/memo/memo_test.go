@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -197,7 +196,7 @@ func TestNoRehearsalLeavesAMemoToTheNodeThatGetsTheCell(t *testing.T) {
 		th.Must(http.MethodPost, "a", "/", "")
 		sent.Add(1)
 	})
-	if rehearsed := next.memory.Load(); rehearsed == nil || (*rehearsed).Token() != 0 || heir.Kernel.Memos.Bytes() > 0 {
+	if rehearsed := next.memory.Load(); rehearsed == nil || (*rehearsed).Context().Err() == nil || heir.Kernel.Memos.Bytes() > 0 {
 		t.Error("a rehearsal had no memory, or one that lasts")
 	}
 	Check(th.HandOff(heir))
@@ -207,70 +206,17 @@ func TestNoRehearsalLeavesAMemoToTheNodeThatGetsTheCell(t *testing.T) {
 	}
 }
 
-func TestAMemoKeepsNothingThatASavepointUndid(t *testing.T) {
-	const save, undo, add = "SAVEPOINT s", "ROLLBACK TO s", "UPDATE counter SET n = n + 1"
+func TestARollbackBeforeAnyUseOfAMemoLeavesIt(t *testing.T) {
 	var loads int
-	stepwise := App{Migrations: Counter(nil).Migrations, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx := r.Context()
-		row := func() *count {
-			c := new(count)
-			Check(sluice.Tx(ctx).QueryRow(`SELECT n FROM counter`).Scan(&c.n))
-			return c
-		}
-		memo := func() *count {
-			return Must(sluice.Memo(ctx, "count", func() (*count, error) { loads++; return row(), nil }))
-		}
-		var held *count
-		for _, step := range r.URL.Query()["do"] {
-			switch step {
-			case "hold":
-				held = memo()
-			case "index":
-				held = Must(sluice.Memo(ctx, "index", func() (*count, error) { return memo(), nil }))
-			case "count":
-				held.n++
-			case "same":
-				if memo() != held {
-					t.Error("a rollback of other tables has given the handler a second copy")
-				}
-			case "compare":
-				fmt.Fprintf(w, "off by %d.", memo().n-row().n)
-			default:
-				Must(sluice.Tx(ctx).Exec(step))
-			}
-		}
+	early := App{Migrations: Counter(nil).Migrations, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		Must(sluice.Tx(r.Context()).Exec(`SAVEPOINT s; UPDATE counter SET n = 1; ROLLBACK TO s`))
+		Must(sluice.Memo(r.Context(), "loads", func() (int, error) { loads++; return loads, nil }))
+		Add(r.Context())
 	})}
-	InWorld(t, stepwise, func(t *testing.T, w *World) {
-		do := func(want string, steps ...string) {
-			t.Helper()
-			w.Expect(w.Request("a", "/?"+url.Values{"do": steps}.Encode()), want)
-		}
-		for _, steps := range [][]string{
-			{"hold", save, add, "count", undo},
-			{"hold", save, add, "count", undo}, // Its statements are compiled by now.
-			{save, add, "hold", "count", undo + "; RELEASE s"},
-			{"hold", save, undo, "compare", add, "count"},
-		} {
-			do("200", steps...)
-			do("200 off by 0.", "compare")
-		}
-		do("200 off by 0.", "hold", save, add, "count", undo, "compare")
-		do("200 off by 0.", save, add, "hold", undo, "compare")
-		do("200 off by 0.", save, "hold", "count", undo, "compare")
-		do("200", "index", "UPDATE counter SET n = n")
-		do("200 off by 0.", save, "index", "count", undo, "index", "compare")
-		do("200 off by 0.", save, "hold", "RELEASE s", save, "SAVEPOINT t", "hold", "count", "RELEASE t", undo, "compare")
-		do("200 off by 0.", "hold", save, "compare", undo, "same")
-		do("200", "hold", save, "index", undo, "same")
-
-		do("200 off by 0.", "hold", save, "SAVEPOINT s", add, "count", "RELEASE s", undo, "compare")
-		do("200 off by 0.", "hold", add, "count", save, "CREATE TABLE tags (a); INSERT INTO tags VALUES (1)", undo, "compare", add, "count", "same")
-
-		loads = 0
-		do("200", save, add, undo, "hold")
-		do("200", save, add, undo)
-		if do("200 off by 0.", "compare"); loads != 1 {
-			t.Errorf("rollbacks that came before any use of the memo had it loaded %d times", loads)
+	InWorld(t, early, func(t *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200")
+		if w.Expect(w.Request("a", "/"), "200"); loads != 1 {
+			t.Errorf("it was loaded %d times", loads)
 		}
 	})
 }

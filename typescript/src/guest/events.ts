@@ -11,6 +11,8 @@ export interface Outcome {
   readonly ok?: boolean;
   readonly caller?: string;
   readonly data?: Payload;
+  /** That of a request's answer. */
+  readonly status?: number;
 }
 
 /** The fields of most kinds of event. */
@@ -99,7 +101,8 @@ export function handle(app: App, frame: Reader): void {
 async function runToEnd(handler: Handler, occasion: Occasion, frame: Reader): Promise<void> {
   const { run } = occasion;
   try {
-    const { ok = false, caller = "", data = "" } = await handler(occasion, frame);
+    const { ok = false, caller = "", data = "", status } = await handler(occasion, frame);
+    run.savepoints?.checkEnd(status);
     run.finish(new Writer(Type.done, run.id).flag(ok).text(caller).bytes(data));
   } catch (thrown) {
     run.fail(thrown);

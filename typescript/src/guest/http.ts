@@ -44,7 +44,7 @@ function sendAnswer(occasion: Occasion, url: string, answer: Response): Outcome 
   }
   sendHead(occasion, url, answer.status, answer.headers);
   const text = textOf(answer);
-  return text !== undefined && text.length < partBytes ? { data: text } : sendBody(occasion.run, answer);
+  return text !== undefined && text.length < partBytes ? { data: text, status: answer.status } : sendBody(occasion.run, answer);
 }
 
 async function sendBody(run: Run, answer: Response): Promise<Outcome> {
@@ -65,7 +65,7 @@ async function sendBody(run: Run, answer: Response): Promise<Outcome> {
       size = 0;
     }
   }
-  return { data: Buffer.concat(pieces) };
+  return { data: Buffer.concat(pieces), status: answer.status };
 }
 
 export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {

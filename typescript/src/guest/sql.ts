@@ -7,6 +7,10 @@ function isNamed(argument: unknown): argument is Record<string, unknown> {
   return typeof argument === "object" && argument !== null && [Object.prototype, null].includes(Object.getPrototypeOf(argument) as object | null);
 }
 
+function isScriptRefused(error: unknown): boolean {
+  return error instanceof SluiceError && error.code === "several-statements";
+}
+
 /** Only a call that wants no rows may have several statements. */
 type Wanted = "rows" | "first row" | "changes";
 
@@ -39,10 +43,21 @@ class Statement {
         frame.text("").value(value);
       }
     }
-    const reply = run.call(frame);
+    let reply: Reader;
+    try {
+      reply = run.call(frame);
+    } catch (error) {
+      if (!isScriptRefused(error)) {
+        run.savepoints?.noteWrite(); // A script, or an INSERT OR FAIL, keeps what it has written.
+      }
+      throw error;
+    }
     this.#run = run;
     this.columns = reply.texts();
     const writes = reply.flag();
+    if (writes) {
+      run.savepoints?.noteWrite();
+    }
     this.#takePage(reply);
     // No savepoint can begin or end while a write has rows left, and Drizzle closes no cursor.
     while (writes && wanted === "rows" && this.#cursor !== 0) {
@@ -155,7 +170,7 @@ export function sqlOf(run: Run): Sql {
       try {
         return new Rows(new Statement(run, query, args, "rows"), asObject);
       } catch (error) {
-        if (!(error instanceof SluiceError && error.code === "several-statements")) {
+        if (!isScriptRefused(error)) {
           throw error;
         }
         const script = new Statement(run, query, args, "changes");

@@ -1,7 +1,7 @@
 // The frames of the guests' protocol, which Sluice's docs/guest-protocol.md defines.
 import type { Payload, SqlValue } from "../index.js";
 
-export const version = 2;
+export const version = 3;
 
 // prettier-ignore
 export const Type = {

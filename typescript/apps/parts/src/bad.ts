@@ -44,8 +44,8 @@ const misdeeds: Record<string, Case> = {
     const deeper = (): number => cell.sql.all("SELECT 1").length + deeper();
     return deeper();
   },
-  async overlap(cell) {
-    await Promise.allSettled([cell.transactionSync(() => setImmediate()), cell.transactionSync(() => setImmediate())]);
+  "open-savepoint"(cell) {
+    void cell.transactionSync(() => setImmediate());
   },
   async "overlap-within"(cell) {
     await Promise.allSettled([cell.transactionSync(() => setImmediate()), cell.transactionSync(() => Promise.reject(new Error("on purpose")))]);

@@ -73,7 +73,6 @@ export const sqlCases: Record<string, Case> = {
     for (const use of [
       () => cell.sql.get("SELECT ?", half),
       () => cell.sql.get(`SELECT '${half}'`),
-      () => cell.memo(half, () => 1),
       cell.mail.bind(cell, "other", half),
       cell.setTimer.bind(cell, half, 0),
       cell.broadcast.bind(cell, half),
@@ -180,11 +179,9 @@ export const sqlCases: Record<string, Case> = {
     const step = async (line: string): Promise<void> => {
       await setImmediate();
       log(cell, line);
-      assert.notEqual(line, "bad");
     };
     const outer = cell.transactionSync(async () => {
       await step("a");
-      await assert.rejects(cell.transactionSync(() => step("bad")));
       await cell.transactionSync(() => step("b"));
     });
     log(cell, "beside");
@@ -192,45 +189,10 @@ export const sqlCases: Record<string, Case> = {
     assert.equal(logOf(cell), "[beside, a, b]");
   },
 
-  async "rest-of-an-undone-savepoint"(cell) {
-    let rest = Promise.resolve();
-    const failing = cell.transactionSync(() => {
-      rest = setImmediate().then(log.bind(null, cell, "the other half"));
-      return Promise.all([rest, Promise.reject(new Error("on purpose"))]);
-    });
-    await assert.rejects(failing, /on purpose/);
-    await assert.rejects(rest, { code: "ended" });
-    assert.equal(logOf(cell), "[]");
-  },
-
-  async "savepoint-that-reads-a-body"(cell) {
-    const [whole, piped] = [new Response(Buffer.from("a")), new Blob(["b"]).stream().pipeThrough(new TextDecoderStream())];
-    const failing = cell.transactionSync(async () => {
-      log(cell, "undone");
-      log(cell, await whole.text());
-      for await (const text of piped) {
-        log(cell, text);
-      }
-      throw new Error("on purpose");
-    });
-    await assert.rejects(failing, /on purpose/);
-    assert.equal(logOf(cell), "[]");
-  },
-
-  async "savepoint-that-gives-up-a-body"(cell) {
-    const pull = (stream: ReadableStreamDefaultController): void => {
-      stream.enqueue(Buffer.from("a"));
-    };
-    const piped = new ReadableStream({ pull }).pipeThrough(new TextDecoderStream());
-    const failing = cell.transactionSync(async () => {
-      for await (const text of piped) {
-        log(cell, text);
-        throw new Error("on purpose");
-      }
-    });
-    await assert.rejects(failing, /on purpose/);
-    await setImmediate();
-    assert.equal(logOf(cell), "[]");
+  async "savepoints-side-by-side"(cell) {
+    const step = (line: string) => cell.transactionSync(() => setImmediate().then(log.bind(null, cell, line)));
+    await Promise.all([step("a"), step("b")]);
+    assert.equal(logOf(cell), "[a, b]");
   },
 
   async "savepoint-whose-connection-is-used-again"(cell) {
@@ -245,33 +207,16 @@ export const sqlCases: Record<string, Case> = {
     assert.equal(logOf(cell), "[]");
   },
 
-  async "savepoint-with-a-thenable"(cell) {
-    const query = {
-      then(_: unknown, reject: (error: Error) => void) {
-        log(cell, "undone");
-        reject(new Error("on purpose"));
-      },
-    };
-    await assert.rejects(Promise.resolve(cell.transactionSync(() => query)), /on purpose/);
-    assert.equal(logOf(cell), "[]");
-  },
-
-  async "savepoint-with-a-builder"(cell) {
+  "savepoint-with-a-builder"(cell) {
     const execute = () => Promise.reject(new Error("on purpose"));
     const builder = { execute, then: (_: unknown, reject: () => void) => execute().catch(reject) };
     assert.equal(
       cell.transactionSync(() => builder),
       builder,
     );
-    const afterWrite = cell.transactionSync(() => {
-      log(cell, "undone");
-      return builder;
-    });
-    await assert.rejects(Promise.resolve(afterWrite), /on purpose/);
-    assert.equal(logOf(cell), "[]");
   },
 
-  async savepoints(cell) {
+  savepoints(cell) {
     const failing = (): never => {
       log(cell, "undone");
       cell.delete();
@@ -281,10 +226,6 @@ export const sqlCases: Record<string, Case> = {
       log(cell, "kept");
       assert.throws(() => cell.transactionSync(failing), /on purpose/);
     });
-    await assert.rejects(
-      cell.transactionSync(() => setImmediate().then(failing)),
-      /on purpose/,
-    );
     assert.equal(logOf(cell), "[kept]");
   },
 };

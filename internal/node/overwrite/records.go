@@ -25,7 +25,7 @@ func records(c *kernel.Call, next Content) (answers []answerdb.Answer, whole boo
 	digestRoom := room
 	// retriable is how much longer a gateway may retry the request of a key that a purge keeps.
 	var retriable time.Duration
-	err := answerdb.Of(c.DB).Each(c.View.BeganAge, func(old answerdb.Answer) {
+	err := answerdb.Of(c.DB).Newest(answerdb.Moment{Age: c.View.BeganAge, Commit: c.View.Info().Commit}, func(old answerdb.Answer) {
 		if sum, ok := next.Answers[string(old.ID)]; ok && sum == reply.Digest(old.Record) {
 			return
 		}

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/purge"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -87,6 +88,36 @@ func TestADeletedCellKeepsOnlyItsNewestAnswers(t *testing.T) {
 	})
 }
 
+func TestAnUploadsLongerKeyDoesNotMakeItsAnswerNewer(t *testing.T) {
+	for name, replace := range map[string]func(*World, cellops.Point){
+		"delete":  func(w *World, _ cellops.Point) { deleteCell(w) },
+		"restore": func(w *World, then cellops.Point) { w.RestoreCell("a", then) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Counter(map[string]http.HandlerFunc{"/long": long}), func(_ *testing.T, w *World) {
+				upload := func(key int) *link.Request {
+					r := Keyed(w.Request("a", "/long"), fmt.Sprint(key))
+					r.Body = make([]byte, 3*link.PieceBytes)
+					return r
+				}
+				w.Expect(w.Request("a", "/"), "200 ")
+				then := Moment()
+				for key := range 8 {
+					w.Expect(upload(key), "200 xxx")
+				}
+				for round := range 2 { // The order outlasts an overwrite.
+					w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint("new", round)), "200 xxx")
+					replace(w, then)
+					w.Expect(Keyed(w.Request("a", "/long"), fmt.Sprint("new", round)), "200 xxx")
+					w.Expect(Keyed(w.Request("a", "/long"), "new0"), "200 xxx")
+					w.Expect(upload(7), "200 xxx")
+					w.Expect(upload(0), "409 ")
+				}
+			})
+		})
+	}
+}
+
 func failing(w http.ResponseWriter, _ *http.Request) {
 	http.Error(w, strings.Repeat("x", 300<<10), http.StatusBadGateway)
 }
@@ -104,8 +135,21 @@ func TestAnAnswerThatIsNotKeptStillTellsAFailureAndItsRequest(t *testing.T) {
 			w.Expect(Keyed(w.Request("a", "/fail"), "unpaid"), "502 a request with this Idempotency-Key got 502")
 			w.Expect(Keyed(w.Request("a", "/long"), "paid"), "409 a request with this Idempotency-Key has run")
 			w.Expect(Retried(Keyed(w.Request("a", "/long"), "paid")), "504 ")
+			w.Expect(Retried(Keyed(w.Request("a", "/fail"), "unpaid")), "504 ")
 			w.Expect(Keyed(w.Request("a", "/"), "paid"), "422 ")
 		}
+	})
+}
+
+func TestARetryOfAFailureWhoseCellWasPurgedGets504(t *testing.T) {
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/fail": failing}), func(t *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 ")
+		first := Keyed(w.Request("a", "/fail"), "unpaid")
+		w.Expect(first, "502 xxx")
+		nothing := overwrite.Content{File: overwrite.NoFile(), Purge: purge.NewID()}
+		Check(w.Features.Overwriter.Transact(t.Context(), w.Kernel, sched.Request, "a", nothing, overwrite.UnlessEmpty(true)))
+		w.Expect(Retried(first), "504 ")
+		w.Expect(Keyed(w.Request("a", "/fail"), "unpaid"), "502 a request with this Idempotency-Key got 502")
 	})
 }
 

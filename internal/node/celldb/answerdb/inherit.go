@@ -3,6 +3,7 @@ package answerdb
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -30,6 +31,26 @@ func (tb Table) Each(age time.Duration, f func(Answer)) error {
 			f(Answer{ID: row.ColumnRawBlob(0), Record: row.ColumnRawBlob(1), slot: row.ColumnInt64(2)})
 			return true
 		}, slotAt(age), restoreSlot)
+	})
+}
+
+// Newest is Each in the order of recording, the last first. That is not the order of expiry, since lifetimes differ.
+func (tb Table) Newest(now Moment, f func(Answer)) error {
+	return tb.db.Read(Tables, func(c celldb.SQL) error {
+		var slots []int64 // SQLite would hold the answers too while it sorted.
+		err := c.Run(`SELECT slot FROM _sluice_requests WHERE slot >= ? AND slot < ?`, func(row *sqlite3.Stmt) bool {
+			slots = append(slots, row.ColumnInt64(0))
+			return true
+		}, slotAt(now.Age), restoreSlot)
+		commitsAgo := func(slot int64) uint64 { return (now.Commit - uint64(slot)) % (1 << commitBits) }
+		slices.SortFunc(slots, func(a, b int64) int { return cmp.Compare(commitsAgo(a), commitsAgo(b)) })
+		for i := 0; i < len(slots) && err == nil; i++ {
+			err = c.Run(`SELECT id, answer FROM _sluice_requests WHERE slot = ?`, func(row *sqlite3.Stmt) bool {
+				f(Answer{ID: row.ColumnRawBlob(0), Record: row.ColumnRawBlob(1), slot: slots[i]})
+				return false
+			}, slots[i])
+		}
+		return err
 	})
 }
 

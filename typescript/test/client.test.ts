@@ -30,6 +30,9 @@ function answering(status: number, headers: Record<string, string> = {}): Step {
 
 const fromApp = (status: number) => answering(status, { "Sluice-Node": "n" });
 const fromSluice = (status: number, more = {}) => answering(status, { "Sluice-Error": "why", ...more });
+/** A redirect as a gateway sends it to `send`. */
+const masked = (status: number, Location: string, more = {}) =>
+  answering(200, { "Sluice-Node": "n", "Sluice-Redirect": String(status), Location, ...more });
 const lost: Step = (answer) => answer.destroy();
 const cutShort: Step = (answer) => answer.writeHead(200, { "Content-Length": "9" }).write("half", () => answer.destroy());
 
@@ -141,6 +144,9 @@ test("a header that was cut short is no answer", async (t) => {
   const write = await serve(t, cutHeader("200 OK"), cutHeader("201 Created\r\nSluice-Node: n"), fromApp(201));
   assert.equal(await (await send(write.url, { method: "POST" })).text(), "body");
 
+  const chunked = await serve(t, (answer) => answer.writeHead(200, { "Transfer-Encoding": "chunked" }).end(), fromApp(200));
+  assert.equal(await (await send(chunked.url)).text(), "body");
+
   const eventStream = { "Content-Type": "text/event-stream" };
   const stream = await serve(t, cutHeader("200 OK"), cutHeader("200 OK\r\nContent-Type: text/event-stream"), (a) =>
     a.writeHead(200, { ...eventStream, "Sluice-Node": "n" }).end(),
@@ -148,7 +154,7 @@ test("a header that was cut short is no answer", async (t) => {
   assert.deepEqual([(await follow(stream.url).next()).done, stream.seen.length], [true, 3]);
 
   for (const [method, status] of Object.entries({ POST: 200, DELETE: 204, HEAD: 200 })) {
-    const empty = await serve(t, (answer) => answer.writeHead(status).end());
+    const empty = await serve(t, (answer) => answer.writeHead(status, method === "POST" ? { "Content-Length": "0" } : {}).end());
     assert.deepEqual([(await send(empty.url, { method })).status, empty.seen.length], [status, 1]);
   }
 });
@@ -158,8 +164,6 @@ test("a failure is not taken for the write's, if fetch may have sent that before
   assert.equal((await send((await serve(t, untried(3_600_000))).url, { method: "POST" })).status, 401);
   const redirect = answering(303, { Location: "/shown" });
   for (const steps of [
-    [redirect, fromApp(404)],
-    [redirect, fromSluice(500, { "Sluice-Replayed": "true" })],
     [fromSluice(503, { "Retry-After": "100" })],
     [fromSluice(422)],
     [answering(401, { "Sluice-Node": "n", "Sluice-Tried": "true" })],
@@ -167,15 +171,41 @@ test("a failure is not taken for the write's, if fetch may have sent that before
   ]) {
     await assert.rejects(send((await serve(t, ...steps)).url, { method: "POST" }), UnknownOutcomeError);
   }
-  assert.equal((await send((await serve(t, redirect, fromApp(200))).url, { method: "POST" })).status, 200);
   assert.equal((await send((await serve(t, redirect, fromApp(404))).url)).status, 404);
   assert.equal((await send((await serve(t, fromSluice(422))).url, { method: "PUT", headers: { "Idempotency-Key": "mine" } })).status, 422);
 });
 
-test("a write that is redirected keeps its body", async (t) => {
-  const { url, seen } = await serve(t, answering(308, { Location: "/moved" }), fromApp(200));
-  assert.equal((await send(url, { method: "POST", body: "note" })).status, 200);
-  assert.equal(seen[1]?.body, "note");
+test("a write's redirect is returned, and not followed", async (t) => {
+  for (const steps of [
+    [masked(307, "/moved")],
+    [lost, masked(307, "/moved", { "Sluice-Replayed": "true" })],
+    [answering(307, { Location: "/moved" })],
+  ]) {
+    const { url, seen } = await serve(t, ...steps);
+    const answer = await send(url, { method: "POST", headers: { "Idempotency-Key": "mine", Accept: "text/html" } });
+    assert.deepEqual([answer.status, answer.headers.get("Location"), answer.url, await answer.text()], [307, "/moved", url, "body"]);
+    assert.deepEqual([seen.length, seen[0]?.headers.accept], [steps.length, "text/html, sluice/exchange"]);
+  }
+  await assert.rejects(send("http://127.0.0.1/", { method: "POST", redirect: "follow" }), /leave out the option/);
+});
+
+test("a read's redirect is followed as fetch would, once it has come whole", async (t) => {
+  const other = await serve(t, fromApp(200));
+  const cut = cutHeader("200 OK\r\nLocation: /use\r\nSluice-Redirect: 302");
+  const { url, seen } = await serve(t, cut, masked(302, "/user"), masked(307, other.url));
+  const answer = await send(url, { headers: { Authorization: "secret", Note: "kept" } });
+  assert.deepEqual([answer.status, answer.url, answer.redirected], [200, other.url, true]);
+  assert.deepEqual(
+    [...seen, ...other.seen].map(({ headers }) => [headers.authorization, headers.note]),
+    [...Array<string[]>(3).fill(["secret", "kept"]), [undefined, "kept"]],
+  );
+
+  const circle = await serve(t, masked(302, "/"));
+  assert.equal((await send(circle.url, { redirect: "manual" })).status, 302);
+  await assert.rejects(send(circle.url, { redirect: "error" }), /cannot be followed/);
+  await assert.rejects(send(circle.url), /cannot be followed/);
+  assert.equal(circle.seen.length, 2 + 21);
+  await assert.rejects(send((await serve(t, masked(302, "data:,a"))).url), /cannot be followed/);
 });
 
 test("a form that is sent again has the same bytes", async (t) => {
@@ -202,7 +232,7 @@ test("a stream that lacks its promised mark has been cut", async (t) => {
   for await (const event of follow(url)) {
     got.push(event.data);
   }
-  assert.deepEqual([got, seen.length, seen[0]?.headers.accept], [["a", "b"], 2, "text/event-stream"]);
+  assert.deepEqual([got, seen.length, seen[0]?.headers.accept], [["a", "b"], 2, "text/event-stream, sluice/exchange"]);
 });
 
 test("an empty body is not whole if its header states a length", async (t) => {
@@ -219,19 +249,17 @@ test("a connection that falls silent does not outlast the patience", { timeout: 
   );
 });
 
-test("the page that a repeat is redirected to does not say how the write ended", async (t) => {
+test("a redirect that may be a rejection does not say how the write ended", async (t) => {
   for (const steps of [
-    [lost, answering(303, { Location: "/sign-in" }), fromApp(200)],
+    [lost, answering(303, { Location: "/sign-in" })],
+    [lost, masked(303, "/sign-in", { "Sluice-Tried": "false; within=3600000" })],
+    [masked(303, "/sign-in", { "Sluice-Tried": "false; within=0" })], // The browser has sent it again, and the cell has moved.
     [answering(303, { "Sluice-Node": "n", "Sluice-Tried": "true" })],
   ]) {
     await assert.rejects(send((await serve(t, ...steps)).url, { method: "POST" }), UnknownOutcomeError);
   }
-  const replayed = answering(200, { "Sluice-Replayed": "true" });
-  for (const steps of [
-    [lost, answering(307, { Location: "/new" }), replayed],
-    [fromSluice(503), answering(303, { Location: "/page" }), fromApp(200)],
-  ]) {
-    assert.equal((await send((await serve(t, ...steps)).url, { method: "POST" })).status, 200);
+  for (const steps of [[fromSluice(503), masked(303, "/page")], [masked(303, "/sign-in", { "Sluice-Tried": "false; within=3600000" })]]) {
+    assert.equal((await send((await serve(t, ...steps)).url, { method: "POST" })).status, 303);
   }
 });
 
@@ -298,9 +326,7 @@ test("a redirect that is not followed does not say how a lost try ended", async 
   assert.equal((await send((await serve(t, rejected)).url, write)).status, 303);
 
   const opaque = Object.defineProperties(new Response(), { status: { value: 0 }, type: { value: "opaqueredirect" } });
-  const { mock } = t.mock.method(globalThis, "fetch", () => Promise.resolve(opaque));
-  assert.equal(await send("http://127.0.0.1/", write), opaque);
-  mock.mockImplementationOnce(() => Promise.reject(new TypeError("lost")));
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(opaque));
   await assert.rejects(send("http://127.0.0.1/", write), UnknownOutcomeError);
 });
 

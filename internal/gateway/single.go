@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"sluice.dev/sluice/internal/protocol/sse"
+)
+
+const (
+	// singleMark is what sluice/client appends to a request's Accept, to have one call of fetch be one exchange that it can see whole.
+	// A field of its own would need each app's leave to cross origins.
+	singleMark = ", sluice/exchange"
+	// headerRedirect has the status of a redirect that was sent as 200.
+	headerRedirect = "Sluice-Redirect"
+)
+
+// answerFor takes the singleMark off a request, and returns what its answer is written to. The caller calls end once that is whole.
+func answerFor(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, end func()) {
+	accept := r.Header["Accept"]
+	if len(accept) != 1 || !strings.HasSuffix(accept[0], singleMark) {
+		return w, func() {}
+	}
+	r.Header.Set("Accept", strings.TrimSuffix(accept[0], singleMark))
+	a := &singleAnswer{ResponseWriter: w, head: r.Method == http.MethodHead}
+	return a, a.end
+}
+
+// singleAnswer works around two habits of browsers. They show a page nothing of a redirect, so it sends one as 200.
+// And without TLS they may take a cut header for a whole answer with no body, so it lets no empty body go without a length.
+type singleAnswer struct {
+	http.ResponseWriter
+	head bool
+	// held, unless zero, is the status of a header that waits for the body's first byte.
+	held int
+}
+
+// Unwrap is for http.ResponseController.
+func (a *singleAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *singleAnswer) WriteHeader(status int) {
+	header := a.Header()
+	switch status {
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		header.Set(headerRedirect, strconv.Itoa(status))
+		header.Set("Cache-Control", "no-store") // No other client may get it in this form.
+		if header["Access-Control-Allow-Origin"] != nil {
+			header.Add("Access-Control-Expose-Headers", "Location, "+headerRedirect)
+		}
+		status = http.StatusOK
+	}
+	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	bodiless := a.head || status == http.StatusNoContent || status == http.StatusNotModified
+	if bodiless || header["Content-Length"] != nil || kind == sse.ContentType { // A stream of events ends in a mark.
+		a.ResponseWriter.WriteHeader(status)
+	} else {
+		a.held = status
+	}
+}
+
+func (a *singleAnswer) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	a.release()
+	return a.ResponseWriter.Write(p)
+}
+
+// FlushError is for http.ResponseController.
+func (a *singleAnswer) FlushError() error {
+	if a.held != 0 {
+		return nil
+	}
+	return http.NewResponseController(a.ResponseWriter).Flush()
+}
+
+func (a *singleAnswer) release() {
+	if a.held != 0 {
+		a.ResponseWriter.WriteHeader(a.held)
+		a.held = 0
+	}
+}
+
+func (a *singleAnswer) end() {
+	if a.held == 0 {
+		return
+	}
+	header := a.Header()
+	for _, trailer := range header["Trailer"] { // They cannot follow a length, and fetch shows none.
+		header.Del(trailer)
+	}
+	header.Del("Trailer")
+	header.Set("Content-Length", "0")
+	a.release()
+}

@@ -62,6 +62,7 @@ func startLab(t *testing.T, o testcluster.LabOptions) *testcluster.Lab {
 	t.Helper()
 	shareTheMachine(t)
 	o.Sluice, o.StoreLatency = build(t, "./cmd/sluice", ""), cmp.Or(o.StoreLatency, 10*time.Millisecond)
+	o.WrongClocks = *wrongClocks
 	return testcluster.StartLab(t, o)
 }
 

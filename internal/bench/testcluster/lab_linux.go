@@ -29,6 +29,8 @@ type LabOptions struct {
 	GatewayArgs []string
 	// Relay, if set, stands between the hosts and all who call them or their nodes.
 	Relay Relay
+	// WrongClocks says that the roles' clocks disagree, so the first leader needs an operator's word.
+	WrongClocks bool
 }
 
 // Lab is a running site with every role. It has no TLS, so that a relay can read what passes.
@@ -60,6 +62,9 @@ func StartLab(t testing.TB, o LabOptions) *Lab {
 	l.Must(l.Init("--tls=false"))
 	for _, m := range l.Machines {
 		m.Start()
+	}
+	if o.WrongClocks {
+		l.Run("cluster", "trust-clock", "--store")
 	}
 	l.AwaitHosts()
 	return l

@@ -283,7 +283,7 @@ func (c *Client) probe(ctx context.Context, except leaderAt) (leaderAt, error) {
 			return a.leader, nil
 		case a.err == nil:
 			believers = slices.Insert(believers, 0, a.leader) // Of equals, the first is taken.
-		case !isFinal(err):
+		case !isFinal(err) && !errors.As(err, new(unknownTimeError)):
 			err = a.err
 		}
 	}
@@ -309,5 +309,13 @@ func (c *Client) ask(ctx context.Context, addr string) (leaderAt, error) {
 	if belief.Forwards {
 		return found, nil
 	}
+	if belief.UnknownTime != "" {
+		return leaderAt{}, fmt.Errorf("%w: %w", errNoLeader, unknownTimeError(belief.UnknownTime))
+	}
 	return leaderAt{}, errNoLeader
 }
+
+// unknownTimeError is a controller's reason for not leading. It says more than any other controller's failure to answer.
+type unknownTimeError string
+
+func (e unknownTimeError) Error() string { return string(e) }

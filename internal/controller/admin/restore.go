@@ -66,13 +66,13 @@ type RestoreQuery struct {
 	WithLetters bool `json:"withLetters,omitempty"`
 }
 
-func (s *server) restoreQuery(q RestoreQuery) (restorer.Query, error) {
+func (s *server) restoreQuery(ctx context.Context, q RestoreQuery) (restorer.Query, error) {
 	for _, name := range q.Names {
 		if err := keyspace.CheckName(name); err != nil {
 			return restorer.Query{}, invalid("%v", err)
 		}
 	}
-	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where, ForKey: q.ForKey}, nil
+	return restorer.Query{Request: q.RestoreRequest, Names: q.Names, Where: q.Where, ForKey: q.ForKey}, s.Controller.AwaitTime(ctx, q.Scope.At)
 }
 
 func (q RestoreQuery) detail() string {
@@ -312,7 +312,7 @@ type plannedRestore struct {
 }
 
 func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedRestore, _ error) {
-	query, err := s.restoreQuery(q)
+	query, err := s.restoreQuery(ctx, q)
 	if err != nil {
 		return none, err
 	}
@@ -387,7 +387,7 @@ func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ er
 }
 
 func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.RestoreStatus, _ error) {
-	query, err := s.restoreQuery(o.RestoreQuery)
+	query, err := s.restoreQuery(ctx, o.RestoreQuery)
 	if err != nil {
 		return none, err
 	}

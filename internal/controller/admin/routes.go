@@ -124,7 +124,7 @@ func (s *server) mountLeader() {
 	s.routes.add(string(Leader), looks(Viewer).ofAnyFleet().orPreviewToken(always).onDashboard(), None{}, func(mux *http.ServeMux) {
 		rpc.Handle(mux, string(Leader), func(context.Context, None) (Leadership, error) {
 			leader, leading := s.Controller.Leader()
-			return Leadership{Leader: leader, Leading: leading, Unconfirmed: leading && !s.Controller.Confirmed()}, nil
+			return Leadership{Leader: leader, Leading: leading, Unconfirmed: leading && !s.Controller.Confirmed(), UnknownTime: s.Controller.UnknownTime()}, nil
 		})
 	})
 }

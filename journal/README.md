@@ -280,6 +280,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 
 | entry | in part replaced by |
 | --- | --- |
+| [Where a full-size rollout's time goes](where-the-time-goes.md) |  |
 | [Measuring and checking from outside](benchmarks.md) |  |
 | [The baseline](baseline.md) |  |
 | [A workload for heavy, uneven fleets](agents-workload.md) |  |

@@ -16,9 +16,27 @@ After such a flush, a `ROLLBACK TO` writes the first page, whose stored cookie h
 
 **An attempt that was undone.** An update was judged by its values, through SQLite's pre-update hook, and a full-text index by the documents that went in and out. A tester (a model) found two worse bugs in that.
 An update of a small column beside a large value ran out of memory: by reading, SQLite copies the row before its size can be asked. And a restore missed a cell whose trigger had put other words in an index without content, which keeps only a count of each document's words. That is now a case of `TestOnlyARealChangeIsTheAppsWrite`.
-To compare the states during the restore was rejected, since its plan would have to read every cell twice.
+To compare the states during the restore was rejected, since its plan would have to read every cell twice. That was wrong: only a cell that would lose later writes needs it.
 
-**Left.** An idle write still counts if bytes move, or if Sluice writes while the app has a cursor open.
-There the cell is taken, since to leave a harmed one would be silent. `TestDATA3AnIdleUpdateOfAFullTextTableIsNoChange` shows it.
+**The rule: origins only nominate a cell.** If going back would lose later writes, the plan compares the states on either side of the release's run of writes. Equal states clear the run, and the cell is decided again.
+So a cell with an idle write, an operator's repair and then a real write now keeps the repair. This costs requests nothing, and works on commits that are already stored.
 
-**Test.** `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.
+| what is compared | why |
+| --- | --- |
+| The schema, and each table's rows with their rowids, by SHA-256 | The first table that differs ends the comparison. |
+| Each full-text index's words, through `fts5vocab` | It sees an index without content, which sank the hook. |
+| Each R*Tree's entries | Its nodes move as an index's segments do. |
+| Sluice's own tables, except a list of those that are upkeep | A new feature's table then counts until somebody says otherwise. |
+| Across a migration, only the tables and columns that the cell had | A backfill of a new column fires the trigger that indexes each row again. Such a cell is now `schema-only`. |
+
+A prototype of the digest was right in all 25 existing cases and in 8 new ones, of which pages got 4 wrong. It compared whole schemas, so any release with a migration would have differed.
+The first version here compared all timers, and took every cell that had called `Emit`: the feed keeps a timer of its own.
+
+To compare each step alone would read a cell twice for every second in which it was written. A run needs two reads, and has nobody else's write inside it, so nothing is lost by taking it whole.
+
+**Cost.** Up to two reads of each cell that would lose later writes, at the pace of restores. It was not timed. A state that cannot be read or compared takes the cell, and a failure of the store repeats the order.
+
+**What no comparison can show.** A timer that has run and a due timer that the release has cancelled leave the same two states, and the same origin. A new field in the origin would make a commit unreadable to 0.5.0.
+And no stored state has a cell after an earlier release's migration but before the write in the same commit, which may have deleted what the migration filled. In both cases the cell is taken and marked, since to leave a harmed one would be silent.
+
+**Test.** `TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue`, `TestARestoreComparesValuesAcrossTheReleasesMigrations`, `TestValuesAreTheSameWhereverTheirBytesLie`, `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.

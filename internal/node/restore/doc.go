@@ -1,7 +1,7 @@
 // Package restore has a node's part in a restore. The leader saves the plan and orders its phases: see controller/restorer.
 //
 // [Restorer.Find] reads the history of a range, and has undo.Decide say of each cell whether the restore takes it, and to which state.
-// Where commits have no origin, it compares the cell's states. It changes nothing.
+// Where that would cost a cell later writes, it compares the values before and after the release's. It changes nothing.
 //
 // [Restorer.TakeBack] gives each planned cell one commit, of the bytes in which it differs from its past. It reads that past outside the
 // cell's turn, and checks in the turn that the order still stands, that the cell has not had it, and that no purge has erased

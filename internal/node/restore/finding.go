@@ -58,7 +58,7 @@ func (rs *Restorer) FindCell(ctx context.Context, cell string, q cellops.Questio
 }
 
 func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Question) (cellops.Finding, error) {
-	steps, err := rs.withLongTails(ctx, c.Cell, c.Steps, q)
+	steps, err := rs.withStates(ctx, c.Cell, c.Steps, q)
 	if errors.Is(err, cellops.ErrNoSuchPosition) { // The cell has been purged meanwhile, or its history has expired.
 		return cellops.Finding{}, fmt.Errorf("%w: a cell's history has changed during the survey", engine.ErrAgain)
 	}
@@ -83,10 +83,19 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 		return asked, err
 	}
 	q := cellops.Question{Point: asked, Through: t.Through, EarlierMigrations: t.EarlierMigrations, Repairs: t.Repairs, Withdrawn: t.Withdrawn}
-	if steps, err = rs.withLongTails(ctx, cell, steps, q); err != nil {
+	if steps, err = rs.withStates(ctx, cell, steps, q); err != nil {
 		return asked, err
 	}
 	return undo.Shown(steps, q), nil
+}
+
+// withStates corrects the steps' origins by what only the cell's states show.
+func (rs *Restorer) withStates(ctx context.Context, cell string, steps cellops.Steps, q cellops.Question) (cellops.Steps, error) {
+	steps, err := rs.withLongTails(ctx, cell, steps, q)
+	if err != nil {
+		return nil, err
+	}
+	return rs.withoutIdleWrites(ctx, cell, steps, q)
 }
 
 // withLongTails reads from the cell what the origins of the releases' migrations had no room for.

@@ -1,0 +1,85 @@
+package restore_test
+
+import (
+	"net/http"
+	"testing"
+
+	"sluice.dev/sluice"
+	. "sluice.dev/sluice/internal/node/nodetest"
+)
+
+// indexer is a diarist that indexes a row of its log again at each update. So even an idle one moves bytes.
+func indexer() App {
+	app := diarist()
+	app.Migrations = append(app.Migrations, `CREATE VIRTUAL TABLE words USING fts5(text, content='', contentless_delete=1);
+		CREATE TRIGGER added AFTER INSERT ON log BEGIN INSERT INTO words (rowid, text) VALUES (new.rowid, new.text); END;
+		CREATE TRIGGER edited AFTER UPDATE ON log BEGIN UPDATE words SET text = new.text WHERE rowid = new.rowid; END`)
+	return app
+}
+
+func running(script string) func(*World, string) {
+	return func(w *World, cell string) { w.Expect(w.Script(cell, script), "200 ") }
+}
+
+var touching = running(`UPDATE log SET text = text`)
+
+func TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue(t *testing.T) {
+	episodes := []episode{
+		{name: "an idle update", during: touching, want: "untouched: old later"},
+		{name: "an idle update with a key", during: sendingKeyed("POST", "/", `UPDATE log SET text = text`, "200"), want: "untouched: old later"},
+		{name: "an idle update and an entry", during: asking("/emit"), want: "untouched: old later"},
+		{name: "an entry while rows are open", during: asking("/scan"), want: "untouched: old later"},
+		{name: "statistics", during: running("UPDATE seeds SET x = x\nANALYZE"), want: "untouched: old later"},
+		{name: "a change and its reverse", during: oneByOne(running(`UPDATE log SET text = 'bad'`), running(`UPDATE log SET text = 'old'`)), want: "untouched: old later"},
+		{name: "idle updates around a repair", during: oneByOne(touching, repairing, touching), want: "untouched: old repair later"},
+		{name: "a write after those", during: oneByOne(touching, repairing, jotting("bad")), want: "take loses: old repair"},
+		{name: "a write between idle updates", during: oneByOne(touching, jotting("bad"), touching), want: "take loses: old"},
+		{name: "other words in the index", during: running(`UPDATE words SET text = 'bad' WHERE rowid = 1`), want: "take loses: old"},
+		{name: "a new table", during: oneByOne(touching, running(`CREATE TABLE more (x)`)), want: "take loses: old"},
+		{name: "a timer", during: oneByOne(touching, asking("/timer/idle")), want: "take loses: old"},
+		{name: "a task", during: oneByOne(touching, asking("/start")), want: "take loses: old"},
+		{name: "a letter", during: oneByOne(touching, asking("/mail/reader")), want: "take loses: old"},
+	}
+	app := indexer()
+	others := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/scan" {
+			others.ServeHTTP(w, r)
+			return
+		}
+		Must(sluice.Tx(r.Context()).Exec(`UPDATE seeds SET x = x`))
+		rows := Must(sluice.Tx(r.Context()).Query(`SELECT x FROM seeds`))
+		defer rows.Close()
+		for rows.Next() {
+			Check(sluice.Emit(r.Context(), []byte("seen")))
+		}
+	})
+	InWorld(t, app, func(_ *testing.T, w *World) {
+		play(w, episodes)
+		expectCommitsUnderReleaseTwo(w, episodes)
+		expectEpisodes(w, episodes, takeBack(w, 1, OfReleaseTwo))
+	})
+}
+
+func TestARestoreComparesValuesAcrossTheReleasesMigrations(t *testing.T) {
+	const adds = `ALTER TABLE log ADD mood DEFAULT 'calm'; CREATE TABLE more (x); CREATE VIRTUAL TABLE more_words USING fts5(x)`
+	for _, c := range []struct{ name, migration, script, want string }{
+		{"a backfill fires the trigger", `ALTER TABLE log ADD mood; UPDATE log SET mood = 1`, `SELECT 1`, "migratedOnly: old later"},
+		{"a migration changes a value", `ALTER TABLE log ADD mood; UPDATE log SET text = 'bad'`, `SELECT 1`, "take loses: old"},
+		{"a migration drops a column", `ALTER TABLE seeds ADD y; ALTER TABLE seeds DROP x`, `SELECT 1`, "take loses: old"},
+		{"an idle update in its commit", adds, `UPDATE log SET text = text`, "migratedOnly: old later"},
+		{"a write to the new column", adds, `UPDATE log SET mood = 'bad'`, "take loses: old"},
+		{"a write to the new table", adds, `INSERT INTO more VALUES (1)`, "take loses: old"},
+		{"a write to the new index", adds, `INSERT INTO more_words VALUES ('bad')`, "take loses: old"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			InWorld(t, indexer(), func(_ *testing.T, w *World) {
+				episodes := []episode{{name: "a", during: running(c.script), after: running(`INSERT INTO log (text) VALUES ('later')`), want: c.want}}
+				q := OfReleaseTwo
+				q.EarlierMigrations = len(w.App.Migrations)
+				play(w, episodes, c.migration)
+				expectEpisodes(w, episodes, takeBack(w, 1, q))
+			})
+		})
+	}
+}

@@ -1,0 +1,75 @@
+package undo
+
+import (
+	"slices"
+
+	"sluice.dev/sluice/internal/protocol/cellops"
+)
+
+// Suspect is a run of the releases' steps for which a cell would lose later writes. Their origins go by the bytes that they changed, and bytes
+// also move under the same values, as in a full-text index. So the states on either side of the run are to be compared.
+type Suspect struct {
+	Before, After cellops.Position
+	// May is what the run's migrations may have added.
+	May cellops.Additions
+
+	// first and last are indexes of steps.
+	first, last int
+}
+
+// FirstSuspect returns the run to before which Decide takes the cell, if that loses later writes, and if equal values would clear the run.
+func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found bool) {
+	d := Decide(steps, q)
+	if q.BeforeRelease == 0 || q.Undo != 0 || d.Verdict != cellops.Take || !d.LosesLater {
+		return Suspect{}, false
+	}
+	t := treeOf(steps)
+	first := t.first(t.lineage, func(s cellops.Step) bool { return s.Before() == d.To })
+	if first == none || !mayBeIdle(steps[first], q) {
+		return Suspect{}, false
+	}
+	run := Suspect{Before: d.To, May: cellops.FilledAdditions, first: first, last: first}
+	if steps[first].Maker == cellops.ByApp {
+		run.last, run.May = t.endOfWrites(first, q), cellops.NoAdditions
+		if steps[first].SchemaBefore != steps[run.last].Schema { // Migrations have run in a commit of the app's, and either may have filled what they add.
+			run.May = cellops.EmptyAdditions
+		}
+	}
+	run.After = steps[run.last].After()
+	return run, true
+}
+
+// endOfWrites returns the last of the app's steps that follow one with only upkeep between them.
+func (t tree) endOfWrites(first int, q cellops.Question) (last int) {
+	last = first
+	for _, i := range t.after(first) {
+		switch s := t.steps[i]; {
+		case s.Maker == cellops.ByApp && mayBeIdle(s, q):
+			last = i
+		case s.Maker != cellops.ByUpkeep:
+			return last
+		}
+	}
+	return last
+}
+
+// mayBeIdle is false for a step that has run earlier releases' migrations too, since no state shows the cell as those left it.
+func mayBeIdle(s cellops.Step, q cellops.Question) bool {
+	had, known := s.SchemaBefore.Migrations()
+	onlyOwnMigrations := s.Schema == s.SchemaBefore || had >= q.EarlierMigrations
+	isOwn := s.Maker == cellops.ByApp && isInScope(s, q) || s.Maker == cellops.ByMigration
+	return isOwn && s.Impact == cellops.DataChanged && s.Existed && s.Exists && known && onlyOwnMigrations
+}
+
+// Cleared returns the steps with the origins that the run's would have, had they gone by values.
+func (run Suspect) Cleared(steps cellops.Steps) cellops.Steps {
+	steps = slices.Clone(steps)
+	for i := run.first; i <= run.last; i++ {
+		s := &steps[i]
+		s.Origin = cellops.Origin{Maker: cellops.ByUpkeep, MovedMail: s.MovedMail}
+		if s.Schema != s.SchemaBefore {
+			s.Maker, s.Impact = cellops.ByMigration, cellops.SchemaAdded
+		}
+	}
+	return steps
+}

@@ -51,7 +51,7 @@ func (s *session) startSecureGateway(ctx context.Context, local *rig.Cluster) (s
 	} else if !s.HTTPS {
 		return func() error { return nil }, nil
 	}
-	gateway, err := local.StartSecureGateway(ctx, "*.localhost", "*."+s.Fleet+".localhost")
+	gateway, err := local.StartSecureGateway(ctx, "*.localhost", rig.Host("*."+s.Fleet))
 	if err != nil {
 		return nil, err
 	}

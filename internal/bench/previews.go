@@ -12,6 +12,9 @@ import (
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/bench/worker"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/address"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
 )
 
@@ -23,6 +26,17 @@ const (
 
 func (s *session) previewName(i int) string { return fmt.Sprintf("pr-%d.%s", i, s.Fleet) }
 
+// findPreviewDomain asks the leader, since no context file has it.
+func (s *session) findPreviewDomain(ctx context.Context) error {
+	found, err := cluster.ReadContext(s.cli.Context)
+	if err != nil {
+		return err
+	}
+	told, err := admin.Leader.Call(ctx, admin.NewClient(found), admin.None{})
+	s.domains = address.NewDomains(s.domains.Fleets, told.PreviewDomain)
+	return err
+}
+
 func (s *session) createPreview(ctx context.Context, i int, program string) error {
 	_, err := s.cli.Run(ctx, "preview", "create", s.Fleet, fmt.Sprint("pr-", i), program, "--wait")
 	return err
@@ -31,6 +45,9 @@ func (s *session) createPreview(ctx context.Context, i int, program string) erro
 func (s *session) seedPreviews(ctx context.Context, r *Result, program string) error {
 	if s.Previews == 0 {
 		return nil
+	}
+	if err := s.findPreviewDomain(ctx); err != nil {
+		return err
 	}
 	s.sayf("Creating %d previews and writing to them", s.Previews)
 	began := time.Now()

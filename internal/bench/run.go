@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/traffic"
 	"sluice.dev/sluice/internal/bench/worker"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
 )
@@ -169,8 +170,8 @@ type session struct {
 	scratch  string
 	gateways []string
 	// https is nil if they speak plain HTTP.
-	https  *traffic.HTTPS
-	domain string
+	https   *traffic.HTTPS
+	domains address.Domains
 	// store is nil if the context has no credentials for it.
 	store          *store.Client
 	storeProcesses int
@@ -256,7 +257,7 @@ func (s *session) readContext() error {
 	if err != nil {
 		return err
 	}
-	s.domain = cmp.Or(found.Domain, "localhost")
+	s.domains = address.NewDomains(cmp.Or(found.Domain, "localhost"), "")
 	if s.gateways == nil { // Or else it has started one of its own.
 		if err := s.useGateways(found.Gateways); err != nil {
 			return fmt.Errorf("%s: %w", s.cli.Context, err)
@@ -272,7 +273,7 @@ func (s *session) readContext() error {
 
 func (s *session) sayf(format string, args ...any) { fmt.Fprintf(s.Progress, format+"...\n", args...) }
 
-func (s *session) host(fleet string) string { return fleet + "." + s.domain }
+func (s *session) host(fleet string) string { return s.domains.Host(fleet) }
 
 // apply writes the fleet's settings, with the given watch on its canaries. It
 // leaves out the keys that the workload does not need, which an older commit may not know.

@@ -15,6 +15,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/bucket/cloud"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -24,9 +25,11 @@ func clusterCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{upCommand(g), group, storeCommand(), controllerCommand(), gatewayCommand(), supervisorCommand()}
 }
 
+const previewDomainUsage = "what ends the host names of previews, under another registrable domain than any fleet's"
+
 // clusterPlan is what `sluice cluster init` is told.
 type clusterPlan struct {
-	dir, domain                   string
+	dir, domain, previewDomain    string
 	stores, controllers, gateways []string
 	tls, storeAccess              bool
 	s3                            s3Flags
@@ -57,6 +60,7 @@ func clusterInitCommand(g *globals) *cobra.Command {
 	flags.StringSliceVar(&plan.controllers, "controller", nil, "the `host:port` of each controller's admin API")
 	flags.StringSliceVar(&plan.gateways, "gateway", nil, "the `URL` of each gateway")
 	flags.StringVar(&plan.domain, "domain", "localhost", "what ends the host names of fleets")
+	flags.StringVar(&plan.previewDomain, "preview-domain", "", previewDomainUsage+" (default none, or "+address.LocalPreviews+" if --domain is localhost)")
 	flags.BoolVar(&plan.tls, "tls", true, "use TLS between the processes and for the admin API")
 	flags.BoolVar(&plan.storeAccess, "store-access", false, "put the store's root key in the context file too, for benchmarks")
 	plan.s3.add(cmd)
@@ -79,6 +83,12 @@ func (p clusterPlan) write(clusterFile, contextFile string) error {
 		return err
 	}
 	config := cluster.New(s3, p.domain, p.tls)
+	if config.PreviewDomain = p.previewDomain; p.previewDomain == "" && p.domain == "localhost" {
+		config.PreviewDomain = address.LocalPreviews
+	}
+	if err := config.Domains().Check(); err != nil {
+		return badInput("--preview-domain: %w", err)
+	}
 	for _, addr := range p.stores {
 		config.Store.Endpoints = append(config.Store.Endpoints, config.StoreURL(addr))
 	}

@@ -113,7 +113,7 @@ func (w *waiting) followReset(ctx context.Context, s session, receipt admin.Rece
 	})
 	if err != nil {
 		status.Release = cmp.Or(status.Release, awaited.Release) // No status may have come in time.
-		return receipt, failWith(s, released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), waited: w.ended(err), Status: status}, err)
+		return receipt, failWith(s, released{Fleet: receipt.Fleet, URL: s.URL(receipt.Fleet), waited: w.ended(err), Status: status}, err)
 	}
 	if latest.ID != receipt.ID {
 		s.note("Migrations disagreed with those applied, so %s has lost its cells and begun again.", receipt.Fleet)
@@ -135,7 +135,7 @@ func listPreviews(ctx context.Context, s session, args []string) error {
 	}
 	lines := []previewLine{}
 	for _, p := range previews {
-		line := previewLine{p, p.Name, s.cluster.URL(p.Name)}
+		line := previewLine{p, p.Name, s.URL(p.Name)}
 		if line.Name, _, _ = strings.Cut(p.Name, "."); !p.Deleting {
 			lines = append(lines, line)
 		}

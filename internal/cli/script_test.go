@@ -73,7 +73,7 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 func request(ts *testscript.TestScript, gateway string, args []string) {
 	r, err := http.NewRequest(args[0], "http://"+gateway+args[2], strings.NewReader(strings.Join(args[3:], " ")))
 	ts.Check(err)
-	r.Host = args[1] + ".localhost"
+	r.Host = rig.Host(args[1])
 	response, err := http.DefaultClient.Do(r)
 	ts.Check(err)
 	defer response.Body.Close()

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice.dev/sluice/internal/cli/up"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -25,6 +26,9 @@ func upCommand(g *globals) *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if min(o.Hosts, o.Zones, o.Gateways, o.Stores) < 1 || o.StoreLatency < 0 || o.Domain == "" {
 				return badInput("--hosts, --zones, --gateways and --stores must be at least 1, --store-latency not negative, and --domain not empty")
+			}
+			if err := address.NewDomains(o.Domain, o.PreviewDomain).Check(); err != nil {
+				return badInput("--preview-domain: %w", err)
 			}
 			if o.StoreS3Like && (o.StoreLatency != 0 || o.StoreLongTail || s3.endpoint != "") {
 				return badInput("--store-s3-like goes with none of --store-latency, --store-tail and --s3-endpoint")
@@ -57,6 +61,7 @@ func upCommand(g *globals) *cobra.Command {
 	flags.IntVar(&o.Zones, "zones", 1, "how many zones to deal the hosts into")
 	flags.StringVar(&o.Listen, "listen", "127.0.0.1:8080", "the gateway's `address`; port 0 picks a free one")
 	flags.StringVar(&o.Domain, "domain", "localhost", "what ends the host names of fleets")
+	flags.StringVar(&o.PreviewDomain, "preview-domain", address.LocalPreviews, previewDomainUsage)
 	flags.DurationVar(&o.StoreLatency, "store-latency", 0, "how long each store request takes, at least")
 	flags.BoolVar(&o.StoreLongTail, "store-tail", false, "give the store's latency a long tail")
 	flags.BoolVar(&o.StoreS3Like, "store-s3-like", false, s3LikeUsage)

@@ -126,7 +126,7 @@ func (w *waiting) followProgram(ctx context.Context, s session, receipt admin.Re
 
 // followAs is follow for a release that may be a rollback.
 func (w *waiting) followAs(ctx context.Context, s session, receipt admin.Receipt, rollback *admin.Receipt) error {
-	result := released{Fleet: receipt.Fleet, URL: s.cluster.URL(receipt.Fleet), Unchanged: receipt.Unchanged, Changes: receipt.Changes, Rollback: w.changes}
+	result := released{Fleet: receipt.Fleet, URL: s.URL(receipt.Fleet), Unchanged: receipt.Unchanged, Changes: receipt.Changes, Rollback: w.changes}
 	at := textIf(result.URL != "", " at "+result.URL)
 	if receipt.Continues != 0 {
 		s.note("Release %d has the program of release %d, which has not reached every cell. Its rollout begins again, and each cell lacks this change until that reaches it.",

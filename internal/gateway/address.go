@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -17,11 +18,14 @@ import (
 
 // fleetFor returns the name of the fleet or preview that a request is for, or routes.ErrUnknownFleet if its Host picks none.
 func (g *Gateway) fleetFor(r *http.Request) (string, error) {
-	if name, ok := fleetOf(r.Host, g.domain); ok {
+	host := hostName(r.Host)
+	if name, ok := g.domains.Name(host); ok && !address.IsPreview(name) {
 		return name, nil
+	} else if ok && !g.table.HasDomain(host) {
+		return name, g.previews.check()
 	}
 	// A probe must not wait for the store, and nor need a host that no fleet can have.
-	if host := hostName(r.Host); g.table.HasDomain(host) || fleet.IsDomain(host) && r.URL.Path != telemetry.HealthPath {
+	if g.table.HasDomain(host) || fleet.IsDomain(host) && r.URL.Path != telemetry.HealthPath {
 		ctx, cancel := domainPatience(r)
 		defer cancel()
 		return g.table.Owner(ctx, host)
@@ -43,14 +47,6 @@ func hostName(host string) string {
 	return strings.TrimSuffix(host, ".")
 }
 
-// fleetOf returns the name of the fleet or preview that a Host header under the cluster's domain picks.
-func fleetOf(host, domain string) (string, bool) {
-	name, ok := strings.CutSuffix(hostName(host), domain)
-	name, dotted := strings.CutSuffix(name, ".")
-	first, second, preview := strings.Cut(name, ".")
-	return name, ok && dotted && isLabel(first) && (!preview || isLabel(second))
-}
-
 // isOtherDomain reports whether a URL reaches a fleet, though not as a request's Host did. It may leave out the port, but another may be another server's.
 func isOtherDomain(location, host string, f *routes.Fleet, clusterDomain string) bool {
 	_, authority, _ := strings.Cut(location, "://")
@@ -59,14 +55,8 @@ func isOtherDomain(location, host string, f *routes.Fleet, clusterDomain string)
 	if port != "" && !strings.HasSuffix(host, ":"+port) {
 		return false
 	}
-	name, found := fleetOf(authority, clusterDomain)
+	name, found := address.Domains{Fleets: clusterDomain}.Name(hostName(authority))
 	return found && name == f.Name || slices.Contains(strings.Fields(f.Domains), hostName(authority))
-}
-
-func isLabel(s string) bool {
-	return s != "" && len(s) <= 63 && !strings.ContainsFunc(s, func(r rune) bool {
-		return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-'
-	})
 }
 
 // cellOf returns the cell that a request's target names, and the target without

@@ -3,15 +3,12 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"net/http/cookiejar"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
 	"sluice.dev/sluice/internal/protocol/link"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // setCookies sets a cookie for each line of the request's body.
@@ -34,20 +31,29 @@ func TestAParentsCookiesReachItsClientUnchanged(t *testing.T) {
 	}
 }
 
-func TestK3_6APreviewGetsACookieThatItsParentHasSetWithADomain(t *testing.T) {
+func TestAPreviewIsServedOnlyUnderADomainThatIsApartFromEveryFleets(t *testing.T) {
 	t.Parallel()
-	w := started(t)
-	w.Holder(1, setCookies)
-	w.AddFleet("pr.notes")
-	w.Publisher.SetRoutes("pr.notes", couriertest.Route(1, w.Node("pr.notes", "n", func(_ context.Context, r *link.Request) *link.Response {
-		return couriertest.Answer(r.Header.Get("Cookie"))
-	})))
-	jar, r, parent := testkit.Must(cookiejar.New(nil)), w.request("pr.notes", "/a", ""), w.request("notes", "/a", "").Host
-	login := w.do(w.request("notes", "/a", "s=private; Domain="+hostName(parent)))
-	jar.SetCookies(&url.URL{Scheme: "http", Host: parent}, (&http.Response{Header: login.header}).Cookies())
-	for _, cookie := range jar.Cookies(&url.URL{Scheme: "http", Host: r.Host}) {
-		r.AddCookie(cookie)
+	for name, c := range map[string]struct {
+		previewDomain, host string
+		status              int
+		says                string
+	}{
+		"its own domain":             {"previews.test", "pr.notes.previews.test", 200, "pr.notes as"},
+		"its old address":            {"previews.test", "pr.notes.example.test", 404, "the Host header must be"},
+		"a fleet under that domain":  {"previews.test", "notes.previews.test", 404, "the Host header must be"},
+		"no domain for previews":     {"", "pr.notes.example.test", 404, "the Host header must be"},
+		"one that a fleet shares in": {"previews.example.org", "pr.notes.previews.example.org", 503, "would share cookies"},
+		"that fleet":                 {"previews.example.org", "www.example.org", 200, "notes as"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.Cluster.PreviewDomain = c.previewDomain
+			w.addNamed("notes", "www.example.org")
+			w.addNamed("pr.notes")
+			w.Lead()
+			w.start(Config{})
+			w.expect(w.post("notes", "/a", ""), 200, "notes as")
+			w.expect(w.postTo(c.host, "/a"), c.status, c.says)
+		})
 	}
-	got := w.do(r)
-	testkit.KnownIssue(t, strings.Contains(got.body, "private"), "the preview got %q", got.body)
 }

@@ -25,6 +25,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/gateway/front"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/cutoff"
@@ -84,6 +85,8 @@ type Config struct {
 // Gateway is the handler that Run serves.
 type Gateway struct {
 	cluster  cluster.Config
+	domains  address.Domains
+	previews *previewGuard
 	domain   string
 	table    *routes.Table
 	tenants  sync.Map // From a *routes.View to its *tenant.
@@ -125,7 +128,7 @@ func Run(ctx context.Context, c Config) error {
 	connections := connectionLimit(memory / 2 / slotBytes)
 	store := record.Store{Bucket: c.Bucket, Clock: clock.System()}
 	g := &Gateway{
-		cluster: c.Cluster, domain: strings.ToLower(strings.Trim(cmp.Or(c.Cluster.Domain, "localhost"), ".")),
+		cluster: c.Cluster, domains: c.Cluster.Domains(), domain: c.Cluster.Domains().Fleets,
 		table: routes.Follow(life, c.Name, store, c.Cluster.Credentials(cluster.Peers), log),
 		ids:   courier.NewIDs(), log: log, doubt: c.Doubt, tracer: c.Tracer,
 		// Some connections are always left over, to be told that there is no slot.
@@ -133,6 +136,7 @@ func Run(ctx context.Context, c Config) error {
 		requestBytes: quota.NewWithHeadroom(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
 		staying: until(ctx, c.Stopping), stopDelay: max(c.StopDelay, 0), open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
+	g.previews = newPreviewGuard(g.domains, g.table)
 	g.metrics = newMetrics(c.Metrics, g)
 	defer g.flood.Flush()
 	if c.AccessLog != nil {

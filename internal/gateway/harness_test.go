@@ -26,7 +26,9 @@ type world struct {
 func newWorld(t testing.TB) *world {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256}
 	t.Cleanup(transport.CloseIdleConnections)
-	return &world{t: t, Fleets: couriertest.New(t), client: &http.Client{Transport: transport}}
+	fleets := couriertest.New(t)
+	fleets.Cluster.PreviewDomain = "pr.previews.test"
+	return &world{t: t, Fleets: fleets, client: &http.Client{Transport: transport}}
 }
 
 // started returns a world with a leader, a gateway, and the fleet "notes".
@@ -65,7 +67,7 @@ type result struct {
 
 func (w *world) request(fleet, path, body string) *http.Request {
 	r := testkit.Must(http.NewRequestWithContext(w.t.Context(), http.MethodPost, "http://"+w.addr+path, strings.NewReader(body)))
-	r.Host = fleet + ".example.test:80"
+	r.Host = w.Cluster.Domains().Host(fleet) + ":80"
 	return r
 }
 

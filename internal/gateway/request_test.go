@@ -19,14 +19,10 @@ import (
 	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestFleetOf(t *testing.T) {
-	for host, want := range map[string]string{
-		"notes.localhost": "notes", "Notes.LOCALHOST.:8080": "notes", "pr-1.notes.localhost:1": "pr-1.notes",
-		"localhost": "", ".localhost": "", "noteslocalhost": "", "a.b.c.localhost": "", "a..localhost": "",
-		"../x.localhost": "", "notes.localhost.evil": "", "[::1]:80": "", "": "",
-	} {
-		if got, ok := fleetOf(host, "localhost"); ok != (want != "") || ok && got != want {
-			t.Errorf("fleetOf(%q) = %q, %t; want %q", host, got, ok, want)
+func TestHostName(t *testing.T) {
+	for host, want := range map[string]string{"Notes.LOCALHOST.:8080": "notes.localhost", "notes.localhost": "notes.localhost", "[::1]:80": "[", "": ""} {
+		if got := hostName(host); got != want {
+			t.Errorf("hostName(%q) = %q, want %q", host, got, want)
 		}
 	}
 }

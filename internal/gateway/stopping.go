@@ -73,6 +73,6 @@ func (g *Gateway) isProbe(r *http.Request, path string) bool {
 	if r.URL.Path != path {
 		return false
 	}
-	_, forFleet := fleetOf(r.Host, g.domain)
+	_, forFleet := g.domains.Name(hostName(r.Host))
 	return !forFleet && !g.table.HasDomain(hostName(r.Host))
 }

@@ -67,7 +67,7 @@ func confine(cmd *exec.Cmd, n *node) (io.Closer, error) {
 
 // guard makes a confined node's connections, and ends it if it takes too much, until ctx ends.
 func (s *Supervisor) guard(ctx context.Context, n *node) {
-	n.Confine.parent = parentsPerimeter(n.Confine.ParentNames, s.config.Resolve)
+	n.Confine.parent = s.parentsPerimeter(n.Fleet, n.Confine.ParentNames)
 	dial := func(ctx context.Context, addr string) (*net.TCPConn, error) { return s.dialFor(ctx, n.Confine, addr) }
 	s.work.Go(func() { broker.Serve(ctx, n.home.broker(), dial) })
 	s.work.Go(func() {

@@ -8,9 +8,14 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/outbound"
 )
 
@@ -81,9 +86,14 @@ func (s *Supervisor) perimeter(ctx context.Context, c *confinement) (outbound.In
 
 // parentsPerimeter finds where a parent's names lead. It fails only for the first, which is under the cluster's domain.
 // The others may be anybody's to keep, and broken for good. One that cannot be looked up leads where it last did, or nowhere.
-func parentsPerimeter(names []string, resolve cluster.Resolve) *cluster.Perimeter {
-	return cluster.PerimeterOf(names, func(ctx context.Context, name string) ([]netip.Addr, error) {
-		if name == names[0] {
+func (s *Supervisor) parentsPerimeter(preview string, names []string) *cluster.Perimeter {
+	resolve := s.config.Resolve
+	present := func(ctx context.Context) ([]string, error) {
+		domains, err := s.parentsDomains(ctx, preview)
+		return slices.Concat(names, domains), err
+	}
+	return cluster.PerimeterOf(present, func(ctx context.Context, name string) ([]netip.Addr, error) {
+		if slices.Index(names, name) == 0 {
 			return resolve(ctx, name)
 		}
 		ctx, cancel := context.WithTimeout(ctx, domainPatience)
@@ -94,4 +104,18 @@ func parentsPerimeter(names []string, resolve cluster.Resolve) *cluster.Perimete
 		}
 		return addrs, nil
 	})
+}
+
+// parentsDomains returns those that a preview's parent has now, which may be more than when the preview started.
+// A parent whose record is gone or damaged has gained none.
+func (s *Supervisor) parentsDomains(ctx context.Context, preview string) ([]string, error) {
+	_, parent, ok := strings.Cut(preview, ".")
+	if !ok {
+		return nil, nil
+	}
+	found, err := record.Read[fleet.Fleet](ctx, record.Store{Bucket: s.config.Bucket, Clock: clock.System()}, fleet.Key(parent))
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged) {
+		return nil, nil
+	}
+	return found.Value.Spec.Domains, err
 }

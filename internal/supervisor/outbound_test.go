@@ -8,7 +8,11 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/outbound"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
@@ -124,5 +128,20 @@ func TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo(t *testing.T) {
 		if got := fmt.Sprint(tell(preview, "dial "+listed)); !strings.Contains(got, want) {
 			t.Errorf("with a parent at %s, got %s", parent, got)
 		}
+	}
+
+	order := h.startOrder("older-than-the-domain")
+	order.Config.Fleet, order.Config.Limits.MemoryBytes = "pr.notes", 1<<30
+	order.Confined, order.Outbound, order.ParentNames = true, outbound.List{listed, addr.String()}, []string{"notes.cells.test"}
+	preview := h.start(order)
+	if got := fmt.Sprint(tell(preview, "dial "+listed)); !strings.Contains(got, "connected") {
+		t.Errorf("before the parent has the domain, got %s", got)
+	}
+	parent := fleet.Fleet{ID: "notes", Name: "notes", Spec: fleet.DefaultSpec()}
+	parent.Spec.Domains = []string{"notes.example.test"}
+	testkit.Must(record.Swap(t.Context(), record.Store{Bucket: h.config.Bucket, Clock: clock.System()}, fleet.Key("notes"), record.Record[fleet.Fleet]{}, parent))
+	time.Sleep(5 * time.Second) // That is how old a host's answer may be.
+	if got := fmt.Sprint(tell(preview, "dial "+listed)); !strings.Contains(got, "the cluster's own") {
+		t.Errorf("once the parent has the domain, got %s", got)
 	}
 }

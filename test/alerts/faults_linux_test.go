@@ -196,7 +196,7 @@ func (s *site) addCutOffGateway(name, fleet string) {
 
 // send keeps sending requests to a fleet, however it answers.
 func (s *site) send(fleet string) {
-	client := traffic.NewClient(traffic.Target{Gateways: []string{s.Rig.Gateway}, Host: fleet + ".localhost", Prefix: "cell-", Cells: 50})
+	client := traffic.NewClient(traffic.Target{Gateways: []string{s.Rig.Gateway}, Host: rig.Host(fleet), Prefix: "cell-", Cells: 50})
 	s.t.Cleanup(client.Close)
 	s.t.Cleanup(testkit.Must(client.Start(s.t.Context(), traffic.Load{Rate: 20, Writes: 0.5, Seed: 1})))
 }
@@ -226,7 +226,7 @@ func (s *site) interruptRestore(from, to, program string) {
 func (s *site) fillWithSockets(gateway, fleet string) {
 	for cell := 0; ; cell++ {
 		url := fmt.Sprintf("ws://%s/socket-%d/live", s.members[gateway].Addr(), cell)
-		socket, response, err := websocket.Dial(s.Context(), url, &websocket.DialOptions{Host: fleet + ".localhost"})
+		socket, response, err := websocket.Dial(s.Context(), url, &websocket.DialOptions{Host: rig.Host(fleet)})
 		if response != nil && response.StatusCode == http.StatusServiceUnavailable {
 			return
 		}

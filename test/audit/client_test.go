@@ -169,7 +169,7 @@ func (c *client) begin(at *cell, op Op, keyed bool) (*call, []byte) {
 // request hides its body from net/http, which therefore never resends it.
 func (c *client) request(ctx context.Context, at *cell, gateway int, method, path string, body []byte) *http.Request {
 	r, _ := http.NewRequestWithContext(ctx, method, c.gateways[gateway]+"/"+url.PathEscape(at.Name)+path, nil)
-	if r.Host = at.Fleet + ".localhost"; method != http.MethodGet {
+	if r.Host = hostOf(at.Fleet); method != http.MethodGet {
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	}
 	return r
@@ -359,7 +359,7 @@ func (c *client) converse(ctx context.Context, at *cell, r *rand.Rand) {
 	life, end := context.WithTimeout(context.Background(), 30*time.Second+patience)
 	defer end()
 	address := c.gateways[s.Gateway] + "/" + url.PathEscape(at.Name) + "/socket?id=" + s.ID
-	conn, response, err := websocket.Dial(life, address, &websocket.DialOptions{HTTPClient: c.http, Host: at.Fleet + ".localhost"})
+	conn, response, err := websocket.Dial(life, address, &websocket.DialOptions{HTTPClient: c.http, Host: hostOf(at.Fleet)})
 	if response != nil {
 		s.Status = response.StatusCode
 	}
@@ -401,4 +401,12 @@ func (c *client) converse(ctx context.Context, at *cell, r *rand.Rand) {
 	hush()
 	_ = conn.Close(websocket.StatusNormalClosure, "")
 	sender.Wait()
+}
+
+// hostOf returns the host name of a fleet, or of a preview, whose name is NAME.FLEET.
+func hostOf(fleet string) string {
+	if strings.Contains(fleet, ".") {
+		return fleet + ".previews.localhost"
+	}
+	return fleet + ".localhost"
 }

@@ -145,7 +145,7 @@ func (r *run) addClients() {
 }
 
 func (r *run) addClient(name string, cells int) {
-	client := traffic.NewClient(traffic.Target{Gateways: r.GatewayAddrs(), Host: name + ".localhost", Prefix: "cell-", Cells: cells})
+	client := traffic.NewClient(traffic.Target{Gateways: r.GatewayAddrs(), Host: rig.Host(name), Prefix: "cell-", Cells: cells})
 	r.t.Cleanup(client.Close)
 	r.Must(client.Seed(r.Context(), traffic.Sizes{{Every: 50, Bytes: 300 << 10}}, cellsAtOnce))
 	r.clients[name] = client

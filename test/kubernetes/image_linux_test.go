@@ -106,7 +106,7 @@ func TestTheChartsPodsServeAndAreReplacedUnderTraffic(t *testing.T) {
 		t.Logf("no preview is tried, since this machine can confine none: %v", err)
 	} else {
 		r.sluice("preview", "create", "notes", "pr", notes, "--wait")
-		if got := r.post("pr.notes.localhost", "/cell-0/notes"); !strings.Contains(got, `"seq":1}`) {
+		if got := r.post("pr.notes.previews.localhost", "/cell-0/notes"); !strings.Contains(got, `"seq":1}`) {
 			t.Errorf("the preview answered %s", got)
 		}
 	}

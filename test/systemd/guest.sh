@@ -29,7 +29,9 @@ await() {
 
 # ask FLEET PATH [ARGUMENTS] calls the gateway as a client that checks its certificate.
 ask() {
-	curl -fsS --max-time 60 --cacert cert.pem --resolve "$1.cells.example.com:443:127.0.0.1" "https://$1.cells.example.com$2" "${@:3}"
+	local host=$1.cells.example.com
+	[[ $1 != *.* ]] || host=$1.previews.example.net
+	curl -fsS --max-time 60 --cacert cert.pem --resolve "$host:443:127.0.0.1" "https://$host$2" "${@:3}"
 }
 
 show() { systemctl show --value -p "$2" "sluice@$1"; }
@@ -71,7 +73,7 @@ install_cluster() {
 	sluice version
 	documented '--store store1:7400'
 	openssl req -quiet -x509 -newkey rsa:2048 -noenc -keyout key.pem -out cert.pem -subj /CN=cells \
-		-addext 'subjectAltName=DNS:*.cells.example.com,DNS:*.notes.cells.example.com'
+		-addext 'subjectAltName=DNS:*.cells.example.com,DNS:*.notes.previews.example.net'
 	cp -r prod cert.pem key.pem sluice-*/
 	(cd sluice-*/ && documented useradd && documented 'gateway.env')
 	systemctl enable --now sluice@store sluice@controller

@@ -182,7 +182,7 @@ func (c *Cluster) Do(r Request) Answer {
 	c.t.Helper()
 	request, err := http.NewRequestWithContext(c.Context(), r.Method, "http://"+c.Rig.Gateway+r.Path, strings.NewReader(r.Body))
 	c.Must(err)
-	request.Host = r.Fleet + ".localhost"
+	request.Host = rig.Host(r.Fleet)
 	if r.Header != nil {
 		request.Header = r.Header
 	}

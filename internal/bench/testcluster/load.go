@@ -26,7 +26,7 @@ type Load struct {
 func (c *Cluster) StartLoad(fleet string, cells int, load traffic.Load) *Load {
 	c.t.Helper()
 	client := traffic.NewClient(traffic.Target{
-		Gateways: []string{c.Rig.Gateway}, Host: fleet + ".localhost", Prefix: "load-", Cells: cells,
+		Gateways: []string{c.Rig.Gateway}, Host: rig.Host(fleet), Prefix: "load-", Cells: cells,
 	})
 	c.t.Cleanup(client.Close)
 	c.Must(client.Seed(c.Context(), nil, cellsAtOnce))

@@ -91,7 +91,7 @@ func TestAGatewayDoesNotReadAPreviewsHugeLease(t *testing.T) {
 	defer cancel()
 	before := testkit.Must(s.Meter.Stats(s.Context()))
 	request := testkit.Must(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+gateway.Addr()+"/a/notes", nil))
-	request.Host = "pr.notes.localhost"
+	request.Host = "pr.notes.previews.localhost"
 	if response, err := http.DefaultClient.Do(request); err == nil {
 		response.Body.Close()
 	}

@@ -89,6 +89,7 @@ func (l *layout) load(o Options) (err error) {
 			return fmt.Errorf("%w: %s is not one that `sluice up` wrote", ErrMismatch, l.configFile())
 		}
 		l.config, l.settings = cluster.New(o.S3, o.Domain, o.TLS), settings{fixed, map[string]string{}}
+		l.config.PreviewDomain = o.PreviewDomain
 		return nil
 	case err != nil:
 		return err
@@ -96,7 +97,7 @@ func (l *layout) load(o Options) (err error) {
 		return fmt.Errorf("%w: %s", ErrMismatch, l.settings.Fixed)
 	}
 	l.config, err = cluster.ReadConfig(l.configFile())
-	if l.config.Domain = o.Domain; len(o.S3.Endpoints) > 0 {
+	if l.config.Domain, l.config.PreviewDomain = o.Domain, o.PreviewDomain; len(o.S3.Endpoints) > 0 {
 		o.S3.STS.SessionSeconds = l.config.Store.STS.SessionSeconds // It has no flag.
 		l.config.Store = o.S3
 	}

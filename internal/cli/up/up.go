@@ -26,11 +26,11 @@ type Options struct {
 	// Zones, if above one, is how many the hosts are dealt into.
 	Zones int
 	// Listen is the first gateway's address. Others get free ports beside it.
-	Listen, Domain string
-	StoreLatency   time.Duration
-	StoreLongTail  bool
-	StoreS3Like    bool
-	TLS            bool
+	Listen, Domain, PreviewDomain string
+	StoreLatency                  time.Duration
+	StoreLongTail                 bool
+	StoreS3Like                   bool
+	TLS                           bool
 	// S3, if it has endpoints, takes the place of the store processes.
 	S3 bucket.Config
 	// Log gets a line for each process that dies.

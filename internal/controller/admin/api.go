@@ -72,6 +72,8 @@ type Leadership struct {
 	Forwards bool `json:"forwards,omitempty"`
 	// Unconfirmed says that the leader has lost touch with the store, so another may have taken over.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// PreviewDomain is the cluster file's. It comes with the first answer that every client gets, so no context file needs it.
+	PreviewDomain string `json:"previewDomain,omitempty"`
 	// UnknownTime says why the controller that answers takes no seat, although one is free.
 	UnknownTime string `json:"unknownTime,omitempty"`
 }

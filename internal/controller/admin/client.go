@@ -15,6 +15,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/program"
 )
@@ -42,8 +43,7 @@ type Client struct {
 	Patience time.Duration
 	rpc      *rpc.Client
 	scheme   string
-	// fleets is the URL of a fleet named *.
-	fleets string
+	context  cluster.Context
 	// oneAddress says that the context file names only one, behind which there may be many controllers.
 	oneAddress bool
 
@@ -51,6 +51,8 @@ type Client struct {
 	addrs   []string
 	leader  leaderAt
 	reached bool
+	// previewDomain is as the leader has told it.
+	previewDomain string
 }
 
 // leaderAt has the address at which this client reached the leader, which may not be the one that it announces.
@@ -64,9 +66,16 @@ type leaderAt struct {
 // NewClient returns a client of the cluster that a context file names.
 func NewClient(c cluster.Context) *Client {
 	return &Client{
-		rpc: rpc.NewClient(c.Credentials), Patience: 30 * time.Second, scheme: c.Credentials.Scheme(), fleets: c.URL("*"),
+		rpc: rpc.NewClient(c.Credentials), Patience: 30 * time.Second, scheme: c.Credentials.Scheme(), context: c,
 		oneAddress: len(c.Admin) == 1, addrs: slices.Clone(c.Admin),
 	}
+}
+
+// URL is where a fleet or preview is served, or empty if that is not known. A preview's is known once a call has been answered.
+func (c *Client) URL(name string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.context.URL(address.NewDomains(cmp.Or(c.context.Domain, "localhost"), c.previewDomain).Host(name))
 }
 
 // Call sends in to the leader, and again to its successor if it fails or hangs.
@@ -299,6 +308,9 @@ func (c *Client) ask(ctx context.Context, addr string) (leaderAt, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reached = c.reached || err == nil || errors.As(err, new(*rpc.Error))
+	if belief.Leading || belief.Forwards {
+		c.previewDomain = belief.PreviewDomain
+	}
 	found := leaderAt{addr, belief.Leader.Epoch, belief.Unconfirmed, belief.Forwards}
 	if err != nil || belief.Leading || belief.Forwards && c.oneAddress { // From behind a tunnel, the leader's own address leads nowhere.
 		return found, err

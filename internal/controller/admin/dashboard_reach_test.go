@@ -122,7 +122,7 @@ func TestTheDashboardDescribesARollout(t *testing.T) {
 	const preview = "pr-1412-faster-search-in-shared-documents"
 	b.AwaitText(".previews li", "expires")
 	b.AwaitText(".previews .name", preview)
-	b.Await(`document.querySelector(".previews .address").href === "http://%s.notes.example.test:8080/"`, preview)
+	b.Await(`document.querySelector(".previews .address").href === "http://%s.notes.pr.previews.test:8080/"`, preview)
 
 	b.Click("#rollback")
 	b.Click("#yes")

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -11,7 +13,24 @@ func (s *server) checkDomains(file fleet.File) error {
 	if err != nil {
 		return err
 	}
-	return file.CheckDomains(s.Cluster.Domain, fleets)
+	return file.CheckDomains(s.Cluster.Domains(), fleets)
+}
+
+// needPreviewDomain refuses a preview that no gateway would serve.
+func (s *server) needPreviewDomain() error {
+	domains := s.Cluster.Domains()
+	if domains.Previews == "" {
+		return fleet.ConflictError(`previews need a domain of their own: add "previewDomain" to the cluster file, and restart the roles one at a time`)
+	}
+	fleets, err := s.Controller.Fleets()
+	for _, f := range fleets {
+		for _, host := range f.HostNames(domains.Fleets) {
+			if err := domains.CheckApart(host); err != nil && !address.IsPreview(f.Name) {
+				return fleet.ConflictError(fmt.Sprintf("%v: choose another previewDomain in the cluster file, or take that name from its fleet", err))
+			}
+		}
+	}
+	return err
 }
 
 // inTurn runs apply. Files with domains take turns, so that two fleets cannot both get one.

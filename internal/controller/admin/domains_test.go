@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ func TestNoFleetOrPreviewTakesAnothersDomain(t *testing.T) {
 		"notes.example.test":    "under the cluster's domain",
 		"pr.notes.example.test": "under the cluster's domain",
 		"later.example.test":    "under the cluster's domain",
+		"www.previews.test":     "would share cookies with the previews",
 		"a.com, a.com":          "line 2: domains[1]: it is listed twice",
 		"NOTES.example.com":     "lower-case", "notes.example.com.": "final dot", "notes.example.com:443": "port", `"*.example.com"`: "star",
 		"https://a.com": "scheme", "bücher.example": "xn--", "10.0.0.1": "host name", `"a.com b.com"`: "host name", `""`: "host name", "shop": "host name",
@@ -57,6 +59,21 @@ func TestNoFleetOrPreviewTakesAnothersDomain(t *testing.T) {
 	}
 	if group.Wait(); winners.Load() != 1 {
 		t.Errorf("%d fleets got the domain that was given up", winners.Load())
+	}
+}
+
+func TestNoPreviewIsMadeWithoutADomainThatIsApartFromEveryFleets(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.apply("name: notes\ndomains: [notes.example.com]")
+	for domain, want := range map[string]string{"": `add "previewDomain"`, "previews.example.com": "notes.example.com would share cookies"} {
+		config := w.config
+		config.PreviewDomain = domain
+		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: config, Bucket: w.bucket})
+		w.intercept.Store(new(func(rw http.ResponseWriter, r *http.Request, _ http.Handler) { api.ServeHTTP(rw, r) }))
+		if err := w.createPreview(w.client, "notes", "pr"); err == nil || !strings.Contains(err.Error(), want) || w.fleet("pr.notes").Exists() {
+			t.Errorf("under %q: got %v, want %q", domain, err, want)
+		}
 	}
 }
 

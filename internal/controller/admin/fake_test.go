@@ -72,7 +72,7 @@ func digestOf(data []byte) string {
 // newWorld has the fleet "notes", whose release 1 is complete.
 func newWorld(t *testing.T) *world {
 	w := &world{
-		t: t, config: cluster.Config{Secret: "a secret", Domain: "example.test"}, bucket: bucket.NewMemory(), program: digestOf([]byte("program")),
+		t: t, config: cluster.Config{Secret: "a secret", Domain: "example.test", PreviewDomain: "pr.previews.test"}, bucket: bucket.NewMemory(), program: digestOf([]byte("program")),
 		fleets: map[string]fleet.Fleet{}, version: 1, changed: make(chan struct{}),
 		hosts: []fleet.HostStatus{{Name: "h1", Reachable: true}},
 	}

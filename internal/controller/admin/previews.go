@@ -23,6 +23,9 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 	if err := c.CheckFleet(parent); err != nil {
 		return Receipt{}, err
 	}
+	if err := s.needPreviewDomain(); err != nil {
+		return Receipt{}, err
+	}
 	if err := s.needConfinement(); err != nil {
 		return Receipt{}, err
 	}

@@ -124,7 +124,10 @@ func (s *server) mountLeader() {
 	s.routes.add(string(Leader), looks(Viewer).ofAnyFleet().orPreviewToken(always).onDashboard(), None{}, func(mux *http.ServeMux) {
 		rpc.Handle(mux, string(Leader), func(context.Context, None) (Leadership, error) {
 			leader, leading := s.Controller.Leader()
-			return Leadership{Leader: leader, Leading: leading, Unconfirmed: leading && !s.Controller.Confirmed(), UnknownTime: s.Controller.UnknownTime()}, nil
+			return Leadership{
+				Leader: leader, Leading: leading, Unconfirmed: leading && !s.Controller.Confirmed(),
+				PreviewDomain: s.Cluster.PreviewDomain, UnknownTime: s.Controller.UnknownTime(),
+			}, nil
 		})
 	})
 }

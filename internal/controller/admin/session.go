@@ -30,9 +30,10 @@ func (c *Client) DashboardLink(ctx context.Context) (string, error) {
 		return "", err
 	}
 	leader, err := c.currentLeader(ctx)
+	fleets, previews := c.URL("*"), strings.Replace(c.URL("*.*"), "*.*", "*", 1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fragment := url.Values{"token": {opened.Token}, "role": {string(opened.Role)}, "controllers": {strings.Join(c.addrs, ",")}, "fleets": {c.fleets}}
+	fragment := url.Values{"token": {opened.Token}, "role": {string(opened.Role)}, "controllers": {strings.Join(c.addrs, ",")}, "fleets": {fleets}, "previews": {previews}}
 	return c.scheme + "://" + leader.addr + dashboard.Path + "#" + fragment.Encode(), err
 }
 

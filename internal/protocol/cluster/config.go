@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/address"
 )
 
 // Config is the cluster file of controllers, gateways and supervisors. No node ever sees it.
@@ -20,6 +22,8 @@ type Config struct {
 	Store  bucket.Config `json:"store"`
 	// Domain ends the host names of fleets.
 	Domain string `json:"domain"`
+	// PreviewDomain ends those of previews. Without it, none is made or served.
+	PreviewDomain string `json:"previewDomain,omitempty"`
 	// TLS encrypts all that the parts say to each other, and the admin API.
 	TLS bool `json:"tls"`
 	// Next or else Previous is set while the secret is being changed. See rotation.go.
@@ -50,6 +54,11 @@ func New(store bucket.Config, domain string, tls bool) Config {
 	return c
 }
 
+// Domains end the host names of fleets and previews.
+func (c Config) Domains() address.Domains {
+	return address.NewDomains(cmp.Or(c.Domain, "localhost"), c.PreviewDomain)
+}
+
 // StoreURL is the endpoint of a process of Sluice's own store that listens on addr.
 func (c Config) StoreURL(addr string) string { return c.Credentials(Storage).Scheme() + "://" + addr }
 
@@ -66,6 +75,10 @@ func ReadConfig(path string) (Config, error) {
 		err = fmt.Errorf("%s: the secret needs at least %d characters", path, shortestSecret)
 	case len(c.Store.Endpoints) == 0 || c.Domain == "":
 		err = fmt.Errorf("%s: a cluster needs store.endpoints and a domain", path)
+	default:
+		if err = c.Domains().Check(); err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	return c, err
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,16 +77,15 @@ func RewriteFile[T any](path string, value T) error {
 	return atomicfile.Replace(path, append(data, '\n'))
 }
 
-// URL is where a fleet is served, or empty if the context file names no gateway.
-func (c Context) URL(name string) string {
-	if len(c.Gateways) == 0 {
+// URL is where a host name is served. It is empty if the name is, or the context file names no gateway.
+func (c Context) URL(host string) string {
+	if len(c.Gateways) == 0 || host == "" {
 		return ""
 	}
 	gateway, err := url.Parse(c.Gateways[0])
 	if err != nil {
 		return ""
 	}
-	host := name + "." + cmp.Or(c.Domain, "localhost")
 	if port := gateway.Port(); port != "" {
 		host += ":" + port
 	}

@@ -59,15 +59,15 @@ func (m Member) Listening(bound netip.Addr, machine []netip.Addr) Member {
 
 func only(addr netip.Addr) netip.Prefix { return netip.PrefixFrom(addr.Unmap(), addr.Unmap().BitLen()) }
 
-// Perimeter finds the addresses that are the cluster's: those of its members, its store, its proxies and its domain.
+// Perimeter finds the addresses that are the cluster's: those of its members, its store, its proxies and its domains.
 type Perimeter struct {
 	config  Config
 	self    Member
 	resolve Resolve
 	finding singleflight.Group
 	rosters []*Roster
-	// fronts are names that lead to the gateways.
-	fronts []string
+	// fronts returns names that lead to the gateways.
+	fronts func(context.Context) ([]string, error)
 	// named has what each name last resolved to.
 	named map[string][]netip.Addr
 
@@ -78,7 +78,12 @@ type Perimeter struct {
 
 // Perimeter makes no request until it is asked. It counts self, even if that has not been announced.
 func (c Config) Perimeter(s record.Store, self Member, resolve Resolve) *Perimeter {
-	p := &Perimeter{config: c, self: self, resolve: resolve, fronts: []string{"any-fleet." + c.bareDomain()}}
+	fronts := []string{c.Domains().Host("any-fleet")}
+	if front := c.Domains().Host("any-preview.any-fleet"); front != "" {
+		fronts = append(fronts, front)
+	}
+	p := PerimeterOf(func(context.Context) ([]string, error) { return slices.Clone(fronts), nil }, resolve)
+	p.config, p.self = c, self
 	for _, prefix := range []string{HostsPrefix, GatewaysPrefix, ControllersPrefix, StoresPrefix} {
 		p.rosters = append(p.rosters, &Roster{Store: s, Prefix: prefix})
 	}
@@ -86,11 +91,9 @@ func (c Config) Perimeter(s record.Store, self Member, resolve Resolve) *Perimet
 }
 
 // PerimeterOf has only the addresses of some names that lead to the gateways, such as a balancer's.
-func PerimeterOf(fronts []string, resolve Resolve) *Perimeter {
+func PerimeterOf(fronts func(context.Context) ([]string, error), resolve Resolve) *Perimeter {
 	return &Perimeter{fronts: fronts, resolve: resolve}
 }
-
-func (c Config) bareDomain() string { return strings.ToLower(strings.Trim(c.Domain, ".")) }
 
 // Inside fails rather than give an old or partial answer.
 func (p *Perimeter) Inside(ctx context.Context) (outbound.Inside, error) {
@@ -126,7 +129,12 @@ func (p *Perimeter) Inside(ctx context.Context) (outbound.Inside, error) {
 
 func (p *Perimeter) find(ctx context.Context) (outbound.Inside, error) {
 	members := make([][]Member, len(p.rosters))
+	var names []string
 	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		names, err = p.fronts(ctx)
+		return err
+	})
 	for i, roster := range p.rosters {
 		listing.Go(func() (err error) {
 			members[i], err = roster.Members(ctx)
@@ -136,8 +144,7 @@ func (p *Perimeter) find(ctx context.Context) (outbound.Inside, error) {
 	if err := listing.Wait(); err != nil {
 		return outbound.Inside{}, err
 	}
-	inside := outbound.Inside{Domain: p.config.bareDomain()}
-	names := slices.Clone(p.fronts)
+	inside := outbound.Inside{Domain: p.config.Domains().Fleets, PreviewDomain: p.config.Domains().Previews}
 	for _, m := range append(slices.Concat(members...), p.self) {
 		// Behind address translation, others call it by an address that it does not listen on.
 		if host, _, err := net.SplitHostPort(m.Addr); err == nil {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/address"
 )
 
 // A gateway sends a domain's requests to a fleet only for DomainLease after it began a read of the fleet's record that had the domain.
@@ -47,13 +49,20 @@ func (f Fleet) HostNames(clusterDomain string) []string {
 	return append([]string{f.Name + suffixOf(clusterDomain)}, f.Spec.Domains...)
 }
 
-// CheckDomains reports why the file's fleet may not have its domains, in a cluster with that domain and those fleets.
-func (f File) CheckDomains(clusterDomain string, fleets []Fleet) error {
-	suffix := suffixOf(clusterDomain)
+// CheckDomains reports why the file's fleet may not have its domains, in a cluster with those domains and fleets.
+func (f File) CheckDomains(cluster address.Domains, fleets []Fleet) error {
+	suffix := suffixOf(cluster.Fleets)
+	// A fleet that exists keeps the name that it has, and the previews are closed instead.
+	if err := cluster.CheckApart(f.Name + suffix); err != nil && !slices.ContainsFunc(fleets, func(other Fleet) bool { return other.Name == f.Name }) {
+		return invalid("name: %v", err)
+	}
 	for _, domain := range f.Domains {
 		// Safeguard: no fleet takes a name under the cluster's domain.
 		if strings.HasSuffix(domain, suffix) && domain != f.Name+suffix {
-			return invalid("domains: %s is under the cluster's domain, whose names belong to the fleets and previews that they name", domain)
+			return invalid("domains: %s is under the cluster's domain, whose names belong to the fleets that they name", domain)
+		}
+		if err := cluster.CheckApart(domain); err != nil {
+			return invalid("domains: %v", err)
 		}
 		for _, other := range fleets {
 			// Safeguard: no fleet takes another's domain.

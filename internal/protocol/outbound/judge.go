@@ -46,8 +46,8 @@ func barred(addr netip.Addr) bool {
 // Inside is what belongs to the cluster. All ports of its addresses are closed, since a node may get any.
 type Inside struct {
 	Addrs []netip.Prefix
-	// Domain ends the names that lead to the gateways.
-	Domain string
+	// Domain and PreviewDomain end the names that lead to the gateways.
+	Domain, PreviewDomain string
 }
 
 // Judge reports why a preview that asks for t may not be connected to addr, which is t's or what its name resolved to.
@@ -60,7 +60,7 @@ func (l List) Judge(t Target, addr netip.Addr, inside Inside) error {
 		return ErrUnlisted
 	case barred(addr):
 		return errBarred
-	case within(inside.Addrs, addr), strings.HasSuffix(t.Name, "."+inside.Domain):
+	case within(inside.Addrs, addr), strings.HasSuffix(t.Name, "."+inside.Domain), inside.PreviewDomain != "" && strings.HasSuffix(t.Name, "."+inside.PreviewDomain):
 		return errInside
 	case within(private, addr) && !l.Has(Target{Addr: addr, Port: t.Port}):
 		return errPrivate

@@ -3,6 +3,7 @@ package routes
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -43,6 +45,19 @@ func (d domainIndex) remove(f *Fleet) {
 
 // HasDomain reports whether a fleet is known to have the domain. It reads nothing.
 func (t *Table) HasDomain(domain string) bool { return len(t.owners(domain)) > 0 }
+
+// HostNames returns those of all the fleets that are known, but not of previews. It reads nothing.
+func (t *Table) HostNames(domains address.Domains) []string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	hosts := slices.Collect(maps.Keys(t.domains))
+	for name := range t.views {
+		if !address.IsPreview(name) {
+			hosts = append(hosts, domains.Host(name))
+		}
+	}
+	return hosts
+}
 
 // Owner returns the name of the fleet that has a domain, or ErrUnknownFleet. It heeds every change that was answered before the call.
 func (t *Table) Owner(ctx context.Context, domain string) (string, error) {

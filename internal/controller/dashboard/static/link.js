@@ -43,7 +43,7 @@ export const onlyLooks = () => link().get("role") === "viewer";
 export const isAdmin = () => link().get("role") === "admin";
 
 export function fleetURL(name) {
-  const pattern = link().get("fleets") ?? "";
+  const pattern = link().get(name.includes(".") ? "previews" : "fleets") ?? "";
   return /^https?:/.test(pattern) ? pattern.replace("*", name) : "";
 }
 

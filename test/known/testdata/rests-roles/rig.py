@@ -95,7 +95,7 @@ class Cluster:
     def nodes(s, fleet='bank'): return [p for p in s.js('ps') if p['role'] == 'node' and p.get('fleet') == fleet]
     def req(s, method, path, body=None, headers={}, fleet='bank', timeout=70):
         c = getattr(s.local, 'c', None) or http.client.HTTPConnection('127.0.0.1', s.base, timeout=timeout); s.local.c = c
-        try: c.request(method, path, body, {'Host': fleet + '.localhost', **headers}); r = c.getresponse(); return r.status, r.read(), r.headers
+        try: c.request(method, path, body, {'Host': fleet + ('.previews.localhost' if '.' in fleet else '.localhost'), **headers}); r = c.getresponse(); return r.status, r.read(), r.headers
         except Exception as e: s.local.c = None; return 0, repr(e).encode(), {}
     def post(s, path, body=None, **kw): r = s.req('POST', path, body, **kw); assert r[0] == 200, (path, r[:2]); return r
     def log(s, cell, path='log', **kw): r = s.req('GET', f'/{cell}/{path}', **kw); assert r[0] == 200, (cell, r[:2]); return json.loads(r[1])

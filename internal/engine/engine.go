@@ -54,6 +54,8 @@ type Engine interface {
 	Holds(ctx context.Context, cell string) error
 	// HeldFor returns a time for which no other node has served the cell, or zero. It never waits.
 	HeldFor(cell string) time.Duration
+	// Age returns the Reading.Age that a transaction on the cell would have now. It never waits, and fails only with *MovedError.
+	Age(cell string) (time.Duration, error)
 	// Gains rises whenever the node begins to serve a range, before any transaction on that. A split does not count.
 	Gains() uint64
 	// Doubt says that the machine's clocks may have stood still. Nothing that was saved or sent before now is then

@@ -85,7 +85,7 @@ func bodyFailure(err error, limit int64) (status int, reason string) {
 	switch {
 	case errors.Is(err, errTooLarge):
 		return http.StatusRequestEntityTooLarge, fmt.Sprintf("the request's body is over the fleet's limit of %d bytes", limit)
-	case errors.Is(err, errNoMemory):
+	case errors.Is(err, errNoMemory), errors.Is(err, errKeyUnseen):
 		return http.StatusServiceUnavailable, err.Error()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return http.StatusRequestTimeout, "the request's body stopped arriving"

@@ -303,7 +303,7 @@ func TestHTTP2UploadsKeepTheirConnectionsPaceTogether(t *testing.T) {
 		pool := quota.New(1 << 30)
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			memory := pool.Share(quota.Claimant{Cell: "a"})
-			if _, err := readRequest(w, r, size, &memory); err != nil {
+			if _, err := readRequest(w, r, r.Body, size, &memory); err != nil {
 				w.WriteHeader(http.StatusRequestTimeout)
 			}
 		})}

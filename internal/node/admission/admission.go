@@ -73,6 +73,12 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	if r.Socket.Op == link.SocketReceive {
 		return s.Sockets.Receive(ctx, r)
 	}
+	if r.Errand == link.KeyLook {
+		return request.LookUpKey(ctx, k, r)
+	}
+	if refusal := s.checkDate(r); refusal != nil {
+		return refusal
+	}
 	if r.Errand != 0 {
 		k.Pending.Receive(r.Header)
 	}
@@ -107,6 +113,21 @@ func (s *Server) Do(ctx context.Context, r *link.Request) *link.Response {
 	s.Counts.Outcomes[response.Outcome].Add(1)
 	s.logIfFailed(r, response)
 	return response
+}
+
+// checkDate comes before the app sees an attempt, or it counts as a user's: its gateway dates it again, and sends it at once.
+func (s *Server) checkDate(r *link.Request) *link.Response {
+	if !r.IsDated() {
+		return nil
+	}
+	switch age, err := s.Kernel.Engine.Age(r.Cell); {
+	case err != nil:
+		s.Counts.Outcomes[link.Moved].Add(1)
+		return kernel.OutcomeOf(err)
+	case r.IsMisdated(age):
+		return link.TellAge(age)
+	}
+	return nil
 }
 
 // Serve is Do without its checks and counts, for what comes from the node itself. Its errors are those of kernel.Transact.

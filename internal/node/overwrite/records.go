@@ -90,7 +90,7 @@ func keysLast(c *kernel.Call) time.Duration {
 
 // fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted.
 func fences(c *kernel.Call) []answerdb.Answer {
-	lost := []answerdb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime + link.Extension}}
+	lost := []answerdb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime + link.Extension + link.AgeSetback}}
 	if left := keysLast(c); left > 0 {
 		lost = append(lost, answerdb.Answer{ID: reply.LostKeys, Record: reply.Overwritten, Lifetime: left})
 	}

@@ -66,7 +66,7 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 		return k
 	}
 	line := []string{r.Method, r.URI}
-	k.stem, k.random = reply.KeyPrefix+reply.Digest(nil, text), isRandom(text)
+	k.stem, k.random = stemOf(text), isRandom(text)
 	k.digests.credentials = reply.Digest(r.Body, append(line, credentials(r.Header)...)...)
 	k.digests.headers = reply.Digest([]byte(k.digests.credentials), stableHeaders(r.Header)...) // The body is hashed only once for both.
 	if admitted {
@@ -78,7 +78,10 @@ func keyOf(r *link.Request, admitted bool, caller string) (k key) {
 	return k
 }
 
-// keyLifetime is how long a request's key is kept. A write's repeat that begins in time must find it at the end of the slowest upload.
+func stemOf(text string) string { return reply.KeyPrefix + reply.Digest(nil, text) }
+
+// keyLifetime is how long a request's key is kept. A write's repeat that begins in time must find it at the end of a slow upload,
+// even if a proxy has buffered that, so that no gateway could look the key up meanwhile.
 // A request without effect cannot be saved twice, and a flood of those must not hold a cell's room for longer.
 func keyLifetime(bodyBytes int, effect bool) time.Duration {
 	if !effect {

@@ -102,7 +102,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 	case keep == keepKey:
 		a = reply.Answer{}
 	}
-	name, lifetime := reply.AttemptName(q.ID), q.Lifetime()
+	name, lifetime := reply.AttemptName(q.ID), q.Lifetime(c.View.BeganAge)
 	if q.keyed() {
 		name, lifetime = q.key.name(q.ID), keyLifetime(len(q.Body), effect)
 		if e.isDetour() {
@@ -137,7 +137,7 @@ func (q *Attempt) ending(c *kernel.Call, a reply.Answer, effect bool) (ending, e
 }
 
 func (q *Attempt) fence(c *kernel.Call) error {
-	return answers.Remember(c, reply.AttemptName(q.ID), reply.Answer{}, q.Lifetime())
+	return answers.Remember(c, reply.AttemptName(q.ID), reply.Answer{}, q.Lifetime(c.View.BeganAge))
 }
 
 // recall finds what this request, or another with its key, has left in the cell.
@@ -169,17 +169,20 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 	// other is the answer of another request with the key. detoured says that this one may have led there, by a redirect that is gone.
 	// redirects says that it has, and must run to do so again.
 	var other *reply.Answer
-	var detoured, redirects bool
+	// late says that its redirect is about to end, or has.
+	var detoured, redirects, late bool
 	for _, record := range records {
 		_, own := q.key.claims(string(record.ID), q.ID)
 		switch a, err := reply.DecodeKeyed(record.Record); {
 		case err != nil:
 			return p, err
-		case q.overslept(a), bytes.HasSuffix(record.ID, []byte(onwardMark)) && !isFetch(q.Method):
+		case !record.carried && q.overslept(a), bytes.HasSuffix(record.ID, []byte(onwardMark)) && !isFetch(q.Method):
 		case a.LeadsOn && isFetch(q.Method):
 			p.onward = true
 		case reply.IsDetourName(record.ID) && (a.IsStub() || a.RequestID != q.ID && !q.repeats(a, own)):
 			detoured = detoured || a.Digest == "" || q.repeats(a, own)
+		case reply.IsDetourName(record.ID) && q.isTooLateToFollow(c, a, record, records):
+			late = true
 		case reply.IsDetourName(record.ID) && leadsBackTo(q.Request, a):
 			redirects = true
 		case a.IsStub() && (a.Digest == "" || q.repeats(a, own)):
@@ -195,6 +198,8 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		}
 	}
 	switch {
+	case late:
+		p.Answer = lateRepeat(c.Stamp(), other, q.Retried)
 	case other == nil:
 	case p.onward, redirects, isRedirect(other.Status) && isFetch(q.Method):
 		p.onward, p.spent = true, true
@@ -207,25 +212,12 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 	return p, nil
 }
 
-// claimed returns the records under the request's key that are its business: the cell's, and then those that a purge has taken out.
-func (q *Attempt) claimed(c *kernel.Call) (records []answerdb.Answer, _ error) {
-	foreign := func(name []byte) bool {
+// claimed returns the records under the request's key that are its business: the cell's, those that a purge has taken out, and those that it carries.
+func (q *Attempt) claimed(c *kernel.Call) ([]keyRecord, error) {
+	return q.recordsOf(c, func(name []byte) bool {
 		claims, _ := q.key.claims(string(name), q.ID)
-		return !claims
-	}
-	names, err := answerdb.Of(c.DB).Names([]byte(q.key.stem), c.View.BeganAge)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range slices.DeleteFunc(names, foreign) {
-		record, err := answerdb.Of(c.DB).Recall(name, c.View.BeganAge)
-		if err != nil {
-			return nil, err
-		}
-		records = append(records, answerdb.Answer{ID: name, Record: record})
-	}
-	purged, err := c.Purged([]byte(q.key.stem))
-	return append(records, slices.DeleteFunc(purged, func(a answerdb.Answer) bool { return foreign(a.ID) })...), err
+		return claims
+	})
 }
 
 // repeats reports whether the request is the same as the one whose record has its key. Only records of version 1 have no time.
@@ -241,7 +233,7 @@ func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
 	if q.keyed() && !lost && err == nil {
 		var record []byte
 		record, err = c.Recall(reply.LostKeys)
-		lost = record != nil
+		lost = record != nil || q.carriesLoss()
 	}
 	return lost, err
 }

@@ -30,6 +30,9 @@ var (
 	errRecordLost = fmt.Errorf("%w: the cell was damaged and has been replaced, and cannot tell for up to ten minutes whether this request has run", kernel.ErrSetAside)
 )
 
+// errEnded refuses an attempt whose cell may have forgotten an earlier one.
+const errEnded = kernel.Refusal("the request took too long to reach its cell")
+
 // Attempt is one attempt of a client's request. It does not change once its job has begun.
 type Attempt struct {
 	*link.Request
@@ -53,6 +56,10 @@ func (q *Attempt) Job() kernel.Job[reply.Answer] {
 func (q *Attempt) keyed() bool { return q.key.stem != "" }
 
 func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
+	// Safeguard: no attempt after its term.
+	if q.HasEnded(c.View.BeganAge) {
+		return reply.Answer{}, errEnded
+	}
 	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
 	var before past
 	// Any other request can only have been overtaken by its own retry, and needs to know that only if it writes.

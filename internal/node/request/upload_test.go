@@ -1,13 +1,14 @@
 package request_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 const (
@@ -43,13 +44,143 @@ func TestAnUploadWithoutEffectKeepsItsKeyNoLonger(t *testing.T) {
 	})
 }
 
-// Over HTTP/2 a connection's bodies keep the pace together, so each of three may take three times as long.
-func TestDATA60ARepeatThatSharesASlowConnectionIsSavedOnce(t *testing.T) {
-	var got string
+// slowly has a request's upload take so long, with the looks that its gateway makes. meanwhile runs after the first.
+func slowly(w *World, r *link.Request, took time.Duration, meanwhile ...func()) *link.Request {
+	const first, every = 20 * time.Second, 5 * time.Minute
+	time.Sleep(first)
+	for left := took - first; left > 0; left -= every {
+		r.CarryKeyRecords(w.Expect(link.NewKeyLook(r.Cell, r.Header.Get("Idempotency-Key"), r.KeyRecords()), "200 ").Body)
+		for ; len(meanwhile) > 0; meanwhile = meanwhile[1:] {
+			meanwhile[0]()
+		}
+		time.Sleep(min(left, every))
+	}
+	return r
+}
+
+// crawl is longer than any key here lasts.
+const crawl = 2 * time.Hour
+
+func TestARepeatIsSavedOnceHoweverSlowItsUpload(t *testing.T) {
+	for name, before := range map[string]func(*World){
+		"in any fleet": func(*World) {},
+		"in a preview": func(w *World) { w.Kernel.Confined = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+				before(w)
+				w.Expect(upload(w, "/", "k"), "200 n=1.")
+				time.Sleep(10 * time.Minute)
+				if w.Expect(slowly(w, upload(w, "/", "k"), crawl), "200 n=1.").Header.Get("Sluice-Replayed") != "true" {
+					t.Error("the answer is not marked")
+				}
+				w.Expect(slowly(w, upload(w, "/", "k"), time.Minute), "200 n=2.") // A look renews nothing.
+				w.Expect(slowly(w, upload(w, "/other", "k"), crawl), "422 ")
+			})
+		})
+	}
+}
+
+func TestASlowUploadThatItsRepeatOvertakesIsSavedOnce(t *testing.T) {
 	InWorld(t, Counter(nil), func(_ *testing.T, w *World) {
-		w.Expect(upload(w, "/", "k"), "200 n=1.")
-		time.Sleep(5*time.Minute + 3*slowestUpload)
-		got = Describe(<-w.Attempt(upload(w, "/", "k")))
+		overtake := func() { w.Expect(upload(w, "/", "k"), "200 n=1.") }
+		w.Expect(slowly(w, upload(w, "/", "k"), crawl, overtake, w.RollOut), "200 n=1.")
 	})
-	testkit.KnownIssue(t, got == "200 n=2.", "the repeat got %q", got)
+}
+
+func TestALongAnswerIsCarriedInBrief(t *testing.T) {
+	long := func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusCreated)
+		Must(w.Write(make([]byte, link.MaxKeyRecordBytes)))
+	}
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/long": long}), func(_ *testing.T, w *World) {
+		w.Expect(upload(w, "/long", "k"), "201 \x00")
+		w.Expect(slowly(w, upload(w, "/long", "k"), time.Minute), "201 \x00")
+		w.Expect(slowly(w, upload(w, "/long", "k"), crawl), "201 the request has run")
+		w.Expect(w.Request("a", "/read"), "200 n=1.")
+	})
+}
+
+func purgeCell(_ http.ResponseWriter, r *http.Request) { Check(From(r.Context()).Delete(true)) }
+
+func TestASlowRepeatDoesNotRunInAPurgedCell(t *testing.T) {
+	for name, first := range map[string]bool{"purged before the repeat": true, "purged during it": false} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Counter(map[string]http.HandlerFunc{"/purge": purgeCell}), func(_ *testing.T, w *World) {
+				w.Expect(upload(w, "/", "k"), "200 n=1.")
+				purge := func() {
+					w.Expect(w.Request("a", "/purge"), "200 ")
+					for w.PurgeRound() {
+						time.Sleep(time.Minute)
+					}
+				}
+				if first {
+					purge()
+					purge = func() {}
+				}
+				w.Expect(slowly(w, upload(w, "/", "k"), crawl, purge), "409 ")
+				w.Expect(w.Request("a", "/read"), "200 n=0.")
+			})
+		})
+	}
+}
+
+func TestTheSlowRepeatOfAPurgeDoesNotPurgeAgain(t *testing.T) {
+	InWorld(t, Counter(map[string]http.HandlerFunc{"/purge": purgeCell}), func(_ *testing.T, w *World) {
+		w.Expect(upload(w, "/purge", "k"), "200 n=1.")
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		time.Sleep(10 * time.Minute)
+		w.Expect(slowly(w, upload(w, "/purge", "k"), slowestUpload), "200 n=1.")
+		w.Expect(w.Request("a", "/read"), "200 n=1.")
+	})
+}
+
+func TestASlowRepeatDoesNotRunInACellThatLostItsKey(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		w.Expect(upload(w, "/", "k"), "200 n=1.")
+		w.Damage("a")
+		Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "a"}))
+		time.Sleep(10 * time.Minute)
+		w.Expect(slowly(w, upload(w, "/", "k"), crawl), "504 ")
+		w.Expect(w.Request("a", "/read"), "200 n=0.")
+	})
+}
+
+func TestASlowRepeatIsRedirectedOnlyWhileItsWriteIsKnown(t *testing.T) {
+	app := Counter(nil)
+	count := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/old" {
+			http.Redirect(w, r, "/", http.StatusTemporaryRedirect)
+		} else {
+			count.ServeHTTP(w, r)
+		}
+	})
+	for name, c := range map[string]struct {
+		writesTo string
+		took     time.Duration
+		want     string
+	}{
+		"the redirect lasts":             {"b", time.Minute, "307 "},
+		"the write outlasts it":          {"a", 12 * time.Minute, "307 "},
+		"both have ended":                {"a", crawl, "409 "},
+		"the write went to another cell": {"b", 12 * time.Minute, "504 "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, app, func(_ *testing.T, w *World) {
+				write := func() *link.Request {
+					r := upload(w, "/", "k")
+					r.Cell, r.URI = c.writesTo, "/"+c.writesTo+"/"
+					return r
+				}
+				w.Expect(w.Request("a", "/read"), "200 ")
+				w.Expect(upload(w, "/old", "k"), "307 ")
+				w.Expect(write(), "200 n=1.")
+				if w.Expect(slowly(w, upload(w, "/old", "k"), c.took), c.want).Status == http.StatusTemporaryRedirect {
+					w.Expect(slowly(w, write(), c.took), "200 n=1.")
+				}
+				w.Expect(w.Request(c.writesTo, "/read"), "200 n=1.")
+			})
+		})
+	}
 }

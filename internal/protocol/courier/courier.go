@@ -36,6 +36,8 @@ const (
 	// movedGrace is how long a live node gets to reply after its range has moved. Without its reply the attempt's outcome
 	// is unknown: the next holder must record even a read, and a refusal becomes a 504.
 	movedGrace = time.Second
+	// mostDatings is how often one attempt is dated. Only a stall of seconds makes the second date wrong too.
+	mostDatings = 4
 )
 
 var (
@@ -50,6 +52,7 @@ type Courier struct {
 	retried  func(link.Outcome)
 	polls    *polls
 	backlogs *backlogs
+	ages     *ages
 }
 
 // New returns a courier for the fleet whose nodes have the credentials. It calls
@@ -58,7 +61,7 @@ func New(view *routes.View, nodes rpc.Credentials, retried func(link.Outcome)) *
 	client := link.NewClient(nodes)
 	client.Trusting = !view.Fleet().Preview
 	waiting := &polls{silence: client.Silence, byAddr: map[string]map[*poll]struct{}{}}
-	return &Courier{view, client, retried, waiting, &backlogs{}}
+	return &Courier{view, client, retried, waiting, &backlogs{}, &ages{}}
 }
 
 // SetDoubt sets the Doubt of the courier's link.Client, before the first delivery.
@@ -74,6 +77,8 @@ type Patience struct {
 	Window time.Duration
 	// Clock measures Window. Cells forget requests while the sender's machine is suspended, so it must count that time.
 	Clock clock.Clock
+	// Dated has the request end by its range's age too, which no pause of the sender's can hide. It needs a Window.
+	Dated bool
 	// Losses is how many attempts may end unknown, other than by a move. A request
 	// that kills its node must not go on to kill every other.
 	Losses int
@@ -142,7 +147,7 @@ var systemClock = clock.System()
 // Ask delivers a request that its ID keeps from being applied twice.
 func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.Reserve) *link.Response {
 	handler := time.Duration(c.view.Fleet().Limits.HandlerMillis) * time.Millisecond
-	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Losses: MaxLosses}
+	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Dated: true, Losses: MaxLosses}
 	return c.Deliver(ctx, request, p, reserve)
 }
 
@@ -171,7 +176,7 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 		if hint.Node.Addr != "" {
 			request.Node, request.Retried = hint.Node.Name, so.unknown
 			request.Held = !p.Insist && time.Since(d.began) >= heldAfter // One that insists may have been refused.
-			reply, rerouted := d.attempt(ctx, hint)
+			reply, rerouted := d.attemptInTerm(ctx, hint)
 			if reply.Outcome == link.Answered {
 				return reply
 			}
@@ -239,6 +244,23 @@ func (d *delivery) rest(ctx context.Context, hint *routes.Hint, stuck time.Durat
 	case <-ctx.Done():
 	}
 	return stuck + pause
+}
+
+// attemptInTerm dates the request, and tries again if its node corrects the date. A term never changes once an attempt may have run.
+func (d *delivery) attemptInTerm(ctx context.Context, hint *routes.Hint) (reply *link.Response, rerouted bool) {
+	if !d.Dated || d.request.Retried {
+		return d.attempt(ctx, hint)
+	}
+	for range mostDatings {
+		d.ages.date(d.request, hint.Range, d.Clock.Now())
+		reply, rerouted = d.attempt(ctx, hint)
+		age, misdated := reply.ToldAge()
+		if !misdated {
+			break
+		}
+		d.ages.learn(hint.Range, age, d.Clock.Now())
+	}
+	return reply, rerouted
 }
 
 func (d *delivery) attempt(ctx context.Context, hint *routes.Hint) (reply *link.Response, rerouted bool) {

@@ -72,10 +72,8 @@ type link struct {
 	epoch epoch
 	// near says that the node may share this machine's clocks.
 	near bool
-	// old says that the node speaks protocol 4.
+	// old says that the node speaks only protocol 6. It refuses a request that has a field of a later one.
 	old bool
-	// speaks is the node's newest protocol, or zero for one before 6. A node refuses a request that has a field of a later one.
-	speaks int
 }
 
 // Do makes one attempt. If ctx ends first, the outcome is Unknown or Unreached.
@@ -96,13 +94,32 @@ func (c *Client) Do(ctx context.Context, addr string, request *Request, reserve 
 	} else if l.err != nil {
 		return &Response{Outcome: Unreached, Reason: l.err.Error()}
 	}
-	if request.Errand == Question && l.old { // No program of protocol 4 answers any.
-		return &Response{Outcome: Answered, Status: http.StatusNotImplemented}
+	if response := l.fit(request); response != nil {
+		return response
 	}
 	if request.doubt = 0; l.near && c.Doubt != nil {
 		request.doubt = c.Doubt()
 	}
-	return l.do(ctx, request, reserve)
+	response := l.do(ctx, request, reserve)
+	if response.Outcome == Unknown && request.term == (term{dated: true}) { // It only asked for the age.
+		return &Response{Outcome: Unreached, Reason: response.Reason}
+	}
+	return response
+}
+
+// fit is the one place that keeps from a node of protocol 6 what it does not know. It returns nil if the attempt can be made.
+func (l *link) fit(request *Request) *Response {
+	request.toOldNode, request.metOldNode = l.old, l.old || request.Retried && request.metOldNode
+	switch {
+	case !l.old:
+	case request.Errand == KeyLook:
+		return &Response{Outcome: Answered, Status: http.StatusOK, Body: request.keyRecords}
+	case len(request.keyRecords) > 0:
+		return refusal(errors.New("the cell has moved to a program of Sluice 0.5.0, which cannot tell whether this slow upload is a repeat"))
+	case !request.Retried: // Nobody will have checked its term.
+		request.term = term{}
+	}
+	return nil
 }
 
 // Silence is how long ago the node at addr was last heard. It is long if there is no link.
@@ -164,9 +181,7 @@ func (l *link) connectAs(ctx context.Context, credentials rpc.Credentials, addr 
 	}
 	l.wire = newWire(conn, in, uptime.Now)
 	l.note(hello)
-	if !l.epoch.IsZero() {
-		l.lead.Add(int64(firstDoubt(time.Now(), l.epoch.at(l.nodeNow()))))
-	}
+	l.lead.Add(int64(firstDoubt(time.Now(), l.epoch.at(l.nodeNow()))))
 	return nil
 }
 
@@ -203,7 +218,7 @@ func (l *link) handshake(ctx context.Context, conn net.Conn, authorized http.Hea
 	}
 	hello, err := (&frameReader{in: in}).read()
 	l.epoch, l.near = parseEpoch(response.Header, hello.stamp), isNear(response.Header, thisMachine())
-	l.old, l.speaks = response.Header[machineHeader] == nil, rpc.NewestProtocol(response.Header)
+	l.old = rpc.NewestProtocol(response.Header) < 7
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
 
@@ -282,12 +297,7 @@ func (l *link) do(ctx context.Context, request *Request, reserve Reserve) *Respo
 
 	// The node's clock is read first. A suspension then either shortens Left, or comes too late to move the expiry.
 	nodeNow := l.nodeNow()
-	request.expected, request.toOldNode = 0, l.old
-	// Safeguard: no extension once an older node has had an attempt.
-	request.Extended = request.Extended && l.speaks >= 6
-	if !l.epoch.IsZero() { // A node that tells no time cannot decode it.
-		request.expected = nodeNow
-	}
+	request.expected = nodeNow
 	var expires time.Duration
 	if request.Window != nil {
 		expires = max(nodeNow+request.left(l.epoch.at(nodeNow)), 1)

@@ -85,6 +85,14 @@ func (d decoder) int() int   { return d.upTo(math.MaxInt32) }
 func (d decoder) bool() bool { return d.upTo(1) == 1 }
 func (d decoder) count() int { return d.upTo(maxItems) }
 
+// duration is at most a century, so that sums of a few do not overflow.
+func (d decoder) duration() time.Duration {
+	const century = 100 * 365 * 24 * time.Hour
+	v := d.Uint()
+	d.Require(v <= uint64(century))
+	return time.Duration(min(v, uint64(century)))
+}
+
 // kept is string for one that may outlive the call, and must not hold on to the head.
 func (d decoder) kept() string { return string(d.Bytes()) }
 
@@ -124,19 +132,14 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.bool(r.Socket.Short || r.NoStream) // Only a socket has the first, and only a plain request the second.
 	e.inbound(r.Inbound)
 	e.header(r.Header)
-	crowding := r.Socket.Crowding != Crowding{} && !r.toOldNode
-	crowding = crowding || r.Extended // A field is sent if any later one is.
-	if r.expected > 0 || r.doubt > 0 || crowding {
-		e.uint(uint64(max(r.expected, 0)))
-	}
-	if r.doubt > 0 || crowding { // A node of protocol 4 is never sent either.
-		e.uint(uint64(r.doubt))
-	}
-	if crowding {
-		e.crowding(r.Socket.Crowding)
-	}
-	if r.Extended {
-		e.bool(true)
+	e.uint(uint64(max(r.expected, 0)))
+	e.uint(uint64(r.doubt))
+	e.crowding(r.Socket.Crowding)
+	e.bool(r.Extended)
+	if !r.toOldNode {
+		e.bool(r.term.dated)
+		e.uint(uint64(r.term.ends))
+		*e = codec.AppendBytes(*e, r.keyRecords)
 	}
 	return r.Body, nil
 }
@@ -149,7 +152,7 @@ func decodeRequest(head []byte) (*Request, error) {
 	}
 	r.Socket.ID = d.kept()
 	r.Retried, r.Held, r.TLS = d.bool(), d.bool(), d.bool()
-	r.Errand = Delivery(d.upTo(int(Question)))
+	r.Errand = Delivery(d.upTo(int(KeyLook)))
 	r.Socket.Op = SocketOp(d.upTo(int(SocketClose)))
 	r.Socket.Seq, r.Socket.Binary, r.Socket.Code = d.Uint(), d.bool(), d.int()
 	r.Socket.Skip, r.Socket.Short = d.int(), d.bool()
@@ -157,7 +160,7 @@ func decodeRequest(head []byte) (*Request, error) {
 		r.NoStream, r.Socket.Short = r.Socket.Short, false
 	}
 	r.Inbound, r.Header = d.inbound(), d.header()
-	if d.More() {
+	if d.More() { // A sender of protocol 6 leaves out the fields after its last that is set.
 		r.expected = time.Duration(d.Uint())
 	}
 	if d.More() {
@@ -167,6 +170,9 @@ func decodeRequest(head []byte) (*Request, error) {
 		r.Socket.Crowding = d.crowding()
 	}
 	r.Extended = d.More() && d.bool()
+	if d.More() {
+		r.term, r.keyRecords = term{d.bool(), d.duration()}, d.Bytes()
+	}
 	return r, d.Finish()
 }
 
@@ -205,11 +211,14 @@ func (r *Response) encode(e *encoder) ([]byte, []Message) {
 		e.bool(m.More)
 		e.int(len(m.Data))
 	}
-	if r.Seat != (Seat{}) || slices.ContainsFunc(r.Messages, func(m Message) bool { return m.To != "" }) { // A gateway of protocol 4 asks for neither.
+	if r.age > 0 || r.Seat != (Seat{}) || slices.ContainsFunc(r.Messages, func(m Message) bool { return m.To != "" }) {
 		e.seat(r.Seat)
 		for _, m := range r.Messages {
 			e.strings(m.To)
 		}
+	}
+	if r.age > 0 { // A gateway of protocol 6 is never told one.
+		e.uint(uint64(r.age))
 	}
 	return r.Body, r.Messages
 }
@@ -230,6 +239,9 @@ func decodeResponse(head []byte, body []byte) (*Response, error) {
 		for i := range r.Messages {
 			r.Messages[i].To = d.kept()
 		}
+	}
+	if d.More() {
+		r.age = d.duration()
 	}
 	r.Body, body = body[:len(body)-total], body[len(body)-total:]
 	for i, size := range sizes {

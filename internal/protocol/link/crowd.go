@@ -8,7 +8,7 @@ package link
 //   - The crowd's poll has the Crowd as its Socket.ID, and the seats' Life. It gets broadcasts, and the messages for any one
 //     socket of its gateway. It gets 410 once that life is over.
 
-// Crowding is what a SocketReceive says of crowds. A node of protocol 4 is told none of it, and so offers no seat.
+// Crowding is what a SocketReceive says of crowds.
 type Crowding struct {
 	Willing bool
 	// Crowd is an ID of the gateway's.

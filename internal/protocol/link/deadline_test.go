@@ -67,33 +67,12 @@ func TestANodeLearnsItsGatewaysWallClock(t *testing.T) {
 	}
 }
 
-func TestAnExtensionIsForRetriesAndEndsAtAnOlderNode(t *testing.T) {
+func TestAnExtensionIsOnlyForRetries(t *testing.T) {
 	_, addr := serve(t, echo)
-	_, older := serve(t, echo)
-	client := NewClient(credentials)
-	client.Do(t.Context(), older, new(Request), granted)
-	client.link(older).speaks = 0
-	request := &Request{Window: left(-time.Minute), Extended: true}
-	for i, attempt := range []struct {
-		addr string
-		want Outcome
-	}{{addr, Refused}, {addr, Answered}, {older, Refused}, {addr, Refused}} {
-		request.Retried = i > 0
-		if got := client.Do(t.Context(), attempt.addr, request, granted); got.Outcome != attempt.want {
-			t.Errorf("attempt %d got %+v, want %v", i, got, attempt.want)
+	for retried, want := range map[bool]Outcome{false: Refused, true: Answered} {
+		request := &Request{Window: left(-time.Minute), Extended: true, Retried: retried}
+		if got := NewClient(credentials).Do(t.Context(), addr, request, granted); got.Outcome != want {
+			t.Errorf("with Retried %t, got %+v", retried, got)
 		}
 	}
-}
-
-func TestK2_2ALateRetryRunsAtAHostThatIsBehind(t *testing.T) {
-	const paused, hostBehind = 2 * IDLifetime, time.Hour
-	_, first := serve(t, func(context.Context, *Request) *Response { return &Response{Outcome: Unknown} })
-	mux, listener := http.NewServeMux(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	Mount(mux, script(echo), Limits{}).wall = func() time.Time { return time.Now().Add(paused - hostBehind) }
-	go func() { _ = rpc.Serve(t.Context(), listener, credentials, mux) }()
-	client, request := NewClient(credentials), &Request{Window: left(RetryWindow)}
-	client.Do(t.Context(), first, request, granted)
-	request.Retried = true
-	got := client.Do(t.Context(), listener.Addr().String(), request, granted)
-	testkit.KnownIssue(t, got.Outcome == Answered, "a retry ran after a pause of %v", paused)
 }

@@ -1,6 +1,7 @@
 package link
 
-// Delivery is a kind of request that one node makes of another. It is safe to repeat, and only nodes know what its Body means.
+// Delivery is a kind of request that is no client's. All but KeyLook come from another node.
+// It is safe to repeat, and only nodes know what its Body means.
 type Delivery uint8
 
 // The kinds of delivery.
@@ -11,4 +12,6 @@ const (
 	TaskNews
 	// Question is one that another cell asks.
 	Question
+	// KeyLook is a gateway's, and is made by NewKeyLook.
+	KeyLook
 )

@@ -171,11 +171,13 @@ func TestALongListOfRoutesKeepsTheCells(t *testing.T) {
 
 var (
 	sampleRequest = Request{
+		term: term{true, time.Hour}, keyRecords: []byte("records"),
 		Node: "n", Cell: "c", ID: "i", Retried: true, Socket: Socket{SocketSend, "s", 7, true, 1000, 9, true, Crowding{true, "crowd", Seat{1, 2, 3}, 4}},
 		Inbound: Inbound{After: 5, Caller: "ada", Following: []Message{{Binary: true, Data: []byte("one")}, {Data: []byte("two")}}},
 		Method:  "GET", URI: "/c", Host: "h", RemoteAddr: "r", Header: http.Header{"A": {"1", "2"}, "B": {""}},
 	}
 	sampleResponse = Response{
+		age:     time.Hour,
 		Outcome: Moved, Status: 201, Header: http.Header{"A": {"1"}}, Body: []byte("body"), Reason: "why", Taken: Taken{9, 8}, Seat: Seat{1, 2, 3},
 		Routes:   []lease.Route{{Range: 2, Epoch: 3, Node: lease.Node{Name: "n", Addr: "a", Release: 4}}, {Range: 3, Epoch: 1}},
 		Messages: []Message{{Seq: 1, Binary: true, More: true, Data: []byte("one")}, {Seq: 5, Close: 1000, To: "s", Data: []byte("two")}},

@@ -68,8 +68,8 @@ const machineHeader = "Sluice-Machine"
 
 var thisMachine = sync.OnceValue(proc.Machine)
 
-// isNear reports whether a node may be on the given machine. One of protocol 4 does not say, and would not understand a doubt.
+// isNear reports whether a node may be on the given machine.
 func isNear(handshake http.Header, machine string) bool {
-	named := handshake[machineHeader]
-	return len(named) == 1 && (named[0] == machine || named[0] == "" || machine == "")
+	named := handshake.Get(machineHeader)
+	return named == machine || named == "" || machine == ""
 }

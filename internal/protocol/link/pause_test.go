@@ -93,17 +93,6 @@ func TestAnExpiryIsNoLaterForAClockThatWasSetForward(t *testing.T) {
 	}
 }
 
-func TestANodeThatTellsNoTimeIsSentNoReading(t *testing.T) {
-	near, far := net.Pipe()
-	l := &link{wire: newWire(near, near, uptime.Now)}
-	defer l.close(errIdle)
-	l.lead.Store(int64(time.Hour))
-	go l.do(t.Context(), &Request{expected: time.Hour}, granted)
-	if got := testkit.Must(decodeRequest(testkit.Must((&frameReader{in: far}).read()).head)); got.expected != 0 {
-		t.Errorf("it was told %v", got.expected)
-	}
-}
-
 func TestADoubtHoldsARequestUntilItsNodeHasRenewedItsLease(t *testing.T) {
 	for machine, near := range map[string]bool{thisMachine(): true, "": true, "another": thisMachine() == ""} {
 		mux, listener := http.NewServeMux(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
@@ -136,11 +125,5 @@ func TestADoubtHoldsARequestUntilItsNodeHasRenewedItsLease(t *testing.T) {
 				t.Errorf("on machine %q, %+v gave %v after %d renewals", machine, step, got.Outcome, got.Status)
 			}
 		}
-	}
-}
-
-func TestANodeOfProtocol4IsSentNoDoubt(t *testing.T) {
-	if isNear(http.Header{}, "") {
-		t.Error("it could not decode one")
 	}
 }

@@ -3,7 +3,6 @@ package link
 import "net/http"
 
 // Postpone returns a refusal that asks for another attempt: the node is not overloaded, but Sluice's own work has kept the cell for long.
-// To a gateway of protocol 4 it is a refusal like any other.
 func Postpone(reason string) *Response {
 	return &Response{Outcome: Refused, Status: http.StatusTooEarly, Reason: reason}
 }

@@ -38,7 +38,6 @@ type Request struct {
 	// Held says that the request has waited a second or more for its cell to have a node. Many others will have too.
 	Held bool
 	// Extended says that the store is so slow that a failover could outlast the RetryWindow. It must be set before the first attempt.
-	// An attempt at a node that does not know of it clears it.
 	Extended bool
 	// NoStream says that the gateway has no room for another stream of this cell. A plain request that opens one is to be Refused.
 	NoStream bool
@@ -54,7 +53,7 @@ type Request struct {
 	// Socket is zero for a plain request.
 	Socket  Socket
 	Inbound Inbound
-	// Errand is zero unless the request is from another node.
+	// Errand is zero for a client's request.
 	Errand Delivery
 
 	Method string
@@ -69,13 +68,18 @@ type Request struct {
 	Body   []byte
 
 	room *room // Nil unless the request came over a link.
+	term term
+	// keyRecords are for CarryKeyRecords.
+	keyRecords []byte
+	// metOldNode says that an attempt which may have run went to a node of protocol 6, which knows no term.
+	metOldNode bool
 	// firstSent is when the first attempt that may have run was sent, by its node's wall clock.
 	firstSent time.Time
 	// expected, unless zero, is the least that the node's clock can have read when the attempt was sent.
 	expected time.Duration
 	// doubt, unless zero, is the latest moment on the gateway's clock before which the machine's clocks may have stood still.
 	doubt time.Duration
-	// toOldNode says that the attempt is for a node of protocol 4.
+	// toOldNode says that the attempt is for a node of protocol 6.
 	toOldNode bool
 }
 
@@ -126,6 +130,9 @@ type Response struct {
 	Taken    Taken
 	// Seat may go with Messages, if the poll was willing.
 	Seat Seat
+
+	// age is for TellAge.
+	age time.Duration
 }
 
 // size is that of all the data in the response.

@@ -21,12 +21,6 @@ func (r *Request) TimeLeft(retried bool) time.Duration {
 	return r.Window.Left()
 }
 
-// Lifetime is how long a cell must remember the request's ID.
-func (r *Request) Lifetime() time.Duration {
-	// Safeguard: an extended request is remembered for longer.
-	return IDLifetime + r.extension()
-}
-
 func (r *Request) extension() time.Duration {
 	if r.Extended {
 		return Extension

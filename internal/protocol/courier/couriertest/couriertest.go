@@ -120,8 +120,16 @@ func (w *Fleets) Grant(fleet string, epoch uint64, holder lease.Node) {
 // Script is what a node does with each attempt.
 type Script func(context.Context, *link.Request) *link.Response
 
-// Do implements link.Backend.
-func (s Script) Do(ctx context.Context, r *link.Request) *link.Response { return s(ctx, r) }
+// began is when every range's age was zero.
+var began = time.Now()
+
+// Do implements link.Backend. As a node does, it turns away a misdated attempt.
+func (s Script) Do(ctx context.Context, r *link.Request) *link.Response {
+	if age := time.Since(began); r.IsMisdated(age) {
+		return link.TellAge(age)
+	}
+	return s(ctx, r)
+}
 
 // Node is a scripted node.
 type Node struct {

@@ -27,7 +27,7 @@ func (s *server) mountChanges() {
 	serve(s, Rollback, steers("rollback"), s.rollback)
 	serve(s, PlanRollback, looks(Deployer), s.planRollback)
 	serveChange(s, Pause, steers("rollout pause"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Pause(f) })
-	serveChange(s, Resume, steers("rollout resume"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Resume(f) })
+	serve(s, Resume, steers("rollout resume"), s.resume)
 	serveChange(s, Promote, steers("rollout promote"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Promote(f) })
 	serveChange(s, Accept, steers("rollout accept"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.AcceptDifferences(f) })
 	serveChange(s, Env, changes(Deployer, "env"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {

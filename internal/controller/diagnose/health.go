@@ -17,7 +17,7 @@ const mostProblems = 8
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
 	health, problems := d.withStoreTrouble(d.healthForUsers())
-	return health, slices.Concat(problems, d.otherSlowness(), d.stalledMail(), d.stalledFeed(), d.stalledTimers(), d.failingWork())
+	return health, slices.Concat(problems, d.damagedPast(), d.otherSlowness(), d.stalledMail(), d.stalledFeed(), d.stalledTimers(), d.failingWork())
 }
 
 // stalledMail names a node whose mail has not got through for longer than a failover explains. It does not count against health.
@@ -76,7 +76,7 @@ func (d *Fleet) healthForUsers() (fleet.Health, []string) {
 	var unheard string
 	for _, n := range d.Holders {
 		if what := cmp.Or(n.Damage, n.Said().Storage.Damage); what != "" {
-			damage = append(damage, fmt.Sprintf("%s has missing or damaged data: %s", n.Name, what))
+			damage = append(damage, fmt.Sprintf("%s has missing or damaged data: %s; put that back, or see `sluice fleet repair`", n.Name, what))
 		}
 		if !n.Gone() {
 			for _, s := range n.Said().Suspended {

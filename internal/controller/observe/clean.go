@@ -31,6 +31,9 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 	if s.Damage != "" {
 		s.Damage = fmt.Sprintf("%.300s", s.Damage)
 	}
+	if s.DamagedPast != "" {
+		s.DamagedPast = fmt.Sprintf("%.300s", s.DamagedPast)
+	}
 	o.mask(&report.Schema.Failure)
 	if p := report.Migrate; p != nil {
 		p.Finished = slices.DeleteFunc(p.Finished, func(r keyspace.Range) bool { return !r.Valid() })

@@ -124,6 +124,7 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 		report.Migrations.List = last.Migrations.List
 	}
 	o.clean(order, report)
+	o.dateDamage(n, &report.Storage)
 	o.count(n, report)
 	n.Outcomes = n.withTraffic(n.Said().Traffic.Users, report.Traffic.Users, last == nil, o.Now)
 	n.Refusals = n.Refusals.withTraffic(n.Said().Unserved(), report.Unserved(), last == nil, o.Now)

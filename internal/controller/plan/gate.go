@@ -22,6 +22,7 @@ const (
 	LogsKeepingUp       = "logs_keeping_up"
 	NoCellsRestoring    = "no_cells_restoring"
 	GatewaysReach       = "gateways_reach"
+	NoNewDamage         = fleet.NoNewDamage
 	ReleaseHealthy      = "release_healthy"
 	WatchOver           = "watch_over"
 	Promoted            = "promoted"
@@ -50,6 +51,8 @@ var table = gates{
 
 	// Users' requests get to the nodes. A drain may be the cure if they do not, so only the release waits.
 	{GatewaysReach, theRelease &^ allowRescues, inRollout, gatewaysReach},
+	// Damage holds only its own range, once somebody has had the chance to hear of it.
+	{NoNewDamage, theRelease &^ allowRescues, whileClosed, func(f *facts) wait.Reason { return f.health.Damaged }},
 
 	// The release has earned more cells. A watch goes on through a pause, so that a pause holds no release at its stop.
 	// Whether a pause holds rescues is for diagnose.Fleet.Broken to say.

@@ -35,7 +35,8 @@ var closers = map[string]func(*scene){
 		s.claim("a1", "b1")
 		s.spare("b2", 2, "a2")
 	},
-	AllRangesHeld:    func(s *scene) { s.node("a3").Report.Storage.Damage = "a hole" },
+	AllRangesHeld:    func(s *scene) { s.node("a3").Report.Storage.Moving = 1 },
+	NoNewDamage:      func(s *scene) { s.damage("a3", time.Second) },
 	FreshEvidence:    func(s *scene) { s.node("a3").Asked = now - timing.Evidence },
 	LogsKeepingUp:    func(s *scene) { s.node("a3").Report.Storage.LogLag = timing.Lag },
 	NoCellsRestoring: func(s *scene) { s.node("a3").Report.Storage.Restoring = 1 },

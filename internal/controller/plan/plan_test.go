@@ -192,7 +192,7 @@ func TestGate(t *testing.T) {
 		{"a log that lags", func(s *scene) { s.node("b0").Report.Storage.LogLag = 2 * time.Second }, "", LogsKeepingUp},
 		{"a range that nobody reports", func(s *scene) { s.Unknown = 1 }, "", AllRangesHeld},
 		{"a range that is closed", func(s *scene) { s.node("a3").Report.Storage.Moving = 1 }, "", AllRangesHeld},
-		{"damaged data", func(s *scene) { s.node("a3").Report.Storage.Damage = "a hole" }, "", "a hole"},
+		{"damaged data", func(s *scene) { s.damage("a3", time.Second) }, "", "a hole"},
 		{"a target that is starting", func(s *scene) { s.node("b1").Report, s.node("b1").Born = nil, now }, "", "target_ready: b1 is starting"},
 		{"a target that has not copied", func(s *scene) { clear(s.node("b1").Copies) }, "prepare b1", "b1 is copying from a1"},
 		{"and does not while its source restores", func(s *scene) {

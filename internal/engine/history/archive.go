@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -14,10 +13,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// ErrAwaited means that the past of a replaced cell needs an object that is missing or corrupt, and may yet be put back.
-// It is no record.ErrDamaged, since the cell itself is whole.
-var ErrAwaited = errors.New("the past of a replaced cell waits for an object to be put back")
-
 // Archiver turns the fresh packs of a lease into a volume, for the revision that follows it.
 type Archiver struct {
 	After lease.Record
@@ -27,8 +22,8 @@ type Archiver struct {
 	// Save is called for each part. A part ends with the first window that takes it past PartBytes.
 	Save      func(lease.Archive, []byte) error
 	PartBytes int
-	// MayLose says whether a cell's damaged past is given up, if it was replaced in the given second.
-	MayLose func(cell string, replaced int64) bool
+	// Loses says whether a cell's past up to some second is given up, if it is damaged. Otherwise the damage is an error.
+	Loses func(cell string, until int64) bool
 
 	volume Volume
 	draft  draft
@@ -98,7 +93,7 @@ func (a *Archiver) writeChapter(s packed) error {
 	for _, number := range s.overwritten() {
 		strokes, err := s.undo(number, a.Fetch)
 		if errors.Is(err, record.ErrDamaged) {
-			strokes, err = a.undoSinceReplaced(s, number, err)
+			strokes, err = a.undoDamaged(s, number, err)
 		}
 		if err == nil && len(strokes) > 0 {
 			err = open()
@@ -228,22 +223,28 @@ func (s packed) undo(number int64, fetch pack.Fetch) (strokes []pack.Stroke, _ e
 	return strokes, nil
 }
 
-// undoSinceReplaced is undo for a damaged window, if a step has kept nothing of it. The past before that step is
-// marked as lost once MayLose agrees. Otherwise the range of a cell that an operator has mended could never be compacted again.
-func (a *Archiver) undoSinceReplaced(s packed, number int64, damage error) ([]pack.Stroke, error) {
+// undoDamaged is undo for a damaged window, whose past it marks as lost if Loses agrees. If a step has
+// kept nothing of the window, and the rest is sound, that is only the past before that step.
+func (a *Archiver) undoDamaged(s packed, number int64, damage error) ([]pack.Stroke, error) {
 	for i, steps := range slices.Backward(s.steps) {
 		cut := slices.IndexFunc(steps, func(step pack.Step) bool { return step.Keep <= number*pack.BlockSize })
 		if cut < 0 {
 			continue
 		}
-		if !a.MayLose(s.before.Name, steps[cut].At) {
-			return nil, fmt.Errorf("%w: %s", ErrAwaited, damage.Error())
+		if !a.Loses(s.before.Name, steps[cut].At) {
+			return nil, damage
 		}
 		since := packed{fresh: s.fresh[i:], steps: s.steps[i:]}
 		lost := pack.Stroke{Back: len(slices.Concat(since.steps...)) - 1 - cut, Lost: true}
 		strokes, err := since.undo(number, a.Fetch)
+		if errors.Is(err, record.ErrDamaged) {
+			break
+		}
 		strokes = slices.DeleteFunc(strokes, func(stroke pack.Stroke) bool { return stroke.Back >= lost.Back })
 		return slices.Insert(strokes, 0, lost), err
+	}
+	if steps := slices.Concat(s.steps...); a.Loses(s.before.Name, steps[len(steps)-1].At) {
+		return []pack.Stroke{{Lost: true}}, nil
 	}
 	return nil, damage
 }

@@ -44,26 +44,9 @@ func (a *archivist) nextExpiry(l lease.Lease, unpacked int64) int64 {
 	return a.Calendar.Present().Jumps.After(time.Unix(next, 0).Add(-keep), keep).Unix()
 }
 
-// A merge waits for so long after a damaged cell was replaced, since it would drop the packs that have the cell's past.
-const (
-	putBackWithin = time.Hour
-	// putBackSoon takes its place if writes or an erasure wait for the merge.
-	putBackSoon = 4 * time.Minute
-)
-
-// mayLose returns history.Archiver's MayLose. Nothing waits for the past of a cell that is being erased.
-func mayLose(r history.Retention, overdue bool, erased []string) func(string, int64) bool {
-	patience := putBackWithin
-	if overdue || len(erased) > 0 {
-		patience = putBackSoon
-	}
-	r.Keep = min(r.Keep, patience)
-	return func(cell string, replaced int64) bool { return replaced < r.Horizon() || slices.Contains(erased, cell) }
-}
-
 // revise saves the history for the revision that follows current: without what has expired, and with
 // that of the fresh ones among layers, which are all the lease's packs or none.
-func (a *archivist) revise(ctx context.Context, current lease.Record, layers []pack.Layer, fetch pack.Fetch, mayLose func(string, int64) bool) (history.Revision, error) {
+func (a *archivist) revise(ctx context.Context, current lease.Record, layers []pack.Layer, fetch pack.Fetch, loses func(string, int64) bool) (history.Revision, error) {
 	catalog, err := a.volumes.catalog(ctx, current.Value.History)
 	if err = a.damage.note(ctx, err); errors.Is(err, record.ErrDamaged) {
 		// The cells themselves are whole, and must go on being compacted.
@@ -76,7 +59,7 @@ func (a *archivist) revise(ctx context.Context, current lease.Record, layers []p
 	horizon := a.retention().Horizon()
 	if slices.ContainsFunc(layers, func(l pack.Layer) bool { return l.Pack.Fresh }) {
 		archiver := history.Archiver{
-			After: current, Layers: layers, Fetch: fetch, PartBytes: a.PartBytes, MayLose: mayLose,
+			After: current, Layers: layers, Fetch: fetch, PartBytes: a.PartBytes, Loses: loses,
 			Save: func(name lease.Archive, data []byte) error { return a.volumes.create(ctx, name, data) },
 		}
 		if catalog, err = archiver.Extend(catalog, horizon); err != nil {

@@ -44,7 +44,6 @@ type books struct {
 	// lateLoads counts the ranges that were loaded only after a failure.
 	lateLoads atomic.Uint64
 	large     largeCommits
-	failed    failedReads
 }
 
 func newBooks(l *life, t *table, journal *nodelog.Writer, library *library) *books {
@@ -84,8 +83,7 @@ func (b *books) startLoading(h *holding) *task {
 	return h.loading
 }
 
-// reloads come often enough to keep lasting damage in the reports.
-var reloads = backoff.Policy{First: time.Second, Most: damageShows / 3}
+var reloads = backoff.Policy{First: time.Second, Most: failureShows / 3}
 
 // reloadDue tries again the loads that have failed. No request may come to do that, and until then no timer of the range fires.
 func (b *books) reloadDue() {

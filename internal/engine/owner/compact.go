@@ -1,19 +1,20 @@
 package owner
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-const parallelCompactions = 2
+const (
+	parallelCompactions = 2
+	// restWhileDamaged ends early if the pack is put back. Otherwise a merge can only succeed once all that needs the pack has expired.
+	restWhileDamaged = 10 * time.Minute
+)
 
 // compactor merges each range's packs, so that reads stay short and the store small.
 type compactor struct {
@@ -106,21 +107,12 @@ func (c *compactor) try(h *holding) {
 	if err := c.runBesideTurn(h, job); err != nil && job.ctx.Err() == nil {
 		c.Log.Warn("could not compact", "range", h.span, "error", c.damage.note(job.ctx, err))
 		now := c.clock.Now()
-		changeRest([]*holding{h}, func(r *rest) { r.extend(now + max(restAfterFailure, restPerFailedWork*(now-began))) })
-		if errors.Is(err, record.ErrDamaged) && h.tailMayMend() {
-			c.checkpointer.checkpointAll([]*holding{h}, noRest)
+		pause := max(restAfterFailure, restPerFailedWork*(now-began))
+		if c.damage.refusal(h) != nil {
+			pause = max(pause, restWhileDamaged)
 		}
+		changeRest([]*holding{h}, func(r *rest) { r.extend(now + pause) })
 	}
-}
-
-// mostPacksToMend is well short of the number of packs at which a range's writes wait for a merge.
-const mostPacksToMend = 3 * pack.MaxLayers
-
-// tailMayMend reports whether h's tail deletes or replaces a cell. A merge reads that cell's old blocks until the commit is in a pack too.
-func (h *holding) tailMayMend() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.record.Value.Packs) < mostPacksToMend && slices.ContainsFunc(h.tail, func(l logged) bool { return l.From > 0 && l.Keep == 0 })
 }
 
 // begin returns nil unless a compaction is due, and may begin. Otherwise the caller has the turn.

@@ -25,9 +25,18 @@ type compaction struct {
 	from   int
 	// erased has the cells whose erasure it is a part of.
 	erased []string
+	// repairs says that it gives up all of the past that cannot be read.
+	repairs bool
 	// These are what it has saved.
 	merged  []pack.Layer
 	history history.Revision
+}
+
+// loses returns history.Archiver's Loses. Without a repair, that is only a past which has expired or is being erased anyway.
+func (job *compaction) loses(r history.Retention) func(string, int64) bool {
+	return func(cell string, until int64) bool {
+		return job.repairs || until < r.Horizon() || slices.Contains(job.erased, cell)
+	}
 }
 
 // beginCompaction returns nil if one is under way. The caller has the turn.
@@ -98,10 +107,10 @@ func (c *compactor) dropCopies(unwanted []pack.Layer) {
 	}
 }
 
-// compactAll merges all of h's packs. The caller has the turn forErasure, and keeps it.
-func (c *compactor) compactAll(ctx context.Context, h *holding, erased ...string) error {
+// compactAll merges all of h's packs, for a job that says only why. The caller has the turn forErasure, and keeps it.
+func (c *compactor) compactAll(ctx context.Context, h *holding, job *compaction) error {
 	h.mu.Lock()
-	job := &compaction{ctx: ctx, after: h.record, layers: h.layers, erased: erased}
+	job.ctx, job.after, job.layers = ctx, h.record, h.layers
 	h.mu.Unlock()
 	if err := c.save(h, job); err != nil {
 		c.dropCopies(job.merged)
@@ -125,7 +134,7 @@ func (c *compactor) save(h *holding, job *compaction) (err error) {
 			job.merged = append(job.merged, merged)
 		}
 	}
-	job.history, err = c.archivist.revise(job.ctx, job.after, layers, fetch, mayLose(c.archivist.retention(), c.backlog(h) >= 1, job.erased))
+	job.history, err = c.archivist.revise(job.ctx, job.after, layers, fetch, job.loses(c.archivist.retention()))
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/bytebudget"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/governor"
 	"sluice.dev/sluice/internal/engine/shelf"
@@ -125,10 +123,10 @@ func (c *copier) fetch(job copyJob) (err error) {
 		return err
 	}
 	err = c.fromStore(cmp.Or(job.during, c.ctx), p)
-	if errors.Is(err, bucket.ErrNotFound) && slices.Contains(c.table.packs(), p) {
-		return c.damage.note(c.ctx, fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key()))
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = missing(p)
 	}
-	return err
+	return c.damage.ofPack(c.ctx, p, sparse.Span{}, err)
 }
 
 // source is a stream of parts of a pack.

@@ -93,7 +93,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace})
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
-	l.damage = &damageWatch{clock: l.clock, log: c.Log, journal: journal}
+	l.damage = newDamageWatch(l, table, journal)
 	l.number = newNumber(c.Node.Release, journal)
 	l.departures = &departures{life: l, byNode: map[string]*departed{}}
 	local := shelf.New(c.Disk, l.clock, c.DiskBytes)
@@ -116,6 +116,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter, heirSwaps: make(chan struct{}, parallelLeases)}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
 	janitor := &janitor{life: l, table: table}
+	inspector := &inspector{life: l, table: table, library: library}
 	inUse := &workingSets{life: l, table: table, cache: books.cache, shelf: local}
 	tidyShelf := func() {
 		inUse.advise()
@@ -130,7 +131,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	// Safeguard: the janitor.
 	go janitor.run()
 	go janitor.sweepSpools()
-	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, inBackground(books.recheckDamage), volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, inBackground(l.damage.tend), inBackground(inspector.inspectDue), volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
 	c.Calendar.AskStoreBy(l.storeClock)
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},

@@ -145,10 +145,10 @@ func (e *eraser) settle(h *holding, cells []string) (_ lease.Record, living []st
 		return pack.Pieces(h.layers, cell)
 	}
 	if err == nil && slices.ContainsFunc(cells, func(cell string) bool { return !tidy(pieces(cell), h.lease().Value) }) {
-		err = e.compactor.compactAll(ctx, h, cells...)
+		err = e.compactor.compactAll(ctx, h, &compaction{erased: cells})
 	}
-	if errors.Is(err, history.ErrAwaited) {
-		err = fmt.Errorf("%w: %w", engine.ErrAgain, err)
+	if errors.As(err, new(packDamage)) {
+		err = cmp.Or(e.damage.refusal(h), err)
 	}
 	if err == nil {
 		// Safeguard: erasing the pack of an abandoned commit.

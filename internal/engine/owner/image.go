@@ -113,10 +113,7 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.ImageCopy 
 		ctx = context.WithValue(ctx, forTrial{}, true)
 	}
 	image.Tail = slices.Clip(image.Tail)
-	read := func(ctx context.Context, pieces []pack.Piece, tail []patch.Patch, from, to int64) ([]byte, error) {
-		return e.books.readCell(ctx, cellRead{image.Info.Name, from, to}, pieces, tail)
-	}
-	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: read, ahead: lookAhead{disk: library}}
+	c := &copyOfCell{ctx: context.WithValue(ctx, inPassing{}, true), image: image, read: library.cellBytes, ahead: lookAhead{disk: library}}
 	for _, piece := range image.Pieces {
 		c.pieces = append(c.pieces, piece.Readable())
 	}
@@ -124,7 +121,7 @@ func (e *Engine) Open(ctx context.Context, image engine.Image) engine.ImageCopy 
 }
 
 // copyOfCell knows nothing of the engine but how to read a block. A read that fails is
-// damage only if it fails again on the cell's present packs: the image may only be older than the packs that are left.
+// damage only if a lease still names the pack: the image may only be older than the packs that are left.
 type copyOfCell struct {
 	ctx    context.Context
 	image  engine.Image

@@ -3,8 +3,10 @@ package owner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
@@ -52,11 +54,14 @@ func (r *inOrder) fetch(p lease.Pack, b pack.Block) ([]byte, error) {
 	}
 	isMerged := slices.ContainsFunc(r.merged, func(l pack.Layer) bool { return l.Pack == p })
 	read, err := r.readStore(r.ctx, p, readAhead(p, span, last, share, isMerged))
+	if errors.Is(err, record.ErrDamaged) && !errors.Is(err, errMissing) { // The store may refuse only what was read ahead.
+		read, err = r.readStore(r.ctx, p, span)
+	}
 	if err != nil {
-		return nil, err
+		return nil, r.damage.ofPack(r.ctx, p, span, err)
 	}
 	r.keep(p, read)
-	return cut(read, span), b.Verify(cut(read, span))
+	return cut(read, span), r.damage.ofPack(r.ctx, p, span, b.Verify(cut(read, span)))
 }
 
 // keep makes room for a pack's last read by dropping those of the packs that were read longest ago.

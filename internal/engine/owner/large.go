@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -47,6 +48,10 @@ func (t Tuning) IsLarge(change *engine.Change) bool {
 // not end it: a handler that has kept to its time must not fail because its commit is slow to upload.
 func (t *txn) commitLarge(change *engine.Change) (engine.Proof, error) {
 	b, h := t.books, t.holding
+	// Each adds a pack, and no merge will take those away.
+	if damage := b.damage.refusal(h); damage != nil && b.backlog(h) >= 1 && !engine.IsRepair(t.ctx) {
+		return nil, fmt.Errorf("%w: %s", engine.ErrOverloaded, damage.Error())
+	}
 	share := largeShare{h, weight(change.Patch)}
 	if !b.large.add(share, b.TailBytes/2, b.table.count() > 1) {
 		return nil, engine.ErrOverloaded

@@ -82,7 +82,8 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 	}
 	// Safeguard: trials that fetch a cell once.
 	if ctx.Value(forTrial{}) != nil {
-		return l.readForTrial(ctx, p, span, verify)
+		data, err := l.readForTrial(ctx, p, span, verify)
+		return data, l.damage.ofPack(ctx, p, span, err)
 	}
 	ticket, needed := l.shelf.Ticket(), span.Widened(p.Size)
 	wanted := needed
@@ -100,7 +101,7 @@ func (l *library) read(ctx context.Context, p lease.Pack, span sparse.Span, veri
 	case l.shelf.Add(ticket, p, pages.Offset, pages.Data) != nil: // The scan's next read is to find them.
 		l.scans.forget(p)
 	}
-	return cut(pages, span), err
+	return cut(pages, span), l.damage.ofPack(ctx, p, span, err)
 }
 
 // readStore does not verify what it returns, which may also be too short.
@@ -111,7 +112,7 @@ func (l *library) readStore(ctx context.Context, p lease.Pack, span sparse.Span)
 		return err
 	})
 	if errors.Is(err, bucket.ErrNotFound) {
-		err = fmt.Errorf("%w: %s is missing", record.ErrDamaged, p.Key())
+		err = missing(p)
 	}
 	l.copier.charge(int64(len(read.Data)))
 	return read, err
@@ -225,6 +226,17 @@ func indexOf(p lease.Pack) sparse.Span {
 	return sparse.Span{From: max(p.Size-p.IndexSize, 0), To: p.Size}
 }
 
+func missing(p lease.Pack) error {
+	return fmt.Errorf("%w: %s %w", record.ErrDamaged, p.Key(), errMissing)
+}
+
+func checkSize(p lease.Pack) error {
+	if p.IndexSize <= 0 || p.IndexSize > min(p.Size, maxIndexBytes) {
+		return fmt.Errorf("%w: the lease gives %s an impossible size", record.ErrDamaged, p.Key())
+	}
+	return nil
+}
+
 func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
 	l.mu.Lock()
 	index := l.parsed[p].Index
@@ -232,8 +244,8 @@ func (l *library) index(ctx context.Context, p lease.Pack) (pack.Index, error) {
 	if index != nil {
 		return index, nil
 	}
-	if p.IndexSize <= 0 || p.IndexSize > min(p.Size, maxIndexBytes) {
-		return nil, fmt.Errorf("%w: the lease gives %s an impossible size", record.ErrDamaged, p.Key())
+	if err := checkSize(p); err != nil {
+		return nil, l.damage.ofPack(ctx, p, sparse.Span{}, err)
 	}
 	span := indexOf(p)
 	if p.Size <= smallPack && !l.shelf.Has(p) && l.shelf.Fits(p.Size) {

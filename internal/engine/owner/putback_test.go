@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/engine/history"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/lease"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // missingPast is an engine whose cell "a" was replaced while its pack was missing.
@@ -66,7 +66,9 @@ func TestAReplacedCellsPastIsBackOnceItsPackIs(t *testing.T) {
 	for name, replacement := range map[string]patch.Patch{"deleted": {}, "overwritten": wholeFile(200_000)} {
 		t.Run(name, func(t *testing.T) {
 			withMissingPast(t, replacement, func(t *testing.T, m missingPast) {
-				time.Sleep(10 * time.Minute)
+				if time.Sleep(2 * time.Hour); m.compacted() || reported(m.Engine).Damage == "" {
+					t.Fatalf("compacted: %v, and the node reports %+v", m.compacted(), reported(m.Engine))
+				}
 				m.putBack()
 				if time.Sleep(time.Minute); !m.compacted() || !m.isWhole() {
 					t.Errorf("compacted: %v, the past is whole: %v", m.compacted(), m.isWhole())
@@ -84,59 +86,66 @@ func TestAnErasureDoesNotWaitForItsOwnCellsPast(t *testing.T) {
 	})
 }
 
-func TestAnErasureWaitsOnlyMinutesForAnotherCellsPast(t *testing.T) {
+func TestAnErasureIsRefusedByNameWhileAnotherCellsPastIsDamaged(t *testing.T) {
 	withMissingPast(t, patch.Patch{}, func(t *testing.T, m missingPast) {
 		for _, p := range []patch.Patch{wholeFile(100), {}} {
 			succeed(0, succeed(succeed(m.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: p})).Wait(t.Context()))
 		}
-		if err := m.Erase(t.Context(), "b"); !errors.Is(err, engine.ErrAgain) {
-			t.Errorf("at first it got %v", err)
+		time.Sleep(10 * time.Minute)
+		if err := m.Erase(t.Context(), "b"); !errors.Is(err, record.ErrDamaged) || !strings.Contains(err.Error(), m.pack.Key()) {
+			t.Errorf("it got %v", err)
 		}
-		time.Sleep(5 * time.Minute)
-		if err := m.Erase(t.Context(), "b"); err != nil {
-			t.Error(err)
+		m.putBack()
+		if err := m.Erase(t.Context(), "b"); err != nil || !m.isWhole() {
+			t.Errorf("once the pack is back it gets %v, and the past is whole: %v", err, m.isWhole())
 		}
 	})
 }
 
-func TestWritesWaitOnlyMinutesForAPast(t *testing.T) {
-	now := time.Unix(1_000_000, 0)
-	lose := mayLose(history.Retention{Now: now, Keep: history.Forever}, true, nil)
-	if early, late := lose("a", now.Unix()-60), lose("a", now.Unix()-300); early || !late {
-		t.Errorf("given up after one minute: %v, after five: %v", early, late)
-	}
-}
-
-func TestARangeWhoseWritesWaitIsMergedWithinFiveMinutes(t *testing.T) {
-	t.Run("its pack is missing", func(t *testing.T) { wantMergeWhileWritesWait(t, false) })
-	t.Run("its pack is corrupt", func(t *testing.T) { wantMergeWhileWritesWait(t, true) })
-}
-
-func wantMergeWhileWritesWait(t *testing.T, corrupt bool) {
+func TestADamagedPastThatHasExpiredHoldsNoMerge(t *testing.T) {
 	withMissingPast(t, wholeFile(200_000), func(t *testing.T, m missingPast) {
-		replaced := time.Now()
+		m.historian.archivist.keep.Store(int64(20 * time.Minute))
+		if time.Sleep(19 * time.Minute); m.compacted() {
+			t.Fatal("the past was given up early")
+		}
+		if time.Sleep(2 * restWhileDamaged); !m.compacted() || len(damageRecords(t, m.Engine)) > 0 {
+			t.Errorf("compacted: %v, and the store has %v", m.compacted(), damageRecords(t, m.Engine))
+		}
+	})
+}
+
+func TestARangeThatCannotMergeRefusesOnlyLargeWritesInTheEnd(t *testing.T) {
+	t.Run("its pack is missing", func(t *testing.T) { wantLargeWritesRefused(t, false) })
+	t.Run("its pack is corrupt", func(t *testing.T) { wantLargeWritesRefused(t, true) })
+}
+
+func wantLargeWritesRefused(t *testing.T, corrupt bool) {
+	withMissingPast(t, wholeFile(200_000), func(t *testing.T, m missingPast) {
 		if corrupt {
 			m.putBackCorrupt()
 		}
-		for m.books.backlog(m.table.all()[0]) < 1 {
-			if time.Since(replaced) > putBackSoon {
-				t.Fatal("the writes never had to wait")
+		write := func(size int) error {
+			proof, err := succeed(m.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: wholeFile(size)})
+			if err != nil {
+				return err
 			}
-			succeed(0, succeed(succeed(m.Begin(t.Context(), "b")).Commit(&engine.Change{Patch: wholeFile(100)})).Wait(t.Context()))
+			return proof.Wait(t.Context())
+		}
+		time.Sleep(time.Minute)
+		succeed(0, write(3<<20))
+		for m.books.backlog(m.table.all()[0]) < 1 {
+			succeed(0, write(100))
 			m.checkpointer.checkpointAll(m.table.all(), noRest)
 		}
-		if time.Sleep(time.Until(replaced.Add(5 * time.Minute))); !m.compacted() || m.isWhole() {
-			t.Errorf("compacted: %v, the past is whole: %v", m.compacted(), m.isWhole())
+		if large, small := write(3<<20), write(100); !errors.Is(large, engine.ErrOverloaded) || !strings.Contains(large.Error(), m.pack.Key()) || small != nil {
+			t.Errorf("a large write gets %v, and a small one %v", large, small)
+		}
+		if reported(m.Engine).Damage == "" {
+			t.Error("that does not count as damage")
+		}
+		m.putBack()
+		if time.Sleep(time.Minute); write(3<<20) != nil || !m.isWhole() {
+			t.Errorf("once the pack is back, the past is whole: %v", m.isWhole())
 		}
 	})
-}
-
-func TestPAST1APackThatIsPutBackAfterAnHourBringsAReplacedCellsPastBack(t *testing.T) {
-	var whole bool
-	withMissingPast(t, patch.Patch{}, func(_ *testing.T, m missingPast) {
-		time.Sleep(putBackWithin + time.Minute)
-		m.putBack()
-		whole = m.isWhole()
-	})
-	testkit.KnownIssue(t, !whole, "the past is whole: %v", whole)
 }

@@ -30,8 +30,8 @@ func TestARangeWakesByItselfOnceItsPackIsBack(t *testing.T) {
 		succeed(0, e.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: "next"}, Ranges: all}))
 		time.Sleep(10 * time.Minute)
 		gains := e.Gains()
-		if due := e.Due(1); len(due) > 0 || e.damage.recent() == "" {
-			t.Errorf("without the pack, %v is due, and the damage is %q", due, e.damage.recent())
+		if due := e.Due(1); len(due) > 0 || reported(e).Damage == "" {
+			t.Errorf("without the pack, %v is due, and the damage is %q", due, reported(e).Damage)
 		}
 		succeed(first.Store.Bucket.Put(ctx, key, data, bucket.Condition{}))
 		time.Sleep(15 * time.Second)

@@ -32,6 +32,13 @@ func wholeFile(size int) patch.Patch {
 	return patch.Patch{Size: int64(size), Extents: []patch.Extent{{Data: data}}}
 }
 
+func giveUp(t *testing.T, e *Engine) {
+	h := e.table.all()[0]
+	h.takeTurn(t.Context(), forErasure)
+	defer h.endTurn()
+	succeed(0, e.eraser.compactor.compactAll(t.Context(), h, &compaction{repairs: true}))
+}
+
 func onlyImage(t *testing.T, e *Engine) engine.Image {
 	return succeed(e.Images(t.Context(), keyspace.Root, func(cellops.Info) bool { return true }))[0]
 }
@@ -64,7 +71,7 @@ func TestDamageToWhatWasReplacedHarmsOnlyThePastBeforeThat(t *testing.T) {
 		after := commitAndWait(t, e, mended)
 		last := patch.Patch{Keep: mended.Size, Size: mended.Size, Extents: []patch.Extent{{Data: []byte("later")}}}
 		commitAndWait(t, e, last)
-		for _, goOn := range []func(){func() {}, func() { e.checkpointer.checkpointAll(e.table.all(), noRest) }, func() { time.Sleep(5 * time.Minute) }, func() { time.Sleep(putBackWithin - 4*time.Minute) }} {
+		for _, goOn := range []func(){func() {}, func() { e.checkpointer.checkpointAll(e.table.all(), noRest) }, func() { time.Sleep(5 * time.Minute) }, func() { giveUp(t, e) }} {
 			if goOn(); !bytes.Equal(contentOf(e.Open(ctx, onlyImage(t, e))), last.Apply(mended.Apply(nil))) {
 				t.Fatal("the mended cell is wrong")
 			}

@@ -26,8 +26,9 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 	holdings, version := r.table.versioned()
 	s := control.Storage{
 		RangesVersion: version, DiskBytes: r.shelf.Bytes(), CachedBytes: r.cache.size() + r.heir.size(),
-		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(), Damage: r.damage.recent(),
+		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(),
 	}
+	r.damage.describe(holdings, &s)
 	s.LogNext, s.LogLag = r.journal.Progress()
 	s.LogChecking, s.MayBeFenced = r.journal.Checking(), r.journal.LeaseLapsed()
 	if seen := r.Store.Bucket.Gauge().Health(); seen.Trouble() != "" {
@@ -95,7 +96,7 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	}
 	s.Cells += load.Cells
 	s.StoredBytes += load.Bytes
-	if indexing || r.copier.restoring(h) {
+	if indexing && len(r.damage.of(h)) == 0 || r.copier.restoring(h) {
 		s.Restoring += load.Cells
 	}
 	return load

@@ -227,7 +227,7 @@ func (s *cellSnapshot) load(ctx context.Context, at, length int64) (none patch.E
 		from, to := s.ahead.around(pieces, at, length, s.info.Bytes)
 		from, to = all.unchangedAround(s, at, from, min(to, s.info.Bytes))
 		run.Offset = from
-		run.Data, failure = b.readCell(ctx, cellRead{s.info.Name, from, to}, pieces, tail)
+		run.Data, failure = b.library.cellBytes(ctx, pieces, tail, from, to)
 	}
 }
 

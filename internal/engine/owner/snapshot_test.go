@@ -50,7 +50,7 @@ func mergeAll(ctx context.Context, e *Engine) {
 	h := e.table.find(keyspace.HashOf("a"))
 	h.takeTurn(ctx, forErasure)
 	defer h.endTurn()
-	succeed(0, e.eraser.compactor.compactAll(ctx, h))
+	succeed(0, e.eraser.compactor.compactAll(ctx, h, &compaction{}))
 }
 
 func TestASnapshotShowsItsCellAsItWasWhateverFollows(t *testing.T) {

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,8 @@ func (s *splitter) split(ctx context.Context, h *holding) error {
 	if h.span.Depth() >= keyspace.MaxDepth {
 		return fmt.Errorf("range %s is as small as a range can be", h.span)
 	}
-	if err := s.books.load(ctx, h); err != nil {
+	// The halves of a range that cannot be loaded are as damaged as it is.
+	if err := s.books.load(ctx, h); err != nil && !errors.As(err, new(packDamage)) {
 		return err
 	}
 	if !h.takeTurn(ctx, forSplit) {
@@ -67,6 +69,10 @@ func (s *splitter) inherit(h *holding, l lease.Record) *holding {
 	half := newHolding(s.life, l, h.giver)
 	half.origin, half.forgotten = h.origin, h.forgotten
 	half.stock = stock{partial: h.stock.partial, owed: slices.Clone(h.stock.owed)}
+	if h.cells == nil {
+		half.failedLoads = h.failedLoads
+		return half
+	}
 	half.layers, half.cells, half.timers, half.owingClose = h.layers, map[string]*cell{}, map[*cell]struct{}{}, map[*cell]struct{}{}
 	for name, c := range h.cells {
 		if half.span.Contains(keyspace.HashOf(name)) {

@@ -102,6 +102,7 @@ func (c *copier) lacking(h *holding) (jobs []copyJob) {
 	c.mu.Lock()
 	rest := c.rest
 	c.mu.Unlock()
+	damaged := c.damage.of(h)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	packs, outgrown := h.record.Value.Packs, c.outgrown.Load()
@@ -118,6 +119,10 @@ func (c *copier) lacking(h *holding) (jobs []copyJob) {
 		// Safeguard: filling a disk that has come to have room.
 		if rest != nil && h.stock.partial && !outgrown && !slices.Contains(h.stock.owed, p) {
 			job = copyJob{pack: p, fromStore: c.shelf.Fits(lacks), during: rest}
+		}
+		// The store would never supply it, and the range would be restoring for ever.
+		if slices.ContainsFunc(damaged, func(f finding) bool { return f.Pack.Pack == p }) {
+			job.fromStore = false
 		}
 		comesWithIndex := h.loading != nil && p.Size <= smallPack
 		if lacks > 0 && !comesWithIndex && (job.fromStore || slices.Contains(h.stock.owed, p)) {

@@ -166,7 +166,7 @@ func (t *txn) lockWindow(at, length int64) error {
 		h.mu.Unlock()
 		pieces := pack.Pieces(layers, t.info.Name)
 		from, to := t.ahead.around(pieces, at, length, t.info.Bytes)
-		data, failure := b.readCell(ctx, cellRead{t.info.Name, from, min(to, t.info.Bytes)}, pieces, tail)
+		data, failure := b.library.cellBytes(ctx, pieces, tail, from, min(to, t.info.Bytes))
 		if err := t.lock(); err != nil {
 			return err
 		}

@@ -126,8 +126,8 @@ func OfWindow(blocks []Block, number int64) []Block {
 	return blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Number > number })]
 }
 
-// stored returns all the entry's blocks, its trail's included, in the order of the pack.
-func (e Entry) stored() []Block {
+// Stored returns all the entry's blocks, its trail's included, in the order of the pack.
+func (e Entry) Stored() []Block {
 	if e.Trail == nil {
 		return e.Blocks
 	}
@@ -157,7 +157,7 @@ func (x Index) encode() []byte {
 		}
 		b = codec.AppendBytesField(b, fieldSlices, encodeSliceLengths(e.Blocks))
 		b = codec.AppendField(b, fieldFirstWindow, e.FirstWindow)
-		stored := e.stored()
+		stored := e.Stored()
 		b = codec.AppendInt(codec.EndFields(b), len(stored))
 		for _, block := range stored {
 			if b = block.Append(b); e.Trail != nil {

@@ -233,7 +233,7 @@ func TestAMergeIsOverdueBeforeOverwritesFillAQuota(t *testing.T) {
 func (l Layer) verify(data []byte) error {
 	_, err := DecodeIndex(l.Pack, data[l.Pack.Size-l.Pack.IndexSize:])
 	for _, e := range l.Index {
-		for _, block := range e.stored() {
+		for _, block := range e.Stored() {
 			err = errors.Join(err, block.Verify(data[block.Offset:][:block.Length]))
 		}
 	}

@@ -19,10 +19,26 @@ func Remake(merged Layer, layers []Layer, copied, fetch Fetch) io.ReaderAt {
 	})
 }
 
-func remake(merged Layer, block func(cell string, b Block) ([]byte, error)) io.ReaderAt {
-	r := &remade{merged: merged, block: block}
+// Reassemble returns the bytes of a stored pack, verified one block at a time. It reads the index only if that is of an earlier format.
+func Reassemble(l Layer, fetch Fetch, readIndex func(verify func([]byte) error) ([]byte, error)) io.ReaderAt {
+	verify := func(data []byte) error {
+		_, err := DecodeIndex(l.Pack, data)
+		return err
+	}
+	r := remake(l, func(_ string, b Block) ([]byte, error) { return fetch(l.Pack, b) })
+	r.index = func() ([]byte, error) {
+		if data := l.Index.encode(); verify(data) == nil {
+			return data, nil
+		}
+		return readIndex(verify)
+	}
+	return r
+}
+
+func remake(merged Layer, block func(cell string, b Block) ([]byte, error)) *remade {
+	r := &remade{merged: merged, block: block, index: func() ([]byte, error) { return merged.Index.encode(), nil }}
 	for _, e := range merged.Index {
-		for _, b := range e.Blocks {
+		for _, b := range e.Stored() {
 			r.blocks = append(r.blocks, cellBlock{e.Cell, b})
 		}
 	}
@@ -40,6 +56,7 @@ type remade struct {
 
 	mu    sync.Mutex
 	block func(cell string, b Block) ([]byte, error)
+	index func() ([]byte, error)
 	// part is the block or the index that was read last.
 	part       []byte
 	partOffset int64
@@ -67,8 +84,11 @@ func (r *remade) ReadAt(p []byte, offset int64) (int, error) {
 func (r *remade) makePart(at int64) error {
 	i := sort.Search(len(r.blocks), func(i int) bool { return at < r.blocks[i].Offset+int64(r.blocks[i].Length) })
 	if i == len(r.blocks) {
-		r.part, r.partOffset = r.merged.Index.encode(), r.merged.Pack.Size-r.merged.Pack.IndexSize
-		return nil
+		data, err := r.index()
+		if err == nil {
+			r.part, r.partOffset = data, r.merged.Pack.Size-r.merged.Pack.IndexSize
+		}
+		return err
 	}
 	b := r.blocks[i]
 	data, err := r.block(b.cell, b.Block)

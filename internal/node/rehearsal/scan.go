@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/hostcpu"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -122,7 +124,9 @@ func (v *visit) scanRange(ctx context.Context, span keyspace.Range, first bool) 
 		}
 	}
 	samples, err := v.untried(ctx, span)
-	if err != nil {
+	if errors.Is(err, record.ErrDamaged) { // No release can serve the range. The node's report names the damage.
+		return true, nil
+	} else if err != nil {
 		if !kernel.IsMoved(err) && ctx.Err() == nil {
 			v.findings.with(func() { v.findings.obstacle = redact.OneLine("range " + span.String() + ": " + err.Error()) })
 		}

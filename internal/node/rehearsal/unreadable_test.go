@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/engine"
@@ -20,12 +21,10 @@ import (
 type lostPacks struct {
 	bucket.Bucket
 	prefix atomic.Pointer[string]
-	misses atomic.Int64
 }
 
 func (b *lostPacks) Open(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	if lost := b.prefix.Load(); lost != nil && strings.HasPrefix(key, *lost) {
-		b.misses.Add(1)
 		return nil, bucket.ErrNotFound
 	}
 	return b.Bucket.Open(ctx, key, offset, length)
@@ -54,25 +53,16 @@ func TestACellIsNotExcusedForAnImageThatHasGoneStale(t *testing.T) {
 	}
 }
 
-func TestMigrationsWaitForACellWhosePackIsMissing(t *testing.T) {
-	for name, mend := range map[string]func(*Theatre, *lostPacks){
-		"put back": func(_ *Theatre, store *lostPacks) { store.prefix.Store(nil) },
-		"deleted": func(th *Theatre, _ *lostPacks) {
-			Check(th.Old.Operator.Delete(th.T.Context(), cellops.Deletion{Cell: "cell-0"}))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			th, store, _ := withColdCell(t)
-			store.prefix.Store(new("packs/"))
-			order := control.RehearsalOrder{To: th.Start(2, Notebook(nil, indexing)).Identity, Ranges: EveryCell}
-			if report := th.Await(order, func(r *control.Rehearsal) bool { return len(r.Passed) > 0 || store.misses.Load() > 12 }); len(report.Passed) > 0 {
-				t.Fatalf("the cell may move untried: %+v", report.Cells)
-			}
-			mend(th, store)
-			if report := th.Await(order, func(r *control.Rehearsal) bool { return len(r.Passed) > 0 }); report.Cells.Excused+report.Cells.Failed > 0 {
-				t.Errorf("the tally is %+v", report.Cells)
-			}
-		})
+// The controller pauses a rollout for damage that is news.
+func TestNoReportPassesACellWhosePackIsMissingWithoutNamingThat(t *testing.T) {
+	th, store, _ := withColdCell(t)
+	store.prefix.Store(new("packs/"))
+	began := time.Now()
+	order := control.RehearsalOrder{To: th.Start(2, Notebook(nil, indexing)).Identity, Ranges: EveryCell}
+	rehearsal := th.Await(order, func(r *control.Rehearsal) bool { return len(r.Passed) > 0 })
+	s := Must(th.Old.Engine.Report(t.Context(), control.ReportOrder{Order: control.Order{Target: th.Old.Identity.Name}})).Storage
+	if rehearsal.Cells.Excused != 1 || !strings.Contains(s.Damage, "packs/") || s.DamageMet.Before(began) {
+		t.Errorf("the tally is %+v, and the node reports %q of %v", rehearsal.Cells, s.Damage, s.DamageMet)
 	}
 }
 

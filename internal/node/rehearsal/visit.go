@@ -15,7 +15,6 @@ import (
 	"sluice.dev/sluice/internal/base/backoff"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/hostcpu"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -208,10 +207,8 @@ func (v *visit) ruleVoid(ctx context.Context, s *sample) ruling {
 	if s.hasEvent() || voids < maxVoids {
 		return void
 	}
-	damage, known := v.damageOf(ctx, s.Image.Info.Name), v.known.Load()
-	// An object can be put back, and the cell would then get migrations that were never tried on it. Each look keeps the damage in the node's report.
-	awaited := errors.Is(damage, record.ErrDamaged) && (known == nil || known.migrates(v.service.kernel.App.Migrations))
-	if damage == nil || awaited {
+	// A lost object is in the node's report by now, which pauses the rollout if it is news.
+	if v.damageOf(ctx, s.Image.Info.Name) == nil {
 		return void
 	}
 	return excused

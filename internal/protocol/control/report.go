@@ -126,6 +126,10 @@ type Storage struct {
 	UnreadPack string `json:"unreadPack,omitempty"`
 	// Damage describes stored data that the node found missing or corrupt.
 	Damage string `json:"damage,omitempty"`
+	// DamageMet is when any node first found that, by the cluster's clock. Of several, they are about the newest.
+	DamageMet time.Time `json:"damageMet,omitzero"`
+	// DamagedPast describes damage that harms only the history, and keeps its range from being merged.
+	DamagedPast string `json:"damagedPast,omitempty"`
 }
 
 // NextDuty is when a preview next needs a process, although nobody calls it, or zero for never.

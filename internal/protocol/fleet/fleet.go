@@ -44,6 +44,8 @@ type Fleet struct {
 	Paused bool `json:"paused,omitempty"`
 	// PausedAt is the release that was the newest at the last such order.
 	PausedAt int `json:"pausedAt,omitempty"`
+	// DamageKnown is when an operator last resumed a rollout that waited for damage. What was met before holds no release.
+	DamageKnown time.Time `json:"damageKnown,omitzero"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
 	// A preview's TTL runs from Renewed to Expires: see Expiry. A controller of 0.4.0 leaves Renewed out.

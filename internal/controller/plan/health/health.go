@@ -25,6 +25,8 @@ type Report struct {
 	Unheld, Stale, Lagging, Restoring wait.Reason
 	// Unreached closes gateways_reach.
 	Unreached wait.Reason
+	// Damaged closes no_new_damage.
+	Damaged wait.Reason
 	// Ask names the nodes whose next report may open a gate.
 	Ask  []string
 	Memo Memo
@@ -42,7 +44,7 @@ func Check(f *diagnose.Fleet, last Memo) Report { return check(f, f.Holders, las
 // ForEviction is Check for a step that empties slow hosts. It asks nothing of their live nodes, whose troubles the step is there to end.
 func ForEviction(f *diagnose.Fleet) Report {
 	// Safeguard: a slow host's lag does not hold its emptying back.
-	excused := func(n *diagnose.Node) bool { return n.On.Slow.Vacate && !n.Gone() && n.Said().Storage.Damage == "" }
+	excused := func(n *diagnose.Node) bool { return n.On.Slow.Vacate && !n.Gone() }
 	return check(f, slices.DeleteFunc(slices.Clone(f.Holders), excused), Memo{})
 }
 
@@ -50,7 +52,7 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 	var unheld, stale, lagging, restoring wait.Several
 	switch {
 	case f.Damage != "":
-		unheld.Add(damaged{what: f.Damage})
+		unheld.Add(damagedLease(f.Damage))
 	case len(f.Unheld) > 0:
 		unheld.Add(noHolder{len(f.Unheld)})
 	case f.Unknown > 0 && f.Moving == 0:
@@ -67,8 +69,6 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 				stale.Add(outdated)
 			}
 			r.askIfResting(f, n)
-		case n.Report.Storage.Damage != "" && !f.LeavesDamage(n):
-			unheld.Add(damaged{n.Name, n.Report.Storage.Damage})
 		case n.CannotRead() && !f.Newest.SkipsStops():
 			unheld.Add(unreadable{n.Name})
 		case len(n.Owed)+n.Report.Storage.Moving > 0:
@@ -88,7 +88,6 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 			if n.Report.Storage.LogLag < timing.Heartbeat/4 {
 				r.Ask = append(r.Ask, n.Name)
 			}
-		case f.LeavesDamage(n):
 		// Safeguard: the restore gate.
 		case n.Report.Storage.Restoring > 0:
 			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})
@@ -96,8 +95,11 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 		}
 	}
 	r.Unreached = unreached(f)
+	if n := f.NewDamage(); n != nil {
+		r.Damaged = newDamage{n.Name, n.Said().Storage.Damage}
+	}
 	// A step that is merely under way does not make health unknown.
-	r.Memo.UnknownSince = wait.Since(last.UnknownSince, f.Now, unheld.Count+stale.Count+lagging.Count > 0 || r.Unreached != nil)
+	r.Memo.UnknownSince = wait.Since(last.UnknownSince, f.Now, unheld.Count+stale.Count+lagging.Count > 0 || r.Unreached != nil || r.Damaged != nil)
 	if f.Moving > 0 && stale.Count == 0 {
 		stale.Add(rangesMoving{})
 	}

@@ -7,11 +7,10 @@ import (
 
 // The reasons for Report.Unheld.
 type (
-	// damaged has no node if the damage is to the fleet's leases.
-	damaged     struct{ node, what string }
-	noHolder    struct{ ranges int }
-	unreported  struct{ ranges int }
-	unrecovered struct {
+	damagedLease string
+	noHolder     struct{ ranges int }
+	unreported   struct{ ranges int }
+	unrecovered  struct {
 		node   string
 		ranges int
 	}
@@ -22,12 +21,14 @@ type (
 	unreadable struct{ node string }
 )
 
-func (r damaged) String() string {
-	if r.node == "" {
-		return r.what
-	}
-	return r.node + ": " + r.what
+// newDamage is the reason for Report.Damaged.
+type newDamage struct{ node, what string }
+
+func (r newDamage) String() string {
+	return r.node + ": " + r.what + "; put that back, or go on without it by `sluice rollout resume`"
 }
+
+func (r damagedLease) String() string { return string(r) }
 
 func (r noHolder) String() string   { return fmt.Sprintf("%d ranges have no holder", r.ranges) }
 func (r unreported) String() string { return fmt.Sprintf("no node reports %d ranges", r.ranges) }

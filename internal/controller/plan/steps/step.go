@@ -97,7 +97,7 @@ func Copies(f *diagnose.Fleet, steps []Step) (actions []action.Action) {
 				continue
 			}
 			// What the source has yet to restore, the target would read from the store a second time.
-			whole := from.Current() && from.Report != nil && (from.Report.Storage.Restoring == 0 || f.LeavesDamage(from))
+			whole := from.Current() && from.Report != nil && from.Report.Storage.Restoring == 0
 			copied := to.Copies[t.From].At
 			if wanted := copied == 0 || f.Since(copied) >= timing.CopyOld; wanted && (whole || f.WrittenOff(from)) {
 				actions = append(actions, action.Action{Kind: action.Prepare, Node: t.To, Other: t.From, Ranges: from.Held(t.Ranges)})

@@ -1,0 +1,24 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// resume also lets a rollout pass the damage that its status shows it to wait for.
+func (s *server) resume(ctx context.Context, c Change[None]) (Receipt, error) {
+	asked := s.now()
+	status, err := s.Controller.Status(ctx, c.Fleet, 0)
+	if err != nil {
+		return Receipt{}, err
+	}
+	waits := slices.ContainsFunc(status.Conditions, func(c fleet.Condition) bool { return c.Name == fleet.NoNewDamage && !c.Met })
+	return amend(ctx, s, c, func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) {
+		if waits {
+			f.DamageKnown = asked
+		}
+		return c.Resume(f)
+	})
+}

@@ -13,10 +13,17 @@ Version 2 of the guests' protocol has the guest name the cell of each line.
 
 **Not taken.** No owner for any connection: a handler whose own connection failed would wait out its time. The last writer as the owner: that is wrong whenever requests overlap.
 
-**What is left.** A timer or a promise of one event's may run another's callback, as in a batching library. Nothing shows that. If the callback throws, the first event fails, without the text, and the log names its cell.
-A closure has no record of the event that made it, so the guest sees just what it would if the first event's own callback had thrown. To spare that event would save the half-done work of every handler whose own callback throws.
-To spare it only if another is left stranded fails too: its own callback may have thrown before the other's was called.
+**A timer that runs another's callback (LEAK3).** A timer or a promise of one event's may run another's callback, as in a batching library. If that threw, the first event failed, and the log had the text under its cell.
+A handler's text also reached the verdict. Two things could be mended, and were:
+
+- The text of an uncaught error is logged under no cell, also after its event's end. The event, its log line and the verdict get only the file and line.
+- A handler, which can be undone, runs once more before it fails. Its own callback then throws again, and another's has gone. It costs a second run of each handler that has such a bug.
+
+**Why the rest has no fix.** A task cannot run again, so it must be failed or spared at once. Take two programs. In one, Alice's timer calls a closure that Alice's task made, and that throws. In the other, Bob's task made the closure,
+from the same line of the same library. V8 keeps no record of when or by whom a closure was made, and storing one in an array calls no hook. So the guest sees the same timer, stack and error in both.
+To spare Alice in both reports success for a task whose own work broke off halfway. To fail her in both fails a sound task, which `onResult` hears of. Only the second is safe.
+To spare her only if another event is left stranded fails too: her own callback may have thrown before the other's was called. A process for each cell would tell them apart, at tens of megabytes a cell, and would also end the sharing that the library is for.
 
 **Cost.** At most one full collection a second, while errors go uncaught. Two more frames for each event of a shared socket. Neither was measured.
 
-**Tests:** `TestOneCellsUncaughtErrorNeverReachesAnother`, `TestALineNamesItsCellLongAfterItsEvent`, `TestAReleaseThatSpeaksTheFirstVersionStillRuns`.
+**Tests:** `TestOneCellsUncaughtErrorNeverReachesAnother`, `TestALineNamesItsCellLongAfterItsEvent`, `TestAHandlerRunsAgainIfItsTimerHasRunAnothersCallback`.

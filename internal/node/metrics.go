@@ -30,7 +30,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	traffic := n.Traffic()
 	delivered, undelivered := n.Mail.Counts()
 	handlers, _ := n.Kernel.Running.Count()
-	put(counter, "errors_total", "Handlers that answered 5xx, failed, panicked or timed out.", float64(traffic.Errors))
+	put(counter, "errors_total", "Handlers that answered 5xx, failed, panicked or timed out, and work that was lost after its handler had returned.", float64(traffic.Errors))
 	put(counter, "migration_failures_total", "Transactions in which a migration failed.", float64(traffic.MigrationFailures))
 	put(counter, "rejected_total", "Requests that App.Admit rejected or failed on.", float64(n.Admission.Counts.Rejected.Load()))
 	put(counter, "shed_total", "Requests refused for lack of capacity.", float64(n.Admission.Counts.Shed.Load()))

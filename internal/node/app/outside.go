@@ -40,8 +40,16 @@ type Outside interface {
 	Usage() Usage
 	// Crowded reports whether enough events wait for those processes to keep them busy. It takes no lock.
 	Crowded() bool
-	// OnFault has tell called for each failure of the app's that no event has failed by. The cell may be empty. The line has no users' data.
-	OnFault(tell func(cell, line string))
+	// OnFault has tell called for each failure of the app's that no event has failed by.
+	OnFault(tell func(Fault))
+}
+
+// Fault is a failure of the app's that no event has failed by.
+type Fault struct {
+	// Cell may be empty. Line has no users' data.
+	Cell, Line string
+	// LostWork says that some of the app's code has not done what it was to do, which counts as an error.
+	LostWork bool
 }
 
 // Usage has the meaning of control.Usage.

@@ -102,7 +102,9 @@ func TestOneCellsUncaughtErrorNeverReachesAnother(t *testing.T) {
 		for name, class := range map[string]string{"throw-later": "", "throw-later-in-transaction": " SluiceError:"} {
 			r.Expect(r.call(name, "start", name), "200 ok")
 			r.awaitLog(name, "[result "+name+class+" nothing caught an error at shared.ts:22; the log has its text]")
-			r.awaitOutput(`msg="Error: a secret" cell=` + name + " ")
+			if r.awaitOutput(`msg="Error: a secret"`); r.output.has(`a secret" cell=`) {
+				t.Error("a text that may be any cell's is logged as one's")
+			}
 		}
 	})
 }

@@ -154,7 +154,10 @@ func (e *event) take(f *wire.Frame) (taken bool) {
 	switch {
 	case f.Type == wire.Done:
 		err = e.takeDone(f)
-	case f.Type == wire.Fail:
+	case f.Type == wire.Doubt && e.isMovable() && e.Reruns == 0: // Another event's code may have thrown.
+		e.guest.runtime.reruns.Inc()
+		e.conclude(app.Outcome{}, app.ErrAgain)
+	case f.Type == wire.Fail, f.Type == wire.Doubt:
 		e.conclude(app.Outcome{}, e.failureOf(readCrash(f)))
 	case e.host == nil:
 		err = wire.ErrMalformed

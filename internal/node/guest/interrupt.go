@@ -30,7 +30,7 @@ func (g *guest) interrupt() {
 		if e, culprit := g.events[holder], g.recall(holder); e != nil {
 			e.breakOff(&app.Crash{Text: line})
 		} else if !culprit.brokenOff {
-			g.runtime.fault(culprit.Cell, line)
+			g.runtime.fault(app.Fault{Cell: culprit.Cell, Line: line})
 		}
 		g.culprit = holder
 	}

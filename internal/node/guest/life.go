@@ -169,7 +169,7 @@ func (g *guest) end(why ending) {
 	case !blamed:
 		slog.Error("a guest has ended", "cell", culprit.Cell, "request", culprit.Cause.Request.String(), "error", full)
 		if !culprit.brokenOff { // Otherwise its timeout has been counted, or a move or a rehearsal has cut it short.
-			r.fault(culprit.Cell, line)
+			r.fault(app.Fault{Cell: culprit.Cell, Line: line})
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (g *guest) read() {
 			if !g.answer(f) {
 				return
 			}
-		case wire.Route, wire.Withheld, wire.Head, wire.Close, wire.Await, wire.Done, wire.Fail:
+		case wire.Route, wire.Withheld, wire.Head, wire.Close, wire.Await, wire.Done, wire.Fail, wire.Doubt:
 			g.passOn(f)
 		case wire.Step:
 			g.tunnel.take(g, f)
@@ -55,7 +55,7 @@ func (g *guest) note(f *wire.Frame) error {
 		g.endSpell()
 	case wire.Memory:
 		g.grownBytes = max(f.Int(), 0)
-	case wire.Fault:
+	case wire.Fault, wire.Late:
 		g.noteFault(f)
 	default:
 		return wire.ErrMalformed
@@ -70,10 +70,13 @@ func (g *guest) noteFault(f *wire.Frame) {
 		g.end(ending{label: "died", line: "failed to load" + crash.At(), said: crash.Text})
 		return
 	}
-	const line = "the app's code failed outside any handler"
+	line := "the app's code failed outside any handler"
+	if f.Type == wire.Late {
+		line = "work was lost: the app used a cell after its handler had returned"
+	}
 	subject := g.readSubject(f)
 	g.runtime.log(subject, slog.LevelError, line, slog.Any("error", crash), slog.String("stack", crash.Stack))
-	g.runtime.fault(subject.Cell, line+crash.At())
+	g.runtime.fault(app.Fault{Cell: subject.Cell, Line: line + crash.At(), LostWork: !subject.Rehearsed})
 }
 
 func readCrash(f *wire.Frame) *app.Crash {

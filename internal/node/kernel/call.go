@@ -65,9 +65,9 @@ type Call struct {
 	// readOnly is from ForbidWrites.
 	readOnly atomic.Bool
 
-	// library is held during WhileAppRuns, and guards appReturned and usedMemory.
+	// library is held during WhileAppRuns, and guards usedMemory and the setting of appReturned.
 	library     sync.Mutex
-	appReturned bool
+	appReturned atomic.Bool
 	usedMemory  *memo.Memory
 
 	// mu guards what the app's goroutines may set.
@@ -170,7 +170,7 @@ var ErrAppReturned = errors.New("the handler has returned, and its transaction h
 func (c *Call) WhileAppRuns(f func() error) error {
 	c.library.Lock()
 	defer c.library.Unlock()
-	if c.appReturned {
+	if c.appReturned.Load() {
 		return ErrAppReturned
 	}
 	return f()
@@ -185,7 +185,7 @@ func (c *Call) lend(ctx context.Context, f func(context.Context) error) error {
 func (c *Call) endApp() {
 	c.library.Lock()
 	defer c.library.Unlock()
-	c.appReturned = true
+	c.appReturned.Store(true)
 }
 
 // finish ends the session, and returns what the engine is to commit, given the cell's last wake time.

@@ -54,7 +54,13 @@ type Host struct{ Call *Call }
 func (h Host) Cell() string     { return h.Call.Cell }
 func (h Host) Caller() string   { return h.Call.Caller }
 func (h Host) Rehearsing() bool { return h.Call.Rehearsing() || h.Cause().Rehearsed }
-func (h Host) SQL() *sql.Tx     { return h.Call.Tx }
+
+func (h Host) SQL() *sql.Tx {
+	if h.Call.Tx != nil && h.Call.appReturned.Load() {
+		h.Call.noteLateUse()
+	}
+	return h.Call.Tx
+}
 
 func (h Host) Cause() tracing.Cause { return h.Call.View.Cause() }
 
@@ -65,7 +71,11 @@ func (h Host) Do(ctx context.Context, e app.Effect) (app.Reply, error) {
 	if err := h.Call.checkEffect(e); err != nil {
 		return app.Reply{}, err
 	}
-	return h.Call.hooks.Do(ctx, h.Call, e)
+	reply, err := h.Call.hooks.Do(ctx, h.Call, e)
+	if errors.Is(err, ErrAppReturned) && e.Op != app.Ask { // A handler may give up on a question.
+		h.Call.noteLateUse()
+	}
+	return reply, err
 }
 
 func (h Host) SetRoute(name string) {

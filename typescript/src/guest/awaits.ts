@@ -23,10 +23,10 @@ export function begin(run: Run, addFields: (frame: Writer) => Writer, transactio
   return new Promise((settle) => awaited.set(call, { settle, transaction }));
 }
 
-/** Begins a question, once the code that may race it with a timer has run. */
+/** Begins a question, once the code that may race it with a timer has run. No work is lost if it comes too late. */
 export function beginQuestion(run: Run, to: string, payload: Payload): Promise<Settlement> {
   const call = (lastCall = (lastCall + 1) >>> 0);
-  const frame = run.frame(Type.await).uint(call).text("ask").text(to).bytes(payload);
+  const frame = run.frame(Type.await, true).uint(call).text("ask").text(to).bytes(payload);
   queueMicrotask(() => {
     send(frame.flag(hasSetTimer(run.owner)));
   });

@@ -2,7 +2,7 @@
 import { Console } from "node:console";
 import { syncBuiltinESMExports } from "node:module";
 import { send } from "./channel.js";
-import { background, nobody, runningOwner, withOwner } from "./thread.js";
+import { background, nobody, runningOwner, withOwner, type Owner } from "./thread.js";
 import { Type, Writer } from "./wire.js";
 
 /** A longer line is not cut, since that could leave half a secret, which could not be masked. */
@@ -10,12 +10,16 @@ const longestBytes = 60 << 10;
 
 type Level = "info" | "warn" | "error";
 
-export function print(level: Level, text: string): void {
+function print(level: Level, text: string): void {
   const owner = runningOwner();
   if (owner === nobody || owner === background) {
     (level === "info" ? process.stdout : process.stderr).write(text);
-    return;
+  } else {
+    printAs(owner, level, text);
   }
+}
+
+export function printAs(owner: Owner, level: Level, text: string): void {
   const bytes = Buffer.byteLength(text);
   const line = bytes > longestBytes ? `a line of ${String(bytes)} bytes was left out` : text.trimEnd();
   const stackAt = line.search(/\n {4}at |$/);

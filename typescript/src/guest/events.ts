@@ -90,9 +90,9 @@ async function shutDown({ app }: Occasion): Promise<Outcome> {
 
 /** Gives an event to the app. */
 export function handle(app: App, frame: Reader): void {
-  const [member, handler] = kinds.get(frame.text()) ?? [];
+  const [, handler] = kinds.get(frame.text()) ?? [];
   const [cell, caller, rehearsing] = handler ? [frame.text(), frame.text(), frame.flag()] : ["", "", false];
-  const run = new Run({ id: frame.event, cell, rehearsing }, member === "tasks" || member === "onAsk");
+  const run = new Run({ id: frame.event, cell, rehearsing });
   run.enter(() => {
     run.ending = runToEnd(handler ?? shutDown, { app, run, cell, caller, rehearsing }, frame);
   });

@@ -19,11 +19,24 @@ export function placeIn(stack: string): string {
   return "";
 }
 
+/** Stands for an error of the app's, of which it has only the place. */
+export class Described extends Error {
+  readonly place: string;
+
+  constructor(message: string, place: string) {
+    super(message);
+    this.place = place;
+  }
+}
+
 /** Takes whatever the app has thrown. */
 export function describe(thrown: unknown): { text: string; stack: string; place: string } {
   let text = "a value that cannot be printed";
   let stack = "";
   try {
+    if (thrown instanceof Described) {
+      return { text: thrown.message, stack, place: thrown.place };
+    }
     stack = inspect(thrown).toWellFormed(); // Unlike an error's own stack, this has its cause too.
     text = thrown instanceof Error ? String(thrown).replace(/^Error: /, "") : typeof thrown === "string" ? thrown : stack;
   } catch {

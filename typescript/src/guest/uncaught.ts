@@ -2,10 +2,10 @@
 import { syncBuiltinESMExports } from "node:module";
 import { setTimeout } from "node:timers";
 import { send } from "./channel.js";
-import { print } from "./console.js";
-import { describe, withFailure } from "./failure.js";
-import { cancelled, runs } from "./run.js";
-import { goOnAs, nobody, ownerOf, runAs, runningOwner, withOwner, type Owner } from "./thread.js";
+import { printAs } from "./console.js";
+import { describe, Described, withFailure } from "./failure.js";
+import { cancelled, lateUses, runs } from "./run.js";
+import { background, goOnAs, nobody, ownerOf, runAs, runningOwner, withOwner, type Owner } from "./thread.js";
 import { Type, Writer } from "./wire.js";
 
 /** Has what would end the process fail only the event whose code caused it. */
@@ -27,17 +27,21 @@ export function containFailures(): void {
 
 export function blame(owner: Owner, thrown: unknown): void {
   const run = runs.get(owner.id);
-  if (run?.tellsApp) {
-    // One event's timer may run another's callback, so the text may be another cell's.
-    const { stack, place } = describe(thrown);
-    print("error", stack);
-    run.fail(new Error(`nothing caught an error${place && " at " + place}; the log has its text`));
-  } else if (run) {
-    run.fail(thrown);
-  } else if (!cancelled.has(owner.id)) {
-    send(withOwner(withFailure(new Writer(Type.fault, owner.id), thrown), owner));
+  const isLateUse = lateUses.has(thrown as object);
+  if (run) {
+    run.fail(withoutText(owner, thrown), Type.doubt);
+  } else if (!cancelled.has(owner.id) && !isLateUse) {
+    const failure = owner === background || owner === nobody ? thrown : withoutText(owner, thrown);
+    send(withOwner(withFailure(new Writer(Type.fault, owner.id), failure), owner));
   }
   seekStranded();
+}
+
+/** One event's timer may run another's callback, so the text may be another cell's. It is logged under none. */
+function withoutText({ rehearsing }: Owner, thrown: unknown): Described {
+  const { stack, place } = describe(thrown);
+  printAs({ ...background, rehearsing }, "error", stack);
+  return new Described(`nothing caught an error${place && " at " + place}; the log has its text`, place);
 }
 
 const searchMillis = 1000;

@@ -47,6 +47,8 @@ const (
 	Step
 	Withheld
 	Log
+	Late
+	Doubt
 )
 
 // These come before a value of SQLite's.

@@ -1,0 +1,23 @@
+# Work that is lost after its handler has returned
+
+**Problem.** A tester (a model) ran tldraw's and Hocuspocus's servers in cells. Both pass edits on from a `setTimeout`, and catch what that throws. Half of the edits never reached other clients, and the status showed no error.
+A late use of `cell` threw, but only an error that nothing caught was logged, and even that counted only in a rollout's evidence.
+
+| option | why not |
+| --- | --- |
+| keep the transaction open until the handler's timers have run | One `setInterval`, or one connection's idle timer, would lock the cell until `limits.handler`. |
+| run each late use in a transaction of its own | Its writes would not be atomic, and the cell may have moved. A synchronous call cannot wait for the cell's turn either. |
+| fail the handler | Its answer has gone. |
+| count it, and say why | chosen |
+
+**What was built.** The late use itself is reported, whatever becomes of its error. The log has "work was lost", the remedy and the stack. The status, `errors_total` and the route `background` each count it.
+It counts as a request too, since errors must never outnumber those.
+
+- A guest reports one a second for each ended handler, since a library may keep one `cell` for hours.
+- A late question is not counted. A handler may race its questions against a timer, and nothing is lost by that.
+- Nor is the rest of a handler that threw or was broken off, as in a handoff, or of a rehearsal. That would blame sound apps for each move.
+
+In Go the same holds for each call of the library, `sluice.Tx` among them. A `*sql.Tx` that a goroutine got earlier is refused by `database/sql` itself, with `ErrTxDone`, and no driver hears of that.
+To hear of it, the node would have to keep each handler's `Tx`, with its goroutine and connection, open for good.
+
+**Tests.** `TestWorkThatIsLostAfterItsHandlerCountsAsAnError` and `TestWorkThatAGoroutineLosesAfterItsHandlerCountsAsAnError`.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"strings"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/otlp"
@@ -12,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/supervisor"
 	"sluice.dev/sluice/internal/supervisor/collect"
@@ -34,7 +34,7 @@ func (p *process) nodeCredentials(fleetID string) rpc.Credentials {
 }
 
 // maskOf waits for the store. It fails with fs.ErrNotExist if the node's fleet has been deleted.
-func (p *process) maskOf(ctx context.Context, n collect.Node) (*strings.Replacer, error) {
+func (p *process) maskOf(ctx context.Context, n collect.Node) (*evidence.Masker, error) {
 	found, err := record.Read[fleet.Fleet](ctx, p.store, fleet.Key(n.Fleet))
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && found.Value.ID != n.FleetID {
 		err = fs.ErrNotExist

@@ -5,11 +5,12 @@ import (
 	"io"
 	"strings"
 
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // copyMasked copies a log through mask. It holds back the end of an unfinished line, which may be the start of a secret.
-func copyMasked(w io.Writer, log io.Reader, mask *strings.Replacer) error {
+func copyMasked(w io.Writer, log io.Reader, mask *evidence.Masker) error {
 	const longestMasked = 7 * fleet.MaxEnvBytes // Quoting twice makes up to seven bytes of one.
 	chunk := make([]byte, 32<<10)
 	for held := ""; ; {

@@ -197,5 +197,5 @@ func (r *Runtime) weigh() {
 	}
 	g.retired = true
 	slog.Warn("replacing a guest that " + line)
-	r.fault(app.Fault{Line: "the app's process was replaced, since it "+line})
+	r.fault(app.Fault{Line: "the app's process was replaced, since it " + line})
 }

@@ -1,134 +1,149 @@
 package evidence
 
 import (
-	"encoding/base64"
-	"encoding/hex"
-	"encoding/json"
-	"fmt"
-	"maps"
+	"math/bits"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"unicode"
+	"unicode/utf8"
 )
 
+// Masked takes the place of a secret.
+const Masked = "[secret]"
+
+// Masking a shorter text than these would mostly hit what is no secret, and so give it away.
 const (
-	// Masked takes the place of a secret.
-	Masked = "[secret]"
-	// Masking a shorter text would mostly hit what is no secret, and so give it away.
-	minMaskedBytes = 6
+	// minWordBytes is for a whole secret that stands as a word of its own, and has more than letters.
+	minWordBytes = 4
+	// minLineBytes is for a whole line of a secret.
+	minLineBytes = 6
+	// A piece is half of a line, within these bounds.
+	minPieceBytes, maxPieceBytes = 12, 16
 )
 
-// Mask replaces each line of each secret, as it is, and as up to two of %q, slog, JSON and console.log in turn write it. It replaces its encodings too.
-// It finds only lines that are whole, so it must come before any other change to a text.
-func Mask(secrets []string) *strings.Replacer {
-	texts := map[string]bool{}
-	for _, secret := range secrets {
-		for line := range strings.Lines(secret) {
-			if line = strings.TrimSpace(line); len(line) >= minMaskedBytes {
-				for _, encoded := range encodings(line) {
-					texts[encoded] = true
-				}
-				for _, once := range spellings(line) {
-					for _, twice := range spellings(once) {
-						texts[twice] = true
-					}
-				}
+// Masker hides secrets in texts. It is safe for concurrent use.
+type Masker struct {
+	// sought is made at the first use, since most nodes never mask a text.
+	sought func() pieces
+}
+
+// pieces are the texts that are masked wherever they are found.
+type pieces struct {
+	all map[string]struct{}
+	// lengths has a bit for the length of each that begins with some bytes.
+	lengths map[[minLineBytes]byte]uint32
+	words   []string
+}
+
+// Mask finds each line of each secret, as it is, and as up to two of %q, slog, JSON and console.log in turn write it. It finds its encodings too,
+// and pieces of all those. A shorter piece shows, so it must come before any other change to a text.
+func Mask(secrets []string) *Masker {
+	return &Masker{sync.OnceValue(func() pieces {
+		p := pieces{all: map[string]struct{}{}, lengths: map[[minLineBytes]byte]uint32{}}
+		for _, secret := range slices.Compact(slices.Sorted(slices.Values(secrets))) {
+			p.addSecret(secret)
+			if u, err := url.Parse(secret); err == nil { // A library may print only this part.
+				password, _ := u.User.Password()
+				p.addSecret(password)
 			}
 		}
-	}
-	var pairs []string
-	// The longest comes first, because one secret may begin with another.
-	for _, text := range slices.SortedFunc(maps.Keys(texts), func(a, b string) int { return len(b) - len(a) }) {
-		pairs = append(pairs, text, Masked)
-	}
-	return strings.NewReplacer(pairs...)
+		return p
+	})}
 }
 
-// encodings returns a text as the parts of a URL have it, quoted or not, in hexadecimal, and as it is found anywhere in a longer text's base64.
-func encodings(text string) []string {
-	digits := hex.EncodeToString([]byte(text))
-	all := []string{digits, strings.ToUpper(digits)}
-	for _, escaped := range inURLs(text) {
-		all = append(all, spellings(escaped)...)
+func (p *pieces) addSecret(secret string) {
+	word := strings.TrimSpace(secret)
+	if len(word) >= minWordBytes && len(word) < minLineBytes && strings.TrimFunc(word, unicode.IsLetter) != "" {
+		p.words = append(p.words, spellings(word)...)
 	}
-	for before := range 3 {
-		shifted := append(make([]byte, before), text...)
-		for _, alphabet := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding} {
-			// A character has six bits. One at either end may share them with what is next to the text.
-			all = append(all, alphabet.EncodeToString(shifted)[(8*before+5)/6:8*len(shifted)/6])
+	for line := range strings.Lines(secret) {
+		if line = strings.TrimSpace(line); len(line) < minLineBytes {
+			continue
+		}
+		texts := encodings(line)
+		for _, once := range spellings(line) {
+			texts = append(texts, spellings(once)...)
+		}
+		slices.Sort(texts)
+		for _, text := range slices.Compact(texts) {
+			p.addPieces(text)
 		}
 	}
-	return all
 }
 
-// inURLs returns a text as Go and JavaScript write it in each part of a URL.
-func inURLs(text string) []string {
-	u := url.URL{Path: text, Fragment: text}
-	all := []string{url.QueryEscape(text), url.PathEscape(text), url.User(text).String(), u.EscapedPath(), u.EscapedFragment()}
-	for _, signs := range []string{fragmentSigns, querySigns, querySigns + "'", pathSigns, pathSigns + "^", userSigns, componentSigns, uriSigns} {
-		all = append(all, percentEncoded(text, signs))
+func (p *pieces) addPieces(text string) {
+	length := min(max(len(text)/2, minPieceBytes), maxPieceBytes, len(text))
+	for at := 0; at+length <= len(text); at++ {
+		p.all[text[at:at+length]] = struct{}{}
+		p.lengths[headOf(text[at:])] |= 1 << length
 	}
-	all = append(all, strings.ReplaceAll(percentEncoded(text, formSigns), "%20", "+"))
-	slices.Sort(all)
-	return slices.Compact(all)
 }
 
-// These are the signs that JavaScript escapes in the parts of a URL, and in encodeURIComponent, URLSearchParams and encodeURI.
-// A query's ' depends on the scheme, and a path's ^ on the version of Node.js.
-const (
-	fragmentSigns  = " \"<>`"
-	querySigns     = ` "<>#`
-	pathSigns      = querySigns + "?`{}"
-	userSigns      = pathSigns + `/:;=@[\]^|`
-	componentSigns = userSigns + "$%&+,"
-	formSigns      = componentSigns + "!'()~"
-	uriSigns       = fragmentSigns + `%[\]^{|}`
-)
+func headOf(text string) (head [minLineBytes]byte) {
+	copy(head[:], text)
+	return head
+}
 
-// percentEncoded escapes some signs, and each byte that is not printable ASCII.
-func percentEncoded(text, signs string) string {
-	var written strings.Builder
-	for _, b := range []byte(text) {
-		if b < ' ' || b > '~' || strings.IndexByte(signs, b) >= 0 {
-			fmt.Fprintf(&written, "%%%02X", b)
-		} else {
-			written.WriteByte(b)
+// lengthAt returns that of the longest piece or word that begins at a place in a text, or zero.
+func (p *pieces) lengthAt(text string, at int) int {
+	rest := text[at:]
+	for lengths := p.lengths[headOf(rest)]; lengths != 0; {
+		length := bits.Len32(lengths) - 1
+		if _, found := p.all[rest[:min(length, len(rest))]]; found {
+			return min(length, len(rest))
+		}
+		lengths &^= 1 << length
+	}
+	for _, word := range p.words {
+		if strings.HasPrefix(rest, word) && !isWordAt(text, at-1) && !isWordAt(text, at+len(word)) {
+			return len(word)
 		}
 	}
-	return written.String()
+	return 0
 }
 
-// These turn a string of package json into one of slog's JSON, and into one of JavaScript's JSON.stringify.
-var (
-	asSlog       = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">", `\b`, `\u0008`, `\f`, `\u000c`)
-	asJavaScript = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">", `\u2028`, "\u2028", `\u2029`, "\u2029")
-)
-
-// spellings returns a text, and what each way of quoting it has between the quotes.
-func spellings(text string) []string {
-	inner := func(quoted string) string { return quoted[1 : len(quoted)-1] }
-	marshalled, _ := json.Marshal(text) // Every string can be written.
-	inJSON := inner(string(marshalled))
-	all := []string{text, inner(strconv.Quote(text)), inJSON, asSlog.Replace(inJSON), asJavaScript.Replace(inJSON)}
-	all = append(all, inspected(text), strings.ReplaceAll(inspected(text), `'`, `\'`))
-	slices.Sort(all)
-	return slices.Compact(all)
+func isWordAt(text string, at int) bool {
+	return at >= 0 && at < len(text) && (unicode.IsLetter(rune(text[at])) || unicode.IsDigit(rune(text[at])))
 }
 
-// inspected is how Node.js's util.inspect writes a text between quotes of a kind that the text lacks. If it has all three kinds, each ' is escaped too.
-func inspected(text string) string {
-	var written strings.Builder
-	for _, r := range text {
-		switch named := strings.IndexRune("\\\b\t\n\f\r", r); {
-		case named >= 0:
-			written.Write([]byte{'\\', `\btnfr`[named]})
-		case unicode.IsControl(r):
-			fmt.Fprintf(&written, `\x%02X`, r)
-		default:
-			written.WriteRune(r)
-		}
+// Replace puts Masked in the place of each run of pieces that overlap.
+func (m *Masker) Replace(text string) string {
+	p := m.sought()
+	if len(p.all) == 0 && len(p.words) == 0 {
+		return text
 	}
-	return written.String()
+	var masked strings.Builder
+	done := 0
+	for at := range len(text) {
+		length := p.lengthAt(text, at)
+		if length == 0 {
+			continue
+		}
+		if start := runeStart(text, at); start >= done {
+			masked.WriteString(text[done:start])
+			masked.WriteString(Masked)
+		}
+		done = max(done, runeEnd(text, at+length))
+	}
+	if done == 0 {
+		return text
+	}
+	return masked.String() + text[done:]
+}
+
+// runeStart and runeEnd widen a piece to whole characters.
+func runeStart(text string, at int) int {
+	for least := max(at-utf8.UTFMax+1, 0); at > least && !utf8.RuneStart(text[at]); {
+		at--
+	}
+	return at
+}
+
+func runeEnd(text string, at int) int {
+	for most := min(at+utf8.UTFMax-1, len(text)); at < most && !utf8.RuneStart(text[at]); {
+		at++
+	}
+	return at
 }

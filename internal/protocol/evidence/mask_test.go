@@ -1,13 +1,16 @@
 package evidence
 
 import (
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"html"
 	"log/slog"
 	"net/url"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,7 +94,54 @@ func TestASecretIsMaskedAsNodeJSPutsItInAURL(t *testing.T) {
 	}
 }
 
-func TestK3_15AShortOrCutSecretShows(t *testing.T) {
-	got := Mask([]string{"4711", "a-long-secret-key"}).Replace("pin=4711 key=a-long-secret-k")
-	testkit.KnownIssue(t, strings.Contains(got, "4711") || strings.Contains(got, "a-long"), "the line is %s", got)
+func TestAShortOrCutSecretIsMasked(t *testing.T) {
+	mask := Mask([]string{"4711", "true", "a-long-secret-key", "postgres://ada:p4ss@db/app", "éléphant-à-côté-de-l'été"})
+	for text, want := range map[string]string{
+		"pin=4711 key=a-long-secret-k":  "pin=[secret] key=[secret]",
+		"…ng-secret-key, a-long-secre…": "…[secret], [secret]…",
+		"bad password p4ss":             "bad password [secret]",
+		"(ìphant-à-côté-dè)":            "(ì[secret]è)",
+		"id=147110 ok=true a-long road": "id=147110 ok=true a-long road",
+	} {
+		if got := mask.Replace(text); got != want {
+			t.Errorf("%s became %s", text, got)
+		}
+	}
+}
+
+func TestNoLongPieceOfASecretShowsInAnyEncoding(t *testing.T) {
+	const secret = "k9<Xq2/vB7&mZ4+tR1'wN8=cY5?hL3#pD6@fG0jS"
+	mask := Mask([]string{secret})
+	for _, text := range []string{
+		secret, strconv.Quote(secret), url.QueryEscape(secret), html.EscapeString(secret), base64.RawStdEncoding.EncodeToString([]byte(secret)),
+		fmt.Sprintf("%x", secret), fmt.Sprintf("% x", secret), fmt.Sprint([]byte(secret)),
+	} {
+		for from := 1; from+maxPieceBytes < len(text); from++ {
+			for to := from + maxPieceBytes; to < len(text); to++ {
+				if got := mask.Replace("«" + text[from:to] + "»"); got != "«"+Masked+"»" {
+					t.Fatalf("%s became %s", text[from:to], got)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkMask(b *testing.B) {
+	var secrets []string
+	for range 20 {
+		secrets = append(secrets, rand.Text())
+	}
+	line := `time=2027-01-10T04:26:13.000Z level=INFO msg="an order was placed" cell=ada request=4bf92f3577b34da6 items=3`
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			Mask(secrets).Replace(line)
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		mask := Mask(secrets)
+		b.SetBytes(int64(len(line)))
+		for b.Loop() {
+			mask.Replace(line)
+		}
+	})
 }

@@ -3,13 +3,12 @@ package fleet
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
 // Mask hides each secret in a fleet's history.
-func (v Vault) Mask(f Fleet) *strings.Replacer {
+func (v Vault) Mask(f Fleet) *evidence.Masker {
 	var all []string
 	for _, release := range f.Releases {
 		shared := release.Config.Shared

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
 // These fields say what a line is about.
@@ -58,7 +60,7 @@ func Parse(text string) Line {
 }
 
 // Masked hides secrets in the parts of a line. Masking its text is not enough, since Parse decodes any spelling of them.
-func (l Line) Masked(mask *strings.Replacer) Line {
+func (l Line) Masked(mask *evidence.Masker) Line {
 	l.Message, l.Fields = mask.Replace(l.Message), slices.Clone(l.Fields)
 	for i, field := range l.Fields {
 		if l.Fields[i].Key = mask.Replace(field.Key); field.Value.Kind() == slog.KindString {

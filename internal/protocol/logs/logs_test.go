@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
 func logged(json bool, message string, args ...any) string {
@@ -69,7 +71,7 @@ func TestAMergeKeepsTheNewestWithinItsRoom(t *testing.T) {
 
 func TestExplainingDecodesNoSecret(t *testing.T) {
 	e := Entry{Line: `{"time":"2027-01-01T00:00:01Z","msg":"db:\/\/hunter2","dsn":"db:\/\/hunter2"}`}
-	if e.Explain(strings.NewReplacer("db://hunter2", "***")); e.Message != "***" || e.Fields["dsn"] != "***" {
+	if e.Explain(evidence.Mask([]string{"db://hunter2"})); e.Message != evidence.Masked || e.Fields["dsn"] != evidence.Masked {
 		t.Errorf("got %+v", e)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
 // Filter picks lines. Its zero value picks all.
@@ -60,7 +61,7 @@ type Entry struct {
 }
 
 // Explain hides the secrets in the entry's line, and takes it apart.
-func (e *Entry) Explain(mask *strings.Replacer) {
+func (e *Entry) Explain(mask *evidence.Masker) {
 	e.Line = mask.Replace(e.Line)
 	line := Parse(e.Line).Masked(mask)
 	if e.Message = line.Message; line.Time.IsZero() {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/logs"
 )
 
@@ -29,8 +30,8 @@ func forwarded(t *testing.T, dir, log string) string {
 	var out bytes.Buffer
 	f := &Forwarder{
 		Out: &out, Format: func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, nil) },
-		Mask: func(context.Context, Node) (*strings.Replacer, error) {
-			return strings.NewReplacer("hunter22", "***"), nil
+		Mask: func(context.Context, Node) (*evidence.Masker, error) {
+			return evidence.Mask([]string{"hunter22"}), nil
 		},
 	}
 	synctest.Test(t, func(t *testing.T) { f.Follow(t.Context(), n) })
@@ -39,7 +40,7 @@ func forwarded(t *testing.T, dir, log string) string {
 
 func TestALogIsForwardedOnceWithItsFieldsAndWithoutSecrets(t *testing.T) {
 	const first = `time=2027-01-01T00:00:01.000Z level=ERROR msg="it failed" cell="a b" key=hunter22 node=forged fleet=notes` + "\n"
-	const want = `{"time":"2027-01-01T00:00:01Z","level":"ERROR","msg":"it failed","fleet":"notes","node":"n1","cell":"a b","key":"***","exported_node":"forged"}` + "\n"
+	const want = `{"time":"2027-01-01T00:00:01Z","level":"ERROR","msg":"it failed","fleet":"notes","node":"n1","cell":"a b","key":"[secret]","exported_node":"forged"}` + "\n"
 	dir := t.TempDir()
 	if got := forwarded(t, dir, first); got != want {
 		t.Errorf("got %s", got)
@@ -84,7 +85,7 @@ func TestNodesMetricsAreServedTogether(t *testing.T) {
 
 func TestForwardingDecodesNoSecret(t *testing.T) {
 	got := forwarded(t, t.TempDir(), `{"time":"2027-01-01T00:00:01Z","msg":"\u0068unter22","\u0068unter22":"\u0068unter22"}`)
-	if strings.Count(got, "***") != 3 {
+	if strings.Count(got, "[secret]") != 3 {
 		t.Errorf("got %s", got)
 	}
 }
@@ -112,7 +113,7 @@ func TestForwardingGoesOnOnceItsOutputIsBack(t *testing.T) {
 		time.AfterFunc(time.Minute, func() { close(exited) })
 		f := &Forwarder{
 			Out: out, Format: func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, nil) },
-			Mask: func(context.Context, Node) (*strings.Replacer, error) { return strings.NewReplacer(), nil },
+			Mask: func(context.Context, Node) (*evidence.Masker, error) { return evidence.Mask(nil), nil },
 		}
 		if f.Follow(t.Context(), n); strings.Count(out.String(), "in the gap") != 1 {
 			t.Errorf("the output has %q", out)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/checked"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/logs"
 )
 
@@ -28,7 +29,7 @@ type Forwarder struct {
 	// Format returns a handler that writes to w.
 	Format func(w io.Writer) slog.Handler
 	// Mask returns what hides the secrets of a node's fleet.
-	Mask func(context.Context, Node) (*strings.Replacer, error)
+	Mask func(context.Context, Node) (*evidence.Masker, error)
 
 	writing sync.Mutex
 }
@@ -117,7 +118,7 @@ func (b bookmark) read(file *os.File, complete bool) (lines []byte, next bookmar
 }
 
 // write gives each line the fields fleet and node, which no app can forge.
-func (f *Forwarder) write(ctx context.Context, n Node, mask *strings.Replacer, lines string, skippedBytes int64) error {
+func (f *Forwarder) write(ctx context.Context, n Node, mask *evidence.Masker, lines string, skippedBytes int64) error {
 	var batch bytes.Buffer
 	format := f.Format(&batch).WithAttrs([]slog.Attr{slog.String("fleet", n.Fleet), slog.String("node", n.Name)})
 	if skippedBytes > 0 {
@@ -136,7 +137,7 @@ func (f *Forwarder) write(ctx context.Context, n Node, mask *strings.Replacer, l
 
 var ownKeys = []string{"fleet", "node", slog.TimeKey, slog.LevelKey, slog.MessageKey}
 
-func (n Node) recordOf(text string, mask *strings.Replacer) slog.Record {
+func (n Node) recordOf(text string, mask *evidence.Masker) slog.Record {
 	line := logs.Parse(text).Masked(mask)
 	if line.Time.IsZero() {
 		return slog.NewRecord(time.Now(), slog.LevelInfo, text, 0)

@@ -147,6 +147,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Two readings of one clock](suspension.md) |  |
 | [A gateway on its node's machine asks another machine for the time](a-gateway-beside-its-node.md) |  |
 | [One clock for the cluster](one-clock.md) |  |
+| [Time is carried or agreed, never guessed](carried-time.md) |  |
 
 ### Scaling and overload
 
@@ -251,6 +252,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Confining previews](confinement.md) |  |
 | [Where isolation ends, and why](limits-of-isolation.md) |  |
 | [What a preview may call](previews-calling-out.md) |  |
+| [Previews have a domain of their own](preview-domain.md) |  |
 | [A preview whose migration was edited](resetting-previews.md) |  |
 | [Tokens with roles, and who did what](tokens.md) |  |
 | [An audit trail that nothing pushes out](audit-trail.md) |  |

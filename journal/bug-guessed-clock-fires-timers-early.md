@@ -9,6 +9,6 @@
 **An attempt that was undone.** Under a guess, a timer was set by the later clock and fired by the earlier, so it was early by neither.
 A tester (a model) started a cluster in which only the store's clock was wrong, by ten minutes. A timer of one second had not fired after 30 s, and the fleet was called healthy. Holding up every timer is the worse bug.
 
-**Left.** K2.3 is open. The two cases give the same readings, and a timer does not say whether it was meant for a date or a delay.
+The two cases give the same readings, and a timer does not say whether it was meant for a date or a delay.
 
-**Tests.** `TestK2_3AHostThatIsAheadOfAGuessFiresTimersEarly` shows the bug, and `TestAStoreThatIsBehindFromTheStartHoldsUpNoTimer` what a fix must keep.
+**Fix.** [The clock is no longer guessed](carried-time.md): such a cluster waits until one clock is set right or named. `TestAStoreThatIsBehindFromTheStartHoldsUpNoTimer` keeps the undone attempt out.

@@ -1,6 +1,6 @@
 # K3.6: A preview got its parent's cookies
 
-This is still open. One fix was tried and undone.
+One fix was tried and undone. [A domain for previews](preview-domain.md) then closed it.
 
 **Found by** a reading of the manual (a model). An independent tester (a model) showed it with curl's cookie jar.
 
@@ -20,11 +20,11 @@ The wrong guess was that a new gateway sees every change to a cookie. The fix's 
 
 A wrong user is worse than the leak, and no gateway sees what a script does, so the fix was undone. No release had it. A gateway must pass a parent's `Set-Cookie` lines on unchanged.
 
-**Left to try.** None of these has been built. Try each in a real browser, with the three cases above.
+**Options that were left.** The second was built later.
 
 | option | gains | open questions |
 | --- | --- | --- |
 | Withhold cookies on the preview's side: a gateway passes a preview only those that it can tell the preview has set, as by a signed mark. | The parent's answers stay unchanged, and its `HttpOnly` sessions do not reach the preview's code. | The preview's page can still read the other cookies, and set ones for the parent. Cookies from its own scripts have no mark, and a mark in a name or value is again a rewriting that scripts see. A gateway of 0.4.0 withholds nothing. |
 | Serve previews under a domain of their own, which shares no registrable domain with the fleets. | The browser itself keeps the two apart, for scripts too. | Operators need a second domain and certificates, and every preview's address changes. The old addresses must stop serving. Previews could still share cookies with each other. |
 
-**Tests.** `TestAParentsCookiesReachItsClientUnchanged` keeps the attempt out. `TestK3_6APreviewGetsACookieThatItsParentHasSetWithADomain` and `preview_gets_parents_cookie.py` in `test/known` show the bug.
+**Tests.** `TestAParentsCookiesReachItsClientUnchanged` keeps the attempt out.

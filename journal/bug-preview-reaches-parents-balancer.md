@@ -12,8 +12,13 @@ At first that held for the fleet's own domains too, which [cut previews off](bug
 
 **Cost.** A listed service that shares an address with the parent, as behind one CDN, is refused. It would carry a request with the parent's `Host` too.
 
-**What is left.** A balancer or translation that none of those names leads to, as the host resolves them. Also a domain that was added since the preview last started or woke, and a machine's first 5 s.
-To a host, such an address is like any listed server, and a listed server can always pass a request on. These were weighed and not built:
+**A second fix.** A domain that the parent gained while a preview ran stayed open until the preview next started. The host now reads the parent's record with each look at the cluster's addresses, so such a domain is closed within 5 s.
+That is one more read every 2.5 s for a preview that makes calls. The names and addresses of [the previews' own domain](preview-domain.md) are closed too, since they lead to the same gateways.
+
+**The rest has no fix.** It is a balancer or translation that none of those names leads to, as the host resolves them, and a machine's or a domain's first 5 s.
+Take two listed servers, one that answers by itself and one that passes the request to a gateway. The host sees the same address, and under TLS the same bytes, so it must connect to both or to neither.
+The gateway sees a request from that server, the same as when a user has sent it. Whatever mark the preview's library adds, a hostile program leaves out. So neither end can refuse the one and allow the other, and only an empty list is sure.
+A listed server can equally pass a request to a new machine, so closing its first 5 s would gain nothing. These were weighed and not built:
 
 | option | verdict |
 | --- | --- |
@@ -23,4 +28,4 @@ To a host, such an address is like any listed server, and a listed server can al
 
 What gets through is an ordinary client's request, with none of the parent's secrets.
 
-**Tests.** `TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo`. `TestK3_5APreviewReachesItsParentThroughAListedBalancer` shows what is left.
+**Tests.** `TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo`.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader goes by the middle of three clocks. After a restart the third is only the time in the old leader's record. That lay between the slow clock and the right one, so it was kept, and nothing was disputed.
 
-**Fix.** A clock that comes from a record is *unconfirmed*, until the store's and the leader's agree, or most hosts, and at least two, agree with one of them. It then moves forward to that one. A standby takes the state over with the time.
+**A first fix.** A clock that comes from a record is *unconfirmed*, until the store's and the leader's agree, or most hosts, and at least two, agree with one of them. It then moves forward to that one. A standby takes the state over with the time.
 
 | option | why not |
 | --- | --- |
@@ -19,7 +19,7 @@
 A tester of the fix (a model) had a restore wait for the new leader, and it was served within that time: `--at 10s` undid 52 s of writes. The command now waits while the clock is unconfirmed and differs from its own, and then refuses.
 `TestADistanceIsNotTakenFromAClockThatNobodyBearsOut` shows that.
 
-**What is left.** With fewer than two hosts there is no third witness. A store that is 30 s behind after 40 s reads just like a right one after 10 s, beside a leader that is 30 s ahead.
+**What that left.** With fewer than two hosts there is no third witness. A store that is 30 s behind after 40 s reads just like a right one after 10 s, beside a leader that is 30 s ahead.
 The earlier time is kept, since the cluster's clock cannot go back.
 
-**Tests.** `TestOneWrongClockDoesNotSetTheClustersAtARestart` and `TestHostsThatAreNoMajorityTakeNoRestartedClockAhead`. `TestDATA50OneHostCannotTellWhichClockIsWrongAtARestart` shows what is left.
+**The fix that stands** deleted all this: [the hosts carry the time](carried-time.md), so one host is enough.

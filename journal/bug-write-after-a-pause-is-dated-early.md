@@ -37,10 +37,12 @@ as it did in 0.3.0 until the wall clock was set. No machine was really paused.
 **Mended:** that last case, if the store's clock was ahead while there was a leader. The leader now tells how far, and a node takes that off the store's word. If the store has come back by over half of it, it is taken to have been set right.
 In `TestAStoreThatWasAheadAlreadyBearsOutNoStep`, commits had been dated an hour ahead.
 
-Three cases stay. In the first two, two worlds give Sluice the same readings and need different dates, so any rule is wrong in one.
+Three cases stayed. In the first two, two worlds give Sluice the same readings and need different dates, so any rule is wrong in one.
 
 | case | looks just like |
 | --- | --- |
-| With no leader, a node's clock and the store's step ahead alike. | A pause of that length. `TestK2_4TwoClocksThatStepWithNoLeaderMisdateCommits` shows it. |
+| With no leader, a node's clock and the store's step ahead alike. | A pause of that length. |
 | The first leader, on the only host, is behind the store. | A right leader, and a store that is ahead. |
 | With no leader, a pause stops all of a node's clocks. | No pause, until the store is asked. A commit is stamped before it is sent, so every write would need a second round trip. That was not built. |
+
+**Later.** [Carried time](carried-time.md) ended the second case, and the third where a gateway has seen the pause. It proves that the rest has no fix.

@@ -146,3 +146,4 @@ Both stay. Neither alternative was built.
 - **Timers under a guessed clock.** A host that agrees with the later of the two clocks may be the one that is right.
 
 **Later.** [Nothing expires on a jump](bug-clock-jump-deletes-history.md). Having timers heed a guess [was tried, and undone](bug-guessed-clock-fires-timers-early.md).
+Guesses and the hosts' vote were then replaced by [carried time](carried-time.md).

@@ -35,6 +35,7 @@ gateway:
   # Its port is 80, or 443 with tlsSecrets.
   service: {type: ClusterIP, annotations: {}}
   # Secrets of the type kubernetes.io/tls. With any, gateways serve HTTPS, and show each client the certificate for the name that it asks for.
+  # They must cover *.DOMAIN, and *.FLEET.PREVIEW-DOMAIN for previews. The cluster file has both domains.
   tlsSecrets: []
   # Keep this above the time that your load balancer takes to drop a pod.
   stopDelaySeconds: 10

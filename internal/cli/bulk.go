@@ -31,11 +31,13 @@ type bulkResult struct {
 	// Complete says that no cell was left out.
 	Complete bool `json:"complete"`
 	// Cells counts those for which the command has succeeded, and Had those that had had its letter or file before.
-	Cells    int             `json:"cells"`
-	Had      int             `json:"had,omitempty"`
-	Failed   int             `json:"failed"`
-	Failures []cellFailure   `json:"failures,omitempty"`
-	Damaged  cellops.Damaged `json:"damaged,omitempty"`
+	Cells int `json:"cells"`
+	Had   int `json:"had,omitempty"`
+	// Forgotten counts those of Had that have since been deleted, or put back to before their files.
+	Forgotten int             `json:"forgotten,omitempty"`
+	Failed    int             `json:"failed"`
+	Failures  []cellFailure   `json:"failures,omitempty"`
+	Damaged   cellops.Damaged `json:"damaged,omitempty"`
 	// Key is the letter's.
 	Key string `json:"key,omitempty"`
 }
@@ -75,6 +77,10 @@ func (r *bulkRun) count(span keyspace.Range, page cellops.Page) error {
 		if cell.Failure != "" {
 			r.fail(cell.Cell, cell.Failure)
 		}
+	}
+	for _, cell := range page.Forgotten {
+		r.Forgotten++
+		r.progress.screen.keep(printable(cell + ": left as it is, since it has had this file and was then deleted or restored: a new --key imports it again"))
 	}
 	if page.Damage != "" {
 		r.Damaged[span] = page.Damage

@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 const atUserVersion = 60
@@ -64,7 +64,7 @@ func TestAFileThatIsAheadOfItsCellsReleaseIsCheckedInARollout(t *testing.T) {
 	s.says("fleet import notes "+bad+" --force", 0, "40 cells were imported\n")
 }
 
-func TestDATA42AFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback(t *testing.T) {
+func TestAFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback(t *testing.T) {
 	s, path := startShelf(t, ""), filepath.Join(t.TempDir(), "export.db")
 	s.Run("cell", "export", fleet, "shelf-0", path)
 	file, err := os.ReadFile(path)
@@ -73,6 +73,32 @@ func TestDATA42AFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback(t *testi
 	s.Must(os.WriteFile(path, file, 0o600))
 	s.deploy("adds", "--wait")
 	s.rollBackFrom(2)
-	_, err = s.Rig.Run(s.Context(), "cell", "import", fleet, "bad", path)
-	testkit.KnownIssue(t, err == nil, "a file that counts migration 2 and lacks its column was imported")
+	s.says("cell import notes bad "+path, 2, "no running release has that migration")
+	s.says("fleet import notes "+filepath.Dir(path), 1, "no running release has that migration")
+	s.says("cell import notes bad "+path+" --force", 0)
+}
+
+func TestARepeatedImportLeavesCellsThatWereDeletedSince(t *testing.T) {
+	s, folder := startShelf(t, ""), t.TempDir()
+	for _, cell := range []string{"kept", "deleted", "purged", "made-anew"} {
+		s.Run("cell", "export", fleet, "shelf-0", filepath.Join(folder, cell+".db"))
+	}
+	importing := "fleet import notes " + folder
+	s.says(importing, 0, "4 cells were imported")
+	s.Run("cell", "delete", fleet, "deleted", "--yes")
+	s.Run("cell", "delete", fleet, "made-anew", "--yes")
+	s.Run("cell", "delete", fleet, "purged", "--purge", "--yes", "--wait")
+	wantAnswer(t, s.Cluster, post("/made-anew/items", "", nil), http.StatusOK, "")
+	s.Run("cell", "exec", fleet, "made-anew", "UPDATE items SET name = 'new life'")
+
+	for _, flags := range []string{"", " --replace"} {
+		s.says(importing+flags, 0, "0 cells were imported, and 4 had been before", "deleted: left as it is", "purged: left as it is", "made-anew: left as it is")
+	}
+	if listed := s.Run("cell", "list", fleet); strings.Contains(listed, "deleted") || strings.Contains(listed, "purged") {
+		t.Errorf("a cell has come back:\n%s", listed)
+	}
+	if got := s.Run("cell", "query", fleet, "made-anew", "SELECT name FROM items"); !strings.Contains(got, "new life") {
+		t.Errorf("the cell that was made anew has %s", got)
+	}
+	s.says(importing+" --replace --key again", 0, "4 cells were imported\n")
 }

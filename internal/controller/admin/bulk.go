@@ -13,7 +13,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// The calls of `fleet query`, `fleet mail` and `fleet import`. The server passes each on to its range's holder, and remembers nothing.
+// The calls of `fleet query`, `fleet mail` and `fleet import`. The server passes each on to its range's holder.
 const (
 	weighPath       = "/v1/bulk/weigh"
 	queryRangePath  = "/v1/bulk/query"
@@ -55,14 +55,7 @@ func (s *server) mountBulk() {
 			return rpc.Open(ctx, n.Client, n.Addr, cellops.MailRangePath, c.Order)
 		})
 	})
-	serveStream(s, offerFilesPath, touches(Admin, "fleet import"), func(ctx context.Context, c bulkCall[cellops.Offer], w io.Writer) error {
-		return s.relayPage(ctx, c.Ref, c.Pin, c.Order.Range, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
-			if err := s.refuseOutdated(c.Fleet, c.Order.Replace, repeatsReplace); err != nil {
-				return nil, err
-			}
-			return rpc.Open(ctx, n.Client, n.Addr, cellops.OfferFilesPath, c.Order)
-		})
-	})
+	serveStream(s, offerFilesPath, touches(Admin, "fleet import"), s.offerFiles)
 	serveExchange(s, importFilesPath, touches(Admin, "fleet import"), cellsPatience, parseFileStream, s.importFiles)
 }
 
@@ -73,7 +66,7 @@ func coldShare(f fleet.Fleet) int64 {
 }
 
 func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cellops.Weight, _ error) {
-	f, err := s.bulkFleet(c.Fleet)
+	f, err := s.Controller.Fleet(c.Fleet)
 	if err == nil && !c.Order.At.IsZero() {
 		err = s.checkTime(ctx, f, cellops.Point{At: c.Order.At})
 	}
@@ -87,27 +80,11 @@ func (s *server) weigh(ctx context.Context, c bulkCall[cellops.Weighing]) (w cel
 	return w, err
 }
 
-// repeatsReplace is the flaw of a program that knows only a cell's last file, and would overwrite the cell again with an earlier one.
-const repeatsReplace = "cannot tell a repeat of --replace from a new import: rebuild the app, or use `sluice cell import --replace`"
-
-func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcels io.Reader, w io.Writer) error {
-	return s.relayPage(ctx, c.Ref, c.Pin, c.Order.span, w, func(ctx context.Context, _ fleet.Fleet, n cellops.Node) (io.ReadCloser, error) {
-		if err := s.refuseOutdated(c.Fleet, c.Order.terms.Replace, repeatsReplace); err != nil {
-			return nil, err
-		}
-		terms, err := s.withMigrations(c.Order.terms, c.Fleet)
-		if err != nil {
-			return nil, err
-		}
-		return n.Client.Stream(ctx, n.Addr, cellops.ImportFilesPath+"?"+terms.Query().Encode(), parcels)
-	})
-}
-
 // relayPage copies to w what a range's holder answers.
 func (s *server) relayPage(ctx context.Context, ref Ref, pin Pin, span keyspace.Range, w io.Writer,
 	ask func(context.Context, fleet.Fleet, cellops.Node) (io.ReadCloser, error),
 ) error {
-	f, err := s.bulkFleet(ref.Fleet)
+	f, err := s.Controller.Fleet(ref.Fleet)
 	if err != nil {
 		return err
 	}
@@ -120,13 +97,4 @@ func (s *server) relayPage(ctx context.Context, ref Ref, pin Pin, span keyspace.
 		_, err = io.Copy(w, page)
 		return err
 	})
-}
-
-// bulkFleet refuses a fleet that may have nodes which know no such orders.
-func (s *server) bulkFleet(name string) (fleet.Fleet, error) {
-	f, err := s.Controller.Fleet(name)
-	if err == nil && !f.Progress.IsUpgraded() {
-		err = fleet.ConflictError("this needs every cell of " + name + " to be on a program that was built with Sluice 0.4.0 or later")
-	}
-	return f, err
 }

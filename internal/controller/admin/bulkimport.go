@@ -16,6 +16,9 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
+// filesAtOnce bounds a stream, since its receipts are saved at its end.
+const filesAtOnce = 256
+
 // CellFile is a SQLite file on this machine, and the cell that it is for.
 type CellFile struct{ Cell, Path string }
 
@@ -38,14 +41,17 @@ func (b *Bulk) Import(ctx context.Context, given []CellFile, options ImportOptio
 	slices.SortFunc(files, func(a, b markedFile) int { return cmp.Compare(a.hash, b.hash) })
 	return b.run(ctx, sweep.Plan{Wanted: sweep.Around(files, markedFile.hashOf)}, func(ctx context.Context, span keyspace.Range) error {
 		needed, all, err := b.offer(ctx, span, keyspace.Within(files, span, markedFile.hashOf), options)
-		if err == nil && len(needed) > 0 {
-			err = b.fetch(ctx, b.sender(span, needed, options), func(page cellops.Page) error {
-				all.Done, all.Cells, all.Damage = page.Done, append(all.Cells, page.Cells...), page.Damage
-				return nil
-			})
-		}
 		if err != nil {
 			return err
+		}
+		for some := range slices.Chunk(needed, filesAtOnce) {
+			err := b.fetch(ctx, b.sender(span, some, options), func(page cellops.Page) error {
+				all.Done, all.Cells, all.Damage = all.Done+page.Done, append(all.Cells, page.Cells...), cmp.Or(all.Damage, page.Damage)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
 		}
 		return b.see(span, all)
 	})
@@ -62,7 +68,7 @@ func (b *Bulk) offer(ctx context.Context, span keyspace.Range, files []markedFil
 		order.Files[f.Cell], read[f.Cell] = cellops.Mark(f.print[:]), f
 	}
 	err = b.fetch(ctx, b.opener(offerFilesPath, order), func(page cellops.Page) error {
-		others.Had, others.Damage = page.Had, page.Damage
+		others.Had, others.Forgotten, others.Damage = page.Had, page.Forgotten, page.Damage
 		for _, cell := range page.Cells {
 			if cell.Failure == "" {
 				needed = append(needed, read[cell.Cell])

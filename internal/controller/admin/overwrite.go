@@ -105,7 +105,7 @@ func (s *server) withMigrations(terms cellops.ImportTerms, name string) (cellops
 	if err != nil {
 		return terms, err
 	}
-	terms.Migrations = len(f.Progress.Migrations)
+	terms.Migrations, terms.Schemas, terms.AwaitsGuide = len(f.Progress.Migrations), f.Progress.Migrations.Schemas(), f.RollsOutNewestSchema()
 	terms.Guide, err = s.Controller.Guide(name)
 	return terms, err
 }

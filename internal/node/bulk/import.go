@@ -28,7 +28,7 @@ const parallelImports = 32
 // count the same cores as theirs. journal/pacing-an-import.md has the rivals.
 func parallelChecks(cores int) int64 { return int64(min(max(cores/2, 1), 2)) }
 
-var errOccupied = command.Refuse(http.StatusConflict, errors.New("the cell is not empty, and has not had this file: --replace overwrites it"))
+var errOccupied = command.Refuse(http.StatusConflict, errors.New(cellops.Occupied))
 
 var errReplaced = command.Refuse(http.StatusConflict, errors.New("the cell has had this file, and another since: --replace with a new --key goes back to this one"))
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"sluice.dev/sluice/internal/node/command"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -51,15 +52,15 @@ func TestAnImportNamesTheCellsThatPassTheQuota(t *testing.T) {
 	expectPage(t, page, "0+0 a:the storage quota is used up…")
 }
 
-func TestK2_17ARepeatedImportLeavesADeletedCell(t *testing.T) {
-	w := NewWorld(t, Counter(nil))
-	w.Expect(w.Request("donor", "/"), "200 n=1.")
-	files := map[string][]byte{"a": exportOf(w, "donor")}
-	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1"}, parcels(files))), "1+0")
-	Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "a"}))
-	Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2"}, parcels(files)))
-	made := Must(w.Operator.List(t.Context(), cellops.Filter{Prefix: "a"})).Cells
-	testkit.KnownIssue(t, len(made) > 0, "the second run makes %d cells", len(made))
+func TestAFileThatCannotBeCheckedWaitsOnlyForAReleaseThatIsRollingOut(t *testing.T) {
+	later := NewWorld(t, Scripted(Blobs, `CREATE TABLE more (x)`))
+	later.Expect(later.Script("donor", `INSERT INTO more VALUES (1)`), "200 ")
+	files := map[string][]byte{"a": exportOf(later, "donor")}
+	w := NewWorld(t, Scripted(Blobs))
+	if page, err := w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "1", Migrations: 2, AwaitsGuide: true}, parcels(files)); !command.IsPassing(err) {
+		t.Errorf("in a rollout: got %+v, %v", page, err)
+	}
+	expectPage(t, Must(w.Bulk.Import(t.Context(), cellops.ImportTerms{Key: "2", Migrations: 2}, parcels(files))), "0+0 a:the file does not fit the app…")
 }
 
 func TestARepeatedImportLeavesADamagedCell(t *testing.T) {

@@ -162,18 +162,24 @@ func (p *Pool) Schemas(ctx context.Context, migrations []string) (schemas []migr
 	}
 	defer s.Close()
 	_ = s.migrate(migrations, func(c *conn, _ int) error { // The list ends at a failure.
-		var statements string
-		err := c.run(`SELECT group_concat(sql, char(10, 59) ORDER BY lower(name)) FROM sqlite_schema
-			WHERE name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB '`+reservedPrefix+`*'`, func(row *sqlite3.Stmt) bool {
-			statements = row.ColumnText(0)
-			return false
-		})
+		schema, err := c.schemaDigest()
 		if err == nil {
-			schemas = append(schemas, migration.OfSchema(statements))
+			schemas = append(schemas, schema)
 		}
 		return err
 	})
 	return schemas
+}
+
+// schemaDigest is that of the app's part of the schema.
+func (c *conn) schemaDigest() (migration.Digest, error) {
+	var statements string
+	err := c.run(`SELECT group_concat(sql, char(10, 59) ORDER BY lower(name)) FROM sqlite_schema
+		WHERE name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB '`+reservedPrefix+`*'`, func(row *sqlite3.Stmt) bool {
+		statements = row.ColumnText(0)
+		return false
+	})
+	return migration.OfSchema(statements), err
 }
 
 func (c *conn) migrate(script string, afterStatement func()) error {

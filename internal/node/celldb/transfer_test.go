@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
+
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 func TestImportRefusesWhatWouldFailLater(t *testing.T) {
@@ -41,8 +44,14 @@ func TestExportOfANewerSchemaGoesOnlyIntoAFleetThatHasHadIt(t *testing.T) {
 	if _, err := importBytes(t, p, file, table); err == nil || !strings.Contains(err.Error(), "no release of this fleet has had more than 1") {
 		t.Errorf("a fleet that has had one migration: %v", err)
 	}
+	for _, schemas := range [][]migration.Digest{nil, {0, 0}, p.Schemas(t.Context(), append(table[:1:1], `CREATE TABLE other (v)`))} {
+		unchecked := memory(slices.Clone(file))
+		if _, err := p.Import(t.Context(), &unchecked, int64(len(file)), ImportRules{Migrations: table, Had: 2, Schemas: schemas}); !errors.Is(err, ErrUnfit) {
+			t.Errorf("with the digests %v: %v", schemas, err)
+		}
+	}
 	again := memory(file)
-	if _, err := p.Import(t.Context(), &again, int64(len(file)), ImportRules{Migrations: table, Had: 2}); err != nil {
+	if _, err := p.Import(t.Context(), &again, int64(len(file)), ImportRules{Migrations: table, Had: 2, Schemas: p.Schemas(t.Context(), c.migrations)}); err != nil {
 		t.Fatal(err)
 	}
 	if seen := (&cell{file: again, migrations: table}).run(p, `PRAGMA user_version`); seen != "[user_version][2]" {

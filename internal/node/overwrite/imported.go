@@ -18,10 +18,8 @@ import (
 
 // Imported checks and migrates an ordinary SQLite file where it is, and returns it as a cell's next content.
 func (w *Writer) Imported(ctx context.Context, k *kernel.Live, terms cellops.ImportTerms, file celldb.Spool, size int64) (Content, error) {
-	rules := celldb.ImportRules{Migrations: k.App.Migrations, Had: terms.Migrations, Force: terms.Force}
-	if terms.Guide != "" {
-		rules.Ahead = func(migrations int) (celldb.Shape, error) { return w.Shapes.ask(ctx, terms.Guide, migrations) }
-	}
+	rules := celldb.ImportRules{Migrations: k.App.Migrations, Had: terms.Migrations, Schemas: terms.Schemas, Force: terms.Force}
+	rules.Ahead = func(migrations int) (celldb.Shape, error) { return w.Shapes.ahead(ctx, terms, migrations) }
 	size, wake, err := cellfile.Import(ctx, k.Pool, file, size, rules)
 	if err != nil {
 		return Content{}, ImportRefusal(err)

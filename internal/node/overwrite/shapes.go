@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
 const shapePath = "/cells/shape"
@@ -42,6 +43,17 @@ func (s *Shapes) after(ctx context.Context, migrations int) (celldb.Shape, error
 	shape, err := s.kernel.Pool.ShapeAfter(ctx, s.kernel.App.Migrations[:migrations])
 	if shape != nil {
 		s.known.Store(migrations, shape)
+	}
+	return shape, err
+}
+
+// ahead returns nil if no node has so many migrations, and none is expected.
+func (s *Shapes) ahead(ctx context.Context, terms cellops.ImportTerms, migrations int) (shape celldb.Shape, err error) {
+	if terms.Guide != "" {
+		shape, err = s.ask(ctx, terms.Guide, migrations)
+	}
+	if shape == nil && err == nil && terms.AwaitsGuide {
+		return nil, errNoGuide
 	}
 	return shape, err
 }

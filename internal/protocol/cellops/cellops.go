@@ -206,6 +206,10 @@ type ImportTerms struct {
 	Migrations int
 	// Guide, unless it is empty, is the address of the node with the most of those. It says what a file that is ahead must have.
 	Guide string
+	// Schemas has the digest of the schema that each of the Migrations leaves, or zero. A file that has just that needs no guide.
+	Schemas []migration.Digest
+	// AwaitsGuide says that a release which has all the Migrations is rolling out. So a file that cannot be checked yet is to be sent again.
+	AwaitsGuide bool
 	// Key, unless it is empty, keeps a repeat within ten minutes from having any effect. MayRepeat is as in a Statement.
 	Key       string
 	MayRepeat bool
@@ -214,17 +218,20 @@ type ImportTerms struct {
 // ParseImport reads the terms from an import's query.
 func ParseImport(query url.Values) ImportTerms {
 	migrations, _ := strconv.Atoi(query.Get("migrations")) // Without a number, the node goes by its own.
+	var schemas []migration.Digest
+	_ = json.Unmarshal([]byte(query.Get("schemas")), &schemas) // Without them, no file is known by its digest.
 	return ImportTerms{
 		Cell: query.Get("cell"), Replace: query.Get("replace") == "true", Force: query.Get("force") == "true", Migrations: migrations, Key: query.Get("key"),
-		MayRepeat: query.Get("mayRepeat") == "true", Guide: query.Get("guide"),
+		MayRepeat: query.Get("mayRepeat") == "true", Guide: query.Get("guide"), Schemas: schemas, AwaitsGuide: query.Get("awaitsGuide") == "true",
 	}
 }
 
 // Query undoes ParseImport.
 func (t ImportTerms) Query() url.Values {
+	schemas, _ := json.Marshal(t.Schemas) // Numbers cannot fail.
 	return url.Values{
 		"cell": {t.Cell}, "replace": {strconv.FormatBool(t.Replace)}, "force": {strconv.FormatBool(t.Force)}, "migrations": {strconv.Itoa(t.Migrations)},
-		"key": {t.Key}, "mayRepeat": {strconv.FormatBool(t.MayRepeat)}, "guide": {t.Guide},
+		"key": {t.Key}, "mayRepeat": {strconv.FormatBool(t.MayRepeat)}, "guide": {t.Guide}, "schemas": {string(schemas)}, "awaitsGuide": {strconv.FormatBool(t.AwaitsGuide)},
 	}
 }
 

@@ -96,12 +96,17 @@ type Offer struct {
 	Replace bool            `json:"replace,omitempty"`
 }
 
+// Occupied is the Failure of a cell that would need its file if the offer were to Replace.
+const Occupied = "the cell is not empty, and has not had this file: --replace overwrites it"
+
 // Page is what a node has done with the first cells of a batch. All that it tells of is saved.
 type Page struct {
 	// Done counts the cells for which the work succeeded, and Had those that had had it before.
 	Done, Had int
 	// Cells has those of which there is more to say.
 	Cells []CellOutcome
+	// Forgotten names those of Had that have only a receipt for their files, as after a deletion. The controller sets it.
+	Forgotten []string
 	// Next, unless empty, is the After of the rest of the batch.
 	Next string
 	// Damage says why the range's cells cannot even be named.

@@ -182,6 +182,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A gateway's sockets on one cell share a poll](crowds.md) |  |
 | [Crowds of connections](crowds-of-connections.md) |  |
 | [A clean close means that the messages are saved](clean-close.md) |  |
+| [One try of `send` is one exchange](one-exchange.md) |  |
+| [A request ends by its range's age](request-terms.md) |  |
+| [A slow upload's key is watched](watching-a-key.md) |  |
 
 ### Apps, SQL and migrations
 

@@ -1,6 +1,6 @@
 # A redirect that is cut short leads to another cell
 
-**Found by** an independent tester of the clients (a model). It is still open.
+**Found by** an independent tester of the clients (a model). It was open in 0.5.0, which this entry describes. [One exchange](one-exchange.md) has the fix.
 
 **How it shows.** Over plain HTTP, a connection broke within `Location: /user07/new`. Chromium followed `/user0`, the write was saved there, and `send` returned 200. That was so for 2 of 300 redirected writes under breaks at random bytes.
 

@@ -26,3 +26,5 @@ In Chromium none of the 60 cuts was wrong afterwards, nor any of 120 behind such
 **Cost.** `EventSource` gets the comment too, and ignores it. Over plain HTTP, `follow` never ends an empty chunked answer of a server that is no gateway.
 
 **What is left (DATA35).** `send` has the same fault with a stream that is not of events: 4 of 60 cuts gave an empty body. Such a body has no room for a mark, and to take every empty one for cut would refuse a stream that is rightly empty. DATA35's script in `test/known` shows it.
+
+**Since then,** [an empty stream states its length](one-exchange.md), which closes that.

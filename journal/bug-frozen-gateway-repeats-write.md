@@ -30,3 +30,5 @@ The fix compared two hosts' wall clocks, so a second host that was behind hid th
 A tester (a model) set a store's clock right, and later killed a node. Its requests failed, though every clock was right by then. That takes fewer faults than K2.2 does.
 
 **Left.** K2.2 is open: `TestK2_2ALateRetryRunsAtAHostThatIsBehind`. Telling the cluster's time again on an open link was not tried.
+
+**Since then,** [a request ends by its range's age](request-terms.md), which closes K2.2.

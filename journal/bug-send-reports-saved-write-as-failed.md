@@ -43,3 +43,5 @@ Two ideas have not been tried. One is to [give `send` the redirect as data](bug-
 **Cost.** A write that was only ever refused now throws, with the 503 as its cause. A node keeps up to about 262,000 hashes.
 
 **Tests:** `TestAClientThatFollowsARedirectMayKeepItsKey`, `TestARandomKeyHoldsThoughItsCallerChanges`, `TestARejectionSaysThatItsKeyHasBeenAdmittedBefore`, and three in `typescript/test/client.test.ts`.
+
+**Since then,** [`send` gets each redirect as data](one-exchange.md), which closes what was left.

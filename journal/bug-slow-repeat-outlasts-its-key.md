@@ -36,3 +36,5 @@ An independent tester (a model) sent 1,314 repeats through deletions, purges, re
 - A purge on nodes of 0.4.0 was still waiting for such a key after 100 s, against about 60 s on new ones.
 - The record of a redirect gets no added time, so the slow repeat of a redirected upload got 422 for a saved write. That is open, under DATA60, and has no test of its own.
 - Since the answer to an upload that purges its cell gets no added time, its slow repeat purged the cell again, with a later write, in one run. That is open too, under DATA60, and has no test of its own.
+
+**Since then,** [a gateway watches a slow upload's key](watching-a-key.md), and [the newest answers are kept](bug-retry-gets-a-stubs-status.md).

@@ -259,6 +259,7 @@ and [the journal's index](README.md) has the design decisions.
 - [Edits to a memo that was too large to keep were never saved](bug-large-memo-has-many-copies.md)
 - [A preview's TLS socket never closed](bug-previews-tls-socket-stays-open.md)
 - [`send` saved a slow upload twice](bug-slow-repeat-outlasts-its-key.md)
+- [REST15 and REST16: Two wrong answers from an overwritten cell](bug-retry-gets-a-stubs-status.md)
 - [One failed write ended a node's forwarded log](bug-forwarding-ends-at-one-failure.md)
 - [A key with a space made an error be forwarded as information](bug-quoted-key-hides-an-error.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)

@@ -99,7 +99,7 @@ func Build(dir string) (Result, error) {
 		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true, Metafile: true,
 		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": banner},
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
-		Loader: map[string]api.Loader{".html": api.LoaderText, ".wasm": api.LoaderBinary},
+		Loader: map[string]api.Loader{".html": api.LoaderText, ".css": api.LoaderText, ".wasm": api.LoaderBinary},
 		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) {
 			resolveStart(build, dir)
 			resolveOwnImports(build, dir)
@@ -160,7 +160,7 @@ func resolveStart(build api.PluginBuild, dir string) {
 	})
 }
 
-// resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses native addons.
+// resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses native addons and CSS modules.
 func resolveOwnImports(build api.PluginBuild, dir string) {
 	build.OnResolve(api.OnResolveOptions{Filter: "^" + migrationsPrefix}, func(args api.OnResolveArgs) (api.OnResolveResult, error) {
 		folder := filepath.Join(args.ResolveDir, strings.TrimPrefix(args.Path, migrationsPrefix))
@@ -177,6 +177,9 @@ func resolveOwnImports(build api.PluginBuild, dir string) {
 	})
 	build.OnLoad(api.OnLoadOptions{Filter: `\.node$`}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
 		return api.OnLoadResult{}, fmt.Errorf("%s is a native addon, which a bundle cannot have", filepath.Base(args.Path))
+	})
+	build.OnLoad(api.OnLoadOptions{Filter: `\.module\.css$`}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
+		return api.OnLoadResult{}, fmt.Errorf("%s is a CSS module, whose styles nothing would serve: import a plain .css file, which gives its text", filepath.Base(args.Path))
 	})
 }
 

@@ -52,6 +52,7 @@ func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
 		`page.ts:1:8: Could not resolve "node:fs"`: {"src/page.ts": `import "node:fs";`},
 		"cannot import CSS":                        {"src/page.ts": `import "./page.css";`, "src/page.css": "b { color: red }"},
 		"fast.node is a native addon":              {"src/index.ts": `import "./fast.node";`, "src/fast.node": "ELF"},
+		"a.module.css is a CSS module":             {"src/index.ts": `import "./a.module.css";`, "src/a.module.css": ".b { color: red }"},
 		"the package sluice is not installed in":   {"node_modules/sluice/package.json": `{"exports": {}}`},
 	} {
 		if _, err := bundler.Build(appWith(t, files)); err == nil || !strings.Contains(err.Error(), want) {

@@ -167,6 +167,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		return nil, errStoreAway
 	default:
 		q := request.NewAttempt(k.Program, r, held)
+		q.Wanted = ctx
 		rejection, err := q.Admit(ctx, k, arrived)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -52,6 +53,8 @@ type Event struct {
 	Reruns int
 	// Arrived is when the work came to the node, if that is known. It gives the event its place in a Runtime that has a queue.
 	Arrived time.Time
+	// Wanted, unless nil, ends when nobody waits for the answer to Request any more. A handler must go on all the same: see ErrUnwanted.
+	Wanted context.Context
 }
 
 // Request is a client's.

@@ -9,6 +9,9 @@ import (
 // process that ran it was stalled by another cell. The node undoes the event's work, and delivers it again within the same time limit.
 var ErrAgain = errors.New("the event was broken off, and is to run again")
 
+// ErrUnwanted is what a Runtime returns for a request whose handler has returned, but whose answer's body has not ended some time after its client left.
+var ErrUnwanted = errors.New("the client has left before the answer's body ended")
+
 // StalledError is ErrAgain for a task's transaction, which no other process can run. The node lets its cell go on, and delivers it again once Over is closed.
 type StalledError struct{ Over <-chan struct{} }
 

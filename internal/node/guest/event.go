@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/node/app"
@@ -45,6 +46,9 @@ type event struct {
 	// home, if set, is the guest that has the cell's memo. The event has waited for it for so long.
 	home   *guest
 	waited time.Duration
+
+	// hasHead says that the handler has returned its answer, whose body may yet take long.
+	hasHead atomic.Bool
 
 	// mu guards the rest, and is held while the host or the answer is used.
 	mu     sync.Mutex

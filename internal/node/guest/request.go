@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
@@ -40,7 +41,26 @@ func (e *event) takeHead(f *wire.Frame) error {
 		return fmt.Errorf("an answer cannot have the status %d", status)
 	}
 	e.head = &head{status, fields}
+	e.hasHead.Store(true)
 	return nil
+}
+
+// bodyPatience is how long an answer's body may go on once its client has left, since a repeat of the request may come for it.
+const bodyPatience = 500 * time.Millisecond
+
+// endIfBodyLasts is for a request whose client has left. A body that never ends would hold its cell until limits.handler.
+func (r *Runtime) endIfBodyLasts(e *event) {
+	for {
+		hadHead := e.hasHead.Load()
+		select {
+		case <-e.done:
+			return
+		case <-time.After(bodyPatience):
+		}
+		if hadHead {
+			r.change(func() { e.breakOff(app.ErrUnwanted) })
+		}
+	}
 }
 
 // writeHead sets the answer's header, and its status unless that is zero. A field replaces the one that the event "admit" has set, unless both can hold.

@@ -26,6 +26,9 @@ func (c *Call) Deliver(ctx context.Context, e app.Event) (app.Outcome, error) {
 	if err == nil {
 		return out, nil
 	}
+	if errors.Is(err, app.ErrUnwanted) { // That must not become the recorded answer.
+		return out, Refusal(err.Error())
+	}
 	if errors.Is(err, app.ErrAgain) {
 		if c.View.reruns++; c.DB == nil && ctx.Err() == nil { // A transaction has to be undone first, which inSession does.
 			return c.Deliver(ctx, e)

@@ -36,6 +36,8 @@ const errEnded = kernel.Refusal("the request took too long to reach its cell")
 // Attempt is one attempt of a client's request. It does not change once its job has begun.
 type Attempt struct {
 	*link.Request
+	// Wanted is as in app.Event.
+	Wanted  context.Context
 	program *kernel.Program
 	held    *sched.Reservation
 	admitted
@@ -177,7 +179,9 @@ func (q *Attempt) CallApp(c *kernel.Call) (reply.Answer, error) {
 		if err := q.restrict(ctx, c); err != nil {
 			return err
 		}
-		return c.Notify(ctx, q.forApp(app.OnRequest, target, w))
+		event := q.forApp(app.OnRequest, target, w)
+		event.Wanted = q.Wanted
+		return c.Notify(ctx, event)
 	})
 	if err != nil {
 		return reply.Answer{}, errors.Join(err, w.err)

@@ -8,6 +8,9 @@ import { Type, typeName, type Reader } from "./wire.js";
 /** An answer's body goes to the node in parts of this size, so that the node can stop it at its limit. */
 const partBytes = 256 << 10;
 
+/** A GET of events is meant to stay open, and would hold its cell for good. */
+const eventsMillis = 1000;
+
 /** Returns the request and its client's address, or else the answer to one that the Fetch standard cannot express. */
 function readRequest(frame: Reader): [Request | Response, string] {
   const method = frame.text();
@@ -38,19 +41,56 @@ function sendHead({ run, cell }: Occasion, url: string, status: number, headers:
 }
 
 /** Sends an answer, but for the last part of its body, which it returns. */
-function sendAnswer(occasion: Occasion, url: string, answer: Response): Outcome | Promise<Outcome> {
+function sendAnswer(occasion: Occasion, request: Request | Response, answer: Response): Outcome | Promise<Outcome> {
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
-  sendHead(occasion, url, answer.status, answer.headers);
+  sendHead(occasion, request.url, answer.status, answer.headers);
   const text = textOf(answer);
-  return text !== undefined && text.length < partBytes ? { data: text, status: answer.status } : sendBody(occasion.run, answer);
+  if (text !== undefined && text.length < partBytes) {
+    return { data: text, status: answer.status };
+  }
+  const isSubscription =
+    request instanceof Request && request.method === "GET" && /^text\/event-stream/i.test(answer.headers.get("content-type") ?? "");
+  return isSubscription ? sendEvents(occasion.run, answer) : sendBody(occasion.run, answer);
+}
+
+async function sendEvents(run: Run, answer: Response): Promise<Outcome> {
+  const timer = setTimeout(() => {
+    run.fail(
+      new Error(
+        "an answer is sent only when it is whole, and this one's events have not ended: open a stream with cell.stream(), and cell.send() them",
+      ),
+    );
+  }, eventsMillis);
+  try {
+    return await sendBody(run, answer);
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** Yields the pieces of an answer's body. The app's stream is cancelled if the run ends first, so that it stops what feeds it. */
+async function* piecesOf(run: Run, { body }: Response): AsyncGenerator {
+  const reader = body?.getReader();
+  if (!reader) {
+    return;
+  }
+  const cancel = (): void => void reader.cancel().catch(() => undefined); // The run has failed already.
+  run.onBreak = cancel;
+  try {
+    for (let read = await reader.read(); !read.done; read = await reader.read()) {
+      yield read.value;
+    }
+  } finally {
+    cancel();
+  }
 }
 
 async function sendBody(run: Run, answer: Response): Promise<Outcome> {
   let pieces: Uint8Array[] = [];
   let size = 0;
-  for await (const piece of (answer.body ?? []) as AsyncIterable<unknown>) {
+  for await (const piece of piecesOf(run, answer)) {
     if (!(piece instanceof Uint8Array)) {
       throw new TypeError(`an answer's stream must give Uint8Arrays, and gave ${typeName(piece)}`);
     }
@@ -71,7 +111,7 @@ async function sendBody(run: Run, answer: Response): Promise<Outcome> {
 export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome> {
   const [request, remoteAddress] = readRequest(frame);
   if (request instanceof Response) {
-    return Promise.resolve(sendAnswer(occasion, request.url, request));
+    return Promise.resolve(sendAnswer(occasion, request, request));
   }
   return CellContext.lend(
     occasion,
@@ -80,7 +120,7 @@ export function serveRequest(occasion: Occasion, frame: Reader): Promise<Outcome
       if (!(answer instanceof Response)) {
         throw new TypeError(`fetch must return a Response, and returned ${typeName(answer)}`);
       }
-      return sendAnswer(occasion, request.url, answer);
+      return sendAnswer(occasion, request, answer);
     },
     remoteAddress,
   );
@@ -95,7 +135,7 @@ export async function admitRequest(occasion: Occasion, frame: Reader): Promise<O
   const [request, remoteAddress] = readRequest(frame);
   const verdict = request instanceof Response ? request : await occasion.app.admit?.(request, new RunContext(occasion, remoteAddress));
   if (verdict instanceof Response) {
-    return sendAnswer(occasion, request.url, verdict);
+    return sendAnswer(occasion, request, verdict);
   }
   if (typeof verdict === "string") {
     return { ok: true, caller: verdict };

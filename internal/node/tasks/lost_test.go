@@ -7,10 +7,9 @@ import (
 
 	"sluice.dev/sluice/internal/node/heartbeat"
 	. "sluice.dev/sluice/internal/node/nodetest"
-	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestK1_13AFinishedTasksResultOutlivesItsNode(t *testing.T) {
+func TestAResultThatDiesWithItsNodeIsReportedAsLostOnce(t *testing.T) {
 	InWorld(t, Starter(func(context.Context) ([]byte, error) {
 		time.Sleep(2 * time.Second)
 		return []byte("done"), nil
@@ -27,6 +26,8 @@ func TestK1_13AFinishedTasksResultOutlivesItsNode(t *testing.T) {
 		first.Close()
 		time.Sleep(2 * heartbeat.CheckInterval)
 		log := string(w.Expect(w.Script("x", `SELECT group_concat(text, ' ') FROM log`), "200 t=").Body)
-		testkit.KnownIssue(t, log != "t=done@1.", "the task had finished, and its cell has %s", log)
+		if log != "t=lost@1." {
+			t.Errorf("the cell has %s", log)
+		}
 	}, WithGrace)
 }

@@ -1,0 +1,71 @@
+package guest_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+const endlessAnswer = `if (path === "slow") { console.log("begun"); await new Promise((resolve) => setTimeout(resolve, 1500)); put(); return new Response(new Blob(["a"])); }
+	if (path !== "rows") {
+		put();
+		const start = (stream) => { stream.enqueue(Buffer.from("a")); if (path === "short") stream.close(); console.log("begun"); };
+		const body = new ReadableStream({ start, cancel() { console.log("cancelled"); } });
+		return new Response(body, { headers: { "Content-Type": "text/event-stream" } });
+	}`
+
+func TestAGetOfEventsThatDoNotEndFailsWithTheRemedy(t *testing.T) {
+	withFetch(t, endlessAnswer, func(_ *testing.T, r *rig) {
+		for path, want := range map[string]string{"short": "200 a", "endless": "500 the handler panicked"} {
+			get := r.call("a", path, "")
+			get.Method = http.MethodGet
+			r.Expect(get, want)
+		}
+		r.awaitOutput("cancelled")
+		r.Expect(r.call("a", "rows", ""), "200 1")
+		var said string
+		for _, series := range r.Series() {
+			said += fmt.Sprint(series.Examples)
+		}
+		if !strings.Contains(said, "cell.stream()") {
+			r.T.Errorf("the evidence lacks the remedy: %s", said)
+		}
+	})
+}
+
+func TestOnlyAnAnswersBodyEndsWhenItsClientLeaves(t *testing.T) {
+	for path, want := range map[string][2]string{"endless": {"refused: the client has left", "200 0"}, "slow": {"", "200 1"}} {
+		t.Run(path, func(t *testing.T) {
+			withFetch(t, endlessAnswer, func(t *testing.T, r *rig) {
+				ctx, leave := context.WithCancel(t.Context())
+				request, done := r.call("a", path, ""), make(chan *link.Response, 1)
+				request.Node = r.Kernel.Name
+				go func() { done <- r.Do(ctx, request) }()
+				r.awaitOutput("begun")
+				leave()
+				r.ExpectFrom(done, want[0])
+				r.Expect(r.call("a", "rows", ""), want[1])
+				if errors := r.Kernel.Traffic().Errors; errors > 0 {
+					t.Errorf("%d errors count against the app", errors)
+				}
+			})
+		})
+	}
+}
+
+func TestAnImportedStylesheetIsItsText(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/style.css", "a { color: teal }")
+		tsapp.Write(dir, "src/index.ts", `import style from "./style.css"; export default { fetch: () => new Response(style) };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 a { color: teal }")
+	})
+}

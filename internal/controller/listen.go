@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/samples"
 )
 
 // link is the means of asking a node.
@@ -34,6 +35,8 @@ type link struct {
 	// statements counts those that the node has reported.
 	statements int
 	atlas      atlasSent
+	// samples answers the offers of its last report.
+	samples samples.Order
 }
 
 func (r *runner) link(n *observe.Node) *link {
@@ -95,7 +98,7 @@ func (r *runner) pose(n *observe.Node, l *link) {
 	if o := r.known; len(l.next) == 0 {
 		order := o.Asking(n, r.order(n))
 		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], r.relaysFor(n)
-		order.Comparison = r.decision.Memo.Comparison().Orders[n.Name]
+		order.Comparison, order.Samples = r.decision.Memo.Comparison().Orders[n.Name], r.samples.orderFor(l)
 		order.Migrate, order.AtRest = r.migrating.orderFor(n), r.decision.AtRest
 		order.Atlas = r.atlasFor(n, l)
 		order.Restores = r.restorer.Notice()
@@ -156,7 +159,10 @@ func (r *runner) poll(n *observe.Node, l *link) {
 				l.statements = *order.KnownStatements + len(report.Statements)
 				r.heardStatements(n.Release, report.Statements)
 			}
-			report.Statements = nil
+			if order.Samples != nil {
+				r.samples.hear(n, l, report.Offers)
+			}
+			report.Statements, report.Offers = nil, nil
 			r.traceReport(n, awaited || l.hurried)
 			if order.KnownRanges == 0 {
 				l.unreserve()

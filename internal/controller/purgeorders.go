@@ -83,9 +83,11 @@ func (o purgeOrder) cells() []string {
 	return cells
 }
 
-func (o purgeOrder) hashes() []keyspace.Hash {
-	hashes := make([]keyspace.Hash, len(o.Intents))
-	for i, in := range o.Intents {
+func (o purgeOrder) hashes() []keyspace.Hash { return hashesOf(o.Intents) }
+
+func hashesOf(intents []purge.Intent) []keyspace.Hash {
+	hashes := make([]keyspace.Hash, len(intents))
+	for i, in := range intents {
 		hashes[i] = keyspace.HashOf(in.Cell)
 	}
 	return hashes
@@ -113,6 +115,7 @@ func (o purgeOrder) scan(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	o.runner.samples.beginPurge(hashesOf(o.outcome.Found))
 	// An erasure removes the mark with which a cell's holder would remind the next leader, so this must be saved first.
 	return o.amend(ctx, func(f *fleet.Fleet) { f.Purges.UnderWay = len(known)+len(o.outcome.Found) > 0 })
 }
@@ -174,6 +177,9 @@ func (o purgeOrder) finish(ctx context.Context) error {
 	versioned, err := bucket.Retry(ctx, t.config.Clock, t.config.KeepsVersions)
 	if err != nil {
 		return fmt.Errorf("ask whether the bucket keeps old versions: %w", err)
+	}
+	if err := r.samples.endPurge(ctx, o.hashes()); err != nil {
+		return err
 	}
 	r.events.forget(o.cells())
 	err = o.amend(ctx, func(f *fleet.Fleet) {

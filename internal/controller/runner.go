@@ -58,6 +58,7 @@ type runner struct {
 	statements statementBook
 	migrating  migrating
 	sealer     sealer
+	samples    *sampleKeeper
 	strays     strays
 	chart      chart.Chart
 	// relays has those that have been chosen for each group of nodes since the last pass. Choosing looks at every host.
@@ -84,6 +85,7 @@ func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r.ctx, r.stop = context.WithCancel(t.ctx)
 	r.events, r.known = newJournal(r.ctx, t, r.name, r.id), observe.New(f, r.policy, t.now())
 	r.sealer, r.known.Sealing = sealer{}, observe.Sealing{On: t.config.Seal != nil && !r.policy.Confined, Processes: map[string]observe.SealedProcess{}}
+	r.samples = newSampleKeeper(r)
 	r.diagnosis, r.restorer = diagnose.Of(r.known, 0), newRestorer(r)
 	return r
 }
@@ -175,6 +177,7 @@ func (r *runner) pass() time.Duration {
 	r.probePacks()
 	r.tendRestores()
 	r.tendPurges()
+	r.samples.tend()
 	r.migrating.tend(r)
 
 	r.diagnosis = diagnose.Of(o, r.diagnosis.Widespread)

@@ -5,7 +5,7 @@ import "testing"
 func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "all[0].Met &&", "false &&", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
-		{"a write that now does nothing is no trial", "s.outdated && old.Wrote == nil", "false", "TestAnInheritedWriteThatTheOldReleaseNoLongerDoesLeavesItsRouteUntested"},
+		{"a write that now does nothing is no trial", "s.isOld() && old.Wrote == nil", "false", "TestAnInheritedWriteThatTheOldReleaseNoLongerDoesLeavesItsRouteUntested"},
 		{"a sample that differed is tried again", "owed := !d.cleared", "owed := false && !d.cleared", "TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
 		{"a seed is no difference", "c.Fixed > 0", "false", "TestAHashWithARandomSeedIsNoDifference"},

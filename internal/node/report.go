@@ -71,7 +71,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	}
 	report.Traffic, report.Usage, report.Suspended = n.Traffic(), n.Usage(), n.Kernel.Running.Suspended()
 	report.Schema, report.Rehearsal = n.Rehearsal.Obey(order)
-	report.Comparison = n.Comparison.Obey(order.Comparison)
+	report.Comparison, report.Offers = n.Comparison.Obey(order.Comparison), n.Comparison.Offers(order.Samples)
 	report.Build, report.LeaseReads = build.Version, n.followRoutes(order.Atlas)
 	report.TaskNodes = n.Features.Roster.Witness.Exchange(order.LiveTaskNodes)
 	report.DeadTaskNodes = n.Features.Roster.Witness.Dead()

@@ -110,7 +110,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	defer n.Close()
 	n.Admission.StoreAway = e.StoreStaysAway
 	data := record.Store{Bucket: store, Clock: n.Kernel.Clock}
-	n.Purger.Store, n.Features.Roster.Beacon.Store = data, data
+	n.Purger.Store, n.Features.Roster.Beacon.Store, n.Comparison.Store = data, data, data
 	n.Outflow.Consumer.Fleet, n.Outflow.Consumer.Secret = config.Fleet, config.FeedSecret
 	n.Outflow.Consumer.OfPreview = config.Confined
 	if !config.Confined {

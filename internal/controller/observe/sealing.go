@@ -1,6 +1,10 @@
 package observe
 
-import "time"
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/samples"
+)
 
 // Sealing is what is known of the sealed processes in which a fleet's releases are compared.
 type Sealing struct {
@@ -8,6 +12,9 @@ type Sealing struct {
 	On bool
 	// Processes has those that are wanted and whose hosts have answered, by name.
 	Processes map[string]SealedProcess
+	// Samples has the stored ones, unless SamplesUnread says that their index has yet to be read.
+	Samples       []samples.Stored
+	SamplesUnread bool
 }
 
 // SealedProcess is a host's last answer about one.

@@ -146,11 +146,12 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 		svc.mu.Lock()
 		defer svc.mu.Unlock()
 		for _, b := range list {
+			s := sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, wrote: b.wrote(), trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)}
 			// Safeguard: no sample of a purged cell is inherited.
 			if svc.hasJustPurged(b.Trial.Cell) {
 				continue
 			}
-			svc.samples.offer(sample{route: b.Route, served: b.Served, answerBytes: b.AnswerBytes, wrote: b.wrote(), trial: b.Trial, inherited: true, kept: time.Now().Add(-b.Age)})
+			svc.samples.offer(s)
 		}
 	})
 }

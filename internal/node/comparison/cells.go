@@ -15,6 +15,9 @@ import (
 // load returns a sample whose trial has its cell's bytes. A client's request gets the cell as it is now,
 // if the state that it found is on another node or has been compacted away. Any other event is then no sample any more.
 func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sample, skip compare.Skip) {
+	if s.stored != nil {
+		return svc.fetch(ctx, s)
+	}
 	skip = compare.CellUnread
 	if !s.inherited {
 		skip = svc.read(ctx, &s, maxBytes)

@@ -7,10 +7,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/node/app"
-	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // A set meets a cell's states out of order, and no trial's write lasts. So whatever an app remembers of a cell may be stale.
@@ -42,7 +42,7 @@ func (t *trio) runFresh(ctx context.Context, s sample, words compare.Words) (see
 	}
 	if before := t.latestBeside(&s); before != nil {
 		if other, skip := t.round.service.load(ctx, *before, smallCellBytes); skip == "" {
-			fresh.answers = question.NewTranscript(nil, t.round.service.Ask)
+			fresh.answers = other.answers(t.round.service.Ask)
 			if _, err := fresh.admitAndRun(ctx, other, words); err != nil {
 				return seen, err
 			}
@@ -84,6 +84,13 @@ func (t *trio) admitAndRun(ctx context.Context, s sample, words compare.Words) (
 	return seen, err
 }
 
+func (s *sample) cellHash() keyspace.Hash {
+	if s.stored != nil {
+		return s.stored.Cells[0]
+	}
+	return keyspace.HashOf(s.trial.Cell)
+}
+
 func (t *trio) noteLatest(s *sample) {
 	t.latest[s.route] = [2]*sample{s, t.latestBeside(s)}
 }
@@ -91,7 +98,7 @@ func (t *trio) noteLatest(s *sample) {
 // latestBeside returns the last sample of the same route and another cell that has been compared, or nil.
 func (t *trio) latestBeside(s *sample) *sample {
 	for _, other := range t.latest[s.route] {
-		if other != nil && other.trial.Cell != s.trial.Cell {
+		if other != nil && other.cellHash() != s.cellHash() {
 			return other
 		}
 	}

@@ -24,6 +24,8 @@ type doubt struct {
 	// cleared says that the sample's looks have been put down to chance. proven says that they never will be, since it has differed for
 	// certain: a program that then does the same may be a dry run's, and the one that differed may yet go out.
 	cleared, proven bool
+	// offered says that the leader has been asked to store it.
+	offered bool
 }
 
 // doubts outlast their round, so that the next can settle them.
@@ -98,6 +100,18 @@ func (all *doubts) toTry(known compare.Findings, settled []string) (first []*sam
 		}
 	}
 	return first
+}
+
+// toOffer returns up to so many samples that have differed for certain, and each only once.
+func (all *doubts) toOffer(most int) (found []*sample) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for i, d := range all.list {
+		if d.proven && !d.offered && len(found) < most {
+			found, all.list[i].offered = append(found, d.sample), true
+		}
+	}
+	return found
 }
 
 func (all *doubts) drop(unwanted func(doubt) bool) {

@@ -45,7 +45,7 @@ func (r *round) weighOnce(ctx context.Context, kept *sample, turn ledger) error 
 	if skip != "" {
 		return nil
 	}
-	answers := question.NewTranscript(nil, r.service.Ask)
+	answers := s.answers(r.service.Ask)
 	r.trio.ranEvent = true
 	for run := range compare.Repeats {
 		var added [3]compare.Weight

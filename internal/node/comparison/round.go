@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
+	stored "sluice.dev/sluice/internal/protocol/samples"
 )
 
 const (
@@ -59,12 +60,12 @@ type duty struct {
 
 // startRound begins once the last round, if any, has ended. If a purge has stopped that in the same order, the new one goes on from there.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
-	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}, Missed: map[uint32]string{}}}
+	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}, Missed: map[uint32]string{}, Stored: map[string]bool{}}}
 	r.ordered, r.tried = time.Now(), map[duty]bool{}
 	if last != nil && last.order.Set == order.Set {
 		<-last.ended
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
-		r.found.Shapes = slices.Clip(last.found.Shapes)
+		r.found.Shapes, r.found.Stored = slices.Clip(last.found.Shapes), maps.Clone(last.found.Stored)
 	}
 	r.known = compare.Findings{}
 	r.known.Add(order.Earlier)
@@ -109,7 +110,7 @@ func (r *round) report() (report *control.Comparison) {
 		report = new(*found)
 		report.Findings, report.Owed = compare.Findings{}, []string{}
 		report.Findings.Add(found.Findings)
-		report.Missed = maps.Clone(found.Missed)
+		report.Missed, report.Stored = maps.Clone(found.Missed), maps.Clone(found.Stored)
 		for d, tried := range r.tried {
 			if !tried {
 				report.Owed = append(report.Owed, d.route)
@@ -188,6 +189,15 @@ func (r *round) oweAll() {
 
 func (r *round) noteSkip(route string, why compare.Skip) {
 	r.with(func(found *control.Comparison) { found.Findings.Note(route, compare.Observation{Skip: why}) })
+}
+
+// noteStored reports that a sample has run, if it is a stored one.
+func (r *round) noteStored(s *sample, counted bool) {
+	if s.stored != nil {
+		r.with(func(found *control.Comparison) {
+			found.Stored[s.stored.Object] = found.Stored[s.stored.Object] || counted
+		})
+	}
 }
 
 // noteUntried notes the routes and shapes that have had no trial in the set, once time has run out.
@@ -279,7 +289,7 @@ func (r *round) charge(turn ledger, since time.Time, accounts ...string) {
 
 // Each trial carries all of its cell's bytes, and reads them all after a write. So larger cells than smallCellBytes share an account in the ledger.
 const (
-	smallCellBytes = 4 << 20
+	smallCellBytes = stored.SmallBytes
 	largeCells     = "(large cells)"
 )
 

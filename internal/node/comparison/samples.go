@@ -13,10 +13,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/link"
+	stored "sluice.dev/sluice/internal/protocol/samples"
 )
 
 const (
@@ -44,6 +48,10 @@ type sample struct {
 	answerBytes int
 	// wrote says that the real event changed the app's data.
 	wrote bool
+	// heard has the answers that other cells gave to the real event.
+	heard []kernel.Heard
+	// stored is set if it is in the store. It then has no image, and no trial until it is fetched.
+	stored *stored.Stored
 	// inherited says that it has no image, since another node has served it or there was no room. kept is when a node first kept it.
 	inherited bool
 	kept      time.Time
@@ -54,12 +62,44 @@ type sample struct {
 	sort sortKey
 }
 
+// cells names each cell that the sample has something of, its own first.
+func (s *sample) cells() []string {
+	cells := []string{s.trial.Cell}
+	add := func(cell string) {
+		if cell != "" && !slices.Contains(cells, cell) {
+			cells = append(cells, cell)
+		}
+	}
+	for _, h := range s.heard {
+		add(h.Cell)
+	}
+	if r := s.trial.Request; r != nil && r.Errand == link.Question {
+		add(question.AskerOf(r))
+	} else if r != nil && r.Errand != 0 {
+		parcel, _ := delivery.DecodeParcel(r.Body) // The node has made it itself.
+		add(parcel.From)
+	}
+	return cells
+}
+
+// answers returns a transcript that begins with what the real event heard.
+func (s *sample) answers(ask question.Source) *question.Transcript {
+	var had []question.Exchange
+	for _, h := range s.heard {
+		had = append(had, question.Exchange{Question: question.Question{To: h.Cell, Payload: h.Question}, Answer: question.Answer{Status: h.Status, Data: h.Answer}})
+	}
+	return question.NewTranscript(had, ask)
+}
+
 // shownRoute is the name under which the sample's findings are counted.
 func (s *sample) shownRoute() string { return evidence.WithoutTag(s.route) }
 
 // sortKey is equal for samples that are likely to take the same way through the app.
 type sortKey struct {
 	served compare.Ending
+	wrote  bool
+	// storedGroup is set for a stored sample.
+	storedGroup uint64
 	// parameters stands for the names in the query and in a JSON body. The others are rough sizes.
 	parameters         uint64
 	body, answer, cell uint8
@@ -78,7 +118,7 @@ func largeSizeOf(bytes int64) uint8 {
 func (k sortKey) migratesLarge() bool { return k.largeSize > 0 }
 
 func (s *sample) sortKey() sortKey {
-	key := sortKey{served: s.served, answer: uint8(bits.Len(uint(s.answerBytes))), cell: uint8(bits.Len64(uint64(s.image.Info.Bytes)) / 3)}
+	key := sortKey{served: s.served, wrote: s.wrote, answer: uint8(bits.Len(uint(s.answerBytes))), cell: uint8(bits.Len64(uint64(s.image.Info.Bytes)) / 3)}
 	if r := s.trial.Request; r != nil {
 		key.body, key.parameters = uint8(bits.Len(uint(len(r.Body)))), keysIn(r.Body)
 		_, query, _ := strings.Cut(r.URI, "?")
@@ -108,13 +148,16 @@ func keysIn(text []byte) (set uint64) {
 type slot struct {
 	*sample
 	taken bool
-	// spent says that a trial of it has ended as compare.Untested.
+	// spent says that it is a write which the last release that was compared does not do.
 	spent bool
+	// offered says that the leader has stored it, or turned it down.
+	offered bool
 }
 
 // sort has samples of one sortKey, the oldest first.
 type sort struct {
 	slots []slot
+	shape uint32
 	// filled is when it last kept a sample, and crowded when one last lacked room.
 	filled, crowded time.Time
 	// taken counts what the present round has.
@@ -154,6 +197,24 @@ func (so *sort) spare(cell string, now time.Time) int {
 
 type route struct {
 	sorts map[sortKey]*sort
+}
+
+func (r *route) sortOf(name string, key sortKey) *sort {
+	if r.sorts[key] == nil {
+		r.sorts[key] = &sort{shape: shapeOf(name, key)}
+	}
+	return r.sorts[key]
+}
+
+// isFull reports whether the route has room for no more sorts. Those of stored samples take none.
+func (r *route) isFull() bool {
+	count := 0
+	for key := range r.sorts {
+		if key.storedGroup == 0 {
+			count++
+		}
+	}
+	return count >= maxSorts
 }
 
 // first returns one of the route's samples, or nil.
@@ -208,6 +269,9 @@ func (all *samples) offer(s sample) {
 	if r := s.trial.Request; r != nil {
 		s.bytes += int64(len(r.Body))
 	}
+	for _, h := range s.heard {
+		s.bytes += int64(len(h.Question) + len(h.Answer))
+	}
 	total := all.bytes + s.bytes
 	if at < len(so.slots) {
 		total -= so.slots[at].bytes
@@ -241,22 +305,23 @@ func (all *samples) sortOf(s *sample, key sortKey) *sort {
 	case count >= compare.MaxRoutes:
 		s.route, all.crowded = compare.OtherRoutes, true
 	}
-	r := all.routes[s.route]
-	if r == nil {
-		if all.routes == nil {
-			all.routes = map[string]*route{}
-		}
-		r = &route{sorts: map[sortKey]*sort{}}
-		all.routes[s.route] = r
-	}
-	if r.sorts[key] == nil && len(r.sorts) >= maxSorts {
-		key = sortKey{served: key.served, largeSize: key.largeSize}
-	}
-	if r.sorts[key] == nil {
-		r.sorts[key] = new(sort)
+	r := all.routeOf(s.route)
+	if r.sorts[key] == nil && r.isFull() {
+		key = sortKey{served: key.served, wrote: key.wrote, largeSize: key.largeSize}
 	}
 	s.sort = key
-	return r.sorts[key]
+	return r.sortOf(s.route, key)
+}
+
+// routeOf needs mu.
+func (all *samples) routeOf(name string) *route {
+	if all.routes == nil {
+		all.routes = map[string]*route{}
+	}
+	if all.routes[name] == nil {
+		all.routes[name] = &route{sorts: map[sortKey]*sort{}}
+	}
+	return all.routes[name]
 }
 
 // ledger is the time that each route has had in a set, from all of its holders.
@@ -324,14 +389,14 @@ func (all *samples) takeOwn(s *sample) {
 	}
 }
 
-// noteSpent marks a sample as spent, if it is still kept.
-func (all *samples) noteSpent(s *sample) {
+// mark changes a sample's slot, if it still has one.
+func (all *samples) mark(s *sample, change func(*slot)) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if r := all.routes[s.route]; r != nil && r.sorts[s.sort] != nil {
-		for i := range r.sorts[s.sort].slots {
-			had := &r.sorts[s.sort].slots[i]
-			had.spent = had.spent || had.sample == s
+		slots := r.sorts[s.sort].slots
+		if at := slices.IndexFunc(slots, func(had slot) bool { return had.sample == s }); at >= 0 {
+			change(&slots[at])
 		}
 	}
 }

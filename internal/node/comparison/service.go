@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -33,19 +34,24 @@ type Service struct {
 	client  *rpc.Client
 	samples samples
 	doubts  doubts
+	offers  *offers
+	// Store is the fleet's own part of it. It is set before the first order.
+	Store record.Store
 	// Ask puts the questions of trials to the real cells. It is set before the first order.
 	Ask question.Source
 
 	mu sync.Mutex
 	// round is the last, or nil.
 	round *round
+	// hasStored says that the samples may include the stored ones of that round.
+	hasStored bool
 	// purges has those within purgeShadow of the last.
 	purges []purge
 }
 
 // New returns a Service that calls sealed processes through client.
 func New(k *kernel.Live, client *rpc.Client) *Service {
-	return &Service{kernel: k, client: client, samples: samples{maxBytes: k.Limits.SampleBytes}}
+	return &Service{kernel: k, client: client, samples: samples{maxBytes: k.Limits.SampleBytes}, offers: newOffers()}
 }
 
 // Obey makes order the standing one, which may be none, and returns its report. An order for another set starts afresh.
@@ -58,15 +64,22 @@ func (svc *Service) Obey(order *control.ComparisonOrder) *control.Comparison {
 	}
 	if order == nil {
 		svc.doubts.drop(doubt.isOld)
+		if svc.hasStored {
+			svc.hasStored = false
+			svc.samples.setStored(nil)
+		}
 		return nil
 	}
 	if last == nil || order.Set != last.order.Set || last.cutShort() {
+		svc.hasStored = true
+		svc.samples.setStored(order.Stored)
 		svc.round = startRound(svc, *order, last)
 	}
 	return svc.round.report()
 }
 
-// Forget drops the samples of purged cells. It returns once no round has one in hand.
+// Forget drops the samples that have something of purged cells. It returns once no round has one in hand, and none is being uploaded.
+// The leader sees to the stored ones.
 func (svc *Service) Forget(purged func(cell string) bool) {
 	svc.mu.Lock()
 	defer svc.mu.Unlock()
@@ -75,8 +88,10 @@ func (svc *Service) Forget(purged func(cell string) bool) {
 		<-svc.round.ended
 	}
 	svc.purges = append(slices.DeleteFunc(svc.purges, purge.isOld), purge{time.Now(), purged})
-	svc.samples.drop(func(s *sample) bool { return purged(s.trial.Cell) })
-	svc.doubts.drop(func(d doubt) bool { return purged(d.sample.trial.Cell) })
+	touched := func(s *sample) bool { return slices.ContainsFunc(s.cells(), purged) }
+	svc.samples.drop(touched)
+	svc.doubts.drop(func(d doubt) bool { return touched(d.sample) })
+	svc.offers.withdraw(touched)
 }
 
 // SamplesWrites implements kernel.Sampler.
@@ -136,7 +151,7 @@ func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, change *engine.Ch
 	}
 	wrote := change != nil && change.Origin.Maker == cellops.ByApp && change.Origin.Impact >= cellops.DataChanged
 	return func(result any, proof engine.Proof) {
-		s := sample{route: v.Event.Kind, image: image, proof: proof, served: compare.Succeeds, wrote: wrote}
+		s := sample{route: v.Event.Kind, image: image, proof: proof, served: compare.Succeeds, wrote: wrote, heard: v.Heard()}
 		s.trial = sealed.Trial{Task: sealed.Replay, Cell: c.Cell, Request: o.request, Caller: sealed.Caller{Name: c.Caller}, Patience: patienceAfter(v.AppTime())}
 		if a, _ := result.(reply.Answer); request.IsClients(o.request) {
 			s.route, s.served, s.answerBytes = v.Conduct.Route(), compare.EndingOf(a.Status), len(a.Body)

@@ -35,12 +35,12 @@ func shapeAccount(shape uint32) string { return "(shape) " + strconv.FormatUint(
 func (all *samples) require(wanted func(*sample) bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for name, r := range all.routes {
+	for _, r := range all.routes {
 		for key, so := range r.sorts {
 			if slices.ContainsFunc(so.slots, func(s slot) bool {
 				return wanted(s.sample) && (s.image.Info.Bytes <= smallCellBytes || key.migratesLarge())
 			}) {
-				so.due = shapeAccount(shapeOf(name, key))
+				so.due = shapeAccount(so.shape)
 			}
 		}
 	}

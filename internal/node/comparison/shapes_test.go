@@ -13,7 +13,6 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest(t *testing.T) {
@@ -167,12 +166,12 @@ func TestARequestThatAskedACellWhichHasGoneOwesNothing(t *testing.T) {
 	th.Must(http.MethodDelete, "team", "/", "")
 	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
 	found := await(th, lastMoments(th, app, app), ended)
-	if len(found.Missed)+len(found.Owed) > 0 || !slices.Contains(found.Findings.Gaps(), compare.Gap{Route: "POST /", Why: compare.FailsAnyway}) {
+	if len(found.Missed)+len(found.Owed) > 0 || found.Findings.Gaps() != nil || found.Findings["POST /"].Compared == 0 {
 		t.Errorf("it has missed %v, owes %q, and has the gaps %v", found.Missed, found.Owed, found.Findings.Gaps())
 	}
 }
 
-func TestGATE33ARequestThatFailsOnAnotherCellsNewAnswerOwesNothing(t *testing.T) {
+func TestASampleRunsOnTheAnswersThatItsRealEventHad(t *testing.T) {
 	app := answering(func(r *http.Request) string {
 		if r.Method == http.MethodPut {
 			Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (1)`))
@@ -191,5 +190,7 @@ func TestGATE33ARequestThatFailsOnAnotherCellsNewAnswerOwesNothing(t *testing.T)
 	th.Must(http.MethodPut, "team", "/", "")
 	Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["ada"] })
 	found := await(th, lastMoments(th, app, app), ended)
-	testkit.KnownIssue(t, slices.Contains(found.Owed, "POST /"), "it owes %q", found.Owed)
+	if len(found.Owed) > 0 || found.Findings.Gaps() != nil {
+		t.Errorf("it owes %q, and has the gaps %v", found.Owed, found.Findings.Gaps())
+	}
 }

@@ -85,6 +85,9 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 		if !first.Skip.SaysNothing() && served.Refuses() {
 			found.Findings.Add(compare.Findings{route: {Refused: 1}})
 		}
+		if !first.Skip.SaysNothing() && kept.wrote {
+			found.Findings.Add(compare.Findings{route: {Writes: 1}})
+		}
 	})
 	for run := 1; len(d.spots) > 0 && run < compare.MostRuns; run++ {
 		doubts.raise(d)
@@ -103,20 +106,35 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 }
 
 // compare returns the size of the cell that it has sent, and why the sample was not compared, if it was not.
-func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ compare.Skip, err error) {
-	t.answers = question.NewTranscript(nil, t.round.service.Ask)
-	route := kept.shownRoute()
-	if kept.trial.Task == sealed.Admit {
-		_, skip, err := t.compareAdmit(ctx, route, kept, kept.served)
-		return 0, skip, err
+func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip compare.Skip, err error) {
+	switch s, unfetched := t.round.service.fetch(ctx, *kept); {
+	case unfetched != "":
+		skip, err = t.settle(kept, kept.shownRoute(), kept.served, func() (compare.Observation, error) {
+			return compare.Observation{Skip: unfetched}, context.Cause(ctx)
+		})
+	case s.trial.Task == sealed.Admit:
+		t.answers = s.answers(t.round.service.Ask)
+		_, skip, err = t.compareAdmit(ctx, kept.shownRoute(), kept, &s, kept.served)
+	default:
+		t.answers = s.answers(t.round.service.Ask)
+		cellBytes, skip, err = t.compareEvent(ctx, kept, s)
 	}
-	callers := [3]sealed.Caller{kept.trial.Caller, kept.trial.Caller, kept.trial.Caller}
-	if request.IsClients(kept.trial.Request) {
-		if callers, _, err = t.compareAdmit(ctx, admitRoute, kept, compare.Admitted); err != nil {
+	if err == nil && (!skip.SaysNothing() || skip == compare.Untested || skip == compare.AsksTooMuch) {
+		t.round.noteStored(kept, !skip.SaysNothing())
+	}
+	return cellBytes, skip, err
+}
+
+// compareEvent is compare for a sample that has its trial, and needs a cell.
+func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBytes int, _ compare.Skip, err error) {
+	route := kept.shownRoute()
+	callers := [3]sealed.Caller{s.trial.Caller, s.trial.Caller, s.trial.Caller}
+	if request.IsClients(s.trial.Request) {
+		if callers, _, err = t.compareAdmit(ctx, admitRoute, kept, &s, compare.Admitted); err != nil {
 			return 0, "", err
 		}
 	}
-	s, skip := t.round.service.load(ctx, *kept, t.round.maxCellBytes(kept))
+	s, skip := t.round.service.load(ctx, s, t.round.maxCellBytes(kept))
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
 	var last results
@@ -135,6 +153,10 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 		if err != nil {
 			return seen, err
 		}
+		// The rehearsal tries the migrations on the cell as it is now, which somebody may have mended for them.
+		if s.stored != nil && all[1].Ending == compare.Fails && all[1].Columns == nil && all[1].Migrations > all[0].Migrations {
+			return compare.Observation{Skip: s.unmigratable()}, nil
+		}
 		if last[0].Ending == "" && s.isSpent(all, seen) {
 			seen = compare.Observation{Skip: compare.Untested}
 		}
@@ -146,12 +168,14 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, _ comp
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
 		return seen.With(back), err
 	})
+	if s.wrote && (skipped == compare.Untested || last[1].Ending != "" && last[1].Ending != s.served && !last[1].ReachedOut) {
+		t.round.service.samples.mark(kept, func(s *slot) { s.spent = true })
+	}
 	switch {
 	case err != nil:
 	case skipped == "", skipped == compare.SumsVary:
 		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
-	case skipped == compare.Untested:
-		t.round.service.samples.noteSpent(kept)
+	case skipped == compare.Untested, s.stored != nil: // The controller sees to those.
 	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
 	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge():
 	case skipped.SaysNothing():
@@ -190,6 +214,17 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 	return all, seen.With(ended.runs("").Tasks(words)), err
 }
 
+// unmigratable is why a stored sample is not compared if the new migrations fail on its state.
+func (s *sample) unmigratable() compare.Skip {
+	if s.wrote {
+		return compare.Untested
+	}
+	return compare.OldState
+}
+
+// isOld reports whether the sample's state, time or release may be far from those that the old release's nodes have now.
+func (s *sample) isOld() bool { return s.outdated || s.stored != nil }
+
 // isSpent reports whether the runs of a write have shown nothing of it, since the old release no longer does what it did when the event was real.
 // A release that works where the old one has ceased to is a repair.
 func (s *sample) isSpent(all results, seen compare.Observation) bool {
@@ -198,7 +233,7 @@ func (s *sample) isSpent(all results, seen compare.Observation) bool {
 		return false
 	}
 	// Safeguard: a write that now does nothing is no trial.
-	return old.Ending != s.served && all[2].Ending != s.served || s.outdated && old.Wrote == nil
+	return old.Ending != s.served && all[2].Ending != s.served || s.isOld() && old.Wrote == nil
 }
 
 // explain returns why a sample was not compared, given how the new release ended and how long the three runs took.
@@ -208,21 +243,21 @@ func (t *trio) explain(s *sample, skip compare.Skip, now compare.Ending, took ti
 	// The old release has served the real event in a tenth of that time, so its processes may have been starved.
 	case took >= 2*s.trial.Patience:
 		return compare.NoTime
-	// Questions go to cells as they are now, and one may have gone since.
-	case slices.ContainsFunc(t.answers.Exchanges(), func(e question.Exchange) bool { return e.Status == http.StatusNotFound }):
+	// Questions that the real event is not known to have put go to cells as they are now, and one may have gone since.
+	case slices.ContainsFunc(t.answers.Exchanges()[len(s.heard):], func(e question.Exchange) bool { return e.Status == http.StatusNotFound }):
 	// A write may well fail on a state that already has it. A release that works where the old one has ceased to is a repair.
 	// Safeguard: a failure that only the seal explains is no trial.
-	case s.served != compare.Fails && !s.outdated && now == compare.Fails:
+	case s.served != compare.Fails && !s.isOld() && now == compare.Fails:
 		return compare.FailsSealed
 	}
 	return skip
 }
 
 // compareAdmit returns for whom each process is to run the handler.
-func (t *trio) compareAdmit(ctx context.Context, route string, s *sample, served compare.Ending) (callers [3]sealed.Caller, skip compare.Skip, err error) {
+func (t *trio) compareAdmit(ctx context.Context, route string, kept, s *sample, served compare.Ending) (callers [3]sealed.Caller, skip compare.Skip, err error) {
 	var all results
 	words := t.words.of(ctx, s.trial)
-	skip, err = t.settle(s, route, served, func() (_ compare.Observation, err error) {
+	skip, err = t.settle(kept, route, served, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, s.admission(route), callers)
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
@@ -256,6 +291,9 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 		if t.round.hasHugeCell {
 			t.round.noteSkip(migrationsRoute, compare.CellLeftOut)
 		}
+	}
+	if s.stored != nil { // No migration or timer will meet its state.
+		return
 	}
 	made := migrationOf(*s)
 	offerOnce := func() {

@@ -40,6 +40,7 @@ type View struct {
 	reading atomic.Bool
 	// asking is the time spent waiting for other cells' answers, which is not the app's either.
 	asking   waits
+	hearing  hearing
 	occupant occupant
 	// class is set for a read, and says which gate it has passed.
 	class sched.Class

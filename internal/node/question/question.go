@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
@@ -35,6 +36,9 @@ type Answer struct {
 	Data   []byte
 }
 
+// AskerOf returns the cell whose question a request has.
+func AskerOf(r *link.Request) string { return r.Header.Get(fromHeader) }
+
 // Source gets answers. Its error says that none has come.
 type Source func(context.Context, Question) (Answer, error)
 
@@ -51,15 +55,16 @@ func Ask(ctx context.Context, c *kernel.Call, source Source, to string, payload 
 	}
 	var answer Answer
 	defer c.NoteQuestion(ctx, to)()
+	payload = bytes.Clone(payload) // A link may still be sending it after its caller has given up.
 	err := c.AwaitOtherCell(ctx, courier.HoldTime, func(ctx context.Context) (err error) {
-		// A link may still be sending the payload after its caller has given up.
-		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: bytes.Clone(payload), Rehearsed: c.Rehearsing(), ByOnRestore: c.View.Event.Kind == kernel.RestoreEvent, cause: c.View.Onward()})
+		answer, err = source(ctx, Question{From: c.Cell, To: to, Payload: payload, Rehearsed: c.Rehearsing(), ByOnRestore: c.View.Event.Kind == kernel.RestoreEvent, cause: c.View.Onward()})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	c.NoteAnswer(to)
+	c.View.NoteHeard(kernel.Heard{Cell: to, Question: payload, Answer: answer.Data, Status: answer.Status})
 	switch answer.Status {
 	case http.StatusOK:
 		return bytes.Clone(answer.Data), nil

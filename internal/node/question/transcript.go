@@ -62,7 +62,7 @@ func (t *Transcript) Exchanges() []Exchange {
 	return slices.Clip(t.had)
 }
 
-// Put is a [Source]. It ignores who asks, since a comparison may run a trial under a made-up name.
+// Put is a [Source]. It ignores who asks.
 func (t *Transcript) Put(ctx context.Context, q Question) (Answer, error) {
 	if answer, known := t.recall(q); known {
 		return answer, nil

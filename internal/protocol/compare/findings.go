@@ -48,6 +48,7 @@ const (
 	FailsSealed    Skip = "it fails only when it is sealed"
 	OutOfDate      Skip = "the old release now refuses it too"
 	Untested       Skip = "the old release no longer does what the real write did"
+	OldState       Skip = "the new migrations fail on its cell as that was then"
 	NoSample       Skip = "no recent request was kept"
 	NoTime         Skip = "no time was left"
 	NoTimeForLarge Skip = "large cells have used up their share of the time"
@@ -147,6 +148,8 @@ type Route struct {
 	Blank int `json:"blank,omitempty"`
 	// Refused counts those among Compared and Skipped whose real event had been refused, and which said something.
 	Refused int `json:"refused,omitempty"`
+	// Writes counts those whose real event had written, and which said something.
+	Writes int `json:"writes,omitempty"`
 	// Crowded says that a spot has differed for which Counts had no room.
 	Crowded bool `json:"crowded,omitempty"`
 }
@@ -251,6 +254,11 @@ func (f Findings) HasTried(route string) bool { return f.of(route).tried() > 0 }
 // HasTriedServed is HasTried for the samples of events that had not been refused. A refusal says little of what a route does.
 func (f Findings) HasTriedServed(route string) bool { return f.of(route).tried() > f.of(route).Refused }
 
+// IsUntested reports whether a route has samples of writes, and only ones that the old release no longer does.
+func (f Findings) IsUntested(route string) bool {
+	return f.of(route).Skipped[Untested] > 0 && f.of(route).Writes == 0
+}
+
 func (f Findings) of(route string) *Route {
 	if f[route] == nil && len(f) >= MaxRoutes-1 {
 		route = OtherRoutes
@@ -273,7 +281,7 @@ func (f Findings) Add(other Findings) {
 	for _, name := range slices.Sorted(maps.Keys(other)) {
 		to, from := f.route(name), cmp.Or(other[name], &Route{})
 		to.Compared, to.Blank, to.Crowded = to.Compared+from.Compared, to.Blank+from.Blank, to.Crowded || from.Crowded
-		to.Refused += from.Refused
+		to.Refused, to.Writes = to.Refused+from.Refused, to.Writes+from.Writes
 		for why, samples := range from.Skipped {
 			to.skip(why, samples)
 		}
@@ -392,7 +400,7 @@ func (f Findings) Gaps() (all []Gap) {
 		r := f[name]
 		// What one holder has found says more than what others had no sample or no time for.
 		weight := func(why Skip) int {
-			if why == NoSample || why == NoTime || why == Untested && f.HasTriedServed(name) {
+			if why == NoSample || why == NoTime || why == Untested && r.Writes > 0 {
 				return 0
 			}
 			return r.Skipped[why]

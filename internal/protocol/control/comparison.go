@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/samples"
 )
 
 // SealedSet has the addresses of three sealed processes: of the holder's release, of a newer one, and of the holder's again.
@@ -29,6 +30,8 @@ type ComparisonOrder struct {
 	Earlier compare.Findings `json:"earlier,omitempty"`
 	// Shapes has those that they have tried, as in Comparison.
 	Shapes []uint32 `json:"shapes,omitempty"`
+	// Stored has the stored samples that the holder is to run besides its own: one of each group for certain, and the others as time allows.
+	Stored []samples.Stored `json:"stored,omitempty"`
 	// Ranges are some of the holder's. A node of 0.4.0 samples a few of their cells, and a later one chooses among all of its own.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }
@@ -48,6 +51,8 @@ type Comparison struct {
 	OwedServed []string `json:"owedServed,omitempty"`
 	// Shapes has a number for each shape of sample that the holder has tried: a route with a status, some parameters and rough sizes.
 	Shapes []uint32 `json:"shapes,omitempty"`
+	// Stored says, of each stored sample that has run, whether it has counted. If not, another try would show no more.
+	Stored map[string]bool `json:"stored,omitempty"`
 	// Hurried has the routes of which a shape was left when time ran out.
 	Hurried []string `json:"hurried,omitempty"`
 	// Missed has the route of each shape whose trial has shown nothing. Another sample's may have since.

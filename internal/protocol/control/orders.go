@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/samples"
 )
 
 // Node is a node as its controller sees it. Every order is safe to repeat, and
@@ -101,6 +102,8 @@ type ReportOrder struct {
 	Rehearsal *RehearsalOrder `json:"rehearsal,omitempty"`
 	// Comparison, if set, asks for Report.Comparison.
 	Comparison *ComparisonOrder `json:"comparison,omitempty"`
+	// Samples, if set, asks for Report.Offers.
+	Samples *samples.Order `json:"samples,omitempty"`
 	// Migrate, if set, asks for Report.Migrate.
 	Migrate *MigrateOrder `json:"migrate,omitempty"`
 	// LiveTaskNodes has those of the last Report.TaskNodes that are alive and have tasks.

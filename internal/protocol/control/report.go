@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/migration"
+	"sluice.dev/sluice/internal/protocol/samples"
 )
 
 // Report is a node's account of itself. Counters run from the node's start. A
@@ -54,6 +55,8 @@ type Report struct {
 	Rehearsal *Rehearsal `json:"rehearsal,omitempty"`
 	// Comparison is set if the order had one.
 	Comparison *Comparison `json:"comparison,omitempty"`
+	// Offers has the samples that the node would store, if the order asked for them.
+	Offers []samples.Offer `json:"offers,omitempty"`
 }
 
 // StatedBuild names the node's version of Sluice, or is empty if there has been no report.

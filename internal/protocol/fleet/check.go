@@ -56,6 +56,7 @@ func (f File) problem() (key, problem string) {
 		{"domains", len(f.Domains) <= maxDomains, fmt.Sprintf("want at most %d", maxDomains)},
 		{"history", f.History >= 0 && f.History <= maxHistory, "want 0s to 366d"},
 		{"rollout.compare", rollout.Compare == HoldOnDifference || rollout.Compare == ReportOnDifference, `want "report", or none to hold`},
+		{"rollout.keepSamples", rollout.KeepSamples.For >= 0 && rollout.KeepSamples.For <= maxHistory, "want 0s to 366d"},
 		{"rollout.canary", rollout.Canary > 0, positive},
 		{"rollout.checks", len(rollout.Checks) <= maxChecks, fmt.Sprintf("want at most %d", maxChecks)},
 		{"rollout.step", rollout.Width >= 1, "want at least 1"},

@@ -102,7 +102,7 @@ func (l keyLines) readScalar(written, key string, into reflect.Value) error {
 		text = strings.TrimSuffix(text, "%")
 	case key == "rollout.bytesPerSecond" && strings.Trim(text, "0123456789") == "": // The key names the unit.
 		text += "B"
-	case key == "history", key == "previews.maxTTL":
+	case key == "history", key == "rollout.keepSamples", key == "previews.maxTTL":
 		if err := checkRetention(strings.TrimSpace(text)); err != nil {
 			return l.fail(key, "%v", err)
 		}
@@ -183,6 +183,8 @@ func setScalar(into reflect.Value, text string) (err error) {
 		*p, err = parseWriteTrials(trimmed)
 	case *OnDifference:
 		*p, err = parseOnDifference(trimmed)
+	case *KeepSamples:
+		*p, err = parseKeepSamples(trimmed)
 	case *Pace:
 		*p, err = parsePace(trimmed)
 	case *Nodes:

@@ -49,6 +49,8 @@ type Policy struct {
 	WriteTrials `yaml:"rehearseWrites"`
 	// Compare says what a difference from the old release does.
 	Compare OnDifference `json:"compare,omitempty" yaml:"compare"`
+	// KeepSamples says how long the samples last that are stored for comparisons.
+	KeepSamples KeepSamples `json:"keepSamples,omitzero" yaml:"keepSamples"`
 	// Canary is the most cells that a release reaches before it has passed its watch.
 	Canary Share `json:"canary" yaml:"canary"`
 	// Watch is how long the rollout stops after the canary.

@@ -9,8 +9,10 @@
 //	comparison.go  when it is off, and when it is tried again
 //	try.go         one try: what each holder is told, and when all have ended
 //	sets.go        where the sealed processes run, and what follows if they do not
+//	stored.go      who runs the stored samples, and which of them are left
 //	evidence.go    what the reports of all tries have shown, and what they have not
 //	result.go      what the record says
+//	again.go       when a release that waits is compared again
 package comparison
 
 import (
@@ -46,6 +48,7 @@ type Memo struct {
 	past evidence
 	// result is kept until the record has it.
 	result *fleet.Comparison
+	hold   hold
 }
 
 // Outcome is where the comparison of the newest release stands.
@@ -61,8 +64,11 @@ type Outcome struct {
 
 // Plan goes on with the comparison for a rollout that has neither ended nor been rejected. It changes no argument.
 func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
-	switch {
-	case r.Comparison != nil && reflect.DeepEqual(r.Comparison, f.Record.Progress.Rollout.Comparison):
+	switch saved := r.Comparison != nil && reflect.DeepEqual(r.Comparison, f.Record.Progress.Rollout.Comparison); {
+	// Safeguard: a release that lacked samples is compared again.
+	case saved && lacksOnlySamples(f, r):
+		return again(f, r.Comparison, last)
+	case saved:
 		return Outcome{Result: r.Comparison}
 	// Safeguard: comparing a rollback to a release that is not known to be good.
 	case r.Steps > 0 || f.Newest.SkipsStops():
@@ -86,13 +92,13 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 		m, ask = m.advance(subjectOf(f, release))
 	}
 	if m.result != nil {
-		return Outcome{Result: m.result, Memo: Memo{release: release, result: m.result}}
+		return Outcome{Result: m.result, Memo: Memo{release: release, result: m.result, hold: m.hold}}
 	}
-	return Outcome{Waiting: comparing{release, m.try.with, m.try.number > 1, m.ended != 0}, Ask: ask, Memo: m}
+	return Outcome{Waiting: comparing{release, m.try.with, m.try.number > 1, m.ended != 0, f.Sealing.SamplesUnread}, Ask: ask, Memo: m}
 }
 
 func compares(f *diagnose.Fleet) bool {
-	return f.Sealing.On && f.Record.Spec.Rollout.Rehearse > 0 && !f.Record.Spec.Rollout.NeverSeal
+	return f.Sealing.On && f.Record.Spec.Rollout.Compares()
 }
 
 // Served returns what Progress.Served is to say, so that no later leader takes a fleet that has lost its samples for one without users.
@@ -119,16 +125,19 @@ func (m Memo) advance(s subject) (_ Memo, ask []string) {
 		return m, nil
 	}
 	switch {
+	// Safeguard: no comparison begins without the stored samples.
+	case s.Sealing.SamplesUnread:
+		return m, nil
 	case m.try.number == 0:
-		m.try = m.try.next(s)
+		m.try = m.try.next(s, m.past)
 	case m.ended == 0:
 	case s.Since(m.ended) < m.pause:
 		return m, nil
 	// Safeguard: comparing again only once the fleet is well.
 	case s.isWell():
-		m.try, m.ended = m.try.next(s), 0
+		m.try, m.ended = m.try.next(s, m.past), 0
 	case s.Since(m.ended) >= longestRest:
-		m.try, m.ended = m.try.next(s), 0
+		m.try, m.ended = m.try.next(s, m.past), 0
 		m.try.last = true
 	default:
 		return m, nil
@@ -222,8 +231,8 @@ func (s subject) isWell() bool {
 }
 
 type comparing struct {
-	release, old   int
-	again, resting bool
+	release, old           int
+	again, resting, unread bool
 }
 
 func (r comparing) String() string {
@@ -232,6 +241,8 @@ func (r comparing) String() string {
 		name = "the program"
 	}
 	switch {
+	case r.unread:
+		return name + " will be compared once the store has given the index of the fleet's samples"
 	case r.resting:
 		return name + " will be compared again once the fleet is well, since the last try did not finish"
 	case r.again:

@@ -143,14 +143,6 @@ func (e evidence) missed(s subject) (routes []string) {
 	return slices.Compact(routes)
 }
 
-// isUntested reports whether a sample of a route has ended as compare.Untested.
-func (e evidence) isUntested(route string) bool {
-	return slices.ContainsFunc(e, func(r report) bool {
-		found := r.found.Findings[route]
-		return found != nil && found.Skipped[compare.Untested] > 0
-	})
-}
-
 // suspects returns the routes, as they are shown, that have looked different to some holder.
 func (e evidence) suspects(s subject) (routes []string) {
 	for _, r := range e {
@@ -236,7 +228,11 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	untried := e.untried()
 	// Safeguard: a shape whose trial showed nothing is unfinished.
 	missed := e.missed(s)
-	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, e.uncleared(s, suspects))
+	// Safeguard: a stored sample that has not run is unfinished.
+	unrun := t.unrun(s, e)
+	// Safeguard: a route of whose writes none has counted is unfinished.
+	untested := e.untested()
+	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, unrun, untested, e.uncleared(s, suspects))
 	// Safeguard: a comparison that holders did not finish is unfinished.
 	if tooMuch {
 		routes = []string{everyRoute}
@@ -255,13 +251,15 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	}
 	// One that a running holder owes, or that is in doubt, is unfinished for another reason.
 	isNoLoss := func(d compare.Difference) bool {
-		return d.Path != "" || slices.ContainsFunc(untried[d.Route], s.holds) || slices.Contains(missed, d.Route)
+		return d.Path != "" || slices.ContainsFunc(untried[d.Route], s.holds) || slices.Contains(missed, d.Route) || slices.Contains(unrun, d.Route)
 	}
-	if !tooMuch && !slices.ContainsFunc(c.Differences, isNoLoss) {
+	isTested := func(d compare.Difference) bool { return d.Path != "" || !slices.Contains(untested, d.Route) }
+	switch {
+	case tooMuch:
+	case !slices.ContainsFunc(c.Differences, isTested):
+		why = "these routes are untested, since the old release no longer does what their sampled writes did"
+	case !slices.ContainsFunc(c.Differences, isNoLoss):
 		why = "no node has a sample of these routes any more"
-	}
-	if why == "" && !slices.ContainsFunc(c.Differences, func(d compare.Difference) bool { return d.Path != "" || !e.isUntested(d.Route) }) {
-		why = "these routes write, and the old release no longer does with their samples what it did when they were real"
 	}
 	c.Unfinished = cmp.Or(why, "trials took too long or failed, or their cells could not be read")
 	return c

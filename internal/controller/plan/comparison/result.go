@@ -38,8 +38,11 @@ func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
 		result.Gaps[i].Route = s.Mask(result.Gaps[i].Route)
 	}
 	result.Differences = masked(s, append(found, result.Differences...))
-	// Those that wait come first, so that they are the last to be cut off.
-	result = result.Accepting(s.release.Accept)
+	return cutToSize(result.Accepting(s.release.Accept))
+}
+
+// cutToSize leaves out the last differences. Those that wait come first.
+func cutToSize(result fleet.Comparison) *fleet.Comparison {
 	shown := min(len(result.Differences), maxDifferences)
 	result.Differences, result.More = result.Differences[:shown], len(result.Differences)-shown
 	return &result

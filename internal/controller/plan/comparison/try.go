@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/samples"
 )
 
 const (
@@ -49,6 +50,8 @@ type try struct {
 	// holders has those that were due when it began, by name. unheld is the share of the key space that had none.
 	holders map[string]holder
 	unheld  float64
+	// stored has the stored samples that they are to run.
+	stored []samples.Stored
 	// disturbed says that a node or a host has had a fault.
 	disturbed bool
 	health    health.Memo
@@ -58,6 +61,8 @@ type try struct {
 type holder struct {
 	set   int
 	share float64
+	// stored is its share of the try's.
+	stored []samples.Stored
 	// worked is how long it has had in earlier starts of its set.
 	worked time.Duration
 	// ordered is when it got its present order. found is its last report on that, and ended is when that first said that it had stopped.
@@ -66,7 +71,7 @@ type holder struct {
 }
 
 // next begins the try that follows t.
-func (t try) next(s subject) try {
+func (t try) next(s subject, past evidence) try {
 	next := try{number: t.number + 1, with: t.with, began: cmp.Or(t.began, s.Now), clocked: s.Now, holders: map[string]holder{}, hosts: map[string]rebuffs{}, unheld: s.unheldShare()}
 	next.disturbed = next.unheld > 0 || s.Unknown > 0
 	due, counts, shares := s.Holders.Filter(s.isDue), map[int]int{}, map[int]float64{}
@@ -85,6 +90,7 @@ func (t try) next(s subject) try {
 			}
 		}
 	}
+	next.shareStored(due, past.storedRuns(s).left(s.Sealing.Samples))
 	return next
 }
 
@@ -114,6 +120,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 		}
 	}
 	settled := sync.OnceValue(func() map[int][]string { return m.past.settledRoutes(s) })
+	runs := sync.OnceValue(func() storedRuns { return m.past.storedRuns(s) })
 	earlier, shapes := sync.OnceValue(m.past.toGoOn), sync.OnceValue(m.past.shapes)
 	for _, name := range names {
 		h, n := t.holders[name], s.Running(name)
@@ -123,7 +130,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 			whole := max(s.Record.Spec.Rollout.Rehearse-overtime, s.Record.Spec.Rollout.Rehearse/2)
 			m.Orders[name] = &control.ComparisonOrder{
 				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
-				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
+				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Stored: runs().left(h.stored), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)
@@ -154,7 +161,7 @@ func (t *try) listen(s subject, orders map[string]*control.ComparisonOrder) {
 
 // interrupted returns the holder as it waits for another order.
 func (h holder) interrupted(now time.Duration) holder {
-	next := holder{set: h.set, share: h.share, worked: max(h.worked, 1)}
+	next := holder{set: h.set, share: h.share, stored: h.stored, worked: max(h.worked, 1)}
 	if h.found != nil && h.found.Began {
 		next.worked += now - h.ordered
 	}

@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/bench/rig"
+	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/samples"
+	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/testkit/markers"
+)
+
+const pinboard = "./test/e2e/testdata/pinboard"
+
+// pinning is a cluster whose fleet runs pinboard, and is compared at each release.
+type pinning struct {
+	*testcluster.Cluster
+	t     *testing.T
+	store record.Store
+}
+
+func startPinning(t *testing.T, nodes int, rollout string) pinning {
+	t.Parallel()
+	testcluster.SkipIfShort(t)
+	p := pinning{Cluster: testcluster.Start(t, rig.Options{}), t: t}
+	p.apply(nodes, rollout)
+	p.Run("deploy", fleet, p.program("v1"), "--wait")
+	p.store = record.Store{Bucket: testkit.Must(bucket.Open(testkit.Must(cluster.ReadContext(p.Rig.Context)).Store)), Clock: clock.System()}
+	return p
+}
+
+func (p pinning) apply(nodes int, rollout string) {
+	p.Apply(fmt.Sprintf("name: %s\nnodes: %d\nrollout: {watch: 0s, rehearse: 2s, %s}\n", fleet, nodes, rollout))
+}
+
+func (p pinning) program(version string) string {
+	return testcluster.Program(p.t, pinboard, "-X main.version="+version)
+}
+
+func (p pinning) send(method, path, body string) {
+	p.t.Helper()
+	if got := p.Do(testcluster.Request{Fleet: fleet, Method: method, Path: path, Body: body}); got.Status != http.StatusOK {
+		p.t.Fatalf("%s %s: %v", method, path, got)
+	}
+}
+
+// pin gives a cell two notes, and deletes the first.
+func (p pinning) pin(cell, text string) {
+	p.send(http.MethodPost, "/"+cell+"/notes", text)
+	p.send(http.MethodPost, "/"+cell+"/notes", text)
+	p.send(http.MethodDelete, "/"+cell+"/notes/1", "")
+}
+
+// stored returns the ETags of the samples' objects and that of their index.
+func (p pinning) stored() (objects []string, index string) {
+	for _, info := range testkit.Must(p.store.List(p.Context(), "data/", "")) {
+		if strings.Contains(info.Key, "/"+samples.Prefix) {
+			objects = append(objects, info.ETag)
+		} else if strings.HasSuffix(info.Key, "/"+samples.IndexKey) {
+			index = info.ETag
+		}
+	}
+	return objects, index
+}
+
+func (p pinning) awaitStored(count int) {
+	testcluster.Await(p.Cluster, func() ([]string, error) {
+		objects, _ := p.stored()
+		return objects, nil
+	}, func(objects []string) bool { return len(objects) == count })
+}
+
+// wantHeld deploys a program that must come to wait, with some words in what is printed.
+func (p pinning) wantHeld(version string, words ...string) {
+	p.t.Helper()
+	out, err := p.Rig.Run(p.Context(), "deploy", fleet, p.program(version), "--wait")
+	exit, _ := errors.AsType[*rig.ExitError](err)
+	if exit == nil || exit.Code != 1 {
+		p.t.Fatalf("%s printed %s, and ended with %v", version, out, err)
+	}
+	for _, want := range words {
+		if said := string(out) + exit.Stderr; !strings.Contains(strings.Join(strings.Fields(said), " "), want) {
+			p.t.Fatalf("want %q in:\n%s", want, said)
+		}
+	}
+}
+
+func TestARareRouteIsComparedAfterDeploysAndARestart(t *testing.T) {
+	p := startPinning(t, 2, "")
+	p.pin("ada", "hello")
+	p.awaitStored(2)
+	p.Run("deploy", fleet, p.program("v2"), "--wait")
+	p.Restart()
+	p.Await(fleet, rig.Status.Ready)
+	p.Run("deploy", fleet, p.program("v3"), "--wait")
+	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+	p.Run("rollback", fleet, "--wait")
+	p.Restart()
+	p.Await(fleet, rig.Status.Ready)
+	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+}
+
+func TestStoredSamplesAreUnreadableAndGoWithAPurgeOrWhenTheyExpire(t *testing.T) {
+	p := startPinning(t, 1, "")
+	cell, text := markers.New(), markers.New()
+	p.pin(cell, markers.Row(text))
+	p.send(http.MethodPost, "/bob/notes", "hello")
+	p.send(http.MethodGet, "/bob/peek?at="+cell, "")
+	p.awaitStored(5) // Each of the two cells has a POST. The others are the DELETE, the GET and its question.
+	for marker, keys := range testkit.Must(markers.InStore(p.Context(), p.store.Bucket, "", cell, text)) {
+		if strings.Contains(strings.Join(keys, " "), "/sample") {
+			t.Errorf("%s can be read in %v", marker, keys)
+		}
+	}
+	p.Run("cell", "delete", fleet, cell, "--purge", "--yes", "--wait")
+	if objects, _ := p.stored(); len(objects) != 1 {
+		t.Errorf("the purge has left %d samples", len(objects))
+	}
+	p.apply(1, "keepSamples: 1s")
+	p.awaitStored(0)
+}
+
+func TestWithSamplesInMemoryOnlyAnUntestedRouteHoldsAReleaseUntilItIsCalled(t *testing.T) {
+	p := startPinning(t, 1, "keepSamples: 0s")
+	p.pin("ada", "hello")
+	p.Run("deploy", fleet, p.program("v2"), "--wait")
+	p.wantHeld("v3", "DELETE /notes/{id} - unfinished", "untested")
+	p.pin("bob", "hello")
+	p.Await(fleet, rig.Status.Ready)
+	if objects, index := p.stored(); objects != nil || index != "" {
+		t.Errorf("the store has %d samples, and the index %q", len(objects), index)
+	}
+}

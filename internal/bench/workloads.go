@@ -80,8 +80,6 @@ type Workload struct {
 	Watch        time.Duration `json:"watch"`
 	StepWidth    string        `json:"stepWidth"`
 	ReplaceHosts bool          `json:"replaceHosts,omitempty"`
-	// Upgrade gives a rollout's deploy the flag of that name.
-	Upgrade bool `json:"upgrade,omitempty"`
 	// CopyBudget is the fleet file's rollout.bytesPerSecond, unless it is empty.
 	CopyBudget string `json:"copyBudget,omitempty"`
 }

@@ -62,7 +62,7 @@ type Sealed struct {
 }
 
 // Seal gives an order to the supervisor at addr. It is safe to repeat. A host that cannot seal refuses with
-// status 422 and the reason, or with 404 if it speaks protocol 4.
+// status 422 and the reason.
 func Seal(ctx context.Context, client *rpc.Client, addr string, o SealOrder) (Sealed, error) {
 	return rpc.Call[Sealed](ctx, client, addr, SealPath, o)
 }

@@ -43,6 +43,7 @@ type Engine interface {
 	control.Server
 	Rehearser
 	Historian
+	Repairer
 	// Begin starts a transaction. The caller runs one at a time on each cell, and
 	// ctx bounds its reads too. Begin waits while the cell is being handed off.
 	// It fails with *MovedError, record.ErrDamaged or ctx's cause.

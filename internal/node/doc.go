@@ -5,6 +5,7 @@
 // which imports only from the rows below its own. Only those of a row that is marked * may also import each other. A test reads this table.
 //
 //	runtimes       goapp  guest
+//	repairs        repair
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  bulk  migrator
 //	sealed trials  sealed
 //	composition    request  features  restore

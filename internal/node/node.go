@@ -24,6 +24,7 @@ import (
 	"sluice.dev/sluice/internal/node/purging"
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/rehearsal"
+	"sluice.dev/sluice/internal/node/repair"
 	"sluice.dev/sluice/internal/node/restore"
 	"sluice.dev/sluice/internal/node/settle"
 	"sluice.dev/sluice/internal/node/snapshot"
@@ -65,6 +66,7 @@ type Node struct {
 	Restorer *restore.Restorer
 	Settler  *settle.Settler
 	Backups  *backup.Server
+	Repairs  *repair.Server
 	Operator *operator.Commands
 	Bulk     *bulk.Server
 
@@ -129,6 +131,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)
+	n.Repairs = repair.NewServer(k, n.Copier, overwriter)
 	n.Backups = backup.NewServer(k, n.Copier, overwriter, n.Holds)
 	n.Bulk = bulk.NewServer(k, n.Copier, overwriter, n.Holds, n.Restorer.Pace)
 	n.Operator = operator.NewCommands(k, n.Copier, overwriter, n.Restorer)

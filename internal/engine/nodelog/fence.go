@@ -85,7 +85,7 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 		known.Relays = NewRelays(ctx, s, nil)
 	}
 	quietSince := s.Clock.Now() - known.Quiet.For
-	for {
+	for endIsLost := false; ; {
 		state, err := stopTrimming(ctx, s, node)
 		if err != nil {
 			return nil, err
@@ -106,7 +106,13 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 		carried.reads, carried.pace, l.LanesClosed = known.Reads, known.Pace, s.Clock.Now()
 		if !state.Value.hasEnd() {
 			// If the last slots are lost, the seal goes after those that are known of.
-			if end, err = placeSeal(ctx, s, node, state.Value, carried, max(state.Value.leastEnd(), seenNext)); err != nil {
+			if end = max(state.Value.leastEnd(), seenNext); endIsLost {
+				end, err = carried.pastAll(ctx, s, node, end)
+			}
+			if err == nil {
+				end, err = placeSeal(ctx, s, node, state.Value, carried, end)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -125,6 +131,10 @@ func EndLog(ctx context.Context, s record.Store, node string, known Evidence) (*
 		}
 		if l.Remains, err = carried.read(ctx, s, node, state.Value, end); err != nil {
 			return nil, err
+		}
+		if state.Value.GivenUp && l.endIsLost() && !endIsLost {
+			endIsLost = true
+			continue
 		}
 		// What was read counts only if the record shows that nothing was deleted meanwhile.
 		next := l.recordAfter(state.Value)
@@ -154,7 +164,7 @@ func (l *EndedLog) recordAfter(s State) State {
 	// Lost slots may hide later ones. If they are put back, the next fencer must find the true end, so the record
 	// says only how far the log had reached. No range can be recovered until then.
 	// Safeguard: leaving a log open whose end is lost.
-	case !s.hasEnd() && l.endIsLost():
+	case !s.hasEnd() && l.endIsLost() && !s.GivenUp:
 		s.Saved = l.end
 	// A fencer that finds a log Sealed does not wait.
 	// Safeguard: sealing a record only after the read lease.

@@ -149,8 +149,14 @@ func emptyLane(ctx context.Context, s record.Store, id string) (record.Record[La
 	}
 	heads := map[string]uint64{}
 	gap, damage, err := view.heads(ctx, s, 0, heads)
-	if err != nil || damage != nil {
-		return view.state, errors.Join(err, damage)
+	if err != nil {
+		return view.state, err
+	}
+	// A slot that cannot be read may have the batches of any node whose record names the lane.
+	if damage != nil {
+		if needed, err := mayBeNeeded(ctx, s, id); needed || err != nil {
+			return view.state, errors.Join(err, damage)
+		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(heads)) {
 		// Safeguard: keeping a dead relay's lane while a node needs it.

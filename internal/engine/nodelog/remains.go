@@ -79,6 +79,10 @@ func (r *Remains) Tail(l lease.Lease) ([]patch.Delta, error) {
 	if reached := max(r.seenNext, l.LogFrom, 1); r.end < reached {
 		return nil, fmt.Errorf("%w: the log of %s has lost its slots from %d to at least %d", record.ErrDamaged, r.node, r.end, reached-1)
 	}
+	return r.commitsAfter(l), nil
+}
+
+func (r *Remains) commitsAfter(l lease.Lease) []patch.Delta {
 	commits := keyspace.Within(r.commits, l.Range, func(c commit) keyspace.Hash { return c.hash })
 	tail := make([]patch.Delta, 0, len(commits))
 	for _, c := range commits {
@@ -87,7 +91,7 @@ func (r *Remains) Tail(l lease.Lease) ([]patch.Delta, error) {
 			tail = append(tail, c.Delta)
 		}
 	}
-	return tail, nil
+	return tail
 }
 
 // Age returns the greatest age that the range of l, which names the fenced node, is known to have reached.
@@ -112,7 +116,7 @@ func (r *Remains) Served(l lease.Lease) bool {
 // Safeguard: the number as a fencer's floor.
 func (r *Remains) Floor(l lease.Lease) int { return max(l.Floor, r.state.Value.Release) }
 
-// Epochs has the ranges whose leases may need the log, each with its last epoch there. It fails if that cannot be known.
+// Epochs has the ranges whose leases may need the log, each with its last epoch there. It fails if that cannot be known, unless the rest has been given up.
 func (r *Remains) Epochs() (map[keyspace.Range]uint64, error) {
 	epochs := map[keyspace.Range]uint64{}
 	for _, c := range r.commits {
@@ -120,6 +124,9 @@ func (r *Remains) Epochs() (map[keyspace.Range]uint64, error) {
 	}
 	for _, a := range r.ages {
 		epochs[a.Range] = max(epochs[a.Range], a.Epoch)
+	}
+	if r.GivenUp() {
+		return epochs, nil
 	}
 	return epochs, r.damage
 }

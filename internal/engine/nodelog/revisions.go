@@ -10,7 +10,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/codec"
 	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -112,7 +111,7 @@ func (r *Remains) amend(ctx context.Context, s record.Store, change func(*State)
 	}
 }
 
-// KnowsRevisions reports whether TailOf is sure to notice an older lease of a range. Sluice 0.2.0 trimmed without
+// KnowsRevisions reports whether CheckRevision is sure to notice an older lease of a range. Sluice 0.2.0 trimmed without
 // saying for which revisions, and whoever deletes a whole log may not know who took its ranges.
 func (r *Remains) KnowsRevisions(span keyspace.Range) bool {
 	state := r.state.Value
@@ -124,10 +123,10 @@ func (r *Remains) PredatesRevisions() bool {
 	return r.state.Value.Trim > 0 && r.state.Value.Saved == 0
 }
 
-// TailOf is Tail for a stored lease. It also fails if the node's record knows a later revision, whose packs may have commits that this one lacks.
-func (r *Remains) TailOf(stored lease.Record) ([]patch.Delta, error) {
+// CheckRevision fails if the node's record knows a later revision of a lease, whose packs may have commits that this one lacks.
+func (r *Remains) CheckRevision(stored lease.Record) error {
 	if stored.Revision < r.state.Value.Leases[stored.Value.Range] {
-		return nil, lease.OlderCopy(stored, StateKey(r.node))
+		return lease.OlderCopy(stored, StateKey(r.node))
 	}
-	return r.Tail(stored.Value)
+	return nil
 }

@@ -41,6 +41,8 @@ type State struct {
 	Lanes []lane.Name `json:"lanes,omitempty"`
 	// Pipelined says that the node may have several of its own slots on their way at once. It is never unset.
 	Pipelined bool `json:"pipelined,omitempty"`
+	// GivenUp says that an operator accepts the loss of whatever the log lacks. A fencer of protocol 6 drops it, and refuses such a log.
+	GivenUp bool `json:"givenUp,omitempty"`
 	// LetsGo says that the node may have left ranges unheld, of which its log has no mark. It is never unset.
 	LetsGo bool `json:"letsGo,omitempty"`
 }

@@ -64,9 +64,11 @@ func (b *books) cacheBudget() int64 {
 // load waits until h knows its cells. The work goes on if ctx ends, and starts afresh after a failure.
 func (b *books) load(ctx context.Context, h *holding) error {
 	if loading := b.startLoading(h); loading != nil {
-		return loading.wait(ctx)
+		if err := loading.wait(ctx); err != nil {
+			return err
+		}
 	}
-	return nil
+	return h.closedForRepair(ctx)
 }
 
 // startLoading returns nil if h knows its cells.
@@ -102,7 +104,9 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 	layers := make([]pack.Layer, len(packs))
 	err := b.library.eachPack(len(packs), func(i int) lease.Pack { return packs[i] }, func(i int) (err error) {
 		layers[i].Pack = packs[i]
-		layers[i].Index, err = b.library.index(h.tenure, packs[i])
+		if !packs[i].IsGap() || !h.salvaged.Load() {
+			layers[i].Index, err = b.library.index(h.tenure, packs[i])
+		}
 		return err
 	})
 	var cells map[string]*cell

@@ -58,7 +58,7 @@ func (c *compactor) pauseAfter(packs []lease.Pack, from int) (pause time.Duratio
 func (c *compactor) due(h *holding) (int, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.cells == nil || h.closed() {
+	if h.cells == nil || h.closed() || h.salvaged.Load() {
 		return 0, false
 	}
 	if h.rest.bloated = pack.Bloated(h.record.Value, h.liveBytes); !h.rest.over(c.clock.Now()) || !h.rest.bloated && c.governor.Crowded() {

@@ -28,6 +28,7 @@ import (
 //	damage.go         which packs those are, and what they cost
 //	damagerecords.go  telling later holders
 //	inspector.go      reading such a pack again, and putting it back from the disk
+//	loss.go           what giving it up would cost
 //	repair.go         giving it up, which only an operator can order
 
 // failureShows is how long other damage is reported after it was last met. That is to a lease or a log, which

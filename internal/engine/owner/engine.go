@@ -70,6 +70,7 @@ type Engine struct {
 	splitter     *splitter
 	historian    *historian
 	eraser       *eraser
+	repairer     *repairer
 	reporter     *reporter
 }
 
@@ -140,6 +141,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		splitter:  &splitter{life: l, table: table, books: books},
 		historian: &historian{life: l, table: table, books: books, archivist: archivist},
 		eraser:    eraser,
+		repairer:  &repairer{life: l, books: books, inspector: inspector, compactor: compactor},
 		reporter:  &reporter{life: l, started: started, table: table, journal: journal, shelf: local, copier: copier, heir: heir, cache: books.cache, archivist: archivist},
 	}, nil
 }

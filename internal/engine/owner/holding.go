@@ -29,6 +29,8 @@ type holding struct {
 	requests atomic.Uint64
 	// busy adds up what its transactions were charged, in nanoseconds.
 	busy atomic.Int64
+	// salvaged says that the range is loaded although its lease has a gap, and is closed to all but its repair.
+	salvaged atomic.Bool
 	// noted, unless nil, saves the note of the failover that brought the range.
 	noted *task
 

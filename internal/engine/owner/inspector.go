@@ -79,6 +79,21 @@ func (i *inspector) inspectDue() {
 	}
 }
 
+// inspectAfresh returns h's findings, each with its flaws as they are now.
+func (i *inspector) inspectAfresh(ctx context.Context, h *holding) ([]finding, error) {
+	for _, f := range i.damage.of(h) {
+		f.flaws = nil
+		if err := i.inspect(ctx, f); err != nil {
+			return nil, err
+		}
+	}
+	found := i.damage.of(h)
+	if slices.ContainsFunc(found, func(f finding) bool { return f.flaws == nil }) {
+		return nil, errChanged
+	}
+	return found, nil
+}
+
 // inspect reads the whole pack only if its flaws are unknown, or the first of them has gone.
 func (i *inspector) inspect(ctx context.Context, f finding) (err error) {
 	p, found := f.Pack.Pack, f.flaws
@@ -189,27 +204,26 @@ func (i *inspector) scan(ctx context.Context, p lease.Pack) (*flaws, error) {
 // It has the turn of a range whose lease names the pack. Otherwise it could bring back one that a purge has deleted.
 func (i *inspector) putBack(ctx context.Context, p lease.Pack) bool {
 	holdings, index := i.table.naming(p), i.keptIndex(p)
-	if len(holdings) == 0 || index == nil || !holdings[0].takeTurn(ctx, forErasure) {
+	if len(holdings) == 0 || index == nil {
 		return false
 	}
-	h := holdings[0]
-	defer h.endTurn()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	h.mu.Lock()
-	h.rest.abandon = func() { giveUp(errGaveWay) }
-	// Safeguard: putting back only a pack that the lease names.
-	wanted := h.rest.handoffs == 0 && slices.Contains(h.record.Value.Packs, p)
-	h.mu.Unlock()
-	if !wanted || i.damage.unfenced(ctx) != nil {
-		return false
-	}
-	ctx, cancel := clock.WithTimeout(context.WithValue(ctx, inPassing{}, true), i.clock, lastingFailure+stuckPatience(p.Size))
-	defer cancel()
-	body := pack.Reassemble(pack.Layer{Pack: p, Index: index}, i.library.fetchBlocks(ctx), func(verify func([]byte) error) ([]byte, error) {
-		return i.library.read(ctx, p, indexOf(p), verify)
+	err := holdings[0].withTurn(context.WithValue(ctx, inPassing{}, true), func(ctx context.Context) error {
+		// Safeguard: putting back only a pack that the lease names.
+		if !slices.Contains(holdings[0].lease().Value.Packs, p) {
+			return errChanged
+		}
+		if err := i.damage.unfenced(ctx); err != nil {
+			return err
+		}
+		ctx, cancel := clock.WithTimeout(ctx, i.clock, lastingFailure+stuckPatience(p.Size))
+		defer cancel()
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		body := pack.Reassemble(pack.Layer{Pack: p, Index: index}, i.library.fetchBlocks(ctx), func(verify func([]byte) error) ([]byte, error) {
+			return i.library.read(ctx, p, indexOf(p), verify)
+		})
+		return i.library.upload(ctx, p, orGiveUp{body, giveUp})
 	})
-	err := i.library.upload(ctx, p, orGiveUp{body, giveUp})
 	if err != nil {
 		i.Log.Warn("could not put a damaged pack back from the disk", "pack", p.Key(), "error", err)
 	}

@@ -231,6 +231,9 @@ func missing(p lease.Pack) error {
 }
 
 func checkSize(p lease.Pack) error {
+	if p.IsGap() {
+		return fmt.Errorf("%w: %s stands for writes that have been given up, until the repair has ended", record.ErrDamaged, p.Key())
+	}
 	if p.IndexSize <= 0 || p.IndexSize > min(p.Size, maxIndexBytes) {
 		return fmt.Errorf("%w: the lease gives %s an impossible size", record.ErrDamaged, p.Key())
 	}

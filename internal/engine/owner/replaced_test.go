@@ -33,10 +33,11 @@ func wholeFile(size int) patch.Patch {
 }
 
 func giveUp(t *testing.T, e *Engine) {
-	h := e.table.all()[0]
-	h.takeTurn(t.Context(), forErasure)
-	defer h.endTurn()
-	succeed(0, e.eraser.compactor.compactAll(t.Context(), h, &compaction{repairs: true}))
+	loss := succeed(e.Loss(t.Context(), keyspace.Root))
+	if len(loss.Cells) > 0 || len(loss.Pasts) != 1 {
+		t.Errorf("the loss is %+v", loss)
+	}
+	succeed(0, succeed(e.BeginRepair(t.Context(), keyspace.Root, loss.Objects)).Finish(t.Context()))
 }
 
 func onlyImage(t *testing.T, e *Engine) engine.Image {

@@ -329,7 +329,7 @@ func unlessStale(l *life, read lease.Record, err error) error {
 
 // takeOver saves a range's tail while the lost node's read lease runs out, so that only the swap follows.
 func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed nodelog.Revisions, courier *courier, indexed *task, awaitNote func(*nodelog.EndedLog) error) (grant lease.Record, _ error) {
-	tail, err := t.granter.library.tailOf(current, log.Remains)
+	current, tail, err := t.granter.library.tailOf(current, log.Remains)
 	if err != nil {
 		return grant, err
 	}

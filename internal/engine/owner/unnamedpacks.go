@@ -8,7 +8,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/sparse"
-	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -16,15 +15,6 @@ import (
 
 // longestSoughtIndex bounds the work of pack.FindIndex.
 const longestSoughtIndex = 1 << 20
-
-// tailOf returns the commits of a fenced log that follow a lease's packs. It fails if the lease may be an older copy.
-func (l *library) tailOf(stored lease.Record, log *nodelog.Remains) ([]patch.Delta, error) {
-	tail, err := log.TailOf(stored)
-	if err == nil && log.PredatesRevisions() {
-		err = l.checkUnnamedPacks(stored, tail)
-	}
-	return tail, err
-}
 
 // checkUnnamedPacks fails if a pack for a revision after the lease's has a commit that neither the lease's packs nor its tail have.
 // The pack of a checkpoint or a merge whose swap never landed has none.
@@ -44,7 +34,7 @@ func (l *library) checkUnnamedPacks(stored lease.Record, tail []patch.Delta) err
 		}
 		index, err := pack.FindIndex(p, end.Data)
 		if err != nil || slices.ContainsFunc(index.Within(stored.Value.Range), func(e pack.Entry) bool { return !known[cellCommit{e.Cell, e.To}] }) {
-			return fmt.Errorf("%w: %s may be an older copy, and lack the writes in %s. Put the newest back. If no lease was put back, delete that pack",
+			return fmt.Errorf("%w: %s may be an older copy, and lack the writes in %s. Put the newest back. If no lease was put back, see `sluice fleet repair`",
 				record.ErrDamaged, lease.Key(stored.Value.Range), p.Key())
 		}
 	}

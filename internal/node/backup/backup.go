@@ -240,17 +240,26 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 	if len(p.Waiting) > 0 {
 		return b.putBackDeleted(ctx, p, terms)
 	}
-	wake, err := cellfile.FirstTimer(ctx, b.kernel.Pool, file, p.Bytes)
-	waiting, unread := cellfile.WaitingEntries(ctx, b.kernel.Pool, file, p.Bytes)
-	if err := cmp.Or(err, unread); err != nil {
-		return cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
+	o, err := ContentOf(ctx, b.kernel, p, file, terms)
+	if err != nil {
+		return err
 	}
-	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
-	o.BackupAge, o.BackupCommit, o.Waiting, o.Resumed = terms.BackupAge(time.Now()), p.Commit, waiting, terms.Resumed
 	objection := func(empty bool) error {
 		return cmp.Or(b.checkLoad(terms), overwrite.UnlessEmpty(terms.Replace)(empty))
 	}
 	return command.WhileBusy(ctx, func() error { return b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection) })
+}
+
+// ContentOf returns a backup's file as a cell's next content.
+func ContentOf(ctx context.Context, k *kernel.Live, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) (overwrite.Content, error) {
+	wake, err := cellfile.FirstTimer(ctx, k.Pool, file, p.Bytes)
+	waiting, unread := cellfile.WaitingEntries(ctx, k.Pool, file, p.Bytes)
+	if err := cmp.Or(err, unread); err != nil {
+		return overwrite.Content{}, cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
+	}
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
+	o.BackupAge, o.BackupCommit, o.Waiting, o.Resumed = terms.BackupAge(time.Now()), p.Commit, waiting, terms.Resumed
+	return o, nil
 }
 
 // checkLoad is called in the cell's turn, so no write that follows the end of the load is overwritten.

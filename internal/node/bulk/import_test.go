@@ -11,7 +11,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/launch"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func exportOf(w *World, cell string) []byte {
@@ -84,7 +83,7 @@ func TestARepeatedImportLeavesADamagedCell(t *testing.T) {
 	expectPage(t, Must(w.Bulk.Offer(t.Context(), offer)), "0+1")
 }
 
-func TestK1_10ADamagedCellThatIsReplacedStillKnowsItsFiles(t *testing.T) {
+func TestADamagedCellThatIsReplacedRefusesARepeatedImport(t *testing.T) {
 	w := NewWorld(t, Counter(nil))
 	w.Expect(w.Request("donor", "/"), "200 n=1.")
 	first := exportOf(w, "donor")
@@ -102,6 +101,5 @@ func TestK1_10ADamagedCellThatIsReplacedStillKnowsItsFiles(t *testing.T) {
 	}
 	importAll("2")
 	w.Expect(w.Request("sound", "/"), "200 n=4.")
-	got := Describe(w.Expect(w.Request("damaged", "/"), "200"))
-	testkit.KnownIssue(t, got != "200 n=4.", "the repeated import has undone its writes, and it answers %q", got)
+	w.Expect(w.Request("damaged", "/"), "200 n=4.")
 }

@@ -123,7 +123,7 @@ type outcome[T any] struct {
 
 // Attempt runs a job once. The caller has the cell's turn.
 func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) (none T, _ engine.Proof, _ error) {
-	ctx, cancel := context.WithCancelCause(context.Background())
+	ctx, cancel := context.WithCancelCause(engine.Detached(caller))
 	defer cancel(errReturned)
 	parts := &struct { // They share one allocation.
 		moved sched.Meter

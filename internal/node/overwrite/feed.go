@@ -33,7 +33,7 @@ func (w *Writer) entriesFor(c *kernel.Call, next Content) (entries []feed.Entry)
 		last = entries[len(entries)-1].Position
 	}
 	// A cell in which entries wait has a timer.
-	if (damage != nil || isBlind(c)) && c.View.Info().Wake != 0 && next.Purge == "" {
+	if next.Repairs || (damage != nil || isBlind(c)) && c.View.Info().Wake != 0 && next.Purge == "" {
 		last = feeddb.NewEpoch(last, now)
 		entries = append(entries, feed.Entry{Position: last, Kind: feed.Gap, At: now})
 	}

@@ -95,6 +95,8 @@ type Content struct {
 	BackupCommit uint64
 	// Waiting has the feed's entries that waited in the cell when its backup was made.
 	Waiting []feed.Entry
+	// Repairs says that the cell may have lost writes, and with them some of its records.
+	Repairs bool
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *answerdb.Answer
@@ -121,11 +123,19 @@ func (o Content) doubt(c *kernel.Call) error {
 		return ErrKeysLost
 	case o.Once && hidden(answerdb.Of(c.DB).HasHadFile(o.Mark)):
 		return ErrMayHaveHadFile
+	case o.Once && hasMark(c, lostMarks):
+		return errMarksLost
 	case o.Resumed && hidden(c.Recall(loadName(o.Key))):
 		return errMayBeInPlace
 	}
 	return nil
 }
+
+// lostMarks is the mark of a cell that damage has cost some of its others. No file has it.
+var lostMarks = cellops.Mark{0: 'l', 1: 'o', 2: 's', 3: 't'}
+
+var errMarksLost = command.Refuse(http.StatusConflict, errors.New(
+	"damage has cost the cell its record of files, so it may have had this one: overwrite it with `sluice cell import --replace`"))
 
 func hasMark(c *kernel.Call, mark cellops.Mark) bool {
 	has, _ := answerdb.Of(c.DB).HasHadFile(mark) // As in hasTakenEffect.
@@ -152,8 +162,13 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
 	if o.Mark != (cellops.Mark{}) {
-		b.Marks, _ = answerdb.Of(c.DB).MarksToInherit() // As in hasTakenEffect.
-		b.Marks = append(b.Marks, o.Mark[:])
+		var unread error
+		b.Marks, unread = answerdb.Of(c.DB).MarksToInherit() // As in hasTakenEffect.
+		if b.Marks = append(b.Marks, o.Mark[:]); unread != nil || isBlind(c) {
+			b.Marks = append(b.Marks, lostMarks[:])
+		}
+	} else if !deletes && (o.Repairs || !whole) {
+		b.Marks = append(b.Marks, lostMarks[:])
 	}
 	b.Entries = w.entriesFor(c, o)
 	if b.Restored = restoredTimer(c, o); b.Restored.Due != 0 {

@@ -1,0 +1,214 @@
+// Package repair carries out a node's part in `sluice fleet repair`.
+//
+// The engine says which cells have lost writes, and what is left of each. A repair overwrites each of them as the restore of a backup
+// would: with a backup's state, with its last whole one, or with nothing. So its feed hears of it, and its mail begins new runs.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/backup"
+	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/celldb/cellfile"
+	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/snapshot"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/damage"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/purge"
+)
+
+// parallelCells is how many cells of a range get their last whole states at once.
+const parallelCells = 8
+
+// errWhole leaves a cell as it is.
+var errWhole = command.Refuse(http.StatusConflict, errors.New("the cell is whole again"))
+
+// Server repairs the node's ranges.
+type Server struct {
+	kernel     *kernel.Live
+	copier     *snapshot.Copier
+	overwriter *overwrite.Writer
+	// turn has a value while a repair runs. A second one could otherwise overwrite a cell that the first has opened again.
+	turn chan struct{}
+}
+
+// NewServer returns one that has no order.
+func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer) *Server {
+	return &Server{k, copier, overwriter, make(chan struct{}, 1)}
+}
+
+// Mount serves the orders of repairs.
+func (s *Server) Mount(mux *http.ServeMux) {
+	rpc.Handle(mux, damage.RangesPath, func(context.Context, struct{}) ([]keyspace.Range, error) { return s.kernel.Engine.Damaged(), nil })
+	rpc.Handle(mux, damage.LossPath, func(ctx context.Context, span keyspace.Range) (damage.Loss, error) {
+		s.kernel.Stats.Visit()
+		loss, err := s.kernel.Engine.Loss(ctx, span)
+		return loss, forOperator(err)
+	})
+	command.MountStream(mux, damage.RepairPath, func(w http.ResponseWriter, r *http.Request) error {
+		span, terms := damage.ParseTerms(r.URL.Query())
+		loss, err := s.Repair(r.Context(), span, terms, r.Body)
+		if err != nil {
+			return forOperator(err)
+		}
+		return json.NewEncoder(w).Encode(loss)
+	})
+}
+
+// forOperator has a repair that was interrupted go to the range's next holder, since it is safe to repeat.
+func forOperator(err error) error {
+	switch {
+	case err == nil, errors.As(err, new(*rpc.Error)):
+		return err
+	case kernel.IsMoved(err), errors.Is(err, engine.ErrAgain):
+		return command.Refuse(http.StatusMisdirectedRequest, err)
+	case errors.Is(err, engine.ErrMoreDamage), kernel.IsDamage(err):
+		return command.Refuse(http.StatusConflict, err)
+	}
+	return command.ForOperator(nil, err, false)
+}
+
+// job is the repair of one range.
+type job struct {
+	*Server
+	engine.Repair
+	loss damage.Loss
+	// fromBackup has the cells that have got a backup's state.
+	fromBackup map[string]bool
+}
+
+// Repair gives up what a range has lost, and returns that. Parcels has a backup's cells, or none.
+func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.Terms, parcels io.Reader) (damage.Loss, error) {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return damage.Loss{}, context.Cause(ctx)
+	}
+	ctx = engine.ForRepair(ctx)
+	begun, err := s.kernel.Engine.BeginRepair(ctx, span, terms.Objects)
+	if err != nil {
+		return damage.Loss{}, err
+	}
+	j := &job{s, begun, begun.Loss(), map[string]bool{}}
+	err = cellops.ReadParcels(parcels, func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
+		return j.offer(ctx, p, next, terms.AsOf)
+	})
+	if err != nil {
+		return damage.Loss{}, err
+	}
+	rest, resting := errgroup.WithContext(ctx)
+	rest.SetLimit(parallelCells)
+	for _, c := range j.loss.Cells {
+		if !j.fromBackup[c.Name] {
+			rest.Go(func() error { return j.keepWhatIsLeft(resting, c.Name) })
+		}
+	}
+	if err := rest.Wait(); err != nil {
+		return damage.Loss{}, err
+	}
+	return j.outcome(), begun.Finish(ctx)
+}
+
+// wants reports whether a cell is better off with the state of a backup that began in some second.
+// One that has left no trace may have been in a lost pack. It does not come back if it has been purged since.
+func (j *job) wants(ctx context.Context, cell string, asOf int64) (bool, error) {
+	_, listed := slices.BinarySearchFunc(j.loss.Cells, cell, func(c damage.Cell, name string) int { return strings.Compare(c.Name, name) })
+	left, isLeft := j.Left(cell)
+	if !j.loss.Range.Contains(keyspace.HashOf(cell)) || !listed && !j.loss.Whole || isLeft && left.Stamped >= asOf {
+		return false, nil
+	}
+	purged, err := purge.Last(ctx, j.kernel.Engine.FleetStore(), cellops.IDOf(cell).Check)
+	return purged < asOf, err
+}
+
+func (j *job) offer(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error), asOf int64) error {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	if wanted, err := j.wants(ctx, p.Cell, asOf); !wanted || err != nil || p.Bytes == 0 {
+		return cmp.Or(err, p.Unpack(io.Discard, next))
+	}
+	file, err := j.copier.NewSpool(ctx)
+	if err == nil {
+		err = p.Unpack(file, next)
+	}
+	if err == nil {
+		err = j.putBack(ctx, p, file, asOf)
+	}
+	j.fromBackup[p.Cell] = true
+	return err
+}
+
+func (j *job) keepWhatIsLeft(ctx context.Context, cell string) error {
+	left, _ := j.Left(cell)
+	if kernel.IsEmpty(left.Info) {
+		return j.overwrite(ctx, cell, overwrite.Content{File: overwrite.NoFile()})
+	}
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	p := cellops.Parcel{Cell: cell, Commit: left.Info.Commit}
+	file, err := j.copier.NewSpool(ctx)
+	if err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(j.kernel.Engine.Open(ctx, left), 0, left.Info.Bytes))
+	}
+	if err == nil {
+		p.Bytes, err = cellfile.Shed(ctx, j.kernel.Pool, file, left.Info.Bytes)
+	}
+	if celldb.IsCorrupt(err) { // No store has done that, and `cell delete` ends it.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("cell %q: %w", cell, err)
+	}
+	return j.putBack(ctx, p, file, left.Stamped)
+}
+
+func (j *job) putBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, asOf int64) error {
+	content, err := backup.ContentOf(ctx, j.kernel, p, file, cellops.WriteTerms{AsOf: asOf})
+	if err != nil {
+		return err
+	}
+	return j.overwrite(ctx, p.Cell, content)
+}
+
+func (j *job) overwrite(ctx context.Context, cell string, content overwrite.Content) error {
+	content.Repairs = true
+	// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
+	objection := func(bool) error {
+		if !j.Awaits(cell) {
+			return errWhole
+		}
+		return nil
+	}
+	err := command.WhileBusy(ctx, func() error { return j.overwriter.Transact(ctx, j.kernel, sched.Background, cell, content, objection) })
+	if errors.Is(err, errWhole) {
+		return nil
+	}
+	return err
+}
+
+// outcome is the loss, with the cells that have come from the backup.
+func (j *job) outcome() damage.Loss {
+	loss := j.loss
+	loss.Cells = slices.DeleteFunc(slices.Clone(loss.Cells), func(c damage.Cell) bool { return j.fromBackup[c.Name] })
+	for name := range j.fromBackup {
+		loss.Cells = append(loss.Cells, damage.Cell{Name: name, FromBackup: true})
+	}
+	slices.SortFunc(loss.Cells, func(a, b damage.Cell) int { return strings.Compare(a.Name, b.Name) })
+	return loss
+}

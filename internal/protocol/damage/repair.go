@@ -1,0 +1,80 @@
+package damage
+
+import (
+	"context"
+	"io"
+	"net/url"
+	"strconv"
+	"time"
+
+	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+// The paths that a node serves.
+const (
+	RangesPath = "/damage/ranges"
+	LossPath   = "/damage/loss"
+	RepairPath = "/damage/repair"
+)
+
+// Loss is what a repair of a range gives up. It is never stored, since it names cells.
+type Loss struct {
+	Range keyspace.Range `json:"range"`
+	// Objects has the keys of the damaged packs. There are none if the range is sound.
+	Objects []string `json:"objects"`
+	// Whole says that nobody knows which cells those had. So any cell of the range may have lost writes, and some may be gone without a trace.
+	Whole bool `json:"whole,omitempty"`
+	// AllHistory says that the range's history begins afresh. Otherwise it loses only what needs those packs.
+	AllHistory bool `json:"allHistory,omitempty"`
+	// Cells has those that may lose writes, and Pasts names those that lose only some of their history. Both are in order.
+	Cells []Cell   `json:"cells,omitempty"`
+	Pasts []string `json:"pasts,omitempty"`
+}
+
+// Cell is one that a repair overwrites.
+type Cell struct {
+	Name string `json:"name"`
+	// Left is when its last whole state was written. It is zero if there is none, and the cell is then deleted.
+	Left time.Time `json:"left,omitzero"`
+	// FromBackup says that it has got a backup's state instead.
+	FromBackup bool `json:"fromBackup,omitempty"`
+}
+
+// Terms says what a repair of a range may give up.
+type Terms struct {
+	// Objects is that of the Loss which the operator has been shown. The repair is refused if any other is damaged.
+	Objects []string
+	// AsOf is the Unix second in which the backup began, if one comes with the order.
+	AsOf int64
+}
+
+// Query puts the terms in a URL.
+func (t Terms) Query() url.Values {
+	return url.Values{"object": t.Objects, "asOf": {strconv.FormatInt(t.AsOf, 10)}}
+}
+
+// ParseTerms undoes Query, and finds the range that the caller has added to it.
+func ParseTerms(query url.Values) (keyspace.Range, Terms) {
+	span, _ := strconv.ParseUint(query.Get("range"), 10, 64) // Zero is no range.
+	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
+	return keyspace.Range(span), Terms{query["object"], asOf}
+}
+
+// Ranges lists the damaged ones that a node holds.
+func Ranges(ctx context.Context, n cellops.Node) ([]keyspace.Range, error) {
+	return rpc.Call[[]keyspace.Range](ctx, n.Client, n.Addr, RangesPath, struct{}{})
+}
+
+// LossOf changes nothing.
+func LossOf(ctx context.Context, n cellops.Node, span keyspace.Range) (Loss, error) {
+	return rpc.Call[Loss](ctx, n.Client, n.Addr, LossPath, span)
+}
+
+// Repair gives up what a range has lost. Parcels has a backup's cells of the range, or none. The answer is the Loss, as JSON.
+func Repair(ctx context.Context, n cellops.Node, span keyspace.Range, terms Terms, parcels io.Reader) (io.ReadCloser, error) {
+	query := terms.Query()
+	query.Set("range", strconv.FormatUint(uint64(span), 10))
+	return n.Client.Stream(ctx, n.Addr, RepairPath+"?"+query.Encode(), parcels)
+}

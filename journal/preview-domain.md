@@ -36,7 +36,7 @@ Registrable domains come from `golang.org/x/net/publicsuffix`, whose list is as 
 ## The default
 
 `sluice up` uses `previews.localhost`. Browsers and curl take any name under `localhost` for their own machine, and `localhost` counts as a public suffix. So `bank.localhost` and `previews.localhost` are different sites.
-That needed trying: in Chromium and in curl, a cookie with `Domain=localhost` was refused from the parent and from the preview, and in Chromium from the preview's script too. The price is that no new fleet there can be named `previews`.
+That needed trying: in Chromium and in curl, a cookie with `Domain=localhost` from the parent was refused, and in Chromium so was one from the preview's script. The price is that no new fleet there can be named `previews`.
 
 ## Context files do not have it
 

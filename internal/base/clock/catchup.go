@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -46,7 +47,7 @@ func (c *Calendar) CatchUp(ctx context.Context) error {
 	}
 	for c.stepped() {
 		steps, lost := c.steps(), c.lost.Load()
-		store, err := c.storeClock(ctx)
+		store, err := c.askStore(ctx)
 		if err != nil {
 			return err
 		}
@@ -57,6 +58,27 @@ func (c *Calendar) CatchUp(ctx context.Context) error {
 		c.lost.CompareAndSwap(lost, 0)
 	}
 	return nil
+}
+
+var errLeaderSpoke = errors.New("the leader has told the time meanwhile")
+
+// askStore returns a zero Span if the store is slow, and the leader has told the time too late to have done so before a pause.
+// A node that saves through a relay can serve although it is cut off from the store.
+func (c *Calendar) askStore(ctx context.Context) (Span, error) {
+	asking, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer c.clock.AfterFunc(leaderSpeaksWithin, func() {
+		for told := c.words(); Sleep(asking, c.clock, listenEvery) == nil; {
+			if c.words() != told {
+				cancel(errLeaderSpoke)
+			}
+		}
+	})()
+	store, err := c.storeClock(asking)
+	if err != nil && errors.Is(context.Cause(asking), errLeaderSpoke) {
+		return Span{}, nil
+	}
+	return store, err
 }
 
 func (c *Calendar) settle(ctx context.Context, store Span, step time.Duration) error {

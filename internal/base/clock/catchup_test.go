@@ -219,6 +219,29 @@ func TestTimeThatAGatewaySawLostIsMadeUpAsFarAsTheStoreShowsIt(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCutOffFromTheStoreGoesByTheLeaderAfterASignOfAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := afterALeader(&stepping{origin: time.Now()}, 0)
+		node.AskStoreBy(func(ctx context.Context) (Span, error) {
+			<-ctx.Done()
+			return Span{}, ctx.Err()
+		})
+		node.Lost(time.Hour)
+		catchUp := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			return node.CatchUp(ctx)
+		}
+		if catchUp() == nil {
+			t.Error("it goes on with neither the store nor a leader")
+		}
+		defer time.AfterFunc(3*time.Second, func() { node.Follow(Reading{At: time.Now().Add(time.Hour)}) }).Stop()
+		if err := catchUp(); err != nil || time.Until(node.Now()) != time.Hour {
+			t.Errorf("with a leader, it reads %v: %v", node.Now(), err)
+		}
+	})
+}
+
 func TestANodeWaitsForATimeOnlyIfTheStoresClockHasReachedIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		store time.Duration

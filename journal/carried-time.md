@@ -59,7 +59,7 @@ A supervisor writes a small file when the time has moved by half a second agains
 
 - **A gateway's sign of lost time** used to end only a node's read lease. It now counts as a step of the node's wall clock would: the node asks the store's clock before its next transaction, and makes up as much as both show.
   Passing on only the sign, without the amount, was the first plan. The store alone would then have moved the time, and a gateway's doubt is often false.
-  Such a sign also comes with each new link from a gateway whose wall clock is wrong. In the first version a node that saved through a relay, and could not reach the store, then stopped for good. After 2 s it now takes the leader's word instead.
+  Such a sign also comes with each new link from a gateway whose wall clock is wrong. In the first version a node that saved through a relay, and could not reach the store, would then have stopped until it could. After 2 s it now takes the leader's word instead.
 - **A time is future only after a fresh reading of the store's clock** (REST11). The leader waits for two renewals of its seat, since the first may be older than the pause. A node asks the store, and waits for the leader only if the store has reached that time.
   So refusing a time that really is future takes the leader about a second.
 - `--at 10s` just after a leader's pause had the same fault, and named a moment as much too early. The command now waits while the leader is unsure of the time and its own clock differs.

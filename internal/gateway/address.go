@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -47,15 +48,23 @@ func hostName(host string) string {
 	return strings.TrimSuffix(host, ".")
 }
 
+// unknownHost is the answer to a request whose host names no fleet.
+func (g *Gateway) unknownHost() string {
+	if g.domains.Previews == "" {
+		return fmt.Sprintf("the Host header must be FLEET.%s or one of a fleet's domains; no preview is served, since the cluster file has no previewDomain", g.domains.Fleets)
+	}
+	return fmt.Sprintf("the Host header must be FLEET.%s, PREVIEW.FLEET.%s or one of a fleet's domains", g.domains.Fleets, g.domains.Previews)
+}
+
 // isOtherDomain reports whether a URL reaches a fleet, though not as a request's Host did. It may leave out the port, but another may be another server's.
-func isOtherDomain(location, host string, f *routes.Fleet, clusterDomain string) bool {
+func isOtherDomain(location, host string, f *routes.Fleet, domains address.Domains) bool {
 	_, authority, _ := strings.Cut(location, "://")
 	authority, _, _ = strings.Cut(authority, "/")
 	_, port, _ := strings.Cut(authority, ":")
 	if port != "" && !strings.HasSuffix(host, ":"+port) {
 		return false
 	}
-	name, found := address.Domains{Fleets: clusterDomain}.Name(hostName(authority))
+	name, found := domains.Name(hostName(authority))
 	return found && name == f.Name || slices.Contains(strings.Fields(f.Domains), hostName(authority))
 }
 

@@ -39,9 +39,9 @@ func TestAPreviewIsServedOnlyUnderADomainThatIsApartFromEveryFleets(t *testing.T
 		says                string
 	}{
 		"its own domain":             {"previews.test", "pr.notes.previews.test", 200, "pr.notes as"},
-		"its old address":            {"previews.test", "pr.notes.example.test", 404, "the Host header must be"},
-		"a fleet under that domain":  {"previews.test", "notes.previews.test", 404, "the Host header must be"},
-		"no domain for previews":     {"", "pr.notes.example.test", 404, "the Host header must be"},
+		"its old address":            {"previews.test", "pr.notes.example.test", 404, "PREVIEW.FLEET.previews.test"},
+		"a fleet under that domain":  {"previews.test", "notes.previews.test", 404, "PREVIEW.FLEET.previews.test"},
+		"no domain for previews":     {"", "pr.notes.example.test", 404, "no previewDomain"},
 		"one that a fleet shares in": {"previews.example.org", "pr.notes.previews.example.org", 503, "would share cookies"},
 		"that fleet":                 {"previews.example.org", "www.example.org", 200, "notes as"},
 	} {

@@ -87,7 +87,6 @@ type Gateway struct {
 	cluster  cluster.Config
 	domains  address.Domains
 	previews *previewGuard
-	domain   string
 	table    *routes.Table
 	tenants  sync.Map // From a *routes.View to its *tenant.
 	ids      *courier.IDs
@@ -128,7 +127,7 @@ func Run(ctx context.Context, c Config) error {
 	connections := connectionLimit(memory / 2 / slotBytes)
 	store := record.Store{Bucket: c.Bucket, Clock: clock.System()}
 	g := &Gateway{
-		cluster: c.Cluster, domains: c.Cluster.Domains(), domain: c.Cluster.Domains().Fleets,
+		cluster: c.Cluster, domains: c.Cluster.Domains(),
 		table: routes.Follow(life, c.Name, store, c.Cluster.Credentials(cluster.Peers), log),
 		ids:   courier.NewIDs(), log: log, doubt: c.Doubt, tracer: c.Tracer,
 		// Some connections are always left over, to be told that there is no slot.

@@ -41,7 +41,7 @@ func TestAPreviewAndItsParentShareNoCookie(t *testing.T) {
 		if got := visit(parent + "/a/show"); !strings.HasSuffix(got, "got [session1=1]") {
 			t.Errorf("the parent says %q", got)
 		}
-		if got := visit(oldAddress + "/a/show"); !strings.Contains(got, "the Host header must be") {
+		if got := visit(oldAddress + "/a/show"); !strings.Contains(got, "PREVIEW.FLEET.previews.localhost") {
 			t.Errorf("the old address says %q", got)
 		}
 	}

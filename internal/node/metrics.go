@@ -7,10 +7,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"google.golang.org/protobuf/proto"
 
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/link"
 )
+
+const releaseLabel = "release"
 
 // collector publishes the numbers that the node keeps for its reports.
 type collector struct{ node *Node }
@@ -22,7 +25,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 	n, release := c.node, c.node.Kernel.Stamp().Release
 	describe := func(name, help string, labels ...string) *prometheus.Desc {
-		return prometheus.NewDesc("sluice_node_"+name, help, labels, prometheus.Labels{"release": release})
+		return prometheus.NewDesc("sluice_node_"+name, help, labels, prometheus.Labels{releaseLabel: release})
 	}
 	put := func(kind prometheus.ValueType, name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), kind, value)
@@ -62,7 +65,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 }
 
 // withApp adds the app's metrics to the node's own. Nothing that it does can hide or change those.
-type withApp struct{ own, app prometheus.Gatherer }
+type withApp struct {
+	own, app prometheus.Gatherer
+	release  func() string
+}
 
 func (g withApp) Gather() ([]*dto.MetricFamily, error) {
 	own, err := g.own.Gather()
@@ -74,5 +80,19 @@ func (g withApp) Gather() ([]*dto.MetricFamily, error) {
 	more = slices.DeleteFunc(more, func(f *dto.MetricFamily) bool {
 		return strings.HasPrefix(f.GetName(), "sluice_") || slices.ContainsFunc(own, func(o *dto.MetricFamily) bool { return o.GetName() == f.GetName() })
 	})
-	return append(own, more...), err
+	for _, family := range more {
+		own = append(own, withRelease(family, g.release()))
+	}
+	return own, err
+}
+
+// withRelease returns a copy of a family in which each metric has that label. One that the app has set stays.
+func withRelease(family *dto.MetricFamily, release string) *dto.MetricFamily {
+	family = proto.CloneOf(family)
+	for _, m := range family.GetMetric() {
+		if !slices.ContainsFunc(m.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == releaseLabel }) {
+			m.Label = append(m.Label, &dto.LabelPair{Name: new(releaseLabel), Value: &release})
+		}
+	}
+	return family
 }

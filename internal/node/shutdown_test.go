@@ -19,6 +19,8 @@ func TestAppsMetricsCannotHideTheNodes(t *testing.T) {
 	count := len(Must(own.Gather()))
 	if all := Must(node.WithApp(own, App{Metrics: apps}).Gather()); len(all) != count+1 || all[count].GetName() != "orders_total" {
 		t.Errorf("the node's %d became %d", count, len(all))
+	} else if labels := all[count].GetMetric()[0].GetLabel(); len(labels) != 1 || labels[0].GetName() != "release" || labels[0].GetValue() != "7" {
+		t.Errorf("the app's has the labels %v", labels)
 	}
 	broken := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { panic("oh") })
 	if all := Must(node.WithApp(own, App{Metrics: broken}).Gather()); len(all) != count {

@@ -197,7 +197,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Reads run side by side](reads-on-snapshots.md) |  |
 | [Questions between cells](questions.md) |  |
 | [The feed](the-feed.md) |  |
-| [Values in memory](memos.md) |  |
+| [Values in memory](memos.md) | [memos and savepoints](memos-and-savepoints.md) |
+| [Rules for memos and savepoints, in place of guesses](memos-and-savepoints.md) |  |
+| [Work that is lost after its handler has returned](work-lost-after-a-handler.md) |  |
 | [Migrations that can be trusted](migrations.md) |  |
 | [A read does not wait for its migration](reads-and-migrations.md) |  |
 | [What a backfill costs](cost-of-a-backfill.md) |  |
@@ -222,6 +224,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One seam between the node and the app](runtime-seam.md) |  |
 | [Apps in TypeScript run in guests](guests.md) |  |
 | [One handler must not stall a guest's other cells](guests-that-stall.md) |  |
+| [An answer that never ends](answers-that-never-end.md) |  |
 | [What a request costs in TypeScript](cost-of-typescript.md) |  |
 | [A client for browsers, and an editor on Yjs](client-and-pad.md) |  |
 

@@ -1,5 +1,7 @@
 # A memo that a join had loaded kept undone rows
 
+[Rules](memos-and-savepoints.md) have since replaced what follows, and closed what it leaves open.
+
 **Found by** an independent tester of recent fixes (a model).
 
 **How it showed.** A memo was loaded by `JOIN ... USING` inside a savepoint. After `ROLLBACK TO`, `Memo` still counted the undone row, and the handler saved that. So it was with `fts5vocab`, and in 0.4.0.

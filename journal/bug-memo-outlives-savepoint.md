@@ -1,5 +1,7 @@
 # A memo kept what a savepoint's rollback undid
 
+[Rules](memos-and-savepoints.md) have since replaced what follows, and closed what it leaves open.
+
 **Found by** an independent tester of admitted limits (a model).
 
 **How it showed.** A handler changed a row and its memo, or merely loaded the memo, inside a savepoint that it rolled back. The row had 100, the next request was told -400, and a deposit of 1000 saved 600.

@@ -1,5 +1,7 @@
 # Three more faults of TypeScript's memos
 
+[Rules](memos-and-savepoints.md) have since replaced what follows, and closed what it leaves open.
+
 **Found by** an independent tester of the memos' fixes (a model), on real processes. Version 0.4.0 has all three. All are open, and no fix was built: they were found last, and each of the
 [earlier changes to memos](bug-memo-outlives-savepoint.md) had needed several rounds of testing.
 

@@ -1,5 +1,7 @@
 # Overlapping transactions in TypeScript lost half a write
 
+[Rules](memos-and-savepoints.md) have since replaced what follows, and closed what it leaves open.
+
 **Found by** an independent tester of TypeScript apps (a model).
 
 **How it showed.** Two of Drizzle's transactions ran under `Promise.allSettled`, and the later failed first. The earlier was reported as done, and half of it was saved.

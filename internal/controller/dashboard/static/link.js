@@ -3,8 +3,8 @@
 export const place = () => new URLSearchParams(location.hash.slice(1));
 
 // The link's fragment, which a browser sends to no server, has the token and its role, the controllers' addresses and the
-// pattern of fleets' URLs. They are kept only together, so no other link can say where this token may go.
-const linkKeys = ["token", "role", "controllers", "fleets"];
+// patterns of fleets' and previews' URLs. They are kept only together, so no other link can say where this token may go.
+const linkKeys = ["token", "role", "controllers", "fleets", "previews"];
 export const link = () => new URLSearchParams(sessionStorage.getItem("link") ?? "");
 
 // These are what the tab has stored of its orders, and of the fleet that it last showed.

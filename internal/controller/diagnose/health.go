@@ -50,7 +50,7 @@ func (d *Fleet) failingWork() []string {
 	if last == nil {
 		return nil
 	}
-	return []string{fmt.Sprintf("a timer, mail or task failed %s ago on %s, and may be waiting to be tried again: see `sluice logs`",
+	return []string{fmt.Sprintf("a timer, mail or task failed %s ago on %s, and may be waiting to be tried again, or work was lost there after its handler had returned: see `sluice logs`",
 		d.Since(last.WorkFailed).Round(time.Second), last.Name)}
 }
 

@@ -92,6 +92,36 @@ func TestAMigrationMustSayWhereItEnds(t *testing.T) {
 	wantAnswer(t, c, get("/ada/notes"), http.StatusOK, "KEPT")
 }
 
+// --force stands in for Sluice 0.4.0, which took the second migration without a word.
+func TestMigrationsThatSharedATemporaryTableAcrossReleasesAreSettledByTheNextProgram(t *testing.T) {
+	t.Parallel()
+	const (
+		count = `CREATE TABLE IF NOT EXISTS log (n); CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1); INSERT INTO log SELECT n FROM stash;`
+		next  = "/* next */"
+		line  = `DROP TABLE IF EXISTS temp."stash";`
+	)
+	c := testcluster.Start(t, rig.Options{Hosts: 1})
+	c.Apply("name: notes\nrollout: {watch: 0s}")
+	wantRows := func(cell, rows string) {
+		t.Helper()
+		wantAnswer(t, c, post("/"+cell+"/notes", "text", nil), http.StatusCreated, "")
+		if got := c.Run("cell", "query", fleet, cell, "SELECT count(*) || ' in all' FROM log"); !strings.Contains(got, rows+" in all") {
+			t.Errorf("%s has %s, want %s", cell, got, rows)
+		}
+	}
+	c.Run("deploy", fleet, notesWith(t, count), "--wait")
+	wantRows("old", "1")
+	c.Run("deploy", fleet, notesWith(t, count+next+count), "--force", "--wait")
+	c.Run("env", "set", fleet, "A=1", "--wait")
+	wantRows("old", "2")
+	wantRows("unlucky", "3")
+
+	wantRefusal(t, c, line, "deploy", fleet, notesWith(t, count+next+count+" "), "--wait")
+	c.Run("deploy", fleet, notesWith(t, count+next+line+count), "--wait")
+	wantRows("new", "2")
+	c.Run("rollback", fleet, "--wait")
+}
+
 func TestAPreviewsMigrationsMustAgree(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, rig.Options{Hosts: 1})

@@ -92,8 +92,8 @@ func TestAStoppedClusterIsUpgraded(t *testing.T) {
 	}
 }
 
-// upgrade takes the steps that docs/upgrading.md gives for a change of protocol, once every role has stopped.
-func (s *site) upgrade() {
+// startThisBuild starts every role, once all have stopped, and ends the old nodes.
+func (s *site) startThisBuild() {
 	s.Rig.Sluice = testcluster.Sluice(s.t)
 	for _, m := range s.Machines {
 		m.Sluice = s.Rig.Sluice
@@ -103,6 +103,11 @@ func (s *site) upgrade() {
 		host.End(testcluster.StopHost)
 		s.Join(host)
 	}
+}
+
+// upgrade takes the steps that docs/upgrading.md gives for a change of protocol, once every role has stopped.
+func (s *site) upgrade() {
+	s.startThisBuild()
 	if history := s.Run("rollout", "history", stuck); !strings.Contains(history, "Bad") {
 		s.t.Errorf("the verdict is gone from the history:\n%s", history)
 	}

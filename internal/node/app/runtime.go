@@ -34,6 +34,8 @@ type Manifest struct {
 	Kinds Kind
 	// NamesPages says that the app gives every page its Content-Type, so that an answer without one is none.
 	NamesPages bool
+	// BindsTimes says that the app can give a statement a time.Time, which the node then stores in the cell's form.
+	BindsTimes bool
 }
 
 // Has reports whether the app takes events of a kind.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 func TestAMigrationLeavesNothingInTheConnection(t *testing.T) {
@@ -69,8 +69,7 @@ func TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft(t *testing.T)
 	}
 }
 
-// A release that brings the second migration is refused, but one of 0.4.0 was not.
-func TestDATA26MigrationsThatRanApartGiveANewCellTheSameRows(t *testing.T) {
+func TestTheLineThatARefusalPrintsGivesANewCellTheRowsOfOneThatRanMigrationsApart(t *testing.T) {
 	const count = `CREATE TABLE IF NOT EXISTS log (n); CREATE TEMP TABLE IF NOT EXISTS stash (n); INSERT INTO stash VALUES (1); INSERT INTO log SELECT n FROM stash`
 	const query = `SELECT count(*) AS n FROM log`
 	p, old, fresh := newPool(t), cell{migrations: []string{count}}, cell{migrations: []string{count, count}}
@@ -79,5 +78,9 @@ func TestDATA26MigrationsThatRanApartGiveANewCellTheSameRows(t *testing.T) {
 	if got := old.run(p, query); got != "[n][2]" {
 		t.Fatalf("got %s", got)
 	}
-	testkit.KnownIssue(t, fresh.run(p, query) != "[n][2]", "a new cell has a row more than one that ran the migrations apart")
+	_, list, _ := migration.Read(fresh.migrations)
+	fresh.migrations = []string{count, list.Flaws[0].Drops + count}
+	if got := fresh.run(p, query); got != "[n][2]" {
+		t.Errorf("a new cell has %s", got)
+	}
 }

@@ -184,11 +184,18 @@ func TestAnotherProgramsFileGetsTheFormOfANewCell(t *testing.T) {
 	}
 }
 
-func TestK2_6TimesSortInAnOlderFleet(t *testing.T) {
-	c, order := cell{migrations: events}, ""
-	c.asApp(t, newPool(t), func(tx *sql.Tx) {
-		testkit.Must(tx.Exec(`INSERT INTO events VALUES (?), (?)`, noon.Truncate(time.Second).UTC(), noon.UTC()))
-		testkit.Must(0, tx.QueryRow(`SELECT group_concat(rowid ORDER BY at) FROM events`).Scan(&order))
+func TestTheConversionsThatARefusalPrintsMakeOldTimesSort(t *testing.T) {
+	p, c := newPool(t), cell{migrations: events}
+	first, second, third := noon.Truncate(time.Second).In(time.FixedZone("", 7200)), noon.UTC(), noon.Add(time.Hour).UTC()
+	c.asApp(t, p, func(tx *sql.Tx) { testkit.Must(tx.Exec(`INSERT INTO events VALUES (?), (?)`, first, third)) })
+	c.migrations = append(events[:1:1], `PRAGMA sluice_times = fixed;`+testkit.Must(p.TimeConversions(t.Context(), events)))
+	c.asApp(t, p, func(tx *sql.Tx) {
+		testkit.Must(tx.Exec(`INSERT INTO events VALUES (?)`, second))
+		var order string
+		var earliest time.Time
+		testkit.Must(0, tx.QueryRow(`SELECT at, (SELECT group_concat(rowid ORDER BY at) FROM events) FROM events WHERE at = ?`, first).Scan(&earliest, &order))
+		if order != "1,3,2" || !earliest.Equal(first) {
+			t.Errorf("the times sort as %s, and the first is read as %v", order, earliest)
+		}
 	})
-	testkit.KnownIssue(t, order != "1,2", "two rising times sort as %s", order)
 }

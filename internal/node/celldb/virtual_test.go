@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"sluice.dev/sluice/internal/testkit"
 )
 
 var searchable = []string{`
@@ -181,7 +179,7 @@ func TestFirstParameterAgreesWithSQLite(t *testing.T) {
 }
 
 // The cell is as 0.1.0 left one: its index lacks a row's words, and its stamp the mark.
-func TestK2_19AnIndexThatWasCorruptedIsMended(t *testing.T) {
+func TestAMigrationRebuildsAnIndexThatWasCorrupted(t *testing.T) {
 	p := newPool(t)
 	c := cell{migrations: []string{`CREATE TABLE notes (text); INSERT INTO notes VALUES ('hello');
 		CREATE VIRTUAL TABLE search USING fts5(text, content=notes); INSERT INTO search (rowid, text) VALUES (1, 'another')`}}
@@ -189,9 +187,9 @@ func TestK2_19AnIndexThatWasCorruptedIsMended(t *testing.T) {
 	h := (*header)(c.file)
 	h.setStamp(stamp{h.stamp().features &^ virtualTables, fingerprint{1}})
 	const search = `SELECT count(*) AS n FROM search('hello')`
-	found := c.run(p, search)
-	if c.run(p, `INSERT INTO search (search) VALUES ('rebuild')`); c.run(p, search) != "[n][1]" {
-		t.Fatal("a rebuild does not mend the index")
+	before := c.run(p, search)
+	c.migrations = append(c.migrations, `INSERT INTO search (search) VALUES ('rebuild')`)
+	if after := c.run(p, search); before != "[n][0]" || after != "[n][1]" {
+		t.Errorf("a search for the one row finds %s, and then %s", before, after)
 	}
-	testkit.KnownIssue(t, found != "[n][1]", "a search for the one row finds %s", found)
 }

@@ -51,7 +51,7 @@ func (a App) Validate() error {
 
 // Manifest implements app.Runtime.
 func (a App) Manifest() app.Manifest {
-	m := app.Manifest{Migrations: a.Migrations, Kinds: app.OnRequest | app.OnTask | app.OnTransact}
+	m := app.Manifest{Migrations: a.Migrations, BindsTimes: true, Kinds: app.OnRequest | app.OnTask | app.OnTransact}
 	for kind, has := range map[app.Kind]bool{
 		app.OnAdmit: a.Admit != nil, app.OnReadOnly: a.ReadOnly != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
 		app.OnTimer: a.OnTimer != nil, app.OnMail: a.OnMail != nil, app.OnResult: a.OnResult != nil, app.OnProgress: a.OnProgress != nil,

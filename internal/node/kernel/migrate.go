@@ -89,10 +89,17 @@ func (k *Live) describeMigrations(list migration.List) {
 	go func() {
 		ctx, cancel := context.WithTimeout(k.Context(), k.HandlerTime())
 		defer cancel()
-		schemas := k.Pool.Schemas(ctx, scripts)
+		list.Schemas, list.Flaws, list.Tried = k.Pool.Schemas(ctx, scripts), slices.Clone(list.Flaws), true
+		for i, flaw := range list.Flaws {
+			apart := append(slices.Clone(scripts[:flaw.Number-1]), flaw.Drops+scripts[flaw.Number-1])
+			list.Flaws[i].Needs = len(k.Pool.Schemas(ctx, apart)) < flaw.Number
+		}
+		if list.LeavesTimes {
+			list.Conversions, _ = k.Pool.TimeConversions(ctx, k.App.Migrations) // The rehearsal reports a migration that fails.
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.known.Schemas, m.known.Tried = schemas, true
+		m.known.List = list
 	}()
 }
 

@@ -42,6 +42,7 @@ func NewProgram(runtime app.Runtime, config launch.Config, calendar *clock.Calen
 		return nil, list, err
 	}
 	manifest.Migrations = scripts
+	list.LeavesTimes = manifest.BindsTimes && !config.FixedTimes && !migration.ChoosesTimes(scripts)
 	limits := config.Limits
 	pool, err := celldb.NewPool(celldb.Limits{
 		CellBytes: limits.CellBytes,

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
-	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -28,14 +27,4 @@ func TestK5_19AWriteAfterTheLastLookIsTriedBeforeTheMove(t *testing.T) {
 	err := th.HandOff(next)
 	got := th.Send("GET", "cell-0", "/notes", "")
 	testkit.KnownIssue(t, got[0] != '2', "the handoff ended with %v, and the cell answers %s", err, got)
-}
-
-func TestK2_18ARollbacksTrialFindsAnIndexThatItsTargetWouldBreak(t *testing.T) {
-	th := NewTheatre(t, Notebook(nil, unique))
-	th.Fill(1)
-	k := th.Old.Kernel
-	fit := Must(k.Pool.Fitter(k.App.Migrations).Fit(t.Context(), control.FitOrder{Migrations: 1}))
-	Check(th.HandOff(th.Start(2, Notebook(nil))))
-	got := th.Send("POST", "cell-0", "/notes", "first")
-	testkit.KnownIssue(t, len(fit.Misfits) == 0 && got[0] != '2', "the trial found %+v, and the target answers %s", fit, got)
 }

@@ -9,6 +9,9 @@ type Flaw struct {
 	Why    string `json:"why"`
 	// Since is the number of an earlier migration, if it is a flaw only once cells may have run that one.
 	Since int `json:"since,omitempty"`
+	// Drops has the statements to begin it with. Once the list is tried, Needs says that it would fail after those, so that no cell has run it without the objects.
+	Drops string `json:"drops,omitempty"`
+	Needs bool   `json:"needs,omitempty"`
 }
 
 func (f Flaw) String() string { return fmt.Sprintf("migration %d: %.1000s", f.Number, f.Why) }
@@ -28,6 +31,11 @@ func (l Ledger) mayRunApart(f Flaw) bool {
 	if f.Since < 1 || f.Since >= f.Number || f.Number > len(l) {
 		return f.Since <= len(l)
 	}
+	return l.ranApart(f.Since, f.Number)
+}
+
+// ranApart reports whether two releases have brought two of the ledger's migrations, which count from 1.
+func (l Ledger) ranApart(earlier, later int) bool {
 	brought := l.AsBrought()
-	return brought[f.Since-1].Release != brought[f.Number-1].Release
+	return brought[earlier-1].Release != brought[later-1].Release
 }

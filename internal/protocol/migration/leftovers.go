@@ -37,13 +37,18 @@ func (left leftovers) through(number int, script string) (_ leftovers, flaws []F
 		first = min(first, l.from)
 		drops += fmt.Sprintf(` DROP %s IF EXISTS temp."%s";`, strings.ToUpper(l.kind), l.name)
 	}
-	return left, []Flaw{{Number: number, Since: first, Why: fmt.Sprintf(
+	return left, []Flaw{{Number: number, Since: first, Drops: drops[1:], Why: fmt.Sprintf(
 		"it can find a TEMP object of migration %d, but only in cells that run both at once, so cells would differ: begin it with `%s`", first, drops[1:])}}
+}
+
+// isDroppedBy reports whether a statement drops the object, and does nothing in a cell that lacks it.
+func (l leftover) isDroppedBy(a action) bool {
+	return a.verb == "drop" && a.on == l.object && a.temporary && slices.Contains(a.words, "exists")
 }
 
 func (l leftover) matters(a action) bool {
 	switch {
-	case a.verb == "drop" && a.on == l.object && a.temporary && slices.Contains(a.words, "exists"):
+	case l.isDroppedBy(a):
 		return false
 	case l.kind == "trigger" && a.writesRows():
 		return true

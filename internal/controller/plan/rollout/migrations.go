@@ -39,7 +39,7 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	rejected := next.Verdict(f.Newest.Number) != ""
 	overruled := f.Newest.Forced || next.Rollout.Refused && !rejected
 	switch objection, settled := Objection(f, next.Migrations, f.Newest, a.list); {
-	case !a.unsaved, f.Newest.SkipsStops():
+	case !a.unsaved && objection == "" && settled, f.Newest.SkipsStops():
 	case overruled && (a.list.Tried || objection == "" && settled):
 	case objection != "" && !overruled:
 		a.withheld = migrationsRefused{objection}
@@ -60,7 +60,31 @@ func Objection(f *diagnose.Fleet, ledger migration.Ledger, release fleet.Release
 	if objection == "" && mayHaveData {
 		objection = ledger.Unended(list)
 	}
+	if objection == "" && settled && mayHaveData && isNewProgram(f, release) {
+		objection, settled = oldDamage(f, ledger, list)
+	}
 	return objection, settled || objection != ""
+}
+
+// isNewProgram is false for a rollback, and for a program that has cells, as when only its settings change.
+func isNewProgram(f *diagnose.Fleet, release fleet.Release) bool {
+	hasCells := func(other fleet.Release) bool {
+		holds := other.Number == f.Record.Progress.LastCompleted() || f.Holders.Any(func(h *node) bool { return h.Release == other.Number })
+		return other.Digest == release.Digest && holds
+	}
+	return release.RollbackTo == 0 && !slices.ContainsFunc(f.Record.Releases, hasCells)
+}
+
+// oldDamage says what a new program must settle, of that which earlier versions of Sluice have left in its fleet.
+func oldDamage(f *diagnose.Fleet, ledger migration.Ledger, list migration.List) (objection string, settled bool) {
+	if objection, settled = ledger.ApartObjection(list); objection != "" || !settled {
+		return objection, settled
+	}
+	// A fleet that is down, as after the upgrade of a stopped cluster, is not kept so for an app that shows no sign of storing times.
+	if list.Tried && list.Conversions == "" && !f.Holders.Any((*node).Serving) {
+		return "", true
+	}
+	return list.TimesObjection()
 }
 
 // wayPast says how to deploy migrations that disagree with those applied.

@@ -21,6 +21,17 @@ The record already has a digest of each migration's schema, which would need no 
 An independent tester of this fix (a model) cut two hosts off from each other in a staged rollout. Half of 100 sound files that were ahead then waited, as for a cell without a node, and still did after 480 s.
 Before the fix they took a second, unchecked. The wait was kept, since the check's outcome is unknown meanwhile.
 
-**What is left (DATA42).** The file is taken unchecked if no node with its migrations answers the leader: after a rollback, or just after all of the new release's nodes were killed, which I saw.
-So it is in a preview, and if either program was built with 0.4.0. Only the program has the migrations' text, so the leader would have to start a node for the import, or the record keep every schema. Neither was built.
-`TestDATA42AFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback` shows it.
+**A file that nobody could check was still taken (DATA42):** after a rollback, just after all of the new release's nodes were killed, and in a preview. Unknown passed for fine.
+
+| option | verdict |
+| --- | --- |
+| Refuse it | A prototype did. It also refused sound exports after a rollback, and would refuse sound files whenever the new release's nodes restart. |
+| Start a node for the import, or keep every schema in the record | The program may be the one that crashes, and every step rewrites the record. |
+| Go by the ledger's digest, then ask a node, and otherwise wait or refuse | Chosen. |
+
+The digest cannot refuse, since a sound file may spell a table differently. But it can accept, and it needs no call, so an export of the new release no longer waits for another host.
+If no node can be asked, the import waits while a program that has the migration is rolling out with no verdict. Otherwise it is refused, and `--force` takes it.
+
+**Cost.** After a rollback, a sound file that is spelled differently, or has a table that a handler made, needs `--force`. So does one whose migration has come back in another program, while all of that program's nodes are down.
+
+**Tests.** `TestAFileThatIsAheadOfItsCellsReleaseIsCheckedAfterARollback`, `TestAFileThatCannotBeCheckedWaitsOnlyForAReleaseThatIsRollingOut` and `TestExportOfANewerSchemaGoesOnlyIntoAFleetThatHasHadIt`. `TestPromises` passed.

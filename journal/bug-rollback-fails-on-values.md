@@ -1,6 +1,6 @@
 # K2.18: A rollback's trial passes a target that fails only on values
 
-It is open, and `TestK2_18ARollbacksTrialFindsAnIndexThatItsTargetWouldBreak` shows it. These fixes were weighed.
+It has no fix, and is a limit in `docs/rollbacks.md`. These were weighed.
 
 | option | why not |
 | --- | --- |
@@ -10,3 +10,6 @@ It is open, and `TestK2_18ARollbacksTrialFindsAnIndexThatItsTargetWouldBreak` sh
 **A fix that was left out.** I built the first option for `UNIQUE` indexes, and the test then passed. But it also refused a target that went on to serve a write of a new value, with 200.
 And the release that was being left failed on the repeated value just as the target does, with 500. So that refusal kept the bad release, and spared no request.
 Whether a target fails depends on values that users have not sent yet, so a trial can only refuse some sound rollbacks or pass some that fail.
+
+**The proof.** Take two fleets with the same programs, cells and past traffic. After the rollback, the users of one send only new values, and those of the other repeat one. The trial sees the same in both, so it is wrong for one of them.
+Passing is the harmless error: the constraint stays in the cell, so the write fails whole and nothing wrong is saved. The verdict on the rollback then shows the failures.

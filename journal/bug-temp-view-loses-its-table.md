@@ -18,8 +18,17 @@ That stops no node, and the remedy is a line in the new migration, which no cell
 
 A tester of this (a model) found that it refused the repair of a failed migration which shared a table with its own release, and took `DROP TABLE main.t` for the end of `temp.t`. Both are mended.
 
-**Left.** Two such migrations that 0.4.0 took in two releases still give a new cell other rows than an old one. An exact rule would end the objects at each release's boundary.
-Only the ledger knows those, and a node migrates cells in trials before the ledger has admitted it. That was not built. A release that has only the first of two migrations that came together is not refused either.
+**Migrations that 0.4.0 took in two releases (DATA26).** They still gave a new cell other rows than an old one. An exact rule at run time would end the objects at each release's boundary.
+Only the ledger knows those, and a node migrates cells in trials before the ledger has admitted it. So the author settles it once: the next new program is refused until the later migration begins with the `DROP`.
+
+That edits a migration which cells have run. The node reports the digest of the script without its leading drops, and the ledger admits the edit if that is the script it has, and the two migrations came in different releases.
+To the cells that ran them apart the drop does nothing. The old script is not displaced, so a rollback passes. If both came in one release, every cell has found the object, and the edit is refused.
+
+A migration that fails without the object would be refused with the line and without it. But no cell can have run that one apart. So the node tries each such script with its line on an empty database, and one that fails there is left alone.
+
+**What no fix can mend.** Cells that already differ hold rows that their users have seen and built on. Nothing records which way a cell went once its history has expired.
+A release that has only the first of two migrations that came together is not refused, since a rollback must pass.
 
 **Tests.** `TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft` and `TestANewMigrationIsRefusedIfOnlySomeCellsWouldHaveATemporaryObjectForIt`.
-`TestAMigrationLeavesNothingInTheConnection` now begins its scripts with the remedy, since its list would be refused without. `TestDATA26MigrationsThatRanApartGiveANewCellTheSameRows` shows what is left.
+`TestAMigrationLeavesNothingInTheConnection` now begins its scripts with the remedy, since its list would be refused without.
+`TestMigrationsThatRanApartAreMendedInPlace` and `TestMigrationsThatSharedATemporaryTableAcrossReleasesAreSettledByTheNextProgram` show the edit.

@@ -40,6 +40,14 @@ So an export with no such text takes its fleet's form, and any other is refused 
 
 **A wrong idea.** Reading any text of the fixed form as a time would have kept `max(at)` scannable into a `time.Time`. But `database/sql` drops trailing zeros when it makes a string of a time, so a user's text of that form would have been changed.
 
-**Left (K2.6).** For the reasons in the first table, and since only its author knows which texts are times, an older fleet is not moved unasked. `TestK2_6TimesSortInAnOlderFleet` shows it.
+**An older fleet is moved at its next program (K2.6).** Only its author knows which texts are times, so Sluice cannot move it unasked. But nothing made the author move it, and its times sorted wrongly for good.
+Now the leader refuses a new Go program there until a migration sets the form, and prints that migration. TypeScript binds no times, so it is not asked. A rollback, a change of settings and a running node are never refused.
 
-**Tests.** Those in `internal/node/celldb/times_test.go`, and `TestANewFleetStoresTimesThatSort` in `test/e2e`.
+| option | verdict |
+| --- | --- |
+| Print only the pragma | Old rows would stay in the other form, so `at = ?` would miss them. The node tries the migrations on an empty database, and the refusal has an `UPDATE` for each column of a time's type. |
+| Convert every value of those columns | A default of `CURRENT_TIMESTAMP` goes on writing SQLite's form, and would no longer sort among its own earlier values. Only texts with a `T` are converted. |
+| Delete the `given` form, as first planned | A backup of an older fleet, a forced deploy and an app that chose `given` under 0.5.0 all still have such cells, and their rows must stay readable. It is a few lines, so it stays. |
+| Refuse every new program | After the upgrade of a stopped cluster, every old fleet would stay down until its app was edited, also one that has never stored a time. So a fleet that is down takes a program with no column of a time's type, and asks at the next. |
+
+**Tests.** Those in `internal/node/celldb/times_test.go`, and `TestANewFleetStoresTimesThatSort` in `test/e2e`. `TestAFleetWithTheOlderFormOfTimesIsMovedAtItsNextProgram` in `test/upgrade` begins with a real cluster of 0.3.0, and deploys the text that the refusal prints.

@@ -14,7 +14,7 @@ so this also mends cells in which [a late call](bug-late-call.md) left a table t
 Raising the stamp's format would have been simpler, but fa2ef7c then refuses the cell, and a rollback must work.
 
 **Not mended.** An index that has been corrupted stays so until `INSERT INTO t(t) VALUES ('rebuild')` (K2.19). Sluice cannot safely run that unasked. An index without content has nothing to be rebuilt from.
-One with external content may leave out rows on purpose, such as private ones, and then looks just as a corrupted one does. `TestK2_19AnIndexThatWasCorruptedIsMended` shows it.
+One with external content may leave out rows on purpose, such as private ones, and then looks just as a corrupted one does. The two can have the same bytes, so no check can tell them apart. The cause is gone, and the rebuild is a step of the upgrade: `TestAMigrationRebuildsAnIndexThatWasCorrupted` takes it.
 
 **Cost.** One scan of `sqlite_schema` each time that a connection has to parse it anyway.
 

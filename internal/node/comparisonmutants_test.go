@@ -7,6 +7,7 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"a stale cache is no difference", "all[0].Met &&", "false &&", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
 		{"a write that now does nothing is no trial", "s.isOld() && old.Wrote == nil", "false", "TestAnInheritedWriteThatTheOldReleaseNoLongerDoesLeavesItsRouteUntested"},
 		{"a sample that differed is tried again", "owed := !d.cleared", "owed := false && !d.cleared", "TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace"},
+		{"a trial does not wait for retries", "calls.endAfterCall(ctx)", "context.WithCancel(ctx)", "TestAnEventThatWaitsToRepeatACallEndsItsTrialAndWhatItSentIsCompared"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
 		{"a seed is no difference", "c.Fixed > 0", "false", "TestAHashWithARandomSeedIsNoDifference"},
 		{"choices that a process makes once are not steady values", "c.oldValues != 0", "false", "TestAListThatEachProcessChoosesAtItsStartIsNoDifference"},

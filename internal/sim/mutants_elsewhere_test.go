@@ -37,6 +37,11 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"a fleet that has lost its samples is not a quiet one", "!tooMuch &&", "false &&"}, "controller/plan/comparison", "TestAFleetThatHasLostItsSamplesIsNotTakenForOneWithoutUsers"},
 		{removal{"a shape whose trial showed nothing is unfinished", "e.missed(s)", "e[:0].missed(s)"}, "controller/plan/comparison", "TestAShapeWhoseTrialShowedNothingHoldsItsRouteUntilItHasHadAnother"},
 		{removal{"a release that gets cells during a try is compared too", "n != nil &&", "false &&"}, "controller/plan/comparison", "TestAReleaseWhoseCellsAreOnTheirWayIsComparedToo"},
+		{removal{"a stored sample that has not run is unfinished", "t.unrun(s, e)", "t.unrun(s, e)[:0]"}, "controller/plan/comparison", "TestAStoredShapeThatHasNotRunHoldsTheReleaseThoughItsRouteHas"},
+		{removal{"a route of whose writes none has counted is unfinished", "e.untested()", "e[:0].untested()"}, "controller/plan/comparison", "TestARouteIsUntestedUntilOneOfItsWritesCounts"},
+		{removal{"no comparison begins without the stored samples", "s.Sealing.SamplesUnread", "false"}, "controller/plan/comparison", "TestNoComparisonBeginsBeforeTheIndexIsRead"},
+		{removal{"a release that lacked samples is compared again", "saved &&", "false &&"}, "controller/plan/comparison", "TestAReleaseThatLackedSamplesIsComparedAgainOnceRequestsHaveCome"},
+		{removal{"no sample of a cell is stored during its purge", "s.Touches(b.purging)", "false"}, "controller/samplebook", "TestAPurgeRemovesEachSampleWithSomethingOfItsCellHoweverLateThatLands"},
 		{removal{"a doubt is unfinished", "Doubts()...", "Doubts()[:0]..."}, "controller/plan/comparison", "TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds"},
 	} {
 		cases = append(cases, mutant.Case{Removal: mutant.Removal{Safeguard: m.safeguard, Old: m.with, New: m.without}, Package: "../" + m.pkg, Test: m.test})

@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sealed"
+	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
@@ -187,5 +188,23 @@ func TestAMigrationThatDifferedIsTriedOnThatCellAgainAsItIsNow(t *testing.T) {
 	}
 	if th.Must(http.MethodPut, "ada", "/", `DELETE FROM t`); differs() {
 		t.Error("a row that has gone was missed")
+	}
+}
+
+func TestAnEventThatWaitsToRepeatACallEndsItsTrialAndWhatItSentIsCompared(t *testing.T) {
+	charging := func(cents int) App {
+		return answering(func(r *http.Request) string {
+			call := Must(http.NewRequestWithContext(r.Context(), http.MethodPost, "http://localhost/charges", strings.NewReader(fmt.Sprintf(`{"cents":%d}`, cents))))
+			if answer, err := unconnected.Do(call); err == nil {
+				answer.Body.Close()
+			}
+			<-r.Context().Done() // Its pause before the next attempt outlasts any trial.
+			return ""
+		})
+	}
+	th := withOneSample(t, answering(saying("")))
+	found := await(th, lastMoments(th, charging(500), charging(5)), ended)
+	if !slices.Equal(spots(found), []string{"PUT /: call.body.cents: value"}) || !slices.Equal(found.Findings.Gaps(), []compare.Gap{{Route: "PUT /", Why: compare.NeedsNetwork}}) {
+		t.Errorf("it has found %q, with the gaps %v", spots(found), found.Findings.Gaps())
 	}
 }

@@ -3,18 +3,27 @@ package sealed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // maxCalls bounds what one trial notes.
 const maxCalls = 8
+
+// An event has afterCall from its first call on. One that does without the answer, as after a tracer's call, is compared to its end.
+// One that waits to call again would only fail later.
+const afterCall = 100 * time.Millisecond
+
+var errUnanswered = errors.New("its call has had no answer")
 
 // Apps clone the default transport as they start, so this cannot wait for Serve.
 func init() {
@@ -35,6 +44,9 @@ func WatchDefaultTransport() {
 		if o := cmp.Or(own, present.Load()); o != nil {
 			o.note(r)
 		}
+		if own != nil {
+			own.setOwnCall()
+		}
 		return http.ProxyFromEnvironment(r)
 	}
 }
@@ -44,6 +56,9 @@ type outbound struct {
 	// called ends at the first call of any method.
 	called    context.Context
 	setCalled context.CancelFunc
+	// ownCall ends at the first that is known to be the event's, and not made in the background.
+	ownCall    context.Context
+	setOwnCall context.CancelFunc
 	// withheld says that a call has failed before it reached the supervisor, which counts all others.
 	withheld atomic.Bool
 
@@ -59,8 +74,23 @@ var present atomic.Pointer[outbound]
 func noteCalls(ctx context.Context) (context.Context, *outbound) {
 	o := new(outbound)
 	o.called, o.setCalled = context.WithCancel(context.Background())
+	o.ownCall, o.setOwnCall = context.WithCancel(context.Background())
 	present.Store(o)
 	return context.WithValue(ctx, outboundKey{}, o), o
+}
+
+// endAfterCall returns a context that ends with errUnanswered soon after the event's first call.
+func (o *outbound) endAfterCall(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stopWaiting := context.AfterFunc(o.ownCall, func() {
+		if clock.Sleep(ctx, clock.System(), afterCall) == nil {
+			cancel(errUnanswered)
+		}
+	})
+	return ctx, func() {
+		stopWaiting()
+		cancel(nil)
+	}
 }
 
 func (o *outbound) note(r *http.Request) {
@@ -85,6 +115,7 @@ func NoteWithheld(ctx context.Context, call compare.Call) {
 		return
 	}
 	defer o.setCalled()
+	defer o.setOwnCall()
 	if o.withheld.Store(true); call.Method != http.MethodGet {
 		o.add(call)
 	}

@@ -133,12 +133,15 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 			s.last = last
 		}
 	} else {
+		// Safeguard: a trial does not wait for retries.
+		ctx, stop := calls.endAfterCall(ctx)
+		defer stop()
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
 		if t.Task != Migrate && t.Task != Admit {
 			result.Met, s.met[t.Cell] = s.met[t.Cell], true
 		}
 	}
-	result.Calls, result.ReachedOut, result.Primed = calls.end(), calls.withheld.Load(), s.primed
+	result.Calls, result.ReachedOut, result.Primed = calls.end(), result.ReachedOut || calls.withheld.Load(), s.primed
 	return result, nil
 }
 

@@ -55,6 +55,8 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	switch void, isVoid := errors.AsType[kernel.VoidError](err); {
 	case errors.Is(void.Cause, question.ErrTranscriptFull):
 		result.Outcome = compare.Outcome{Skip: compare.AsksTooMuch}
+	case err != nil && errors.Is(context.Cause(ctx), errUnanswered):
+		result.Outcome = compare.Outcome{Ending: compare.Fails, ReachedOut: true}
 	case isVoid, errors.Is(err, sched.ErrOverloaded):
 		result.Outcome = compare.Outcome{Skip: compare.CellUnread}
 	case err != nil:

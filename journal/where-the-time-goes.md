@@ -22,7 +22,7 @@ Clients used HTTPS with an ECDSA certificate, and the store took 20 ms. It took 
 
 Each machine recorded `/proc/stat`, its disks, its network and each process's processor time ten times a second. Phases are from the rollout's trace. A host's times are from the leader's and the supervisors' logs.
 
-The machines were contended. In the three rollouts other tenants took a median 7 to 10% of a host's time, and 32, 53 and 54% of the worst host's. One gateway lost 35 to 56%, and one store 32 to 38%.
+The machines were contended. In the three rollouts other tenants took a median 6 to 10% of a host's time, and 32, 53 and 54% of the worst host's. One gateway lost 35 to 56%, and one store 32 to 38%.
 
 ## The table
 

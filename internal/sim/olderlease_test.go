@@ -169,7 +169,8 @@ func (s *script) forgetRevisions(n *node) {
 	s.must(err)
 }
 
-func TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions(t *testing.T) {
+// The store then has the same objects as after a crash between the upload of a handoff or an import and its swap.
+func TestALeaseFromJustBeforeTheLastPackLosesNothingThoughItsNodeRecordedNoRevisions(t *testing.T) {
 	play(t, func(s *script) {
 		older := s.copyLease()
 		s.writeMany(s.a, 1)
@@ -177,14 +178,34 @@ func TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions
 		s.a.Kill()
 		s.Run(time.Second)
 		s.forgetRevisions(s.a)
+		older()
+		s.must(s.wait(s.recover(s.a, s.c)))
+		s.expect(s.c, 1)
+	})
+}
+
+func TestALeaseFromJustBeforeTheLastPackIsDamageIfALaterHolderHasWritten(t *testing.T) {
+	play(t, func(s *script) {
+		older := s.copyLease()
+		s.writeMany(s.a, 1)
+		s.Run(time.Minute)
+		s.while(s.b.Process, "PUT", "packs/", lost)
+		s.letAllGo(s.a)
+		s.must(s.acquireAll(s.b))
+		s.writeMany(s.b, 1)
+		s.a.Kill()
+		s.b.Kill()
+		s.Run(time.Second)
+		s.forgetRevisions(s.a)
+		s.must(s.objects.Delete(context.Background(), s.keys("reached/")...))
 		newest := s.copyLease()
 		older()
-		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) {
+		if err := s.wait(s.recover(s.a, s.c)); !errors.Is(err, record.ErrDamaged) || !strings.Contains(err.Error(), "lack the writes in") {
 			t.Fatalf("the recovery ended with %v", err)
 		}
 		newest()
-		s.must(s.wait(s.recover(s.a, s.c)))
-		s.expect(s.c, 1)
+		s.must(s.wait(s.recover(s.b, s.c)))
+		s.expect(s.c, 2)
 	})
 }
 

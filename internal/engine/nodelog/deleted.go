@@ -57,6 +57,12 @@ func leasesNaming(ctx context.Context, s record.Store, node string, ranges []key
 	return slices.DeleteFunc(leases, func(l lease.Record) bool { return l.Value.Holder.Name != node }), err
 }
 
+// LastEpoch returns the highest under which any log has a commit of a range. It reads them all.
+func LastEpoch(ctx context.Context, s record.Store, of keyspace.Range) (uint64, error) {
+	epochs, err := loggedEpochs(ctx, s, nil)
+	return epochs[of].epoch, err
+}
+
 type loggedEpoch struct {
 	node  string
 	epoch uint64

@@ -111,7 +111,7 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 	})
 	var cells map[string]*cell
 	if err == nil {
-		cells, err = cellsOf(h, layers)
+		cells, err = cellsOf(h.span, layers)
 	}
 	if err == nil {
 		err = inherited.applyTo(cells)
@@ -136,14 +136,14 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 }
 
 // cellsOf returns the newest state of each cell, and fails if any lacks a commit.
-func cellsOf(h *holding, layers []pack.Layer) (map[string]*cell, error) {
+func cellsOf(span keyspace.Range, layers []pack.Layer) (map[string]*cell, error) {
 	most := 0
 	for _, l := range layers {
-		most = max(most, len(l.Index.Within(h.span)))
+		most = max(most, len(l.Index.Within(span)))
 	}
 	cells := make(map[string]*cell, most)
 	for _, l := range layers {
-		for _, entry := range l.Index.Within(h.span) {
+		for _, entry := range l.Index.Within(span) {
 			c, ok := cells[entry.Cell]
 			if !ok {
 				c = &cell{name: entry.Cell}

@@ -107,7 +107,7 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 		}
 	}
 	if len(found) == 0 {
-		if _, err := cellsOf(h, wreck.Layers); err == nil {
+		if _, err := cellsOf(h.span, wreck.Layers); err == nil {
 			return errChanged
 		}
 		a.loss.Objects = []string{lease.Key(h.span)} // It names packs that do not follow each other.

@@ -17,7 +17,7 @@ func (l *library) tailOf(stored lease.Record, log *nodelog.Remains) (lease.Recor
 	}
 	tail, err := log.Tail(stored.Value)
 	if err == nil && log.PredatesRevisions() {
-		err = l.checkUnnamedPacks(stored, tail)
+		stored, tail, err = l.withUnnamedPack(stored, tail)
 	}
 	if errors.Is(err, record.ErrDamaged) && log.GivenUp() {
 		stored.Value = stored.Value.Checkpoint(lease.GapAfter(stored, l.Calendar.Now()), stored.Value.LogFrom)

@@ -158,6 +158,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	n.Settler.Mount(operations)
 	n.Bulk.Mount(operations)
 	n.Backups.Mount(operations)
+	n.Repairs.Mount(operations)
 	n.Inquirer.Mount(operations)
 	// Safeguard: checking the epoch of any call.
 	mux.Handle("/", rpc.CheckLeader(n.checkEpoch, operations))

@@ -61,12 +61,13 @@ func (s *server) authenticate(next http.Handler) http.Handler {
 func (s *server) identify(r *http.Request) (who caller, valid context.Context, err error) {
 	text, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	hash, session := s.openSession(text)
+	revocable := true
 	switch who.dashboard = session; {
 	case s.credentials.Authorizes(r.Header), session && hash == "":
-		who.Token = root
+		who.Token, revocable = root, false
 	case session && r.URL.Path == string(Leader):
 		// A standby knows no tokens, and must still tell the page where the leader is.
-		who.Token = Token{Name: "a session", Role: Viewer}
+		who.Token, revocable = Token{Name: "a session", Role: Viewer}, false
 	case session:
 		who.Token, valid, err = s.findToken(r.Context(), hash)
 	case strings.HasPrefix(text, tokenPrefix):
@@ -79,7 +80,21 @@ func (s *server) identify(r *http.Request) (who caller, valid context.Context, e
 	if err == nil {
 		err = who.checkExpiry(s.now())
 	}
+	if err == nil && revocable {
+		err = s.checkUnreplaced(r.Context())
+	}
 	return who, valid, s.unlessOutdated(err)
+}
+
+// checkUnreplaced fails if a successor may have revoked what this controller remembers.
+func (s *server) checkUnreplaced(ctx context.Context) error {
+	if s.CheckRivals == nil || s.Controller.Confirmed() {
+		return nil
+	}
+	if err := s.CheckRivals(ctx); err != nil && !s.Controller.Confirmed() {
+		return tryAgain("the controller has lost touch with the store, and " + err.Error() + ", so only root's context file works for now")
+	}
+	return nil
 }
 
 func (s *server) findPreviewToken(text string) (Token, error) {

@@ -103,6 +103,7 @@ func (s *server) noteRefusal(ctx context.Context, command string, in any, err er
 	select {
 	case <-s.refusals.Note(e):
 	case <-time.After(refusalPatience):
+		s.refusals.Keep()
 	}
 }
 

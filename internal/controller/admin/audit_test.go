@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,15 +150,32 @@ func (hungStore) Put(ctx context.Context, _ string, _ []byte, _ bucket.Condition
 	return "", ctx.Err()
 }
 
-func TestLEAK5ARefusalIsOnlyInMemoryWhileTheStoreHangs(t *testing.T) {
-	w := newWorld(t)
-	synctest.Test(t, func(t *testing.T) {
-		trail := audit.Trail{Store: record.Store{Bucket: hungStore{bucket.NewMemory()}, Clock: clock.System()}}
-		answer := httptest.NewRecorder()
-		defer time.Sleep(time.Hour) // By then the save is given up.
-		api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket})
-		api.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, string(Fleets), nil))
-		saved := testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries
-		testkit.KnownIssue(t, len(saved) == 0, "the caller has got %d, and the store has %v", answer.Code, saved)
-	})
+func TestRefusalsOutlastAControllerThatIsKilledWhileTheStoreHangs(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	trail := audit.Trail{Store: record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}}
+	killed := audit.NewRefusals(audit.Trail{Store: record.Store{Bucket: hungStore{trail.Store.Bucket}, Clock: clock.System()}})
+	killed.KeepIn(dir)
+	defer killed.Close()
+	api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket, Refusals: killed})
+	var callers sync.WaitGroup
+	for range 30 {
+		callers.Go(func() {
+			api.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, string(Fleets), nil))
+		})
+	}
+	callers.Wait()
+	// A start may be repeated, as after a crash before the files were removed.
+	again := t.TempDir()
+	testkit.Must(0, os.CopyFS(again, os.DirFS(dir)))
+	for _, dir := range []string{dir, again} {
+		audit.NewRefusals(trail).KeepIn(dir)
+		testkit.Eventually(t, "the files are removed", func() bool { return len(testkit.Must(os.ReadDir(dir))) == 0 })
+		counted := 0
+		for _, e := range testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries {
+			counted += e.Count
+		}
+		if counted != 30 {
+			t.Errorf("the store counts %d of 30 refusals", counted)
+		}
+	}
 }

@@ -274,18 +274,3 @@ func (s *absentStore) Get(ctx context.Context, key string) (bucket.Object, error
 	}
 	return s.Bucket.Get(ctx, key)
 }
-
-func TestK3_8AReplacedLeaderWithoutTheStoreLetsARevokedTokenIn(t *testing.T) {
-	testkit.Slow(t)
-	w := newWorld(t)
-	revoked, store := fleet.HashToken(w.token("ada", Viewer, "")), &absentStore{Bucket: w.bucket}
-	s := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: store})
-	_, _, err := s.findToken(t.Context(), revoked)
-	w.must(err)
-	store.away.Store(true)
-	successor := newServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: w.bucket})
-	w.must(successor.changeTokens(t.Context(), func([]Token) ([]Token, error) { return nil, nil }))
-	w.unconfirmed.Store(true)
-	token, _, err := s.findToken(t.Context(), revoked)
-	testkit.KnownIssue(t, err == nil, "it finds the token %q", token.Name)
-}

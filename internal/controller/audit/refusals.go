@@ -67,7 +67,11 @@ type batch struct {
 	lines tally
 	// stored belongs to whoever saves.
 	stored record.Record[[]Entry]
+	// noted counts its refusals, and kept those that have been written to its file.
+	noted, kept int
 }
+
+func (b *batch) entries() []Entry { return slices.Concat(slices.Collect(maps.Values(b.lines))...) }
 
 func (b *batch) takes(e Entry) bool { return b != nil && e.Time.Sub(b.began).Abs() < batchSpan }
 
@@ -99,11 +103,15 @@ type Refusals struct {
 	giveUp context.CancelFunc
 	// saving is held for a save, so that a store that is away has only one waiting.
 	saving sync.Mutex
+	// keeping is held while files are written or removed, and guards dir.
+	keeping sync.Mutex
+	dir     string
 
-	mu      sync.Mutex
-	pace    *rate.Limiter
-	latest  *batch
-	unsaved map[*batch]bool
+	mu     sync.Mutex
+	pace   *rate.Limiter
+	latest *batch
+	// pending has the batches of which the store lacks something, whether or not a save is under way. Each save tries them all.
+	pending map[*batch]bool
 	// due, unless nil, is closed by a save that has yet to begin.
 	due chan struct{}
 	// delay is how long the pace has put that save off.
@@ -115,7 +123,7 @@ type Refusals struct {
 // NewRefusals returns those of one controller.
 func NewRefusals(t Trail) *Refusals {
 	ctx, giveUp := context.WithCancel(context.Background())
-	return &Refusals{trail: t, ctx: ctx, giveUp: giveUp, pace: rate.NewLimiter(rate.Every(saveEvery), saveBurst), unsaved: map[*batch]bool{}, allowances: map[string]*allowance{}}
+	return &Refusals{trail: t, ctx: ctx, giveUp: giveUp, pace: rate.NewLimiter(rate.Every(saveEvery), saveBurst), pending: map[*batch]bool{}, allowances: map[string]*allowance{}}
 }
 
 // Note does not wait for the store. It closes saved once the refusal is there, or else in the log.
@@ -132,7 +140,8 @@ func (r *Refusals) Note(e Entry) (saved <-chan struct{}) {
 		r.latest = &batch{key: newBatchKey(e.Time.Add(batchSpan), refusalsTopic), began: e.Time, lines: tally{}}
 	}
 	r.latest.lines.add(e)
-	if r.unsaved[r.latest] = true; r.due == nil {
+	r.latest.noted++
+	if r.pending[r.latest] = true; r.due == nil {
 		r.due = make(chan struct{})
 		// Safeguard: refusals are saved at a bounded pace.
 		r.delay = r.pace.Reserve().Delay()
@@ -164,13 +173,12 @@ func (r *Refusals) save() {
 	r.saving.Lock()
 	defer r.saving.Unlock()
 	r.mu.Lock()
-	batches, due := r.unsaved, r.due
-	r.unsaved, r.due = map[*batch]bool{}, nil
+	batches, due := maps.Clone(r.pending), r.due
+	r.due = nil
 	r.mu.Unlock()
-	if due == nil {
-		return
+	if due != nil {
+		defer close(due)
 	}
-	defer close(due)
 	var writes sync.WaitGroup
 	for b := range batches {
 		writes.Go(func() { r.write(b) })
@@ -180,7 +188,7 @@ func (r *Refusals) save() {
 
 func (r *Refusals) write(b *batch) {
 	r.mu.Lock()
-	entries := slices.Concat(slices.Collect(maps.Values(b.lines))...)
+	entries, noted := b.entries(), b.noted
 	r.mu.Unlock()
 	ctx, cancel := context.WithTimeout(r.ctx, savePatience)
 	defer cancel()
@@ -188,7 +196,9 @@ func (r *Refusals) write(b *batch) {
 	for errors.Is(err, record.ErrConflict) { // An earlier write may have landed after it was given up.
 		b.stored, err = record.Swap(ctx, r.trail.Store, b.key, b.stored, entries)
 	}
-	if err != nil {
+	if err == nil {
+		r.release(b, noted)
+	} else {
 		for _, e := range entries {
 			slog.Error("a refusal may not be in the audit trail", "by", e.By, "from", e.From, "action", e.Action, "count", e.Count, "err", err)
 		}

@@ -21,8 +21,8 @@ import (
 
 // clusterCommands run the processes of a cluster.
 func clusterCommands(g *globals) []*cobra.Command {
-	group := commandGroup("cluster", "Set up and examine a cluster of real machines", clusterInitCommand(g), rotateCommand(g), forgetCommand(g), trustClockCommand(g), metricsCommand(g), profileCommand(g))
-	return []*cobra.Command{upCommand(g), group, storeCommand(), controllerCommand(), gatewayCommand(), supervisorCommand()}
+	group := commandGroup("cluster", "Set up and examine a cluster of real machines", clusterInitCommand(g), rotateCommand(g), forgetCommand(g), forkCommand(g), trustClockCommand(g), metricsCommand(g), profileCommand(g))
+	return []*cobra.Command{upCommand(g), group, withCustody(g, storeCommand()), controllerCommand(), gatewayCommand(), supervisorCommand()}
 }
 
 const previewDomainUsage = "what ends the host names of previews, under another registrable domain than any fleet's"

@@ -68,6 +68,7 @@ func upCommand(g *globals) *cobra.Command {
 	flags.IntVar(&o.Stores, "stores", 1, "how many store processes to spread keys over")
 	flags.IntVar(&o.Gateways, "gateways", 1, "how many gateways to run; all but the first get free ports")
 	flags.BoolVar(&o.TLS, "tls", false, "use TLS between the processes and for the admin API")
+	flags.BoolVar(&o.AcceptLoss, "accept-loss", false, "give up the writes that an empty or older store lacks")
 	s3.add(cmd)
 	return cmd
 }

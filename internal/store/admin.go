@@ -30,13 +30,17 @@ func (s *server) administer(r *request) (reply, error) {
 	case "POST " + wire.HaltPath:
 		s.probation.halted.Store(new(time.Now()))
 		return reply{}, nil
+	case "GET " + wire.StandingPath:
+		return jsonReply(s.standing())
+	case "POST " + wire.AcceptPath:
+		return reply{}, s.accept(body)
 	case "POST " + wire.RevokePath:
 		return reply{}, s.revoke(r, string(body))
 	}
 	return reply{}, unsupported("this call")
 }
 
-func jsonReply[T Stats | Faults](value T) (reply, error) {
+func jsonReply[T Stats | Faults | wire.Standing](value T) (reply, error) {
 	data, err := json.Marshal(value)
 	return bytesReply(http.StatusOK, "application/json", data), err
 }

@@ -62,19 +62,19 @@ func TestTheRightStoreIsUsedAfterAStartWithoutItsDisk(t *testing.T) {
 	var clients wires
 	root.Dial = clients.dial
 	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"notes", nil, create))
-	testkit.Must(bucket.OpenWitness(ctx, root, oldFile, worth))
+	testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: oldFile, Worth: []string{worth}}))
 	clients.stop(right)
 
 	empty, gateway := storetest.StartAt(t, t.TempDir(), right.Addr, worth), storetest.Open(t, root)
 	testkit.Must(gateway.Put(ctx, "meta/gateways/g", nil, create))
-	testkit.Must(bucket.OpenWitness(ctx, root, newFile, worth))
-	wantError(t, "a witness of the right store", errorOf(bucket.OpenWitness(ctx, root, oldFile, worth)), bucket.ErrBehind)
+	testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: newFile, Worth: []string{worth}}))
+	wantError(t, "a witness of the right store", errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: oldFile, Worth: []string{worth}})), bucket.ErrBehind)
 	clients.stop(empty)
 
 	storetest.StartAt(t, right.Dir, right.Addr, worth)
 	wantError(t, "a process that saw the empty store", errorOf(gateway.Get(ctx, worth+"notes")), nil)
 	for _, file := range []string{newFile, oldFile} {
-		wantError(t, file, errorOf(bucket.OpenWitness(ctx, root, file, worth)), nil)
+		wantError(t, file, errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file, Worth: []string{worth}})), nil)
 	}
 }
 
@@ -101,7 +101,9 @@ func TestANewWitnessRefusesAStoreOfWhichOneProcessLacksItsDisk(t *testing.T) {
 	ctx, servers := t.Context(), []storetest.Server{storetest.Start(t), storetest.Start(t), storetest.Start(t)}
 	root := servers[0].Config
 	root.Endpoints = []string{"http://" + servers[0].Addr, "http://" + servers[1].Addr, "http://" + servers[2].Addr}
-	openNew := func() error { return errorOf(bucket.OpenWitness(ctx, root, filepath.Join(t.TempDir(), "witness"))) }
+	openNew := func() error {
+		return errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: filepath.Join(t.TempDir(), "witness")}))
+	}
 	wantError(t, "the first witness", openNew(), nil)
 	for _, right := range servers {
 		right.Stop()
@@ -138,7 +140,7 @@ func TestAWitnessThatIsStoppedKnowsOfTheLastWrite(t *testing.T) {
 	root, file, older := store.Config, filepath.Join(t.TempDir(), "witness"), t.TempDir()
 	var clients wires
 	root.Dial = clients.dial
-	witness := testkit.Must(bucket.OpenWitness(ctx, root, file))
+	witness := testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file}))
 	testkit.Must(storetest.Open(t, root).Put(ctx, worth+"log/0", nil, create))
 	clients.stop(store)
 	testkit.Must(0, os.CopyFS(older, os.DirFS(store.Dir)))
@@ -152,5 +154,5 @@ func TestAWitnessThatIsStoppedKnowsOfTheLastWrite(t *testing.T) {
 	clients.stop(store)
 
 	storetest.StartAt(t, older, store.Addr, worth)
-	wantError(t, "the next start", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
+	wantError(t, "the next start", errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file})), bucket.ErrBehind)
 }

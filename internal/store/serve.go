@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice.dev/sluice/internal/base/bucket/wire"
 	"sluice.dev/sluice/internal/store/disk"
 )
 
@@ -29,6 +30,7 @@ type server struct {
 	// worthy says that the store has had a key of Config.Worth since it started.
 	worthy    atomic.Bool
 	probation probation
+	end       ending
 	// open is read-locked by each handler, and locked for good before the disk closes.
 	open sync.RWMutex
 }
@@ -41,28 +43,58 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 		return err
 	}
 	c.Log = cmp.Or(c.Log, slog.Default())
-	objects, err := disk.Open(vfs.Default, c.Dir, descriptorShare(), c.Log)
+	port := sharePort(listener)
+	defer port.close()
+	// A life ends early if its index cannot be mended, or a person accepts a loss.
+	for vouched := false; ; {
+		word, err := live(ctx, port, c, vouched)
+		if errors.Is(err, disk.ErrUnreadable) {
+			word, err = awaitDrop(ctx, port, c)
+		}
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if vouched = word.Loss != 0; vouched {
+			c.Log.Warn("a person has accepted this store's data as it is, and all earlier clients are refused")
+			if err := (roll{Accepted: word.Loss}).write(c.Dir); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// live opens the disk and serves it. It returns the acceptance that has ended that, if one has.
+func live(ctx context.Context, port *sharedPort, c Config, vouched bool) (word wire.Acceptance, _ error) {
+	witnesses, err := readRoll(c.Dir)
 	if err != nil {
-		return err
+		return word, err
+	}
+	objects, err := disk.OpenAs(witnesses.newLife(), vfs.Default, c.Dir, descriptorShare(), c.Log)
+	if err != nil {
+		return word, err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	s := &server{config: c, disk: objects, injector: injector{serving: ctx, processes: c.Processes}, counters: counters{sums: map[Series]Counts{}}}
+	s.end = ending{stop: stop}
+	defer context.AfterFunc(objects.Sound(), stop)()
 	s.injector.set(c.Faults)
 	s.findWorth()
-	s.beginProbation()
+	s.beginProbation(witnesses, vouched)
 	if c.Metrics != nil {
-		err = c.Metrics.Register(s)
+		if err = c.Metrics.Register(s); err == nil {
+			defer c.Metrics.Unregister(s)
+		}
 	}
 	if err == nil {
 		if c.OnServing != nil {
 			c.OnServing(s.readiness)
 		}
-		err = s.serve(ctx, listener)
+		err = serve(ctx, port.listener(), c, s.refusingEarlierClients(witnesses))
 	}
 	stop()
 	s.open.Lock()
 	s.injector.lateWrites.Wait()
-	return errors.Join(err, objects.Close())
+	return s.end.word(), errors.Join(err, context.Cause(objects.Sound()), objects.Close())
 }
 
 // findWorth looks at the keys that the store has at its start. In doubt, they matter.
@@ -93,13 +125,13 @@ func (s *server) readiness() error {
 	return nil
 }
 
-func (s *server) serve(ctx context.Context, listener net.Listener) error {
+func serve(ctx context.Context, listener net.Listener, c Config, handler http.Handler) error {
 	web := &http.Server{
-		Handler:           s,
+		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1},
 		Protocols:         new(http.Protocols),
 	}
@@ -109,8 +141,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	defer web.Close()
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 	listener = limitConnections(listener, web, descriptorShare())
-	if s.config.TLS != nil {
-		secure := s.config.TLS.Clone()
+	if c.TLS != nil {
+		secure := c.TLS.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, secure)
 	}

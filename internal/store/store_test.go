@@ -310,7 +310,7 @@ func TestEmptyOrOlderStoreIsRefused(t *testing.T) {
 			right := storetest.StartAt(t, first.Dir, first.Addr)
 			testkit.Must(node.Put(ctx, "log/1", nil, create))
 			testkit.Must(controller.Put(ctx, "meta/leader", nil, always))
-			testkit.Must(bucket.OpenWitness(ctx, root, file))
+			testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file}))
 			clients.stop(right)
 
 			wrong := storetest.StartAt(t, wrongDir, first.Addr)
@@ -326,12 +326,12 @@ func TestEmptyOrOlderStoreIsRefused(t *testing.T) {
 
 			wrong = storetest.StartAt(t, wrongDir, first.Addr)
 			wantError(t, "the refused append", errorOf(storetest.Open(t, root).Get(ctx, "data/1/log/2")), bucket.ErrNotFound)
-			wantError(t, "a restart of everything", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
+			wantError(t, "a restart of everything", errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file})), bucket.ErrBehind)
 			wantError(t, "a new process after that", bucket.Probe(ctx, storetest.Open(t, root)), bucket.ErrBehind)
 			clients.stop(wrong)
 
 			storetest.StartAt(t, first.Dir, first.Addr)
-			testkit.Must(bucket.OpenWitness(ctx, root, file))
+			testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file}))
 			testkit.Must(node.Put(ctx, "log/2", nil, create))
 		})
 	}

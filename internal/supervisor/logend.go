@@ -19,9 +19,7 @@ func (n *node) followLogEnd(ctx context.Context) {
 	}
 }
 
-// readLogEnd leaves the files of a confined node alone, since they are not trusted.
+// readLogEnd reads a confined node's box too. That node can put no link or pipe in its place, and a false number harms only its own preview.
 func (n *node) readLogEnd() {
-	if n.Confine == nil {
-		n.logNext.Store(max(n.logNext.Load(), launch.ReadLogNext(n.home.data(), filepath.Base(string(n.home)))))
-	}
+	n.logNext.Store(max(n.logNext.Load(), launch.ReadLogNext(n.home.data(), filepath.Base(string(n.home)))))
 }

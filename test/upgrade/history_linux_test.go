@@ -30,7 +30,7 @@ func TestHistoryBeginsAtTheChangeOfFormat(t *testing.T) {
 	s.Of("store")[0].Start()
 	config := testkit.Must(cluster.ReadConfig(s.ClusterFile())).Store
 	// No controller runs here, and a store that has restarted takes no fleet's write before a controller's witness has called.
-	testkit.Must(bucket.OpenWitness(ctx, config, t.TempDir()+"/witness.json", cluster.FleetsPrefix))
+	testkit.Must(bucket.OpenWitness(ctx, config, bucket.WitnessConfig{Path: t.TempDir() + "/witness.json"}))
 	objects := testkit.Must(bucket.Open(config))
 	f := testkit.Must(record.Read[fleet.Fleet](ctx, record.Store{Bucket: objects, Clock: clock.System()}, fleet.Key(steady))).Value
 	if f.Spec.History != fleet.DefaultSpec().History {

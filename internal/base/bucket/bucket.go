@@ -20,6 +20,8 @@ var (
 	// ErrBehind means that the store has lost writes that it once acknowledged. It
 	// is retried like an outage, so work resumes if the right disk comes back.
 	ErrBehind = errors.New("the store is empty or older than it was")
+	// ErrDisowned is an ErrBehind that lasts: a person has accepted the loss, and the store serves only new clients.
+	ErrDisowned = fmt.Errorf("%w, as a person has accepted", ErrBehind)
 	// ErrRefused means that the store will answer the same until someone changes
 	// its settings or the client's: wrong credentials, no such bucket, an untrusted certificate.
 	ErrRefused = errors.New("the store refused the request")

@@ -231,18 +231,18 @@ func TestProbeOfASoundStore(t *testing.T) {
 func TestWitnessOnAnyS3(t *testing.T) {
 	ctx, root, file := t.Context(), plain(t, storetest.Start(t).Config), filepath.Join(t.TempDir(), "new", "witness.json")
 	b := storetest.Open(t, root)
-	testkit.Must(bucket.OpenWitness(ctx, root, file))
+	testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file}))
 	key := keysOf(b.List(ctx, "", ""))[0]
 	older := testkit.Must(b.Get(ctx, key))
-	running := testkit.Must(bucket.OpenWitness(ctx, root, file))
+	running := testkit.Must(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file}))
 
 	wantError(t, "a check of the right store", running.Check(ctx), nil)
 	testkit.Must(b.Put(ctx, key, older.Data, always))
 	wantError(t, "a check of an older store", running.Check(ctx), bucket.ErrBehind)
 	wantError(t, "a running witness of an older store", running.Run(ctx), bucket.ErrBehind)
-	wantError(t, "a new witness of an older store", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
+	wantError(t, "a new witness of an older store", errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file})), bucket.ErrBehind)
 	wantError(t, "Delete", b.Delete(ctx, key), nil)
-	wantError(t, "a new witness of an empty store", errorOf(bucket.OpenWitness(ctx, root, file)), bucket.ErrBehind)
+	wantError(t, "a new witness of an empty store", errorOf(bucket.OpenWitness(ctx, root, bucket.WitnessConfig{Path: file})), bucket.ErrBehind)
 }
 
 func TestCredentialsOnAnyS3(t *testing.T) {

@@ -36,6 +36,8 @@ type endpoint struct {
 	s3          *s3.Client
 	// skew is how far the store's clock was ahead, when it last refused a signature.
 	skew atomic.Int64
+	// witness, unless nil, is sent in wire.WitnessHeader.
+	witness atomic.Pointer[string]
 
 	mu sync.Mutex
 	// seen stays zero on a store other than Sluice's own.
@@ -139,6 +141,9 @@ func (e *endpoint) Do(request *http.Request) (*http.Response, error) { return e.
 func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) {
 	if seen := e.position(); seen.Commit != 0 {
 		request.Header.Set(wire.PositionHeader, seen.String())
+	}
+	if name := e.witness.Load(); name != nil {
+		request.Header.Set(wire.WitnessHeader, *name)
 	}
 	response, err := e.connections.roundTrip(request, via)
 	if err != nil {

@@ -49,8 +49,8 @@ func (c *client) checkParts(ctx context.Context) error {
 	_, err = fanOut(c.endpoints, func(e *endpoint) (Object, error) {
 		part, err := c.Get(ctx, c.partKey(e))
 		if errors.Is(err, ErrNotFound) {
-			err = fmt.Errorf("%w: %s lacks its part of the data, as the others' objects under %s show. Start it on its own disk; or, to accept the loss, delete those objects",
-				ErrBehind, e.url.Host, c.config.Prefix+partsPrefix)
+			err = fmt.Errorf("%w: %s lacks its part of the data, as the others' objects under %s show. %s",
+				ErrBehind, e.url.Host, c.config.Prefix+partsPrefix, AcceptLoss)
 		} else if errors.Is(err, ErrDamaged) {
 			err = nil
 		}

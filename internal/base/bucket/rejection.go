@@ -70,6 +70,8 @@ func (c *client) explain(key string, err error) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, detail)
 	case code == wire.CodeBehind:
 		return c.alert(fmt.Errorf("%w: %w", ErrBehind, detail))
+	case code == wire.CodeDisowned:
+		return c.alert(fmt.Errorf("%w: %w", ErrDisowned, detail))
 	// A batch delete is answered with 200 before it is done, so only the code in its body tells of throttling.
 	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests, throttles:
 		return fmt.Errorf("%w: %w", ErrThrottled, detail)

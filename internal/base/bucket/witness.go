@@ -32,6 +32,21 @@ type testimony struct {
 	// Count was in the witness's object before it was in this file.
 	Count     uint64          `json:"count"`
 	Positions []wire.Position `json:"positions"`
+	// Since is WitnessConfig.Since.
+	Since uint64 `json:"since,omitempty"`
+}
+
+// WitnessConfig describes a controller's witness.
+type WitnessConfig struct {
+	// Path is its file.
+	Path string
+	// Controller is the name by which a restarted store asks for it.
+	Controller string
+	// Since is when a person last moved the store or accepted its loss, or zero. A file from before that is void.
+	Since uint64
+	// Worth, unless empty, keeps a new witness from remembering anything of a store that has no key with such a prefix.
+	// That may be an empty one which was started by mistake, and the right one would then be refused.
+	Worth []string
 }
 
 // Witness remembers on a local disk how far the store has got, so that an empty
@@ -39,7 +54,7 @@ type testimony struct {
 // a count in an object of its own, which works on any S3.
 type Witness struct {
 	client *client
-	path   string
+	config WitnessConfig
 	last   testimony
 	etag   string
 	// reached is last.Count, for other goroutines than Run's.
@@ -50,17 +65,15 @@ type Witness struct {
 	unmarked bool
 }
 
-// OpenWitness returns ErrBehind if the store lacks what the file at path says that it
-// had. Call it before writing to the store. It waits out an outage until ctx ends.
-//
-// Given worth, a new witness remembers nothing of a store that has no key with such a prefix. That may be an
-// empty one which was started by mistake, and the right one would then be refused.
-func OpenWitness(ctx context.Context, c Config, path string, worth ...string) (*Witness, error) {
+// OpenWitness returns ErrBehind if the store lacks what the witness's file says that it had. Call it before writing
+// to the store. It waits out an outage until ctx ends, and so too a restarted store's wait for its other witnesses.
+func OpenWitness(ctx context.Context, c Config, config WitnessConfig) (*Witness, error) {
 	client, err := newClient(c)
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{client: client, path: path, awaited: worth, unmarked: len(client.endpoints) > 1, last: testimony{Format: witnessFormat, Name: rand.Text()}}
+	w := &Witness{client: client, config: config, awaited: config.Worth, unmarked: len(client.endpoints) > 1}
+	w.last = testimony{Format: witnessFormat, Name: rand.Text(), Since: config.Since}
 	if err := w.load(); err != nil {
 		return nil, err
 	}
@@ -122,19 +135,22 @@ func (w *Witness) read(ctx context.Context, reached uint64) (count uint64, etag 
 func (w *Witness) key() string { return w.client.config.Prefix + witnessPrefix + w.last.Name }
 
 func (w *Witness) load() error {
-	saved, err := checked.ReadFile[testimony](w.path)
+	saved, err := checked.ReadFile[testimony](w.config.Path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case errors.Is(err, checked.ErrDamaged):
 		// Local files may be damaged, and that is no reason to stop a controller.
-		slog.Warn("the record of how far the store had got is damaged: starting a new one", "file", w.path)
+		slog.Warn("the record of how far the store had got is damaged: starting a new one", "file", w.config.Path)
 		return nil
 	case err != nil:
 		return err
 	}
 	if saved.Format != witnessFormat {
-		return fmt.Errorf("%s has format %d, and this Sluice reads format %d", w.path, saved.Format, witnessFormat)
+		return fmt.Errorf("%s has format %d, and this Sluice reads format %d", w.config.Path, saved.Format, witnessFormat)
+	}
+	if saved.Since < w.config.Since {
+		return nil
 	}
 	if len(saved.Positions) != len(w.client.endpoints) {
 		return w.behind(fmt.Errorf("%w: its keys were spread over %d endpoints, and now there are %d", ErrBehind, len(saved.Positions), len(w.client.endpoints)))
@@ -147,7 +163,7 @@ func (w *Witness) load() error {
 }
 
 func (w *Witness) behind(cause error) error {
-	return fmt.Errorf("%w. Bring back the store's data; or, to accept the loss, stop the whole cluster and delete the directory of every controller and supervisor (the evidence is in %s)", cause, w.path)
+	return fmt.Errorf("%w (the evidence is in %s). %s", cause, w.config.Path, AcceptLoss)
 }
 
 func (w *Witness) advance(ctx context.Context) error {
@@ -162,7 +178,14 @@ func (w *Witness) advance(ctx context.Context) error {
 	for _, e := range w.client.endpoints {
 		w.last.Positions = append(w.last.Positions, e.position())
 	}
-	return w.save()
+	if err := w.save(); err != nil {
+		return err
+	}
+	// Only now may a store count on this witness for its next start.
+	for _, e := range w.client.endpoints {
+		e.witness.Store(&w.config.Controller)
+	}
+	return nil
 }
 
 // raise swaps the next count into the store. A delayed swap cannot lower it again.
@@ -211,8 +234,8 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 }
 
 func (w *Witness) save() error {
-	if err := os.MkdirAll(filepath.Dir(w.path), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(w.config.Path), 0o700); err != nil {
 		return err
 	}
-	return checked.WriteFile(w.path, w.last, true)
+	return checked.WriteFile(w.config.Path, w.last, true)
 }

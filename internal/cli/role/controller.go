@@ -15,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/controller/redact"
+	"sluice.dev/sluice/internal/controller/rivals"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -42,10 +43,13 @@ func (r Controller) Run(ctx context.Context, c Common) error {
 		}
 		var witness *bucket.Witness
 		if err := p.awaitStore(func() (err error) {
-			if _, err := p.cluster.CheckOwner(p.ctx, p.store); errors.Is(err, cluster.ErrOtherCluster) { // The witness meets any other failure too.
+			home, err := p.checkStore(cluster.ControllersPrefix)
+			if err != nil && !errors.Is(err, bucket.ErrBehind) { // The witness meets that too, and has the evidence.
 				return err
 			}
-			witness, err = bucket.OpenWitness(p.ctx, p.cluster.Store, filepath.Join(r.Dir, "witness.json"), cluster.FleetsPrefix)
+			witness, err = bucket.OpenWitness(p.ctx, p.cluster.Store, bucket.WitnessConfig{
+				Path: filepath.Join(r.Dir, "witness.json"), Controller: c.Name, Since: home.Since, Worth: []string{cluster.FleetsPrefix},
+			})
 			return err
 		}); err != nil {
 			return err
@@ -115,9 +119,16 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	p.metrics.MustRegister(c)
 	c.Mount(p.mux)
 	rpc.Handle(p.mux, controller.SoundPath, c.Sound)
+	others := &rivals.Rivals{Self: p.self.Name, Peers: peers, Epoch: func() uint64 {
+		leader, _ := c.Leader()
+		return leader.Epoch
+	}}
+	others.Mount(p.mux)
+	go others.Follow(p.ctx, p.store)
 	p.servePeers()
 	refusals := audit.NewRefusals(audit.Trail{Store: p.store})
-	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer, Refusals: refusals})
+	refusals.KeepIn(filepath.Join(r.Dir, "refusals"))
+	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer, Refusals: refusals, CheckRivals: others.Check})
 	p.Go(func() error {
 		defer refusals.Close()
 		return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api)

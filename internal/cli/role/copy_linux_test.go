@@ -46,6 +46,16 @@ func appendNote(t *testing.T, s *testcluster.Site, gateway *testcluster.Machine,
 	}
 }
 
+// wantRefused demands that each role exits at its start, and says something.
+func wantRefused(t *testing.T, says string, machines ...*testcluster.Machine) {
+	t.Helper()
+	for _, m := range machines {
+		if code, output := m.Try(m.Sluice); code != 1 || !strings.Contains(output, says) {
+			t.Fatalf("%s exits with %d, and does not say %q:\n%s", m, code, says, output)
+		}
+	}
+}
+
 func servingSite(t *testing.T) *testcluster.Site {
 	t.Parallel()
 	s := testcluster.NewSite(t, testcluster.SiteOptions{OneAddress: true})
@@ -72,8 +82,17 @@ func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) {
 
 	file := fileWith(s, "copy", copied.Addr())
 	copied.Start()
+	var roles []*testcluster.Machine
 	for _, role := range []string{"gateway", "controller", "supervisor"} {
-		s.Add(role, "copy-"+role, "--cluster", file).Start()
+		roles = append(roles, s.Add(role, "copy-"+role, "--cluster", file))
+	}
+	wantRefused(t, "sluice cluster fork", roles...)
+	if _, err := s.Rig.Run(s.Context(), "cluster", "fork", "--yes", "--cluster", s.ClusterFile()); err == nil {
+		t.Fatal("the original was forked")
+	}
+	s.Run("cluster", "fork", "--yes", "--cluster", file)
+	for _, m := range roles {
+		m.Start()
 	}
 	for seq := 2; seq <= 5; seq++ {
 		appendNote(t, s, s.Of("gateway")[1], seq)
@@ -89,7 +108,6 @@ func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) {
 	appendNote(t, s, gateway, 4)
 	appendNote(t, s, s.Of("gateway")[1], 6)
 
-	s.Run("cluster", "forget", "supervisor", "--cluster", file)
 	if !slices.ContainsFunc(testkit.Must(s.Rig.Processes(s.Context())), func(p rig.Process) bool { return p.Name == "supervisor" }) {
 		t.Error("the original has forgotten its host")
 	}
@@ -109,21 +127,6 @@ func TestAStoreWithTwoAddressesMakesOneCluster(t *testing.T) {
 	}
 }
 
-func TestAStoreCanMoveToAnotherAddress(t *testing.T) {
-	s := servingSite(t)
-	old := slices.Clone(s.Machines)
-	for _, m := range slices.Backward(old) {
-		m.Stop() // The node goes on, and knows only the old address.
-	}
-	moved := s.Add("store", "moved")
-	s.Must(os.CopyFS(moved.Dir, os.DirFS(old[0].Dir)))
-	s.Must(os.Rename(fileWith(s, "moved", moved.Addr()), s.ClusterFile()))
-	for _, m := range append(old[1:], moved) {
-		m.Start()
-	}
-	appendNote(t, s, s.Of("gateway")[0], 2)
-}
-
 func TestDeletingAFleetInACopyWithItsHostsDirectoriesSparesTheOriginal(t *testing.T) {
 	s := servingSite(t)
 	store, gateway, host := s.Of("store")[0], s.Of("gateway")[0], s.Of("supervisor")[0]
@@ -135,6 +138,7 @@ func TestDeletingAFleetInACopyWithItsHostsDirectoriesSparesTheOriginal(t *testin
 	store.Start()
 	copiedStore.Start()
 	file := fileWith(s, "copy", copiedStore.Addr())
+	s.Run("cluster", "fork", "--yes", "--cluster", file)
 	copiedHost := s.Add("supervisor", "copy-supervisor", "--cluster", file, "--name", host.Name)
 	s.Must(exec.CommandContext(s.Context(), "cp", "-a", host.Dir+"/.", copiedHost.Dir).Run())
 	copiedHost.Start()

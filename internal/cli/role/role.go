@@ -67,6 +67,8 @@ type process struct {
 	mux, open *http.ServeMux
 	ready     readiness
 	joined    atomic.Bool
+	// home is the store's, as it was when the process joined.
+	home cluster.Home
 	// beforeListing, unless nil, runs once the store has passed its checks, and before the process is announced there.
 	beforeListing func() error
 }
@@ -193,10 +195,30 @@ func (p *process) join(prefix string) error {
 	return nil
 }
 
+// checkStore fails if the store is another cluster's, a copy, or closed. A store process serves whichever it has, or no command could say what that is.
+func (p *process) checkStore(prefix string) (cluster.Home, error) {
+	if _, err := p.cluster.CheckOwner(p.ctx, p.store); err != nil || prefix == cluster.StoresPrefix {
+		return cluster.Home{}, err
+	}
+	home, err := p.cluster.CheckHome(p.ctx, p.store)
+	return home.Value, err
+}
+
+// claim records whose the store is, and where. The process fails once a person's command changes that.
+func (p *process) claim() (err error) {
+	if err := p.cluster.Claim(p.ctx, p.store); err != nil {
+		return err
+	}
+	if p.home, err = p.cluster.JoinHome(p.ctx, p.store); err == nil {
+		p.Go(func() error { return cluster.WatchHome(p.ctx, p.store.Bucket, p.home) })
+	}
+	return err
+}
+
 // announce checks the store and the versions, and then lists the process under its role's prefix.
 func (p *process) announce(prefix string) error {
 	return p.awaitStore(func() error {
-		if _, err := p.cluster.CheckOwner(p.ctx, p.store); err != nil {
+		if _, err := p.checkStore(prefix); err != nil {
 			return err
 		}
 		checks, ctx := errgroup.WithContext(p.ctx)
@@ -214,7 +236,7 @@ func (p *process) announce(prefix string) error {
 		cluster.MountIdentity(p.mux, prefix, p.self.Name)
 		// The claim is a conditional write, so it follows the probe of those. A store makes none: it may be the bucket of another cluster file.
 		if prefix != cluster.StoresPrefix {
-			if err := p.cluster.Claim(p.ctx, p.store); err != nil {
+			if err := p.claim(); err != nil {
 				return err
 			}
 		}

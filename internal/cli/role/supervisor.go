@@ -1,6 +1,7 @@
 package role
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -69,7 +70,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			return err
 		}
 		defer traces.Close()
-		host, err := supervisor.Open(supervisor.Config{
+		host, accepted, err := p.openHost(supervisor.Config{
 			Name: c.Name, Dir: s.Dir, Store: store.Name(), MemoryBytes: s.MemoryBytes, MaxNodes: s.MaxNodes, NoPreviews: s.NoPreviews,
 			Ports:  supervisor.Ports{Bind: tcpAddr(p.listener).IP.String(), Advertise: p.advertise, First: s.FirstPort, Last: s.LastPort},
 			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
@@ -99,6 +100,9 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			return rpc.ServeOpen(p.ctx, p.listener, peers, lanes.Handler(p.cluster, peers.Guard(p.mux)))
 		})
 		p.beforeListing = func() error {
+			if p.home.Accepted > accepted {
+				return cmp.Or(host.StartOver(p.home.Accepted), cluster.ErrStartAgain)
+			}
 			_, err := p.scrubIfUnlisted(p.ctx, host)
 			return err
 		}
@@ -125,6 +129,27 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		}
 		return nil
 	})
+}
+
+// homePatience is how long the store may delay a supervisor's start, since exits must be reported while it is away.
+const homePatience = time.Second
+
+// openHost starts the host over if a person has accepted a loss since it last ran. It returns the last such loss that the host knows of.
+func (p *process) openHost(config supervisor.Config) (_ *supervisor.Supervisor, accepted uint64, _ error) {
+	host, err := supervisor.Open(config)
+	if err != nil {
+		return nil, 0, err
+	}
+	home, _ := cluster.PeekHome(p.ctx, p.store.Bucket, homePatience) // It is read again before the host is listed.
+	if accepted = host.Accepted(); home.Accepted <= accepted {
+		return host, accepted, nil
+	}
+	slog.Warn("ending any nodes and deleting their files, since a person has accepted the store's data as it is")
+	err = host.StartOver(home.Accepted)
+	if host.Close(); err == nil {
+		host, err = supervisor.Open(config)
+	}
+	return host, home.Accepted, err
 }
 
 // awaitSignal returns when the supervisor is to exit or life ends, and reports whether the host is to be drained first.

@@ -2,18 +2,22 @@
 package up
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/cli/custody"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -33,6 +37,8 @@ type Options struct {
 	TLS                           bool
 	// S3, if it has endpoints, takes the place of the store processes.
 	S3 bucket.Config
+	// AcceptLoss gives up the writes that the store lacks.
+	AcceptLoss bool
 	// Log gets a line for each process that dies.
 	Log io.Writer
 	// Ready is called once the context file at path has been written.
@@ -73,9 +79,12 @@ func Run(ctx context.Context, o Options) (err error) {
 	starting, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	keeper.onFailure(cancel)
-	if err := startAll(starting, layout, keeper); err != nil {
+	if err := startAll(starting, layout, keeper, o.AcceptLoss); err != nil {
 		if ctx.Err() != nil {
 			return nil
+		}
+		if strings.Contains(err.Error(), bucket.AcceptLoss) {
+			return fmt.Errorf("%w\nThat command needs the store to run, so here use `sluice up --accept-loss` once", err)
 		}
 		return err
 	}
@@ -90,14 +99,17 @@ func Run(ctx context.Context, o Options) (err error) {
 
 // startAll returns once a leader lists every process. The controllers start last, so
 // that the leader's first look finds every host, and the first fleet is spread over all.
-func startAll(ctx context.Context, l *layout, k *keeper) error {
+func startAll(ctx context.Context, l *layout, k *keeper, acceptLoss bool) error {
 	defer time.AfterFunc(slowStart, func() { tellOfSlowStart(k.log, l.members) }).Stop()
+	if err := startStores(ctx, l, k, acceptLoss); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	_, objects, err := l.config.Connect(ctx)
 	if err != nil {
 		return err
 	}
 	roster := cluster.Roster{Store: record.Store{Bucket: objects, Clock: clock.System()}, Prefix: cluster.HostsPrefix}
-	if err := k.startEach(l.of(stores, gateways, hosts)); err != nil {
+	if err := k.startEach(l.of(gateways, hosts)); err != nil {
 		return err
 	}
 	if err := await(ctx, len(l.of(hosts)), func() ([]cluster.Member, error) { return roster.Members(ctx) },
@@ -110,6 +122,19 @@ func startAll(ctx context.Context, l *layout, k *keeper) error {
 	client := admin.NewClient(l.context)
 	return await(ctx, len(l.members), func() ([]fleet.Process, error) { return admin.Processes.Call(ctx, client, admin.None{}) },
 		func(p fleet.Process) bool { return k.runs(p.Name, p.PID) })
+}
+
+// startStores leaves the store fit for the other roles. Those of a directory are the only ones that use it, so its ports may have changed.
+func startStores(ctx context.Context, l *layout, k *keeper, acceptLoss bool) error {
+	own := l.of(stores)
+	err := k.startEach(own)
+	if err == nil && len(own) > 0 {
+		err = custody.Readdress(ctx, l.config)
+	}
+	if err == nil && acceptLoss {
+		_, err = custody.Accept(ctx, l.config, true, func(custody.Doubt) error { return nil }, func(format string, args ...any) { fmt.Fprintf(k.log, format+"\n", args...) })
+	}
+	return err
 }
 
 // await returns once count of the things listed are present.

@@ -118,7 +118,7 @@ type State struct {
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`
 	Processes     []Process `json:"processes"`
-	// LogNext has, by the name of a node that is not confined, a slot below which its black box says that its log was saved. It changes without Version.
+	// LogNext has, by a node's name, a slot below which its black box says that its log was saved. It changes without Version.
 	LogNext map[string]uint64 `json:"logNext,omitempty"`
 }
 

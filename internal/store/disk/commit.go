@@ -43,10 +43,6 @@ func (s *Store) Put(w Write) error {
 	object := Object{Key: w.Key, Size: w.Body.size, Modified: time.Now(), ETag: w.ETag, Metadata: w.Metadata, body: w.Body.id}
 	err := s.submit(w.Writer.Prefix, func(g *group) error {
 		old, exists, err := s.lookUp(g.batch, w.Key)
-		// A write without a condition needs nothing of an entry of which no copy can be read, and is how its object is put back.
-		if blind := !w.IfAbsent && w.IfMatch == ""; blind && errors.Is(err, ErrDamaged) {
-			exists, err = false, nil
-		}
 		if err != nil {
 			return err
 		}

@@ -76,8 +76,13 @@ func eitherCopy[T any](s *Store, read func(copyOf) (T, error)) (T, error) {
 }
 
 // scan visits the keys with a prefix, in order. At each corrupt block it goes on in the other copy, so it sees one moment only while nothing is written.
-func (s *Store) scan(index pebble.Reader, prefix []byte, visit func(key, value []byte) error) error {
-	next, copies := bytes.Clone(prefix), [2]copyOf{firstCopy, secondCopy}
+func (s *Store) scan(index pebble.Reader, prefix []byte, visit visitor) error {
+	return s.scanFrom(index, prefix, prefix, visit)
+}
+
+// scanFrom is scan that leaves out the keys below from.
+func (s *Store) scanFrom(index pebble.Reader, prefix, from []byte, visit visitor) error {
+	next, copies := bytes.Clone(from), [2]copyOf{firstCopy, secondCopy}
 	for turn, stuck := 0, 0; ; turn++ {
 		c := copies[turn%2]
 		iter, err := index.NewIter(c.under(prefix))
@@ -101,7 +106,6 @@ func (s *Store) scan(index pebble.Reader, prefix []byte, visit func(key, value [
 var mirroredSpaces = []byte{lifeSpace, objectSpace, revokedSpace, summarySpace}
 
 // mirror sets s.mirrored, after making the second copy if need be. Version 0.3.0 keeps none, and leaves one that it finds behind the first.
-// An index that is corrupt by then goes on with one copy.
 func (s *Store) mirror() error {
 	first, firstErr := fetch(s.db, []byte{summarySpace})
 	second, err := fetch(s.db, secondCopy.key([]byte{summarySpace}))
@@ -114,10 +118,7 @@ func (s *Store) mirror() error {
 		return nil
 	}
 	err = s.copyAgain()
-	if s.mirrored = err == nil; isCorrupt(err) {
-		s.log.Error("cannot make a second copy of the store's index, since the first is damaged")
-		return nil
-	}
+	s.mirrored = err == nil
 	return err
 }
 

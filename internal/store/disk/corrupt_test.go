@@ -70,8 +70,8 @@ func newLayered(t *testing.T) layered {
 	return l
 }
 
-// spoilt opens a copy in which a bit of a table has changed, at some per mille of its length.
-func (l layered) spoilt(t *testing.T, at map[byte]int) *Store {
+// spoil makes a copy in which a bit of a table has changed, at some per mille of its length.
+func (l layered) spoil(t *testing.T, at map[byte]int) string {
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS(l.dir)))
 	for space, mille := range at {
@@ -80,7 +80,12 @@ func (l layered) spoilt(t *testing.T, at map[byte]int) *Store {
 		data[(len(data)-1)*mille/1000] ^= 1
 		check(t, os.WriteFile(path, data, 0o600))
 	}
-	s := open(t, vfs.Default, dir)
+	return dir
+}
+
+// spoilt opens such a copy.
+func (l layered) spoilt(t *testing.T, at map[byte]int) *Store {
+	s := open(t, vfs.Default, l.spoil(t, at))
 	t.Cleanup(func() { check(t, s.Close()) })
 	return s
 }

@@ -34,6 +34,9 @@ var (
 	ErrFull         = errors.New("the store's disk is full")
 )
 
+// ErrUnreadable means that no copy of a part of the index can be read. The store must be closed, and opens again after DropUnreadable.
+var ErrUnreadable = errors.New("the store's index cannot be mended")
+
 // Store is safe for concurrent use. No call may be in progress at Close, or follow it.
 type Store struct {
 	fs     vfs.FS
@@ -76,22 +79,31 @@ type Store struct {
 // Open opens or creates the store in dir, which no other process may be using.
 // Calls wait while mostFiles bodies are open.
 func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error) {
+	return OpenAs(rand.Uint64(), fs, dir, mostFiles, log)
+}
+
+// OpenAs is Open for a caller that has drawn the life itself.
+func OpenAs(life uint64, fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error) {
 	s := &Store{
 		fs: fs, bodies: fs.PathJoin(dir, "bodies"), log: log, files: make(chan struct{}, mostFiles), yielding: semaphore.NewWeighted(yieldBytes),
-		life: rand.Uint64(), usage: usage{}, pastLives: map[uint64]uint64{}, changes: make(chan *change, groupChanges),
+		life: life, usage: usage{}, pastLives: map[uint64]uint64{}, changes: make(chan *change, groupChanges),
 	}
+	s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender)
+	s.mender.sound, s.mender.giveUp = context.WithCancelCause(context.Background())
 	err := makeDir(fs, s.bodies)
 	if err == nil {
 		err = reconcile(fs, fs.PathJoin(dir, "index"), log)
 	}
 	if err == nil {
-		s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender)
 		s.db, err = s.openIndex(fs.PathJoin(dir, "index"))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	if err := s.load(); err != nil {
+		if isCorrupt(err) {
+			err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", dir, err), s.db.Close())
 	}
 	s.free.Store(unmeasured)
@@ -103,6 +115,9 @@ func Open(fs vfs.FS, dir string, mostFiles int, log *slog.Logger) (*Store, error
 	s.mending.Go(func() { s.keepMending(ctx) })
 	return s, nil
 }
+
+// Sound ends, with the cause ErrUnreadable, if the index turns out to be beyond mending.
+func (s *Store) Sound() context.Context { return s.mender.sound }
 
 // Close releases the directory.
 func (s *Store) Close() error {
@@ -117,7 +132,7 @@ func indexOptions(fs vfs.FS, log *slog.Logger, m *mender) *pebble.Options {
 	// A compaction that meets damage is tried again at once, and its complaints would fill the disk.
 	damaged, failed := &rate.Sometimes{Interval: time.Minute}, &rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
-		FS:                 resting{twinning{fs}, &m.stuck},
+		FS:                 twinning{fs},
 		Logger:             indexLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          512 << 20,
@@ -125,7 +140,7 @@ func indexOptions(fs vfs.FS, log *slog.Logger, m *mender) *pebble.Options {
 		MaxOpenFiles:       indexFiles,
 		// A stall would stop every node's log at once, so let reads get slower instead.
 		MemTableStopWritesThreshold: 8,
-		L0StopWritesThreshold:       math.MaxInt32, // The tables of a stuck index pile up there.
+		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{

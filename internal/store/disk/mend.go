@@ -30,8 +30,9 @@ type mender struct {
 	options *pebble.Options
 	// needed says that Pebble has met damage.
 	needed atomic.Bool
-	// stuck says that the last try found an entry of which no copy can be read.
-	stuck atomic.Bool
+	// sound ends when an entry is found of which no copy can be read.
+	sound  context.Context
+	giveUp context.CancelCauseFunc
 	// replacing keeps reads from the moment in which Pebble has dropped the old tables, and does not show the new ones yet.
 	replacing sync.RWMutex
 }
@@ -51,15 +52,12 @@ func (s *Store) mend() {
 	if !s.mender.needed.Load() {
 		return
 	}
-	stuck := s.eachMirrored(func(_, _ []byte) error { return nil }) != nil
-	if s.mender.stuck.Store(stuck); stuck {
-		if s.bloated(tableSpans[0]) {
-			s.warn(s.submit("", func(*group) error { return s.rewriteBodies() }))
-		}
+	if err := s.eachMirrored(func(_, _ []byte) error { return nil }); isCorrupt(err) {
+		s.mender.giveUp(ErrUnreadable)
 		return
 	}
 	// The group's other changes are committed afterwards, and so apply on top.
-	if err := s.submit("", func(*group) error { return s.rewrite() }); err != nil {
+	if err := s.submit("", func(*group) error { return s.rewrite(s.eachMirrored) }); err != nil {
 		s.log.Error("cannot mend the store's index", "error", err)
 		return
 	}
@@ -80,8 +78,11 @@ func (s *Store) eachMirrored(visit visitor) error {
 }
 
 // bodyKeys returns those that objects have, in order: the keys of small bodies, and of the marks of files.
-func (s *Store) bodyKeys() (small, files [][]byte, _ error) {
-	err := s.scan(s.db, []byte{objectSpace}, func(key, entry []byte) error {
+func bodyKeys(entries func(visitor) error) (small, files [][]byte, _ error) {
+	err := entries(func(key, entry []byte) error {
+		if key[0] != objectSpace {
+			return nil
+		}
 		switch object, err := decodeObject(string(key[1:]), entry); {
 		case err != nil:
 			return err
@@ -118,11 +119,11 @@ func (s *Store) eachBody(keys [][]byte, visit visitor) error {
 	return nil
 }
 
-// rewrite replaces the whole index in one durable step, by a table for each of tableSpans. Only the commit loop may call it.
+// rewrite replaces the whole index by some entries and their bodies, in one durable step, with a table for each of tableSpans. Only the commit loop may call it.
 //
 // It must not cut out only a part. To cut a table Pebble seeks in it, and if that meets a corrupt block, it drops the rest of the table too.
-func (s *Store) rewrite() error {
-	small, files, err := s.bodyKeys()
+func (s *Store) rewrite(entries func(visitor) error) error {
+	small, files, err := bodyKeys(entries)
 	if err != nil {
 		return err
 	}
@@ -134,19 +135,17 @@ func (s *Store) rewrite() error {
 					return err
 				}
 			}
-			return s.eachMirrored(set)
+			return entries(set)
 		},
 	}
-	if s.mirrored {
-		fills = append(fills, func(set visitor) error {
-			return s.eachMirrored(func(key, value []byte) error { return set(secondCopy.key(key), value) })
-		})
-	}
-	return s.replace(wholeIndex, fills...)
+	fills = append(fills, func(set visitor) error {
+		return entries(func(key, value []byte) error { return set(secondCopy.key(key), value) })
+	})
+	return s.replace(fills)
 }
 
-// replace puts a table from each of fills in the place of a span of the index, which must cut no table.
-func (s *Store) replace(span pebble.KeyRange, fills ...func(set visitor) error) error {
+// replace puts a table from each of fills in the place of the index.
+func (s *Store) replace(fills []func(set visitor) error) error {
 	var drafts []string
 	defer func() {
 		for _, draft := range drafts {
@@ -161,7 +160,7 @@ func (s *Store) replace(span pebble.KeyRange, fills ...func(set visitor) error) 
 	}
 	s.mender.replacing.Lock()
 	defer s.mender.replacing.Unlock()
-	_, err := s.db.IngestAndExcise(context.Background(), slices.Clone(drafts), nil, nil, span)
+	_, err := s.db.IngestAndExcise(context.Background(), slices.Clone(drafts), nil, nil, wholeIndex)
 	return err
 }
 

@@ -101,33 +101,6 @@ func TestWritesBesideARewriteOfTheIndexAreKept(t *testing.T) {
 	}
 }
 
-func TestObjectsWhoseEntriesAreDamagedInBothCopiesCanBePutBack(t *testing.T) {
-	const marked = "the ETag in which a bit flips"
-	dir, objects := t.TempDir(), map[string][]byte{}
-	s := open(t, vfs.Default, dir)
-	for i := range 300 {
-		w, body := Write{Key: fmt.Sprintf("k%03d", i), ETag: rand.Text()}, []byte(rand.Text())
-		if objects[w.Key] = body; i == 150 {
-			w.ETag = marked
-		}
-		check(t, put(s, w, body))
-	}
-	flip(t, s, dir, []byte(marked))
-	s = open(t, vfs.Default, dir)
-	defer s.Close()
-	if err := put(s, Write{Key: "k150", IfAbsent: true}, nil); !errors.Is(err, ErrDamaged) {
-		t.Errorf("a write on a condition got %v", err)
-	}
-	for key, want := range objects {
-		if _, _, err := get(s, key); errors.Is(err, ErrDamaged) {
-			check(t, put(s, Write{Key: key}, want))
-		}
-		if _, got, err := get(s, key); err != nil || !bytes.Equal(got, want) {
-			t.Fatalf("%s has %q, %v", key, got, err)
-		}
-	}
-}
-
 func TestBodiesAndTheTwoCopiesOfEntriesShareNoTable(t *testing.T) {
 	s := open(t, vfs.Default, t.TempDir())
 	defer s.Close()

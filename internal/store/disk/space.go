@@ -8,8 +8,6 @@ import (
 	"math"
 	"os"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -53,15 +51,15 @@ func (s *Store) measureSpace() {
 func (s *Store) tidy(ctx context.Context) {
 	s.warn(s.sweep(ctx))
 	every(ctx, tidyPeriod, func() {
-		if !s.mender.stuck.Load() && s.bloated(wholeIndex) {
+		if s.bloated() {
 			s.warn(s.db.Compact(ctx, wholeIndex.Start, wholeIndex.End, false))
 		}
 	})
 }
 
-// bloated reports whether a span of the index takes far more room than all that is live.
-func (s *Store) bloated(span pebble.KeyRange) bool {
-	used, err := s.db.EstimateDiskUsage(span.Start, span.End)
+// bloated reports whether the index takes far more room than all that is live.
+func (s *Store) bloated() bool {
+	used, err := s.db.EstimateDiskUsage(wholeIndex.Start, wholeIndex.End)
 	s.warn(err)
 	return int64(used) > 2*s.Summary().IndexBytes+slackBytes
 }

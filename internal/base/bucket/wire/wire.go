@@ -11,13 +11,17 @@ import (
 // the latest one that the client has seen, and a store that never reached it refuses.
 const PositionHeader = "Sluice-Store-Position"
 
+// WitnessHeader has the name of the controller whose witness makes a request, once that witness has a file on its disk.
+const WitnessHeader = "Sluice-Witness"
+
 // Multiplexing, in a reply's Upgrade header, says that the same port speaks HTTP/2.
 const Multiplexing = "HTTP/2.0"
 
 // Error codes that S3 does not have.
 const (
-	CodeBehind  = "StoreBehind"
-	CodeDamaged = "ObjectDamaged"
+	CodeBehind   = "StoreBehind"
+	CodeDamaged  = "ObjectDamaged"
+	CodeDisowned = "ClientDisowned"
 )
 
 // Paths that only the store's root key may use. No bucket's name begins with an underscore.
@@ -28,12 +32,15 @@ const (
 	KeyringPath = AdminPrefix + "keyring"
 	// HaltPath is how a process that is behind keeps the others from taking writes, for a moment.
 	HaltPath = AdminPrefix + "halt"
+	// StandingPath returns a Standing, and AcceptPath takes an Acceptance.
+	StandingPath = AdminPrefix + "standing"
+	AcceptPath   = AdminPrefix + "accept"
 	// RevokePath takes a prefix as its body.
 	RevokePath = AdminPrefix + "revoke"
 )
 
 // WitnessPrefix begins the keys of controllers' witnesses, and PartsPrefix those that they leave on each process of a store that has several.
-// A process that starts with such a key takes no fleet's write until a witness has called it about the former, and so has shown its position.
+// A process that starts with such a key takes no fleet's write until its witnesses have called it about the former, and so have shown their positions.
 const (
 	WitnessPrefix = "meta/witnesses/"
 	PartsPrefix   = "meta/parts/"

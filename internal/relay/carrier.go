@@ -11,6 +11,9 @@ import (
 	"sluice.dev/sluice/internal/protocol/lane"
 )
 
+// throttledExcuse is how much longer a lane that saves nothing keeps its riders if the store throttles it. The store may throttle only the lane.
+const throttledExcuse = 4 * time.Second
+
 // carrier writes one lane, as its hold decides.
 type carrier struct {
 	fleet *fleet
@@ -100,6 +103,22 @@ func (c *carrier) accept(p lane.Parcel, done lane.Done) {
 	if err = errors.Join(err, refusal); err != nil {
 		go done(0, err)
 	}
+}
+
+// ask is the lane's lane.Ride.Ask.
+func (c *carrier) ask(node string, number uint64, waiting func(heard bool)) {
+	gauge := c.fleet.store.Bucket.Gauge()
+	excuse, throttled := 2*gauge.Latency(), gauge.Throttling()
+	if throttled {
+		excuse += throttledExcuse
+	}
+	_ = c.with(func(h *hold, now time.Duration) { // A lane that has ended has nothing waiting.
+		// Safeguard: no excuse from a relay that has long been stalled.
+		if t := h.owed(node, number); t != nil && !h.stalled(now-excuse) {
+			// Safeguard: no word for the store from a relay that does not hear it.
+			go waiting(throttled || gauge.AnsweredSince(min((t.due+now)/2, now-3*h.thrift())))
+		}
+	})
 }
 
 // replan wakes the departures if one could be due before they wake by themselves. The caller holds mu.

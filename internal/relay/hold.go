@@ -155,6 +155,18 @@ func (h *hold) drop(r *rider) {
 	})
 }
 
+// owed returns the ticket of a batch that has been accepted and is not saved, or nil.
+func (h *hold) owed(node string, number uint64) *ticket {
+	if r := h.riders[node]; r != nil {
+		for _, t := range slices.Backward(r.tickets) {
+			if t.Number == number && t.done != nil {
+				return t
+			}
+		}
+	}
+	return nil
+}
+
 // stalled reports whether slots have been on their way for long, and none has landed. While some do, the store is only slow.
 func (h *hold) stalled(now time.Duration) bool {
 	unsaved := h.slots[h.next-h.trim:]
@@ -192,7 +204,18 @@ func (h *hold) earliest(pace time.Duration) time.Duration {
 	if h.urgent || h.unboarded >= lane.MaxSlotBytes { // A full slot gains nothing by waiting.
 		return h.left
 	}
-	return h.left + max(h.Gap, h.pace(pace, h.left)/time.Duration(max(h.busy, 1)))
+	return h.left + max(h.Gap, h.pace(pace, h.left)/time.Duration(max(h.busy, 1)), h.thrift())
+}
+
+// thrift is a gap between slots that makes the window last while its oldest slot is late. Later slots may land
+// meanwhile, as when one process of the store is starved. If none does, fewer and larger slots cost the store less.
+func (h *hold) thrift() time.Duration {
+	unsaved := h.slots[h.next-h.trim:]
+	if len(unsaved) == 0 {
+		return 0
+	}
+	// Safeguard: a window that outlasts a late slot.
+	return (h.left - unsaved[0].left) / max(time.Duration(h.Window)-time.Duration(len(unsaved)), 1)
 }
 
 // wantsSlot is when a slot must leave for the batch's sake. Copies before then only fill slots that leave anyway.

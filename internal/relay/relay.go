@@ -121,7 +121,7 @@ func (f *fleet) Join(ctx context.Context) (lane.Ride, error) {
 	}
 	c := f.present
 	f.mu.Unlock()
-	return lane.Ride{Lane: c.id, Save: c.accept, Over: c.ctx.Done()}, c.admit(ctx)
+	return lane.Ride{Lane: c.id, Save: c.accept, Ask: c.ask, Over: c.ctx.Done()}, c.admit(ctx)
 }
 
 var (

@@ -18,7 +18,7 @@ func init() {
 		removal
 		test string
 	}{
-		{removal{"waiting for the check beside an append", "b.check == checking", "false"}, "TestAWriteWaitsForItsCheck"},
+		{removal{"waiting for the check beside an append", "b.needsCheck && b.number >= w.checks.passed", "false"}, "TestAWriteWaitsForItsCheck"},
 		{removal{"a relay's check beside each slot", "return l.lookout.check(ctx, l.lookout.sight())", "return nil"}, after},
 		{removal{"a node's own check when it leaves a lane", "r != nil && want.within(r.Lane)", "r != nil"}, after},
 		{removal{"looking for a slot from before the last check", "l.findSlot(ctx, s, want.proved)", "nil"}, "TestASlotThatLandsAfterALossDoesNotHideIt"},

@@ -118,7 +118,23 @@ func (r remoteRelay) Join(ctx context.Context) (lane.Ride, error) {
 			return 0, context.Cause(ctx)
 		}
 	}
-	return lane.Ride{Lane: ride.Lane, Over: over, Save: func(p lane.Parcel, done lane.Done) {
+	ask := func(node string, number uint64, waiting func(bool)) {
+		m := world.Message{From: r.from, To: to.Process, Verb: "ask", Subject: fmt.Sprint(number)}
+		go func() {
+			heard, err := world.Call(ctx, m, func(ctx context.Context) (bool, error) {
+				answer := make(chan bool, 1)
+				ride.Ask(node, number, func(heard bool) { answer <- heard })
+				if err := clock.Sleep(ctx, to.Process, time.Microsecond); err != nil || len(answer) == 0 {
+					return false, world.ErrRefused
+				}
+				return <-answer, nil
+			})
+			if err == nil {
+				waiting(heard)
+			}
+		}()
+	}
+	return lane.Ride{Lane: ride.Lane, Over: over, Ask: ask, Save: func(p lane.Parcel, done lane.Done) {
 		m := world.Message{From: r.from, To: to.Process, Verb: "save", Subject: fmt.Sprint(p.Number)}
 		go func() { done(world.Call(ctx, m, func(ctx context.Context) (uint64, error) { return save(ctx, p) })) }()
 	}}, nil

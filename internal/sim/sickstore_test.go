@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/sim/world"
@@ -46,6 +48,13 @@ func (b *testbed) askFor(d time.Duration) *waits {
 		b.set(func() { w.open++ })
 		go func() {
 			_, err := b.send(client, b.node(l.Holder.Name), q)
+			// A request that meets a handoff is refused, and a gateway takes it to the heir. Its wait goes on.
+			if _, moved := errors.AsType[*engine.MovedError](err); moved {
+				if next, _ := b.leaseOf(q.cell, b.depth); next.Epoch > l.Epoch {
+					// The oracle wants a new ID for each attempt at a write.
+					_, err = b.send(client, b.node(next.Holder.Name), request{cell: q.cell, id: q.id + min(q.id, 1)})
+				}
+			}
 			took := b.Now() - began
 			b.set(func() {
 				switch w.open--; {

@@ -33,16 +33,18 @@ const (
 
 func (d direction) String() string { return [...]string{"read", "write"}[d] }
 
-// Gauge is what one process has lately seen of the store. Patience stretches by it. A nil Gauge has seen nothing.
+// Gauge is what one process has lately seen of the store. Patience stretches by it, and it keeps the budget for extra calls. A nil Gauge has seen nothing.
 type Gauge struct {
 	clock   clock.Clock
 	metrics *metrics
+	budget  *budget
 
 	mu    sync.Mutex
 	flows [2]flow
 	// unansweredSince is when the first call left that followed the last answer. It counts only while waiting is set.
 	unansweredSince time.Duration
 	waiting         bool
+	answeredAt      time.Duration
 	// longShot is the last call that was given SlowestStore to be answered, or nil.
 	longShot *flight
 	tally    tally
@@ -96,6 +98,7 @@ func (g *Gauge) send(d direction) *flight {
 // land takes in the end of a call. Only a small one says how long the store takes.
 func (c *flight) land(how outcome, small bool) {
 	g := c.gauge
+	g.budget.note(how, c.sent)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now, f := g.clock.Now(), &g.flows[c.direction]
@@ -103,6 +106,7 @@ func (c *flight) land(how outcome, small bool) {
 	if g.metrics.calls[c.direction][how].Inc(); how != answered {
 		return
 	}
+	g.answeredAt = now
 	if g.waiting, f.passed = false, max(f.passed, c.sent); small {
 		f.recent, f.lastTimed = [...]time.Duration{f.recent[1], f.recent[2], now - c.sent}, now
 		g.metrics.seconds[c.direction].Observe((now - c.sent).Seconds())
@@ -170,6 +174,16 @@ func (g *Gauge) Slowest() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.took(longest, g.clock.Now())
+}
+
+// AnsweredSince reports whether the store has answered any call after some time on the gauge's clock.
+func (g *Gauge) AnsweredSince(at time.Duration) bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.answeredAt > at
 }
 
 // Health is a reading of a Gauge.

@@ -43,7 +43,7 @@ func outcomeOf(ctx context.Context, err error) outcome {
 
 // Gauged returns b with a new Gauge, which sees all its calls.
 func Gauged(b Bucket, c clock.Clock) Bucket {
-	return gauged{b, &Gauge{clock: c, metrics: newMetrics()}}
+	return gauged{b, &Gauge{clock: c, metrics: newMetrics(), budget: newBudget(c)}}
 }
 
 type gauged struct {

@@ -25,7 +25,7 @@ var (
 
 // Retry repeats attempt until it succeeds, fails with ErrNotFound,
 // ErrPrecondition or ErrDamaged, or ctx ends. An attempt that moves no bytes is abandoned,
-// and the next one gets twice as long. The attempt must be safe to repeat.
+// and the next one gets twice as long. Each repeat is paid for from the process's budget. The attempt must be safe to repeat.
 func Retry[T any](ctx context.Context, c clock.Clock, attempt func(context.Context) (T, error)) (T, error) {
 	return RetryTransfer(ctx, c, 0, attempt)
 }
@@ -51,7 +51,11 @@ func retry[T any](ctx context.Context, c clock.Clock, extra time.Duration, attem
 		if errors.Is(err, ErrThrottled) {
 			pause = afterThrottle
 		}
-		if stop := clock.Sleep(ctx, c, pause.Jittered(attempts, c.Now())); stop != nil {
+		due := c.Now() + pause.Jittered(attempts, c.Now())
+		if call := meterOf(attemptCtx).call.Load(); call != nil {
+			_ = call.gauge.budget.await(ctx, attempts) // The sleep sees the error too.
+		}
+		if stop := clock.Sleep(ctx, c, due-c.Now()); stop != nil {
 			return result, fmt.Errorf("%w; the last attempt: %w", stop, err)
 		}
 	}

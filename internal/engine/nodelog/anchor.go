@@ -82,7 +82,7 @@ func (w *Writer) reanchor(ctx context.Context) {
 	if w.lookout.needed {
 		ctx = bucket.Checking(ctx)
 	}
-	if err := checkKept(ctx, w.store, w.node, last.next); err != nil {
+	if err := checkKept(bucket.First(ctx), w.store, w.node, last.next); err != nil {
 		w.fail(err)
 		return
 	}

@@ -32,8 +32,6 @@ type hedger struct {
 	timing atomic.Bool
 	// least is the shortest wait for a slot before it is late.
 	least time.Duration
-	// calmAt is a Heartbeat after the store last asked for fewer requests. No copy is sent before then.
-	calmAt atomic.Int64
 	// hedges has a value for each slot that is being sent again.
 	hedges chan struct{}
 }
@@ -102,10 +100,9 @@ type request func(context.Context, record.Store) error
 
 // do makes a request that sends so many bytes.
 func (h *hedger) do(ctx context.Context, s record.Store, size int, send request) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(bucket.First(ctx))
 	defer cancel()
 	began := s.Clock.Now()
-	s.Bucket = bucket.OnThrottle(s.Bucket, func() { h.calmAt.Store(int64(s.Clock.Now() + Heartbeat)) })
 	results := make(chan error, 2)
 	go func() { results <- send(ctx, s) }()
 	defer s.Clock.AfterFunc(h.delay(s, size), func() { results <- h.keepSending(ctx, s, size, send) })()
@@ -127,13 +124,9 @@ func (h *hedger) keepSending(ctx context.Context, s record.Store, size int, send
 		defer func() { <-h.hedges }()
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
-		if wait := time.Duration(h.calmAt.Load()) - s.Clock.Now(); wait > 0 {
-			_ = clock.Sleep(ctx, s.Clock, wait) // The loop's condition sees the error.
-			continue
-		}
+	for s.Bucket.Gauge().Hedge(ctx) == nil {
 		attempt, cancel := clock.WithTimeout(ctx, s.Clock, Heartbeat+slowTrip(s)+time.Duration(size)*bucket.SlowestByte)
-		err := send(attempt, record.Store{Bucket: bucket.OnThrottle(s.Bucket, cancel), Clock: s.Clock})
+		err := send(attempt, s)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
 			return err

@@ -171,33 +171,49 @@ func (w *Writer) Kept() error {
 	return err
 }
 
-// checkBeside holds b back until the node's own check has passed. A batch needs none if it is sent on r,
-// and the relay's check covers the node's last slots. r is nil for the node's own slot. The caller holds mu.
-func (w *Writer) checkBeside(b *batch, r *ride) {
-	want := w.lookout.sight()
-	switch {
-	case !w.lookout.needed || b.check != unchecked:
-	// Safeguard: a node's own check when it leaves a lane.
-	case r != nil && want.within(r.Lane):
-		b.vouched = want
-	default:
-		b.check = checking
-		go func() {
-			if w.Kept() == nil {
-				w.mu.Lock()
-				defer w.mu.Unlock()
-				b.check = checked
-				w.release()
-			}
-		}()
-	}
+// checks is how far a node's own checks have come. The writer's mu guards it.
+//
+// One is under way at a time, and covers every batch that has been sent. No batch leaves meanwhile, so the next one grows instead.
+// If batches went on landing, a later check could find those that came after a loss, and miss the ones before it.
+type checks struct {
+	// The last check that has begun covers the batches below begun, and the last that has passed those below passed.
+	begun, passed uint64
 }
 
-// checkState is how far the node's own check for a batch has come.
-type checkState int
+func (c checks) underWay() bool { return c.begun > c.passed }
 
-const (
-	unchecked checkState = iota
-	checking
-	checked
-)
+// vouches reports whether the check of r's relay covers the node's last slots. r is nil for the node's own slot.
+func vouches(r *ride, want sight) bool {
+	// Safeguard: a node's own check when it leaves a lane.
+	return r != nil && want.within(r.Lane)
+}
+
+// costsCheck reports whether sending b on r would begin one. The caller holds mu.
+func (w *Writer) costsCheck(b *batch, r *ride) bool {
+	return w.lookout.needed && b.number >= w.checks.begun && !vouches(r, w.lookout.sight())
+}
+
+// checkBeside holds b back until the node's own check has passed, unless r vouches for it. The caller holds mu.
+func (w *Writer) checkBeside(b *batch, r *ride) {
+	if !w.lookout.needed || b.needsCheck {
+		return
+	}
+	if want := w.lookout.sight(); vouches(r, want) {
+		b.vouched = want
+		return
+	}
+	if b.needsCheck = true; b.number < w.checks.begun {
+		return
+	}
+	covered := w.unsent
+	w.checks.begun = covered
+	go func() {
+		if w.Kept() == nil {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.checks.passed = max(w.checks.passed, covered)
+			w.release()
+			w.work.Ring()
+		}
+	}()
+}

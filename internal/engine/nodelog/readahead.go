@@ -15,7 +15,7 @@ const suspectAfter = 200 * time.Millisecond
 // suspect has the standby read ahead if r's relay has long been late, though the store takes batches from elsewhere.
 // It returns how soon to call it again. The caller holds mu.
 func (w *Writer) suspect(r *ride, now time.Duration) time.Duration {
-	if r.overdue == 0 || r.suspected {
+	if !r.late() || r.suspected || r.excused(now) {
 		return Heartbeat
 	}
 	if wait := r.lateAt + suspectAfter + 4*w.laneTrip() - now; wait > 0 {

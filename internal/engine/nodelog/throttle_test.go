@@ -41,7 +41,7 @@ func TestAttemptsFallWhenTheStoreIsThrottled(t *testing.T) {
 		var nodes sync.WaitGroup
 		for node := range 20 {
 			nodes.Go(func() {
-				s, h := record.Store{Bucket: store, Clock: clock.System()}, newHedger(0)
+				s, h := record.Store{Bucket: bucket.Gauged(store, clock.System()), Clock: clock.System()}, newHedger(0)
 				time.Sleep(time.Duration(node) * time.Millisecond)
 				writes := time.NewTicker(40 * time.Millisecond)
 				for slot := 0; ctx.Err() == nil; slot++ {
@@ -85,7 +85,7 @@ func (s *stalling) Put(ctx context.Context, key string, data []byte, when bucket
 
 func TestAHedgeWaitsUntilTheThrottlingIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := record.Store{Bucket: &stalling{Bucket: bucket.NewMemory()}, Clock: clock.System()}
+		s := record.Store{Bucket: bucket.Gauged(&stalling{Bucket: bucket.NewMemory()}, clock.System()), Clock: clock.System()}
 		began := time.Now()
 		if err := newHedger(0).save(t.Context(), s, "slot", []byte("batch")); err != nil || time.Since(began) != Heartbeat {
 			t.Errorf("after %v: %v", time.Since(began), err)

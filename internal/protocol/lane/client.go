@@ -3,6 +3,7 @@ package lane
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -46,7 +47,11 @@ func (r remote) Join(ctx context.Context) (Ride, error) {
 		end()
 		s.abandon()
 	}()
-	return Ride{Lane: id, Save: s.save, Over: ctx.Done()}, nil
+	ride := Ride{Lane: id, Save: s.save, Over: ctx.Done()}
+	if response.Header.Get(asksHeader) != "" {
+		ride.Ask = s.ask
+	}
+	return ride, nil
 }
 
 // stream is a node's end of a ride.
@@ -55,6 +60,8 @@ type stream struct {
 	mu  sync.Mutex
 	// waiting is by batch, and nil once the connection has ended.
 	waiting map[uint64]Done
+	// asker takes the answers to all questions: each speaks for the whole ride.
+	asker func(heard bool)
 }
 
 func (s *stream) save(p Parcel, done Done) {
@@ -68,10 +75,24 @@ func (s *stream) save(p Parcel, done Done) {
 	s.out.add(p.appendFrame)
 }
 
+func (s *stream) ask(node string, number uint64, waiting func(heard bool)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting != nil {
+		s.asker = waiting
+		s.out.add(Parcel{Batch: Batch{Node: node, Number: number}, Haste: question}.appendFrame)
+	}
+}
+
 func (s *stream) read(in *bufio.Reader) {
 	for {
 		a, err := readAnswer(in)
 		s.mu.Lock()
+		if asker := s.asker; err == nil && errors.Is(a.verdict, errWaiting) && asker != nil {
+			s.mu.Unlock()
+			asker(!errors.Is(a.verdict, errUnheard))
+			continue
+		}
 		done := s.waiting[a.number]
 		if err != nil || done == nil {
 			s.mu.Unlock()

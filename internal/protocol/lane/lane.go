@@ -74,6 +74,9 @@ type Ride struct {
 	Lane string
 	// Save does not block. It has another goroutine call done once.
 	Save func(p Parcel, done Done)
+	// Ask does not block. It has another goroutine call waiting if the relay has that batch, and has not long been stalled.
+	// Otherwise nothing follows. Heard says that the store answers the relay meanwhile. A relay of protocol 6 has no Ask.
+	Ask func(node string, number uint64, waiting func(heard bool))
 	// Over is closed when the ride is known to be of no more use.
 	Over <-chan struct{}
 }

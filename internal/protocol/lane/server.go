@@ -50,7 +50,7 @@ func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
 	}
 	out := &outbox{filled: clock.NewBell()}
 	out.add(func(b []byte) []byte {
-		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgrade, laneHeader, ride.Lane)
+		return fmt.Appendf(b, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: 1\r\n\r\n", upgrade, laneHeader, ride.Lane, asksHeader)
 	})
 	go out.drain(ctx, conn)
 	go func() {
@@ -61,9 +61,20 @@ func serveRide(ctx context.Context, r Relay, w http.ResponseWriter) error {
 				return
 			}
 			number := p.Number
-			ride.Save(p, func(end uint64, err error) {
+			tell := func(end uint64, err error) {
 				out.add(func(b []byte) []byte { return answer{number, err, end}.append(b) })
-			})
+			}
+			if p.Haste == question {
+				ride.Ask(p.Node, number, func(heard bool) {
+					if heard {
+						tell(0, errWaiting)
+					} else {
+						tell(0, errUnheard)
+					}
+				})
+			} else {
+				ride.Save(p, tell)
+			}
 		}
 	}()
 	select {

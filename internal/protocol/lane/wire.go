@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -14,21 +16,30 @@ import (
 
 // A ride is one connection, upgraded from HTTP. The node sends parcels, each after its
 // length, and the relay answers each with the batch's number, a verdict and the batch's slot.
+// If the relay has sent asksHeader, a parcel may be a question about a batch. It is answered with errWaiting or errUnheard, if at all.
 const (
 	joinPath   = "/lane/join"
 	aheadPath  = "/lane/read-ahead"
 	closePath  = "/lane/close"
 	upgrade    = "sluice-lane"
 	laneHeader = "Sluice-Lane"
+	asksHeader = "Sluice-Lane-Asks"
+
+	// question stands where a parcel has its Haste.
+	question Haste = 100
 
 	maxParcelBytes = MaxBatchBytes + 1024
 	answerBytes    = 8 + 1 + 8
 )
 
-var errUnknown = errors.New("the relay cannot say whether the batch is saved")
+var (
+	errUnknown = errors.New("the relay cannot say whether the batch is saved")
+	errWaiting = errors.New("the batch waits for the store")
+	errUnheard = fmt.Errorf("%w, which does not answer", errWaiting)
+)
 
-// verdicts are sent by their index. The last stands for any other error.
-var verdicts = []error{nil, ErrClosed, ErrFull, errUnknown}
+// verdicts are sent by their index. errUnknown stands for any other error.
+var verdicts = []error{nil, ErrClosed, ErrFull, errUnknown, errUnheard, errWaiting}
 
 // closeCall is a CloseOrder as it travels.
 type closeCall struct {
@@ -45,9 +56,9 @@ type answer struct {
 }
 
 func (a answer) append(to []byte) []byte {
-	verdict := 0
-	for verdict < len(verdicts)-1 && !errors.Is(a.verdict, verdicts[verdict]) {
-		verdict++
+	verdict := slices.IndexFunc(verdicts, func(v error) bool { return errors.Is(a.verdict, v) })
+	if verdict < 0 {
+		verdict = slices.Index(verdicts, errUnknown)
 	}
 	to = append(binary.BigEndian.AppendUint64(to, a.number), byte(verdict))
 	return binary.BigEndian.AppendUint64(to, a.end)
@@ -56,7 +67,11 @@ func (a answer) append(to []byte) []byte {
 func readAnswer(in *bufio.Reader) (answer, error) {
 	var data [answerBytes]byte
 	_, err := io.ReadFull(in, data[:])
-	return answer{binary.BigEndian.Uint64(data[:]), verdicts[min(int(data[8]), len(verdicts)-1)], binary.BigEndian.Uint64(data[9:])}, err
+	verdict := errUnknown
+	if int(data[8]) < len(verdicts) {
+		verdict = verdicts[data[8]]
+	}
+	return answer{binary.BigEndian.Uint64(data[:]), verdict, binary.BigEndian.Uint64(data[9:])}, err
 }
 
 func (p Parcel) appendFrame(to []byte) []byte {

@@ -1,0 +1,16 @@
+package sim
+
+// These safeguards keep trouble with the store from causing more work.
+func init() {
+	for m, test := range map[removal]string{
+		{"a budget for extra calls", "b.saved > 0", "true"}:                                                    "../base/bucket/TestThrottledCallsAreRepeatedAtAPaceAndAllGoOnOnceItEnds",
+		{"one check at a time", " || w.checks.underWay()", ""}:                                                 "TestNoBatchLeavesWhileACheckIsUnderWay",
+		{"late lanes that keep their riders", "now < r.excusedUntil", "false"}:                                 "../relay/TestLateLanesKeepTheirRiders",
+		{"patience with a relay that was only late", "now < r.provedUntil", "false"}:                           "../relay/TestRelaysThatLoseTimeCostFewCalls",
+		{"a window that outlasts a late slot", "(h.left - unsaved[0].left) /", "0 /"}:                          "TestALaneGoesOnPastASlotThatHangs",
+		{"no excuse from a relay that has long been stalled", " && !h.stalled(now-excuse)", " && excuse >= 0"}: "TestNodesLeaveRelaysThatHaveBothLostTheStore",
+		{"no word for the store from a relay that does not hear it", "throttled ||", "true ||"}:                "TestARelaysFailureCostsAShortWait",
+	} {
+		mutants, shortcuts[m.safeguard] = append(mutants, m), test
+	}
+}

@@ -337,7 +337,7 @@ func (r *runner) fetchOrder(hostName string, release fleet.Release) host.FetchOr
 // launchConfig lacks the store. The caller has the lock.
 func (r *runner) launchConfig(n lease.Node, release fleet.Release) launch.Config {
 	config := launch.Config{
-		FleetID: r.id, Fleet: r.name, Depth: r.known.Record.Depth, Node: n, Limits: release.Config.Limits.Launch(),
+		FleetID: r.id, Fleet: r.name, Depth: r.known.Record.Depth, Node: n, Limits: release.Config.Limits.Launch(), StrictReads: release.Config.StrictReads,
 		Credentials: r.term.config.Cluster.Credentials(cluster.Nodes(r.id)), FixedTimes: r.known.Record.HasFixedTimes(),
 	}
 	if r.known.Sealing.On {

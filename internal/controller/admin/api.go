@@ -201,9 +201,10 @@ type Description struct {
 	// Paused says that an operator has paused the fleet's rollouts.
 	Paused bool `json:"paused"`
 	fleet.Spec
-	Limits  fleet.Limits      `json:"limits"`
-	Env     map[string]string `json:"env"`
-	Secrets []string          `json:"secrets"`
+	Limits      fleet.Limits      `json:"limits"`
+	StrictReads bool              `json:"strictReads,omitempty"`
+	Env         map[string]string `json:"env"`
+	Secrets     []string          `json:"secrets"`
 	// PreviewEnv and PreviewSecrets are what it keeps for its previews.
 	PreviewEnv     map[string]string `json:"previewEnv"`
 	PreviewSecrets []string          `json:"previewSecrets"`

@@ -91,7 +91,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 
 func describe(f fleet.Fleet) Description {
 	d := Description{
-		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits,
+		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads,
 		Tokens: []string{}, History: []Release{},
 	}
 	d.Env, d.Secrets = f.Config.Names()

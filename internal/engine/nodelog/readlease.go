@@ -2,6 +2,7 @@ package nodelog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -111,14 +112,45 @@ func (w *Writer) LeaseLapsed() bool {
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 	w.mu.Lock()
-	// Safeguard: the read lease.
-	if at < w.leaseEnd() {
-		w.mu.Unlock()
+	b := w.proofFor(at)
+	w.mu.Unlock()
+	if b == nil {
 		return nil
 	}
-	b := w.openBatch()
-	w.mu.Unlock()
 	return w.await(ctx, b)
+}
+
+// proofFor returns the batch that Unfenced must wait for, or nil. The caller holds mu.
+func (w *Writer) proofFor(at time.Duration) *batch {
+	if !w.strict {
+		// Safeguard: the read lease.
+		if at < w.leaseEnd() {
+			return nil
+		}
+		return w.openBatch()
+	}
+	// The clock only says here which of two things came first, and no pause changes that.
+	if at < w.sent {
+		return nil
+	}
+	if i := slices.IndexFunc(w.queue, func(b *batch) bool { return b.closed && at < b.wary }); i >= 0 {
+		return w.queue[i]
+	}
+	return w.openBatch()
+}
+
+// BeStrict has Unfenced take no lease for proof, but only a saved batch that was first sent after its moment. It is for fleet.Config.StrictReads.
+func (w *Writer) BeStrict() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.strict = true
+}
+
+// IsStrict reports whether BeStrict has been called.
+func (w *Writer) IsStrict() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.strict
 }
 
 // RenewLease waits until a batch that has not been sent yet is saved. Unlike EndLease, it leaves the lease to other readers meanwhile.

@@ -2,10 +2,12 @@ package nodelog
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
-	"sluice.dev/sluice/internal/testkit"
+	"sluice.dev/sluice/internal/engine"
 )
 
 func TestAFencersWaitAllowsForClocksThatDifferByThreePerCent(t *testing.T) {
@@ -41,14 +43,45 @@ func TestEvenTheLongestLeaseAnswersReadsForOnlyEightSeconds(t *testing.T) {
 	})
 }
 
-func TestK2_1AFencedNodeWhoseClocksStoodStillAnswersReads(t *testing.T) {
-	var answers bool
+// The lease answers, as its assumption allows.
+func TestAFencedNodeWhoseClocksStoodStillAnswersNoStrictRead(t *testing.T) {
+	for _, strict := range []bool{false, true} {
+		withLog(t, func(r *rig) {
+			if strict {
+				r.BeStrict()
+			}
+			r.commit(1)
+			r.cut.Store(true)
+			stood := r.store.Clock.Wary()
+			r.fence(Evidence{})
+			if answers := r.answersAt(stood); answers == strict {
+				t.Errorf("with strict reads %t, that it answers without the store is %t", strict, answers)
+			}
+			if r.cut.Store(false); strict && !errors.Is(r.Unfenced(r.Context(), stood), engine.ErrFenced) {
+				t.Error("the store has not told it of its fence")
+			}
+		})
+	}
+}
+
+func TestStrictReadsShareABatchAndAWriteNeedsNoSecond(t *testing.T) {
 	withLog(t, func(r *rig) {
-		r.commit(1)
-		r.cut.Store(true)
-		stood := r.store.Clock.Wary()
-		r.fence(Evidence{})
-		answers = r.answersAt(stood)
+		r.BeStrict()
+		came := r.store.Clock.Wary()
+		time.Sleep(time.Millisecond)
+		slot := r.commit(1)
+		if !r.answersAt(came) {
+			t.Error("a batch that left after a transaction is no proof for it")
+		}
+		came = r.store.Clock.Wary()
+		time.Sleep(time.Millisecond)
+		var reads sync.WaitGroup
+		for range 100 {
+			reads.Go(func() { r.check(r.Unfenced(r.Context(), came)) })
+		}
+		reads.Wait()
+		if next, _ := r.Progress(); next != slot+2 {
+			t.Errorf("100 reads took %d batches", next-slot-1)
+		}
 	})
-	testkit.KnownIssue(t, answers, "that it answers once its lease has been waited out is %v", answers)
 }

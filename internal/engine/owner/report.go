@@ -30,7 +30,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 	}
 	r.damage.describe(holdings, &s)
 	s.LogNext, s.LogLag = r.journal.Progress()
-	s.LogChecking, s.MayBeFenced = r.journal.Checking(), r.journal.LeaseLapsed()
+	s.LogChecking, s.MayBeFenced, s.StrictReads = r.journal.Checking(), r.journal.LeaseLapsed(), r.journal.IsStrict()
 	if seen := r.Store.Bucket.Gauge().Health(); seen.Trouble() != "" {
 		s.Store = seen
 	}

@@ -35,10 +35,14 @@ func StartNode(ctx context.Context, c launch.Config, b bucket.Bucket, mux *http.
 		Dial: func(n lease.Node) Peer { return remotePeer{client, n.Addr} },
 		Log:  slog.Default(), Tuning: tuning, Confined: c.Confined, DialRelay: dialRelay,
 	})
-	if err == nil {
-		mountPeer(mux, e)
+	if err != nil {
+		return nil, err
 	}
-	return e, err
+	if c.StrictReads {
+		e.books.journal.BeStrict()
+	}
+	mountPeer(mux, e)
+	return e, nil
 }
 
 // StandaloneName is the name of a Standalone engine's node.

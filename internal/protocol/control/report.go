@@ -107,6 +107,8 @@ type Storage struct {
 	FallenBehind bool `json:"fallenBehind,omitempty"`
 	// Store is what the node's own calls show of the store. It is left out while they show no trouble.
 	Store bucket.Health `json:"store,omitzero"`
+	// StrictReads says that it answers no read on its lease.
+	StrictReads bool `json:"strictReads,omitempty"`
 	// MayBeFenced says that its read lease has lapsed, so that others may hold its Ranges.
 	MayBeFenced bool `json:"mayBeFenced,omitempty"`
 	// WithoutRelay says that the node can use none of the relays that it was given.

@@ -31,7 +31,7 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	}
 	f = f.withSpec(file.Spec)
 	config := f.Config
-	config.Limits = file.Limits
+	config.Limits, config.StrictReads = file.Limits, file.StrictReads
 	if file.Env != nil {
 		config.Env = file.Env
 	}

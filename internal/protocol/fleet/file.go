@@ -17,6 +17,8 @@ type File struct {
 	Name   string `json:"name" yaml:"name"`
 	Spec   `yaml:",inline"`
 	Limits Limits `json:"limits" yaml:"limits"`
+	// StrictReads is as in Config.
+	StrictReads bool `json:"strictReads,omitempty" yaml:"strictReads"`
 	// Env replaces the fleet's environment settings, unless it is nil.
 	Env map[string]string `json:"env" yaml:"env"`
 }

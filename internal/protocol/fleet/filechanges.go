@@ -25,7 +25,8 @@ func (f Fleet) ChangesBy(file File) []string {
 	if file.Env != nil {
 		changes = envChanges(f.Config.Env, file.Env)
 	}
-	present, wanted := File{Spec: f.Spec, Limits: f.Config.Limits}, File{Spec: file.Spec, Limits: file.Limits}
+	present := File{Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads}
+	wanted := File{Spec: file.Spec, Limits: file.Limits, StrictReads: file.StrictReads}
 	changes = append(changes, keyChanges("", reflect.ValueOf(present), reflect.ValueOf(wanted))...)
 	if more := len(changes) - mostChanges; more > 1 {
 		changes = append(changes[:mostChanges], fmt.Sprintf("makes %d more changes", more))

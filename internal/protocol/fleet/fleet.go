@@ -84,12 +84,17 @@ type Config struct {
 	Env     map[string]string `json:"env,omitempty"`
 	Secrets map[string]Sealed `json:"secrets,omitempty"`
 	Limits  Limits            `json:"limits"`
+	// StrictReads has each read wait for a batch that its node sends to the store afterwards, in place of the read lease.
+	// No pause of any clocks can then make a read stale. It is off because a read takes as long as a write: a median of
+	// 28 ms in place of 0.8 ms on a store like S3, and none is answered while the store is away. Turn it on if the machines of a
+	// node and a gateway can be suspended together, with all their clocks. See journal/strict-reads.md.
+	StrictReads bool `json:"strictReads,omitempty"`
 	// Shared, in a preview, is a copy of its parent's ForPreviews.
 	Shared Shared `json:"shared,omitzero"`
 }
 
 func (c Config) sameSettings(other Config) bool {
-	return c.Limits == other.Limits && maps.Equal(c.Env, other.Env)
+	return c.Limits == other.Limits && c.StrictReads == other.StrictReads && maps.Equal(c.Env, other.Env)
 }
 
 func (c Config) sameSecrets(other Config) bool {

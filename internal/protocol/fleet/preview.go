@@ -68,7 +68,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 	if limits.Storage == 0 || limits.Storage > quota.Storage {
 		limits.Storage = quota.Storage
 	}
-	f.Config.Limits, f.Config.Shared = limits, parent.ForPreviews
+	f.Config.Limits, f.Config.StrictReads, f.Config.Shared = limits, parent.Config.StrictReads, parent.ForPreviews
 	if f.Config.Env, err = edited(f.Config.Env, Edit{Set: o.Env}, verbatim); err != nil {
 		return f, err
 	}

@@ -104,7 +104,7 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 		plan.DisplacedMigration = f.Progress.Migrations.DisplacedSince(target.Number, f.MigrationsOf(target))
 		plan.Program = target.Digest
 	}
-	plan.SettingsChanged, plan.LimitsChanged = Config{Env: newest.Config.Env}.differences(Config{Env: config.Env}), newest.Config.Limits != config.Limits
+	plan.SettingsChanged, plan.LimitsChanged = newest.Config.settings().differences(config.settings()), newest.Config.Limits != config.Limits
 	plan.SecretsChanged = newest.Config.secretDifferences(config)
 	plan.SecretsKept = slices.DeleteFunc(target.Config.secretDifferences(config), func(name string) bool { return slices.Contains(plan.SecretsChanged, name) })
 
@@ -227,9 +227,12 @@ func (f Fleet) rollbackConfig(target Release, secretsAsked bool) (Config, error)
 	return tried, nil
 }
 
+// settings returns c without its secrets and limits.
+func (c Config) settings() Config { return Config{Env: c.Env, StrictReads: c.StrictReads} }
+
 // withSecretsOf returns c's settings and limits with other's secrets.
 func (c Config) withSecretsOf(other Config) Config {
-	config := Config{Env: maps.Clone(c.Env), Secrets: other.Secrets, Limits: c.Limits, Shared: other.Shared}
+	config := Config{Env: maps.Clone(c.Env), Secrets: other.Secrets, Limits: c.Limits, StrictReads: c.StrictReads, Shared: other.Shared}
 	for name := range config.Secrets {
 		delete(config.Env, name) // It has become a secret since.
 	}

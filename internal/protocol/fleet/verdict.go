@@ -63,6 +63,9 @@ func (c Config) differences(other Config) []string {
 	}
 	maps.DeleteFunc(names, func(_ string, differs bool) bool { return !differs })
 	differences := slices.Sorted(maps.Keys(names))
+	if c.StrictReads != other.StrictReads {
+		differences = append(differences, "strictReads")
+	}
 	if c.Limits != other.Limits {
 		differences = append(differences, "the limits")
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	Depth int `json:"depth,omitempty"`
 	// FixedTimes is the fleet's.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
+	// StrictReads is the release's.
+	StrictReads bool `json:"strictReads,omitempty"`
 	// Node's Addr, and Dir, are filled in by the supervisor.
 	Node lease.Node `json:"node"`
 	Dir  string     `json:"dir"`

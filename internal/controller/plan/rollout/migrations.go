@@ -34,6 +34,10 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	if n == nil { // Then nothing can be given to it.
 		return next, a
 	}
+	if lax := laxReader(f); lax != nil {
+		a.withheld = *lax
+		return lax.judge(f, next), a
+	}
 	a.list = n.Report.Migrations.List
 	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)
 	rejected := next.Verdict(f.Newest.Number) != ""

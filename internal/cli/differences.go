@@ -59,7 +59,7 @@ func acceptAdvice(s fleet.Status) string {
 	if c := s.Rollout.Comparison; c != nil && c.Unseen() > 0 {
 		return "To see the rest, release it again with --accept for each route whose differences are meant. If any is not, deploy a fix or roll back."
 	} else if c != nil && !c.Differs() {
-		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. To compare again, roll back, send requests and deploy again. "+
+		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. Or send requests: it is then compared again, unless something has looked different. "+
 			"To compare no release of this fleet, set `rollout.rehearseWrites: never`.", s.Name, s.Release)
 	}
 	return fmt.Sprintf("If this is meant, go on with `sluice rollout accept %s --if-release %d`. If not, deploy a fix or roll back.", s.Name, s.Release)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -138,4 +140,18 @@ func TestWithSamplesInMemoryOnlyAnUntestedRouteHoldsAReleaseUntilItIsCalled(t *t
 	if objects, index := p.stored(); objects != nil || index != "" {
 		t.Errorf("the store has %d samples, and the index %q", len(objects), index)
 	}
+}
+
+func TestTheSamplesOfAProgramOfTheLastReleaseAreComparedAndPassNothingUnseen(t *testing.T) {
+	p := startPinning(t, 1, "")
+	dir, released := t.TempDir(), testcluster.SourceOfVersion(t, lastRelease)
+	// That version's source lacks the app.
+	overlay := fmt.Sprintf(`{"Replace": {%q: %q}}`, filepath.Join(released, pinboard, "main.go"), testkit.Must(filepath.Abs("testdata/pinboard/main.go")))
+	p.Must(os.WriteFile(filepath.Join(dir, "overlay"), []byte(overlay), 0o600))
+	p.Must(rig.Build(p.Context(), released, pinboard, filepath.Join(dir, "old"), "", "-overlay", filepath.Join(dir, "overlay")))
+	p.Run("deploy", fleet, filepath.Join(dir, "old"), "--wait")
+	p.pin("ada", "hello")
+	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+	p.Run("deploy", fleet, p.program("v2"), "--wait")
+	p.wantHeld("wipes", "DELETE /notes/{id} - unfinished", "untested")
 }

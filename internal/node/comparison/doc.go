@@ -10,8 +10,11 @@
 // # The standing sample
 //
 // Five seconds of traffic miss rare routes. So a node keeps a few recent events of each route and status, each with the cell as it
-// was before. They are in memory only, and a purge removes those of its cells. During a round, new events replace those that have been tried.
+// was before. A purge removes those that have something of its cells. During a round, new events replace those that have been tried.
 // A few requests go to a cell's next holder, without its state.
+//
+// The node offers its samples to the leader, which has a few of each shape stored: see package samples. An order names
+// the stored ones that a round is to run besides the node's own. They are fetched one at a time.
 //
 // A round also makes samples of its own: the migrations of some cells, and the timers that wait in them, fired early.
 //

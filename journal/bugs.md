@@ -111,6 +111,7 @@ and [the journal's index](README.md) has the design decisions.
 - [The sums of a large write hid a wiped document](bug-sums-hide-a-wiped-document.md)
 - [Values that varied hid the rest of their column](bug-noise-hides-its-column.md)
 - [A difference was confirmed under another cell's name](bug-renamed-cell-hides-a-difference.md)
+- [A client's retries used up the comparison's time](bug-retries-use-up-the-comparison.md)
 - [A bad release took a route's samples out of its fix's comparison](bug-bad-release-takes-the-samples.md)
 - [A migration passed with no word that the largest cell was left out](bug-largest-cell-is-not-migrated.md)
 - [A sample that asked a deleted cell held every release](bug-deleted-cell-holds-every-release.md)

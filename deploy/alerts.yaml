@@ -32,7 +32,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The store at {{ $labels.instance }} has under 2 GiB of disk left."}
       - alert: SluiceCellsUnserved
-        expr: max by (fleet) (sluice_fleet_gate_blocked{condition="all_ranges_held"}) == 1
+        expr: max by (fleet) (sluice_fleet_gate_blocked{condition="all_ranges_held"} or sluice_fleet_damaged) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Some cells of {{ $labels.fleet }} have no live node, or damaged data."}

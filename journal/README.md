@@ -58,6 +58,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A merge that the store refuses](refused-merges.md) |  |
 | [A range's age through a crash](ages.md) |  |
 | [A note at each failover, and a boundary for each erasure](positions-for-late-facts.md) |  |
+| [Damage is one record, holds only its range, and ends by one command](damage-and-repair.md) |  |
 
 ### The store
 

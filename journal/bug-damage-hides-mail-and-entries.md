@@ -14,3 +14,5 @@
 Nothing readable says whether it had come, and to drop it could lose it. `TestK1_10ADamagedCellThatIsDeletedGetsNoLetterTwice` shows that.
 
 **Tests.** `TestARestoreListsACellWhoseMailDamageHides` and `TestAGapStandsForEntriesThatWaitedInADamagedCell`.
+
+**Later.** [One rule for damage](damage-and-repair.md) proves that the second delivery cannot be avoided. The letters are still not named.

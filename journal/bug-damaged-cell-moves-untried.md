@@ -30,3 +30,5 @@ They go on up to 30 s after that. [A rollback](bug-lost-pack-holds-rollbacks.md)
 **Still open (DATA40).** The failed reads are only in the node's memory. After a rollback or a restart, the next holder knows nothing until it reads the block: `TestDATA40DamageIsStillReportedAfterItsCellHasMoved`.
 To hand them on takes a new field in the lease, which nodes of 0.4.0 drop. That was not built.
 A preview repeats no read: it cannot sleep while it reports damage, and would keep a sibling's place. A damaged volume of history also lapses, since it harms no present state and has no repair but to put it back.
+
+**Later.** [One rule for damage](damage-and-repair.md) ended DATA40 with a record in the store. A release with migrations now waits only for damage that is news.

@@ -1,6 +1,6 @@
 # SERVE27: A pack that is lost for good holds every rollback
 
-**Found by** an independent tester of the core's fixes (a model). A part is open.
+**Found by** an independent tester of the core's fixes (a model).
 
 **How it shows.** One idle cell's pack was deleted, with its local copies, and the nodes were restarted. A rollback waited at `all_ranges_held`, also with `--force`.
 `fleet query` named only the range, and `cell delete` and `cell import --replace` exited 1. With a corrupt block in place of a missing pack, both repairs work.
@@ -17,3 +17,5 @@
 
 **Still open.** Deploys, and rollbacks that are watched like them, still wait, and the range's cells cannot be deleted or replaced.
 A repair needs a command that gives a pack up, and so accepts that unknown cells go back to older states. It was not built. SERVE27's script in `test/known` shows it.
+
+**Later.** [One rule for damage](damage-and-repair.md) ended SERVE27: a lost pack holds no step, and `fleet repair` gives it up.

@@ -15,3 +15,5 @@ Such a range still waits for its usual checkpoint, or for a purge of the cell.
 
 **What is left (SERVE45).** A tester of this fix (a model) had the app delete a sound cell of the damaged range every 5 s. Each failed merge then added a pack, and after four minutes the repair was no longer packed. The rule should ask which cell the merge
 failed on, but the error does not say. The script is `lost/deletions_use_up_a_damaged_range.py` in `test/known`.
+
+**Later.** [One rule for damage](damage-and-repair.md) deleted the early packing, since damage holds no deploy.

@@ -20,3 +20,5 @@ To wait only for missing objects would leave out a corrupt one, which can be put
 **Tests.** `TestAReplacedCellsPastIsBackOnceItsPackIs`, and the others in `putback_test.go`.
 `TestDamageToWhatWasReplacedHarmsOnlyThePastBeforeThat` asked for the merge within 5 minutes, which is the loss. It now asks for it within 61.
 A reviewer (a model) found that no test then held a real range to 5 minutes when writes wait. `TestARangeWhoseWritesWaitIsMergedWithinFiveMinutes` does.
+
+**Later.** [One rule for damage](damage-and-repair.md) deleted the timer. The past now waits until the pack is back, is given up by a repair, or has expired.

@@ -77,6 +77,26 @@ The check is made only for a log that was trimmed without `Saved`, which every v
 
 The error names the pack, and the range opens once that is deleted. Nothing acknowledged is only in such a pack.
 An independent tester of this fix (a model) showed the import's case on real processes, in 2 of 2 runs. Kills in a failover, a rollout and a resize opened whole.
-This is open (SERVE28), and its script is `earlier/killed_0_2_0_opens.py` in `test/known`. The fix was kept, since the refusal names its cure, and the old bug hid acknowledged writes in silence.
+That was SERVE28. The fix was kept, since the refusal names its cure, and the old bug hid acknowledged writes in silence.
 
 **Tests.** `TestALeaseFromJustBeforeTheLastPackIsDamageThoughItsNodeRecordedNoRevisions` failed without the fix. `TestAPackWhoseSwapNeverLandedIsNoDamageThoughItsNodeRecordedNoRevisions` fails if either the tail or the lease's packs are left out of the comparison.
+
+## SERVE28: Take the pack
+
+**The two cases cannot be told apart.** 0.2.0 uploads a pack, swaps the lease, and writes nothing else of that. Kill it before the swap, or kill it after the swap and put the earlier lease back: the store has the same bytes.
+
+**They need not be.** In the first case the pack's commits are in doubt, so they may take effect. In the second they were acknowledged, so they must. Taking them is right in both. The fencer now adds the pack to the lease, and drops from the tail what the pack has.
+
+It still refuses if more than that one swap may have happened: there are two such packs, the pack or the rest of the tail does not follow, the range has halves, or some log has a later epoch of it. So it does if the index is over 1 MiB.
+`fleet repair` ends such a refusal, by giving the pack up.
+
+| option | why not |
+| --- | --- |
+| Refuse all logs of 0.2.0, and say to upgrade through 0.4.0 | Data that any release stored must open. |
+| Pass over the pack | That is the silent loss of K1.6. |
+| Refuse, and let `fleet repair` end it | A sound cluster would need an operator to accept a loss that it has not had. |
+
+**Cost.** An import that 0.2.0 had called off for a move, in the instant in which its upload ended, takes effect after all if that node was killed before its lease next changed.
+
+**Tests.** `TestALeaseFromJustBeforeTheLastPackLosesNothingThoughItsNodeRecordedNoRevisions` takes the place of the test that asked for the refusal, and asks for the write. `TestALeaseFromJustBeforeTheLastPackIsDamageIfALaterHolderHasWritten` keeps the refusal.
+On real processes of 0.2.0, the tester's kill in a large import now opens with all 745 writes, and with the imported cell.

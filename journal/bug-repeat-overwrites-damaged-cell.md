@@ -12,3 +12,5 @@
 
 **Cost.** Nothing tells the first run of `fleet import` from a later one, so it no longer mends damaged cells: they are named, and take `cell import --replace` or a deletion. A resumed restore stops at a damaged cell that its first run had not reached.
 A cell that is replaced while it is damaged still loses its record of earlier files.
+
+**Later.** [One rule for damage](damage-and-repair.md) marks a cell that has lost its record of files, and `fleet import` then leaves it alone.

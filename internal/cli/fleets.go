@@ -34,6 +34,7 @@ func fleetCommand(g *globals) *cobra.Command {
 		fleetMailCommand(g),
 		fleetImportCommand(g),
 		fleetMigrateCommand(g),
+		fleetRepairCommand(g),
 		fleetRestoreCommand(g),
 		fleetRestoresCommand(g),
 		w.addFlags(o.addID(remove), allGone),

@@ -40,6 +40,7 @@ var (
 	phaseGauge       = gauge("fleet_phase", "Whether the fleet is in the phase.", "fleet", "phase")
 	releaseGauge     = gauge("fleet_release", "The newest release.", "fleet")
 	badGauge         = gauge("fleet_release_bad", "Whether the newest release was judged bad.", "fleet")
+	damagedGauge     = gauge("fleet_damaged", "Whether a node has found stored data of the fleet missing or corrupt.", "fleet")
 	heldGauge        = gauge("fleet_timers_held", "Whether timers and mail of the fleet wait for a restore, from its history or from a backup.", "fleet")
 	feedLagGauge     = gauge("fleet_feed_lag_seconds", "The age of the oldest entry that the feed's consumer has yet to take.", "fleet")
 	movedGauge       = gauge("fleet_moved_ratio", "The share of the key space that is on the newest release.", "fleet")
@@ -119,6 +120,7 @@ func (c *Controller) Collect(out chan<- prometheus.Metric) {
 			set(coveredGauge, s.WarmCopies.Covered, s.Name)
 		}
 		flag(badGauge, s.Verdict != "", s.Name)
+		flag(damagedGauge, r.hasDamage(), s.Name)
 		flag(heldGauge, s.Loading != nil || len(r.restorer.Holding()) > 0, s.Name)
 		for _, phase := range []fleet.Phase{fleet.Provisioning, fleet.Ready, fleet.RollingOut, fleet.Paused} {
 			flag(phaseGauge, s.Phase == phase, s.Name, string(phase))

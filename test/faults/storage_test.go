@@ -185,10 +185,13 @@ func damageAnObject(t *testing.T, kind string, missing bool) {
 	if answer.Status != http.StatusServiceUnavailable || answer.Header.Get("Sluice-Error") == "" {
 		t.Errorf("without %s, its cell answers %+v", key, answer)
 	}
-	s := awaitStatus(t, l, func(s fleet.Status) bool { return strings.Contains(s.Reason, key[:strings.LastIndex(key, "/")]) })
-	logf(t, "the client is told %q, and the operator %q", answer.Header.Get("Sluice-Error"), s.Reason)
-	if !strings.HasPrefix(s.Reason, plan.AllRangesHeld) {
-		t.Error("the damage does not hold back steps")
+	named := key[:strings.LastIndex(key, "/")]
+	s := awaitStatus(t, l, func(s fleet.Status) bool {
+		return strings.Contains(s.Reason, named) || kind == "pack" && s.Health == fleet.Degraded && names(s, key)
+	})
+	logf(t, "the client is told %q, and the operator %q and %q", answer.Header.Get("Sluice-Error"), s.Reason, s.Problems)
+	if holdsSteps := strings.HasPrefix(s.Reason, plan.AllRangesHeld) && strings.Contains(s.Reason, named); holdsSteps == (kind == "pack") {
+		t.Errorf("the damage holds back steps: %v", holdsSteps)
 	}
 	if answer := load.Write(ctx, other, 100); answer.Outcome != check.OK {
 		t.Errorf("another node's cell suffers too: %v", answer.Err())

@@ -137,6 +137,7 @@ func newServer(c Config) *server {
 	s.mountPurge()
 	s.mountMigration()
 	s.mountBackup()
+	s.mountRepair()
 	s.mountLogs()
 	s.mountLookups()
 	s.mountTokens()

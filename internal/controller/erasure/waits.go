@@ -156,7 +156,7 @@ func (p *planner) atHolder(one *progress, task string) string {
 
 func forLost(n Node) string {
 	if n.Damage != "" {
-		return fmt.Sprintf("waiting for node %s, which cannot be recovered: %.200s", n.Name, n.Damage)
+		return fmt.Sprintf("waiting for node %s, which cannot be recovered: %.200s; put that back, or see `sluice fleet repair`", n.Name, n.Damage)
 	}
 	return fmt.Sprintf("waiting for node %s, which has ended, to be recovered and removed", n.Name)
 }

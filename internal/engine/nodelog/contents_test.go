@@ -50,12 +50,3 @@ func TestTheContentsOfADamagedLogAreAllThatIsStored(t *testing.T) {
 		testkit.Must(0, s.Delete(ctx, []string{key}))
 	}
 }
-
-// Every purge of a fleet waits for the contents of a log that cannot be recovered.
-func TestK4_15OneGarbledObjectLeavesALogsCellsUnknown(t *testing.T) {
-	ctx, s := t.Context(), record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}
-	testkit.Must(record.Swap(ctx, s, StateKey("n"), record.Record[State]{}, State{Phase: Sealed, End: 1}))
-	testkit.Must(s.Bucket.Put(ctx, SlotKey("n", 0), []byte("this cannot be decoded"), bucket.Condition{}))
-	_, err := ReadContents(ctx, s, "n")
-	testkit.KnownIssue(t, err != nil, "the reading ends with %v", err)
-}

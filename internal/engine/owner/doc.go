@@ -12,6 +12,7 @@
 //	keep the past        archivist, historian and eraser, over volumes
 //	hand ranges over     giver, feeder, heir, settler, receiver, granter
 //	take or split them   taker, splitter
+//	deal with damage     damageWatch, inspector, repairer
 //	keep the floor       number
 //
 // # A range's data

@@ -74,6 +74,8 @@ tests:
       - {series: 'sluice_fleet_gate_blocked{fleet="a", condition="all_ranges_held"}', values: 0x9 1x20}
       - {series: 'sluice_fleet_gate_blocked{fleet="repaired", condition="all_ranges_held"}', values: 0x10 1 0x20}
       - {series: 'sluice_fleet_gate_blocked{fleet="b", condition="watch_over"}', values: 1x30}
+      - {series: 'sluice_fleet_gate_blocked{fleet="damaged", condition="all_ranges_held"}', values: 0x30}
+      - {series: 'sluice_fleet_damaged{fleet="damaged"}', values: 0x9 1x20}
     alert_rule_test:
       - {eval_time: 11m, alertname: SluiceCellsUnserved}
       - eval_time: 12m
@@ -81,6 +83,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, fleet: a}
             exp_annotations: {summary: "Some cells of a have no live node, or damaged data."}
+          - exp_labels: {severity: critical, fleet: damaged}
+            exp_annotations: {summary: "Some cells of damaged have no live node, or damaged data."}
   - interval: 1m
     input_series:
       - {series: 'sluice_gateway_errors_total{fleet="a", code="503"}', values: 0x9 0+60x20}

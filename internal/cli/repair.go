@@ -1,0 +1,241 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sluice.dev/sluice/internal/backup"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/controller/lostlogs"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/damage"
+)
+
+// recoveryPatience is how long a repair waits for the ranges of a log that it has given up.
+const recoveryPatience = 3 * time.Minute
+
+// repaired is the result of `fleet repair`.
+type repaired struct {
+	Fleet string `json:"fleet"`
+	// GivenUp is false for a listing.
+	GivenUp bool           `json:"givenUp"`
+	Backup  string         `json:"backup,omitempty"`
+	Logs    []lostlogs.Log `json:"logs,omitempty"`
+	Ranges  []damage.Loss  `json:"ranges,omitempty"`
+	// Beyond has the ranges that no repair can open.
+	Beyond cellops.Damaged `json:"beyond,omitempty"`
+}
+
+// fleetRepair is one run of `fleet repair`.
+type fleetRepair struct {
+	place    archiveFlags
+	from, id string
+	yes      bool
+
+	session
+	archive backup.Archive
+	backup  backup.Backup
+	result  repaired
+}
+
+func fleetRepairCommand(g *globals) *cobra.Command {
+	var r fleetRepair
+	cmd := clientCommand(g, "repair FLEET", "List what damage to the store has cost, and give it up with --yes", func(ctx context.Context, s session, args []string) error {
+		r.session, r.result = s, repaired{Fleet: args[0], GivenUp: r.yes}
+		if err := r.run(ctx); err != nil {
+			return failWith(s, r.result, err)
+		}
+		if err := show(s, r.result, r.print); err != nil || len(r.result.Beyond) == 0 {
+			return err
+		}
+		return fmt.Errorf("no repair can open %w; put that back, or restore a backup into a new fleet", r.result.Beyond)
+	})
+	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "give up what is listed, for good")
+	cmd.Flags().StringVar(&r.from, "from", "", "take cells from the backup in this `SOURCE`, where that is newer than what is left of them")
+	return r.place.add(addBackupID(cmd, &r.id))
+}
+
+func (r *fleetRepair) run(ctx context.Context) error {
+	if r.from == "" && r.id != "" {
+		return badInput("--backup needs --from")
+	}
+	survey, err := r.survey(ctx)
+	if err == nil && r.from != "" {
+		err = r.openBackup(ctx, survey)
+	}
+	if err == nil && r.yes {
+		survey, err = r.giveUpLogs(ctx, survey)
+	} else {
+		r.result.Logs = survey.Logs
+	}
+	if err != nil {
+		return err
+	}
+	r.result.Beyond = survey.Beyond
+	// All is listed, and the backup is verified, before any range is touched.
+	var losses []damage.Loss
+	var parts []backup.Part
+	for _, span := range survey.Ranges {
+		loss, err := admin.GetLoss.Call(ctx, r.Client, admin.RangeRef{Ref: admin.Ref{Fleet: r.result.Fleet}, Pin: admin.Pin{ID: survey.ID}, Range: span})
+		if err != nil {
+			return err
+		} else if len(loss.Objects) == 0 {
+			continue
+		}
+		part, err := r.partFor(ctx, loss)
+		if err != nil {
+			return err
+		}
+		losses, parts = append(losses, withBackup(loss, part.Cells(), r.backup.Began)), append(parts, part)
+	}
+	if !r.yes {
+		r.result.Ranges = losses
+		return nil
+	}
+	transfer := r.Transfer(r.result.Fleet, survey.ID).AsOf(r.backup.Began)
+	for i, loss := range losses {
+		r.note("Giving up %s, of range %s.", strings.Join(loss.Objects, " and "), loss.Range)
+		done, err := transfer.Repair(ctx, loss.Range, loss.Objects, func(w io.Writer) error { return parts[i].Stream(ctx, w) })
+		if err != nil {
+			return fmt.Errorf("range %s may not have been repaired, so run this again: %w", loss.Range, err)
+		}
+		if len(done.Objects) > 0 {
+			r.result.Ranges = append(r.result.Ranges, done)
+		}
+	}
+	return nil
+}
+
+func (r *fleetRepair) survey(ctx context.Context) (admin.DamageSurvey, error) {
+	return admin.SurveyDamage.Call(ctx, r.Client, admin.Ref{Fleet: r.result.Fleet})
+}
+
+func (r *fleetRepair) openBackup(ctx context.Context, survey admin.DamageSurvey) (err error) {
+	if r.archive, err = r.place.open(r.from); err != nil {
+		return err
+	}
+	if r.backup, err = r.archive.Open(ctx, r.id); errors.Is(err, backup.ErrNone) {
+		return badInput("%w", err)
+	} else if err != nil {
+		return err
+	}
+	if r.backup.FleetID != survey.ID {
+		return fmt.Errorf("backup %s is not known to be of this fleet, so nothing was given up", r.backup.ID())
+	}
+	r.result.Backup = r.backup.ID()
+	for _, log := range survey.Logs {
+		for _, span := range log.Ranges {
+			if _, err := r.partFor(ctx, damage.Loss{Range: span, Whole: true}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// giveUpLogs returns the first survey in which the logs' ranges have nodes. Those ranges are still closed then.
+func (r *fleetRepair) giveUpLogs(ctx context.Context, survey admin.DamageSurvey) (_ admin.DamageSurvey, err error) {
+	for began := time.Now(); len(survey.Logs) > 0; {
+		for _, log := range survey.Logs {
+			if !slices.ContainsFunc(r.result.Logs, func(known lostlogs.Log) bool { return known.Node == log.Node }) {
+				r.note("Giving up what the log of %s has lost.", log.Node)
+				r.result.Logs = append(r.result.Logs, log)
+			}
+			if _, err := admin.GiveUpLog.Call(ctx, r.Client, admin.LogRef{Ref: admin.Ref{Fleet: r.result.Fleet}, Pin: admin.Pin{ID: survey.ID}, Node: log.Node}); err != nil {
+				return survey, err
+			}
+		}
+		for asked := time.Now(); len(survey.Logs) > 0 && time.Since(asked) < recoveryPatience/6; {
+			if err = clock.Sleep(ctx, clock.System(), time.Second); err == nil {
+				survey, err = r.survey(ctx)
+			}
+			if err != nil {
+				return survey, err
+			}
+		}
+		if len(survey.Logs) > 0 && time.Since(began) > recoveryPatience {
+			return survey, fmt.Errorf("the ranges of %s have not been recovered yet: see `sluice status %s`, and run this again", survey.Logs[0].Node, r.result.Fleet)
+		}
+	}
+	return survey, nil
+}
+
+func (r *fleetRepair) partFor(ctx context.Context, loss damage.Loss) (backup.Part, error) {
+	if r.from == "" {
+		return backup.Part{}, nil
+	}
+	part, err := r.archive.Part(ctx, r.backup, loss.Range, func(cell string) bool {
+		return loss.Whole || slices.ContainsFunc(loss.Cells, func(c damage.Cell) bool { return c.Name == cell })
+	})
+	if err != nil {
+		return part, fmt.Errorf("backup %s will not do, and --backup picks another: %w", r.backup.ID(), err)
+	}
+	return part, nil
+}
+
+// withBackup foretells which cells a backup will replace. The node also leaves out those that have been deleted or purged since.
+func withBackup(loss damage.Loss, cells []string, began time.Time) damage.Loss {
+	for _, name := range cells {
+		at, listed := slices.BinarySearchFunc(loss.Cells, name, func(c damage.Cell, name string) int { return strings.Compare(c.Name, name) })
+		if !listed {
+			loss.Cells = slices.Insert(loss.Cells, at, damage.Cell{Name: name, FromBackup: true})
+		} else if loss.Cells[at].Left.Unix() < began.Unix() {
+			loss.Cells[at] = damage.Cell{Name: name, FromBackup: true}
+		}
+	}
+	return loss
+}
+
+func (r *fleetRepair) print(w io.Writer) {
+	result := r.result
+	for _, log := range result.Logs {
+		fmt.Fprintf(w, "the log of %s: %s\n", log.Node, printable(log.Cause))
+		if len(log.Ranges) > 0 {
+			fmt.Fprintf(w, "  any cell of its %d ranges may have lost writes\n", len(log.Ranges))
+		} else {
+			fmt.Fprintln(w, "  no range needs it, but it holds up purges")
+		}
+	}
+	for _, loss := range result.Ranges {
+		printLoss(w, loss)
+	}
+	switch {
+	case len(result.Logs)+len(result.Ranges)+len(result.Beyond) == 0:
+		fmt.Fprintf(w, "%s: no damage is known\n", result.Fleet)
+	case len(result.Logs)+len(result.Ranges) == 0:
+	case result.GivenUp:
+		fmt.Fprintf(w, "%s: that has been given up\n", result.Fleet)
+	default:
+		fmt.Fprintf(w, "%s: nothing was changed. Put those objects back, or give this up for good with --yes\n", result.Fleet)
+	}
+}
+
+func printLoss(w io.Writer, loss damage.Loss) {
+	fmt.Fprintf(w, "range %s: %s\n", loss.Range, printable(strings.Join(loss.Objects, ", ")))
+	if loss.Whole {
+		fmt.Fprintln(w, "  any of its cells may have lost writes, and a cell that was only there is gone")
+	}
+	if loss.AllHistory {
+		fmt.Fprintln(w, "  its history begins afresh")
+	}
+	for _, c := range loss.Cells {
+		fate := "no whole state is left, so it is deleted"
+		if c.FromBackup {
+			fate = "the backup's state"
+		} else if !c.Left.IsZero() {
+			fate = "its state of " + localTime(c.Left)
+		}
+		fmt.Fprintf(w, "  %s: %s\n", printable(c.Name), fate)
+	}
+	for _, name := range loss.Pasts {
+		fmt.Fprintf(w, "  %s: stays as it is, and loses some of its history\n", printable(name))
+	}
+}

@@ -1,0 +1,106 @@
+# Damage is one record, holds only its range, and ends by one command
+
+## The problem
+
+Six known issues had one cause: Sluice had no idea of damage, only reactions to failed reads.
+
+| issue | what happened |
+| --- | --- |
+| DATA40 | Failed reads lived in one node's memory, so the status forgot them at each move. |
+| SERVE27 | Any damage closed `all_ranges_held`. A pack that was lost for good held every deploy and drain, and nothing could end that. |
+| PAST1 | So that a range could merge again, a timer gave up a replaced cell's past after an hour, or 4 minutes. |
+| SERVE45 | So that a replaced cell would end the hold, failed merges packed the tail early. Other cells' deletions used that up. |
+| K4.15 | A garbled slot could be neither kept nor erased, so every purge waited for ever. |
+| K1.10 | A cell that was overwritten blindly forgot which files it had had. |
+
+Each fix had made the next: the hold needed the timer, and the timer needed the early packing. All three stood in for a person's decision that the data is not coming back.
+
+## The rule
+
+1. A range is damaged while its lease names a pack that the store has lost or corrupted. Its holder says so in `damage/RANGE`.
+2. The holder uploads the pack again if its disk and the store have all of it between them.
+3. A damaged range moves, splits and is drained like any other. Only damage that is first met in a rollout pauses that, until `rollout resume`.
+4. Only `sluice fleet repair --yes` gives data up.
+
+## The record
+
+**What counts as damage.** A read of a pack fails, a lease of the node still names that pack, and the node is not fenced. That one test, at the three places that read packs, replaced
+a list of failed reads by cell, and their repetition on the cell's present packs. A stale image fails it, since no lease names its pack any more.
+
+**It is a hint.** It has packs' names, a cause and the time when each was first met. Each holder scans such a pack once, and then reads one flawed block every 5 s. So the record needs no conditional write, names no cell,
+and a stale one costs a scan. Nodes of 0.5.0 ignore it, and refuse damaged cells as they always did.
+
+| who reads it | requests in a rollout at full size | why not |
+| --- | --- | --- |
+| a field of the lease | none | Nodes of 0.5.0 drop it. |
+| one GET beside each takeover, as was planned | one for each range, about 8,500 | It adds half to a rollout's requests for leases and packs. |
+| the leader, who tells the nodes | one listing for each fleet and leader | Previews make that thousands at each change of leader, and the engine would need a leader to be right. |
+| **each node lists `damage/` after it has gained ranges** | one for each node and step, and one an hour | chosen. No request waits for it. |
+
+The figures are counted from the design, not measured. The price is that the status can lack the damage for a quarter of a second after a move, and for as long as a node of 0.5.0 holds the range without reading it.
+The record is saved before the failed read is answered, or a handoff just after could leave without it.
+
+**The 30 s memory stays** for damage to leases, logs and catalogs. The leader repeats the orders that meet the first two, and a catalog harms no cell. None of them is a pack of a held range.
+
+## Moves
+
+The new gate `no_new_damage` holds only the release. It compares the time in the record with the release's, and with that of the last resume. For a node of 0.5.0 the leader takes the time of its own first report.
+A range that lacks a pack no longer counts as restoring, which had needed a special case in rollbacks.
+
+**Migrations.** The rehearsal used to wait for a damaged cell, since a migration might fail on it once it was back. Now it excuses the cell, and the same report names the damage. If that is news, the rollout pauses.
+A cell that comes back applies its migrations in its first transaction, before any of the app's code. If one fails, that cell answers 500 and keeps its data, where it had answered 503.
+To hold every release for it would have been SERVE27 again.
+
+**The alert** `SluiceCellsUnserved` had gone by the gate, and would have fallen silent. It now also reads `sluice_fleet_damaged`.
+
+**A lost log or lease still holds steps,** since its ranges have no node to move from. A repair ends that for a log.
+
+## The repair
+
+| what is lost | who may have lost writes | how it ends |
+| --- | --- | --- |
+| blocks, while the index is known | the cells whose present state needs one | Those are overwritten. A merge then drops the pack, and marks as lost the past that needed it. |
+| an index | any cell of the range | One swap puts a merge of each cell's last whole state, and a gap, in place of the packs. Each cell is overwritten. A second swap removes the gap. |
+| part of a log | any cell of the node | The node's record says that it is given up. The next fencer adds a gap and what it can read to each lease, which makes it the case above. |
+
+**The gap** is a pack of size zero in a lease. It was the step that made the rest small. A cell that has gone back must not serve until it has a new epoch in its feed and new runs of mail, and a crash can come between.
+A phase in the damage record would not do, since that is read late, and not at all by 0.5.0. Every version refuses a range whose pack it cannot read, so the gap needs no new format.
+
+**Overwriting** goes through the code of a backup's restore. So keys, the feed and mail are handled once. A backup's cells come in the same call as the order. If they came after it, a cell would serve as empty in between, and those writes would be lost.
+
+**Giving up a log is a field of the node's record,** not of an order. Recoveries, the janitor and purges all fence logs, and none of them had to change. A log whose end is lost is sealed past every batch that is left, since a seal in a hole would not stop its node.
+A dead relay's lane with a garbled slot is deleted once no node's record names it.
+
+**History.** A lost pack of fresh commits leaves the volumes true, so they stay. If a merged pack is lost, or a cell begins afresh after the hole, some volume no longer leads up to the packs, and the range's history begins again.
+
+**A trap.** A cell of over 1 GiB spans several packs, and only the later ones say so. If the last is lost, the first looks whole. So a piece that does not reach its cell's end, just before a lost pack that may continue it, counts as lost too.
+
+**A wrong guess.** We took a missing pack whose cells had all been replaced for damage to the past alone. It is not: the next holder cannot read the index, and so cannot serve the range. It counts against health, and is cheapest to repair before the range moves.
+
+## What was planned and not done
+
+**Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.
+The checks in `Content.doubt` stay too. They also guard a file that SQLite cannot open, which is no damage of the store, and which no record lists.
+
+**Settling mail by reading the other cells.** A repaired cell is treated as by `backup restore --replace`: letters that still wait in their senders arrive, and those that only the lost state had are not named.
+Only a read of every cell would find their senders, and the rounds that put letters back need a restore's plan and holds. That is what is left of K1.10.
+
+**A damaged log under an app of 0.5.0** (SERVE70) cannot be given up, since fencers are the app's own nodes, and the deploy of a newer one waits for the lost ranges. The leader would have to build packs itself.
+
+**Lost leases and nodes' records** are beyond repair. Nothing then says which packs are the range's, or which epoch it has reached.
+
+## What no fix can do
+
+**A letter in flight to a cell that is overwritten while damaged.** Take two runs. In one the letter had arrived, and its sender had not noted that. In the other it had not arrived. They differ only in the recipient's record of senders,
+which is in the lost bytes, so whatever Sluice does it does in both. To deliver repeats the letter in the first run, and to drop it loses it in the second.
+Sluice delivers. Every letter that was sent while the cell was damaged is of the second kind, while the first takes a window of milliseconds. And the first arrival's effect on the cell went with its state.
+
+**A garbled slot** may have a purged cell's bytes, and the only copy of acknowledged writes. To delete it breaks one promise, and to pass it breaks another. So purges wait until an operator chooses.
+
+## Cost
+
+Until it is put back or repaired, a range cannot merge. Its history does not expire, other cells' purges in it are refused by name, and so are large writes once it has about 33 packs. The rule deleted about 190 lines, and the record, the repair and its command take about 1,900.
+
+## Tests
+
+`damage_test.go`, `putback_test.go` and `repair_test.go` in `engine/owner`, `node/repair`, `TestOnlyDamageThatIsFirstMetInARolloutHoldsIt`, and on real processes `test/faults/repair_test.go`.

@@ -147,6 +147,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Which task killed the node](blaming-tasks.md) |  |
 | [Two readings of one clock](suspension.md) |  |
 | [A gateway on its node's machine asks another machine for the time](a-gateway-beside-its-node.md) |  |
+| [Strict reads, and why the lease stays](strict-reads.md) |  |
 | [One clock for the cluster](one-clock.md) |  |
 | [Time is carried or agreed, never guessed](carried-time.md) |  |
 

@@ -1,6 +1,6 @@
 # K2.1: Stale reads after a pause of two machines
 
-**Found by** reading, in the work on [a gateway beside its node](a-gateway-beside-its-node.md) (a model). No machine was really paused. It is still open.
+**Found by** reading, in the work on [a gateway beside its node](a-gateway-beside-its-node.md) (a model). No machine was really paused. [Strict reads](strict-reads.md) has the outcome.
 
 **Cause.** A node answers reads on a lease that it measures by its own clocks. If they stand still, and so do those of all whom a request meets, nothing shows that the lease has run out.
 

@@ -40,3 +40,6 @@ A gateway whose machine is paused for minutes during an upload is such a proxy.
 **Older nodes.** A program of 0.5.0 cannot be asked, so its uploads have only the added lifetime. A request that carries records is refused there, since the node would ignore them.
 
 **Cost.** A timer for each keyed request with a body, and a read of the cell for each five minutes of an upload. A key that hundreds of callers share in one cell has too many records to carry, and its slow uploads get 503.
+
+**On real processes,** two repeats of 1 MiB began 9 min 40 s after their first answers, and took 160 s each, across a rollout. That of a purge was replayed, and the cell kept its later write.
+That of a redirected upload got its redirect, and after another 160 s its first answer.

@@ -40,6 +40,9 @@ and a stale one costs a scan. Nodes of 0.5.0 ignore it, and refuse damaged cells
 The figures are counted from the design, not measured. The price is that the status can lack the damage for a quarter of a second after a move, and for as long as a node of 0.5.0 holds the range without reading it.
 The record is saved before the failed read is answered, or a handoff just after could leave without it.
 
+**A bug that only real processes showed.** The next holder of a range without an index meets the damage as it loads the range, before its listing. It dated the damage anew, and so paused a rollout that had just been resumed.
+A node now reads the records before it calls anything news: `TestALostPackIsNoNewsToItsNextHolder`.
+
 **The 30 s memory stays** for damage to leases, logs and catalogs. The leader repeats the orders that meet the first two, and a catalog harms no cell. None of them is a pack of a held range.
 
 ## Moves

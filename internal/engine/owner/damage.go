@@ -91,13 +91,27 @@ func (w *damageWatch) ofPack(ctx context.Context, p lease.Pack, read sparse.Span
 		if fenced := w.unfenced(ctx); fenced != nil {
 			return fenced
 		}
-		if w.add(damage.Pack{Pack: p, Cause: causeOf(p, err), Met: w.Calendar.Now().UTC()}, read) {
-			w.Log.Error("refusing to serve from damaged data", "error", causeOf(p, err))
-			// The range may be about to leave.
-			_ = startTask(func() error { return w.saveRecords(holdings) }).wait(ctx) // tend tries again.
-		}
+		met := damage.Pack{Pack: p, Cause: causeOf(p, err), Met: w.Calendar.Now().UTC()}
+		// The range may be about to leave, so the read waits for the record.
+		_ = startTask(func() error { return w.meet(met, read, holdings) }).wait(ctx) // tend tries again.
 	}
 	return packDamage{err}
+}
+
+// meet notes a pack that has failed a read. An earlier holder may have met it first, and it is then no news to a rollout.
+func (w *damageWatch) meet(p damage.Pack, read sparse.Span, holdings []*holding) error {
+	w.mu.Lock()
+	_, known := w.findings[p.Pack]
+	w.mu.Unlock()
+	var unread error
+	if !known {
+		w.Log.Error("refusing to serve from damaged data", "error", p.Cause)
+		unread = w.readRecords()
+	}
+	if !w.add(p, read) || unread != nil {
+		return unread
+	}
+	return w.saveRecords(holdings)
 }
 
 // add reports whether the pack is news.

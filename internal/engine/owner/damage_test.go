@@ -134,6 +134,25 @@ func TestDamageIsStillReportedAfterItsCellHasMoved(t *testing.T) {
 	})
 }
 
+// The next holder meets it by itself, as it loads the range.
+func TestALostPackIsNoNewsToItsNextHolder(t *testing.T) {
+	dirs := []string{t.TempDir(), t.TempDir()}
+	withCorruptCell(t, false, func(t *testing.T, e *Engine, _ func()) {
+		succeed(0, e.Store.Bucket.Delete(t.Context(), e.table.packs()[0].Key()))
+		first := moveOn(t, e, "first", dirs[0])
+		time.Sleep(time.Minute)
+		met := reported(first).DamageMet
+		last := moveOn(t, first, "last", dirs[1])
+		synctest.Wait()
+		for range 2 {
+			if got := reported(last).DamageMet; met.IsZero() || !got.Equal(met) {
+				t.Errorf("it was met at %v, and the next holder says %v", met, got)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestOnlyTheHalfThatHasTheFlawInheritsIt(t *testing.T) {
 	withCorruptCell(t, false, func(t *testing.T, e *Engine, _ func()) {
 		wantDamage(t, succeed(e.Begin(t.Context(), "a")))

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// recordPatience bounds one round of reading or saving the records of damage.
-	recordPatience = 5 * time.Second
+	// recordPatience, and so many of the store's round trips, bound one round of reading or saving the records of damage.
+	recordPatience, recordTrips = 5 * time.Second, 64
 	// rereadRecords finds one that an earlier holder saved just after its range had left.
 	rereadRecords = time.Hour
 )
@@ -33,9 +34,15 @@ func (w *damageWatch) tend() {
 	}
 }
 
+func (w *damageWatch) patience() (context.Context, context.CancelFunc) {
+	return clock.WithTimeout(w.ctx, w.clock, recordPatience+recordTrips*w.Store.Latency())
+}
+
 // readRecords makes one listing for all the ranges that have come since the last. No request waits for it.
 func (w *damageWatch) readRecords() error {
-	if err := w.recording.Acquire(w.ctx, 1); err != nil {
+	ctx, cancel := w.patience()
+	defer cancel()
+	if err := w.recording.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.recording.Release(1)
@@ -44,7 +51,7 @@ func (w *damageWatch) readRecords() error {
 		return nil
 	}
 	held := w.table.all()
-	records, err := damage.Read(w.ctx, w.Store, func(r keyspace.Range) bool { return shareWithin(held, r) > 0 })
+	records, err := damage.Read(ctx, w.Store, func(r keyspace.Range) bool { return shareWithin(held, r) > 0 })
 	if err != nil {
 		return err
 	}
@@ -71,7 +78,7 @@ func shareWithin(holdings []*holding, r keyspace.Range) (share float64) {
 
 // saveRecords saves those that have changed. It then deletes the record of a range that has split, if the holdings are all its parts.
 func (w *damageWatch) saveRecords(holdings []*holding) (err error) {
-	ctx, cancel := clock.WithTimeout(w.ctx, w.clock, recordPatience)
+	ctx, cancel := w.patience()
 	defer cancel()
 	if err := w.recording.Acquire(ctx, 1); err != nil {
 		return err

@@ -37,6 +37,9 @@ To compare each step alone would read a cell twice for every second in which it 
 **Cost.** Up to two reads of each cell that would lose later writes, at the pace of restores. It was not timed. A state that cannot be read or compared takes the cell, and a failure of the store repeats the order.
 
 **What no comparison can show.** A timer that has run and a due timer that the release has cancelled leave the same two states, and the same origin. A new field in the origin would make a commit unreadable to 0.5.0.
-And no stored state has a cell after an earlier release's migration but before the write in the same commit, which may have deleted what the migration filled. In both cases the cell is taken and marked, since to leave a harmed one would be silent.
+To note each timer that runs in the cell itself would cost every such commit a page, and not help with stored ones. So the cell is taken and marked, since to leave a harmed one would be silent.
+
+**A wrong guess.** I first gave up on a cold cell that runs an earlier release's migration in the same commit, since no stored state lies between the two. But the node has that migration, and applies it to its copy of the earlier state.
+If it is not repeatable, the states differ, and the cell is taken.
 
 **Test.** `TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue`, `TestARestoreComparesValuesAcrossTheReleasesMigrations`, `TestValuesAreTheSameWhereverTheirBytesLie`, `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.

@@ -31,6 +31,10 @@ func (rs *Restorer) isIdle(ctx context.Context, cell string, run undo.Suspect) (
 	// Each InState tells a failure of the store from one of SQL only for its own file. So the later state's error must not pass through the earlier's.
 	var laterErr error
 	idle, err := InState(ctx, rs.kernel, cell, cellops.Point{Position: run.Before}, func(before *celldb.Session, _ time.Duration) (idle bool, _ error) {
+		migrations := rs.kernel.App.Migrations
+		if err := before.Migrate(migrations[:min(run.Migrations, len(migrations))]); err != nil || run.Migrations > len(migrations) {
+			return false, err
+		}
 		idle, laterErr = InState(ctx, rs.kernel, cell, cellops.Point{Position: run.After}, func(after *celldb.Session, _ time.Duration) (bool, error) {
 			return cellfile.SameValues(before, after, run.May)
 		})

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
 // indexer is a diarist that indexes a row of its log again at each update. So even an idle one moves bytes.
@@ -82,4 +83,32 @@ func TestARestoreComparesValuesAcrossTheReleasesMigrations(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestoreComparesValuesInACellThatLackedEarlierMigrations(t *testing.T) {
+	InWorld(t, indexer(), func(t *testing.T, w *World) {
+		cells := map[string]struct {
+			script string
+			want   cellops.Verdict
+		}{
+			"idle": {`UPDATE log SET text = text`, cellops.Untouched}, "harmed": {`DELETE FROM more`, cellops.Take},
+			"new and idle": {`UPDATE log SET text = text`, cellops.Untouched}, "new and written": {`UPDATE log SET text = 'bad'`, cellops.Take},
+		}
+		jot(w, "idle", "old")
+		jot(w, "harmed", "old")
+		w.App.Migrations = append(w.App.Migrations, `INSERT INTO log VALUES ('seed'); CREATE TABLE more AS SELECT * FROM log`)
+		w.RollOut()
+		w.RollOut()
+		for cell, c := range cells {
+			running(c.script)(w, cell)
+		}
+		w.RollOut()
+		q := cellops.Question{Point: cellops.Point{BeforeRelease: 3}, EarlierMigrations: len(w.App.Migrations)}
+		for cell, c := range cells {
+			jot(w, cell, "later")
+			if got := Must(w.Restorer.FindCell(t.Context(), cell, q)).Verdict; got != c.want {
+				t.Errorf("%s: got %v, want %v", cell, got, c.want)
+			}
+		}
+	})
 }

@@ -4,13 +4,16 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // Suspect is a run of the releases' steps for which a cell would lose later writes. Their origins go by the bytes that they changed, and bytes
 // also move under the same values, as in a full-text index. So the states on either side of the run are to be compared.
 type Suspect struct {
 	Before, After cellops.Position
-	// May is what the run's migrations may have added.
+	// Migrations, unless zero, counts earlier releases' migrations that Before must be given first, since the run has applied them.
+	Migrations int
+	// May is what the run's own migrations may have added.
 	May cellops.Additions
 
 	// first and last are indexes of steps.
@@ -31,9 +34,18 @@ func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found boo
 	run := Suspect{Before: d.To, May: cellops.FilledAdditions, first: first, last: first}
 	if steps[first].Maker == cellops.ByApp {
 		run.last, run.May = t.endOfWrites(first, q), cellops.NoAdditions
-		if steps[first].SchemaBefore != steps[run.last].Schema { // Migrations have run in a commit of the app's, and either may have filled what they add.
-			run.May = cellops.EmptyAdditions
-		}
+	}
+	had, existed := steps[first].SchemaBefore.Migrations()
+	if !existed {
+		had = 0
+	}
+	has, _ := steps[run.last].Schema.Migrations()
+	if earlier := min(has, q.EarlierMigrations); earlier > had {
+		run.Migrations = earlier
+	}
+	// If the releases' migrations have run in a commit of the app's, either may have filled what they add.
+	if run.May == cellops.NoAdditions && has > max(had, run.Migrations) {
+		run.May = cellops.EmptyAdditions
 	}
 	run.After = steps[run.last].After()
 	return run, true
@@ -53,12 +65,13 @@ func (t tree) endOfWrites(first int, q cellops.Question) (last int) {
 	return last
 }
 
-// mayBeIdle is false for a step that has run earlier releases' migrations too, since no state shows the cell as those left it.
+// mayBeIdle is false for a step that has run a migration which the releases have repaired, since that may be their harm.
 func mayBeIdle(s cellops.Step, q cellops.Question) bool {
-	had, known := s.SchemaBefore.Migrations()
-	onlyOwnMigrations := s.Schema == s.SchemaBefore || had >= q.EarlierMigrations
+	_, knownBefore := s.SchemaBefore.Migrations()
+	_, known := s.Schema.Migrations()
 	isOwn := s.Maker == cellops.ByApp && isInScope(s, q) || s.Maker == cellops.ByMigration
-	return isOwn && s.Impact == cellops.DataChanged && s.Existed && s.Exists && known && onlyOwnMigrations
+	ranRepair := slices.ContainsFunc(q.Repairs, func(r migration.Repair) bool { return ran(s, r) })
+	return isOwn && s.Impact == cellops.DataChanged && known && (knownBefore || !s.Existed) && !ranRepair
 }
 
 // Cleared returns the steps with the origins that the run's would have, had they gone by values.

@@ -34,7 +34,7 @@ type supervisor struct {
 	spoils string
 	// stopping says that keepStopping is due to run again.
 	stopping bool
-	// callsNoRoll makes it a supervisor of protocol 4.
+	// callsNoRoll makes it refuse every roll call.
 	callsNoRoll bool
 	// logNext is as in host.State.
 	logNext map[string]uint64
@@ -67,7 +67,7 @@ func (h *supervisor) edit(change func()) {
 func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 	h.cluster.set(func() {
 		s = host.State{
-			Name: h.Name, Version: h.version, Cores: 8, CallsRoll: !h.callsNoRoll, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
+			Name: h.Name, Version: h.version, Cores: 8, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
 			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, LogNext: h.logNext,
 		}
 		for _, n := range h.cluster.nodes {

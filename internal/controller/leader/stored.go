@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -24,7 +23,7 @@ type seat struct {
 
 // storedSeat keeps a controller of an earlier version from taking the seat after one of this version, whose fleets it could not work on.
 //
-// To such a controller the seat is never vacant, and its leader has OldGrace to renew it. Each protocol writes a longer
+// To such a controller the seat is never vacant, and its leader has OldGrace to renew it. Each version writes a longer
 // OldGrace than the last, and goes by OldVacant and OldGrace if it finds one that is longer still.
 type storedSeat struct {
 	cluster.Leader
@@ -38,7 +37,7 @@ type storedSeat struct {
 const (
 	century = 100 * 365 * 24 * time.Hour
 	// shutOut is the OldGrace that this version writes.
-	shutOut = century + (rpc.Protocol - 5)
+	shutOut = century + 2
 )
 
 func (s seat) MarshalJSON() ([]byte, error) {

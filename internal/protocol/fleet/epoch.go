@@ -3,16 +3,14 @@ package fleet
 import (
 	"math"
 	"strconv"
-
-	"sluice.dev/sluice/internal/base/rpc"
 )
 
 // oldEpoch is where a controller before protocol 6 keeps Progress.Epoch. Any earlier controller would drop from the record what it does not know,
-// such as a setting that holds a release. But it steps down at a record that shows a later leader. So each protocol writes its own huge number here,
+// such as a setting that holds a release. But it steps down at a record that shows a later leader. So each version writes a huge number here, one below the last version's,
 // and takes any lower one for the epoch.
 type oldEpoch uint64
 
-const lastEpoch oldEpoch = math.MaxUint64 - (rpc.Protocol - 6)
+const lastEpoch oldEpoch = math.MaxUint64 - 1
 
 func (oldEpoch) MarshalJSON() ([]byte, error) {
 	return strconv.AppendUint(nil, uint64(lastEpoch), 10), nil

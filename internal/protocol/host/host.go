@@ -112,8 +112,6 @@ type State struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Copies is nil if the host keeps no warm copies, and does not know KeepCopies.
 	Copies *CopySpace `json:"copies,omitempty"`
-	// CallsRoll says that the host knows CallRoll. One of protocol 4 does not.
-	CallsRoll bool `json:"callsRoll,omitempty"`
 	// CannotConfine says why the host refuses confined programs, if it does.
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`
@@ -137,8 +135,6 @@ type Process struct {
 	// Witnessed says that the kernel told a supervisor of the exit, through a handle on the running process. Any other exit
 	// is inferred from a record, which may be that of another machine.
 	Witnessed bool `json:"witnessed,omitempty"`
-	// Inferred is set for every other exit. Only a controller of protocol 4 reads it.
-	Inferred bool `json:"inferred,omitempty"`
 	// LastWords is the line of its log that best says why it crashed, if it did. It may hold anything, secrets too.
 	LastWords string `json:"lastWords,omitempty"`
 	// Remains are for a successor that cannot read the node's files. Those of a confined node are left out if they are large.

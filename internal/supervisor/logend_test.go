@@ -7,6 +7,7 @@ import (
 	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/node/blackbox"
 	"sluice.dev/sluice/internal/protocol/host"
+	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -24,4 +25,17 @@ func TestAHostTellsHowFarANodesLogIsSaved(t *testing.T) {
 	if got := told(); got != 30 {
 		t.Errorf("after an exit that it did not see, it tells %d", got)
 	}
+}
+
+func TestAHostTellsHowFarAPreviewsLogIsSaved(t *testing.T) {
+	if err := sandbox.Check(); err != nil {
+		t.Skip("this machine cannot confine: ", err)
+	}
+	h := newHost(t, Config{})
+	order := h.startOrder("a")
+	order.Confined = true
+	blackbox.Open(h.start(order).Dir, 1, 1).SetLogNext("a", 25)
+	testkit.Eventually(t, "the host tells of it", func() bool {
+		return testkit.Must(h.Watch(t.Context(), host.WatchOrder{Order: h.order})).LogNext["a"] == 25
+	})
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
 // exchange swaps two directories.
@@ -98,5 +100,36 @@ func TestClusterRefusesToStartOnAnOlderStore(t *testing.T) {
 	c.Restart()
 	if answer := c.Do(get("/shop/notes")); !strings.Contains(answer.Body, "not in the backup") {
 		t.Errorf("with the right disk back, the cell has %+v", answer)
+	}
+}
+
+func TestUpAcceptsAnOlderStoreWhenItIsTold(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, rig.Options{})
+	c.ServeNotes(1)
+	c.Do(post("/shop/notes", "in the backup", nil))
+	store, backup := c.AwaitProcess(role("store")), filepath.Join(c.Rig.Dir, "backup")
+	c.Must(c.Rig.Stop())
+	c.Must(os.CopyFS(backup, os.DirFS(store.Dir)))
+	c.Restart()
+	c.Do(post("/shop/notes", "given up", nil))
+	c.Must(c.Rig.Stop())
+
+	exchange(c, store.Dir, backup)
+	if output, err := c.Rig.Command(c.Context(), "up", "--dir", c.Rig.Dir, "--listen", c.Rig.Gateway).CombinedOutput(); err == nil || !strings.Contains(string(output), "--accept-loss") {
+		t.Fatalf("up ended with %v:\n%s", err, output)
+	}
+	accepting, err := rig.Up(c.Context(), rig.Options{Sluice: c.Rig.Sluice, Dir: c.Rig.Dir, Listen: c.Rig.Gateway, Args: []string{"--accept-loss"}})
+	c.Must(err)
+	c.Must(accepting.Stop())
+	// The store's last port is taken, so it has another address.
+	config, err := cluster.ReadConfig(filepath.Join(c.Rig.Dir, "cluster.json"))
+	c.Must(err)
+	if taken, err := net.Listen("tcp", strings.TrimPrefix(config.Store.Endpoints[0], "http://")); err == nil {
+		defer taken.Close()
+	}
+	c.Restart()
+	if answer := c.Do(get("/shop/notes")); !strings.Contains(answer.Body, "in the backup") || strings.Contains(answer.Body, "given up") {
+		t.Errorf("the cell has %+v", answer)
 	}
 }

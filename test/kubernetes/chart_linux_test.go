@@ -96,10 +96,11 @@ func TestTheChartRefusesBadValues(t *testing.T) {
 	for setting, want := range map[string]string{
 		"image.repository=": "image.repository is needed",
 		"gateway.replica=3": "'replica' not allowed",
-		"supervisor.zones={a,b},supervisor.updateZone=c": "must be one of supervisor.zones",
-		"controller.replicas=0":                          "/controller/replicas",
-		"supervisor.drainTimeoutSeconds=90s":             "/supervisor/drainTimeoutSeconds",
-		"store.enabled=true,store.disk.persistent=false": "only copy of every cell",
+		"supervisor.zones={a,b},supervisor.updateZone=c":      "must be one of supervisor.zones",
+		"controller.replicas=0":                               "/controller/replicas",
+		"supervisor.drainTimeoutSeconds=90s":                  "/supervisor/drainTimeoutSeconds",
+		"store.enabled=true,controller.disk.persistent=false": "what each controller remembers",
+		"store.enabled=true,store.disk.persistent=false":      "only copy of every cell",
 	} {
 		if output, err := helm(t.TempDir(), "template", chart, "--set", "image.repository=sluice", "--set", setting); err == nil || !strings.Contains(output, want) {
 			t.Errorf("%s: %v, want %q in\n%.500s", setting, err, want, output)

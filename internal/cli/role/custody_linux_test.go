@@ -5,7 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,10 +20,12 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/bucket/wire"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/store"
+	"sluice.dev/sluice/internal/store/storetest"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -325,4 +332,65 @@ func TestAnIndexThatCannotBeMendedStopsTheStoreUntilAPersonAccepts(t *testing.T)
 	testkit.Must(bucket.Insist(s.Context(), func(ctx context.Context) (string, error) {
 		return s.Bucket.Put(ctx, lostKey, nil, bucket.Condition{IfAbsent: true})
 	}))
+}
+
+// bucketFile returns a site's cluster file for an empty store that, like S3, has no positions and no calls of Sluice's own.
+func bucketFile(t *testing.T, s *testcluster.Site) (file string, objects bucket.Bucket) {
+	server := storetest.Start(t)
+	proxy := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(server.Config.Endpoints[0])))
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		r.Header.Del(wire.PositionHeader)
+		r.Header.Del("Upgrade")
+		return nil
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/"+server.Config.Bucket+"/", proxy)
+	mux.Handle("/"+server.Config.Bucket, proxy)
+	front := httptest.NewServer(mux)
+	t.Cleanup(func() {
+		for _, m := range s.Machines {
+			m.Crash()
+		}
+		front.Close()
+	})
+	config, file := testkit.Must(cluster.ReadConfig(s.ClusterFile())), filepath.Join(s.Dir, "bucket.json")
+	config.Store = server.Config
+	config.Store.Endpoints, config.Store.Prefix = []string{front.URL}, "cells/"
+	s.Must(cluster.WriteFile(file, config))
+	return file, storetest.Open(t, config.Store)
+}
+
+func TestAClusterMovesToABucketWhichIsThenPutBack(t *testing.T) {
+	s := servingSite(t)
+	file, objects := bucketFile(t, s)
+	roles, gateway := rolesOf(s), s.Of("gateway")[0]
+	exitingDuring(t, roles, func() { s.Run("store", "move", "--to", file, "--yes") })
+	older := map[string][]byte{}
+	for _, info := range testkit.Must(objects.List(s.Context(), "", "")) {
+		older[info.Key] = testkit.Must(objects.Get(s.Context(), info.Key)).Data
+	}
+	s.Must(os.Rename(file, s.ClusterFile()))
+	start(roles)
+	appendNote(t, s, gateway, 2)
+
+	// The node runs on, with a history that the bucket no longer has.
+	for _, m := range roles {
+		m.Stop()
+	}
+	thaw := testcluster.Pause(s.Of("supervisor")[0].Nodes()...)
+	for _, info := range testkit.Must(objects.List(s.Context(), "", "")) {
+		s.Must(objects.Delete(s.Context(), info.Key))
+	}
+	for key, data := range older {
+		testkit.Must(objects.Put(s.Context(), key, data, bucket.Condition{}))
+	}
+	thaw()
+	wantRefused(t, "sluice store accept --loss", s.Of("controller")...)
+	s.Run("store", "accept", "--loss", "--yes")
+	start(roles)
+	if notes := notesOf(s, "ada"); strings.Count(notes, `"x"`) != 1 {
+		t.Errorf("the cell has %s", notes)
+	}
+	appendNote(t, s, gateway, 2)
 }

@@ -192,6 +192,10 @@ metadata:
   {{- end }}
 spec:
   type: {{ dig "service" "type" "ClusterIP" .values }}
+  {{- if eq .role "store" }}
+  # `sluice store accept` must reach a store that is not ready.
+  publishNotReadyAddresses: true
+  {{- end }}
   selector:
     {{- include "sluice.selector" . | nindent 4 }}
   ports:

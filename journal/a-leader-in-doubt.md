@@ -24,3 +24,19 @@ The cost is that, while the store hangs, a command with such a token can take ab
 
 That rest (K3.8) has no fix while tokens must work in an outage. Take a leader and one host that are cut off from everything else. They see the same whether the store is down, or a successor has revoked the token,
 so they must give the same answer in both. `TestK3_8AReplacedLeaderWithoutTheStoreLetsARevokedTokenIn` shows it.
+
+## Asking the other controllers
+
+That proof left out whom the leader can still ask. A successor is a controller. So a leader whose term has lapsed now lets a token in, or a preview token, only if each other listed controller says that it follows this very term.
+In a plain outage they all do. One that has led since, or has seen another lead, or is silent, gets the token a 503. Root's context file cannot be revoked by a leader, and always works.
+
+| option | why not |
+| --- | --- |
+| Refuse every token in doubt | On-call would lose `status` in each outage of the store. |
+| `token revoke` waits for every controller | A dead controller would keep a stolen token valid. |
+| Ask the hosts | One that is cut off together with the leader has heard of no successor. |
+
+**Cost.** Each controller lists the others every 15 s. While the store is away and a listed controller is down too, tokens do not work.
+
+**What no fix reaches.** Cut all listed controllers off together, from the store and from a controller that they have not yet listed, and let that one lead and revoke. They see just what they see in a plain outage, in which tokens must work.
+`TestALeaderWithoutTheStoreLetsATokenInOnlyWhileEveryStandbyFollowsIt` replaces the test of the known issue.

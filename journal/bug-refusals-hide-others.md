@@ -16,3 +16,11 @@ A caller waits 0.5 s at most, since a standby gives the leader 0.75 s. So a cont
 
 **Tests.** `TestARefusalIsSavedAtOnceBesideAJobThatIsRefusedAllTheTime`, `TestAControllerThatStopsSavesTheRefusalsThatWait`, `TestARefusalIsInTheStoreBeforeItsCallerHearsOfIt`.
 `TestLEAK5ARefusalIsOnlyInMemoryWhileTheStoreHangs` shows what is left.
+
+## The rest of LEAK5
+
+A refusal that the store has not taken in 0.5 s is now written to the controller's directory, and synced, before its caller is answered. The next start saves those files, unless the store has a version of the batch that counts as many.
+Callers who wait together share one write, and the files are bounded as the batches are. Holding the answer until the store is back would have saved nothing: the attempt has been made, and a kill loses it all the same.
+
+With the store away and that directory lost or full too, there is nowhere left to write. `TestRefusalsOutlastAControllerThatIsKilledWhileTheStoreHangs` replaces the test of the known issue.
+Its first version used a fake clock and hung, since a goroutine that waits for a mutex keeps that clock from moving.

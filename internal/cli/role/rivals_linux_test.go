@@ -39,9 +39,14 @@ func TestALeaderWithoutTheStoreLetsATokenInOnlyWhileEveryStandbyFollowsIt(t *tes
 	}
 	// To the leader, this is just as if it had been cut off and replaced.
 	standby.Kill()
-	if err := status("--context", file); err == nil || !strings.Contains(err.Error(), "standby may have replaced it") {
-		t.Errorf("beside a silent standby, a token gets %v", err)
-	}
+	// A command may give up while the leader waits for the store, and so not hear the reason.
+	testkit.Must(rig.Poll(s.Context(), func() (string, error) {
+		err := status("--context", file)
+		if err == nil {
+			t.Fatal("beside a silent standby, a token is let in")
+		}
+		return err.Error(), nil
+	}, func(refusal string) bool { return strings.Contains(refusal, "standby may have replaced it") }))
 	s.Must(status())
 	s.Must(s.Meter.SetFaults(s.Context(), store.Faults{}))
 	testkit.Must(rig.Poll(s.Context(), func() (bool, error) { return true, status("--context", file) }, func(bool) bool { return true }))

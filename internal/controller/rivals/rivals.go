@@ -22,7 +22,9 @@ import (
 const (
 	epochPath   = "/controller/epoch"
 	listEvery   = 15 * time.Second
-	askPatience = 2 * time.Second
+	askPatience = time.Second
+	// A failure stands for failureLasts, so that a client which tries again hears the reason before its patience ends.
+	failureLasts = 3 * time.Second
 )
 
 // Rivals are the cluster's other controllers.
@@ -33,6 +35,12 @@ type Rivals struct {
 	Peers *rpc.Client
 
 	listed atomic.Pointer[[]cluster.Member]
+	failed atomic.Pointer[failure]
+}
+
+type failure struct {
+	err error
+	at  time.Time
 }
 
 // Mount lets the others ask this one.
@@ -52,6 +60,17 @@ func (r *Rivals) Follow(ctx context.Context, s record.Store) {
 
 // Check returns nil if each other controller says that it follows this one's present term.
 func (r *Rivals) Check(ctx context.Context) error {
+	if last := r.failed.Load(); last != nil && time.Since(last.at) < failureLasts {
+		return last.err
+	}
+	err := r.ask(context.WithoutCancel(ctx))
+	if err != nil {
+		r.failed.Store(&failure{err, time.Now()})
+	}
+	return err
+}
+
+func (r *Rivals) ask(ctx context.Context) error {
 	listed, epoch := r.listed.Load(), r.Epoch()
 	if listed == nil {
 		return errors.New("it has yet to list the other controllers")

@@ -122,6 +122,7 @@ func (r *run) start() {
 	t := r.t
 	r.Lab = startLab(t, testcluster.LabOptions{Gateways: 2})
 	t.Cleanup(r.report)
+	r.vouchWhenAsked()
 	if testcluster.NotIsolated != nil {
 		t.Logf("no partitions and no full disks: %v", testcluster.NotIsolated)
 	}

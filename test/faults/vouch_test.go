@@ -1,0 +1,58 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket/wire"
+	"sluice.dev/sluice/internal/base/checked"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/protocol/cluster"
+)
+
+// vouchWhenAsked is the person for whom a restarted store waits if faults have also taken a controller's directory.
+// That person acts only when each controller that is awaited has really lost its witness, so any other wait still fails the test.
+func (r *run) vouchWhenAsked() {
+	config, err := cluster.ReadConfig(r.ClusterFile())
+	r.Must(err)
+	ctx, stop := context.WithCancel(r.t.Context())
+	var person sync.WaitGroup
+	r.t.Cleanup(func() { stop(); person.Wait() })
+	person.Go(func() {
+		for clock.Sleep(ctx, clock.System(), time.Second) == nil {
+			forgetful := r.forgetfulControllers()
+			if len(forgetful) == 0 {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, 5*time.Second)
+			standings, _ := config.Store.Standings(asking) // The store may be down.
+			if slices.ContainsFunc(standings, func(s wire.Standing) bool {
+				return len(s.Awaited) > 0 && !slices.ContainsFunc(s.Awaited, func(name string) bool { return !slices.Contains(forgetful, name) })
+			}) {
+				_, err := r.Rig.Run(asking, "store", "accept", "--yes")
+				logf(r.t, "  a person vouches in place of %v: %v", forgetful, err)
+			}
+			cancel()
+		}
+	})
+}
+
+// forgetfulControllers names those on the store's roll whose directory lacks the witness that is listed there.
+func (r *run) forgetfulControllers() (names []string) {
+	roll, _ := checked.ReadFile[struct{ Witnesses map[string]string }](filepath.Join(r.Store.Dir, "witnesses.json")) // There is none at first.
+	for witness, name := range roll.Witnesses {
+		if slices.ContainsFunc(r.Controllers, func(m *testcluster.Machine) bool {
+			has, _ := checked.ReadFile[struct{ Name string }](filepath.Join(m.Dir, "witness.json")) // It may be gone or corrupt.
+			return m.Name == name && has.Name != witness
+		}) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

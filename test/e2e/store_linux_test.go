@@ -119,7 +119,7 @@ func TestUpAcceptsAnOlderStoreWhenItIsTold(t *testing.T) {
 	if output, err := c.Rig.Command(c.Context(), "up", "--dir", c.Rig.Dir, "--listen", c.Rig.Gateway).CombinedOutput(); err == nil || !strings.Contains(string(output), "--accept-loss") {
 		t.Fatalf("up ended with %v:\n%s", err, output)
 	}
-	accepting, err := rig.Up(c.Context(), rig.Options{Sluice: c.Rig.Sluice, Dir: c.Rig.Dir, Listen: c.Rig.Gateway, Args: []string{"--accept-loss"}})
+	accepting, err := rig.Up(c.Context(), rig.Options{Sluice: c.Rig.Sluice, Dir: c.Rig.Dir, Hosts: 3, Listen: c.Rig.Gateway, Args: []string{"--accept-loss"}})
 	c.Must(err)
 	c.Must(accepting.Stop())
 	// The store's last port is taken, so it has another address.

@@ -62,7 +62,7 @@ func acceptAdvice(s fleet.Status) string {
 		return fmt.Sprintf("To go on without it, run `sluice rollout accept %s --if-release %d`. Or send requests: it is then compared again, unless something has looked different. "+
 			"To compare no release of this fleet, set `rollout.rehearseWrites: never`.", s.Name, s.Release)
 	}
-	return fmt.Sprintf("If this is meant, go on with `sluice rollout accept %s --if-release %d`. If not, deploy a fix or roll back.", s.Name, s.Release)
+	return fmt.Sprintf("If this is meant, go on with `sluice rollout accept %s --if-release %d`. If not, deploy a fix or roll back. `sluice rollout diff %[1]s` shows the samples.", s.Name, s.Release)
 }
 
 // printComparison prints nothing for a release that has not been compared.

@@ -15,7 +15,7 @@ import (
 func rolloutCommand(g *globals) *cobra.Command {
 	cmd := commandGroup("rollout", "Show or steer a rollout",
 		statusCommand(g, "Show a rollout, and what its gate waits for", printRollout),
-		pauseCommand(g), resumeCommand(g), promoteCommand(g), acceptCommand(g),
+		pauseCommand(g), resumeCommand(g), promoteCommand(g), acceptCommand(g), diffCommand(g),
 		clientCommand(g, "history FLEET", "List a fleet's releases, and where the time of the latest rollouts went", showHistory),
 	)
 	return cmd

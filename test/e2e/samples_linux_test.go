@@ -104,10 +104,30 @@ func TestARareRouteIsComparedAfterDeploysAndARestart(t *testing.T) {
 	p.Await(fleet, rig.Status.Ready)
 	p.Run("deploy", fleet, p.program("v3"), "--wait")
 	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+	p.wantExplained()
 	p.Run("rollback", fleet, "--wait")
 	p.Restart()
 	p.Await(fleet, rig.Status.Ready)
 	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+}
+
+// wantExplained checks what an admin sees of a release that wipes ada's notes.
+func (p pinning) wantExplained() {
+	dir := filepath.Join(p.t.TempDir(), "samples")
+	said := p.Run("rollout", "diff", fleet, "--save", dir)
+	p.t.Log(said)
+	for _, want := range []string{"of cell ada", "DELETE /ada/notes/1", `  rows.notes.removed: id=1 text="hello"`, `+ rows.notes.removed: id=2 text="hello"`} {
+		if !strings.Contains(said, want) {
+			p.t.Errorf("`rollout diff` lacks %q", want)
+		}
+	}
+	p.Run("cell", "import", fleet, "replayed", filepath.Join(dir, "1", "cell.db"))
+	if notes := p.Run("cell", "query", fleet, "replayed", "SELECT group_concat(id) FROM notes"); !strings.Contains(notes, "1,2") {
+		p.t.Errorf("the saved cell is not as the request found it: %s", notes)
+	}
+	if trail := p.Run("audit", fleet); !strings.Contains(trail, "rollout diff --save") {
+		p.t.Errorf("the audit trail has only:\n%s", trail)
+	}
 }
 
 func TestStoredSamplesAreUnreadableAndGoWithAPurgeOrWhenTheyExpire(t *testing.T) {

@@ -35,6 +35,7 @@ var leastRole = map[string]Role{
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,
 	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
+	string(Diff): Admin, string(DiffCell): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
 	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,
 	string(GetLayout): Admin, string(restoreMark): Admin, readRangePath: Admin, writeRangePath: Admin,

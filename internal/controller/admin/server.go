@@ -134,6 +134,7 @@ func newServer(c Config) *server {
 	s.mountPrograms()
 	s.mountCells()
 	s.mountHistory()
+	s.mountExamples()
 	s.mountPurge()
 	s.mountMigration()
 	s.mountBackup()

@@ -135,8 +135,9 @@ func (all *samples) onePerStatus(wanted func(slot) bool) (found []*sample) {
 	return found
 }
 
-// Mount takes other nodes' bequests.
+// Mount takes other nodes' bequests, and serves examples.
 func (svc *Service) Mount(mux *http.ServeMux) {
+	svc.mountExamples(mux)
 	mux.HandleFunc("POST "+bequestPath, func(w http.ResponseWriter, r *http.Request) {
 		var list []bequeathed
 		if err := gob.NewDecoder(r.Body).Decode(&list); err != nil {

@@ -16,35 +16,35 @@ import (
 // A set meets a cell's states out of order, and no trial's write lasts. So whatever an app remembers of a cell may be stale.
 // A difference in a cell that the set has met therefore counts only as it shows in fresh processes, which are the twins of the set's.
 
-// confirm returns what is to count of a sample's runs. shown has the spots at which the sample has differed in processes that had not met its cell.
+// confirm returns the runs of a sample that are to count, and what they show. shown has the spots at which the sample has differed in processes that had not met its cell.
 // If there are no fresh processes to be had, the difference stands.
-func (t *trio) confirm(ctx context.Context, s sample, all results, seen compare.Observation, shown map[compare.Spot]bool, words compare.Words) compare.Observation {
+func (t *trio) confirm(ctx context.Context, s sample, all results, seen compare.Observation, shown map[compare.Spot]bool, words compare.Words) (results, compare.Observation) {
 	unconfirmed := func(at compare.Spot) bool { return !shown[at] && !t.round.known.IsKnown(s.trial.Route, at) }
 	// Safeguard: a stale cache is no difference.
 	if all[0].Met && slices.ContainsFunc(seen.Differing(), unconfirmed) {
-		if fresh, err := t.runFresh(ctx, s, words); err == nil && !fresh.Skip.SaysNothing() && (fresh.Compared || !seen.Compared) {
-			seen = fresh
+		if runs, fresh, err := t.runFresh(ctx, s, words); err == nil && !fresh.Skip.SaysNothing() && (fresh.Compared || !seen.Compared) {
+			all, seen = runs, fresh
 		}
 	}
 	for _, at := range seen.Differing() {
 		shown[at] = true
 	}
-	return seen
+	return all, seen
 }
 
 // runFresh runs a sample in fresh processes. They first get the route's last sample of another cell, so that a cache whose key lacks the cell still shows.
-func (t *trio) runFresh(ctx context.Context, s sample, words compare.Words) (seen compare.Observation, err error) {
+func (t *trio) runFresh(ctx context.Context, s sample, words compare.Words) (all results, seen compare.Observation, err error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	fresh, err := t.twins(ctx)
 	if err != nil {
-		return seen, err
+		return all, seen, err
 	}
 	if before := t.latestBeside(&s); before != nil {
 		if other, skip := t.round.service.load(ctx, *before, smallCellBytes); skip == "" {
 			fresh.answers = other.answers(t.round.service.Ask)
-			if _, err := fresh.admitAndRun(ctx, other, words); err != nil {
-				return seen, err
+			if _, _, err := fresh.admitAndRun(ctx, other, words); err != nil {
+				return all, seen, err
 			}
 		}
 	}
@@ -73,15 +73,14 @@ func (t *trio) twins(ctx context.Context) (_ *trio, err error) {
 }
 
 // admitAndRun counts nothing of App.Admit, which is compared by itself.
-func (t *trio) admitAndRun(ctx context.Context, s sample, words compare.Words) (seen compare.Observation, err error) {
+func (t *trio) admitAndRun(ctx context.Context, s sample, words compare.Words) (all results, seen compare.Observation, err error) {
 	var admitted results
 	if request.IsClients(s.trial.Request) {
 		if admitted, err = t.run(ctx, s.admission(admitRoute), [3]sealed.Caller{}); err != nil {
-			return seen, err
+			return all, seen, err
 		}
 	}
-	_, seen, err = t.runWithTasks(ctx, s, admitted.callers(&s), words)
-	return seen, err
+	return t.runWithTasks(ctx, s, admitted.callers(&s), words)
 }
 
 func (s *sample) cellHash() keyspace.Hash {

@@ -21,6 +21,9 @@ type doubt struct {
 	first  compare.Observation
 	spots  []compare.Spot
 	raised time.Time
+	// example is of the last runs that raised it, and shown has the spots at which those differed.
+	example *example
+	shown   []compare.Spot
 	// cleared says that the sample's looks have been put down to chance. proven says that they never will be, since it has differed for
 	// certain: a program that then does the same may be a dry run's, and the one that differed may yet go out.
 	cleared, proven bool
@@ -48,7 +51,9 @@ func (all *doubts) raise(d doubt) {
 		all.list = append(all.list, d)
 		return
 	}
-	all.list[i].cleared = false
+	if all.list[i].cleared = false; len(d.shown) > 0 {
+		all.list[i].example, all.list[i].shown = d.example, d.shown
+	}
 	for _, at := range d.spots {
 		if had := all.list[i].spots; !slices.Contains(had, at) {
 			all.list[i].spots = append(slices.Clip(had), at)
@@ -112,6 +117,12 @@ func (all *doubts) toOffer(most int) (found []*sample) {
 		}
 	}
 	return found
+}
+
+func (all *doubts) all() []doubt {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Clone(all.list)
 }
 
 func (all *doubts) drop(unwanted func(doubt) bool) {

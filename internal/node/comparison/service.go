@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/record"
@@ -35,6 +36,8 @@ type Service struct {
 	samples samples
 	doubts  doubts
 	offers  *offers
+	// examples counts those that have been made.
+	examples atomic.Uint64
 	// Store is the fleet's own part of it. It is set before the first order.
 	Store record.Store
 	// Ask puts the questions of trials to the real cells. It is set before the first order.
@@ -90,7 +93,7 @@ func (svc *Service) Forget(purged func(cell string) bool) {
 	svc.purges = append(slices.DeleteFunc(svc.purges, purge.isOld), purge{time.Now(), purged})
 	touched := func(s *sample) bool { return slices.ContainsFunc(s.cells(), purged) }
 	svc.samples.drop(touched)
-	svc.doubts.drop(func(d doubt) bool { return touched(d.sample) })
+	svc.doubts.drop(func(d doubt) bool { return slices.ContainsFunc(d.example.cells, purged) })
 	svc.offers.withdraw(touched)
 }
 

@@ -157,6 +157,13 @@ func TestASampleHasOtherCellsAnswersAndGoesWithThePurgeOfAnyCellInIt(t *testing.
 	if found := await(th, order, ended); !slices.Equal(spots(found), []string{"GET /: body.n: value"}) || len(found.Stored) != len(index) || found.Findings.Gaps() != nil {
 		t.Errorf("it has found %q in %v, with the gaps %v", spots(found), found.Stored, found.Findings.Gaps())
 	}
+	wanted := samples.Wanted{Differences: await(th, order, ended).Findings.Differences()}
+	if shown := th.Old.Comparison.Examples(wanted); len(shown) != 1 || shown[0].Cell != "bob" || !slices.Contains(shown[0].New.Lines, compare.Line{Path: "body", Text: `{"n":12}`}) {
+		t.Errorf("the examples are %+v", shown)
+	}
+	if th.Old.Comparison.Forget(func(cell string) bool { return cell == "team" }); th.Old.Comparison.Examples(wanted) != nil {
+		t.Error("an example has outlasted the purge of a cell that it asked")
+	}
 }
 
 // stalled is a store whose writes wait until their callers give up.

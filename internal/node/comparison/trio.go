@@ -30,6 +30,9 @@ type trio struct {
 	migrates bool
 	// answers has those that other cells have given to the runs of the present sample.
 	answers *question.Transcript
+	// sample is the present one, with its trial. observed has its runs that were last counted.
+	sample   *sample
+	observed results
 }
 
 func newTrio(r *round) *trio {
@@ -89,6 +92,9 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 			found.Findings.Add(compare.Findings{route: {Writes: 1}})
 		}
 	})
+	if len(d.spots) > 0 {
+		d.example, d.shown = t.example(), first.Differing()
+	}
 	for run := 1; len(d.spots) > 0 && run < compare.MostRuns; run++ {
 		doubts.raise(d)
 		seen, err := observe()
@@ -107,16 +113,16 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 
 // compare returns the size of the cell that it has sent, and why the sample was not compared, if it was not.
 func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip compare.Skip, err error) {
-	switch s, unfetched := t.round.service.fetch(ctx, *kept); {
+	s, unfetched := t.round.service.fetch(ctx, *kept)
+	t.sample, t.observed, t.answers = &s, results{}, s.answers(t.round.service.Ask)
+	switch {
 	case unfetched != "":
 		skip, err = t.settle(kept, kept.shownRoute(), kept.served, func() (compare.Observation, error) {
 			return compare.Observation{Skip: unfetched}, context.Cause(ctx)
 		})
 	case s.trial.Task == sealed.Admit:
-		t.answers = s.answers(t.round.service.Ask)
 		_, skip, err = t.compareAdmit(ctx, kept.shownRoute(), kept, &s, kept.served)
 	default:
-		t.answers = s.answers(t.round.service.Ask)
 		cellBytes, skip, err = t.compareEvent(ctx, kept, s)
 	}
 	if err == nil && (!skip.SaysNothing() || skip == compare.Untested || skip == compare.AsksTooMuch) {
@@ -160,7 +166,8 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 		if last[0].Ending == "" && s.isSpent(all, seen) {
 			seen = compare.Observation{Skip: compare.Untested}
 		}
-		seen, last = t.confirm(ctx, s, all, seen, shown, words), all
+		last = all
+		t.observed, seen = t.confirm(ctx, s, all, seen, shown, words)
 		t.survey(&s, all, words)
 		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending == compare.Succeeds {
 			return compare.Observation{}, nil
@@ -259,6 +266,7 @@ func (t *trio) compareAdmit(ctx context.Context, route string, kept, s *sample, 
 	words := t.words.of(ctx, s.trial)
 	skip, err = t.settle(kept, route, served, func() (_ compare.Observation, err error) {
 		all, err = t.run(ctx, s.admission(route), callers)
+		t.observed = all
 		// Safeguard: a process that had no time to fetch its keys is no difference.
 		if all[1].Primed < max(all[0].Primed, all[2].Primed) {
 			return compare.Observation{Skip: compare.NeedsNetwork}, err

@@ -20,6 +20,8 @@ type SealedSet struct {
 // It stands for as long as each ReportOrder repeats it. An order for another set starts afresh.
 type ComparisonOrder struct {
 	Set SealedSet `json:"set"`
+	// Release is the new one's number.
+	Release int `json:"release,omitempty"`
 	// For is how long the holder begins samples. Routes that have had no trial get a moment more.
 	For time.Duration `json:"for"`
 	// Extra lengthens that moment, and the time in which the last trial must end.

@@ -129,7 +129,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 		case order == nil || order.Set != addresses[h.set]:
 			whole := max(s.Record.Spec.Rollout.Rehearse-overtime, s.Record.Spec.Rollout.Rehearse/2)
 			m.Orders[name] = &control.ComparisonOrder{
-				Set: addresses[h.set], For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
+				Set: addresses[h.set], Release: s.release.Number, For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
 				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Stored: runs().left(h.stored), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
 			h.ordered = s.Now

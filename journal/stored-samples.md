@@ -31,6 +31,7 @@ All of 1, half of 2, and the rule of 4. Holders still run the samples.
 | Other cells' answers | `kernel.View.NoteHeard`, up to 32 and 256 KiB. Samples in memory have them too, which ends a part of GATE33 |
 | Sharing the list among holders, and what is left of it | `controller/plan/comparison/stored.go`. `control.Comparison.Stored` has each sample's result |
 | Comparing again when requests have come | `controller/plan/comparison/again.go` |
+| `rollout diff` | `node/comparison/examples.go`, `compare.Accounts`, `controller/admin/examples.go` and `cli/diff.go` |
 | Fresh processes | [twins](bug-renamed-cell-hides-a-difference.md) |
 
 **Storing.** A node offers a sample in its report. The leader answers with an object's name and a random key, or declines. The node uploads, says so, and only then does the leader put the key in
@@ -42,6 +43,7 @@ takes no more, and ends only after a listing has been swept. An upload that land
 The objects are under the fleet's prefix, so they go with the fleet. Backups read cells, and a preview has a prefix of its own and stores none.
 
 **Comparing.** Each try shares the index among the holders, by shape. A shape needs one sample that counts, or none left to run. Otherwise its route is unfinished, whichever node or leader was lost.
+Slow routes get further tries for as long as each runs more of the list.
 A write counts only if the old release ends as the real event did, and still writes. A route with writes of which none counts is untested, and holds.
 When a release goes out with that accepted, or with a route's status changed, the route's samples are *excused*: they still run, but nothing waits for them. So are those of a release that was judged bad or rolled back.
 
@@ -59,6 +61,7 @@ Their writes then count only by the rule above, so the release after that is hel
 | After an acceptance | Excuse the samples. | Delete them: a route that was only short of time would lose its memory. |
 | A new migration fails on a stored state | The sample says nothing, since the rehearsal migrates the cell as it is now. | A difference: a row that was mended for a unique index would hold the release for a week. |
 | A release that is held for lack of samples | Compare again when requests have come: after 5 s, and then twice as long each time, up to 5 minutes. The saved result is replaced if nothing holds any more. Otherwise it only gains rows, so that a stale page accepts none unseen. | Replace it each time: an acceptance checks only the number of rows. |
+| Where `rollout diff` gets both results | From the memory of the holder that saw them. That also serves migrations, timers and `keepSamples: 0s`. | Store them with the sample: it is immutable, and each release has other results. The price is that a node which ends takes its examples along, and the command says so. |
 | Supervisors drive now | No. | Nodes of 0.5.0 give up their samples only by running a comparison, so the controller needs its orders for holders until protocol 6 goes. Two drivers side by side would have doubled what was to shrink. |
 
 A prototype patched five files of Go's runtime, to fix time, both random packages, `maphash` and the order of maps. In 100 runs in 50 processes each gave one result, SQLite's `randomblob` two, and the order of goroutines 31.
@@ -86,7 +89,8 @@ If no other node has one of that route, nothing is left that could be compared. 
 2. **Run a sample at its own time.** The object has `At`, which nothing reads yet. Add it to `sealed.Trial`, and give it to SQLite's clock and to the guest. Until then a token that a handler checks itself expires, and its route is untested once.
 3. **Move `trio` to the supervisor.** It needs `sealed.Trial` and `Result` in `protocol`, the program's words from the old sealed process, a way to put questions, and a call by which a node supplies fresh samples.
    Then delete `round`, `shapes`, `doubts`, `bequest` and `sealed/turns`, and with protocol 6 also the controller's `evidence` and `try`.
-4. **Cells of over 32 MiB** have no sample. One could name a state in the cell's history.
+4. **`dev --replay`** can read what `rollout diff --save` writes: `sample.json` is a `samples.Example`. It has a client's request in full, but not yet a letter, a socket's message or other cells' answers.
+5. **Cells of over 32 MiB** have no sample. One could name a state in the cell's history.
 
 ## Tests
 

@@ -152,6 +152,7 @@ func (m Memo) advance(s subject) (_ Memo, ask []string) {
 func (m Memo) endTry(s subject) Memo {
 	t := m.try
 	leftOver := haste(s, m.past.outstanding(t.reports()))
+	unrun := len(m.past.storedRuns(s).left(t.stored))
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
@@ -160,7 +161,8 @@ func (m Memo) endTry(s subject) Memo {
 	hurried := cmp.Or(haste(s, t.reports()), leftOver)
 	again := hurried != "" && t.number == 1 || leftOver != "" && t.metFault()
 	enough := result.Omitted == "" && !result.WaitsUnfinished() && !again
-	pause, worthIt := t.retry(s)
+	stillUnrun := len(m.past.storedRuns(s).left(t.stored))
+	pause, worthIt := t.retry(s, 0 < stillUnrun && stillUnrun < unrun)
 	if m.pause = pause; !worthIt || enough {
 		m.result, result.Omitted = result, s.withBadReleases(cmp.Or(result.Omitted, hurried))
 	}

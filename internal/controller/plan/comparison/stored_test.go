@@ -158,3 +158,15 @@ func TestAReleaseThatLackedSamplesIsComparedAgainOnceRequestsHaveCome(t *testing
 		}
 	}
 }
+
+func TestSlowStoredSamplesGetFurtherTriesWhileEachRunsMore(t *testing.T) {
+	s := storing(newStage(1, 1), 3*usualTries)
+	s.holder = func(_ string, order *control.ComparisonOrder) control.Comparison {
+		report := same
+		report.Stored = map[string]bool{order.Stored[0].Object: true}
+		return report
+	}
+	if held := heldFor(s.finish(t)); held != "" {
+		t.Errorf("it is held for %q", held)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	extraTime = 25 * time.Second
 	// An unfinished comparison gets usualTries, unless one has had all its extra time. Faults that keep disturbing them get it more, for faultPatience.
 	usualTries, faultPatience = 4, time.Minute
+	// Tries that each run more of the stored samples go on for up to storedPatience.
+	storedPatience = 10 * time.Minute
 	// A try that had time left and met no known fault lacked a request, or a cell that can be read. Each waits calmPause longer for that than the last.
 	calmPause = 5 * time.Second
 	// exitLag is how long a host may take to say that a process has ended, once a holder has noticed.
@@ -190,11 +192,14 @@ func (t try) metFault() bool {
 }
 
 // retry reports whether another try may find what this one, which is over, has not. That must wait for a pause.
-func (t try) retry(s subject) (pause time.Duration, worthIt bool) {
+// advanced says that it has run some of its stored samples, and left others.
+func (t try) retry(s subject, advanced bool) (pause time.Duration, worthIt bool) {
 	triesLeft := t.number < usualTries
 	switch {
 	case t.last || t.newKeepsExiting() || !s.mayBeHeld():
 		return 0, false
+	case advanced && s.Since(t.began) < storedPatience:
+		return 0, true
 	case t.number == 1 || slices.ContainsFunc(t.sets, func(s set) bool { return s.over }):
 		return 0, triesLeft
 	case t.metFault():

@@ -37,7 +37,7 @@ func adds(s samples.Stored, others []samples.Stored, refresh time.Duration, full
 	// An excused sample makes room for any call since.
 	replaces := func(had []samples.Stored) bool {
 		return !slices.ContainsFunc(had, func(o samples.Stored) bool {
-			return s.Taken.Sub(o.Taken) < refresh && !(o.Excused && s.Release > o.Release)
+			return s.Taken.Sub(o.Taken) < refresh && (!o.Excused || s.Release <= o.Release)
 		})
 	}
 	switch shapes := shapesOf(others); {

@@ -17,7 +17,7 @@ Version 2 of the guests' protocol has the guest name the cell of each line.
 A handler's text also reached the verdict. Two things could be mended, and were:
 
 - The text of an uncaught error is logged under no cell, also after its event's end. The event, its log line and the verdict get only the file and line.
-- A handler, which can be undone, runs once more before it fails. Its own callback then throws again, and another's has gone. It costs a second run of each handler that has such a bug.
+- A handler, which can be undone, runs once more before it fails. Its own callback then throws again, and another's has gone. So does a handler that is left stranded, since the error may have been its neighbour's in a batch. It costs a second run of each handler that has such a bug.
 
 **Why the rest has no fix.** A task cannot run again, so it must be failed or spared at once. Take two programs. In one, Alice's timer calls a closure that Alice's task made, and that throws. In the other, Bob's task made the closure,
 from the same line of the same library. V8 keeps no record of when or by whom a closure was made, and storing one in an array calls no hook. So the guest sees the same timer, stack and error in both.

@@ -64,3 +64,16 @@ func TestAHandlerRunsAgainIfItsTimerHasRunAnothersCallback(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandlerRunsAgainIfAnothersErrorHasTakenItsCallback(t *testing.T) {
+	withFetch(t, `const answerAll = () => { for (const answer of globalThis.batch.splice(0)) answer(); };
+		if (path === "bob") globalThis.batch = [() => { throw new Error("bob's card"); }];
+		if (path === "carol") { put(); await new Promise((resolve) => { globalThis.batch.push(resolve); console.log("waiting"); if (globalThis.answered) answerAll(); }); }
+		if (path === "tick") setTimeout(() => { globalThis.answered = true; answerAll(); }, 20);`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("bob", "bob", ""), "200 0")
+		carol := r.Attempt(r.call("carol", "carol", ""))
+		r.awaitOutput("waiting")
+		r.Expect(r.call("bob", "tick", ""), "200 0")
+		r.ExpectFrom(carol, "200 1")
+	})
+}

@@ -50,7 +50,7 @@ let searching = false;
 const stranded = new FinalizationRegistry<number>((id) => {
   const run = runs.get(id);
   if (run && !run.isOver) {
-    run.fail(new Error("this code can never end, since an error that nothing caught has taken what it waits for; the log has the error"));
+    run.fail(new Error("this code can never end, since an error that nothing caught has taken what it waits for; the log has the error"), Type.doubt);
   }
 });
 

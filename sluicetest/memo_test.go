@@ -78,7 +78,7 @@ func TestASocketsMessageIsAnsweredAfterAnUndoneSavepoint(t *testing.T) {
 	})
 	client, _, err := websocket.Dial(t.Context(), fleet.URL+"/ada/join", nil) //nolint:bodyclose // The library closes it.
 	testkit.Must(0, err)
-	defer client.CloseNow()
+	defer func() { _ = client.CloseNow() }()
 	testkit.Must(0, client.Write(t.Context(), websocket.MessageText, []byte("hello")))
 	if _, answer, err := client.Read(t.Context()); string(answer) != "hello" {
 		t.Fatalf("got %q, %v", answer, err)

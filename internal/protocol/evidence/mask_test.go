@@ -114,7 +114,7 @@ func TestNoLongPieceOfASecretShowsInAnyEncoding(t *testing.T) {
 	mask := Mask([]string{secret})
 	for _, text := range []string{
 		secret, strconv.Quote(secret), url.QueryEscape(secret), html.EscapeString(secret), base64.RawStdEncoding.EncodeToString([]byte(secret)),
-		fmt.Sprintf("%x", secret), fmt.Sprintf("% x", secret), fmt.Sprint([]byte(secret)),
+		fmt.Sprintf("%x", secret), fmt.Sprintf("% x", secret), fmt.Sprintf("%d", []byte(secret)),
 	} {
 		for from := 1; from+maxPieceBytes < len(text); from++ {
 			for to := from + maxPieceBytes; to < len(text); to++ {

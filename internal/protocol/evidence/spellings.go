@@ -16,7 +16,7 @@ import (
 // encodings returns a text as the parts of a URL have it, quoted or not, in HTML, in hexadecimal, as Go and Node.js print its bytes, and as it is found anywhere in a longer text's base64.
 func encodings(text string) []string {
 	digits := hex.EncodeToString([]byte(text))
-	all := []string{digits, strings.ToUpper(digits), html.EscapeString(text), fmt.Sprintf("% x", text), strings.Trim(fmt.Sprint([]byte(text)), "[]")}
+	all := []string{digits, strings.ToUpper(digits), html.EscapeString(text), fmt.Sprintf("% x", text), strings.Trim(fmt.Sprintf("%d", []byte(text)), "[]")}
 	for _, escaped := range inURLs(text) {
 		all = append(all, spellings(escaped)...)
 	}

@@ -37,6 +37,7 @@ func custodyCommand(g *globals, use, short string, run func(context.Context, cus
 	}
 	file.add(cmd)
 	cmd.Flags().BoolVar(&c.yes, "yes", false, "do not ask")
+	cmd.Flags().Bool("wait", true, "has no effect, since the command always waits")
 	return cmd
 }
 
@@ -56,11 +57,17 @@ func withCustody(g *globals, store *cobra.Command) *cobra.Command {
 
 func storeAcceptCommand(g *globals) *cobra.Command {
 	var loss bool
+	var key keyFlag
 	cmd := custodyCommand(g, "accept", "Say that the store's data is the best that there is", func(ctx context.Context, c custodian) error {
-		doubt, err := custody.Accept(ctx, c.config, loss, func(d custody.Doubt) error { return c.ask(describeDoubt(d), c.config.Address()) }, c.note)
+		doubt, err := custody.Accept(ctx, c.config, custody.AcceptOptions{
+			Loss: loss, Key: string(key), Progress: c.note,
+			Confirm: func(d custody.Doubt) error { return c.ask(describeDoubt(d), c.config.Address()) },
+		})
 		switch {
 		case err != nil:
 			return err
+		case doubt.None() && loss:
+			return say(c.session, doubt, "This loss has been accepted already.")
 		case doubt.None():
 			return say(c.session, doubt, "The store waits for nobody, so nothing was changed. If controllers call it empty or older, add --loss.")
 		case doubt.Loss:
@@ -70,6 +77,7 @@ func storeAcceptCommand(g *globals) *cobra.Command {
 		}
 		return say(c.session, doubt, "Accepted. The store takes writes again.")
 	})
+	key.add(cmd, "until the next loss is accepted")
 	cmd.Flags().BoolVar(&loss, "loss", false, "give up the writes that an empty or older store lacks, and have every role and node start again")
 	return cmd
 }

@@ -2,7 +2,9 @@ package custody
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,9 +30,22 @@ type Doubt struct {
 // None reports whether there is nothing to accept.
 func (d Doubt) None() bool { return !d.Waiting && !d.Loss && len(d.Unreadable) == 0 }
 
-// Accept ends a store's doubt, if it has any and confirm agrees. With loss, it also gives up all writes that the store lacks, and every role starts again.
-func Accept(ctx context.Context, c cluster.Config, loss bool, confirm func(Doubt) error, progress Progress) (Doubt, error) {
-	doubt := Doubt{Loss: loss}
+// AcceptOptions say what a person accepts.
+type AcceptOptions struct {
+	// Loss also gives up all writes that the store lacks, and every role starts again. A repeat with the same Key, unless that is empty, does not.
+	Loss bool
+	Key  string
+	// Confirm, unless nil, is called before the first change.
+	Confirm  func(Doubt) error
+	Progress Progress
+}
+
+// Accept ends a store's doubt, if it has any.
+func Accept(ctx context.Context, c cluster.Config, o AcceptOptions) (Doubt, error) {
+	doubt, key := Doubt{Loss: o.Loss}, ""
+	if o.Key != "" {
+		key = fmt.Sprintf("%x", sha256.Sum256([]byte(o.Key)))
+	}
 	s, err := reach(ctx, c)
 	if err != nil {
 		return doubt, err
@@ -39,33 +54,41 @@ func Accept(ctx context.Context, c cluster.Config, loss bool, confirm func(Doubt
 		doubt.Waiting, doubt.Absent, doubt.Unreadable = doubt.Waiting || p.Waiting, append(doubt.Absent, p.Awaited...), append(doubt.Unreadable, p.Unreadable...)
 	}
 	doubt.Absent = slices.Compact(slices.Sorted(slices.Values(doubt.Absent)))
-	if s.any(isBehind) && !loss {
+	if s.any(isBehind) && !doubt.Loss {
 		return doubt, unfit("%v. %s", bucket.ErrBehind, bucket.AcceptLoss)
 	}
 	if !s.any(isBehind) && !s.any(isUnreadable) {
-		if _, err := s.ownHome(ctx); err != nil {
+		home, err := s.ownHome(ctx)
+		if err != nil {
 			return doubt, err
+		}
+		if key != "" && home.Value.Key == key && home.Value.Closed == "" {
+			doubt.Loss = false
+		} else if doubt.Loss && home.Value.Closed == cluster.Leaving {
+			return doubt, home.Value.Closure()
 		}
 	}
 	if doubt.None() {
 		return doubt, nil
 	}
-	if err := confirm(doubt); err != nil {
-		return doubt, err
+	if o.Confirm != nil {
+		if err := o.Confirm(doubt); err != nil {
+			return doubt, err
+		}
 	}
 	word := wire.Acceptance{Drop: len(doubt.Unreadable) > 0}
-	if loss {
+	if doubt.Loss {
 		word.Loss = after(0)
 	}
 	if err := s.tell(ctx, word); err != nil {
 		return doubt, err
 	}
-	if !loss {
+	if !doubt.Loss {
 		// Controllers may find at once that the store is behind, and it then takes no note.
 		noting, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if err := s.note(noting, "store accept"); err != nil {
-			progress("The audit trail lacks this: %v", err)
+			o.Progress("The audit trail lacks this: %v", err)
 		}
 		return doubt, nil
 	}
@@ -73,7 +96,7 @@ func Accept(ctx context.Context, c cluster.Config, loss bool, confirm func(Doubt
 	if err != nil {
 		return doubt, err
 	}
-	return doubt, s.startOver(ctx, home, home.Value.Addresses, "store accept --loss", progress)
+	return doubt, s.startOver(ctx, home, cluster.Home{Addresses: home.Value.Addresses, Key: key}, "store accept --loss", o.Progress)
 }
 
 // ownHome is home for a store that must be no copy, and no part of a move.
@@ -115,16 +138,16 @@ func (s *store) adopt(ctx context.Context, command string, progress Progress) er
 	if err := s.tell(ctx, wire.Acceptance{}); err != nil {
 		return err
 	}
-	return s.startOver(ctx, home, []cluster.Address{s.config.Address()}, command, progress)
+	return s.startOver(ctx, home, cluster.Home{Addresses: []cluster.Address{s.config.Address()}}, command, progress)
 }
 
 // startOver voids all that any process knows from before. Running roles exit, and hosts end their nodes before they are listed again.
-func (s *store) startOver(ctx context.Context, home record.Record[cluster.Home], addresses []cluster.Address, command string, progress Progress) error {
+func (s *store) startOver(ctx context.Context, home record.Record[cluster.Home], next cluster.Home, command string, progress Progress) error {
 	if home.Value.Closed == cluster.Leaving && home.Value.Has(s.config.Address()) {
 		return home.Value.Closure()
 	}
 	mayRun, since := home.Revision == 0 || home.Value.Has(s.config.Address()), after(home.Value.Since)
-	next := cluster.Home{Addresses: addresses, Closed: cluster.Accepting, Since: since, Accepted: since}
+	next.Closed, next.Since, next.Accepted = cluster.Accepting, since, since
 	if err := s.setHome(ctx, &home, next); err != nil {
 		return err
 	}

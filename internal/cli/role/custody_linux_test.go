@@ -80,7 +80,7 @@ func start(machines []*testcluster.Machine) {
 	}
 }
 
-// Four nodes use lanes. One host's supervisor is down, so nothing but the fence stops its nodes.
+// Four nodes use lanes, and the new store has two processes. One host's supervisor is down, so nothing but the fence stops its nodes.
 func TestAMoveUnderTrafficLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	s := testcluster.NewSite(t, testcluster.SiteOptions{OneAddress: true})
@@ -91,9 +91,11 @@ func TestAMoveUnderTrafficLosesNoWrite(t *testing.T) {
 	s.Must(s.Init())
 	s.Join(s.Machines...)
 	s.ServeNotes(4)
-	target := s.Add("store", "target")
-	file := fileWith(s, "target", target.Addr())
-	target.Start()
+	targets, file := []*testcluster.Machine{s.Add("store", "target-1"), s.Add("store", "target-2")}, filepath.Join(s.Dir, "target.json")
+	config := testkit.Must(cluster.ReadConfig(s.ClusterFile()))
+	config.Store.Endpoints = []string{config.StoreURL(targets[0].Addr()), config.StoreURL(targets[1].Addr())}
+	s.Must(cluster.WriteFile(file, config))
+	start(targets)
 	large := make([]byte, 20<<20)
 	rand.Read(large)
 	testkit.Must(s.Bucket.Put(s.Context(), "programs/large", large, bucket.Condition{}))
@@ -144,6 +146,10 @@ func TestAMoveUnderTrafficLosesNoWrite(t *testing.T) {
 	moved := testkit.Must(bucket.Open(testkit.Must(cluster.ReadConfig(s.ClusterFile())).Store))
 	if !bytes.Equal(testkit.Must(moved.Get(s.Context(), "programs/large")).Data, large) {
 		t.Error("a large object has changed")
+	}
+	for _, m := range targets {
+		m.Stop()
+		m.Start()
 	}
 	s.Must(s.Rig.Deploy(s.Context(), "notes", testcluster.Notes(t, "v2"), "--wait"))
 }
@@ -248,9 +254,10 @@ func TestAnOlderStoreServesOnceAPersonAcceptsTheLoss(t *testing.T) {
 	if _, err := s.Rig.Run(s.Context(), "store", "accept", "--yes"); err == nil {
 		t.Fatal("a loss was accepted without --loss")
 	}
-	exitingDuring(t, append(s.Of("gateway"), s.Of("supervisor")...), func() { s.Run("store", "accept", "--loss", "--yes") })
+	exitingDuring(t, append(s.Of("gateway"), s.Of("supervisor")...), func() { s.Run("store", "accept", "--loss", "--yes", "--key", "job") })
 	start(rolesOf(s))
 	appendNote(t, s, s.Of("gateway")[0], 2)
+	s.Run("store", "accept", "--loss", "--yes", "--key", "job") // No role exits.
 	s.Must(s.Rig.Deploy(s.Context(), "notes", testcluster.Notes(t, "v2"), "--wait"))
 	if trail := s.Run("audit"); !strings.Contains(trail, "store accept --loss") {
 		t.Errorf("the audit trail has\n%s", trail)

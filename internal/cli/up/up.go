@@ -132,7 +132,7 @@ func startStores(ctx context.Context, l *layout, k *keeper, acceptLoss bool) err
 		err = custody.Readdress(ctx, l.config)
 	}
 	if err == nil && acceptLoss {
-		_, err = custody.Accept(ctx, l.config, true, func(custody.Doubt) error { return nil }, func(format string, args ...any) { fmt.Fprintf(k.log, format+"\n", args...) })
+		_, err = custody.Accept(ctx, l.config, custody.AcceptOptions{Loss: true, Progress: func(format string, args ...any) { fmt.Fprintf(k.log, format+"\n", args...) }})
 	}
 	return err
 }

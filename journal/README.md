@@ -75,6 +75,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Keeping a copy of the store away from the original's processes](copies.md) |  |
 | [One public address that leads to two stores](one-address-and-two-stores.md) |  |
 | [The store keeps each entry twice](two-copies-of-the-index.md) |  |
+| [An index that cannot be mended stops the store](an-index-that-cannot-be-mended.md) |  |
+| [Every controller, or a person, vouches for a restarted store](who-vouches-for-a-store.md) |  |
+| [A copy does not run until someone says what it is](a-copy-does-not-run.md) |  |
 
 ### Rollouts and rollbacks
 

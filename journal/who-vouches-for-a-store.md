@@ -37,10 +37,12 @@ So the upper 20 bits of each life that the store draws come from the last accept
 
 **Tests.** `TestNeitherANewDirectoryNorOneControllerVouchesForAnOlderStore`, `TestAnAcceptedStoreRefusesItsEarlierClientsAndNobodyElse`, and on real processes `TestAnOlderStoreServesOnceAPersonAcceptsTheLoss` and
 `TestAStoreThatRestartsBesideADeadControllerWaitsForAPerson`.
+The tester's script for DATA10, with an `accept` for the directory that it deletes, had no write acknowledged by the older store, and the right one was not refused.
 
 ## A preview's log end (DATA22)
 
 A host did not read a preview's black box while its node ran, since its files are not trusted. It now does. It reads 72 bytes with a checksum, the node can make no link or pipe there, and a false number can only have that preview's own cells refused.
+The tester's script had been served 25 of 30 writes. Now none of three previews was served, and the status of each named the damage.
 
 ## No fix for the last seconds
 

@@ -20,6 +20,7 @@ import (
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/testkit"
@@ -94,6 +95,9 @@ func TestAStoppedClusterIsUpgraded(t *testing.T) {
 
 // startThisBuild starts every role, once all have stopped, and ends the old nodes.
 func (s *site) startThisBuild() {
+	config := testkit.Must(cluster.ReadConfig(s.ClusterFile()))
+	config.PreviewDomain = address.LocalPreviews
+	s.Must(cluster.WriteFile(s.ClusterFile(), config))
 	s.Rig.Sluice = testcluster.Sluice(s.t)
 	for _, m := range s.Machines {
 		m.Sluice = s.Rig.Sluice
@@ -231,7 +235,11 @@ func (s *site) confines() bool { return strings.Contains(s.Run("hosts"), "accept
 // call makes one request, given as a method and a path.
 func (s *site) call(fleet, line, body string, header http.Header) testcluster.Answer {
 	method, path, _ := strings.Cut(line, " ")
-	return s.Do(testcluster.Request{Fleet: fleet, Method: method, Path: path, Body: body, Header: header})
+	request := testcluster.Request{Fleet: fleet, Method: method, Path: path, Body: body, Header: header}
+	if fleet == preview && testkit.Must(cluster.ReadConfig(s.ClusterFile())).PreviewDomain == "" {
+		request.Host = fleet + ".localhost" // That was a preview's address before 0.6.0.
+	}
+	return s.Do(request)
 }
 
 // ask returns the body of an answer that must be a success.

@@ -168,6 +168,8 @@ func (c *Cluster) AwaitProcess(match func(rig.Process) bool) rig.Process {
 type Request struct {
 	Fleet, Method, Path, Body string
 	Header                    http.Header
+	// Host, unless empty, takes the place of the fleet's host name.
+	Host string
 }
 
 // Answer is a whole response.
@@ -182,7 +184,7 @@ func (c *Cluster) Do(r Request) Answer {
 	c.t.Helper()
 	request, err := http.NewRequestWithContext(c.Context(), r.Method, "http://"+c.Rig.Gateway+r.Path, strings.NewReader(r.Body))
 	c.Must(err)
-	request.Host = rig.Host(r.Fleet)
+	request.Host = cmp.Or(r.Host, rig.Host(r.Fleet))
 	if r.Header != nil {
 		request.Header = r.Header
 	}

@@ -74,6 +74,9 @@ func (s *session) preview(ctx context.Context, r *Result) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
+	if err := s.findPreviewDomain(ctx); err != nil {
+		return err
+	}
 	name := s.previewName(s.Previews)
 	client := traffic.NewClient(s.target(name, 1))
 	defer client.Close()

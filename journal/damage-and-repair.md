@@ -47,7 +47,8 @@ A node now reads the records before it calls anything news: `TestALostPackIsNoNe
 
 ## Moves
 
-The new gate `no_new_damage` holds only the release. It compares the time in the record with the release's, and with that of the last resume. For a node of 0.5.0 the leader takes the time of its own first report.
+The new gate `no_new_damage` holds only the release. It compares the time in the record with the release's, and with that of the last resume. For a node of 0.5.0 the leader takes the time of its own first report, and remembers it by the pack's name.
+At first it remembered it by node. On real processes the deploy that upgraded such an app then paused at 3%, since the first node of 0.6.0 found no record.
 A range that lacks a pack no longer counts as restoring, which had needed a special case in rollbacks.
 
 **Migrations.** The rehearsal used to wait for a damaged cell, since a migration might fail on it once it was back. Now it excuses the cell, and the same report names the damage. If that is news, the rollout pauses.
@@ -56,7 +57,7 @@ To hold every release for it would have been SERVE27 again.
 
 **The alert** `SluiceCellsUnserved` had gone by the gate, and would have fallen silent. It now also reads `sluice_fleet_damaged`.
 
-**A lost log or lease still holds steps,** since its ranges have no node to move from. A repair ends that for a log.
+**A lost log or lease still holds steps** (SERVE70), since its ranges have no node to move from. A repair ends that for a log.
 
 ## The repair
 
@@ -90,7 +91,7 @@ Only a read of every cell would find their senders, and the rounds that put lett
 
 **A damaged log under an app of 0.5.0** (SERVE70) cannot be given up, since fencers are the app's own nodes, and the deploy of a newer one waits for the lost ranges. The leader would have to build packs itself.
 
-**Lost leases and nodes' records** are beyond repair. Nothing then says which packs are the range's, or which epoch it has reached.
+**Lost leases and nodes' records** are beyond repair. Nothing then says which packs are the range's, which epoch it has reached, or whom to fence.
 
 ## What no fix can do
 
@@ -102,7 +103,7 @@ Sluice delivers. Every letter that was sent while the cell was damaged is of the
 
 ## Cost
 
-Until it is put back or repaired, a range cannot merge. Its history does not expire, other cells' purges in it are refused by name, and so are large writes once it has about 33 packs. The rule deleted about 190 lines, and the record, the repair and its command take about 1,900.
+Until it is put back or repaired, a range cannot merge. Its history does not expire, other cells' purges in it are refused by name, and so are large writes once it has about 33 packs. The rule replaced 240 lines. The record, the repair and its command take about 2,200, where the plan had guessed 800.
 
 ## Tests
 

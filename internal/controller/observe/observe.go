@@ -120,11 +120,13 @@ type Fleet struct {
 	// trialJudged is how much of its minute Trial has had under earlier leaders.
 	trialJudged time.Duration
 
-	ledger  *ledger
-	ahead   ahead
-	nonce   uint64
-	givenUp map[string]givenUp
-	readyOn map[int]map[string]time.Duration
+	// datedPacks says when nodes of protocol 6 first reported each damaged pack.
+	datedPacks map[string]time.Time
+	ledger     *ledger
+	ahead      ahead
+	nonce      uint64
+	givenUp    map[string]givenUp
+	readyOn    map[int]map[string]time.Duration
 	// workFailed has when a timer, mail or task last failed under each release, for as long as that may be waiting.
 	workFailed map[int]time.Duration
 	// unseenFailuresUntil is for how long work may be waiting that failed before this leader took the fleet over.

@@ -60,7 +60,7 @@ func (l *library) withUnnamedPack(stored lease.Record, tail []patch.Delta) (leas
 		e, ok := added.Index.Find(d.Cell)
 		return ok && d.To <= e.To
 	})
-	cells, broken := cellsOf(span, append(layers, added))
+	cells, broken := cellsOf(span, slices.Concat(layers, []pack.Layer{added}))
 	if len(ahead) > 1 || added.Pack.Revision > stored.Revision+1 || broken != nil || (&legacy{stored: stored, commits: rest}).applyTo(cells) != nil {
 		return stored, nil, mayBeOlder(stored, added.Pack)
 	}

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/damage"
@@ -160,5 +164,40 @@ func TestMailGoesOnAfterARepair(t *testing.T) {
 		repair(w, time.Time{}, nil)
 		w.Expect(w.Mailing("a", "b 3"), "200")
 		w.ExpectLog(time.Minute, "b", "a:1 a:3")
+	})
+}
+
+func TestARepairBringsNoPurgedCellBackFromABackup(t *testing.T) {
+	InWorld(t, Closable(), func(t *testing.T, w *World) {
+		w.Expect(w.Confide("purged", "a secret"), "200")
+		w.Expect(w.Confide("kept", "no secret"), "200")
+		time.Sleep(time.Second)
+		began, backup := time.Now(), map[string][]byte{"purged": w.RawFile("purged"), "kept": w.RawFile("kept")}
+		Must(kernel.Transact(t.Context(), w.Kernel, sched.Request, "purged", kernel.Job[bool]{Run: func(c *kernel.Call) (bool, error) { return true, overwrite.Delete(c, true) }}))
+		for time.Sleep(time.Second); w.PurgeRound(); {
+			time.Sleep(time.Minute)
+		}
+		restart(w, func(string) {
+			for _, p := range Must(lease.Read(t.Context(), w.FleetStore(), keyspace.Root)).Value.Packs {
+				lose(w)(p.Key())
+			}
+		})
+		if got := repair(w, began, backup); got != "[kept:backup]" {
+			t.Errorf("the repair says %s", got)
+		}
+	})
+}
+
+func TestARepairedSendersWaitingMailGoesOut(t *testing.T) {
+	var closed atomic.Bool
+	InWorld(t, Gated(&closed), func(t *testing.T, w *World) {
+		closed.Store(true)
+		w.Expect(w.Mailing("a", "b 1"), "200")
+		restart(w, func(string) {})
+		w.Expect(w.Mailing("a", "b 2"), "200")
+		restart(w, lose(w))
+		repair(w, time.Time{}, nil)
+		closed.Store(false)
+		w.ExpectLog(15*time.Minute, "b", "a:1")
 	})
 }

@@ -96,7 +96,8 @@ func (m *mirror) pass(ctx context.Context) (changed []string, _ error) {
 }
 
 func (m *mirror) copy(ctx context.Context, info bucket.Info, last copied) error {
-	next, err := copied{source: info.ETag, size: info.Size}, error(nil)
+	var err error
+	next := copied{source: info.ETag, size: info.Size}
 	if info.Size > inMemory {
 		err = m.copyLarge(ctx, info)
 	} else {

@@ -210,7 +210,15 @@ func (r *runner) watchLog(n *observe.Node, name string, from uint64) {
 			}
 			from, pause = max(from, n.Log.Next), r.known.LookPause(n, len(r.watching))
 		})
-		t.sleep(r.ctx, pause, nil)
+		r.restAfterLook(n, pause)
+	}
+}
+
+// restAfterLook waits for pause, and then for as long as the next look at a node is held.
+func (r *runner) restAfterLook(n *observe.Node, pause time.Duration) {
+	for began, held := r.term.now(), true; held && r.ctx.Err() == nil; pause = timing.LookFast {
+		r.term.sleep(r.ctx, pause, nil)
+		r.note(func() { held = r.known.LookHeld(n, len(r.watching), r.term.now()-began) })
 	}
 }
 

@@ -28,7 +28,7 @@ func (r *runner) probe(n *observe.Node, name string) {
 			answered := r.storeAnswers(nodelog.SlotKey(name, slot)) && r.storeAnswers(nodelog.StateKey(name))
 			r.learn(func() { r.known.Probed(n, slot, answered, asked) })
 		}
-		r.term.sleep(r.ctx, pause, nil)
+		r.restAfterLook(n, pause)
 	}
 }
 

@@ -113,7 +113,7 @@ func Campaign(ctx context.Context, s record.Store, keeper Timekeeper, self clust
 func (t *Term) swap(ctx context.Context, s record.Store, old record.Record[seat], next seat) (swapped record.Record[seat], _ error) {
 	next.Clock = t.calendar.Read()
 	date, err := bucket.Dated(ctx, s.Clock, func(ctx context.Context) (err error) {
-		swapped, err = record.Swap(ctx, s, cluster.LeaderKey, old, next)
+		swapped, err = record.Swap(bucket.First(ctx), s, cluster.LeaderKey, old, next)
 		return err
 	})
 	if err == nil {

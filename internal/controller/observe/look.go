@@ -19,6 +19,13 @@ func (o *Fleet) LookPause(n *Node, watched int) time.Duration {
 	return pause
 }
 
+// LookHeld reports whether a node that was last looked at so long ago must wait longer. When most of a fleet's logs
+// are late the store is to blame, and the nodes that answer have Straggling to recover. Looks would only add to its load.
+func (o *Fleet) LookHeld(n *Node, watched int, since time.Duration) bool {
+	answers := n.Lagging() && o.Since(n.SilentSince) < timing.SlowAnswer
+	return answers && 2*watched > len(o.Nodes) && since < time.Duration(watched)*timing.LookPerNodeInCrowd
+}
+
 // PollPause is the usual time from one question to a node until the next.
 // While roll calls tell of its faults, a node that has long had its cells is asked less often.
 func (o *Fleet) PollPause(n *Node) time.Duration {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/control"
 )
 
 func TestLooksAtLaggingLogsDoNotGrowWithTheFleet(t *testing.T) {
@@ -17,6 +18,30 @@ func TestLooksAtLaggingLogsDoNotGrowWithTheFleet(t *testing.T) {
 		}
 		if pause := o.LookPause(silent, watched); pause > timing.LookSlow {
 			t.Errorf("among %d, a silent node's log is looked at every %v", watched, pause)
+		}
+	}
+}
+
+func TestLooksAreHeldOnlyWhileMostLogsLagAndTheNodeAnswers(t *testing.T) {
+	var o Fleet
+	o.Now, o.Nodes = time.Minute, make([]*Node, 1000)
+	report := &control.Report{}
+	report.Storage.LogLag = timing.Lag
+	lagging := &Node{Report: report}
+	for name, c := range map[string]struct {
+		node    *Node
+		watched int
+		since   time.Duration
+		held    bool
+	}{
+		"all lag":              {lagging, 1000, 19 * time.Second, true},
+		"its turn has come":    {lagging, 1000, 20 * time.Second, false},
+		"a zone lags":          {lagging, 400, 0, false},
+		"it has caught up":     {&Node{}, 1000, 0, false},
+		"it has fallen silent": {&Node{Report: report, SilentSince: o.Now - time.Second}, 1000, 0, false},
+	} {
+		if o.LookHeld(c.node, c.watched, c.since) != c.held {
+			t.Errorf("%s: want %t", name, c.held)
 		}
 	}
 }

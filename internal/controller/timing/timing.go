@@ -170,6 +170,8 @@ const (
 	PollHurried = 15 * ms
 	// A suspect's log is looked at likewise, by the number of suspects.
 	LookFast, LookSlow, LookPerNode = 200 * ms, 600 * ms, 5 * ms
+	// LookPerNodeInCrowd takes the place of LookPerNode for nodes that answer, while most logs are late.
+	LookPerNodeInCrowd = 20 * ms
 	// A key that a node waits for is asked for ProbeCalls times, or as often as fits in Probe. A failing store still answers some calls.
 	ProbeCalls, Probe = 8, 400 * ms
 	// Takers together have RequestsPerNode under way at the store for each node of the fleet, and at least LeastRequests.

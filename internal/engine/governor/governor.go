@@ -2,6 +2,7 @@
 //
 //	resource              who asks                      what holds them back
 //	the store's requests  takeovers, reads of cells     the node's share while many take cells at once (turnstile), and signs of a queue (pace)
+//	what appends leave    packs, swaps, copies, sweeps  appends that are late, and throttling (upkeep)
 //	the store's bytes     copies of packs               the node's share of the fleet's budget
 //	the processor         streams to peers              an assured rate, and then the time that requests leave (leftover)
 //	processor and disk    checkpoints and compactions   a rest for each byte
@@ -36,12 +37,15 @@ type Limits struct {
 	SendRate, SendCores int
 	// UpkeepPace is the rest for each byte that a checkpoint or a compaction works through.
 	UpkeepPace time.Duration
+	// Strained reports whether the store throttles the node, or its appends are late.
+	Strained func() bool
 }
 
 // Governor is one node's.
 type Governor struct {
 	clock      clock.Clock
 	requests   *turnstile
+	upkeep     *upkeep
 	bytes      *bytebudget.Budget
 	peerFactor atomic.Int64
 	processor  leftover
@@ -54,6 +58,7 @@ func New(c clock.Clock, l Limits) *Governor {
 	return &Governor{
 		clock: c, requests: &turnstile{clock: c, pace: newPace(c), trip: l.StoreTrip}, bytes: bytebudget.New(c, firstBudget, 4*ChunkBytes),
 		processor: newLeftover(c, l.SendRate, l.SendCores), upkeepPace: l.UpkeepPace,
+		upkeep: &upkeep{clock: c, strained: l.Strained, gate: turnstile{clock: c}},
 	}
 }
 
@@ -85,11 +90,27 @@ func (g *Governor) RequestBeyondShare(ctx context.Context, work func() error) er
 // Burst has requests keep to the store's pace until end is called. It is for work that would make hundreds at once.
 func (g *Governor) Burst() (end func()) { return g.requests.pace.begin() }
 
-// Crowded reports whether many nodes need the store, so that work which can wait should.
-func (g *Governor) Crowded() bool { return g.requests.crowded() }
+// Upkeep runs work, which writes so many bytes that no user waits for, once the appends leave room for it.
+func (g *Governor) Upkeep(ctx context.Context, bytes int64, work func() error) error {
+	return g.upkeep.pass(ctx, bytes, work)
+}
+
+// Strained is that of Limits.
+func (g *Governor) Strained() bool { return g.upkeep.strained() }
+
+// Yields reports whether work that can wait should, for the appends' sake. It never holds for long at a stretch.
+func (g *Governor) Yields() bool { return g.clock.Now()%openEvery >= openTime && g.Strained() }
+
+// Crowded reports whether many nodes need the store, or the appends do, so that work which can wait should.
+func (g *Governor) Crowded() bool { return g.requests.crowded() || g.Yields() }
 
 // Copies returns how many packs may be copied at once now.
-func (g *Governor) Copies() int { return g.requests.copies() }
+func (g *Governor) Copies() int {
+	if g.Strained() {
+		return min(g.requests.copies(), 1)
+	}
+	return g.requests.copies()
+}
 
 // Bytes is the budget from which copies pay. Reads for requests owe to it, and do not wait.
 func (g *Governor) Bytes() *bytebudget.Budget { return g.bytes }
@@ -104,7 +125,13 @@ func (g *Governor) SendChunk() int { return g.processor.chunk() }
 func (g *Governor) Send(ctx context.Context, bytes int) error { return g.processor.take(ctx, bytes) }
 
 // RestAfter returns the rest that upkeep owes for so many bytes.
-func (g *Governor) RestAfter(bytes int64) time.Duration { return time.Duration(bytes) * g.upkeepPace }
+func (g *Governor) RestAfter(bytes int64) time.Duration {
+	rest := time.Duration(bytes) * g.upkeepPace
+	if bytes > 0 && g.Strained() {
+		return max(rest, strainedRest)
+	}
+	return rest
+}
 
 // NoteFlood says that the bytes written, and not the passing of time, have forced a checkpoint.
 func (g *Governor) NoteFlood() { g.floodUntil.Store(int64(g.clock.Now() + FloodLasts)) }

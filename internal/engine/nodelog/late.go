@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/protocol/lane"
 )
 
@@ -171,6 +172,27 @@ func (w *Writer) mayMove(b *batch, next *ride, now time.Duration) bool {
 		return false
 	}
 	return w.store.Bucket.Gauge().FallBack()
+}
+
+// strainedAfter, and four of the usual trips, is far more than a store with room takes over an append.
+const strainedAfter = 150 * time.Millisecond
+
+// Strained reports whether the store throttles this process, or an append is very late.
+func (w *Writer) Strained() bool {
+	if w.store.Bucket.Gauge().Throttling() {
+		return true
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) == 0 {
+		return false
+	}
+	b := w.queue[0]
+	late := strainedAfter + 4*w.laneTrip() + time.Duration(len(b.data))*bucket.SlowestByte
+	if b.haste == lane.Unhurried {
+		late += lane.Leisure
+	}
+	return w.store.Clock.Now()-b.since > late
 }
 
 // laneTrip is how long a relay is expected to take. The caller holds mu.

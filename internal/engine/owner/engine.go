@@ -91,7 +91,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 		return nil, err
 	}
 	// Opening the log took two requests, and perhaps as many connections.
-	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace})
+	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace, Strained: journal.Strained})
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
 	l.damage = newDamageWatch(l, table, journal)
@@ -114,7 +114,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	receiver := &receiver{life: l, table: table, library: library, copier: copier, books: books, dirs: map[string]string{}}
 	granter := &granter{life: l, library: library, receiver: receiver}
 	feeder := &feeder{life: l, table: table}
-	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter, heirSwaps: make(chan struct{}, parallelLeases)}
+	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
 	janitor := &janitor{life: l, table: table}
 	inspector := &inspector{life: l, table: table, library: library}

@@ -126,7 +126,9 @@ func (s *sweeper) takeDue() (due map[keyspace.Range]lease.Record, keys []string)
 
 // sweepDue must not run twice at once.
 func (s *sweeper) sweepDue() {
-	s.scheduleRounds()
+	if s.scheduleRounds(); s.governor.Yields() {
+		return
+	}
 	due, keys := s.takeDue()
 	// Safeguard: sweeping history.
 	_, err := s.sweep(due, true)

@@ -240,6 +240,8 @@ func (k *Keeper) patiently(r *refresh, read func() error) error {
 	return read()
 }
 
+const throttledRest = time.Second
+
 // pay waits until the reads before this one have been paid for, at the fleet's rate.
 func (k *Keeper) pay(ctx context.Context, r *refresh, bytes int64) error {
 	var wait time.Duration
@@ -254,6 +256,9 @@ func (k *Keeper) pay(ctx context.Context, r *refresh, bytes int64) error {
 	})
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if r.store.Bucket.Gauge().Throttling() { // Users' requests need what the store has left.
+		wait = max(wait, throttledRest)
 	}
 	return clock.Sleep(ctx, k.config.Clock, wait)
 }

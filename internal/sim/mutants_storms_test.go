@@ -10,7 +10,7 @@ func init() {
 		{"a window that outlasts a late slot", "(h.left - unsaved[0].left) /", "0 /"}:                               "TestALaneGoesOnPastASlotThatHangs",
 		{"no excuse from a relay that has long been stalled", " && !h.stalled(now-excuse)", " && excuse >= 0"}:      "TestNodesLeaveRelaysThatHaveBothLostTheStore",
 		{"no word for the store from a relay that does not hear it", "throttled ||", "true ||"}:                     "TestARelaysFailureCostsAShortWait",
-		{"upkeep that slows down when appends do", "case late && began >= u.cutAt:", "case false:"}:                         "../engine/governor/TestUpkeepLeavesAStrainedStoreToTheAppendsAndKeepsASmallShare",
+		{"upkeep that slows down when appends do", "case late && began >= u.cutAt:", "case false:"}:                 "../engine/governor/TestUpkeepLeavesAStrainedStoreToTheAppendsAndKeepsASmallShare",
 		{"an heir that leaves a working giver alone", "max(l.since, time.Duration(s.grantedAt.Load()))", "l.since"}: "TestAnHeirLeavesItsLeasesToAGiverThatIsOnlySlow",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test

@@ -6,7 +6,9 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket/wire"
@@ -55,4 +57,20 @@ func (r *run) forgetfulControllers() (names []string) {
 		}
 	}
 	return names
+}
+
+func TestAWipedControllerAndARestartedStoreLoseNoWrite(t *testing.T) {
+	r := startRun(t, notesApp)
+	r.addClient(notes, 50)
+	wiped, _ := r.Leader()
+	wiped.Crash()
+	r.Store.Crash()
+	wiped.WipeDisk()
+	r.Store.Start()
+	wiped.Start()
+	r.converge()
+	if !strings.Contains(r.Store.Log(), "a person has vouched") {
+		t.Error("the store has served without a person's word")
+	}
+	r.verify()
 }

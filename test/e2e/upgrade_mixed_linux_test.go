@@ -96,7 +96,7 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 	for _, role := range []string{"store", "controller", "gateway", "supervisor"} {
 		s.Add(role, role+"-1")
 	}
-	s.Must(s.Init())
+	initForEarlierRoles(s)
 	s.Join(s.Machines...)
 	s.ServeNotes(1)
 	current, retired := s.Of("controller")[0], s.Add("controller", "retired")
@@ -125,7 +125,7 @@ func TestAnUpgradeShowsWhatIsLeft(t *testing.T) {
 			m.Sluice = released.sluice
 		}
 	}
-	s.Must(s.Init())
+	initForEarlierRoles(s)
 	s.Join(s.Machines...)
 	s.Apply("name: notes\nnodes: 1\nrollout: {watch: 0s}")
 	s.Run("deploy", fleet, released.notes, "--wait")

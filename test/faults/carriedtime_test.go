@@ -26,7 +26,7 @@ func TestControllersWhoseClocksAreWrongTakeTheTimeFromAHostOrAnOperator(t *testi
 	host := l.Hosts[0]
 	saved := filepath.Join(host.Dir, "supervisor", "clock.json")
 	restartAll := func(meanwhile func()) {
-		testcluster.Await(l.Cluster, func() (error, error) { _, err := os.Stat(saved); return err, nil }, func(err error) bool { return err == nil })
+		testcluster.Await(l.Cluster, func() ([]string, error) { return filepath.Glob(saved) }, func(found []string) bool { return len(found) > 0 })
 		for _, m := range l.Controllers {
 			m.Kill()
 		}

@@ -72,7 +72,7 @@ var mutants = []removal{
 	{"the floor in a mark", "AppendInt(b, m.Heir.Release)", "AppendInt(b, max(m.Heir.Release-1, 1))"},
 	{"keeping a log that is ahead of its lease", " || current.Value.Epoch < epochs[current.Value.Range]", ""},
 	{"an heir that waits for its lease to pack, split or hand on", "defer h.endTurn()", "h.endTurn()"},
-	{"an heir that settles a mark itself", "s.asHeir(h, l)", "_ = l"},
+	{"an heir that settles a mark itself", "s.relieve(lagging, h, l, &ownWork)", "_ = lagging"},
 	{"a giver that answers for a lagging lease", "found.Epoch+1 >= at.epoch", "found.Epoch >= at.epoch"},
 	{"evidence that is newer than the last move", "n.Answers && f.HeardSinceBarrier(n.Node) && ", "n.Answers && "},
 	{"a step ahead of its claim only if the record names it", "if !names(saved, claim) {", "if false {"},

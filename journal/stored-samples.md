@@ -78,6 +78,10 @@ One more map shifted every later random value, and a downloaded toolchain or a p
 By count, and not measured on a bill. A request pays nothing new, but for keeping the answers to its questions. A replacement is two writes, a listing and a deletion.
 A fleet of 100 busy shapes makes 400 a day, so 1,200 paid requests, or 0.6 cents at S3's $0.005 a thousand. A fleet at rest lists its samples once an hour.
 
+A comparison has about twice as many shapes that it must try, so a starved host needs its second try more often. A route whose handler checks a token's age or a session in memory is untested, and now holds where it was only named.
+
+One run of the set `develop` (2 nodes, 200 cells, on a machine under a load of about 100) stopped or held 24 of its 25 bad releases, and none of the 11 harmless ones. `body-unclosed` passed, as before.
+
 ## What no fix can reach
 
 A sample is stored about a second after its event. To store it sooner, the request would have to wait for it. So a node that is lost within that second takes the sample along, as does any node under `keepSamples: 0s`.
@@ -95,4 +99,4 @@ If no other node has one of that route, nothing is left that could be compared. 
 ## Tests
 
 `TestARareRouteIsComparedAfterDeploysAndARestart`, `TestStoredSamplesAreUnreadableAndGoWithAPurgeOrWhenTheyExpire`, `TestWithSamplesInMemoryOnlyAnUntestedRouteHoldsAReleaseUntilItIsCalled` and
-`TestTheSamplesOfAProgramOfTheLastReleaseAreComparedAndPassNothingUnseen` run real processes. The three packages above each have the rules' own tests.
+`TestTheSamplesOfAProgramOfTheLastReleaseAreComparedAndPassNothingUnseen` run real processes, as does `TestADamagedIndexCostsOnlyItsSamplesAndADeletedFleetLeavesNone`. The three packages above each have the rules' own tests.

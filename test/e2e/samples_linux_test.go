@@ -175,3 +175,27 @@ func TestTheSamplesOfAProgramOfTheLastReleaseAreComparedAndPassNothingUnseen(t *
 	p.Run("deploy", fleet, p.program("v2"), "--wait")
 	p.wantHeld("wipes", "DELETE /notes/{id} - unfinished", "untested")
 }
+
+func TestADamagedIndexCostsOnlyItsSamplesAndADeletedFleetLeavesNone(t *testing.T) {
+	p := startPinning(t, 1, "")
+	p.pin("ada", "hello")
+	p.awaitStored(2)
+	p.Run("deploy", fleet, p.program("v2"), "--wait") // By its end, the index has them.
+	for _, info := range testkit.Must(p.store.List(p.Context(), "data/", "")) {
+		if strings.HasSuffix(info.Key, "/"+samples.IndexKey) {
+			testkit.Must(p.store.Bucket.Put(p.Context(), info.Key, []byte("damaged"), bucket.Condition{}))
+		}
+	}
+	p.Restart()
+	p.Await(fleet, rig.Status.Ready)
+	p.awaitStored(0)
+	p.wantHeld("v3", "(every route) - unfinished")
+	p.pin("bob", "hello")
+	p.Await(fleet, rig.Status.Ready)
+	p.awaitStored(2)
+	p.Run("fleet", "delete", fleet, "--yes")
+	testcluster.Await(p.Cluster, func() (bool, error) {
+		objects, index := p.stored()
+		return objects == nil && index == "", nil
+	}, func(gone bool) bool { return gone })
+}

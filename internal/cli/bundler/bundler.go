@@ -123,7 +123,8 @@ func Build(dir string) (Result, error) {
 		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
 	}
 	label := strings.TrimSuffix(cmp.Or(pkg.Name, filepath.Base(dir))+"@"+pkg.Version, "@")
-	return Result{packed, label, describe(built.Warnings)}, nil
+	leftOut, err := describeLeftOut(dir, built)
+	return Result{packed, label, append(describe(built.Warnings), leftOut...)}, err
 }
 
 func readPackage(dir string) (pkg packageFile, _ error) {

@@ -61,6 +61,21 @@ func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
 	}
 }
 
+func TestAPackageWhosePartsReachNoHostIsNamed(t *testing.T) {
+	built := testkit.Must(bundler.Build(appWith(t, map[string]string{
+		"src/index.ts":                           `import "@img/fast"; import "tokens"; import "plain"; export default {};`,
+		"node_modules/@img/fast/index.js":        `require("./more.js");`,
+		"node_modules/@img/fast/more.js":         `console.log(1);`,
+		"node_modules/@img/fast/src/binding.gyp": `{}`,
+		"node_modules/tokens/index.js":           `require("fs").readFileSync(__dirname + "/tokens.wasm");`,
+		"node_modules/plain/index.js":            `console.log(__dirname);`,
+		"node_modules/unused/binding.gyp":        `{}`,
+	})))
+	if got := built.Warnings; len(got) != 2 || !strings.Contains(got[0], "@img/fast has a native addon") || !strings.Contains(got[1], "tokens reads a .wasm file") {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestAGoPackageWithAPackageFileIsStillGo(t *testing.T) {
 	if !bundler.IsApp(appWith(t, nil)) || bundler.IsApp(appWith(t, map[string]string{"main.go": "package main"})) || bundler.IsApp(t.TempDir()) {
 		t.Error("a folder is taken for the wrong language")

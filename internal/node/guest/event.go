@@ -59,9 +59,8 @@ type event struct {
 	answered  *app.Outcome
 	cursors   cursors
 	awaits    awaits
-	// bag has the memos that the event uses. undos is what their Memory counted when it last asked for one by its key.
-	bag   *bag
-	undos int64
+	// bag has the memos that the event uses.
+	bag *bag
 }
 
 func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) *event {

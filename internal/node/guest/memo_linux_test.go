@@ -181,6 +181,42 @@ func TestAReleaseThatSpeaksVersion2StillRuns(t *testing.T) {
 	})
 }
 
+// The manual of version 2 says which values a ROLLBACK TO drops: all if it undoes a write, and else those that only its savepoint had.
+func TestVersion2KeepsAHeldMemoOverARollbackThatWroteNothing(t *testing.T) {
+	withAccountIn(t, speak("2"), `let held;
+		for (const step of (await request.text()).split(",")) {
+			if (step === "hold") held = all(cell)[0];
+			else if (step === "spoil") all(cell)[0].n += 500;
+			else if (step === "add") add(cell, all(cell)[0]);
+			else if (step === "add held") add(cell, held);
+			else cell.sql.run(step);
+		}`, func(_ *testing.T, r *rig) {
+		for i, c := range [][2]string{
+			{"hold,SAVEPOINT s,ROLLBACK TO s,add,add held", "2"},
+			{"hold,add,SAVEPOINT s,hold,SELECT 1; ROLLBACK TO s; RELEASE s,add,add held", "3"},
+			{"hold,SAVEPOINT s; INSERT INTO other VALUES (1); SAVEPOINT t,ROLLBACK TO t,add,add held", "2"},
+			{"SAVEPOINT s,hold,SAVEPOINT s,hold,ROLLBACK TO s,add,add held", "2"},
+			{"SAVEPOINT s,spoil,ROLLBACK TO S,add", "1"},
+			{"SAVEPOINT s,hold,RELEASE s,SAVEPOINT s,SAVEPOINT t,spoil,RELEASE t,ROLLBACK TO s,add", "1"},
+			{"hold,SAVEPOINT s,SAVEPOINT t,add,RELEASE t,ROLLBACK TO s,add", "1"},
+			{"hold,SAVEPOINT s,add,ROLLBACK TO s,RELEASE s,hold,SAVEPOINT s,ROLLBACK TO s,add,add held", "2"},
+		} {
+			r.Expect(r.call(CellName(i), "", c[0]), "200 "+c[1])
+		}
+	})
+}
+
+func TestAMemoWhoseLoadHasForgottenAllIsKeptAndGuarded(t *testing.T) {
+	withAccount(t, `const undo = (f) => { try { cell.transactionSync(() => { f(); throw new Error("on purpose"); }); } catch {} };
+		const account = () => cell.memo("account", () => { undo(() => {}); cell.forgetAll(); return cell.sql.get("SELECT n FROM account"); });
+		const held = account();
+		if (path === "undo") undo(() => { held.n += 500; }); else add(cell, account());
+		add(cell, held);`, func(_ *testing.T, r *rig) {
+		r.Expect(r.call("a", "", ""), "200 2")
+		r.Expect(r.call("b", "undo", ""), "500")
+	})
+}
+
 func TestAReleaseThatSpeaksVersion1IsToldWhatToDo(t *testing.T) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)

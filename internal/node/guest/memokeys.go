@@ -9,7 +9,7 @@ import (
 const memoCopies = 4
 
 // doMemoByKey is doMemo for version 2 of the protocol, which has a number for each value. Its apps cannot forget all values,
-// so the node does that for them, when they ask for one after an undone savepoint.
+// so the node drops those that their manual says an undone savepoint drops. A handler may hold any other, and must get no second copy.
 func (e *event) doMemoByKey(memory app.Memory, f *wire.Frame, reply *wire.Writer) error {
 	action, key, bytes := f.Text(), f.Text(), f.Int()
 	if err := f.Finish(); err != nil {
@@ -17,8 +17,8 @@ func (e *event) doMemoByKey(memory app.Memory, f *wire.Frame, reply *wire.Writer
 	}
 	switch r := e.guest.runtime; action {
 	case "use":
-		if undos := memory.Undos(); undos != e.undos {
-			e.undos = undos
+		undone, all := memory.Lend(key)
+		if all {
 			if err := e.emptyBag(memory); err != nil {
 				return err
 			}
@@ -26,7 +26,12 @@ func (e *event) doMemoByKey(memory app.Memory, f *wire.Frame, reply *wire.Writer
 		if err := e.takeBag(memory); err != nil {
 			return err
 		}
-		r.change(func() { reply.Int(e.bag.number(key)) })
+		r.change(func() {
+			for _, stale := range undone {
+				e.bag.drop(stale)
+			}
+			reply.Int(e.bag.number(key))
+		})
 	case "loaded":
 		return e.weighBag(memory, key, memoCopies*bytes)
 	case "weighed":

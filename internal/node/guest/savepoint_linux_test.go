@@ -33,6 +33,8 @@ func TestAnAsynchronousSavepointThatFailsUndoesItsWholeEvent(t *testing.T) {
 		"sidebyside":   {fails, `await Promise.allSettled([tx(bad), tx(async () => put())])`},
 		"caught":       {fails, `await tx(async () => { put(); await tx(bad).catch(() => {}); })`},
 		"rest":         {fails, `const rest = []; await tx(() => { rest.push(turn().then(put)); return Promise.reject(1); }).finally(() => rest[0])`},
+		"restofsync":   {fails, `let rest; try { tx(() => { rest = (async () => { put(); await turn(); put(); })(); throw 1; }); } finally { await rest; }`},
+		"restwithin":   {mayRefuse, `await tx(async () => { let rest; try { tx(() => { rest = turn().then(put); throw 1; }); } finally { await rest; } })`},
 		"withinsync":   {fails, `let inner; try { tx(() => { inner = tx(async () => { put(); await turn(); put(); }); throw 1; }); } finally { await inner; }`},
 	}
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {

@@ -220,3 +220,23 @@ func TestARollbackBeforeAnyUseOfAMemoLeavesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemoWhoseLoadHasForgottenAllIsKeptAndGuarded(t *testing.T) {
+	careful := App{Migrations: Counter(nil).Migrations, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		undo := func() { Must(sluice.Tx(ctx).Exec(`SAVEPOINT s; ROLLBACK TO s; RELEASE s`)) }
+		memo := func() *count {
+			return Must(sluice.Memo(ctx, "count", func() (*count, error) { undo(); sluice.ForgetAll(ctx); return new(count), nil }))
+		}
+		if held := memo(); r.URL.Path == "/undo" {
+			undo()
+			_, _ = sluice.Tx(ctx).Exec(`UPDATE counter SET n = 500`)
+		} else {
+			fmt.Fprint(w, memo() == held)
+		}
+	})}
+	InWorld(t, careful, func(_ *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 true")
+		w.Expect(w.Request("b", "/undo"), "500")
+	})
+}

@@ -8,7 +8,7 @@ import (
 // aheadAfter is far longer than a job of EnterAhead runs, so that those which it passes keep most of their cell's time.
 const aheadAfter = 500 * time.Millisecond
 
-// EnterAhead is EnterPatiently for work that lets the results of a cell's other jobs leave. Once it has waited for aheadAfter, it gets the cell's next turn.
+// EnterAhead is EnterPatiently for brief work that saves a result, or lets those of a cell's other jobs leave. Once it has waited for aheadAfter, it gets the cell's next turn.
 func (s *Scheduler) EnterAhead(ctx context.Context, cell string) (Turn, error) {
 	t := s.cells.joinRegardless(cell)
 	var handed <-chan struct{}

@@ -29,6 +29,8 @@ type line struct {
 	members int
 	head    chan struct{}
 
+	// brief says that the next job runs none of the app's code. It passes the cell's requests, since a result dies with the node in which it waits.
+	brief bool
 	// kept says that the line has turn, which it gives up after the first job that ends after until.
 	kept  bool
 	turn  sched.Turn
@@ -78,7 +80,11 @@ func (ls *lines) part(l *line) {
 func (l *line) Commit(ctx context.Context, j delivery.Job) (reply.Answer, engine.Proof, error) {
 	j.Arrived = time.Now()
 	if !l.kept {
-		turn, err := l.kernel.Scheduler.EnterPatiently(ctx, l.cell)
+		enter := l.kernel.Scheduler.EnterPatiently
+		if l.brief {
+			enter = l.kernel.Scheduler.EnterAhead
+		}
+		turn, err := enter(ctx, l.cell)
 		if err != nil {
 			return reply.Answer{}, nil, err
 		}

@@ -31,3 +31,23 @@ func TestAResultThatDiesWithItsNodeIsReportedAsLostOnce(t *testing.T) {
 		}
 	}, WithGrace)
 }
+
+// The task ends in the first of three slow requests, and the node dies in the second.
+func TestAResultIsSavedBeforeTheRequestsThatWaitForItsCell(t *testing.T) {
+	InWorld(t, withSlowRoute(Starter(func(context.Context) ([]byte, error) {
+		time.Sleep(time.Second)
+		return []byte("done"), nil
+	})), func(t *testing.T, w *World) {
+		w.Expect(w.Request("x", "/start"), "200")
+		for range 3 {
+			w.Attempt(w.Request("x", "/slow"))
+		}
+		time.Sleep(slowHandler + time.Second)
+		first := w.Node
+		w.Kill()
+		w.Crash()
+		first.Close()
+		time.Sleep(2 * heartbeat.CheckInterval)
+		w.Expect(w.Script("x", `SELECT group_concat(text, ' ') FROM log`), "200 t=done@1.")
+	}, WithGrace)
+}

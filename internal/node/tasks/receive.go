@@ -30,8 +30,10 @@ func (rn *Runner) Receive(ctx context.Context, r *link.Request) (*link.Response,
 		return nil, err
 	}
 	rn.kernel.Stats.Touch()
+	turns.brief = false
 	recorded := in.TakeItems(ctx, ProgressJob)
 	if recorded {
+		turns.brief = true
 		recorded = in.Run(ctx, newsJob(in.Parcel))
 	}
 	leave()

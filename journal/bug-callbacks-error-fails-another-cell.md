@@ -24,6 +24,10 @@ from the same line of the same library. V8 keeps no record of when or by whom a 
 To spare Alice in both reports success for a task whose own work broke off halfway. To fail her in both fails a sound task, which `onResult` hears of. Only the second is safe.
 To spare her only if another event is left stranded fails too: her own callback may have thrown before the other's was called. A process for each cell would tell them apart, at tens of megabytes a cell, and would also end the sharing that the library is for.
 
+**A second reader** (a model) checked that proof, and tried two more signs. The stack's functions are the same in both programs. Wrapping each closure as it is made needs the app's and its libraries' code to be rewritten, and
+still names the maker of a shared library's closure, not its owner. The proof holds. But the mend had a cost that was missed: a line that names no cell outlasted the purge of the cell whose data it had, which 0.5.0 erased.
+Such a line now ends with `anyCell=true`, and every purge in its fleet erases it. That also covers the purge of the callback's true owner, which 0.5.0 missed.
+
 **Cost.** At most one full collection a second, while errors go uncaught. Two more frames for each event of a shared socket. Neither was measured.
 
 **Tests:** `TestOneCellsUncaughtErrorNeverReachesAnother`, `TestALineNamesItsCellLongAfterItsEvent`, `TestAHandlerRunsAgainIfItsTimerHasRunAnothersCallback`.

@@ -24,4 +24,8 @@ A secret of four or five bytes is masked where it stands as a word, unless it ha
 **Why the rest has no fix.** An app can print any function of a secret, such as its encryption under a key of its own, and that cannot be told from any other random text. So no list of encodings is whole.
 And a mask is a function of the text alone: it must hide the word `true`, or a piece of a few bytes, either everywhere or nowhere. Everywhere makes the log unreadable, and shows the secret by its gaps.
 
+**A second reader** (a model) checked that proof against the code, and it holds. Refusing a secret that is too short to mask would only move it to a plain setting, which is not even encrypted.
+That reader also looked for what is masked needlessly. A secret such as `8080` hides that number wherever it stands alone. A secret URL hides a route that shares 16 bytes with its path, and two routes that lie wholly within it get one name.
+The mask cannot tell those from a cut secret, so the manual says it. It also says now that a secret of four or five bytes is not masked when it is encoded.
+
 **Tests.** `TestASecretIsMaskedInAURLAndInBase64AndHex`, `TestAShortOrCutSecretIsMasked` and `TestNoLongPieceOfASecretShowsInAnyEncoding`.

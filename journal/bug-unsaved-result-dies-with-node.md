@@ -16,13 +16,22 @@ The store is the only thing that outlives the node, and has the same bytes in bo
 Only the last is right in both, and that is `ErrTaskLost`. A note before or after the request only moves the gap, since the note and the request are still two steps. Only the other service knows, so the app must ask it, with the same idempotency key.
 
 **How narrow the gap is.** A result is saved in a transaction that runs none of the app's code, so a slow or failing `OnResult` does not hold it up. It is never refused for a full queue, and a node that retires waits for it.
-It waits for one round of its cell's requests, and for one write. A long one also waits while untaken results fill an eighth of the cell. Two ways to shorten that were weighed, and neither was built:
+A long one waits while untaken results fill an eighth of the cell, and any waits behind progress that came before it, which must keep its order.
 
-- **Save a waiting result in an object of its own.** That trades the wait for the cell for another write, and leaves the gap. It puts users' data outside their cell, where each purge, backup, restore and quota would have to find it.
-- **Put results before the cell's requests.** A burst of tasks would then hold up users, to narrow a gap that only a crash opens.
+**A second reader** (a model) checked the proof, which holds, and found that the gap could still be narrowed. A result waited for a whole round of its cell's requests. We had rejected putting it first, lest a burst of tasks hold up users.
+But the scheduler already had a way in for brief work, which gets the next turn after half a second, and a cell's news never keeps the turn for longer than it has waited. A result now takes that way. Progress runs the app's code, and still does not.
 
-Neither would change what an app must do about `ErrTaskLost`.
+On the simulated clock, 20 cells each had one task, and a minute of requests that take 3 s. The table has the time from a task's end to its result's commit.
+
+| requests ask for so much of the cell's time | median and worst before, s | after, s | handlers run, before and after |
+| --- | --- | --- | --- |
+| 60% | 1.3, 8.5 | 0.6, 3.2 | 280, 280 |
+| 90% | 6.2, 11.8 | 2.0, 3.2 | 358, 357 |
+| 300% | 11.0, 11.0 | 2.0, 2.0 | 427, 420 |
+
+What is left is half a second, the handler that is running, and one write. **Saving a waiting result in an object of its own** would spare only the first two, and was not built. It would put users' data outside their cell,
+where each purge, backup, restore and quota would have to find it, and would not change what an app must do about `ErrTaskLost`.
 
 **K4.9** needs a process of Node.js for each cell with a task, which a node's memory does not allow for many. No fix was tried.
 
-**Tests:** `TestAResultThatDiesWithItsNodeIsReportedAsLostOnce`, and `TestK4_9ATaskThatKillsItsProcessLosesNoOther`, which is expected to fail.
+**Tests:** `TestAResultThatDiesWithItsNodeIsReportedAsLostOnce`, `TestAResultIsSavedBeforeTheRequestsThatWaitForItsCell`, and `TestK4_9ATaskThatKillsItsProcessLosesNoOther`, which is expected to fail.

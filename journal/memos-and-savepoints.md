@@ -37,8 +37,8 @@ Now the writer has one bag, in one guest, and readers have one in each guest. Th
 The prototype had each run hold on to its bag in the guest, and dropped bags at once. That cannot serve deployed bundles of version 2, whose runs ask for each value anew. So the node counts a bag's users, and drops it after the last.
 That one way serves both versions.
 
-A bundle of version 2 cannot call `forgetAll`, so rule 1 would break it when its host is upgraded. For it, the first use of a memo after an undo drops all values. 0.5.0 did that after any undone write, and its manual told handlers to
-use only what `memo` returns after a `ROLLBACK TO`. Version 1 was that of the package before 0.5.0. It is refused, with the commands that update the package.
+A bundle of version 2 cannot call `forgetAll`, so rule 1 would break it when its host is upgraded. It keeps the rule of 0.5.0: an undone write drops all values, and any other undo drops those that only its savepoint had.
+We first dropped all after any undo, [which lost writes](bug-rules-for-memos-had-gaps.md). Version 1 was that of the package before 0.5.0. It is refused, with the commands that update the package.
 
 ## 3. An asynchronous savepoint that fails undoes its whole event
 

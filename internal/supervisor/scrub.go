@@ -100,7 +100,8 @@ func scrubLog(path string, doomed func(cell string) bool) (err error) {
 	// The first line may have lost the field that names its cell.
 	cut, changed := at > 0, false
 	for line := range bytes.Lines(text) {
-		if words := bytes.TrimSuffix(line, []byte("\n")); cut || slices.ContainsFunc(logs.CellsIn(string(words)), doomed) {
+		words := string(bytes.TrimSuffix(line, []byte("\n")))
+		if cut || logs.MayBeAboutAnyCell(words) || slices.ContainsFunc(logs.CellsIn(words), doomed) {
 			blank := bytes.Repeat([]byte(" "), len(words))
 			copy(blank, erasedLine)
 			if _, err := file.WriteAt(blank, at); err != nil {

@@ -70,6 +70,7 @@ func TestScrubbingFindsACellWhateverElseItsLineHas(t *testing.T) {
 		`{"msg":"private","cell":42}`,
 		`2027/01/01 00:00:00 {"cell":"ada","msg":"private, and cut sh`,
 		`cell=ada msg=private`,
+		`msg=private stack="at a.ts:1" anyCell=true`,
 		`msg="private to=" cell=ada error="it failed"`,
 		`msg=private cell=other from=ada`,
 		`msg=private cell=other handler="OnAsk ada"`,

@@ -57,6 +57,7 @@ func TestAHandlerRunsAgainIfItsTimerHasRunAnothersCallback(t *testing.T) {
 		if r.awaitOutput("bob's card"); r.output.has(`card" cell=`) {
 			t.Error("a line about bob is logged as alice's")
 		}
+		r.awaitOutput(" anyCell=true\n") // Every purge erases such a line.
 		r.Expect(r.call("own", "own", ""), "500")
 		r.Expect(r.call("own", "rows", ""), "200 0")
 		if reruns := r.count("guest_reruns_total", ""); reruns != 2 {

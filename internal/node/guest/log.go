@@ -7,7 +7,11 @@ import (
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
+	"sluice.dev/sluice/internal/protocol/logs"
 )
+
+// background is the number of no event, under which a guest logs what may be any cell's.
+const background = 0xffffffff
 
 // log writes a line that an event's code has printed. The event may have ended.
 func (g *guest) log(f *wire.Frame) {
@@ -22,6 +26,9 @@ func (g *guest) log(f *wire.Frame) {
 	var more []slog.Attr
 	if stack != "" {
 		more = append(more, slog.String("stack", stack))
+	}
+	if f.Event == background {
+		more = append(more, slog.Bool(logs.AnyCellKey, true))
 	}
 	g.runtime.log(subject, level, message, more...)
 }

@@ -129,6 +129,17 @@ func TestAHandlerWithAMemoMayOnlyAnswerAfterAnUndoneSavepoint(t *testing.T) {
 	})
 }
 
+func TestAnIndexThatClosesOverAMemoCannotSaveItsUndoneChange(t *testing.T) {
+	withAccount(t, `const index = () => { const source = all(cell); return cell.memo("index", () => source[0]); };
+		if (path !== "fee") try { cell.transactionSync(() => { all(cell)[0].n -= 500; throw new Error("overdrawn"); }); } catch {}
+		if (path === "careful") cell.forgetAll();
+		add(cell, index());`, func(_ *testing.T, r *rig) {
+		for _, step := range [][2]string{{"fee", "200 1"}, {"careless", "500"}, {"fee", "200 2"}, {"careful", "200 3"}, {"fee", "200 4"}} {
+			r.Expect(r.call("a", step[0], ""), step[1])
+		}
+	})
+}
+
 // Each read keeps its guest's thread until the other has begun, so they are in two guests.
 func TestReadersInTwoGuestsEachLoadTheirMemosOnce(t *testing.T) {
 	withAccount(t, `if (path === "make") return new Response();

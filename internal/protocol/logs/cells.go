@@ -15,6 +15,12 @@ var (
 	handlerFrom = regexp.MustCompile(`^On(?:Mail|Ask) `)
 )
 
+// AnyCellKey is the last field of a line that may be about any cell, such as the text of an uncaught error. Its value is true.
+const AnyCellKey = "anyCell"
+
+// MayBeAboutAnyCell reports whether a line ends with that field.
+func MayBeAboutAnyCell(line string) bool { return strings.HasSuffix(line, " "+AnyCellKey+"=true") }
+
 // CellsIn returns the cells that a line is about: its own, and one that it has to do with. It is about none unless it has the field cell.
 //
 // It finds each field that Parse does, and also those that are nested or repeated, or are in JSON that is cut short or follows other text.

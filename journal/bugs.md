@@ -305,6 +305,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A memo that a join had loaded kept undone rows](bug-memo-keeps-undone-rows.md)
 - [Tags split a page's numbers](bug-tags-split-numbers.md)
 - [A migration's `TEMP` view lost its table](bug-temp-view-loses-its-table.md)
+- [The rules for memos and savepoints had three gaps](bug-rules-for-memos-had-gaps.md)
 
 ## Timers, mail, tasks and work across cells
 

@@ -56,7 +56,7 @@ const (
 // Objection is why a host cannot take a node.
 type Objection int
 
-// The objections. Host.Objection never gives the last three, which hold only for some nodes.
+// The objections. Host.Objection never gives the last four, which hold only for some nodes.
 const (
 	NoObjection Objection = iota
 	DoesNotAnswer
@@ -66,6 +66,7 @@ const (
 	ShortOfMemory
 	ShortOfDisk
 	IsDrained
+	NoStrictReads
 	NoMemoryForCells
 	NoDiskForCells
 )
@@ -81,6 +82,7 @@ func (o Objection) String() string {
 		ShortOfMemory:    "is short of memory",
 		ShortOfDisk:      "is short of disk",
 		IsDrained:        "is drained",
+		NoStrictReads:    "has a supervisor of Sluice 0.5.0, which cannot honour strictReads",
 		NoMemoryForCells: "has too little memory for the cells",
 		NoDiskForCells:   "has too little disk for the cells",
 	}[o]

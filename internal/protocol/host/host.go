@@ -112,6 +112,8 @@ type State struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Copies is nil if the host keeps no warm copies, and does not know KeepCopies.
 	Copies *CopySpace `json:"copies,omitempty"`
+	// StrictReads says that the host passes that setting on to its nodes. One of protocol 6 drops it.
+	StrictReads bool `json:"strictReads,omitempty"`
 	// CannotConfine says why the host refuses confined programs, if it does.
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`

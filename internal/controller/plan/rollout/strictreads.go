@@ -17,14 +17,14 @@ func laxReader(f *diagnose.Fleet) *readsLaxly {
 	if !f.Newest.Config.StrictReads {
 		return nil
 	}
-	n := f.Nodes.Find(func(n *node) bool { return f.IsNew(n) && n.Report != nil && !n.Gone() && !n.Report.Storage.StrictReads })
+	n := f.Nodes.Find(func(n *node) bool { return f.IsNew(n) && f.ReadsLaxly(n) })
 	if n == nil {
 		return nil
 	}
 	return &readsLaxly{n.Name}
 }
 
-// judge ends a rollout that could never go on. A release that has had every cell is sound, and only waits for that node to go.
+// judge ends a rollout that could never go on. A release that has had every cell is sound, and that node is given up.
 func (r readsLaxly) judge(f *diagnose.Fleet, next fleet.Progress) fleet.Progress {
 	if number := f.Newest.Number; next.Verdict(number) == "" && next.LastCompleted() != number {
 		return next.After(number, fleet.Judged{Verdict: "settings: " + r.String()})

@@ -15,6 +15,8 @@ const (
 	singleMark = ", sluice/exchange"
 	// headerRedirect has the status of a redirect that was sent as 200.
 	headerRedirect = "Sluice-Redirect"
+	// headerEmpty says that the body's one byte stands for none.
+	headerEmpty = "Sluice-Empty"
 )
 
 // answerFor takes the singleMark off a request, and returns what its answer is written to. The caller calls end once that is whole.
@@ -29,7 +31,8 @@ func answerFor(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, e
 }
 
 // singleAnswer works around two habits of browsers. They show a page nothing of a redirect, so it sends one as 200.
-// And without TLS they may take a cut header for a whole answer with no body, so it lets no empty body go without a length.
+// And without TLS they may take a cut header for a whole answer with no body, so it sends no empty body.
+// A length of zero would not do: a proxy may put that before the fields that are cut, or drop it as it compresses.
 type singleAnswer struct {
 	http.ResponseWriter
 	head bool
@@ -45,15 +48,13 @@ func (a *singleAnswer) WriteHeader(status int) {
 	switch status {
 	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
 		header.Set(headerRedirect, strconv.Itoa(status))
-		header.Set("Cache-Control", "no-store") // No other client may get it in this form.
-		if header["Access-Control-Allow-Origin"] != nil {
-			header.Add("Access-Control-Expose-Headers", "Location, "+headerRedirect)
-		}
+		header.Set("Cache-Control", "no-store")                                  // No other client may get it in this form.
+		header.Add("Access-Control-Expose-Headers", "Location, "+headerRedirect) // By itself this shares nothing, but a proxy may.
 		status = http.StatusOK
 	}
 	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
-	bodiless := a.head || status == http.StatusNoContent || status == http.StatusNotModified
-	if bodiless || header["Content-Length"] != nil || kind == sse.ContentType { // A stream of events ends in a mark.
+	bodiless := a.head || status == http.StatusNoContent || status == http.StatusResetContent || status == http.StatusNotModified
+	if length := header.Get("Content-Length"); bodiless || length != "" && length != "0" || kind == sse.ContentType { // A stream of events ends in a mark.
 		a.ResponseWriter.WriteHeader(status)
 	} else {
 		a.held = status
@@ -92,6 +93,10 @@ func (a *singleAnswer) end() {
 		header.Del(trailer)
 	}
 	header.Del("Trailer")
-	header.Set("Content-Length", "0")
-	a.release()
+	header.Del("Content-Encoding")
+	header.Set("Content-Length", "1")
+	header.Set(headerEmpty, "true")
+	header.Set("Cache-Control", "no-store")
+	header.Add("Access-Control-Expose-Headers", headerEmpty)
+	_, _ = a.Write([]byte("\n")) // It fails only if the client has gone.
 }

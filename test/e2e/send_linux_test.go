@@ -3,11 +3,13 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"sync"
 	"testing"
 
@@ -47,8 +49,30 @@ window.sendAll = (method, urls) => {
   Promise.all(urls.map((url) => send(url, { method, patience: 20000 }).then(describe, (error) => error.name))).then((all) => (window.results = all));
 };`
 
-// relay stands between a browser and a gateway. It passes on so many bytes of each answer as keep says, and hangs up if that is not all.
-func relay(t *testing.T, gateway string, keep func(r *http.Request, answer []byte) int) (port int) {
+// lengthFirst reorders an answer's header as nginx does.
+func lengthFirst(answer []byte) []byte {
+	return regexp.MustCompile(`^(.+\r\n)((?:.+\r\n)*?)(Content-Length: \d+\r\n)`).ReplaceAll(answer, []byte("$1$3$2"))
+}
+
+// compressed is what a proxy makes of an answer, if it compresses even the shortest.
+func compressed(answer []byte) []byte {
+	parsed, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(answer)), nil)
+	if err != nil || parsed.StatusCode != http.StatusOK {
+		return answer
+	}
+	defer parsed.Body.Close()
+	var body, whole bytes.Buffer
+	zipper := gzip.NewWriter(&body)
+	testkit.Must(io.Copy(zipper, parsed.Body))
+	testkit.Must(0, zipper.Close())
+	parsed.Header.Set("Content-Encoding", "gzip")
+	parsed.Body, parsed.ContentLength, parsed.TransferEncoding = io.NopCloser(&body), -1, []string{"chunked"}
+	testkit.Must(0, parsed.Write(&whole))
+	return whole.Bytes()
+}
+
+// relay stands between a browser and a gateway, and rewrites each answer. It passes on so many bytes of that as keep says, and hangs up if that is not all.
+func relay(t *testing.T, gateway string, rewrite func([]byte) []byte, keep func(r *http.Request, answer []byte) int) (port int) {
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	exchange := func(r *http.Request) []byte {
@@ -69,7 +93,7 @@ func relay(t *testing.T, gateway string, keep func(r *http.Request, answer []byt
 			if err != nil {
 				return
 			}
-			answer := exchange(r)
+			answer := rewrite(exchange(r))
 			if n, _ := client.Write(answer[:keep(r, answer)]); n == 0 || n < len(answer) {
 				return
 			}
@@ -108,7 +132,8 @@ func TestSendInChromiumWhenPlainConnectionsBreak(t *testing.T) {
 		}
 		return max(bytes.Index(answer, []byte("\r\n\r\n"))+4-short, 0)
 	}
-	own, other := relay(t, c.Rig.Gateway, keep), relay(t, c.Rig.Gateway, keep)
+	through := func(rewrite func([]byte) []byte) int { return relay(t, c.Rig.Gateway, rewrite, keep) }
+	own := through(bytes.Clone)
 	b.Open(fmt.Sprintf("http://notes.localhost:%d/home/page", own))
 	b.Await("window.sendAll")
 	begin := func(method string, urls ...string) {
@@ -121,7 +146,7 @@ func TestSendInChromiumWhenPlainConnectionsBreak(t *testing.T) {
 	}
 
 	const longestHeader = 600
-	for _, port := range []int{own, other} {
+	for _, port := range []int{own, through(bytes.Clone), through(lengthFirst), through(compressed)} {
 		for _, x := range []struct {
 			method, path, want string
 			cuts               int

@@ -189,6 +189,15 @@ test("a write's redirect is returned, and not followed", async (t) => {
   await assert.rejects(send("http://127.0.0.1/", { method: "POST", redirect: "follow" }), /leave out the option/);
 });
 
+test("a byte that stands for an empty body is taken off", async (t) => {
+  const { url } = await serve(t, answering(201, { "Sluice-Node": "n", "Sluice-Empty": "true" }));
+  const answer = await send(url, { method: "POST" });
+  assert.deepEqual(
+    [answer.status, answer.statusText, answer.url, answer.headers.get("Content-Length"), await answer.text()],
+    [201, "Created", url, "0", ""],
+  );
+});
+
 test("a read's redirect is followed as fetch would, once it has come whole", async (t) => {
   const other = await serve(t, fromApp(200));
   const cut = cutHeader("200 OK\r\nLocation: /use\r\nSluice-Redirect: 302");

@@ -248,17 +248,22 @@ func (d *delivery) rest(ctx context.Context, hint *routes.Hint, stuck time.Durat
 
 // attemptInTerm dates the request, and tries again if its node corrects the date. A term never changes once an attempt may have run.
 func (d *delivery) attemptInTerm(ctx context.Context, hint *routes.Hint) (reply *link.Response, rerouted bool) {
+	// Safeguard: a term stays once an attempt may have run.
 	if !d.Dated || d.request.Retried {
 		return d.attempt(ctx, hint)
 	}
 	for range mostDatings {
-		d.ages.date(d.request, hint.Range, d.Clock.Now())
+		now := d.Clock.Now()
+		used := d.ages.date(d.request, hint.Route, now)
 		reply, rerouted = d.attempt(ctx, hint)
+		if used != nil && reply.Outcome == link.Answered && d.request.IsDated() {
+			used.agree(hint.Route, now)
+		}
 		age, misdated := reply.ToldAge()
 		if !misdated {
 			break
 		}
-		d.ages.learn(hint.Range, age, d.Clock.Now())
+		d.ages.learn(hint.Route, age, d.Clock.Now())
 	}
 	return reply, rerouted
 }

@@ -46,6 +46,7 @@ func (r *Request) left(nodeWall time.Time) time.Duration {
 	}
 	// No attempt is on its way for longer than a RetryWindow, since an undated record of a later one must outlast it.
 	left := min(r.TimeLeft(r.Retried), max(r.Window.Left(), RetryWindow))
+	// Safeguard: wall clocks end the retries once an older node has had an attempt.
 	if r.term.dated && !r.metOldNode || r.firstSent.IsZero() || nodeWall.IsZero() {
 		return left
 	}

@@ -109,7 +109,7 @@ func TestADamagedBatchIsNamedAndHidesNoOther(t *testing.T) {
 	for range 2 {
 		testkit.Must(0, trail.Add(t.Context(), []Entry{{Time: noon, By: "eve"}}))
 	}
-	key := testkit.Must(trail.list(t.Context(), ""))[0]
+	key := testkit.Must(trail.list(t.Context(), batchesPrefix, ""))[0]
 	testkit.Must(trail.Store.Bucket.Put(t.Context(), key, []byte("torn"), bucket.Condition{}))
 	if page := testkit.Must(trail.Read(t.Context(), "", Filter{}, "")); len(page.Entries) != 1 || !slices.Equal(page.Damaged, []string{key}) {
 		t.Errorf("got %+v", page)
@@ -134,7 +134,7 @@ func TestAFloodOfRefusalsIsCountedAndHidesNobodyElses(t *testing.T) {
 			t.Errorf("the flood took %d objects and %d bytes, or stored its names", objects, len(data))
 		}
 		var writes time.Duration
-		for _, key := range testkit.Must(trail.list(t.Context(), "")) {
+		for _, key := range testkit.Must(trail.list(t.Context(), batchesPrefix, "")) {
 			writes += time.Duration(testkit.Must(record.Read[[]Entry](t.Context(), trail.Store, key)).Revision)
 		}
 		if writes > saveBurst+(minutes+1)*time.Minute/saveEvery {
@@ -228,11 +228,31 @@ func TestANameGoesWithTheLastEntryThatHasIt(t *testing.T) {
 	}
 }
 
-func TestK3_9ANameWithoutADayOutlastsItsEntries(t *testing.T) {
-	trail, ctx := newTrail(), t.Context()
-	testkit.Must(0, trail.saveBatch(ctx, []Entry{{Time: noon, By: "eve", Fleet: "notes", FleetID: "1", Cell: "alice"}}))
-	testkit.Must(record.Swap(ctx, trail.Store, namesPrefix("1")+HashOf("alice"), record.Record[named]{}, named{Cell: "alice"}))
-	testkit.Must(0, trail.Expire(ctx, noon.Add(2*Retention)))
-	_, data := trail.stored(t)
-	testkit.KnownIssue(t, bytes.Contains(data, []byte("alice")), "the store has %s", data)
+func TestANameWithoutADayOrWithoutAnEntryExpiresToo(t *testing.T) {
+	trail, ctx, later := newTrail(), t.Context(), noon.AddDate(0, 0, 2)
+	for _, e := range []Entry{{Time: noon, Cell: "alice"}, {Time: noon, Cell: "bob"}, {Time: later, Cell: "bob"}} {
+		e.By, e.Fleet, e.FleetID = "eve", "notes", "1"
+		testkit.Must(0, trail.saveBatch(ctx, []Entry{e}))
+	}
+	names := []named{{Cell: "alice"}, {Cell: "bob"}, {Cell: "carol"}, {Cell: "dave", Used: noon.Truncate(day)}}
+	for i := range batchesInPage {
+		names = append(names, named{Cell: fmt.Sprint("other", i)})
+	}
+	for _, n := range names {
+		testkit.Must(record.Swap(ctx, trail.Store, namesPrefix("1")+HashOf(n.Cell), record.Record[named]{}, n))
+	}
+	for _, step := range []struct {
+		now  time.Time
+		want string
+	}{
+		{later, "[alice bob dave]"}, {noon.Add(Retention - time.Hour), "[alice bob dave]"}, {noon.Add(Retention + time.Hour), "[bob dave]"},
+		{later.Add(Retention + time.Hour), "[dave]"}, {noon.Add(Retention + reviewEvery), "[]"},
+	} {
+		testkit.Must(0, trail.Expire(ctx, step.now))
+		_, data := trail.stored(t)
+		kept := slices.DeleteFunc([]string{"alice", "bob", "carol", "dave", "other"}, func(name string) bool { return !bytes.Contains(data, []byte(name)) })
+		if fmt.Sprint(kept) != step.want {
+			t.Errorf("at %v the store has %v, want %s", step.now, kept, step.want)
+		}
+	}
 }

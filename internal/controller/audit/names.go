@@ -15,13 +15,18 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 )
 
+const (
+	allNamesPrefix = "audit/cells/"
+	day            = 24 * time.Hour
+)
+
 // namesPrefix, followed by the hash of a cell's name, holds that name, or nothing once the cell has been purged or its entries have expired.
-func namesPrefix(fleetID string) string { return "audit/cells/" + fleetID + "/" }
+func namesPrefix(fleetID string) string { return allNamesPrefix + fleetID + "/" }
 
 // named is such a record. Its field is the one in which an event names a command's cell.
 type named struct {
 	Cell string `json:"cell"`
-	// Used is the start of the last day on which a command has named the cell. It is zero if only 0.4.0 has saved the name.
+	// Used is the start of the last day on which a command has named the cell. 0.4.0 left it out, and reviewNames adds it.
 	Used time.Time `json:"used,omitzero"`
 }
 
@@ -35,7 +40,7 @@ func (t Trail) saveNames(ctx context.Context, entries []Entry) error {
 	used := map[string]time.Time{}
 	for _, e := range slices.SortedFunc(slices.Values(entries), byTime) {
 		if e.Cell != "" {
-			used[e.Cell] = e.Time.Truncate(24 * time.Hour)
+			used[e.Cell] = e.Time.Truncate(day)
 		}
 	}
 	return eachName(entries[0].FleetID, slices.Collect(maps.Keys(used)), func(key, cell string) error {
@@ -49,10 +54,9 @@ func (t Trail) ForgetCells(ctx context.Context, fleetID string, cells []string) 
 	return eachName(fleetID, cells, func(key, _ string) error { return t.forgetIf(ctx, key, func(named) bool { return true }) })
 }
 
-// expireNames forgets the names in some batches that no command of a later day has used.
-func (t Trail) expireNames(ctx context.Context, keys []string) error {
+// noteUses gives last, for the key of each name in some batches, the time of its last entry.
+func (t Trail) noteUses(ctx context.Context, keys []string, last map[string]time.Time) error {
 	batches, _, err := readAll[[]Entry](ctx, t.Store, keys)
-	last := map[string]time.Time{}
 	for _, entries := range batches {
 		for _, e := range entries {
 			if key := namesPrefix(e.FleetID) + e.CellHash; e.CellHash != "" && e.FleetID != "" && e.Time.After(last[key]) {
@@ -60,6 +64,13 @@ func (t Trail) expireNames(ctx context.Context, keys []string) error {
 			}
 		}
 	}
+	return err
+}
+
+// expireNames forgets the names in some batches that no command of a later day has used.
+func (t Trail) expireNames(ctx context.Context, keys []string) error {
+	last := map[string]time.Time{}
+	err := t.noteUses(ctx, keys, last)
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for key, expired := range last {
@@ -72,11 +83,15 @@ func (t Trail) expireNames(ctx context.Context, keys []string) error {
 
 // forgetIf empties a record, since a deleted one could be made again by a repeat of its first write that lands late.
 func (t Trail) forgetIf(ctx context.Context, key string, due func(named) bool) error {
+	return t.replaceIf(ctx, key, named{}, func(n named) bool { return n.Cell != "" && due(n) })
+}
+
+func (t Trail) replaceIf(ctx context.Context, key string, next named, due func(named) bool) error {
 	switch current, err := record.Read[named](ctx, t.Store, key); {
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil
 	case err == nil:
-		return t.setName(ctx, key, current, named{}, func(n named) bool { return n.Cell != "" && due(n) })
+		return t.setName(ctx, key, current, next, due)
 	default:
 		return t.unlessDamaged(ctx, key, err)
 	}

@@ -73,7 +73,7 @@ var errEnough = errors.New("enough keys")
 
 // Read returns a page of the entries of a fleet and its previews, or of the whole cluster if fleet is empty.
 func (t Trail) Read(ctx context.Context, fleet string, filter Filter, after string) (page Page, _ error) {
-	keys, err := t.list(ctx, max(after, firstKeyAt(filter.Since)))
+	keys, err := t.list(ctx, batchesPrefix, max(after, firstKeyAt(filter.Since)))
 	if err != nil {
 		return page, err
 	}
@@ -98,8 +98,8 @@ func (t Trail) Read(ctx context.Context, fleet string, filter Filter, after stri
 }
 
 // list returns a page's worth of keys.
-func (t Trail) list(ctx context.Context, after string) (keys []string, err error) {
-	err = t.Store.Walk(ctx, batchesPrefix, after, func(info bucket.Info) error {
+func (t Trail) list(ctx context.Context, prefix, after string) (keys []string, err error) {
+	err = t.Store.Walk(ctx, prefix, after, func(info bucket.Info) error {
 		if keys = append(keys, info.Key); len(keys) == batchesInPage {
 			return errEnough
 		}
@@ -139,8 +139,12 @@ func readAll[T any](ctx context.Context, s record.Store, keys []string) (values 
 
 // Expire deletes the batches whose entries are all older than Retention, and first the names that only those have.
 func (t Trail) Expire(ctx context.Context, now time.Time) error {
+	return errors.Join(t.reviewNames(ctx, now), t.expireBatches(ctx, now))
+}
+
+func (t Trail) expireBatches(ctx context.Context, now time.Time) error {
 	for {
-		keys, err := t.list(ctx, "")
+		keys, err := t.list(ctx, batchesPrefix, "")
 		old, _ := slices.BinarySearch(keys, firstKeyAt(now.Add(-Retention)))
 		if err != nil || old == 0 {
 			return err

@@ -13,8 +13,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// An erased cell is swept for again after 1, 2, 4 and so on of these ticks, up to lastLateTick. The engine's hourly sweeps do the rest.
-const lateTick, lastLateTick = 10 * time.Second, 64
+// An erased cell is swept for again after 1, 2, 4 and so on of these ticks, up to lastLateTick. The engine's hourly sweeps come sooner from then on.
+const lateTick, lastLateTick = 10 * time.Second, 512
 
 // lateSweeper deletes the uploads that land after their cell's purge has stopped waiting for them.
 type lateSweeper struct {

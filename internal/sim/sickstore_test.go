@@ -34,8 +34,8 @@ func (b *testbed) delayCalls(trip time.Duration) (mend func()) {
 
 // waits is what some requests have met. The simulation's mu guards it.
 type waits struct {
-	open, failed int
-	read, write  time.Duration
+	open, failed, moved int
+	read, write         time.Duration
 }
 
 // askFor sends ten reads and ten writes a second for some time. The result is filled in as they end.
@@ -49,8 +49,9 @@ func (b *testbed) askFor(d time.Duration) *waits {
 		go func() {
 			_, err := b.send(client, b.node(l.Holder.Name), q)
 			// A request that meets a handoff is refused, and a gateway takes it to the heir. Its wait goes on.
-			if _, moved := errors.AsType[*engine.MovedError](err); moved {
+			if _, moved := errors.AsType[*engine.MovedError](err); moved && errors.Is(err, errNoEffect) {
 				if next, _ := b.leaseOf(q.cell, b.depth); next.Epoch > l.Epoch {
+					b.set(func() { w.moved++ })
 					// The oracle wants a new ID for each attempt at a write.
 					_, err = b.send(client, b.node(next.Holder.Name), request{cell: q.cell, id: q.id + min(q.id, 1)})
 				}
@@ -109,6 +110,11 @@ func TestAStoreThatTurnsSlowOnlySlowsRequests(t *testing.T) {
 		b.expectWaits("later", settled, 100*time.Millisecond, 2*trip+time.Second)
 		b.expectWaits("as it ends", ending, trip, 2*trip)
 		b.expectWaits("afterwards", after, 100*time.Millisecond, 500*time.Millisecond)
+		b.set(func() {
+			if moved := onset.moved + settled.moved + ending.moved + after.moved; moved > 0 {
+				b.t.Errorf("%d requests met a handoff", moved)
+			}
+		})
 		if s := b.status("notes"); s.Health != fleet.Healthy || b.leader() != leader || !slices.Equal(nodes, b.allNodes()) {
 			b.t.Errorf("the fleet is %s: %q; %d nodes were started; the leader is the same: %t", s.Health, s.Problems, len(b.allNodes())-len(nodes), b.leader() == leader)
 		}

@@ -40,7 +40,12 @@ func (c *Controller) Update(ctx context.Context, name string, change func(fleet.
 			return current.Value, fmt.Errorf("%s is still being deleted: %w", name, err)
 		}
 	}
-	return t.update(ctx, name, func(current fleetRecord) (fleet.Fleet, error) { return change(current.Value) })
+	vault := fleet.NewVault(t.config.Cluster)
+	return t.update(ctx, name, func(current fleetRecord) (fleet.Fleet, error) {
+		// A change may copy secrets from a parent's record that it read before a rotation sealed them anew.
+		next, err := change(current.Value.Rekeyed(vault))
+		return next.Rekeyed(vault), err
+	})
 }
 
 // Fleet returns a fleet's record.

@@ -116,11 +116,11 @@ func (k *sampleKeeper) do(ctx context.Context, chore samplebook.Chore) error {
 // save replaces whatever an earlier leader has written meanwhile.
 func (k *sampleKeeper) save(ctx context.Context, index []samples.Stored) error {
 	r := k.runner
-	sealed, err := k.vault().SealValue(r.id, samples.IndexKey, index)
-	if err != nil {
-		return err
-	}
 	for k.saved.Value.Epoch <= r.term.Epoch {
+		sealed, err := k.vault().SealValue(r.id, samples.IndexKey, index) // A conflict may be with a rotation.
+		if err != nil {
+			return err
+		}
 		k.saved, err = record.Swap(ctx, r.data, samples.IndexKey, k.saved, sampleIndex{r.term.Epoch, sealed})
 		if errors.Is(err, record.ErrDamaged) {
 			return errors.Join(err, k.discardIndex(ctx))

@@ -6,10 +6,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/bench/check"
 	"sluice.dev/sluice/internal/bench/rig"
@@ -18,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	protocol "sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/samples"
 	"sluice.dev/sluice/internal/store/storetest"
 	"sluice.dev/sluice/internal/supervisor/sandbox"
 	"sluice.dev/sluice/internal/testkit"
@@ -178,4 +182,69 @@ func TestANodeOfTheLastReleaseServesThroughARotation(t *testing.T) {
 	}
 	p.pay("ann", "bob", "1")
 	p.awaitLog("bob", "got", "1")
+}
+
+func TestARotationSealsFleetsSecretsAnewAndRestartsNothing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, rig.Options{Hosts: 1})
+	c.Apply("name: notes")
+	setSecret := func(value string, args ...string) {
+		secret := c.Rig.Command(c.Context(), append([]string{"secret", "set", fleet, "KEY"}, args...)...)
+		secret.Stdin = strings.NewReader(value)
+		c.Must(secret.Run())
+	}
+	setSecret("private")
+	setSecret("shared", "--previews")
+	c.Run("deploy", fleet, testcluster.Notes(t, "v1"), "--wait")
+	want := map[string]string{fleet: "private"}
+	if sandbox.Check() == nil {
+		c.Run("preview", "create", fleet, "pr", testcluster.Notes(t, "v1"), "--wait")
+		want["pr."+fleet] = "shared"
+	}
+	open := func() record.Store {
+		return record.Store{Bucket: testkit.Must(bucket.Open(clusterFileOf(c).Store)), Clock: clock.System()}
+	}
+	read := func(name string) protocol.Fleet {
+		return testkit.Must(record.Read[protocol.Fleet](c.Context(), open(), protocol.Key(name))).Value
+	}
+	type sampleIndex struct{ Samples protocol.Sealed }
+	id := read(fleet).ID
+	readIndex := func() (record.Record[sampleIndex], error) {
+		c.Do(testcluster.Request{Fleet: fleet, Method: http.MethodPost, Path: "/ada/notes", Body: "a note"})
+		return record.Read[sampleIndex](c.Context(), open(), cluster.DataPrefix(id)+samples.IndexKey)
+	}
+	testcluster.Await(c, func() (bool, error) { _, err := readIndex(); return err == nil, nil }, func(stored bool) bool { return stored })
+	old, node := protocol.NewVault(clusterFileOf(c)), c.Do(testcluster.Request{Fleet: fleet, Path: "/ada/notes"}).Header.Get("Sluice-Node")
+
+	c.Run("cluster", "rotate")
+	file := clusterFileOf(c)
+	file.Retired = nil
+	onlyNew := protocol.NewVault(file)
+	check := func() {
+		for name, value := range want {
+			f := read(name)
+			if len(f.Releases) != 1 {
+				t.Errorf("%s has %d releases", name, len(f.Releases))
+			}
+			for _, config := range []protocol.Config{f.Config, f.Newest().Config} {
+				_, refusal := old.Environ(f.ID, config)
+				if opened, err := onlyNew.Environ(f.ID, config); opened["KEY"] != value || refusal == nil {
+					t.Errorf("%s: the new key gives %v and %v, and the old one %v", name, opened, err, refusal)
+				}
+			}
+		}
+	}
+	check()
+	if err := onlyNew.OpenValue(id, samples.IndexKey, testkit.Must(readIndex()).Value.Samples, new(any)); err != nil {
+		t.Errorf("the index of the samples: %v", err)
+	}
+	setSecret("private")
+	setSecret("shared", "--previews")
+	check()
+	if parent := read(fleet); len(want) > 1 && !reflect.DeepEqual(read("pr."+fleet).Config.Shared, parent.ForPreviews) {
+		t.Error("the preview's copy differs from its parent's")
+	}
+	if now := c.Do(testcluster.Request{Fleet: fleet, Path: "/ada/notes"}).Header.Get("Sluice-Node"); now != node {
+		t.Errorf("%s has replaced %s", now, node)
+	}
 }

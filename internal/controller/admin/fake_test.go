@@ -302,6 +302,8 @@ func (fakeController) DryRun(_, _ string, release fleet.Release) (fleet.DryRun, 
 	return fleet.DryRun{Reason: release.Digest}, nil
 }
 
+func (fakeController) Rekey(context.Context) error { return nil }
+
 func (fakeController) Restorer(string) (*restorer.Restorer, error) {
 	return nil, fleet.ConflictError("this controller restores nothing")
 }

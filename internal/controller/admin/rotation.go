@@ -39,6 +39,11 @@ func (s *server) mountRotation() {
 		case had != want.Keyring:
 			return survey, tryAgain("the leader has only just read that version of the cluster file")
 		}
+		if want.Step == cluster.Settled && !want.Before {
+			if err := s.Controller.Rekey(ctx); err != nil {
+				return survey, tryAgain(err.Error())
+			}
+		}
 		return survey, s.Cluster.Reclaim(ctx, s.store)
 	})
 }

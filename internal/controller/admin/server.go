@@ -63,6 +63,8 @@ type Controller interface {
 	Outdated(name string) (bool, error)
 	// Guide returns the address of a node with the most of the migrations that cells may have, or none.
 	Guide(name string) (string, error)
+	// Rekey seals all that fleets keep under the cluster's earlier secrets anew.
+	Rekey(ctx context.Context) error
 	// Restorer returns what runs a fleet's restores.
 	Restorer(name string) (*restorer.Restorer, error)
 }

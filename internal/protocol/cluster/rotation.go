@@ -37,7 +37,7 @@ type Key struct {
 type Retired struct {
 	// Identity may be in the leader's record.
 	Identity string `json:"identity"`
-	// VaultKey opens the fleets' secrets that were set in its time, in whichever copy of a record they are.
+	// VaultKey opens the fleets' secrets in a copy of a record from its time.
 	VaultKey []byte `json:"vaultKey"`
 	// AdminSeed yields the key that its context files pin.
 	AdminSeed []byte `json:"adminSeed"`

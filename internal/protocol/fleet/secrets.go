@@ -10,7 +10,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
-// Sealed is a secret as it is stored: a version byte, then AES-256-GCM with a random nonce.
+// Sealed is a secret as it is stored: a version byte, a nonce, then AES-256-GCM.
 type Sealed []byte
 
 const sealVersion = 1
@@ -25,9 +25,13 @@ type Vault struct{ cluster cluster.Config }
 // NewVault returns a cluster's vault, whose keys change with the cluster's.
 func NewVault(c cluster.Config) Vault { return Vault{c} }
 
+func blockOf(key []byte) cipher.Block {
+	block, _ := aes.NewCipher(key) // It fails only for a key of the wrong size, which no cluster file has.
+	return block
+}
+
 func cipherOf(key []byte) cipher.AEAD {
-	block, _ := aes.NewCipher(key)                 // It fails only for a key of the wrong size, which no cluster file has,
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // and this only for another cipher.
+	aead, _ := cipher.NewGCMWithRandomNonce(blockOf(key)) // It fails only for another cipher.
 	return aead
 }
 
@@ -68,13 +72,18 @@ func (v Vault) Environ(fleetID string, c Config) (map[string]string, error) {
 }
 
 func (v Vault) open(fleetID, name string, sealed Sealed) (string, error) {
+	value, _, err := v.openWithKey(fleetID, name, sealed)
+	return value, err
+}
+
+func (v Vault) openWithKey(fleetID, name string, sealed Sealed) (value string, key []byte, _ error) {
 	if len(sealed) == 0 || sealed[0] != sealVersion {
-		return "", fmt.Errorf("secret %s has a format that this Sluice does not read", name)
+		return "", nil, fmt.Errorf("secret %s has a format that this Sluice does not read", name)
 	}
 	for _, key := range v.cluster.VaultKeys() {
 		if value, err := cipherOf(key).Open(nil, nil, sealed[1:], []byte(fleetID+"/"+name)); err == nil {
-			return string(value), nil
+			return string(value), key, nil
 		}
 	}
-	return "", fmt.Errorf("secret %s was not sealed with this cluster's secret", name)
+	return "", nil, fmt.Errorf("secret %s was not sealed with this cluster's secret", name)
 }

@@ -9,6 +9,7 @@ import (
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestABufferHoldsOnlyItsOwnBytes(t *testing.T) {
@@ -100,9 +101,12 @@ func TestOneCellsUncaughtErrorNeverReachesAnother(t *testing.T) {
 			t.Error("a line about bob is logged as alice's")
 		}
 		for name, class := range map[string]string{"throw-later": "", "throw-later-in-transaction": " SluiceError:"} {
+			const text = `msg="Error: a secret"`
+			before := r.output.count(text)
 			r.Expect(r.call(name, "start", name), "200 ok")
 			r.awaitLog(name, "[result "+name+class+" nothing caught an error at shared.ts:22; the log has its text]")
-			if r.awaitOutput(`msg="Error: a secret"`); r.output.has(`a secret" cell=`) {
+			testkit.Eventually(t, "the log has the text of "+name, func() bool { return r.output.count(text) > before })
+			if r.output.has(text + " cell=") {
 				t.Error("a text that may be any cell's is logged as one's")
 			}
 		}

@@ -31,10 +31,12 @@ func (p *printed) Write(line []byte) (int, error) {
 	return p.text.Write(line)
 }
 
-func (p *printed) has(text string) bool {
+func (p *printed) has(text string) bool { return p.count(text) > 0 }
+
+func (p *printed) count(text string) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return strings.Contains(p.text.String(), text)
+	return strings.Count(p.text.String(), text)
 }
 
 // start runs the app in dir on real guests.

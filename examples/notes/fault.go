@@ -63,7 +63,7 @@ func withFault(app sluice.App, fault string) sluice.App {
 	case "migration": // A new migration fails in every cell.
 		app.Migrations = append(app.Migrations, `ALTER TABLE no_such_table ADD COLUMN broken TEXT`)
 	case "blank": // A new migration blanks every note, and every request succeeds.
-		app.Migrations = append(app.Migrations, `UPDATE notes SET text = ''`)
+		app.Migrations = append(app.Migrations, "UPDATE notes SET text = '';\n-- migrate:down")
 	default:
 		log.Fatalf("unknown fault %q: want errors, writes, overwrite, crash, hang, slow, unready, migration or blank", fault)
 	}

@@ -85,7 +85,7 @@ func TestQuestionsAndTheFeedNoticeNoRollout(t *testing.T) {
 	r := startAcrossRun(t, "rehearse: 2s, rehearseWrites: true, compare: report, watch: 1s")
 	if r.AwaitHosts()[0].CannotConfine == "" {
 		r.Run("preview", "create", notes, "one", r.good[0], "--env", "FEED_SECRET="+across.Secret, "--wait")
-		preview := &across.Load{Gateways: r.GatewayAddrs(), Host: "one." + r.load.Host, Docs: across.Teams}
+		preview := &across.Load{Gateways: r.GatewayAddrs(), Host: rig.Host("one." + notes), Docs: across.Teams}
 		if preview.Write(0, 0, ""); preview.Record().Writes[0].Told != 0 {
 			t.Error("a preview has had an answer from its parent's cell")
 		}

@@ -21,6 +21,7 @@ func TestAHeldRequestRunsTwiceWithoutEachSafeguard(t *testing.T) {
 		{Removal: mutant.Removal{Safeguard: "no extension for a request with a key", Old: "!d.keyed()", New: "true"}, Package: courier, Test: "TestALostAttemptIsRetriedLateOnlyIfItsCellStillKnowsIt"},
 		{Removal: mutant.Removal{Safeguard: "wall clocks end the retries once an older node has had an attempt", Old: "!r.metOldNode", New: "true"}, Package: "../protocol/link", Test: "TestALateRetryDoesNotRun"},
 		{Removal: mutant.Removal{Safeguard: "a term stays once an attempt may have run", Old: "d.request.Retried", New: "false"}, Package: courier, Test: "TestARequestThatMayHaveRunIsNotDatedAgain"},
+		{Removal: mutant.Removal{Safeguard: "a move gives no new window to what may be a repeat", Old: "!moved.HasFreeKey()", New: "false"}, Package: courier, Test: "TestMovesDoNotHoldARepeatPastItsKey"},
 		{Removal: mutant.Removal{Safeguard: "no attempt after its term", Old: "q.HasEnded(c.View.BeganAge)", New: "false"}, Package: "./request", Test: "TestAnAttemptThatWaitsPastItsTermDoesNotRun"},
 		{Removal: mutant.Removal{Safeguard: "an extended request is remembered for longer", Old: " + r.extension()", New: ""}, Package: "./request", Test: "TestAnExtendedRequestTakesEffectOnceThoughItsRetryIsLate"},
 		{Removal: mutant.Removal{Safeguard: "no new window for a request that may have taken effect", Old: "!so.unknown", New: "true"}, Package: courier, Test: test},

@@ -149,7 +149,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 	}
 	defer held.Release()
 	var work kernel.Job[reply.Answer]
-	commit := commitEvent
+	commit, keyWasFree := commitEvent, func() bool { return false }
 	switch {
 	case r.Errand == link.TaskNews:
 		return s.Tasks.Receive(ctx, r)
@@ -180,12 +180,14 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 			}
 			return rejection, nil
 		}
-		work, commit = q.Job(), q.Commit
+		work, commit, keyWasFree = q.Job(), q.Commit, q.KeyWasFree
 	}
 	work.Arrived, work.Expires, work.Bytes = arrived, r.Expires, int64(len(r.Body))
 	work.Observer = s.Sampler.ObserverOf(r)
 	a, proof, err := commit(ctx, k, r.Cell, work)
-	if err != nil {
+	if kernel.IsMoved(err) && keyWasFree() && r.IsDated() {
+		return kernel.OutcomeOf(err).WithFreeKey(), nil
+	} else if err != nil {
 		return nil, err
 	}
 	// The wait for the store is outside the cell's queue, so only the link's fair pools may pay for it.

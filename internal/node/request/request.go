@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,7 +34,7 @@ var (
 // errEnded refuses an attempt whose cell may have forgotten an earlier one.
 const errEnded = kernel.Refusal("the request took too long to reach its cell")
 
-// Attempt is one attempt of a client's request. It does not change once its job has begun.
+// Attempt is one attempt of a client's request. Only keyWasFree changes once its job has begun.
 type Attempt struct {
 	*link.Request
 	// Wanted is as in app.Event.
@@ -42,6 +43,8 @@ type Attempt struct {
 	held    *sched.Reservation
 	admitted
 	key key
+	// keyWasFree says that a transaction has found the request to be no repeat.
+	keyWasFree atomic.Bool
 }
 
 // NewAttempt charges the attempt's answer to held.
@@ -54,6 +57,9 @@ func (q *Attempt) Job() kernel.Job[reply.Answer] {
 	q.key = keyOf(q.Request, q.program.App.Has(app.OnAdmit), q.caller)
 	return kernel.Job[reply.Answer]{Run: q.run, Undone: q.undone, Spent: q.took}
 }
+
+// KeyWasFree reports whether the request has a key, and was found to be no repeat.
+func (q *Attempt) KeyWasFree() bool { return q.keyWasFree.Load() }
 
 func (q *Attempt) keyed() bool { return q.key.stem != "" }
 
@@ -71,6 +77,10 @@ func (q *Attempt) run(c *kernel.Call) (_ reply.Answer, err error) {
 		if before.Status != 0 || err != nil {
 			return before.Answer, err
 		}
+	}
+	if q.keyed() && !before.spent {
+		lost, err := q.mayBeLost(c)
+		q.keyWasFree.Store(!lost && err == nil)
 	}
 	a, err := q.CallApp(c)
 	if err != nil {

@@ -65,3 +65,18 @@ func TestAnAttemptThatWaitsPastItsTermDoesNotRun(t *testing.T) {
 		w.ExpectFrom(ahead, "200 n=1.")
 	})
 }
+
+func TestAMoveSaysWhetherAKeyWasFree(t *testing.T) {
+	hold := NewHoldUp(t)
+	w := NewWorld(t, Counter(map[string]http.HandlerFunc{"/hold": hold.Serve}))
+	first, second := Keyed(dated(w, "/hold"), "first"), Keyed(dated(w, "/"), "second")
+	begun := w.Attempt(first)
+	hold.Await(t, 1)
+	waiting := w.Attempt(second)
+	Eventually(t, "the second has arrived", func() bool { return w.Nodes[0].Admission.Counts.UsersArrived.Load() == 2 })
+	w.RollOut()
+	if !w.ExpectFrom(begun, "moved").HasFreeKey() || w.ExpectFrom(waiting, "moved").HasFreeKey() {
+		t.Error("only the attempt that has begun has seen its key")
+	}
+	hold.Release()
+}

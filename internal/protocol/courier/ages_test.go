@@ -123,3 +123,33 @@ func TestARolloutCostsNoQuestionForTheAgeOfARangeInUse(t *testing.T) {
 		}
 	}
 }
+
+// Each attempt waits for two thirds of its window, and then its range moves.
+func TestMovesDoNotHoldARepeatPastItsKey(t *testing.T) {
+	for name, c := range map[string]struct {
+		key   string
+		begun bool
+		want  link.Outcome
+	}{"it may be a repeat": {"k", false, link.Refused}, "its handler had begun": {"k", true, link.Answered}, "it has no key": {"", false, link.Answered}} {
+		w, machine, n := started(t), &suspendable{Clock: clock.System()}, new(aging)
+		n.run = func(context.Context, *link.Request) *link.Response {
+			attempt := uint64(n.ran.Load())
+			if attempt > 2 {
+				return couriertest.Answer("")
+			}
+			machine.slept.Add(int64(link.RetryWindow * 2 / 3))
+			w.holdAt(1+attempt, n)
+			w.awaitEpoch(1 + attempt)
+			if c.begun {
+				return (&link.Response{Outcome: link.Moved}).WithFreeKey()
+			}
+			return &link.Response{Outcome: link.Moved}
+		}
+		w.holdAt(1, n)
+		p := courier.Patience{Hold: courier.HoldTime, Total: time.Hour, Window: link.RetryWindow, Clock: machine, Dated: true, Losses: courier.MaxLosses}
+		request := &link.Request{Cell: "a", Header: http.Header{"Idempotency-Key": {c.key}}}
+		if got := w.courier("notes").Deliver(t.Context(), request, p, granted); got.Outcome != c.want || n.ran.Load() < 2 {
+			t.Errorf("if %s, got %+v after %d attempts", name, got, n.ran.Load())
+		}
+	}
+}

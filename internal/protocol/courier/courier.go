@@ -192,7 +192,7 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 				d.noteHeld(hint.Node.Name, d.began)
 			}
 			if reply.Outcome == link.Moved && !so.unknown && hint.Current.Err() != nil {
-				d.begin() // Nothing has happened yet, so a long handler gets its whole time again.
+				d.beginAgain(reply)
 			}
 		}
 		// No failover can end while the store is away.

@@ -18,3 +18,12 @@ func (r *Request) CarryKeyRecords(records []byte) { r.keyRecords = records }
 
 // KeyRecords returns what the request carries.
 func (r *Request) KeyRecords() []byte { return r.keyRecords }
+
+// WithFreeKey has a response of Moved say that the attempt had begun, and was found to be no repeat.
+func (r *Response) WithFreeKey() *Response {
+	r.Status = http.StatusProcessing
+	return r
+}
+
+// HasFreeKey reports whether WithFreeKey made the response.
+func (r *Response) HasFreeKey() bool { return r.Outcome == Moved && r.Status == http.StatusProcessing }

@@ -9,6 +9,8 @@
 **Fix.** It has the day of its last command. Before a batch is deleted, each name in it is emptied unless a later day has used it.
 
 **Cost.** One more write for a cell's first command of a day, and one read of each batch as it expires. An entry can lack its name in its last day.
-A name that only 0.4.0 has saved has no day, and so stays until a purge, or until 400 days after its next command.
 
-**Test.** `TestANameGoesWithTheLastEntryThatHasIt`. `TestK3_9ANameWithoutADayOutlastsItsEntries` shows what is left.
+**Names without a day.** 0.4.0 saved none. Every 30 days the leader reads all names, and gives those the day of their last entry, for which it reads the trail once.
+It also empties any name that is past its time, as one is whose last batch was lost or damaged. To date a name only as a batch of it expires would read the whole trail each time, and miss those.
+
+**Tests.** `TestANameGoesWithTheLastEntryThatHasIt` and `TestANameWithoutADayOrWithoutAnEntryExpiresToo`.

@@ -16,7 +16,25 @@ A caller whose own token changes shows the new one for each call that it has ope
 **Cost.** Each call between processes takes a lock at its server and a timer at its caller. A client's requests take neither, since they share a link.
 A caller of 0.4.0 renews nothing, so its connections break once, at the last step. A node of 0.4.0 hangs up on nobody.
 
-**What is left (LEAK4).** Neither of these was built. Only a restart closes the connections of a node of 0.4.0, and a rotation promises that no fleet restarts. Sealing fleets' secrets anew would protect them only from
-somebody who has the old file and first reads the store afterwards, though that file let them read it before. `TestLEAK4TheOldFileStillOpensAFleetsSecrets` shows the latter.
-
 **Tests.** `TestALinkEndsWithTheSecretThatOpenedIt`, `TestAStreamEndsWithTheSecretThatOpenedIt`, `TestTheStreamOfACallerWithTheNewTokenOutlastsTheOld`.
+
+## LEAK4: Fleets' secrets kept the old key
+
+Nodes of 0.4.0 no longer run. But the old file still opened every fleet's secrets, and the index that has the keys of its stored samples, in any later copy of the store.
+
+**Fix.** A rotation's last step seals them all anew, and the command ends only then. Nodes have their secrets in the clear already, so none notices.
+Releases are compared by their sealed secrets, and a preview's with its parent's, which is another record. So the new nonce is derived from the old sealed form and the new key: what was equal stays equal, whichever record is swapped first.
+
+| option | verdict |
+| --- | --- |
+| A random nonce, and a table from old forms to new | The table would have to outlive a change of leader between a parent and its previews. |
+| A nonce from the value | Forms that differed would become equal, and so could change which verdict a release is under. |
+| Compare opened values. | Every pure decision about releases would need the vault. |
+| Seal anew at the second step. | A controller that is one step behind could lead, and seal some records back. |
+
+An order can copy a parent's secrets just before they are sealed anew. So each order's change is sealed anew too, which also mends a record that was put back, or a cluster that 0.5.0 has rotated.
+
+**No fix for what was copied.** Whoever has the old file and a record from before the rotation computes the secret from those two alone, so nothing that the cluster does afterwards can prevent it. The old file also let them read that record.
+The same holds for the keys of the samples that were stored by then. The new file keeps the old vault key, so that an older copy of the store can still be served.
+
+**Tests.** `TestRekeyingKeepsWhichSecretsAreEqual`, and on real processes `TestARotationSealsFleetsSecretsAnewAndRestartsNothing`.

@@ -6,7 +6,7 @@
 - DATA25: Chromium repeated a saved write, the cell had moved, `admit` redirected the repeat, and `send` returned the page for signing in.
 - DATA35: a cut in a header's last 4 bytes [looked like an empty stream](bug-follow-takes-cut-stream-for-whole.md).
 
-**The rule.** `send` marks its requests. For a marked request a gateway sends a redirect as 200 with `Sluice-Redirect`, and gives every empty body a length.
+**The rule.** `send` marks its requests. For a marked request a gateway sends a redirect as 200 with `Sluice-Redirect`, and [sends no empty body](bug-proxy-hides-an-empty-answer.md).
 `send` rebuilds the redirect, and returns a write's to its caller. So it sees the header of each answer that it judges, and the guess `ledAway` is gone.
 
 ## How a gateway knows
@@ -25,7 +25,7 @@ A gateway of 0.5.0 passes the suffix on, and its redirects stay hidden. `send` t
 ## Empty streams
 
 The prototype took every empty answer without a length for cut. Wrong bodies fell from 4 of 60 cuts to none, but a stream that was rightly empty threw.
-`send` waits for all of such a body anyway, so the gateway now holds the header back until the first byte. If none comes, it states the length 0. Streams of events have their own mark, and are not held.
+`send` waits for all of such a body anyway, so the gateway now holds the header back until the first byte. If none comes, it sends a byte that stands for none. Streams of events have their own mark, and are not held.
 
 ## Reads
 
@@ -41,3 +41,6 @@ Over plain HTTP, an empty chunked answer of a server that is no gateway counts a
 
 **Tests.** `TestSendInChromiumWhenPlainConnectionsBreak` cuts a redirect's header at each of its last 600 bytes, for a write and a read, and a stream's at its last 40, in one origin and across two. None of those 2,560 calls was wrong.
 It then loses a saved write's answer across a rollout. With the client of 0.5.0 it fails at once. DATA35's script passed with its 60 cuts and its empty streams.
+
+**A second reader** (a model) checked the proof about `fetch`. A second, equal `Location` makes a cut in that one an error, but not a cut in the first. A relative one keeps a cut within the cell, but only for redirects that stay there, and still leads to a wrong path.
+The client's rewritten tests are as strict: each case that they dropped was of a write's redirect being followed, and each now has one hop that must throw or be returned. `send` was also run from Node.js through nginx and a gateway of 0.5.0.

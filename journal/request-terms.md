@@ -33,3 +33,14 @@ Reads are dated too, since any request may write. In return, hosts whose clocks 
 
 **Tests.** `TestALateRetryDoesNotRun` has K2.2's case, and each mix of versions. `TestAFrozenGatewaysRetryRunsNothingTwice` retries on real engines after 13 pauses, in place, after a rollout and after a crash.
 Also `TestARecordOutlastsItsTerm`, `TestAnAttemptThatWaitsPastItsTermDoesNotRun` and `TestARequestThatMayHaveRunIsNotDatedAgain`. No machine was really frozen.
+
+## A second reader
+
+An independent tester (a model) checked the argument, and tried these.
+
+- **A crash just after a preview wakes** gave 504 where a retry was due. An age stands still while its range sleeps, so the gateway's estimate was an hour ahead. That attempt was lost, and the retry was refused for its term.
+  An estimate now outlasts a change of holder only if a node has agreed with it in the last minute. To shorten a retry's term would have done too, but the lost attempt keeps the longer one, so the argument would need a clock again.
+  The test, with scripted nodes, is `TestARequestSurvivesACrashJustAfterItsRangeHasSlept`.
+- **A burst of questions.** A handoff carries the age, so a rollout costs none for a range in use (`TestARolloutCostsNoQuestionForTheAgeOfARangeInUse`). A range that was idle, has split or has failed over costs one exchange of each gateway, which reaches neither the app nor the store.
+  That was counted on one range, and not timed on thousands.
+- **The mutant** "no attempt after its term" guards another rule than the one that it replaced, whose code went with protocol 5. What now stands for that rule had no mutant, nor had the rule that a term stays. Both have one.

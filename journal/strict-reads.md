@@ -36,3 +36,6 @@ A node reports whether it is strict, and no cell goes to a release while one of 
 
 **Tests.** `TestAFencedNodeWhoseClocksStoodStillAnswersNoStrictRead` is K2.1's test: with the lease the node answers, and with strict reads it learns of its fence. In `TestStrictReadsShareABatchAndAWriteNeedsNoSecond`, 100 reads take one batch.
 `TestStrictReadsWaitForTheStoreAndNeedANewProgram` has real processes, a program of 0.5.0, a paused store, a failover and a rollback. No machine was really suspended.
+
+**A second reader** (a model) checked the proof. A read that consults every host is no exception, since new hosts can take the node over. Under 90 s of random faults with the key set, the record of 13,054 answers of 200 fitted the promises.
+A supervisor of 0.5.0 [could stop a fleet's repairs](bug-old-supervisor-stops-strict-repairs.md), and now gets no such node.

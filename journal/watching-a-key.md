@@ -43,3 +43,7 @@ A gateway whose machine is paused for minutes during an upload is such a proxy.
 
 **On real processes,** two repeats of 1 MiB began 9 min 40 s after their first answers, and took 160 s each, across a rollout. That of a purge was replayed, and the cell kept its later write.
 That of a redirected upload got its redirect, and after another 160 s its first answer.
+
+**A second reader** (a model) checked the proof about proxies. It holds for a client that sends only its key: one that also dated its first try could be told apart, but then the client is the fix, as `send` is.
+The claim that a last attempt begins within 50 s [did not hold across moves](bug-moves-hold-a-repeat-past-its-key.md).
+That reader also sent 32 repeats to a TypeScript app over one HTTP/2 connection. Each began after 9 min 30 s and took 200 s, across a rollout and two killed nodes, and some were of purges, deletions, redirects and a restored cell. None ran twice, and a key that was sent afterwards had ended.

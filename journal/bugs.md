@@ -158,6 +158,7 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Failures and clocks
 
+- [One supervisor of 0.5.0 kept a strict fleet from healing](bug-old-supervisor-stops-strict-repairs.md)
 - [J20: A cell that killed its node was not blamed on another host](bug-cell-kills-nodes-on-other-hosts.md)
 - [A cell that crashed a preview was never suspended](bug-preview-never-suspends.md)
 - [N22: A clock that was ahead for a moment delays mail and `ErrTaskLost` by as much](bug-clock-ahead-delays-rechecks.md)
@@ -200,6 +201,8 @@ and [the journal's index](README.md) has the design decisions.
 
 ## Requests and sockets
 
+- [Moves could hold a repeat until its key had ended](bug-moves-hold-a-repeat-past-its-key.md)
+- [Behind a proxy, `send` misjudged empty answers](bug-proxy-hides-an-empty-answer.md)
 - [REST1: OnClose was two minutes late although the gateway lived](bug-gateway-keeps-a-close-to-itself.md)
 - [SERVE11: A long broadcast stalled its audience](bug-long-broadcast-stalls.md)
 - [SERVE11: Slow sockets tripled a gateway's memory](bug-slow-sockets-triple-memory.md)

@@ -53,7 +53,7 @@ func TestTasksOutlastARolloutAndItsLeader(t *testing.T) {
 	if hooks := testkit.Must(filepath.Glob(filepath.Join(dir, "v1-*"))); len(hooks) != 3 {
 		t.Errorf("OnShutdown left %v", hooks)
 	}
-	if metrics := c.Run("cluster", "metrics", c.AwaitProcess(servingNode).Name); !strings.Contains(metrics, "\nerrands_logged_total ") {
+	if metrics := c.Run("cluster", "metrics", c.AwaitProcess(servingNode).Name); !strings.Contains(metrics, "\nerrands_logged_total{release=\"2\"} ") {
 		t.Errorf("the node's metrics are\n%s", metrics)
 	}
 }

@@ -1,9 +1,8 @@
 package celldb
 
 import (
+	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -72,6 +71,8 @@ type valueSet struct {
 	columns map[string]string
 	// isSettings says that the set has rows from the start.
 	isSettings bool
+	// isShadow says that a virtual table keeps it.
+	isShadow bool
 }
 
 func (v valueSet) query() string {
@@ -90,11 +91,11 @@ func (v valueSet) hasColumnsOf(other valueSet) bool {
 // valueSets returns all that the cell has, by the names of their tables.
 func (c *conn) valueSets(upkeep Upkeep) (map[string]valueSet, error) {
 	sets := map[string]valueSet{}
-	err := c.run(`SELECT t.name, t.wr, c.name, coalesce(c.dflt_value, 'NULL') FROM pragma_table_list AS t, pragma_table_xinfo(t.name, 'main') AS c
+	err := c.run(`SELECT t.name, t.wr, c.name, coalesce(c.dflt_value, 'NULL'), t.type = 'shadow' FROM pragma_table_list AS t, pragma_table_xinfo(t.name, 'main') AS c
 		WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name != 'sqlite_schema' AND t.name NOT GLOB 'sqlite_stat*'`, func(row *sqlite3.Stmt) bool {
 		name := row.ColumnText(0)
 		if _, seen := sets[name]; !seen {
-			sets[name] = valueSet{from: `main.` + sqlite3.QuoteIdentifier(name) + ` NOT INDEXED`, columns: map[string]string{}}
+			sets[name] = valueSet{from: `main.` + sqlite3.QuoteIdentifier(name) + ` NOT INDEXED`, columns: map[string]string{}, isShadow: row.ColumnBool(4)}
 		}
 		if !row.ColumnBool(1) {
 			sets[name].columns[rowID] = ""
@@ -115,9 +116,15 @@ func (c *conn) valueSets(upkeep Upkeep) (map[string]valueSet, error) {
 
 const rowID = `_rowid_`
 
+// keepersOf returns the virtual tables that keep two tables with these suffixes. The app may have such names too.
+func (c *conn) keepersOf(sets map[string]valueSet, one, other string) ([]string, error) {
+	names, err := c.virtualTablesWith(one, other)
+	return slices.DeleteFunc(names, func(name string) bool { return !sets[name+one].isShadow || !sets[name+other].isShadow }), err
+}
+
 // readIndexesByWords replaces the segments of each full-text index, whose layout depends on the order of its writes.
 func (c *conn) readIndexesByWords(sets map[string]valueSet) error {
-	indexes, err := c.virtualTablesWith("_idx", "_data")
+	indexes, err := c.keepersOf(sets, "_idx", "_data")
 	for _, name := range indexes {
 		words := `temp.` + sqlite3.QuoteIdentifier(name+" words")
 		c.policy.tainted = true
@@ -135,7 +142,7 @@ func (c *conn) readIndexesByWords(sets map[string]valueSet) error {
 
 // readTreesByEntries replaces the nodes of each R*Tree likewise.
 func (c *conn) readTreesByEntries(sets map[string]valueSet) error {
-	trees, err := c.virtualTablesWith("_node", "_parent")
+	trees, err := c.keepersOf(sets, "_node", "_parent")
 	for _, name := range trees {
 		for _, suffix := range []string{"_node", "_parent", "_rowid"} {
 			delete(sets, name+suffix)
@@ -156,58 +163,51 @@ func (c *conn) hasFilled(set, earlier valueSet) (bool, error) {
 			conditions = append(conditions, fmt.Sprintf(`%s COLLATE BINARY IS NOT (%s)`, column, byDefault))
 		}
 	}
-	found := false
 	if len(conditions) == 0 {
 		return false, nil
 	}
-	err := c.runOnce(`SELECT 1 FROM `+set.from+` WHERE `+strings.Join(conditions, " OR ")+` LIMIT 1`, func(*sqlite3.Stmt) { found = true })
-	return found, err
-}
-
-func sameRows(one, other *conn, query string) (bool, error) {
-	first, firstErr := one.digestOfRows(query)
-	second, secondErr := other.digestOfRows(query)
-	err := cmp.Or(firstErr, secondErr)
-	return first == second && err == nil, err
-}
-
-func (c *conn) digestOfRows(query string) (string, error) {
-	sum := sha256.New()
-	var head []byte
-	err := c.runOnce(query, func(row *sqlite3.Stmt) {
-		for i := range row.ColumnCount() {
-			var number uint64
-			var data []byte
-			kind := row.ColumnType(i)
-			switch kind {
-			case sqlite3.INTEGER:
-				number = uint64(row.ColumnInt64(i))
-			case sqlite3.FLOAT:
-				number = math.Float64bits(row.ColumnFloat(i))
-			default:
-				data = row.ColumnRawBlob(i)
-				number = uint64(len(data))
-			}
-			head = binary.LittleEndian.AppendUint64(append(head[:0], byte(kind)), number)
-			sum.Write(head)
-			sum.Write(data)
-		}
-	})
-	return string(sum.Sum(nil)), err
-}
-
-// runOnce is run for a query that names the app's tables, and so is not kept.
-func (c *conn) runOnce(query string, each func(*sqlite3.Stmt)) error {
-	rows, _, err := c.raw.Prepare(query)
+	rows, _, err := c.raw.Prepare(`SELECT 1 FROM ` + set.from + ` WHERE ` + strings.Join(conditions, " OR "))
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer rows.Close()
-	for rows.Step() {
-		each(rows)
-		if err := rows.Err(); err != nil { // A value did not fit in memory.
-			return err
+	found := rows.Step()
+	return found, rows.Err()
+}
+
+// sameRows reads no further than the first row that differs. The query names the app's tables, and so is not kept.
+func sameRows(one, other *conn, query string) (bool, error) {
+	var rows [2]*sqlite3.Stmt
+	for i, c := range []*conn{one, other} {
+		var err error
+		if rows[i], _, err = c.raw.Prepare(query); err != nil {
+			return false, err
+		}
+		defer rows[i].Close()
+	}
+	for {
+		first, second := rows[0].Step(), rows[1].Step()
+		same := first == second && (!first || sameRow(rows[0], rows[1]))
+		// There is also an error if a value did not fit in memory.
+		if err := cmp.Or(rows[0].Err(), rows[1].Err()); err != nil || !same || !first {
+			return same && err == nil, err
 		}
 	}
-	return rows.Err()
+}
+
+func sameRow(one, other *sqlite3.Stmt) bool {
+	same := one.ColumnCount() == other.ColumnCount()
+	for i := 0; same && i < one.ColumnCount(); i++ {
+		switch kind := one.ColumnType(i); {
+		case kind != other.ColumnType(i):
+			same = false
+		case kind == sqlite3.INTEGER:
+			same = one.ColumnInt64(i) == other.ColumnInt64(i)
+		case kind == sqlite3.FLOAT:
+			same = math.Float64bits(one.ColumnFloat(i)) == math.Float64bits(other.ColumnFloat(i))
+		default:
+			same = bytes.Equal(one.ColumnRawBlob(i), other.ColumnRawBlob(i))
+		}
+	}
+	return same
 }

@@ -3,6 +3,7 @@ package restore_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
@@ -111,4 +112,42 @@ func TestARestoreComparesValuesInACellThatLackedEarlierMigrations(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestARestoreLeavesAnIdleCellThatIsWrittenOnlyAfterItsPlan(t *testing.T) {
+	InWorld(t, indexer(), func(t *testing.T, w *World) {
+		jot(w, "a", "old")
+		w.RollOut()
+		touching(w, "a")
+		w.RollOut()
+		if got := Must(w.Restorer.FindCell(t.Context(), "a", OfReleaseTwo)).Verdict; got != cellops.Untouched {
+			t.Errorf("the plan has the cell as %v, so it would lose what is written before its turn", got)
+		}
+	})
+}
+
+func TestARestorePassesOverNothingButWhatMigrationsAndIndexesDo(t *testing.T) {
+	aSecond := func(*World, string) { time.Sleep(time.Second) }
+	for name, c := range map[string]struct {
+		tables string
+		harm   func(*World, string)
+	}{
+		"a trigger is dropped after a migration": {`SELECT 1`, oneByOne(touching, aSecond, running(`DROP TRIGGER edited`))},
+		"tables are named as an R*Tree's are":    {`CREATE TABLE words_node (x); CREATE TABLE words_parent (x)`, running(`INSERT INTO words_node VALUES (1)`)},
+		"tables are named as an index's are": {
+			`CREATE VIRTUAL TABLE places USING rtree(id, a, b); CREATE TABLE places_idx (x); CREATE TABLE places_data (x)`, running(`INSERT INTO places_data VALUES (1)`),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			app := indexer()
+			app.Migrations = append(app.Migrations, c.tables)
+			InWorld(t, app, func(_ *testing.T, w *World) {
+				episodes := []episode{{name: "harmed", during: c.harm, want: "take loses: old"}, {name: "idle", during: touching, want: "migratedOnly: old later"}}
+				q := OfReleaseTwo
+				q.EarlierMigrations = len(w.App.Migrations)
+				play(w, episodes, `CREATE TABLE more (x)`)
+				expectEpisodes(w, episodes, takeBack(w, 1, q))
+			})
+		})
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/migration"
 )
 
-// Suspect is a run of the releases' steps for which a cell would lose later writes. Their origins go by the bytes that they changed, and bytes
+// Suspect is a run of the releases' steps for which a cell would be taken back. Their origins go by the bytes that they changed, and bytes
 // also move under the same values, as in a full-text index. So the states on either side of the run are to be compared.
 type Suspect struct {
 	Before, After cellops.Position
@@ -20,10 +20,11 @@ type Suspect struct {
 	first, last int
 }
 
-// FirstSuspect returns the run to before which Decide takes the cell, if that loses later writes, and if equal values would clear the run.
+// FirstSuspect returns the run to before which Decide takes the cell, if equal values would clear the run.
+// That goes for a cell with no later write too, since it may get one before its turn.
 func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found bool) {
 	d := Decide(steps, q)
-	if q.BeforeRelease == 0 || q.Undo != 0 || d.Verdict != cellops.Take || !d.LosesLater {
+	if q.BeforeRelease == 0 || q.Undo != 0 || d.Verdict != cellops.Take {
 		return Suspect{}, false
 	}
 	t := treeOf(steps)
@@ -52,10 +53,13 @@ func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found boo
 }
 
 // endOfWrites returns the last of the app's steps that follow one with only upkeep between them.
+// A step that has run migrations stands alone, so that what others do to the schema does not pass for their work.
 func (t tree) endOfWrites(first int, q cellops.Question) (last int) {
 	last = first
 	for _, i := range t.after(first) {
 		switch s := t.steps[i]; {
+		case s.Schema != t.steps[first].SchemaBefore:
+			return last
 		case s.Maker == cellops.ByApp && mayBeIdle(s, q):
 			last = i
 		case s.Maker != cellops.ByUpkeep:

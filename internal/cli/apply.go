@@ -51,7 +51,7 @@ func applyCommand(g *globals) *cobra.Command {
 	}
 	cmd.Flags().StringVarP(&path, "file", "f", "fleet.yaml", "the fleet `file`, or - for standard input")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only check the file, and name what it would change if a cluster answers")
-	return w.addFlags(o.addForce(o.addFlags(cmd)), "the release that a change of env or limits makes is on every cell")
+	return w.addFlags(o.addSettings(cmd), "the release that a change of env or limits makes is on every cell")
 }
 
 func readFleetFile(cmd *cobra.Command, path string) (fleet.File, error) {

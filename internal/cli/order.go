@@ -19,6 +19,8 @@ type ordering struct {
 	release releaseFlag
 	force   bool
 	accept  acceptFlag
+	on      onFlag
+	urgent  bool
 }
 
 func (o *ordering) addID(cmd *cobra.Command) *cobra.Command {
@@ -38,12 +40,19 @@ func (o *ordering) addForce(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// addSettings adds the flags of a change of settings.
+func (o *ordering) addSettings(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Var(&o.on, "on", "the `program` that gets the change while a rollout is unfinished: live, which rolls that back, or newest")
+	cmd.Flags().BoolVar(&o.urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
+	return o.addForce(o.addFlags(cmd))
+}
+
 // forRollout returns an order for the rollout as it stands, and the status on which that rests.
 func (o *ordering) forRollout(ctx context.Context, s session, name string) (fleet.Order, fleet.Status, error) {
 	status, err := admin.Status.Call(ctx, s.Client, admin.StatusQuery{Ref: admin.Ref{Fleet: name}, Brief: true})
 	seen := status.Seen
 	seen.ID, seen.Release = cmp.Or(o.id, seen.ID), cmp.Or(int(o.release), seen.Release)
-	return fleet.Order{Seen: seen, Force: o.force, Accept: fleet.Routes(o.accept)}, status, err
+	return o.about(seen), status, err
 }
 
 // forProgram returns an order that brings its own program, and so may follow any release.
@@ -52,7 +61,7 @@ func (o *ordering) forProgram(ctx context.Context, s session, name string) (flee
 	return o.stated(d.ID), err
 }
 
-// forSettings returns an order that releases the newest program again. Force holds only for the one that was seen.
+// forSettings returns an order that releases a program again. Force holds only for the one that was seen.
 func (o *ordering) forSettings(ctx context.Context, s session, name string) (fleet.Order, error) {
 	if !o.force {
 		return o.forProgram(ctx, s, name)
@@ -75,7 +84,11 @@ func (o *ordering) forFile(ctx context.Context, s session, name string) (fleet.O
 
 // stated returns an order that names only what the flags say, and the fleet with this id if they name none.
 func (o *ordering) stated(id string) fleet.Order {
-	return fleet.Order{Seen: fleet.Seen{ID: cmp.Or(o.id, id), Release: int(o.release)}, Force: o.force, Accept: fleet.Routes(o.accept)}
+	return o.about(fleet.Seen{ID: cmp.Or(o.id, id), Release: int(o.release)})
+}
+
+func (o *ordering) about(seen fleet.Seen) fleet.Order {
+	return fleet.Order{Seen: seen, Force: o.force, Accept: fleet.Routes(o.accept), On: fleet.On(o.on), Urgent: o.urgent}
 }
 
 // forDeletion returns the fleet to delete.
@@ -120,6 +133,19 @@ func (f *idFlag) Set(text string) error {
 func (f *idFlag) String() string { return string(*f) }
 
 func (*idFlag) Type() string { return "id" }
+
+type onFlag fleet.On
+
+func (f *onFlag) Set(text string) error {
+	if *f = onFlag(text); text == "" || fleet.On(text).Check() != nil {
+		return errors.New("want live or newest")
+	}
+	return nil
+}
+
+func (f *onFlag) String() string { return string(*f) }
+
+func (*onFlag) Type() string { return "program" }
 
 // releaseFlag is a release's number.
 type releaseFlag int

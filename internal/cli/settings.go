@@ -91,8 +91,10 @@ func editCommand(g *globals, e editEndpoints, use, short string, parse func(sess
 		}
 		return w.conclude(ctx, s, receipt, "saved, and no release was needed")
 	})
-	w.addFlags(o.addForce(o.addFlags(addPreviewsFlag(cmd, &previews))), rolledOut)
-	cmd.MarkFlagsMutuallyExclusive("previews", "if-release")
+	w.addFlags(o.addSettings(addPreviewsFlag(cmd, &previews)), rolledOut)
+	for _, ofRelease := range []string{"if-release", "on", "urgent"} {
+		cmd.MarkFlagsMutuallyExclusive("previews", ofRelease)
+	}
 	return cmd
 }
 

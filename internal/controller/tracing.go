@@ -54,7 +54,7 @@ func phaseOf(o *observe.Fleet, d plan.Decision) trace.Phase {
 		return !c.Met && (c.Name == plan.RequestsRehearsed || c.Name == plan.ReleasesCompared || c.Name == plan.CellsRehearsed)
 	})
 	switch {
-	case o.Record.Paused, o.Record.AwaitsAcceptance(), progress.Verdict(newest) != "":
+	case o.Record.IsHeldByPause(), o.Record.AwaitsAcceptance(), progress.Verdict(newest) != "":
 		return trace.Paused
 	case !begun && rehearses && o.Ready[newest] != 0:
 		return trace.Rehearsal

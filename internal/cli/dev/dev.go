@@ -143,7 +143,7 @@ func (r *run) deploy(ctx context.Context) error {
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
 	file.Rollout.Watch, file.Rollout.Rehearse = 0, 0
-	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file)); err != nil {
+	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnNewest})); err != nil {
 		return err
 	}
 	if r.command(ctx, "deploy", r.Name, r.App, "--wait").Run() != nil {

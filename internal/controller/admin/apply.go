@@ -16,6 +16,10 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 	if err := checkFileName(c); err != nil {
 		return Receipt{}, err
 	}
+	tried, err := s.tryWayToLive(ctx, c.With.Name, c.Order, s.applying(c.With))
+	if err != nil {
+		return Receipt{}, err
+	}
 	movesDomains := len(c.With.Domains) > 0 // This stands for a repeat, whose first try may only just have been saved.
 	receipt, err := s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
 		// A repeat of a request that was applied gets its receipt, whoever has the domains by now.
@@ -26,7 +30,11 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 			}
 			deedOf(ctx).changes = f.ChangesBy(c.With)
 			movesDomains = !slices.Equal(f.Spec.Domains, c.With.Domains)
-			return s.applied(callerOf(ctx), f, c)
+			next, err := s.reconfigured(f, c.Order, tried, s.applying(c.With))
+			if err != nil {
+				return f, err
+			}
+			return next, mayShorten(callerOf(ctx), f, next)
 		})
 	})
 	if err == nil && movesDomains {
@@ -43,7 +51,11 @@ func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string,
 	if err != nil && !errors.Is(err, fleet.ErrUnknown) {
 		return nil, err
 	}
-	if _, err := s.applied(callerOf(ctx), f, c); err != nil {
+	next, err := c.Release(f, s.applying(c.With))
+	if err == nil {
+		err = mayShorten(callerOf(ctx), f, next)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return f.ChangesBy(c.With), s.checkDomains(c.With)
@@ -59,11 +71,6 @@ func checkFileName(c Change[fleet.File]) error {
 	return nil
 }
 
-// applied returns the fleet as a caller's file leaves it.
-func (s *server) applied(who caller, f fleet.Fleet, c Change[fleet.File]) (fleet.Fleet, error) {
-	next, err := c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) { return f.Apply(c.With, fleet.NewID(), s.now()) })
-	if err != nil {
-		return f, err
-	}
-	return next, mayShorten(who, f, next)
+func (s *server) applying(file fleet.File) func(fleet.Fleet) (fleet.Fleet, error) {
+	return func(f fleet.Fleet) (fleet.Fleet, error) { return f.Apply(file, fleet.NewID(), s.now()) }
 }

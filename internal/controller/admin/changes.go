@@ -26,15 +26,15 @@ func (s *server) mountChanges() {
 	serve(s, DeployPreview, changes(Deployer, "preview create").orPreviewToken(ownParent), s.deployPreview)
 	serve(s, Rollback, steers("rollback"), s.rollback)
 	serve(s, PlanRollback, looks(Deployer), s.planRollback)
-	serveChange(s, Pause, steers("rollout pause"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Pause(f) })
+	serve(s, Pause, steers("rollout pause"), s.pause)
 	serve(s, Resume, steers("rollout resume"), s.resume)
 	serveChange(s, Promote, steers("rollout promote"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.Promote(f) })
 	serveChange(s, Accept, steers("rollout accept"), func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) { return c.AcceptDifferences(f) })
-	serveChange(s, Env, changes(Deployer, "env"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {
-		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditEnv(c.With, s.now()) })
+	serve(s, Env, changes(Deployer, "env"), func(ctx context.Context, c Change[fleet.Edit]) (Receipt, error) {
+		return s.editSettings(ctx, c, func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditEnv(c.With, s.now()) })
 	})
-	serveChange(s, Secrets, changes(Deployer, "secret"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {
-		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditSecrets(c.With, s.vault, s.now()) })
+	serve(s, Secrets, changes(Deployer, "secret"), func(ctx context.Context, c Change[fleet.Edit]) (Receipt, error) {
+		return s.editSettings(ctx, c, func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditSecrets(c.With, s.vault, s.now()) })
 	})
 	serveChange(s, PreviewEnv, changes(Deployer, "env --previews"), func(f fleet.Fleet, c Change[fleet.Edit]) (fleet.Fleet, error) {
 		return f.EditShared(func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditEnv(c.With, s.now()) })
@@ -128,7 +128,7 @@ func (s *server) update(ctx context.Context, name, request string, change func(f
 		Changes: kept.Changes,
 		Fleet:   name, ID: f.ID, Release: kept.Release, Program: made.Digest, Newest: cmp.Or(kept.Newest, f.Newest().Number),
 		Unchanged: kept.Unchanged, CarriesSettings: kept.Unchanged && f.CarriesSettings(),
-		Continues: continues, Paused: f.Paused && !f.Progress.Reached(f.Newest().Number),
+		Continues: continues, Paused: f.IsHeldByPause() && !f.Progress.Reached(f.Newest().Number),
 	}, s.recordChange(ctx, deed, name, kept)
 }
 

@@ -54,6 +54,12 @@ func (c Change[T]) detail() string {
 	if c.Secrets {
 		words = append(words, "--secrets")
 	}
+	if c.On != "" {
+		words = append(words, "--on", string(c.On))
+	}
+	if c.Urgent {
+		words = append(words, "--urgent")
+	}
 	if c.Force {
 		words = append(words, "--force")
 	}

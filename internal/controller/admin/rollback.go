@@ -38,6 +38,20 @@ func (s *server) planRollback(ctx context.Context, c Change[RollbackQuery]) (pre
 	return preview, err
 }
 
+// objection says why a plan may not be carried out on the strength of this preview's trial.
+func (p RollbackPreview) objection(name string, plan fleet.RollbackPlan) error {
+	switch {
+	case plan.DisplacedMigration != 0:
+		return plan.Objection(name)
+	case plan.MissingMigrations == 0:
+	case p.Trial == nil || plan.Target != p.Target || plan.MissingMigrations != p.MissingMigrations:
+		return errUntried
+	case p.Trial.Failure != "":
+		return p.Trial.Refusal(name, plan)
+	}
+	return nil
+}
+
 // rollback makes the trial outside the record's swap, and the swap then checks that the same plan still stands.
 func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 	preview, failure := s.planRollback(ctx, Change[RollbackQuery]{Ref: c.Ref, Order: c.Order, With: RollbackQuery{To: c.With, Try: !c.Force}})
@@ -47,17 +61,14 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 	}
 	receipt, err := amend(ctx, s, c, func(f fleet.Fleet, c Change[int]) (fleet.Fleet, error) {
 		plan, err := c.PlanRollback(f, c.With)
-		switch {
-		case err != nil:
+		if err == nil && !c.Force {
+			err = preview.objection(f.Name, plan)
+		}
+		if err != nil {
 			return f, err
-		case c.Force:
-		case plan.DisplacedMigration != 0:
-			return f, plan.Objection(f.Name)
-		case plan.MissingMigrations == 0:
-		case preview.Trial == nil || plan.Target != preview.Target || plan.MissingMigrations != preview.MissingMigrations:
-			return f, errUntried
-		case preview.Trial.Failure != "":
-			return f, preview.Trial.Refusal(f.Name, plan)
+		}
+		if callerOf(ctx).Role == Admin && !plan.Unchanged {
+			f = f.Unpaused()
 		}
 		return fleet.Order{Accept: c.Accept}.Mark(f, f.ApplyRollback(plan, s.now())), c.Accept.Check()
 	})

@@ -32,7 +32,7 @@ type Turn struct {
 // Demand says what the fleet needs a process for.
 func (o *Fleet) Demand() Demand {
 	f, rollout := &o.Record, o.Record.Progress.Rollout
-	rolling := rollout.Ended.IsZero() && f.Progress.Verdict(rollout.Release) == "" && !f.Paused
+	rolling := rollout.Ended.IsZero() && f.Progress.Verdict(rollout.Release) == "" && !f.IsHeldByPause()
 	deployed := rolling || rollout.Release != f.Newest().Number
 	switch {
 	case f.Deleted:

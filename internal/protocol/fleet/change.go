@@ -151,6 +151,5 @@ func (f Fleet) Resume(force bool) (Fleet, error) {
 		}
 		f = f.pardon(Overruled{})
 	}
-	f.Paused = false
-	return f, nil
+	return f.Unpaused(), nil
 }

@@ -44,6 +44,8 @@ type Fleet struct {
 	Paused bool `json:"paused,omitempty"`
 	// PausedAt is the release that was the newest at the last such order.
 	PausedAt int `json:"pausedAt,omitempty"`
+	// PausedByAdmin says that only an admin may end the pause.
+	PausedByAdmin bool `json:"pausedByAdmin,omitempty"`
 	// DamageKnown is when an operator last resumed a rollout that waited for damage. What was met before holds no release.
 	DamageKnown time.Time `json:"damageKnown,omitzero"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
@@ -196,11 +198,15 @@ func (f Fleet) lastCompleted() (Release, bool) {
 	return Release{}, false
 }
 
-// Credit returns f, in which the release that has been added since before, if any, says who asked for it.
+// Credit returns f, in which the releases that have been added since before say who asked for them.
 func (f Fleet) Credit(before Fleet, by string) Fleet {
 	if f.Newest().Number > before.Newest().Number {
 		f.Releases = slices.Clone(f.Releases)
-		f.Releases[len(f.Releases)-1].By = by
+		for i, r := range f.Releases {
+			if r.Number > before.Newest().Number {
+				f.Releases[i].By = by
+			}
+		}
 	}
 	return f
 }

@@ -49,6 +49,9 @@ type Order struct {
 	Join bool `json:"join,omitempty"`
 	// Accept accepts beforehand some differences of the release that the order makes.
 	Accept Routes `json:"accept,omitempty"`
+	// On and Urgent are for a change of settings. The latter is as in Options.
+	On     On   `json:"on,omitempty"`
+	Urgent bool `json:"urgent,omitempty"`
 }
 
 // CheckFleet refuses an order that was meant for an earlier fleet of the same name.
@@ -72,7 +75,7 @@ func (o Order) checkRelease(f Fleet) error {
 	return nil
 }
 
-// Pause stops the rollout, and holds later ones, until Resume or a rollback.
+// Pause stops the rollout, and holds later ones, until Resume or ApplyRollback ends it.
 func (o Order) Pause(f Fleet) (Fleet, error) {
 	if err := o.checkRelease(f); err != nil {
 		return f, err

@@ -128,12 +128,17 @@ func (f Fleet) Rollback(to int, now time.Time) (Fleet, error) {
 	return f.ApplyRollback(plan, now), nil
 }
 
-// ApplyRollback makes the release of one of f's plans, and ends any pause.
+// ApplyRollback makes the release of one of f's plans, and ends any pause but an admin's.
 func (f Fleet) ApplyRollback(plan RollbackPlan, now time.Time) Fleet {
 	if plan.Unchanged {
 		return f
 	}
-	f.Config, f.Paused = plan.release.Config, false
+	f.Paused = f.Paused && f.PausedByAdmin
+	return f.withRollback(plan, now)
+}
+
+func (f Fleet) withRollback(plan RollbackPlan, now time.Time) Fleet {
+	f.Config = plan.release.Config
 	return f.add(plan.release, now)
 }
 

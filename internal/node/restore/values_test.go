@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // indexer is a diarist that indexes a row of its log again at each update. So even an idle one moves bytes.
@@ -60,6 +61,15 @@ func TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue(t *testing.T) {
 		play(w, episodes)
 		expectCommitsUnderReleaseTwo(w, episodes)
 		expectEpisodes(w, episodes, takeBack(w, 1, OfReleaseTwo))
+	})
+}
+
+func TestDATA3ATimerThatRunsBesideAnIdleWriteIsNoChange(t *testing.T) {
+	episodes := []episode{{name: "a", before: asking("/timer/touches")}}
+	InWorld(t, indexer(), func(t *testing.T, w *World) {
+		play(w, episodes)
+		verdict := Must(w.Restorer.FindCell(t.Context(), "a", OfReleaseTwo)).Verdict
+		testkit.KnownIssue(t, verdict != cellops.Untouched, "the plan has the cell as %v", verdict)
 	})
 }
 

@@ -34,10 +34,20 @@ The first version here compared all timers, and took every cell that had called 
 
 To compare each step alone would read a cell twice for every second in which it was written. A run needs two reads, and has nobody else's write inside it, so nothing is lost by taking it whole.
 
-**Cost.** Up to two reads of each cell that would lose later writes, at the pace of restores. It was not timed. A state that cannot be read or compared takes the cell, and a failure of the store repeats the order.
+**Cost.** Up to two reads of each cell that would be taken, at the pace of restores. It was not timed. A state that cannot be read or compared takes the cell, and a failure of the store repeats the order.
 
-**What no comparison can show.** A timer that has run and a due timer that the release has cancelled leave the same two states, and the same origin. A new field in the origin would make a commit unreadable to 0.5.0.
+**Three holes,** which a tester of this (a model) found. Each has a test that failed.
+
+| hole | mend |
+| --- | --- |
+| Only a cell with later writes was compared. One without was planned, and lost what its user wrote before its turn came. | Every cell that would be taken is compared. To compare at its turn would read less, but its letters are planned by then. Rows are now read in step, so a harmed cell is read only up to the first that differs. |
+| A run that began with a migration was compared without its indexes and triggers. So a handler that dropped a trigger a minute later left the cell `schema-only`. | A step that migrates is a run of its own. Within that step, such a handler's cell is still only listed. |
+| An app's tables `words_node` and `words_parent`, beside a full-text table `words`, passed for an R*Tree's, and were not compared. | SQLite must call them shadow tables. |
+
+**What no comparison can show (DATA3).** A timer that has run and a due timer that the release has cancelled leave the same two states, and the same origin. A new field in the origin would make a commit unreadable to 0.5.0.
 To note each timer that runs in the cell itself would cost every such commit a page, and not help with stored ones. So the cell is taken and marked, since to leave a harmed one would be silent.
+That is no proof, so it stays a known issue: a later format can say in the origin whether the app touched a timer. To compare timers only across the app's own steps does not help, since upkeep joins the step before it.
+The same goes for an idle write that shares a step with a migration's backfill. `TestDATA3ATimerThatRunsBesideAnIdleWriteIsNoChange` shows the first.
 
 **A wrong guess.** I first gave up on a cold cell that runs an earlier release's migration in the same commit, since no stored state lies between the two. But the node has that migration, and applies it to its copy of the earlier state.
 If it is not repeatable, the states differ, and the cell is taken.

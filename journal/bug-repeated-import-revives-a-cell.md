@@ -33,6 +33,8 @@ A stream used to carry all of a range's files, and now carries 256, since its re
 On real processes we killed an import of 6,000 files after 271, deleted 39 of those cells and ran it again. All 39 stayed away. The import was not timed.
 
 **The gap.** The commit and the receipt are two writes. If a fault falls between them, and the cell is deleted before the next offer, the file is sent again.
+A tester (a model) found that a backup has no receipts either, so a fleet that is restored from one brings the cell back: `TestK2_17ARestoredFleetLeavesADeletedCell`. Both stay a known issue.
+A note of intent before the commit would close the gap only by refusing every file that was under way at a fault, since a cell that never got its file looks like one that was deleted. A node that saved the receipt before it deleted a marked cell would close it. That was not built.
 
 ## A query and a letter have no fix
 
@@ -40,5 +42,7 @@ Say 10 moves from cell A to cell B by mail. The two commits are apart in time, s
 Only a transaction across cells could hide that, and Sluice has none by design. `--at` rules out counting twice.
 
 A letter for every cell cannot reach one that is made just after the command ends. One that is made while it runs cannot be told from that, unless the making of cells stops meanwhile, in which case it is made just after. Both are stated in `docs/whole-fleet.md`.
+
+A second reader (a model) checked both, and tried a consistent cut that includes the letters on their way. SQL cannot read what a letter means, so the sum still lacks it, and a cut with no letter on its way must stop every sender.
 
 **Tests.** `TestARepeatedImportLeavesCellsThatWereDeletedSince`, and those in `internal/controller/imported`.

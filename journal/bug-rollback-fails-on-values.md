@@ -13,3 +13,4 @@ Whether a target fails depends on values that users have not sent yet, so a tria
 
 **The proof.** Take two fleets with the same programs, cells and past traffic. After the rollback, the users of one send only new values, and those of the other repeat one. The trial sees the same in both, so it is wrong for one of them.
 Passing is the harmless error: the constraint stays in the cell, so the write fails whole and nothing wrong is saved. The verdict on the rollback then shows the failures.
+A second reader (a model) checked this, and tried replaying stored samples on the target. That would find some failures, but the two fleets have the same samples too.

@@ -28,6 +28,7 @@ A migration that fails without the object would be refused with the line and wit
 
 **What no fix can mend.** Cells that already differ hold rows that their users have seen and built on. Nothing records which way a cell went once its history has expired.
 A release that has only the first of two migrations that came together is not refused, since a rollback must pass.
+A second reader (a model) checked this: to run the migration again would need the rows as they were then. On real processes, that reader also rolled back from the edit to programs that were built with 0.5.0, and changed their settings. None was refused.
 
 **Tests.** `TestAMigrationThatCouldRunAloneStillFindsWhatAnEarlierOneLeft` and `TestANewMigrationIsRefusedIfOnlySomeCellsWouldHaveATemporaryObjectForIt`.
 `TestAMigrationLeavesNothingInTheConnection` now begins its scripts with the remedy, since its list would be refused without.

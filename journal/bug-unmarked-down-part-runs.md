@@ -42,5 +42,6 @@ Comments such as `-- Down` still refuse a script in any fleet, since there the a
 
 We built one program twice: before and after adding `_2.sql` and a link `3_l.sql` to its embedded folder. The two executables had the same SHA-256. So no check of an executable can tell them apart.
 A gap in the numbers is no sign either, since dates are versions, and the missing file may be the last. When Sluice builds the program itself, it compares `go list` with the folder.
+A second reader (a model) repeated the two builds, and got one SHA-256 too.
 
 **Tests.** `TestANewMigrationThatDoesMoreThanAddMustSayWhereItEnds`, `TestARepairMustSayWhereItEnds`, `TestADeployRefusesAMigrationThatDoesNotSayWhereItEnds` and, on real processes, `TestAMigrationMustSayWhereItEnds`.

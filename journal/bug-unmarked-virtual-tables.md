@@ -15,6 +15,7 @@ Raising the stamp's format would have been simpler, but fa2ef7c then refuses the
 
 **Not mended.** An index that has been corrupted stays so until `INSERT INTO t(t) VALUES ('rebuild')` (K2.19). Sluice cannot safely run that unasked. An index without content has nothing to be rebuilt from.
 One with external content may leave out rows on purpose, such as private ones, and then looks just as a corrupted one does. The two can have the same bytes, so no check can tell them apart. The cause is gone, and the rebuild is a step of the upgrade: `TestAMigrationRebuildsAnIndexThatWasCorrupted` takes it.
+A second reader (a model) checked this. It holds for those two kinds. An index that keeps its own content could be rebuilt unasked, which is what the upgrade's step does. That step had advised `rebuild` for the other two kinds as well, and no longer does.
 
 **Cost.** One scan of `sqlite_schema` each time that a connection has to parse it anyway.
 

@@ -11,6 +11,7 @@ import (
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 const atUserVersion = 60
@@ -101,4 +102,18 @@ func TestARepeatedImportLeavesCellsThatWereDeletedSince(t *testing.T) {
 		t.Errorf("the cell that was made anew has %s", got)
 	}
 	s.says(importing+" --replace --key again", 0, "4 cells were imported\n")
+}
+
+func TestK2_17ARestoredFleetLeavesADeletedCell(t *testing.T) {
+	s, folder, backups := startShelf(t, ""), t.TempDir(), t.TempDir()
+	s.Run("cell", "export", fleet, "shelf-0", filepath.Join(folder, "deleted.db"))
+	s.Run("fleet", "import", fleet, folder)
+	s.Run("cell", "delete", fleet, "deleted", "--yes")
+	s.Run("backup", "create", fleet, backups)
+
+	s.Apply("name: copy")
+	s.Run("deploy", "copy", testcluster.Program(t, "./test/e2e/testdata/shelf", ""), "--wait")
+	s.Run("backup", "restore", "copy", backups)
+	s.Run("fleet", "import", "copy", folder)
+	testkit.KnownIssue(t, strings.Contains(s.Run("cell", "list", "copy"), "deleted"), "the cell has come back")
 }

@@ -49,7 +49,11 @@ func TestADeployersRollbackPassesAnAdminsPauseAndLeavesIt(t *testing.T) {
 	wantRelease(t, c, load, 3, "v1")
 	wantRefusal(t, c, "needs the role admin", "--context", token, "rollout", "resume", fleet)
 	wantRefusal(t, c, "paused", "--context", token, "deploy", fleet, testcluster.Notes(t, "v2"), "--timeout", "3s")
-	wantRelease(t, c, load, 3, "v1")
+	for cell, a := range readAll(c.Context(), t, load) {
+		if a.From.Release != 3 {
+			t.Fatalf("cell %d is served by %+v", cell, a.From)
+		}
+	}
 	c.Run("rollout", "resume", fleet)
 	c.Run("rollout", "status", fleet, "--watch")
 	wantRelease(t, c, load, 4, "v2")

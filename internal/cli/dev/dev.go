@@ -135,6 +135,7 @@ func (r *run) untilChange(ctx context.Context) context.Context {
 }
 
 // deploy applies the fleet file, but with one node and a rollout that does not wait, and then releases the app.
+// The settings go to the live program, since one that has failed would refuse them, and so keep its own fix out.
 func (r *run) deploy(ctx context.Context) error {
 	file, err := r.ReadFleetFile()
 	if err != nil {
@@ -143,7 +144,7 @@ func (r *run) deploy(ctx context.Context) error {
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
 	file.Rollout.Watch, file.Rollout.Rehearse = 0, 0
-	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnNewest})); err != nil {
+	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnLive})); err != nil {
 		return err
 	}
 	if r.command(ctx, "deploy", r.Name, r.App, "--wait").Run() != nil {

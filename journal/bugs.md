@@ -61,6 +61,7 @@ and [the journal's index](README.md) has the design decisions.
 
 - [B17: A step followed an abandoned order, and a deposed leader's orders had effects](bug-abandoned-order-runs-late.md)
 - [B4: A rollback that was judged bad advised a rollback](bug-bad-rollback-advises-rollback.md)
+- [A setting rode on a held release, and a deployer lifted an admin's pause](bug-setting-rides-on-a-held-release.md)
 - [R3: A second deploy lifted a pause](bug-deploy-lifts-pause.md)
 - [N44: A drain waited out a watch if the old release could not start](bug-drain-of-a-release-that-cannot-start.md)
 - [R18: A drain waited out a canary's or a stage's watch](bug-drain-waits-out-watch.md)

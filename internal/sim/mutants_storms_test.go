@@ -12,6 +12,7 @@ func init() {
 		{"no word for the store from a relay that does not hear it", "throttled ||", "true ||"}:                     "TestARelaysFailureCostsAShortWait",
 		{"upkeep that slows down when appends do", "case late && began >= u.cutAt:", "case false:"}:                 "../engine/governor/TestUpkeepLeavesAStrainedStoreToTheAppendsAndKeepsASmallShare",
 		{"an heir that leaves a working giver alone", "max(l.since, time.Duration(s.grantedAt.Load()))", "l.since"}: "TestAnHeirLeavesItsLeasesToAGiverThatIsOnlySlow",
+		{"a queue for each process of the store", "(spread); ok {", "(spread); ok && false {"}:                      "../base/bucket/TestCallsThatQueueAtOneProcessAreNotRepeatedThoughAnotherAnswers",
 	} {
 		mutants, shortcuts[m.safeguard] = append(mutants, m), test
 	}

@@ -169,14 +169,14 @@ func TestARolloutOnAShortStoreWritesEachPackOnce(t *testing.T) {
 
 func TestAnHeirLeavesItsLeasesToAGiverThatIsOnlySlow(t *testing.T) {
 	quietScenario(t, 2, func(b *testbed) {
-		b.depth = 8
+		b.depth = 10
 		b.serveMany(1, "watch: 0s")
 		giver, swaps, usual := b.holders()[0], map[bool]int{}, b.Fate
 		b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
 			fate := usual(m, random)
 			if m.Verb == "PUT" && strings.Contains(m.Subject, "leases/") {
 				b.set(func() { swaps[m.From == giver.Process]++ })
-				fate.There += 1200 * time.Millisecond
+				fate.There += 1700 * time.Millisecond
 			}
 			return fate
 		}

@@ -98,6 +98,11 @@ func (s *server) serveBucket(w http.ResponseWriter, r *request, arrived time.Tim
 	}
 	series := seriesOf(r.who, r.op, r.key)
 	s.counters.add(series, r.counts)
+	// Its client has given up. In HTTP/1 it may only have ended its half of the connection.
+	if r.ProtoMajor > 1 && r.Context().Err() != nil {
+		todo.drop()
+		panic(http.ErrAbortHandler)
+	}
 	answer, err := s.injector.perform(r, todo, arrived)
 	if errors.Is(err, errSlowDown) {
 		s.counters.add(series, Counts{Throttled: 1})

@@ -43,7 +43,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 		return err
 	}
 	c.Log = cmp.Or(c.Log, slog.Default())
-	port := sharePort(listener)
+	port := sharePort(sheddingListener{listener})
 	defer port.close()
 	// A life ends early if its index cannot be mended, or a person accepts a loss.
 	for vouched := false; ; {

@@ -41,6 +41,7 @@ type Gauge struct {
 
 	mu    sync.Mutex
 	flows [2]flow
+	lines map[lineID]*line
 	// unansweredSince is when the first call left that followed the last answer. It counts only while waiting is set.
 	unansweredSince time.Duration
 	waiting         bool
@@ -52,13 +53,27 @@ type Gauge struct {
 
 // flow is the calls in one direction.
 type flow struct {
-	// sent counts them. The newest left at lastSent.
-	sent     uint64
-	lastSent time.Duration
-	// passed is when the newest call left that has been answered, and lastTimed when a small call's answer last came.
-	passed, lastTimed time.Duration
+	// The newest left at lastSent. lastTimed is when a small call's answer last came.
+	lastSent, lastTimed time.Duration
 	// recent has the times that the last small calls took.
 	recent [3]time.Duration
+}
+
+// lineID names the calls that may stand in one queue: those in one direction to one process of the store, or to allParts.
+type lineID struct {
+	direction direction
+	part      int
+}
+
+const allParts = -1
+
+// line is such calls. That other processes answer says nothing of whether one of these is lost.
+type line struct {
+	// sent counts them. The newest left at lastSent, and the newest that has been answered at passed.
+	sent             uint64
+	lastSent, passed time.Duration
+	// answeredAt is when the last answer came.
+	answeredAt time.Duration
 }
 
 // The ranks of the recent times.
@@ -79,20 +94,24 @@ func (f *flow) took(rank int, now time.Duration) time.Duration {
 type flight struct {
 	gauge     *Gauge
 	direction direction
+	line      *line
 	number    uint64
 	sent      time.Duration
 }
 
-func (g *Gauge) send(d direction) *flight {
+func (g *Gauge) send(id lineID) *flight {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	f := &g.flows[d]
+	if g.lines[id] == nil {
+		g.lines[id] = new(line)
+	}
+	l := g.lines[id]
 	now := g.clock.Now()
 	if g.silence(now) == 0 {
 		g.waiting, g.unansweredSince = true, now
 	}
-	f.sent, f.lastSent = f.sent+1, now
-	return &flight{g, d, f.sent, f.lastSent}
+	l.sent, l.lastSent, g.flows[id.direction].lastSent = l.sent+1, now, now
+	return &flight{g, id.direction, l, l.sent, now}
 }
 
 // land takes in the end of a call. Only a small one says how long the store takes.
@@ -106,8 +125,8 @@ func (c *flight) land(how outcome, small bool) {
 	if g.metrics.calls[c.direction][how].Inc(); how != answered {
 		return
 	}
-	g.answeredAt = now
-	if g.waiting, f.passed = false, max(f.passed, c.sent); small {
+	g.answeredAt, c.line.answeredAt = now, now
+	if g.waiting, c.line.passed = false, max(c.line.passed, c.sent); small {
 		f.recent, f.lastTimed = [...]time.Duration{f.recent[1], f.recent[2], now - c.sent}, now
 		g.metrics.seconds[c.direction].Observe((now - c.sent).Seconds())
 	}
@@ -119,13 +138,14 @@ func (c *flight) worthWaiting() bool {
 	g := c.gauge
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now, f := g.clock.Now(), &g.flows[c.direction]
+	now, f := g.clock.Now(), c.line
 	// Safeguard: patience that stretches with the store.
 	if now-c.sent < patienceInTrips*g.took(longest, now) {
 		return true
 	}
 	overtaken := f.passed > c.sent+sameBurst
-	scouted := f.sent > c.number && now-f.lastSent < scoutTime
+	// Answers to the calls before it show a queue that moves.
+	scouted := f.sent > c.number && now-f.lastSent < scoutTime || now-f.answeredAt < sameBurst
 	// Safeguard: repeating no call that stands in a queue.
 	return !overtaken && scouted && now-c.sent < longestQueue || c.isLongShot(now)
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,5 +102,31 @@ func TestALoneImpatientCallerHearsAVerySlowStore(t *testing.T) {
 			}
 		}
 		t.Error("every attempt was given up")
+	})
+}
+
+// inTwoParts has the key "key" in a process of its own.
+type inTwoParts struct{ *scripted }
+
+func (inTwoParts) partOf(keys []string) int { return slices.Index(keys, "key") }
+
+func TestCallsThatQueueAtOneProcessAreNotRepeatedThoughAnotherAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var arrived atomic.Int64
+		began := time.Now()
+		b := Gauged(inTwoParts{&scripted{serve: func(ctx context.Context, key string) error {
+			if key != "key" {
+				return nil
+			}
+			return clock.Sleep(ctx, clock.System(), 3*time.Second+time.Duration(arrived.Add(1))*50*time.Millisecond-time.Since(began))
+		}}}, clock.System())
+		go func() {
+			for clock.Sleep(t.Context(), clock.System(), 20*time.Millisecond) == nil {
+				putPatiently(t, b, "other")
+			}
+		}()
+		if putTogether(t, b, 200); arrived.Load() > 203 {
+			t.Errorf("200 writes took %d attempts", arrived.Load())
+		}
 	})
 }

@@ -85,6 +85,16 @@ func (c *client) home(key string) *endpoint {
 	return c.endpoints[xxhash.Sum64String(key)%uint64(len(c.endpoints))]
 }
 
+func (c *client) partOf(keys []string) int {
+	switch {
+	case len(c.endpoints) == 1:
+		return 0
+	case len(keys) == 1:
+		return slices.Index(c.endpoints, c.home(keys[0]))
+	}
+	return allParts
+}
+
 // object sends a call about one key.
 func (c *client) object(ctx context.Context, key string, request call) (*http.Response, error) {
 	if request.path = "/" + key; !c.config.VirtualHosted {

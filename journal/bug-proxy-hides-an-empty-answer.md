@@ -18,4 +18,4 @@ By reading, a proxy that adds `Access-Control-Allow-Origin` itself also hid `Slu
 
 **Cost.** An empty answer to `send` is not cached. Through such a proxy and a gateway of 0.5.0, an empty answer still throws.
 
-**Test.** `TestSendInChromiumWhenPlainConnectionsBreak` now also cuts answers that have their length first, and compressed ones.
+**Test.** `TestSendInChromiumWhenPlainConnectionsBreak` now also cuts answers that have their length first, and compressed ones. Without the fix, a write's cut 307 came back as 200.

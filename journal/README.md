@@ -65,10 +65,13 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [The store and its client](store.md) |  |
-| [The S3-like store, and the bill](s3-like-store.md) |  |
+| [The S3-like store, and the bill](s3-like-store.md) | [harsh-benchmarks](harsh-benchmarks.md) |
 | [Credentials from the cloud](cloud-credentials.md) |  |
 | [Slow, throttled and unsound stores](difficult-stores.md) |  |
 | [A gauge of the store](a-gauge-of-the-store.md) | [holding-requests](holding-requests.md) |
+| [Benchmarks as harsh as the world](harsh-benchmarks.md) |  |
+| [A store in trouble gets no more calls](extra-calls.md) |  |
+| [Users' writes go before upkeep](upkeep-yields.md) |  |
 | [Recovery on a store that takes 25 requests a second](recovery-on-a-store-that-queues.md) |  |
 | [Noticing that a log has lost its end](lost-log-ends.md) |  |
 | [Writes were acknowledged just after a bucket was put back](store-put-back-under-a-running-cluster.md) |  |
@@ -96,7 +99,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |
-| [One starved process of the store](a-starved-store-process.md) |  |
+| [One starved process of the store](a-starved-store-process.md) | [extra-calls](extra-calls.md) |
 | [A default step that widens](a-default-step-that-widens.md) |  |
 | [Copies that wait while the byte budget changes](a-change-of-budget.md) |  |
 | [What a stop protects](stops-and-stranded-cells.md) |  |

@@ -36,7 +36,7 @@
 // The giver streams the heir the commits that are in no pack, closes the ranges, and appends a mark:
 // these ranges, this heir, this floor. The heir serves only once the mark is saved. The giver then packs
 // each tail and swaps each lease, and does not exit before. If it is lost, its fencer does that, or
-// the heir after 2 s, and grants the range to the heir alone. While a lease lags, the mark and the
+// the heir once it has stopped, and grants the range to the heir alone. While a lease lags, the mark and the
 // heir's log are kept, and the heir does not pack, split or hand on the range.
 //
 // # Failover

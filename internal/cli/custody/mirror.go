@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ var unreadable = []byte("the store from which this object was moved could not re
 // mirror makes one store's objects those of another.
 type mirror struct {
 	from, to *store
+	// mayWrite comes before each change. A command that has stood still may find the cluster running on the target.
+	mayWrite func(context.Context) error
 
 	mu     sync.Mutex
 	result *Moved
@@ -44,8 +47,8 @@ type copied struct {
 }
 
 // newMirror takes an object that the target has already for a copy if their ETags agree, which stores make of the content.
-func newMirror(ctx context.Context, from, to *store, result *Moved) (*mirror, error) {
-	m := &mirror{from: from, to: to, result: result, copies: map[string]copied{}}
+func newMirror(ctx context.Context, from, to *store, mayWrite func(context.Context) error, result *Moved) (*mirror, error) {
+	m := &mirror{from: from, to: to, mayWrite: mayWrite, result: result, copies: map[string]copied{}}
 	listed, err := listMovable(ctx, to)
 	for _, info := range listed {
 		m.copies[info.Key] = copied{info.ETag, info.ETag, info.Size}
@@ -86,7 +89,7 @@ func (m *mirror) pass(ctx context.Context) (changed []string, _ error) {
 	}
 	gone := slices.Collect(maps.Keys(extra))
 	for keys := range slices.Chunk(gone, 1000) {
-		if _, err := bucket.Insist(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, m.to.uncapped.Delete(ctx, keys...) }); err != nil {
+		if err := m.change(ctx, func(ctx context.Context) error { return m.to.uncapped.Delete(ctx, keys...) }); err != nil {
 			return nil, err
 		}
 	}
@@ -127,22 +130,37 @@ func (m *mirror) copy(ctx context.Context, info bucket.Info, last copied) error 
 	return nil
 }
 
+// change makes attempts at one in the target, for as long as that is this move's.
+func (m *mirror) change(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	_, err := bucket.InsistOnTransfer(ctx, func(trying context.Context) (struct{}, error) {
+		if err := m.mayWrite(ctx); err != nil {
+			giveUp(err)
+			return struct{}{}, err
+		}
+		return struct{}{}, attempt(trying)
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
 // put writes on a condition, so that an attempt which lands late cannot replace a later version.
-func (m *mirror) put(ctx context.Context, key string, data []byte, etag string) (string, error) {
-	return bucket.InsistOnTransfer(ctx, func(ctx context.Context) (string, error) {
-		written, err := m.to.uncapped.Put(ctx, key, data, bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
+func (m *mirror) put(ctx context.Context, key string, data []byte, etag string) (written string, _ error) {
+	err := m.change(ctx, func(ctx context.Context) (err error) {
+		written, err = m.to.uncapped.Put(ctx, key, data, bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
 		if !errors.Is(err, bucket.ErrPrecondition) && !errors.Is(err, bucket.ErrNotFound) {
-			return written, err
+			return err
 		}
 		found, err := m.to.uncapped.Get(ctx, key)
 		switch etag = found.ETag; {
 		case err == nil && bytes.Equal(found.Data, data):
-			return etag, nil
+			written = etag
 		case err == nil, errors.Is(err, bucket.ErrNotFound):
 			err = fmt.Errorf("%s has changed in the new store", key)
 		}
-		return "", err
+		return err
 	})
+	return written, err
 }
 
 func (m *mirror) copyLarge(ctx context.Context, info bucket.Info) error {
@@ -163,9 +181,7 @@ func (m *mirror) copyLarge(ctx context.Context, info bucket.Info) error {
 		return io.Copy(io.NewOffsetWriter(file, 0), body)
 	})
 	if err == nil {
-		_, err = bucket.InsistOnTransfer(ctx, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, m.to.uncapped.Upload(ctx, info.Key, file, size)
-		})
+		err = m.change(ctx, func(ctx context.Context) error { return m.to.uncapped.Upload(ctx, info.Key, file, size) })
 	}
 	return err
 }

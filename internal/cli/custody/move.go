@@ -129,7 +129,7 @@ func (m *move) betweenStores(ctx context.Context) error {
 		return err
 	}
 	if err := m.transfer(ctx); err != nil {
-		if m.fromHome.Value.Closed != "" {
+		if m.fromHome.Value.Closed != "" && !errors.Is(err, errOvertaken) {
 			err = fmt.Errorf("%w. The cluster serves nothing until you run this command again, or `sluice store move --cancel`", err)
 		}
 		return err
@@ -180,7 +180,7 @@ func (m *move) transfer(ctx context.Context) error {
 	if err := m.to.tell(ctx, wire.Acceptance{}); err != nil {
 		return err
 	}
-	objects, err := newMirror(ctx, m.from, m.to, &m.result)
+	objects, err := newMirror(ctx, m.from, m.to, func(ctx context.Context) error { return m.to.checkHeld(ctx, m.toHome) }, &m.result)
 	if err != nil {
 		return err
 	}
@@ -211,6 +211,9 @@ func (m *move) transfer(ctx context.Context) error {
 // settle fences and copies until a pass finds nothing to do. A node that is fenced can still swap a lease and delete its packs, until it notices.
 func (m *move) settle(ctx context.Context, objects *mirror) error {
 	for passes := 1; ; passes++ {
+		if err := m.checkNotCancelled(ctx); err != nil {
+			return err
+		}
 		fenced, err := m.from.fenceAll(ctx)
 		if err != nil {
 			return err
@@ -231,13 +234,24 @@ func (m *move) settle(ctx context.Context, objects *mirror) error {
 	}
 }
 
+// checkNotCancelled also lets a leader in again, if this move has shut it out just after a cancellation.
+func (m *move) checkNotCancelled(ctx context.Context) error {
+	err := m.from.checkHeld(ctx, m.fromHome)
+	if errors.Is(err, errOvertaken) {
+		if now, unread := cluster.ReadHome(ctx, m.from.Store); unread == nil && now.Value.Closed == "" {
+			return errors.Join(err, leader.Open(ctx, m.from.Store))
+		}
+	}
+	return err
+}
+
 // open is the last step, once the old store has been left for good.
 func (m *move) open(ctx context.Context) error {
 	home := m.toHome.Value
 	if m.toHome.Revision == 0 {
 		return fmt.Errorf("the cluster was moved to %s, which is empty now. Bring back its data, or run `sluice cluster fork` on the old store", m.to)
-	} else if home.Closed != cluster.Arriving {
-		return nil
+	} else if home.Closed != cluster.Arriving || !home.Other.Equal(m.result.From) && !m.fromHome.Value.Has(home.Other) {
+		return home.Closure() // It is open already, or a later move has closed it.
 	}
 	if err := errors.Join(m.to.note(ctx, "store move from "+m.from.String()), leader.Open(ctx, m.to.Store)); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -114,5 +115,76 @@ func TestAMoveFencesANodeBeforeItsLastCopy(t *testing.T) {
 	testkit.Must(to.CheckHome(ctx, to.objects))
 	if _, err := from.CheckHome(ctx, from.objects); !errors.Is(err, cluster.ErrClosed) {
 		t.Errorf("the old store gives %v", err)
+	}
+}
+
+// The first move stands still, as on a laptop that sleeps, while a second one ends and the cluster goes on in the new store.
+func TestAMoveThatAnotherHasOvertakenChangesNothingMore(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []string{"Copying to", "Fenced"} {
+		t.Run(stop, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			from, to := placeOf(t, "ours", storetest.Start(t), "").inUse(t), placeOf(t, "ours", storetest.Start(t), "")
+			from.put(t, "programs/again", []byte("old"))
+			var overtake sync.Once
+			_, err := moveTo(ctx, from, to, func(format string, _ ...any) {
+				if strings.Contains(format, stop) {
+					overtake.Do(func() {
+						testkit.Must(0, from.put(t, "programs/lease", []byte("old")).objects.Delete(ctx, []string{"programs/again"}))
+						testkit.Must(moveTo(ctx, from, to, t.Logf))
+						to.put(t, "programs/lease", []byte("new")).put(t, "programs/again", []byte("new"))
+					})
+				}
+			})
+			if !errors.Is(err, errOvertaken) || strings.Contains(err.Error(), "serves nothing") {
+				t.Errorf("it ends with %v", err)
+			}
+			for _, key := range []string{"programs/lease", "programs/again"} {
+				if object, err := to.objects.Get(ctx, key); string(object.Data) != "new" {
+					t.Errorf("%s has %q, %v", key, object.Data, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAMoveThatHasBeenCancelledFencesNoMoreNodes(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	from, to := placeOf(t, "ours", storetest.Start(t), "").inUse(t), placeOf(t, "ours", storetest.Start(t), "")
+	data := record.Store{Bucket: bucket.Within(from.objects.Bucket, cluster.DataPrefix("1")), Clock: clock.System()}
+	life, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	_, err := moveTo(ctx, from, to, func(format string, _ ...any) {
+		if strings.Contains(format, "Fenced") {
+			if _, err := CancelMove(ctx, from.Config); err == nil {
+				testkit.Must(nodelog.Start(life, stop, data, lease.Node{Name: "n"}, func() []nodelog.Age { return nil }))
+			}
+		}
+	})
+	if state := testkit.Must(record.Read[nodelog.State](ctx, data, nodelog.StateKey("n"))).Value; !errors.Is(err, errOvertaken) || state.Phase != nodelog.Open {
+		t.Errorf("the move ends with %v, and the next node's log is %v", err, state.Phase)
+	}
+}
+
+func TestRepeatingAnOldMoveDoesNotOpenThePartOfALaterOne(t *testing.T) {
+	t.Parallel()
+	ctx, server := t.Context(), storetest.Start(t)
+	a, b, c := placeOf(t, "ours", server, "a/").inUse(t), placeOf(t, "ours", server, "b/"), placeOf(t, "ours", server, "c/")
+	testkit.Must(moveTo(ctx, a, b, t.Logf))
+	testkit.Must(moveTo(ctx, b, c, t.Logf))
+	repeat := func(when string) {
+		if _, err := moveTo(ctx, a, b, t.Logf); !errors.Is(err, cluster.ErrClosed) {
+			t.Errorf("%s, the first move ends with %v", when, err)
+		}
+	}
+	repeat("once its target has been left")
+	interrupted, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	_, _ = moveTo(interrupted, c, b, func(string, ...any) { interrupt() }) // It fails.
+	repeat("during a move back")
+	if _, err := b.CheckHome(ctx, b.objects); !errors.Is(err, cluster.ErrClosed) {
+		t.Errorf("a second store is open beside the cluster's: %v", err)
 	}
 }

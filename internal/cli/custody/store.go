@@ -28,6 +28,8 @@ var (
 	ErrUnreachable = errors.New("does not answer")
 	// ErrUnfit means that a command does not fit its store, and has changed nothing.
 	ErrUnfit = errors.New("nothing was changed")
+	// errOvertaken ends a move that has been cancelled, or run again elsewhere.
+	errOvertaken = errors.New("another command has taken this move over, or cancelled it")
 )
 
 func unfit(format string, args ...any) error {
@@ -97,6 +99,15 @@ func (s *store) setHome(ctx context.Context, last *record.Record[cluster.Home], 
 		return fmt.Errorf("another command or a starting role has changed %s in %s meanwhile: run this one again", cluster.HomeKey, s)
 	}
 	*last = swapped
+	return err
+}
+
+// checkHeld fails with errOvertaken if another command has changed the record that this one wrote.
+func (s *store) checkHeld(ctx context.Context, held record.Record[cluster.Home]) error {
+	found, err := record.Read[cluster.Home](ctx, s.Store, cluster.HomeKey)
+	if err == nil && found.Revision != held.Revision {
+		return errOvertaken
+	}
 	return err
 }
 

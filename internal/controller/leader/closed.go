@@ -18,7 +18,7 @@ func Close(ctx context.Context, s record.Store) error {
 	return clock.Sleep(ctx, s.Clock, takeOverAfter+last.Grace%century)
 }
 
-// Open undoes Close.
+// Open undoes Close. It leaves alone a leader that has taken the seat since.
 func Open(ctx context.Context, s record.Store) error {
 	_, err := replaceSeat(ctx, s, true)
 	return err
@@ -31,6 +31,9 @@ func replaceSeat(ctx context.Context, s record.Store, vacant bool) (seat, error)
 		found, err := readSeat(ctx, s, record.Record[seat]{})
 		if err != nil {
 			return seat{}, err
+		}
+		if vacant && found.Value.Name != "" {
+			return found.Value, nil
 		}
 		next := seat{Leader: cluster.Leader{Epoch: found.Value.Epoch + unrecordedEpochs, Cluster: found.Value.Cluster}, Vacant: vacant, Clock: found.Value.Clock}
 		if !vacant {

@@ -85,7 +85,13 @@ func (c *Controller) Status(ctx context.Context, name string, known uint64) (fle
 	if _, err := c.runner(name); err != nil {
 		return fleet.Status{}, err
 	}
-	return r.status(), nil
+	status := r.status()
+	if waits := c.config.StoreWaits; waits != nil {
+		if why := waits(); why != "" {
+			status.Problems = append([]string{why}, status.Problems...)
+		}
+	}
+	return status, nil
 }
 
 // journal returns a fleet's, or for an empty name the cluster's.

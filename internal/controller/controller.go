@@ -66,6 +66,8 @@ type Config struct {
 	Seal func(ctx context.Context, hostAddr string, o host.SealOrder) (host.Sealed, error)
 	// CheckStore, unless nil, fails if Bucket is empty or older than it was.
 	CheckStore func(context.Context) error
+	// StoreWaits, unless nil, says for whom Bucket waits before it takes writes again, or is empty.
+	StoreWaits func() string
 	// KeepsVersions makes one attempt to learn whether Bucket keeps what is deleted from it.
 	KeepsVersions func(context.Context) (bool, error)
 	// AskURL returns the status with which one of rollout.checks answers.

@@ -88,7 +88,7 @@ func awaitDrop(ctx context.Context, port *sharedPort, c Config) (word wire.Accep
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		s := &stopped{config: c, lost: lost, end: ending{stop: stop}}
-		s.refusal = fail(http.StatusServiceUnavailable, "ServiceUnavailable", fmt.Sprintf("the store has stopped, since both copies of a part of its index are corrupt. "+
+		s.refusal = fail(http.StatusServiceUnavailable, wire.CodeWaiting, fmt.Sprintf("the store has stopped, since both copies of a part of its index are corrupt. "+
 			"It has lost %v. Start it on a sound copy of its disk, or give those up with `sluice store accept`", lost))
 		c.Log.Error(s.refusal.Message, "dir", c.Dir)
 		if c.OnServing != nil {

@@ -134,7 +134,7 @@ func (p *probation) refusal() *failure {
 	if awaited := p.standing().Awaited; len(awaited) > 0 {
 		who = "each controller (still missing: " + strings.Join(awaited, ", ") + ")"
 	}
-	return fail(http.StatusServiceUnavailable, "ServiceUnavailable", "the store has restarted, and takes no fleet's write until "+who+
+	return fail(http.StatusServiceUnavailable, wire.CodeWaiting, "the store has restarted, and takes no fleet's write until "+who+
 		" has confirmed that it lacks none. If one is gone or has lost its directory, and this is the store's newest data, run `sluice store accept`")
 }
 

@@ -59,6 +59,8 @@ type Witness struct {
 	etag   string
 	// reached is last.Count, for other goroutines than Run's.
 	reached atomic.Uint64
+	// waiting is the store's last answer, if that said that it waits for someone.
+	waiting atomic.Pointer[rejection]
 	// awaited, unless empty, has prefixes of which the store must have a key before the file is first saved.
 	awaited []string
 	// unmarked says that the store has several processes, and that markParts is yet to succeed.
@@ -119,6 +121,14 @@ func (w *Witness) Check(ctx context.Context) error {
 	return err
 }
 
+// StoreWaits says in the store's words for whom it is waiting, or is empty. It may be called beside Run.
+func (w *Witness) StoreWaits() string {
+	if r := w.waiting.Load(); r != nil {
+		return r.Message
+	}
+	return ""
+}
+
 // read returns the count in the store and its ETag, or ErrBehind if that count is lower than reached.
 func (w *Witness) read(ctx context.Context, reached uint64) (count uint64, etag string, _ error) {
 	object, err := w.client.Get(ctx, w.key())
@@ -167,7 +177,15 @@ func (w *Witness) behind(cause error) error {
 }
 
 func (w *Witness) advance(ctx context.Context) error {
-	count, err := Insist(ctx, w.raise)
+	count, err := Insist(ctx, func(ctx context.Context) (uint64, error) {
+		count, err := w.raise(ctx)
+		r := rejectionOf(err)
+		if r != nil && r.Code != wire.CodeWaiting {
+			r = nil
+		}
+		w.waiting.Store(r)
+		return count, err
+	})
 	if errors.Is(err, ErrBehind) {
 		return w.behind(err)
 	} else if err != nil || len(w.awaited) > 0 {

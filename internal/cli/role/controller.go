@@ -108,6 +108,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 			return cellops.Node{Client: client, Addr: addr}
 		},
 		CheckStore:    witness.Check,
+		StoreWaits:    witness.StoreWaits,
 		KeepsVersions: versions.KeepsVersions,
 		Seal: func(ctx context.Context, addr string, o host.SealOrder) (host.Sealed, error) {
 			return host.Seal(ctx, peers, addr, o)
@@ -119,7 +120,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	p.metrics.MustRegister(c)
 	c.Mount(p.mux)
 	rpc.Handle(p.mux, controller.SoundPath, c.Sound)
-	others := &rivals.Rivals{Self: p.self.Name, Peers: peers, Epoch: func() uint64 {
+	others := &rivals.Rivals{Self: p.self, Peers: peers, Epoch: func() uint64 {
 		leader, _ := c.Leader()
 		return leader.Epoch
 	}}

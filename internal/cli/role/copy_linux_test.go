@@ -1,6 +1,7 @@
 package role_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -69,7 +71,27 @@ func servingSite(t *testing.T) *testcluster.Site {
 	return s
 }
 
-func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) {
+// eachCopy runs a test on a copy that is forked, and on one that runs unasked, since it was made before stores had a record of their addresses.
+func eachCopy(t *testing.T, test func(t *testing.T, forked bool)) {
+	t.Parallel()
+	t.Run("forked", func(t *testing.T) { test(t, true) })
+	t.Run("from before 0.6.0", func(t *testing.T) { test(t, false) })
+}
+
+// letRun makes a copy one of those two kinds. The earlier kind has no roll of witnesses either, and a person's word has the same effect.
+func letRun(s *testcluster.Site, file string, forked bool) {
+	if forked {
+		s.Run("cluster", "fork", "--yes", "--cluster", file)
+		return
+	}
+	objects := testkit.Must(bucket.Open(testkit.Must(cluster.ReadConfig(file)).Store))
+	testkit.Must(bucket.Insist(s.Context(), func(ctx context.Context) (bool, error) { return true, objects.Delete(ctx, cluster.HomeKey) }))
+	s.Run("store", "accept", "--yes", "--cluster", file)
+}
+
+func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) { eachCopy(t, testCopyAsCluster) }
+
+func testCopyAsCluster(t *testing.T, forked bool) {
 	s := servingSite(t)
 	store, gateway := s.Of("store")[0], s.Of("gateway")[0]
 	before := testkit.Must(s.Rig.Nodes(s.Context(), "notes"))
@@ -90,7 +112,7 @@ func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) {
 	if _, err := s.Rig.Run(s.Context(), "cluster", "fork", "--yes", "--cluster", s.ClusterFile()); err == nil {
 		t.Fatal("the original was forked")
 	}
-	s.Run("cluster", "fork", "--yes", "--cluster", file)
+	letRun(s, file, forked)
 	for _, m := range roles {
 		m.Start()
 	}
@@ -108,6 +130,9 @@ func TestACopyOfTheStoreMakesAClusterOfItsOwn(t *testing.T) {
 	appendNote(t, s, gateway, 4)
 	appendNote(t, s, s.Of("gateway")[1], 6)
 
+	if !forked {
+		s.Run("cluster", "forget", "supervisor", "--cluster", file)
+	}
 	if !slices.ContainsFunc(testkit.Must(s.Rig.Processes(s.Context())), func(p rig.Process) bool { return p.Name == "supervisor" }) {
 		t.Error("the original has forgotten its host")
 	}
@@ -128,6 +153,10 @@ func TestAStoreWithTwoAddressesMakesOneCluster(t *testing.T) {
 }
 
 func TestDeletingAFleetInACopyWithItsHostsDirectoriesSparesTheOriginal(t *testing.T) {
+	eachCopy(t, testDeletingInCopy)
+}
+
+func testDeletingInCopy(t *testing.T, forked bool) {
 	s := servingSite(t)
 	store, gateway, host := s.Of("store")[0], s.Of("gateway")[0], s.Of("supervisor")[0]
 	before := host.Nodes()
@@ -138,7 +167,7 @@ func TestDeletingAFleetInACopyWithItsHostsDirectoriesSparesTheOriginal(t *testin
 	store.Start()
 	copiedStore.Start()
 	file := fileWith(s, "copy", copiedStore.Addr())
-	s.Run("cluster", "fork", "--yes", "--cluster", file)
+	letRun(s, file, forked)
 	copiedHost := s.Add("supervisor", "copy-supervisor", "--cluster", file, "--name", host.Name)
 	s.Must(exec.CommandContext(s.Context(), "cp", "-a", host.Dir+"/.", copiedHost.Dir).Run())
 	copiedHost.Start()

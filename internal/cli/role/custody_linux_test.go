@@ -290,8 +290,13 @@ func TestAStoreThatRestartsBesideADeadControllerWaitsForAPerson(t *testing.T) {
 	if status, _ := ask(s.Context(), s, http.MethodPost, "bob", "too soon"); status == http.StatusCreated {
 		t.Error("a write was acknowledged")
 	}
+	testkit.Eventually(t, "the status names the remedy", func() bool {
+		status := s.Run("status", "notes")
+		return strings.Contains(status, "(still missing: second)") && strings.Contains(status, "sluice store accept")
+	})
 	s.Run("store", "accept", "--yes")
 	appendNote(t, s, s.Of("gateway")[0], 2)
+	testkit.Eventually(t, "the status has dropped it", func() bool { return !strings.Contains(s.Run("status", "notes"), "store accept") })
 }
 
 func TestAnIndexThatCannotBeMendedStopsTheStoreUntilAPersonAccepts(t *testing.T) {

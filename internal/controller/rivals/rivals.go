@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 
 const (
 	epochPath   = "/controller/epoch"
+	greetPath   = "/controller/greet"
 	listEvery   = 15 * time.Second
 	askPatience = time.Second
 	// A failure stands for failureLasts, so that a client which tries again hears the reason before its patience ends.
@@ -29,13 +32,16 @@ const (
 
 // Rivals are the cluster's other controllers.
 type Rivals struct {
-	// Self is this controller's name, and Epoch returns that of the leader which it knows, or zero.
-	Self  string
+	// Self is this controller, and Epoch returns that of the leader which it knows, or zero.
+	Self  cluster.Member
 	Epoch func() uint64
 	Peers *rpc.Client
 
-	listed atomic.Pointer[[]cluster.Member]
 	failed atomic.Pointer[failure]
+
+	mu sync.Mutex
+	// listed is nil until the store has been read. greeted has those that have called since. Both have addresses by name.
+	listed, greeted map[string]string
 }
 
 type failure struct {
@@ -46,15 +52,41 @@ type failure struct {
 // Mount lets the others ask this one.
 func (r *Rivals) Mount(peers *http.ServeMux) {
 	rpc.Handle(peers, epochPath, func(context.Context, struct{}) (uint64, error) { return r.Epoch(), nil })
+	rpc.Handle(peers, greetPath, func(_ context.Context, m cluster.Member) (struct{}, error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.greeted == nil {
+			r.greeted = map[string]string{}
+		}
+		r.greeted[m.Name] = m.Addr
+		return struct{}{}, nil
+	})
 }
 
 // Follow keeps the list of controllers until ctx ends, since it is needed just when the store is away.
+// It also greets them, since one that has lost the store can learn of this one in no other way.
 func (r *Rivals) Follow(ctx context.Context, s record.Store) {
 	roster := cluster.Roster{Store: s, Prefix: cluster.ControllersPrefix}
 	for pause := time.Duration(0); clock.Sleep(ctx, s.Clock, pause) == nil; pause = min(2*pause+time.Second, listEvery) {
-		if members, err := roster.Members(ctx); err == nil {
-			r.listed.Store(&members)
+		r.mu.Lock()
+		earlier := maps.Clone(r.greeted)
+		r.mu.Unlock()
+		members, err := roster.Members(ctx)
+		if err != nil {
+			continue
 		}
+		r.mu.Lock()
+		r.listed = map[string]string{}
+		for _, m := range members {
+			r.listed[m.Name] = m.Addr
+		}
+		maps.DeleteFunc(r.greeted, func(name, addr string) bool { return earlier[name] == addr })
+		r.mu.Unlock()
+		// One that misses it is greeted again after the next listing.
+		_ = r.callEach(ctx, func(ctx context.Context, _, addr string) error {
+			_, err := rpc.Call[struct{}](ctx, r.Peers, addr, greetPath, r.Self)
+			return err
+		})
 	}
 }
 
@@ -71,23 +103,31 @@ func (r *Rivals) Check(ctx context.Context) error {
 }
 
 func (r *Rivals) ask(ctx context.Context) error {
-	listed, epoch := r.listed.Load(), r.Epoch()
-	if listed == nil {
+	epoch := r.Epoch()
+	return r.callEach(ctx, func(ctx context.Context, name, addr string) error {
+		if followed, err := rpc.Call[uint64](ctx, r.Peers, addr, epochPath, struct{}{}); err != nil || followed != epoch {
+			return fmt.Errorf("controller %s may have replaced it", name)
+		}
+		return nil
+	})
+}
+
+// callEach calls all the others at once.
+func (r *Rivals) callEach(ctx context.Context, call func(ctx context.Context, name, addr string) error) error {
+	r.mu.Lock()
+	others, greeted := maps.Clone(r.listed), maps.Clone(r.greeted)
+	r.mu.Unlock()
+	if others == nil {
 		return errors.New("it has yet to list the other controllers")
 	}
+	maps.Copy(others, greeted)
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	var asking errgroup.Group
-	for _, m := range *listed {
-		if m.Name == r.Self {
-			continue
+	var calls errgroup.Group
+	for name, addr := range others {
+		if name != r.Self.Name || addr != r.Self.Addr {
+			calls.Go(func() error { return call(ctx, name, addr) })
 		}
-		asking.Go(func() error {
-			if followed, err := rpc.Call[uint64](ctx, r.Peers, m.Addr, epochPath, struct{}{}); err != nil || followed != epoch {
-				return fmt.Errorf("controller %s may have replaced it", m.Name)
-			}
-			return nil
-		})
 	}
-	return asking.Wait()
+	return calls.Wait()
 }

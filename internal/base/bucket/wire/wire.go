@@ -22,6 +22,8 @@ const (
 	CodeBehind   = "StoreBehind"
 	CodeDamaged  = "ObjectDamaged"
 	CodeDisowned = "ClientDisowned"
+	// CodeWaiting comes with a message that says for whom.
+	CodeWaiting = "StoreWaiting"
 )
 
 // Paths that only the store's root key may use. No bucket's name begins with an underscore.

@@ -79,7 +79,7 @@ const refusalPatience = 500 * time.Millisecond
 
 // noteRefusal puts a call in the audit trail, if err refuses it. in is the call's input, or nil if that has not been read.
 func (s *server) noteRefusal(ctx context.Context, command string, in any, err error) {
-	if !isRefusal(err) {
+	if err = denial(err); !isRefusal(err) {
 		return
 	}
 	o, _ := ctx.Value(originKey{}).(origin)

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +20,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/audit"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -176,6 +179,36 @@ func TestRefusalsOutlastAControllerThatIsKilledWhileTheStoreHangs(t *testing.T) 
 		}
 		if counted != 30 {
 			t.Errorf("the store counts %d of 30 refusals", counted)
+		}
+	}
+}
+
+// A leader is in doubt from a few seconds into an outage of the store, and then has each caller whom it refuses ask again.
+func TestALeaderInDoubtRecordsWhomItTurnsAway(t *testing.T) {
+	w, viewer := newWorld(t), NewToken()
+	trail := audit.Trail{Store: record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}}
+	refusals := audit.NewRefusals(trail)
+	api := NewServer(Config{Controller: fakeController{w, 0}, Cluster: w.config, Bucket: trail.Store.Bucket, Refusals: refusals})
+	call := func(token, path string, in any) int {
+		answer, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, bytes.NewReader(testkit.Must(json.Marshal(in))))
+		request.Header.Set("Authorization", "Bearer "+token)
+		api.ServeHTTP(answer, request)
+		return answer.Code
+	}
+	if status := call(w.config.Credentials(cluster.Admin).Token, string(CreateToken), Token{Name: "ada", Role: Viewer, Hash: fleet.HashToken(viewer)}); status != http.StatusOK {
+		t.Fatalf("making a token gets %d", status)
+	}
+	w.unconfirmed.Store(true)
+	for _, token := range []string{viewer, NewToken()} {
+		if status := call(token, string(DeleteToken), Token{Name: "ada"}); status != http.StatusServiceUnavailable {
+			t.Errorf("a call gets %d", status)
+		}
+	}
+	refusals.Close()
+	recorded := fmt.Sprint(testkit.Must(trail.Read(t.Context(), "", audit.Filter{}, "")).Entries)
+	for _, want := range []string{"this needs the role admin", errUnauthorized.Message} {
+		if !strings.Contains(recorded, want) {
+			t.Errorf("the trail lacks %q: %s", want, recorded)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func guarded[Out any](ctx context.Context, s *server, rule access, in any, f fun
 		err = s.confirmChange(ctx)
 	}
 	err = s.unlessOutdated(refusal(err, name))
-	if d, hasDeed := ctx.Value(deedKey{}).(*deed); !admitted || refusalStatus(err) == http.StatusForbidden || hasDeed && d != nil && !d.settled {
+	if d, hasDeed := ctx.Value(deedKey{}).(*deed); !admitted || refusalStatus(denial(err)) == http.StatusForbidden || hasDeed && d != nil && !d.settled {
 		s.noteRefusal(ctx, rule.deed, in, err)
 	}
 	return out, err

@@ -23,7 +23,24 @@ func (s *server) unlessOutdated(err error) error {
 	if !refused || refusal.Status >= http.StatusInternalServerError || s.Controller.Confirmed() {
 		return err
 	}
-	return tryAgain("the controller has lost touch with the store, so this may be out of date: " + refusal.Message)
+	return outdated{tryAgain("the controller has lost touch with the store, so this may be out of date: " + refusal.Message), refusal}
+}
+
+// outdated is the answer that takes the place of a refusal.
+type outdated struct {
+	error
+	refusal *rpc.Error
+}
+
+func (o outdated) Unwrap() error { return o.error }
+
+// denial returns the refusal behind an outdated answer if it was for who the caller is, and otherwise err.
+// That caller has been told why, and need not ask again, so the audit trail must have it now.
+func denial(err error) error {
+	if o, ok := errors.AsType[outdated](err); ok && (o.refusal.Status == http.StatusUnauthorized || o.refusal.Status == http.StatusForbidden) {
+		return o.refusal
+	}
+	return err
 }
 
 // confirmChange returns nil once any later leader is sure to find a change that is in the store.

@@ -54,3 +54,8 @@ A fork keeps the secret. A new one would change the store's own key under the ru
 - A copy at the original's very address has the same record and the same callers. It is [an older store](who-vouches-for-a-store.md).
 - A copy that was made before any role of 0.6.0 ran has no list.
 - With `--original-gone`, the original cannot be fenced. Whether its nodes run is known only to whoever can reach them, so the person says so.
+
+**A second reader** (a model) checked these three. The original's listed roles could give a copy of 0.5.0 away, but only while they run, and the mistake is made with them stopped.
+The tests of copies had all come to fork first, so two of them now also run on a copy with no list.
+On real processes the reader killed six moves after 0.1 to 6 s, in a rollout and beside a preview, cancelled the two that had closed the store, and then moved there and back: none of 679 acknowledged writes was lost.
+`sluice up` on other ports and a store's new DNS name needed no command. A move that [stood still](bug-overtaken-move.md) did lose data, and is mended.

@@ -40,3 +40,6 @@ In a plain outage they all do. One that has led since, or has seen another lead,
 
 **What no fix reaches.** Cut all listed controllers off together, from the store and from a controller that they have not yet listed, and let that one lead and revoke. They see just what they see in a plain outage, in which tokens must work.
 `TestALeaderWithoutTheStoreLetsATokenInOnlyWhileEveryStandbyFollowsIt` replaces the test of the known issue.
+
+**A second reader** (a model) found that the proof covered less than the code left open. A leader that had lost only the store never listed a new controller, even one that could reach it.
+That is just what an operator starts when the only controller has lost the store. Each controller now greets the others after each listing, and they ask it too: `TestALeaderWithoutTheStoreLearnsOfANewControllerThatCanReachIt`. For the rest, the proof holds.

@@ -19,3 +19,6 @@ In `TestDroppingAnUnreadableSpanKeepsTheRestAndBringsNothingBack`, a block of a 
 A key in the span is dropped even if a newer table has it, since the scan cannot reach it.
 
 **What is lost stays lost.** A key and its ETag are only in the two copies. A third would only move the limit.
+
+A second reader (a model) flipped a bit in both copies under a fleet of four nodes. The store stopped, `accept` dropped the span, and no cell answered with less than it had saved.
+The span had three nodes' records, which sort just before the packs. [`fleet repair`](damage-and-repair.md) could not open those nodes' ranges, so their cells stayed down.

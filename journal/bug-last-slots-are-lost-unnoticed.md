@@ -23,8 +23,8 @@ Now the supervisor reads the number from each node's box four times a second, an
 So a failover asks the host nothing, and a watch does not wait for the disk. A node is silent for longer before it is given up than the number takes to arrive.
 Asking the host during the failover was rejected, since a host that has just fallen silent would hold that up.
 
-The box of a preview is read only [once its node has ended](bug-preview-never-suspends.md), since its files are not trusted. None is read in a copy of a supervisor's directory.
-DATA22's second script in `test/known` shows a preview that serves 25 of 30 writes. To read its number as untrusted input was not tried. A false one could harm only that preview.
+The box of a preview was at first read only [once its node had ended](bug-preview-never-suspends.md), and a preview served 25 of 30 writes. It is now [read as untrusted input](who-vouches-for-a-store.md#a-previews-log-end-data22).
+None is read in a copy of a supervisor's directory.
 
 `TestAHostTellsHowFarANodesLogIsSaved` and `TestASuccessorIsToldWhatTheHostKnowsOfAHungNodesLog` show the two halves.
 

@@ -28,4 +28,6 @@ A listed server can equally pass a request to a new machine, so closing its firs
 
 What gets through is an ordinary client's request, with none of the parent's secrets.
 
+A second reader (a model) checked the proof on paper. Even a host that opened the preview's TLS would not close it, since a listed server can set `Host` itself.
+
 **Tests.** `TestAPreviewCannotCallABalancerThatANameOfItsParentLeadsTo`.

@@ -24,3 +24,5 @@ Callers who wait together share one write, and the files are bounded as the batc
 
 With the store away and that directory lost or full too, there is nowhere left to write. `TestRefusalsOutlastAControllerThatIsKilledWhileTheStoreHangs` replaces the test of the known issue.
 Its first version used a fake clock and hung, since a goroutine that waits for a mutex keeps that clock from moving.
+
+A second reader (a model) agrees that nothing can be kept with neither the store nor the disk, and tried a frozen store on real processes. That found [another hole](bug-refusals-in-doubt.md), which is mended.

@@ -47,6 +47,8 @@ and [the journal's index](README.md) has the design decisions.
 - [L18: A fleet whose record was lost could be made again, empty](bug-lost-fleet-record.md)
 - [B10: A dead node's log was served without its lost end](bug-lost-log-end-is-served.md)
 - [L3: Moving the store lost writes, and fired timers twice](bug-moved-store.md)
+- [A move that had stood still copied old data over the running cluster](bug-overtaken-move.md)
+- [The status blamed throttling while the store waited for a person](bug-waiting-store-looks-throttled.md)
 - [X11, X12, X13: Other stores, ordinary proxies and invalid frames](bug-other-stores-and-proxies.md)
 - [H5: After one start without its disk, the store refused everybody on the right data](bug-right-store-refused.md)
 - [S8: A second cluster on the same bucket took the first one down](bug-second-cluster-on-a-bucket.md)
@@ -472,6 +474,7 @@ and [the journal's index](README.md) has the design decisions.
 - [The old secret still reached cells after a rotation](bug-old-secret-keeps-connections.md)
 - [Previews could keep the secret from being changed](bug-previews-block-rotation.md)
 - [One caller's refusals kept another's out of the audit trail](bug-refusals-hide-others.md)
+- [No refusal was recorded during an outage of the store](bug-refusals-in-doubt.md)
 - [A task's typed array showed other cells' data](bug-task-input-shows-other-cells-data.md)
 - [K3.5: A preview reached its parent through a balancer](bug-preview-reaches-parents-balancer.md)
 - [K3.6: A preview got its parent's cookies](bug-preview-gets-parents-cookies.md)

@@ -88,3 +88,18 @@ In each row two clocks are wrong at once, if a clock that has missed a pause cou
 - `TestTimeThatAGatewaySawLostIsMadeUpAsFarAsTheStoreShowsIt` and `TestTheTimeIsCarriedThroughARestartButNotAReboot` test single parts.
 
 No machine was really paused or rebooted, and no machine's clock was set.
+
+## A second reader
+
+A second reader (a model) checked the three rows, and found no reading that tells their worlds apart. It also ran real processes whose calendars and `Date` headers were shifted, and compared a commit's date with the machine's clock after each step:
+
+| step | result |
+| --- | --- |
+| An upgrade from 0.5.0, with the store 20 s ahead | right |
+| Every role killed, and then the store a day ahead and the controllers a day behind, or all an hour behind | right, from the hosts |
+| The same with no carried time, and one controller of two a day ahead | the other led |
+| With no carried time, the store 5 s behind, or all an hour behind | waited, said why, and led once they were set right |
+| The store a day ahead, `trust-clock --controller`, and then a failover | right |
+| A move to a store that is ten minutes behind | right |
+
+The simulated test in which the hosts corrected a first leader is gone with that rule. Its successor demands the time to 1.5 s, where it had allowed 2.

@@ -48,3 +48,5 @@ The leader tells it in the answer by which a client finds the leader, so it cost
 Previews share a registrable domain with each other. A gateway drops the `Domain` of their `Set-Cookie` lines, but a script can still set a cookie for all of them. They all belong to whoever can open a pull request.
 
 **Tests.** `TestAPreviewAndItsParentShareNoCookie` runs Chromium and curl against `sluice up`. `TestAPreviewIsServedOnlyUnderADomainThatIsApartFromEveryFleets` and `TestNoPreviewIsMadeWithoutADomainThatIsApartFromEveryFleets` test the refusals.
+
+A second reader (a model) ran the first, and upgraded a cluster of 0.5.0 that had a preview. The old address gave 404 from the upgraded gateway on, and the new one had the preview's data once the cluster file named the domain.

@@ -54,3 +54,11 @@ The two differ only if each write waits for a second disk before its answer. Tha
 
 - The store loses its last second, and every process that saw it has been killed (DATA10). The same holds for an older copy, if all controllers on its roll stopped hearing within a second of it, and nobody who knows better can reach it.
 - It loses the last 2 s of a node's log, and that node's host is lost too (DATA22).
+
+**A second reader** (a model) checked the proof. It holds, but "nobody who saw the writes is left" said too much: a gateway that has passed on the answer may be, and [is not asked](bug-last-slots-are-lost-unnoticed.md#why-the-rest-stays).
+That would narrow the second limit, and could not close it.
+
+On real processes, an upgrade from 0.5.0, two kills of every role with different orders of start, and a replaced controller needed no person. `accept --loss` beside a frozen host, which woke after the next deploy, lost none of 982 later writes.
+A restart of the store 5 s after a controller had stopped did need that controller, and [the status hid why](bug-waiting-store-looks-throttled.md).
+
+The random fault runs check every answer as before. They now excuse one wait, which the earlier rule did not have: a restarted store beside a controller whose witness has really been lost.

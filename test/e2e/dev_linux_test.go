@@ -89,6 +89,13 @@ func TestDevDeploysEachSave(t *testing.T) {
 			tsapp.Write(dir, edit.file, strings.Replace(source, edit.old, strings.Replace(edit.new, "total", "sum", 1), 1))
 			await(read, `"sum":1`)
 			t.Logf("the save was served after %v", time.Since(saved))
+
+			// A release is refused, and its fix comes with a setting.
+			tsapp.Write(dir, edit.file, strings.Replace(source, "CREATE TABLE", "CREATE TABLE edited (x); CREATE TABLE", 1))
+			await(logged, "was judged bad")
+			tsapp.Write(dir, "fleet.yaml", "name: hello\nenv: {A: b}\n")
+			tsapp.Write(dir, edit.file, source)
+			await(read, `"count":1`)
 		})
 	}
 }

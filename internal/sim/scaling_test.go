@@ -141,6 +141,7 @@ func TestAutoscalingFollowsTheLoad(t *testing.T) {
 		b.apply("nodes: {min: 1, max: 8}\nautoscale: {shrinkAfter: 20s}")
 		b.deploy("good", fleet.Options{})
 		b.awaitDone("notes", 3*time.Second)
+		b.Run(5 * time.Second) // A load from its first moment would be a warm-up.
 		b.set(func() { b.cpu = 2.5 })
 		b.await("growth", 15*time.Second, func() bool { return len(b.holders()) == 5 })
 		b.leader().Kill()

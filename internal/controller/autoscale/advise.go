@@ -32,6 +32,7 @@ type Changes struct {
 type Advisor struct {
 	Advice
 	scaler Scaler
+	warmth warmth
 	// hot has the ranges that were too busy when the calm nodes were last weighed.
 	hot                []keyspace.Range
 	sizedAt, weighedAt time.Duration
@@ -54,6 +55,8 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 		found, nodes = nil, f.Progress.Size
 	}
 	a.scaler.Zone, a.scaler.Grace = largestZone(d.Fleet.Hosts), d.Newest.Config.Limits.Grace
+	a.scaler.Most = mostNodes(d.Fleet.Hosts, found)
+	found, a.scaler.Warming, a.warmth = a.warmth.discount(found, f.Spec.Autoscale, func(name string) bool { return d.Node(name) == nil })
 	a.scaler, a.Recommendation = a.scaler.Next(d.Now, f.Spec, nodes, found)
 
 	staying := serving.Filter(d.Staying)

@@ -40,7 +40,11 @@ type Scaler struct {
 	// Zone is the share of the fleet that one zone's loss would take, or zero.
 	Zone float64
 	// Grace is how long a task may go on after its cell has moved.
-	Grace   time.Duration
+	Grace time.Duration
+	// Most, unless zero, is the size for which the hosts have cores.
+	Most int
+	// Warming says that the samples leave out some nodes' warm-up, and so are no reason to shrink.
+	Warming bool
 	current Recommendation
 	// nodes and load are as of the last complete samples.
 	nodes     int
@@ -129,14 +133,15 @@ func (s Scaler) Next(now time.Duration, spec fleet.Spec, nodes int, samples []Sa
 	}
 	s.load, s.nodes, s.sampledAt = s.load.towards(latest, now-s.sampledAt), nodes, now
 
-	if surge := bounded(s.surge(now, spec.Autoscale, latest, samples), spec.Nodes); surge.Size > s.current.Size {
+	present := s.current.Size
+	if surge := s.withinRoom(bounded(s.surge(now, spec.Autoscale, latest, samples), spec.Nodes), present, spec.Autoscale); surge.Size > s.current.Size {
 		s.current, s.short, s.ample = surge, streak{}, streak{}
 		return s, surge
 	}
 	s.growForLoad(now, spec.Autoscale, latest)
 	queueing := s.growForQueues(now, spec.Autoscale, samples)
-	s.current = bounded(s.current, spec.Nodes)
-	s.shrink(now, spec.Autoscale, queueing, oldestTask(samples))
+	s.current = s.withinRoom(bounded(s.current, spec.Nodes), present, spec.Autoscale)
+	s.shrink(now, spec.Autoscale, queueing || s.Warming, oldestTask(samples))
 	s.current = bounded(s.current, spec.Nodes)
 	return s, s.explained(spec.Nodes, true)
 }
